@@ -20,6 +20,7 @@ import (
 )
 
 func TestARestoreThatFailsWithdrawsAnEarlierOnesWord(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"lacks a listed key", "lacks a listed key after a start", "is damaged", "is interrupted", "is interrupted after a start"} {
 		t.Run(fault, func(t *testing.T) {
 			n := newNetwork(t, 2, 3, 1)
@@ -64,6 +65,7 @@ func TestARestoreThatFailsWithdrawsAnEarlierOnesWord(t *testing.T) {
 }
 
 func TestPeersOfAStaleRestoreDoNotUndoAFailedOne(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"lacks a listed key", "is interrupted"} {
 		for _, cure := range []string{"the latest backup", "its own export", "removing the mark"} {
 			t.Run(fault+", then "+cure, func(t *testing.T) {
@@ -114,6 +116,7 @@ func TestPeersOfAStaleRestoreDoNotUndoAFailedOne(t *testing.T) {
 }
 
 func TestDeletingTheMarkOfAFailedRestoreMakesNoPartyWholeByItself(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.create("a")
 	n.create("b")
@@ -139,6 +142,7 @@ func TestDeletingTheMarkOfAFailedRestoreMakesNoPartyWholeByItself(t *testing.T) 
 }
 
 func TestAnExportToTheUsualDirectoryRecordsPresentRanks(t *testing.T) {
+	t.Parallel()
 	for _, mirror := range []bool{false, true} { // which keeps the copies of the index that an export removes
 		t.Run(fmt.Sprint("mirror ", mirror), func(t *testing.T) {
 			n := newNetwork(t, 3, 5, 1)
@@ -165,6 +169,7 @@ type unsyncedRemovals struct{ *memdisk.Disk }
 func (unsyncedRemovals) Remove(string) error { return nil }
 
 func TestNoPowerCutBringsBackTheMarkOfARestore(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.create("a")
 	peer, stale := n.party(1).peer, n.export(n.party(1), false)

@@ -16,6 +16,7 @@ import (
 
 // A stranger may read the status.
 func TestAnAlarmNamesNoLabelOrGroup(t *testing.T) {
+	t.Parallel()
 	x, said := newNetwork(t, 2, 3, 1).party(1), ""
 	x.cfg.Alarm = func(_ status.AlarmKind, detail string) { said = detail }
 	x.clashed([]store.Name{{Group: "private-banking", Label: "alice@example.com"}})
@@ -39,6 +40,7 @@ func (n *network) checkLoss(want int) {
 }
 
 func TestTranscriptsThatEveryPartyHasLostRaiseAnAlarm(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	dir := n.export(n.party(1), false)
@@ -88,6 +90,7 @@ func harmTranscripts(t *testing.T, harm func(d *memdisk.Disk, name string, size 
 }
 
 func TestTranscriptsThatGoFromUnderRunningPartiesAreAllMissedAtOnce(t *testing.T) {
+	t.Parallel()
 	n := harmTranscripts(t, func(d *memdisk.Disk, name string, _ int64) error { return d.Remove(name) })
 	missed := map[ident.Party]int{}
 	n.party(2).stalled = true
@@ -103,6 +106,7 @@ func TestTranscriptsThatGoFromUnderRunningPartiesAreAllMissedAtOnce(t *testing.T
 }
 
 func TestTranscriptsThatAreDamagedUnderRunningPartiesAreAllMissedWithinMinutes(t *testing.T) {
+	t.Parallel()
 	n := harmTranscripts(t, func(d *memdisk.Disk, name string, size int64) error { return d.Replace(name, make([]byte, size)) })
 	n.pass(store.RescrubEvery)
 	n.checkLoss(harmedRuns)

@@ -30,6 +30,7 @@ func (n *network) dropFirstCell() {
 }
 
 func TestADeadFirstCellStopsCreationUntilItIsRemoved(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	keys := n.create("a")
@@ -50,6 +51,7 @@ func TestADeadFirstCellStopsCreationUntilItIsRemoved(t *testing.T) {
 }
 
 func TestAKeyIsConfirmedOnlyOnceTheNextCellHasIt(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.addCell(1)
 	for copies := range ident.Party(5) {
@@ -64,6 +66,7 @@ func TestAKeyIsConfirmedOnlyOnceTheNextCellHasIt(t *testing.T) {
 }
 
 func TestAFirstCellWithoutTheSecondMakesNoKey(t *testing.T) {
+	t.Parallel()
 	for name, part := range map[string]func(*network){
 		"it was removed": (*network).dropFirstCell,
 		"the second cell is dead": func(n *network) {
@@ -84,6 +87,7 @@ func TestAFirstCellWithoutTheSecondMakesNoKey(t *testing.T) {
 }
 
 func TestARolledBackFirstCellWaitsForTheNext(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.create("a")
@@ -111,6 +115,7 @@ func TestARolledBackFirstCellWaitsForTheNext(t *testing.T) {
 }
 
 func TestLaterCellsRecallOnlyWhatTheSecondHolds(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -197,6 +202,7 @@ func (n *network) checkNamed(cell ident.Cell, keys []service.KeyInfo) {
 }
 
 func TestAKeyThatWasNeverConfirmedTakesNoLabel(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		n := newNetwork(t, 2, 3, seed)
 		n.addCell(1)
@@ -227,6 +233,7 @@ func TestAKeyThatWasNeverConfirmedTakesNoLabel(t *testing.T) {
 
 // The later of two stranded keys turns up after the earlier was confirmed.
 func TestANewerKeyThatWasNeverConfirmedTakesNoLabelEither(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -245,6 +252,7 @@ func TestANewerKeyThatWasNeverConfirmedTakesNoLabelEither(t *testing.T) {
 }
 
 func TestAStrandedKeyIsConfirmedOnlyWithEveryParty(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.pass(time.Second)
@@ -271,6 +279,7 @@ func TestAStrandedKeyIsConfirmedOnlyWithEveryParty(t *testing.T) {
 }
 
 func TestACellThatWasNeverFilledMakesNoKeyHoweverLongItWaits(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		before, after [][]ident.Cell // the cell that has the keys is cut off in between
 		empty         ident.Cell
@@ -318,6 +327,7 @@ func TestACellThatWasNeverFilledMakesNoKeyHoweverLongItWaits(t *testing.T) {
 
 // A cell that has fallen behind has keys, and yet not all.
 func TestAThirdCellThatLagsMakesNoKeyOnceItIsAlone(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -338,6 +348,7 @@ func TestAThirdCellThatLagsMakesNoKeyOnceItIsAlone(t *testing.T) {
 }
 
 func TestACellThatStalledAsksBeforeItCallsAKeyUnknown(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		n := newNetwork(t, 2, 3, seed)
 		n.addCell(1)
@@ -365,6 +376,7 @@ func TestACellThatStalledAsksBeforeItCallsAKeyUnknown(t *testing.T) {
 
 // Four parties have the certificate, and have shown the key. Then three of them lie, and the other three are only asked.
 func TestThreeLiarsCannotHideAKeyFromThoseWhoLackItsCertificate(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.create("other")
 	late := n.newPuppet()
@@ -387,6 +399,7 @@ func TestThreeLiarsCannotHideAKeyFromThoseWhoLackItsCertificate(t *testing.T) {
 }
 
 func TestNoKeyIsShownBeforeItsCertificateIsOnDisk(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.create("other")
 	late := n.newPuppet()
@@ -405,6 +418,7 @@ func TestNoKeyIsShownBeforeItsCertificateIsOnDisk(t *testing.T) {
 }
 
 func TestConfirmedKeysAreFoundAfterARestartWithTheSecondCellDown(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	keys := n.create("a")
@@ -421,6 +435,7 @@ func TestConfirmedKeysAreFoundAfterARestartWithTheSecondCellDown(t *testing.T) {
 
 // Two parties confirm the earlier of two stranded keys. The third has not yet, when the later one reaches it.
 func TestPartiesCannotConfirmRivalStrandedKeys(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.pass(time.Second)
@@ -465,6 +480,7 @@ func TestPartiesCannotConfirmRivalStrandedKeys(t *testing.T) {
 }
 
 func TestOneOperatorsTwinDoesNotFillACell(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.create("other")
 	// Parties 2 and 3 confirm a key that party 1 has only stored.

@@ -185,6 +185,7 @@ func TestKeysThatClashedComeBackFromFewerThanTParties(t *testing.T) {
 }
 
 func TestKeysThatClashedAreRestoredWithTheSecondCellDown(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 3, 5, 1)
 	n.addCell(1)
 	lost, latest := n.makeAndLose("a", "b")
@@ -199,6 +200,7 @@ func TestKeysThatClashedAreRestoredWithTheSecondCellDown(t *testing.T) {
 }
 
 func TestAJuniorKeyIsNotShownWhileItsRivalIsMissing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 3, 5, 1)
 	lost, latest := n.makeAndLose("a", "b")
 	n.create("a")
@@ -228,6 +230,7 @@ func TestAJuniorKeyIsNotShownWhileItsRivalIsMissing(t *testing.T) {
 
 // The void run has a label that no confirmed key has, and that is being made when the liar speaks.
 func TestALiarCannotTakeALabelFromAKeyThatIsBeingMade(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 3, 5, 1)
 	n.addCell(1)
 	n.pass(time.Second)

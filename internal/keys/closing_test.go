@@ -22,6 +22,7 @@ import (
 
 // A coordinator stalls with a certificate in its hands, and a whole handover passes.
 func TestAKeyCertifiedAfterTheEstateIsNeverConfirmed(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		n := newNetwork(t, 2, 3, 1)
 		keys, stalled := n.create("b"), n.newPuppet()
@@ -56,6 +57,7 @@ func TestAKeyCertifiedAfterTheEstateIsNeverConfirmed(t *testing.T) {
 
 // Whoever gathers a retired epoch's secrets could certify keys that it knows, under any labels.
 func TestARetiredEpochHandsNothingOver(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		n := newNetwork(t, 2, 3, 1)
 		n.create("planted")
@@ -120,6 +122,7 @@ func TestASecondHandoverMovesNoLabel(t *testing.T) {
 }
 
 func TestALabelThatTheHandoverCannotFinishIsHeldBack(t *testing.T) {
+	t.Parallel()
 	for _, retire := range []bool{false, true} {
 		n, _ := stallBeforeCertifying(t, 1)
 		absent := n.party(7)
@@ -156,6 +159,7 @@ func TestALabelThatTheHandoverCannotFinishIsHeldBack(t *testing.T) {
 }
 
 func TestACourierCannotDropALabelThatIsHeldBack(t *testing.T) {
+	t.Parallel()
 	n, _ := stallBeforeCertifying(t, 1)
 	n.kill(n.party(7))
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2, 3, 4))
@@ -173,6 +177,7 @@ func TestACourierCannotDropALabelThatIsHeldBack(t *testing.T) {
 
 // Every old party had lost the key, which then comes back from a backup.
 func TestAnInheritedKeyWhoseLabelIsTakenGetsNone(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		n := newNetwork(t, 2, 3, seed)
 		lost := n.create("a", "b")
@@ -203,6 +208,7 @@ func (n *network) ending(x *node) (certificate []byte) {
 }
 
 func TestAFurtherSuccessorTakesTheKeysWhenANewPartyIsLost(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.someKeys()
 	unfinished := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
@@ -239,6 +245,7 @@ func TestAFurtherSuccessorTakesTheKeysWhenANewPartyIsLost(t *testing.T) {
 }
 
 func TestNoShareIsDealtUntilTheHandoverIsRecorded(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	failure := errors.New("the audit record cannot be written")
@@ -256,6 +263,7 @@ func TestNoShareIsDealtUntilTheHandoverIsRecorded(t *testing.T) {
 }
 
 func TestARetirementMakesUpForABackupThatLacksTheHandoversEnd(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a", "b")
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))

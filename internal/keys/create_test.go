@@ -14,6 +14,7 @@ import (
 )
 
 func TestCreateIsIdempotentLabelByLabel(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	first := n.create("a", "b")
 	n.checkSettled(first)
@@ -27,6 +28,7 @@ func TestCreateIsIdempotentLabelByLabel(t *testing.T) {
 }
 
 func TestCreateRefusesBadRequestsAndAbsentParties(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	for _, r := range []service.CreateKeys{
 		wanting(), wanting("a", "a"), wanting(""), wanting("a "), wanting("a\r"), wanting("\ufeffa"), wanting("\xff"),
@@ -46,6 +48,7 @@ func TestCreateRefusesBadRequestsAndAbsentParties(t *testing.T) {
 }
 
 func TestEachPartyChecksApprovalAndPolicy(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	var refusal *service.Refusal
 	n.coordinator(1).create(wanting("a", "b"), n.approve(wanting("a")), func(_ []service.KeyInfo, r *service.Refusal) { refusal = r })
@@ -63,6 +66,7 @@ func TestEachPartyChecksApprovalAndPolicy(t *testing.T) {
 
 // Power is cut after each event of a call in turn, until the call gets through.
 func TestCrashAtEveryStep(t *testing.T) {
+	t.Parallel()
 	for name, victims := range map[string]func(*network) []*node{
 		"coordinator": func(n *network) []*node { return []*node{n.coordinator(1)} },
 		"party":       func(n *network) []*node { return []*node{n.party(2)} },
@@ -108,6 +112,7 @@ func TestCrashAtEveryStep(t *testing.T) {
 }
 
 func TestRunThatAllSignedOutlivesItsCertificate(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	var lost *wire.Certify
 	n.meddle = func(p *packet) bool {
@@ -163,6 +168,7 @@ func TestRivalCoordinatorsUnderLossAndCrashes(t *testing.T) {
 }
 
 func TestSimultaneousCallsAllSucceed(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	var calls []*outcome[[]service.KeyInfo]
 	for i := range uint16(4) {
@@ -178,6 +184,7 @@ func TestSimultaneousCallsAllSucceed(t *testing.T) {
 }
 
 func TestKeyIsConfirmedOnlyOnceEveryDiskHasIt(t *testing.T) {
+	t.Parallel()
 	for _, step := range []wire.Type{wire.TypeStore, wire.TypeCertify} {
 		n := newNetwork(t, 2, 3, 1)
 		d := n.party(3).disk
@@ -200,6 +207,7 @@ func TestKeyIsConfirmedOnlyOnceEveryDiskHasIt(t *testing.T) {
 }
 
 func TestForkedPartyDoesNotStopOrSplitCreation(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.startParty(0, 2, n.party(2).disk.Snapshot())
 	keys := n.create("a")
@@ -208,6 +216,7 @@ func TestForkedPartyDoesNotStopOrSplitCreation(t *testing.T) {
 }
 
 func TestALabelThatExistsNeedsOnlyTheThreshold(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*network){
 		"one is down":   func(n *network) { n.kill(n.party(7)) },
 		"one is silent": func(n *network) { n.meddle = func(p *packet) bool { return p.from.peer.Party != 7 } },
@@ -255,6 +264,7 @@ func TestALabelThatExistsNeedsOnlyTheThreshold(t *testing.T) {
 }
 
 func TestThreeLiarsCannotDenyALabelThatExists(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	keys := n.create("a")
 	n.meddle = func(p *packet) bool {
@@ -276,6 +286,7 @@ func TestThreeLiarsCannotDenyALabelThatExists(t *testing.T) {
 }
 
 func TestWaitingCallsShareARunAndNotADenial(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	ask := func(prefix string) (calls []*outcome[[]service.KeyInfo]) {
 		for i := range 50 {
@@ -307,6 +318,7 @@ func TestWaitingCallsShareARunAndNotADenial(t *testing.T) {
 }
 
 func TestARunTakesFourTripsAndSendsNobodyItsOwnDealing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	var trips []wire.Type
 	n.meddle = func(p *packet) bool {

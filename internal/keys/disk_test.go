@@ -71,6 +71,7 @@ func (n *network) storedOnly(label string) (id ident.Digest) {
 }
 
 func TestTranscriptsOfBothVersionsLieSideBySide(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	id := n.storedOnly("b")
@@ -87,6 +88,7 @@ func TestTranscriptsOfBothVersionsLieSideBySide(t *testing.T) {
 }
 
 func TestAnUnfinishedRunOutlivesThoseThatShareItsLog(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	id := n.storedOnly("a")
 	keys := n.create("b")
@@ -101,6 +103,7 @@ func TestAnUnfinishedRunOutlivesThoseThatShareItsLog(t *testing.T) {
 }
 
 func TestAPendingTranscriptStaysUntilItsCertificateIsOnDisk(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	x := n.party(1)
 	n.meddle = func(p *packet) bool {
@@ -122,6 +125,7 @@ func TestAPendingTranscriptStaysUntilItsCertificateIsOnDisk(t *testing.T) {
 
 // A process that dies between a write and its sync leaves pages that can be read, and yet lost.
 func TestWhatADeadProcessLeftUnsyncedIsSyncedBeforeItCounts(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	for _, x := range n.parties() {
@@ -137,6 +141,7 @@ func TestWhatADeadProcessLeftUnsyncedIsSyncedBeforeItCounts(t *testing.T) {
 }
 
 func TestALogThatIsRemovedWhileRunningIsMended(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	n.pass(time.Second)
@@ -174,6 +179,7 @@ func TestNoConfirmedKeyIsLostToAPowerCut(t *testing.T) {
 }
 
 func TestAStalledDiskTiesUpFewWorkers(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	key := n.create("a")[0].ID
 	x := n.party(1)

@@ -24,6 +24,7 @@ func (n *network) redeal(p ident.Party, ticket wire.Ticket, label string, lie fu
 }
 
 func TestLyingDealerIsNamedAndNothingIsKept(t *testing.T) {
+	t.Parallel()
 	for name, lie := range map[string]func(*dkg.Dealing){
 		"an extra commitment":   func(d *dkg.Dealing) { d.Commitments = append(d.Commitments, d.Commitments[0]) },
 		"garbage for one party": func(d *dkg.Dealing) { d.Shares[6][0][0] ^= 1 },
@@ -126,6 +127,7 @@ func (c *puppet) all(steps ...wire.Type) {
 }
 
 func TestEquivocatingDealerGetsNothingStored(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	c := n.newPuppet()
 	c.all(wire.TypeDeal)
@@ -142,6 +144,7 @@ func TestEquivocatingDealerGetsNothingStored(t *testing.T) {
 }
 
 func TestCoordinatorCannotSkipOrReplaySteps(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	c := n.newPuppet()
 	c.all(wire.TypeDeal)
@@ -166,6 +169,7 @@ func TestCoordinatorCannotSkipOrReplaySteps(t *testing.T) {
 // A broken party can vouch for a run that was given up. A party that has stored
 // another transcript for the label must still refuse it.
 func TestPartyStoresOneTranscriptForALabel(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	given, kept := n.newPuppet(), n.newPuppet()
 	given.all(wire.TypeDeal, wire.TypeCheck)
@@ -211,6 +215,7 @@ func TestInterleavedRunsNeverSplitTheParties(t *testing.T) {
 }
 
 func TestFrozenCoordinatorHoldsALabelOnlyBriefly(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	c := n.newPuppet()
 	c.all(wire.TypeDeal, wire.TypeCheck)
@@ -222,6 +227,7 @@ func TestFrozenCoordinatorHoldsALabelOnlyBriefly(t *testing.T) {
 }
 
 func TestRunThatLostItsLeaseCannotBeStored(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	slow, rival := n.newPuppet(), n.newPuppet()
 	rival.call++
@@ -236,6 +242,7 @@ func TestRunThatLostItsLeaseCannotBeStored(t *testing.T) {
 }
 
 func TestForgedTranscriptsFromAPeerAreRefused(t *testing.T) {
+	t.Parallel()
 	for name, forge := range map[string]func(n *network, rec *dkg.Record){
 		"a signature short": func(_ *network, rec *dkg.Record) { rec.Endorsements = rec.Endorsements[:2] },
 		"another share":     func(_ *network, rec *dkg.Record) { rec.Transcript[len(rec.Transcript)-90] ^= 1 },
@@ -268,6 +275,7 @@ func TestForgedTranscriptsFromAPeerAreRefused(t *testing.T) {
 }
 
 func TestFewerThanThresholdCannotMisleadALookUp(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	keys := n.create("a", "b")
 	n.meddle = func(p *packet) bool {
@@ -301,6 +309,7 @@ func TestFewerThanThresholdCannotMisleadALookUp(t *testing.T) {
 }
 
 func TestPartiesVouchOnlyForTheirOwnKeys(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	keys, desk := n.create("a", "b"), n.coordinator(1).desk
 	n.meddle = func(p *packet) bool {

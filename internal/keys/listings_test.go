@@ -26,6 +26,7 @@ func (n *network) listIn(cell ident.Cell) ([]service.KeyInfo, error) {
 
 // The first cell returns a key, and loses its disks before the second hears that it is confirmed. Six parties start again after a revision.
 func TestARebuiltFirstCellLeavesNoReturnedKeyOutOfAListing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.addCell(1)
 	n.pass(time.Second)
@@ -59,6 +60,7 @@ func TestARebuiltFirstCellLeavesNoReturnedKeyOutOfAListing(t *testing.T) {
 
 // The second cell is dead, so the stranded key cannot be confirmed. No other cell can have shown it.
 func TestAKeyThatALaterCellStrandedItselfStopsNoListing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -84,6 +86,7 @@ func TestAKeyThatALaterCellStrandedItselfStopsNoListing(t *testing.T) {
 
 // One cell strands a key. The next stores another for that label, and its coordinator dies. The first then comes back.
 func TestALockBesideAStrandedKeyStopsNoListing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.create("base")
@@ -110,6 +113,7 @@ func TestALockBesideAStrandedKeyStopsNoListing(t *testing.T) {
 
 // Operators sign such revisions only offline. The parties cannot tell this from a loss of both cells' disks, with cell 2 behind.
 func TestARestoreMendsTwoLowerCellsThatWereListedBeforeEitherStarted(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)

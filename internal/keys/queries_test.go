@@ -29,6 +29,7 @@ func (n *network) listAll(r service.ListKeys) (keys []service.KeyInfo) {
 }
 
 func TestListFindAndGetWithThreeDown(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	desk := n.coordinator(1).desk
 	h := call(n, n.coordinator(1).create, service.CreateKeys{Group: "h", Labels: []string{"a"}}).value
@@ -64,6 +65,7 @@ func TestListFindAndGetWithThreeDown(t *testing.T) {
 }
 
 func TestClientSeesOnlyItsGroups(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	desk := n.coordinator(1).desk
 	hidden := call(n, n.coordinator(1).create, service.CreateKeys{Group: "f", Labels: []string{"a"}}).value
@@ -98,6 +100,7 @@ func TestClientSeesOnlyItsGroups(t *testing.T) {
 }
 
 func TestServiceAnswersOrGivesUpWithItsCaller(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	find := func() *desk.Desk { return n.coordinator(1).desk }
 	made, err := desk.NewService(func(f func()) { f(); n.pass(0) }, find).Create(t.Context(), wanting("a"), n.approve(wanting("a")))
@@ -123,6 +126,7 @@ func FuzzCursor(f *testing.F) {
 }
 
 func TestAPeerThatKeepsReconnectingDoesNotStopListings(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.create("a")
 	n.meddle = func(p *packet) bool { return p.from.peer.Party != 7 }
@@ -139,6 +143,7 @@ func TestAPeerThatKeepsReconnectingDoesNotStopListings(t *testing.T) {
 }
 
 func TestEachCallOfARunGetsVouchersForItsOwnKeys(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.create("old")
 	n.meddle = func(p *packet) bool {
@@ -161,6 +166,7 @@ func TestEachCallOfARunGetsVouchersForItsOwnKeys(t *testing.T) {
 }
 
 func TestOnlyAFewLargeQuestionsAreWithThePartiesAtOnce(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	large := service.VouchKeys{Keys: slices.Repeat(n.create(strings.Repeat("x", ident.MaxName)), 1000)}
 	sent := 0
@@ -183,6 +189,7 @@ func TestOnlyAFewLargeQuestionsAreWithThePartiesAtOnce(t *testing.T) {
 }
 
 func TestALabelThatIsInDoubtDoesNotHoldUpTheOthers(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("known")
 	n.newPuppet().all(wire.TypeDeal, wire.TypeCheck, wire.TypeStore) // so that no party is sure of its own
@@ -194,6 +201,7 @@ func TestALabelThatIsInDoubtDoesNotHoldUpTheOthers(t *testing.T) {
 }
 
 func TestASilentTwinHoldsUpNoLabelThatIsFound(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	keys := n.create("known")

@@ -33,6 +33,7 @@ func (n *network) untilCertain(x *node, keys []service.KeyInfo) {
 }
 
 func TestRestartNeedsNoPeerAndNoArithmetic(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	keys := n.create("a", "b")
 	old := n.party(1)
@@ -50,6 +51,7 @@ func TestRestartNeedsNoPeerAndNoArithmetic(t *testing.T) {
 }
 
 func TestWipedOrOldPartyRecoversFromOnePeer(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	keys := n.create("a")
 	old := n.party(1).disk.Snapshot()
@@ -78,6 +80,7 @@ func TestWipedOrOldPartyRecoversFromOnePeer(t *testing.T) {
 }
 
 func TestUsableNeedsThresholdAndCertainNeedsAll(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	for _, x := range n.parties() {
 		n.kill(x)
@@ -95,6 +98,7 @@ func TestUsableNeedsThresholdAndCertainNeedsAll(t *testing.T) {
 }
 
 func TestAnyDamagedFileIsMended(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := slices.Concat(n.create("a"), n.create("b", "c"))
 	good := n.party(1).disk.Snapshot()
@@ -124,6 +128,7 @@ func TestAnyDamagedFileIsMended(t *testing.T) {
 }
 
 func TestALabelIsFoundAgainFromAnyOneKindOfFile(t *testing.T) {
+	t.Parallel()
 	for _, spared := range []string{transcriptDir, "keys/shares"} {
 		n := newNetwork(t, 2, 3, 1)
 		keys := n.create("a")
@@ -146,6 +151,7 @@ func TestALabelIsFoundAgainFromAnyOneKindOfFile(t *testing.T) {
 }
 
 func TestDamageWhileRunningIsFoundInTime(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.create("a")
 	n.pass(time.Second)
@@ -156,6 +162,7 @@ func TestDamageWhileRunningIsFoundInTime(t *testing.T) {
 }
 
 func TestPartyWithAFullDiskStillHoldsAndServesKeys(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := slices.Concat(n.create("a"), n.create("b"))
 	full := memdisk.New(nil)
@@ -172,6 +179,7 @@ func TestPartyWithAFullDiskStillHoldsAndServesKeys(t *testing.T) {
 }
 
 func TestTranscriptThatNobodyCanReadDoesNotStopSigning(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.create("a")
 	kept := n.create("b")
@@ -186,6 +194,7 @@ func TestTranscriptThatNobodyCanReadDoesNotStopSigning(t *testing.T) {
 }
 
 func TestNewCellFillsAndNeverCallsAConfirmedKeyUnknown(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	n.addCell(1)
@@ -216,6 +225,7 @@ func TestNewCellFillsAndNeverCallsAConfirmedKeyUnknown(t *testing.T) {
 }
 
 func TestNewCellIsNotUsableWithoutItsKeys(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
@@ -235,6 +245,7 @@ func TestNewCellIsNotUsableWithoutItsKeys(t *testing.T) {
 }
 
 func TestOtherCellIsUncertainWhileItMayLag(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2) // which may lag, unlike the second
@@ -257,6 +268,7 @@ func TestOtherCellIsUncertainWhileItMayLag(t *testing.T) {
 }
 
 func TestEmptyCloneDoesNotVouchForItsTwin(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.create("a")
 	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
@@ -269,6 +281,7 @@ func TestEmptyCloneDoesNotVouchForItsTwin(t *testing.T) {
 }
 
 func TestRollbackOfEveryoneKeepsBothKeysOfALabel(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	backup := n.party(1).disk.Snapshot()

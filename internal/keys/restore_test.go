@@ -98,6 +98,7 @@ func forBothFormats(t *testing.T, test func(t *testing.T, old bool)) {
 }
 
 func TestARestoreDoesNotConfirmAStrandedKey(t *testing.T) {
+	t.Parallel()
 	forBothFormats(t, func(t *testing.T, old bool) {
 		n := newNetwork(t, 2, 3, 1)
 		n.addCell(1)
@@ -136,6 +137,7 @@ func withLaterVoidKey(n *network) (*network, []service.KeyInfo) {
 }
 
 func TestARestoreDoesNotConfirmAVoidKey(t *testing.T) {
+	t.Parallel()
 	forBothFormats(t, func(t *testing.T, old bool) {
 		n, keys := withLaterVoidKey(newNetwork(t, 2, 3, 1))
 		n.restoreOn(n.party(1), n.export(n.party(1), old), memdisk.New(nil))
@@ -146,6 +148,7 @@ func TestARestoreDoesNotConfirmAVoidKey(t *testing.T) {
 }
 
 func TestAVoidKeyStaysVoidWhenEveryDiskIsLost(t *testing.T) {
+	t.Parallel()
 	forBothFormats(t, func(t *testing.T, old bool) {
 		n, keys := withLaterVoidKey(newNetwork(t, 2, 3, 1))
 		dir := n.export(n.party(1), old)
@@ -164,6 +167,7 @@ func TestAVoidKeyStaysVoidWhenEveryDiskIsLost(t *testing.T) {
 }
 
 func TestABackupListsAVoidKeyWithoutItsLabel(t *testing.T) {
+	t.Parallel()
 	forBothFormats(t, func(t *testing.T, old bool) {
 		n, keys := withLaterVoidKey(newNetwork(t, 2, 3, 1))
 		o, dir := n.operator(n.party(1).peer), os.DirFS(n.export(n.party(1), old))
@@ -178,6 +182,7 @@ func TestABackupListsAVoidKeyWithoutItsLabel(t *testing.T) {
 }
 
 func TestARestoreThatIsCutShortAnywhereCanBeRepeated(t *testing.T) {
+	t.Parallel()
 	forBothFormats(t, func(t *testing.T, old bool) {
 		n := newNetwork(t, 2, 3, 1)
 		keys := slices.Concat(n.create("a"), n.create("b"))
@@ -205,6 +210,7 @@ func TestARestoreThatIsCutShortAnywhereCanBeRepeated(t *testing.T) {
 }
 
 func TestOneRestoredPartyServesWithTheSecondCellDown(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.addCell(1)
 	keys := n.create("a")
@@ -216,6 +222,7 @@ func TestOneRestoredPartyServesWithTheSecondCellDown(t *testing.T) {
 }
 
 func TestOneRestoredPartyOfAnyCellRefillsThemAll(t *testing.T) {
+	t.Parallel()
 	forBothFormats(t, func(t *testing.T, old bool) {
 		for cell := range ident.Cell(3) {
 			n := newNetwork(t, 2, 3, 1)
@@ -236,6 +243,7 @@ func TestOneRestoredPartyOfAnyCellRefillsThemAll(t *testing.T) {
 
 // The third cell need not copy a key before a client is told of it.
 func TestARestoreInAThirdCellDoesNotSpeakForLaterKeys(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -253,6 +261,7 @@ func TestARestoreInAThirdCellDoesNotSpeakForLaterKeys(t *testing.T) {
 }
 
 func TestABackupThatLacksAListedKeyIsNotWhole(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	stale := n.export(n.party(1), false)
@@ -269,6 +278,7 @@ func TestABackupThatLacksAListedKeyIsNotWhole(t *testing.T) {
 }
 
 func TestAThirdCellsExportRefillsTheOthers(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)

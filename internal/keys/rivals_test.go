@@ -18,6 +18,7 @@ var rivalSeeds = flag.Uint64("rival-seeds", 200, "how many races between two str
 
 // The first cell returns a key, and is lost before the second hears that it is confirmed.
 func TestACellThatTakesOverLeavesNoReturnedKeyOutOfAListing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.addCell(1)
 	n.pass(time.Second)
@@ -45,6 +46,7 @@ func TestACellThatTakesOverLeavesNoReturnedKeyOutOfAListing(t *testing.T) {
 // Two cells each strand a key for one label. They come back in any order, while party 1 tells each
 // peer what it likes about both, and the others are paused and restarted. Any one of those and the liars make a quorum.
 func TestALiarCannotSplitPartiesBetweenTwoStrandedKeys(t *testing.T) {
+	t.Parallel()
 	for seed := range *rivalSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -132,6 +134,7 @@ func (n *network) raceRivals(down []*node) {
 
 // Two cells strand a key each. The first is listed again, and is lost as it gives the label its key.
 func TestALabelOutlastsTheCellThatSettledIt(t *testing.T) {
+	t.Parallel()
 	for _, lost := range []string{"word of the key", "the second cell's power"} {
 		t.Run(lost, func(t *testing.T) {
 			n := newNetwork(t, 2, 3, 1)
@@ -200,6 +203,7 @@ func (n *network) showSettledKey() (_ service.KeyInfo, chooser, backer []*node, 
 
 // The cell that chose the key never comes back, and the one that backed it misses some revisions.
 func TestALabelOutlastsRevisionsThatItsBackerMisses(t *testing.T) {
+	t.Parallel()
 	for missed := range 3 {
 		n := newNetwork(t, 2, 3, 1)
 		given, _, backer, rival := n.showSettledKey()
@@ -216,6 +220,7 @@ func TestALabelOutlastsRevisionsThatItsBackerMisses(t *testing.T) {
 }
 
 func TestALabelOutlastsTwoRevisionsThatItsChooserMisses(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	given, chooser, _, rival := n.showSettledKey()
 	n.settle(0)

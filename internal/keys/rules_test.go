@@ -8,6 +8,7 @@ import (
 )
 
 func TestAPartySignsOnlyATranscriptThatItHasSynced(t *testing.T) {
+	t.Parallel()
 	n, signed := newNetwork(t, 2, 3, 1), 0
 	n.meddle = func(p *packet) bool {
 		if m, ok := p.m.(*wire.RunReply); ok && m.Step == wire.TypeStore && m.Endorsement != (dkg.Endorsement{}) {

@@ -59,6 +59,7 @@ func (n *network) takes(p ident.Party, ticket, spares wire.Ticket, first int, la
 }
 
 func TestASpareKeyGoesToOneLabelOnly(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.makeSpares(1)
 	if !n.takes(1, 10, 1, 4, "a", "b") || !n.takes(1, 11, 1, 3, "c") || !n.takes(1, 12, 1, wire.SpareKeys-1, "d") {
@@ -81,6 +82,7 @@ func TestASpareKeyGoesToOneLabelOnly(t *testing.T) {
 // If party 1 checked U and then T, and party 2 T and then U, each could store its last, and the label
 // would be stuck for ever.
 func TestKeysDealtBeforeARunWasCheckedCannotReplaceIt(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.makeSpares(1)
 	if !n.takes(1, 10, 1, 0, "a") || !n.takes(2, 11, 1, 1, "a") {
@@ -94,6 +96,7 @@ func TestKeysDealtBeforeARunWasCheckedCannotReplaceIt(t *testing.T) {
 }
 
 func TestSparesAreBoundedAndExpire(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	spares := func() int { _, sets := n.party(1).maker.Open(); return sets }
 	for ticket := range wire.Ticket(wire.SpareQuota + 2) {
@@ -187,6 +190,7 @@ func TestRivalCrowdsUnderLossAndCrashes(t *testing.T) {
 }
 
 func TestPeersHearOfACrowdsRunsTogether(t *testing.T) {
+	t.Parallel()
 	n, catalogs, told := newNetwork(t, 2, 3, 1), 0, 0
 	n.ask(1, n.dealFor(1, 1, "stuck")) // so that party 1 always has a run under way
 	x := n.party(1)
@@ -205,6 +209,7 @@ func TestPeersHearOfACrowdsRunsTogether(t *testing.T) {
 }
 
 func TestACrowdsKeysAreConfirmedOnlyOnceTheNextCellHasThem(t *testing.T) {
+	t.Parallel()
 	n, taken := newNetwork(t, 2, 3, 1), 0
 	n.addCell(1)
 	n.pass(0)

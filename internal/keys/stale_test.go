@@ -40,6 +40,7 @@ func removedBehindACut(t *testing.T) (*network, service.KeyInfo) {
 }
 
 func TestACellThatIsCutOffFromItsRemovalCallsNoKeyUnknown(t *testing.T) {
+	t.Parallel()
 	n, key := removedBehindACut(t)
 	for _, x := range []*node{n.coordinator(1), n.startDesk(2, 4)} {
 		find, get := call(n, x.desk.Find, service.FindKey{Group: "g", Label: "b"}), call(n, x.desk.Get, service.GetKey{ID: key.ID})
@@ -55,6 +56,7 @@ func TestACellThatIsCutOffFromItsRemovalCallsNoKeyUnknown(t *testing.T) {
 }
 
 func TestACellThatIsCutOffFromItsRemovalListsEveryKey(t *testing.T) {
+	t.Parallel()
 	n, key := removedBehindACut(t)
 	var fault error
 	if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); o.refusal == nil && !slices.Contains(o.value.Keys, key) {
@@ -109,6 +111,7 @@ func (n *network) denials(x *node, key service.KeyInfo) (count int) {
 }
 
 func TestACoordinatorThatSawARollbackHidesNoKey(t *testing.T) {
+	t.Parallel()
 	n, old, late, keeper := rollBackTwo(t)
 	x := n.coordinator(2) // which took no part in making it
 	if denials := n.denials(x, late); denials > 0 {
@@ -125,6 +128,7 @@ func TestACoordinatorThatSawARollbackHidesNoKey(t *testing.T) {
 }
 
 func TestACoordinatorSeesTheRollbackOfAPartyThatItNeverHeard(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.create("old")
 	n.pass(time.Second)
@@ -156,6 +160,7 @@ func TestACoordinatorSeesTheRollbackOfAPartyThatItNeverHeard(t *testing.T) {
 }
 
 func TestACoordinatorStopsWaitingForAKeyThatEveryPartyHasLost(t *testing.T) {
+	t.Parallel()
 	n, _, late, _ := rollBackTwo(t)
 	n.startParty(0, 3, memdisk.New(nil))
 	n.beat()
@@ -166,6 +171,7 @@ func TestACoordinatorStopsWaitingForAKeyThatEveryPartyHasLost(t *testing.T) {
 }
 
 func TestACoordinatorThatStartsAfterARollbackHidesNoKey(t *testing.T) {
+	t.Parallel()
 	n, _, late, _ := rollBackTwo(t)
 	x := n.restart(n.coordinator(1))
 	var fault error
@@ -176,6 +182,7 @@ func TestACoordinatorThatStartsAfterARollbackHidesNoKey(t *testing.T) {
 }
 
 func TestAnUnknownKeyNeedsOnlyTPartiesOfEachCell(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.addCell(1)
 	n.create("a")
@@ -189,6 +196,7 @@ func TestAnUnknownKeyNeedsOnlyTPartiesOfEachCell(t *testing.T) {
 }
 
 func TestALiarCannotGiveALabelToAVoidKey(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		n, keys := withLaterVoidKey(newNetwork(t, 3, 5, seed))
 		n.meddle = func(p *packet) bool {
@@ -231,6 +239,7 @@ func TestALiarCannotGiveALabelToAVoidKey(t *testing.T) {
 
 // Each honest party is away while the other is told that one of the two keys is confirmed.
 func TestALiarCannotHaveTwoStrandedKeysConfirmedInTurn(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)

@@ -14,6 +14,7 @@ import (
 
 // The second cell is never shown the successor here, and has only its twins' word.
 func TestAnEpochWithASuccessorCallsNoKeyUnknown(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.pass(5 * time.Second)
@@ -48,6 +49,7 @@ func TestAnEpochWithASuccessorCallsNoKeyUnknown(t *testing.T) {
 }
 
 func TestTheSecondCellShowsNoKeyThatWasCertifiedLate(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.pass(5 * time.Second)
@@ -65,6 +67,7 @@ func TestTheSecondCellShowsNoKeyThatWasCertifiedLate(t *testing.T) {
 }
 
 func TestNothingIsHandedToASuccessorThatUndoesARemoval(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2, 3))

@@ -124,6 +124,7 @@ func (n *network) someKeys() []service.KeyInfo {
 }
 
 func TestFourOldPartiesHandEveryKeyToAnotherShape(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	keys := n.someKeys()
 	for _, p := range []ident.Party{1, 4, 7} {
@@ -142,6 +143,7 @@ func TestFourOldPartiesHandEveryKeyToAnotherShape(t *testing.T) {
 }
 
 func TestAnEpochWithNoKeysCanBeSucceeded(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
 	n.handOver(next)
@@ -150,6 +152,7 @@ func TestAnEpochWithNoKeysCanBeSucceeded(t *testing.T) {
 }
 
 func TestSharesOfTwoEpochsDoNotCombine(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	key := n.create("a")[0].ID
 	next := n.succeed(n.Cluster, 4, 7, partySet(1, 2, 3, 4))
@@ -184,6 +187,7 @@ func TestSharesOfTwoEpochsDoNotCombine(t *testing.T) {
 
 // A host has its party's disk, but no admin key.
 func TestOnlyASignedSuccessorIsDealtTo(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.create("a")
 	courier := n.coordinator(2)
@@ -230,6 +234,7 @@ func TestOnlyASignedSuccessorIsDealtTo(t *testing.T) {
 }
 
 func TestNoKeyIsMadeDuringAHandover(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
@@ -261,6 +266,7 @@ func TestNoKeyIsMadeDuringAHandover(t *testing.T) {
 
 // A dishonest courier would have the successor give an old label a second key.
 func TestAHandoverEndsOnlyWithEveryKey(t *testing.T) {
+	t.Parallel()
 	for _, forge := range []bool{false, true} {
 		n := newNetwork(t, 2, 3, 1)
 		n.create("a")
@@ -291,6 +297,7 @@ func TestAHandoverEndsOnlyWithEveryKey(t *testing.T) {
 }
 
 func TestRepeatedRunsLeaveEveryoneOnTheLowestSharing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a", "b")
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2, 3))
@@ -333,6 +340,7 @@ func TestRepeatedRunsLeaveEveryoneOnTheLowestSharing(t *testing.T) {
 
 // Power is cut after each event of a handover in turn.
 func TestAHandoverSurvivesACrashAtEveryStep(t *testing.T) {
+	t.Parallel()
 	for name, hit := range map[string]func(*node) bool{
 		"courier":   func(x *node) bool { return x.courier != nil },
 		"old party": func(x *node) bool { return x.peer.Cell == 0 && x.peer.Party == 2 },
@@ -427,6 +435,7 @@ func (n *network) markIfUnfounded(next *fixture.Cluster) {
 // Two couriers serve each of two rival successors, while hosts crash, roll back,
 // wipe and fork parties, the network loses and repeats, and old parties lie for good.
 func TestHandoversUnderEveryFault(t *testing.T) {
+	t.Parallel()
 	for seed := range *handoverSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -504,6 +513,7 @@ func TestHandoversUnderEveryFault(t *testing.T) {
 }
 
 func TestAFrozenOldPartyHardlyDelaysAHandover(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	keys := n.create("a")
 	next := n.succeed(n.Cluster, 4, 7, n.Manifest.Cluster().Everyone())
@@ -516,6 +526,7 @@ func TestAFrozenOldPartyHardlyDelaysAHandover(t *testing.T) {
 }
 
 func TestKeysThatAreHeldAreNotInheritedAgain(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
@@ -539,6 +550,7 @@ func TestKeysThatAreHeldAreNotInheritedAgain(t *testing.T) {
 
 // It may have been certified as the handover began, or come back from a backup.
 func TestAKeyThatTurnsUpLateIsHandedOverToo(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.someKeys()
 	whole := n.party(3).disk.Snapshot()

@@ -21,6 +21,7 @@ func (n *network) amend(e *fixture.Cluster, edit func(*policy.Rules), parties ..
 }
 
 func TestAHandoverDoesNotEndWhileTheSuccessorLacksARevocation(t *testing.T) {
+	t.Parallel()
 	for _, vetted := range []bool{false, true} { // whether the revocation comes after the new policies have passed
 		n := newNetwork(t, 2, 3, 1)
 		n.relayed = true

@@ -23,6 +23,7 @@ func (n *network) revive(nodes []*node) {
 }
 
 func TestEmptyDisksAreNoNewCluster(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	n.pass(time.Second)
@@ -45,6 +46,7 @@ func TestEmptyDisksAreNoNewCluster(t *testing.T) {
 }
 
 func TestAnEmptyCellIsNotWholeOnceTheOtherIsRemoved(t *testing.T) {
+	t.Parallel()
 	for _, assembled := range []bool{false, true} {
 		for empty := range ident.Cell(2) {
 			n := newNetwork(t, 2, 3, 1)
@@ -73,6 +75,7 @@ func TestAnEmptyCellIsNotWholeOnceTheOtherIsRemoved(t *testing.T) {
 
 // Only two of the second cell's three have the key, and the third is the first to be back.
 func TestOneTwinDoesNotRefillTheFirstCell(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.pass(time.Second)
@@ -90,6 +93,7 @@ func TestOneTwinDoesNotRefillTheFirstCell(t *testing.T) {
 }
 
 func TestARemovedCellDoesNotRefillTheFirstWhileTheSecondIsAway(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -109,6 +113,7 @@ func TestARemovedCellDoesNotRefillTheFirstWhileTheSecondIsAway(t *testing.T) {
 }
 
 func TestAPartyThatHasLostConfirmedKeysIsNotWhole(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	dir, parties := n.export(n.party(1), false), n.parties()
@@ -124,6 +129,7 @@ func TestAPartyThatHasLostConfirmedKeysIsNotWhole(t *testing.T) {
 
 // Its peers' word confirmed the key before its certificate was on this disk. The power then failed, and the peers lost their disks.
 func TestAPartyThatHasOnlyALockOnAConfirmedKeyRefillsItsCell(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	n.storedOnly("b")
@@ -148,6 +154,7 @@ func TestAPartyThatHasOnlyALockOnAConfirmedKeyRefillsItsCell(t *testing.T) {
 }
 
 func TestAWipedSuccessorMakesNoKeyAfterASecondHandover(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
@@ -166,6 +173,7 @@ func TestAWipedSuccessorMakesNoKeyAfterASecondHandover(t *testing.T) {
 }
 
 func TestAKeyThatEnoughPeersConfirmNeedsNoTwin(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.addCell(1)
 	n.pass(time.Second)
@@ -177,6 +185,7 @@ func TestAKeyThatEnoughPeersConfirmNeedsNoTwin(t *testing.T) {
 }
 
 func TestAStrandedKeyStopsNoListingAfterRestarts(t *testing.T) {
+	t.Parallel()
 	for _, removed := range []bool{false, true} {
 		n := newNetwork(t, 2, 3, 1)
 		n.addCell(1)
@@ -198,6 +207,7 @@ func TestAStrandedKeyStopsNoListingAfterRestarts(t *testing.T) {
 }
 
 func TestNoKeyIsShownBeforeItsStandingIsOnDisk(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.pass(time.Second)
@@ -218,6 +228,7 @@ func TestNoKeyIsShownBeforeItsStandingIsOnDisk(t *testing.T) {
 }
 
 func TestAKeyWhoseStandingWasLostIsLeftOutOfNoListing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.create("a")
@@ -233,6 +244,7 @@ func TestAKeyWhoseStandingWasLostIsLeftOutOfNoListing(t *testing.T) {
 }
 
 func TestOneRestoredPartyRefillsTwoCellsThatWereAddedLater(t *testing.T) {
+	t.Parallel()
 	forBothFormats(t, func(t *testing.T, old bool) {
 		for _, restored := range []ident.Cell{1, 2, 3} {
 			n := newNetwork(t, 3, 5, 1)
@@ -257,6 +269,7 @@ func TestOneRestoredPartyRefillsTwoCellsThatWereAddedLater(t *testing.T) {
 }
 
 func TestARestoreNeedsNoTwinButTheRestoredPartys(t *testing.T) {
+	t.Parallel()
 	for _, restored := range []ident.Cell{1, 2} {
 		n := newNetwork(t, 4, 7, 1)
 		n.addCell(1)
@@ -274,6 +287,7 @@ func TestARestoreNeedsNoTwinButTheRestoredPartys(t *testing.T) {
 }
 
 func TestAPeersRestoreIsNoWordForACellWhoseTwinsAreAway(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -290,6 +304,7 @@ func TestAPeersRestoreIsNoWordForACellWhoseTwinsAreAway(t *testing.T) {
 }
 
 func TestARemovedCellPassesNoEmptyCellForWhole(t *testing.T) {
+	t.Parallel()
 	for left := range ident.Cell(2) {
 		n := newNetwork(t, 2, 3, 1)
 		n.addCell(1)
@@ -309,6 +324,7 @@ func TestARemovedCellPassesNoEmptyCellForWhole(t *testing.T) {
 }
 
 func TestACellThatIsLeftAloneInMidCopyFinishesIt(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
@@ -329,6 +345,7 @@ func (n *network) refresh(x *node) (inStep bool) {
 }
 
 func TestAPartyThatWasJustCutOffIsNotInStepForABackup(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -351,6 +368,7 @@ func TestAPartyThatWasJustCutOffIsNotInStepForABackup(t *testing.T) {
 }
 
 func TestAHandoverWaitsForEveryNewPartysMark(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
