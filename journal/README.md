@@ -193,7 +193,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [Repeats of large requests can crowd the link to a signature's only holder](bug-sole-copy-repeats-crowd-a-link.md)
 - [Two revisions that each list a lower cell can stop all making and listing of keys](bug-two-lower-cells-in-two-revisions.md)
-- [A key that does not exist gets `retry` unless the same four parties are up in both of the lowest cells](bug-unknown-key-needs-same-twins.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
 - [Parties that withhold receipts or shares make calls late](bug-withholding-parties-make-calls-late.md)
 
@@ -468,6 +467,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a succession, the TypeScript worker could not finish a job that was begun before it](bug-typescript-worker-stuck-after-succession.md)
 - [`--unfinished` was accepted after the handover had ended](bug-unfinished-accepted-after-handover.md)
 - [`--unfinished` could pass over an epoch that had made keys, or went on to](bug-unfinished-evidence-goes-stale.md)
+- [A key that does not exist got `retry` unless the same four parties were up in both of the lowest cells](bug-unknown-key-needs-same-twins.md)
 - [A file with 30,000 unknown keys took 18 s or more to refuse](bug-unknown-keys-slow-to-refuse.md)
 - [One unknown label made a gateway refuse sound requests by label](bug-unknown-label-refuses-good-rows.md)
 - [One client's made-up stamps could shut out IDs of other coordinators' stamps](bug-unknown-stamps-fill-the-book.md)

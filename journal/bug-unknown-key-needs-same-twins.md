@@ -1,13 +1,24 @@
-# A key that does not exist gets `retry` unless the same four parties are up in both of the lowest cells
+# A key that does not exist got `retry` unless the same four parties were up in both of the lowest cells
 
 **Found by** a model that checked changed tests, in the test network.
 
-**How it shows.** Three parties of the first cell are down, and the twin of a fourth in the second. A key that does not exist gets `retry`. Keys that exist are found and listed, and sign.
+**How it showed.** Three parties of the first cell are down, and the twin of a fourth in the second. A key that does not exist got `retry`. We had believed that listings went on, but through the second cell they got `retry` too.
 
-**Cause.** A party [calls a key unknown only while its twin in the second cell says that it makes none](bug-cut-off-cell-calls-key-unknown.md), and it has no link to any other party of that cell. Here only three operators have both.
+**Two causes.** A party of the first cell [calls a key unknown only while its twin in the second says that it makes none](bug-cut-off-cell-calls-key-unknown.md). A party of any other cell needs the word of its twin in the first. Neither has a link to another party of those cells, and here only three operators have both.
 
-**Why it is open.** A party could take its peers' word for their twins. But those three may be the three that lie, and could then hide a key that the second cell has made, so that would swap a `retry` for a wrong answer. The second cell's other parties could settle it, and only the coordinator reaches them. It would have to ask them before each such answer, to lookups and to requests to sign, and its machines for the two cells share nothing. That was not built.
+| Option | Verdict |
+|---|---|
+| A party takes its peers' word for their twins | Those three may be the three that lie, which swaps a `retry` for a wrong answer |
+| Link all parties of the two cells | Argued: 49 links for 7, and catching up takes every party of another cell for its own operator's |
+| Move the check from the parties to the coordinator's heartbeats | Argued: it cures only the first cause, and takes a check on a final answer out of the seeded tests |
+| The coordinator asks both cells, after a `retry` | Chosen |
 
-**Test**, expected to fail: `TestAnUnknownKeyNeedsOnlyTPartiesOfEachCell` in `internal/keys`.
+**Fix.** When a question about keys gets `retry`, and both cells can sign, the coordinator asks the second whether the first still makes keys. Of four who say so one is honest, and a key would have needed it, so the second has made none. The coordinator then asks the first cell, and names that backer, which stands in for each party's twin. Both answers are newer than the call. All this must end within a second of the call's start, or the first refusal stands.
 
-State: open
+A party believes the coordinator for that one answer, and remembers nothing. A refusal is not signed, so a coordinator that lies could have made it up anyway.
+
+A request to sign carries no approval for a lookup. So while parties are unsure of its key, the coordinator asks in the background whether that ID exists, four at a time at most, and keeps a no for ten seconds, as a party does. It could already learn that by asking for verification shares.
+
+**Tests.** `TestAnUnknownKeyNeedsOnlyTPartiesOfEachCell` and `TestASecondCellThatHasTakenOverBacksNoOther` in `internal/keys`, and `TestAnUnknownKeyIsRefusedWithDifferentPartiesDownInEachCell` in `test/e2e`.
+
+State: fixed

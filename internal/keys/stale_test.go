@@ -178,19 +178,6 @@ func TestACoordinatorThatStartsAfterARollbackHidesNoKey(t *testing.T) {
 	known.Bug(t, "rolled-back-quorum-calls-key-unknown", fault)
 }
 
-func TestAnUnknownKeyNeedsOnlyTPartiesOfEachCell(t *testing.T) {
-	n := newNetwork(t, 4, 7, 1)
-	n.addCell(1)
-	n.create("a")
-	n.killAll(slices.Concat(n.cell(0)[4:], n.cell(1)[:1]))
-	n.pass(time.Second)
-	var fault error
-	if o := call(n, n.coordinator(1).desk.Get, service.GetKey{}); o.code() != service.UnknownKey {
-		fault = o.refusal
-	}
-	known.Bug(t, "unknown-key-needs-same-twins", fault)
-}
-
 func TestALiarCannotGiveALabelToAVoidKey(t *testing.T) {
 	for seed := range uint64(10) {
 		n, keys := withLaterVoidKey(newNetwork(t, 3, 5, seed))

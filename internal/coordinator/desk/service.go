@@ -3,6 +3,7 @@ package desk
 import (
 	"context"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -11,6 +12,10 @@ type Service interface {
 	service.Keys
 	// Recall is [Desk.Recall].
 	Recall(context.Context, service.CreateKeys, service.Approval) (service.Created, error)
+	// Backs is [Desk.Backs].
+	Backs(ctx context.Context, maker ident.Cell) bool
+	// NoKey is [Desk.NoKey].
+	NoKey(context.Context, ident.Key, service.Approval) bool
 }
 
 // NewService returns a desk's service. step must run a function as a
@@ -49,6 +54,16 @@ func (b blocking) Get(ctx context.Context, r service.GetKey, a service.Approval)
 
 func (b blocking) Vouch(ctx context.Context, r service.VouchKeys, a service.Approval) ([]service.Voucher, error) {
 	return wait(ctx, b, (*Desk).Vouch, r, a)
+}
+
+func (b blocking) Backs(ctx context.Context, maker ident.Cell) bool {
+	backs, _ := wait(ctx, b, (*Desk).Backs, maker, service.Approval{Unproven: true})
+	return backs
+}
+
+func (b blocking) NoKey(ctx context.Context, key ident.Key, a service.Approval) bool {
+	absent, _ := wait(ctx, b, (*Desk).NoKey, key, a)
+	return absent
 }
 
 // wait leaves the desk to finish a call whose caller has gone, so that no run is

@@ -55,6 +55,7 @@ type view struct {
 	stamps   []*cell // those that may give stamps, best first
 	usual    []*cell // those that are settled, as they rank without a detour
 	maker    *cell   // of keys
+	second   *cell   // that would take over from it, or nil
 }
 
 func (v *view) find(number ident.Cell) *cell {
@@ -111,7 +112,7 @@ func (r *Router) startCell(number ident.Cell, standby bool) *cell {
 	rand.Read(self.Incarnation[:])
 	c := &cell{Station: r.cfg.Open(self, r.manifest), number: number, standby: standby}
 	c.Step(func() {
-		c.machine = coordinator.New(c.Station, coordinator.Config{Manifest: r.manifest, Self: self, Standby: standby})
+		c.machine = coordinator.New(c.Station, coordinator.Config{Manifest: r.manifest, Self: self, Standby: standby, Absent: r.absent})
 	})
 	c.keys = desk.NewService(c.Step, c.machine.Desk)
 	c.Start(c.machine)
@@ -144,6 +145,9 @@ func (r *Router) publish(all []*cell, now time.Time) {
 	v := &view{manifest: r.manifest, cluster: r.manifest.Cluster(), all: all}
 	v.maker = v.find(r.manifest.Cells[0].Number)
 	listed, home := r.manifest.Cells, r.home()
+	if len(listed) > 1 {
+		v.second = v.find(listed[1].Number)
+	}
 	others := slices.Concat(listed[home+1:], listed[:home])
 	v.stamps = append(v.stamps, v.find(listed[home].Number))
 	for i := range others {

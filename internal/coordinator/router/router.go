@@ -57,6 +57,7 @@ type Router struct {
 
 	view     atomic.Pointer[view]
 	stopping atomic.Bool
+	absences absences
 
 	mu       sync.Mutex // held to make a new view
 	manifest *manifest.Manifest
@@ -67,6 +68,8 @@ type Router struct {
 // New returns a router with no cell.
 func New(cfg Config) *Router {
 	r := &Router{cfg: cfg, started: time.Now()}
+	r.absences.until = map[ident.Key]time.Time{}
+	r.absences.checking = map[ident.Key]bool{}
 	r.view.Store(&view{})
 	return r
 }
@@ -192,11 +195,6 @@ func (r *Router) Keys() service.Keys { return cellKeys{r} }
 
 type cellKeys struct{ *Router }
 
-func (k cellKeys) reader() service.Keys {
-	v := k.view.Load()
-	return cmp.Or(v.serving(), v.stamps[0]).keys
-}
-
 // Create implements service.Keys. Only one cell makes keys, or a label could get two.
 // When it cannot, another can still tell of those that were made before.
 func (k cellKeys) Create(ctx context.Context, r service.CreateKeys, a service.Approval) (service.Created, error) {
@@ -218,25 +216,25 @@ func isRetry(err error) bool {
 
 // List implements service.Keys.
 func (k cellKeys) List(ctx context.Context, r service.ListKeys, a service.Approval) (service.KeyPage, error) {
-	return k.reader().List(ctx, r, a)
+	return read(ctx, k.view.Load(), service.Keys.List, r, a, nil)
 }
 
 // Find implements service.Keys.
 func (k cellKeys) Find(ctx context.Context, r service.FindKey, a service.Approval) (service.KeyInfo, error) {
-	return k.reader().Find(ctx, r, a)
+	return read(ctx, k.view.Load(), service.Keys.Find, r, a, nil)
 }
 
 // FindAll implements service.Keys.
 func (k cellKeys) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.Finding, error) {
-	return k.reader().FindAll(ctx, r, a)
+	return read(ctx, k.view.Load(), service.Keys.FindAll, r, a, anyRetry)
 }
 
 // Vouch implements service.Keys.
 func (k cellKeys) Vouch(ctx context.Context, r service.VouchKeys, a service.Approval) ([]service.Voucher, error) {
-	return k.reader().Vouch(ctx, r, a)
+	return read(ctx, k.view.Load(), service.Keys.Vouch, r, a, nil)
 }
 
 // Get implements service.Keys.
 func (k cellKeys) Get(ctx context.Context, r service.GetKey, a service.Approval) (service.KeyInfo, error) {
-	return k.reader().Get(ctx, r, a)
+	return read(ctx, k.view.Load(), service.Keys.Get, r, a, nil)
 }

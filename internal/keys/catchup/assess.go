@@ -22,12 +22,20 @@ func (c *Copier) unchallenged() bool {
 	return c.second(func(s *source) bool { return c.backs(s.state) })
 }
 
-// own is the party's assurance, as far as it may give that to others.
-func (c *Copier) own() wire.Assurance {
-	if !c.unchallenged() {
-		return min(c.assurance, wire.Listable)
-	}
-	return c.assurance
+// Assure passes done how sure the party can be that it holds, as confirmed, every key that was
+// confirmed before the call. It may do so before it returns. A timeout only ever lowers the answer.
+func (c *Copier) Assure(done func(wire.Assurance)) { c.AssureBacked(0, done) }
+
+// AssureBacked is Assure for one who has word from the second cell itself, that it makes no keys.
+func (c *Copier) AssureBacked(backer ident.Cell, done func(wire.Assurance)) {
+	c.assure(func(a wire.Assurance) {
+		cells := c.manifest.Cells
+		backed := len(cells) > 1 && cells[1].Number == backer
+		if c.Makes() && !backed && !c.unchallenged() {
+			a = min(a, wire.Listable)
+		}
+		done(a)
+	})
 }
 
 // InStep reports whether the party has on disk all that every linked party lists, and is linked

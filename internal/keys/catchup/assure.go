@@ -39,14 +39,13 @@ type asking struct {
 	absent  map[ident.Key]time.Duration // until when each key is known not to exist
 }
 
-// Assure passes done how sure the party can be that it holds, as confirmed, every key that was
-// confirmed before the call. It may do so before it returns. A timeout only ever lowers the answer.
-func (c *Copier) Assure(done func(wire.Assurance)) {
+// assure is [Copier.Assure], but takes it that the second cell has not begun to make keys.
+func (c *Copier) assure(done func(wire.Assurance)) {
 	switch {
 	case c.succeeded():
 		done(wire.Unassured)
 	case c.Makes() && (c.assurance == wire.Unassured || c.store.Unfinished() == 0 && !c.anyUnconfirmed(func(*store.Run) bool { return true })):
-		done(c.own())
+		done(c.assurance)
 	case len(c.waiters) >= maxWaiting || c.awaiting():
 		done(wire.Unassured)
 	default:
@@ -163,7 +162,7 @@ func (c *Copier) judge(r *round) (_ wire.Assurance, final bool) {
 	case !final:
 		return min(c.assurance, wire.Listable), false
 	}
-	return c.own(), true
+	return c.assurance, true
 }
 
 // mayBeKnown reports whether a client may know a run that is unconfirmed here. A cell that

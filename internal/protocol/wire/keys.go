@@ -78,6 +78,8 @@ const (
 	QueryMade                         // service.CreateKeys; the answer has a key for every label, or none
 	QueryNoCell                       // a cell's number, and no approval; KeyDone if neither the manifest nor a successor can have it
 	QueryFindAll                      // service.FindKeys
+	QueryBacks                        // a cell's number, and no approval; KeyDone if that cell makes keys, and the party's is the second
+	QueryNoKey                        // a key ID, and no approval; KeyDone if there is no such key
 )
 
 // KeyQuery asks a party about its keys.
@@ -87,6 +89,9 @@ type KeyQuery struct {
 	Client  ident.Client
 	Tag     ident.Tag
 	Request []byte
+	// Backer, unless it is zero, stands in for the word of the party's twin in that cell. A coordinator
+	// may lie, so it bears only on this one answer, which is then unsigned and goes to that coordinator.
+	Backer ident.Cell
 }
 
 // Type implements Message.
@@ -99,6 +104,7 @@ func (m *KeyQuery) Fields(c *codec.Codec) {
 	c.Fixed(m.Client[:])
 	c.Fixed(m.Tag[:])
 	c.Bytes(&m.Request, dkg.MaxTranscript)
+	codec.Uint(c, &m.Backer)
 }
 
 // KeyEntry describes a key.
