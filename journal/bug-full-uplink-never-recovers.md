@@ -17,6 +17,7 @@ were in time, but the uplink stayed full. Neither change was kept.
 
 **What to do.** Give a coordinator's uplink twice the room that its load needs. If it sticks, move the load to other coordinators and restart that one. We did not test either as a cure.
 
-**Test,** expected to fail: `TestLinksRecoverOnceAnUplinkWithAShortQueueIsWhole` in `internal/host/process`. It needs root, and runs seven links over real packets. It shows the part on UDP, and not the move to TCP.
+**Test,** expected to fail: `TestLinksRecoverOnceAnUplinkWithAShortQueueIsWhole` in `internal/host/datagram`. It first ran seven links over real packets, where a run that recovered proved nothing.
+In the links' model the same case always recovered, until its TLS connections were made to share the full queue. Now about 80% are in time at the end; one run on real packets had 53%. It has no pipes.
 
 State: open

@@ -19,6 +19,7 @@ func sealed(b *box, packet []byte) []byte {
 var testOffers = offers{{1}, {2}}
 
 func TestOnlyAnUntouchedDatagramOpens(t *testing.T) {
+	t.Parallel()
 	b, packet := newBox(&testOffers, Dialer), body(1, 100)
 	datagram := sealed(b, packet)
 	if got, ok := b.open(nil, datagram); !ok || !bytes.Equal(got, packet) || bytes.Contains(datagram, packet[:8]) {
@@ -45,6 +46,7 @@ func TestOnlyAnUntouchedDatagramOpens(t *testing.T) {
 }
 
 func TestClonesShareNoKeystream(t *testing.T) {
+	t.Parallel()
 	var streams [2][]byte
 	for clone := range streams {
 		p := packet{kind: kindShard, number: 7, shape: shape{data: 1}, bytes: append(make([]byte, 99), byte(clone))}
@@ -61,6 +63,7 @@ func TestClonesShareNoKeystream(t *testing.T) {
 }
 
 func TestEachNumberIsAdmittedOnce(t *testing.T) {
+	t.Parallel()
 	var s seen
 	random, admitted, newest := rand.New(rand.NewPCG(1, 1)), map[uint64]bool{}, uint64(2*replayWindow)
 	s.admit(newest)
@@ -78,6 +81,7 @@ func TestEachNumberIsAdmittedOnce(t *testing.T) {
 }
 
 func TestAReplayIsRefused(t *testing.T) {
+	t.Parallel()
 	a, b := newWorld(t, 1).connect(Urgent, road{delay: ms})
 	var recorded [][]byte
 	a.out.sink = func(datagrams []byte, size int) {
@@ -95,6 +99,7 @@ func TestAReplayIsRefused(t *testing.T) {
 
 // A peer that holds the keys still cannot aim a stream at an address where it does not hear.
 func TestAnUnprovenAddressGetsLittle(t *testing.T) {
+	t.Parallel()
 	a, b := newWorld(t, 1).connect(Urgent, road{delay: ms})
 	b.road.loss = 1
 	b.run(10 * ms)

@@ -12,6 +12,7 @@ import (
 // Two worlds with one seed hold two clones of a session. Each writes its own message,
 // and the host passes on the first's packets up to some point, and then the second's.
 func TestClonesPacketsMakeNoNewMessage(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ mtu, size int }{
 		"shards of a group": {1472, 5000}, "groups of a message": {60_000, 200_000}, "frames over TLS": {1, 200_000},
 	} {
@@ -66,6 +67,7 @@ func TestClonesPacketsMakeNoNewMessage(t *testing.T) {
 
 // Clones repeat TLS's nonces, which lets their host write records of its own.
 func TestAFrameOverTLSNeedsItsMark(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		from Side
 		flip byte

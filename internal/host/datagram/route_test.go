@@ -27,6 +27,7 @@ func overSeeds(t *testing.T, run func(t *testing.T, a, b *end)) {
 func lastHalf(delays []time.Duration) []time.Duration { return delays[len(delays)/2:] }
 
 func TestLossyUDPIsLeftForSoundTCP(t *testing.T) {
+	t.Parallel()
 	overSeeds(t, func(t *testing.T, a, b *end) {
 		a.road.loss, b.road.loss = 0.3, 0.3
 		converse(a, b, 10*time.Second)
@@ -42,6 +43,7 @@ func TestLossyUDPIsLeftForSoundTCP(t *testing.T) {
 }
 
 func TestTheMeterFollowsASuddenLoss(t *testing.T) {
+	t.Parallel()
 	var m lossMeter
 	now := time.Duration(0)
 	run := func(length time.Duration, lost int) {
@@ -59,6 +61,7 @@ func TestTheMeterFollowsASuddenLoss(t *testing.T) {
 }
 
 func TestJitterOnBothWaysHidesNoVerdict(t *testing.T) {
+	t.Parallel()
 	overSeeds(t, func(t *testing.T, a, b *end) {
 		a.every(130*ms, time.Minute, func() { b.freeze(time.Duration(60+a.rand.IntN(60)) * ms) }) // as when it is short of cores
 		a.road.loss, b.road.loss = 0.3, 0.3
@@ -74,6 +77,7 @@ func TestJitterOnBothWaysHidesNoVerdict(t *testing.T) {
 
 // Its delay and its backlog look like a path that it has filled itself.
 func TestAStarvedSenderLeavesLossyUDP(t *testing.T) {
+	t.Parallel()
 	overSeeds(t, func(t *testing.T, a, b *end) {
 		a.road.delay, a.road.jitter = a.road.delay+50*ms, 50*ms // as when every packet waits for a core
 		a.road.loss, b.road.loss = 0.3, 0.3
@@ -85,6 +89,7 @@ func TestAStarvedSenderLeavesLossyUDP(t *testing.T) {
 }
 
 func TestHeavyLossOfAllPacketsIsCoveredByParity(t *testing.T) {
+	t.Parallel()
 	overSeeds(t, func(t *testing.T, a, b *end) {
 		a.road.loss, b.road.loss, a.tlsLoss, b.tlsLoss = 0.15, 0.15, 0.15, 0.15
 		converse(a, b, 10*time.Second)
@@ -97,6 +102,7 @@ func TestHeavyLossOfAllPacketsIsCoveredByParity(t *testing.T) {
 
 // The fourth promise allows 100 ms of late calls in ten seconds.
 func TestASuddenHeavyLossMakesFewMessagesLate(t *testing.T) {
+	t.Parallel()
 	const delay, every = 35 * ms, 12500 * time.Microsecond
 	a, b := newWorld(t, 1).connect(Urgent, road{delay: delay})
 	a.run(time.Second)
@@ -136,11 +142,12 @@ func TestHeavyLossIsCoveredByParityOnMoreSeeds(t *testing.T) {
 			}
 		}
 	}
-	known.Rare(t, "lossy-udp-makes-calls-late", miss)
+	known.Bug(t, "lossy-udp-makes-calls-late", miss)
 }
 
 // A peer that takes no messages still answers probes on both ways.
 func TestAPeerThatCannotKeepUpCausesNoFallback(t *testing.T) {
+	t.Parallel()
 	a, b := newWorld(t, 1).connect(Urgent, road{delay: ms, mtu: 60_000})
 	a.run(time.Second)
 	b.full = true
@@ -158,6 +165,7 @@ func TestAPeerThatCannotKeepUpCausesNoFallback(t *testing.T) {
 }
 
 func TestRepeatedPausesCauseNoFallback(t *testing.T) {
+	t.Parallel()
 	overSeeds(t, func(t *testing.T, a, b *end) {
 		a.every(700*ms, 6*time.Second, func() { []*end{a, b}[a.rand.IntN(2)].freeze(time.Duration(200+a.rand.IntN(480)) * ms) })
 		a.every(10*ms, 7*time.Second, func() {
@@ -170,6 +178,7 @@ func TestRepeatedPausesCauseNoFallback(t *testing.T) {
 }
 
 func TestUnansweredPingsCallForAnotherPort(t *testing.T) {
+	t.Parallel()
 	a, b := newWorld(t, 1).connect(Urgent, road{delay: ms})
 	if converse(a, b, time.Second); a.Stale(a.now) {
 		t.Error("a sound path is stale")
@@ -181,6 +190,7 @@ func TestUnansweredPingsCallForAnotherPort(t *testing.T) {
 }
 
 func TestDelayIsZeroOnlyOnASoundPath(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		road        road
 		least, most time.Duration
@@ -204,6 +214,7 @@ func TestDelayIsZeroOnlyOnASoundPath(t *testing.T) {
 
 // Pipes reorder and may break, and then their packets are resent.
 func TestPipesComeAndGo(t *testing.T) {
+	t.Parallel()
 	overSeeds(t, func(t *testing.T, a, b *end) {
 		a.road.mtu, b.road.mtu = 0, 0
 		pipes, piped := &road{world: a.world, delay: a.road.delay, jitter: 30 * ms, loss: 0.05, mtu: MaxRun}, false
@@ -225,6 +236,7 @@ func TestPipesComeAndGo(t *testing.T) {
 }
 
 func TestAnAcknowledgementIsASignOfLifeOnlyWhileBothEndsUseOneWay(t *testing.T) {
+	t.Parallel()
 	overSeeds(t, func(t *testing.T, a, b *end) {
 		answers := func() bool {
 			b.TakeAnswered()

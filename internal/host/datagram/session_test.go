@@ -6,6 +6,7 @@ import (
 )
 
 func TestMessagesArriveOnTime(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		road     road
 		p99      time.Duration
@@ -40,6 +41,7 @@ func TestMessagesArriveOnTime(t *testing.T) {
 }
 
 func TestAnIdleLinkNeedsNoSlowStart(t *testing.T) {
+	t.Parallel()
 	a, b := newWorld(t, 2).connect(Urgent, road{delay: 35 * ms, loss: 0.01})
 	a.every(50*ms, time.Minute, func() { a.send(60); b.send(60) })
 	a.run(time.Minute)
@@ -51,6 +53,7 @@ func TestAnIdleLinkNeedsNoSlowStart(t *testing.T) {
 }
 
 func TestALostLastMessageIsResent(t *testing.T) {
+	t.Parallel()
 	a, b := newWorld(t, 3).connect(Bulk, road{delay: 35 * ms})
 	a.run(2 * time.Second)
 	a.road.dropping = 3 // with its parity
@@ -62,6 +65,7 @@ func TestALostLastMessageIsResent(t *testing.T) {
 }
 
 func TestWithoutDatagramsFramesStayOnTLS(t *testing.T) {
+	t.Parallel()
 	for name, block := range map[string]func(a, b *end){
 		"none pass":       func(a, b *end) { a.road.mtu, b.road.mtu = 0, 0 },
 		"none return":     func(_, b *end) { b.road.mtu = 0 },
@@ -81,6 +85,7 @@ func TestWithoutDatagramsFramesStayOnTLS(t *testing.T) {
 }
 
 func TestDatagramsStopAndComeBack(t *testing.T) {
+	t.Parallel()
 	for name, block := range map[string]func(a, b *end){
 		"both ways": func(a, b *end) { a.road.mtu, b.road.mtu = 0, 0 },
 		"outwards":  func(a, _ *end) { a.road.mtu = 0 },
@@ -105,6 +110,7 @@ func TestDatagramsStopAndComeBack(t *testing.T) {
 
 // The pause leaves long round trips in mind, and a link that is silent for 1.25 s may be given up.
 func TestDatagramsThatStopAfterAPauseAreLeftInTime(t *testing.T) {
+	t.Parallel()
 	a, b := newWorld(t, 5).connect(Urgent, road{delay: 10 * ms})
 	a.after(time.Second, func() { b.freeze(time.Second) })
 	a.after(2*time.Second+15*ms, func() { a.road.mtu, b.road.mtu = 0, 0 })
@@ -120,6 +126,7 @@ func TestDatagramsThatStopAfterAPauseAreLeftInTime(t *testing.T) {
 }
 
 func TestAShrunkenMTUIsFound(t *testing.T) {
+	t.Parallel()
 	a, b := newWorld(t, 6).connect(Urgent, road{delay: 35 * ms, mtu: 8972})
 	a.after(2*time.Second, func() { a.road.mtu = 1252 })
 	converse(a, b, 5*time.Second)
@@ -129,6 +136,7 @@ func TestAShrunkenMTUIsFound(t *testing.T) {
 }
 
 func TestAPausedPeerCausesNoFallback(t *testing.T) {
+	t.Parallel()
 	a, b := newWorld(t, 7).connect(Urgent, road{delay: 35 * ms, loss: 0.01})
 	a.run(time.Second)
 	a.after(time.Second, func() { b.freeze(time.Second) })
@@ -140,6 +148,7 @@ func TestAPausedPeerCausesNoFallback(t *testing.T) {
 
 // Whatever the path does, converse sees each message once and in order.
 func TestAnyWeather(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		w := newWorld(t, seed)
 		a, b := w.connect([]Class{Urgent, Bulk}[seed%2], road{delay: time.Duration(1+w.rand.IntN(100)) * ms})
@@ -156,6 +165,7 @@ func TestAnyWeather(t *testing.T) {
 }
 
 func TestANewLinkPutsNothingOnColdTLS(t *testing.T) {
+	t.Parallel()
 	a, b := newWorld(t, 8).connect(Urgent, road{delay: 35 * ms})
 	a.send(200_000)
 	b.send(200_000)

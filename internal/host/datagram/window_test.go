@@ -58,6 +58,7 @@ func (c *cubic) grow() {
 const capped = 2_500_000 // bytes a second
 
 func TestAFullPathIsNotFlooded(t *testing.T) {
+	t.Parallel()
 	for _, buffer := range []int{15_000, 175_000, 5_000_000} {
 		for name, class := range map[string]Class{"urgent": Urgent, "bulk": Bulk} {
 			t.Run(fmt.Sprint(name, buffer), func(t *testing.T) {
@@ -78,6 +79,7 @@ func TestAFullPathIsNotFlooded(t *testing.T) {
 }
 
 func TestNeitherTCPNorDatagramsStarve(t *testing.T) {
+	t.Parallel()
 	// A buffer of ten packets shows next to no queue, so its loss is hard to tell from chance.
 	for buffer, least := range map[int]float64{15_000: 0.1, 45_000: 0.15, 175_000: 0.15, 1_000_000: 0.15} {
 		for name, class := range map[string]Class{"urgent": Urgent, "bulk": Bulk} {
@@ -101,6 +103,7 @@ func TestNeitherTCPNorDatagramsStarve(t *testing.T) {
 }
 
 func TestRandomLossDoesNotSlowBulk(t *testing.T) {
+	t.Parallel()
 	a, b := newWorld(t, 1).connect(Bulk, road{delay: 35 * ms, loss: 0.01, rate: 4 * capped, buffer: 700_000})
 	a.run(time.Second)
 	a.flood(10 * time.Second)
@@ -111,6 +114,7 @@ func TestRandomLossDoesNotSlowBulk(t *testing.T) {
 }
 
 func TestTheWindowReopensOnceThePathClears(t *testing.T) {
+	t.Parallel()
 	a, b := newWorld(t, 1).connect(Urgent, road{delay: 35 * ms, rate: capped / 5, buffer: 100_000})
 	a.after(4*time.Second, func() {
 		if a.Stats().Window > 200_000 {
@@ -125,6 +129,7 @@ func TestTheWindowReopensOnceThePathClears(t *testing.T) {
 }
 
 func TestALongerRouteIsNotAQueue(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{15 * ms, 35 * ms, 100 * ms} {
 		a, b := newWorld(t, 1).connect(Urgent, road{delay: ms / 4, loss: 0.01})
 		a.after(2*time.Second, func() { a.road.delay, b.road.delay = delay, delay })
@@ -138,6 +143,7 @@ func TestALongerRouteIsNotAQueue(t *testing.T) {
 
 // A busy peer or hypervisor adds a few milliseconds to every packet.
 func TestASmallQueueDoesNotStopGrowth(t *testing.T) {
+	t.Parallel()
 	a, b := newWorld(t, 1).connect(Bulk, road{delay: 35 * ms, mtu: 60_000})
 	a.run(time.Second)
 	warm := a.Stats().Window
@@ -150,6 +156,7 @@ func TestASmallQueueDoesNotStopGrowth(t *testing.T) {
 }
 
 func TestChanceDoesNotShutAQuietLink(t *testing.T) {
+	t.Parallel()
 	a, b := newWorld(t, 1).connect(Urgent, road{delay: 10 * ms, loss: 0.02})
 	a.run(time.Second)
 	warm := a.Stats().Window
@@ -164,6 +171,7 @@ func TestChanceDoesNotShutAQuietLink(t *testing.T) {
 
 // Starved processes make a queue that wanders, on a path that has room.
 func TestUsualLossIsNotCongestionOnABusyMachine(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		a, b := newWorld(t, seed).connect(Urgent, road{delay: 35 * ms, loss: 0.01})
 		a.after(3*time.Second, func() {
@@ -180,6 +188,7 @@ func TestUsualLossIsNotCongestionOnABusyMachine(t *testing.T) {
 }
 
 func TestASmallSocketIsFilledSlowly(t *testing.T) {
+	t.Parallel()
 	const room = 400_000
 	a, _ := newWorld(t, 1).connect(Urgent, road{delay: 100 * ms, mtu: 60_000, room: room})
 	a.run(time.Second)

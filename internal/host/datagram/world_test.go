@@ -77,10 +77,11 @@ type road struct {
 	*world
 	delay, jitter             time.Duration
 	loss, reorder, duplicates float64
-	burst                     int // packets lost together
-	room                      int // in each socket
-	mtu                       int // of a datagram
-	rate, buffer              int // of the bottleneck, in bytes a second and bytes
+	burst                     int  // packets lost together
+	room                      int  // in each socket
+	mtu                       int  // of a datagram
+	rate, buffer              int  // of the bottleneck, in bytes a second and bytes
+	carriesTLS                bool // through the bottleneck too
 
 	dropping       int
 	freeAt         time.Duration
@@ -101,16 +102,12 @@ func (r *road) carry(size int, arrive func()) {
 		r.dropping--
 		return
 	}
-	wait := r.delay
-	if r.rate > 0 {
-		queue := max(r.freeAt-r.now, 0)
-		if queue.Seconds()*float64(r.rate) > float64(r.buffer) {
-			r.dropped += size
-			return
-		}
-		queue += time.Duration(size) * time.Second / time.Duration(r.rate)
-		r.freeAt, wait = r.now+queue, wait+queue
+	wait, fits := r.enqueue(size)
+	if !fits {
+		r.dropped += size
+		return
 	}
+	wait += r.delay
 	if r.jitter > 0 {
 		wait += time.Duration(r.rand.Int64N(int64(r.jitter)))
 	}
@@ -121,6 +118,20 @@ func (r *road) carry(size int, arrive func()) {
 	if r.chance(r.duplicates) {
 		r.after(wait+ms, arrive)
 	}
+}
+
+// enqueue returns how long a packet takes through the bottleneck, unless that is full.
+func (r *road) enqueue(size int) (wait time.Duration, fits bool) {
+	if r.rate == 0 {
+		return 0, true
+	}
+	wait = max(r.freeAt-r.now, 0)
+	if wait.Seconds()*float64(r.rate) > float64(r.buffer) {
+		return 0, false
+	}
+	wait += time.Duration(size) * time.Second / time.Duration(r.rate)
+	r.freeAt = r.now + wait
+	return wait, true
 }
 
 // end is a session on a road, beside a TLS connection.
@@ -227,6 +238,13 @@ func (e *end) writeTLS(frames []byte) {
 			if e.road.chance(e.tlsLoss) {
 				wait += 2*e.road.delay + 20*ms
 			}
+		}
+		if e.road.carriesTLS {
+			queued, fits := e.road.enqueue(len(frame))
+			if !fits {
+				queued = 200 * ms // the kernel's least timeout
+			}
+			wait += queued
 		}
 		e.tlsFreeAt = max(e.tlsFreeAt, e.now+wait)
 		e.after(e.tlsFreeAt-e.now, func() { e.peer.do(func() { e.peer.readTLS(frame) }) })

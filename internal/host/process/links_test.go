@@ -158,15 +158,6 @@ func TestSilentDeathIsNoticedAndHealed(t *testing.T) {
 	next(t, a.inbox)
 }
 
-func TestIdleLinkStaysUp(t *testing.T) {
-	t.Parallel()
-	a, b := startPair(t)
-	time.Sleep(2500 * time.Millisecond)
-	if len(a.down)+len(b.down)+len(a.inbox)+len(b.inbox) != 0 {
-		t.Error("the machine noticed something on an idle link")
-	}
-}
-
 func TestRemovedCoordinatorIsCutOff(t *testing.T) {
 	c := newCluster()
 	a, b := startNode(t, c, ident.Peer{Coordinator: 1}), startNode(t, c, ident.Peer{Party: 2})

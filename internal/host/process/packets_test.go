@@ -71,6 +71,7 @@ func TestAStrangerGetsNoDatagram(t *testing.T) {
 }
 
 func TestNothingIsLostAsUDPComesAndGoes(t *testing.T) {
+	t.Parallel()
 	if !packets.Rerun(t) {
 		return
 	}
@@ -133,6 +134,7 @@ func TestAVeryLongLinkStaysUp(t *testing.T) {
 }
 
 func TestLossIsReported(t *testing.T) {
+	t.Parallel()
 	if !packets.Rerun(t) {
 		return
 	}

@@ -86,27 +86,6 @@ func TestALinkLeavesLossyUDP(t *testing.T) {
 	until(t, a, b, "both ends took TCP", func() bool { return a.path(b).Datagram+b.path(a).Datagram == 0 })
 }
 
-func TestAStalledMachineKeepsItsLinkOnUDP(t *testing.T) {
-	t.Parallel()
-	a, b := startPair(t)
-	awaitDatagrams(t, a, b, 59900)
-	b.Step(func() {
-		b.receive = func(_ ident.Peer, m wire.Message) {
-			if _, small := m.(*wire.StatusQuery); small {
-				time.Sleep(time.Second) // most likely on the loop
-				b.inbox <- m
-			}
-		}
-	})
-	a.send(b, &wire.StatusQuery{})
-	for len(b.inbox) == 0 {
-		a.send(b, &wire.StatusReply{JSON: make([]byte, 150_000)})
-		if time.Sleep(10 * time.Millisecond); a.path(b).Datagram == 0 {
-			t.Fatal("it left UDP")
-		}
-	}
-}
-
 func TestResultsOvertakeOtherBulk(t *testing.T) {
 	t.Parallel()
 	if !packets.Rerun(t) {

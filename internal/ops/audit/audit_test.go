@@ -180,6 +180,7 @@ func contains(t *testing.T, text string, parts ...string) {
 }
 
 func TestCrashesHedgesAndOverlappingExportsAreNoFinding(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.sign(spend{names: []string{"hedged"}})
 	early := w.exportAll()
@@ -197,6 +198,7 @@ func TestCrashesHedgesAndOverlappingExportsAreNoFinding(t *testing.T) {
 }
 
 func TestIncrementalExports(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	chain := []string{w.export(1, "")}
 	for range 3 {
@@ -217,6 +219,7 @@ func TestIncrementalExports(t *testing.T) {
 }
 
 func TestDamageIsAGap(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	for range 5 {
 		w.sign(spend{})
@@ -229,6 +232,7 @@ func TestDamageIsAGap(t *testing.T) {
 }
 
 func TestRollbackOfAllSeven(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	both := func() { w.sign(spend{}); w.sign(spend{signers: []ident.Party{4, 5, 6, 7}}) }
 	both()
@@ -257,6 +261,7 @@ func TestRollbackOfAllSeven(t *testing.T) {
 }
 
 func TestCoSignersCatchOneRollback(t *testing.T) {
+	t.Parallel()
 	for name, restore := range map[string]func(w *world) string{
 		"restored": func(w *world) string { return w.snapshot(3) },
 		"wiped":    func(w *world) string { return w.TempDir() },
@@ -276,6 +281,7 @@ func TestCoSignersCatchOneRollback(t *testing.T) {
 }
 
 func TestRepeatedNonce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	clone := w.snapshot(1)
 	w.sign(spend{block: 7, names: []string{"x", "y"}})
@@ -292,6 +298,7 @@ func TestRepeatedNonce(t *testing.T) {
 }
 
 func TestOneIDWithTwoMessages(t *testing.T) {
+	t.Parallel()
 	for _, crash := range []bool{false, true} {
 		w := newWorld(t)
 		w.sign(spend{names: []string{"pay"}, message: 1})
@@ -301,12 +308,14 @@ func TestOneIDWithTwoMessages(t *testing.T) {
 }
 
 func TestSignersWhoseRecordsDiffer(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.sign(spend{edit: func(p ident.Party, e *journal.Entry) { e.Items[0].Client[0] = byte(p / 4) }})
 	w.expect("records-differ:4", w.exportAll()...)
 }
 
 func TestNamesStayText(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	names := []string{"\"},\n{\"end\":{}}", "\x1b[2J", "\xff\xfe", "", "=cmd|<b>\u2028\u202e ", strings.Repeat("<", ident.MaxName)}
 	w.sign(spend{names: names})
@@ -319,6 +328,7 @@ func TestNamesStayText(t *testing.T) {
 }
 
 func TestAChangedExportIsAFinding(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.sign(spend{names: []string{"pay"}})
 	paths := w.exportAll()

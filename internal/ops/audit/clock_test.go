@@ -7,6 +7,7 @@ import (
 
 // In a bubble the clock reads the year 2000.
 func TestAClockThatStepsBackAccusesNobody(t *testing.T) {
+	t.Parallel()
 	for name, linked := range map[string]bool{"each after the last": true, "each whole": false} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)

@@ -28,6 +28,7 @@ func atPath(path string) func(ident.Party, *journal.Entry) {
 }
 
 func TestOneIDWithTwoDerivedKeys(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.sign(spend{names: []string{"pay"}, edit: atPath("alice")})
 	w.sign(spend{names: []string{"pay"}, edit: atPath("alice"), signers: []ident.Party{1, 2, 3, 5}})
@@ -37,6 +38,7 @@ func TestOneIDWithTwoDerivedKeys(t *testing.T) {
 }
 
 func TestSignersWhosePathsOrBlocksDiffer(t *testing.T) {
+	t.Parallel()
 	for _, edit := range []func(p ident.Party, e *journal.Entry){
 		func(p ident.Party, e *journal.Entry) { e.Items[0].Path = fmt.Sprint(p / 4) },
 		func(p ident.Party, e *journal.Entry) { e.Blocks[0].Index += uint32(p / 4) },
@@ -55,6 +57,7 @@ func count(notes []verdict.Note, kind verdict.Kind) int {
 }
 
 func TestAnEarlierJournalHidesNoGapOrBranch(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	old := w.series(8)
 	w.start(1, t.TempDir())
@@ -76,6 +79,7 @@ func TestAnEarlierJournalHidesNoGapOrBranch(t *testing.T) {
 }
 
 func TestNothingIsExportedWhileTheJournalsVolumeIsAway(t *testing.T) {
+	t.Parallel()
 	for how, leave := range map[string]func(dir string) error{
 		"a mount point": func(dir string) error { return os.Mkdir(dir, 0o700) },
 		"a link":        func(dir string) error { return os.Symlink("nowhere", dir) },
@@ -111,6 +115,7 @@ func (h heldUp) Err() error {
 }
 
 func TestAnExportThatTheQuotaOutrunsIsNoRollback(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	for range 4 {
 		w.sign(spend{})
@@ -136,6 +141,7 @@ type late struct {
 func (d late) Time() time.Time { return d.Disk.Time().Add(-d.by) }
 
 func TestAPartyThatStoppedExportingLeavesNoWholeWindow(t *testing.T) {
+	t.Parallel()
 	for _, since := range []time.Duration{10 * time.Minute, 2 * time.Hour} {
 		w := newWorld(t)
 		n := w.parties[2]
@@ -155,6 +161,7 @@ func (w *world) exportInto(dir string) series.Next {
 }
 
 func TestASeriesGoesOnPastAnExportThatCannotBeRead(t *testing.T) {
+	t.Parallel()
 	w, dir := newWorld(t), t.TempDir()
 	var paths []string
 	for i := range 3 {
@@ -170,6 +177,7 @@ func TestASeriesGoesOnPastAnExportThatCannotBeRead(t *testing.T) {
 }
 
 func TestAnExportByRootBelongsToThePartysUser(t *testing.T) {
+	t.Parallel()
 	if os.Getuid() != 0 {
 		t.Skip("only root can give a file away")
 	}
@@ -185,6 +193,7 @@ func TestAnExportByRootBelongsToThePartysUser(t *testing.T) {
 }
 
 func TestAWindowWithNothingNewFromAPartyThatSignedBeforeItIsNotWhole(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	last := w.series(1)[0]
 	w.sign(spend{})

@@ -32,6 +32,7 @@ func body(lines []byte) []byte {
 }
 
 func TestACompressedExportSaysTheSame(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.sign(spend{names: []string{"pay", "\xff"}, block: 7, edit: func(_ ident.Party, e *journal.Entry) {
 		e.Items[0].Path, e.Items[1].Stamp[0], e.Items[1].Client[0], e.Items[1].Key[0] = "customer/7", 1, 2, 3
@@ -53,6 +54,7 @@ func TestACompressedExportSaysTheSame(t *testing.T) {
 }
 
 func TestAChangedCompressedExportIsAFinding(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.sign(spend{names: []string{"pay"}})
 	w.compress = true
@@ -78,6 +80,7 @@ func TestAChangedCompressedExportIsAFinding(t *testing.T) {
 // The names are UUIDs, and the keys are 1,000, since the test has a sixtieth of the
 // signatures that half a minute at the peak spreads over 60,000.
 func TestWhatASignatureTakes(t *testing.T) {
+	t.Parallel()
 	const signatures, batch = 15_000, 50
 	w, random := newWorld(t), rand.NewChaCha8([32]byte{})
 	keys := make([]ident.Key, 1000)
@@ -111,6 +114,7 @@ func TestWhatASignatureTakes(t *testing.T) {
 }
 
 func TestAnUnsyncedReceiptSupportsNoFinding(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.sign(spend{})
 	durable := w.snapshot(3)
@@ -125,6 +129,7 @@ func TestAnUnsyncedReceiptSupportsNoFinding(t *testing.T) {
 }
 
 func TestTheNumbersOfExportsAreOnlyTakenWhereTheyCanBeKept(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.sign(spend{})
 	old := w.snapshot(1)
@@ -140,6 +145,7 @@ func TestTheNumbersOfExportsAreOnlyTakenWhereTheyCanBeKept(t *testing.T) {
 }
 
 func TestAHandoverIsReportedFromEitherForm(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.sign(spend{})
 	w.parties[2].journal.Handover(ident.ClusterID{0xab}, func(err error) { must(0, err) })

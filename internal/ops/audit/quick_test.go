@@ -12,6 +12,7 @@ func requestText(r requestLine) []byte {
 }
 
 func TestAnOrdinaryRequestLineIsReadQuickly(t *testing.T) {
+	t.Parallel()
 	want := requestLine{Share: shareReleased, Client: hex16{1}, RequestID: "a.b", Key: hex32{2}, MessageHash: hex32{3}, Signers: "{1,2,3,4}", Nonce: "1/ab/2/3", Time: "2027-01-06T07:00:00.000Z", Admitted: true}
 	if got, ok := quickRequest(requestText(want)); !ok || got != want {
 		t.Errorf("got %+v, %v", got, ok)

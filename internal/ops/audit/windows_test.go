@@ -39,6 +39,7 @@ func (w *world) print(paths ...string) (lines, missing string) {
 }
 
 func TestAWholeWindowIsToldFromOneWithAHole(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	chain := w.series(5)
 	others := w.exportAll()[1:]
@@ -62,6 +63,7 @@ func TestAWholeWindowIsToldFromOneWithAHole(t *testing.T) {
 }
 
 func TestRecordsThatWentBeforeTheirExportAreAGapAtAWindowsStartToo(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	first := w.series(1)[0]
 	w.sign(spend{})
@@ -75,6 +77,7 @@ func TestRecordsThatWentBeforeTheirExportAreAGapAtAWindowsStartToo(t *testing.T)
 }
 
 func TestNothingInADirectoryIsPassedOver(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	old := w.snapshot(1)
 	w.sign(spend{})
@@ -112,6 +115,7 @@ func TestNothingInADirectoryIsPassedOver(t *testing.T) {
 }
 
 func TestPrintListsEachShareOnceWithItsTimeThoughAnExportEndsBeforeItsRelease(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	n, began := w.parties[1], time.Now().Truncate(time.Millisecond)
 	claim := func(i byte) {
@@ -163,6 +167,7 @@ func TestPrintListsEachShareOnceWithItsTimeThoughAnExportEndsBeforeItsRelease(t 
 }
 
 func TestOnlyOneSeriesOfExportsLetsRecordsGo(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	src := audit.Source{Secret: cluster.Parties[0], DataDir: w.parties[1].dir}
 	mark := func() journal.Mark {
@@ -196,6 +201,7 @@ func TestOnlyOneSeriesOfExportsLetsRecordsGo(t *testing.T) {
 }
 
 func TestExportsOfAJournalThatIsBeingWrittenMissNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	n, done := w.parties[1], make(chan struct{})
 	go func() {

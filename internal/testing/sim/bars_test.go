@@ -43,18 +43,31 @@ func (c *loadCase) bar() figures {
 	return figures{c.inTime, c.repeatsInTime, c.capacity * 8 / 10, 3 * promise}
 }
 
-// knownMiss is a case that is expected to miss its bar, on every seed or on some. It must still reach the floor.
+// knownMiss is a case that is expected to miss its bar. Every seed must still reach the floor.
 type knownMiss struct {
 	inTime      float64
 	worstSecond int
-	expect      func(known.Test, error)
+	// shownBy is a seed that misses, if only some do.
+	shownBy uint64
+	expect  func(known.Test, error)
 }
 
 var knownMisses = map[string]knownMiss{
-	"one-machine-sends-late": {0.6, 0, func(t known.Test, miss error) { known.Bug(t, "second-trip-makes-far-calls-late", miss) }},
-	"jitter":                 {0.98, 0, func(t known.Test, miss error) { known.Rare(t, "second-trip-makes-far-calls-late", miss) }},
-	"last-four-slow-disks":   {0, 7000, func(t known.Test, miss error) { known.Rare(t, "second-sync-slows-slow-disks", miss) }},
-	"full-links":             {0, 14000, func(t known.Test, miss error) { known.Rare(t, "second-trip-makes-far-calls-late", miss) }},
+	"one-machine-sends-late": {0.6, 0, 0, func(t known.Test, miss error) { known.Bug(t, "second-trip-makes-far-calls-late", miss) }},
+	"jitter":                 {0.98, 0, 8, func(t known.Test, miss error) { known.Bug(t, "second-trip-makes-far-calls-late", miss) }},
+	"last-four-slow-disks":   {0, 7000, 9, func(t known.Test, miss error) { known.Bug(t, "second-sync-slows-slow-disks", miss) }},
+}
+
+// firstMiss looks for a seed that shows a bug, beginning with one that is known to. Any change to the code
+// changes what each seed does, so the bug counts as mended only if so many in a row do not show it.
+func firstMiss(shownBy uint64, miss func(seed uint64) error) error {
+	const seeds = 60
+	for seed := shownBy; seed < shownBy+seeds; seed++ {
+		if err := miss(seed); err != nil {
+			return fmt.Errorf("seed %d: %w", seed, err)
+		}
+	}
+	return nil
 }
 
 // Every seed must meet its case's bar. With -v, each prints its figures.
@@ -71,24 +84,42 @@ func TestControllersKeepTheirBars(t *testing.T) {
 					c.judge(t, seed+1)
 				})
 			}
+			if k := knownMisses[c.name]; k.shownBy != 0 {
+				t.Run("known-miss", func(t *testing.T) {
+					t.Parallel()
+					k.expect(t, firstMiss(k.shownBy, func(seed uint64) error { return c.miss(c.mustRun(t, seed)) }))
+				})
+			}
 		})
 	}
 }
 
-func (c *loadCase) judge(t *testing.T, seed uint64) {
+func (c *loadCase) mustRun(t *testing.T, seed uint64) *loaded {
 	l, err := c.run(seed)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return l
+}
+
+// miss is nil if a run met the bar.
+func (c *loadCase) miss(l *loaded) error {
+	if l.figures(c).meets(c.bar()) {
+		return nil
+	}
+	return fmt.Errorf("it needs %v; it signed %v in each second, and refused %v", c.bar(), l.signedIn[:c.seconds], l.refusals)
+}
+
+func (c *loadCase) judge(t *testing.T, seed uint64) {
+	l := c.mustRun(t, seed)
 	got := l.figures(c)
 	t.Logf("%s, seed %d: %v", c.name, seed, got)
-	var miss error
-	if !got.meets(c.bar()) {
-		miss = fmt.Errorf("it needs %v; it signed %v in each second, and refused %v", c.bar(), l.signedIn[:c.seconds], l.refusals)
-	}
+	miss := c.miss(l)
 	switch k := knownMisses[c.name]; {
 	case k.expect != nil && got.meets(figures{k.inTime, c.repeatsInTime, k.worstSecond, c.bar().slowest}):
-		k.expect(t, miss)
+		if k.shownBy == 0 {
+			k.expect(t, miss)
+		}
 	case miss != nil:
 		t.Error(miss)
 	}
@@ -107,16 +138,16 @@ func TestABatchThatIsLostAsTheLoadLeapsIsHedgedInTime(t *testing.T) {
 	}
 	t.Parallel()
 	c := loadCase{seconds: 1, prepare: idle, strike: func(l *loaded) { l.rate, l.lossy = steadily(0.8*cellRate), 0.01 }}
-	l, err := c.run(1)
-	if err != nil {
-		t.Fatal(err)
-	}
-	var miss error
-	if l.shareInTime() < 0.99 {
-		miss = fmt.Errorf("%v, and it refused %v", l.figures(&c), l.refusals)
-	}
-	if l.shareInTime() < 0.9 {
-		t.Errorf("it is worse than is known: %v", miss)
-	}
-	known.Rare(t, "leap-in-load-makes-calls-late", miss)
+	miss := firstMiss(1, func(seed uint64) error {
+		l := c.mustRun(t, seed)
+		if l.shareInTime() >= 0.99 {
+			return nil
+		}
+		miss := fmt.Errorf("%v, and it refused %v", l.figures(&c), l.refusals)
+		if l.shareInTime() < 0.9 {
+			t.Errorf("it is worse than is known: %v", miss)
+		}
+		return miss
+	})
+	known.Bug(t, "leap-in-load-makes-calls-late", miss)
 }
