@@ -45,7 +45,7 @@ To remove the trip, the members would have to add up and verify each signature t
 
 Tests of the fixes: `TestATakenSignatureDoesNotWaitForTheNextBatch` and `TestANearPartyHearsOfSignaturesAsSoonAsTheMembers` in `internal/testing/sim`, and `TestHandOversWhoseCallersWaitAreNotPaced` in `internal/caller`.
 
-Tests, expected to fail: `TestControllersKeepTheirBars` (`one-machine-sends-late`, `jitter`, `full-links`) in `internal/testing/sim`, and `TestADistantLinkStripesItsCallsAndOutlivesAStripe` in `internal/caller`.
+Tests, expected to fail: `TestControllersKeepTheirBars` (`one-machine-sends-late`, and some seeds of `jitter`) in `internal/testing/sim`, and `TestADistantLinkStripesItsCallsAndOutlivesAStripe` in `internal/caller`.
 
 [The manual](../docs/performance-sites.md#three-sites-on-one-machine) has the latest runs.
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	ossignal "os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -66,6 +67,10 @@ func TestACommandDiesOfItsSignal(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+	}
+	// A child inherits a signal that is ignored, as SIGINT is under a script's &, but not one that is caught.
+	if ossignal.Ignored(syscall.SIGINT) {
+		ossignal.Notify(make(chan os.Signal, 1), syscall.SIGINT)
 	}
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM} {
 		// The command reads its configuration from a pipe, which it has opened once this has.

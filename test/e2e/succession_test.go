@@ -226,14 +226,22 @@ func TestTheRetirementCheckNamesWhatIsMissing(t *testing.T) {
 		c.Must(err)
 		return out
 	}
+	// The check also calls missing whatever a late party has not confirmed, so that is awaited. It may never pass a thing that is missing.
 	check := func(keep string, missing ...string) {
 		t.Helper()
-		out, err := c.Run("succession", "check", "--config", next.Party(1).Config, "--backup", file("next"), "--keys", file("keys"),
-			"--old-config", c.Party(1).Config, "--old-backup", file("old"), "--old-audit", file("audit"), "--old-keep", keep)
-		if (err == nil) != (len(missing) == 0) || strings.Count(out, "MISSING") != len(missing) ||
-			slices.ContainsFunc(missing, func(claim string) bool { return !strings.Contains(out, "MISSING  "+claim) }) {
-			t.Fatalf("want %q missing, and got:\n%s", missing, out)
-		}
+		c.Await(func() error {
+			out, err := c.Run("succession", "check", "--config", next.Party(1).Config, "--backup", file("next"), "--keys", file("keys"),
+				"--old-config", c.Party(1).Config, "--old-backup", file("old"), "--old-audit", file("audit"), "--old-keep", keep)
+			wrong := fmt.Errorf("want %q missing, and got:\n%s", missing, out)
+			count := strings.Count(out, "MISSING")
+			if (err == nil) != (count == 0) || slices.ContainsFunc(missing, func(claim string) bool { return !strings.Contains(out, "MISSING  "+claim) }) {
+				t.Fatal(wrong)
+			}
+			if count != len(missing) {
+				return wrong
+			}
+			return nil
+		})
 	}
 	c.backup("export", c.Party(1), file("old"), "3 keys")
 	run("audit", "export", "--config", c.Party(1).Config, "--out", file("audit"))
@@ -248,6 +256,7 @@ func TestTheRetirementCheckNamesWhatIsMissing(t *testing.T) {
 	c.signWithEach(c.Keys)
 	c.Stop(c.Party(1))
 	c.Start(c.Party(1))
+	c.AwaitReady(c.Party(1))
 	check("1h", "the old backup", "the old party's audit", "the old party's results", "the handover", "the new backup", "it has the 3 keys", "it has the 4 keys")
 
 	c.handOver(next)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestTypeScriptMatchesTheApprovalVectors(t *testing.T) {
+	t.Parallel()
 	const file = "../../api/approval-vectors.json"
 	s := shell{t, os.Environ(), t.TempDir()}
 	workers["typescript"](s)
@@ -42,6 +43,7 @@ func TestTypeScriptMatchesTheApprovalVectors(t *testing.T) {
 }
 
 func TestTypeScriptSignsWithoutAGateway(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	key, shared := cluster.Keys[0].ID, cluster.Coordinators[0]
 	var settings config.Coordinator

@@ -111,6 +111,7 @@ func (b *balanced) sign(caller *http.Client, name string) error {
 }
 
 func TestTheBalancerHidesAFrozenAndADeadGateway(t *testing.T) {
+	t.Parallel()
 	b := newBalanced(t, 0, false)
 	caller := b.caller()
 	for i, fault := range []func(...*dev.Node){func(n ...*dev.Node) { b.Signal(syscall.SIGSTOP, n...) }, b.Kill} {
@@ -134,6 +135,7 @@ func TestTheBalancerHidesAFrozenAndADeadGateway(t *testing.T) {
 
 // No gateway answers, so the call ends only when the balancer has tried three and lost patience with each.
 func TestTheBalancerWaitsNoMinuteForOneKey(t *testing.T) {
+	t.Parallel()
 	b := newBalanced(t, 0, false)
 	caller := b.caller()
 	b.Await(func() error { return b.sign(caller, "warm") })
@@ -146,6 +148,7 @@ func TestTheBalancerWaitsNoMinuteForOneKey(t *testing.T) {
 }
 
 func TestTheBalancerTellsAStalledRequestToRetry(t *testing.T) {
+	t.Parallel()
 	b := newBalanced(t, 0, false)
 	conn, err := tls.Dial("tcp", b.address, &tls.Config{RootCAs: b.trust.RootCAs})
 	b.Must(err)

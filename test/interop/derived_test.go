@@ -20,6 +20,7 @@ func (s shell) deriveByNoble(parent client.KeyID, path string) string {
 }
 
 func TestTheVectorsOfDerivedKeys(t *testing.T) {
+	t.Parallel()
 	s := shell{T: t}
 	page, _ := os.ReadFile("../../docs/derived-keys.md")
 	parentText := regexp.MustCompile("parent `([0-9a-f]{64})`").FindSubmatch(page)
@@ -36,6 +37,7 @@ func TestTheVectorsOfDerivedKeys(t *testing.T) {
 }
 
 func TestChildrenSignOnEveryInterfaceWithThreePartiesDown(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	s, oncesig, parent := newShell(t, cluster), testcluster.Binary(t), cluster.Keys[0].ID
 	for _, program := range []string{"openssl", "curl", "grpcurl"} {

@@ -13,6 +13,7 @@ import (
 var shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
 
 func TestTheDocsWorkAsPasted(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	for page, c := range map[string]struct {
 		programs []string

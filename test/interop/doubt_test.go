@@ -22,6 +22,7 @@ import (
 )
 
 func TestTheExampleWorkersGetPastAnIDInDoubt(t *testing.T) {
+	t.Parallel()
 	for language, build := range workers {
 		t.Run(language, func(t *testing.T) {
 			s, cluster := shell{T: t, dir: t.TempDir()}, apitest.NewCluster(t)
@@ -70,6 +71,7 @@ func (p *payments) front(server string, intercept func(w http.ResponseWriter, pa
 }
 
 func TestTheSolanaExampleEndsAJobThatNobodyAnswersFor(t *testing.T) {
+	t.Parallel()
 	p := startPayments(t)
 	p.fails(p.work("unsent", shop, "stored"), "crashed")
 	p.fails(p.work("unpaid", shop, "signed"), "crashed")

@@ -28,6 +28,7 @@ var workers = map[string]func(shell) []string{
 }
 
 func TestAReplacedWorkerGetsTheSameSignature(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	key, first := cluster.Keys[0].ID, cluster.Coordinators[0]
 	for language, build := range workers {

@@ -15,6 +15,7 @@ import (
 
 // The worker's own timeout would end the first try, so it must get its stamp elsewhere before that.
 func TestTheTypeScriptWorkerDoesNotWaitForAFrozenCoordinator(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	s := newShell(t, cluster)
 	worker := workers["typescript"](s)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestAGatewayCarriesApprovalsAndCancels(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	key, m := cluster.Keys[0], cluster.Cluster.Manifest
 	v := newTransitServer(newShell(t, cluster), cluster.Coordinators[0].URL(), cluster.Token)

@@ -77,6 +77,7 @@ func (b *balancer) caller() *http.Client {
 // The gateways are one stand-in, which answers when the test lets it. It holds calls that make keys,
 // since the balancer waits a minute for those.
 func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
+	t.Parallel()
 	const crowd, leastServed = 150, 50
 	needHAProxy(t)
 	var tries, held atomic.Int32

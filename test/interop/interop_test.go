@@ -126,6 +126,7 @@ func (s shell) wantValid(key client.KeyID, message, signature string) {
 }
 
 func TestOutsideClients(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	for name, test := range map[string]func(shell, *testcluster.Cluster){
 		"OpenSSL": openSSL, "libsodium": libsodium, "Solana": solana, "grpcurl": grpcurl,

@@ -37,6 +37,7 @@ func (d *dying) Swap(ctx context.Context, job string, was client.RequestID, next
 }
 
 func TestAJobGetsOneSignature(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	db := postgres(t)
 	store, c, key, ctx := sqlstore.New(db), cluster.Client(), cluster.Keys[0].ID, t.Context()

@@ -163,6 +163,7 @@ func (p *payments) node(edit func(method string, result json.RawMessage) any) st
 }
 
 func TestTheSolanaExampleTakesNoSilenceForProof(t *testing.T) {
+	t.Parallel()
 	p := startPayments(t)
 	noStatus := json.RawMessage(`{"context": {"slot": 0}, "value": [null]}`)
 	// This node has no status, and lists only some of the blocks.
@@ -206,6 +207,7 @@ func TestTheSolanaExampleTakesNoSilenceForProof(t *testing.T) {
 }
 
 func TestTheSolanaExamplePaysEachJobOnceWithinItsLimits(t *testing.T) {
+	t.Parallel()
 	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 5*time.Minute {
 		time.Sleep(left) // the limit starts afresh at midnight, UTC
 	}

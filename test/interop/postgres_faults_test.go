@@ -87,6 +87,7 @@ func (d *database) startSwap(ctx context.Context, db *sql.DB, job string) func()
 
 // The link falls silent at the commit. To the server that is a dead worker, and to the worker a dead server.
 func TestASilentLinkHoldsUpNeitherSide(t *testing.T) {
+	t.Parallel()
 	d := startPostgres(t)
 	direct := d.open("postgres", postgresPort)
 	var afterwards []func() error
@@ -115,6 +116,7 @@ func TestASilentLinkHoldsUpNeitherSide(t *testing.T) {
 
 // The worker stops for good after each message of a swap in turn. The server runs no timer after some.
 func TestAWorkerThatStopsAfterAnyMessageLocksNoJob(t *testing.T) {
+	t.Parallel()
 	d := startPostgres(t)
 	direct, port := d.open("postgres", postgresPort), 10
 	for _, driver := range drivers {
@@ -145,6 +147,7 @@ func TestAWorkerThatStopsAfterAnyMessageLocksNoJob(t *testing.T) {
 }
 
 func TestAJobsNameIsStoredAsAParameterWouldBe(t *testing.T) {
+	t.Parallel()
 	d := startPostgres(t)
 	for _, driver := range drivers {
 		db, job := d.open(driver, postgresPort), driver+` '); DROP TABLE oncesig_jobs; -- \ $1 %s é 鍵`
@@ -159,6 +162,7 @@ func TestAJobsNameIsStoredAsAParameterWouldBe(t *testing.T) {
 }
 
 func TestAJobThatDriversSpellDifferentlyIsNotBegun(t *testing.T) {
+	t.Parallel()
 	d := startPostgres(t)
 	d.open("postgres", postgresPort, "CREATE DATABASE latin TEMPLATE template0 ENCODING LATIN1 LOCALE 'C'")
 	for _, driver := range drivers {
@@ -181,6 +185,7 @@ func TestAJobThatDriversSpellDifferentlyIsNotBegun(t *testing.T) {
 }
 
 func TestIdleConnectionsToARestartedServerFailNoJob(t *testing.T) {
+	t.Parallel()
 	d := startPostgres(t)
 	db := d.open("postgres", postgresPort)
 	var conns []*sql.Conn
@@ -214,6 +219,7 @@ func (e *endingAt) Done() <-chan struct{} {
 }
 
 func TestACallerThatLeavesSpoilsNoServerOfAPooler(t *testing.T) {
+	t.Parallel()
 	d := startPostgres(t)
 	d.startPooler(1)
 	for _, driver := range drivers {
@@ -234,6 +240,7 @@ func TestACallerThatLeavesSpoilsNoServerOfAPooler(t *testing.T) {
 }
 
 func TestACommitThatTheStandbyLacksIsNoSuccess(t *testing.T) {
+	t.Parallel()
 	d := startPostgres(t)
 	admin := d.open("postgres", postgresPort, sqlstore.Schema+"; CREATE ROLE worker; GRANT ALL ON oncesig_jobs TO worker")
 	var stalled atomic.Bool
@@ -278,6 +285,7 @@ func TestACommitThatTheStandbyLacksIsNoSuccess(t *testing.T) {
 }
 
 func TestJobsAreComparedAsBytes(t *testing.T) {
+	t.Parallel()
 	var collation string
 	err := postgres(t).QueryRow("SELECT collation_name FROM information_schema.columns WHERE table_name = 'oncesig_jobs' AND column_name = 'job'").Scan(&collation)
 	if collation != "C" {
@@ -286,6 +294,7 @@ func TestJobsAreComparedAsBytes(t *testing.T) {
 }
 
 func TestAJobOutlivesAFailoverToAnAsynchronousStandby(t *testing.T) {
+	t.Parallel()
 	d := startPostgres(t)
 	primary := d.open("postgres", postgresPort)
 	d.copyForStandby(postgresPort) // it is cut off from here on

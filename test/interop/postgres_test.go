@@ -112,6 +112,7 @@ func (d *database) swap(db *sql.DB, job string, was, next client.RequestID) (cli
 }
 
 func TestAJobOutlivesACrashWithAsynchronousCommits(t *testing.T) {
+	t.Parallel()
 	d := startPostgres(t, "synchronous_commit=off", "wal_writer_delay=10s")
 	db := d.open("postgres", postgresPort)
 	_, err := db.Exec("CHECKPOINT")
@@ -126,6 +127,7 @@ func TestAJobOutlivesACrashWithAsynchronousCommits(t *testing.T) {
 }
 
 func TestADatabaseThatMayForgetIsRefused(t *testing.T) {
+	t.Parallel()
 	unlogged := startPostgres(t)
 	for cause, db := range map[string]*sql.DB{
 		"fsync":    startPostgres(t, "fsync=off").open("postgres", postgresPort),
@@ -139,6 +141,7 @@ func TestADatabaseThatMayForgetIsRefused(t *testing.T) {
 
 // Each starts from the table of release 0.2.0, which racing workers must bring up to date.
 func TestWorkersAgreeBehindAPoolerAtAnyIsolationLevel(t *testing.T) {
+	t.Parallel()
 	const released = `DROP TABLE IF EXISTS oncesig_jobs;
 		CREATE TABLE oncesig_jobs (job text PRIMARY KEY, digest bytea NOT NULL, request_id text NOT NULL, signature bytea NOT NULL);
 		INSERT INTO oncesig_jobs VALUES ('0', decode(repeat('00', 32), 'hex'), 'released', '')`

@@ -31,6 +31,7 @@ func signTwice(t *testing.T, key client.KeyID, name string, clients [2]*client.C
 }
 
 func TestTheSDKRidesOutAFrozenAndAKilledCoordinator(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	first, second := cluster.Coordinators[0], cluster.Coordinators[1]
 	clients := [2]*client.Client{cluster.Client(first, second), cluster.Client(second, first)}

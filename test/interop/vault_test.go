@@ -102,6 +102,7 @@ func byCommand(v transitServer) string {
 }
 
 func TestVaultsClientsGetVaultsShapes(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	s := newShell(t, cluster)
 	s.needPackages(".")
@@ -162,6 +163,7 @@ var warnings = regexp.MustCompile(`"warnings":\["Endpoint replaced[^"]*"\]`)
 
 // Each program checks the server and its token, and prints the signature of "hi" that it got and verified.
 func TestVaultsClientsCheckAndSignInTheirOwnWays(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	key := cluster.Keys[0]
 	s := newShell(t, cluster)
@@ -184,6 +186,7 @@ func TestVaultsClientsCheckAndSignInTheirOwnWays(t *testing.T) {
 const debianPython = "/usr/bin/python3"
 
 func TestTransitSignsBatchesAndRefusesByName(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	key := cluster.Keys[0]
 	v, sign := newTransitServer(newShell(t, cluster), cluster.Coordinators[0].URL(), cluster.Token), "transit/sign/"+key.Label
@@ -245,6 +248,7 @@ func TestTransitSignsBatchesAndRefusesByName(t *testing.T) {
 }
 
 func TestATransitRetryGetsTheSameSignature(t *testing.T) {
+	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{})
 	key := cluster.Keys[0]
 	v := newTransitServer(newShell(t, cluster), cluster.Coordinators[0].URL(), cluster.Token)

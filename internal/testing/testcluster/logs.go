@@ -4,10 +4,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
-// KeepLogs saves every log below dir if the test fails, and prints where. They go to a folder named for
+// KeepLogs saves the log of every node below dir if the test fails, and prints where. They go to a folder named for
 // the test: in the directory that ONCESIG_TEST_LOGS names, or else in a temporary one that is left behind.
 // Cleanups run last first, so call it after dir is made and before the nodes start.
 func KeepLogs(t testing.TB, dir string) {
@@ -39,11 +40,21 @@ func saveLogs(dir, test string) (kept string, err error) {
 		return "", err
 	}
 	return kept, fs.WalkDir(os.DirFS(dir), ".", func(name string, _ fs.DirEntry, err error) error {
-		if err != nil || filepath.Ext(name) != ".log" {
+		if err != nil || !isNodeLog(filepath.Join(dir, name)) {
 			return nil //nolint:nilerr // a test may have damaged or removed anything but a log
 		}
 		return copyFile(filepath.Join(dir, name), filepath.Join(kept, name))
 	})
+}
+
+// isNodeLog tells those from the logs in a data directory. They lie together, or each beside its node's configuration.
+func isNodeLog(path string) bool {
+	stem, isLog := strings.CutSuffix(path, ".log")
+	if !isLog {
+		return false
+	}
+	_, err := os.Stat(stem + ".toml")
+	return err == nil || filepath.Base(filepath.Dir(path)) == "logs"
 }
 
 func copyFile(from, to string) error {

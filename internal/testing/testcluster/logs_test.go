@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -16,10 +17,11 @@ func (e ended) Failed() bool { return e.failed }
 
 func (ended) Cleanup(f func()) { f() }
 
-func TestOnlyAFailedTestKeepsItsLogsAndNoSecret(t *testing.T) {
+func TestOnlyAFailedTestKeepsItsNodesLogs(t *testing.T) {
 	dir := t.TempDir()
-	for _, name := range []string{"p1.log", "p1.secret"} {
-		if err := os.WriteFile(filepath.Join(dir, name), []byte("whole"), 0o600); err != nil {
+	for _, name := range []string{"logs/p1.log", "p1.secret", "journal/1.log"} {
+		path := filepath.Join(dir, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte("whole"), 0o600)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -28,7 +30,7 @@ func TestOnlyAFailedTestKeepsItsLogsAndNoSecret(t *testing.T) {
 	KeepLogs(ended{t, false}, dir)
 	KeepLogs(ended{t, true}, dir)
 
-	kept, _ := filepath.Glob(filepath.Join(root, t.Name(), "*", "*"))
+	kept, _ := filepath.Glob(filepath.Join(root, t.Name(), "*", "*", "*"))
 	if len(kept) != 1 || filepath.Base(kept[0]) != "p1.log" {
 		t.Fatalf("it kept %q", kept)
 	}

@@ -50,6 +50,13 @@ func small(t *testing.T, cluster, faults, serve string) string {
 	return path
 }
 
+// runDir names a new directory for a run's nodes, whose logs are kept if the test fails.
+func runDir(t *testing.T) string {
+	parent := t.TempDir()
+	testcluster.KeepLogs(t, parent)
+	return filepath.Join(parent, "run")
+}
+
 // reportOf runs a command that writes a report.
 func reportOf(t *testing.T, want error, args ...string) (r report.Report) {
 	t.Helper()
@@ -63,9 +70,13 @@ func reportOf(t *testing.T, want error, args ...string) (r report.Report) {
 	return r
 }
 
-func TestRunThroughEveryFault(t *testing.T) { runThroughEveryFault(t, "") }
+func TestRunThroughEveryFault(t *testing.T) {
+	t.Parallel()
+	runThroughEveryFault(t, "")
+}
 
 func TestRunThroughEveryFaultInPackets(t *testing.T) {
+	t.Parallel()
 	if !packets.Rerun(t) {
 		return
 	}
@@ -77,7 +88,6 @@ func TestRunThroughEveryFaultInPackets(t *testing.T) {
 }
 
 func runThroughEveryFault(t *testing.T, cluster string) report.Report {
-	binary, scratch := testcluster.Binary(t), t.TempDir()
 	workload := small(t, cluster, `
 		{"at_s": 0.5, "do": "snapshot", "on": ["all"], "as": "a", "times": 2, "every_s": 0.1},
 		{"at_s": 1, "do": "fork", "on": ["m1", "p2"], "from": "a", "serves": ["m7"], "for_s": 1},
@@ -90,15 +100,21 @@ func runThroughEveryFault(t *testing.T, cluster string) report.Report {
 		{"at_s": 2, "do": "kill", "on": ["m4"], "lose_unsynced": true, "for_s": 0},
 		{"at_s": 2, "do": "restore", "on": ["m6"], "from": "a", "for_s": 0},
 		{"at_s": 2, "do": "wipe", "on": ["p7"]}`, `{"from_s": 2, "to_s": 10}, {"from_s": 2, "to_s": 10, "client": 2}`)
-	t.Setenv("TMPDIR", scratch)
-	r := reportOf(t, nil, "run", workload, "--oncesig", binary)
+	r := reportOf(t, nil, "run", workload, "--oncesig", testcluster.Binary(t), "--keep", runDir(t))
 	if len(r.Faults) != 20 || r.Waits.Batches == 0 || r.Leaks.Secrets < 20*8 || r.Leaks.DiskBytes == 0 || r.CPU == 0 || r.NodeBytes == 0 || r.UDPBytes == 0 || slices.ContainsFunc(r.Notes, unforced) {
 		t.Errorf("got %+v with %+v", r, r.Leaks)
 	}
+	return r
+}
+
+func TestARunLeavesNothingBehind(t *testing.T) {
+	binary, scratch := testcluster.Binary(t), t.TempDir()
+	workload := small(t, "", `{"at_s": 0.5, "do": "snapshot", "on": ["all"], "as": "a"}, {"at_s": 1, "do": "fork", "on": ["p1"], "from": "a", "serves": ["c1"]}`, "")
+	t.Setenv("TMPDIR", scratch)
+	reportOf(t, nil, "run", workload, "--oncesig", binary)
 	if left := must(filepath.Glob(scratch + "/oncesig-harness-*")); len(left) > 0 {
 		t.Errorf("left %v behind", left)
 	}
-	return r
 }
 
 // unforced reports whether a note is about anything but a busy machine.
@@ -107,39 +123,49 @@ func unforced(note string) bool {
 }
 
 func TestRunFailsWhenNothingIsServed(t *testing.T) {
+	t.Parallel()
 	for _, api := range []string{"json", "grpc"} {
-		workload := small(t, "", `{"at_s": 6, "do": "kill", "on": ["p1", "p2", "p3", "p4"]}`, `{"from_s": 0, "to_s": 6}, {"from_s": 9, "to_s": 10}`)
-		r := reportOf(t, errFailed, "run", workload, "--oncesig", testcluster.Binary(t), "--api", api, "--binding", "rfc9591")
-		if len(r.Failures) != 1 || !strings.HasPrefix(r.Failures[0], "serve 9-10 s") || r.Refusals["retry"] == 0 {
-			t.Errorf("%s: got %q and %v", api, r.Failures, r.Refusals)
-		}
+		t.Run(api, func(t *testing.T) {
+			t.Parallel()
+			workload := small(t, "", `{"at_s": 6, "do": "kill", "on": ["p1", "p2", "p3", "p4"]}`, `{"from_s": 0, "to_s": 6}, {"from_s": 9, "to_s": 10}`)
+			r := reportOf(t, errFailed, "run", workload, "--oncesig", testcluster.Binary(t), "--api", api, "--binding", "rfc9591", "--keep", runDir(t))
+			if len(r.Failures) != 1 || !strings.HasPrefix(r.Failures[0], "serve 9-10 s") || r.Refusals["retry"] == 0 {
+				t.Errorf("got %q and %v", r.Failures, r.Refusals)
+			}
+		})
 	}
 }
 
 func TestEveryAPICarriesAnApproval(t *testing.T) {
+	t.Parallel()
 	for _, api := range []string{"stream", "grpc", "sdk"} { // the workload's second stream is JSON
-		workload := small(t, "", "", `{"from_s": 0, "to_s": 10, "client": 1}, {"from_s": 0, "to_s": 10, "client": 2}`)
-		keep := filepath.Join(t.TempDir(), "run")
-		r := reportOf(t, nil, "run", workload, "--oncesig", testcluster.Binary(t), "--api", api, "--approver", "--keep", keep)
-		policies := must(filepath.Glob(keep + "/*/*policy*"))
-		if len(policies) == 0 || strings.Count(string(must(os.ReadFile(policies[0]))), "[[client.approver]]") != 2 || r.Refusals["denied"] > 0 {
-			t.Errorf("%s: both clients should need an approver in %v, and have it: %v", api, policies, r.Refusals)
-		}
+		t.Run(api, func(t *testing.T) {
+			t.Parallel()
+			workload := small(t, "", "", `{"from_s": 0, "to_s": 10, "client": 1}, {"from_s": 0, "to_s": 10, "client": 2}`)
+			keep := runDir(t)
+			r := reportOf(t, nil, "run", workload, "--oncesig", testcluster.Binary(t), "--api", api, "--approver", "--keep", keep)
+			policies := must(filepath.Glob(keep + "/*/*policy*"))
+			if len(policies) == 0 || strings.Count(string(must(os.ReadFile(policies[0]))), "[[client.approver]]") != 2 || r.Refusals["denied"] > 0 {
+				t.Errorf("both clients should need an approver in %v, and have it: %v", policies, r.Refusals)
+			}
+		})
 	}
 }
 
 func TestCallersAreServedOverTLSAmidEveryNuisance(t *testing.T) {
+	t.Parallel()
 	var faults []string
 	for i, by := range strings.Fields("half-grpc half-grpc-keyed half-http half-http-keyed vouch strangers disabled-key unknown-keys") {
 		faults = append(faults, fmt.Sprintf(`{"at_s": %d, "do": "pester", "on": ["c1"], "by": %q, "for_s": 3}`, i/2, by))
 	}
 	workload := small(t, `"tls": true, "coordinator_memory_mib": 512,`, strings.Join(faults, ","), `{"from_s": 0, "to_s": 10}`)
-	if r := reportOf(t, nil, "run", workload, "--oncesig", testcluster.Binary(t), "--api", "json-h2", "--scale", "0.05"); r.Signatures == 0 {
+	if r := reportOf(t, nil, "run", workload, "--oncesig", testcluster.Binary(t), "--api", "json-h2", "--scale", "0.05", "--keep", runDir(t)); r.Signatures == 0 {
 		t.Errorf("got %+v", r)
 	}
 }
 
 func TestNodeThatCannotStartEndsTheRun(t *testing.T) {
+	t.Parallel()
 	if err := execute(t.Context(), "run", small(t, "", "", ""), "--oncesig", "/bin/false"); err == nil || !strings.Contains(err.Error(), "ended by itself") {
 		t.Fatalf("got %v", err)
 	}
@@ -155,7 +181,7 @@ type loopbackFleet struct {
 var fleetHosts = []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}
 
 func startFleet(t *testing.T, flags ...string) *loopbackFleet {
-	binary, dir := testcluster.Binary(t), filepath.Join(t.TempDir(), "prepared")
+	binary, dir := testcluster.Binary(t), runDir(t)
 	f := &loopbackFleet{t, dir + "-copy", small(t, "", "", `{"from_s": 0, "to_s": 10}, {"from_s": 0, "to_s": 10, "client": 2}`), map[string]func(){}}
 	err := execute(t.Context(), append([]string{"prepare", dir, f.workload, "--port", fmt.Sprint(testcluster.Ports(t)),
 		"--parties", strings.Repeat(fleetHosts[0]+",", 6) + fleetHosts[0], "--coordinators", strings.Join(fleetHosts[1:], ",")}, flags...)...)
@@ -180,6 +206,7 @@ func (f *loopbackFleet) do(ctx context.Context, args ...string) {
 }
 
 func TestFleetOnLoopback(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t)
 	var drivers sync.WaitGroup
 	for part, near := range fleetHosts[1:] {
@@ -204,6 +231,7 @@ func TestFleetOnLoopback(t *testing.T) {
 
 // The second gateway's own address stands for a balancer's. The first is gone, so a session that dialled it would never start.
 func TestFleetThroughABalancer(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, "--no-capture")
 	hosts := must(fleet.Open(f.dir)).Hosts
 	balancer := hosts[len(hosts)-1].Nodes[0].Address
@@ -220,6 +248,7 @@ func TestFleetThroughABalancer(t *testing.T) {
 }
 
 func TestFleetWithoutCaptureSaysSo(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, "--no-capture")
 	f.do(t.Context(), "drive", f.dir, f.workload, "--seconds", "6", "--api", "sdk")
 	r := reportOf(t, nil, "merge", f.dir, f.workload)

@@ -93,6 +93,7 @@ const tick = 500 * time.Microsecond
 // Driver runs the load once.
 type Driver struct {
 	cfg     Config
+	sleep   func(time.Duration)  // to the microsecond
 	crowd   map[workload.API]int // sessions to a line, where they are meant to have their own
 	start   time.Time
 	prefix  string // of names, unique to the run and the part
@@ -118,7 +119,8 @@ type Driver struct {
 // Connect returns once every connection is open and has a stamp.
 func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 	d := &Driver{
-		cfg: cfg, record: newRecord(cfg.Workload), crowd: map[workload.API]int{},
+		sleep: rig.Sleep,
+		cfg:   cfg, record: newRecord(cfg.Workload), crowd: map[workload.API]int{},
 		random: rand.New(rand.NewPCG(uint64(cfg.Workload.Seed), uint64(cfg.Part.Index))),
 	}
 	if err := d.fit(); err != nil {
@@ -269,7 +271,7 @@ func (d *Driver) play(ctx context.Context, s *stream) {
 	for woke := -tick; s.next() != never && ctx.Err() == nil; {
 		now := d.now()
 		if s.next() > now {
-			rig.Sleep(min(max(s.next(), woke+tick)-now, 100*time.Millisecond))
+			d.sleep(min(max(s.next(), woke+tick)-now, 100*time.Millisecond))
 			woke = d.now()
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keelway.example/oncesig/client"
@@ -116,9 +117,18 @@ const (
 	patient = `, "fraction": 1, "within_ms": 60000, "serve": [{"from_s": 0, "to_s": 1}, {"from_s": 0, "to_s": 1, "via": ["c1"]}]`
 )
 
-func (c *fakeCluster) run(t *testing.T, stream, pass string) *Record {
+// run plays a workload on virtual time.
+func (c *fakeCluster) run(t *testing.T, stream, pass string) (r *Record) {
 	t.Helper()
 	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // time stops with the test, and some goroutines end on a timer
+		r = c.play(t, stream, pass)
+	})
+	return r
+}
+
+func (c *fakeCluster) play(t *testing.T, stream, pass string) *Record {
 	c.dead, c.sentTo = map[int]bool{}, map[client.RequestID][]int{}
 	cfg := Config{
 		Workload: parse(t, 0.6, stream, pass), Part: Part{Of: 1}, Connections: c.shared, API: c.api,
@@ -139,6 +149,7 @@ func (c *fakeCluster) run(t *testing.T, stream, pass string) *Record {
 	if err != nil {
 		t.Fatal(err)
 	}
+	d.sleep = time.Sleep
 	r := d.Run(t.Context(), time.Now())
 	if r.Requests < 50 {
 		t.Fatalf("only %d requests", r.Requests)
@@ -337,8 +348,7 @@ func TestSessionsStayWithASlowCoordinatorThatAnswersProbes(t *testing.T) {
 		time.AfterFunc(5*leaveAfter, func() { l.answers([]client.Answer{*a}) })
 		return false
 	}}
-	// A machine that stalls may cost a few sessions their patience.
-	if r := c.run(t, steady, patient); r.Resent > r.Requests/2 || r.NewSignatures() != r.Requests {
+	if r := c.run(t, steady, patient); r.Resent > 0 || r.NewSignatures() != r.Requests {
 		t.Fatalf("got %+v", r)
 	}
 }
