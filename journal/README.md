@@ -48,6 +48,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [One proof of possession for each key](key-generation.md) | One for each dealing | It costs 5.9 V a key against 2.9, but no proof of FROST covers the cheaper one | Yes |
 | [Deal keys ahead of time under load](key-generation.md#keys-dealt-ahead) | Deal for each call | Two runs of three then met the aim of 2,000 single keys a second | Yes |
 | [A key is unconfirmed, confirmed or void](one-key-for-a-label.md) | The lower ID takes the label | 9 of 12 labels moved when a removed cell came back | Yes |
+| [Unconfirmed rivals are ordered by ballots that all seven sign](label-ballots.md) | Each party stamps a run with the present revision | A model with liars gives a label two keys without the signatures | Yes |
 | [A request names a parent key and a path](derived-keys.md) | It names the child | Argued: every client would pay a base multiplication for each request | Yes |
 | [Fix the Unicode version of paths](derived-keys.md#unicode-versions) | Refuse paths that change between versions | Argued: that would lock their funds | Yes |
 | [A successor is a plain new cluster](succession.md) | One process holds both epochs' secrets | Argued. 60,000 keys moved in 2.7 s at the peak, with no request late. | Yes |
@@ -57,6 +58,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Fail a command that has no evidence, and let coordinators and backups notice lost disks](no-evidence.md) | Pass with a note | After all seven disks were wiped, `backup verify` passed and nothing raised an alarm | Yes |
 | [A successor signs on any sign of its handover's end, and makes keys only with all that it brought](damaged-backups.md) | One flag for both | Two damaged files stopped 100 sound keys from signing, and one gave a label a second key | Yes |
 | [A client approves with a MAC for each party](approval-tags.md) | An Ed25519 signature | 33 ns a check, against 49 µs | Yes |
+| [Count the keys' memory, and make no more once it is full](key-memory.md) | A limit on their number | A key takes 237 bytes in bulk, and 806 when made singly | Until keys move to disk |
 | [A second client can hold a veto](second-approver.md) | The parties parse transactions | Argued. It costs under 2% more CPU, against an aim of 5. | Yes |
 | [A credential covers one call](credentials.md) | A fixed one for each coordinator | A coordinator could collect that and use it elsewhere | Yes |
 | [Only one named series of exports frees audit records](whole-audits.md) | Every export does | One copy on the side let a party delete 8,606 records that the regular exports never got | Yes |
@@ -163,31 +165,24 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`unknown_key` in a succession under faults](bug-successor-key-called-unknown.md)
 - [Lookups that went on getting `retry`](bug-lookup-in-doubt-never-ends.md)
 
-Two cases in which [`/readyz` said "too slow"](bug-ready-says-too-slow.md) were not traced either.
-
 ## Bugs
 
 Each entry says who found the bug, its cause, and the test that shows it.
 
 ### Open
 
-- [After a label clash, a handover can need more than four old parties](bug-clash-stops-handover.md)
 - [A memory clone can give one request ID two signatures while the other parties are connected](bug-clone-race-signs-twice.md)
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
 - [A forked party lets an ID be signed after its cancel said `outcome_unknown`](bug-fork-signs-after-cancel.md)
 - [A coordinator's uplink with a short queue may stay full after it has been too thin](bug-full-uplink-never-recovers.md)
 - [A hand-over of another ID's signature, during a signing, gives one ID two signatures](bug-hand-over-race-gives-two-signatures.md)
 - [A hand-over gives a `never_signed` ID a signature that was made under another ID](bug-hand-over-takes-another-ids-signature.md)
-- [A label can move if the cell that chose its key is down for two revisions](bug-label-moves-when-proposal-misses-revision.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
 - [Calls are late for a moment when a coordinator's load leaps](bug-leap-in-load-makes-calls-late.md)
-- [A lying party can hide a key from a listing, just after a failover](bug-liar-hides-key-after-failover.md)
 - [One lying party can have a request refused as `cancelled`, though nobody cancelled it](bug-liar-says-cancelled.md)
-- [After two creates are cut short, listings stop until that create is repeated](bug-lock-and-stranded-key-stop-listing.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
 - [Calls are late when links begin to lose many packets](bug-lossy-udp-makes-calls-late.md)
 - [A cancel says `never_signed`, and its repeat says `outcome_unknown`](bug-never-signed-turns-unknown.md)
-- [After restarts, a later cell's own stranded key stops its listings](bug-own-stranded-key-stops-listing.md)
 - [A seat whose connections were all reset passes for ended](bug-reset-seat-passes-for-ended.md)
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
@@ -210,6 +205,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`SignJob` can sign a job twice after a failover to an asynchronous standby](bug-job-lost-by-asynchronous-failover.md)
 - [Making keys can stop until an operator acts](bug-key-creation-stops-for-good.md)
 - [Two keys that 0.2.0 made for one label both count as confirmed](bug-label-had-two-keys-before-upgrade.md)
+- [A lying party can hide a key from a listing, just after a failover](bug-liar-hides-key-after-failover.md)
 - [A broken signer can deny a signature while the other signers are out of reach](bug-lying-signer-denies-signature.md)
 - [Under TLS, most callers beyond the room for connections are not told why they cannot connect](bug-no-room-no-refusal-under-tls.md)
 - [A restore that is out of date passes for the latest, if nothing newer is left](bug-old-restore-passes-for-latest.md)
@@ -247,6 +243,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`policy await` left the old epoch out once a retirement was signed](bug-await-trusts-undelivered-retirement.md)
 - [One export as root left a backup whose restore was not whole](bug-backup-export-by-root-spoils-restore.md)
 - [Behind the shipped HAProxy, a read of one key hung for a minute when a gateway froze](bug-balancer-holds-key-reads-a-minute.md)
+- [After one slow call, the shipped HAProxy refused most of every burst for good](bug-balancer-refuses-bursts-for-good.md)
 - [The shipped HAProxy answered a stalled request with an HTML page](bug-balancer-timeout-is-html.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](bug-busy-machine-one-thread.md)
 - [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](bug-cancel-gives-up-on-paused-seat.md)
@@ -261,6 +258,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A changed message is told to go on under a new ID while the original can still be signed](bug-changed-message-told-new-id.md)
 - [`CheckLabels` passed a list that `CreateKeys` refused](bug-checklabels-misses-equal-labels.md)
 - [After a clash, a restore lost the other labels of a call, or stopped all listing](bug-clash-costs-other-labels.md)
+- [After a label clash, a handover needed more than four old parties](bug-clash-stops-handover.md)
 - [A clock that went back could make a party divide by zero](bug-clock-back-divides-by-zero.md)
 - [A memory clone and one fault in computation could leak a key share](bug-clone-and-fault-leak-a-share.md)
 - [`Client.Close` took three seconds just after a coordinator was cut off](bug-close-waits-for-cut-coordinator.md)
@@ -309,6 +307,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Some hex messages of 16 characters or more were signed as base64](bug-hex-message-signed-as-base64.md)
 - [A hung disk raised no alarm while it hung](bug-hung-disk-no-alarm.md)
 - [While its disk hung, a party grew far past `memory`](bug-hung-disk-outgrows-memory.md)
+- [A hung `keys/` stopped all making of keys, and raised no alarm](bug-hung-keys-volume-no-alarm.md)
 - [An `Idempotency-Key` that ended in a quotation mark named another ID](bug-idempotency-key-loses-quote.md)
 - [An interrupted restore left a party sure that it had every key](bug-interrupted-restore-keeps-word.md)
 - [A dishonest coordinator's invalid result outlasted the shares of the real one](bug-invalid-result-outlasts-shares.md)
@@ -325,7 +324,9 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A batch with many unknown labels was answered after more than a second](bug-label-batch-hangs.md)
 - [Each token had a label cache of its own, outside the memory limit](bug-label-caches-pass-memory.md)
 - [A returned key lost its label to a stranded one, after three failovers](bug-label-moves-after-three-failovers.md)
+- [A label can move if the cell that chose its key is down for two revisions](bug-label-moves-when-proposal-misses-revision.md)
 - [A label moved after the second cell had shown a key that the first had only proposed](bug-label-moves-when-second-cell-shows-first.md)
+- [Labels were overwritten past 4 GiB of label text](bug-label-text-wraps.md)
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](bug-labels-file-takes-invisible-spaces.md)
 - [A lane's count of blocks could wrap](bug-lane-serials-wrap.md)
 - [A party's bound on large replies watched the wrong connection](bug-large-findings-pass-their-bound.md)
@@ -341,6 +342,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](bug-listing-abandoned-on-ordinary-link.md)
 - [A listing of 10,000 keys failed at a coordinator behind a thin link](bug-listing-never-fits-thin-link.md)
 - [After a failover, listings left out a key that a create had returned](bug-listing-omits-key-after-failover.md)
+- [After two creates are cut short, listings stop until that create is repeated](bug-lock-and-stranded-key-stop-listing.md)
 - [After a coordinator's pause of over 30 s, a party that was paused for 3 s passed for ended](bug-long-pause-spends-the-wait.md)
 - [A `stamp_life` of over 2 h 51 min was accepted, and not kept](bug-long-stamp-life-not-kept.md)
 - [A lookup by ID got `message_needed` though four parties had the signature, and one its message](bug-lookup-by-id-fails-after-power-cut.md)
@@ -348,6 +350,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A lookup of an ID in doubt gets `retry` until its stamp closes](bug-lookup-in-doubt-never-ends.md)
 - [A lookup by ID that races the signature gets `message_needed`](bug-lookup-races-publication.md)
 - [Lookups of old results could take every thread for disk work, ahead of the journal](bug-lookups-take-every-disk-thread.md)
+- [An ID whose key only an absent party had got a plain `retry` for ever](bug-lost-key-retries-without-doubt.md)
 - [The manual's cure for a lost policy switched a disabled key back on, and lifted the second approver](bug-lost-policy-lifts-guards.md)
 - [With the transcripts lost at all seven parties, nothing said so](bug-lost-transcripts-no-alarm.md)
 - [A returned signature was lost when its stamp closed while one of its signers was out of reach](bug-lost-without-any-restart.md)
@@ -364,6 +367,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a handover, the old epoch's second cell could go on to make keys](bug-old-second-cell-never-closes.md)
 - [A coordinator could hide that a stored key is disabled, by repeating old vouchers](bug-old-vouchers-hide-a-disabled-key.md)
 - [An oversized batch on a stream sometimes got gRPC's own error](bug-oversized-batch-gets-no-code.md)
+- [After restarts, a later cell's own stranded key stops its listings](bug-own-stranded-key-stops-listing.md)
 - [An ID that was padded with spaces got a second signature](bug-padded-id-signs-twice.md)
 - [After a thin spell, parity kept a coordinator's uplink full](bug-parity-keeps-uplink-full.md)
 - [After a coordinator's pause, a paused seat passed for one that had ended](bug-paused-seat-passes-for-ended.md)
@@ -379,9 +383,11 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A first cell that was rebuilt listed without a key that a create had returned](bug-rebuilt-first-cell-omits-key.md)
 - [A party with the least `memory` outgrew it on a sound disk](bug-recent-ring-outgrows-memory.md)
 - [Refusals that reached no cell were not counted, so no alert fired for them](bug-refusals-not-counted-no-page.md)
+- [A first cell that ran without its volumes moved labels once they were mounted](bug-remounted-cell-moves-labels.md)
 - [A removed cell would not start on the latest manifest](bug-removed-cell-cannot-start.md)
 - [A removed cell went on giving stamps while no listed cell could sign](bug-removed-cell-gives-stamps.md)
 - [A removed cell passed an empty one for whole, and a label got a second key](bug-removed-cell-refills-with-stale-keys.md)
+- [A removed cell's stranded key kept an old backup from bringing the cluster back](bug-removed-cell-stops-old-restore.md)
 - [A coordinator that was removed during a succession came back, and signed](bug-removed-coordinator-returns-in-successor.md)
 - [A gateway that the successor had removed signed again in the old epoch](bug-removed-gateway-signs-in-old-epoch.md)
 - [A removed token signed new messages for up to ten seconds, on calls whose headers had come earlier](bug-removed-token-still-signs.md)
@@ -421,6 +427,12 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a stall of two seconds, an SDK client's thin uplink stayed jammed](bug-sdk-long-stall-never-recovers.md)
 - [After its round trip grew, a quiet SDK client left every coordinator just before the answer came](bug-sdk-stops-signing-after-reroute.md)
 - [After a second's outage, an SDK client whose uplink was two thirds full never signed again](bug-sdk-uplink-never-recovers.md)
+- [Ordinary policy commands did without a client's approver, and did not say so](bug-second-approver-replaces-first.md)
+- [A setting in two letter cases took its last value](bug-setting-twice-in-other-case.md)
+- [`sqlstore` read digits in a standby's name as the number of standbys](bug-standby-name-read-as-count.md)
+- [After one short cut, `/readyz` failed for five seconds while calls were quick](bug-one-cut-keeps-gateway-out.md)
+- [A gRPC reply that was dropped unread came out as `INTERNAL`](bug-dropped-reply-is-internal.md)
+- [Replies about a derived key named neither its path nor the key that verifies](bug-replies-hide-derived-key.md)
 - [Starting the Solana approver a second time erased approvals from the running one's ledger](bug-second-approver-start-erases-ledger.md)
 - [An empty second cell of a cluster's first revision gave confirmed labels new keys](bug-second-cell-of-first-revision-passes-for-whole.md)
 - [A second `party drain` said that the party could be stopped, without looking](bug-second-drain-checks-nothing.md)
@@ -434,11 +446,13 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The Solana worker paid twice when one status came from a node that was behind](bug-solana-pays-twice-behind-a-lagging-node.md)
 - [A signature that only one party had was given, if no other could take a copy](bug-sole-copy-is-given.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](bug-stale-address-hides-party.md)
+- [A `first-start` mark that kept coming back was taken without a word](bug-stale-first-start-mark-unreported.md)
 - [Calls stayed late for a moment after one of the last four parties woke](bug-stall-of-last-four-lingers.md)
 - [One party in a crash loop made the other six drop signatures that had just been returned](bug-stamp-quota-loses-signatures.md)
 - [A HAProxy that was short of CPU collapsed, and did not recover](bug-starved-balancer-never-recovers.md)
 - [A drained party that was needed again could be stopped with shares in hand](bug-starved-drain-leaves-doubt.md)
 - [The `label_clash` alarm showed a label and its group to anyone who could reach a coordinator](bug-status-shows-label-to-stranger.md)
+- [`status` did not say that no key could be made, or which links were broken](bug-status-silent-on-keys-and-links.md)
 - [A coordinator that was stopped as it started could end with an error](bug-stop-at-start-ends-in-error.md)
 - [A stream was told `stored` for signatures that only one party had](bug-stored-for-refused-key.md)
 - [`SignJob` could not return a job's stored signature while the cluster was down](bug-stored-job-needs-stamp.md)
