@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	expectedFailure = regexp.MustCompile(`\bknown\.(?:Bug|Rare)\(\w+, "([a-z0-9-]+)"`)
+	expectedFailure = regexp.MustCompile(`\bknown\.Bug\(\w+, "([a-z0-9-]+)"`)
 	bugState        = regexp.MustCompile(`(?m)^State: (fixed|open|no bug|no fix)$`)
 )
 

@@ -54,7 +54,7 @@ func startEnd(t *testing.T, c *fixture.Cluster, party ident.Party) *end {
 	log := slog.New(slog.DiscardHandler)
 	e.Network = transport.New(e.self, credentials, c.Manifest, log)
 	e.Process = process.New(e.Network, log)
-	e.Network.Start(e.Process, e)
+	e.Start(e.Process, e)
 	e.StopTicks()
 	e.Serve(tcp)
 	t.Cleanup(func() {

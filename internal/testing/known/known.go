@@ -1,5 +1,5 @@
 // Package known marks the tests of open bugs as expected to fail. Such a test
-// runs its whole case, and passes what it saw to Bug or Rare. It fails in the
+// runs its whole case, and passes what it saw to Bug. It fails in the
 // usual way only if it could not run the case. The README's known issues list
 // each bug by the name that is given here.
 package known
@@ -20,14 +20,4 @@ func Bug(t Test, name string, fault error) {
 		return
 	}
 	t.Logf("expected failure, %s: %v", name, fault)
-}
-
-// Rare is Bug for a fault that shows only now and then, so its absence proves nothing.
-func Rare(t Test, name string, fault error) {
-	t.Helper()
-	if fault == nil {
-		t.Logf("the known bug %s did not show in this run", name)
-		return
-	}
-	Bug(t, name, fault)
 }

@@ -23,22 +23,12 @@ func (s *spy) Errorf(format string, args ...any) {
 	s.Logf(format, args...)
 }
 
-func TestOnlyASteadyBugThatIsGoneFails(t *testing.T) {
-	fault := errors.New("a wrong answer")
-	for name, c := range map[string]struct {
-		mark  func(known.Test, string, error)
-		fault error
-		fails bool
-	}{
-		"steady and shown": {known.Bug, fault, false},
-		"steady and gone":  {known.Bug, nil, true},
-		"rare and shown":   {known.Rare, fault, false},
-		"rare and unseen":  {known.Rare, nil, false},
-	} {
+func TestOnlyABugThatIsGoneFails(t *testing.T) {
+	for _, fault := range []error{errors.New("a wrong answer"), nil} {
 		var s spy
-		c.mark(&s, "some-bug", c.fault)
-		if s.failed != c.fails || !strings.Contains(s.said, "some-bug") {
-			t.Errorf("%s: failed is %v, and it said %q", name, s.failed, s.said)
+		known.Bug(&s, "some-bug", fault)
+		if s.failed != (fault == nil) || !strings.Contains(s.said, "some-bug") {
+			t.Errorf("for the fault %v, failed is %v, and it said %q", fault, s.failed, s.said)
 		}
 	}
 }
