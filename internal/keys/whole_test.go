@@ -23,6 +23,7 @@ func (n *network) revive(nodes []*node) {
 }
 
 func TestEmptyDisksAreNoNewCluster(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	n.pass(time.Second)
@@ -45,6 +46,7 @@ func TestEmptyDisksAreNoNewCluster(t *testing.T) {
 }
 
 func TestAnEmptyCellIsNotWholeOnceTheOtherIsRemoved(t *testing.T) {
+	t.Parallel()
 	for _, assembled := range []bool{false, true} {
 		for empty := range ident.Cell(2) {
 			n := newNetwork(t, 2, 3, 1)
@@ -73,6 +75,7 @@ func TestAnEmptyCellIsNotWholeOnceTheOtherIsRemoved(t *testing.T) {
 
 // Only two of the second cell's three have the key, and the third is the first to be back.
 func TestOneTwinDoesNotRefillTheFirstCell(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.pass(time.Second)
@@ -90,6 +93,7 @@ func TestOneTwinDoesNotRefillTheFirstCell(t *testing.T) {
 }
 
 func TestARemovedCellDoesNotRefillTheFirstWhileTheSecondIsAway(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -109,6 +113,7 @@ func TestARemovedCellDoesNotRefillTheFirstWhileTheSecondIsAway(t *testing.T) {
 }
 
 func TestAPartyThatHasLostConfirmedKeysIsNotWhole(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	dir, parties := n.export(n.party(1), false), n.parties()
@@ -122,7 +127,34 @@ func TestAPartyThatHasLostConfirmedKeysIsNotWhole(t *testing.T) {
 	n.checkNamed(0, keys)
 }
 
+// Its peers' word confirmed the key before its certificate was on this disk. The power then failed, and the peers lost their disks.
+func TestAPartyThatHasOnlyALockOnAConfirmedKeyRefillsItsCell(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	n.storedOnly("b")
+	locked := n.party(1).disk.Snapshot()
+	keys = append(keys, n.create("b")...)
+	n.pass(time.Second)
+	for _, f := range n.party(1).disk.Files() {
+		if strings.HasPrefix(f.Name, confirmedDir+"/") {
+			must(0, locked.Replace(f.Name, must(n.party(1).disk.Read(f.Name))))
+		}
+	}
+	n.wipeAll(n.parties())
+	x := n.restartOn(n.party(1), locked)
+	n.pass(2 * time.Second)
+	if x.store.Uncertified() != 1 || x.Unknown(keys[1].ID) {
+		t.Fatal("the party has more than a lock, or calls the key unknown")
+	}
+	if got := slices.Concat(n.create("a"), n.create("b")); !slices.Equal(got, keys) {
+		t.Fatalf("creating gives %v, and not %v", got, keys)
+	}
+	n.checkNamed(0, keys)
+}
+
 func TestAWipedSuccessorMakesNoKeyAfterASecondHandover(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
@@ -141,6 +173,7 @@ func TestAWipedSuccessorMakesNoKeyAfterASecondHandover(t *testing.T) {
 }
 
 func TestAKeyThatEnoughPeersConfirmNeedsNoTwin(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.addCell(1)
 	n.pass(time.Second)
@@ -152,6 +185,7 @@ func TestAKeyThatEnoughPeersConfirmNeedsNoTwin(t *testing.T) {
 }
 
 func TestAStrandedKeyStopsNoListingAfterRestarts(t *testing.T) {
+	t.Parallel()
 	for _, removed := range []bool{false, true} {
 		n := newNetwork(t, 2, 3, 1)
 		n.addCell(1)
@@ -173,6 +207,7 @@ func TestAStrandedKeyStopsNoListingAfterRestarts(t *testing.T) {
 }
 
 func TestNoKeyIsShownBeforeItsStandingIsOnDisk(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.pass(time.Second)
@@ -193,6 +228,7 @@ func TestNoKeyIsShownBeforeItsStandingIsOnDisk(t *testing.T) {
 }
 
 func TestAKeyWhoseStandingWasLostIsLeftOutOfNoListing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.create("a")
@@ -208,6 +244,7 @@ func TestAKeyWhoseStandingWasLostIsLeftOutOfNoListing(t *testing.T) {
 }
 
 func TestOneRestoredPartyRefillsTwoCellsThatWereAddedLater(t *testing.T) {
+	t.Parallel()
 	forBothFormats(t, func(t *testing.T, old bool) {
 		for _, restored := range []ident.Cell{1, 2, 3} {
 			n := newNetwork(t, 3, 5, 1)
@@ -232,6 +269,7 @@ func TestOneRestoredPartyRefillsTwoCellsThatWereAddedLater(t *testing.T) {
 }
 
 func TestARestoreNeedsNoTwinButTheRestoredPartys(t *testing.T) {
+	t.Parallel()
 	for _, restored := range []ident.Cell{1, 2} {
 		n := newNetwork(t, 4, 7, 1)
 		n.addCell(1)
@@ -249,6 +287,7 @@ func TestARestoreNeedsNoTwinButTheRestoredPartys(t *testing.T) {
 }
 
 func TestAPeersRestoreIsNoWordForACellWhoseTwinsAreAway(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -265,6 +304,7 @@ func TestAPeersRestoreIsNoWordForACellWhoseTwinsAreAway(t *testing.T) {
 }
 
 func TestARemovedCellPassesNoEmptyCellForWhole(t *testing.T) {
+	t.Parallel()
 	for left := range ident.Cell(2) {
 		n := newNetwork(t, 2, 3, 1)
 		n.addCell(1)
@@ -284,6 +324,7 @@ func TestARemovedCellPassesNoEmptyCellForWhole(t *testing.T) {
 }
 
 func TestACellThatIsLeftAloneInMidCopyFinishesIt(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
@@ -304,6 +345,7 @@ func (n *network) refresh(x *node) (inStep bool) {
 }
 
 func TestAPartyThatWasJustCutOffIsNotInStepForABackup(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -326,6 +368,7 @@ func TestAPartyThatWasJustCutOffIsNotInStepForABackup(t *testing.T) {
 }
 
 func TestAHandoverWaitsForEveryNewPartysMark(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("a")
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
