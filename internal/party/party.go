@@ -220,7 +220,11 @@ func (p *Party) takeReceipt(from ident.Peer, m *wire.Receipt) {
 // openSeat serves stamps to coordinators and reserves to parties.
 func (p *Party) openSeat(from ident.Peer, m *wire.OpenSeat) {
 	if m.Kind == ident.KindStamp && !from.IsParty() || m.Kind == ident.KindReserve && from.IsParty() && !p.quarantined(from) {
-		p.host.Send(from, &wire.SeatOpened{Ticket: m.Ticket, Number: p.seats.Open(from, m.Kind).Number()})
+		seat := p.seats.Open(from, m.Kind)
+		if m.Kind == ident.KindStamp {
+			p.book.Expect(seat)
+		}
+		p.host.Send(from, &wire.SeatOpened{Ticket: m.Ticket, Number: seat.Number()})
 	}
 }
 

@@ -11,21 +11,18 @@ type fate uint8
 const (
 	dead       fate = iota // a member keeps no share of it and never will, though it may once have
 	unfinished             // a member kept no share of it when it replied
-	lost                   // as far as is known it was complete, but some of its shares are gone
-	pending                // a member that has yet to say may keep the last share
+	lost                   // as far as is known it was complete, but some of its members show no seat
+	pending                // every member keeps its share, or may be about to release it
 	complete               // every member keeps its share
 )
 
-// fate judges the attempt whose share a party keeps. The hopeful are the seats that may yet say more.
-func (f *Findings) fate(keeper ident.Party, hopeful ident.PartySet) fate {
+// fate judges the attempt whose share a party keeps.
+func (f *Findings) fate(keeper ident.Party) fate {
 	worst, seats := complete, f.seats()
 	for member := range f[keeper].Kept.Members.All() {
 		its := lost
 		switch reply := f[member]; {
 		case !seats.Has(member):
-			if hopeful.Has(member) {
-				its = pending
-			}
 		case sameAttempt(reply, f[keeper]):
 			its = complete
 		case reply.Verdict == wire.Seized || reply.Verdict == wire.Cancelled:
@@ -66,7 +63,7 @@ func (f *Findings) keepers(threshold int) ident.PartySet {
 func (f *Findings) Complete(verdict wire.Verdict, threshold int) *wire.Attempt {
 	replied := f.With(verdict)
 	for p := range (replied & f.keepers(threshold)).All() {
-		if attempt := &f[p].Kept.Attempt; replied.Covers(attempt.Members) && f.fate(p, 0) == complete {
+		if attempt := &f[p].Kept.Attempt; replied.Covers(attempt.Members) && f.fate(p) == complete {
 			return attempt
 		}
 	}
@@ -81,7 +78,7 @@ func (f *Findings) Afresh(threshold int) ident.PartySet {
 		return 0
 	}
 	for p := range (seized & f.keepers(threshold)).All() {
-		if f.fate(p, 0) != dead {
+		if f.fate(p) != dead {
 			return 0
 		}
 	}

@@ -33,6 +33,7 @@ type deposit struct {
 	copied    bool           // a party has synced such a copy, and so had that holder
 	spread    bool           // it has left for the parties that did not make it
 	found     bool           // it came from the parties' replies, and not from a batch or a caller
+	unclaimed bool           // a caller handed it over, and no party has yet shown that this ID made it
 	given     bool           // its caller knows that two parties have it
 }
 
@@ -81,6 +82,9 @@ func (t *Table) credit(c *consignment, synced wire.Bits) {
 		if r.awaited = r.awaited.Without(c.to.Party); synced.Has(i) {
 			r.holders = r.holders.With(c.to.Party)
 		}
+	}
+	t.spreadClaimed(c.rows...)
+	for _, r := range c.rows {
 		t.review(r)
 	}
 }

@@ -43,6 +43,7 @@ func (t *Table) CheckHandOvers() {
 				continue
 			}
 			r.hold(signatures[i])
+			r.unclaimed = true
 			verified = append(verified, news{request: r})
 			t.Rest(r, timing.Straggler)
 		}
@@ -51,4 +52,19 @@ func (t *Table) CheckHandOvers() {
 		t.CheckHandOvers()
 		t.Advance()
 	})
+}
+
+// spreadClaimed publishes afresh the hand-overs that a party has now stored. A signature does not name
+// its ID, so until then only a seat that keeps a share of that very signature takes it.
+func (t *Table) spreadClaimed(requests ...*Request) {
+	var claimed []news
+	for _, r := range requests {
+		if r.unclaimed && r.holders != 0 {
+			r.unclaimed = false
+			claimed = append(claimed, news{request: r})
+		}
+	}
+	if len(claimed) > 0 {
+		t.announce(claimed...)
+	}
 }

@@ -264,7 +264,7 @@ func lacking(all []news, to ident.Peer, behind bool) (rows []*Request) {
 
 func outcomes(dst []wire.Outcome, rows []*Request, to ident.Party) []wire.Outcome {
 	for _, r := range rows {
-		dst = append(dst, wire.Outcome{Subject: r.subject(), MessageHash: r.Call.MessageHash, Signature: r.signature, Tag: r.Call.Tags[to-1]})
+		dst = append(dst, wire.Outcome{Subject: r.subject(), MessageHash: r.Call.MessageHash, Signature: r.signature, Tag: r.Call.Tags[to-1], HandedOver: r.unclaimed})
 	}
 	return dst
 }

@@ -25,7 +25,7 @@ func (t *Table) Unsigned(r *Request, members []ident.Peer, verdicts []wire.Verdi
 		case wire.Conflict, wire.Cancelled, wire.Superseded:
 			ask = true
 		case wire.Closed:
-			r.Stamp.NoteClosed(members[i])
+			r.Stamp.Hear(members[i], verdict)
 		default:
 		}
 		r.doubted, explained = r.doubted.With(p), true
@@ -48,12 +48,11 @@ func (t *Table) Unsigned(r *Request, members []ident.Peer, verdicts []wire.Verdi
 
 // Standing is how the parties stand for the requests of one stamp. Thousands may wait
 // for a lane, and if each worked it out, no time would be left to read the messages that bring one.
-type Standing struct{ alive, ready, viable, reachable ident.PartySet }
+type Standing struct{ alive, ready, reachable ident.PartySet }
 
 // Standing is valid within the step.
 func (t *Table) Standing(s *stamp.Stamp) Standing {
-	viable, reachable := t.Stamps.Seats(s)
-	return Standing{alive: t.Judge.Alive(), ready: t.Judge.Ready(), viable: viable, reachable: reachable}
+	return Standing{alive: t.Judge.Alive(), ready: t.Judge.Ready(), reachable: t.Stamps.Reachable(s)}
 }
 
 // Stranded moves on a request for which no lane can be used.
@@ -81,12 +80,10 @@ func (t *Table) obstacle(r *Request, s Standing) *service.Refusal {
 	switch quorum := t.Cluster.Threshold; {
 	case s.alive.Len() < quorum:
 		return errTooFew
-	case s.viable.Len() < quorum:
+	case s.reachable.Len() < quorum:
 		return errStampApart
 	case !r.Stamp.Described():
 		return nil
-	case s.reachable.Len() < quorum:
-		return errStampApart
 	case (s.reachable &^ r.objectors).Len() < quorum:
 		return errDivided
 	case (s.reachable&s.ready).Len() < quorum && r.Age(t.Host.Now()) > timing.Heartbeat:

@@ -61,6 +61,9 @@ type Request struct {
 	askedAgain bool // after replies that may have been stale
 	disputes   bool // a party has stored an invalid result for it
 
+	// doubt is what the last replies allowed, if the caller is to be told that should time run out.
+	doubt *service.Refusal
+
 	// For a lookup by ID: who has its large message, who only seemed to, and a result for those that have only the signature.
 	sources, emptied ident.PartySet
 	guess            *wire.Result
@@ -103,9 +106,9 @@ func (r *Request) Deadline() time.Duration {
 // Fly writes the item for a new attempt, which abandons the ballot's earlier ones (rule 12).
 func (r *Request) Fly(it *wire.Item) {
 	r.state = flying
+	r.doubt = nil
 	r.ballot.Attempt++
 	*it = wire.Item{Subject: r.subject(), Turn: r.ballot.Turn, Attempt: r.ballot.Attempt, Try: r.try, Message: r.Call.Message}
-	it.Offered = r.callerDecides()
 }
 
 // answered reports whether its caller has been told.

@@ -101,3 +101,13 @@ func (j *Judge) Hindrance(members []*presence.Link, dry ident.PartySet) string {
 	}
 	return hindrance.Name(known)
 }
+
+// reach is what a party says of its link to a peer, or nil if it has none.
+func reach(l *presence.Link, peer ident.Peer) *wire.Reach {
+	for i, r := range l.Beat.Reach {
+		if r.Party == peer.Party && r.Run == presence.RunOf(peer.Incarnation) {
+			return &l.Beat.Reach[i]
+		}
+	}
+	return nil
+}

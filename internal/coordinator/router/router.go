@@ -52,8 +52,7 @@ type Config struct {
 
 // Router implements service.Signer over all cells. It serves once it has adopted a manifest.
 type Router struct {
-	cfg     Config
-	started time.Time
+	cfg Config
 
 	view     atomic.Pointer[view]
 	stopping atomic.Bool
@@ -66,7 +65,7 @@ type Router struct {
 
 // New returns a router with no cell.
 func New(cfg Config) *Router {
-	r := &Router{cfg: cfg, started: time.Now()}
+	r := &Router{cfg: cfg}
 	r.view.Store(&view{})
 	return r
 }
@@ -111,15 +110,6 @@ func (r *Router) refuseUnlisted(v *view, number ident.Cell, calls []*service.Cal
 	if !asked.machine.Ready() {
 		asked = cmp.Or(v.serving(), asked)
 	}
-	// Coordinators that have run for longer may still sign in a removed cell, which a cancel here cannot stop.
-	calls = slices.DeleteFunc(slices.Clone(calls), func(call *service.Call) bool {
-		futile := call.Op == service.Cancel && time.Since(r.started) < retirement
-		if futile {
-			r.refuse([]*service.Call{call}, service.Retry, fmt.Sprintf("cell %d is not in this coordinator's manifest, "+
-				"and another may still sign there; ask another, or again in %v", number, retirement))
-		}
-		return futile
-	})
 	asked.Step(func() { asked.machine.Desk().NoCell(number, answer) })
 }
 

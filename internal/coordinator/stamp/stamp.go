@@ -207,8 +207,7 @@ func (b *Book) opened(panel *ident.Panel) {
 // narrows reports whether a panel gains no party on the present stamp, and loses one
 // that may only have been slow. Its IDs would outlast fewer crashes.
 func (b *Book) narrows(panel *ident.Panel) bool {
-	viable, reachable := b.Seats(b.current)
-	return reachable.Covers(panel.Parties()) && viable != panel.Parties()
+	return b.Reachable(b.current).Covers(panel.Parties()) && b.current.Parties()&^b.current.closed != panel.Parties()
 }
 
 // Unseated is the parties that are up and have no seat in the present stamp.
@@ -222,7 +221,7 @@ func (b *Book) Unseated() (parties []int) {
 // seated is the seats of the present stamp that can be reached.
 func (b *Book) seated() (reachable ident.PartySet) {
 	if s := b.current; s != nil {
-		_, reachable = b.Seats(s)
+		reachable = b.Reachable(s)
 	}
 	return reachable
 }
@@ -257,37 +256,40 @@ func (b *Book) Described(from ident.Peer, m *wire.Described) {
 	switch {
 	case s == nil:
 	case m.Panel.Seats == nil:
-		s.NoteClosed(from)
+		s.Hear(from, wire.Closed)
 	case s.panel.Seats == nil && m.Panel.Kind == ident.KindStamp && m.Panel.Cell == b.Cell &&
 		m.Panel.Valid(b.Cluster) && m.Panel.ID() == s.id:
 		s.panel, s.closed = m.Panel, 0 // some that said no were other incarnations
 	}
 }
 
-// NoteClosed notes that a peer has no seat in the stamp.
-func (s *Stamp) NoteClosed(from ident.Peer) {
-	if s.panel.Seats == nil || s.panel.Index(from) >= 0 {
+// Hear notes what a peer's verdict shows of its seat. One that was asked
+// before it had joined says that it is closed, and later that it is open.
+func (s *Stamp) Hear(from ident.Peer, verdict wire.Verdict) {
+	if s.Described() && !s.Includes(from) {
+		return
+	}
+	switch verdict {
+	case wire.Closed:
 		s.closed = s.closed.With(from.Party)
+	case wire.Vacant, wire.Held, wire.Seized, wire.Superseded, wire.Cancelled:
+		s.closed = s.closed.Without(from.Party)
+	default:
 	}
 }
 
-// Seats returns the parties whose seats in the stamp may still exist, and
-// those of them that can be reached now.
-func (b *Book) Seats(s *Stamp) (viable, reachable ident.PartySet) {
-	if s.panel.Seats == nil {
-		return b.Cluster.Everyone() &^ s.closed, b.Judge.Alive() &^ s.closed
+// Reachable is the parties in reach that may have open seats in the stamp. It steers requests, and no answer rests on it.
+func (b *Book) Reachable(s *Stamp) (parties ident.PartySet) {
+	if !s.Described() {
+		return b.Judge.Alive() &^ s.closed
 	}
 	now := b.Host.Now()
 	for i, seat := range s.panel.Seats {
-		peer := s.panel.Peer(i)
-		if s.closed.Has(seat.Party) || b.Judge.Ended(peer) {
-			continue
-		}
-		if viable = viable.With(seat.Party); b.Links.Find(peer).Alive(now) {
-			reachable = reachable.With(seat.Party)
+		if b.Links.Find(s.panel.Peer(i)).Alive(now) {
+			parties = parties.With(seat.Party)
 		}
 	}
-	return viable, reachable
+	return parties &^ s.closed
 }
 
 // Described reports whether the stamp's seats are known.

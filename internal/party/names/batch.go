@@ -209,7 +209,7 @@ func (r *run) leave(item uint16) {
 // spill makes the entry that a name would have had, had it never been in a run.
 func (r *run) spill(position int) *Entry {
 	b, item := r.batch, int(r.items[position])
-	e := r.stamp.add(b.rows[item].Name, b.rows[item].Digest, b.sender.Coordinator)
+	e := r.stamp.add(b.rows[item].Name, b.rows[item].Digest, &b.items[item].Key, b.sender.Coordinator)
 	r.leave(r.items[position])
 	if b.follow(item, e); b.released {
 		e.flights = nil
@@ -228,7 +228,7 @@ func (r *run) dissolve() {
 
 // admit is Admit for one item by its entry. It reports whether that is the first admitted for the name.
 func (b *Batch) admit(s *Stamp, item int, seated bool) (first bool) {
-	e, refusal := s.bind(b.sender.Coordinator, &b.rows[item])
+	e, refusal := s.bind(b.sender.Coordinator, &b.rows[item], &b.items[item].Key)
 	if b.Verdicts[item] = refusal.Verdict; e == nil {
 		if refusal.Verdict == wire.Unread { // a spend has no use for an orphan's result
 			b.Verdicts[item] = wire.Closed

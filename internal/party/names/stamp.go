@@ -104,8 +104,8 @@ func (s *Stamp) find(name results.Name) (e *Entry, settled bool) {
 }
 
 // add starts an entry for a name that is in the table.
-func (s *Stamp) add(name results.Name, digest ident.Digest, payer uint16) *Entry {
-	e := &Entry{Stamp: s, name: name, digest: digest, payer: s.tallyOf(payer)}
+func (s *Stamp) add(name results.Name, digest ident.Digest, key *ident.Key, payer uint16) *Entry {
+	e := &Entry{Stamp: s, name: name, digest: digest, key: *key, payer: s.tallyOf(payer)}
 	e.payer.unsettled += entryBytes
 	s.entries[name] = e
 	return e

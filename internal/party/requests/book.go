@@ -23,6 +23,8 @@ const (
 	LeastLife = 30 * time.Second
 	// tidyFor is the longest that a stamp which is due to close waits for its orphans.
 	tidyFor = 5 * time.Second
+	// joinWithin is longer than a coordinator takes to open a stamp. A seat that has joined none by then is dropped.
+	joinWithin = 3 * time.Second
 )
 
 // Config is what a book is built from.
@@ -50,7 +52,8 @@ type Config struct {
 type Book struct {
 	Config
 	stamps     map[ident.PanelID]*stamp
-	order      []*stamp        // oldest first
+	order      []*stamp // oldest first
+	unjoined   []unjoined
 	barred     map[uint16]bool // coordinators that may add nothing until there is room
 	reviewedAt time.Duration
 	// When a stamp was last closed for want of room, and at what age.
@@ -70,6 +73,12 @@ type stamp struct {
 	openedAt, woundAt time.Duration
 }
 
+// unjoined is a seat that has yet to be told its stamp. While there is one, no stamp is surely closed here.
+type unjoined struct {
+	seat     *safety.Seat
+	openedAt time.Duration
+}
+
 // NewBook returns an empty book.
 func NewBook(cfg Config) *Book {
 	return &Book{
@@ -80,8 +89,19 @@ func NewBook(cfg Config) *Book {
 	}
 }
 
+// Expect notes a seat that has been opened for a stamp.
+func (b *Book) Expect(seat *safety.Seat) {
+	b.unjoined = append(b.unjoined, unjoined{seat, b.Host.Now()})
+	seat.OnDrop = func() { b.stopExpecting(seat) }
+}
+
+func (b *Book) stopExpecting(seat *safety.Seat) {
+	b.unjoined = slices.DeleteFunc(b.unjoined, func(u unjoined) bool { return u.seat == seat })
+}
+
 // Begin starts keeping names for a seat that has just joined a stamp.
 func (b *Book) Begin(seat *safety.Seat) {
+	b.stopExpecting(seat)
 	s := &stamp{seat: seat, openedAt: b.Host.Now(), Stamp: names.New(names.Config{
 		Panel: seat.Panel(), Self: b.Self, Table: b.Store.Begin(seat.ID()), Barred: b.barred, Changed: b.holding.changed,
 	})}
@@ -123,6 +143,9 @@ func (b *Book) Tick() {
 func (b *Book) Expire() {
 	now := b.Host.Now()
 	b.reviewedAt = now
+	for len(b.unjoined) > 0 && now-b.unjoined[0].openedAt > joinWithin {
+		b.Seats.Drop(b.unjoined[0].seat)
+	}
 	for _, s := range b.order {
 		if s.Open() && now-s.openedAt > b.Life {
 			b.wind(s)

@@ -18,14 +18,14 @@ type Code string
 const (
 	Retry          Code = "retry"           // send the same ID again
 	Conflict       Code = "id_conflict"     // the ID is bound to another key or message
-	OutcomeUnknown Code = "outcome_unknown" // send the same message under a new ID
+	OutcomeUnknown Code = "outcome_unknown" // no party has a seat or a result; send the same message under a new ID
 	Denied         Code = "denied"
 	UnknownKey     Code = "unknown_key"
 	Invalid        Code = "invalid"
 	NotFound       Code = "not_found"       // a lookup found no signature
 	MessageDropped Code = "message_dropped" // a lookup found a signature but not its message; send the request again
 	MessageNeeded  Code = "message_needed"  // too few parties can vouch for a result by its ID alone; look it up with key and message
-	Cancelled      Code = "cancelled"       // the ID yields no new signature; a cancel tells whether it had one
+	Cancelled      Code = "cancelled"       // the answer to a request after a cancel: the ID has no signature, and never will
 	NeverSigned    Code = "never_signed"    // the answer to a cancel: the ID has no signature, and never will
 )
 

@@ -57,7 +57,6 @@ type Question struct {
 	Tag         ident.Tag
 	Approval    ident.Tag // the approver's, for a Recall or a Takeover, or zero (rule 28)
 	// Try is the asker's. A seat that would admit it over the holder answers a Recall with Vacant.
-	// A Takeover gains no hold by it.
 	Try ident.Try
 	// Wait lets a seat with the name under way hold the question, until that long after
 	// the seat last admitted a spend or a takeover of the name (rule 13). A Cancel waits only
@@ -182,14 +181,13 @@ type Finding struct {
 	// Unsigned, with Conflict, says that the seat has only been sent the other
 	// message. Other seats may then have signed this one.
 	Unsigned bool
-	// Awaited says that another call may have taken a signature, and may yet hand it over (rule 12).
-	Awaited bool
+	// Provisional, with Closed, says that the party may yet take a result: its seat is
+	// only closing, or it has opened a seat that has yet to be told its stamp.
+	Provisional bool
 	// Flying says that the seat has admitted a spend, and may yet release a share for it.
 	Flying bool
-	// With Kept, Age is the time since that share's spend was admitted, and Tried says that the
-	// holder is a call's try, which its next may succeed.
-	Age   time.Duration
-	Tried bool
+	// Age, with Kept, is the time since that share's spend was admitted.
+	Age time.Duration
 }
 
 // Findings answers some of an Inquiry's questions, each once. A party that is not ready
@@ -226,7 +224,6 @@ func (f *Finding) fields(c *codec.Codec) {
 		c.Fixed(f.Kept.R[:])
 		c.Fixed(f.Kept.Share[:])
 		codec.Uint(c, &f.Age)
-		c.Bool(&f.Tried)
 		c.Require(f.Kept.Members != 0)
 	}
 	c.Bool(&f.Large)
@@ -234,7 +231,7 @@ func (f *Finding) fields(c *codec.Codec) {
 	c.Bool(&f.Synced)
 	c.Bool(&f.Copied)
 	c.Bool(&f.Unsigned)
-	c.Bool(&f.Awaited)
+	c.Bool(&f.Provisional)
 	stored := f.Result != nil
 	c.Bool(&stored)
 	if stored && c.Reading() {
@@ -251,12 +248,15 @@ type Outcome struct {
 	MessageHash ident.Digest
 	Signature   frost.Signature
 	Tag         ident.Tag
+	// HandedOver says that only a caller's word ties the signature to this ID.
+	HandedOver bool
 }
 
 func (o *Outcome) fields(c *codec.Codec) {
 	c.Fixed(o.MessageHash[:])
 	c.Fixed(o.Signature[:])
 	c.Fixed(o.Tag[:])
+	c.Bool(&o.HandedOver)
 }
 
 // Copy passes a signature that one party has synced on to another (rule 30).

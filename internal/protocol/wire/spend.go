@@ -57,8 +57,6 @@ type Item struct {
 	Turn    Turn
 	Attempt uint32
 	Try     ident.Try // zero under a takeover's ballot
-	// Offered says that the signature will be published only once its caller has taken it (rule 12).
-	Offered bool
 	Message []byte
 }
 
@@ -106,7 +104,6 @@ func (m *Spend) body(c *codec.Codec) {
 		it.Turn.Fields(c)
 		codec.Uint(c, &it.Attempt)
 		tryFields(&it.Try, c)
-		c.Bool(&it.Offered)
 		c.Bytes(&it.Message, ident.MaxMessage)
 	})
 	commitmentList(c, &m.Commitments, MaxBatch*ident.MaxParties)

@@ -72,7 +72,7 @@ func TestAWaitThatAnotherIDUsedUpLongAgoIsForgotten(t *testing.T) {
 		failReads(set(6, 7))
 		other := r
 		other.id.Name += " and another"
-		for since := w.now; !w.ask(c1, other).final(); w.run(time.Second) {
+		for since := w.now; !w.ask(c1, other).final() && !w.failed(); w.run(time.Second) {
 			w.require(w.now-since < time.Minute, "the other ID has no final answer")
 		}
 		for range 3 { // while the reads go on failing, no ID waits again

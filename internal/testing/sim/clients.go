@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/sim/referee"
@@ -62,6 +61,8 @@ func (c *call) final() bool {
 	return c.answered && (c.Refusal == nil || c.Refusal.Code != service.Retry)
 }
 
+func (c *call) inDoubt() bool { return c.answered && c.Refusal != nil && c.Refusal.InDoubt }
+
 // Answer implements service.Caller.
 func (c *call) Answer(*service.Call) {
 	w := c.via.w
@@ -69,7 +70,7 @@ func (c *call) Answer(*service.Call) {
 	w.note(c.via, c.Signature[:])
 	if c.via.honest() {
 		w.referee.Threat.Lost = w.lostSince(c.madeAt)
-		w.referee.Threat.Awaited, w.referee.Threat.Well = w.owedTo(c)
+		w.referee.Threat.Reached, w.referee.Threat.Well = w.inReach(c)
 		w.referee.Answer(c.asked)
 	}
 	if c.answered = true; c.Refusal == nil {
@@ -85,23 +86,25 @@ func (c *call) Answer(*service.Call) {
 	}
 }
 
-// owedTo is the parties whose signatures a call's answer must allow for, as in [referee.Threat].
-func (w *world) owedTo(c *call) (awaited, well ident.PartySet) {
+// inReach is the parties whose word a call's answer must allow for, as in [referee.Threat].
+func (w *world) inReach(c *call) (reached, well ident.PartySet) {
 	if c.Refusal == nil || c.Refusal.Code == service.Retry {
 		return 0, 0
 	}
 	for _, p := range w.parties() {
 		if c.via.linked(p.peer) {
-			awaited = awaited.With(p.peer.Party)
+			reached = reached.With(p.peer.Party)
 		}
 	}
-	switch {
-	case w.calmFrom != 0 && c.madeAt >= w.calmFrom:
-		return awaited, awaited
-	case max(c.via.now, c.via.clock.highest) < timing.Hope:
-		return awaited, 0
+	if w.calmFrom != 0 && c.madeAt >= w.calmFrom {
+		return reached, reached
 	}
-	return 0, 0
+	for _, link := range c.via.coordinator.Local().Links {
+		if !link.Alive {
+			reached = reached.Without(ident.Party(link.Party))
+		}
+	}
+	return reached, 0
 }
 
 // Synced implements service.Keeper.

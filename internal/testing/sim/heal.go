@@ -1,11 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/protocol/service"
 )
 
 const (
@@ -15,8 +15,6 @@ const (
 	amongLiars = 30 * time.Second
 	// mending is how long all n have to get witnesses for their reserves again.
 	mending = 10 * time.Second
-	// lastWord is how long any t have to end every call about an ID (rule 31).
-	lastWord = 35 * time.Second
 )
 
 // heal ends every fault, and leaves one run of each given party and none of the
@@ -67,18 +65,12 @@ func (w *world) healParty(party ident.Party, up bool) {
 // demandProgress requires every coordinator to sign in time with every
 // confirmed key that is on the disk of some honest party that is up.
 func (w *world) demandProgress(limit time.Duration) {
-	var owed keySet
-	for _, p := range w.parties() {
-		if p.honest() {
-			owed |= p.disk.keys
-		}
-	}
 	start, left := w.now, 0
 	for _, via := range w.coordinators() {
-		for i, key := range w.confirmed {
-			if owed>>i&1 == 1 {
+		for _, key := range w.confirmed {
+			if w.owesKey(key) {
 				left++
-				w.insist(via, key, func() { left-- })
+				w.insist(via, request{key: key}, func() { left-- })
 			}
 		}
 	}
@@ -89,9 +81,15 @@ func (w *world) demandProgress(limit time.Duration) {
 	w.recoveredIn = max(w.recoveredIn, w.now-start)
 }
 
-// insist asks for a signature under new IDs until it gets one. A refusal takes
-// most of a second, so it does not wait for them.
-func (w *world) insist(via *process, key ident.Key, done func()) {
+// owesKey reports whether a confirmed key is on the disk of some honest party that is up.
+func (w *world) owesKey(key ident.Key) bool {
+	i := slices.Index(w.confirmed, key)
+	return slices.ContainsFunc(w.parties(), func(p *process) bool { return p.honest() && p.disk.keys>>i&1 == 1 })
+}
+
+// insist asks for a job's signature under new IDs until it gets one. A refusal takes
+// most of a second, so it does not wait for them. A job with no message gets a new one each time.
+func (w *world) insist(via *process, job request, done func()) {
 	signed := false
 	var try func()
 	try = func() {
@@ -99,7 +97,8 @@ func (w *world) insist(via *process, key ident.Key, done func()) {
 			return
 		}
 		w.after(250*ms, try)
-		if r, ok := w.newRequest(via, key); ok {
+		if r, ok := w.newRequest(via, job.key); ok {
+			r.message = cmp.Or(job.message, r.message)
 			w.submit(via, r)[0].then = func(c *call) {
 				if c.signed() && !signed {
 					signed = true
@@ -109,36 +108,6 @@ func (w *world) insist(via *process, key ident.Key, done func()) {
 		}
 	}
 	try()
-}
-
-// demandFinalAnswers requires every ID that was last told to retry, or never
-// answered, to get a signature or a refusal that its caller can act on. A name
-// that a dishonest coordinator has been sent may stay blocked.
-func (w *world) demandFinalAnswers() {
-	if threat := w.referee.Threat; threat.Dishonest || threat.Broken != 0 {
-		return
-	}
-	w.finalAnswers(slices.DeleteFunc(slices.Clone(w.requests), func(r request) bool { return w.settled[r] }), mending)
-}
-
-// demandEnds requires each kind of call about some of the IDs to get a final answer from the parties that are up.
-func (w *world) demandEnds() {
-	if threat := w.referee.Threat; threat.Dishonest || threat.Broken != 0 {
-		return
-	}
-	var sample []request
-	for range min(len(w.requests), 8) {
-		sample = append(sample, pick(w, w.requests...))
-	}
-	for _, op := range []service.Op{service.Lookup, service.Match, pick(w, service.Sign, service.Cancel), service.Cancel, service.Sign} {
-		var calls []request
-		for _, r := range sample {
-			if r.op = op; !slices.Contains(calls, r) {
-				calls = append(calls, r)
-			}
-		}
-		w.finalAnswers(calls, lastWord)
-	}
 }
 
 // demandSignatures requires every signature that a program was given to be given again, unless every
@@ -163,35 +132,6 @@ func (w *world) demandSignatures() {
 			w.fail(ErrLost, "%q: %v", r.id.Name, last[r].Refusal)
 		}
 	}
-}
-
-// finalAnswers sends each request until it is told something other than to retry.
-func (w *world) finalAnswers(requests []request, limit time.Duration) map[request]*call {
-	last := map[request]*call{}
-	var try func(request)
-	try = func(r request) {
-		c := w.submit(pick(w, w.coordinators()...), r)[0]
-		last[r], c.then = c, func(*call) {
-			if !c.final() {
-				w.after(100*ms, func() { try(r) })
-			}
-		}
-		if c.answered { // within submit
-			c.then(c)
-		}
-	}
-	open := slices.Clone(requests)
-	for _, r := range open {
-		try(r)
-	}
-	if !w.runUntil(limit, func() bool {
-		open = slices.DeleteFunc(open, func(r request) bool { return last[r].final() })
-		return len(open) == 0
-	}) && !w.failed() {
-		w.runUntil(time.Second, func() bool { return last[open[0]].answered })
-		w.fail(ErrStuck, "%q has no final answer: %v", open[0].id.Name, last[open[0]].Refusal)
-	}
-	return last
 }
 
 // demandReserves requires every party's reserve to have all its witnesses.

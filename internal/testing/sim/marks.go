@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -20,48 +19,52 @@ type Mark string
 
 // The marks.
 const (
-	Hedged           Mark = "request hedged"
-	TakeoverAfresh   Mark = "takeover signed afresh"
-	TakeoverRevived  Mark = "takeover rebuilt the signature"
-	TakeoverResult   Mark = "takeover met a result"
-	TakeoverOutbid   Mark = "takeover met a higher ballot"
-	TakeoverInDoubt  Mark = "takeover left in doubt"
-	StampClosed      Mark = "stamp closed with no result"
-	ResultFromDisk   Mark = "result served without a seat"
-	Conflicted       Mark = "changed message refused"
-	Denied           Mark = "unapproved request denied"
-	LookedUp         Mark = "lookup found a signature"
-	CallMoved        Mark = "call went on to its next try"
-	TrySuperseded    Mark = "try met a later one"
-	HandedOver       Mark = "signature handed over"
-	SignatureKept    Mark = "signature given again at the end"
-	NeverSigned      Mark = "cancelled before it was signed"
-	CancelledLate    Mark = "cancel found the signature"
-	Drawn            Mark = "draw granted"
-	DrawRefused      Mark = "draw refused"
-	Moved            Mark = "reserve moved"
-	MoveRefused      Mark = "move refused"
-	ReserveBurned    Mark = "reserve burned"
-	ReserveTrimmed   Mark = "reserve trimmed by a survey"
-	OverlapRefused   Mark = "overlapping spend refused"
-	ReceiptsFailed   Mark = "spend ended for want of receipts"
-	JournalFailed    Mark = "spend ended by the journal"
-	ReceiptMisrouted Mark = "receipt misrouted"
-	RollbackAlarm    Mark = "rollback alarm"
-	ForkAlarm        Mark = "fork alarm"
-	BadShareAlarm    Mark = "bad share alarm"
-	KeyMade          Mark = "key made"
-	KeyFetched       Mark = "key fetched from a peer"
-	MemoryCloned     Mark = "memory cloned"
-	ClonesSigned     Mark = "memory clone released shares"
-	Split            Mark = "split in two"
-	AllRestored      Mark = "all restored"
-	AllForked        Mark = "all forked"
+	Hedged            Mark = "request hedged"
+	TakeoverAfresh    Mark = "takeover signed afresh"
+	TakeoverRevived   Mark = "takeover rebuilt the signature"
+	TakeoverResult    Mark = "takeover met a result"
+	TakeoverOutbid    Mark = "takeover met a higher ballot"
+	InDoubtWithAll    Mark = "in doubt with every party heard"
+	InDoubtForAbsence Mark = "in doubt with a party unheard"
+	SignedLate        Mark = "old ID signed at the end"
+	JobMoved          Mark = "job ended under a new ID"
+	StampClosed       Mark = "stamp closed with no result"
+	ResultFromDisk    Mark = "result served without a seat"
+	Conflicted        Mark = "changed message refused"
+	Denied            Mark = "unapproved request denied"
+	LookedUp          Mark = "lookup found a signature"
+	CallMoved         Mark = "call went on to its next try"
+	TrySuperseded     Mark = "try met a later one"
+	HandedOver        Mark = "signature handed over"
+	SignatureKept     Mark = "signature given again at the end"
+	NeverSigned       Mark = "cancelled before it was signed"
+	CancelledLate     Mark = "cancel found the signature"
+	Drawn             Mark = "draw granted"
+	DrawRefused       Mark = "draw refused"
+	Moved             Mark = "reserve moved"
+	MoveRefused       Mark = "move refused"
+	ReserveBurned     Mark = "reserve burned"
+	ReserveTrimmed    Mark = "reserve trimmed by a survey"
+	OverlapRefused    Mark = "overlapping spend refused"
+	ReceiptsFailed    Mark = "spend ended for want of receipts"
+	JournalFailed     Mark = "spend ended by the journal"
+	ReceiptMisrouted  Mark = "receipt misrouted"
+	RollbackAlarm     Mark = "rollback alarm"
+	ForkAlarm         Mark = "fork alarm"
+	BadShareAlarm     Mark = "bad share alarm"
+	KeyMade           Mark = "key made"
+	KeyFetched        Mark = "key fetched from a peer"
+	MemoryCloned      Mark = "memory cloned"
+	ClonesSigned      Mark = "memory clone released shares"
+	Split             Mark = "split in two"
+	AllRestored       Mark = "all restored"
+	AllForked         Mark = "all forked"
 )
 
 // Marks lists every mark.
 var Marks = []Mark{
-	Hedged, TakeoverAfresh, TakeoverRevived, TakeoverResult, TakeoverOutbid, TakeoverInDoubt, StampClosed, ResultFromDisk,
+	Hedged, TakeoverAfresh, TakeoverRevived, TakeoverResult, TakeoverOutbid, StampClosed, ResultFromDisk,
+	InDoubtWithAll, InDoubtForAbsence, SignedLate, JobMoved,
 	Conflicted, Denied, LookedUp, CallMoved, TrySuperseded, HandedOver, SignatureKept, NeverSigned, CancelledLate,
 	Drawn, DrawRefused, Moved, MoveRefused, ReserveBurned, ReserveTrimmed,
 	OverlapRefused, ReceiptsFailed, JournalFailed, ReceiptMisrouted, RollbackAlarm, ForkAlarm, BadShareAlarm,
@@ -223,11 +226,10 @@ func (w *world) answered(c *call) {
 		w.markIf(c.Op == service.Lookup, LookedUp)
 		w.markIf(c.Op == service.HandOver, HandedOver)
 		w.markIf(c.Op == service.Cancel, CancelledLate)
-	case c.Refusal.Code == service.OutcomeUnknown:
-		doubt := strings.Contains(c.Refusal.Message, "may have been made")
-		w.markIf(doubt, TakeoverInDoubt)
-		w.markIf(!doubt, StampClosed)
 	default:
+		w.markIf(c.Refusal.InDoubt && c.Refusal.Unheard == 0, InDoubtWithAll)
+		w.markIf(c.Refusal.Unheard != 0, InDoubtForAbsence)
+		w.markIf(c.Refusal.Code == service.OutcomeUnknown, StampClosed)
 		w.markIf(c.Refusal.Code == service.Conflict, Conflicted)
 		w.markIf(c.Refusal.Code == service.Denied, Denied)
 		w.markIf(c.Refusal.Code == service.NeverSigned, NeverSigned)

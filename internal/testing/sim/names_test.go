@@ -54,7 +54,7 @@ func TestAMemberAndTheCoordinatorBothDie(t *testing.T) {
 		w.restart((*replies)[0].from)
 		w.settle()
 		w.mustRefuse(c2, r, service.OutcomeUnknown)
-		w.reached(TakeoverInDoubt)
+		w.reached(InDoubtWithAll)
 	})
 }
 

@@ -4,7 +4,7 @@
 //
 // A run boots a cluster, lets a storm of faults loose on it (faults.go) while
 // callers keep it busy (clients.go), and then heals some parties and demands
-// progress (heal.go). Package referee holds it to its promises throughout.
+// progress (heal.go) and an end to every job (ends.go). Package referee holds it to its promises throughout.
 package sim
 
 import (
@@ -228,7 +228,6 @@ func (w *world) recover() {
 	}
 	if up == w.cluster.Everyone() && w.attackers.liars == 0 {
 		w.demandReserves()
-		w.demandFinalAnswers()
 		w.demandSignatures()
 	}
 	w.demandEnds()

@@ -25,12 +25,10 @@ type history struct {
 	signature [64]byte
 	made      bool // a coordinator has answered with a signature, taken or not
 	cancelled bool // a client has asked for that
-	never     bool // and has been told that there is no signature
 
 	signers  []release
-	complete bool             // some attempt has had every share released
-	ended    *service.Refusal // the last that said that none would from then on
-	away     ident.PartySet   // unless one of these took part
+	complete bool // some attempt has had every share released
+	told
 	holders
 	spoilt bool // a dishonest coordinator has worked on it, and may have had the parties store an invalid result
 }
@@ -46,6 +44,7 @@ type attempt struct {
 	coordinator ident.Peer
 	turn        wire.Turn
 	number      uint32
+	members     ident.PartySet
 }
 
 // share notes a release. The last of an attempt makes a signature, whether or not anyone is given it.
@@ -60,9 +59,8 @@ func (r *Referee) share(h *history, s release, name string) {
 	if members.Len() < r.cluster.Threshold {
 		return
 	}
-	if h.complete = true; h.ended != nil && members&h.away == 0 && r.Threat.Broken == 0 && !r.Threat.Dishonest {
-		r.fault(ErrFalseRefusal, "%q was signed after %v", name, h.ended)
-	}
+	h.complete = true
+	r.checkMade(h, members, name)
 }
 
 // Asked is a call that a coordinator has been given.
@@ -72,6 +70,7 @@ type Asked struct {
 	// wasSigned means that a client held the ID's signature before this call.
 	wasSigned bool
 	before    holders
+	told      told
 }
 
 func requestOf(call *service.Call) request {
@@ -108,7 +107,7 @@ func (r *Referee) mention(call *service.Call) {
 // Ask notes that a coordinator is being given a call.
 func (r *Referee) Ask(call *service.Call) *Asked {
 	h := r.historyOf(call.ID)
-	return &Asked{call: call, wasSigned: h.signed, before: h.holders}
+	return &Asked{call: call, wasSigned: h.signed, before: h.holders, told: h.told}
 }
 
 // Overdue notes that an undisturbed coordinator has had the call for longer than Patience.
@@ -130,6 +129,7 @@ func (r *Referee) Answer(a *Asked) {
 		return
 	}
 	req, h := requestOf(call), r.historyOf(call.ID)
+	r.checkGiven(a, h)
 	if h.signed && h.request == req && h.signature == call.Signature {
 		return
 	}
@@ -141,8 +141,6 @@ func (r *Referee) Answer(a *Asked) {
 		r.fault(ErrUnapproved, "%q returned a signature of %q", call.ID.Name, call.Message)
 	case h.made && h.request != req:
 		r.fault(ErrTwoMessages, "%q returned signatures of two", call.ID.Name)
-	case h.never:
-		r.fault(ErrFalseRefusal, "%q has a signature after never_signed", call.ID.Name)
 	}
 	if h.made, h.request = true, req; call.Try.Number == 0 {
 		r.Take(a)
@@ -172,23 +170,21 @@ func (r *Referee) refused(a *Asked) {
 	if r.Threat.Broken.Len() >= r.cluster.Threshold || !reads && !r.mentioned[requestOf(call)] {
 		return
 	}
+	r.noteFinal(a, h)
 	var untrue bool
-	sound, kept := r.Threat.Broken == 0, !h.spoilt && r.kept(a.before)
+	sound, kept := r.Threat.Broken == 0, !h.spoilt && r.whole(a.before) != 0
 	switch call.Refusal.Code {
 	case service.Retry:
 	case service.OutcomeUnknown:
-		untrue = sound && kept
-		// It rests on seats that seem to have ended, as those of a party may that is forked or out of reach.
-		if h.ended == nil && r.Threat.Tampered == 0 && call.Op != service.HandOver {
-			h.ended, h.away = call.Refusal, r.Threat.Lost
-		}
+		untrue = kept
 	case service.Conflict:
 		others := h.requests
 		if r.mentioned[requestOf(call)] {
 			others--
 		}
-		// Broken parties can give it in place of outcome_unknown.
-		untrue = (others == 0 || call.Op == service.Lookup && h.requests < 2) && (sound || kept)
+		// Broken parties can give it while the sound ones that have the signature are out of reach.
+		shown := kept && r.whole(a.before)&r.Threat.Reached != 0
+		untrue = (others == 0 || call.Op == service.Lookup && h.requests < 2) && (sound || shown)
 	case service.Denied:
 		// Broken parties must be most of those that are up, which one alone never is.
 		others := r.Threat.Well &^ r.Threat.Broken
@@ -202,15 +198,13 @@ func (r *Referee) refused(a *Asked) {
 	case service.MessageDropped:
 		// Only the members of the lane keep the message, and no disk here is short of room.
 		untrue = call.Op != service.Lookup || sound && !h.spoilt && (!h.made || !r.forgotten(h))
+	// A broken signer can deny its share in these three.
 	case service.Cancelled:
-		// One liar's word can be enough for it, which is the open bug liar-says-cancelled.
-		untrue, h.ended, h.away = sound && !h.cancelled, call.Refusal, 0
-	// A broken signer can deny its share in these two.
+		untrue = call.Op != service.Sign || !h.cancelled || sound && (h.made || h.complete)
 	case service.NotFound:
 		untrue = !reads || sound && a.wasSigned
 	case service.NeverSigned:
 		untrue = call.Op != service.Cancel || sound && (h.made || h.complete)
-		h.never, h.ended, h.away = true, call.Refusal, 0
 	case service.UnknownKey:
 		// Nobody can tell a key that never was from one that every party in reach has lost, or hides.
 		keyless := r.Threat.Tampered | r.Threat.Broken

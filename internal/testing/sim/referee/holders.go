@@ -99,13 +99,6 @@ func (h *history) hold(p ident.Peer) {
 	h.own = h.own.With(p.Party)
 }
 
-// kept reports whether a call should have been given its signature, or been told to wait for it.
-// A coordinator waits for no party that alone has not looked, so two of the disks must be whole.
-func (r *Referee) kept(before holders) bool {
-	whole := r.whole(before)
-	return whole.Len() >= 2 && whole&r.Threat.Awaited != 0
-}
-
 // whole is the holders that have neither lost their disks nor been broken.
 func (r *Referee) whole(h holders) ident.PartySet {
 	return (h.own | h.copied) &^ (r.Threat.Tampered | r.Threat.Broken)
@@ -117,11 +110,11 @@ func (r *Referee) Held(id ident.RequestID) bool {
 	return !h.spoilt && r.whole(h.holders) != 0
 }
 
-// vouched reports whether t parties that are well had a signature, and one of them its message.
+// vouched reports whether t parties had a signature on disks that are whole, and one of them that still runs its message.
 func (r *Referee) vouched(before holders) bool {
-	well := before.own & r.Threat.Well &^ r.Threat.Tampered
-	return well.Len() >= r.cluster.Threshold && slices.ContainsFunc(before.withMessage, func(p ident.Peer) bool {
+	whole := before.own &^ r.Threat.Tampered
+	return whole.Len() >= r.cluster.Threshold && slices.ContainsFunc(before.withMessage, func(p ident.Peer) bool {
 		_, ended := r.ended[p]
-		return well.Has(p.Party) && !ended
+		return whole.Has(p.Party) && !ended
 	})
 }

@@ -29,6 +29,7 @@ var (
 	ErrInvalid       = errors.New("an invalid signature was returned")
 	ErrAnswers       = errors.New("a call was not answered exactly once within a second")
 	ErrFalseRefusal  = errors.New("a refusal was untrue")
+	ErrTakenBack     = errors.New("a final answer was taken back")
 	ErrFalseAlarm    = errors.New("an alarm was untrue")
 )
 
@@ -39,9 +40,9 @@ type Threat struct {
 	Tampered ident.PartySet
 	// Lost parties were out of some party's reach during the call that is being judged, or shortly before.
 	Lost ident.PartySet
-	// Awaited parties are linked to that call's coordinator, which cannot yet have waited 30 s for
-	// them. Those that are Well have also met no fault for some seconds.
-	Awaited, Well ident.PartySet
+	// Reached parties have been in reach of that call's coordinator throughout the
+	// call, and before it. Those that are Well have also met no fault for some seconds.
+	Reached, Well ident.PartySet
 	// Broken parties lie, or have memory clones.
 	Broken ident.PartySet
 	// Dishonest means that some coordinator is: the one numbered Cheat, or any if that is zero.
@@ -72,6 +73,7 @@ type Referee struct {
 	history   map[name]*history
 	ended     map[ident.Peer]time.Duration
 	custody
+	seating
 }
 
 type name struct {
@@ -106,6 +108,7 @@ func New(cluster ident.Cluster, cfg capture.Config) *Referee {
 		approved: map[request]bool{}, mentioned: map[request]bool{}, shared: map[name]request{}, history: map[name]*history{},
 		ended: map[ident.Peer]time.Duration{}, Now: func() time.Duration { return 0 },
 		custody: custody{map[spendKey][]*history{}, map[spendKey][]*history{}, map[spendKey][]*history{}},
+		seating: seating{map[spendKey]ident.PanelID{}, map[ident.PanelID][]ident.Peer{}},
 	}
 }
 
@@ -135,6 +138,8 @@ func (r *Referee) Deliver(from ident.Peer, to capture.Process, message wire.Mess
 		if r.issued[issue{from, to.Peer, m.MAC}] {
 			r.waits.Delivered(from, to.Peer, m)
 		}
+	case *wire.Join:
+		r.noteJoin(from, to, m)
 	case *wire.Inquiry:
 		r.capture.Observe(capture.Process{Peer: from}, to, m)
 	case *wire.Spend:
@@ -162,6 +167,8 @@ func (r *Referee) Sent(from capture.Process, to ident.Peer, message wire.Message
 	switch m := message.(type) {
 	case *wire.Receipt:
 		r.issued[issue{from.Peer, to, m.MAC}] = true
+	case *wire.Joined:
+		r.noteJoined(from, to, m)
 	case *wire.Leased:
 		first := m.Commitments[0].D
 		if lane, known := r.lanes[first]; known && lane != m.Lane {
@@ -217,7 +224,11 @@ func (r *Referee) released(from capture.Process, to ident.Peer, spend *wire.Spen
 		}
 		r.shared[req.name] = req
 		rows[i] = r.historyAt(&it.Subject)
-		r.share(rows[i], release{from.Peer, r.Now(), attempt{to, it.Turn, it.Attempt}}, it.Name)
+		var members ident.PartySet
+		for _, block := range spend.Blocks {
+			members = members.With(block.Party)
+		}
+		r.share(rows[i], release{from.Peer, r.Now(), attempt{to, it.Turn, it.Attempt, members}}, it.Name)
 	}
 }
 

@@ -118,7 +118,7 @@ func stored(r *referee.Referee) {
 
 func TestLiarsAndCheatsExcuseOnlyWhatTheThreatModelLists(t *testing.T) {
 	const holders, third = 0b0110, 0b1000
-	liar, cheat := referee.Threat{Broken: third, Awaited: holders}, referee.Threat{Dishonest: true, Cheat: 2, Awaited: holders}
+	liar, cheat := referee.Threat{Broken: third, Reached: holders}, referee.Threat{Dishonest: true, Cheat: 2, Reached: holders}
 	for name, c := range map[string]struct {
 		threat referee.Threat
 		stored bool
@@ -126,15 +126,15 @@ func TestLiarsAndCheatsExcuseOnlyWhatTheThreatModelLists(t *testing.T) {
 		untrue bool
 	}{
 		"a liar calls a signature that others hold a conflict":  {liar, true, service.Conflict, true},
-		"a liar hides a signature that it holds":                {referee.Threat{Broken: 0b0010, Awaited: holders}, true, service.OutcomeUnknown, false},
-		"a liar calls that a conflict":                          {referee.Threat{Broken: 0b0010, Awaited: holders}, true, service.Conflict, false},
+		"a liar hides a signature that it holds":                {referee.Threat{Broken: 0b0010, Reached: holders}, true, service.OutcomeUnknown, false},
+		"a liar calls that a conflict":                          {referee.Threat{Broken: 0b0010, Reached: holders}, true, service.Conflict, false},
 		"a liar turns doubt into a conflict":                    {liar, false, service.Conflict, false},
 		"one liar denies":                                       {liar, false, service.Denied, true},
 		"two deny, and two others are up":                       {referee.Threat{Broken: 0b11000, Well: 0b11110}, false, service.Denied, true},
 		"two deny, and one other is up":                         {referee.Threat{Broken: 0b11000, Well: 0b11010}, false, service.Denied, false},
 		"a liar calls a key unknown":                            {liar, false, service.UnknownKey, true},
 		"a cheat makes another coordinator lose a signature":    {cheat, true, service.OutcomeUnknown, true},
-		"what a cheat has published may have been no signature": {referee.Threat{Dishonest: true, Cheat: 1, Awaited: holders}, true, service.OutcomeUnknown, false},
+		"what a cheat has published may have been no signature": {referee.Threat{Dishonest: true, Cheat: 1, Reached: holders}, true, service.OutcomeUnknown, false},
 		"a cheat causes a conflict":                             {cheat, false, service.Conflict, true},
 		"a cheat causes a denial":                               {cheat, false, service.Denied, true},
 		"a cheat cancels":                                       {cheat, false, service.Cancelled, true},

@@ -1,0 +1,91 @@
+package referee
+
+import (
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/harness/capture"
+)
+
+// A cluster that called every ID in doubt would take no answer back. So the referee
+// also works out, from the messages that it has seen, when a call is owed more than that.
+
+// seating follows which processes have joined each stamp.
+type seating struct {
+	joining map[spendKey]ident.PanelID
+	seats   map[ident.PanelID][]ident.Peer
+}
+
+func (s *seating) noteJoin(from ident.Peer, to capture.Process, m *wire.Join) {
+	if m.Panel.Kind == ident.KindStamp {
+		s.joining[spendKey{to, from, m.Ticket}] = m.Panel.ID()
+	}
+}
+
+func (s *seating) noteJoined(from capture.Process, to ident.Peer, m *wire.Joined) {
+	if stamp, asked := s.joining[spendKey{from, to, m.Ticket}]; asked {
+		s.seats[stamp] = append(s.seats[stamp], from.Peer)
+	}
+}
+
+// Calm is a cluster whose faults have ended, and none of whose processes has ever lied.
+type Calm struct {
+	// Up has one process for each party that runs.
+	Up []ident.Peer
+	// Aged is the parties that may have closed stamps by their age.
+	Aged ident.PartySet
+}
+
+// Debt is the least that a call must be given, if it is sent again for long enough.
+type Debt uint8
+
+// The debts.
+const (
+	Doubt       Debt = iota // any answer but a plain retry
+	FinalAnswer             // a signature or a final refusal
+	Signature
+)
+
+// Owed is what a call must be given in a calm.
+func (r *Referee) Owed(call *service.Call, calm Calm) Debt {
+	h := r.historyOf(call.ID)
+	var up, seats ident.PartySet
+	for _, p := range calm.Up {
+		up = up.With(p.Party)
+		if slices.Contains(r.seats[call.ID.Stamp.Panel], p) {
+			seats = seats.With(p.Party)
+		}
+	}
+	open := seats &^ calm.Aged
+	enough := open.Len() >= r.cluster.Threshold
+	own := h.made && h.request == requestOf(call)
+	switch {
+	case call.Op != service.Lookup && own && r.whole(h.holders)&up != 0:
+		return Signature
+	case call.Op == service.Sign && enough && h.requests == 1 && !h.cancelled && !h.lostAnAttempt(open):
+		return Signature
+	case call.Op != service.Sign && enough && len(h.signers) == 0:
+		return FinalAnswer
+	case call.Op != service.Lookup && seats == 0 && up == r.cluster.Everyone():
+		return FinalAnswer
+	}
+	return Doubt
+}
+
+// lostAnAttempt reports whether the open seats can neither rebuild some attempt, nor show that it is dead.
+func (h *history) lostAnAttempt(open ident.PartySet) bool {
+	var last [ident.MaxParties + 1]attempt
+	for _, s := range h.signers {
+		last[s.Party] = s.of
+	}
+	return slices.ContainsFunc(h.signers, func(s release) bool {
+		for p := range (s.of.members & open).All() {
+			if last[p] != s.of {
+				return false
+			}
+		}
+		return !open.Covers(s.of.members)
+	})
+}
