@@ -65,18 +65,19 @@ func TestWhatATakeoverAllows(t *testing.T) {
 
 func TestATakeoverThatAllowsNothing(t *testing.T) {
 	for _, c := range []struct {
-		replies, unheard string
-		want             Answer
+		replies string
+		want    Answer
 	}{
-		{"aaaH000", "", Signable},
-		{"aaa-000", "4", UnderWay},
-		{"aaa-000", "", InDoubt},
-		{"aaaS000", "", InDoubt},
-		{"000C---", "", Conflict},
-		{"000----", "4", Signable},
-		{"aaaC000", "", UnderWay}, // party 4 is lying
+		{"aaaH000", Signable},
+		{"aaa-000", InDoubt},
+		{"aaaS000", InDoubt},
+		{"000C---", InDoubt},
+		{"000CCC-", InDoubt},
+		{"00CCC0C", Conflict},
+		{"000----", Unread},
+		{"aaaC000", InDoubt}, // party 4 is lying
 	} {
-		given := Case{Op: service.Sign, Cluster: seven, Findings: replies(c.replies), Seats: seven.Everyone(), Unheard: set(c.unheard)}
+		given := Case{Op: service.Sign, Cluster: seven, Findings: replies(c.replies), Seats: seven.Everyone()}
 		if got, _ := given.Rule(); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}

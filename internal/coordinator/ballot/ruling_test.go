@@ -2,7 +2,6 @@ package ballot
 
 import (
 	"iter"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,14 +17,14 @@ import (
 //	h  held, with no share       C  cancelled, with its share S  has had a result
 //	k  held, with its share      r  knows another message     R  and has released a share for it
 //
-//	o  in reach, and has not looked    e  silent             d  seems to have ended, as under a fork
-//	O  the same, with no seat          E  the same, with no seat
+//	o  in reach, and has not looked    e  silent                    f  its copy says x, and it is in reach
+//	O  the same, with no seat          E  the same, with no seat    p  says x, and may yet join the stamp
 type view string
 
 const (
-	quorum = 4
-	heard  = "vhkcCrRxS"
-	hoped  = "oeOE"
+	quorum  = 4
+	heard   = "vhkcCrRxS"
+	unheard = "oeOEfp"
 )
 
 var seven = ident.Cluster{Threshold: quorum, Parties: 7}
@@ -49,13 +48,14 @@ var findingOf = map[byte]*wire.Finding{
 	'v': {Verdict: wire.Vacant}, 'h': {Verdict: wire.Held}, 'c': {Verdict: wire.Cancelled}, 'x': {Verdict: wire.Closed}, 'S': {Verdict: wire.Settled},
 	'k': {Verdict: wire.Held, Kept: wire.Kept{Attempt: attempts['a']}, Age: time.Minute},
 	'C': {Verdict: wire.Cancelled, Kept: wire.Kept{Attempt: attempts['a']}, Age: time.Minute},
+	'f': {Verdict: wire.Closed}, 'p': {Verdict: wire.Closed, Provisional: true},
 	'r': {Verdict: wire.Conflict, Unsigned: true}, 'R': {Verdict: wire.Conflict},
 }
 
 func (v view) asCase(op service.Op) *Case {
 	c := &Case{
 		Op: op, Cluster: seven, Findings: new(Findings),
-		Seats: seven.Everyone() &^ v.with("xOE"), Unheard: v.with("oe"), Owing: v.with("oO"), Expected: v.with("eE"),
+		Seats: seven.Everyone() &^ v.with("OE"), Owing: v.with("oO"), Forked: v.with("f"),
 	}
 	for i := range len(v) {
 		c.Findings[i+1] = findingOf[v[i]]
@@ -73,7 +73,7 @@ func (v view) possible(op service.Op) bool {
 	switch shared := v.count("kC") > 0; {
 	case v[4:].count("kC") > 0, shared && (v[:4].count("r") > 0 || v.count("R") > 0):
 		return false
-	case v.count("R") > 0 && (v.count("S") > 0 || !v.lane("rRxoedOE")), v.count("S") > 0 && !v.attempt("kCSxoedOE") && !v.lane("SxoedOE"):
+	case v.count("R") > 0 && (v.count("S") > 0 || !v.lane("rRxoefOE")), v.count("S") > 0 && !v.attempt("kCSxoefOE") && !v.lane("SxoefOE"):
 		return false
 	case v.lane("rR"): // which is a conflict before there is any ruling
 		return false
@@ -94,7 +94,7 @@ func views(op service.Op) iter.Seq[view] {
 			case seven.Parties:
 				return !v.possible(op) || yield(v)
 			case 0, quorum:
-				letters = heard + hoped + "d"
+				letters = heard + unheard
 			}
 			for i := range len(letters) {
 				if !extend(v+view(letters[i]), letters[i:]) {
@@ -131,60 +131,51 @@ var aboutAnID = []service.Op{service.Sign, service.Cancel, service.Lookup, servi
 // Each answer is checked against the lanes themselves, whatever the parties that were not heard may hold.
 func TestEveryFinalAnswerIsTrue(t *testing.T) {
 	overViews(t, append(aboutAnID[:4:4], service.HandOver), func(op service.Op, v view, answer Answer) string {
-		made := v.count("SR") > 0 || v.lane("xoedOE") || v.attempt("kCxoedOE")
-		rebuilt := v.count("kC") > 0 && v.attempt("kCoe")
-		lost := v.count("kC") > 0 && v.attempt("kCxSdOE")
-		unread := v.count("oO") > 0 || v.count("eE") > 0 && v.count("eEd") >= Copies || !v.lane(heard)
-		unknown := answer == InDoubt || answer == Closed
+		made := v.count("SR") > 0 || v.lane("xoefOE") || v.attempt("kCxoefOE")
+		stopped := answer == NeverSigned || answer == Cancelled
 		switch {
-		case !answer.Final() || answer == MessageNeeded || answer == MessageDropped:
+		case !answer.Final():
+		case answer == Closed && v.count("x") < seven.Parties:
+			return "some party may have a seat or a result"
+		case answer == Closed:
 		case op == service.HandOver:
-			if v.count("oe") > 0 || made && unread {
-				return "a party may yet store it, or have it"
-			}
-		case rebuilt:
-			return "its signature may be rebuilt"
-		case (answer == NeverSigned || answer == NotFound) && made:
+			return "a party may yet store it, or have it"
+		case (stopped || answer == NotFound) && made:
 			return "it may have been signed"
-		case answer == NeverSigned && (op != service.Cancel || v.count("kC") > 0 || v.lane("vhrRoed")):
+		case stopped && (v.count("kC") > 0 || !v.lane("c")):
 			return "it may be signed yet, or was once"
-		case op == service.Cancel && v.lane("oedOE"):
-			return "some lane has no party that replied to it"
-		case answer == NotFound:
-		case answer == Cancelled && (v.count("cC") == 0 || v.lane("vhkSoed") || v.count("r") > 0 && v.lane("vroed")):
-			return "some lane has not cancelled it"
-		case answer == Conflict && v.count("R") == 0:
-			return "no other message has a share"
-		case (unknown || answer == Conflict) && v.lane("vhkoe") && !lost:
-			return "it can still be signed"
-		case unknown && v.count("r") > 0 && v.count("kC") == 0 && v.lane("vroe"):
-			return "another message can still be signed"
-		case unknown && v.count("R") > 0:
-			return "another message may have been signed"
-		case made && unread:
-			return "a party that has not looked may have its signature"
+		case stopped && (answer == NeverSigned) != (op == service.Cancel):
+			return "that is another call's answer"
+		case answer == Conflict && (v.count("R") == 0 || v.lane("vhkoefp") || v.count("oO") > 0):
+			return "one liar could have caused it, though the others can sign or have the signature"
+		case answer == MessageNeeded && v.lane("S"+unheard) && v.count(unheard) > 0:
+			return "the parties that were not heard could make four holders"
+		case answer == MessageDropped && v.count("S") < seven.Parties:
+			return "some party may have the message"
 		}
 		return ""
 	})
 }
 
-// A party that was worth waiting for is then heard, in any state. Others may still be away.
+// A party that was not heard is then heard, in any state. Others may still be away.
 func TestNoFinalAnswerIsTakenBack(t *testing.T) {
 	overViews(t, aboutAnID, func(op service.Op, v view, answer Answer) string {
 		if !answer.Final() || answer == MessageNeeded {
 			return ""
 		}
-		for p := range v.with(hoped).All() {
+		for p := range v.with(unheard).All() {
 			states := heard
 			if v.with("OE").Has(p) {
 				states = "x"
 			}
 			for _, state := range states {
 				later := v[:p-1] + view(state) + v[p:]
-				if !later.possible(op) || strings.ContainsRune("SRkC", state) {
-					continue // TestEveryFinalAnswerIsTrue covers what it may have signed
+				if !later.possible(op) {
+					continue
 				}
-				if next := later.rule(op); !slices.Contains(sameSense(answer), next) {
+				// A share that turns up may be one that a liar has denied, so the answer is then withheld.
+				next := later.rule(op)
+				if next != answer && (next.Final() || !strings.ContainsRune("SRkC", state)) && !(state == 'R' && next == Conflict) {
 					return "not on " + string(later)
 				}
 			}
@@ -193,28 +184,35 @@ func TestNoFinalAnswerIsTakenBack(t *testing.T) {
 	})
 }
 
-// sameSense is the answers that may follow one. After doubt, cancelled says only that there will be no new signature.
-func sameSense(answer Answer) []Answer {
-	switch answer {
-	case InDoubt, Closed:
-		return []Answer{InDoubt, Closed, Cancelled}
-	case NotFound:
-		return []Answer{NotFound, Cancelled}
-	default:
-		return []Answer{answer}
-	}
-}
-
-// Once no party is worth waiting for, and t have looked, all that is left is something that the cluster then does.
+// Once t parties have looked, a caller is told of doubt unless the cluster itself has something left to do.
 func TestEveryCaseEnds(t *testing.T) {
 	overViews(t, append(aboutAnID[:4:4], service.HandOver), func(op service.Op, v view, answer Answer) string {
 		switch {
-		case answer.Final() || v.count(hoped) > 0 || !v.lane(heard):
+		case answer.Final() || answer == InDoubt:
+		case answer == Unread && v.lane("oeOE"):
 		case answer == Signable && op == service.Sign && v.lane("vhk"): // a spend or a takeover
 		case answer == Contested && op == service.Sign && v.count("v") > 0: // a takeover, after which none is vacant
 		case answer == UnderWay && v.attempt("kC"): // an orphan's inquiry
 		default:
-			return "nothing is left to wait for"
+			return "it could be told that for ever"
+		}
+		return ""
+	})
+}
+
+func TestNothingThatCanBeSignedOrProvedIsCalledInDoubt(t *testing.T) {
+	overViews(t, aboutAnID, func(op service.Op, v view, answer Answer) string {
+		blank := v.count("kCSR") == 0
+		switch {
+		case answer != InDoubt:
+		case v.lane("oeOE"):
+			return "the parties that have not looked could sign it"
+		case v.count("x") == seven.Parties:
+			return "every party is closed"
+		case op == service.Sign && blank && v.lane("vh"):
+			return "it can be signed"
+		case blank && v.lane("c"), blank && v.lane("vhcr") && op != service.Sign && op != service.Cancel:
+			return "it has no signature"
 		}
 		return ""
 	})
@@ -229,18 +227,17 @@ func TestWhatASeatSaysOfItsHolderPutsAnAnswerOff(t *testing.T) {
 		want   Answer
 	}{
 		{"a lost attempt", service.Lookup, "kkkxvvv", func(*wire.Finding) {}, InDoubt},
-		{"its call may try again", service.Lookup, "kkkxvvv", func(f *wire.Finding) { f.Tried, f.Age = true, 20*time.Second }, Signable},
-		{"its call is too old to", service.Lookup, "kkkxvvv", func(f *wire.Finding) { f.Tried = true }, InDoubt},
-		{"its coordinator may hedge", service.Lookup, "kkkxvvv", func(f *wire.Finding) { f.Age = 0 }, Signable},
 		{"an unfinished attempt", service.Lookup, "hkkkvvv", func(*wire.Finding) {}, NotFound},
+		{"a party in reach may outweigh the one that denies its share", service.Lookup, "hkkkvvo", func(*wire.Finding) {}, InDoubt},
 		{"its last member may yet release", service.Lookup, "hkkkvvv", func(f *wire.Finding) { f.Flying = true }, UnderWay},
-		{"a caller may hand it over", service.Cancel, "CCCxccc", func(f *wire.Finding) { f.Awaited = true }, Awaited},
-		{"no caller took a dead attempt", service.Cancel, "CCCcccc", func(f *wire.Finding) { f.Awaited = true }, InDoubt},
-		{"members are about to get the result", service.Lookup, "kSSSvvv", func(f *wire.Finding) { f.Age = time.Second }, UnderWay},
-		{"only a member that missed the result has its message", service.Lookup, "kSSSSSS", func(f *wire.Finding) { f.Age = time.Second }, MessageNeeded},
+		{"a caller may hand it over", service.Cancel, "CCCxccc", func(*wire.Finding) {}, InDoubt},
+		{"only one member's word shows it dead", service.Cancel, "CCCcccc", func(*wire.Finding) {}, InDoubt},
+		{"members are about to get the result", service.Lookup, "kSSSvvv", func(f *wire.Finding) { f.Age = 0 }, UnderWay},
+		{"a member may get it as an orphan's", service.Lookup, "kSSSvvv", func(*wire.Finding) {}, InDoubt},
+		{"too few will ever have it", service.Lookup, "kSSxvvv", func(*wire.Finding) {}, MessageNeeded},
 		{"no party has its message", service.Lookup, "SSSSSSS", func(*wire.Finding) {}, MessageDropped},
 		{"a party has only a copy", service.Lookup, "SSSSSSS", func(f *wire.Finding) { f.Copied = true }, MessageNeeded},
-		{"a member never got the result", service.Lookup, "kSSSvvv", func(*wire.Finding) {}, MessageNeeded},
+		{"a signer may be on an old disk", service.Lookup, "xSSSSSS", func(*wire.Finding) {}, MessageNeeded},
 	} {
 		given := c.view.asCase(c.op)
 		given.Findings[1] = new(*given.Findings[1])

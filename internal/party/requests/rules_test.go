@@ -71,17 +71,17 @@ func TestACancelOfAnotherMessageStopsANameThatKeepsNoShare(t *testing.T) {
 	for fate, end := range map[string]func(*spent){"under way": func(*spent) {}, "given up": func(s *spent) { s.c.GiveUp(s.Batch) }} {
 		c := newClerk(t)
 		end(c.admit(c.bid(0, 1)))
-		if f := c.ask(wire.Cancel, otherMessage); f.Verdict != wire.Conflict || !f.Unsigned {
+		if f := c.ask(wire.Cancel, otherMessage); f.Verdict != wire.Cancelled || f.Kept.Members != 0 {
 			t.Errorf("%s, the cancel got %+v", fate, f)
 		}
 		other := c.bid(5, 1)
 		other.Message = nil
-		c.expect(fate+", the other message", c.release(other), wire.Conflict)
+		c.expect(fate+", the other message", c.release(other), wire.Cancelled)
 		c.expect(fate+", the first request", c.release(c.bid(0, 2)), wire.Cancelled)
 	}
 }
 
-func TestACancelOfAnotherMessageSparesANameThatIsBeingSigned(t *testing.T) {
+func TestACancelOfAnotherMessageLetsASpendFinishAndShowsItsShare(t *testing.T) {
 	c := newClerk(t)
 	underWay := c.admit(c.bid(0, 1))
 	early := c.put(first, c.question(wire.Cancel, otherMessage, waiting))
@@ -89,7 +89,7 @@ func TestACancelOfAnotherMessageSparesANameThatIsBeingSigned(t *testing.T) {
 	if late := c.findings(); len(early) != 0 || len(late) != 1 || late[0].Verdict != wire.Conflict || late[0].Unsigned {
 		t.Errorf("the cancel got %+v, and then %+v", early, late)
 	}
-	c.expect("its hedge", c.release(c.bid(0, 2)), wire.Released)
+	c.expect("its hedge", c.release(c.bid(0, 2)), wire.Cancelled)
 }
 
 func TestAReleaseShutsOutOtherBallotsAndOlderAttempts(t *testing.T) {

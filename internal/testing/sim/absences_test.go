@@ -9,7 +9,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// In each scenario here the only parties that have a signature are away for a moment, and its stamp has closed (rule 31).
+// In each scenario here the only parties that have a signature are away, and its stamp has closed (rule 31).
 
 // keptByTwo is a request whose signature only parties 6 and 7 have. All seven are up.
 func (w *world) keptByTwo(via *process) request {
@@ -28,23 +28,47 @@ func (w *world) mustRefuseEveryCall(via *process, r request, code service.Code) 
 	}
 }
 
-func TestHoldersThatWereKilledAreAwaitedButNotForEver(t *testing.T) {
-	warm(t, func(w *world, c1, _ *process) {
-		r := w.keptByTwo(c1)
-		w.heal(set(1, 2, 3, 4, 5))
-		w.settle()
-		w.mustRefuseEveryCall(c1, r, service.Retry)
-		w.run(25 * time.Second)
-		w.mustRefuse(c1, r, service.Retry)
-		w.run(5 * time.Second)
-		w.mustRefuseEveryCall(c1, r, service.OutcomeUnknown)
-		w.heal(w.cluster.Everyone())
-		w.run(3 * time.Second)
-		w.mustSign(c1, r)
-	})
+// mustDoubt requires an ID to be called in doubt at the first asking, for want of the parties' word.
+func (w *world) mustDoubt(via *process, r request, unheard ident.PartySet) {
+	c := w.ask(via, r)
+	w.require(c.inDoubt() && c.Refusal.Code == service.Retry && c.Refusal.Unheard == unheard, "%q got %v, not doubt about %v", r.id.Name, c.Refusal, unheard)
 }
 
-func TestHoldersAreAwaitedAfreshOnceFourPartiesAreBack(t *testing.T) {
+func (w *world) mustDoubtEveryCall(via *process, r request, unheard ident.PartySet) {
+	for _, asked := range []request{r, cancelOf(r), lookupOf(r), matchOf(r)} {
+		w.mustDoubt(via, asked, unheard)
+	}
+}
+
+// longAbsence is longer than any timer of a coordinator's.
+const longAbsence = 70 * time.Second
+
+func TestHoldersAreAwaitedHoweverLongTheyAreAway(t *testing.T) {
+	for name, away := range map[string]func(w *world){
+		"they are killed": func(w *world) { w.heal(set(1, 2, 3, 4, 5)) },
+		"they are paused": func(w *world) {
+			w.first(6).pause()
+			w.first(7).pause()
+		},
+		"their reads fail": func(w *world) { w.rewrite(set(6, 7), finding(wire.Finding{Verdict: wire.Unread})) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			warm(t, func(w *world, c1, _ *process) {
+				r := w.keptByTwo(c1)
+				away(w)
+				w.settle()
+				for since := w.now; w.now-since < longAbsence && !w.failed(); w.run(4 * time.Second) {
+					w.mustDoubtEveryCall(c1, r, set(6, 7))
+				}
+				w.heal(w.cluster.Everyone())
+				w.run(3 * time.Second)
+				w.mustSign(c1, r)
+			})
+		})
+	}
+}
+
+func TestHoldersThatAreTheLastBackAfterAnOutageAreAwaited(t *testing.T) {
 	for name, outage := range map[string]func(w *world, via *process){
 		"the coordinator is cut off": func(w *world, via *process) { w.sever(via, 1, 2, 3, 4, 5, 6, 7) },
 		"it is left with two":        func(w *world, via *process) { w.sever(via, 3, 4, 5, 6, 7) },
@@ -55,36 +79,15 @@ func TestHoldersAreAwaitedAfreshOnceFourPartiesAreBack(t *testing.T) {
 				r := w.keptByTwo(c1)
 				outage(w, c1)
 				w.run(40 * time.Second)
+				during := w.ask(c1, r)
+				w.require(!during.final() && !during.inDoubt(), "with too few parties for a new ID, it got %v", during.Refusal)
 				w.heal(set(1, 2, 3, 4, 5))
 				w.run(5 * time.Second)
-				w.mustRefuseEveryCall(c1, r, service.Retry)
-				w.run(30 * time.Second)
-				w.mustRefuseEveryCall(c1, r, service.OutcomeUnknown)
+				w.mustDoubtEveryCall(c1, r, set(6, 7))
+				w.heal(w.cluster.Everyone())
+				w.run(3 * time.Second)
+				w.mustSign(c1, r)
 			})
 		})
 	}
-}
-
-func TestAWaitThatAnotherIDUsedUpLongAgoIsForgotten(t *testing.T) {
-	warm(t, func(w *world, c1, _ *process) {
-		r := w.keptByTwo(c1)
-		failReads := func(parties ident.PartySet) { w.rewrite(parties, finding(wire.Finding{Verdict: wire.Unread})) }
-		failReads(set(6, 7))
-		other := r
-		other.id.Name += " and another"
-		for since := w.now; !w.ask(c1, other).final() && !w.failed(); w.run(time.Second) {
-			w.require(w.now-since < time.Minute, "the other ID has no final answer")
-		}
-		for range 3 { // while the reads go on failing, no ID waits again
-			w.run(20 * time.Second)
-			other.id.Name += "+"
-			w.mustRefuse(c1, other, service.OutcomeUnknown)
-		}
-		w.filter = nil
-		w.run(40 * time.Second)
-		failReads(set(6, 7))
-		w.mustRefuse(c1, r, service.Retry)
-		w.filter = nil
-		w.mustSign(c1, r)
-	})
 }

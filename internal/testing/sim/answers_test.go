@@ -11,7 +11,6 @@ import (
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/sim/referee"
 )
 
@@ -29,6 +28,20 @@ func warm(t *testing.T, script func(w *world, c1, c2 *process)) {
 
 func (w *world) mustHaveGot(c *call, code service.Code) {
 	w.require(c.Refusal != nil && c.Refusal.Code == code, "%q got %v, not %s", c.ID.Name, c.Refusal, code)
+}
+
+func (w *world) mustHaveDoubted(c *call) {
+	w.require(c.inDoubt(), "%q got %v, not doubt", c.ID.Name, c.Refusal)
+}
+
+// closedID is a request that was never sent, and whose stamp has no seat left. All seven parties are up.
+func (w *world) closedID(via *process) request {
+	r := w.fresh(via)
+	for _, p := range w.parties() {
+		w.restart(p)
+	}
+	w.run(3 * time.Second)
+	return r
 }
 
 // insistOn sends a request some times, or until it gets a final answer.
@@ -125,7 +138,7 @@ func TestAnIDThatWasCalledCancelledIsNotSigned(t *testing.T) {
 		w.fork(1, w.snapshot(1).snapshot(), 2)
 		w.run(32 * time.Second)
 		w.ask(c2, cancelOf(r))
-		w.mustRefuse(c2, r, service.OutcomeUnknown)
+		w.mustDoubt(c2, r, set(2, 3, 4))
 		w.mustSign(c1, r)
 	})
 }
@@ -155,9 +168,10 @@ func TestNoSplitLetsACancelledIDBeSigned(t *testing.T) {
 }
 
 func TestNoForkLetsACancelledIDBeSigned(t *testing.T) {
-	known.Bug(t, "fork-signs-after-cancel", faultIn(t, func(w *world, c1, c2 *process) error {
-		return w.cancelAcrossASplit(c1, c2, set(1, 2, 3, 4), true)
-	}))
+	warm(t, func(w *world, c1, c2 *process) {
+		err := w.cancelAcrossASplit(c1, c2, set(1, 2, 3, 4), true)
+		w.require(err == nil, "%v", err)
+	})
 }
 
 func TestACancelWithAnotherMessageStopsTheFirst(t *testing.T) {
@@ -192,7 +206,7 @@ func cancelAmiss(t *testing.T, other func(*world, request) request) {
 		w.filter = nil
 		w.divide(set(1, 2, 3))
 		w.run(32 * time.Second)
-		w.mustHaveGot(w.insistOn(c2, cancelOf(other(w, r))), service.OutcomeUnknown)
+		w.mustHaveGot(w.insistOn(c2, cancelOf(other(w, r))), service.NeverSigned)
 		w.heal(w.cluster.Everyone())
 		w.sever(c1, 5, 6, 7)
 		w.run(3 * time.Second)
@@ -311,9 +325,7 @@ func TestALookupGetsASignatureWhosePublicationIsLateOrLost(t *testing.T) {
 
 func TestOneFarPartyBlocksNoFinalAnswer(t *testing.T) {
 	warm(t, func(w *world, c1, _ *process) {
-		r := w.fresh(c1)
-		w.heal(set(5, 6, 7))
-		w.heal(w.cluster.Everyone())
+		r := w.closedID(c1)
 		for far := w.first(7); far.lag < 225*ms; w.run(300 * ms) {
 			far.lag += 25 * ms
 		}
@@ -322,13 +334,13 @@ func TestOneFarPartyBlocksNoFinalAnswer(t *testing.T) {
 	})
 }
 
-func TestALookupOfAnIDInDoubtEnds(t *testing.T) {
+func TestALookupOfAnIDInDoubtSaysSo(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
 		r, member := w.inDoubt(c1)
 		w.restart(member)
-		w.run(45 * time.Second)
-		w.mustRefuse(c2, r, service.OutcomeUnknown)
-		w.mustHaveGot(w.insistOn(c2, lookupOf(r)), service.OutcomeUnknown)
+		w.run(3 * time.Second)
+		w.mustDoubt(c2, r, 0)
+		w.mustDoubt(c2, lookupOf(r), 0)
 	})
 }
 
@@ -348,51 +360,26 @@ func TestALookupWithTheWrongMessageEnds(t *testing.T) {
 	})
 }
 
-// The only parties that have the signature are paused, and its stamp has closed.
-func TestHoldersThatArePausedAreAwaitedButNotForEver(t *testing.T) {
-	warm(t, func(w *world, c1, _ *process) {
-		r := w.signedByFour(c1, set(4, 5, 6, 7))
-		w.heal(0)
-		w.heal(w.cluster.Everyone())
-		w.replace(4, w.snapshots[4][0])
-		w.run(3 * time.Second)
-		for p := range set(5, 6, 7).All() {
-			w.first(p).pause()
-		}
-		w.run(20 * time.Second)
-		for _, asked := range []request{r, cancelOf(r), lookupOf(r), matchOf(r)} {
-			w.mustRefuse(c1, asked, service.Retry)
-		}
-		w.run(20 * time.Second)
-		for _, asked := range []request{r, cancelOf(r), lookupOf(r), matchOf(r)} {
-			w.mustRefuse(c1, asked, service.OutcomeUnknown)
-		}
-	})
-}
-
-func TestAPartyThatNeverLooksHoldsNoAnswerUpForEver(t *testing.T) {
+func TestAPartyThatNeverLooksLeavesAnIDInDoubtAtOnce(t *testing.T) {
 	for name, spoil := range map[string]func(*world){
 		"its reads fail": func(w *world) { w.rewrite(set(7), finding(wire.Finding{Verdict: wire.Unread})) },
 		"its reads hang": func(w *world) {
 			w.filter = func(pc parcel) bool { return pc.kind != wire.TypeFindings || pc.from().peer.Party != 7 }
 		},
-		"it is not ready": func(w *world) { w.sever(w.restart(w.first(7)), 1, 2, 3, 4, 5, 6) },
+		"it is not ready":       func(w *world) { w.sever(w.restart(w.first(7)), 1, 2, 3, 4, 5, 6) },
+		"it denies the request": func(w *world) { w.rewrite(set(7), finding(wire.Finding{Verdict: wire.Denied})) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			warm(t, func(w *world, c1, _ *process) {
-				r := w.fresh(c1)
-				w.heal(set(5, 6, 7))
-				w.heal(w.cluster.Everyone())
-				w.settle()
+				r := w.closedID(c1)
 				spoil(w)
-				since := w.now
-				for w.run(time.Second); !w.ask(c1, r).final() && w.now-since < time.Minute; {
-					w.run(time.Second)
-				}
-				w.require(w.now-since > 30*time.Second && w.now-since < 35*time.Second, "the answer came after %v", w.now-since)
-				w.mustRefuse(c1, lookupOf(r), service.OutcomeUnknown)
-				r.id.Name += " and another"
-				w.mustRefuse(c1, r, service.OutcomeUnknown)
+				w.run(time.Second)
+				w.mustDoubtEveryCall(c1, r, set(7))
+				w.run(40 * time.Second)
+				w.mustDoubtEveryCall(c1, r, set(7))
+				w.heal(w.cluster.Everyone())
+				w.run(4 * time.Second)
+				w.mustRefuseEveryCall(c1, r, service.OutcomeUnknown)
 			})
 		})
 	}
@@ -415,7 +402,7 @@ func TestASeatReleasesNothingOnceItHasAnsweredACancel(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
 		r, replies := w.fresh(c1), tap[*wire.Shares](w)
 		_, _, release := w.stallOneMember(c1, r)
-		w.mustRefuse(c2, cancelOf(r), service.OutcomeUnknown)
+		w.mustDoubt(c2, cancelOf(r), 0)
 		release()
 		w.settle()
 		w.require(sharesIn(replies) == w.cluster.Threshold-1, "%d shares were released", sharesIn(replies))
@@ -462,7 +449,7 @@ func TestTheRefereeSeesASignatureThatFollowsAFinalAnswer(t *testing.T) {
 			w.referee.Answer(w.referee.Ask(told))
 			w.mustSign(c1, r)
 		}).Err
-		if !errors.Is(err, referee.ErrFalseRefusal) {
+		if !errors.Is(err, referee.ErrTakenBack) {
 			t.Errorf("after %s: %v", code, err)
 		}
 	}
@@ -478,8 +465,8 @@ func TestTheRefereeSeesAStoredSignatureDenied(t *testing.T) {
 		tampered ident.PartySet
 		want     error
 	}{
-		{service.OutcomeUnknown, set(1, 2, 3, 4, 5), referee.ErrFalseRefusal},
-		{service.OutcomeUnknown, set(1, 2, 3, 4, 5, 6), nil},
+		{service.OutcomeUnknown, set(1, 2, 3, 4, 5, 6), referee.ErrFalseRefusal},
+		{service.OutcomeUnknown, set(1, 2, 3, 4, 5, 6, 7), nil},
 		{service.MessageNeeded, set(1, 2, 3), referee.ErrFalseRefusal},
 		{service.MessageNeeded, set(1, 2, 3, 4), nil},
 	} {
@@ -527,49 +514,17 @@ func TestASignedIDIsNotCalledCancelled(t *testing.T) {
 	})
 }
 
-// Each fault lets up often enough to start a party's own 30 s again.
-func TestPartiesThatComeAndGoHoldNoAnswerUpForEver(t *testing.T) {
-	for name, each := range map[string]func(w *world, via *process, signed request, round int){
-		"one reads a neighbour's file": func(w *world, via *process, signed request, _ int) {
-			w.filter = nil
-			w.mustSign(via, signed)
-			w.run(300 * ms)
-			w.filter = func(pc parcel) bool { return pc.kind != wire.TypeFindings || pc.from().peer.Party != 7 }
-		},
-		"one reads all else": func(w *world, via *process, signed request, _ int) {
-			w.filter = nil
-			signed.id.Name += " unknown"
-			w.mustRefuse(via, signed, service.OutcomeUnknown)
-			w.filter = func(pc parcel) bool { return pc.kind != wire.TypeFindings || pc.from().peer.Party != 7 }
-		},
-		"two are paused in turn": func(w *world, _ *process, _ request, round int) {
-			if round == 0 {
-				w.kill(w.first(7))
-			}
-			w.first(ident.Party(5 + round%2)).pause()
-			w.first(ident.Party(6 - round%2)).resume()
-		},
-		"one restarts before it is ready": func(w *world, _ *process, _ request, _ int) {
-			w.sever(w.restart(w.first(7)), 1, 2, 3, 4, 5, 6)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			warm(t, func(w *world, c1, _ *process) {
-				signed, r := w.fresh(c1), w.fresh(c1)
-				w.mustSign(c1, signed)
-				w.settle()
-				w.heal(set(5, 6, 7))
-				w.heal(w.cluster.Everyone())
-				w.settle()
-				since := w.now
-				for round := 0; w.now-since < time.Minute; round++ {
-					each(w, c1, signed, round)
-					if w.run(time.Second); w.ask(c1, r).final() {
-						break
-					}
-				}
-				w.require(w.now-since > 30*time.Second && w.now-since < 37*time.Second, "the answer came after %v", w.now-since)
-			})
-		})
-	}
+// Each call hears a different six, and no coordinator adds up what it was told at different times.
+func TestPartiesThatTakeTurnsAwayLeaveAnIDInDoubt(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		r := w.closedID(c1)
+		for round := range 20 {
+			away := w.first(ident.Party(5 + round%2))
+			away.pause()
+			w.run(time.Second)
+			w.mustDoubt(c1, r, set(away.peer.Party))
+			away.resume()
+			w.run(time.Second)
+		}
+	})
 }

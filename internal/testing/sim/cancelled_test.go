@@ -26,10 +26,10 @@ func TestALookupOfAnAttemptThatACancelStoppedIsFinal(t *testing.T) {
 				w.shortly(wire.TypeSpend, c1.pause)
 				w.sendTry(c1, r, try(number))
 				w.run(20 * ms)
-				w.mustRefuse(c2, cancelOf(r), service.OutcomeUnknown)
+				w.mustDoubt(c2, cancelOf(r), set(5, 6, 7))
 				release()
-				w.mustRefuse(c2, lookupOf(r), service.Cancelled)
-				w.mustRefuse(c2, matchOf(r), service.Cancelled)
+				w.mustRefuse(c2, lookupOf(r), service.NotFound)
+				w.mustRefuse(c2, matchOf(r), service.NotFound)
 			})
 		})
 	}
@@ -44,7 +44,7 @@ func TestALookupOfACancelledIDWaitsWhileAResultMayAppear(t *testing.T) {
 		w.kill(c1)
 		member = (*replies)[0].from
 		w.filter = func(pc parcel) bool { return pc.kind != wire.TypeFindings || pc.from() != member }
-		w.mustRefuse(c2, cancelOf(r), service.OutcomeUnknown, service.Retry)
+		w.mustRefuse(c2, cancelOf(r), service.Retry)
 		w.filter = nil
 		w.mustRefuse(c2, lookupOf(r), service.Retry)
 		return r, member, c2
@@ -63,13 +63,13 @@ func TestALookupOfACancelledIDWaitsWhileAResultMayAppear(t *testing.T) {
 			w.settle()
 			w.mustRefuse(c2, lookupOf(r), service.Retry)
 			w.run(10 * time.Second)
-			w.mustRefuse(c2, lookupOf(r), service.Cancelled)
+			w.mustDoubt(c2, lookupOf(r), 0)
 		})
 	})
 }
 
-// Two seats know the ID under another message and two have cancelled it. Neither pair blocks every lane, but the four do.
-func TestARequestThatCancelsAndConflictsTogetherBlockIsFinal(t *testing.T) {
+// Two seats have cancelled the ID under another message, and two under its own.
+func TestCancelsOfDifferentMessagesAddUp(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		r := w.fresh(c1)
@@ -85,6 +85,8 @@ func TestARequestThatCancelsAndConflictsTogetherBlockIsFinal(t *testing.T) {
 		cancelAt(rival, set(1, 2))
 		cancelAt(r, set(3, 4))
 		w.mustRefuse(c2, r, service.Cancelled)
+		w.mustRefuse(c2, cancelOf(r), service.NeverSigned)
+		w.mustRefuse(c2, cancelOf(rival), service.NeverSigned)
 	})
 }
 

@@ -111,9 +111,11 @@ func TestACallerThatIsClonedInMidCallGetsOneSignature(t *testing.T) {
 	known.Bug(t, "cloned-caller-signs-twice", faultIn(t, func(w *world, c1, c2 *process) error {
 		w.referee.Threat.Dishonest = true // or the referee would end the run
 		r := w.fresh(c1)
+		// Their hosts have the two signed on lanes that share only party 4.
+		w.sever(c1, 5, 6, 7)
+		w.sever(c2, 1, 2, 3)
+		w.settle()
 		first, second := w.mustOffer(c1, r, 1), w.mustOffer(c2, r, 2)
-		// Their hosts let each signature reach other parties first.
-		w.divide(set(1, 2, 3))
 		given := []*call{w.handOver(c1, first), w.handOver(c2, second)}
 		if w.await(given...); given[0].signed() && given[1].signed() && given[0].Signature != given[1].Signature {
 			return errors.New("the copies were given two signatures")

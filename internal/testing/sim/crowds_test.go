@@ -96,8 +96,9 @@ func TestRepeatsOfASoleCopySendNoMoreAtOnceThanLookupsFetch(t *testing.T) {
 }
 
 // One member has released its share, and is away for the first cancel. The second hears it before the others.
-func TestARepeatedCancelStillSaysNeverSigned(t *testing.T) {
-	known.Bug(t, "never-signed-turns-unknown", faultIn(t, func(w *world, c1, c2 *process) error {
+// One liar among the four cancelled seats would look the same, so that share cannot be ignored.
+func TestARepeatedCancelGivesNoOtherOutcomeThanNeverSigned(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
 		r, spends := w.fresh(c1), tap[*wire.Spend](w)
 		w.filter = func(pc parcel) bool { return !isReceiptOf(pc, c1, *spends) || pc.to.owner.peer == (*spends)[0].to }
 		w.shortly(wire.TypeSpend, c1.pause)
@@ -111,9 +112,7 @@ func TestARepeatedCancelStillSaysNeverSigned(t *testing.T) {
 		w.cuts = nil
 		w.run(3 * time.Second)
 		w.after(5*ms, w.hold(func(pc parcel) bool { return pc.kind == wire.TypeFindings && pc.from().peer.Party != member }))
-		if again := w.ask(c2, cancelOf(r)); again.signed() || again.Refusal.Code != service.NeverSigned {
-			return fmt.Errorf("the repeat got %w", again.Refusal)
-		}
-		return nil
-	}))
+		w.mustDoubt(c2, cancelOf(r), 0)
+		w.mustRefuse(c2, matchOf(r), service.NotFound)
+	})
 }

@@ -112,6 +112,12 @@ func (w *world) mustRefuseWithin(limit time.Duration, via *process, r request, c
 	w.require(w.now-since < limit, "the refusal took %v", w.now-since)
 }
 
+func (w *world) mustDoubtWithin(limit time.Duration, via *process, r request, unheard ident.PartySet) {
+	since := w.now
+	w.mustDoubt(via, r, unheard)
+	w.require(w.now-since < limit, "the refusal took %v", w.now-since)
+}
+
 func TestARequestThatNeedsNoTakeoverIsRefusedEarly(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()
@@ -126,7 +132,7 @@ func TestAMemberDiesWithItsCoordinatorAndStaysDown(t *testing.T) {
 		c1, c2 := w.open()
 		r, member := w.inDoubt(c1)
 		w.kill(member)
-		w.mustRefuseWithin(400*ms, c2, r, service.OutcomeUnknown)
+		w.mustDoubtWithin(400*ms, c2, r, set(member.peer.Party))
 	})
 }
 
@@ -136,20 +142,20 @@ func TestAMemberFallsSilentAsItsCoordinatorDies(t *testing.T) {
 		r, member := w.inDoubt(c1)
 		member.pause()
 		w.run(5 * time.Second)
-		w.mustRefuseWithin(400*ms, c2, r, service.Retry)
+		w.mustDoubtWithin(400*ms, c2, r, set(member.peer.Party))
 		member.resume()
 		w.settle()
 		w.mustSign(c2, r)
 	})
 }
 
-func TestASilentMemberIsNotAwaitedForEver(t *testing.T) {
+func TestAMemberThatStaysSilentLeavesItsIDInDoubt(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		r, member := w.inDoubt(c1)
 		w.cutPower(member)
 		w.run(35 * time.Second)
-		w.mustRefuseWithin(400*ms, c2, r, service.OutcomeUnknown)
+		w.mustDoubtWithin(400*ms, c2, r, set(member.peer.Party))
 	})
 }
 
@@ -171,8 +177,9 @@ func TestSeatsThatAreSplitBetweenTwoMessages(t *testing.T) {
 		w.filter, w.eaten, w.cuts = nil, 0, nil
 		w.restart(w.first(4))
 		w.settle()
-		w.mustRefuse(c1, r, service.OutcomeUnknown)
-		w.mustRefuse(c2, rival, service.OutcomeUnknown)
+		w.mustDoubt(c1, r, 0)
+		w.mustDoubt(c2, rival, 0)
+		w.mustRefuse(c1, cancelOf(r), service.NeverSigned)
 	})
 }
 
@@ -187,7 +194,8 @@ func TestOneOfAStampsFourSeatsKnowsAnotherMessage(t *testing.T) {
 		w.filter = func(pc parcel) bool { return pc.kind != wire.TypeSpend || pc.to.owner.peer.Party == 1 }
 		w.mustRefuse(c2, rival, service.Retry)
 		w.filter = nil
-		w.mustRefuse(c1, r, service.OutcomeUnknown)
+		w.mustDoubt(c1, r, set(5, 6, 7))
+		w.mustRefuse(c1, cancelOf(r), service.NeverSigned)
 	})
 }
 
@@ -210,6 +218,6 @@ func TestAMessageThatWasSignedNeverConflicts(t *testing.T) {
 			w.restart(s.from)
 		}
 		w.settle()
-		w.mustRefuse(c1, r, service.OutcomeUnknown)
+		w.mustDoubt(c1, r, 0)
 	})
 }

@@ -66,20 +66,8 @@ func TestAHandOverIsPublishedBeforeItIsAnswered(t *testing.T) {
 	})
 }
 
-func TestAHandOverIsNotAwaitedForEver(t *testing.T) {
-	scenario(t, func(w *world) {
-		c1, c2 := w.open()
-		r := w.takenAndUnpublished(c1).request
-		for range 8 { // takeovers must not put the end off
-			w.ask(c2, r)
-			w.run(time.Second)
-		}
-		w.mustRefuseWithin(400*ms, c2, r, service.OutcomeUnknown)
-	})
-}
-
 // A repeat's takeover has shut it out, and it knows that it took nothing.
-func TestTheOwnersNextTryAwaitsNoHandOver(t *testing.T) {
+func TestTheOwnersNextTryIsInDoubtAfterATakeover(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		replies, r := tap[*wire.Shares](w), w.fresh(c1)
@@ -90,7 +78,7 @@ func TestTheOwnersNextTryAwaitsNoHandOver(t *testing.T) {
 		w.mustRefuse(c2, r, service.Retry)
 		next := w.sendTry(c2, r, try(2))
 		w.await(next)
-		w.require(next.Refusal != nil && next.Refusal.Code == service.OutcomeUnknown, "the next try got %v", next.Refusal)
+		w.mustHaveDoubted(next)
 	})
 }
 
@@ -125,12 +113,13 @@ func TestAChangedMessageIsNotInDoubtWhileTheOriginalIsOnItsWay(t *testing.T) {
 				w.await(original)
 				w.filter = nil
 				w.settle()
-				signed, want := w.ask(c1, r).signed(), service.OutcomeUnknown
-				if signed {
-					want = service.Conflict
-				}
+				signed := w.ask(c1, r).signed()
 				w.require(signed == (delay < 100*ms), "the original was signed: %v", signed)
-				w.require(rival.Refusal != nil && rival.Refusal.Code == want, "the changed message got %v", rival.Refusal)
+				if signed {
+					w.mustHaveGot(rival, service.Conflict)
+				} else {
+					w.mustHaveDoubted(rival)
+				}
 			})
 		})
 	}
@@ -180,7 +169,7 @@ func TestNoRaceLeavesASignedIDInDoubt(t *testing.T) {
 		}
 		unknown := func(e *errand) bool {
 			no, _ := errors.AsType[*service.Refusal](e.err)
-			return no != nil && no.Code == service.OutcomeUnknown
+			return no != nil && (no.Code == service.OutcomeUnknown || no.InDoubt)
 		}
 		doubtful, signed := 0, 0
 		for _, race := range races {
@@ -195,17 +184,17 @@ func TestNoRaceLeavesASignedIDInDoubt(t *testing.T) {
 	})
 }
 
-func TestNoHandOverFollowsOutcomeUnknown(t *testing.T) {
-	known.Bug(t, "late-hand-over-follows-doubt", faultIn(t, func(w *world, c1, c2 *process) error {
+func TestAHandOverIsTakenHoweverLateItComes(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
 		taken := w.takenAndUnpublished(c1)
-		w.run(10 * time.Second)
-		w.mustRefuse(c2, taken.request, service.OutcomeUnknown)
-		handed := w.handOver(c2, taken)
-		if w.await(handed); handed.signed() {
-			return errors.New("the first caller was given its signature after a repeat had been sent on to a new ID")
+		for since := w.now; w.now-since < longAbsence && !w.failed(); w.run(5 * time.Second) {
+			w.mustDoubtWithin(400*ms, c2, taken.request, 0)
 		}
-		return nil
-	}))
+		handed := w.handOver(c2, taken)
+		w.await(handed)
+		w.require(handed.signed(), "the hand-over got %v", handed.Refusal)
+		w.require(w.mustSign(c2, taken.request) == taken.Signature, "the repeat got another signature")
+	})
 }
 
 // No party hears of the signature, so its caller is not given it.
@@ -228,11 +217,12 @@ func TestAnIDOutlastsItsCoordinatorAndOneSigner(t *testing.T) {
 func TestALookupByIDNeedsOnlyOneSigner(t *testing.T) {
 	known.Bug(t, "lookup-by-id-needs-four-copies", faultIn(t, func(w *world, c1, _ *process) error {
 		r := w.signedByFour(c1, set(1, 2, 3, 4))
-		w.heal(set(1, 2, 3, 5, 6, 7))
+		w.heal(w.cluster.Everyone())
+		w.replace(4, w.snapshots[4][0])
 		w.run(3 * time.Second)
 		w.mustSign(c1, matchOf(r))
 		if c := w.insistOn(c1, lookupOf(r)); !c.signed() {
-			return fmt.Errorf("with three signers up: %w", c.Refusal)
+			return fmt.Errorf("with one signer's disk put back: %w", c.Refusal)
 		}
 		return nil
 	}))

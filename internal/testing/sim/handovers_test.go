@@ -1,30 +1,51 @@
 package sim
 
 import (
-	"errors"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // A signature does not name its ID, so a client can hand over one that was made under another.
-func TestNoHandOverGivesANeverSignedIDASignature(t *testing.T) {
-	known.Bug(t, "hand-over-takes-another-ids-signature", faultIn(t, func(w *world, c1, c2 *process) error {
+func TestNoHandOverGivesAnIDAnothersSignature(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
 		other := w.ask(c1, w.fresh(c1))
-		r := other.request
-		r.id.Name += " and another"
-		w.mustRefuse(c1, cancelOf(r), service.NeverSigned)
-		w.referee.Threat.Broken = w.cluster.Everyone() // or it would end the run at the first false answer
-		foreign := *other
-		foreign.request = r
-		w.await(w.handOver(c2, &foreign))
-		if w.ask(c1, cancelOf(r)).signed() {
-			return errors.New("the ID has a signature after never_signed")
+		cancelled, unsent := *other, *other
+		cancelled.request.id.Name += " cancelled"
+		unsent.request.id.Name += " unsent"
+		w.mustRefuse(c1, cancelOf(cancelled.request), service.NeverSigned)
+		for _, foreign := range []*call{&cancelled, &unsent} {
+			handed := w.handOver(c2, foreign)
+			w.await(handed)
+			w.mustHaveDoubted(handed)
 		}
-		return nil
-	}))
+		w.mustRefuse(c1, cancelOf(cancelled.request), service.NeverSigned)
+		w.require(w.mustSign(c1, unsent.request) != other.Signature, "the ID got the other's signature")
+	})
+}
+
+// Only the members can tell that the signature is this ID's, and one of them will do.
+func TestAHandOverReachesEverySeatThroughOneMember(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		replies := tap[*wire.Shares](w)
+		taken := w.mustOffer(c1, w.fresh(c1), 1)
+		w.takeSilently(taken)
+		w.kill(c1)
+		for _, reply := range (*replies)[:3] {
+			w.kill(reply.from)
+		}
+		w.settle()
+		since := w.now
+		handed := w.handOver(c2, taken)
+		w.await(handed)
+		w.require(handed.signed() && w.now-since < 50*ms, "after %v it got %v", w.now-since, handed.Refusal)
+		w.kill(c2)
+		c2 = w.revive(c2)
+		w.run(3 * time.Second)
+		w.require(w.mustSign(c2, lookupOf(taken.request)) == taken.Signature, "the lookup got another signature")
+	})
 }
 
 // The cancel marks the three that did not sign before the result reaches them.
@@ -60,24 +81,24 @@ func TestAHandOverOfASecondSignatureIsNotSentOnToANewID(t *testing.T) {
 	})
 }
 
-// Two parties store what is handed over, and four others sign.
+// What is handed over reaches only the three parties that do not sign.
 func TestAHandOverThatRacesASigningLeavesOneSignature(t *testing.T) {
-	known.Bug(t, "hand-over-race-gives-two-signatures", faultIn(t, func(w *world, c1, c2 *process) error {
+	warm(t, func(w *world, c1, c2 *process) {
 		other := w.ask(c1, w.fresh(c1))
 		foreign := *other
 		foreign.request.id.Name += " and another"
 		w.sever(c1, 5, 6, 7)
 		w.settle()
-		w.referee.Threat.Broken = w.cluster.Everyone() // or it would end the run at the second signature
+		w.referee.Threat.Dishonest = true // as the caller is
 		w.filter = func(pc parcel) bool {
 			storing := pc.kind == wire.TypePublish || pc.kind == wire.TypeCopy
 			return !storing || (pc.from() == c1) == (pc.to.owner.peer.Party <= 4)
 		}
 		handed := w.handOver(c2, &foreign)
 		own := w.mustSign(c1, foreign.request)
-		if w.await(handed); handed.signed() && handed.Signature != own {
-			return errors.New("the ID has two signatures, each stored by two parties or more")
-		}
-		return nil
-	}))
+		w.await(handed)
+		w.require(!handed.signed(), "the other ID's signature was stored")
+		w.filter = nil
+		w.require(w.mustSign(c2, foreign.request) == own, "the repeat got another signature")
+	})
 }

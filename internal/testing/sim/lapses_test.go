@@ -52,7 +52,7 @@ func TestALapsedBallotIsNotResumedAfterATakeover(t *testing.T) {
 		w.mustSign(c2, r)
 		w.kill(member)
 		w.run(50 * ms)
-		w.mustRefuse(c1, r, service.OutcomeUnknown)
+		w.mustHaveDoubted(w.ask(c1, r))
 	})
 }
 
@@ -74,6 +74,6 @@ func TestALapsedBallotIsNotResumedAfterItsLateSignature(t *testing.T) {
 		w.require(len(*published) > 0, "no late signature was published")
 		w.kill((*replies)[len(*replies)-1].from)
 		w.run(50 * ms)
-		w.mustRefuse(c1, r, service.OutcomeUnknown)
+		w.mustHaveDoubted(w.ask(c1, r))
 	})
 }

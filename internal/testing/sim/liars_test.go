@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -44,7 +45,7 @@ func TestOneSignerCannotDenyASignature(t *testing.T) {
 
 // The stamp has four seats, and one of them says that an ID was cancelled.
 func TestOneLiarCannotCallAnIDCancelled(t *testing.T) {
-	known.Bug(t, "liar-says-cancelled", faultIn(t, func(w *world, c1, _ *process) error {
+	warm(t, func(w *world, c1, _ *process) {
 		r := w.narrow(c1)
 		w.rewrite(set(4), func(message wire.Message) {
 			finding(wire.Finding{Verdict: wire.Cancelled})(message)
@@ -55,11 +56,19 @@ func TestOneLiarCannotCallAnIDCancelled(t *testing.T) {
 				m.Shares = nil
 			}
 		})
-		first := w.finalAnswers([]request{r}, lastWord)[r]
-		if first.signed() || first.Refusal == nil || first.Refusal.Code != service.Cancelled {
-			return nil
-		}
+		w.mustDoubt(c1, r, 0)
 		w.filter = nil
-		return fmt.Errorf("nobody cancelled the ID, and it got %w; signed afterwards: %t", first.Refusal, w.finalAnswers([]request{r}, lastWord)[r].signed())
-	}))
+		w.mustSign(c1, r)
+	})
+}
+
+// The stamp has closed, and the liar is one of the two that have the signature.
+func TestOneLiarCannotCallAnOutcomeUnknownWhileAHolderIsAway(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		r := w.keptByTwo(c1)
+		w.kill(w.first(7))
+		w.rewrite(set(6), finding(wire.Finding{Verdict: wire.Closed}))
+		w.run(40 * time.Second)
+		w.mustDoubtEveryCall(c1, r, set(7))
+	})
 }

@@ -53,7 +53,7 @@ func TestAMemberAndTheCoordinatorBothDie(t *testing.T) {
 		w.kill(c1)
 		w.restart((*replies)[0].from)
 		w.settle()
-		w.mustRefuse(c2, r, service.OutcomeUnknown)
+		w.mustDoubt(c2, r, 0)
 		w.reached(InDoubtWithAll)
 	})
 }
@@ -208,8 +208,9 @@ func TestAResultOutlivesItsStamp(t *testing.T) {
 		w.heal(set(4, 5, 6, 7))
 		w.settle()
 		w.mustSign(c2, signed)
-		w.mustRefuse(c2, unsent, service.Retry) // the other three may be about to start, and have it
-		w.run(30 * time.Second)
+		w.mustDoubt(c2, unsent, set(1, 2, 3))
+		w.heal(w.cluster.Everyone())
+		w.run(3 * time.Second)
 		w.mustRefuse(c2, unsent, service.OutcomeUnknown)
 	})
 }

@@ -6,12 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // Two requests are told to retry before any party has seen them. Some parties then restart, or stay
-// down. Each coordinator must say all that the seats which are left can know, and never retry again.
+// down. Each coordinator must say all that the seats which are left can know, at the first asking.
 func TestARefusedRequestEndsClearlyAfterRestarts(t *testing.T) {
 	for _, c := range []struct{ seats, restarted, down int }{
 		{7, 3, 0}, {7, 0, 3}, {7, 1, 2}, {5, 1, 0}, {7, 4, 0}, {7, 7, 0}, {7, 2, 2}, {7, 4, 3}, {4, 1, 0}, {4, 0, 1}, {5, 1, 1},
@@ -37,17 +38,16 @@ func TestARefusedRequestEndsClearlyAfterRestarts(t *testing.T) {
 						asked = w.restart(c2)
 					}
 					w.run(4 * time.Second)
-					if c.seats-c.restarted-c.down >= w.cluster.Threshold {
+					switch down := w.cluster.Everyone() & (1<<(c.restarted+c.down+1) - 1<<(c.restarted+1)); {
+					case c.seats-c.restarted-c.down >= w.cluster.Threshold:
 						w.mustSign(asked, toSign)
 						w.mustRefuse(asked, cancelOf(toCancel), service.NeverSigned)
-					} else {
-						// For a while it must allow that those are only cut off, or will be back with both copies of a signature.
-						if via == "a new" && c.down > 0 || c.down > 1 {
-							w.mustRefuse(asked, toSign, service.Retry)
-							w.run(27 * time.Second)
-						}
+					case c.restarted == c.seats:
 						w.mustRefuse(asked, toSign, service.OutcomeUnknown)
 						w.mustRefuse(asked, cancelOf(toCancel), service.OutcomeUnknown)
+					default:
+						w.mustDoubt(asked, toSign, down)
+						w.mustDoubt(asked, cancelOf(toCancel), down)
 					}
 				})
 			})
@@ -69,14 +69,15 @@ func TestANewCoordinatorDeniesNothingBeforeItHasMetTheParties(t *testing.T) {
 		w.filter = func(pc parcel) bool { return pc.from().peer.Party != 1 || pc.to.owner.peer.Coordinator != 2 }
 		c2 = w.revive(c2)
 		w.run(100 * ms)
-		w.mustRefuse(c2, lookupOf(r), service.Retry)
+		early := w.ask(c2, lookupOf(r))
+		w.require(!early.final() && !early.inDoubt(), "it got %v", early.Refusal)
 		w.filter = nil
 		w.run(300 * ms)
 		w.require(w.mustSign(c2, lookupOf(r)) == signature, "another signature was found")
 		w.kill(w.first(1))
 		c2 = w.restart(c2)
 		w.settle()
-		w.mustRefuse(c2, lookupOf(r), service.MessageNeeded)
+		w.mustDoubt(c2, lookupOf(r), set(1))
 	})
 }
 
@@ -100,21 +101,27 @@ func TestALookupWaitsForThePartyThatItNeeds(t *testing.T) {
 	})
 }
 
-// Four parties are forked, and each coordinator sees one side. The SDK prefers the one that did not make the ID.
+// Some parties are forked, and each coordinator sees one side. The SDK prefers the one that did not make the ID.
 func TestTheSDKAsksTheStampsCoordinatorBeforeItReportsDoubt(t *testing.T) {
+	t.Run("four are forked", func(t *testing.T) { askAcrossAFork(t, set(1, 2, 3, 4), service.Retry) })
+	t.Run("all are forked", func(t *testing.T) { askAcrossAFork(t, set(1, 2, 3, 4, 5, 6, 7), service.OutcomeUnknown) })
+}
+
+func askAcrossAFork(t *testing.T, forked ident.PartySet, copiesSay service.Code) {
+	t.Helper()
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		for _, p := range w.parties() {
 			p.side = 1
 		}
 		c1.side, c2.side = 1, 2
-		for p := range set(1, 2, 3, 4).All() {
+		for p := range forked.All() {
 			w.fork(p, w.disks[p].snapshot(), 2)
 		}
-		w.run(35 * time.Second)
+		w.run(5 * time.Second)
 		s := w.newSDK(2, 1)
 		w.run(time.Second)
-		w.mustRefuse(c2, w.fresh(c1), service.OutcomeUnknown)
+		w.mustRefuse(c2, w.fresh(c1), copiesSay)
 		e := s.sign(w.fresh(c1), time.Second)
 		w.awaitErrands(e)
 		w.require(e.signed() && e.ended-e.began < promise, "it got %v after %v", e.err, e.ended-e.began)

@@ -156,7 +156,7 @@ func TestThreePartiesCannotRefuseAClosedStampsResult(t *testing.T) {
 			if verdict == wire.Conflict {
 				w.mustRefuse(c1, unsent, service.Conflict)
 			} else {
-				w.mustRefuse(c1, unsent, service.OutcomeUnknown)
+				w.mustDoubt(c1, unsent, set(1, 2, 3))
 			}
 		}
 	})

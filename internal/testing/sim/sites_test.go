@@ -97,7 +97,7 @@ func (t *tally) insist(w *world, via *process, r request, since time.Duration) {
 		switch {
 		case c.signed():
 			t.took = append(t.took, w.now-since)
-		case c.answered && c.Refusal.Code == service.OutcomeUnknown:
+		case c.answered && c.Refusal.Code == service.OutcomeUnknown, c.inDoubt() && w.now-since > time.Second:
 			t.unknown++
 		default:
 			if c.answered {

@@ -239,8 +239,11 @@ func TestACancelHasThreeOutcomes(t *testing.T) {
 		doubtful, member := w.inDoubt(c1)
 		w.kill(member)
 		w.run(100 * ms)
-		w.mustRefuse(c2, cancelOf(doubtful), service.OutcomeUnknown)
-		w.mustRefuse(c2, doubtful, service.Cancelled)
+		w.mustDoubt(c2, cancelOf(doubtful), set(member.peer.Party))
+		w.mustDoubt(c2, doubtful, set(member.peer.Party))
+
+		w.heal(w.cluster.Everyone())
+		w.mustRefuse(c2, cancelOf(w.closedID(c2)), service.OutcomeUnknown)
 	})
 }
 
@@ -255,7 +258,7 @@ func TestADeadAttemptIsNotNeverSigned(t *testing.T) {
 		w.shortly(wire.TypeSpend, c1.pause)
 		w.sendTry(c1, r, try(2))
 		w.run(20 * ms)
-		w.mustRefuse(c2, cancelOf(r), service.OutcomeUnknown)
+		w.mustDoubt(c2, cancelOf(r), 0)
 	})
 }
 
@@ -268,8 +271,8 @@ func TestSeatsThatHaveClosedDoNotCountAsNeverSigned(t *testing.T) {
 			w.restart(reply.from)
 		}
 		w.settle()
-		w.mustRefuse(c2, cancelOf(r), service.OutcomeUnknown)
-		w.mustRefuse(c2, lookupOf(r), service.OutcomeUnknown)
+		w.mustDoubt(c2, cancelOf(r), 0)
+		w.mustDoubt(c2, lookupOf(r), 0)
 	})
 }
 
@@ -323,7 +326,7 @@ func TestOneCopyOfAResultServesALookupWithItsMessage(t *testing.T) {
 		w.heal(set(4, 5, 6, 7))
 		w.settle()
 		*spends = nil
-		w.mustRefuse(c1, lookupOf(r), service.MessageNeeded)
+		w.mustDoubt(c1, lookupOf(r), set(1, 2, 3))
 		w.require(w.mustSign(c1, matchOf(r)) == signature, "the lookup gave another signature")
 		w.mustRefuse(c1, matchOf(w.fresh(c1)), service.NotFound)
 		w.require(len(*spends) == 0, "a lookup spent nonces")

@@ -125,9 +125,11 @@ func TestLiarsAndCheatsExcuseOnlyWhatTheThreatModelLists(t *testing.T) {
 		code   service.Code
 		untrue bool
 	}{
-		"a liar calls a signature that others hold a conflict":  {liar, true, service.Conflict, true},
-		"a liar hides a signature that it holds":                {referee.Threat{Broken: 0b0010, Reached: holders}, true, service.OutcomeUnknown, false},
-		"a liar calls that a conflict":                          {referee.Threat{Broken: 0b0010, Reached: holders}, true, service.Conflict, false},
+		"a liar calls a signature that others hold a conflict":    {liar, true, service.Conflict, true},
+		"a liar hides a signature that another holds too":         {referee.Threat{Broken: 0b0010}, true, service.OutcomeUnknown, true},
+		"liars hide a signature that only they hold":              {referee.Threat{Broken: holders}, true, service.OutcomeUnknown, false},
+		"a liar calls one a conflict, with the other holder away": {referee.Threat{Broken: 0b0010, Reached: 0b0010}, true, service.Conflict, false},
+		"a liar cancels":                                        {liar, false, service.Cancelled, true},
 		"a liar turns doubt into a conflict":                    {liar, false, service.Conflict, false},
 		"one liar denies":                                       {liar, false, service.Denied, true},
 		"two deny, and two others are up":                       {referee.Threat{Broken: 0b11000, Well: 0b11110}, false, service.Denied, true},
