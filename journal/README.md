@@ -32,7 +32,8 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Releasing a share is the vote](request-ids.md) | Paxos on the signature | Paxos adds 20 to 50 ms, and had the higher median in all 15 pairs of runs | Yes |
 | [A caller numbers its tries, and a later one replaces the earlier](tries.md) | Wait for the first try, and take it over | Each triple failure left 120 to 390 requests in doubt | Yes |
 | [A caller keeps its signature until the parties are known to have it](custody.md) | Keep it for a second | A late acknowledgement and one restart lost a signature that had been returned | Yes, but [acknowledgements](stored-before-given.md) replaced its sample |
-| [One function gives every final answer about a request ID](one-ruling.md) | Each kind of call judges for itself | Testers found twelve answers that came too soon or never | Yes |
+| [One function gives every final answer about a request ID](one-ruling.md) | Each kind of call judges for itself | Testers found twelve answers that came too soon or never | Yes, but [proofs](only-proofs-are-final.md) replaced its waits |
+| [Only proofs are final, and doubt is a prompt `retry`](only-proofs-are-final.md) | Wait 30 s for parties that are away, and then guess | The guess was taken back for 101 of 35,630 IDs | Yes |
 | [A job gives up an ID in doubt, and stores that before it cancels](jobs-in-doubt.md) | Replace any ID that is cancelled | Argued: a cancel by hand would be followed by a signature | Yes |
 | [Members rebuild a signature that nobody published](orphans.md) | A coordinator sweeps for them | Three restarts lost 180 of 9,980 signatures; three kills now lose none of 6,780 | Yes |
 | [Verify a published signature only when it is disputed](invalid-results.md) | The signers verify all, in batches | That would cost 0.34 to 0.68 V | Yes |
@@ -172,21 +173,14 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 - [A memory clone can give one request ID two signatures while the other parties are connected](bug-clone-race-signs-twice.md)
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
-- [A forked party lets an ID be signed after its cancel said `outcome_unknown`](bug-fork-signs-after-cancel.md)
 - [A coordinator's uplink with a short queue may stay full after it has been too thin](bug-full-uplink-never-recovers.md)
-- [A hand-over of another ID's signature, during a signing, gives one ID two signatures](bug-hand-over-race-gives-two-signatures.md)
-- [A hand-over gives a `never_signed` ID a signature that was made under another ID](bug-hand-over-takes-another-ids-signature.md)
 - [A label can move if the cell that chose its key is down for two revisions](bug-label-moves-when-proposal-misses-revision.md)
-- [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
 - [Calls are late for a moment when a coordinator's load leaps](bug-leap-in-load-makes-calls-late.md)
 - [A lying party can hide a key from a listing, just after a failover](bug-liar-hides-key-after-failover.md)
-- [One lying party can have a request refused as `cancelled`, though nobody cancelled it](bug-liar-says-cancelled.md)
 - [After two creates are cut short, listings stop until that create is repeated](bug-lock-and-stranded-key-stop-listing.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
 - [Calls are late when links begin to lose many packets](bug-lossy-udp-makes-calls-late.md)
-- [A cancel says `never_signed`, and its repeat says `outcome_unknown`](bug-never-signed-turns-unknown.md)
 - [After restarts, a later cell's own stranded key stops its listings](bug-own-stranded-key-stops-listing.md)
-- [A seat whose connections were all reset passes for ended](bug-reset-seat-passes-for-ended.md)
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [Repeats of large requests can crowd the link to a signature's only holder](bug-sole-copy-repeats-crowd-a-link.md)
@@ -198,6 +192,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 ### Shown to have no fix
 
 - [Two alarms can be raised although nobody did what they name](bug-alarm-without-a-culprit.md)
+- [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](bug-cancel-in-removed-cell-then-signed.md)
 - [A memory clone on each side of a split gives one request ID two signatures](bug-clone-and-split-sign-twice.md)
 - [A memory clone's TLS connections repeat encryption nonces](bug-clone-repeats-tls-nonces.md)
 - [A coordinator can forward a client's streams to another](bug-coordinator-forwards-streams.md)
@@ -249,7 +244,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The shipped HAProxy answered a stalled request with an HTML page](bug-balancer-timeout-is-html.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](bug-busy-machine-one-thread.md)
 - [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](bug-cancel-gives-up-on-paused-seat.md)
-- [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](bug-cancel-in-removed-cell-then-signed.md)
 - [`Cancel` stopped at the first `outcome_unknown`, though another coordinator could say `never_signed`](bug-cancel-makes-no-appeal.md)
 - [A cancel that raced many copies of its request said `outcome_unknown` for good](bug-cancel-of-repeated-request-in-doubt.md)
 - [A cancel that races its request says `outcome_unknown` for an ID that was never signed](bug-cancel-race-ends-in-doubt.md)
@@ -298,8 +292,11 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](bug-first-cell-not-zero-never-refills.md)
 - [A coordinator that signed IDs of another's stamps stopped signing once `names_memory` was full](bug-foreign-stamps-bar-coordinator.md)
 - [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](bug-fork-passes-for-ended-signer.md)
+- [A forked party lets an ID be signed after its cancel said `outcome_unknown`](bug-fork-signs-after-cancel.md)
 - [A full coordinator closed gRPC connections without a word, and so cut calls off](bug-full-coordinator-cuts-calls-off.md)
 - [After a rescue, a signed ID got `outcome_unknown` at a coordinator that was a moment behind](bug-further-successor-id-outcome-unknown.md)
+- [A hand-over of another ID's signature, during a signing, gives one ID two signatures](bug-hand-over-race-gives-two-signatures.md)
+- [A hand-over gives a `never_signed` ID a signature that was made under another ID](bug-hand-over-takes-another-ids-signature.md)
 - [`succession run` succeeded for a successor that could list and make no key](bug-handover-ends-in-blank-successor.md)
 - [`succession run` waited for ever for an old cell that had been removed](bug-handover-stuck-after-old-cell-removed.md)
 - [10,000 JSON or gRPC callers seemed to collapse a busy coordinator, and the harness was to blame](bug-harness-caps-calls-of-a-crowd.md)
@@ -336,10 +333,12 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Lookups of large messages made a coordinator behind 100 Mbit/s lose its parties](bug-large-lookups-silence-parties.md)
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](bug-large-message-bounces-between-coordinators.md)
 - [A party behind a thin link did not finish fetching large policies](bug-large-policy-thin-link.md)
+- [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
 - [With too few parties, a listing was refused only after 5 s, and a batch by label after 1.8 s](bug-late-refusals-about-keys.md)
 - [With two cells that were both added later, one restored party was not enough](bug-later-cells-need-four-restores.md)
 - [A lying party can have a stranded key confirmed, after cells have died while making keys](bug-liar-confirms-stranded-key.md)
 - [One lying party could give a label to a key that was never confirmed](bug-liar-revives-void-key.md)
+- [One lying party can have a request refused as `cancelled`, though nobody cancelled it](bug-liar-says-cancelled.md)
 - [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](bug-listing-abandoned-on-ordinary-link.md)
 - [A listing of 10,000 keys failed at a coordinator behind a thin link](bug-listing-never-fits-thin-link.md)
 - [After a failover, listings left out a key that a create had returned](bug-listing-omits-key-after-failover.md)
@@ -357,6 +356,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A lookup was told that a message is no longer kept, while a signer had it](bug-message-dropped-while-a-member-has-it.md)
 - [Operators who differed on two groups stopped a client's listings](bug-mixed-policies-block-sdk-listing.md)
 - [Moving a token between two clients' files shut the second client out for good](bug-moved-token-kills-file.md)
+- [A cancel says `never_signed`, and its repeat says `outcome_unknown`](bug-never-signed-turns-unknown.md)
 - [A coordinator that lacked a new cell said `outcome_unknown` of its signed IDs](bug-new-cell-id-outcome-unknown.md)
 - [A coordinator that only the successor lists answered old IDs with `outcome_unknown`](bug-new-coordinator-old-ids-outcome-unknown.md)
 - [With `--offline`, operators whose copies were stale could sign a rival revision](bug-offline-signers-sign-rivals.md)
@@ -392,6 +392,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A party filled its own volume with its reserve, and then signed nothing](bug-reserve-fills-volume.md)
 - [Holders whose links to a coordinator were reset passed for ended](bug-reset-holders-pass-for-ended.md)
 - [A stream that was refused in mid-upload could be reset before it was told why](bug-reset-overtakes-refusal.md)
+- [A seat whose connections were all reset passes for ended](bug-reset-seat-passes-for-ended.md)
 - [A coordinator's restart sent new IDs back to the old epoch, and the retirement lost their signatures](bug-restart-stamps-old-epoch.md)
 - [A restore onto a data directory of 0.2.0 made every label unusable until all seven parties were up](bug-restore-before-upgrade-unconfirms-keys.md)
 - [A restore confirmed keys that a dead cell had stranded, and moved confirmed labels](bug-restore-confirms-stranded-keys.md)

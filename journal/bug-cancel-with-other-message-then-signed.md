@@ -6,12 +6,12 @@
 
 **Cause.** A seat that was bound to another message was not marked by the cancel, and the ruling counted it as heard.
 
-**Fix.** A cancel marks such a seat too, unless it keeps a share, which makes the answer `id_conflict`. The seat first gives the spends that it has admitted time to finish, so a mistaken cancel does not spoil a signing that is under way.
+**Fix.** A cancel marks such a seat too, if its client may use the key that the seat knows. With no share, the seat then counts as cancelled for every message. With one, the answer is `id_conflict`. The seat first gives the spends that it has admitted time to finish, so a mistaken cancel does not spoil a signing that is under way.
 
 We did not answer `id_conflict` instead. Where seats are gone, the cancel's own message may be the one that they signed.
 
-**Cost.** A cancel that is refused with `id_conflict` may have stopped a request that had stalled. That request then gets `cancelled`.
+**Cost.** A cancel that is refused with `id_conflict` may have stopped a request that had stalled. That request then gets `cancelled`, or is in doubt if it had some of its shares.
 
-**Tests.** `TestACancelWithAnotherMessageStopsTheFirst` in `internal/testing/sim`, and `TestACancelOfAnotherMessageStopsANameThatKeepsNoShare` and `TestACancelOfAnotherMessageSparesANameThatIsBeingSigned` in `internal/party/requests`.
+**Tests.** `TestACancelWithAnotherMessageStopsTheFirst` in `internal/testing/sim`, and `TestACancelOfAnotherMessageStopsANameThatKeepsNoShare` and `TestACancelOfAnotherMessageLetsASpendFinishAndShowsItsShare` in `internal/party/requests`.
 
 State: fixed

@@ -6,8 +6,8 @@
 
 **Cause.** Seats that did not sign [take any valid hand-over](bug-hand-over-takes-another-ids-signature.md). A signature is given once two parties have it, so both can be, and a repeat returns the first that it hears.
 
-**Why it is open.** That page has what was tried. The fix is for a publication to say that it is a hand-over, which changes the messages between nodes.
+**Fix.** Only a seat that keeps a share of that very signature takes a hand-over. That page has the options and the cost.
 
-**Test**, expected to fail: `TestAHandOverThatRacesASigningLeavesOneSignature` in `internal/testing/sim`.
+**Test.** `TestAHandOverThatRacesASigningLeavesOneSignature` in `internal/testing/sim`.
 
-State: open
+State: fixed

@@ -10,10 +10,12 @@
 |---|---|
 | A cancelled seat that keeps no share takes no result | Tried, and undone. It stops this case, unless a seat missed the cancel. But a real signature that a cancel raced then has four copies in place of seven, so its lookup by ID fails once a signer is down. `TestASignatureThatACancelRacedIsStoredByEveryParty` shows that. |
 | The coordinator first asks whether a seat keeps a share | Not built. It adds a round trip to every call that a failover has already delayed. The question also needs an approval and an enabled key, and storing must not. |
-| A publication says that it is a hand-over, and only seats that keep a share take it | This would be the fix. It changes the messages between nodes. |
+| A publication says that it is a hand-over, and only seats that keep a share take it | Kept. A seat takes it only beside a share with the same R. When the first has synced it, the coordinator publishes it to the rest as usual. |
+
+**Cost.** If only one member is in reach, the second copy takes a further round trip. If all four members have restarted, the hand-over is in doubt, though other seats are open. Nobody has been given that signature.
 
 **Mended beside it.** Such a hand-over for an ID that was signed got `outcome_unknown`, with advice to sign under a new ID. It now gets `invalid`. `TestAHandOverOfASecondSignatureIsNotSentOnToANewID` shows that.
 
-**Test**, expected to fail: `TestNoHandOverGivesANeverSignedIDASignature` in `internal/testing/sim`.
+**Tests.** `TestNoHandOverGivesAnIDAnothersSignature` and `TestAHandOverReachesEverySeatThroughOneMember` in `internal/testing/sim`.
 
-State: open
+State: fixed

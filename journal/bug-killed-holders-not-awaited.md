@@ -14,6 +14,8 @@ A long gap between two questions still counts as 5 s of an ID's own wait. That t
 
 **Cost.** For 30 s after two or more parties stop, an ID that has no signature in reach gets `retry` in place of `outcome_unknown`. That spares IDs whose stamp is known not to seat those parties, and those of which four open seats show no complete attempt.
 
-**Tests.** `TestHoldersThatWereKilledAreAwaitedButNotForEver`, `TestHoldersAreAwaitedAfreshOnceFourPartiesAreBack` and `TestAWaitThatAnotherIDUsedUpLongAgoIsForgotten` in `internal/testing/sim`.
+**Since then** these waits are gone, as [only proofs are final](only-proofs-are-final.md). Each had only moved the fault to a longer absence.
+
+**Tests.** `TestHoldersAreAwaitedHoweverLongTheyAreAway` and `TestHoldersThatAreTheLastBackAfterAnOutageAreAwaited` in `internal/testing/sim`.
 
 State: fixed

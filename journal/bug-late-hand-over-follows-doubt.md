@@ -14,6 +14,8 @@ No program is now given a signature [until two parties have synced it](stored-be
 | The SDK drops an offer that is over 9 s old | It would lose the signature whenever the parties are away for that long, though nobody else has asked. |
 | Seats that have told a repeat of doubt refuse the hand-over | It takes a further round before `outcome_unknown`, and four copies in place of two, since seats out of reach would still take it. An older SDK has returned the signature already, so hand-overs would have to say which kind they are. Not built. |
 
-**Test**, expected to fail: `TestNoHandOverFollowsOutcomeUnknown` in `internal/testing/sim`.
+**Fix.** None of those. Now [only proofs are final](only-proofs-are-final.md), so the repeat is in doubt for as long as any seat could take the hand-over. A caller that stops waiting knows that it may cause a second signature, and cancels first. The seats' 9 s timer is gone.
 
-State: open
+**Test.** `TestAHandOverIsTakenHoweverLateItComes` in `internal/testing/sim`.
+
+State: fixed

@@ -8,6 +8,8 @@
 
 **What was tried.** Say `cancelled` only on the word of four seats, and `outcome_unknown` on fewer. That was tried and undone. An ID that was truly cancelled then gets `outcome_unknown` after fewer restarts, on which `SignJob` signs the cancelled job under a new ID. That takes no liar, so it is worse.
 
-**Test**, expected to fail: `TestOneLiarCannotCallAnIDCancelled` in `internal/testing/sim`.
+**Fix.** `cancelled` takes four cancelled seats after all, and fewer leave the ID in doubt, since [only proofs are final](only-proofs-are-final.md). `SignJob` now [stores a cancel with the job](jobs-in-doubt.md), so doubt does not make it sign one that was cancelled.
 
-State: open
+**Test.** `TestOneLiarCannotCallAnIDCancelled` in `internal/testing/sim`.
+
+State: fixed

@@ -6,8 +6,13 @@
 
 **Cause.** `ballot.Case.Rule` says `never_signed` only if no reply shows a share. The first cancel heard four seats with none. The repeat also hears a member that had released one, for an attempt that can never finish.
 
-**Why it is open.** There was no time to try a fix. Four cancelled seats with no share would do, whatever the others keep. But an honest member's share would then no longer outweigh [a signer that lies](bug-lying-signer-denies-signature.md), and a false `never_signed` is far worse than doubt.
+| Option | Verdict |
+|---|---|
+| Four cancelled seats with no share will do, whatever the others keep | No. An honest member's share would no longer outweigh [a signer that lies](bug-lying-signer-denies-signature.md), and a false `never_signed` is far worse than doubt. |
+| The repeat is `retry`, in doubt | Kept, since [only proofs are final](only-proofs-are-final.md). It contradicts nothing. |
 
-**Test**, expected to fail: `TestARepeatedCancelStillSaysNeverSigned` in `internal/testing/sim`.
+**What is left.** A worker that lost the first reply cannot get `never_signed` again while that member is in reach. Like any ID with no signature, this one gets `outcome_unknown` once every party has forgotten it.
 
-State: open
+**Test.** `TestARepeatedCancelGivesNoOtherOutcomeThanNeverSigned` in `internal/testing/sim`.
+
+State: fixed

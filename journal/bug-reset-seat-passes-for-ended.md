@@ -6,8 +6,8 @@
 
 **Cause.** A healthy link that closes is taken for the end of its process, [unless another party still reaches it](bug-reset-holders-pass-for-ended.md). Here none does.
 
-**Why it is open.** There was no time to try a fix. It would wait for a redial or two before such a seat counts as ended.
+**Fix.** We first meant to wait for a redial or two, which would have moved the fault to a longer cut. Now [only proofs are final](only-proofs-are-final.md), and no answer rests on how a link closed.
 
-**Test**, expected to fail: `TestASeatWhoseLinksWereAllResetIsAwaited` in `internal/testing/sim`.
+**Test.** `TestASeatWhoseLinksWereAllResetIsAwaited` in `internal/testing/sim`.
 
-State: open
+State: fixed

@@ -98,7 +98,7 @@ func attempt(ctx context.Context, api *client.Client, key client.Key) (client.Re
 func (c *cluster) signs(api *client.Client, key client.Key) (id client.RequestID) {
 	c.t.Helper()
 	c.Await(func() (err error) {
-		if id, err = attempt(c.t.Context(), api, key); !errors.Is(err, client.ErrOutcomeUnknown) {
+		if id, err = attempt(c.t.Context(), api, key); !errors.Is(err, client.ErrOutcomeUnknown) && !errors.Is(err, client.ErrInDoubt) {
 			c.Must(err)
 		}
 		return err

@@ -146,10 +146,9 @@ func TestACoordinatorThatLacksANewCellGivesNoFinalAnswerForItsIDs(t *testing.T) 
 		return nil
 	})
 
-	// The other coordinator serves that cell for a while yet.
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if got, err := c.Client(behind).Cancel(ctx, client.Request{ID: id, Key: c.Keys[0].ID, Message: []byte("pay")}); err == nil {
-		t.Errorf("a cancel that stops nothing gives %+v", got)
+	// The signed removal is the proof, so a cancel waits for no time to pass.
+	got, err := c.Client(behind).Cancel(t.Context(), client.Request{ID: id, Key: c.Keys[0].ID, Message: []byte("pay")})
+	if err != nil || got.Outcome != client.OutcomeUnknown {
+		t.Errorf("its cancel gives %+v, %v", got, err)
 	}
 }

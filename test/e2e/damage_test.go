@@ -228,7 +228,16 @@ func TestDamagedPartiesHeal(t *testing.T) {
 			c.everyKeySigns()
 			c.Restart(c.Parties[:4]...)
 			c.everyKeySigns()
-			c.retried(signed)
+			for _, first := range signed {
+				var again []byte
+				err := c.answerOrDoubt(func(ctx context.Context) (err error) {
+					again, err = c.api.Sign(ctx, first.RequestID, c.Keys[0].ID, []byte("hello"))
+					return err
+				})
+				if !bytes.Equal(again, first.Signature) && !errors.Is(err, client.ErrInDoubt) {
+					t.Errorf("with three down, %s gives %x, %v", first.RequestID, again, err)
+				}
+			}
 		})
 	}
 }

@@ -79,7 +79,11 @@ func TestLargeMessagesCostNoSignature(t *testing.T) {
 		c.Signal(syscall.SIGCONT, paused...)
 		c.settle()
 	}
-	check := func(when string, lookup client.Code) {
+	lookUp := func(ctx context.Context) error {
+		_, err := c.api.Lookup(ctx, id)
+		return err
+	}
+	check := func(when string, lookup error) {
 		t.Helper()
 		if again, err := c.api.Sign(t.Context(), id, c.Keys[0].ID, large); err != nil || !bytes.Equal(again, signature) {
 			t.Errorf("%s, the first large request gives %x, %v", when, again, err)
@@ -87,7 +91,7 @@ func TestLargeMessagesCostNoSignature(t *testing.T) {
 		if _, err := c.api.Sign(t.Context(), id, c.Keys[0].ID, large[1:]); !errors.Is(err, client.ErrConflict) {
 			t.Errorf("%s, another message under its ID gives %v", when, err)
 		}
-		if _, err := c.api.Lookup(t.Context(), id); !errors.Is(err, lookup) {
+		if err := c.answerOrDoubt(lookUp); !errors.Is(err, lookup) {
 			t.Errorf("%s, its lookup gives %v", when, err)
 		}
 		if c.retried([]reply{small}) != 1 {
@@ -103,11 +107,11 @@ func TestLargeMessagesCostNoSignature(t *testing.T) {
 	c.Start(c.Parties[3:]...)
 	c.AwaitReady(c.Parties[3:]...)
 	c.signs(c.Keys[0])
-	check("after a restart, with three down", client.ErrMessageNeeded) // one of those might have the message
+	check("after a restart, with three down", client.ErrInDoubt) // one of those might have the message
 	c.Start(c.Parties[:3]...)
 	c.settle()
 	c.Await(func() error { // until the coordinator hears from those three
-		if _, err := c.api.Lookup(t.Context(), id); errors.Is(err, client.ErrMessageNeeded) {
+		if err := c.answerOrDoubt(lookUp); errors.Is(err, client.ErrInDoubt) {
 			return err
 		}
 		return nil

@@ -99,12 +99,14 @@ func (u *upgrade) replace(nodes ...*dev.Node) {
 	u.carryOn()
 }
 
-// finish demands that the load met no error but the one allowed, and that all which was stored still opens.
-func (u *upgrade) finish(allowed error) {
+// finish demands that the load met no error but those allowed, and that all which was stored still opens.
+func (u *upgrade) finish(allowed ...error) {
 	u.awaitWhole()
 	failures, summary := u.load.Finish()
 	u.t.Log(summary)
-	failures = slices.DeleteFunc(failures, func(err error) bool { return errors.Is(err, allowed) })
+	failures = slices.DeleteFunc(failures, func(err error) bool {
+		return slices.ContainsFunc(allowed, func(a error) bool { return errors.Is(err, a) })
+	})
 	if failures = append(failures, u.load.Replay(100_000)...); len(failures) > 0 {
 		u.t.Errorf("%d requests went wrong, from %v to %v", len(failures), failures[0], failures[len(failures)-1])
 	}
@@ -144,7 +146,7 @@ func TestUpgradeInTwoHalves(t *testing.T) {
 	for _, step := range [][]*dev.Node{u.Coordinators[1:], u.Parties[4:], u.Parties[3:4], u.Parties[:3], u.Coordinators[:1]} {
 		u.replace(step...)
 	}
-	u.finish(client.ErrOutcomeUnknown)
+	u.finish(client.ErrOutcomeUnknown, client.ErrInDoubt)
 }
 
 // TestUpgradeOneAtATime follows "Restarting", which serves for a release of the same wire version. No request may fail.
@@ -156,5 +158,5 @@ func TestUpgradeOneAtATime(t *testing.T) {
 		}
 		u.replace(n)
 	}
-	u.finish(nil)
+	u.finish()
 }
