@@ -25,6 +25,7 @@ type opening struct {
 	asked   ident.Panel // every candidate; Number is zero until it answers
 	panel   ident.Panel // those that answered, once the first round is over
 	joined  ident.PartySet
+	lost    ident.PartySet // candidates whose links have closed
 	atLeast int
 	done    func(*ident.Panel)
 }
@@ -60,8 +61,27 @@ func (o *Opener) Opened(from ident.Peer, m *wire.SeatOpened) {
 		return
 	}
 	op.asked.Seats[op.asked.Index(from)].Number = m.Number
+	o.advance(op)
+}
+
+// Lost stops waiting for a candidate whose link has closed.
+func (o *Opener) Lost(peer ident.Peer) {
+	if op := o.current; op != nil && op.asked.Index(peer) >= 0 {
+		op.lost = op.lost.With(peer.Party)
+		o.advance(op)
+	}
+}
+
+// advance ends the present round, if no reply to it is awaited.
+func (o *Opener) advance(op *opening) {
+	if op.panel.Seats != nil {
+		if (op.joined | op.lost).Covers(op.panel.Parties()) {
+			o.finish(op)
+		}
+		return
+	}
 	for _, s := range op.asked.Seats {
-		if s.Number == 0 {
+		if s.Number == 0 && !op.lost.Has(s.Party) {
 			return
 		}
 	}
@@ -74,7 +94,7 @@ func (o *Opener) join(op *opening) {
 	}
 	op.panel = ident.Panel{Kind: op.asked.Kind, Cell: op.asked.Cell, Owner: op.asked.Owner}
 	for _, s := range op.asked.Seats {
-		if s.Number != 0 {
+		if s.Number != 0 && !op.lost.Has(s.Party) {
 			op.panel.Seats = append(op.panel.Seats, s)
 		}
 	}
@@ -94,9 +114,8 @@ func (o *Opener) Joined(from ident.Peer, m *wire.Joined) {
 	if op == nil || op.ticket != m.Ticket || op.panel.Index(from) < 0 {
 		return
 	}
-	if op.joined = op.joined.With(from.Party); op.joined == op.panel.Parties() {
-		o.finish(op)
-	}
+	op.joined = op.joined.With(from.Party)
+	o.advance(op)
 }
 
 func (o *Opener) finish(op *opening) {
