@@ -175,7 +175,7 @@ func TestNoFinalAnswerIsTakenBack(t *testing.T) {
 				}
 				// A share that turns up may be one that a liar has denied, so the answer is then withheld.
 				next := later.rule(op)
-				if next != answer && (next.Final() || !strings.ContainsRune("SRkC", state)) && !(state == 'R' && next == Conflict) {
+				if next != answer && (next.Final() || !strings.ContainsRune("SRkC", state)) && (state != 'R' || next != Conflict) {
 					return "not on " + string(later)
 				}
 			}

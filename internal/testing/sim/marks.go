@@ -221,19 +221,18 @@ func (w *world) sightedFindings(from *process, m *wire.Findings) {
 }
 
 func (w *world) answered(c *call) {
-	switch {
-	case c.Refusal == nil:
+	if c.Refusal == nil {
 		w.markIf(c.Op == service.Lookup, LookedUp)
 		w.markIf(c.Op == service.HandOver, HandedOver)
 		w.markIf(c.Op == service.Cancel, CancelledLate)
-	default:
-		w.markIf(c.Refusal.InDoubt && c.Refusal.Unheard == 0, InDoubtWithAll)
-		w.markIf(c.Refusal.Unheard != 0, InDoubtForAbsence)
-		w.markIf(c.Refusal.Code == service.OutcomeUnknown, StampClosed)
-		w.markIf(c.Refusal.Code == service.Conflict, Conflicted)
-		w.markIf(c.Refusal.Code == service.Denied, Denied)
-		w.markIf(c.Refusal.Code == service.NeverSigned, NeverSigned)
+		return
 	}
+	w.markIf(c.Refusal.InDoubt && c.Refusal.Unheard == 0, InDoubtWithAll)
+	w.markIf(c.Refusal.Unheard != 0, InDoubtForAbsence)
+	w.markIf(c.Refusal.Code == service.OutcomeUnknown, StampClosed)
+	w.markIf(c.Refusal.Code == service.Conflict, Conflicted)
+	w.markIf(c.Refusal.Code == service.Denied, Denied)
+	w.markIf(c.Refusal.Code == service.NeverSigned, NeverSigned)
 }
 
 // brief describes a message in a line.
