@@ -92,6 +92,7 @@ func (b *builds) buildNode(v *variant) [][]string {
 func (v *variant) list(ctx context.Context, pkg string) ([]string, error) {
 	cmd := exec.CommandContext(ctx, v.plan.Binaries[pkg], "-test.list", "^(Test|Example|Fuzz)")
 	cmd.Dir = pkg
+	cmd.Env = append(cmd.Environ(), "GORACE=atexit_sleep_ms=0") // or each would take a second
 	out, err := output(cmd)
 	return strings.Fields(out), err
 }

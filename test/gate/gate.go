@@ -14,6 +14,7 @@ import (
 
 const (
 	simulator   = "internal/testing/sim"
+	harness     = "internal/testing/harness/cli"
 	timingTest  = "TestControllersKeepTheirBars"
 	timingSeeds = 10
 	// timingMemory is what to allow for each timing case that runs at once. One needs up to 2.5 GiB.
@@ -26,18 +27,27 @@ const (
 // clustered is the packages whose tests each start real nodes. Each such test is a job.
 // In the race variant their nodes have the detector too, if this says so.
 var clustered = map[string]struct{ raceInNodes bool }{
-	"test/e2e":                     {true},
-	"test/access":                  {true},
-	"test/interop":                 {true},
-	"test/upgrade":                 {false},
-	"internal/testing/harness/cli": {false},
+	"test/e2e":     {true},
+	"test/access":  {true},
+	"test/interop": {true},
+	"test/upgrade": {false},
+	harness:        {false},
 }
+
+// longTests are started before the other clustered tests, so that none is left running alone at the end.
+var longTests = []string{
+	"TestDamagedPartiesHeal", "TestEveryAPICarriesAnApproval", "TestRunFailsWhenNothingIsServed",
+	"TestRunThroughEveryFaultInPackets", "TestDrainedRestartsFailNothingAndKeepTheReserves",
+}
+
+// widePackages have many long tests that run side by side.
+var widePackages = []string{simulator, "internal/keys", "internal/host/datagram"}
 
 // timeless is the packages, with those below them, whose tests give the same verdict however
 // slowly they run. Any other package is taken to keep real time.
 var timeless = []string{
-	"api", "internal/base", "internal/coordinator", "internal/crypto", "internal/host/datagram", "internal/keys",
-	"internal/ops/audit", "internal/party", "internal/peers", "internal/protocol", "internal/safety",
+	"api", "internal/base", "internal/caller", "internal/coordinator", "internal/crypto", "internal/host/datagram",
+	"internal/keys", "internal/ops/audit", "internal/party", "internal/peers", "internal/protocol", "internal/safety",
 	"internal/testing/harness/mutants", simulator, "internal/trust", "test/manual", "test/promises",
 }
 
@@ -56,16 +66,28 @@ func gateStages(ctx context.Context, b *builds) ([][]*job, error) {
 	}
 	jobs := slices.Concat(staticJobs(), []*job{timing}, drillJobs(), breaks)
 	jobs = append(jobs, &job{name: "storms", cores: 12, commands: shell(fmt.Sprint("bin/simulate -seed 1 -count ", stormSeeds))})
+	var long, short []*job
 	for _, v := range b.variants() {
 		for _, pkg := range v.packages {
 			tests, err := b.testJobs(ctx, v, pkg)
 			if err != nil {
 				return nil, err
 			}
-			jobs = append(jobs, tests...)
+			for _, j := range tests {
+				if isLong(j) {
+					long = append(long, j)
+				} else {
+					short = append(short, j)
+				}
+			}
 		}
 	}
-	return [][]*job{jobs}, nil
+	return [][]*job{slices.Concat(jobs, long, short)}, nil
+}
+
+func isLong(j *job) bool {
+	name := j.name[strings.LastIndex(j.name, " ")+1:]
+	return slices.Contains(longTests, name) || slices.Contains(widePackages, name)
 }
 
 // staticJobs read the source. They come first, since they are the quickest to fail.
@@ -152,7 +174,7 @@ func (b *builds) testJobs(ctx context.Context, v *variant, pkg string) ([]*job, 
 		j := v.test(pkg, pkg, "-test.skip", "^"+timingTest+"$")
 		j.cores = 2
 		j.realTime = keepsRealTime(pkg)
-		if pkg == simulator || pkg == "internal/keys" {
+		if slices.Contains(widePackages, pkg) {
 			j.cores = 6
 		}
 		return []*job{j}, nil
@@ -162,6 +184,9 @@ func (b *builds) testJobs(ctx context.Context, v *variant, pkg string) ([]*job, 
 		j := v.test(pkg+" "+name, pkg, "-test.run", "^"+name+"$", "-test.parallel=1")
 		j.cores = v.clusterCores
 		j.realTime = true
+		if v == b.race && pkg == harness {
+			j.cores *= 2 // its tests carry every link and all the load in their own process
+		}
 		if v == b.race && (!kind.raceInNodes || name == stackWordsTest) {
 			j.env = append(j.env, "ONCESIG_BINARY="+b.release.node)
 		}
