@@ -57,7 +57,6 @@ type Question struct {
 	Tag         ident.Tag
 	Approval    ident.Tag // the approver's, for a Recall or a Takeover, or zero (rule 28)
 	// Try is the asker's. A seat that would admit it over the holder answers a Recall with Vacant.
-	// A Takeover gains no hold by it.
 	Try ident.Try
 	// Wait lets a seat with the name under way hold the question, until that long after
 	// the seat last admitted a spend or a takeover of the name (rule 13). A Cancel waits only
@@ -176,21 +175,19 @@ type Finding struct {
 	Synced bool
 	// Copied says that the party has only a Copy, so that another party has synced it too.
 	Copied bool
-	// Copying, with Closed, says that the party may lack a result that it once had, or that a peer has.
-	Copying bool
 	// Large says that Result has a large message, which was not asked for or had no room.
 	Large bool
 	// Unsigned, with Conflict, says that the seat has only been sent the other
 	// message. Other seats may then have signed this one.
 	Unsigned bool
-	// Awaited says that another call may have taken a signature, and may yet hand it over (rule 12).
-	Awaited bool
+	// Provisional, with Closed, says that the party may yet take a result: its seat is
+	// only closing, or it has opened a seat that has yet to be told its stamp.
+	// Or it has yet to copy what some peer has (rule 30).
+	Provisional bool
 	// Flying says that the seat has admitted a spend, and may yet release a share for it.
 	Flying bool
-	// With Kept, Age is the time since that share's spend was admitted, and Tried says that the
-	// holder is a call's try, which its next may succeed.
-	Age   time.Duration
-	Tried bool
+	// Age, with Kept, is the time since that share's spend was admitted.
+	Age time.Duration
 }
 
 // Findings answers some of an Inquiry's questions, each once. A party that is not ready
@@ -227,16 +224,14 @@ func (f *Finding) fields(c *codec.Codec) {
 		c.Fixed(f.Kept.R[:])
 		c.Fixed(f.Kept.Share[:])
 		codec.Uint(c, &f.Age)
-		c.Bool(&f.Tried)
 		c.Require(f.Kept.Members != 0)
 	}
 	c.Bool(&f.Large)
 	c.Bool(&f.Flying)
 	c.Bool(&f.Synced)
 	c.Bool(&f.Copied)
-	c.Bool(&f.Copying)
 	c.Bool(&f.Unsigned)
-	c.Bool(&f.Awaited)
+	c.Bool(&f.Provisional)
 	stored := f.Result != nil
 	c.Bool(&stored)
 	if stored && c.Reading() {
@@ -253,12 +248,15 @@ type Outcome struct {
 	MessageHash ident.Digest
 	Signature   frost.Signature
 	Tag         ident.Tag
+	// HandedOver says that only a caller's word ties the signature to this ID.
+	HandedOver bool
 }
 
 func (o *Outcome) fields(c *codec.Codec) {
 	c.Fixed(o.MessageHash[:])
 	c.Fixed(o.Signature[:])
 	c.Fixed(o.Tag[:])
+	c.Bool(&o.HandedOver)
 }
 
 // Sums completes signatures of a spend for its members, who know the rest. Those of

@@ -133,6 +133,21 @@ func TestADrainWaitsForAPeerThatIsCopyingFromIt(t *testing.T) {
 	})
 }
 
+// Party 1 has lost the signature of one request, and cannot know that there was none for the other.
+func TestNoIDIsCalledLostWhileAPartyIsCopying(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		r := w.fresh(c1)
+		w.mustSign(c1, w.fresh(c1))
+		w.crashAll(w.cluster.Everyone())
+		resume := w.stallCopying()
+		w.wipe(1)
+		w.mustRefuse(c1, r, service.Retry)
+		resume()
+		w.run(20 * time.Second)
+		w.mustRefuse(c1, r, service.OutcomeUnknown)
+	})
+}
+
 func (w *world) handleOf(r request) wire.Handle {
 	return check.Handle(r.id.Name, approval.Sign(w.cluster.ID, r.id, r.key, r.path, sha256.Sum256([]byte(r.message))))
 }
