@@ -41,7 +41,7 @@ func (b *Book) reply(in *inquiry, findings []wire.Finding) {
 	for _, f := range findings {
 		q := &in.Questions[f.Index]
 		row := &in.Rows[f.Index]
-		f.Provisional = f.Provisional || f.Verdict == wire.Closed && in.copying
+		f.Copying = f.Verdict == wire.Closed && in.copying
 		if f.Result != nil && !q.Disputes || !row.Allowed || !b.Store.HasCopies(q.Stamp) {
 			now = append(now, f)
 			continue
@@ -152,13 +152,14 @@ func (c *candidates) amend(in *inquiry, f wire.Finding) wire.Finding {
 	case byID && some && (f.Verdict == wire.Closed || f.Verdict == wire.Vacant && f.Kept.Members == 0):
 		f.Verdict = wire.Settled
 		f.Copied = true
+		f.Copying = false
 		f.Provisional = false
 	case c.unread && f.Result == nil:
 		return wire.Finding{Index: f.Index, Verdict: wire.Unread}
 	case f.Verdict != wire.Closed:
 	case c.more:
-		f.Provisional = true
-	case c.others && !f.Provisional:
+		f.Copying = true
+	case c.others && !f.Copying:
 		f.Verdict = wire.Conflict
 	}
 	return f

@@ -106,7 +106,7 @@ func TestLiarsCopiesHideNoOtherPeers(t *testing.T) {
 	for liar := ident.Party(2); liar <= 4; liar++ {
 		c.takeCopies(liar, append(c.junk(1000), elsewhere)...)
 	}
-	if f := c.ask(wire.Recall, disputing); f.Verdict != wire.Closed || !f.Provisional {
+	if f := c.ask(wire.Recall, disputing); f.Verdict != wire.Closed || !f.Copying {
 		t.Errorf("with more copies than it could verify, a dispute got %+v", f)
 	}
 	c.takeCopies(5, c.row(valid))
@@ -119,7 +119,7 @@ func TestAPartyThatIsCopyingDoesNotSayThatItHasNoResult(t *testing.T) {
 	for _, copying := range []bool{true, false} {
 		c.Copying = func() bool { return copying }
 		for _, purpose := range []wire.Purpose{wire.Recall, wire.Lookup, wire.Match, wire.Takeover, wire.Cancel} {
-			if f := c.ask(purpose); f.Verdict != wire.Closed || f.Provisional != copying {
+			if f := c.ask(purpose); f.Verdict != wire.Closed || f.Copying != copying {
 				t.Errorf("copying is %v, and purpose %d got %+v", copying, purpose, f)
 			}
 		}

@@ -182,8 +182,9 @@ type Finding struct {
 	Unsigned bool
 	// Provisional, with Closed, says that the party may yet take a result: its seat is
 	// only closing, or it has opened a seat that has yet to be told its stamp.
-	// Or it has yet to copy what some peer has (rule 30).
 	Provisional bool
+	// Copying, with Closed, says that the party has yet to copy what some peer has (rule 30), so it may have had a result.
+	Copying bool
 	// Flying says that the seat has admitted a spend, and may yet release a share for it.
 	Flying bool
 	// Age, with Kept, is the time since that share's spend was admitted.
@@ -232,6 +233,7 @@ func (f *Finding) fields(c *codec.Codec) {
 	c.Bool(&f.Copied)
 	c.Bool(&f.Unsigned)
 	c.Bool(&f.Provisional)
+	c.Bool(&f.Copying)
 	stored := f.Result != nil
 	c.Bool(&stored)
 	if stored && c.Reading() {

@@ -141,7 +141,7 @@ func TestNoIDIsCalledLostWhileAPartyIsCopying(t *testing.T) {
 		w.crashAll(w.cluster.Everyone())
 		resume := w.stallCopying()
 		w.wipe(1)
-		w.mustRefuse(c1, r, service.Retry)
+		w.mustDoubt(c1, r, set(1))
 		resume()
 		w.run(20 * time.Second)
 		w.mustRefuse(c1, r, service.OutcomeUnknown)
