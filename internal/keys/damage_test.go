@@ -91,6 +91,7 @@ func (b *backedUp) as(p ident.Party) backup.Operator {
 	return b.operator(ident.Peer{Cell: b.cellNumber(), Party: p})
 }
 
+// files returns the index, its copy and the transcripts, in that order.
 func (b *backedUp) files() []string {
 	return slices.Concat(must(fs.Glob(os.DirFS(b.dir), "index*")), must(fs.Glob(os.DirFS(b.dir), "transcripts/*")))
 }
@@ -186,7 +187,11 @@ func (b *backedUp) loseAllAndRecover(dir string, spoilt ...string) {
 		t.Fatalf("%d keys are left; verify gives %+v, and restore %+v", len(left), verified, restored)
 	}
 	b.startFrom(d.Snapshot())
-	if !restored.Unended {
+	endless := !b.Manifest.Retired && !slices.ContainsFunc(append(b.files()[:2], b.endFile), func(name string) bool { return !slices.Contains(spoilt, name) })
+	if restored.Unended != endless {
+		t.Fatalf("with the handover's end lost %t, restore gives %+v", endless, restored)
+	}
+	if !endless {
 		b.checkSigns(left)
 	}
 	if verified.Err() == nil {
