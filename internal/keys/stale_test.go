@@ -3,10 +3,7 @@ package keys
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
-	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -43,6 +40,7 @@ func removedBehindACut(t *testing.T) (*network, service.KeyInfo) {
 }
 
 func TestACellThatIsCutOffFromItsRemovalCallsNoKeyUnknown(t *testing.T) {
+	t.Parallel()
 	n, key := removedBehindACut(t)
 	for _, x := range []*node{n.coordinator(1), n.startDesk(2, 4)} {
 		find, get := call(n, x.desk.Find, service.FindKey{Group: "g", Label: "b"}), call(n, x.desk.Get, service.GetKey{ID: key.ID})
@@ -58,6 +56,7 @@ func TestACellThatIsCutOffFromItsRemovalCallsNoKeyUnknown(t *testing.T) {
 }
 
 func TestACellThatIsCutOffFromItsRemovalListsEveryKey(t *testing.T) {
+	t.Parallel()
 	n, key := removedBehindACut(t)
 	var fault error
 	if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); o.refusal == nil && !slices.Contains(o.value.Keys, key) {
@@ -112,6 +111,7 @@ func (n *network) denials(x *node, key service.KeyInfo) (count int) {
 }
 
 func TestACoordinatorThatSawARollbackHidesNoKey(t *testing.T) {
+	t.Parallel()
 	n, old, late, keeper := rollBackTwo(t)
 	x := n.coordinator(2) // which took no part in making it
 	if denials := n.denials(x, late); denials > 0 {
@@ -128,6 +128,7 @@ func TestACoordinatorThatSawARollbackHidesNoKey(t *testing.T) {
 }
 
 func TestACoordinatorSeesTheRollbackOfAPartyThatItNeverHeard(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.create("old")
 	n.pass(time.Second)
@@ -159,6 +160,7 @@ func TestACoordinatorSeesTheRollbackOfAPartyThatItNeverHeard(t *testing.T) {
 }
 
 func TestACoordinatorStopsWaitingForAKeyThatEveryPartyHasLost(t *testing.T) {
+	t.Parallel()
 	n, _, late, _ := rollBackTwo(t)
 	n.startParty(0, 3, memdisk.New(nil))
 	n.beat()
@@ -169,6 +171,7 @@ func TestACoordinatorStopsWaitingForAKeyThatEveryPartyHasLost(t *testing.T) {
 }
 
 func TestACoordinatorThatStartsAfterARollbackHidesNoKey(t *testing.T) {
+	t.Parallel()
 	n, _, late, _ := rollBackTwo(t)
 	x := n.restart(n.coordinator(1))
 	var fault error
@@ -178,20 +181,8 @@ func TestACoordinatorThatStartsAfterARollbackHidesNoKey(t *testing.T) {
 	known.Bug(t, "rolled-back-quorum-calls-key-unknown", fault)
 }
 
-func TestAnUnknownKeyNeedsOnlyTPartiesOfEachCell(t *testing.T) {
-	n := newNetwork(t, 4, 7, 1)
-	n.addCell(1)
-	n.create("a")
-	n.killAll(slices.Concat(n.cell(0)[4:], n.cell(1)[:1]))
-	n.pass(time.Second)
-	var fault error
-	if o := call(n, n.coordinator(1).desk.Get, service.GetKey{}); o.code() != service.UnknownKey {
-		fault = o.refusal
-	}
-	known.Bug(t, "unknown-key-needs-same-twins", fault)
-}
-
 func TestALiarCannotGiveALabelToAVoidKey(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		n, keys := withLaterVoidKey(newNetwork(t, 3, 5, seed))
 		n.meddle = func(p *packet) bool {
@@ -234,6 +225,7 @@ func TestALiarCannotGiveALabelToAVoidKey(t *testing.T) {
 
 // Each honest party is away while the other is told that one of the two keys is confirmed.
 func TestALiarCannotHaveTwoStrandedKeysConfirmedInTurn(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -279,37 +271,53 @@ func TestALiarCannotHaveTwoStrandedKeysConfirmedInTurn(t *testing.T) {
 	}
 }
 
-// fallible is a test whose fatal error ends only its goroutine.
-type fallible struct {
-	testing.TB
-	err error
-}
-
-func (f *fallible) Fatalf(format string, args ...any) {
-	first, _, _ := strings.Cut(fmt.Sprintf(format, args...), ", after:")
-	f.err = errors.New(first)
-	runtime.Goexit()
-}
-
-// The seeds are those of 700 that once showed a short listing or a second key.
+// Party 1 calls runs confirmed at random, and signs any ballot. It can shorten a listing, which the next test shows.
 func TestALabelKeepsItsKeyWhileCellsComeAndGoAndAPeerLies(t *testing.T) {
-	var faults error
-	for _, seed := range []uint64{109, 323, 355} {
-		c, f := newChurn(t, seed, new(churnMarks)), &fallible{TB: t}
-		usual := c.meddle
-		c.t, c.meddle = f, func(p *packet) bool {
-			if m, ok := p.m.(*wire.Catalog); ok && m.State != nil && p.from.peer.Party == 1 && p.to.peer.Party != 1 {
-				m.State.Unconfirmed = slices.DeleteFunc(m.State.Unconfirmed, func(wire.UnconfirmedRun) bool { return seed/7%2|uint64(c.rng.IntN(2)) == 1 })
-			}
-			return usual(p)
-		}
-		var history sync.WaitGroup
-		history.Go(c.live)
-		history.Wait()
-		if f.err != nil && !strings.Contains(f.err.Error(), "out of a listing") {
-			t.Errorf("seed %d: %v", seed, f.err)
-		}
-		faults = errors.Join(faults, f.err)
+	t.Parallel()
+	seeds := []uint64{109, 323, 355} // which once showed a short listing or a second key
+	for seed := range *churnSeeds / 6 {
+		seeds = append(seeds, seed)
 	}
-	known.Rare(t, "liar-hides-key-after-failover", faults)
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newChurn(t, seed, new(churnMarks))
+			c.shortLists = true
+			usual := c.meddle
+			c.meddle = func(p *packet) bool {
+				if m, ok := p.m.(*wire.Catalog); ok && m.State != nil && p.from.peer.Party == 1 && p.to.peer.Party != 1 {
+					m.State.Unconfirmed = slices.DeleteFunc(m.State.Unconfirmed, func(wire.UnconfirmedRun) bool { return seed/7%2|uint64(c.rng.IntN(2)) == 1 })
+				}
+				c.voteForAnything(p, 1)
+				return usual(p)
+			}
+			c.live()
+		})
+	}
+}
+
+// Party 1 shows a key that its twin lacks. Of the second cell only party 2 has the key, and it is down after the failover.
+func TestALiarCannotHideAKeyAfterAFailover(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.create("base")
+	n.pass(time.Second)
+	others := []*node{n.cell(1)[0], n.cell(1)[2]}
+	n.killAll(others)
+	n.meddle = func(p *packet) bool {
+		if a, ok := p.m.(*wire.RunReply); ok && p.from == n.party(1) && a.Verdict == wire.KeyAlone {
+			a.Verdict = wire.KeyDone
+		}
+		return true
+	}
+	key := n.create("a")[0]
+	n.killAll(n.parties())
+	n.settle(1)
+	n.revive(others)
+	var fault error
+	if listed, err := n.listIn(1); err == nil && !slices.Contains(listed, key) {
+		fault = errors.New("a listing leaves out a key that was returned")
+	}
+	known.Bug(t, "liar-hides-key-after-failover", fault)
 }

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"fmt"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -22,12 +23,20 @@ func (c *Copier) unchallenged() bool {
 	return c.second(func(s *source) bool { return c.backs(s.state) })
 }
 
-// own is the party's assurance, as far as it may give that to others.
-func (c *Copier) own() wire.Assurance {
-	if !c.unchallenged() {
-		return min(c.assurance, wire.Listable)
-	}
-	return c.assurance
+// Assure passes done how sure the party can be that it holds, as confirmed, every key that was
+// confirmed before the call. It may do so before it returns. A timeout only ever lowers the answer.
+func (c *Copier) Assure(done func(wire.Assurance)) { c.AssureBacked(0, done) }
+
+// AssureBacked is Assure for one who has word from the second cell itself, that it makes no keys.
+func (c *Copier) AssureBacked(backer ident.Cell, done func(wire.Assurance)) {
+	c.assure(func(a wire.Assurance) {
+		cells := c.manifest.Cells
+		backed := len(cells) > 1 && cells[1].Number == backer
+		if c.Makes() && !backed && !c.unchallenged() {
+			a = min(a, wire.Listable)
+		}
+		done(a)
+	})
 }
 
 // InStep reports whether the party has on disk all that every linked party lists, and is linked
@@ -41,6 +50,23 @@ func (c *Copier) InStep() bool {
 		}
 	}
 	return c.assurance == wire.Certain && c.store.Saved() && c.store.Recorded() && maker && peers.Len() >= c.cluster.Threshold-1
+}
+
+// HasAll is an error unless the party is whole, and has all that t-1 peers and its twins
+// in the two lowest cells listed when it last heard from them. No timeout ends that wait.
+func (c *Copier) HasAll() error {
+	if err := c.Unfilled(); err != nil {
+		return err
+	}
+	for _, cell := range c.otherKeyCells() {
+		if !c.met[ident.Peer{Cell: cell.Number, Party: c.self.Party}].complete {
+			return fmt.Errorf("it has not copied the keys of its twin in cell %d; start that, or remove the cell", cell.Number)
+		}
+	}
+	if _, peers, _ := c.census(); c.store.Rebuilding() || peers.Len() < c.cluster.Threshold-1 {
+		return errCatchingUp
+	}
+	return nil
 }
 
 // Fetched reports whether the party has heard from a peer, and has all that its sources could deliver.
@@ -63,9 +89,9 @@ func (c *Copier) Maker() ident.Cell { return c.manifest.Cells[0].Number }
 // Revision is that of the party's manifest.
 func (c *Copier) Revision() uint64 { return c.manifest.Revision }
 
-// has reports whether the party holds, or has stored, each of the first so many runs that a source lists.
+// has reports whether the party holds, or has stored, each of the first so many runs that a source lists, and has its ballots.
 func (c *Copier) has(s *source, runs int) bool {
-	return s.state != nil && s.read >= runs && !s.state.Rebuilding && !slices.ContainsFunc(s.wanted, func(w wish) bool {
+	return s.state != nil && s.read >= runs && !s.state.Rebuilding && !c.lacksBallot(s) && !slices.ContainsFunc(s.wanted, func(w wish) bool {
 		return w.position < runs && c.store.Run(w.ID) == nil && c.store.LockOf(w.ID) == nil
 	})
 }
@@ -98,6 +124,7 @@ func (c *Copier) assess() {
 	// Every confirmed key was on this disk and on each peer's. The absent can only have
 	// more if all these have lost some, which is taken to be so when they have none.
 	enough := everyone || completePeers.Len() >= c.cluster.Threshold-1 && c.store.Count() > 0
+	enough = enough && c.store.Uncertified() == 0
 	switch {
 	case !ready || !enough || c.lacking() != nil || !c.Current() || c.Makes() && (!c.Whole() || c.superseded()):
 		c.assurance = wire.Unassured

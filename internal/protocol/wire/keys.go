@@ -21,6 +21,8 @@ const (
 	TypeCatalog
 	TypeFetch
 	TypeFetched
+	TypeBallotQuery
+	TypeBallots
 )
 
 func init() {
@@ -36,6 +38,8 @@ func init() {
 	register[Catalog](true)
 	register[Fetch](false)
 	register[Fetched](true)
+	register[BallotQuery](true)
+	register[Ballots](true)
 }
 
 // Limits on the messages below.
@@ -78,6 +82,8 @@ const (
 	QueryMade                         // service.CreateKeys; the answer has a key for every label, or none
 	QueryNoCell                       // a cell's number, and no approval; KeyDone if neither the manifest nor a successor can have it
 	QueryFindAll                      // service.FindKeys
+	QueryBacks                        // a cell's number, and no approval; KeyDone if that cell makes keys, and the party's is the second
+	QueryNoKey                        // a key ID, and no approval; KeyDone if there is no such key
 )
 
 // KeyQuery asks a party about its keys.
@@ -87,6 +93,9 @@ type KeyQuery struct {
 	Client  ident.Client
 	Tag     ident.Tag
 	Request []byte
+	// Backer, unless it is zero, stands in for the word of the party's twin in that cell. A coordinator
+	// may lie, so it bears only on this one answer, which is then unsigned and goes to that coordinator.
+	Backer ident.Cell
 }
 
 // Type implements Message.
@@ -99,6 +108,7 @@ func (m *KeyQuery) Fields(c *codec.Codec) {
 	c.Fixed(m.Client[:])
 	c.Fixed(m.Tag[:])
 	c.Bytes(&m.Request, dkg.MaxTranscript)
+	codec.Uint(c, &m.Backer)
 }
 
 // KeyEntry describes a key.
@@ -222,9 +232,9 @@ type KeyState struct {
 // UnconfirmedRun is a run whose keys a party tells no client of, or that has lost a label.
 type UnconfirmedRun struct {
 	Position int
-	OnDisk   bool
+	Ballot   Ballot
+	OnDisk   bool  // and not void
 	Presumed bool  // it came from a backup that does not say whether it was confirmed
-	Leads    bool  // it is of an earlier revision, and the party knows of no rival that comes before it
 	Rank     uint8 // if above zero, it is confirmed after all, but behind a rival
 }
 
@@ -243,9 +253,9 @@ func (s *KeyState) fields(c *codec.Codec) {
 	codec.Uint(c, &s.Judged)
 	codec.List(c, &s.Unconfirmed, MaxCatalogPage, func(u *UnconfirmedRun, c *codec.Codec) {
 		codec.Uint(c, &u.Position)
+		u.Ballot.Fields(c)
 		c.Bool(&u.OnDisk)
 		c.Bool(&u.Presumed)
-		c.Bool(&u.Leads)
 		codec.Uint(c, &u.Rank)
 	})
 	codec.Uint(c, &s.Echo)
