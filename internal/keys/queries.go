@@ -59,21 +59,19 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 		answer(wire.KeyAnswer{Verdict: wire.KeyLater})
 	case m.Kind == wire.QueryNoCell && codec.Decode(m.Request, func(c *codec.Codec) { codec.Uint(c, &cell) }) == nil:
 		answer(k.noCell(cell))
-	case m.Kind == wire.QueryBacks && codec.Decode(m.Request, func(c *codec.Codec) { codec.Uint(c, &cell) }) == nil:
-		answer(k.backs(cell))
 	case m.Kind == wire.QueryNoKey && len(m.Request) == len(ident.Key{}):
-		k.lookUp(m.Backer, answer, func(sure bool) wire.KeyAnswer { return k.noKey(ident.Key(m.Request), sure) })
+		k.lookUp(m.Lowest, answer, func(sure bool) wire.KeyAnswer { return k.noKey(ident.Key(m.Request), sure) })
 	case m.Kind == wire.QueryGet && codec.Decode(m.Request, get.Fields) == nil && approved(get.Digest(cluster)):
-		k.lookUp(m.Backer, answer, func(sure bool) wire.KeyAnswer { return k.get(gate, m.Client, get, sure) })
+		k.lookUp(m.Lowest, answer, func(sure bool) wire.KeyAnswer { return k.get(gate, m.Client, get, sure) })
 	case m.Kind == wire.QueryFind && codec.Decode(m.Request, find.Fields) == nil && approved(find.Digest(cluster)) &&
 		gate.MaySee(m.Client, find.Group):
-		k.lookUp(m.Backer, answer, func(sure bool) wire.KeyAnswer { return k.find(gate, m.Client, find, sure) })
+		k.lookUp(m.Lowest, answer, func(sure bool) wire.KeyAnswer { return k.find(gate, m.Client, find, sure) })
 	case m.Kind == wire.QueryFindAll && codec.Decode(m.Request, findAll.Fields) == nil && approved(findAll.Digest(cluster)):
-		k.lookUp(m.Backer, answer, func(sure bool) wire.KeyAnswer { return k.findAll(gate, m.Client, findAll, sure) })
+		k.lookUp(m.Lowest, answer, func(sure bool) wire.KeyAnswer { return k.findAll(gate, m.Client, findAll, sure) })
 	case m.Kind == wire.QueryList && codec.Decode(m.Request, list.Fields) == nil && approved(list.Digest(cluster)):
-		k.list(gate, m.Client, list, answer)
+		k.list(gate, m.Client, list, m.Lowest, answer)
 	case m.Kind == wire.QueryVouch && codec.Decode(m.Request, vouch.Fields) == nil && approved(vouch.Digest(cluster)):
-		k.lookUp(m.Backer, answer, func(sure bool) wire.KeyAnswer { return k.vouch(gate, m.Client, vouch, sure) })
+		k.lookUp(m.Lowest, answer, func(sure bool) wire.KeyAnswer { return k.vouch(gate, m.Client, vouch, sure) })
 	case m.Kind == wire.QueryMade && codec.Decode(m.Request, create.Fields) == nil && approved(create.Digest(cluster)) &&
 		gate.MayCreate(m.Client, create.Group):
 		answer(k.made(gate, m.Client, create))
@@ -91,15 +89,6 @@ func (k *Holder) noCell(cell ident.Cell) wire.KeyAnswer {
 	return wire.KeyAnswer{}
 }
 
-// backs says whether the party's cell is the second, and leaves the making of keys to another.
-func (k *Holder) backs(maker ident.Cell) wire.KeyAnswer {
-	cells := k.revision.Cells
-	if len(cells) < 2 || cells[0].Number != maker || cells[1].Number != k.cfg.Self.Cell {
-		return wire.KeyAnswer{Verdict: wire.KeyLater}
-	}
-	return wire.KeyAnswer{}
-}
-
 func (k *Holder) noKey(key ident.Key, sure bool) wire.KeyAnswer {
 	if !sure || k.Find(key) != nil {
 		return wire.KeyAnswer{Verdict: wire.KeyLater}
@@ -109,7 +98,7 @@ func (k *Holder) noKey(key ident.Key, sure bool) wire.KeyAnswer {
 
 // lookUp answers at once if it can. Otherwise it looks again once the party has made sure
 // that it has every key, or has failed to. Labels that it has found wait less long for the others.
-func (k *Holder) lookUp(backer ident.Cell, answer answerer, look func(sure bool) wire.KeyAnswer) {
+func (k *Holder) lookUp(lowest [2]ident.Cell, answer answerer, look func(sure bool) wire.KeyAnswer) {
 	first := look(false)
 	if first.Verdict != wire.KeyLater && !slices.Contains(first.Each, wire.KeyLater) {
 		answer(first)
@@ -125,7 +114,7 @@ func (k *Holder) lookUp(backer ident.Cell, answer answerer, look func(sure bool)
 	if slices.Contains(first.Each, wire.KeyDone) {
 		k.host.After(foundWait, func() { once(false) })
 	}
-	k.copier.AssureBacked(backer, func(a wire.Assurance) {
+	k.copier.AssureFor(lowest, func(a wire.Assurance) {
 		if a != wire.Certain {
 			k.copier.Missed()
 		}
@@ -249,13 +238,13 @@ func (k *Holder) verificationShares(key ident.Key, answer answerer) {
 	})
 }
 
-func (k *Holder) list(gate *policy.Gate, client ident.Client, r service.ListKeys, answer answerer) {
+func (k *Holder) list(gate *policy.Gate, client ident.Client, r service.ListKeys, lowest [2]ident.Cell, answer answerer) {
 	after, err := wire.ParseCursor(r.Cursor)
 	if err != nil || r.Check() != nil {
 		answer(wire.KeyAnswer{Verdict: wire.KeyFailed})
 		return
 	}
-	k.copier.Assure(func(a wire.Assurance) {
+	k.copier.AssureFor(lowest, func(a wire.Assurance) {
 		if a < wire.Listable {
 			answer(wire.KeyAnswer{Verdict: wire.KeyLater})
 			return

@@ -75,7 +75,7 @@ func (d *Desk) ask(kind wire.QueryKind, request []byte, a service.Approval, done
 	}
 	d.polls[ticket] = p
 	for _, peer := range d.links {
-		d.host.Send(peer, &wire.KeyQuery{Ticket: ticket, Kind: kind, Client: a.Client, Tag: a.Tags[peer.Party-1], Request: request, Backer: a.Backer})
+		d.host.Send(peer, &wire.KeyQuery{Ticket: ticket, Kind: kind, Client: a.Client, Tag: a.Tags[peer.Party-1], Request: request, Lowest: a.Lowest})
 	}
 	d.host.After(timeout, func() { d.close(ticket) })
 	return p
@@ -259,13 +259,6 @@ func (d *Desk) VerificationShares(key ident.Key, done func(byParty []curve.Eight
 func (d *Desk) NoCell(cell ident.Cell, done func(bool)) {
 	request := codec.Append(nil, func(c *codec.Codec) { codec.Uint(c, &cell) })
 	d.ask(wire.QueryNoCell, request, service.Approval{Unproven: true}, func(_ []*wire.KeyAnswer, same bool, _ *service.Refusal) { done(same) })
-}
-
-// Backs passes done whether t parties say that their cell is the second, and that another makes keys.
-// If so, this cell has made none, since that takes all its parties.
-func (d *Desk) Backs(maker ident.Cell, a service.Approval, done func(bool, *service.Refusal)) {
-	request := codec.Append(nil, func(c *codec.Codec) { codec.Uint(c, &maker) })
-	d.ask(wire.QueryBacks, request, a, func(_ []*wire.KeyAnswer, same bool, _ *service.Refusal) { done(same, nil) })
 }
 
 // NoKey passes done whether t parties are sure that there is no key with an ID.

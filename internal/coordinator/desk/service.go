@@ -12,8 +12,6 @@ type Service interface {
 	service.Keys
 	// Recall is [Desk.Recall].
 	Recall(context.Context, service.CreateKeys, service.Approval) (service.Created, error)
-	// Backs is [Desk.Backs].
-	Backs(ctx context.Context, maker ident.Cell) bool
 	// NoKey is [Desk.NoKey].
 	NoKey(context.Context, ident.Key, service.Approval) bool
 }
@@ -54,11 +52,6 @@ func (b blocking) Get(ctx context.Context, r service.GetKey, a service.Approval)
 
 func (b blocking) Vouch(ctx context.Context, r service.VouchKeys, a service.Approval) ([]service.Voucher, error) {
 	return wait(ctx, b, (*Desk).Vouch, r, a)
-}
-
-func (b blocking) Backs(ctx context.Context, maker ident.Cell) bool {
-	backs, _ := wait(ctx, b, (*Desk).Backs, maker, service.Approval{Unproven: true})
-	return backs
 }
 
 func (b blocking) NoKey(ctx context.Context, key ident.Key, a service.Approval) bool {

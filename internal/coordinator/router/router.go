@@ -199,32 +199,34 @@ func (k cellKeys) Create(ctx context.Context, r service.CreateKeys, a service.Ap
 	return keys, err
 }
 
-func isRetry(err error) bool {
+func isRetry(err error) bool { return hasCode(err, service.Retry) }
+
+func hasCode(err error, code service.Code) bool {
 	refusal, ok := errors.AsType[*service.Refusal](err)
-	return ok && refusal.Code == service.Retry
+	return ok && refusal.Code == code
 }
 
 // List implements service.Keys.
 func (k cellKeys) List(ctx context.Context, r service.ListKeys, a service.Approval) (service.KeyPage, error) {
-	return read(ctx, k.view.Load(), service.Keys.List, r, a, nil)
+	return listing.read(ctx, k.view.Load(), r, a)
 }
 
 // Find implements service.Keys.
 func (k cellKeys) Find(ctx context.Context, r service.FindKey, a service.Approval) (service.KeyInfo, error) {
-	return read(ctx, k.view.Load(), service.Keys.Find, r, a, nil)
+	return finding.read(ctx, k.view.Load(), r, a)
 }
 
 // FindAll implements service.Keys.
 func (k cellKeys) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.Finding, error) {
-	return read(ctx, k.view.Load(), service.Keys.FindAll, r, a, anyRetry)
+	return findingAll.read(ctx, k.view.Load(), r, a)
 }
 
 // Vouch implements service.Keys.
 func (k cellKeys) Vouch(ctx context.Context, r service.VouchKeys, a service.Approval) ([]service.Voucher, error) {
-	return read(ctx, k.view.Load(), service.Keys.Vouch, r, a, nil)
+	return vouching.read(ctx, k.view.Load(), r, a)
 }
 
 // Get implements service.Keys.
 func (k cellKeys) Get(ctx context.Context, r service.GetKey, a service.Approval) (service.KeyInfo, error) {
-	return read(ctx, k.view.Load(), service.Keys.Get, r, a, nil)
+	return getting.read(ctx, k.view.Load(), r, a)
 }

@@ -25,14 +25,19 @@ func (c *Copier) unchallenged() bool {
 
 // Assure passes done how sure the party can be that it holds, as confirmed, every key that was
 // confirmed before the call. It may do so before it returns. A timeout only ever lowers the answer.
-func (c *Copier) Assure(done func(wire.Assurance)) { c.AssureBacked(0, done) }
+func (c *Copier) Assure(done func(wire.Assurance)) { c.AssureFor([2]ident.Cell{}, done) }
 
-// AssureBacked is Assure for one who has word from the second cell itself, that it makes no keys.
-func (c *Copier) AssureBacked(backer ident.Cell, done func(wire.Assurance)) {
+// AssureFor is Assure for one who asks both of two cells. If those are the two lowest, the party speaks only for its own.
+func (c *Copier) AssureFor(lowest [2]ident.Cell, done func(wire.Assurance)) {
+	cells := c.manifest.Cells
+	both := len(cells) > 1 && lowest == [2]ident.Cell{cells[0].Number, cells[1].Number}
+	// Each confirmed key was on the disks of t parties of the second cell, so one of any t has it.
+	if both && c.self.Cell == lowest[1] && c.Whole() && !c.store.Rebuilding() {
+		done(wire.Certain)
+		return
+	}
 	c.assure(func(a wire.Assurance) {
-		cells := c.manifest.Cells
-		backed := len(cells) > 1 && cells[1].Number == backer
-		if c.Makes() && !backed && !c.unchallenged() {
+		if c.Makes() && !both && !c.unchallenged() {
 			a = min(a, wire.Listable)
 		}
 		done(a)

@@ -47,8 +47,9 @@ type Approval struct {
 	// Epoch is the first cell of the epoch that the tags are for.
 	Epoch    ident.Cell
 	Unproven bool // as in Call
-	// Backer is the coordinator's own addition, or zero. It is a cell of which t parties have just said that the first makes keys.
-	Backer ident.Cell
+	// Lowest is the coordinator's own addition, or zero. It names the two lowest cells when the coordinator
+	// puts a question to both, so that each need speak only for itself.
+	Lowest [2]ident.Cell
 }
 
 // Keys makes and finds keys. It is safe for concurrent use. Methods check their

@@ -82,7 +82,6 @@ const (
 	QueryMade                         // service.CreateKeys; the answer has a key for every label, or none
 	QueryNoCell                       // a cell's number, and no approval; KeyDone if neither the manifest nor a successor can have it
 	QueryFindAll                      // service.FindKeys
-	QueryBacks                        // a cell's number, and no approval; KeyDone if that cell makes keys, and the party's is the second
 	QueryNoKey                        // a key ID, and no approval; KeyDone if there is no such key
 )
 
@@ -93,9 +92,9 @@ type KeyQuery struct {
 	Client  ident.Client
 	Tag     ident.Tag
 	Request []byte
-	// Backer, unless it is zero, stands in for the word of the party's twin in that cell. A coordinator
-	// may lie, so it bears only on this one answer, which is then unsigned and goes to that coordinator.
-	Backer ident.Cell
+	// Lowest, unless it is zero, is two cells that both get this question, so that a party needs no word from its twin in the
+	// other. A coordinator may lie, so it bears only on this one answer, which is then unsigned and goes to that coordinator.
+	Lowest [2]ident.Cell
 }
 
 // Type implements Message.
@@ -108,7 +107,8 @@ func (m *KeyQuery) Fields(c *codec.Codec) {
 	c.Fixed(m.Client[:])
 	c.Fixed(m.Tag[:])
 	c.Bytes(&m.Request, dkg.MaxTranscript)
-	codec.Uint(c, &m.Backer)
+	codec.Uint(c, &m.Lowest[0])
+	codec.Uint(c, &m.Lowest[1])
 }
 
 // KeyEntry describes a key.
