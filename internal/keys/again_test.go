@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -91,6 +92,9 @@ func TestPeersOfAStaleRestoreDoNotUndoAFailedOne(t *testing.T) {
 				n.pass(2 * time.Second)
 				if o := n.tryCreate("b"); o.code() != service.Retry || !strings.Contains(o.refusal.Message, "last restore failed") {
 					t.Fatalf("a label whose key is missing got %v, %v", o.value, o.refusal)
+				}
+				if slices.ContainsFunc(n.parties(), func(x *node) bool { return x.store.Unfinished() > 0 }) {
+					t.Fatal("a peer has stored a second key for that label")
 				}
 				if x.copier.Whole() || n.create("a")[0] != keys[0] {
 					t.Fatal("the party is whole, or a label that it has does not give its key")

@@ -214,8 +214,13 @@ func TestALabelKeepsItsKeyThroughLostDisksRestoresAndSuccessions(t *testing.T) {
 	t.Parallel()
 	var reached churnMarks
 	var counts disasterMarks
+	// These once showed a fault, or show a planted one that few others do.
+	seeds := slices.DeleteFunc([]uint64{147, 185, 390, 477, 496, 1708}, func(seed uint64) bool { return seed < *disasterSeeds })
+	for seed := range *disasterSeeds {
+		seeds = append(seeds, seed)
+	}
 	t.Run("seed", func(t *testing.T) {
-		for seed := range *disasterSeeds {
+		for _, seed := range seeds {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				d := &disasters{churn: newChurn(t, seed, &reached), counts: &counts}

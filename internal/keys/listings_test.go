@@ -36,7 +36,14 @@ func TestARebuiltFirstCellLeavesNoReturnedKeyOutOfAListing(t *testing.T) {
 	}
 	keys := n.create("a")
 	n.killAll(n.cell(0))
-	n.meddle = nil
+	n.meddle = func(p *packet) bool { // the second cell backs nothing yet, so the key stays unconfirmed
+		if m, ok := p.m.(*wire.Catalog); ok && m.State != nil && p.from.peer.Cell == 1 {
+			for i := range m.State.Unconfirmed {
+				m.State.Unconfirmed[i].OnDisk = false
+			}
+		}
+		return true
+	}
 	n.settle(0, 1)
 	for p := ident.Party(1); p <= 6; p++ {
 		n.startParty(0, p, memdisk.New(nil))
@@ -50,6 +57,7 @@ func TestARebuiltFirstCellLeavesNoReturnedKeyOutOfAListing(t *testing.T) {
 		n.killAll(six)
 		n.revive(six)
 	}
+	n.meddle = nil
 	n.startParty(0, 7, memdisk.New(nil))
 	n.pass(5 * time.Second)
 	n.checkNamed(0, keys)

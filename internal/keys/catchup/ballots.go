@@ -166,7 +166,11 @@ func (c *Copier) takeBallots(from ident.Peer, m *wire.Ballots) {
 		for _, b := range complete {
 			b.Signatures[c.self.Party-1] = c.store.Files.Vote(b.RunBallot)
 		}
-		sound = slices.DeleteFunc(append(complete, higher...), func(b wire.SignedBallot) bool { return c.store.Files.VerifyBallot(b) != nil })
+		sound = slices.DeleteFunc(complete, c.forged)
+		if i := slices.IndexFunc(higher, c.forged); i >= 0 { // the sender lies, so no more work is spent on it
+			higher = higher[:i]
+		}
+		sound = append(sound, higher...)
 	}, func() {
 		delete(c.verifying, from.Identity())
 		for _, b := range sound {
@@ -174,6 +178,9 @@ func (c *Copier) takeBallots(from ident.Peer, m *wire.Ballots) {
 		}
 	})
 }
+
+// forged is safe in jobs.
+func (c *Copier) forged(b wire.SignedBallot) bool { return c.store.Files.VerifyBallot(b) != nil }
 
 // count returns the ballots that now lack only the party's own signature, which it may give.
 func (c *Copier) count(voter ident.Party, votes []wire.SignedBallot) (complete []wire.SignedBallot) {

@@ -19,6 +19,7 @@ type listing struct {
 	confirmed bool
 	rank      store.Rank
 	ballot    wire.Ballot
+	raised    bool // it is among its source's raised listings
 	presumed  bool // the source restored it from a backup that does not say
 	backs     bool // the source has it on disk, and does not hold it as void
 }
@@ -50,11 +51,12 @@ func (c *Copier) readStandings(s *source, state *wire.KeyState) {
 			l.confirmed = true
 			l.rank = rank
 		}
+		if u.Ballot.Round > 0 && !l.raised {
+			l.raised = true
+			s.raised = append(s.raised, l)
+		}
 		if u.Ballot.Compare(l.ballot) > 0 {
 			l.ballot = u.Ballot
-		}
-		if l.ballot.Round > 0 && !slices.Contains(s.raised, l) {
-			s.raised = append(s.raised, l)
 		}
 		if state == s.state {
 			l.backs = u.OnDisk
