@@ -30,6 +30,7 @@ A new run's certificate is its first ballot, so making keys takes no more messag
 - **One ballot for each revision is not enough.** All seven can sign for one run, learn of a rival with a higher ballot, and sign for that too. A liar can hand each set to another party. So ballots have rounds, and a party confirms a run only if it is beyond any round that it could have signed for a rival. That needs no record of votes, since a party signs only for runs that it and its twin have on disk.
 - **A lock must not stop a vote.** Our first version let a stored rival block a run outright. Seed 477 of the histories with lost disks then stuck: one party had confirmed the run, and the other two had stored its rival.
 - **A party that had no word of the labels could store a run.** A coordinator could have had "stored" from a third cell, or from an empty disk. Only a whole party of the first cell stores one now.
+- **A restore was a second way for one claim to count.** A party that is not whole takes a restored peer's word, as it must after every disk is lost. But so did the parties of a cell that had only just been listed, and one false restore moved a label there. The model has no such step, and we found it by reading. A party now takes that word only if its own twin is not whole, or is away and no older than its cell.
 - **The manifest's digest is not in a ballot.** We had planned it, for rival revisions with one number. Transcripts record only the number, and two cells that are each alone under such revisions would differ whatever the ballots said. Signing refuses a rival revision instead.
 
 ## The model

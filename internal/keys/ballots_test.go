@@ -226,6 +226,36 @@ func TestOneOperatorsFalseRestoreGivesNoLabelToAStrandedKey(t *testing.T) {
 	}
 }
 
+// The cell with the stranded key is listed again, so its parties are not whole when they hear of the restore.
+func TestAFalseRestoreMovesNoLabelInACellThatIsStillCopying(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		n := newNetwork(t, 3, 5, seed)
+		n.addCell(1)
+		n.addCell(2)
+		n.pass(time.Second)
+		first := n.cell(0)
+		n.strand(0, "a")
+		n.settle(1, 2)
+		n.meddle = hideConfirmations(1)
+		given := call(n, n.startDesk(1, 3).create, wanting("a")).value[0]
+		n.killAll(n.cell(1))
+		n.settle(0, 2)
+		liar := first[4]
+		n.restore(liar.peer, n.export(liar, false), liar.disk, liar.keyOf("a").ID)
+		if seed%2 == 1 { // only the liar's own twin is up
+			n.killAll(n.cell(2)[:4])
+		}
+		n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
+		n.revive(first)
+		n.meddle = nil
+		n.pass(5 * catchup.FetchTimeout)
+		if o := call(n, n.startDesk(0, 4).desk.Find, service.FindKey{Group: "g", Label: "a"}); o.refusal == nil && o.value != given {
+			t.Fatalf("seed %d: the label gave %v, and now gives %v", seed, given, o.value)
+		}
+	}
+}
+
 // twoStranded leaves keys for one label in cells 0 and 1, both dead, and lists cells 0 and 2.
 func (n *network) twoStranded() (earlier, later []*node) {
 	n.addCell(1)

@@ -107,7 +107,7 @@ type source struct {
 type news struct {
 	version, revision, wholeAt uint64
 	rebuilding, filled, ready  bool
-	restored, refilled         bool
+	restored, refilled, whole  bool
 }
 
 // acquaintance is how far the party has caught up with any incarnation of a peer.
@@ -226,7 +226,7 @@ func (c *Copier) Receive(from ident.Peer, m wire.Message) {
 
 func (c *Copier) news() news {
 	return news{c.store.Version(), c.manifest.Revision, c.offeredWhole(),
-		c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled}
+		c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled, c.Whole()}
 }
 
 // catalog is a page of the party's catalog, with its present state.
@@ -235,7 +235,7 @@ func (c *Copier) catalog(from int) *wire.Catalog {
 	c.serial++
 	m := &wire.Catalog{Total: len(runs), From: min(from, len(runs)), State: &wire.KeyState{
 		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Revision: c.manifest.Revision,
-		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(),
+		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(), Whole: c.Whole(),
 		Founder: c.founder, Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: len(runs),
 	}}
 	for _, r := range runs[m.From:min(m.From+wire.MaxCatalogPage, len(runs))] {

@@ -128,8 +128,8 @@ func (c *Copier) copiedAll(since uint64) bool {
 	// Each party of the original cell stored every key. In another cell any one operator may lack some, unless it has just
 	// restored them. That may be a lie, which matters only if the party's own twin has lost keys too, or is away.
 	for _, s := range c.sources {
-		speaksForAll := !c.isTwin(s) && c.has(s, s.total) && whole(s) && (c.original() || s.state.Restored && c.Makes() && c.copiedSecond(s))
-		if speaksForAll && c.takeWordOf(s.peer.Party) {
+		speaksForAll := !c.isTwin(s) && c.has(s, s.total) && whole(s) && (c.original() || s.state.Restored && c.Makes() && c.copiedSecond(s, since))
+		if speaksForAll && (c.twinRemembers() || c.takeWordOf(s.peer.Party)) {
 			return true
 		}
 	}
@@ -141,10 +141,21 @@ func (c *Copier) copiedAll(since uint64) bool {
 	return c.refilled && c.peersThat(func(s *source) bool { return s.state.Refilled }).Len() >= c.cluster.Threshold-1
 }
 
-// copiedSecond reports whether a party of the lowest cell has all that its twin in the second lists,
-// or if that twin is away, whether a peer says so of its own.
-func (c *Copier) copiedSecond(peer *source) bool {
-	return c.copiedKeyCells() || peer.state.Ready && c.Current() && !c.second(func(*source) bool { return true })
+// twinRemembers reports whether the party has a whole twin in the second cell, where another cell has made keys.
+// Its operator has then lost nothing, and a peer's restore must not settle a stranded run in place of a ballot.
+func (c *Copier) twinRemembers() bool {
+	cells := c.manifest.Cells
+	return !c.original() && len(cells) > 1 && c.twinIn(cells[1].Number, func(s *source) bool { return s.state != nil && s.state.Whole })
+}
+
+// copiedSecond reports whether a party of the lowest cell has all that its twin in the second lists, or if that twin is away,
+// whether a peer says so of its own. A cell that came after the second takes no such word, since it may have lost nothing.
+func (c *Copier) copiedSecond(peer *source, since uint64) bool {
+	if c.copiedKeyCells() {
+		return true
+	}
+	secondSince, _ := c.manifest.KeyCell(c.manifest.Cells[1].Number)
+	return since <= secondSince && peer.state.Ready && c.Current() && !c.second(func(*source) bool { return true })
 }
 
 // copiedTwin reports whether the party has all that was listed by a twin that has every key.

@@ -213,6 +213,7 @@ type KeyState struct {
 	Maker    ident.Cell // the cell that makes keys, by that revision
 	Second   bool       // its own cell is the next, which must copy each new key
 	WholeAt  uint64     // the last revision under which its cell had every key; zero if none
+	Whole    bool       // by its own manifest, even while it is catching up and WholeAt is zero
 	Ready    bool       // it is whole, and has all that its twin in the second cell lists
 
 	// How a cell that is not whole may become so (rule 32).
@@ -246,6 +247,7 @@ func (s *KeyState) fields(c *codec.Codec) {
 	codec.Uint(c, &s.Maker)
 	c.Bool(&s.Second)
 	codec.Uint(c, &s.WholeAt)
+	c.Bool(&s.Whole)
 	c.Bool(&s.Ready)
 	c.Bool(&s.Founder)
 	c.Bool(&s.Restored)
