@@ -22,6 +22,8 @@
 
 **Fix.** The last row. A revoked client stays as an entry with approvers and no group, the form that `init --lost` already made. The parties treat it as unlisted, `policy await` as stopped, and a succession carries it without counting it as leave. A party of an earlier release takes it for a client with no group, and so denies it too.
 
+**What that fix broke.** A second tester revoked a client that had an approver, and ran `allow-group` with its name. The revoked secret then signed alone, where release 0.5.0 had said that there was no such client. The entry looked just like that of a client that was denied its last group, for which `allow-group` must work. So `revoke-client` now adds ` (revoked)` to the name, which needs no new format. Also, a new card that took over a name wiped out the old card's entry, so the old card could come back with no approver. That entry now stays.
+
 **What stays.** A working copy that is out of date can still be signed on top of, since the commands work offline. The parties raise `stale_policy` only until its version passes theirs.
 
 **Tests.** `approver-kept.txtar` in `test/setup`, `TestANewClientSkipsNoApprover` in `internal/trust/policy`, and `TestAClientThatIsRevokedAndAddedAgainStillNeedsItsApprover` in `test/access`.

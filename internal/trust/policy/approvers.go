@@ -23,6 +23,35 @@ func (c *Client) Revoked() bool {
 	return len(c.Use) == 0 && len(c.Create) == 0 && len(c.Approvers) > 0
 }
 
+// bannedSuffix ends the name of a client that was revoked as a whole, and not denied its groups one by one.
+// Only an operator's commands tell the two apart, so the policy needs no field for it.
+const bannedSuffix = " (revoked)"
+
+// Banned reports whether the client was revoked as a whole. Its secret may be stolen, so only its card may bring it back.
+func (c *Client) Banned() bool { return c.Revoked() && strings.HasSuffix(c.Name, bannedSuffix) }
+
+// ListedAs is the name that the client had before any revocation.
+func (c *Client) ListedAs() string {
+	if c.Banned() {
+		return strings.TrimSuffix(c.Name, bannedSuffix)
+	}
+	return c.Name
+}
+
+// ban always gives the client a name that no other has, since nothing may stop a revocation.
+func (r Rules) ban(c *Client) {
+	if c.Banned() {
+		return
+	}
+	c.Use = nil
+	c.Create = nil
+	taken := slices.ContainsFunc(r.Clients, func(other Client) bool { return other.Name == c.Name+bannedSuffix })
+	if taken || len(c.Name+bannedSuffix) > MaxName {
+		c.Name = c.Key.ID().String()
+	}
+	c.Name += bannedSuffix
+}
+
 // CheckGuard is an error if [Client.Guard] would take the place of another approver,
 // be it a group's own or the one for [AnyGroup].
 func (c *Client) CheckGuard(groups []string, approver secret.ClientKey) error {

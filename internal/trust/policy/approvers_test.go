@@ -2,6 +2,7 @@ package policy_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -90,5 +91,36 @@ func TestASuccessorKeepsARevokedClientsApproverAndNothingElse(t *testing.T) {
 	bystander, err := policy.Carry(cluster.Manifest.Cluster(), 7, policies...)
 	if err != nil || len(bystander.Clients) != 0 {
 		t.Errorf("like an operator who did not revoke: %+v, %v", bystander, err)
+	}
+}
+
+func TestARevokedCardKeepsItsApproverWhenAnotherTakesItsName(t *testing.T) {
+	rules := guardedClient("*", "a")
+	if err := rules.Revoke("payments"); err != nil {
+		t.Fatal(err)
+	}
+	heir := fixture.Seeded(3).Client.Public()
+	rules.Add("payments", heir).Allow([]string{"b"}, false)
+	rules = sign(t, rules).Rules()
+	rules.Add("old", cluster.Client.Public()).Allow([]string{"a"}, false)
+	signed := sign(t, rules)
+	for _, id := range []ident.Client{heir.ID(), cluster.Client.ID()} {
+		if _, needed := signed.Client(id).ApproverFor("a"); !needed {
+			t.Errorf("%q needs no approver", signed.Client(id).Name)
+		}
+	}
+}
+
+func TestNoNameStopsARevocation(t *testing.T) {
+	for _, name := range []string{"payments", "paid (revoked)", strings.Repeat("x", policy.MaxName)} {
+		rules := guardedClient("a", "a")
+		rules.Clients[0].Name = name
+		rules.Add("payments (revoked)", fixture.Seeded(3).Client.Public()).Allow([]string{"b"}, false)
+		if err := rules.Revoke(name); err != nil {
+			t.Fatal(err)
+		}
+		if !sign(t, rules).Client(cluster.Client.ID()).Banned() {
+			t.Errorf("%q is not revoked", name)
+		}
 	}
 }

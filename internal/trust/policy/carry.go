@@ -49,7 +49,8 @@ func Carry(old ident.Cluster, like ident.Party, policies ...*Signed) (Rules, err
 			}
 			rules.Clients = append(rules.Clients, c)
 		} else if len(c.Approvers) > 0 {
-			rules.Clients = append(rules.Clients, Client{Name: c.Name, Key: c.Key, Approvers: c.Approvers})
+			model.ban(&c)
+			rules.Clients = append(rules.Clients, c)
 		}
 	}
 	return rules.canonical(), nil

@@ -24,6 +24,9 @@ func (r *Rules) Find(nameOrID string) (*Client, error) {
 		i = slices.IndexFunc(r.Clients, func(c Client) bool { return c.Name == nameOrID })
 	}
 	if i < 0 {
+		i = slices.IndexFunc(r.Clients, func(c Client) bool { return c.ListedAs() == nameOrID })
+	}
+	if i < 0 {
 		return nil, fmt.Errorf("%w as %.140q; `oncesig policy show` lists names and IDs", ErrNoClient, nameOrID)
 	}
 	return &r.Clients[i], nil
@@ -35,8 +38,7 @@ func (r *Rules) Revoke(nameOrID string) error {
 	if err != nil {
 		return err
 	}
-	found.Use = nil
-	found.Create = nil
+	r.ban(found)
 	if len(found.Approvers) == 0 {
 		r.remove(found.Key)
 	}
@@ -47,21 +49,24 @@ func (r *Rules) remove(key secret.ClientKey) {
 	r.Clients = slices.DeleteFunc(r.Clients, func(c Client) bool { return c.Key == key })
 }
 
-// Add lists a client that has no groups yet, and returns its entry. It takes over the
-// approvers of a revoked client with its key, or else of one with its name.
+// Add lists a client that has no groups yet, and returns its entry. It takes over the approvers of a revoked client with its key,
+// or else of one with its name. That one then stays under its ID, since its own key may come back too.
 func (r *Rules) Add(name string, key secret.ClientKey) *Client {
-	i := slices.IndexFunc(r.Clients, func(c Client) bool { return c.Revoked() && c.Key == key })
-	if i < 0 {
-		i = slices.IndexFunc(r.Clients, func(c Client) bool { return c.Revoked() && c.Name == name })
+	added := Client{Name: name, Key: key}
+	for i := range r.Clients {
+		c := &r.Clients[i]
+		if c.Revoked() && c.ListedAs() == name {
+			added.Approvers = slices.Clone(c.Approvers)
+			c.Name = c.Key.ID().String() + bannedSuffix
+		}
 	}
-	if i < 0 {
-		i = len(r.Clients)
-		r.Clients = append(r.Clients, Client{})
+	own := slices.IndexFunc(r.Clients, func(c Client) bool { return c.Revoked() && c.Key == key })
+	if own >= 0 {
+		added.Approvers = r.Clients[own].Approvers
+		r.Clients = slices.Delete(r.Clients, own, own+1)
 	}
-	c := &r.Clients[i]
-	c.Name = name
-	c.Key = key
-	return c
+	r.Clients = append(r.Clients, added)
+	return &r.Clients[len(r.Clients)-1]
 }
 
 // Guards returns all that the rules forbid, and nothing that they allow.

@@ -95,6 +95,9 @@ func (f *clientFlags) add(rules *policy.Rules, name, card string) error {
 		if err != nil {
 			return err
 		}
+		if found.Revoked() && len(f.groups) == 0 {
+			return fmt.Errorf("client %q has no groups left to copy, only approvers; also give --group", f.like)
+		}
 		model = *found
 	}
 	client := rules.Add(strings.TrimSpace(name), key)
@@ -146,6 +149,9 @@ func newAllowGroupCmd() *cobra.Command {
 		client, err := rules.Find(args[0])
 		if err != nil {
 			return err
+		}
+		if client.Banned() {
+			return fmt.Errorf("client %q is revoked; only `oncesig policy add-client`, with its card, lists it again", args[0])
 		}
 		return terms.grant(client, pb.Labels(args[1:]))
 	})

@@ -74,7 +74,7 @@ func printPolicy(w io.Writer, s *policy.Signed, labels map[ident.Key]string) {
 		if c.Revoked() {
 			kind = "revoked"
 		}
-		fmt.Fprintf(w, "%-12s %v %q use=%q create=%q\n", kind, c.Key.ID(), c.Name, c.Use, c.Create)
+		fmt.Fprintf(w, "%-12s %v %q use=%q create=%q\n", kind, c.Key.ID(), c.ListedAs(), c.Use, c.Create)
 		for _, a := range c.Approvers {
 			fmt.Fprintf(w, "  approver   %v for group %q\n", a.Key.ID(), a.Group)
 		}
