@@ -10,4 +10,6 @@
 
 **Test.** `TestAPartyThatGaveUpOnAPausedCoordinatorHasNotEnded` in `internal/coordinator/judge`.
 
+**Since then** that wait and its tests are gone: [only proofs are final](only-proofs-are-final.md), and such an ID is in doubt at once. `TestASeatWhoseLinksWereAllResetIsAwaited` in `internal/testing/sim` shows that.
+
 State: fixed

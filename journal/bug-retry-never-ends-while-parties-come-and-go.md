@@ -12,4 +12,6 @@ We kept the counts for parties, so that one bad disk does not cost every ID its 
 
 **Test.** `TestPartiesThatComeAndGoHoldNoAnswerUpForEver` in `internal/testing/sim`.
 
+**Since then** that wait and its tests are gone: [only proofs are final](only-proofs-are-final.md), and such an ID is in doubt at once. `TestPartiesThatTakeTurnsAwayLeaveAnIDInDoubt` in `internal/testing/sim` shows that.
+
 State: fixed

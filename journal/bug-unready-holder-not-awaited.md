@@ -8,4 +8,6 @@ A party that said that it was not ready was no longer waited for. Nor was one th
 
 **Test.** `TestHoldersThatAreNotReadyAreAwaited`, `TestHoldersThatArePausedAreAwaitedButNotForEver` and `TestAPartyThatNeverLooksHoldsNoAnswerUpForEver` in `internal/testing/sim`.
 
+**Since then** that wait and its tests are gone: [only proofs are final](only-proofs-are-final.md), and such an ID is in doubt at once. `TestAPartyThatNeverLooksLeavesAnIDInDoubtAtOnce` in `internal/testing/sim` shows that.
+
 State: fixed

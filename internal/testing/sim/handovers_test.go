@@ -102,3 +102,14 @@ func TestAHandOverThatRacesASigningLeavesOneSignature(t *testing.T) {
 		w.require(w.mustSign(c2, foreign.request) == own, "the repeat got another signature")
 	})
 }
+
+// The members store it only after they have been asked whether they have it.
+func TestAHandOverThatIsSlowToBeStoredIsNotInDoubt(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		taken := w.takenAndUnpublished(c1)
+		w.after(200*ms, w.hold(func(pc parcel) bool { return pc.kind == wire.TypePublish }))
+		handed := w.handOver(c2, taken)
+		w.await(handed)
+		w.require(handed.signed(), "the hand-over got %v", handed.Refusal)
+	})
+}
