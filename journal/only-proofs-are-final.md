@@ -40,10 +40,11 @@ The simulator's referee works out from the messages what each call is owed once 
 
 | Rule | A planted break that it catches |
 |---|---|
-| No signature, `never_signed` or `not_found` follows `outcome_unknown`, and no signature follows `cancelled`, `never_signed` or `id_conflict` | A stamp with too few seats in reach is called closed. A lost attempt is final. |
+| No signature, `never_signed` or `not_found` follows `outcome_unknown`, and no signature follows `cancelled`, `never_signed` or `id_conflict` | A lost attempt is final. |
+| `outcome_unknown` follows every party's word that it is closed | A stamp with too few seats in reach is called closed. The rule above missed that in 100 seeds, since few of them bring such seats back. |
 | An ID is signed if four of its seats are up, unless it was cancelled, raced by another message, or lost an attempt | A request that has met a dead attempt stays in doubt. |
 | What four seats or all seven parties can prove gets a final answer | A cancel that could say `never_signed`, or a stamp that has closed everywhere, stays in doubt. |
-| A job ends: request, cancel, and the same message under a new ID | Doubt is a plain `retry`. |
+| A job ends: request, cancel, and the same message under a new ID | A cancel in doubt is a plain `retry`. |
 
 ## The cost
 

@@ -11,6 +11,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/harness/capture"
 	"keelway.example/oncesig/internal/testing/sim/referee"
 )
 
@@ -435,6 +436,16 @@ func TestALookupOfAnAbandonedCallIsAnsweredInTime(t *testing.T) {
 	})
 }
 
+// feignClosed shows the referee alone every party's word that it has no seat and no result for a request.
+func (w *world) feignClosed(asker *process, r request) {
+	question := wire.Question{Subject: wire.Subject{Stamp: r.id.Stamp.Panel, Name: r.id.Name}}
+	for _, p := range w.parties() {
+		asked := capture.Process{Peer: p.peer}
+		w.referee.Deliver(asker.peer, asked, &wire.Inquiry{Questions: []wire.Question{question}}, func() {})
+		w.referee.Sent(asked, asker.peer, &wire.Findings{Findings: []wire.Finding{{Verdict: wire.Closed}}})
+	}
+}
+
 // The refusal is made up, and given to the referee alone.
 func TestTheRefereeSeesASignatureThatFollowsAFinalAnswer(t *testing.T) {
 	if testing.Short() {
@@ -445,6 +456,7 @@ func TestTheRefereeSeesASignatureThatFollowsAFinalAnswer(t *testing.T) {
 			c1, _ := w.open()
 			r := w.fresh(c1)
 			told := &service.Call{ID: r.id, Key: r.key, Path: r.path, Message: []byte(r.message), Refusal: &service.Refusal{Code: code}}
+			w.feignClosed(c1, r)
 			w.referee.Cancel(told)
 			w.referee.Answer(w.referee.Ask(told))
 			w.mustSign(c1, r)
@@ -476,6 +488,7 @@ func TestTheRefereeSeesAStoredSignatureDenied(t *testing.T) {
 			w.mustSign(c1, r)
 			w.settle()
 			w.calmFrom, w.referee.Threat.Tampered = w.now, c.tampered
+			w.feignClosed(c1, r)
 			told := w.newCall(c1, lookupOf(r))
 			told.asked, told.Refusal = w.referee.Ask(&told.Call), &service.Refusal{Code: c.code}
 			told.Answer(nil)

@@ -27,7 +27,8 @@ type history struct {
 	cancelled bool // a client has asked for that
 
 	signers  []release
-	complete bool // some attempt has had every share released
+	complete bool           // some attempt has had every share released
+	closed   ident.PartySet // have said that they have no seat and no result
 	told
 	holders
 	spoilt bool // a dishonest coordinator has worked on it, and may have had the parties store an invalid result
@@ -176,7 +177,8 @@ func (r *Referee) refused(a *Asked) {
 	switch call.Refusal.Code {
 	case service.Retry:
 	case service.OutcomeUnknown:
-		untrue = kept
+		// Nothing that a liar sends is seen.
+		untrue = kept || h.closed|r.Threat.Broken != r.cluster.Everyone()
 	case service.Conflict:
 		others := h.requests
 		if r.mentioned[requestOf(call)] {

@@ -82,7 +82,10 @@ func (r *Referee) noteWord(from capture.Process, to ident.Peer, message wire.Mes
 		rows := r.inquiries[spendKey{from, to, m.Ticket}]
 		for _, f := range m.Findings {
 			switch {
-			case !f.Synced || int(f.Index) >= len(rows):
+			case int(f.Index) >= len(rows):
+			case f.Verdict == wire.Closed:
+				rows[f.Index].closed = rows[f.Index].closed.With(from.Party)
+			case !f.Synced:
 			case f.Copied:
 				rows[f.Index].copied = rows[f.Index].copied.With(from.Party)
 			default:

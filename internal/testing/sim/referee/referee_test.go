@@ -116,6 +116,62 @@ func stored(r *referee.Referee) {
 	}
 }
 
+// closedAt has some parties tell the asker that they have no seat and no result.
+func closedAt(r *referee.Referee, parties ident.PartySet) {
+	for p := range parties.All() {
+		asked := capture.Process{Peer: ident.Peer{Party: p}}
+		r.Deliver(asker, asked, &wire.Inquiry{Questions: []wire.Question{{Subject: wire.Subject{Name: "job"}}}}, func() {})
+		r.Sent(asked, asker, &wire.Findings{Findings: []wire.Finding{{Verdict: wire.Closed}}})
+	}
+}
+
+func TestAFinalAnswerTakesItsProofAndIsNotTakenBack(t *testing.T) {
+	cluster := ident.Cluster{Threshold: 2, Parties: 3}
+	cancel := refused(service.NeverSigned)
+	cancel.Op = service.Cancel
+	unknown := refused(service.OutcomeUnknown)
+	for name, c := range map[string]struct {
+		closed, tampered ident.PartySet
+		calls            []*service.Call
+		want             error
+	}{
+		"unknown, on every party's word":        {cluster.Everyone(), 0, []*service.Call{unknown}, nil},
+		"unknown, with one unheard":             {0b0110, 0, []*service.Call{unknown}, referee.ErrFalseRefusal},
+		"a signature after unknown":             {cluster.Everyone(), 0, []*service.Call{unknown, signed("pay")}, referee.ErrTakenBack},
+		"the same, from a disk that was hidden": {cluster.Everyone(), 0b0010, []*service.Call{unknown, signed("pay")}, nil},
+		"not found after unknown":               {cluster.Everyone(), 0b0010, []*service.Call{unknown, refused(service.NotFound)}, referee.ErrTakenBack},
+		"never signed after unknown":            {cluster.Everyone(), 0, []*service.Call{unknown, cancel}, referee.ErrTakenBack},
+		"a signature after never signed":        {0, cluster.Everyone(), []*service.Call{cancel, signed("pay")}, referee.ErrTakenBack},
+	} {
+		r := referee.New(cluster, capture.Config{Binding: frost.FROST3})
+		r.Threat.Tampered = c.tampered
+		closedAt(r, c.closed)
+		answer(r, c.calls...)
+		if !errors.Is(r.Err(), c.want) {
+			t.Errorf("%s: got %v", name, r.Err())
+		}
+	}
+}
+
+func TestNoSignatureMayFollowAConflictNorAMessageItsLoss(t *testing.T) {
+	lookup := signed("pay")
+	lookup.Op = service.Lookup
+	for name, before := range map[string]func(*referee.Referee){
+		"id_conflict": func(r *referee.Referee) {
+			r.Approve(signed("other"))
+			answer(r, refused(service.Conflict))
+		},
+		"message_dropped": dropped(true, time.Second, 1, 2),
+	} {
+		r := referee.New(ident.Cluster{Threshold: 2, Parties: 3}, capture.Config{Binding: frost.FROST3})
+		before(r)
+		answer(r, lookup)
+		if !errors.Is(r.Err(), referee.ErrTakenBack) {
+			t.Errorf("after %s: got %v", name, r.Err())
+		}
+	}
+}
+
 func TestLiarsAndCheatsExcuseOnlyWhatTheThreatModelLists(t *testing.T) {
 	const holders, third = 0b0110, 0b1000
 	liar, cheat := referee.Threat{Broken: third, Reached: holders}, referee.Threat{Dishonest: true, Cheat: 2, Reached: holders}
@@ -146,6 +202,7 @@ func TestLiarsAndCheatsExcuseOnlyWhatTheThreatModelLists(t *testing.T) {
 		if r.Threat = c.threat; c.stored {
 			stored(r)
 		}
+		closedAt(r, 0b111110)
 		if answer(r, refused(c.code)); errors.Is(r.Err(), referee.ErrFalseRefusal) != c.untrue {
 			t.Errorf("%s: got %v", name, r.Err())
 		}
