@@ -19,7 +19,7 @@ Three smaller faults had one cause between them. Export judged a backup with oth
 - **Two conditions.** A party signs on any sign of the end: its certificate, a key that the epoch made, or the retirement. It makes and lists keys only with as many inherited keys as the certificate counts, or after the retirement.
 - **The index repeats the certificate.** It is then in three files.
 - **The restore takes the certificate from the retirement,** and the running party no longer does. A restore is the operator's word that no key is missing, which a running party lacks, and for which the count had stood in.
-- **One judgement.** Export reads back each file with verify's code, and all three commands and `succession check` take their verdict from one function.
+- **One judgement.** Export reads back each file with verify's code, and all three commands and `succession check` take their verdict from one function. That doubles an export's CPU time: for 10,000 keys, three runs on a busy machine took 0.30 to 0.34 s, against 0.16 to 0.17.
 
 | Option | Why not |
 |---|---|
