@@ -536,7 +536,15 @@ func TestPartiesThatTakeTurnsAwayLeaveAnIDInDoubt(t *testing.T) {
 			away := w.first(ident.Party(5 + round%2))
 			away.pause()
 			w.run(time.Second)
-			w.mustDoubt(c1, r, set(away.peer.Party))
+			replies := tap[*wire.Findings](w)
+			c := w.ask(c1, r)
+			unheard := set(away.peer.Party)
+			for _, reply := range *replies {
+				if reply.m.Findings[0].Provisional { // a stamp happens to be opening
+					unheard = unheard.With(reply.from.peer.Party)
+				}
+			}
+			w.require(c.inDoubt() && c.Refusal.Code == service.Retry && c.Refusal.Unheard == unheard, "it got %v, not doubt about %v", c.Refusal, unheard)
 			away.resume()
 			w.run(time.Second)
 		}
