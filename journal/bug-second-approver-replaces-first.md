@@ -24,8 +24,8 @@
 
 **What that fix broke.** A second tester revoked a client that had an approver, and ran `allow-group` with its name. The revoked secret then signed alone, where release 0.5.0 had said that there was no such client. The entry looked just like that of a client that was denied its last group, for which `allow-group` must work. So `revoke-client` now adds ` (revoked)` to the name, which needs no new format. Also, a new card that took over a name wiped out the old card's entry, so the old card could come back with no approver. That entry now stays.
 
-**What stays.** A working copy that is out of date can still be signed on top of, since the commands work offline. The parties raise `stale_policy` only until its version passes theirs.
+**A stale working copy.** Two changes to a copy from before a revocation let the revoked secret sign again. The parties raise `stale_policy` only until the version passes theirs. Asking them would keep an operator from revoking while the cluster is out of reach, so each change is now also kept beside the admin key, as revisions of the manifest are. That cannot help if the key's whole directory goes back.
 
-**Tests.** `approver-kept.txtar` in `test/setup`, `TestANewClientSkipsNoApprover` in `internal/trust/policy`, and `TestAClientThatIsRevokedAndAddedAgainStillNeedsItsApprover` in `test/access`.
+**Tests.** `approver-kept.txtar` and `stale-policy.txtar` in `test/setup`, `TestANewClientSkipsNoApprover` in `internal/trust/policy`, and `TestAClientThatIsRevokedAndAddedAgainStillNeedsItsApprover` in `test/access`.
 
 State: fixed

@@ -55,6 +55,9 @@ func amending(cmd *cobra.Command, edit func(rules *policy.Rules, current *policy
 		if err != nil {
 			return err
 		}
+		if err := policyRecordOf(cmd).vet(m, current, path); err != nil {
+			return err
+		}
 		rules := current.Rules()
 		if err := edit(&rules, current, args); err != nil {
 			return err
@@ -67,7 +70,11 @@ func amending(cmd *cobra.Command, edit func(rules *policy.Rules, current *policy
 			fmt.Fprintf(cmd.OutOrStdout(), "nothing to change: %s stays at version %d\n", path, current.Version())
 			return nil
 		}
-		return announcePolicy(cmd, path, next, next.Save(path))
+		if err := announcePolicy(cmd, path, next, next.Save(path)); err != nil {
+			return err
+		}
+		policyRecordOf(cmd).keep(cmd, next)
+		return nil
 	})
 }
 
