@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -315,7 +316,7 @@ func TestSlowPeersAreAskedForLittleAndFinish(t *testing.T) {
 		if !ok || to != 1 {
 			return m
 		}
-		if len(rows.Rows) > 100 {
+		if len(rows.Rows) > 128+results.Overrun {
 			t.Errorf("a slow peer was asked for %d rows", len(rows.Rows))
 		}
 		n.host.After(1500*time.Millisecond, func() { n.Receive(c.nodes[from].peer, m) })
@@ -323,6 +324,21 @@ func TestSlowPeersAreAskedForLittleAndFinish(t *testing.T) {
 	}
 	c.awaitAll(time.Minute)
 	c.expect(1, 1, 0, 400)
+}
+
+// A peer that is short of cores answers late, however little it is asked for.
+func TestBusyPeersAreAskedForFullMessages(t *testing.T) {
+	c := newCell(t)
+	c.sign(everyone, 1, 0, 40_000)
+	n := c.replaceDisk(1)
+	c.meddle = func(from, to ident.Party, m wire.Message) wire.Message {
+		if to != 1 {
+			return m
+		}
+		n.host.After(80*time.Millisecond, func() { n.Receive(c.nodes[from].peer, m) })
+		return nil
+	}
+	c.awaitAll(3 * time.Second)
 }
 
 func TestARowThatIsSentUnaskedIsStoredOnce(t *testing.T) {

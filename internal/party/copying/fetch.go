@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// A pull asks for twice as many rows after an answer that took under quickAnswer, and otherwise
-	// for half. So a thin link or a slow disk never has much of the copying queued.
-	leastRows, mostRows = 64, wire.MaxRows - results.Overrun
-	quickAnswer         = 40 * time.Millisecond
+	// A pull asks for twice as many rows after a quick answer, and for half after a slow one. So a thin link or
+	// a slow disk never has much of the copying queued. A busy peer is somewhat late whatever it is asked for.
+	leastRows, mostRows     = 128, wire.MaxRows - results.Overrun
+	quickAnswer, slowAnswer = 125 * time.Millisecond, 250 * time.Millisecond
 	// retryPause follows a failure of the party's own disk.
 	retryPause = time.Second
 	markBytes  = 8
@@ -90,11 +90,14 @@ func (f *fetch) askForRows() {
 }
 
 func (f *fetch) fetched(m *wire.Copy) {
-	if f.took() < quickAnswer {
+	switch took := f.took(); {
+	case took < quickAnswer:
 		f.most = min(2*f.most, mostRows)
-	} else {
+	case took > slowAnswer:
 		f.most = max(f.most/2, leastRows)
 	}
+	f.answers++
+	f.received += len(m.Rows)
 	f.charge(max(time.Duration(len(m.Rows))*rowTime, leastTime))
 	switch {
 	case !f.Store.Wants(m.Age):

@@ -40,6 +40,8 @@ type pull struct {
 	askedAt, sentAt time.Duration
 	patience        time.Duration
 	most            int // rows to ask for
+
+	answers, received int // to fetches, and the rows in them
 }
 
 // restart begins again with an incarnation, whose list and positions are its own.
@@ -109,6 +111,9 @@ func (p *pull) advance() {
 		return
 	}
 	if p.ended {
+		if p.uncopied.Has(p.party) && p.received > 0 {
+			p.Host.Log().Info("has every signature that a peer has", "party", p.party, "answers", p.answers, "compared", p.received)
+		}
 		p.uncopied = p.uncopied.Without(p.party)
 		p.ended = false
 		p.listAt = p.Host.Now() + pollPeriod
