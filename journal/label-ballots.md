@@ -55,3 +55,15 @@ We meant to delete junior and presumed runs too. Ballots order unconfirmed runs,
 | Presumed runs | Backups of 0.4.0 do not say which runs were confirmed, and a ballot needs seven whole parties | Nothing |
 
 Claims no longer change a standing or the order of different ballots. Proposals, the record of what a party had favoured, and the rules for confirming rivals together are gone.
+
+## Figures
+
+| Check | Result |
+|---|---|
+| The model, with every sequence of four revisions | No second key in 31.5 million states |
+| 2,000 histories of cells that come and go | Pass. They confirm 11,422 labels, and 538 end with a void run. |
+| 2,000 more, with a party that claims runs at random and signs any ballot | No label moves. Short listings are [not checked](bug-liar-hides-key-after-failover.md). |
+| 2,000 races between two stranded keys, with such a liar | Pass |
+| 2,000 histories with lost disks, restores and a succession | Pass, with 2,723 losses of every disk. In 0.5.0, 2 of 900 failed. |
+
+We did not measure the rate of making keys again.
