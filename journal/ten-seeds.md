@@ -53,4 +53,4 @@ One seed of all cases takes about seven minutes of CPU on a busy machine, half o
 |---|---|
 | Lower rates and slower parties | Not tried. The controllers have absolute thresholds, so it would test other behaviour. |
 | Stand-in cryptography | Not built. It would at best halve the time, and the referee could no longer check shares. |
-| A seed for each core, up to ten, with `-timing-seeds` to override it | Kept. The test takes about the same time on any machine, and all ten run on ten cores or more. |
+| A seed for each core, up to ten, with `-timing-seeds` to override it | Kept at first, since the test then takes about the same time on any machine. But a gate on fewer than ten cores was silently weaker, so it is now [always ten, and outside `make test`](gate.md). |
