@@ -13,6 +13,14 @@ import (
 
 const module = "keelway.example/oncesig/"
 
+// raceFlags watch all code but the libraries' field arithmetic, where the detector would spend a third
+// of its time. Our own is marked go:norace for the same reason.
+var raceFlags = []string{
+	"-race",
+	"-gcflags=crypto/internal/fips140/edwards25519/field=-race=false -d=checkptr=0",
+	"-gcflags=filippo.io/edwards25519/field=-race=false -d=checkptr=0",
+}
+
 // variant is one way to build and run all the tests.
 type variant struct {
 	name string
@@ -47,7 +55,7 @@ func newBuilds(ctx context.Context) (*builds, error) {
 		bin:     bin,
 		release: &variant{name: "release", env: simd, node: bin + "/oncesig", clusterCores: 2},
 		// The detector slows a node's arithmetic many times over.
-		race:     &variant{name: "race", env: simd, buildFlags: []string{"-race"}, runFlags: short, node: bin + "/race/oncesig", clusterCores: 4},
+		race:     &variant{name: "race", env: simd, buildFlags: raceFlags, runFlags: short, node: bin + "/race/oncesig", clusterCores: 4},
 		portable: &variant{name: "portable", env: []string{"GOEXPERIMENT="}, runFlags: short, node: bin + "/portable/oncesig", clusterCores: 2},
 	}
 	for _, v := range b.variants() {
@@ -81,7 +89,7 @@ func (b *builds) jobs() []*job {
 func (b *builds) buildNode(v *variant) [][]string {
 	switch v {
 	case b.race: // only the profile build lets a race report reach the log
-		return [][]string{{"go", "build", "-race", "-tags", "profile", "-o", v.node, "./cmd/oncesig"}}
+		return [][]string{slices.Concat([]string{"go", "build"}, raceFlags, []string{"-tags", "profile", "-o", v.node, "./cmd/oncesig"})}
 	case b.portable:
 		return [][]string{{"go", "build", "-o", v.node, "./cmd/oncesig"}}
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -18,7 +19,7 @@ const (
 	timingTest  = "TestControllersKeepTheirBars"
 	timingSeeds = 10
 	// timingMemory is what to allow for each timing case that runs at once. One needs up to 2.5 GiB.
-	timingMemory = 8 << 30
+	timingMemory = 5 << 30
 	stormSeeds   = 5000
 	// stackWordsTest fails on the profile build, which logs tracebacks.
 	stackWordsTest = "TestAPartyShowsItsHostNoStackWords"
@@ -138,7 +139,8 @@ func timingJob(v *variant) (*job, error) {
 		return nil, err
 	}
 	j := v.test("timing", simulator, "-test.run", "^"+timingTest+"$", fmt.Sprint("-timing-seeds=", timingSeeds))
-	j.cores = max(int(machine.Totalram*uint64(machine.Unit)/timingMemory), 1)
+	fit := int(machine.Totalram * uint64(machine.Unit) / timingMemory)
+	j.cores = max(min(fit, runtime.NumCPU()*3/4), 1)
 	return j, nil
 }
 

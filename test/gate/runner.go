@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,9 +54,10 @@ func newRunner(out io.Writer) (*runner, error) {
 func (r *runner) run(ctx context.Context, jobs []*job) (passed bool) {
 	failedBefore := len(r.failures())
 	var running sync.WaitGroup
-	for _, realTime := range []bool{true, false} {
+	// The second queue books half the cores twice, since its jobs seldom keep all of theirs busy.
+	queues := map[bool]pool{true: newPool(r.cores), false: newPool(slices.Concat(r.cores, r.cores[:len(r.cores)/2]))}
+	for realTime, free := range queues {
 		running.Go(func() {
-			free := newPool(r.cores)
 			for _, j := range jobs {
 				if j.realTime != realTime {
 					continue
