@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -34,6 +35,16 @@ func execute(ctx context.Context, args ...string) error {
 	root.SetOut(io.Discard)
 	root.SetErr(io.Discard)
 	return root.ExecuteContext(ctx)
+}
+
+// cores has a place for each four. A run's links pass through this process, and fall if it is starved.
+var cores = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+
+// takeCores runs a test beside the others, as far as there are cores for its cluster.
+func takeCores(t *testing.T) {
+	t.Parallel()
+	cores <- struct{}{}
+	t.Cleanup(func() { <-cores })
 }
 
 // small writes a workload of ten seconds. It demands only some service in each window,
@@ -71,12 +82,12 @@ func reportOf(t *testing.T, want error, args ...string) (r report.Report) {
 }
 
 func TestRunThroughEveryFault(t *testing.T) {
-	t.Parallel()
+	takeCores(t)
 	runThroughEveryFault(t, "")
 }
 
 func TestRunThroughEveryFaultInPackets(t *testing.T) {
-	t.Parallel()
+	takeCores(t)
 	if !packets.Rerun(t) {
 		return
 	}
@@ -126,7 +137,7 @@ func TestRunFailsWhenNothingIsServed(t *testing.T) {
 	t.Parallel()
 	for _, api := range []string{"json", "grpc"} {
 		t.Run(api, func(t *testing.T) {
-			t.Parallel()
+			takeCores(t)
 			workload := small(t, "", `{"at_s": 6, "do": "kill", "on": ["p1", "p2", "p3", "p4"]}`, `{"from_s": 0, "to_s": 6}, {"from_s": 9, "to_s": 10}`)
 			r := reportOf(t, errFailed, "run", workload, "--oncesig", testcluster.Binary(t), "--api", api, "--binding", "rfc9591", "--keep", runDir(t))
 			if len(r.Failures) != 1 || !strings.HasPrefix(r.Failures[0], "serve 9-10 s") || r.Refusals["retry"] == 0 {
@@ -140,7 +151,7 @@ func TestEveryAPICarriesAnApproval(t *testing.T) {
 	t.Parallel()
 	for _, api := range []string{"stream", "grpc", "sdk"} { // the workload's second stream is JSON
 		t.Run(api, func(t *testing.T) {
-			t.Parallel()
+			takeCores(t)
 			workload := small(t, "", "", `{"from_s": 0, "to_s": 10, "client": 1}, {"from_s": 0, "to_s": 10, "client": 2}`)
 			keep := runDir(t)
 			r := reportOf(t, nil, "run", workload, "--oncesig", testcluster.Binary(t), "--api", api, "--approver", "--keep", keep)
@@ -153,7 +164,7 @@ func TestEveryAPICarriesAnApproval(t *testing.T) {
 }
 
 func TestCallersAreServedOverTLSAmidEveryNuisance(t *testing.T) {
-	t.Parallel()
+	takeCores(t)
 	var faults []string
 	for i, by := range strings.Fields("half-grpc half-grpc-keyed half-http half-http-keyed vouch strangers disabled-key unknown-keys") {
 		faults = append(faults, fmt.Sprintf(`{"at_s": %d, "do": "pester", "on": ["c1"], "by": %q, "for_s": 3}`, i/2, by))
@@ -206,7 +217,7 @@ func (f *loopbackFleet) do(ctx context.Context, args ...string) {
 }
 
 func TestFleetOnLoopback(t *testing.T) {
-	t.Parallel()
+	takeCores(t)
 	f := startFleet(t)
 	var drivers sync.WaitGroup
 	for part, near := range fleetHosts[1:] {
@@ -231,7 +242,7 @@ func TestFleetOnLoopback(t *testing.T) {
 
 // The second gateway's own address stands for a balancer's. The first is gone, so a session that dialled it would never start.
 func TestFleetThroughABalancer(t *testing.T) {
-	t.Parallel()
+	takeCores(t)
 	f := startFleet(t, "--no-capture")
 	hosts := must(fleet.Open(f.dir)).Hosts
 	balancer := hosts[len(hosts)-1].Nodes[0].Address
@@ -248,7 +259,7 @@ func TestFleetThroughABalancer(t *testing.T) {
 }
 
 func TestFleetWithoutCaptureSaysSo(t *testing.T) {
-	t.Parallel()
+	takeCores(t)
 	f := startFleet(t, "--no-capture")
 	f.do(t.Context(), "drive", f.dir, f.workload, "--seconds", "6", "--api", "sdk")
 	r := reportOf(t, nil, "merge", f.dir, f.workload)
