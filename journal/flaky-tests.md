@@ -28,6 +28,7 @@ No test got a skip or a wider limit. Those that now ask again do so only where a
 | `TestAnOversizedBatchEndsOnlyItsStream` | [A read raced the refusal.](bug-oversized-batch-gets-no-code.md) | In the product. |
 | `TestAPeerThatStopsInItsHandshakeHoldsNobodyUp`, under its planted break | It could wait for ever for a handshake that the break had turned away, which counts as no result. | That wait fails the test after 20 s. |
 | `TestARestoreGoesByTheRevisionThatItsPartyHas` | It meant to kill every cell, but two that it had removed ran on. One made a key before it read the revision. | It kills them first. None of 25 runs then failed. |
+| `TestRefusedCallsReturnInTurnsAndNewOnesGoFirst` | It ran out of its 20 s under the race detector, at a load average of over 300. | It runs on virtual time. |
 | `TestTrafficAtEveryOffset`, with `-count` | A byte of noise completed the secret. | Such noise is drawn again. |
 | `TestOldDiskKeepsItsUndrawnReserve` | The disk was slow, a party was held up for a second, and its links were reset. It then drew on its reserve after the test had read its counts. | The party is drained first. With such a hold put in, the test failed 2 of 8 times, and then passed 16 of 16. It fails on a build that discards one chunk too many. |
 
@@ -50,15 +51,47 @@ These were found by reading, and did not fail in those runs:
 | `TestStoredSignaturesAreServed`, the restart drill | A step that waits a second logs every goroutine as an error, with functions' names. They took that for damage, or for a lost reserve. | They pass over those lines, and those that say `held up`. |
 | `TestNothingOfSigningCrossesEpochs` | It read a reserve's size once. | That is awaited. |
 
+## Taking real time out
+
+The gate went on refusing changes for tests that usually pass. So each test that depended on real time or the scheduler was read, and moved off it where that could be done.
+
+| Test | What it depended on | Now |
+|---|---|---|
+| `TestOldDiskKeepsItsUndrawnReserve` | Its snapshot froze the party while 485 files were copied, which reset its links. Draining it first left a draw that meets a reset link, which no count showed. | The disk is copied while the party is down, and counts are read when the files on disk match the list. Such a draw is logged, and only it loosens the equality. The simulator checks the same sum exactly. Both fail if one chunk too many is dropped. |
+| `TestRestartKeepsTheReserve` | No draw between reading the count and the kill | The party is drained first. The simulator crashes one that is not. |
+| Nine other users of `Snapshot`, and `Fork` | The same freeze. None of them counts nonces. | A party is frozen only while its files are linked. |
+| `TestTheRetirementCheckNamesWhatIsMissing` | A party that had just started answering in time | It waits for the party, and asks again only while more is called missing than is. |
+| `TestThreeRefuseAndFourSurviveARestart` | A refusal within one real second | That bound is in the simulator, and on virtual time for a request with no ID. |
+| `TestIdleLinkStaysUp`, `TestAStalledMachineKeepsItsLinkOnUDP` | No further stall of one end, for 1.44 or 0.44 s | The test gives the ticks. They fail without keep-alives, and without reading datagrams before a probe is answered. |
+| `TestConcurrentCallsShareBatches` | How the scheduler bunched 1,000 calls | They come 10 µs apart on virtual time, and none may be sent twice. |
+| Ten more tests of the SDK, fourteen of the API server, and the load driver's | Sleeps through deadlines of up to 13 s, and margins for a slow machine | Virtual time. Two margins are gone. |
+| `TestNoRefIsCalledStoredBeforeItsAnswer` | A race, so it showed its bug only now and then | It forces the race, and [the bug is fixed](bug-stored-comes-before-answer.md). |
+| `TestLinksRecoverOnceAnUplinkWithAShortQueueIsWhole` | 23 s on real packets, where a pass proved nothing | [The links' model](bug-full-uplink-never-recovers.md) shows the bug on every run, in under a second. |
+| Timing cases that miss on some seeds | Nothing failed if no seed missed | Each names a seed that misses. Any change redraws the seeds, so the next 59 are tried before the bug counts as mended. `full-links` missed on none of ten, and must now meet its bar. |
+| `TestACommandDiesOfItsSignal` | Not inheriting an ignored SIGINT, as from a script's `&` | The test catches that signal, so its children do not inherit it. |
+
+`testing/synctest` cannot wait on a real socket, so the stand-in cluster got a network in memory. Four things were in its way:
+
+- The SDK shared a pool of channels, and one for redials, among all clients. A channel may not leave its bubble. The pool is now each client's own.
+- The server kept a time as a duration since its start, with zero for "at once". A bubble's clock begins in the year 2000, so that time never came.
+- Sockets in memory must fail with a `net.OpError`, or a request that times out is called malformed.
+- A goroutine that waits for a mutex stops the clock. Under its planted break, `TestCallersThatStallHoldNobodyUpAndAreEnded` then hung rather than failed. So it stays on real sockets, where it only waits for states, and the part that slept has moved.
+
+Two guesses were wrong. `TestAClientStopsAtRivalSuccessors` seemed to need its first look at the manifest to succeed, but the refusal that prompts the look is a `retry`, so the SDK asks again. And the harness's own tests cannot all run at once.
+A run's links pass through the test's process. With four runs in one process that got 0.7 of a core, links fell for two minutes, and five runs could make no keys. They now run one for each four cores.
+
 ## What is left
 
-`TestOldDiskKeepsItsUndrawnReserve` would still fail if a link were reset during one of its draws. `TestThreeRefusePromptlyAndFourSurviveARestart` allows a refusal one second, so it fails if the coordinator is held up then.
+These still need a machine that does not stall, and the gate gives them cores of their own:
 
-In those runs, three tests waited over a minute for the reserves to be whole. `TestTheBalancerHidesAFrozenAndADeadGateway` had its connection closed when the last gateway was out too, and
+- The harness's tests, and `workloads/ci.json`, demand some service within windows of real time. That is what the harness is for.
+- `noAlarms` fails if a disk leaves a call unanswered for 10 s. The alarm is then true, and to excuse it would also excuse a false one.
+- Tests on real packets that demand that a link stays up fail if one end stalls for 1.44 s.
+- `TestAFullStoreRefusesWorkAndKeepsOpenStamps` must fill a store within the 30 s for which a stamp is safe.
+
+In the runs with freezes, three tests waited over a minute for the reserves to be whole. `TestTheBalancerHidesAFrozenAndADeadGateway` had its connection closed when the last gateway was out too, and
 `TestABalancerThatHasFallenBehindRefusesTheExcess` was told that the balancer had no gateway, after its checks had all taken over 100 ms. `TestRunThroughEveryFaultInPackets` served nothing for 8 s, while callers were told that the parties' disks were slow.
 None of these was changed.
-
-`TestACommandDiesOfItsSignal` always fails if it inherits an ignored SIGINT, as from a script's `&`.
 
 `TestAnOversizedBatchEndsOnlyItsStream` had [a second, far rarer cause](bug-reset-overtakes-refusal.md), which is also fixed.
 
@@ -70,5 +103,3 @@ Callers got only `retry`. One at a time on those cores, as in CI, they passed in
 
 `TestALinkLeavesLossyUDP` and `TestRunThroughEveryFaultInPackets` are unchanged too. [They fail with 20 busy loops on two cores](transport.md#lossy-udp-on-a-starved-machine).
 At a load average of about 500 on 32 cores, `TestRunThroughEveryFault` also served nothing in its 10 s, and `TestStoredSignaturesAreServed` met the error that a party logs when its steps are stuck.
-
-`TestRefusedCallsReturnInTurnsAndNewOnesGoFirst` ran out of its 20 s once under the race detector, at a load average of over 300. It takes 3 to 20 s when six copies share four cores.
