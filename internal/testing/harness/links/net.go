@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -67,7 +68,8 @@ type Net struct {
 	manifest    *manifest.Manifest
 	credentials map[ident.Peer]*transport.Credentials // by party or coordinator number alone
 	forwarders  sync.Map                              // by datagram.ID
-	forwarded   atomic.Int64                          // bytes of datagrams
+	turns       turns
+	forwarded   atomic.Int64 // bytes of datagrams
 
 	mu      sync.Mutex
 	parties map[ident.Peer]*End
@@ -76,6 +78,7 @@ type Net struct {
 	imposed []*workload.Occurrence
 	pairs   map[*pair]bool
 	serial  uint64
+	routes  int
 	lossy   bool
 	closed  bool
 	running sync.WaitGroup
@@ -87,6 +90,7 @@ func New(cfg Config) (*Net, error) {
 		cfg: cfg, manifest: cfg.Cluster.Manifest,
 		credentials: map[ident.Peer]*transport.Credentials{}, parties: map[ident.Peer]*End{}, pairs: map[*pair]bool{},
 	}
+	n.turns.free = max(1, runtime.GOMAXPROCS(0)/2)
 	n.cfg.Direct = cfg.Direct || cfg.Packets != nil
 	var errs []error
 	add := func(who ident.Peer, s transport.Secret) {
@@ -140,6 +144,8 @@ func (n *Net) Listen(e *End, route config.Route) (config.Route, error) {
 	if e.listeners = append(e.listeners, l, front); len(e.listeners) == 2 {
 		n.ends = append(n.ends, e)
 	}
+	n.routes++
+	rank := n.routes
 	n.running.Go(func() { n.serveDatagrams(front) })
 	n.running.Go(func() {
 		for {
@@ -151,7 +157,7 @@ func (n *Net) Listen(e *End, route config.Route) (config.Route, error) {
 				time.Sleep(10 * time.Millisecond) // out of descriptors, for now
 				continue
 			}
-			n.running.Go(func() { n.serve(e, ident.Peer{Cell: route.Cell, Party: route.Party}, conn) })
+			n.running.Go(func() { n.serve(e, ident.Peer{Cell: route.Cell, Party: route.Party}, rank, conn) })
 		}
 	})
 	if route.Address = l.Addr().String(); n.cfg.Packets != nil {

@@ -27,8 +27,9 @@ type pair struct {
 	sever            context.CancelFunc
 }
 
-func (n *Net) serve(dialer *End, party ident.Peer, accepted net.Conn) {
+func (n *Net) serve(dialer *End, party ident.Peer, rank int, accepted net.Conn) {
 	defer accepted.Close()
+	shaking := &handshake{turns: &n.turns, rank: rank, dialer: accepted}
 	accepted, piped := n.sniff(accepted)
 	if piped {
 		n.servePipe(accepted)
@@ -52,10 +53,14 @@ func (n *Net) serve(dialer *End, party ident.Peer, accepted net.Conn) {
 		return
 	}
 	defer onward.Close()
-	near, far := &socket{Conn: accepted}, &socket{Conn: onward}
-	if !n.shakeHands(p, party, near, far) {
+	near, far := &socket{Conn: accepted, shaking: shaking}, &socket{Conn: onward, shaking: shaking}
+	shaken := n.shakeHands(p, party, near, far)
+	shaking.rest()
+	if !shaken {
 		return
 	}
+	near.shaking = nil
+	far.shaking = nil
 	context.AfterFunc(p.severed, func() {
 		near.hangUp()
 		far.hangUp()
@@ -147,12 +152,20 @@ func (n *Net) shakeHands(p *pair, party ident.Peer, near, far *socket) bool {
 type socket struct {
 	net.Conn
 	session *transport.Session
+	shaking *handshake // until it is done
 
 	sending sync.Mutex // held for a whole send
 
 	mu        sync.Mutex
 	gathering bool
 	records   []byte
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	if s.shaking != nil {
+		return s.shaking.read(s.Conn, b)
+	}
+	return s.Conn.Read(b)
 }
 
 func (s *socket) Write(b []byte) (int, error) {

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"net/http"
@@ -124,7 +123,7 @@ func (c *crowd) halfGRPC() {
 func (c *crowd) halfHTTP() {
 	request := fmt.Appendf(nil, "POST /v1/sign HTTP/1.1\r\nHost: oncesig\r\nAuthorization: %s\r\nContent-Length: 500000\r\n\r\n%s", c.authorization, strings.Repeat(" ", 50_000))
 	c.repeat(10_000, 10*time.Second, func() {
-		if conn, err := (&tls.Dialer{Config: c.User.Access.TLS}).DialContext(c.ctx, "tcp", c.address()); err == nil {
+		if conn, err := dialTLS(c.ctx, c.address(), c.User.Access.TLS); err == nil {
 			defer conn.Close()
 			defer context.AfterFunc(c.ctx, func() { conn.Close() })()
 			_, _ = conn.Write(request)
