@@ -64,7 +64,7 @@ The gate went on refusing changes for tests that usually pass. So each test that
 | `TestThreeRefuseAndFourSurviveARestart` | A refusal within one real second | That bound is in the simulator, and on virtual time for a request with no ID. |
 | `TestIdleLinkStaysUp`, `TestAStalledMachineKeepsItsLinkOnUDP` | No further stall of one end, for 1.44 or 0.44 s | The test gives the ticks. They fail without keep-alives, and without reading datagrams before a probe is answered. |
 | `TestConcurrentCallsShareBatches` | How the scheduler bunched 1,000 calls | They come 10 µs apart on virtual time, and none may be sent twice. |
-| Ten more tests of the SDK, fourteen of the API server, and the load driver's | Sleeps through deadlines of up to 13 s, and margins for a slow machine | Virtual time. Two margins are gone. |
+| Twelve more tests of the SDK, fifteen of the API server, and the load driver's | Sleeps through deadlines of up to 13 s, and margins for a slow machine | Virtual time. Two margins are gone. |
 | `TestNoRefIsCalledStoredBeforeItsAnswer` | A race, so it showed its bug only now and then | It forces the race, and [the bug is fixed](bug-stored-comes-before-answer.md). |
 | `TestLinksRecoverOnceAnUplinkWithAShortQueueIsWhole` | 23 s on real packets, where a pass proved nothing | [The links' model](bug-full-uplink-never-recovers.md) shows the bug on every run, in under a second. |
 | Timing cases that miss on some seeds | Nothing failed if no seed missed | Each names a seed that misses. Any change redraws the seeds, so the next 59 are tried before the bug counts as mended. `full-links` missed on none of ten, and must now meet its bar. |
@@ -77,8 +77,31 @@ The gate went on refusing changes for tests that usually pass. So each test that
 - Sockets in memory must fail with a `net.OpError`, or a request that times out is called malformed.
 - A goroutine that waits for a mutex stops the clock. Under its planted break, `TestCallersThatStallHoldNobodyUpAndAreEnded` then hung rather than failed. So it stays on real sockets, where it only waits for states, and the part that slept has moved.
 
-Two guesses were wrong. `TestAClientStopsAtRivalSuccessors` seemed to need its first look at the manifest to succeed, but the refusal that prompts the look is a `retry`, so the SDK asks again. And the harness's own tests cannot all run at once.
-A run's links pass through the test's process. With four runs in one process that got 0.7 of a core, links fell for two minutes, and five runs could make no keys. They now run one for each four cores.
+One guess was wrong. `TestAClientStopsAtRivalSuccessors` seemed to need its first look at the manifest to succeed. But the refusal that prompts the look is a `retry`, so the SDK asks again.
+
+## A harness that is short of CPU
+
+A run's links pass through the harness's process, which shakes hands twice for each of about 250 connections. That gave every failure that this hunt and the gate saw in the harness's tests:
+
+| Run | Failure |
+|---|---|
+| Four runs in one process, which got 0.7 of a core | Five runs could make no keys in two minutes. They now run one for each four cores. |
+| `TestCallersAreServedOverTLSAmidEveryNuisance` under the race detector, on four cores | Twice of twice, nothing was served, and some nuisances never began |
+| The same on about one core | No keys in two minutes |
+| `TestRunThroughEveryFaultInPackets` under the detector, starved | One client was not served |
+
+The handshakes shared the CPU evenly, so none ended before its dialer gave up and began again. Links that were up waited behind them, and fell silent. Then the nuisances added 1,000 more.
+
+| Change | That test under the detector |
+|---|---|
+| The detector is left out of the standard library's public-key arithmetic | On about one core it still made no keys. Handshakes were 30% of the harness's CPU. |
+| Also, the links' handshakes compute a few at a time, route by route, and none for a dialer that has left | Handshakes were 7%. One core still could not carry the links' traffic. |
+| Also, the nuisances' handshakes get a quarter of the cores | It passed on four shared cores in 32 s, and on two in 30 s. The changes were not tried apart there. |
+
+We did not try serving handshakes in the order of their arrival, or newest first. A link needs all its connections within one wait, and either order would part them.
+
+Nothing else failed. On four cores that other work also used, `test/e2e` and `test/access` passed with eight clusters at once beside four busy loops, and `test/interop` beside those.
+The 18 other packages that use real sockets or clocks passed three times all at once, and twice more under the detector beside eight busy loops.
 
 ## What is left
 

@@ -47,7 +47,7 @@ func newBuilds(ctx context.Context) (*builds, error) {
 		bin:     bin,
 		release: &variant{name: "release", env: simd, node: bin + "/oncesig", clusterCores: 2},
 		// The detector slows a node's arithmetic many times over.
-		race:     &variant{name: "race", env: simd, buildFlags: []string{"-race"}, runFlags: short, node: bin + "/race/oncesig", clusterCores: 4},
+		race:     &variant{name: "race", env: simd, buildFlags: raceFlags, runFlags: short, node: bin + "/race/oncesig", clusterCores: 4},
 		portable: &variant{name: "portable", env: []string{"GOEXPERIMENT="}, runFlags: short, node: bin + "/portable/oncesig", clusterCores: 2},
 	}
 	for _, v := range b.variants() {
@@ -62,6 +62,17 @@ func newBuilds(ctx context.Context) (*builds, error) {
 		v.plan = testbuild.New(filepath.Join(bin, v.name, "tests"), v.packages, v.buildFlags...)
 	}
 	return b, nil
+}
+
+// raceFlags leave the detector out of the standard library's public-key arithmetic, whose state no two
+// goroutines share. With it there, a cluster's handshakes take longer than its nodes wait for them.
+var raceFlags = []string{
+	"-race",
+	"-gcflags=crypto/ecdh=-race=false",
+	"-gcflags=crypto/internal/fips140/edwards25519/...=-race=false",
+	"-gcflags=crypto/internal/fips140/mlkem=-race=false",
+	"-gcflags=crypto/internal/fips140/nistec/...=-race=false",
+	"-gcflags=crypto/internal/fips140/sha3=-race=false",
 }
 
 func (b *builds) variants() []*variant { return []*variant{b.race, b.release, b.portable} }
@@ -81,7 +92,7 @@ func (b *builds) jobs() []*job {
 func (b *builds) buildNode(v *variant) [][]string {
 	switch v {
 	case b.race: // only the profile build lets a race report reach the log
-		return [][]string{{"go", "build", "-race", "-tags", "profile", "-o", v.node, "./cmd/oncesig"}}
+		return [][]string{slices.Concat([]string{"go", "build"}, raceFlags, []string{"-tags", "profile", "-o", v.node, "./cmd/oncesig"})}
 	case b.portable:
 		return [][]string{{"go", "build", "-o", v.node, "./cmd/oncesig"}}
 	}
