@@ -60,11 +60,11 @@ func neverSignedIsTrue(h *history, v *verdict) {
 	}
 }
 
-// cancelsAreFinal demands no signature for an ID that was first sent to be signed after a cancel had its outcome.
+// cancelsAreFinal demands no signature for an ID that was first sent to be signed after a cancel had its outcome, or was in doubt.
 // A coordinator that serves clones cannot tell the parties that they were cloned from.
 func cancelsAreFinal(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if c.Outcome != "" && !h.sent(signCall, c.ID, c.Time.To) && (c.Outcome != unknownOutcome || !h.anyFault(forked, span{h.born(c.ID), c.Time.To})) {
+		if c.Kind == cancelCall && (c.Outcome != "" || c.InDoubt) && !h.sent(signCall, c.ID, c.Time.To) && (!c.unclear() || !h.anyFault(forked, span{h.born(c.ID), c.Time.To})) {
 			v.require(h.signature[c.ID] == nil, "%v, after %v", h.signature[c.ID], c)
 		}
 	}

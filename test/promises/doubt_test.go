@@ -59,11 +59,25 @@ var doubtForgeries = map[string][]func(*fake){
 	},
 	"refusal-true":   {func(f *fake) { f.fresh(quiet).doubt() }},
 	"open-id-signs":  {func(f *fake) { f.again(f.fresh(quiet).refuse(retry), quiet+fast).doubt() }},
-	"results-kept":   {func(f *fake) { f.again(f.first(), quiet).doubt() }},
+	"cancel-final":   {func(f *fake) { f.sign(f.again(f.unsent(outage, "").doubt(), quiet)) }},
 	"moves-freely":   {func(f *fake) { f.moving().doubt() }},
 	"stamp-lasts":    {func(f *fake) { f.aged(handedOut).doubt() }},
 	"rarely-unknown": {func(f *fake) { f.fresh(22 * time.Second).doubt() }},
 	"retries-250-ms": {func(f *fake) { f.again(f.first(), f.lose(killed, way{from: 1})).doubt(1).Time.To += fast }},
+	"results-kept": {
+		func(f *fake) { f.again(f.first(), quiet).doubt() },
+		func(f *fake) { f.deny(hit(killed, 200, 210, 1, 2, 3)...) },
+		func(f *fake) { f.deny(hit(paused, 150, 210, 1, 2, 3)...) },
+	},
+	"final-stays": {
+		func(f *fake) { f.sign(f.again(f.fresh(outage).refuse(outcomeUnknown), quiet)) },
+		func(f *fake) { f.cancel(f.unsent(outage, unknownOutcome), quiet, neverSigned) },
+		func(f *fake) { f.lookup(f.fresh(outage).refuse(outcomeUnknown), quiet).refuse(notFound) },
+		func(f *fake) { f.again(f.fresh(outage).refuse(outcomeUnknown), quiet).refuse(cancelled) },
+		func(f *fake) { f.sign(f.again(f.fresh(22*time.Second).refuse(cancelled), quiet)) }, // no fork excuses it
+		func(f *fake) { f.sign(f.again(f.fresh(outage).refuse(conflict), quiet)) },
+		func(f *fake) { f.lookup(f.first(), outage).refuse(dropped) },
+	},
 	"cancel-answers": {
 		func(f *fake) { f.unsent(quiet, "").doubt() },
 		func(f *fake) { f.again(f.unsent(quiet, neverSigned), quiet+time.Second).doubt() },

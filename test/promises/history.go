@@ -19,8 +19,7 @@ const (
 	handedOut  = 20 * time.Second // a stamp, before the next one
 	leastLife  = 30 * time.Second // of a stamp, however short the room
 	window     = 10 * time.Second
-	awaited    = 30 * time.Second // a party that is silent
-	copies     = 2                // on disk, of a signature that is returned
+	copies     = 2 // on disk, of a signature that is returned
 )
 
 // subject is what a request ID gets bound to.

@@ -21,6 +21,7 @@ var promises = []promise{
 	{"never-signed", false, neverSignedIsTrue},
 	{"cancel-final", false, cancelsAreFinal},
 	{"cancel-answers", false, cancelsAnswer},
+	{"final-stays", false, finalAnswersStay},
 	{"fresh-r", false, freshCommitments},
 	{"nonce-once", false, noncesUsedOnce},
 	{"needs-four", false, thresholdNeeded},

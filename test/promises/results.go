@@ -101,22 +101,20 @@ func resultsKept(h *history, v *verdict) {
 	})
 }
 
-// mayBeOutOfReach reports whether c may have gone without every party that is sure to have the signature of s.
-// One that is only paused, cut off or slow is waited for.
+// mayBeOutOfReach reports whether c may have been answered by other parties than those which have its signature.
+// One that is only down, paused, cut off or slow excuses nothing but doubt.
 func (h *history) mayBeOutOfReach(s, c *call) bool {
-	var gone set
+	var cloned set
 	for _, f := range h.Faults {
 		switch {
 		case !f.Time.overlaps(span{c.Time.From - recovery, c.Time.To}):
 		case f.Kind == reshaped && !f.Stalled, f.Kind == forked && !f.Node.isParty() && (c.Via == f.Node || c.Via == sdk):
 			return true
-		case f.Kind == killed, f.Kind == forked:
-			gone |= setOf(f.Node)
-		case c.Time.To-f.Time.From > awaited && f.Kind != squeezed:
-			gone |= setOf(f.Node, f.Peer)
+		case f.Kind == forked:
+			cloned |= setOf(f.Node)
 		}
 	}
-	return (gone&setOf(allParties()...)).size() >= copies && (h.keepers(s, c.Time.To)&^gone).size() < copies
+	return (cloned&setOf(allParties()...)).size() >= copies && (h.keepers(s, c.Time.To)&^cloned).size() < copies
 }
 
 // keepers is signers that must still have the signature of s: no fault met them or a coordinator as it was made,
