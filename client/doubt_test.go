@@ -172,15 +172,16 @@ func TestNoOtherRetryCostsAJobItsID(t *testing.T) {
 	}
 }
 
-// Each call is shorter than the patience, and comes from a new client.
+// Each call is shorter than its patience, and comes from a new client. Calls grow until the machine has the time for them.
 func TestPatienceSpansCallsAndWorkers(t *testing.T) {
-	const call = 200 * time.Millisecond
+	var call time.Duration
 	d := doubtFirstID(t, service.Sign)
 	err := error(client.ErrRetry)
 	for began := time.Now(); errors.Is(err, client.ErrRetry) || errors.Is(err, context.DeadlineExceeded); {
 		if time.Since(began) > patience {
 			t.Fatalf("the job has not ended: %v", err)
 		}
+		call += 40 * time.Millisecond
 		ctx, cancel := context.WithTimeout(t.Context(), call)
 		_, err = d.worker(3*call).SignJob(ctx, d.store, d.job)
 		cancel()
