@@ -32,7 +32,8 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Releasing a share is the vote](request-ids.md) | Paxos on the signature | Paxos adds 20 to 50 ms, and had the higher median in all 15 pairs of runs | Yes |
 | [A caller numbers its tries, and a later one replaces the earlier](tries.md) | Wait for the first try, and take it over | Each triple failure left 120 to 390 requests in doubt | Yes |
 | [A caller keeps its signature until the parties are known to have it](custody.md) | Keep it for a second | A late acknowledgement and one restart lost a signature that had been returned | Yes, but [acknowledgements](stored-before-given.md) replaced its sample |
-| [One function gives every final answer about a request ID](one-ruling.md) | Each kind of call judges for itself | Testers found twelve answers that came too soon or never | Yes |
+| [One function gives every final answer about a request ID](one-ruling.md) | Each kind of call judges for itself | Testers found twelve answers that came too soon or never | Yes, but [proofs](only-proofs-are-final.md) replaced its waits |
+| [Only proofs are final, and doubt is a prompt `retry`](only-proofs-are-final.md) | Wait 30 s for parties that are away, and then guess | The guess was taken back for 101 of 35,630 IDs | Yes |
 | [A job gives up an ID in doubt, and stores that before it cancels](jobs-in-doubt.md) | Replace any ID that is cancelled | Argued: a cancel by hand would be followed by a signature | Yes |
 | [Members rebuild a signature that nobody published](orphans.md) | A coordinator sweeps for them | Three restarts lost 180 of 9,980 signatures; three kills now lose none of 6,780 | Yes |
 | [Verify a published signature only when it is disputed](invalid-results.md) | The signers verify all, in batches | That would cost 0.34 to 0.68 V | Yes |
@@ -48,6 +49,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [One proof of possession for each key](key-generation.md) | One for each dealing | It costs 5.9 V a key against 2.9, but no proof of FROST covers the cheaper one | Yes |
 | [Deal keys ahead of time under load](key-generation.md#keys-dealt-ahead) | Deal for each call | Two runs of three then met the aim of 2,000 single keys a second | Yes |
 | [A key is unconfirmed, confirmed or void](one-key-for-a-label.md) | The lower ID takes the label | 9 of 12 labels moved when a removed cell came back | Yes |
+| [Unconfirmed rivals are ordered by ballots that all seven sign](label-ballots.md) | Each party stamps a run with the present revision | A model with liars gives a label two keys without the signatures | Yes |
 | [A request names a parent key and a path](derived-keys.md) | It names the child | Argued: every client would pay a base multiplication for each request | Yes |
 | [Fix the Unicode version of paths](derived-keys.md#unicode-versions) | Refuse paths that change between versions | Argued: that would lock their funds | Yes |
 | [A successor is a plain new cluster](succession.md) | One process holds both epochs' secrets | Argued. 60,000 keys moved in 2.7 s at the peak, with no request late. | Yes |
@@ -172,32 +174,20 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 - [A memory clone can give one request ID two signatures while the other parties are connected](bug-clone-race-signs-twice.md)
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
-- [A forked party lets an ID be signed after its cancel said `outcome_unknown`](bug-fork-signs-after-cancel.md)
 - [A coordinator's uplink with a short queue may stay full after it has been too thin](bug-full-uplink-never-recovers.md)
-- [A hand-over of another ID's signature, during a signing, gives one ID two signatures](bug-hand-over-race-gives-two-signatures.md)
-- [A hand-over gives a `never_signed` ID a signature that was made under another ID](bug-hand-over-takes-another-ids-signature.md)
-- [A label can move if the cell that chose its key is down for two revisions](bug-label-moves-when-proposal-misses-revision.md)
-- [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
 - [Calls are late for a moment when a coordinator's load leaps](bug-leap-in-load-makes-calls-late.md)
-- [A lying party can hide a key from a listing, just after a failover](bug-liar-hides-key-after-failover.md)
-- [One lying party can have a request refused as `cancelled`, though nobody cancelled it](bug-liar-says-cancelled.md)
-- [After two creates are cut short, listings stop until that create is repeated](bug-lock-and-stranded-key-stop-listing.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
 - [Calls are late when links begin to lose many packets](bug-lossy-udp-makes-calls-late.md)
-- [A cancel says `never_signed`, and its repeat says `outcome_unknown`](bug-never-signed-turns-unknown.md)
-- [After restarts, a later cell's own stranded key stops its listings](bug-own-stranded-key-stops-listing.md)
-- [A seat whose connections were all reset passes for ended](bug-reset-seat-passes-for-ended.md)
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [Repeats of large requests can crowd the link to a signature's only holder](bug-sole-copy-repeats-crowd-a-link.md)
-- [Two revisions that each list a lower cell can stop all making and listing of keys](bug-two-lower-cells-in-two-revisions.md)
-- [A key that does not exist gets `retry` unless the same four parties are up in both of the lowest cells](bug-unknown-key-needs-same-twins.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
 - [Parties that withhold receipts or shares make calls late](bug-withholding-parties-make-calls-late.md)
 
 ### Shown to have no fix
 
 - [Two alarms can be raised although nobody did what they name](bug-alarm-without-a-culprit.md)
+- [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](bug-cancel-in-removed-cell-then-signed.md)
 - [A memory clone on each side of a split gives one request ID two signatures](bug-clone-and-split-sign-twice.md)
 - [A memory clone's TLS connections repeat encryption nonces](bug-clone-repeats-tls-nonces.md)
 - [A coordinator can forward a client's streams to another](bug-coordinator-forwards-streams.md)
@@ -208,6 +198,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [`SignJob` can sign a job twice after a failover to an asynchronous standby](bug-job-lost-by-asynchronous-failover.md)
 - [Making keys can stop until an operator acts](bug-key-creation-stops-for-good.md)
 - [Two keys that 0.2.0 made for one label both count as confirmed](bug-label-had-two-keys-before-upgrade.md)
+- [A lying party can hide a key from a listing, just after a failover](bug-liar-hides-key-after-failover.md)
 - [A broken signer can deny a signature while the other signers are out of reach](bug-lying-signer-denies-signature.md)
 - [Under TLS, most callers beyond the room for connections are not told why they cannot connect](bug-no-room-no-refusal-under-tls.md)
 - [A restore that is out of date passes for the latest, if nothing newer is left](bug-old-restore-passes-for-latest.md)
@@ -249,7 +240,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The shipped HAProxy answered a stalled request with an HTML page](bug-balancer-timeout-is-html.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](bug-busy-machine-one-thread.md)
 - [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](bug-cancel-gives-up-on-paused-seat.md)
-- [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](bug-cancel-in-removed-cell-then-signed.md)
 - [`Cancel` stopped at the first `outcome_unknown`, though another coordinator could say `never_signed`](bug-cancel-makes-no-appeal.md)
 - [A cancel that raced many copies of its request said `outcome_unknown` for good](bug-cancel-of-repeated-request-in-doubt.md)
 - [A cancel that races its request says `outcome_unknown` for an ID that was never signed](bug-cancel-race-ends-in-doubt.md)
@@ -265,6 +255,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A memory clone and one fault in computation could leak a key share](bug-clone-and-fault-leak-a-share.md)
 - [`Client.Close` took three seconds just after a coordinator was cut off](bug-close-waits-for-cut-coordinator.md)
 - [After a long cut, a coordinator handed out a stamp that had closed](bug-closed-stamp-handed-out.md)
+- [A power cut just after a key was confirmed could keep the last disk from refilling its cell](bug-confirmed-lock-counts-as-lost.md)
 - [A dishonest coordinator could block a request ID for good](bug-coordinator-blocks-an-id.md)
 - [A coordinator ran as the same user as a party on its host](bug-coordinator-shares-partys-user.md)
 - [`--count 0100` made 64 keys](bug-count-read-as-octal.md)
@@ -298,8 +289,11 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](bug-first-cell-not-zero-never-refills.md)
 - [A coordinator that signed IDs of another's stamps stopped signing once `names_memory` was full](bug-foreign-stamps-bar-coordinator.md)
 - [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](bug-fork-passes-for-ended-signer.md)
+- [A forked party lets an ID be signed after its cancel said `outcome_unknown`](bug-fork-signs-after-cancel.md)
 - [A full coordinator closed gRPC connections without a word, and so cut calls off](bug-full-coordinator-cuts-calls-off.md)
 - [After a rescue, a signed ID got `outcome_unknown` at a coordinator that was a moment behind](bug-further-successor-id-outcome-unknown.md)
+- [A hand-over of another ID's signature, during a signing, gives one ID two signatures](bug-hand-over-race-gives-two-signatures.md)
+- [A hand-over gives a `never_signed` ID a signature that was made under another ID](bug-hand-over-takes-another-ids-signature.md)
 - [`succession run` succeeded for a successor that could list and make no key](bug-handover-ends-in-blank-successor.md)
 - [`succession run` waited for ever for an old cell that had been removed](bug-handover-stuck-after-old-cell-removed.md)
 - [10,000 JSON or gRPC callers seemed to collapse a busy coordinator, and the harness was to blame](bug-harness-caps-calls-of-a-crowd.md)
@@ -326,6 +320,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A batch with many unknown labels was answered after more than a second](bug-label-batch-hangs.md)
 - [Each token had a label cache of its own, outside the memory limit](bug-label-caches-pass-memory.md)
 - [A returned key lost its label to a stranded one, after three failovers](bug-label-moves-after-three-failovers.md)
+- [A label can move if the cell that chose its key is down for two revisions](bug-label-moves-when-proposal-misses-revision.md)
 - [A label moved after the second cell had shown a key that the first had only proposed](bug-label-moves-when-second-cell-shows-first.md)
 - [Labels were overwritten past 4 GiB of label text](bug-label-text-wraps.md)
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](bug-labels-file-takes-invisible-spaces.md)
@@ -336,13 +331,16 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Lookups of large messages made a coordinator behind 100 Mbit/s lose its parties](bug-large-lookups-silence-parties.md)
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](bug-large-message-bounces-between-coordinators.md)
 - [A party behind a thin link did not finish fetching large policies](bug-large-policy-thin-link.md)
+- [A repeat was told `outcome_unknown`, and the signature was handed over later](bug-late-hand-over-follows-doubt.md)
 - [With too few parties, a listing was refused only after 5 s, and a batch by label after 1.8 s](bug-late-refusals-about-keys.md)
 - [With two cells that were both added later, one restored party was not enough](bug-later-cells-need-four-restores.md)
 - [A lying party can have a stranded key confirmed, after cells have died while making keys](bug-liar-confirms-stranded-key.md)
 - [One lying party could give a label to a key that was never confirmed](bug-liar-revives-void-key.md)
+- [One lying party can have a request refused as `cancelled`, though nobody cancelled it](bug-liar-says-cancelled.md)
 - [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](bug-listing-abandoned-on-ordinary-link.md)
 - [A listing of 10,000 keys failed at a coordinator behind a thin link](bug-listing-never-fits-thin-link.md)
 - [After a failover, listings left out a key that a create had returned](bug-listing-omits-key-after-failover.md)
+- [After two creates are cut short, listings stop until that create is repeated](bug-lock-and-stranded-key-stop-listing.md)
 - [After a coordinator's pause of over 30 s, a party that was paused for 3 s passed for ended](bug-long-pause-spends-the-wait.md)
 - [A `stamp_life` of over 2 h 51 min was accepted, and not kept](bug-long-stamp-life-not-kept.md)
 - [A lookup by ID got `message_needed` though four parties had the signature, and one its message](bug-lookup-by-id-fails-after-power-cut.md)
@@ -357,6 +355,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A lookup was told that a message is no longer kept, while a signer had it](bug-message-dropped-while-a-member-has-it.md)
 - [Operators who differed on two groups stopped a client's listings](bug-mixed-policies-block-sdk-listing.md)
 - [Moving a token between two clients' files shut the second client out for good](bug-moved-token-kills-file.md)
+- [A cancel says `never_signed`, and its repeat says `outcome_unknown`](bug-never-signed-turns-unknown.md)
 - [A coordinator that lacked a new cell said `outcome_unknown` of its signed IDs](bug-new-cell-id-outcome-unknown.md)
 - [A coordinator that only the successor lists answered old IDs with `outcome_unknown`](bug-new-coordinator-old-ids-outcome-unknown.md)
 - [With `--offline`, operators whose copies were stale could sign a rival revision](bug-offline-signers-sign-rivals.md)
@@ -367,6 +366,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a handover, the old epoch's second cell could go on to make keys](bug-old-second-cell-never-closes.md)
 - [A coordinator could hide that a stored key is disabled, by repeating old vouchers](bug-old-vouchers-hide-a-disabled-key.md)
 - [An oversized batch on a stream sometimes got gRPC's own error](bug-oversized-batch-gets-no-code.md)
+- [After restarts, a later cell's own stranded key stops its listings](bug-own-stranded-key-stops-listing.md)
 - [An ID that was padded with spaces got a second signature](bug-padded-id-signs-twice.md)
 - [After a thin spell, parity kept a coordinator's uplink full](bug-parity-keeps-uplink-full.md)
 - [After a coordinator's pause, a paused seat passed for one that had ended](bug-paused-seat-passes-for-ended.md)
@@ -382,9 +382,11 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A first cell that was rebuilt listed without a key that a create had returned](bug-rebuilt-first-cell-omits-key.md)
 - [A party with the least `memory` outgrew it on a sound disk](bug-recent-ring-outgrows-memory.md)
 - [Refusals that reached no cell were not counted, so no alert fired for them](bug-refusals-not-counted-no-page.md)
+- [A first cell that ran without its volumes moved labels once they were mounted](bug-remounted-cell-moves-labels.md)
 - [A removed cell would not start on the latest manifest](bug-removed-cell-cannot-start.md)
 - [A removed cell went on giving stamps while no listed cell could sign](bug-removed-cell-gives-stamps.md)
 - [A removed cell passed an empty one for whole, and a label got a second key](bug-removed-cell-refills-with-stale-keys.md)
+- [A removed cell's stranded key kept an old backup from bringing the cluster back](bug-removed-cell-stops-old-restore.md)
 - [A coordinator that was removed during a succession came back, and signed](bug-removed-coordinator-returns-in-successor.md)
 - [A gateway that the successor had removed signed again in the old epoch](bug-removed-gateway-signs-in-old-epoch.md)
 - [A removed token signed new messages for up to ten seconds, on calls whose headers had come earlier](bug-removed-token-still-signs.md)
@@ -392,6 +394,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A party filled its own volume with its reserve, and then signed nothing](bug-reserve-fills-volume.md)
 - [Holders whose links to a coordinator were reset passed for ended](bug-reset-holders-pass-for-ended.md)
 - [A stream that was refused in mid-upload could be reset before it was told why](bug-reset-overtakes-refusal.md)
+- [A seat whose connections were all reset passes for ended](bug-reset-seat-passes-for-ended.md)
 - [A coordinator's restart sent new IDs back to the old epoch, and the retirement lost their signatures](bug-restart-stamps-old-epoch.md)
 - [A restore onto a data directory of 0.2.0 made every label unusable until all seven parties were up](bug-restore-before-upgrade-unconfirms-keys.md)
 - [A restore confirmed keys that a dead cell had stranded, and moved confirmed labels](bug-restore-confirms-stranded-keys.md)
@@ -468,11 +471,13 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Transit decoded a long list before it counted it, and the gateway outgrew `memory`](bug-transit-long-list-passes-memory.md)
 - [Transit took `INPUT` for `input`, and signed its value](bug-transit-reads-names-in-any-case.md)
 - [One client's bulk `transit/verify` stopped all signing at its gateway](bug-transit-verify-starves-signing.md)
+- [Two revisions that each list a lower cell can stop all making and listing of keys](bug-two-lower-cells-in-two-revisions.md)
 - [One revision that listed two lower cells stopped all making and listing of keys](bug-two-lower-cells-stop-keys.md)
 - [The TypeScript worker could not sign a message whose base64 reads as hex](bug-typescript-worker-refused-as-hex.md)
 - [After a succession, the TypeScript worker could not finish a job that was begun before it](bug-typescript-worker-stuck-after-succession.md)
 - [`--unfinished` was accepted after the handover had ended](bug-unfinished-accepted-after-handover.md)
 - [`--unfinished` could pass over an epoch that had made keys, or went on to](bug-unfinished-evidence-goes-stale.md)
+- [A key that does not exist got `retry` unless the same four parties were up in both of the lowest cells](bug-unknown-key-needs-same-twins.md)
 - [A file with 30,000 unknown keys took 18 s or more to refuse](bug-unknown-keys-slow-to-refuse.md)
 - [One unknown label made a gateway refuse sound requests by label](bug-unknown-label-refuses-good-rows.md)
 - [One client's made-up stamps could shut out IDs of other coordinators' stamps](bug-unknown-stamps-fill-the-book.md)

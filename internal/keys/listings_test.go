@@ -11,7 +11,6 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // listIn asks a new coordinator of a cell for a listing.
@@ -27,6 +26,7 @@ func (n *network) listIn(cell ident.Cell) ([]service.KeyInfo, error) {
 
 // The first cell returns a key, and loses its disks before the second hears that it is confirmed. Six parties start again after a revision.
 func TestARebuiltFirstCellLeavesNoReturnedKeyOutOfAListing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.addCell(1)
 	n.pass(time.Second)
@@ -58,7 +58,9 @@ func TestARebuiltFirstCellLeavesNoReturnedKeyOutOfAListing(t *testing.T) {
 	}
 }
 
-func TestAKeyThatALaterCellStrandedItselfStopsNoListingAfterRestarts(t *testing.T) {
+// The second cell is dead, so the stranded key cannot be confirmed. No other cell can have shown it.
+func TestAKeyThatALaterCellStrandedItselfStopsNoListing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -70,16 +72,21 @@ func TestAKeyThatALaterCellStrandedItselfStopsNoListingAfterRestarts(t *testing.
 	call(n, n.startDesk(1, 3).create, wanting("b"))
 	n.killAll(slices.Concat(n.cell(2), n.cell(1)[2:]))
 	n.meddle = nil
+	for range 3 {
+		n.settle(1, 2)
+		n.checkNamed(1, keys)
+		two := n.cell(1)
+		n.killAll(two)
+		n.revive(two)
+		n.checkNamed(1, keys)
+	}
 	n.settle(1)
-	n.checkNamed(1, keys)
-	two := n.cell(1)
-	n.killAll(two)
-	n.revive(two)
-	known.Bug(t, "own-stranded-key-stops-listing", second(n.listIn(1)))
+	n.checkNamed(1, append(keys, n.cell(1)[0].keyOf("b")))
 }
 
 // One cell strands a key. The next stores another for that label, and its coordinator dies. The first then comes back.
 func TestALockBesideAStrandedKeyStopsNoListing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.create("base")
@@ -98,12 +105,15 @@ func TestALockBesideAStrandedKeyStopsNoListing(t *testing.T) {
 	must(n.listIn(1))
 	revive()
 	n.pass(time.Minute)
-	known.Bug(t, "lock-and-stranded-key-stop-listing", second(n.listIn(1)))
-	call(n, n.startDesk(1, 3).create, wanting("a"))
-	must(n.listIn(1))
+	listed := must(n.listIn(1))
+	if made := call(n, n.startDesk(1, 3).create, wanting("a")); made.refusal != nil || !slices.Contains(listed, made.value[0]) {
+		t.Errorf("it listed %v, and creating gives %v, %v", listed, made.value, made.refusal)
+	}
 }
 
-func TestTwoLowerCellsMayBeListedBeforeEitherStarts(t *testing.T) {
+// Operators sign such revisions only offline. The parties cannot tell this from a loss of both cells' disks, with cell 2 behind.
+func TestARestoreMendsTwoLowerCellsThatWereListedBeforeEitherStarted(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
 	n.addCell(2)
@@ -118,7 +128,7 @@ func TestTwoLowerCellsMayBeListedBeforeEitherStarts(t *testing.T) {
 	n.startCell(0)
 	n.startCell(1)
 	n.pass(time.Minute)
-	known.Bug(t, "two-lower-cells-in-two-revisions", second(n.listIn(0)))
+	n.checkRefuses(0, service.KeyInfo{Label: "b"}, "restore")
 	n.restoreOn(n.party(1), n.export(n.cell(2)[0], false), n.party(1).disk)
 	n.checkNamed(0, keys)
 }

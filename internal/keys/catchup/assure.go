@@ -39,14 +39,13 @@ type asking struct {
 	absent  map[ident.Key]time.Duration // until when each key is known not to exist
 }
 
-// Assure passes done how sure the party can be that it holds, as confirmed, every key that was
-// confirmed before the call. It may do so before it returns. A timeout only ever lowers the answer.
-func (c *Copier) Assure(done func(wire.Assurance)) {
+// assure is [Copier.Assure], but takes it that the second cell has not begun to make keys.
+func (c *Copier) assure(done func(wire.Assurance)) {
 	switch {
 	case c.succeeded():
 		done(wire.Unassured)
 	case c.Makes() && (c.assurance == wire.Unassured || c.store.Unfinished() == 0 && !c.anyUnconfirmed(func(*store.Run) bool { return true })):
-		done(c.own())
+		done(c.assurance)
 	case len(c.waiters) >= maxWaiting || c.awaiting():
 		done(wire.Unassured)
 	default:
@@ -87,7 +86,7 @@ func (c *Copier) Unknown(key ident.Key) bool {
 // answer serves a page of the catalog. A twin that wants an echo is also told how far it can rely on that.
 func (c *Copier) answer(to ident.Peer, m *wire.CatalogQuery) {
 	send := func(a wire.Assurance) {
-		page := c.catalog(c.source(to), m.From)
+		page := c.catalog(m.From)
 		page.State.Echo, page.State.Assurance = m.Echo, a
 		c.host.Send(to, page)
 	}
@@ -163,14 +162,14 @@ func (c *Copier) judge(r *round) (_ wire.Assurance, final bool) {
 	case !final:
 		return min(c.assurance, wire.Listable), false
 	}
-	return c.own(), true
+	return c.assurance, true
 }
 
 // mayBeKnown reports whether a client may know a run that is unconfirmed here. A cell that
 // made keys before this one showed them once they were on this one's disks, and may have been lost before it said so.
 // So may this cell, on disks that it has lost since.
 func (c *Copier) mayBeKnown(r *store.Run) bool {
-	return r.Claimed() || r.Presumed || r.Forgotten || c.proposed[r] || (!c.original() || c.rebuilt) && r.Revision < c.makingSince
+	return r.Claimed() || r.Presumed || r.Forgotten || c.rebuilt && !r.Own || !c.original() && r.Revision < c.makingSince
 }
 
 // lacksConfirmed reports whether the party has only a lock on one of the first so many runs that a source calls confirmed,
