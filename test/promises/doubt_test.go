@@ -85,6 +85,9 @@ var doubtForgeries = map[string][]func(*fake){
 	"job-ends": {
 		func(f *fake) { f.job(outage).Workers[0].Last = call{Code: retry} },
 		func(f *fake) { f.job(quiet).Workers[1].Last = call{Code: outcomeUnknown} },
+	},
+	"unheard-true": {func(f *fake) { f.again(f.first(), quiet).doubt(5) }},
+	"job-in-time": {
 		func(f *fake) { // it ends only when the three parties return
 			f.Faults = append(f.Faults, hit(killed, 100, 130, 1, 2, 3)...)
 			f.job(100 * time.Second).Workers[0].Time.To += 30 * time.Second

@@ -36,8 +36,9 @@ func (c *call) stamp() string {
 	return stamp
 }
 
-// decided reports whether the answer tells its caller where it stands: it is final, or says that the ID is in doubt.
-func (c *call) decided() bool { return c.Code.final() || c.InDoubt }
+// decided reports whether the answer waits for no party: it is final, or is in doubt though all were heard.
+// Doubt that names a party may mean only that it was slow, so promptParties judges that.
+func (c *call) decided() bool { return c.Code.final() || c.InDoubt && len(c.Unheard) == 0 }
 
 // unclear reports whether the answer leaves it open that the ID has a signature, and gives none.
 func (c *call) unclear() bool {
@@ -45,9 +46,7 @@ func (c *call) unclear() bool {
 }
 
 // settled reports whether a healed cluster may stop at this answer. Doubt must then wait for no party, and end with the stamp.
-func (c *call) settled() bool {
-	return c.Code.final() || c.InDoubt && len(c.Unheard) == 0 && !c.Closed
-}
+func (c *call) settled() bool { return c.Code.final() || c.decided() && !c.Closed }
 
 // signed reports whether the answer gave a signature, in whatever way it was asked for.
 func (c *call) signed() bool {

@@ -108,14 +108,22 @@ func (s *storedJob) String() string {
 	return text
 }
 
-// jobsEnd demands that each worker got an outcome, and did not outlast jobLimit of service, whichever parties were away.
+// jobsEnd demands that each worker got an outcome.
 func jobsEnd(h *history, v *verdict) {
 	for _, s := range h.Jobs {
 		for _, w := range s.Workers {
 			v.require(w.Last.Code == served || w.Last.Code == cancelled, "%v", s)
+		}
+	}
+}
+
+// jobsEndInTime demands that no worker outlasts jobLimit of service, whichever parties are away.
+func jobsEndInTime(h *history, v *verdict) {
+	for _, s := range h.Jobs {
+		for _, w := range s.Workers {
 			for from := w.Time.From; from+jobLimit < w.Time.To; from += time.Second {
 				wait := span{from, from + jobLimit}
-				v.require(!h.owed(sdk, wait) || slices.ContainsFunc(h.stalls, wait.overlaps), "it was owed service from %v: %v", rounded(from), s)
+				v.require(!h.owed(sdk, wait), "it was owed service from %v: %v", rounded(from), s)
 			}
 		}
 	}

@@ -74,6 +74,8 @@ var promises = []promise{
 	{"slow-disk", true, slowDisksCostNothing},
 	{"recovery", true, quickRecovery},
 	{"rarely-unknown", true, rarelyUnknown},
+	{"unheard-true", true, promptParties},
+	{"job-in-time", true, jobsEndInTime},
 	{"keys-found", true, keysFound},
 	{"ready-true", true, trueReadiness},
 	{"gentle-restart", true, gentleRestarts},

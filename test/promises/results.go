@@ -79,14 +79,14 @@ func stampsClose(h *history, v *verdict) {
 	}
 }
 
-// resultsKept judges every final answer, and all doubt in a calm, about an ID whose signature had been returned, during faults too.
+// resultsKept judges every final answer, and doubt in a calm that waits for no party, about an ID whose signature had been returned, during faults too.
 func resultsKept(h *history, v *verdict) {
 	h.eachCall(func(c *call) {
 		s := h.signedBefore(c)
 		if s == nil || c.Closed || c.Barred != "" || !c.decided() || h.mayBeLost(s, c.Time.To) || h.mayBeOutOfReach(s, c) {
 			return
 		}
-		if c.InDoubt && !h.calm(c.Time) { // it may wait for a party that is only paused, cut off or slow
+		if c.InDoubt && !h.calm(c.Time) {
 			return
 		}
 		switch {

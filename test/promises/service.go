@@ -55,7 +55,7 @@ func trueRefusals(h *history, v *verdict) {
 			})
 			v.require(rival && (s == nil || s.subject() != c.subject()), "the ID is not bound to another message: %v", c)
 		case outcomeUnknown, retry:
-			v.require(!c.unclear() || !c.Fresh || !h.faultless(c.Time), "nothing was wrong: %v", c)
+			v.require(!c.decided() || !c.Fresh || !h.faultless(c.Time), "nothing was wrong: %v", c)
 		case notFound: // no fault excuses it
 			s := h.signedBefore(c)
 			v.require(c.isLookup() && (s == nil || c.Kind == matchCall && s.subject() != c.subject()), "%v, after %v", c, s)

@@ -65,7 +65,7 @@ func (t traffic) missed(c *call) bool {
 	if c.Via == sdk && c.InDoubt && !c.Fresh {
 		return false
 	}
-	return t.wait(c) > fast || c.Fresh && !c.signed() || !c.decided() && (c.Code != retry || !c.scarce)
+	return t.wait(c) > fast || c.Fresh && !c.signed() || !c.Code.final() && !c.InDoubt && (c.Code != retry || !c.scarce)
 }
 
 // tally is how the requests that were due in some span fared.
@@ -149,6 +149,15 @@ func quickRecovery(h *history, v *verdict) {
 	for s, count := range asked {
 		if count >= 10 {
 			v.require(signed[s], "%v signed none of %d, such as %v%v", s, count, last[s], stretch{h, span{s.at, s.at + time.Second}})
+		}
+	}
+}
+
+// promptParties demands that doubt calls no party unheard while nothing is wrong.
+func promptParties(h *history, v *verdict) {
+	for _, c := range h.Calls {
+		if len(c.Unheard) > 0 {
+			v.require(!h.faultless(c.Time), "nothing was wrong: %v", c)
 		}
 	}
 }
