@@ -289,3 +289,11 @@ func TestARepeatedCallGetsTheSignatureThatItsClientKeeps(t *testing.T) {
 		t.Errorf("it returned %x, and the parties have %x", signature, published)
 	}
 }
+
+func TestACryptoSignerReplacesAnIDInDoubt(t *testing.T) {
+	d := doubtFirstID(t, service.Sign, service.Cancel)
+	signature, err := d.worker(time.Millisecond).Signer(d.job.Key).Sign(nil, d.job.Message, nil)
+	if !(client.Result{Key: d.job.Key, Message: d.job.Message, Signature: signature}).Valid() || !d.saw(service.Cancel) {
+		t.Errorf("got %x, %v, after the calls %v", signature, err, d.calls)
+	}
+}

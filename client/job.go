@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"time"
 )
 
 // MaxJobID is the longest ID of a job, in bytes.
@@ -44,14 +45,18 @@ type JobStore interface {
 // they crash. It stores a request ID before sending it, and the signature before
 // returning it. If the ID stays in doubt for Config.Patience, it cancels the ID, and
 // unless that gives the signature, signs the same message under a new one. So it ends
-// with any threshold of parties up. It also replaces an ID whose outcome is unknown.
+// with any threshold of the ID's cell up. It also replaces an ID whose outcome is unknown.
 //
 // The same job ID with another key, path or message gives ErrConflict, and a job that
 // was cancelled gives ErrCancelled. After ErrRetry or a failure of the store, call it again.
 func (c *Client) SignJob(ctx context.Context, store JobStore, job Job) ([]byte, error) {
 	ctx, cancel := bound(ctx, c.cfg.Timeout)
 	defer cancel()
-	w, err := c.takeUp(ctx, store, job)
+	return c.signJob(ctx, store, job, c.cfg.Patience)
+}
+
+func (c *Client) signJob(ctx context.Context, store JobStore, job Job, patience time.Duration) ([]byte, error) {
+	w, err := c.takeUp(ctx, store, job, patience)
 	for backoff := minBackoff; err == nil && w.end.Outcome == ""; backoff = min(2*backoff, maxBackoff) {
 		err = w.sign(ctx, backoff)
 	}
@@ -72,7 +77,7 @@ func (c *Client) SignJob(ctx context.Context, store JobStore, job Job) ([]byte, 
 func (c *Client) CancelJob(ctx context.Context, store JobStore, job Job) (Cancellation, error) {
 	ctx, cancel := bound(ctx, c.cfg.Timeout)
 	defer cancel()
-	w, err := c.takeUp(ctx, store, job)
+	w, err := c.takeUp(ctx, store, job, c.cfg.Patience)
 	for err == nil && w.end.Outcome == "" {
 		err = w.cancel(ctx)
 	}

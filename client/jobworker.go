@@ -38,18 +38,19 @@ const lastAsk = 250 * time.Millisecond
 
 // worker is one call's view of a job.
 type worker struct {
-	client  *Client
-	store   JobStore
-	job     Job
-	digest  [sha256.Size]byte
-	stored  RequestID // as the store last showed it
-	request Request   // with the ID that this stands for
-	givenUp bool
-	end     Cancellation // once the store shows one
+	client   *Client
+	store    JobStore
+	job      Job
+	patience time.Duration
+	digest   [sha256.Size]byte
+	stored   RequestID // as the store last showed it
+	request  Request   // with the ID that this stands for
+	givenUp  bool
+	end      Cancellation // once the store shows one
 }
 
 // takeUp checks the job, and then stores a first request ID for it unless it has one.
-func (c *Client) takeUp(ctx context.Context, store JobStore, job Job) (*worker, error) {
+func (c *Client) takeUp(ctx context.Context, store JobStore, job Job, patience time.Duration) (*worker, error) {
 	if len(job.ID) > MaxJobID || ident.CheckName(job.ID) != nil {
 		return nil, invalid("job", fmt.Errorf("an ID is 1 to %d bytes of UTF-8 text without control characters", MaxJobID))
 	}
@@ -63,7 +64,7 @@ func (c *Client) takeUp(ctx context.Context, store JobStore, job Job) (*worker, 
 	if no := r.check(); no != nil {
 		return nil, no
 	}
-	w := &worker{client: c, store: store, job: job, request: r}
+	w := &worker{client: c, store: store, job: job, patience: patience, request: r}
 	w.digest = sha256.Sum256(slices.Concat(r.Key[:], []byte{byte(len(r.Path))}, []byte(r.Path), r.Message))
 	padded := ident.Padded(job.ID)
 	id := blankID
@@ -135,7 +136,7 @@ func (w *worker) sign(ctx context.Context, backoff time.Duration) (err error) {
 		}
 	}
 	var signature []byte
-	err = awaitDoubt(ctx, w.client.cfg.Patience, w.age(), func(ctx context.Context, onDoubt func()) (err error) {
+	err = awaitDoubt(ctx, w.patience, w.age(), func(ctx context.Context, onDoubt func()) (err error) {
 		signature, err = w.client.sign(ctx, r, onDoubt)
 		return err
 	})
@@ -160,7 +161,7 @@ func (w *worker) sign(ctx context.Context, backoff time.Duration) (err error) {
 
 // replace cancels an ID that was given up, and stores its signature or else a new ID.
 func (w *worker) replace(ctx context.Context) error {
-	end, err := w.cancelID(ctx, min(w.client.cfg.Patience, lastAsk))
+	end, err := w.cancelID(ctx, min(w.patience, lastAsk))
 	switch {
 	case err != nil:
 		return err
@@ -174,7 +175,7 @@ func (w *worker) replace(ctx context.Context) error {
 
 // cancel cancels the job's ID, and stores the outcome unless another worker has changed the job meanwhile.
 func (w *worker) cancel(ctx context.Context) error {
-	end, err := w.cancelID(ctx, w.client.cfg.Patience)
+	end, err := w.cancelID(ctx, w.patience)
 	switch {
 	case err != nil:
 		return err

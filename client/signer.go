@@ -28,10 +28,6 @@ func (s signer) Sign(_ io.Reader, message []byte, opts crypto.SignerOpts) ([]byt
 	if o, ok := opts.(*ed25519.Options); opts != nil && opts.HashFunc() != 0 || ok && o.Context != "" {
 		return nil, ErrNotPureEd25519
 	}
-	ctx := context.Background()
-	id, err := s.client.NewRequestID(ctx, "")
-	if err != nil {
-		return nil, err
-	}
-	return s.client.Sign(ctx, id, s.key, message)
+	_, signature, err := s.client.SignFresh(context.Background(), Request{Key: s.key, Message: message}, nil)
+	return signature, err
 }

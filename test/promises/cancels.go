@@ -73,7 +73,7 @@ func cancelsAreFinal(h *history, v *verdict) {
 // cancelsAnswer demands a documented outcome, and the clearest answers when a young ID has seen no fault.
 func cancelsAnswer(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if c.Kind != cancelCall || c.Code != served && !(c.InDoubt && c.decided()) {
+		if c.Kind != cancelCall || c.Code != served && (!c.InDoubt || !c.decided()) {
 			continue
 		}
 		young := func(c *call) bool {

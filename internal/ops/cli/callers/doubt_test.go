@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -41,5 +42,25 @@ func TestAnIDInDoubtHasAStatusOfItsOwn(t *testing.T) {
 			t.Errorf("%v printed %q, and gave status %d: %v", args, out.String(), exit.Status, err)
 		}
 		timeUp()
+	}
+}
+
+func TestSignReplacesAnIDOfItsOwnThatIsInDoubt(t *testing.T) {
+	u := newAPIUser(t)
+	u.run("keys", "create", "treasury")
+	var first string
+	var once sync.Once
+	u.gateway.Handle(func(call *service.Call) {
+		once.Do(func() { first = call.ID.String() })
+		if call.ID.String() == first {
+			apitest.Doubt(7)(call)
+		} else {
+			u.cluster.Serve(call)
+		}
+	})
+	out, log, err := u.try("", "sign", "--key", "treasury", "-m", "pay 5", "--json", "--timeout", "8s")
+	shown := strings.Fields(strings.ReplaceAll(log, "request ID:", ""))
+	if err != nil || len(shown) != 2 || shown[0] != first || !strings.Contains(out, shown[1]) {
+		t.Errorf("it showed %q, and printed %q: %v", log, out, err)
 	}
 }

@@ -194,14 +194,16 @@ func newSignCmd() *cobra.Command {
 			return errors.New("an approval is for one request ID; give that with --request-id")
 		}
 		return request.use(cmd, given, func(c *client.Client, r client.Request) (err error) {
-			if r.Approval = tags; r.ID == "" {
-				if r.ID, err = c.NewRequestID(cmd.Context(), ""); err != nil {
-					return err
-				}
-				// Before signing, so that a lost reply can be asked for again.
-				fmt.Fprintln(cmd.ErrOrStderr(), "request ID:", r.ID)
+			var signature []byte
+			if r.ID == "" {
+				// Each ID is shown before it is sent, so that a lost reply can be asked for again.
+				r.ID, signature, err = c.SignFresh(cmd.Context(), r, func(id client.RequestID) {
+					fmt.Fprintln(cmd.ErrOrStderr(), "request ID:", id)
+				})
+			} else {
+				r.Approval = tags
+				signature, err = c.SignRequest(cmd.Context(), r)
 			}
-			signature, err := c.SignRequest(cmd.Context(), r)
 			if err != nil {
 				return withNextStep(err)
 			}
