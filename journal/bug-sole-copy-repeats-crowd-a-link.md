@@ -1,4 +1,4 @@
-# Repeats of large requests can crowd the link to a signature's only holder
+# Repeats of large requests could crowd the link to a signature's only holder
 
 **Found by** a model tester (the core), by reading. The simulator then showed it.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The question that has a holder [pass on copies](bug-sole-copy-is-given.md) carries the whole message, in each round. It is charged as one small question.
 
-**Why it is open.** There was no time to try a fix. It would count these questions against the room that lookups of large messages have.
+**Fix.** The question no longer carries the message. The holder needed it only to verify what it passed on, and [copies](copying-signatures.md) are now verified when they are used.
 
-**Test**, expected to fail: `TestRepeatsOfASoleCopySendNoMoreAtOnceThanLookupsFetch` in `internal/testing/sim`.
+**Test:** `TestRepeatsOfASoleCopySendNoMoreAtOnceThanLookupsFetch` in `internal/testing/sim`.
 
-State: open
+State: fixed

@@ -15,7 +15,7 @@ import (
 func (p *Party) openStores(jobs *space.Jobs, d *space.Faults, box *seal.Box) {
 	t := &p.cfg.Tuning
 	p.journal = journal.Open(jobs, d, box, p.self, t.JournalQuota)
-	p.results = results.Open(jobs, d, box, t.ResultsQuota, t.Retention)
+	p.results = results.Open(jobs, d, box, p.resultKeys(), t.ResultsQuota, t.Retention)
 	p.results.LimitRecent(t.RecentMemory)
 	p.space = space.Keep(space.Config{
 		Host: jobs, Disk: d, Journal: p.journal, Results: p.results, JournalQuota: t.JournalQuota, Retention: t.Retention,

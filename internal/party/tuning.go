@@ -28,6 +28,8 @@ type Tuning struct {
 	NamesMemory  int64
 	// BacklogMemory is for the records that wait for a slow disk, and RecentMemory for the latest signatures.
 	BacklogMemory, RecentMemory int64
+	// CopyingMemory is for telling which of a peer's signatures the party has.
+	CopyingMemory int64
 	// KeysMemory is what the keys may take before no more are made. The first BacklogForKeys of it comes out of BacklogMemory.
 	KeysMemory, BacklogForKeys int64
 	Retention                  time.Duration
@@ -47,6 +49,7 @@ func DefaultTuning(pool int) Tuning {
 		NamesMemory:   400 << 20,
 		BacklogMemory: 640 << 20,
 		RecentMemory:  32 << 20,
+		CopyingMemory: 48 << 20,
 		Retention:     24 * time.Hour,
 		StampLife:     10 * time.Minute,
 	}
