@@ -72,6 +72,17 @@ func newBuilds(ctx context.Context) (*builds, error) {
 	return b, nil
 }
 
+// raceFlags leave the detector out of the standard library's public-key arithmetic, whose state no two
+// goroutines share. With it there, a cluster's handshakes take longer than its nodes wait for them.
+var raceFlags = []string{
+	"-race",
+	"-gcflags=crypto/ecdh=-race=false",
+	"-gcflags=crypto/internal/fips140/edwards25519/...=-race=false",
+	"-gcflags=crypto/internal/fips140/mlkem=-race=false",
+	"-gcflags=crypto/internal/fips140/nistec/...=-race=false",
+	"-gcflags=crypto/internal/fips140/sha3=-race=false",
+}
+
 func (b *builds) variants() []*variant { return []*variant{b.race, b.release, b.portable} }
 
 // jobs all run at once, each free to use every core.

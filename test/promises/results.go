@@ -79,14 +79,14 @@ func stampsClose(h *history, v *verdict) {
 	}
 }
 
-// resultsKept judges every final answer, and all doubt in a calm, about an ID whose signature had been returned, during faults too.
+// resultsKept judges every final answer, and doubt in a calm that waits for no party, about an ID whose signature had been returned, during faults too.
 func resultsKept(h *history, v *verdict) {
 	h.eachCall(func(c *call) {
 		s := h.signedBefore(c)
 		if s == nil || c.Closed || c.Barred != "" || !c.decided() || h.mayBeLost(s, c.Time.To) || h.mayBeOutOfReach(s, c) {
 			return
 		}
-		if c.InDoubt && !h.calm(c.Time) { // it may wait for a party that is only paused, cut off or slow
+		if c.InDoubt && !h.calm(c.Time) {
 			return
 		}
 		switch {
@@ -101,22 +101,20 @@ func resultsKept(h *history, v *verdict) {
 	})
 }
 
-// mayBeOutOfReach reports whether c may have gone without every party that is sure to have the signature of s.
-// One that is only paused, cut off or slow is waited for.
+// mayBeOutOfReach reports whether c may have been answered by other parties than those which have its signature.
+// One that is only down, paused, cut off or slow excuses nothing but doubt.
 func (h *history) mayBeOutOfReach(s, c *call) bool {
-	var gone set
+	var cloned set
 	for _, f := range h.Faults {
 		switch {
 		case !f.Time.overlaps(span{c.Time.From - recovery, c.Time.To}):
 		case f.Kind == reshaped && !f.Stalled, f.Kind == forked && !f.Node.isParty() && (c.Via == f.Node || c.Via == sdk):
 			return true
-		case f.Kind == killed, f.Kind == forked:
-			gone |= setOf(f.Node)
-		case c.Time.To-f.Time.From > awaited && f.Kind != squeezed:
-			gone |= setOf(f.Node, f.Peer)
+		case f.Kind == forked:
+			cloned |= setOf(f.Node)
 		}
 	}
-	return (gone&setOf(allParties()...)).size() >= copies && (h.keepers(s, c.Time.To)&^gone).size() < copies
+	return (cloned&setOf(allParties()...)).size() >= copies && (h.keepers(s, c.Time.To)&^cloned).size() < copies
 }
 
 // keepers is signers that must still have the signature of s: no fault met them or a coordinator as it was made,

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // crowd is more questions about one name than a seat holds for a coordinator.
@@ -71,7 +69,7 @@ func TestACrowdOfRepeatsTakesNothingOverEarly(t *testing.T) {
 // Each repeat sends its whole message to the one party that has the signature, for it to pass copies on.
 func TestRepeatsOfASoleCopySendNoMoreAtOnceThanLookupsFetch(t *testing.T) {
 	const lookupsFetch = 32 * ident.MaxMessage
-	known.Bug(t, "sole-copy-repeats-crowd-a-link", faultIn(t, func(w *world, c1, c2 *process) error {
+	warm(t, func(w *world, c1, c2 *process) {
 		r := w.fresh(c1)
 		r.message = strings.Repeat("m", ident.MaxMessage)
 		w.leaveSoleCopy(c1, r, 1)
@@ -88,11 +86,8 @@ func TestRepeatsOfASoleCopySendNoMoreAtOnceThanLookupsFetch(t *testing.T) {
 			}
 			*questions = nil
 		}
-		if sent > lookupsFetch {
-			return fmt.Errorf("%d KiB of messages were sent before the first answer", sent>>10)
-		}
-		return nil
-	}))
+		w.require(sent <= lookupsFetch, "%d KiB of messages were sent before the first answer", sent>>10)
+	})
 }
 
 // One member has released its share, and is away for the first cancel. The second hears it before the others.

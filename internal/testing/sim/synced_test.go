@@ -156,6 +156,7 @@ func (w *world) soleCopy(via *process, holder ident.Party) request {
 }
 
 func (w *world) leaveSoleCopy(via *process, r request, holder ident.Party) {
+	w.stallCopying()
 	w.filter = func(pc parcel) bool {
 		return pc.kind != wire.TypeCopy && pc.kind != wire.TypeOrphans && (pc.kind != wire.TypePublish || pc.to.owner.peer.Party == holder)
 	}
@@ -286,6 +287,7 @@ func TestATakenSignatureDoesNotWaitForTheNextBatch(t *testing.T) {
 // A firewall resets the coordinator's links to both holders, as if their processes had ended.
 func TestHoldersThatOnlyTheOtherPartiesReachAreAwaited(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
+		w.stallCopying()
 		w.filter = func(pc parcel) bool {
 			return pc.kind != wire.TypeOrphans && (pc.kind != wire.TypePublish || pc.to.owner.peer.Party <= 2)
 		}
