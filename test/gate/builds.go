@@ -13,14 +13,6 @@ import (
 
 const module = "keelway.example/oncesig/"
 
-// raceFlags watch all code but the libraries' field arithmetic, where the detector would spend a third
-// of its time. Our own is marked go:norace for the same reason.
-var raceFlags = []string{
-	"-race",
-	"-gcflags=crypto/internal/fips140/edwards25519/field=-race=false -d=checkptr=0",
-	"-gcflags=filippo.io/edwards25519/field=-race=false -d=checkptr=0",
-}
-
 // variant is one way to build and run all the tests.
 type variant struct {
 	name string
@@ -72,7 +64,7 @@ func newBuilds(ctx context.Context) (*builds, error) {
 	return b, nil
 }
 
-// raceFlags leave the detector out of the standard library's public-key arithmetic, whose state no two
+// raceFlags leave the detector out of the libraries' public-key arithmetic, whose state no two
 // goroutines share. With it there, a cluster's handshakes take longer than its nodes wait for them.
 var raceFlags = []string{
 	"-race",
@@ -81,6 +73,7 @@ var raceFlags = []string{
 	"-gcflags=crypto/internal/fips140/mlkem=-race=false",
 	"-gcflags=crypto/internal/fips140/nistec/...=-race=false",
 	"-gcflags=crypto/internal/fips140/sha3=-race=false",
+	"-gcflags=filippo.io/edwards25519/field=-race=false",
 }
 
 func (b *builds) variants() []*variant { return []*variant{b.race, b.release, b.portable} }
