@@ -1,0 +1,41 @@
+# Run the gate's jobs side by side
+
+## The problem
+
+Three of four submissions in a row were refused, two by a test that failed now and then and one by a lint error. `.ci/run` took 55 minutes at 40d7f10b, so nobody ran it twice. It was a list of steps, and by estimate used under a quarter of 32 cores. The attacks, the decks and the safety workloads alone took ten minutes on a core and a half. It also stopped at its first failure.
+
+## What was chosen
+
+`test/gate` builds everything once and then runs two queues. Jobs that keep real time hold cores of their own. The rest run at the lowest priority on all cores, and so get what the first leave idle, which is about 45%.
+
+All figures are from one 32-core virtual machine. Unless a row says that it was quiet, other builds and clusters shared it, at a load average of 150 to 400. CPU-seconds are then up to twice a quiet core's.
+
+| Change | By itself |
+|---|---|
+| One job for each clustered test, in its own network namespace | Ports cannot clash, and no package waits for its slowest test. 521 such jobs. |
+| One race pass, with the detector in the tests and the nodes | One pass of the clustered tests fewer |
+| The clustered tests run the binary that ships | No build in each package, and `make build`'s flags are now tested |
+| Every planted break behind a switch in one set of binaries | 613 breaks in 77 s and 1,150 CPU-s, builds included, against an estimated 2,700 CPU-s |
+| A temporary directory in memory for each real-time job | See below |
+| A list of our own for the buffers of UDP reads | Two tests with race-built nodes took 48 CPU-s, against 79 |
+| No detector in the libraries' field arithmetic | Two tests of keys took 29 CPU-s, against 44 |
+| `GORACE=atexit_sleep_ms=0` when listing tests | The wait between the builds and the first job fell from 110 s to under 25 |
+
+## What failed, and wrong guesses
+
+- **Cores are not enough.** The first run gave each job cores and a network, and left the disk shared. Syncs took up to 725 ms, the parties rightly said "the disk is slow", and 10 of the first 120 jobs failed. With a tmpfs for each job, 1 of 688 failed. The demo, the install and `make succession` set no tight bound, and stay on the real disk. So do the campaign's timed runs.
+- **We blamed our curve code for the cost of the race pass.** Its kernels were already `go:norace`. A profile of idle nodes showed 45% in making and collecting the megabyte that each UDP read borrows: under the detector a `sync.Pool` drops a quarter of what it is given.
+- **`nice` does nothing between sessions** on a kernel with autogroups. The gate's own jobs share a session, so its two queues work. Load from another terminal competes on equal terms.
+- **The timing cases cost 7,800 CPU-s, not the 3,600 that one seed on four cores predicted.** They are mostly AVX-512 arithmetic, which runs at about half speed when every core is busy. They are over a quarter of the gate.
+- **A break that does not compile now fails all the others,** since they share a build. The compiler's message names it. `make check` sees only that a break's text still applies.
+- A break in a function that calls `recover`, or in a declaration, cannot go behind the switch. Each of those few gets a build of its own.
+
+## Not taken
+
+| Option | Why not |
+|---|---|
+| GNU `parallel`, or `make -j` | Neither hands a job particular cores, and the jobs come from the lists of the test binaries |
+| Fake arithmetic in the timing cases, or one group commitment for a signature's five processes | Making nonces is 34% of a case and group commitments 21%, but either needs a seam in the code that signs |
+| Leave our curve package out of the detector | It would miss a job that reads a batch's buffer while a step writes it |
+| Fewer seeds, or the race pass only before a release | The gate was to lose nothing |
+| Run a failed job again | It would hide the faults that [flaky tests](flaky-tests.md) have shown to be the product's |
