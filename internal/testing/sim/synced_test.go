@@ -77,6 +77,7 @@ func TestTwoPartiesHaveSyncedWhatIsGiven(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(w *world) {
 				c1, c2 := w.open()
+				w.stallCopying() // or a second party would have it by the time that they are counted
 				w.lastFour()
 				w.mustCarry(1, c1, c2)
 				for p := range set(2, 3, 4).All() {
