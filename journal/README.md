@@ -187,7 +187,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 ### Shown to have no fix
 
 - [Two alarms can be raised although nobody did what they name](bug-alarm-without-a-culprit.md)
-- [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](bug-cancel-in-removed-cell-then-signed.md)
 - [A memory clone on each side of a split gives one request ID two signatures](bug-clone-and-split-sign-twice.md)
 - [A memory clone's TLS connections repeat encryption nonces](bug-clone-repeats-tls-nonces.md)
 - [A coordinator can forward a client's streams to another](bug-coordinator-forwards-streams.md)
@@ -240,6 +239,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The shipped HAProxy answered a stalled request with an HTML page](bug-balancer-timeout-is-html.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](bug-busy-machine-one-thread.md)
 - [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](bug-cancel-gives-up-on-paused-seat.md)
+- [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](bug-cancel-in-removed-cell-then-signed.md)
 - [`Cancel` stopped at the first `outcome_unknown`, though another coordinator could say `never_signed`](bug-cancel-makes-no-appeal.md)
 - [A cancel that raced many copies of its request said `outcome_unknown` for good](bug-cancel-of-repeated-request-in-doubt.md)
 - [A cancel that races its request says `outcome_unknown` for an ID that was never signed](bug-cancel-race-ends-in-doubt.md)

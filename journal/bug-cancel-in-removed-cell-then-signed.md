@@ -8,11 +8,14 @@
 
 | Option | Verdict |
 |---|---|
-| For its own first 15 minutes, a coordinator answers such a cancel with `retry` | Built, and removed. It was a guess too: a coordinator that gets the revision late still signs after that. It also held up every such cancel after every restart, while a request to sign got `outcome_unknown` at once. |
-| Never give such a cancel an outcome | No job of a removed cell could be cancelled. |
+| For its own first 15 minutes, a coordinator answers such a cancel with a plain `retry` | The first fix. A job could not be cancelled for that long after any restart. |
+| The signed removal is proof enough | Built, and undone within the hour. A model tester followed the manual, and had 20 of 20 IDs signed after their cancel's outcome. |
+| Never give such a cancel an outcome | A caller that does not read `in_doubt` would wait for ever. |
 | Coordinators stop signing in a cell as soon as it is removed | The calls under way at a removal would fail, and a coordinator that lacks the revision would still sign. |
-| The signed removal is the proof | Kept |
+| **For those 15 minutes the cancel is [in doubt](only-proofs-are-final.md)** | Kept. The outcome rests on the signed removal, the timer can only withhold it, and a job ends meanwhile. |
 
-**Why there is no fix.** Only the cell's own seats can stop an ID, and a coordinator that starts after the removal does not know where they are. A cell that is cut off from its removal goes on signing whatever that coordinator says. So a removed cell that still runs can contradict `outcome_unknown`, as the [threat model](../docs/threat-model.md#what-is-not) says. The caller has been told to treat the ID as signed, and it never gets two signatures.
+**What has no fix.** Only the cell's own seats can stop an ID, and a coordinator that starts after the removal does not know where they are. So a removed cell that runs on, with a coordinator that lacks the revision, can contradict `outcome_unknown`. The [threat model](../docs/threat-model.md#what-is-not) says so.
 
-State: no fix
+**Test.** `TestACoordinatorThatLacksANewCellGivesNoFinalAnswerForItsIDs` in test/e2e.
+
+State: fixed

@@ -28,6 +28,7 @@ Our wrong guess was the rule itself: that with four parties up, every call must 
 | "No seat" is not always for good. A seat may join late, and one that is closing still takes results. | A model tester, and reading | Such a reply is provisional. A coordinator also forgets that a seat was closed once it answers as an open one. |
 | A lookup by ID got a plain `retry` for 30 s while a member kept a share that it could not complete | The simulator's new demands | It is in doubt after a second. |
 | `message_dropped` took seven replies, of which one came from a signer on an old disk | Seed 9001441 of the last release | It takes seven holders. Otherwise the answer is `message_needed`, which asks the same of the caller. |
+| Four seats answered, but a cut or a full disk kept them from signing, so the `retry` stayed plain | A model tester | It is in doubt if no lane among them can be used, though one can for a new ID. |
 | In a roll with under half a second for each party, new IDs truly lost all their seats | A model tester's script, which still failed | An opening waited 400 ms for a party that had died in it, so callers kept a dying stamp. It now stops waiting when the link closes. |
 
 We thought of making a party with an unjoined seat say that it had not looked. But a dishonest coordinator could then keep seats unjoined for ever, and so hide the signatures that few parties hold. With a provisional reply it can only turn `outcome_unknown` into doubt.

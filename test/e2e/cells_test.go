@@ -146,9 +146,13 @@ func TestACoordinatorThatLacksANewCellGivesNoFinalAnswerForItsIDs(t *testing.T) 
 		return nil
 	})
 
-	// The signed removal is the proof, so a cancel waits for no time to pass.
-	got, err := c.Client(behind).Cancel(t.Context(), client.Request{ID: id, Key: c.Keys[0].ID, Message: []byte("pay")})
-	if err != nil || got.Outcome != client.OutcomeUnknown {
-		t.Errorf("its cancel gives %+v, %v", got, err)
+	// The other coordinator serves that cell for a while yet.
+	api := c.Client(behind)
+	err = c.answerOrDoubt(func(ctx context.Context) error {
+		_, err := api.Cancel(ctx, client.Request{ID: id, Key: c.Keys[0].ID, Message: []byte("pay")})
+		return err
+	})
+	if !errors.Is(err, client.ErrInDoubt) {
+		t.Errorf("a cancel that stops nothing gives %v", err)
 	}
 }

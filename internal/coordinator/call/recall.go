@@ -48,12 +48,23 @@ func (t *Table) Unsigned(r *Request, members []ident.Peer, verdicts []wire.Verdi
 
 // Standing is how the parties stand for the requests of one stamp. Thousands may wait
 // for a lane, and if each worked it out, no time would be left to read the messages that bring one.
-type Standing struct{ alive, ready, reachable ident.PartySet }
+type Standing struct {
+	alive, ready, reachable ident.PartySet
+	laneless                bool // no lane among its seats can be used, though one can for a new ID
+}
 
 // Standing is valid within the step.
 func (t *Table) Standing(s *stamp.Stamp) Standing {
-	return Standing{alive: t.Judge.Alive(), ready: t.Judge.Ready(), reachable: t.Stamps.Reachable(s)}
+	return Standing{alive: t.Judge.Alive(), ready: t.Judge.Ready(), reachable: t.Stamps.Reachable(s), laneless: t.laneless(s)}
 }
+
+func (t *Table) laneless(s *stamp.Stamp) bool {
+	current := t.Stamps.Current()
+	return current != nil && current != s && !t.Lanes.Serves(s) && t.Lanes.Serves(current)
+}
+
+// outlastedLanes reports whether a request has waited for as long as a lane takes to form and get nonces.
+func (t *Table) outlastedLanes(r *Request) bool { return r.Age(t.Host.Now()) > timing.Deadline/2 }
 
 // Stranded moves on a request for which no lane can be used.
 func (t *Table) Stranded(r *Request, s Standing) {
@@ -88,6 +99,8 @@ func (t *Table) obstacle(r *Request, s Standing) *service.Refusal {
 		return errDivided
 	case (s.reachable&s.ready).Len() < quorum && r.Age(t.Host.Now()) > timing.Heartbeat:
 		return errUnready
+	case s.laneless && t.outlastedLanes(r):
+		return errNoLane
 	}
 	return nil
 }
@@ -130,7 +143,7 @@ func (t *Table) recalled(q *inquiry) (moved bool) {
 		t.Rest(r, timing.Poll)
 	case r.Stamp == nil:
 		return false
-	case vacant.Len() >= quorum && r.allowed == t.Cluster.Everyone() && !t.outwaited(r):
+	case vacant.Len() >= quorum && r.allowed == t.Cluster.Everyone() && !t.outwaited(r) && (!t.outlastedLanes(r) || !t.laneless(r.Stamp)):
 		t.spendOn(r, q.answered&^vacant)
 	case !q.quiet:
 		return false

@@ -4,6 +4,7 @@
 package flight
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -91,6 +92,12 @@ func (d *Dispatcher) Outlook() service.Outlook {
 // Has implements call.Lanes.
 func (d *Dispatcher) Has(s *stamp.Stamp, among ident.PartySet) bool {
 	return d.bestLane(s, among) != nil
+}
+
+// Serves implements call.Lanes.
+func (d *Dispatcher) Serves(s *stamp.Stamp) bool {
+	now := d.Host.Now()
+	return slices.ContainsFunc(d.lanes.list, func(l *lane) bool { return l.usable(now) && l.sitsIn(s) })
 }
 
 // Latency implements call.Lanes.

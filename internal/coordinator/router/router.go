@@ -52,7 +52,8 @@ type Config struct {
 
 // Router implements service.Signer over all cells. It serves once it has adopted a manifest.
 type Router struct {
-	cfg Config
+	cfg     Config
+	started time.Time
 
 	view     atomic.Pointer[view]
 	stopping atomic.Bool
@@ -66,7 +67,7 @@ type Router struct {
 
 // New returns a router with no cell.
 func New(cfg Config) *Router {
-	r := &Router{cfg: cfg}
+	r := &Router{cfg: cfg, started: time.Now()}
 	r.absences.until = map[ident.Key]time.Time{}
 	r.absences.checking = map[ident.Key]bool{}
 	r.view.Store(&view{})
@@ -109,18 +110,44 @@ func (r *Router) refuseUnlisted(v *view, number ident.Cell, calls []*service.Cal
 		answer(true)
 		return
 	}
+	calls = slices.Clone(calls) // which is its caller's again once Submit returns
 	asked := v.maker
 	if !asked.machine.Ready() {
 		asked = cmp.Or(v.serving(), asked)
 	}
-	asked.Step(func() { asked.machine.Desk().NoCell(number, answer) })
+	asked.Step(func() {
+		asked.machine.Desk().NoCell(number, func(gone bool) {
+			if gone && time.Since(r.started) < retirement {
+				calls = r.doubtCancels(number, calls)
+			}
+			answer(gone)
+		})
+	})
+}
+
+// doubtCancels refuses the cancels among calls about a removed cell, and returns the others. Coordinators that
+// have run for longer may still sign there, which a cancel here cannot stop. This can only withhold an outcome.
+func (r *Router) doubtCancels(number ident.Cell, calls []*service.Call) (others []*service.Call) {
+	why := &service.Refusal{Code: service.Retry, InDoubt: true, Message: fmt.Sprintf(
+		"this ID is in doubt: cell %d has been removed, and another coordinator may still sign there; ask another, or treat it as signed", number)}
+	for _, call := range calls {
+		if call.Op == service.Cancel {
+			r.refuseWith([]*service.Call{call}, why)
+		} else {
+			others = append(others, call)
+		}
+	}
+	return others
 }
 
 func (r *Router) refuse(calls []*service.Call, code service.Code, message string) {
-	refusal := &service.Refusal{Code: code, Message: message}
+	r.refuseWith(calls, &service.Refusal{Code: code, Message: message})
+}
+
+func (r *Router) refuseWith(calls []*service.Call, refusal *service.Refusal) {
 	for _, call := range calls {
 		if call.Refusal = refusal; !call.Stranger {
-			r.cfg.Refused.Add(code, 1)
+			r.cfg.Refused.Add(refusal.Code, 1)
 		}
 		call.Caller.Answer(call)
 	}

@@ -174,3 +174,33 @@ func TestNoIDIsCalledInDoubtOnTheWordOfThree(t *testing.T) {
 		}
 	})
 }
+
+// The stamp has four seats left, and all answer the coordinator. New IDs are signed.
+func TestAnIDIsInDoubtWhileItsSeatsCannotSignTogether(t *testing.T) {
+	for name, spoil := range map[string]func(*world){
+		"two cannot reach each other": func(w *world) { w.sever(w.first(1), 2) },
+		"one's disk has failed":       func(w *world) { w.first(1).step(func(p *process) { p.disk.FailSyncs(errSync) }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			warm(t, func(w *world, c1, c2 *process) {
+				signed, r := w.fresh(c1), w.fresh(c1)
+				w.mustSign(c1, signed)
+				w.settle()
+				for p := range set(5, 6, 7).All() {
+					w.restart(w.first(p))
+				}
+				w.run(3 * time.Second)
+				spoil(w)
+				w.ask(c1, r)
+				w.run(4 * time.Second)
+				r.id.Name += " and another"
+				w.mustCarry(1, c1, c2)
+				w.mustHaveDoubted(w.ask(c1, r))
+				w.mustSign(c2, signed)
+				w.heal(w.cluster.Everyone())
+				w.run(5 * time.Second)
+				w.mustSign(c1, r)
+			})
+		})
+	}
+}
