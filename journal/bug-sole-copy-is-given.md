@@ -19,6 +19,8 @@ A copy shows that two parties have synced the signature, and is given even if it
 
 **Cost.** Such a call takes two more round trips, a verification and a sync. A copy is kept for a whole retention period from then.
 
+Such a copy is now one row of [the copying between parties](copying-signatures.md), and needs neither tags nor a verification.
+
 **Tests.** `TestASoleCopyIsCopiedBeforeItIsGiven`, `TestPausedSignersDoNotLeaveOneCopy` and `TestALookupHasASoleCopyCopiedUnderAnOpenStamp` in `internal/testing/sim`, and `TestACopyCountsForNoMoreThanOnePartysWord` in `internal/party/requests`.
 
 State: fixed
