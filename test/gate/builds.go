@@ -64,7 +64,7 @@ func newBuilds(ctx context.Context) (*builds, error) {
 	return b, nil
 }
 
-// raceFlags leave the detector out of the standard library's public-key arithmetic, whose state no two
+// raceFlags leave the detector out of the libraries' public-key arithmetic, whose state no two
 // goroutines share. With it there, a cluster's handshakes take longer than its nodes wait for them.
 var raceFlags = []string{
 	"-race",
@@ -73,6 +73,7 @@ var raceFlags = []string{
 	"-gcflags=crypto/internal/fips140/mlkem=-race=false",
 	"-gcflags=crypto/internal/fips140/nistec/...=-race=false",
 	"-gcflags=crypto/internal/fips140/sha3=-race=false",
+	"-gcflags=filippo.io/edwards25519/field=-race=false",
 }
 
 func (b *builds) variants() []*variant { return []*variant{b.race, b.release, b.portable} }
