@@ -28,6 +28,8 @@ Our wrong guess was the rule itself: that with four parties up, every call must 
 | "No seat" is not always for good. A seat may join late, and one that is closing still takes results. | A model tester, and reading | Such a reply is provisional. A coordinator also forgets that a seat was closed once it answers as an open one. |
 | A lookup by ID got a plain `retry` for 30 s while a member kept a share that it could not complete | The simulator's new demands | It is in doubt after a second. |
 | `message_dropped` took seven replies, of which one came from a signer on an old disk | Seed 9001441 of the last release | It takes seven holders. Otherwise the answer is `message_needed`, which asks the same of the caller. |
+| Four seats answered, but a cut or a full disk kept them from signing, so the `retry` stayed plain | A model tester | It is in doubt if no lane among them can be used, though one can for a new ID. |
+| In a roll with under half a second for each party, new IDs truly lost all their seats | A model tester's script, which still failed | An opening waited 400 ms for a party that had died in it, so callers kept a dying stamp. It now stops waiting when the link closes. |
 
 We thought of making a party with an unjoined seat say that it had not looked. But a dishonest coordinator could then keep seats unjoined for ever, and so hide the signatures that few parties hold. With a provisional reply it can only turn `outcome_unknown` into doubt.
 
@@ -39,10 +41,11 @@ The simulator's referee works out from the messages what each call is owed once 
 
 | Rule | A planted break that it catches |
 |---|---|
-| No signature, `never_signed` or `not_found` follows `outcome_unknown`, and no signature follows `cancelled`, `never_signed` or `id_conflict` | A stamp with too few seats in reach is called closed. A lost attempt is final. |
+| No signature, `never_signed` or `not_found` follows `outcome_unknown`, and no signature follows `cancelled`, `never_signed` or `id_conflict` | A lost attempt is final. |
+| `outcome_unknown` follows every party's word that it is closed | A stamp with too few seats in reach is called closed. The rule above missed that in 100 seeds, since few of them bring such seats back. |
 | An ID is signed if four of its seats are up, unless it was cancelled, raced by another message, or lost an attempt | A request that has met a dead attempt stays in doubt. |
 | What four seats or all seven parties can prove gets a final answer | A cancel that could say `never_signed`, or a stamp that has closed everywhere, stays in doubt. |
-| A job ends: request, cancel, and the same message under a new ID | Doubt is a plain `retry`. |
+| A job ends: request, cancel, and the same message under a new ID | A cancel in doubt is a plain `retry`. |
 
 ## The cost
 

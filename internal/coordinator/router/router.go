@@ -52,7 +52,8 @@ type Config struct {
 
 // Router implements service.Signer over all cells. It serves once it has adopted a manifest.
 type Router struct {
-	cfg Config
+	cfg     Config
+	started time.Time
 
 	view     atomic.Pointer[view]
 	stopping atomic.Bool
@@ -66,7 +67,7 @@ type Router struct {
 
 // New returns a router with no cell.
 func New(cfg Config) *Router {
-	r := &Router{cfg: cfg}
+	r := &Router{cfg: cfg, started: time.Now()}
 	r.absences.until = map[ident.Key]time.Time{}
 	r.absences.checking = map[ident.Key]bool{}
 	r.view.Store(&view{})
@@ -109,18 +110,44 @@ func (r *Router) refuseUnlisted(v *view, number ident.Cell, calls []*service.Cal
 		answer(true)
 		return
 	}
+	calls = slices.Clone(calls) // which is its caller's again once Submit returns
 	asked := v.maker
 	if !asked.machine.Ready() {
 		asked = cmp.Or(v.serving(), asked)
 	}
-	asked.Step(func() { asked.machine.Desk().NoCell(number, answer) })
+	asked.Step(func() {
+		asked.machine.Desk().NoCell(number, func(gone bool) {
+			if gone && time.Since(r.started) < retirement {
+				calls = r.doubtCancels(number, calls)
+			}
+			answer(gone)
+		})
+	})
+}
+
+// doubtCancels refuses the cancels among calls about a removed cell, and returns the others. Coordinators that
+// have run for longer may still sign there, which a cancel here cannot stop. This can only withhold an outcome.
+func (r *Router) doubtCancels(number ident.Cell, calls []*service.Call) (others []*service.Call) {
+	why := &service.Refusal{Code: service.Retry, InDoubt: true, Message: fmt.Sprintf(
+		"this ID is in doubt: cell %d has been removed, and another coordinator may still sign there; ask another, or treat it as signed", number)}
+	for _, call := range calls {
+		if call.Op == service.Cancel {
+			r.refuseWith([]*service.Call{call}, why)
+		} else {
+			others = append(others, call)
+		}
+	}
+	return others
 }
 
 func (r *Router) refuse(calls []*service.Call, code service.Code, message string) {
-	refusal := &service.Refusal{Code: code, Message: message}
+	r.refuseWith(calls, &service.Refusal{Code: code, Message: message})
+}
+
+func (r *Router) refuseWith(calls []*service.Call, refusal *service.Refusal) {
 	for _, call := range calls {
 		if call.Refusal = refusal; !call.Stranger {
-			r.cfg.Refused.Add(code, 1)
+			r.cfg.Refused.Add(refusal.Code, 1)
 		}
 		call.Caller.Answer(call)
 	}
@@ -199,32 +226,34 @@ func (k cellKeys) Create(ctx context.Context, r service.CreateKeys, a service.Ap
 	return keys, err
 }
 
-func isRetry(err error) bool {
+func isRetry(err error) bool { return hasCode(err, service.Retry) }
+
+func hasCode(err error, code service.Code) bool {
 	refusal, ok := errors.AsType[*service.Refusal](err)
-	return ok && refusal.Code == service.Retry
+	return ok && refusal.Code == code
 }
 
 // List implements service.Keys.
 func (k cellKeys) List(ctx context.Context, r service.ListKeys, a service.Approval) (service.KeyPage, error) {
-	return read(ctx, k.view.Load(), service.Keys.List, r, a, nil)
+	return listing.read(ctx, k.view.Load(), r, a)
 }
 
 // Find implements service.Keys.
 func (k cellKeys) Find(ctx context.Context, r service.FindKey, a service.Approval) (service.KeyInfo, error) {
-	return read(ctx, k.view.Load(), service.Keys.Find, r, a, nil)
+	return finding.read(ctx, k.view.Load(), r, a)
 }
 
 // FindAll implements service.Keys.
 func (k cellKeys) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.Finding, error) {
-	return read(ctx, k.view.Load(), service.Keys.FindAll, r, a, anyRetry)
+	return findingAll.read(ctx, k.view.Load(), r, a)
 }
 
 // Vouch implements service.Keys.
 func (k cellKeys) Vouch(ctx context.Context, r service.VouchKeys, a service.Approval) ([]service.Voucher, error) {
-	return read(ctx, k.view.Load(), service.Keys.Vouch, r, a, nil)
+	return vouching.read(ctx, k.view.Load(), r, a)
 }
 
 // Get implements service.Keys.
 func (k cellKeys) Get(ctx context.Context, r service.GetKey, a service.Approval) (service.KeyInfo, error) {
-	return read(ctx, k.view.Load(), service.Keys.Get, r, a, nil)
+	return getting.read(ctx, k.view.Load(), r, a)
 }

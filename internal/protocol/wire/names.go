@@ -66,18 +66,17 @@ type Question struct {
 	Disputes bool
 	// Instead is the valid signature, if the asker has it.
 	Instead *frost.Signature
-	// PassTo asks a party that has synced the result to check it against Message, and send these a Copy.
-	PassTo  []Recipient
 	Message []byte
+	// PassTo asks a party that has synced the result to send these a Copy.
+	PassTo []Recipient
 	// Whole says that the asker of a Lookup has room for a large message.
 	Whole bool
 }
 
-// Recipient is another party of the cell, and the question's tag for it.
+// Recipient is another party of the cell.
 type Recipient struct {
 	Party       ident.Party
 	Incarnation ident.Incarnation
-	Tag         ident.Tag
 }
 
 // MaxWhole is how many Whole questions a coordinator may have with one party (rule 33).
@@ -114,7 +113,6 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 		codec.List(c, &q.PassTo, ident.MaxParties, func(to *Recipient, c *codec.Codec) {
 			codec.Uint(c, &to.Party)
 			c.Fixed(to.Incarnation[:])
-			c.Fixed(to.Tag[:])
 		})
 		instead := q.Instead != nil
 		if c.Bool(&instead); instead && c.Reading() {
@@ -123,7 +121,8 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 		if instead {
 			c.Fixed(q.Instead[:])
 		}
-		if c.Bool(&q.Disputes); q.Disputes || len(q.PassTo) > 0 {
+		c.Bool(&q.Disputes)
+		if q.Disputes {
 			c.Bytes(&q.Message, ident.MaxMessage)
 		}
 	})
@@ -184,6 +183,8 @@ type Finding struct {
 	// Provisional, with Closed, says that the party may yet take a result: its seat is
 	// only closing, or it has opened a seat that has yet to be told its stamp.
 	Provisional bool
+	// Copying, with Closed, says that the party has yet to copy what some peer has (rule 30), so it may have had a result.
+	Copying bool
 	// Flying says that the seat has admitted a spend, and may yet release a share for it.
 	Flying bool
 	// Age, with Kept, is the time since that share's spend was admitted.
@@ -232,6 +233,7 @@ func (f *Finding) fields(c *codec.Codec) {
 	c.Bool(&f.Copied)
 	c.Bool(&f.Unsigned)
 	c.Bool(&f.Provisional)
+	c.Bool(&f.Copying)
 	stored := f.Result != nil
 	c.Bool(&stored)
 	if stored && c.Reading() {
@@ -257,23 +259,6 @@ func (o *Outcome) fields(c *codec.Codec) {
 	c.Fixed(o.Signature[:])
 	c.Fixed(o.Tag[:])
 	c.Bool(&o.HandedOver)
-}
-
-// Copy passes a signature that one party has synced on to another (rule 30).
-type Copy struct {
-	Outcome
-	Purpose Purpose // of the question that Tag is for
-}
-
-// Type implements Message.
-func (*Copy) Type() Type { return TypeCopy }
-
-// Fields implements Message.
-func (m *Copy) Fields(c *codec.Codec) {
-	new(subjects).fields(&m.Subject, c)
-	m.fields(c)
-	codec.Uint(c, &m.Purpose)
-	c.Require(m.Purpose <= Cancel)
 }
 
 // Sums completes signatures of a spend for its members, who know the rest. Those of

@@ -77,6 +77,7 @@ func TestTwoPartiesHaveSyncedWhatIsGiven(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(w *world) {
 				c1, c2 := w.open()
+				w.stallCopying() // or a second party would have it by the time that they are counted
 				w.lastFour()
 				w.mustCarry(1, c1, c2)
 				for p := range set(2, 3, 4).All() {
@@ -156,6 +157,7 @@ func (w *world) soleCopy(via *process, holder ident.Party) request {
 }
 
 func (w *world) leaveSoleCopy(via *process, r request, holder ident.Party) {
+	w.stallCopying()
 	w.filter = func(pc parcel) bool {
 		return pc.kind != wire.TypeCopy && pc.kind != wire.TypeOrphans && (pc.kind != wire.TypePublish || pc.to.owner.peer.Party == holder)
 	}
@@ -286,6 +288,7 @@ func TestATakenSignatureDoesNotWaitForTheNextBatch(t *testing.T) {
 // A firewall resets the coordinator's links to both holders, as if their processes had ended.
 func TestHoldersThatOnlyTheOtherPartiesReachAreAwaited(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
+		w.stallCopying()
 		w.filter = func(pc parcel) bool {
 			return pc.kind != wire.TypeOrphans && (pc.kind != wire.TypePublish || pc.to.owner.peer.Party <= 2)
 		}
