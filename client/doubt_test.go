@@ -172,15 +172,16 @@ func TestNoOtherRetryCostsAJobItsID(t *testing.T) {
 	}
 }
 
-// Each call is shorter than the patience, and comes from a new client.
+// Each call is shorter than its patience, and comes from a new client. Calls grow until the machine has the time for them.
 func TestPatienceSpansCallsAndWorkers(t *testing.T) {
-	const call = 200 * time.Millisecond
+	var call time.Duration
 	d := doubtFirstID(t, service.Sign)
 	err := error(client.ErrRetry)
 	for began := time.Now(); errors.Is(err, client.ErrRetry) || errors.Is(err, context.DeadlineExceeded); {
 		if time.Since(began) > patience {
 			t.Fatalf("the job has not ended: %v", err)
 		}
+		call += 40 * time.Millisecond
 		ctx, cancel := context.WithTimeout(t.Context(), call)
 		_, err = d.worker(3*call).SignJob(ctx, d.store, d.job)
 		cancel()
@@ -286,5 +287,13 @@ func TestARepeatedCallGetsTheSignatureThatItsClientKeeps(t *testing.T) {
 	signature := must[[]byte](t)(c.SignRequest(t.Context(), r))
 	if published, _ := cluster.Published(string(r.ID)); !slices.Equal(published[:], signature) {
 		t.Errorf("it returned %x, and the parties have %x", signature, published)
+	}
+}
+
+func TestACryptoSignerReplacesAnIDInDoubt(t *testing.T) {
+	d := doubtFirstID(t, service.Sign, service.Cancel)
+	signature, err := d.worker(time.Millisecond).Signer(d.job.Key).Sign(nil, d.job.Message, nil)
+	if !(client.Result{Key: d.job.Key, Message: d.job.Message, Signature: signature}).Valid() || !d.saw(service.Cancel) {
+		t.Errorf("got %x, %v, after the calls %v", signature, err, d.calls)
 	}
 }

@@ -125,6 +125,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | Decision | Rival | What decided it | Stands? |
 |---|---|---|---|
 | [Simulate the real code from a seed](simulator.md) | A few thousand seeds | 46 of the first 100,000 seeds failed, none on safety | Yes |
+| [Run the gate's jobs side by side](gate.md) | One step after another | That took 55 minutes, on a quarter of the cores | Yes |
 | [Judge each timing case over ten seeds](ten-seeds.md) | One seed | 14 of 29 cases missed their bars on some seed | Yes |
 | [Each attack must rob a build that lacks one protection](control.md) | A flag in the product | Argued: a hostile host sets flags. Each attack stole 3 to 12 key shares from that build. | Yes |
 | [Make the safety workloads race for the same nonces](races.md) | Workloads that could not fail | Broken builds reuse over 50,000 commitments, and the real one none | Yes |
@@ -187,7 +188,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 ### Shown to have no fix
 
 - [Two alarms can be raised although nobody did what they name](bug-alarm-without-a-culprit.md)
-- [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](bug-cancel-in-removed-cell-then-signed.md)
 - [A memory clone on each side of a split gives one request ID two signatures](bug-clone-and-split-sign-twice.md)
 - [A memory clone's TLS connections repeat encryption nonces](bug-clone-repeats-tls-nonces.md)
 - [A coordinator can forward a client's streams to another](bug-coordinator-forwards-streams.md)
@@ -240,6 +240,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The shipped HAProxy answered a stalled request with an HTML page](bug-balancer-timeout-is-html.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](bug-busy-machine-one-thread.md)
 - [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](bug-cancel-gives-up-on-paused-seat.md)
+- [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](bug-cancel-in-removed-cell-then-signed.md)
 - [`Cancel` stopped at the first `outcome_unknown`, though another coordinator could say `never_signed`](bug-cancel-makes-no-appeal.md)
 - [A cancel that raced many copies of its request said `outcome_unknown` for good](bug-cancel-of-repeated-request-in-doubt.md)
 - [A cancel that races its request says `outcome_unknown` for an ID that was never signed](bug-cancel-race-ends-in-doubt.md)
