@@ -46,3 +46,21 @@ Passes also go on after the first, for stamps that a peer has closed since. With
 The copy that a sole holder passed on was a separate message, with the client's tags, verified by the sender, and filed under the complement of its name. It is now a one-row `Copy`. The tags protected nothing once any peer may send any row. That also ended [a known bug](bug-sole-copy-repeats-crowd-a-link.md).
 
 The messages speak of stamps, rows and opaque positions, and of no file. A store with one log for all stamps need only provide `List`, `Describe`, `Read` and `Receive`.
+
+## Runs
+
+Seven real parties, their coordinators and the callers shared four cores of a machine whose load average was 250 to 500. The disks were in memory. So these figures are floors, and the cap of 200,000 a second has been shown only on a simulated clock.
+
+| Run | Stored | A new disk took | A plain restart took | Afterwards |
+|---|---|---|---|---|
+| Messages halve after 40 ms, 1,000 a second | 490,000 | 4.8 to 77 s, at 7,000 to 114,000 rows a second | | Cut short after five disks |
+| They halve after 250 ms, 520 a second | 78,000 | 1.5 to 4.5 s, with the start | 0.4 and 1.6 s | 4,019 of 4,019 repeats got their signatures |
+| The same, 1,000 a second, with a p99 of 5 s before any copying | 73,000 | 4 to 13 s | 1.2 and 3.1 s | No request failed meanwhile |
+
+The first threshold was a wrong guess. A peer that is short of cores is that late whatever it is asked for, so its messages shrink to the floor. `TestBusyPeersAreAskedForFullMessages` has that case. We did not confirm that it was the whole cause of the first run's slow disks.
+
+In the second run, six of the seven new disks were sent each row once, and the last 1.3 times.
+
+## Left undone
+
+A stamp whose sums differ is fetched whole. If callers keep a trickle of late IDs under every open stamp at the peak, each restart compares up to ten minutes of rows with each party that restarted before it, at 90 s a party. Those differences lie at the ends of the logs, so subtracting the last rows from a sum would settle them.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/oncall"
@@ -55,7 +54,8 @@ func newStatusCmd() *cobra.Command {
 		defer c.Close()
 		if safe {
 			r.gone = slices.Compact(slices.Sorted(slices.Values(r.gone)))
-			return r.await(cmd.Context(), c, cmd.OutOrStdout(), wait)
+			fetch := func() (*status.Cluster, error) { return oncall.Fetch(cmd.Context(), c) }
+			return r.await(cmd.Context(), fetch, cmd.OutOrStdout(), wait)
 		}
 		cluster, err := oncall.Fetch(cmd.Context(), c)
 		if err != nil {
@@ -102,12 +102,18 @@ func (r restart) obstacles(cluster *status.Cluster) (reasons []string, _ error) 
 	return reasons, nil
 }
 
-func (r restart) await(ctx context.Context, c *client.Client, out io.Writer, wait time.Duration) error {
+func (r restart) await(ctx context.Context, fetch func() (*status.Cluster, error), out io.Writer, wait time.Duration) error {
+	reached := false
 	for deadline := time.Now().Add(wait); ; time.Sleep(200 * time.Millisecond) {
-		cluster, err := oncall.Fetch(ctx, c)
+		cluster, err := fetch()
+		// A wait of hours must outlast a coordinator's restart, but a wrong URL should fail at once.
+		if err != nil && reached && ctx.Err() == nil && time.Now().Before(deadline) {
+			continue
+		}
 		if err != nil {
 			return err
 		}
+		reached = true
 		reasons, err := r.obstacles(cluster)
 		if err != nil {
 			return err
