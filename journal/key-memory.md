@@ -26,6 +26,8 @@ A limit on the number of keys would thus be wrong by a factor of three for one k
 
 Only the dealing of a new key. One full party is enough, since a run needs all seven. A run that some party has stored is finished, or its labels would stay locked. Copying, restores and handovers go on whatever they cost, and a party with too many keys starts: a key that exists must sign. Runs that are under way when the limit is reached end too, so it can be passed by a few thousand keys.
 
+At first only the parties of the cell that makes keys could refuse. A tester gave a party of the second cell 3.5 MiB for keys, and made 10 MiB of them, while its alarm said that it made no more. A party now tells its twins that it is full, and the one that deals refuses for it.
+
 ## On real processes
 
 | `memory` | Keys made until the refusal | Most resident memory at any party |
@@ -35,4 +37,4 @@ Only the dealing of a new key. One full party is enough, since a run needs all s
 
 Each is one run, on four cores. The default memory was not filled, and neither was any with keys made singly.
 
-**Tests.** `TestTheStoreKnowsHowMuchMemoryItsKeysTake`, `TestAPartyWarnsAndThenMakesNoMoreKeysThanItsMemoryHolds`, `TestAFullPartyTakesEveryKeyThatExists`, and `TestAPartyWhoseKeysFillItsMemoryMakesNoMoreAndSigns` in `test/e2e`.
+**Tests.** `TestTheStoreKnowsHowMuchMemoryItsKeysTake`, `TestAPartyWarnsAndThenMakesNoMoreKeysThanItsMemoryHolds`, `TestAFullPartyInAnyCellStopsNewKeys`, `TestAFullPartyTakesEveryKeyThatExists`, and `TestAPartyWhoseKeysFillItsMemoryMakesNoMoreAndSigns` in `test/e2e`.

@@ -86,12 +86,12 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 	})
 	k.copier = catchup.New(h, catchup.Config{
 		Self: cfg.Self, Manifest: cfg.Manifest, Store: k.store, Busy: busy, Awaiting: k.Awaiting,
-		Lacking: k.succession.Lacking, Succeeded: k.Succeeded, Late: k.succession.Late,
+		Full: func() bool { return k.full() != nil }, Lacking: k.succession.Lacking, Succeeded: k.Succeeded, Late: k.succession.Late,
 	})
 	k.succession.Copier = k.copier
 	k.maker = create.New(h, create.Config{
 		Self: cfg.Self, Member: k.member, Store: k.store, Copier: k.copier, Gate: cfg.Gate, Closed: k.closed, Voucher: k.voucherFor,
-		Full: k.full,
+		Full: k.noRoom,
 	})
 	h.After(0, k.tick)
 	return k

@@ -30,6 +30,14 @@ func (k *Holder) full() error {
 	return fmt.Errorf("%s, so it makes no more; raise its memory (docs/runbook.md#%s)", k.memoryUse(), status.KeysMemoryLow)
 }
 
+// noRoom is an error if the party or a twin is full. Every cell must copy each new key, and only this one can refuse to make it.
+func (k *Holder) noRoom() error {
+	if cell, full := k.copier.FullTwin(); full {
+		return fmt.Errorf("its twin in cell %d has no memory for more keys; raise that party's memory (docs/runbook.md#%s)", cell, status.KeysMemoryLow)
+	}
+	return k.full()
+}
+
 func (k *Holder) watchMemory() {
 	if err := k.full(); err != nil {
 		k.alarm(status.KeysMemoryLow, err.Error())
@@ -52,7 +60,7 @@ func (k *Holder) Obstacles() (o status.KeyObstacles) {
 	if !k.copier.Makes() {
 		return o
 	}
-	if err := cmp.Or(k.closed("", nil), k.full(), k.store.Err()); err != nil {
+	if err := cmp.Or(k.closed("", nil), k.noRoom(), k.store.Err()); err != nil {
 		o.Refuses = err.Error()
 		return o
 	}

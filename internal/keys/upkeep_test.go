@@ -48,6 +48,25 @@ func TestAPartyWarnsAndThenMakesNoMoreKeysThanItsMemoryHolds(t *testing.T) {
 	n.create("one more")
 }
 
+func TestAFullPartyInAnyCellStopsNewKeys(t *testing.T) {
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.addCell(2)
+	n.create("a")
+	for _, x := range []*node{n.cell(1)[0], n.cell(2)[1]} {
+		n.pass(time.Second)
+		x.cfg.Memory = x.Memory()
+		n.pass(time.Second)
+		label := fmt.Sprint("cell ", x.peer.Cell)
+		if o := n.tryCreate(label); o.code() != service.Retry || !strings.Contains(o.refusal.Message, "twin in "+label) {
+			t.Errorf("with a full party in %s, a new key gives %v", label, o.refusal)
+		}
+		x.cfg.Memory = 0
+		n.pass(time.Second)
+		n.create(label)
+	}
+}
+
 func TestAFullPartyTakesEveryKeyThatExists(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	keys := slices.Concat(n.create("a"), n.create("b", "c"))

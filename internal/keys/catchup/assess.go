@@ -74,6 +74,16 @@ func (c *Copier) HasAll() error {
 	return nil
 }
 
+// FullTwin returns the cell of a twin that has no room for more keys, if there is one.
+func (c *Copier) FullTwin() (_ ident.Cell, found bool) {
+	for _, s := range c.sources {
+		if c.isTwin(s) && s.state != nil && s.state.Full && c.manifest.Cell(s.peer.Cell) != nil {
+			return s.peer.Cell, true
+		}
+	}
+	return 0, false
+}
+
 // Fetched reports whether the party has heard from a peer, and has all that its sources could deliver.
 func (c *Copier) Fetched() bool { return c.fetched }
 

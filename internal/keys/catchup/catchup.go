@@ -31,6 +31,7 @@ type Config struct {
 	Manifest *manifest.Manifest
 	Store    *store.Store
 	Busy     func() bool // whether runs are under way in this cell
+	Full     func() bool // whether the keys have used up their memory
 	Awaiting func() bool // whether the epoch still waits for its predecessor's keys
 	// Lacking is an error while that predecessor may have a key that the party lacks.
 	Lacking func() error
@@ -47,6 +48,7 @@ type Copier struct {
 	manifest *manifest.Manifest
 	store    *store.Store
 	busy     func() bool
+	full     func() bool
 	awaiting func() bool
 
 	lacking   func() error
@@ -108,6 +110,7 @@ type news struct {
 	version, revision, wholeAt uint64
 	rebuilding, filled, ready  bool
 	restored, refilled, whole  bool
+	full                       bool
 }
 
 // acquaintance is how far the party has caught up with any incarnation of a peer.
@@ -120,7 +123,7 @@ type acquaintance struct {
 // New returns the Copier of a store that has just been opened.
 func New(h host.Host, cfg Config) *Copier {
 	c := &Copier{
-		host: h, self: cfg.Self, cluster: cfg.Manifest.Cluster(), manifest: cfg.Manifest, store: cfg.Store, busy: cfg.Busy, awaiting: cfg.Awaiting,
+		host: h, self: cfg.Self, cluster: cfg.Manifest.Cluster(), manifest: cfg.Manifest, store: cfg.Store, busy: cfg.Busy, full: cfg.Full, awaiting: cfg.Awaiting,
 		lacking: cfg.Lacking, succeeded: cfg.Succeeded, late: cfg.Late,
 		met: map[ident.Peer]acquaintance{}, coming: map[ident.Digest]bool{}, serving: map[ident.Peer]int{}, lastWhole: map[ident.Cell]uint64{},
 		newcomer: cfg.Store.Count() == 0, filled: cfg.Store.Count() > 0 || cfg.Store.Rebuilding() || cfg.Manifest.Predecessor != nil,
@@ -226,7 +229,7 @@ func (c *Copier) Receive(from ident.Peer, m wire.Message) {
 
 func (c *Copier) news() news {
 	return news{c.store.Version(), c.manifest.Revision, c.offeredWhole(),
-		c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled, c.Whole()}
+		c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled, c.Whole(), c.full()}
 }
 
 // catalog is a page of the party's catalog, with its present state.
@@ -234,7 +237,7 @@ func (c *Copier) catalog(from int) *wire.Catalog {
 	runs, cells := c.store.Runs(), c.manifest.Cells
 	c.serial++
 	m := &wire.Catalog{Total: len(runs), From: min(from, len(runs)), State: &wire.KeyState{
-		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Revision: c.manifest.Revision,
+		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Full: c.full(), Revision: c.manifest.Revision,
 		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(), Whole: c.Whole(),
 		Founder: c.founder, Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: len(runs),
 	}}

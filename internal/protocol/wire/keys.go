@@ -208,6 +208,7 @@ type KeyState struct {
 	Serial     uint64 // rises with each one that the incarnation sends
 	Rebuilding bool   // its own disk is about to yield more
 	Filled     bool   // it is not of a new cell that has yet to copy the keys
+	Full       bool   // its memory has no room for more keys
 
 	Revision uint64     // of its manifest
 	Maker    ident.Cell // the cell that makes keys, by that revision
@@ -243,6 +244,7 @@ func (s *KeyState) fields(c *codec.Codec) {
 	codec.Uint(c, &s.Serial)
 	c.Bool(&s.Rebuilding)
 	c.Bool(&s.Filled)
+	c.Bool(&s.Full)
 	codec.Uint(c, &s.Revision)
 	codec.Uint(c, &s.Maker)
 	c.Bool(&s.Second)
