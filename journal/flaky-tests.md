@@ -103,6 +103,9 @@ We did not try serving handshakes in the order of their arrival, or newest first
 Nothing else failed. On four cores that other work also used, `test/e2e` and `test/access` passed with eight clusters at once beside four busy loops, and `test/interop` beside those.
 The 18 other packages that use real sockets or clocks passed three times all at once, and twice more under the detector beside eight busy loops.
 
+From an empty build cache, on four cores that other work also used, `make test` took 4 min 43 s, 794 s of CPU and 1.9 GB. With the cache filled it passed on two such cores, in 9 min 32 s.
+A package's tests in turn no longer bound it: the longest, `internal/keys`, is bound by CPU.
+
 ## What is left
 
 These still need a machine that does not stall, and the gate gives them cores of their own:
