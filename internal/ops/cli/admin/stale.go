@@ -25,6 +25,8 @@ func (r policyRecord) vet(m *manifest.Manifest, current *policy.Signed, path str
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
+	case errors.Is(err, policy.ErrForeign): // a succession has put a new key in the old one's place
+		return nil
 	case err != nil:
 		return fmt.Errorf("%w\nThat is the last policy that this key signed. Move it away if you are sure that %s is the latest", err, path)
 	case last.Version() < current.Version() || last.Edition() == current.Edition():
