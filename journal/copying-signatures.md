@@ -55,7 +55,7 @@ Seven real parties, their coordinators and the callers shared four cores of a ma
 |---|---|---|---|---|
 | Messages halve after 40 ms, 1,000 a second | 490,000 | 4.8 to 77 s, at 7,000 to 114,000 rows a second | | Cut short after five disks |
 | They halve after 250 ms, 520 a second | 78,000 | 1.5 to 4.5 s, with the start | 0.4 and 1.6 s | 4,019 of 4,019 repeats got their signatures |
-| The same, 1,000 a second, with a p99 of 5 s before any copying | 73,000 | 4 to 13 s | 1.2 and 3.1 s | No request failed meanwhile |
+| The same, 1,000 a second, with a p99 of 5 s before any copying | 73,000 | 4 to 13 s | 1.2 and 3.1 s | No request failed meanwhile, and 72,723 of 72,723 lookups and repeats got their signatures |
 
 The first threshold was a wrong guess. A peer that is short of cores is that late whatever it is asked for, so its messages shrink to the floor. `TestBusyPeersAreAskedForFullMessages` has that case. We did not confirm that it was the whole cause of the first run's slow disks.
 
