@@ -38,6 +38,14 @@ func (s *storedJob) cancel(end outcome) *storedJob {
 	return s
 }
 
+// doubtWithout adds a signature that is made in a calm, and later called in doubt while some parties are down.
+func (f *fake) doubtWithout(down ...int) {
+	for _, p := range down {
+		f.Faults = append(f.Faults, hit(killed, 200, 210, node(p))...)
+	}
+	f.again(f.sign(f.fresh(100*time.Second)), 205*time.Second).doubt(down...).Via = coordinator(0)
+}
+
 func (f *fake) addDoubt() {
 	f.again(f.first(), outage).doubt(1, 2, 3, 4)
 	f.afterClosing(f.stranded().doubt()).refuse(outcomeUnknown)
@@ -68,6 +76,8 @@ var doubtForgeries = map[string][]func(*fake){
 		func(f *fake) { f.again(f.first(), quiet).doubt() },
 		func(f *fake) { f.deny(hit(killed, 200, 210, 1, 2, 3)...) },
 		func(f *fake) { f.deny(hit(paused, 150, 210, 1, 2, 3)...) },
+		func(f *fake) { f.doubtWithout(7) },
+		func(f *fake) { f.doubtWithout(1, 2, 7) }, // two signers were heard
 	},
 	"final-stays": {
 		func(f *fake) { f.sign(f.again(f.fresh(outage).refuse(outcomeUnknown), quiet)) },

@@ -79,14 +79,14 @@ func stampsClose(h *history, v *verdict) {
 	}
 }
 
-// resultsKept judges every final answer, and doubt in a calm that waits for no party, about an ID whose signature had been returned, during faults too.
+// resultsKept judges every final answer, and all doubt that nothing excuses, about an ID whose signature had been returned, during faults too.
 func resultsKept(h *history, v *verdict) {
 	h.eachCall(func(c *call) {
 		s := h.signedBefore(c)
-		if s == nil || c.Closed || c.Barred != "" || !c.decided() || h.mayBeLost(s, c.Time.To) || h.mayBeOutOfReach(s, c) {
+		if s == nil || c.Closed || c.Barred != "" || !c.Code.final() && !c.InDoubt || h.mayBeLost(s, c.Time.To) || h.mayBeOutOfReach(s, c) {
 			return
 		}
-		if c.InDoubt && !h.calm(c.Time) {
+		if c.InDoubt && h.mayDoubt(s, c) {
 			return
 		}
 		switch {
@@ -99,6 +99,23 @@ func resultsKept(h *history, v *verdict) {
 			v.require(c.signed() || gone || c.Code == needed && h.mayNeedMessage(s, c), "%v, after %v", c, s)
 		}
 	})
+}
+
+// mayDoubt reports whether c may rightly be in doubt about the signature of s. Doubt lets its caller sign
+// again under a new ID, so parties that are away excuse it only if they are the ones that have the signature.
+func (h *history) mayDoubt(s, c *call) bool {
+	if c.decided() && h.calm(c.Time) {
+		return false
+	}
+	// A lookup by ID alone needs four holders, and the last signers get a signature a moment after it is returned.
+	if c.Kind == lookupCall || c.subject() != s.subject() || c.Time.From < s.Time.To+prompt {
+		return true
+	}
+	heard := h.keepers(s, c.Time.To)
+	for _, p := range c.Unheard {
+		heard &^= setOf(node(p))
+	}
+	return heard.size() < copies
 }
 
 // mayBeOutOfReach reports whether c may have been answered by other parties than those which have its signature.

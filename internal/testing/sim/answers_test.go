@@ -264,7 +264,7 @@ func TestHoldersThatDenyARequestHaveNotLooked(t *testing.T) {
 		w.heal(set(1, 2, 3, 5, 6, 7))
 		w.settle()
 		w.rewrite(set(1, 2, 3), finding(wire.Finding{Verdict: wire.Unapproved}))
-		w.mustHaveGot(w.ask(c1, r), service.Retry)
+		w.mustPutOff(c1, r)
 	})
 }
 
@@ -301,7 +301,7 @@ func TestALookupThatRacesItsSignatureIsNotToldToBringTheMessage(t *testing.T) {
 		release()
 		w.settle()
 		w.mustSign(c1, lookupOf(r))
-		w.mustHaveGot(early, service.Retry)
+		w.mustHavePutOff(early)
 	})
 }
 
@@ -520,8 +520,8 @@ func TestASignedIDIsNotCalledCancelled(t *testing.T) {
 		r := w.fresh(c1)
 		offer := w.mustOffer(c1, r, 1)
 		w.eaten = 1 << wire.TypePublish
-		w.mustRefuse(c2, cancelOf(r), service.Retry)
-		w.mustRefuse(c2, r, service.Retry)
+		w.mustPutOff(c2, cancelOf(r))
+		w.mustPutOff(c2, r)
 		w.eaten = 0
 		w.run(4 * time.Second)
 		w.require(w.mustSign(c2, r) == offer.Signature, "the request got another signature")

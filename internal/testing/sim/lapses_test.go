@@ -37,7 +37,7 @@ func TestAResumedBallotRunsOutOfTimeAgain(t *testing.T) {
 		w.kill(member)
 		w.eaten = 1 << wire.TypeReceipt
 		for range 3 {
-			w.mustRefuse(c1, r, service.Retry)
+			w.mustPutOff(c1, r)
 		}
 		w.eaten = 0
 		w.mustSign(c1, r)

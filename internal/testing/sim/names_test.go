@@ -222,7 +222,7 @@ func TestThreePartiesRefusePromptly(t *testing.T) {
 		for p := range set(1, 2, 3, 4).All() {
 			w.first(p).pause()
 		}
-		w.mustRefuse(c1, r, service.Retry)
+		w.mustPutOff(c1, r)
 		w.first(1).resume()
 		w.demandProgress(recovery)
 	})

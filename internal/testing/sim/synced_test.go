@@ -103,10 +103,10 @@ func TestNoSignatureIsGivenWhileOnlyOnePartyCanStoreIt(t *testing.T) {
 		w.lastFour()
 		r := w.fresh(c1)
 		w.shortly(wire.TypePublish, func() { w.hangDisks(1, 2, 3) })
-		w.mustRefuse(c1, r, service.Retry)
+		w.mustPutOff(c1, r)
 		for _, op := range []service.Op{service.Sign, service.Match, service.Lookup, service.Cancel} {
 			r.op = op
-			w.mustRefuse(c2, r, service.Retry)
+			w.mustPutOff(c2, r)
 		}
 	})
 }
@@ -120,7 +120,7 @@ func TestATryThatWasPublishedIsNeverFollowed(t *testing.T) {
 		w.filter = func(pc parcel) bool {
 			return pc.kind != wire.TypeCopy && (pc.kind != wire.TypePublish || pc.to.owner == (*replies)[0].from)
 		}
-		w.mustRefuse(c1, r, service.Retry)
+		w.mustPutOff(c1, r)
 		w.filter = nil
 		w.sever(c1, (*replies)[0].from.peer.Party)
 		w.settle()
@@ -215,8 +215,8 @@ func TestPausedSignersDoNotLeaveOneCopy(t *testing.T) {
 			}
 		})
 		w.eaten = 1 << wire.TypeCopy
-		w.mustRefuse(c1, r, service.Retry)
-		w.mustRefuse(c1, r, service.Retry)
+		w.mustPutOff(c1, r)
+		w.mustPutOff(c1, r)
 		w.eaten = 0
 		given := w.insistOn(c1, r)
 		w.require(given.signed(), "with four parties up, it got %v", given.Refusal)
