@@ -176,6 +176,7 @@ func (b *builds) testJobs(ctx context.Context, v *variant, pkg string) ([]*job, 
 		j := v.test(pkg, pkg, "-test.skip", "^"+timingTest+"$")
 		j.cores = 2
 		j.realTime = keepsRealTime(pkg)
+		j.realDisk = pkg == "internal/host/disk" // in memory, its direct writes would pass through the page cache
 		if slices.Contains(widePackages, pkg) {
 			j.cores = 6
 		}
