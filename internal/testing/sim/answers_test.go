@@ -307,6 +307,7 @@ func TestALookupThatRacesItsSignatureIsNotToldToBringTheMessage(t *testing.T) {
 
 func TestALookupGetsASignatureWhosePublicationIsLateOrLost(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
+		w.stallCopying()
 		w.sever(c1, 5, 6, 7)
 		w.settle()
 		release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypePublish && pc.to.owner.peer.Party > 2 })
@@ -503,6 +504,7 @@ func TestTheRefereeSeesAStoredSignatureDenied(t *testing.T) {
 // Keys are synced later than signatures, so one of the last four parties has only the signature.
 func TestALookupByIDOutlastsOnePowerCut(t *testing.T) {
 	warm(t, func(w *world, c1, _ *process) {
+		w.stallCopying()
 		w.lastFour()
 		r := w.fresh(c1)
 		signature := w.mustSign(c1, r)

@@ -18,6 +18,7 @@ import (
 // Each scenario here is about rule 30: a party that comes back with an old or empty disk copies the signatures that it lacks.
 
 // stallCopying keeps parties from fetching what they lack, until the result is called. A sole copy is still passed on.
+// A test of how else a result is spread calls it first, or copying could make up for a fault there.
 func (w *world) stallCopying() (resume func()) {
 	w.barred |= 1 << wire.TypeFetchRows
 	return func() { w.barred &^= 1 << wire.TypeFetchRows }

@@ -185,6 +185,7 @@ func TestASignatureThatCameAnotherWayDoesNotSpeakForItsBatch(t *testing.T) {
 // The flush comes in the midst of a load, at a moment when results are being held back.
 func TestAFlushUnderLoadSendsWhatWasHeldBack(t *testing.T) {
 	scenario(t, func(w *world) {
+		w.stallCopying()
 		w.size(64, 8)
 		c1, _ := w.open()
 		published := tap[*wire.Publish](w)

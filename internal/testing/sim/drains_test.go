@@ -33,6 +33,7 @@ func TestADrainWaitsForTheRetryOfAnUnfinishedRequest(t *testing.T) {
 
 func TestAPlannedStopOfEveryPartyKeepsTheMessage(t *testing.T) {
 	scenario(t, func(w *world) {
+		w.stallCopying()
 		c1, _ := w.open()
 		r := w.fresh(c1)
 		w.mustSign(c1, r)

@@ -29,6 +29,7 @@ func TestNoHandOverGivesAnIDAnothersSignature(t *testing.T) {
 // Only the members can tell that the signature is this ID's, and one of them will do.
 func TestAHandOverReachesEverySeatThroughOneMember(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
+		w.stallCopying()
 		replies := tap[*wire.Shares](w)
 		taken := w.mustOffer(c1, w.fresh(c1), 1)
 		w.takeSilently(taken)
@@ -51,6 +52,7 @@ func TestAHandOverReachesEverySeatThroughOneMember(t *testing.T) {
 // The cancel marks the three that did not sign before the result reaches them.
 func TestASignatureThatACancelRacedIsStoredByEveryParty(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
+		w.stallCopying()
 		r, replies := w.fresh(c1), tap[*wire.Shares](w)
 		offer := w.mustOffer(c1, r, 1)
 		w.mustSign(c2, cancelOf(r))

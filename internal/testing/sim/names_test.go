@@ -200,6 +200,7 @@ func TestAllSevenAreForked(t *testing.T) {
 
 func TestAResultOutlivesItsStamp(t *testing.T) {
 	scenario(t, func(w *world) {
+		w.stallCopying()
 		c1, c2 := w.open()
 		signed, unsent := w.fresh(c1), w.fresh(c1)
 		w.mustSign(c1, signed)

@@ -32,6 +32,7 @@ func (w *world) mustKeep(via *process, r request, signature [64]byte) {
 
 func TestASignatureOutlivesItsCoordinatorAndItsStamp(t *testing.T) {
 	scenario(t, func(w *world) {
+		w.stallCopying()
 		c1, c2 := w.open()
 		r, signature := w.unpublished(c1)
 		w.kill(c1)
@@ -42,6 +43,7 @@ func TestASignatureOutlivesItsCoordinatorAndItsStamp(t *testing.T) {
 
 func TestStoppingEveryPartyLosesNoSignature(t *testing.T) {
 	scenario(t, func(w *world) {
+		w.stallCopying()
 		c1, c2 := w.open()
 		r, signature := w.unpublished(c1)
 		running := 0

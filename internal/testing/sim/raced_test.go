@@ -10,6 +10,7 @@ import (
 // lookUpAfterThreeDie signs some IDs, raced by another message or not, and looks each up at the last four parties.
 func lookUpAfterThreeDie(t *testing.T, raced bool) error {
 	return faultIn(t, func(w *world, c1, c2 *process) error {
+		w.stallCopying()
 		var signed []request
 		for range 100 {
 			r := w.fresh(c1)

@@ -165,6 +165,7 @@ func TestThreePartiesCannotRefuseAClosedStampsResult(t *testing.T) {
 // With outcome_unknown, the caller would go on to have the changed message signed too.
 func TestAChangedMessageConflictsWithTheLastCopyOfAResult(t *testing.T) {
 	scenario(t, func(w *world) {
+		w.stallCopying()
 		c1, _ := w.open()
 		r := w.fresh(c1)
 		w.mustSign(c1, r)

@@ -115,6 +115,7 @@ func TestNoSignatureIsGivenWhileOnlyOnePartyCanStoreIt(t *testing.T) {
 // One party stores the signature, and is then out of reach. A next try would find the other seats free.
 func TestATryThatWasPublishedIsNeverFollowed(t *testing.T) {
 	scenario(t, func(w *world) {
+		w.stallCopying()
 		c1, _ := w.open()
 		w.mustCarry(1, c1)
 		replies, r := tap[*wire.Shares](w), w.fresh(c1)
@@ -206,6 +207,7 @@ func TestALookupHasASoleCopyCopiedUnderAnOpenStamp(t *testing.T) {
 // The stamp has four seats, and three of them pause between their shares and the publication.
 func TestPausedSignersDoNotLeaveOneCopy(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
+		w.stallCopying()
 		r := w.fresh(c1)
 		w.lastFour()
 		w.heal(w.cluster.Everyone())

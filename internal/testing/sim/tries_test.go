@@ -172,6 +172,7 @@ func TestATakeoversSpendCarriesNoTry(t *testing.T) {
 
 func TestACallerHandsOverWhatADeadCoordinatorNeverPublished(t *testing.T) {
 	scenario(t, func(w *world) {
+		w.stallCopying()
 		c1, c2 := w.open()
 		replies, r := tap[*wire.Shares](w), w.fresh(c1)
 		taken := w.mustOffer(c1, r, 1)
@@ -196,6 +197,7 @@ func TestACallerHandsOverWhatADeadCoordinatorNeverPublished(t *testing.T) {
 
 func TestAFlushSendsEveryResult(t *testing.T) {
 	scenario(t, func(w *world) {
+		w.stallCopying()
 		c1, _ := w.open()
 		published, signed := tap[*wire.Publish](w), 0
 		var calls []*call
@@ -317,6 +319,7 @@ func TestOneLiarCannotHideASignature(t *testing.T) {
 
 func TestOneCopyOfAResultServesALookupWithItsMessage(t *testing.T) {
 	scenario(t, func(w *world) {
+		w.stallCopying()
 		c1, _ := w.open()
 		w.heal(set(1, 2, 3, 4))
 		w.settle()
