@@ -264,7 +264,7 @@ func TestHoldersThatDenyARequestHaveNotLooked(t *testing.T) {
 		w.heal(set(1, 2, 3, 5, 6, 7))
 		w.settle()
 		w.rewrite(set(1, 2, 3), finding(wire.Finding{Verdict: wire.Unapproved}))
-		w.mustHaveGot(w.ask(c1, r), service.Retry)
+		w.mustPutOff(c1, r)
 	})
 }
 
@@ -301,12 +301,13 @@ func TestALookupThatRacesItsSignatureIsNotToldToBringTheMessage(t *testing.T) {
 		release()
 		w.settle()
 		w.mustSign(c1, lookupOf(r))
-		w.mustHaveGot(early, service.Retry)
+		w.mustHavePutOff(early)
 	})
 }
 
 func TestALookupGetsASignatureWhosePublicationIsLateOrLost(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
+		w.stallCopying()
 		w.sever(c1, 5, 6, 7)
 		w.settle()
 		release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypePublish && pc.to.owner.peer.Party > 2 })
@@ -503,6 +504,7 @@ func TestTheRefereeSeesAStoredSignatureDenied(t *testing.T) {
 // Keys are synced later than signatures, so one of the last four parties has only the signature.
 func TestALookupByIDOutlastsOnePowerCut(t *testing.T) {
 	warm(t, func(w *world, c1, _ *process) {
+		w.stallCopying()
 		w.lastFour()
 		r := w.fresh(c1)
 		signature := w.mustSign(c1, r)
@@ -520,8 +522,8 @@ func TestASignedIDIsNotCalledCancelled(t *testing.T) {
 		r := w.fresh(c1)
 		offer := w.mustOffer(c1, r, 1)
 		w.eaten = 1 << wire.TypePublish
-		w.mustRefuse(c2, cancelOf(r), service.Retry)
-		w.mustRefuse(c2, r, service.Retry)
+		w.mustPutOff(c2, cancelOf(r))
+		w.mustPutOff(c2, r)
 		w.eaten = 0
 		w.run(4 * time.Second)
 		w.require(w.mustSign(c2, r) == offer.Signature, "the request got another signature")

@@ -200,6 +200,7 @@ func TestAllSevenAreForked(t *testing.T) {
 
 func TestAResultOutlivesItsStamp(t *testing.T) {
 	scenario(t, func(w *world) {
+		w.stallCopying()
 		c1, c2 := w.open()
 		signed, unsent := w.fresh(c1), w.fresh(c1)
 		w.mustSign(c1, signed)
@@ -222,7 +223,7 @@ func TestThreePartiesRefusePromptly(t *testing.T) {
 		for p := range set(1, 2, 3, 4).All() {
 			w.first(p).pause()
 		}
-		w.mustRefuse(c1, r, service.Retry)
+		w.mustPutOff(c1, r)
 		w.first(1).resume()
 		w.demandProgress(recovery)
 	})

@@ -104,10 +104,10 @@ func TestNoSignatureIsGivenWhileOnlyOnePartyCanStoreIt(t *testing.T) {
 		w.lastFour()
 		r := w.fresh(c1)
 		w.shortly(wire.TypePublish, func() { w.hangDisks(1, 2, 3) })
-		w.mustRefuse(c1, r, service.Retry)
+		w.mustPutOff(c1, r)
 		for _, op := range []service.Op{service.Sign, service.Match, service.Lookup, service.Cancel} {
 			r.op = op
-			w.mustRefuse(c2, r, service.Retry)
+			w.mustPutOff(c2, r)
 		}
 	})
 }
@@ -115,13 +115,14 @@ func TestNoSignatureIsGivenWhileOnlyOnePartyCanStoreIt(t *testing.T) {
 // One party stores the signature, and is then out of reach. A next try would find the other seats free.
 func TestATryThatWasPublishedIsNeverFollowed(t *testing.T) {
 	scenario(t, func(w *world) {
+		w.stallCopying()
 		c1, _ := w.open()
 		w.mustCarry(1, c1)
 		replies, r := tap[*wire.Shares](w), w.fresh(c1)
 		w.filter = func(pc parcel) bool {
 			return pc.kind != wire.TypeCopy && (pc.kind != wire.TypePublish || pc.to.owner == (*replies)[0].from)
 		}
-		w.mustRefuse(c1, r, service.Retry)
+		w.mustPutOff(c1, r)
 		w.filter = nil
 		w.sever(c1, (*replies)[0].from.peer.Party)
 		w.settle()
@@ -206,6 +207,7 @@ func TestALookupHasASoleCopyCopiedUnderAnOpenStamp(t *testing.T) {
 // The stamp has four seats, and three of them pause between their shares and the publication.
 func TestPausedSignersDoNotLeaveOneCopy(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
+		w.stallCopying()
 		r := w.fresh(c1)
 		w.lastFour()
 		w.heal(w.cluster.Everyone())
@@ -216,8 +218,8 @@ func TestPausedSignersDoNotLeaveOneCopy(t *testing.T) {
 			}
 		})
 		w.eaten = 1 << wire.TypeCopy
-		w.mustRefuse(c1, r, service.Retry)
-		w.mustRefuse(c1, r, service.Retry)
+		w.mustPutOff(c1, r)
+		w.mustPutOff(c1, r)
 		w.eaten = 0
 		given := w.insistOn(c1, r)
 		w.require(given.signed(), "with four parties up, it got %v", given.Refusal)
