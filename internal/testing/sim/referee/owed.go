@@ -68,7 +68,7 @@ func (r *Referee) Owed(call *service.Call, calm Calm) Debt {
 		return Signature
 	case call.Op != service.Sign && enough && len(h.signers) == 0:
 		return FinalAnswer
-	case call.Op != service.Lookup && seats == 0 && up == r.cluster.Everyone():
+	case seats == 0 && up == r.cluster.Everyone():
 		return FinalAnswer
 	}
 	return Doubt
