@@ -19,11 +19,28 @@ All figures are from one 32-core virtual machine. Unless a row says that it was 
 | A temporary directory in memory for each real-time job | See below |
 | A list of our own for the buffers of UDP reads | Two tests with race-built nodes took 48 CPU-s, against 79 |
 | No detector in the libraries' field arithmetic | Two tests of keys took 29 CPU-s, against 44 |
-| `GORACE=atexit_sleep_ms=0` when listing tests | The wait between the builds and the first job fell from 110 s to under 25 |
+| `GORACE=atexit_sleep_ms=0` when listing tests | The wait between the builds and the first job fell from 110 s to about 30 |
+
+## Runs
+
+All of these shared the machine.
+
+| Run | Took | CPU-s | Failed |
+|---|---|---|---|
+| On a shared disk; stopped early | | | 10 of about 120 jobs: a lint error, and nine that were starved of disk or cores |
+| The real-time jobs, each on a tmpfs | 1,002 s | 12,900 | 1 of 688: under the detector, the harness's own handshakes starved its links |
+| Whole | 1,362 s | 26,600 | 1 of 868: a planted break no longer compiled |
+| Whole; stopped once its real-time jobs had ended | | | `make succession`, on a new fault in the product: the record of an earlier epoch's policy stopped a change |
+
+No job failed twice for a cause that had been mended.
+
+A build with planted faults failed each of the 14 jobs that they were aimed at: the linter, the portable vet, generated code, a unit test, a data race, the timing cases, the breaks, a clustered test, the demo, the install, a deck, the workload, an attack and a safety workload. A test that did not compile stopped the gate after its builds. No fault was aimed at the storms.
+
+A second reader, also a model, compared the gate with the old one. Tests went from 1,595 to 1,822 and planted breaks from 599 to 696. The 19 tests and 21 breaks that are gone were renamed, or went with the timers and ranks that they tested. Two things are easier than before: most clusters meet no real sync, and the detector does not see the libraries' arithmetic.
 
 ## What failed, and wrong guesses
 
-- **Cores are not enough.** The first run gave each job cores and a network, and left the disk shared. Syncs took up to 725 ms, the parties rightly said "the disk is slow", and 10 of the first 120 jobs failed. With a tmpfs for each job, 1 of 688 failed. The demo, the install and `make succession` set no tight bound, and stay on the real disk. So do the campaign's timed runs.
+- **Cores are not enough.** The first run gave each job cores and a network, and left the disk shared. Syncs took up to 725 ms, the parties rightly said "the disk is slow", and nine of the first 120 jobs failed. With a tmpfs for each job, 1 of 688 failed. The demo, the install and `make succession` set no tight bound, and stay on the real disk with the tests of `host/disk`. So do the campaign's timed runs.
 - **We blamed our curve code for the cost of the race pass.** Its kernels were already `go:norace`. A profile of idle nodes showed 45% in making and collecting the megabyte that each UDP read borrows: under the detector a `sync.Pool` drops a quarter of what it is given.
 - **`nice` does nothing between sessions** on a kernel with autogroups. The gate's own jobs share a session, so its two queues work. Load from another terminal competes on equal terms.
 - **The timing cases cost 7,800 CPU-s, not the 3,600 that one seed on four cores predicted.** They are mostly AVX-512 arithmetic, which runs at about half speed when every core is busy. They are over a quarter of the gate.

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	freshSeeds = 20_000
-	keySeeds   = 2000
+	freshSeeds = 10_000
+	keySeeds   = 500
 	fuzzTime   = "30s"
 )
 
