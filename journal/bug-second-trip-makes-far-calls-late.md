@@ -45,8 +45,10 @@ To remove the trip, the members would have to add up and verify each signature t
 
 Tests of the fixes: `TestATakenSignatureDoesNotWaitForTheNextBatch` and `TestANearPartyHearsOfSignaturesAsSoonAsTheMembers` in `internal/testing/sim`, and `TestHandOversWhoseCallersWaitAreNotPaced` in `internal/caller`.
 
-Tests, expected to fail: `TestControllersKeepTheirBars` (`one-machine-sends-late`, and some seeds of `jitter`) in `internal/testing/sim`, and `TestADistantLinkStripesItsCallsAndOutlivesAStripe` in `internal/caller`.
+Tests, expected to fail: `TestControllersKeepTheirBars` (`one-machine-sends-late`) in `internal/testing/sim`, and `TestADistantLinkStripesItsCallsAndOutlivesAStripe` in `internal/caller`.
 
 [The manual](../docs/performance-sites.md#three-sites-on-one-machine) has the latest runs.
 
 State: open
+
+`jitter` used to miss on a few seeds. After the changes to final answers and to copying it met its bar on all of 90, the worst with 99.20%, so it must now meet it. We did not find which change did that, and it may be luck.

@@ -31,6 +31,7 @@ All of these shared the machine.
 | The real-time jobs, each on a tmpfs | 1,002 s | 12,900 | 1 of 688: under the detector, the harness's own handshakes starved its links |
 | Whole | 1,362 s | 26,600 | 1 of 868: a planted break no longer compiled |
 | Whole; stopped once its real-time jobs had ended | | | `make succession`, on a new fault in the product: the record of an earlier epoch's policy stopped a change |
+| Whole; stopped when one job was left | 1,428 s | | The timing cases. `jitter`'s pinned seed no longer missed its bar, and the search for another goes one seed at a time. |
 
 No job failed twice for a cause that had been mended.
 
