@@ -180,6 +180,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Calls are late for a moment when a coordinator's load leaps](bug-leap-in-load-makes-calls-late.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
 - [Calls are late when links begin to lose many packets](bug-lossy-udp-makes-calls-late.md)
+- [A few lost batches make over one call in a hundred late](bug-lost-batches-make-calls-late.md)
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
