@@ -10,6 +10,7 @@ import (
 
 // syncData makes a file's contents and length durable, but not its times.
 func syncData(f *os.File) error {
+	syncs.Add(1)
 	return os.NewSyscallError("fdatasync "+f.Name(), uninterrupted(func() error { return syscall.Fdatasync(int(f.Fd())) }))
 }
 

@@ -8,7 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func syncData(f *os.File) error { return f.Sync() }
+func syncData(f *os.File) error {
+	syncs.Add(1)
+	return f.Sync()
+}
 
 func blockSize(space *unix.Statfs_t) uint64 { return uint64(space.Bsize) }
 

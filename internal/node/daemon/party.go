@@ -188,7 +188,11 @@ type partyDaemon struct {
 	revised chan struct{}
 }
 
-func (p *partyDaemon) status() status.Party { return ask(p.station, p.party.Status) }
+func (p *partyDaemon) status() status.Party {
+	s := ask(p.station, p.party.Status)
+	s.SyncsTotal = disk.Syncs()
+	return s
+}
 
 func (p *partyDaemon) statusOfKeys() <-chan status.Party {
 	answer := make(chan status.Party, 1)

@@ -97,6 +97,7 @@ type Party struct {
 	GeneratedTotal uint64  `json:"generated_total"`
 	DrawnTotal     uint64  `json:"drawn_total"`
 	BurnedTotal    uint64  `json:"burned_total"`
+	SyncsTotal     uint64  `json:"syncs_total,omitempty"` // of files, by the whole process; only its admin listener says
 	Alarms         []Alarm `json:"alarms"`
 }
 

@@ -124,7 +124,7 @@ func within(flag string, value, low, high int) error {
 type output struct{ report, page string }
 
 func (o *output) attach(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&o.report, "report", "", "write the report to this JSON `file`")
+	cmd.Flags().StringVar(&o.report, "report", "", "write the report to this JSON `file`, and each late or unsigned call beside it")
 	cmd.Flags().StringVar(&o.page, "page", "", "draw the run in this SVG `file` (default: beside the report)")
 }
 
@@ -138,7 +138,7 @@ func (o *output) check() error {
 
 func (o *output) save(r *report.Report) (err error) {
 	if o.report != "" {
-		err = r.Save(o.report)
+		err = errors.Join(r.Save(o.report), r.SaveMisses(strings.TrimSuffix(o.report, ".json")+".misses.jsonl"))
 	}
 	if o.page != "" {
 		err = errors.Join(err, r.SavePage(o.page))

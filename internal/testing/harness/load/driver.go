@@ -114,13 +114,16 @@ type Driver struct {
 	record  *Record
 	docket  *docket
 	encore  encore
+
+	triesOf        map[client.RequestID]*[]Try // where an SDK's tries are noted
+	late, unsigned int                         // requests that have ended so
 }
 
 // Connect returns once every connection is open and has a stamp.
 func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 	d := &Driver{
 		sleep: rig.Sleep,
-		cfg:   cfg, record: newRecord(cfg.Workload), crowd: map[workload.API]int{},
+		cfg:   cfg, record: newRecord(cfg.Workload), crowd: map[workload.API]int{}, triesOf: map[client.RequestID]*[]Try{},
 		random: rand.New(rand.NewPCG(uint64(cfg.Workload.Seed), uint64(cfg.Part.Index))),
 	}
 	if err := d.fit(); err != nil {

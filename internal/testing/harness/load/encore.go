@@ -73,6 +73,7 @@ func (d *Driver) playEncore(ctx context.Context) {
 		}
 		d.mu.Lock()
 		d.record.Again++
+		r.lastChance = len(r.replies) == 0
 		d.sendOrPark(r.stream.homes[r.session], &attempt{request: r, message: r.message}, d.now())
 		d.mu.Unlock()
 	}

@@ -44,7 +44,8 @@ type Record struct {
 	Violations   map[workload.Check]*Violations
 	Late         Violations // of answer_ms
 	Unsigned     Violations // requests that never got a signature, without those sent with a changed message
-	SendDelay    Histogram  // how far behind its schedule the harness was
+	Misses       Misses
+	SendDelay    Histogram // how far behind its schedule the harness was
 	VerifyMicros []float64
 }
 
@@ -273,6 +274,7 @@ func (r *Record) add(o *Record) {
 	r.Signed.merge(o.Signed)
 	r.Late.merge(&o.Late)
 	r.Unsigned.merge(&o.Unsigned)
+	r.Misses.merge(&o.Misses)
 	r.SendDelay.Merge(o.SendDelay)
 	r.VerifyMicros = append(r.VerifyMicros, o.VerifyMicros...)
 }
@@ -326,11 +328,7 @@ func (h *Histogram) Add(d time.Duration) {
 }
 
 // Merge adds another histogram's counts.
-func (h *Histogram) Merge(o Histogram) {
-	for i, n := range o {
-		*at(h, i) += n
-	}
-}
+func (h *Histogram) Merge(o Histogram) { (*Counts)(h).merge(Counts(o)) }
 
 // Count is the number of durations.
 func (h Histogram) Count() (total int64) {

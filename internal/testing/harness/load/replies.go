@@ -32,7 +32,10 @@ func (d *Driver) receive(l *line, answer *client.Answer, at time.Duration) {
 	}
 	if r := a.request; answer.Refusal == nil {
 		r.replies = append(r.replies, reply{from: a.target.Name.Number, retry: a.retry, message: a.message, signature: answer.Signature, arrived: at})
+		a.noteTry(at, "")
 	} else {
+		r.refusal = answer.Refusal.Error()
+		a.noteTry(at, r.refusal)
 		d.record.refuse(answer.Refusal, at)
 		r.unknown = r.unknown || answer.Refusal.Code == client.ErrOutcomeUnknown
 		r.doubted = r.doubted || answer.Refusal.InDoubt
@@ -75,9 +78,14 @@ func (d *Driver) timeTry(l *line, try *client.Try, at time.Duration) {
 		a.target = d.targets[i]
 		d.record.Attempts++
 	}
+	noted := Try{Coordinator: a.target.Number, Began: a.sent, Ended: at}
 	if try.Err != nil {
+		noted.Failure = try.Err.Error()
 		d.encore.trouble(try.ID)
-		d.record.reason("a try got "+try.Err.Error(), Reason{1, at.Seconds(), at.Seconds()})
+		d.record.reason("a try got "+noted.Failure, Reason{1, at.Seconds(), at.Seconds()})
+	}
+	if try.Coordinator != "" {
+		d.noteSDKTry(try.ID, noted)
 	}
 	switch {
 	case try.Answered || try.Coordinator == "":
@@ -95,6 +103,7 @@ func (d *Driver) finish(r *request) {
 		return
 	}
 	d.open--
+	d.noteMiss(r)
 	d.docket.add(&ended{
 		id: string(r.id), stream: r.stream.index, key: r.key, first: cmp.Or(r.first, r.stream.homes[r.session].target).Name.Number,
 		due: r.due, changed: r.changed, unknown: r.unknown, doubted: r.doubted, replies: r.replies, retries: r.retries,

@@ -80,6 +80,11 @@ type request struct {
 	again   bool // it is sent once more after the load
 	replies []reply
 	retries []retry
+
+	begun      time.Duration // when the harness gave it to its session
+	tries      []Try
+	refusal    string // the last
+	lastChance bool   // it had no signature when it was sent after the load
 }
 
 // pathOf is that of a request's derived key, or empty.
@@ -300,6 +305,7 @@ func (d *Driver) broke(l *line) {
 	for _, ref := range slices.Sorted(maps.Keys(l.pending)) {
 		a := l.pending[ref]
 		a.target.owed--
+		a.noteTry(d.now(), "the connection ended")
 		// An idle connection may not learn that its coordinator died until it is next used.
 		young := d.now()-a.sent <= d.cfg.Workload.Pass.Answer.Duration()
 		stale := young && d.cfg.Down(l.target.Name, l.heard, d.now())
@@ -345,6 +351,7 @@ func (d *Driver) carryOut(s *stream, o *order, now time.Duration) {
 	home := s.homes[r.session]
 	if o.rule == nil {
 		r.stream = s
+		r.begun = now
 		d.open++
 	} else if o.rule.OnlyUnsigned && len(r.replies) > 0 {
 		d.finish(r)
@@ -401,6 +408,9 @@ func (d *Driver) send(l *line, a *attempt, now time.Duration) {
 			d.stamp = stamp
 		}
 		r.id, r.first = client.RequestID(string(d.stamp)+"."+d.prefix+strconv.FormatUint(d.serial, 36)), l.target
+		if l.target.API == workload.SDK {
+			d.triesOf[r.id] = &r.tries
+		}
 	}
 	if l.target.API != workload.SDK {
 		d.record.Attempts++

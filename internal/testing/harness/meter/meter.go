@@ -27,6 +27,7 @@ type Reading struct {
 	Answered          bool // the rest is known
 	Pool              int
 	Generated, Shares uint64
+	Syncs             uint64
 	DiskBytes         int64
 	Alarms            []status.Alarm
 }
@@ -47,6 +48,7 @@ func (r *Reading) Ask(ctx context.Context, admin string, disk *rig.Disk) {
 	s, err := Status(ctx, admin)
 	if err == nil {
 		r.Answered, r.Pool, r.Generated, r.Shares, r.Alarms = true, s.Pool, s.GeneratedTotal, s.SharesTotal, s.Alarms
+		r.Syncs = s.SyncsTotal
 		r.DiskBytes = disk.Bytes()
 	}
 }

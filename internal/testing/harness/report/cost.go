@@ -27,6 +27,8 @@ type Cost struct {
 	CoordinatorKernel float64 `json:"coordinator_kernel_us_per_signature"`
 	Switches          float64 `json:"context_switches_per_signature"`
 	Written           float64 `json:"disk_bytes_per_signature"`
+	// Syncs is those of the party that made most, which is one that signs.
+	Syncs float64 `json:"signer_syncs_per_s"`
 }
 
 // Holdings is what the nodes held. The pool is that of the poorest of the
@@ -109,6 +111,7 @@ func (r *Report) account(e *Evidence) {
 	var parties, coordinators tally
 	starts, ends := map[string]int{}, map[string]int{}
 	var made, released uint64
+	syncs := map[string]uint64{}
 	for _, l := range lives(e.Readings) {
 		used := &coordinators
 		if l[0].Party {
@@ -118,6 +121,8 @@ func (r *Report) account(e *Evidence) {
 		used.addUpTo(l, start, -1)
 		first, last := l.answer(start), l.answer(end.Add(meter.Interval/4))
 		made, released = made+last.Generated-first.Generated, released+last.Shares-first.Shares
+		syncs[l[0].Node] += last.Syncs - first.Syncs
+		r.Syncs = max(r.Syncs, round(float64(syncs[l[0].Node])/r.Duration))
 		if first.Answered {
 			starts[first.Node] = first.Pool
 		}

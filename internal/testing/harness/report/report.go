@@ -18,6 +18,7 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/meter"
 	"keelway.example/oncesig/internal/testing/harness/races"
 	"keelway.example/oncesig/internal/testing/harness/stage"
+	"keelway.example/oncesig/internal/testing/harness/trace"
 	"keelway.example/oncesig/internal/testing/harness/waits"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 )
@@ -45,6 +46,7 @@ type Evidence struct {
 	Workload *workload.Workload
 	Setup    Setup
 	Record   *load.Record
+	Batches  *trace.Log // nil if they were not seen
 	Readings []meter.Reading
 	Traffic  *[2]stage.Traffic // at the start of the load and at its end
 	Faults   []stage.Done
@@ -82,6 +84,7 @@ type Report struct {
 	Cost
 	Volume
 	Holdings
+	Misses
 
 	Signatures     int64                   `json:"signatures"`
 	Attempts       int64                   `json:"attempts"`
@@ -97,6 +100,7 @@ type Report struct {
 	Refusals       map[string]int64        `json:"refusals"`
 	Reasons        map[string]*load.Reason `json:"refusal_reasons"`
 	SendDelayP99   float64                 `json:"send_delay_p99_ms"`
+	SendDelayMax   float64                 `json:"send_delay_max_ms"`
 
 	Checks       []Check          `json:"checks"`
 	Capture      *capture.Verdict `json:"capture,omitempty"`
@@ -178,6 +182,7 @@ func New(e *Evidence) *Report {
 		Connections: rec.Connections, RealSessions: !rec.Shared, WorstWindow: 1, Late: rec.Late.Count, Left: rec.Left, LongCalls: rec.LongCalls, Network: e.Workload.Cluster.Network,
 		OutcomeUnknown: rec.OutcomeUnknown, InDoubt: rec.InDoubt, Unsigned: rec.Unsigned.Count, Again: rec.Again, Refusals: rec.Refusals, Reasons: rec.Reasons,
 		SendDelayP99: quantile(rec.SendDelay, 0.99, rec.SendDelay.Count()),
+		SendDelayMax: quantile(rec.SendDelay, 1, rec.SendDelay.Count()),
 		LostCaptures: e.LostCaptures, Hosts: e.Hosts, Callers: e.Callers,
 		Capture: e.Capture, Waits: e.Waits, Leaks: e.Leaks, Races: e.Races, Faults: append([]stage.Done{}, e.Faults...),
 	}
@@ -205,6 +210,7 @@ func New(e *Evidence) *Report {
 	}
 	r.account(e)
 	r.weigh(e)
+	r.explain(e)
 	r.judge(e)
 	return r
 }

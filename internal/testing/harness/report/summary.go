@@ -77,16 +77,22 @@ func (s *Stream) worst() string {
 	return text
 }
 
-// Summarize prints the report for people. The verdict is the last line.
+// printer writes a line with a label.
+type printer func(label, format string, args ...any)
+
+// Summarize prints the report for people. What matters most comes last, since often only
+// the end of a log is shown. The verdict is the last line.
 func (r *Report) Summarize(w io.Writer) {
 	line := func(label, format string, args ...any) {
 		fmt.Fprintf(w, "%-9s%s\n", label, fmt.Sprintf(format, args...))
 	}
+	r.printDetails(line)
+	r.printEssentials(line)
+}
+
+func (r *Report) printDetails(line printer) {
 	for _, failure := range r.Failures {
 		line("failure", "%s", failure)
-	}
-	for _, note := range r.Notes {
-		line("note", "%s", note)
 	}
 	for _, text := range slices.Sorted(maps.Keys(r.Reasons)) {
 		line("refused", "%d from %.1f to %.1f s: %q", r.Reasons[text].Count, r.Reasons[text].First, r.Reasons[text].Last, text)
@@ -94,12 +100,7 @@ func (r *Report) Summarize(w io.Writer) {
 	for _, check := range r.Checks {
 		line(Verdict(check.Passed), "%s: %s", check.Name, check.Detail)
 	}
-	if len(r.Alarms) > 0 {
-		line("alarms", "%s", strings.Join(r.Alarms, ", "))
-	}
 	line("run", "%s", r.conditions())
-	line("clients", "%d requests, %d retries, %d never signed, %d of them as outcome_unknown and %d in doubt; the harness sent 99%% within %s",
-		r.Requests, r.Retries, r.Unsigned, r.OutcomeUnknown, r.InDoubt, millis(r.SendDelayP99))
 	if r.Left > 0 {
 		line("clients", "%d sessions left a silent coordinator before their connections broke", r.Left)
 	}
@@ -110,17 +111,10 @@ func (r *Report) Summarize(w io.Writer) {
 		if len(r.Streams) > 1 {
 			line("stream", "%s: %d of %d signed, %.3f%% in time, p50 %s, p99 %s", s.Name, s.Signed, s.Requests, 100*s.InTime, millis(s.P50), millis(s.P99))
 		}
-		line("sliding", "%s", s.worst())
 	}
 	line("windows", "%s", r.windows())
 	if r.NodeBytes > 0 {
 		line("bytes", "%s", r.describe())
-	}
-	line("cpu", "%.1f us a signature (parties %.1f, coordinators %.1f), verify %.1f us; %.1f cores",
-		r.CPU, r.Party, r.Coordinator, r.Verify, r.CoresUsed)
-	if r.Cores > 0 {
-		line("machine", "%.1f of %d cores busy, %.1f with the harness; its slowest test sync took %.0f ms, at %.1f s",
-			r.BusyCores, r.Cores, r.HarnessCores, r.SlowestSync, r.SlowestSyncAt)
 	}
 	busiest := slices.SortedFunc(slices.Values(r.Hosts), func(a, b meter.Strain) int {
 		return cmp.Compare(b.BusyCores*float64(a.Cores), a.BusyCores*float64(b.Cores))
@@ -130,5 +124,41 @@ func (r *Report) Summarize(w io.Writer) {
 	}
 	line("held", "pool %d to %d, %.2f nonces made a share; peak RSS party %.0f MiB, coordinator %.0f MiB; disk %.0f MiB",
 		r.PoolStart, r.PoolEnd, r.Refill, r.PartyRSS, r.CoordinatorRSS, r.PeakDisk)
+	if len(r.Alarms) > 0 {
+		line("alarms", "%s", strings.Join(r.Alarms, ", "))
+	}
+	for _, note := range r.Notes {
+		line("note", "%s", note)
+	}
+}
+
+// printEssentials stays within 2,000 characters for a workload of a few streams, however badly it went.
+func (r *Report) printEssentials(line printer) {
+	line("cpu", "%.1f us a signature (parties %.1f, coordinators %.1f), verify %.1f us; %.1f cores; a signer syncs %.0f times a second",
+		r.CPU, r.Party, r.Coordinator, r.Verify, r.CoresUsed, r.Syncs)
+	if r.Cores > 0 {
+		line("machine", "%.1f of %d cores busy, %.1f with the harness; its slowest test sync took %.0f ms, at %.1f s",
+			r.BusyCores, r.Cores, r.HarnessCores, r.SlowestSync, r.SlowestSyncAt)
+	}
+	line("clients", "%d requests, %d retries, %d never signed, %d of them as outcome_unknown and %d in doubt; the harness sent 99%% within %s, all within %s",
+		r.Requests, r.Retries, r.Unsigned, r.OutcomeUnknown, r.InDoubt, millis(r.SendDelayP99), millis(r.SendDelayMax))
+	for _, text := range describeSpells(r.LateSpells, 3, (*Spell).whyLate) {
+		line("late", "%s", text)
+	}
+	for _, text := range describeSpells(r.UnsignedSpells, 2, (*Spell).whyUnsigned) {
+		line("unsigned", "%s", text)
+	}
+	for _, s := range r.Streams {
+		line("sliding", "%s", s.worst())
+	}
+	var failed []string
+	for _, check := range r.Checks {
+		if !check.Passed {
+			failed = append(failed, check.Name)
+		}
+	}
+	if len(failed) > 0 {
+		line("failed", "%d checks: %.100s", len(failed), strings.Join(failed, "; "))
+	}
 	line(Verdict(r.Passed), "%s: %s", r.Workload, r.headline())
 }

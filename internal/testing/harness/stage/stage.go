@@ -17,10 +17,12 @@ import (
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/harness/links"
 	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/meter"
 	"keelway.example/oncesig/internal/testing/harness/races"
+	"keelway.example/oncesig/internal/testing/harness/trace"
 	"keelway.example/oncesig/internal/testing/harness/watch"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/testing/packets"
@@ -163,6 +165,33 @@ func (s *Stage) Start(ctx context.Context) (context.Context, error) {
 		}
 	}
 	return ctx, nil
+}
+
+// TraceBatches logs every batch. It must precede Start.
+func (s *Stage) TraceBatches() *trace.Log {
+	log := trace.NewLog()
+	delays := map[[2]workload.Node]time.Duration{}
+	cluster := &s.cfg.Workload.Cluster
+	for _, from := range workload.All() {
+		for _, to := range workload.All() {
+			delays[[2]workload.Node{from, to}] = cluster.RoundTrip(from, to) / 2
+		}
+	}
+	s.Watch.Trace = func(from, to ident.Peer, m wire.Message) {
+		delay := delays[[2]workload.Node{NameOf(from), NameOf(to)}]
+		// Receipts are seen as they are delivered, and the rest as they are sent. But
+		// packets reach the harness only beside the party that was dialled.
+		arriving := m.Type() == wire.TypeReceipt
+		if cluster.Network != nil {
+			arriving = to.IsParty()
+		}
+		left := time.Now()
+		if arriving {
+			left = left.Add(-delay)
+		}
+		log.Observe(from, m, trace.Passage{Left: left, Arrived: left.Add(delay)})
+	}
+	return log
 }
 
 // BeginLoss starts the loss of the workload's network, which set-up is spared until then.

@@ -80,6 +80,7 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 		Scale: o.Scale, Binding: m.Binding.String(), Cells: o.Cells, API: o.API, Approver: o.Approver, Cores: runtime.NumCPU(),
 	}}
 	watch.Waits = waits.New(m.Cluster())
+	t.evidence.Batches = t.stage.TraceBatches()
 	if slices.Contains(o.Workload.Pass.Always, workload.NoWholeKey) {
 		if watch.Leaks, err = leaks.New(filepath.Join(scratch.Dir, "early-traffic")); err != nil {
 			return nil, err

@@ -26,12 +26,14 @@ const sampleEvery = 1024
 // searched for pieces of secrets, which costs twenty times as much as for whole ones.
 const piecesEvery = 64
 
-// Watch is a links.Observer. Set Waits, Leaks and Races, if wanted, before any traffic.
+// Watch is a links.Observer. Set Waits, Leaks, Races and Trace, if wanted, before any traffic.
 type Watch struct {
 	Capture *capture.Capture
 	Waits   *waits.Checker
 	Leaks   *leaks.Scanner
 	Races   *races.Tracker
+	// Trace sees the messages that Waits does.
+	Trace func(from, to ident.Peer, m wire.Message)
 
 	public      atomic.Pointer[solver.PublicShares]
 	undecodable atomic.Int64
@@ -117,6 +119,13 @@ func (w *Watch) Sent(from, to ident.Peer, message []byte) {
 	}
 	if toWaits {
 		w.Waits.Sent(from, to, m)
+		w.trace(from, to, m)
+	}
+}
+
+func (w *Watch) trace(from, to ident.Peer, m wire.Message) {
+	if w.Trace != nil && m != nil {
+		w.Trace(from, to, m)
 	}
 }
 
@@ -126,6 +135,7 @@ func (w *Watch) Delivered(from, to ident.Peer, message []byte) {
 		return
 	}
 	if receipt, ok := w.decode(message).(*wire.Receipt); ok {
+		w.trace(from, to, receipt)
 		if w.Waits.Delivered(from, to, receipt); w.Races != nil {
 			w.Races.Delivered(to, receipt)
 		}
