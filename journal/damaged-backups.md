@@ -33,7 +33,8 @@ Three smaller faults had one cause between them. Export judged a backup with oth
 
 `TestDamageToABackupCostsOnlyTheKeysOfItsFile` makes a backup at four stages of a cluster's life. It flips, cuts and removes each file, alone and with a second, and restores a cluster of empty disks. Verify and restore must agree, the sound files' keys must sign, and the cluster must list and make keys just when the verdict says so. It then follows the manual's cure. `-damage-seeds` chooses how many positions it tries.
 
+The count at first left out keys that a second handover brought, so they could be lost with no sign. A second handover now ends with a new count. The new parties sign that alone: asking the old ones would stop at any client that the successor has added since.
+
 ## What is left
 
-- The count does not cover keys that a second handover brought after the end. If those are lost with their backup's file, and the operator accepts that, their labels are free.
 - A retirement from before retirements carried the certificate cannot stand in for it. If every copy is lost, and the successor has made no key, it signs but makes none.

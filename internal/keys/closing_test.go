@@ -11,6 +11,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/keys/succession"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
@@ -18,6 +19,7 @@ import (
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 // A coordinator stalls with a certificate in its hands, and a whole handover passes.
@@ -306,4 +308,27 @@ func TestARetirementMakesUpForABackupThatLacksTheHandoversEnd(t *testing.T) {
 		t.Fatal("a party still awaits an epoch that is retired")
 	}
 	n.checkSettled(keys)
+}
+
+// Otherwise the keys could be lost with no sign, and their labels would be free.
+func TestTheEndOfAHandoverCountsKeysThatCameLate(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	n.relayed = true
+	keys := n.someKeys()
+	whole := n.party(3).disk.Snapshot()
+	n.rollBackToFirstStart()
+	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+	n.handOver(next)
+
+	// The old parties would no longer pass the successor's policies.
+	n.amend(n.Cluster, func(r *policy.Rules) { r.Disabled = []ident.Key{keys[0].ID} }, 1, 2, 3)
+	n.restartOn(n.party(3), whole)
+	n.pass(time.Second)
+	n.handOver(next)
+	for _, x := range n.partiesOf(next) {
+		if !slices.ContainsFunc(x.store.Runs(), func(r *store.Run) bool { return r.Keys == 0 && r.Estate == len(keys) && r.OnDisk() }) {
+			t.Errorf("%v has no end of the handover that counts %d keys", x.peer, len(keys))
+		}
+	}
 }

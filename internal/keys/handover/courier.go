@@ -91,6 +91,7 @@ type pass struct {
 	filling map[string]*batch // by group
 	lagging bool              // some new parties have yet to copy from the others
 	ended   int               // new parties that say so
+	counted int               // those whose end of the handover counts all the keys
 
 	running int
 	trouble string
@@ -196,6 +197,7 @@ func (p *pass) list(from int) {
 				p.sort(lot, count(replies, func(r *wire.HandoverReply) bool { return i < len(r.Held) && r.Held[i] }))
 			}
 			p.ended = count(replies, func(r *wire.HandoverReply) bool { return r.Ended })
+			p.counted = count(replies, func(r *wire.HandoverReply) bool { return r.Ended && r.Estate.Keys >= p.closing.Estate.Keys })
 			switch {
 			case !page.More:
 				p.work()
@@ -257,7 +259,7 @@ func (p *pass) work() {
 		p.again(fmt.Sprintf("old party %d lists less than it holds", p.lister.Party))
 	case p.ended == 0 && p.endorsers() < p.old.Threshold:
 		p.vet(0)
-	case p.ended == 0:
+	case p.counted < len(p.receivers):
 		p.confirm(func(t wire.Ticket) wire.Message {
 			m := p.closing
 			m.Ticket = t

@@ -3,6 +3,7 @@ package succession
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -139,7 +140,7 @@ func (p *Party) note(r *store.Run) {
 // has. A courier could otherwise fill the disks with sharings of the same keys.
 func (p *Party) superfluous(t *dkg.Transcript) bool {
 	if t.Closes() {
-		return p.closing != nil
+		return p.closing != nil && t.Estate.Keys <= p.closing.Estate
 	}
 	return slices.ContainsFunc(t.Sources, func(id ident.Digest) bool { return p.inherited[id] != nil && !p.Store.Needs(p.inherited[id].ID) })
 }
@@ -157,6 +158,9 @@ func (p *Party) held(m *wire.HeldQuery, reply replier) {
 	}
 	if answer.Whole = p.Copier.Whole(); !answer.Whole && p.Copier.Blank() == nil {
 		answer.Detail = p.Copier.Unfilled().Error()
+	}
+	if answer.Ended {
+		answer.Estate.Keys = p.closing.Estate
 	}
 	for _, source := range m.Sources {
 		answer.Held = append(answer.Held, p.inherited[source].OnDisk())
@@ -243,6 +247,10 @@ func (p *Party) close(m *wire.Close, reply create.Responder) {
 		reply.Refuse(wire.KeyDenied, errPassedOver)
 		return
 	}
+	if p.hasEstate() {
+		p.recount(reply)
+		return
+	}
 	var heldBack []dkg.LabelHash
 	witnesses := 0
 	p.host.Work(host.Background, func() {
@@ -272,6 +280,19 @@ func (p *Party) close(m *wire.Close, reply create.Responder) {
 			}
 			p.offer(&store.Lock{Transcript: p.Member.Closing(m.Estate, heldBack...)}, reply)
 		})
+	})
+}
+
+// recount endorses another end of the handover, which also counts the keys that came after the first.
+// It needs no word from the old parties, since each of those keys has its own certificate.
+func (p *Party) recount(reply create.Responder) {
+	p.sumUp(p.Member.Roster, func(own dkg.Estate) {
+		if !p.Store.Saved() {
+			reply.Refuse(wire.KeyLater, errors.New("it is still storing keys"))
+			return
+		}
+		heldBack := slices.Sorted(maps.Keys(p.heldBack))
+		p.offer(&store.Lock{Transcript: p.Member.Closing(own, heldBack...)}, reply)
 	})
 }
 

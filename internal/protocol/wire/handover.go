@@ -188,7 +188,7 @@ type HandoverReply struct {
 
 	// After a HeldQuery, with a Detail if the party waits for the marks of a new epoch.
 	Held   []bool
-	Ended  bool
+	Ended  bool // with the keys that the end counts in Estate
 	Whole  bool
 	Policy []byte
 }
