@@ -448,6 +448,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The Solana worker paid twice when one status came from a node that was behind](bug-solana-pays-twice-behind-a-lagging-node.md)
 - [A signature that only one party had was given, if no other could take a copy](bug-sole-copy-is-given.md)
 - [Repeats of large requests could crowd the link to a signature's only holder](bug-sole-copy-repeats-crowd-a-link.md)
+- [The guard let a disk go that others waited to copy from](bug-guard-lets-last-copy-go.md)
 - [Results that were truncated raised no alarm](bug-emptied-results-no-alarm.md)
 - [A journal that was mounted late was overwritten](bug-late-mount-overwrites-journal.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](bug-stale-address-hides-party.md)

@@ -135,7 +135,7 @@ func (c *cluster) settle() {
 	const slowestFill = 10_000 // nonces a second
 	c.AwaitFor(testcluster.Patience+time.Duration(c.Status(c.Party(1)).PoolTarget/slowestFill)*time.Second, func() error {
 		s := c.status()
-		if reasons := oncall.Obstacles(s, 0); len(reasons) > 0 {
+		if reasons := oncall.Obstacles(s, oncall.Restart{}); len(reasons) > 0 {
 			return fmt.Errorf("not settled: %q", reasons)
 		}
 		for _, p := range s.Cells[0].Parties {

@@ -79,6 +79,10 @@ func TestStatusSaysThatAPartyIsStillCopying(t *testing.T) {
 	if err == nil {
 		t.Errorf("it passed: %s", out)
 	}
+	c.awaitOutput(false, "party 7's disk may have the only copy", 1, "status", "--safe-to-restart", "--party", "7")
+	for _, disk := range []string{"kept", "lost"} {
+		c.awaitOutput(true, "safe to restart", 1, "status", "--safe-to-restart", "--party", "7", "--disk", disk)
+	}
 	if metrics := c.metrics(c.Party(1)); !strings.Contains(metrics, "copying_from_parties") {
 		t.Errorf("the metrics are:\n%s", metrics)
 	}

@@ -31,7 +31,11 @@ func TestNoDiskMayGoWhileItsSignaturesMayBeOnNoOther(t *testing.T) {
 		"a source that is down": {3, func(c *status.Cell) {
 			copying(3)(c)
 			c.Parties = c.Parties[:2]
-		}, ""},
+		}, "party 3's disk may have the only copy"},
+		"a party that is down, and may have old signatures": {3, func(c *status.Cell) {
+			old(0, 80000, 80000)(c)
+			c.Parties = c.Parties[:2]
+		}, "only parties [2 3] have signatures from before the upgrade"},
 		"every party has old signatures":  {0, old(80000, 80000, 80000), ""},
 		"just a threshold have them":      {0, old(0, 80000, 80000), "only parties [2 3] have signatures from before the upgrade"},
 		"a party that has none":           {1, old(0, 80000, 80000), ""},
@@ -39,7 +43,7 @@ func TestNoDiskMayGoWhileItsSignaturesMayBeOnNoOther(t *testing.T) {
 	} {
 		cluster := healthy()
 		c.harm(&cluster.Cells[0])
-		got := strings.Join(oncall.Obstacles(cluster, c.party), "; ")
+		got := strings.Join(oncall.Obstacles(cluster, oncall.Restart{Party: c.party}), "; ")
 		if (got == "") != (c.want == "") || !strings.Contains(got, c.want) {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
@@ -50,7 +54,25 @@ func TestAPartyThatIsGoneForGoodIsNotWaitedFor(t *testing.T) {
 	cluster := healthy()
 	cluster.Cells[0].Parties[0].Storage.CopyingFrom = []int{3}
 	cluster.Cells[0].Parties[0].LaneNonces = 1
-	if got := strings.Join(oncall.Obstacles(cluster, 2, 3), "; "); strings.Contains(got, "copying") {
+	if got := strings.Join(oncall.Obstacles(cluster, oncall.Restart{Party: 2, Gone: []int{3}}), "; "); strings.Contains(got, "copying") {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestAPartyThatIsDownMayStartIfThatCostsNoDisk(t *testing.T) {
+	cluster := healthy()
+	cell := &cluster.Cells[0]
+	cell.Parties[0].Storage.CopyingFrom = []int{3}
+	start := oncall.Restart{Party: 3, DiskSettled: true}
+	if len(oncall.Obstacles(cluster, start)) == 0 {
+		t.Error("a party may restart while it is being copied from")
+	}
+	cell.Parties = cell.Parties[:2]
+	if got := oncall.Obstacles(cluster, start); len(got) > 0 {
+		t.Errorf("once it is down: got %q", got)
+	}
+	cell.Parties[0].Storage.CopyingFrom = []int{2, 3}
+	if got := strings.Join(oncall.Obstacles(cluster, start), "; "); !strings.Contains(got, "from parties [2]") {
+		t.Errorf("with another source: got %q", got)
 	}
 }

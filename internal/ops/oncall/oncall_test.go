@@ -55,7 +55,7 @@ func TestObstacles(t *testing.T) {
 	} {
 		cluster := healthy()
 		c.harm(&cluster.Cells[0])
-		got := strings.Join(oncall.Obstacles(cluster, c.party), "; ")
+		got := strings.Join(oncall.Obstacles(cluster, oncall.Restart{Party: c.party}), "; ")
 		if (got == "") != (c.want == "") || !strings.Contains(got, c.want) {
 			t.Errorf("party %d: got %q, want %q", c.party, got, c.want)
 		}
@@ -69,10 +69,10 @@ func TestRestartWithAPartyGoneForGood(t *testing.T) {
 		p.Reserve.Whole, p.LaneNonces = false, 1
 	}
 	cluster.Parties = 4
-	if got := oncall.Obstacles(cluster, 0, 4); len(got) > 0 || len(oncall.Obstacles(cluster, 0)) == 0 {
+	if got := oncall.Obstacles(cluster, oncall.Restart{Gone: []int{4}}); len(got) > 0 || len(oncall.Obstacles(cluster, oncall.Restart{})) == 0 {
 		t.Errorf("with one to spare: got %q", got)
 	}
-	if got := oncall.Obstacles(cluster, 0, 3, 4); len(got) != 1 || !strings.Contains(got[0], "only 1 parties would be left") {
+	if got := oncall.Obstacles(cluster, oncall.Restart{Gone: []int{3, 4}}); len(got) != 1 || !strings.Contains(got[0], "only 1 parties would be left") {
 		t.Errorf("with none to spare: got %q", got)
 	}
 }

@@ -8,13 +8,23 @@ import (
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
+// Restart is what an operator would do. The zero value restarts any one party, perhaps on a new disk.
+type Restart struct {
+	Party int
+	Gone  []int // other parties, which are gone for good
+	// DiskSettled says that the restart costs no disk: the party keeps its own, or has lost it already.
+	DiskSettled bool
+}
+
 // Obstacles lists why restarting a party now could fail requests or lose a reserve, or replacing
-// its disk could lose signatures. With party zero, it judges the restart of any one.
+// its disk could lose signatures.
 //
 // A reserve needs all but one of its witnesses, so it survives one restart at a
 // time, and only once it has moved to a panel that includes the last to restart.
 // With parties gone for good it survives none, so only requests count.
-func Obstacles(c *status.Cluster, party int, gone ...int) (reasons []string) {
+func Obstacles(c *status.Cluster, r Restart) (reasons []string) {
+	party := r.Party
+	gone := r.Gone
 	if left := c.Parties - len(gone) - 1; left < c.Threshold {
 		reasons = append(reasons, fmt.Sprintf("only %d parties would be left to sign, and it takes %d", left, c.Threshold))
 	}
@@ -33,7 +43,7 @@ func Obstacles(c *status.Cluster, party int, gone ...int) (reasons []string) {
 				note("party %d has no seat yet in the coordinator's stamp", number)
 			}
 		}
-		if reason := lastUncopyable(cell, c.Threshold, party); reason != "" {
+		if reason := lastUncopyable(cell, c.Threshold, r); reason != "" {
 			note("%s", reason)
 		}
 		for number := 1; number <= c.Parties; number++ {
@@ -46,7 +56,7 @@ func Obstacles(c *status.Cluster, party int, gone ...int) (reasons []string) {
 			case len(answers) > 1:
 				note("party %d is forked", number)
 			default:
-				reason := cmp.Or(obstacle(answers[0], cell, party, gone), stillCopying(answers[0], cell, party, gone))
+				reason := cmp.Or(obstacle(answers[0], cell, party, gone), stillCopying(answers[0], cell, r))
 				if reason != "" {
 					note("party %d %s", number, reason)
 				}

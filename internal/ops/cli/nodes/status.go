@@ -39,6 +39,7 @@ func newStatusCmd() *cobra.Command {
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print everything as JSON")
 	cmd.Flags().BoolVar(&safe, "safe-to-restart", false, "succeed only if one party can restart with no failed request and no reserve lost")
 	cmd.Flags().IntVar(&r.party, "party", 0, "with --safe-to-restart: the party in question, which may be drained already")
+	cmd.Flags().StringVar(&r.disk, "disk", "", `with --party: "kept" if it will start on its old disk, or "lost" if that is beyond recovery (default: you may replace it)`)
 	cmd.Flags().IntSliceVar(&r.gone, "gone", nil, "with --safe-to-restart: `parties` that are gone for good; the restart then costs the reserves, which are made again")
 	cmd.Flags().IntVar(&r.epoch, "epoch", 0, "with --safe-to-restart, during a succession: the party's epoch (default: judge every epoch)")
 	cmd.Flags().DurationVar(&wait, "wait", 0, "with --safe-to-restart: how long to wait for that")
@@ -46,6 +47,9 @@ func newStatusCmd() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !safe && (r.party != 0 || r.epoch != 0 || wait != 0 || len(r.gone) > 0) {
 			return errors.New("--epoch, --party, --gone and --wait go with --safe-to-restart")
+		}
+		if r.disk != "" && (r.party == 0 || r.disk != "kept" && r.disk != "lost") {
+			return errors.New(`--disk is "kept" or "lost", and goes with --party`)
 		}
 		c, err := conn.Open()
 		if err != nil {
@@ -75,6 +79,7 @@ func newStatusCmd() *cobra.Command {
 type restart struct {
 	epoch, party int
 	gone         []int
+	disk         string
 }
 
 // obstacles judges each epoch that the party may be of.
@@ -93,7 +98,7 @@ func (r restart) obstacles(cluster *status.Cluster) (reasons []string, _ error) 
 		if slices.ContainsFunc(r.gone, func(p int) bool { return p < 1 || p > c.Parties || p == r.party }) {
 			return nil, fmt.Errorf("--gone takes other parties, from 1 to %d", c.Parties)
 		}
-		found := oncall.Obstacles(c, r.party, r.gone...)
+		found := oncall.Obstacles(c, oncall.Restart{Party: r.party, Gone: r.gone, DiskSettled: r.disk != ""})
 		if len(found) > 0 && len(epochs) > 1 {
 			reasons = append(reasons, fmt.Sprintf("in epoch %d (if your party is of another, name that with --epoch):", c.Epoch))
 		}
