@@ -34,7 +34,7 @@ paths:
           description: Success.
         default:
           $ref: '#/components/responses/Refusal'
-      summary: Stops a request ID from ever giving a new signature, and says whether it has given one. Treat outcome_unknown as signed. It never signs, and is safe to repeat.
+      summary: Stops a job or request ID from ever giving a new signature, and says whether it has given one. Treat outcome_unknown as signed. It never signs, and is safe to repeat.
   /v1/coordinator:
     get:
       operationId: GetCoordinator
@@ -161,7 +161,7 @@ paths:
           description: Success.
         default:
           $ref: '#/components/responses/Refusal'
-      summary: Returns the signature of this key and message under a request ID, and never signs. One party that holds it is enough, where Lookup needs a threshold.
+      summary: Returns the signature of this key and message under a job or request ID, and never signs. One party that holds it is enough, where Lookup needs a threshold.
   /v1/manifest:
     get:
       operationId: GetManifest
@@ -224,7 +224,7 @@ paths:
           description: Success.
         default:
           $ref: '#/components/responses/Refusal'
-      summary: Signs a message. The same request ID gives the same signature or a refusal.
+      summary: Signs a message. The same job or request ID gives the same signature or a refusal.
   /v1/sign/batch:
     post:
       operationId: SignBatch
@@ -328,6 +328,11 @@ components:
       properties:
         group:
           type: string
+        job:
+          description: In place of request_id.
+          type: string
+        job_space:
+          type: string
         key:
           description: The key's ID. Give this or label.
           type: string
@@ -342,26 +347,27 @@ components:
         path:
           type: string
         request_id:
-          description: Required.
+          description: Give this or job.
           type: string
         tags:
           description: The client's tags for cancelling. Omit them with a bearer token.
           format: byte
           type: string
-      required:
-        - request_id
       type: object
     CancelResponse:
-      description: What became of a request ID that was cancelled.
+      description: What became of a job or request ID that was cancelled.
       properties:
         derived_key:
           description: For a request with a path, the ID of the key's child, under which the signature verifies.
+          type: string
+        job:
+          description: The job that the request named, if it named one.
           type: string
         key:
           description: The ID of the key that the request named.
           type: string
         outcome:
-          description: One of signed, never_signed and outcome_unknown. The last means that a signature may exist.
+          description: 'One of signed, never_signed and outcome_unknown. The last means that a signature may exist. A job has withdrawn in its place: no signature was or will be given, though one may exist.'
           type: string
         request_id:
           type: string
@@ -384,6 +390,9 @@ components:
       properties:
         cluster:
           description: The cluster's ID in hex.
+          type: string
+        job_space:
+          description: Names the job store, and the namespace of the call's bearer token. It is absent unless there are both. Send jobs only to gateways that give the same text.
           type: string
         number:
           description: The coordinator's number in the manifest.
@@ -499,6 +508,11 @@ components:
       properties:
         group:
           type: string
+        job:
+          description: In place of request_id. Key and message may then be left out together.
+          type: string
+        job_space:
+          type: string
         key:
           description: The key's ID. Give this or label.
           type: string
@@ -513,14 +527,12 @@ components:
         path:
           type: string
         request_id:
-          description: Required.
+          description: Give this or job.
           type: string
         tags:
           description: The client's tags for a lookup. Omit them with a bearer token.
           format: byte
           type: string
-      required:
-        - request_id
       type: object
     LookupResponse:
       description: A stored signature, with what it signs.
@@ -528,9 +540,13 @@ components:
         derived_key:
           description: For a request with a path, the ID of the key's child, under which the signature verifies.
           type: string
+        job:
+          description: The job that the request named, if it named one.
+          type: string
         key:
           type: string
         message:
+          description: Absent from a lookup by job alone, since a gateway keeps only its digest.
           format: byte
           type: string
         path:
@@ -549,7 +565,6 @@ components:
         - signature
         - stamp
         - key
-        - message
         - path
       type: object
     Manifest:
@@ -583,7 +598,7 @@ components:
       description: An explicit no.
       properties:
         code:
-          description: 'What to do: retry, id_conflict, outcome_unknown, denied, unknown_key, invalid, not_found, message_needed, message_dropped or cancelled. Required.'
+          description: 'What to do: retry, id_conflict, outcome_unknown, denied, unknown_key, invalid, not_found, message_needed, message_dropped, cancelled or wrong_job_space. Required.'
           type: string
         field:
           description: With code invalid, the field at fault. With retry, tags if they are for another epoch.
@@ -591,6 +606,9 @@ components:
         in_doubt:
           description: 'With code retry: the parties in reach can neither sign this ID nor show that it has no signature. That may last until an unheard party returns, so the caller decides when to stop waiting. It then cancels the ID, and unless that gives a signature, signs the same message under a new ID.'
           type: boolean
+        job:
+          description: The job that the request named, if it named one.
+          type: string
         message:
           description: The cause, for people. Required.
           type: string
@@ -647,6 +665,12 @@ components:
         group:
           description: The label's group; "default" if absent. An empty one is refused.
           type: string
+        job:
+          description: 'Your own name for this signature, in place of request_id: 1 to 128 bytes. The same job always gives the same signature. It needs the token of a gateway that has a job store.'
+          type: string
+        job_space:
+          description: With a job, what GetCoordinator gave. A gateway with another refuses with wrong_job_space.
+          type: string
         key:
           description: 'The key''s ID: its public key as 64 hex digits. Give this or label.'
           type: string
@@ -664,7 +688,7 @@ components:
           description: 'Sign with the key''s child at this path: 1 to 128 bytes of text, as a label is.'
           type: string
         request_id:
-          description: STAMP.NAME, with a name of 1 to 128 bytes. If absent, a new ID is made, and a lost reply cannot be asked for again. An empty one is refused.
+          description: STAMP.NAME, with a name of 1 to 128 bytes. Without this or job, a new ID is made, and a lost reply cannot be asked for again. An empty one is refused.
           type: string
         tags:
           description: The client's 16-byte approval for each party. Omit it with a bearer token.
@@ -676,6 +700,9 @@ components:
       properties:
         derived_key:
           description: For a request with a path, the ID of the key's child, under which the signature verifies.
+          type: string
+        job:
+          description: The job that the request named, if it named one.
           type: string
         key:
           description: The ID of the key that the request named. With a path, that is the parent.
@@ -700,6 +727,9 @@ components:
       properties:
         derived_key:
           description: For a request with a path, the ID of the key's child, under which the signature verifies.
+          type: string
+        job:
+          description: The job that the request named, if it named one.
           type: string
         key:
           description: The ID of the key that the request named, if it signed.

@@ -22,6 +22,8 @@ const (
 	// OutcomeUnknown means that a signature may exist, and that no new one will be made.
 	// Treat the request as signed.
 	OutcomeUnknown Outcome = pb.OutcomeUnknown
+	// Withdrawn takes its place for a job at a gateway: no signature was or will be given, though one may exist.
+	Withdrawn Outcome = pb.OutcomeWithdrawn
 )
 
 // Cancellation is the answer to Cancel and CancelJob.
@@ -51,19 +53,24 @@ func (c *Client) cancel(ctx context.Context, r Request, onDoubt func()) (Cancell
 		if err != nil {
 			return nil, err
 		}
-		switch Outcome(reply.Outcome) {
-		case Signed:
-			return reply, r.verify(reply.Signature)
-		case NeverSigned, OutcomeUnknown:
-			reply.Signature = nil
-			return reply, nil
-		}
-		return nil, fmt.Errorf("it gave the unknown outcome %.40q", reply.Outcome)
+		return reply, r.checkOutcome(reply, OutcomeUnknown)
 	})
 	if err != nil {
 		return Cancellation{}, err
 	}
 	return Cancellation{Outcome: Outcome(reply.Outcome), Signature: reply.Signature}, nil
+}
+
+// checkOutcome verifies the reply to a cancel, whose outcome without proof is given.
+func (r *Request) checkOutcome(reply *pb.CancelResponse, unproved Outcome) error {
+	switch Outcome(reply.Outcome) {
+	case Signed:
+		return r.verify(reply.Signature)
+	case NeverSigned, unproved:
+		reply.Signature = nil
+		return nil
+	}
+	return fmt.Errorf("it gave the unknown outcome %.40q", reply.Outcome)
 }
 
 // LookupMessage returns the verified signature that a request's ID has given for its key,
@@ -89,12 +96,16 @@ func (c *Client) LookupMessage(ctx context.Context, r Request) ([]byte, error) {
 	return reply.Signature, nil
 }
 
-// about is the part of a unary call that names a request. Its message is never nil, which would mean none.
+// about is the part of a unary call that names a request.
 func (c *Client) about(op service.Op, r *Request) *pb.Call {
-	call := &pb.Call{
-		RequestId: string(r.ID), Key: r.Key.String(), Message: append([]byte{}, r.Message...),
-		Tags: c.cfg.Identity.inner().AppendRequestTags(nil, op, new(r.inner())),
-	}
+	call := r.named()
+	call.Tags = c.cfg.Identity.inner().AppendRequestTags(nil, op, new(r.inner()))
+	return call
+}
+
+// named is that without the tags. Its message is never nil, which would mean none.
+func (r *Request) named() *pb.Call {
+	call := &pb.Call{RequestId: string(r.ID), Key: r.Key.String(), Message: append([]byte{}, r.Message...)}
 	if r.Path != "" {
 		call.Path = &r.Path
 	}

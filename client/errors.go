@@ -37,6 +37,8 @@ const (
 	// ErrCancelled means that the ID or the job was cancelled, and gives no new signature.
 	// Cancel says whether it has given one.
 	ErrCancelled = Code(service.Cancelled)
+	// ErrWrongJobSpace comes together with ErrRetry, when the last gateway tried has another job store or namespace.
+	ErrWrongJobSpace = Code(service.WrongJobSpace)
 )
 
 var (

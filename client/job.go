@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"time"
+
+	"keelway.example/oncesig/internal/caller/job"
 )
 
 // MaxJobID is the longest ID of a job, in bytes.
@@ -49,24 +51,18 @@ type JobStore interface {
 //
 // The same job ID with another key, path or message gives ErrConflict, and a job that
 // was cancelled gives ErrCancelled. After ErrRetry or a failure of the store, call it again.
-func (c *Client) SignJob(ctx context.Context, store JobStore, job Job) ([]byte, error) {
+func (c *Client) SignJob(ctx context.Context, store JobStore, j Job) ([]byte, error) {
 	ctx, cancel := bound(ctx, c.cfg.Timeout)
 	defer cancel()
-	return c.signJob(ctx, store, job, c.cfg.Patience)
+	return c.signJob(ctx, store, j, c.cfg.Patience)
 }
 
-func (c *Client) signJob(ctx context.Context, store JobStore, job Job, patience time.Duration) ([]byte, error) {
-	w, err := c.takeUp(ctx, store, job, patience)
-	for backoff := minBackoff; err == nil && w.end.Outcome == ""; backoff = min(2*backoff, maxBackoff) {
-		err = w.sign(ctx, backoff)
+func (c *Client) signJob(ctx context.Context, store JobStore, j Job, patience time.Duration) ([]byte, error) {
+	end, err := c.runJob(ctx, job.ToSign, store, j, patience)
+	if err == nil && end.Outcome != Signed {
+		err = &Refusal{Code: ErrCancelled, Message: fmt.Sprintf("job %q was cancelled, with the outcome %s", j.ID, end.Outcome)}
 	}
-	if err == nil && w.end.Outcome != Signed {
-		err = &Refusal{Code: ErrCancelled, Message: fmt.Sprintf("job %q was cancelled, with the outcome %s", job.ID, w.end.Outcome)}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return w.end.Signature, nil
+	return end.Signature, err
 }
 
 // CancelJob stops a job from ever getting a new signature, under any request ID, and says
@@ -74,15 +70,8 @@ func (c *Client) signJob(ctx context.Context, store JobStore, job Job, patience 
 // NeverSigned only if the parties have said so of every ID that the job has had. If the ID
 // stays in doubt for Config.Patience, it is OutcomeUnknown. After ErrRetry or a failure of
 // the store, call it again.
-func (c *Client) CancelJob(ctx context.Context, store JobStore, job Job) (Cancellation, error) {
+func (c *Client) CancelJob(ctx context.Context, store JobStore, j Job) (Cancellation, error) {
 	ctx, cancel := bound(ctx, c.cfg.Timeout)
 	defer cancel()
-	w, err := c.takeUp(ctx, store, job, c.cfg.Patience)
-	for err == nil && w.end.Outcome == "" {
-		err = w.cancel(ctx)
-	}
-	if err != nil {
-		return Cancellation{}, err
-	}
-	return w.end, nil
+	return c.runJob(ctx, job.ToCancel, store, j, c.cfg.Patience)
 }

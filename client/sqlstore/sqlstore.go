@@ -15,6 +15,7 @@ import (
 	"unicode/utf8"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/caller/job/durable"
 )
 
 // Schema makes the table, or brings that of an earlier release up to date. Run it once, or add
@@ -36,13 +37,11 @@ const Schema = `DO $$ BEGIN
 END $$`
 
 // swap is one message, so the row is never locked while the server waits for a worker that may be
-// paused or dead. At a stricter level, workers that race for a job would fail instead of waiting.
-// The update always applies, so that whatever the row holds is made durable, and only remote_apply
-// is stronger than the setting. The second transaction keeps a pooler from changing servers, and its
+// paused or dead. The update always applies, so that whatever the row holds is made durable.
+// The second transaction keeps a pooler from changing servers, and its
 // timeout frees the server of a worker that dies. Outside UTF8, drivers spell a name that is not ASCII
 // in different ways, so such a job is not begun.
-const swap = `BEGIN ISOLATION LEVEL READ COMMITTED;
-SELECT set_config('synchronous_commit', CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true);
+const swap = durable.Begin + `
 INSERT INTO oncesig_jobs AS j (job, digest, request_id, signature) SELECT %[1]s, %[3]s, %[4]s, %[5]s
 WHERE %[6]t OR getdatabaseencoding() = 'SQL_ASCII' OR getdatabaseencoding() = 'UTF8' AND pg_client_encoding() = 'UTF8'
 	OR EXISTS (SELECT FROM oncesig_jobs WHERE job = %[1]s)
@@ -62,33 +61,10 @@ func textLiteral[T ~string](text T) string {
 	return "convert_from(" + bytesLiteral([]byte(text)) + ", pg_client_encoding())"
 }
 
-const read = `SELECT digest, request_id, signature,
-	current_setting('fsync') = 'on',
-	NOT EXISTS (SELECT FROM pg_class WHERE relpersistence <> 'p' AND oid IN (
-		SELECT 'oncesig_jobs'::regclass UNION SELECT inhrelid FROM pg_inherits WHERE inhparent = 'oncesig_jobs'::regclass))
-FROM oncesig_jobs WHERE job = $1`
+var read = `SELECT digest, request_id, signature, ` + durable.Settings("oncesig_jobs") + ` FROM oncesig_jobs WHERE job = $1`
 
-// A commit whose wait for standbys is cancelled reports success, with only a warning that database/sql
-// hides. So the store counts them as the server does, once it has read the row, and on the same server.
-// The count comes before every name, after ANY or FIRST, and a name holds a parenthesis only in quotes.
-const commit = `COMMIT; DO $$ DECLARE
-	standbys text := current_setting('synchronous_standby_names');
-	needed int;
-	written pg_lsn;
-BEGIN
-	IF standbys = '' THEN RETURN; END IF;
-	IF NOT pg_has_role('pg_read_all_stats', 'USAGE') THEN
-		RAISE 'sqlstore cannot see whether the synchronous standbys have a job; run: GRANT pg_read_all_stats TO %', quote_ident(current_user);
-	END IF;
-	needed := coalesce(substring(standbys FROM '^[^"0-9]*([0-9]+)[[:space:]]*[(]')::int, 1);
-	written := pg_current_wal_flush_lsn();
-	WHILE (SELECT count(*) FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= written) < needed LOOP
-		IF clock_timestamp() > now() + '5s' THEN
-			RAISE 'the synchronous standbys have not confirmed the job, so after a failover it could be signed again';
-		END IF;
-		PERFORM pg_sleep(0.001), pg_stat_clear_snapshot();
-	END LOOP;
-END $$`
+// commit sees that the standbys have what was read.
+const commit = "COMMIT; " + durable.AwaitStandbys
 
 // undefinedColumn is the SQLSTATE that the table of an earlier release gives.
 const undefinedColumn = "42703"
@@ -150,9 +126,9 @@ func readIn(ctx context.Context, conn *sql.Conn, job string) (state client.JobSt
 		err = errors.New("a job whose ID is not ASCII needs a database and a connection in UTF8, or another driver could sign it again")
 	case err != nil:
 	case !fsync:
-		err = errors.New("PostgreSQL has fsync off, so after a power cut a job could be signed again")
+		err = durable.ErrNoFsync
 	case !logged:
-		err = errors.New("oncesig_jobs is unlogged or temporary, so after a crash a job could be signed again")
+		err = durable.ErrUnlogged
 	case copy(state.Digest[:], digest) != len(state.Digest):
 		err = errors.New("the job's row is damaged")
 	}

@@ -139,7 +139,7 @@ func (k *Holder) made(gate *policy.Gate, client ident.Client, r service.CreateKe
 }
 
 func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindKeys, sure bool) wire.KeyAnswer {
-	a := wire.KeyAnswer{Keys: make([]wire.KeyEntry, len(r.Names)), Each: make([]wire.KeyVerdict, len(r.Names))}
+	a := wire.KeyAnswer{Keys: make([]wire.KeyEntry, r.Len()), Each: make([]wire.KeyVerdict, r.Len())}
 	for i, name := range r.Names {
 		one := wire.KeyAnswer{Verdict: wire.KeyDenied}
 		if gate.MaySee(client, name.Group) {
@@ -147,6 +147,28 @@ func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindK
 		}
 		a.Each[i] = one.Verdict
 		copy(a.Keys[i:], one.Keys)
+	}
+	for i, key := range r.Readable {
+		one := k.readable(gate, client, key, sure)
+		a.Each[len(r.Names)+i] = one.Verdict
+		copy(a.Keys[len(r.Names)+i:], one.Keys)
+	}
+	return a
+}
+
+// readable describes a key only to a client that would be shown its stored signatures.
+func (k *Holder) readable(gate *policy.Gate, client ident.Client, r service.GetKey, sure bool) wire.KeyAnswer {
+	a := k.describe(gate, client, k.Find(r.ID), sure)
+	if len(a.Keys) == 0 {
+		return a
+	}
+	signer := r.ID
+	var err error
+	if r.Path != "" && gate.DisablesAny() {
+		signer, err = service.SigningKey(r.ID, r.Path)
+	}
+	if err != nil || gate.MayRead(client, r.ID, signer, a.Keys[0].Group) != policy.Allowed {
+		return wire.KeyAnswer{Verdict: wire.KeyDenied}
 	}
 	return a
 }

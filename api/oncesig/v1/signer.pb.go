@@ -27,7 +27,7 @@ const (
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What to do: retry, id_conflict, outcome_unknown, denied, unknown_key,
-	// invalid, not_found, message_needed, message_dropped or cancelled. Required.
+	// invalid, not_found, message_needed, message_dropped, cancelled or wrong_job_space. Required.
 	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// The cause, for people. Required.
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
@@ -45,7 +45,9 @@ type Refusal struct {
 	// message under a new ID.
 	InDoubt bool `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// With in_doubt, the parties whose word is missing. It is empty if all have answered.
-	Unheard       []uint32 `protobuf:"varint,8,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
+	Unheard []uint32 `protobuf:"varint,8,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
+	// The job that the request named, if it named one.
+	Job           string `protobuf:"bytes,9,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,12 +138,19 @@ func (x *Refusal) GetUnheard() []uint32 {
 	return nil
 }
 
+func (x *Refusal) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
 // A request for one signature.
 type SignRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key's ID: its public key as 64 hex digits. Give this or label.
 	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// STAMP.NAME, with a name of 1 to 128 bytes. If absent, a new ID is made, and
+	// STAMP.NAME, with a name of 1 to 128 bytes. Without this or job, a new ID is made, and
 	// a lost reply cannot be asked for again. An empty one is refused.
 	RequestId *string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3,oneof" json:"request_id,omitempty"`
 	// What to sign: 0 to 65,536 bytes. Give this, even when empty, or message_hex.
@@ -157,7 +166,12 @@ type SignRequest struct {
 	// The label's group; "default" if absent. An empty one is refused.
 	Group *string `protobuf:"bytes,8,opt,name=group,proto3,oneof" json:"group,omitempty"`
 	// The approver's 16-byte tag for each party, if the policies name an approver for this key.
-	Approval      []byte `protobuf:"bytes,9,opt,name=approval,proto3" json:"approval,omitempty"`
+	Approval []byte `protobuf:"bytes,9,opt,name=approval,proto3" json:"approval,omitempty"`
+	// Your own name for this signature, in place of request_id: 1 to 128 bytes. The same job
+	// always gives the same signature. It needs the token of a gateway that has a job store.
+	Job *string `protobuf:"bytes,10,opt,name=job,proto3,oneof" json:"job,omitempty"`
+	// With a job, what GetCoordinator gave. A gateway with another refuses with wrong_job_space.
+	JobSpace      string `protobuf:"bytes,11,opt,name=job_space,json=jobSpace,proto3" json:"job_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +269,20 @@ func (x *SignRequest) GetApproval() []byte {
 	return nil
 }
 
+func (x *SignRequest) GetJob() string {
+	if x != nil && x.Job != nil {
+		return *x.Job
+	}
+	return ""
+}
+
+func (x *SignRequest) GetJobSpace() string {
+	if x != nil {
+		return x.JobSpace
+	}
+	return ""
+}
+
 // A signature.
 type SignResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -266,7 +294,9 @@ type SignResponse struct {
 	// The ID of the key that the request named. With a path, that is the parent.
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// For a request with a path, the ID of the key's child, under which the signature verifies.
-	DerivedKey    *string `protobuf:"bytes,5,opt,name=derived_key,json=derivedKey,proto3,oneof" json:"derived_key,omitempty"`
+	DerivedKey *string `protobuf:"bytes,5,opt,name=derived_key,json=derivedKey,proto3,oneof" json:"derived_key,omitempty"`
+	// The job that the request named, if it named one.
+	Job           *string `protobuf:"bytes,6,opt,name=job,proto3,oneof" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +362,13 @@ func (x *SignResponse) GetKey() string {
 func (x *SignResponse) GetDerivedKey() string {
 	if x != nil && x.DerivedKey != nil {
 		return *x.DerivedKey
+	}
+	return ""
+}
+
+func (x *SignResponse) GetJob() string {
+	if x != nil && x.Job != nil {
+		return *x.Job
 	}
 	return ""
 }
@@ -446,7 +483,9 @@ type SignResult struct {
 	// Present only if there is no signature.
 	Refusal *Refusal `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// For a request with a path, the ID of the key's child, under which the signature verifies.
-	DerivedKey    *string `protobuf:"bytes,5,opt,name=derived_key,json=derivedKey,proto3,oneof" json:"derived_key,omitempty"`
+	DerivedKey *string `protobuf:"bytes,5,opt,name=derived_key,json=derivedKey,proto3,oneof" json:"derived_key,omitempty"`
+	// The job that the request named, if it named one.
+	Job           *string `protobuf:"bytes,6,opt,name=job,proto3,oneof" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +555,13 @@ func (x *SignResult) GetDerivedKey() string {
 	return ""
 }
 
+func (x *SignResult) GetJob() string {
+	if x != nil && x.Job != nil {
+		return *x.Job
+	}
+	return ""
+}
+
 // A request for a stored signature.
 type LookupRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -576,13 +622,16 @@ type LookupResponse struct {
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The stamp for new request IDs, or empty while none is open.
-	Stamp   string `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Key     string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	Message []byte `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	Stamp string `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Key   string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// Absent from a lookup by job alone, since a gateway keeps only its digest.
+	Message []byte `protobuf:"bytes,5,opt,name=message,proto3,oneof" json:"message,omitempty"`
 	// If set, the signature is by the key's child at this path.
 	Path string `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
 	// For a request with a path, the ID of the key's child, under which the signature verifies.
-	DerivedKey    *string `protobuf:"bytes,7,opt,name=derived_key,json=derivedKey,proto3,oneof" json:"derived_key,omitempty"`
+	DerivedKey *string `protobuf:"bytes,7,opt,name=derived_key,json=derivedKey,proto3,oneof" json:"derived_key,omitempty"`
+	// The job that the request named, if it named one.
+	Job           *string `protobuf:"bytes,8,opt,name=job,proto3,oneof" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,21 +715,31 @@ func (x *LookupResponse) GetDerivedKey() string {
 	return ""
 }
 
+func (x *LookupResponse) GetJob() string {
+	if x != nil && x.Job != nil {
+		return *x.Job
+	}
+	return ""
+}
+
 // A request for the stored signature of one message. The fields are those of SignRequest.
 type LookupMessageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key's ID. Give this or label.
 	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Required.
+	// Give this or job.
 	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Give this, even when empty, or message_hex.
 	Message []byte `protobuf:"bytes,3,opt,name=message,proto3,oneof" json:"message,omitempty"`
 	// The client's tags for a lookup. Omit them with a bearer token.
-	Tags          []byte  `protobuf:"bytes,4,opt,name=tags,proto3" json:"tags,omitempty"`
-	Path          *string `protobuf:"bytes,5,opt,name=path,proto3,oneof" json:"path,omitempty"`
-	MessageHex    *string `protobuf:"bytes,6,opt,name=message_hex,json=messageHex,proto3,oneof" json:"message_hex,omitempty"`
-	Label         string  `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
-	Group         *string `protobuf:"bytes,8,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	Tags       []byte  `protobuf:"bytes,4,opt,name=tags,proto3" json:"tags,omitempty"`
+	Path       *string `protobuf:"bytes,5,opt,name=path,proto3,oneof" json:"path,omitempty"`
+	MessageHex *string `protobuf:"bytes,6,opt,name=message_hex,json=messageHex,proto3,oneof" json:"message_hex,omitempty"`
+	Label      string  `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
+	Group      *string `protobuf:"bytes,8,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	// In place of request_id. Key and message may then be left out together.
+	Job           *string `protobuf:"bytes,9,opt,name=job,proto3,oneof" json:"job,omitempty"`
+	JobSpace      string  `protobuf:"bytes,10,opt,name=job_space,json=jobSpace,proto3" json:"job_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,21 +830,38 @@ func (x *LookupMessageRequest) GetGroup() string {
 	return ""
 }
 
+func (x *LookupMessageRequest) GetJob() string {
+	if x != nil && x.Job != nil {
+		return *x.Job
+	}
+	return ""
+}
+
+func (x *LookupMessageRequest) GetJobSpace() string {
+	if x != nil {
+		return x.JobSpace
+	}
+	return ""
+}
+
 // A request to cancel. The fields are those of the SignRequest that it cancels.
 type CancelRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key's ID. Give this or label.
 	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// Required.
+	// Give this or job.
 	RequestId string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Give this, even when empty, or message_hex.
 	Message []byte `protobuf:"bytes,3,opt,name=message,proto3,oneof" json:"message,omitempty"`
 	// The client's tags for cancelling. Omit them with a bearer token.
-	Tags          []byte  `protobuf:"bytes,4,opt,name=tags,proto3" json:"tags,omitempty"`
-	Path          *string `protobuf:"bytes,5,opt,name=path,proto3,oneof" json:"path,omitempty"`
-	MessageHex    *string `protobuf:"bytes,6,opt,name=message_hex,json=messageHex,proto3,oneof" json:"message_hex,omitempty"`
-	Label         string  `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
-	Group         *string `protobuf:"bytes,8,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	Tags       []byte  `protobuf:"bytes,4,opt,name=tags,proto3" json:"tags,omitempty"`
+	Path       *string `protobuf:"bytes,5,opt,name=path,proto3,oneof" json:"path,omitempty"`
+	MessageHex *string `protobuf:"bytes,6,opt,name=message_hex,json=messageHex,proto3,oneof" json:"message_hex,omitempty"`
+	Label      string  `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
+	Group      *string `protobuf:"bytes,8,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	// In place of request_id.
+	Job           *string `protobuf:"bytes,9,opt,name=job,proto3,oneof" json:"job,omitempty"`
+	JobSpace      string  `protobuf:"bytes,10,opt,name=job_space,json=jobSpace,proto3" json:"job_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,11 +952,26 @@ func (x *CancelRequest) GetGroup() string {
 	return ""
 }
 
-// What became of a request ID that was cancelled.
+func (x *CancelRequest) GetJob() string {
+	if x != nil && x.Job != nil {
+		return *x.Job
+	}
+	return ""
+}
+
+func (x *CancelRequest) GetJobSpace() string {
+	if x != nil {
+		return x.JobSpace
+	}
+	return ""
+}
+
+// What became of a job or request ID that was cancelled.
 type CancelResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// One of signed, never_signed and outcome_unknown. The last means that a signature may exist.
+	// A job has withdrawn in its place: no signature was or will be given, though one may exist.
 	Outcome string `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// Empty unless the outcome is signed.
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
@@ -889,7 +980,9 @@ type CancelResponse struct {
 	// The ID of the key that the request named.
 	Key string `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	// For a request with a path, the ID of the key's child, under which the signature verifies.
-	DerivedKey    *string `protobuf:"bytes,6,opt,name=derived_key,json=derivedKey,proto3,oneof" json:"derived_key,omitempty"`
+	DerivedKey *string `protobuf:"bytes,6,opt,name=derived_key,json=derivedKey,proto3,oneof" json:"derived_key,omitempty"`
+	// The job that the request named, if it named one.
+	Job           *string `protobuf:"bytes,7,opt,name=job,proto3,oneof" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -962,6 +1055,13 @@ func (x *CancelResponse) GetKey() string {
 func (x *CancelResponse) GetDerivedKey() string {
 	if x != nil && x.DerivedKey != nil {
 		return *x.DerivedKey
+	}
+	return ""
+}
+
+func (x *CancelResponse) GetJob() string {
+	if x != nil && x.Job != nil {
+		return *x.Job
 	}
 	return ""
 }
@@ -2327,7 +2427,10 @@ type Coordinator struct {
 	// The cluster's ID in hex.
 	Cluster string `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The coordinator's number in the manifest.
-	Number        uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// Names the job store, and the namespace of the call's bearer token. It is absent unless
+	// there are both. Send jobs only to gateways that give the same text.
+	JobSpace      *string `protobuf:"bytes,3,opt,name=job_space,json=jobSpace,proto3,oneof" json:"job_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2374,6 +2477,13 @@ func (x *Coordinator) GetNumber() uint32 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *Coordinator) GetJobSpace() string {
+	if x != nil && x.JobSpace != nil {
+		return *x.JobSpace
+	}
+	return ""
 }
 
 // A request for the manifest.
@@ -2665,7 +2775,7 @@ var File_oncesig_v1_signer_proto protoreflect.FileDescriptor
 const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\n" +
 	"\x17oncesig/v1/signer.proto\x12\n" +
-	"oncesig.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xe9\x01\n" +
+	"oncesig.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xfb\x01\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
@@ -2675,7 +2785,8 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x14suggested_request_id\x18\x05 \x01(\tR\x12suggestedRequestId\x12\x14\n" +
 	"\x05stamp\x18\x06 \x01(\tR\x05stamp\x12\x19\n" +
 	"\bin_doubt\x18\a \x01(\bR\ainDoubt\x12\x18\n" +
-	"\aunheard\x18\b \x03(\rR\aunheard\"\xc0\x02\n" +
+	"\aunheard\x18\b \x03(\rR\aunheard\x12\x10\n" +
+	"\x03job\x18\t \x01(\tR\x03job\"\xfc\x02\n" +
 	"\vSignRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\"\n" +
 	"\n" +
@@ -2687,13 +2798,17 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"messageHex\x88\x01\x01\x12\x14\n" +
 	"\x05label\x18\a \x01(\tR\x05label\x12\x19\n" +
 	"\x05group\x18\b \x01(\tH\x04R\x05group\x88\x01\x01\x12\x1a\n" +
-	"\bapproval\x18\t \x01(\fR\bapprovalB\r\n" +
+	"\bapproval\x18\t \x01(\fR\bapproval\x12\x15\n" +
+	"\x03job\x18\n" +
+	" \x01(\tH\x05R\x03job\x88\x01\x01\x12\x1b\n" +
+	"\tjob_space\x18\v \x01(\tR\bjobSpaceB\r\n" +
 	"\v_request_idB\n" +
 	"\n" +
 	"\b_messageB\a\n" +
 	"\x05_pathB\x0e\n" +
 	"\f_message_hexB\b\n" +
-	"\x06_group\"\xa9\x01\n" +
+	"\x06_groupB\x06\n" +
+	"\x04_job\"\xc8\x01\n" +
 	"\fSignResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1c\n" +
@@ -2701,13 +2816,15 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x05stamp\x18\x03 \x01(\tR\x05stamp\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12$\n" +
 	"\vderived_key\x18\x05 \x01(\tH\x00R\n" +
-	"derivedKey\x88\x01\x01B\x0e\n" +
-	"\f_derived_key\"G\n" +
+	"derivedKey\x88\x01\x01\x12\x15\n" +
+	"\x03job\x18\x06 \x01(\tH\x01R\x03job\x88\x01\x01B\x0e\n" +
+	"\f_derived_keyB\x06\n" +
+	"\x04_job\"G\n" +
 	"\x10SignBatchRequest\x123\n" +
 	"\brequests\x18\x01 \x03(\v2\x17.oncesig.v1.SignRequestR\brequests\"[\n" +
 	"\x11SignBatchResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.oncesig.v1.SignResultR\aresults\x12\x14\n" +
-	"\x05stamp\x18\x02 \x01(\tR\x05stamp\"\xc0\x01\n" +
+	"\x05stamp\x18\x02 \x01(\tR\x05stamp\"\xdf\x01\n" +
 	"\n" +
 	"SignResult\x12\x1d\n" +
 	"\n" +
@@ -2716,23 +2833,29 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12-\n" +
 	"\arefusal\x18\x04 \x01(\v2\x13.oncesig.v1.RefusalR\arefusal\x12$\n" +
 	"\vderived_key\x18\x05 \x01(\tH\x00R\n" +
-	"derivedKey\x88\x01\x01B\x0e\n" +
-	"\f_derived_key\"B\n" +
+	"derivedKey\x88\x01\x01\x12\x15\n" +
+	"\x03job\x18\x06 \x01(\tH\x01R\x03job\x88\x01\x01B\x0e\n" +
+	"\f_derived_keyB\x06\n" +
+	"\x04_job\"B\n" +
 	"\rLookupRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
-	"\x04tags\x18\x02 \x01(\fR\x04tags\"\xd9\x01\n" +
+	"\x04tags\x18\x02 \x01(\fR\x04tags\"\x89\x02\n" +
 	"\x0eLookupResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\tR\x05stamp\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03key\x12\x18\n" +
-	"\amessage\x18\x05 \x01(\fR\amessage\x12\x12\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12\x1d\n" +
+	"\amessage\x18\x05 \x01(\fH\x00R\amessage\x88\x01\x01\x12\x12\n" +
 	"\x04path\x18\x06 \x01(\tR\x04path\x12$\n" +
-	"\vderived_key\x18\a \x01(\tH\x00R\n" +
-	"derivedKey\x88\x01\x01B\x0e\n" +
-	"\f_derived_key\"\x99\x02\n" +
+	"\vderived_key\x18\a \x01(\tH\x01R\n" +
+	"derivedKey\x88\x01\x01\x12\x15\n" +
+	"\x03job\x18\b \x01(\tH\x02R\x03job\x88\x01\x01B\n" +
+	"\n" +
+	"\b_messageB\x0e\n" +
+	"\f_derived_keyB\x06\n" +
+	"\x04_job\"\xd5\x02\n" +
 	"\x14LookupMessageRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2743,12 +2866,16 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\vmessage_hex\x18\x06 \x01(\tH\x02R\n" +
 	"messageHex\x88\x01\x01\x12\x14\n" +
 	"\x05label\x18\a \x01(\tR\x05label\x12\x19\n" +
-	"\x05group\x18\b \x01(\tH\x03R\x05group\x88\x01\x01B\n" +
+	"\x05group\x18\b \x01(\tH\x03R\x05group\x88\x01\x01\x12\x15\n" +
+	"\x03job\x18\t \x01(\tH\x04R\x03job\x88\x01\x01\x12\x1b\n" +
+	"\tjob_space\x18\n" +
+	" \x01(\tR\bjobSpaceB\n" +
 	"\n" +
 	"\b_messageB\a\n" +
 	"\x05_pathB\x0e\n" +
 	"\f_message_hexB\b\n" +
-	"\x06_group\"\x92\x02\n" +
+	"\x06_groupB\x06\n" +
+	"\x04_job\"\xce\x02\n" +
 	"\rCancelRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2759,12 +2886,16 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\vmessage_hex\x18\x06 \x01(\tH\x02R\n" +
 	"messageHex\x88\x01\x01\x12\x14\n" +
 	"\x05label\x18\a \x01(\tR\x05label\x12\x19\n" +
-	"\x05group\x18\b \x01(\tH\x03R\x05group\x88\x01\x01B\n" +
+	"\x05group\x18\b \x01(\tH\x03R\x05group\x88\x01\x01\x12\x15\n" +
+	"\x03job\x18\t \x01(\tH\x04R\x03job\x88\x01\x01\x12\x1b\n" +
+	"\tjob_space\x18\n" +
+	" \x01(\tR\bjobSpaceB\n" +
 	"\n" +
 	"\b_messageB\a\n" +
 	"\x05_pathB\x0e\n" +
 	"\f_message_hexB\b\n" +
-	"\x06_group\"\xc5\x01\n" +
+	"\x06_groupB\x06\n" +
+	"\x04_job\"\xe4\x01\n" +
 	"\x0eCancelResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -2773,8 +2904,10 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x05stamp\x18\x04 \x01(\tR\x05stamp\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x12$\n" +
 	"\vderived_key\x18\x06 \x01(\tH\x00R\n" +
-	"derivedKey\x88\x01\x01B\x0e\n" +
-	"\f_derived_key\"\xf8\x01\n" +
+	"derivedKey\x88\x01\x01\x12\x15\n" +
+	"\x03job\x18\a \x01(\tH\x01R\x03job\x88\x01\x01B\x0e\n" +
+	"\f_derived_keyB\x06\n" +
+	"\x04_job\"\xf8\x01\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\x04R\x03ref\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -2882,10 +3015,13 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x05party\x18\x01 \x01(\rR\x05party\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x12\n" +
 	"\x10GetStatusRequest\"\x17\n" +
-	"\x15GetCoordinatorRequest\"?\n" +
+	"\x15GetCoordinatorRequest\"o\n" +
 	"\vCoordinator\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"\x14\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12 \n" +
+	"\tjob_space\x18\x03 \x01(\tH\x00R\bjobSpace\x88\x01\x01B\f\n" +
+	"\n" +
+	"_job_space\"\x14\n" +
 	"\x12GetManifestRequest\"\x1e\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\"\x85\x01\n" +
@@ -3051,6 +3187,7 @@ func file_oncesig_v1_signer_proto_init() {
 	file_oncesig_v1_signer_proto_msgTypes[22].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[24].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[25].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -47,7 +47,7 @@ const (
 // gets a Refusal: as the body of a non-200 reply over HTTP, and in the details
 // of the status over gRPC.
 type SignerClient interface {
-	// Signs a message. The same request ID gives the same signature or a refusal.
+	// Signs a message. The same job or request ID gives the same signature or a refusal.
 	Sign(ctx context.Context, in *SignRequest, opts ...grpc.CallOption) (*SignResponse, error)
 	// Signs up to 1,024 messages. Each is signed or refused by itself.
 	SignBatch(ctx context.Context, in *SignBatchRequest, opts ...grpc.CallOption) (*SignBatchResponse, error)
@@ -55,10 +55,10 @@ type SignerClient interface {
 	SignStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CallBatch, AnswerBatch], error)
 	// Returns what was signed under a request ID, and never signs.
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
-	// Returns the signature of this key and message under a request ID, and never
+	// Returns the signature of this key and message under a job or request ID, and never
 	// signs. One party that holds it is enough, where Lookup needs a threshold.
 	LookupMessage(ctx context.Context, in *LookupMessageRequest, opts ...grpc.CallOption) (*LookupResponse, error)
-	// Stops a request ID from ever giving a new signature, and says whether it has
+	// Stops a job or request ID from ever giving a new signature, and says whether it has
 	// given one. Treat outcome_unknown as signed. It never signs, and is safe to
 	// repeat.
 	Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*CancelResponse, error)
@@ -255,7 +255,7 @@ func (c *signerClient) GetSignedState(ctx context.Context, in *GetSignedStateReq
 // gets a Refusal: as the body of a non-200 reply over HTTP, and in the details
 // of the status over gRPC.
 type SignerServer interface {
-	// Signs a message. The same request ID gives the same signature or a refusal.
+	// Signs a message. The same job or request ID gives the same signature or a refusal.
 	Sign(context.Context, *SignRequest) (*SignResponse, error)
 	// Signs up to 1,024 messages. Each is signed or refused by itself.
 	SignBatch(context.Context, *SignBatchRequest) (*SignBatchResponse, error)
@@ -263,10 +263,10 @@ type SignerServer interface {
 	SignStream(grpc.BidiStreamingServer[CallBatch, AnswerBatch]) error
 	// Returns what was signed under a request ID, and never signs.
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
-	// Returns the signature of this key and message under a request ID, and never
+	// Returns the signature of this key and message under a job or request ID, and never
 	// signs. One party that holds it is enough, where Lookup needs a threshold.
 	LookupMessage(context.Context, *LookupMessageRequest) (*LookupResponse, error)
-	// Stops a request ID from ever giving a new signature, and says whether it has
+	// Stops a job or request ID from ever giving a new signature, and says whether it has
 	// given one. Treat outcome_unknown as signed. It never signs, and is safe to
 	// repeat.
 	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)

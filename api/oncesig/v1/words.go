@@ -13,6 +13,7 @@ const (
 	OutcomeSigned      = "signed"
 	OutcomeNeverSigned = "never_signed"
 	OutcomeUnknown     = "outcome_unknown"
+	OutcomeWithdrawn   = "withdrawn" // of a job at a gateway
 )
 
 // Concludes reports whether a batch says what became of earlier tries.

@@ -174,6 +174,10 @@ func unlabelled(r service.FindKey) *service.Refusal {
 	return refuse(service.UnknownKey, "group %q has no key labelled %q", r.Group, r.Label)
 }
 
+func unknown(r service.GetKey) *service.Refusal {
+	return refuse(service.UnknownKey, "there is no key %v", r.ID)
+}
+
 func denied() *service.Refusal {
 	return refuse(service.Denied, "the parties' policies do not let this client see that")
 }
@@ -189,17 +193,17 @@ func (d *Desk) FindAll(r service.FindKeys, a service.Approval, done func([]servi
 			done(nil, refusal)
 			return
 		}
-		answers = slices.DeleteFunc(answers, func(a *wire.KeyAnswer) bool { return len(a.Keys) != len(r.Names) || len(a.Each) != len(r.Names) })
-		found := make([]service.Finding, len(r.Names))
-		for i, name := range r.Names {
-			found[i] = d.tally(answers, i, name)
+		answers = slices.DeleteFunc(answers, func(a *wire.KeyAnswer) bool { return len(a.Keys) != r.Len() || len(a.Each) != r.Len() })
+		found := make([]service.Finding, r.Len())
+		for i := range found {
+			found[i] = d.tally(answers, r, i)
 		}
 		done(found, nil)
 	})
 }
 
 // tally judges the i-th name of the answers by itself, so that a key which is being made holds up no other.
-func (d *Desk) tally(answers []*wire.KeyAnswer, i int, name service.FindKey) service.Finding {
+func (d *Desk) tally(answers []*wire.KeyAnswer, r service.FindKeys, i int) service.Finding {
 	for _, one := range answers {
 		agree := 0
 		for _, other := range answers {
@@ -211,18 +215,20 @@ func (d *Desk) tally(answers []*wire.KeyAnswer, i int, name service.FindKey) ser
 		case one.Each[i] == wire.KeyDenied && agree > d.cluster.Parties-d.cluster.Threshold:
 			return service.Finding{Refusal: denied()}
 		case one.Each[i] != wire.KeyDone || agree < d.cluster.Threshold:
-		case one.Keys[i] == wire.KeyEntry{}:
-			return service.Finding{Refusal: cmp.Or(d.Doubt(), unlabelled(name))}
-		default:
+		case one.Keys[i] != wire.KeyEntry{}:
 			return service.Finding{Key: service.KeyInfo(one.Keys[i])}
+		case i < len(r.Names):
+			return service.Finding{Refusal: cmp.Or(d.Doubt(), unlabelled(r.Names[i]))}
+		default:
+			return service.Finding{Refusal: cmp.Or(d.Doubt(), unknown(r.Readable[i-len(r.Names)]))}
 		}
 	}
-	return service.Finding{Refusal: refuse(service.Retry, "the parties cannot tell yet, or do not agree, which key has that label")}
+	return service.Finding{Refusal: refuse(service.Retry, "the parties cannot tell yet, or do not agree, which key that is")}
 }
 
 // Get looks up the key with an ID.
 func (d *Desk) Get(r service.GetKey, a service.Approval, done func(service.KeyInfo, *service.Refusal)) {
-	d.lookUp(wire.QueryGet, codec.Append(nil, r.Fields), a, refuse(service.UnknownKey, "there is no key %v", r.ID), done)
+	d.lookUp(wire.QueryGet, codec.Append(nil, r.Fields), a, unknown(r), done)
 }
 
 func (d *Desk) lookUp(kind wire.QueryKind, request []byte, a service.Approval, unknown *service.Refusal,

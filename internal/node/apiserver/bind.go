@@ -195,6 +195,8 @@ func set(m protoreflect.Message, field protoreflect.FieldDescriptor, value proto
 		r.Key = value.String()
 	case signs && name == "request_id":
 		r.RequestId = new(value.String())
+	case signs && name == "job":
+		r.Job = new(value.String())
 	case signs && name == "message":
 		r.Message = value.Bytes()
 	default:
@@ -203,7 +205,7 @@ func set(m protoreflect.Message, field protoreflect.FieldDescriptor, value proto
 }
 
 // nullIsEmpty are the fields that do something when they are left out. Null must not do it by accident.
-var nullIsEmpty = map[protoreflect.Name]bool{"request_id": true, "path": true, "group": true}
+var nullIsEmpty = map[protoreflect.Name]bool{"job": true, "request_id": true, "path": true, "group": true}
 
 func (b *binder) list(list protoreflect.List, field protoreflect.FieldDescriptor) *refusal.Refusal {
 	name := string(field.Name())

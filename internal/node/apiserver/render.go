@@ -21,7 +21,7 @@ func appendJSON(b []byte, reply proto.Message) []byte {
 		text, _ := json.Marshal(free.AsMap()) // it was made from JSON
 		return append(b, text...)
 	}
-	if signed, ok := reply.(*pb.SignResponse); ok && signed.DerivedKey == nil {
+	if signed, ok := reply.(*pb.SignResponse); ok && signed.DerivedKey == nil && signed.Job == nil {
 		return appendSigned(b, signed)
 	}
 	return appendFields(b, reply)

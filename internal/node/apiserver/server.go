@@ -22,6 +22,7 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/connections"
 	"keelway.example/oncesig/internal/node/apiserver/handlers"
+	"keelway.example/oncesig/internal/node/jobs"
 	"keelway.example/oncesig/internal/node/paced"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -31,6 +32,8 @@ import (
 type (
 	// Bearer is a token, and whose it is.
 	Bearer = admission.Bearer
+	// Tenant is part of a Bearer.
+	Tenant = admission.Tenant
 	// Limits are the resources that a Server shares out among its callers.
 	Limits = admission.Limits
 )
@@ -42,9 +45,11 @@ type Config struct {
 	Keys     service.Keys
 	Poller   service.Poller
 	Secret   *secret.Coordinator
-	// Client and Token are a Bearer, which SetBearers replaces.
+	Jobs     jobs.Store // nil: none
+	// Client, Token and Tenant are a Bearer, which SetBearers replaces.
 	Client *secret.Client
 	Token  string
+	Tenant Tenant
 	Limits admission.Limits
 	TLS    *tls.Config  // nil: plain
 	Log    *slog.Logger // for refusals; nil: none
@@ -67,13 +72,13 @@ func New(cfg Config) *Server {
 	s.control.Refused = cfg.Refused
 	var closing context.Context
 	closing, s.close = context.WithCancel(context.Background())
-	s.api = handlers.New(closing, &s.crew, handlers.Config{Manifest: cfg.Manifest, Number: cfg.Secret.Number, Signer: cfg.Signer, Keys: cfg.Keys, Poller: cfg.Poller, Log: cfg.Log})
+	s.api = handlers.New(closing, &s.crew, handlers.Config{Manifest: cfg.Manifest, Number: cfg.Secret.Number, Signer: cfg.Signer, Keys: cfg.Keys, Poller: cfg.Poller, Jobs: cfg.Jobs, Log: cfg.Log})
 	s.port = connections.New(closing, connections.Config{
 		Admission: s.control, Crew: &s.crew, TLS: cfg.TLS, Dialect: native, Stamped: s.api.Stamped,
 		Routes: slices.Concat(s.schemaRoutes(), s.probeRoutes(), s.transitRoutes()),
 	})
 	s.api.Register(s.port)
-	s.SetBearers([]admission.Bearer{{Token: cfg.Token, Client: cfg.Client}})
+	s.SetBearers([]admission.Bearer{{Token: cfg.Token, Client: cfg.Client, Tenant: cfg.Tenant}})
 	return s
 }
 

@@ -77,14 +77,17 @@ type Coordinator struct {
 	// requests for callers that present the token in TokenFile.
 	Client    string `toml:"client,omitempty"`
 	TokenFile string `toml:"token_file,omitempty"`
-	// Gateways are further such pairs.
+	Tenant
+	// Gateways are further such clients.
 	Gateways []Gateway `toml:"gateway,omitempty"`
+	Jobs     *Jobs     `toml:"jobs,omitempty"`
 }
 
 // Gateway is a client's secret file, and the file of the tokens that may use it.
 type Gateway struct {
 	Client    string `toml:"client"`
 	TokenFile string `toml:"token_file"`
+	Tenant
 }
 
 // AllGateways includes the coordinator's own pair, whose Client may be empty.
@@ -92,7 +95,7 @@ func (c *Coordinator) AllGateways() []Gateway {
 	if c.TokenFile == "" {
 		return c.Gateways
 	}
-	return append([]Gateway{{c.Client, c.TokenFile}}, c.Gateways...)
+	return append([]Gateway{{c.Client, c.TokenFile, c.Tenant}}, c.Gateways...)
 }
 
 // File is the configuration of either kind of node.
@@ -109,6 +112,9 @@ func (c *Coordinator) paths() []*string {
 	paths := append(c.Node.paths(), &c.TLSCert, &c.TLSKey, &c.Client, &c.TokenFile)
 	for i := range c.Gateways {
 		paths = append(paths, &c.Gateways[i].Client, &c.Gateways[i].TokenFile)
+	}
+	if c.Jobs != nil {
+		paths = append(paths, &c.Jobs.File)
 	}
 	return paths
 }
@@ -146,7 +152,7 @@ func (p *Party) check() error {
 }
 
 func (c *Coordinator) check() error {
-	errs := []error{c.Node.check(), required("listen", c.Listen), address("listen", c.Listen), atLeast("memory", c.Memory, MinCoordinatorMemory)}
+	errs := []error{c.Node.check(), required("listen", c.Listen), address("listen", c.Listen), atLeast("memory", c.Memory, MinCoordinatorMemory), c.checkJobs()}
 	if (c.TLSCert == "") != (c.TLSKey == "") {
 		errs = append(errs, errors.New("tls_cert and tls_key go together"))
 	}

@@ -45,6 +45,11 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	if err != nil {
 		return err
 	}
+	closeJobs, err := openJobs(ctx, cfg.Jobs, &api, log)
+	if err != nil {
+		return err
+	}
+	defer closeJobs()
 	watchers := gateways.watchers()
 	if cfg.TLSCert != "" {
 		certificate, err := loadCertificate(cfg, log)

@@ -140,7 +140,7 @@ func (gs *gateways) publish() {
 	for _, g := range gs.list {
 		for _, token := range g.tokens {
 			if gs.holders[token] == g {
-				bearers = append(bearers, apiserver.Bearer{Token: token, Client: g.client})
+				bearers = append(bearers, apiserver.Bearer{Token: token, Client: g.client, Tenant: apiserver.Tenant(g.Tenant)})
 			}
 		}
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 // Cluster is the cluster as one authenticated client may use it. A key's name is
-// its label in the default group. Refusals are, or wrap, a *service.Refusal.
+// its label in the gateway's default group. Refusals are, or wrap, a *service.Refusal.
 type Cluster interface {
 	Create(ctx context.Context, name string) (ident.Key, error)
 	// Read asks the parties, and refuses a disabled key. Find may answer from memory.
@@ -25,7 +25,7 @@ type Cluster interface {
 	Find(ctx context.Context, name string) (ident.Key, error)
 	// List returns a page of names, and the cursor of the next.
 	List(ctx context.Context, cursor string) (names []string, next string, _ error)
-	// Sign signs each of one or more messages under a new request ID.
+	// Sign signs each of one or more messages: once for all with a job store, and otherwise anew.
 	Sign(ctx context.Context, key ident.Key, messages [][]byte) ([]Signed, error)
 }
 

@@ -24,6 +24,9 @@ type Plan struct {
 	Threshold, Parties  int
 	Cells, Coordinators int
 	Binding             frost.Binding
+	// Jobs gives the coordinators an embedded job store. Postgres, the address of a running server, gives them one there.
+	Jobs     bool
+	Postgres string
 	// Rand makes the secrets; nil means crypto/rand.
 	Rand io.Reader
 	// Address gives a fresh host:port on each call. Coordinators' APIs get the
@@ -66,6 +69,7 @@ type Layout struct {
 	Token        string  // opens every coordinator
 	Parties      []*Node // by cell, then by number
 	Coordinators []*Node
+	Jobs         *config.Jobs // nil unless the plan has a job store
 
 	plan Plan
 }
@@ -82,6 +86,9 @@ func Write(dir string, plan Plan) (*Layout, error) {
 	}
 	l := &Layout{Dir: dir, plan: plan}
 	if err := l.openSecrets(); err != nil {
+		return nil, err
+	}
+	if err := l.openJobs(); err != nil {
 		return nil, err
 	}
 	for i := range cmp.Or(plan.Coordinators, len(l.Cluster.Manifest.Coordinators)) {
@@ -169,6 +176,10 @@ func (l *Layout) configure(n *Node) config.File {
 		return cfg
 	}
 	cfg := &config.Coordinator{Node: common, Listen: n.Address, Client: l.ClientPath(), TokenFile: l.TokenPath()}
+	if l.Jobs != nil {
+		cfg.Jobs = new(*l.Jobs)
+		cfg.Namespace = Namespace
+	}
 	if l.plan.Coordinator != nil {
 		l.plan.Coordinator(n, cfg)
 	}

@@ -69,6 +69,9 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	if err := layout.checkJobs(ctx); err != nil {
+		return err
+	}
 
 	r := &run{Options: o, layout: layout, deaths: make(chan *Process, len(layout.Nodes()))}
 	defer r.stop()

@@ -9,17 +9,30 @@ import (
 // MaxFinds is the most labels in one FindKeys: those of a whole batch of requests.
 const MaxFinds = 1024
 
-// FindKeys asks for the keys with up to MaxFinds labels.
-type FindKeys struct{ Names []FindKey }
+// MaxReadable is lower, since a party may have to derive a child for each.
+const MaxReadable = 128
 
-// Finding is the answer for one of those labels.
+// FindKeys asks for the keys with up to MaxFinds labels, and then for up to MaxReadable by their IDs.
+type FindKeys struct {
+	Names []FindKey
+	// Readable are denied unless the client may read the signatures of that key and path.
+	Readable []GetKey
+}
+
+// Len is how many keys it asks for.
+func (r FindKeys) Len() int { return len(r.Names) + len(r.Readable) }
+
+// Finding is the answer for one of those keys.
 type Finding struct {
 	Key     KeyInfo
 	Refusal *Refusal
 }
 
 // Fields codes the request.
-func (r *FindKeys) Fields(c *codec.Codec) { codec.List(c, &r.Names, MaxFinds, (*FindKey).Fields) }
+func (r *FindKeys) Fields(c *codec.Codec) {
+	codec.List(c, &r.Names, MaxFinds, (*FindKey).Fields)
+	codec.List(c, &r.Readable, MaxReadable, (*GetKey).Fields)
+}
 
 // Digest is what the client tags.
 func (r FindKeys) Digest(cluster ident.ClusterID) ident.Digest {

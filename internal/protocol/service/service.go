@@ -27,6 +27,7 @@ const (
 	MessageNeeded  Code = "message_needed"  // too few parties can vouch for a result by its ID alone; look it up with key and message
 	Cancelled      Code = "cancelled"       // the answer to a request after a cancel: the ID has no signature, and never will
 	NeverSigned    Code = "never_signed"    // the answer to a cancel: the ID has no signature, and never will
+	WrongJobSpace  Code = "wrong_job_space" // the gateway has another job store or namespace than the caller's
 )
 
 // Refusal is an explicit no. It may be shared, so nobody changes one.

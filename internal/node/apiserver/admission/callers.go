@@ -29,6 +29,13 @@ type Bearer struct {
 	// Client makes this coordinator a gateway, which approves in that client's name
 	// whatever the bearer asks. Without it the token opens only stamp and status.
 	Client *secret.Client
+	Tenant
+}
+
+// Tenant is what a gateway's configuration says of its bearers.
+type Tenant struct {
+	Namespace    string // of their jobs; empty if they have none
+	DefaultGroup string // for their calls that name none; empty for service.DefaultGroup
 }
 
 // Caller is who a call comes from: the bearer of a token, or the holder of a client key.
@@ -37,6 +44,7 @@ type Caller struct {
 	Key    *approval.Key    // shared with the holder of a client key
 	Tagger *approval.Tagger // for the bearer of a gateway's token
 	Labels labels           // likewise
+	Tenant                  // likewise
 
 	// Accepted means that it has a share of its own. For a client key, that takes a
 	// call which the parties have served.
@@ -94,6 +102,7 @@ func (cs *callers) SetBearers(bearers []Bearer) {
 			}
 			who.Client, who.Tagger = first[b.Client].Client, first[b.Client].Tagger
 			who.Labels = labels{cs.labels, who.Client}
+			who.Tenant = b.Tenant
 			who.Accepted.Store(true)
 		}
 		if token := strings.TrimSpace(b.Token); token != "" {
@@ -103,7 +112,7 @@ func (cs *callers) SetBearers(bearers []Bearer) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	for sum, old := range cs.bearers {
-		if now := next[sum]; now != nil && now.Client == old.Client {
+		if now := next[sum]; now != nil && now.Client == old.Client && now.Tenant == old.Tenant {
 			next[sum] = old
 		} else {
 			old.Revoked.Store(true)
@@ -130,6 +139,16 @@ func (cs *callers) identify(header string) (identity, *refusal.Refusal) {
 		return identity{}, refusal.Unauthenticated(wrongToken)
 	}
 	return identity{Caller: who, Proven: true}, nil
+}
+
+// bearer is the caller whose token a header has, or nil. It costs a hash, so anyone may cause it.
+func (cs *callers) bearer(header string) *Caller {
+	scheme, _, _ := strings.Cut(strings.TrimSpace(header), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil
+	}
+	id, _ := cs.identify(header) // a public call is served all the same
+	return id.Caller
 }
 
 func (cs *callers) client(text string) (identity, *refusal.Refusal) {

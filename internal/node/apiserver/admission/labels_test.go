@@ -13,7 +13,7 @@ func TestAllTokensLabelsStayWithinOneBound(t *testing.T) {
 	const memory, fit = 1 << 20, 1 << 20 / labelsPart / labelCost
 	c := fixture.Seeded(1)
 	ctl := New(c.Manifest, c.Coordinators[0], Limits{Memory: memory}, false)
-	ctl.SetBearers([]Bearer{{"one", c.Client}, {"two", c.Client}, {"other", fixture.Seeded(2).Client}})
+	ctl.SetBearers([]Bearer{{Token: "one", Client: c.Client}, {Token: "two", Client: c.Client}, {Token: "other", Client: fixture.Seeded(2).Client}})
 	bearer := func(token string) *Caller {
 		id, _ := ctl.identify("Bearer " + token)
 		return id.Caller

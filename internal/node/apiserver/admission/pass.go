@@ -23,6 +23,8 @@ type Pass struct {
 	identity
 	conn    *Conn
 	control *Control
+	// Bearer is set for a public call that shows a good token, though it is served as nobody's.
+	Bearer *Caller
 	// IdempotencyKey is the header of that name.
 	IdempotencyKey *string
 	evict          func(error)   // ends a stream; nil for other calls
@@ -55,6 +57,9 @@ func (ctl *Control) Admit(c *Conn, authorization string, public bool, rank int32
 		}
 	}
 	p := &Pass{identity: id, conn: c, control: ctl, owner: id.share(id.Proven)}
+	if public {
+		p.Bearer = ctl.bearer(authorization)
+	}
 	if !ctl.place(c, p.owner, rank) {
 		return nil, p.Count(refusal.New(service.Retry, tooManyConns).AndClose(), 1)
 	}

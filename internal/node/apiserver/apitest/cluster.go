@@ -160,6 +160,11 @@ func (c *Cluster) FindAll(_ context.Context, r service.FindKeys, a service.Appro
 		refusal, _ := errors.AsType[*service.Refusal](err)
 		found = append(found, service.Finding{Key: key, Refusal: refusal})
 	}
+	for _, readable := range r.Readable {
+		key, err := c.first(nil, func(k service.KeyInfo) bool { return k.ID == readable.ID })
+		refusal, _ := errors.AsType[*service.Refusal](err)
+		found = append(found, service.Finding{Key: key, Refusal: refusal})
+	}
 	return found, nil
 }
 

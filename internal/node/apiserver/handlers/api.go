@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -17,6 +18,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/node/jobs"
 	"keelway.example/oncesig/internal/node/paced"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/credential"
@@ -42,6 +44,8 @@ type API struct {
 	signer     service.Signer
 	keys       service.Keys
 	poller     service.Poller
+	jobStore   jobs.Store
+	gateways   sync.Map        // of gatewayKey to *jobs.Gateway
 	closing    context.Context // ends when the server begins to stop
 	crew       *paced.Crew
 	intake     intake
@@ -65,6 +69,7 @@ type Config struct {
 	Signer   service.Signer
 	Keys     service.Keys
 	Poller   service.Poller
+	Jobs     jobs.Store   // nil: none
 	Log      *slog.Logger // for refusals; nil: none
 }
 
@@ -72,6 +77,7 @@ type Config struct {
 func New(closing context.Context, crew *paced.Crew, cfg Config) *API {
 	a := &API{origin: cfg.Manifest.Origin().Cluster().ID, signer: cfg.Signer, keys: cfg.Keys, poller: cfg.Poller, closing: closing, crew: crew}
 	a.intake.signer, a.intake.crew = cfg.Signer, crew
+	a.jobStore = cfg.Jobs
 	a.refusals.log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	a.identity = &pb.Coordinator{
 		Cluster: hex.EncodeToString(a.origin[:]),
@@ -171,6 +177,9 @@ func (a *API) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*structpb.
 }
 
 // GetCoordinator implements pb.SignerServer.
-func (a *API) GetCoordinator(context.Context, *pb.GetCoordinatorRequest) (*pb.Coordinator, error) {
+func (a *API) GetCoordinator(ctx context.Context, _ *pb.GetCoordinatorRequest) (*pb.Coordinator, error) {
+	if g := a.gatewayOf(admission.PassOf(ctx).Bearer); g != nil {
+		return &pb.Coordinator{Cluster: a.identity.Cluster, Number: a.identity.Number, JobSpace: new(g.Space())}, nil
+	}
 	return a.identity, nil
 }

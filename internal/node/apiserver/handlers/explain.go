@@ -67,6 +67,9 @@ func (l *refusalLog) note(who *admission.Caller, call *service.Call, id string, 
 		id = call.ID.String()
 	}
 	facts := []slog.Attr{slog.String("request_id", id), slog.String("code", no.Code), slog.String("cause", no.Message), slog.String("client", who.Client.String())}
+	if no.Job != "" {
+		facts[0] = slog.String("job", no.Job)
+	}
 	if call.Key != (ident.Key{}) {
 		facts = append(facts, slog.String("key", call.Key.String()))
 	}

@@ -43,7 +43,7 @@ func (a *API) CreateKeys(ctx context.Context, r *pb.CreateKeysRequest) (*pb.Crea
 	if no := checkGroup(r.Group); no != nil {
 		return nil, no
 	}
-	request := service.CreateKeys{Group: pb.Group(r.GetGroup()), Labels: pb.Labels(r.Labels)}
+	request := service.CreateKeys{Group: groupOf(admission.PassOf(ctx).Caller, r.Group), Labels: pb.Labels(r.Labels)}
 	if no := admission.PassOf(ctx).Work(len(r.Labels) * itemCost); no != nil {
 		return nil, no
 	}
@@ -77,7 +77,7 @@ func (a *API) ListKeys(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeys
 }
 
 func (a *API) findKey(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysResponse, error) {
-	request := service.FindKey{Group: pb.Group(r.GetGroup()), Label: pb.Label(*r.Label)}
+	request := service.FindKey{Group: groupOf(admission.PassOf(ctx).Caller, r.Group), Label: pb.Label(*r.Label)}
 	key, err := askKeys(ctx, a, request, r.Tags, a.keys.Find)
 	if err == nil {
 		return &pb.ListKeysResponse{Keys: keysOf(key)}, nil

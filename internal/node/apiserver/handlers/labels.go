@@ -1,7 +1,6 @@
 package handlers
 
 import (
-	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -15,22 +14,29 @@ import (
 
 const labelPrompt, labelWait = 250 * time.Millisecond, 950 * time.Millisecond
 
-var defaultGroup = service.DefaultGroup
+// groupOf is the group that a call means.
+func groupOf(who *admission.Caller, given *string) string {
+	if given != nil {
+		return pb.Label(*given)
+	}
+	return pb.Group(who.DefaultGroup)
+}
 
 // knowsLabel reports whether a request's label can be found without asking the parties.
 func knowsLabel(p *admission.Pass, r *pb.SignRequest) bool {
-	_, ok := p.Labels.Find(nameOf(r.Group, r.Label))
+	_, ok := p.Labels.Find(nameOf(p.Caller, r.Group, r.Label))
 	return ok
 }
 
-func nameOf(group *string, label string) service.FindKey {
-	return service.FindKey{Group: pb.Label(*cmp.Or(group, &defaultGroup)), Label: pb.Label(label)}
+func nameOf(who *admission.Caller, group *string, label string) service.FindKey {
+	return service.FindKey{Group: groupOf(who, group), Label: pb.Label(label)}
 }
 
 // search is one call's labels that the cache lacks. The call has one second from its arrival, and
 // signing may take three quarters of that. So a key that is found later than labelPrompt is left
 // for the next try, which has it from the cache, while a refusal is good until labelWait.
 type search struct {
+	who      *admission.Caller
 	arrived  time.Time
 	known    map[service.FindKey]ident.Key // by the cache, which may forget them meanwhile
 	question *question
@@ -40,13 +46,13 @@ type search struct {
 
 // startSearch waits for as long as the call can afford to before it signs.
 func (a *API) startSearch(p *admission.Pass, arrived time.Time, requests ...*pb.SignRequest) *search {
-	s := &search{arrived: arrived}
+	s := &search{who: p.Caller, arrived: arrived}
 	var wanted []service.FindKey
 	for _, r := range requests {
 		if r.Label == "" || p.Key != nil {
 			continue
 		}
-		name := nameOf(r.Group, r.Label)
+		name := nameOf(p.Caller, r.Group, r.Label)
 		if key, ok := p.Labels.Find(name); ok {
 			if s.known == nil {
 				s.known = map[service.FindKey]ident.Key{}
@@ -82,7 +88,7 @@ func (s *search) delays(r *pb.SignRequest) bool {
 	if !s.late || r.Label == "" {
 		return false
 	}
-	name := nameOf(r.Group, r.Label)
+	name := nameOf(s.who, r.Group, r.Label)
 	_, known := s.known[name]
 	return !known && name.Check() == nil
 }
@@ -95,7 +101,7 @@ func (s *search) key(p *admission.Pass, group *string, label string) (none ident
 	if p.Key != nil {
 		return none, refusal.Invalid("label", "a client's tags cover the key's ID, so give key; GET /v1/keys?label= finds it")
 	}
-	name := nameOf(group, label)
+	name := nameOf(p.Caller, group, label)
 	if key, ok := s.known[name]; ok {
 		return key, nil
 	}

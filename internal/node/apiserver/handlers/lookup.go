@@ -19,9 +19,14 @@ func (a *API) Lookup(ctx context.Context, r *pb.LookupRequest) (*pb.LookupRespon
 
 // LookupMessage implements pb.SignerServer.
 func (a *API) LookupMessage(ctx context.Context, r *pb.LookupMessageRequest) (*pb.LookupResponse, error) {
-	in, no := a.oneCall(ctx, service.Match, &pb.SignRequest{
+	request := &pb.SignRequest{
 		Key: r.Key, RequestId: given(r.RequestId), Message: r.Message, MessageHex: r.MessageHex, Tags: r.Tags, Path: r.Path, Label: r.Label, Group: r.Group,
-	})
+		Job: r.Job, JobSpace: r.JobSpace,
+	}
+	if p := admission.PassOf(ctx); isOneJob(p, request) {
+		return a.lookUpJob(p, request)
+	}
+	in, no := a.oneCall(ctx, service.Match, request)
 	if no != nil {
 		return nil, a.Stamped(no)
 	}
@@ -33,17 +38,26 @@ func (a *API) lookUp(ctx context.Context, op service.Op, in *pb.Call) (*pb.Looku
 	if no != nil {
 		return nil, a.Stamped(no)
 	}
+	message := call.Message
+	if message == nil { // which would mean that it is not known
+		message = []byte{}
+	}
 	return &pb.LookupResponse{
 		RequestId: in.RequestId, Signature: call.Signature[:], Stamp: a.stamp(),
-		Key: call.Key.String(), Path: call.Path, Message: call.Message, DerivedKey: derivedKeyOf(call),
+		Key: call.Key.String(), Path: call.Path, Message: message, DerivedKey: derivedKeyOf(call),
 	}, nil
 }
 
 // Cancel implements pb.SignerServer.
 func (a *API) Cancel(ctx context.Context, r *pb.CancelRequest) (*pb.CancelResponse, error) {
-	in, no := a.oneCall(ctx, service.Cancel, &pb.SignRequest{
+	request := &pb.SignRequest{
 		Key: r.Key, RequestId: given(r.RequestId), Message: r.Message, MessageHex: r.MessageHex, Tags: r.Tags, Path: r.Path, Label: r.Label, Group: r.Group,
-	})
+		Job: r.Job, JobSpace: r.JobSpace,
+	}
+	if p := admission.PassOf(ctx); isOneJob(p, request) {
+		return a.cancelJob(p, request)
+	}
+	in, no := a.oneCall(ctx, service.Cancel, request)
 	if no != nil {
 		return nil, a.Stamped(no)
 	}

@@ -119,7 +119,8 @@ func pathOf(given *string) (string, *refusal.Refusal) {
 	return path, nil
 }
 
-const whyStamps = "The stamp names the parties that remember the ID, so that a rolled-back or forked cluster cannot sign it twice."
+const whyStamps = "The stamp names the parties that remember the ID, so that a rolled-back or forked cluster cannot sign it twice. " +
+	"A gateway that has [jobs] in its configuration takes a name of your own as job."
 
 // refuseID explains a bad ID. To sign under a bare name it offers a stamped ID,
 // but never uses one itself: a retry would get another.

@@ -19,7 +19,7 @@ import (
 
 const (
 	newID       = "sign under a new ID, which no retry could repeat"
-	notForBatch = "Idempotency-Key cannot stand for a batch; give each request its own request_id"
+	notForBatch = "Idempotency-Key cannot stand for a batch; give each request its own job or request_id"
 )
 
 // errDelayed stands in for the refusal of a request that waits for its label, while the others are signed.
@@ -27,6 +27,9 @@ var errDelayed = new(refusal.Refusal)
 
 // Sign implements pb.SignerServer.
 func (a *API) Sign(ctx context.Context, r *pb.SignRequest) (*pb.SignResponse, error) {
+	if p := admission.PassOf(ctx); isOneJob(p, r) {
+		return a.signJob(p, r)
+	}
 	var o order
 	done := make(chan struct{})
 	if no := a.submitOne(ctx, r, &o, func() { close(done) }); no != nil {
@@ -38,6 +41,10 @@ func (a *API) Sign(ctx context.Context, r *pb.SignRequest) (*pb.SignResponse, er
 
 // StartSign is Sign for a caller that cannot wait. It calls finish once, in a later turn of the connection.
 func (a *API) StartSign(p *admission.Pass, r *pb.SignRequest, finish func(proto.Message, error)) {
+	if isOneJob(p, r) {
+		a.startJob(p, r, finish)
+		return
+	}
 	o := new(order)
 	answer := func() { finish(a.signed(p, o)) }
 	sign := func() {
@@ -90,6 +97,9 @@ func (a *API) SignRows(ctx context.Context, r *pb.SignBatchRequest, unreadable F
 	p, n := admission.PassOf(ctx), len(r.Requests)
 	if n == 0 {
 		return nil, a.Stamped(refusal.Invalid("requests", "one call takes 1 to %d", pb.MaxBatchCalls))
+	}
+	if slices.ContainsFunc(r.Requests, isJob) {
+		return a.signWithJobs(ctx, r, unreadable)
 	}
 	if p.IdempotencyKey != nil && !slices.ContainsFunc(r.Requests, func(r *pb.SignRequest) bool { return r.RequestId != nil }) {
 		return nil, a.Stamped(refusal.Invalid("requests", notForBatch))

@@ -6,14 +6,16 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller/job"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/node/jobs"
 	"keelway.example/oncesig/internal/node/transit"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// Transit is the API in the terms of package transit.
-func (a *API) Transit() transit.Cluster { return forTransit{a} }
+// Transit is the API in the terms of package transit, for one call.
+func (a *API) Transit() transit.Cluster { return forTransit{a, time.Now()} }
 
 // TransitState is how the coordinator is, in the terms of package transit.
 func (a *API) TransitState() transit.State {
@@ -24,10 +26,15 @@ func (a *API) TransitState() transit.State {
 // A listed name costs its place in a list that grows, and is then spelled in JSON and in the reply.
 const nameCost, nameCopies = 32, 4
 
-type forTransit struct{ *API }
+type forTransit struct {
+	*API
+	arrived time.Time
+}
+
+func defaultGroup(ctx context.Context) string { return groupOf(admission.PassOf(ctx).Caller, nil) }
 
 func (a forTransit) Create(ctx context.Context, name string) (ident.Key, error) {
-	made, err := askKeys(ctx, a.API, service.CreateKeys{Group: service.DefaultGroup, Labels: []string{pb.Label(name)}}, nil, a.keys.Create)
+	made, err := askKeys(ctx, a.API, service.CreateKeys{Group: defaultGroup(ctx), Labels: []string{pb.Label(name)}}, nil, a.keys.Create)
 	if err != nil {
 		return ident.Key{}, refusal.Of(err).Cause()
 	}
@@ -35,7 +42,7 @@ func (a forTransit) Create(ctx context.Context, name string) (ident.Key, error) 
 }
 
 func (a forTransit) Read(ctx context.Context, name string) (ident.Key, error) {
-	key, err := askKeys(ctx, a.API, service.FindKey{Group: service.DefaultGroup, Label: pb.Label(name)}, nil, a.keys.Find)
+	key, err := askKeys(ctx, a.API, service.FindKey{Group: defaultGroup(ctx), Label: pb.Label(name)}, nil, a.keys.Find)
 	if err != nil {
 		return ident.Key{}, refusal.Of(err).Cause()
 	}
@@ -62,7 +69,7 @@ func (a forTransit) Find(ctx context.Context, name string) (ident.Key, error) {
 func (a forTransit) List(ctx context.Context, cursor string) (names []string, next string, _ error) {
 	p := admission.PassOf(ctx)
 	kept := p.Held()
-	page, err := a.ListKeys(ctx, &pb.ListKeysRequest{Group: new(service.DefaultGroup), Cursor: cursor, Limit: service.MaxPage})
+	page, err := a.ListKeys(ctx, &pb.ListKeysRequest{Group: new(defaultGroup(ctx)), Cursor: cursor, Limit: service.MaxPage})
 	if err != nil {
 		return nil, "", refusal.Of(err).Cause()
 	}
@@ -79,6 +86,10 @@ func (a forTransit) List(ctx context.Context, cursor string) (names []string, ne
 }
 
 func (a forTransit) Sign(ctx context.Context, key ident.Key, messages [][]byte) ([]transit.Signed, error) {
+	p := admission.PassOf(ctx)
+	if g := a.gatewayOf(p.Caller); g != nil {
+		return a.signOnce(p, g, key, messages)
+	}
 	batch, id := &pb.SignBatchRequest{Requests: make([]*pb.SignRequest, len(messages))}, key.String()
 	for i, message := range messages {
 		batch.Requests[i] = &pb.SignRequest{Key: id, Message: message}
@@ -91,6 +102,25 @@ func (a forTransit) Sign(ctx context.Context, key ident.Key, messages [][]byte) 
 	for i, r := range reply.Results {
 		if signed[i] = (transit.Signed{RequestID: r.RequestId, Signature: r.Signature}); r.Refusal != nil {
 			signed[i].Err = (&refusal.Refusal{Body: r.Refusal}).Cause()
+		}
+	}
+	return signed, nil
+}
+
+// signOnce gives one key and message the same signature every time, as Vault does.
+func (a forTransit) signOnce(p *admission.Pass, g *jobs.Gateway, key ident.Key, messages [][]byte) ([]transit.Signed, error) {
+	if no := p.Work(jobCallCost + len(messages)*jobCost); no != nil {
+		return nil, no.Cause()
+	}
+	requests := make([]jobs.Request, len(messages))
+	for i, message := range messages {
+		requests[i] = jobs.ByContent(job.Content{Key: key, Message: message})
+	}
+	signed := make([]transit.Signed, len(messages))
+	for i, result := range g.Sign(a.arrived, requests) {
+		signed[i] = transit.Signed{RequestID: result.RequestID, Signature: result.Signature}
+		if no := a.jobRefusal(p, &requests[i], &result); no != nil {
+			signed[i].Err = no.Cause()
 		}
 	}
 	return signed, nil

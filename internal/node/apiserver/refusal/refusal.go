@@ -33,6 +33,7 @@ var verdicts = map[service.Code]verdict{
 	service.MessageNeeded:  {http.StatusGone, codes.FailedPrecondition},
 	service.NotFound:       {http.StatusNotFound, codes.NotFound},
 	service.Cancelled:      {http.StatusGone, codes.FailedPrecondition},
+	service.WrongJobSpace:  {http.StatusConflict, codes.FailedPrecondition},
 	service.NeverSigned:    {http.StatusGone, codes.FailedPrecondition},
 }
 

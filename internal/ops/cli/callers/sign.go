@@ -107,26 +107,31 @@ func resolveKey(ctx context.Context, c *client.Client, group, arg string) (clien
 
 // signaturePrinter writes a signature as base64, JSON or a raw file.
 type signaturePrinter struct {
-	json bool
-	file string
+	json      bool
+	file      string
+	noMessage bool // it is not known
 }
 
 func addSignaturePrinter(cmd *cobra.Command) *signaturePrinter {
 	p := &signaturePrinter{}
-	cmd.Flags().BoolVar(&p.json, "json", false, "print request ID, key, message and signature as JSON")
+	cmd.Flags().BoolVar(&p.json, "json", false, "print job or request ID, key, message and signature as JSON")
 	cmd.Flags().StringVar(&p.file, "out", "", "also write the signature's 64 raw bytes to `FILE`")
 	return p
 }
 
-func (p *signaturePrinter) print(w io.Writer, id client.RequestID, r client.Result) (err error) {
+func (p *signaturePrinter) print(w io.Writer, about subject, r client.Result) (err error) {
 	if p.json {
+		message := new(base64.StdEncoding.EncodeToString(r.Message))
+		if p.noMessage {
+			message = nil
+		}
 		err = json.NewEncoder(w).Encode(struct {
-			ID        client.RequestID `json:"request_id"`
-			Key       client.KeyID     `json:"key"`
-			Path      string           `json:"path,omitempty"`
-			Message   string           `json:"message"`
-			Signature []byte           `json:"signature"`
-		}{id, r.Key, r.Path, base64.StdEncoding.EncodeToString(r.Message), r.Signature})
+			subject
+			Key       client.KeyID `json:"key"`
+			Path      string       `json:"path,omitempty"`
+			Message   *string      `json:"message,omitempty"`
+			Signature []byte       `json:"signature"`
+		}{about, r.Key, r.Path, message, r.Signature})
 	} else {
 		_, err = fmt.Fprintln(w, base64.StdEncoding.EncodeToString(r.Signature))
 	}
@@ -177,24 +182,36 @@ func newSignCmd() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sign --key KEY (--message TEXT | --in FILE)",
 		Short: "Sign a message, and print the signature in base64",
-		Example: `  id=$(oncesig request-id payout-1042)
+		Example: `  oncesig sign --key treasury --job payout-1042 --in payout.bin --out payout.sig
+
+  id=$(oncesig request-id payout-1042)   # where no gateway has a job store
   oncesig sign --key treasury --request-id "$id" --in payout.bin --out payout.sig`,
 		Args: flagsOnly,
 	}
 	request, printer := addRequestFlags(cmd), addSignaturePrinter(cmd)
 	cmd.Flags().StringVar(&given, "request-id", "", "an `ID` from 'oncesig request-id'; without it a new one is made and shown")
 	cmd.Flags().StringVar(&approval, "approval", "", "the approver's tags for this request ID and message, in `BASE64`")
+	job := addJobFlags(cmd)
 	_ = cmd.MarkFlagRequired("key")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		tags, err := base64.StdEncoding.DecodeString(strings.TrimSpace(approval))
 		switch {
 		case err != nil:
 			return errors.New("--approval must be the approver's tags in base64")
+		case job.given() && given != "":
+			return errors.New("give --job or --request-id, not both")
 		case len(tags) > 0 && given == "":
 			return errors.New("an approval is for one request ID; give that with --request-id")
 		}
 		return request.use(cmd, given, func(c *client.Client, r client.Request) (err error) {
 			var signature []byte
+			if job.given() {
+				signature, err = job.at(c).Sign(cmd.Context(), job.of(r))
+				if err != nil {
+					return afterJob(err)
+				}
+				return printer.print(cmd.OutOrStdout(), job.subject(), resultOf(r, signature))
+			}
 			if r.ID == "" {
 				// Each ID is shown before it is sent, so that a lost reply can be asked for again.
 				r.ID, signature, err = c.SignFresh(cmd.Context(), r, func(id client.RequestID) {
@@ -207,7 +224,7 @@ func newSignCmd() *cobra.Command {
 			if err != nil {
 				return withNextStep(err)
 			}
-			return printer.print(cmd.OutOrStdout(), r.ID, resultOf(r, signature))
+			return printer.print(cmd.OutOrStdout(), subject{ID: r.ID}, resultOf(r, signature))
 		})
 	}
 	return cmd
@@ -244,22 +261,33 @@ func afterLookup(err error) error {
 
 func newLookupCmd() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "lookup REQUEST_ID [--key KEY (--message TEXT | --in FILE)]",
-		Short: "Print the signature stored for a request ID, without signing",
-		Long: `Print the signature stored for a request ID, without signing.
+		Use:   "lookup (--job NAME | REQUEST_ID) [--key KEY (--message TEXT | --in FILE)]",
+		Short: "Print the signature stored for a job or request ID, without signing",
+		Long: `Print the signature stored for a job or request ID, without signing.
 
-By ID alone, a threshold of parties must hold it. With the key and the message, one is enough.`,
-		Args: oneArg("a request ID"),
+By ID alone, a threshold of parties must hold it. With the key and the message, one is enough.
+By job alone, the signature is not verified, since a gateway keeps no message.`,
 	}
 	request, printer := addRequestFlags(cmd), addSignaturePrinter(cmd)
+	job := addJobFlags(cmd)
+	cmd.Args = job.orRequestID
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if slices.ContainsFunc([]string{"key", "path", "message", "in"}, cmd.Flags().Changed) {
+		withMessage := slices.ContainsFunc([]string{"key", "path", "message", "in"}, cmd.Flags().Changed)
+		if job.given() {
+			result, err := job.lookUp(cmd, request, withMessage)
+			if err != nil {
+				return afterJob(err)
+			}
+			printer.noMessage = !withMessage
+			return printer.print(cmd.OutOrStdout(), job.subject(), result)
+		}
+		if withMessage {
 			return request.use(cmd, args[0], func(c *client.Client, r client.Request) error {
 				signature, err := c.LookupMessage(cmd.Context(), r)
 				if err != nil {
 					return afterLookup(err)
 				}
-				return printer.print(cmd.OutOrStdout(), r.ID, resultOf(r, signature))
+				return printer.print(cmd.OutOrStdout(), subject{ID: r.ID}, resultOf(r, signature))
 			})
 		}
 		c, err := request.conn.Open()
@@ -272,7 +300,7 @@ By ID alone, a threshold of parties must hold it. With the key and the message, 
 		if err != nil {
 			return afterLookup(err)
 		}
-		return printer.print(cmd.OutOrStdout(), id, result)
+		return printer.print(cmd.OutOrStdout(), subject{ID: id}, result)
 	}
 	return cmd
 }

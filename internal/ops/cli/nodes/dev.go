@@ -19,7 +19,7 @@ import (
 func init() { command.Register("", newDevCmd) }
 
 type devFlags struct {
-	dir, binding                          string
+	dir, binding, postgres                string
 	port, keys, pool, coordinators, cells int
 }
 
@@ -45,6 +45,7 @@ One machine holds every secret, so this is not for real keys.`,
 	flags.IntVar(&f.coordinators, "coordinators", 0, "number of coordinators (default as before, or 2)")
 	flags.IntVar(&f.cells, "cells", 0, "number of cells (default as before, or 1)")
 	flags.StringVar(&f.binding, "binding", "", fmt.Sprintf("%v or %v, for a new DIR (default %v)", frost.FROST3, frost.RFC9591, manifest.DefaultBinding))
+	flags.StringVar(&f.postgres, "postgres", "", "keep jobs in the database at `ADDRESS`, in place of a file in DIR")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	return cmd
 }
@@ -72,7 +73,7 @@ func (f *devFlags) run(cmd *cobra.Command) (err error) {
 	}
 	port := f.port - 1
 	o := dev.Options{Dir: f.dir, Out: cmd.OutOrStdout(), Plan: dev.Plan{
-		Cells: f.cells, Coordinators: f.coordinators,
+		Cells: f.cells, Coordinators: f.coordinators, Jobs: true, Postgres: f.postgres,
 		Address: func() string { port++; return fmt.Sprint("127.0.0.1:", port) },
 		Party:   func(_ *dev.Node, cfg *config.Party) { cfg.Pool = f.pool },
 	}}

@@ -1,0 +1,145 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller/line"
+)
+
+// GatewayJobs signs jobs that the gateways keep in their own store, so that its user needs none.
+// Each call verifies its signature, and moves between gateways. After ErrRetry, call it again.
+// It is safe for concurrent use.
+type GatewayJobs struct {
+	client *Client
+	space  atomic.Pointer[string]
+}
+
+// GatewayJobs is for a client that has the token of gateways with a job store. It uses only those
+// whose database and namespace are the job space that is given. If that is empty, it is that of
+// the first gateway to answer, so make one GatewayJobs and share it.
+func (c *Client) GatewayJobs(space string) *GatewayJobs {
+	g := &GatewayJobs{client: c}
+	if space != "" {
+		g.space.Store(&space)
+	}
+	return g
+}
+
+// Sign returns a job's one signature. Its ID may have MaxName bytes, and it cannot have an approver. The same
+// ID with another key, path or message gives ErrConflict, and a job that was cancelled gives ErrCancelled.
+func (g *GatewayJobs) Sign(ctx context.Context, j Job) ([]byte, error) {
+	if j.Approve != nil {
+		return nil, invalid("approval", errors.New("it covers one request ID, and a gateway takes new IDs by itself; use SignJob"))
+	}
+	r, err := j.request()
+	if err != nil {
+		return nil, err
+	}
+	call := r.named()
+	reply, err := inSpace(ctx, g, j.ID, func(ctx context.Context, api pb.SignerClient, space string) (*pb.SignResponse, error) {
+		reply, err := api.Sign(ctx, &pb.SignRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message}, withToken)
+		if err != nil {
+			return nil, err
+		}
+		return reply, r.verify(reply.Signature)
+	})
+	return reply.GetSignature(), err
+}
+
+// Cancel stops a job from being given a signature, unless it has one. The outcome is
+// Signed, NeverSigned or Withdrawn, and never changes.
+func (g *GatewayJobs) Cancel(ctx context.Context, j Job) (Cancellation, error) {
+	r, err := j.request()
+	if err != nil {
+		return Cancellation{}, err
+	}
+	call := r.named()
+	reply, err := inSpace(ctx, g, j.ID, func(ctx context.Context, api pb.SignerClient, space string) (*pb.CancelResponse, error) {
+		reply, err := api.Cancel(ctx, &pb.CancelRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message}, withToken)
+		if err != nil {
+			return nil, err
+		}
+		return reply, r.checkOutcome(reply, Withdrawn)
+	})
+	return Cancellation{Outcome: Outcome(reply.GetOutcome()), Signature: reply.GetSignature()}, err
+}
+
+// Lookup returns a job's signature, or ErrNotFound or ErrCancelled. It never signs, so
+// it gives ErrRetry for a job that has been begun and that nobody finishes.
+func (g *GatewayJobs) Lookup(ctx context.Context, j Job) ([]byte, error) {
+	r, err := j.request()
+	if err != nil {
+		return nil, err
+	}
+	call := r.named()
+	reply, err := inSpace(ctx, g, j.ID, func(ctx context.Context, api pb.SignerClient, space string) (*pb.LookupResponse, error) {
+		reply, err := api.LookupMessage(ctx, &pb.LookupMessageRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message}, withToken)
+		if err != nil {
+			return nil, err
+		}
+		return reply, r.verify(reply.Signature)
+	})
+	return reply.GetSignature(), err
+}
+
+// LookupUnverified is Lookup by a job's ID alone. A gateway keeps no message, so
+// the result has none, and its signature is only the gateway's word.
+func (g *GatewayJobs) LookupUnverified(ctx context.Context, id string) (Result, error) {
+	reply, err := inSpace(ctx, g, id, func(ctx context.Context, api pb.SignerClient, space string) (*pb.LookupResponse, error) {
+		return api.LookupMessage(ctx, &pb.LookupMessageRequest{Job: &id, JobSpace: space}, withToken)
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	key, err := ParseKeyID(reply.Key)
+	return Result{Key: key, Path: reply.Path, Signature: reply.Signature}, err
+}
+
+// inSpace is unary for a call about a job. A gateway with another job space counts as one that is down.
+func inSpace[Reply any](ctx context.Context, g *GatewayJobs, job string,
+	call func(_ context.Context, _ pb.SignerClient, space string) (*Reply, error),
+) (*Reply, error) {
+	if err := ident.CheckNewName(job); err != nil {
+		return nil, invalid("job", err)
+	}
+	if g.client.cfg.Identity != nil {
+		return nil, invalid("job", errors.New("jobs are kept by a gateway, so they need a gateway's token"))
+	}
+	ctx, cancel := bound(ctx, g.client.cfg.Timeout)
+	defer cancel()
+	reply, err := unary(ctx, g.client, func(ctx context.Context, api pb.SignerClient) (*Reply, error) {
+		space, err := g.pin(ctx, api)
+		if err != nil {
+			return nil, err
+		}
+		reply, err := call(ctx, api, space)
+		if errors.Is(line.Explain("", err), ErrWrongJobSpace) {
+			return nil, fmt.Errorf("%w: it has another job store or namespace", ErrWrongJobSpace)
+		}
+		return reply, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+// pin returns the job space. If the first gateway has none, that is empty, and the gateway's refusal will say why.
+func (g *GatewayJobs) pin(ctx context.Context, api pb.SignerClient) (string, error) {
+	if g.space.Load() == nil {
+		reply, err := api.GetCoordinator(ctx, &pb.GetCoordinatorRequest{}, withToken)
+		if reply.GetJobSpace() == "" {
+			return "", err
+		}
+		g.space.CompareAndSwap(nil, reply.JobSpace)
+	}
+	return *g.space.Load(), nil
+}
+
+// withToken has a call carry the client's token, which covers any call.
+var withToken = line.Covering{}

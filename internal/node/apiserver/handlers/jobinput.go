@@ -1,0 +1,114 @@
+package handlers
+
+import (
+	"errors"
+	"time"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller/job"
+	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/node/jobs"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// isJob is also true of a request that has lost its job, and must not be signed under a new ID.
+func isJob(r *pb.SignRequest) bool { return r.Job != nil || r.JobSpace != "" }
+
+// isOneJob is isJob for a call of one request, whose Idempotency-Key may name the job.
+func isOneJob(p *admission.Pass, r *pb.SignRequest) bool {
+	return isJob(r) || r.RequestId == nil && jobOfHeader(p) != nil
+}
+
+// jobOfHeader is an Idempotency-Key that has no stamp, nor the remains of one, if the caller has jobs.
+func jobOfHeader(p *admission.Pass) *string {
+	if p.IdempotencyKey == nil || p.Namespace == "" {
+		return nil
+	}
+	text, no := idOfHeader(*p.IdempotencyKey)
+	_, err := ident.ParseRequestID(text)
+	if no != nil || text == "" || !errors.Is(err, ident.ErrNoStamp) || hasStrayStamp(text) {
+		return nil
+	}
+	return &text
+}
+
+func noJobStore(p *admission.Pass) *refusal.Refusal {
+	if p.Tagger == nil {
+		return refusal.Invalid("job", "jobs are kept by a gateway, so they need a gateway's token; otherwise use request IDs")
+	}
+	return refusal.Invalid("job", "this gateway has no job store; run `oncesig jobs init`, and set [jobs] and namespace in its configuration")
+}
+
+// readOneJob reads a call of one job, and charges its caller.
+func (a *API) readOneJob(p *admission.Pass, arrived time.Time, r *pb.SignRequest) (*jobs.Gateway, jobs.Request, *refusal.Refusal) {
+	g := a.gatewayOf(p.Caller)
+	request, no := a.readJob(p, g, a.startSearch(p, arrived, r), r, jobOfHeader(p))
+	return g, request, a.admitOne(p, &request, no)
+}
+
+// readOneName is readOneJob for a call that gives nothing but the job's name.
+func (a *API) readOneName(p *admission.Pass, _ time.Time, r *pb.SignRequest) (*jobs.Gateway, jobs.Request, *refusal.Refusal) {
+	g := a.gatewayOf(p.Caller)
+	name, no := jobName(p, g, r, jobOfHeader(p))
+	request := jobs.Request{Name: name}
+	return g, request, a.admitOne(p, &request, no)
+}
+
+func (a *API) admitOne(p *admission.Pass, request *jobs.Request, no *refusal.Refusal) *refusal.Refusal {
+	if no != nil {
+		no = p.Count(no, 1)
+	} else {
+		no = p.Work(jobCallCost + jobCost)
+	}
+	if no != nil {
+		return a.Stamped(a.refuseJob(p, request, no))
+	}
+	return nil
+}
+
+// readJob returns the job's name even with a refusal, if that is well formed. g is nil if the caller has no jobs.
+func (a *API) readJob(p *admission.Pass, g *jobs.Gateway, labels *search, r *pb.SignRequest, header *string) (request jobs.Request, no *refusal.Refusal) {
+	request.Name, no = jobName(p, g, r, header)
+	if no != nil {
+		return request, no
+	}
+	in, no := a.callOf(p, labels, service.Match, r, nil) // which makes no request ID
+	if no != nil {
+		return request, no
+	}
+	var call service.Call
+	no = setMessage(&call, in)
+	request.Content = job.Content{Key: call.Key, Path: call.Path, Message: call.Message}
+	return request, no
+}
+
+func jobName(p *admission.Pass, g *jobs.Gateway, r *pb.SignRequest, header *string) (string, *refusal.Refusal) {
+	name := r.GetJob()
+	if r.Job == nil && r.RequestId == nil && header != nil {
+		name = *header
+	}
+	if r.Job == nil && name == "" {
+		return "", refusal.Invalid("job", "missing; job_space goes only with a job")
+	}
+	if err := ident.CheckNewName(name); err != nil {
+		return "", refusal.Invalid("job", "%v", err)
+	}
+	_, notID := ident.ParseRequestID(name)
+	switch {
+	case r.JobSpace != "" && (g == nil || r.JobSpace != g.Space()):
+		return name, refusal.New(service.WrongJobSpace, "this gateway has another job store or namespace than job_space names, or none")
+	case g == nil:
+		return name, noJobStore(p)
+	case r.RequestId != nil:
+		return name, refusal.Invalid("job", "give this or request_id, not both")
+	case notID == nil:
+		return name, refusal.Invalid("job", "this is a request ID, and as a job it could be signed a second time; send it as request_id")
+	case len(r.Tags) > 0:
+		return name, refusal.Invalid("tags", "omit them with a bearer token")
+	case len(r.Approval) > 0:
+		return name, refusal.Invalid("approval", "it covers one request ID, and a job takes new IDs by itself; use request IDs for a key that needs an approver")
+	}
+	return name, nil
+}

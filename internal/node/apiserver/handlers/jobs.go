@@ -1,0 +1,225 @@
+package handlers
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/caller/job"
+	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/node/jobs"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// This file has the API's methods as they serve jobs.
+
+// jobCost is what a job holds of its caller's share: its task, its calls, and its part of a transaction.
+// jobCallCost is the stacks of a call's goroutines.
+const (
+	jobCost     = 4 * itemCost
+	jobCallCost = 16 << 10
+)
+
+// startJob is StartSign for a job.
+func (a *API) startJob(p *admission.Pass, r *pb.SignRequest, finish func(proto.Message, error)) {
+	a.crew.Go(func() {
+		reply, err := a.signJob(p, r)
+		p.Post(func() { finish(reply, err) })
+	})
+}
+
+func (a *API) signJob(p *admission.Pass, r *pb.SignRequest) (*pb.SignResponse, error) {
+	arrived := time.Now()
+	g, request, no := a.readOneJob(p, arrived, r)
+	if no != nil {
+		return nil, no
+	}
+	result := g.Sign(arrived, []jobs.Request{request})[0]
+	if no := a.jobRefusal(p, &request, &result); no != nil {
+		return nil, a.Stamped(no)
+	}
+	return &pb.SignResponse{
+		Job: &request.Name, RequestId: result.RequestID, Signature: result.Signature, Stamp: a.stamp(),
+		Key: request.Key.String(), DerivedKey: derivedKeyOfJob(&request),
+	}, nil
+}
+
+// signWithJobs is SignRows for a batch that has jobs. Any other requests in it are signed meanwhile.
+func (a *API) signWithJobs(ctx context.Context, r *pb.SignBatchRequest, unreadable Faults) (*pb.SignBatchResponse, error) {
+	p := admission.PassOf(ctx)
+	if p.Tagger == nil { // no credential covers a job
+		return nil, a.Stamped(noJobStore(p))
+	}
+	var named, others part
+	for i, request := range r.Requests {
+		if isJob(request) {
+			named.add(i, request, unreadable[i])
+		} else {
+			others.add(i, request, unreadable[i])
+		}
+	}
+	if no := p.Work(jobCallCost + len(named.places)*jobCost); no != nil {
+		return nil, a.Stamped(no)
+	}
+	results := make([]*pb.SignResult, len(r.Requests))
+	var meanwhile sync.WaitGroup
+	if len(others.places) > 0 {
+		meanwhile.Go(func() { a.signOthers(ctx, &others, results) })
+	}
+	a.signJobs(p, &named, results)
+	meanwhile.Wait()
+	return &pb.SignBatchResponse{Results: results, Stamp: a.stamp()}, nil
+}
+
+// part is some requests of a batch.
+type part struct {
+	places     []int // in the batch
+	requests   []*pb.SignRequest
+	unreadable Faults
+}
+
+func (s *part) add(place int, r *pb.SignRequest, unreadable *refusal.Refusal) {
+	if s.unreadable == nil {
+		s.unreadable = Faults{}
+	}
+	if unreadable != nil {
+		s.unreadable[len(s.places)] = unreadable
+	}
+	s.places = append(s.places, place)
+	s.requests = append(s.requests, r)
+}
+
+func (a *API) signOthers(ctx context.Context, others *part, results []*pb.SignResult) {
+	reply, err := a.SignRows(ctx, &pb.SignBatchRequest{Requests: others.requests}, others.unreadable)
+	for i, place := range others.places {
+		if err != nil {
+			results[place] = &pb.SignResult{RequestId: others.requests[i].GetRequestId(), Refusal: refusal.Of(err).Body}
+		} else {
+			results[place] = reply.Results[i]
+		}
+	}
+}
+
+func (a *API) signJobs(p *admission.Pass, named *part, results []*pb.SignResult) {
+	arrived := time.Now()
+	g := a.gatewayOf(p.Caller)
+	labels := a.startSearch(p, arrived, named.requests...)
+	requests := make([]jobs.Request, 0, len(named.requests))
+	replies := make([]*pb.SignResult, 0, len(named.requests))
+	read := func(i int) {
+		reply := &pb.SignResult{Job: named.requests[i].Job}
+		results[named.places[i]] = reply
+		request, no := a.readJob(p, g, labels, named.requests[i], nil)
+		no = cmp.Or(named.unreadable[i], no)
+		if no != nil {
+			reply.Refusal = a.refuseJob(p, &request, p.Count(no, 1)).Body
+			return
+		}
+		requests = append(requests, request)
+		replies = append(replies, reply)
+	}
+	var delayed []int // they wait only to learn how they are refused, and hold up no other
+	for i, r := range named.requests {
+		if labels.delays(r) {
+			delayed = append(delayed, i)
+		} else {
+			read(i)
+		}
+	}
+	if len(requests) > 0 {
+		for i, result := range g.Sign(arrived, requests) {
+			a.fillResult(p, replies[i], &requests[i], &result)
+		}
+	}
+	for _, i := range delayed {
+		read(i)
+	}
+}
+
+func (a *API) fillResult(p *admission.Pass, reply *pb.SignResult, request *jobs.Request, result *jobs.Result) {
+	if no := a.jobRefusal(p, request, result); no != nil {
+		reply.Refusal = no.Body
+		return
+	}
+	reply.RequestId = result.RequestID
+	reply.Signature = result.Signature
+	reply.Key = request.Key.String()
+	reply.DerivedKey = derivedKeyOfJob(request)
+}
+
+func (a *API) cancelJob(p *admission.Pass, r *pb.SignRequest) (*pb.CancelResponse, error) {
+	arrived := time.Now()
+	g, request, no := a.readOneJob(p, arrived, r)
+	if no != nil {
+		return nil, no
+	}
+	result := g.Cancel(arrived, request)
+	if no := a.jobRefusal(p, &request, &result); no != nil {
+		return nil, a.Stamped(no)
+	}
+	reply := &pb.CancelResponse{
+		Job: &request.Name, Outcome: string(result.Outcome), RequestId: result.RequestID, Signature: result.Signature,
+		Stamp: a.stamp(), Key: request.Key.String(),
+	}
+	if result.Outcome == job.Signed {
+		reply.DerivedKey = derivedKeyOfJob(&request)
+	}
+	return reply, nil
+}
+
+func (a *API) lookUpJob(p *admission.Pass, r *pb.SignRequest) (*pb.LookupResponse, error) {
+	arrived := time.Now()
+	byName := r.Key == "" && r.Label == "" && r.Group == nil && r.Path == nil && r.Message == nil && r.MessageHex == nil
+	read := a.readOneJob
+	if byName {
+		read = a.readOneName
+	}
+	g, request, no := read(p, arrived, r)
+	if no != nil {
+		return nil, no
+	}
+	content := &request.Content
+	if byName {
+		content = nil
+	}
+	result, signer := g.Lookup(arrived, request.Name, content)
+	if no := a.jobRefusal(p, &request, &result); no != nil {
+		return nil, a.Stamped(no)
+	}
+	request.Key = signer.ID
+	request.Path = signer.Path
+	return &pb.LookupResponse{
+		Job: &request.Name, RequestId: result.RequestID, Signature: result.Signature, Stamp: a.stamp(),
+		Key: request.Key.String(), Path: request.Path, Message: request.Message, DerivedKey: derivedKeyOfJob(&request),
+	}, nil
+}
+
+// jobRefusal is nil if the caller is to be given the job's outcome.
+func (a *API) jobRefusal(p *admission.Pass, request *jobs.Request, result *jobs.Result) *refusal.Refusal {
+	switch {
+	case result.Refusal == nil:
+		return nil
+	case result.FromParties:
+		return a.refuseJob(p, request, refusal.Of(result.Refusal))
+	}
+	return a.refuseJob(p, request, p.Count(refusal.Of(result.Refusal), 1))
+}
+
+// refuseJob names the job in a refusal, and logs that.
+func (a *API) refuseJob(p *admission.Pass, request *jobs.Request, no *refusal.Refusal) *refusal.Refusal {
+	no.Body.Job = request.Name
+	a.refusals.note(p.Caller, &service.Call{Key: request.Key}, "", no.Body)
+	return no
+}
+
+func derivedKeyOfJob(r *jobs.Request) *string {
+	if r.Path == "" {
+		return nil
+	}
+	return derivedKeyOf(&service.Call{Key: r.Key, Path: r.Path})
+}

@@ -1,0 +1,76 @@
+package jobs
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// The store knows nothing of policies. So an answer that comes from the store alone needs the parties'
+// word that the client may read the key's signatures (rule 16). That word is never cached: it comes from
+// a question that was put after the call arrived, so a revocation holds from the moment that it is done.
+
+const (
+	questionsAtOnce = 4
+	readersBacklog  = 16 << 10
+)
+
+// mayRead returns a refusal for each key whose signatures the client may not see now, and nil for the others.
+func (g *Gateway) mayRead(ctx context.Context, keys []service.GetKey) []*service.Refusal {
+	refusals, err := g.readers.Do(ctx, "", keys)
+	if err != nil {
+		return slices.Repeat([]*service.Refusal{unanswered(err)}, len(keys))
+	}
+	return refusals
+}
+
+// isListed refuses a client that the policies do not list.
+func (g *Gateway) isListed(ctx context.Context) *service.Refusal {
+	if _, err := g.readers.Do(ctx, "", nil); err != nil {
+		return unanswered(err)
+	}
+	return nil
+}
+
+func unanswered(err error) *service.Refusal {
+	if no, ok := errors.AsType[*service.Refusal](err); ok {
+		return no
+	}
+	return &service.Refusal{Code: service.Retry, Message: "the parties have not yet said whether this client may see the job"}
+}
+
+func (g *Gateway) askWhoMayRead(keys []service.GetKey) ([]*service.Refusal, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), answerWithin)
+	defer cancel()
+	var distinct []service.GetKey
+	places := map[service.GetKey]int{}
+	for _, key := range keys {
+		if _, listed := places[key]; !listed {
+			places[key] = len(distinct)
+			distinct = append(distinct, key)
+		}
+	}
+	findings := make([]service.Finding, len(distinct))
+	var questions errgroup.Group
+	// With no key, one question still shows whether the client is listed.
+	for start := 0; start < max(len(distinct), 1); start += service.MaxReadable {
+		some := distinct[start:min(start+service.MaxReadable, len(distinct))]
+		questions.Go(func() error {
+			answers, err := g.parties.FindAll(ctx, service.FindKeys{Readable: some})
+			copy(findings[start:], answers)
+			return err
+		})
+	}
+	if err := questions.Wait(); err != nil {
+		return nil, err
+	}
+	refusals := make([]*service.Refusal, len(keys))
+	for i, key := range keys {
+		refusals[i] = findings[places[key]].Refusal
+	}
+	return refusals, nil
+}

@@ -1,0 +1,241 @@
+package jobs
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+	"sync"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller/job"
+	"keelway.example/oncesig/internal/node/jobs/store"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+const (
+	// idPrefix begins the names of jobs' request IDs. The parties do not learn a job's own name.
+	idPrefix = "job"
+	// maxRounds lets a call replace a job's ID twice. A job that needs more goes on at its caller's pace.
+	maxRounds = 5
+	// otherCellPatience is how long a job keeps an ID that another cell cannot serve.
+	otherCellPatience = 2 * time.Second
+)
+
+var unfinished = refused(service.Retry, "the job is not finished yet; send it again")
+
+// batch takes the jobs of one call through their steps together.
+type batch struct {
+	*Gateway
+	goal  job.Goal
+	tasks []task
+
+	mu      sync.Mutex
+	results []Result // unfinished, until a task has ended
+}
+
+type task struct {
+	job.Worker
+	*Request
+	place int
+	ended bool
+	// allowed means that during this call, the parties have let the client use the key.
+	allowed bool
+}
+
+// run answers on time with what it has. The round that is then with the parties still has its
+// replies stored, or a job whose every step is slow would never get further.
+func (g *Gateway) run(arrived time.Time, goal job.Goal, requests []Request) []Result {
+	b := &batch{Gateway: g, goal: goal, tasks: make([]task, len(requests)), results: make([]Result, len(requests))}
+	for i := range requests {
+		r := &requests[i]
+		b.tasks[i] = task{Worker: job.NewWorker(goal, idPrefix, &r.Content), Request: r, place: i, allowed: goal == job.ToWithdraw}
+		b.results[i] = unfinished
+	}
+	ctx, finish := context.WithDeadline(context.Background(), arrived.Add(answerWithin))
+	go func() {
+		defer finish()
+		b.record(ctx)
+		for round := 0; round < maxRounds && ctx.Err() == nil; round++ {
+			b.ask()
+			b.record(ctx)
+		}
+	}()
+	<-ctx.Done()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.results)
+}
+
+// at lists the tasks that need one of some steps.
+func (b *batch) at(steps ...job.Step) (tasks []*task) {
+	for i := range b.tasks {
+		if t := &b.tasks[i]; !t.ended && slices.Contains(steps, t.Step()) {
+			tasks = append(tasks, t)
+		}
+	}
+	return tasks
+}
+
+func (b *batch) end(t *task, result Result) {
+	t.ended = true
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.results[t.place] = result
+}
+
+// record takes each task as far as the store can, so that it has ended or needs the parties.
+func (b *batch) record(ctx context.Context) {
+	b.makeIDs()
+	for tasks := b.at(job.Store); len(tasks) > 0; tasks = b.at(job.Store) {
+		b.swap(ctx, tasks)
+	}
+}
+
+func (b *batch) makeIDs() {
+	tasks := b.at(job.MakeID)
+	if len(tasks) == 0 {
+		return
+	}
+	stamp, open := b.parties.Stamp()
+	prefix := stamp.String() + "."
+	now := time.Now()
+	for _, t := range tasks {
+		if open {
+			t.TakeID(prefix + t.NewName(now))
+		} else {
+			b.end(t, refused(service.Retry, "too few parties are up; try again shortly"))
+		}
+	}
+}
+
+func (b *batch) swap(ctx context.Context, tasks []*task) {
+	writes := make([]store.Write, len(tasks))
+	for i, t := range tasks {
+		was, next := t.Write()
+		writes[i] = store.Write{Name: t.Name, Was: was, Next: store.Row{State: next, Key: t.Key, Path: t.Path}}
+	}
+	storing, cancel := context.WithTimeout(context.Background(), answerWithin)
+	defer cancel()
+	rows, err := b.store.Swap(storing, b.namespace, writes)
+	if err != nil {
+		failure := Result{Refusal: storeFailed(err)}
+		for _, t := range tasks {
+			b.end(t, failure)
+		}
+		return
+	}
+	var held []heldResult
+	for i, t := range tasks {
+		result, final := b.takeUp(t, &rows[i])
+		switch {
+		case !final:
+		case t.allowed:
+			b.end(t, result)
+		default:
+			held = append(held, heldResult{t, result})
+		}
+	}
+	b.release(ctx, held)
+}
+
+// takeUp shows a task its row, and returns its result if that ends it.
+func (b *batch) takeUp(t *task, row *store.Row) (_ Result, final bool) {
+	if row.ID == "" { // it was pruned just now
+		return unfinished, true
+	}
+	err := t.Stored(row.State)
+	switch {
+	case err != nil:
+		return mismatched(err), true
+	case t.Step() != job.Done:
+		return Result{}, false
+	case b.goal == job.ToSign:
+		return signatureOf(t.State()), true
+	}
+	return outcomeOf(t.State()), true
+}
+
+// heldResult has come from the store alone.
+type heldResult struct {
+	task   *task
+	result Result
+}
+
+// release gives those of the results that the parties let the client see.
+func (b *batch) release(ctx context.Context, held []heldResult) {
+	if len(held) == 0 {
+		return
+	}
+	keys := make([]service.GetKey, len(held))
+	for i, h := range held {
+		keys[i] = service.GetKey{ID: h.task.Key, Path: h.task.Path}
+	}
+	for i, no := range b.mayRead(ctx, keys) {
+		if no != nil {
+			held[i].result = Result{Refusal: no}
+		}
+		b.end(held[i].task, held[i].result)
+	}
+}
+
+// round waits for some calls.
+type round struct{ sync.WaitGroup }
+
+// Answer implements service.Caller.
+func (r *round) Answer(*service.Call) { r.Done() }
+
+// ask has the parties sign or cancel each task's ID.
+func (b *batch) ask() {
+	tasks := b.at(job.Sign, job.Cancel)
+	if len(tasks) == 0 {
+		return
+	}
+	var answers round
+	calls := make([]service.Call, len(tasks))
+	sent := make([]*service.Call, 0, len(tasks))
+	for i, t := range tasks {
+		id, err := ident.ParseRequestID(t.ID())
+		if err != nil {
+			b.end(t, refused(service.Retry, "the job cannot go on: the store holds a damaged request ID for it"))
+			continue
+		}
+		calls[i] = service.Call{ID: id, Key: t.Key, Path: t.Path, Message: t.Message, MessageHash: sha256.Sum256(t.Message), Caller: &answers}
+		if t.Step() == job.Cancel {
+			calls[i].Op = service.Cancel
+		}
+		sent = append(sent, &calls[i])
+	}
+	answers.Add(len(sent))
+	b.parties.Submit(sent)
+	answers.Wait()
+	for i, t := range tasks {
+		if !t.ended {
+			b.hear(t, &calls[i])
+		}
+	}
+}
+
+// hear waits for no doubt to pass, since the store lets only one of a job's IDs give a signature.
+func (b *batch) hear(t *task, call *service.Call) {
+	switch no := call.Refusal; {
+	case no == nil:
+		t.allowed = true
+		t.Heard(job.HasSignature, call.Signature[:])
+	case no.Code == service.NeverSigned:
+		t.Heard(job.HasNone, nil)
+	case no.Code == service.OutcomeUnknown:
+		t.Heard(job.Forgotten, nil)
+	// Only the store says that a job is cancelled or in conflict. Whoever spoils its ID costs it just that ID.
+	case no.InDoubt, no.Code == service.Cancelled, no.Code == service.Conflict, no.Code == service.Retry && b.stranded(t, call):
+		t.Heard(job.InDoubt, nil)
+	default:
+		b.end(t, Result{Refusal: no, FromParties: true})
+	}
+}
+
+// stranded reports whether a job has waited long enough for a cell that this gateway does not use, and that may be down.
+func (b *batch) stranded(t *task, call *service.Call) bool {
+	stamp, open := b.parties.Stamp()
+	return b.goal == job.ToSign && open && stamp.Cell != call.ID.Stamp.Cell && t.Age(time.Now()) > otherCellPatience
+}

@@ -1,0 +1,181 @@
+// Package jobs signs under callers' own names, at a gateway (rule 34). A new job takes this path:
+//
+//  1. The store binds its name to its content and a request ID.
+//  2. The parties sign that ID.
+//  3. The store takes the signature.
+//  4. The caller gets what the store then holds, which may be another worker's.
+//
+// Package job decides each step, and the detours. This one takes the steps, for a whole call's jobs at once.
+package jobs
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller/job"
+	"keelway.example/oncesig/internal/node/jobs/gather"
+	"keelway.example/oncesig/internal/node/jobs/store"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// answerWithin keeps the promise that a coordinator answers in a second.
+const answerWithin = 950 * time.Millisecond
+
+// Parties is the cluster, in the name of one client. It is safe for concurrent use.
+type Parties interface {
+	// Stamp is the stamp for new request IDs, if one is open.
+	Stamp() (ident.Stamp, bool)
+	// Submit adds the client and its tags to the calls, and starts them.
+	Submit(calls []*service.Call)
+	// FindAll asks the parties a fresh question.
+	FindAll(ctx context.Context, r service.FindKeys) ([]service.Finding, error)
+}
+
+// Store is [store.Store].
+type Store interface {
+	Swap(ctx context.Context, namespace string, writes []store.Write) ([]store.Row, error)
+	Space(namespace string) string
+}
+
+// Request is a job's name, and what it signs.
+type Request struct {
+	Name string
+	job.Content
+}
+
+// ByContent is the job that is named after its content. No caller's own name has a control character, so none can take its place.
+func ByContent(c job.Content) Request {
+	digest := c.Digest()
+	return Request{Name: "\x01" + base64.RawURLEncoding.EncodeToString(digest[:]), Content: c}
+}
+
+// Result is a job's outcome, or a refusal. A refusal is never in doubt.
+type Result struct {
+	Outcome   job.Outcome
+	Signature []byte // if the outcome is job.Signed
+	RequestID string // under which that was made
+	Refusal   *service.Refusal
+	// FromParties means that the refusal is a request's, which the coordinator has counted.
+	FromParties bool
+}
+
+// Gateway serves one client's jobs in one namespace. It is safe for concurrent use.
+// Its methods return within a second of when their call arrived.
+type Gateway struct {
+	store     Store
+	namespace string
+	space     string
+	parties   Parties
+	readers   gather.Queue[service.GetKey, *service.Refusal]
+}
+
+// New returns a gateway, which holds nothing that needs closing.
+func New(s Store, namespace string, parties Parties) *Gateway {
+	g := &Gateway{store: s, namespace: namespace, space: s.Space(namespace), parties: parties}
+	g.readers = gather.Queue[service.GetKey, *service.Refusal]{
+		Serve: g.askWhoMayRead, Rounds: questionsAtOnce, Batch: service.MaxReadable, Backlog: readersBacklog, Stall: answerWithin,
+	}
+	return g
+}
+
+// Space names the database and the namespace.
+func (g *Gateway) Space() string { return g.space }
+
+// Sign returns each job's one signature, or its refusal. Nobody may change the requests afterwards.
+func (g *Gateway) Sign(arrived time.Time, requests []Request) []Result {
+	return g.run(arrived, job.ToSign, requests)
+}
+
+// Cancel stops a job from being given a signature, unless it has one, and returns its outcome.
+func (g *Gateway) Cancel(arrived time.Time, r Request) Result {
+	ctx, cancel := context.WithDeadline(context.Background(), arrived.Add(answerWithin))
+	defer cancel()
+	// The store would close the job for a client that the parties have revoked.
+	if no := g.mayRead(ctx, []service.GetKey{{ID: r.Key, Path: r.Path}})[0]; no != nil {
+		return Result{Refusal: no}
+	}
+	return g.run(arrived, job.ToWithdraw, []Request{r})[0]
+}
+
+// Lookup returns a job's signature, and the key that made it. It writes and signs nothing.
+// If content is given, the job must have it.
+func (g *Gateway) Lookup(arrived time.Time, name string, content *job.Content) (Result, service.GetKey) {
+	ctx, cancel := context.WithDeadline(context.Background(), arrived.Add(answerWithin))
+	defer cancel()
+	rows, err := g.store.Swap(ctx, g.namespace, []store.Write{{Name: name}})
+	if err != nil {
+		return Result{Refusal: storeFailed(err)}, service.GetKey{}
+	}
+	row := &rows[0]
+	key := service.GetKey{ID: row.Key, Path: row.Path}
+	if content != nil {
+		key = service.GetKey{ID: content.Key, Path: content.Path}
+	}
+	var no *service.Refusal
+	if row.ID == "" && content == nil {
+		no = g.isListed(ctx)
+	} else {
+		no = g.mayRead(ctx, []service.GetKey{key})[0]
+	}
+	if no != nil {
+		return Result{Refusal: no}, service.GetKey{}
+	}
+	return found(&row.State, content), key
+}
+
+func found(state *job.State, content *job.Content) Result {
+	if state.ID == "" {
+		return refused(service.NotFound, "there is no such job")
+	}
+	if content != nil {
+		if err := state.Check(content); err != nil {
+			return mismatched(err)
+		}
+	}
+	if state.Outcome() == "" && !state.Cancelled() {
+		return refused(service.Retry, "the job has been begun, and has no signature yet; to finish it, sign or cancel it")
+	}
+	return signatureOf(state)
+}
+
+// signatureOf is the answer to a request for the signature of a job that is signed or cancelled.
+func signatureOf(state *job.State) Result {
+	if state.Cancelled() {
+		return refused(service.Cancelled, "the job was cancelled, and gives no signature")
+	}
+	return outcomeOf(state)
+}
+
+func outcomeOf(state *job.State) Result {
+	if state.Cancelled() {
+		return Result{Outcome: state.Outcome()}
+	}
+	return Result{Outcome: job.Signed, Signature: state.End, RequestID: state.ID}
+}
+
+func refused(code service.Code, why string) Result {
+	return Result{Refusal: &service.Refusal{Code: code, Message: why}}
+}
+
+// mismatched is the answer when a job's row does not fit its request.
+func mismatched(err error) Result {
+	if errors.Is(err, job.ErrConflict) {
+		return refused(service.Conflict, "the job cannot take this request: "+err.Error())
+	}
+	return refused(service.Retry, "the job cannot go on: "+err.Error())
+}
+
+// storeFailed keeps the database's own words for the log, since they name its host and user.
+func storeFailed(err error) *service.Refusal {
+	why := "the gateway's log says why"
+	switch {
+	case errors.Is(err, store.ErrForeign):
+		why = store.ErrForeign.Error()
+	case errors.Is(err, gather.ErrBusy), errors.Is(err, context.DeadlineExceeded):
+		why = "it is too slow"
+	}
+	return &service.Refusal{Code: service.Retry, Message: "the job store cannot be used now: " + why}
+}

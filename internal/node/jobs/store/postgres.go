@@ -1,0 +1,264 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// connections is how many transactions a gateway runs at once.
+const connections = 4
+
+// undefinedTable is the SQLSTATE that an empty database gives.
+const undefinedTable = "42P01"
+
+type postgres struct {
+	config *pgconn.Config
+	id     string
+
+	mu     sync.Mutex
+	idle   []*pgconn.PgConn
+	closed bool
+}
+
+// selected is the rows that one statement gave.
+type selected = [][][]byte
+
+func newPostgres(address, id string) (*postgres, error) {
+	config, err := pgconn.ParseConfig(address)
+	if err != nil { // which quotes the address, and so perhaps a password
+		return nil, errors.New("the address of PostgreSQL is neither a URL nor a list of keyword=value, or a file that it names cannot be read")
+	}
+	return &postgres{config: config, id: id}, nil
+}
+
+func (p *postgres) create(ctx context.Context, id string) (string, error) {
+	const identity = ` FROM ` + table + ` WHERE namespace = ''`
+	results, err := p.send(ctx, begin+schema+`INSERT INTO `+table+` (`+columns+`) SELECT '', `+literal(id)+`, '', '', '', '', ''
+WHERE NOT EXISTS (SELECT`+identity+`); SELECT encode(name, 'escape')`+identity+`;`+end)
+	if err != nil {
+		return "", err
+	}
+	id = string(results[len(results)-1][0][0])
+	_, err = p.run(ctx, newQuery(id))
+	return id, err
+}
+
+// swap needs another round only for a job that has several writes, of which the first changed nothing.
+func (p *postgres) swap(ctx context.Context, writes []Write) ([]Row, error) {
+	rows := make([]Row, len(writes))
+	left := make([]int, len(writes))
+	for i := range left {
+		left[i] = i
+	}
+	// All gateways lock jobs in this order, so they cannot deadlock.
+	slices.SortFunc(left, func(a, b int) int { return cmp.Or(compareJobs(&writes[a], &writes[b]), a-b) })
+	for len(left) > 0 {
+		distinct := make([]*Write, 0, len(left))
+		places := make([]int, len(left))
+		for n, i := range left {
+			if n == 0 || compareJobs(&writes[left[n-1]], &writes[i]) != 0 {
+				distinct = append(distinct, &writes[i])
+			}
+			places[n] = len(distinct) - 1
+		}
+		found, err := p.swapDistinct(ctx, distinct)
+		if err != nil {
+			return nil, err
+		}
+		var again []int
+		for n, i := range left {
+			rows[i] = found[places[n]]
+			if distinct[places[n]] != &writes[i] && writes[i].replaces(&rows[i]) {
+				again = append(again, i)
+			}
+		}
+		left = again
+	}
+	return rows, nil
+}
+
+func compareJobs(a, b *Write) int {
+	return cmp.Or(strings.Compare(a.namespace, b.namespace), strings.Compare(a.Name, b.Name))
+}
+
+// swapDistinct reads nothing back if every write applied, as for new jobs that nobody races for.
+func (p *postgres) swapDistinct(ctx context.Context, writes []*Write) ([]Row, error) {
+	applied, err := p.write(ctx, writes)
+	if err != nil {
+		return nil, err
+	}
+	if applied < len(writes) {
+		return p.read(ctx, writes)
+	}
+	rows := make([]Row, len(writes))
+	for i, w := range writes {
+		rows[i] = w.Next
+	}
+	return rows, nil
+}
+
+func (p *postgres) write(ctx context.Context, writes []*Write) (applied int, _ error) {
+	var inserts, updates []*Write
+	for _, w := range writes {
+		switch {
+		case w.Next.ID == "":
+		case w.Was == "":
+			inserts = append(inserts, w)
+		default:
+			updates = append(updates, w)
+		}
+	}
+	if len(inserts)+len(updates) == 0 {
+		return 0, nil
+	}
+	// Inserts go first. They may wait for another's update, but hold no row that an update waits for.
+	q := newQuery(p.id)
+	if len(inserts) > 0 {
+		q.insert(inserts)
+	}
+	if len(updates) > 0 {
+		q.update(updates)
+	}
+	counts, err := p.run(ctx, q)
+	for _, count := range counts {
+		n, _ := strconv.Atoi(string(count[0][0])) // too low a count costs only a read
+		applied += n
+	}
+	return applied, err
+}
+
+func (p *postgres) read(ctx context.Context, writes []*Write) ([]Row, error) {
+	q := newQuery(p.id)
+	q.read(writes)
+	results, err := p.run(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	rows := make([]Row, len(writes))
+	for i := range rows {
+		rows[i], err = readRow(results[0][i])
+		if err != nil {
+			return nil, err
+		}
+	}
+	return rows, nil
+}
+
+func (p *postgres) prune(ctx context.Context, namespace, after string, age time.Duration) (string, int, error) {
+	q := newQuery(p.id)
+	fmt.Fprintf(q, `WITH page AS (SELECT name FROM %[1]s WHERE namespace = %[2]s AND name > %[3]s AND %[4]s ORDER BY name LIMIT %[5]d),
+gone AS (DELETE FROM %[1]s WHERE namespace = %[2]s AND name = ANY (ARRAY(TABLE page)) AND written <= now() - make_interval(secs => %[6]f) RETURNING 1)
+SELECT (SELECT encode(name, 'hex') FROM page ORDER BY name DESC LIMIT 1), count(*) FROM gone;`,
+		table, literal(namespace), literal(after), q.isOurs, rowsInTransaction, age.Seconds())
+	results, err := p.run(ctx, q)
+	if err != nil {
+		return "", 0, err
+	}
+	last, nameErr := hex.AppendDecode(nil, results[0][0][0])
+	deleted, countErr := strconv.Atoi(string(results[0][0][1]))
+	return string(last), deleted, errors.Join(nameErr, countErr)
+}
+
+// run commits a query, and returns what its own statements gave, if the server is to be trusted with jobs.
+func (p *postgres) run(ctx context.Context, q *query) ([]selected, error) {
+	q.add(end)
+	results, err := p.send(ctx, q.String())
+	if refused, ok := errors.AsType[*pgconn.PgError](err); ok && refused.Code == undefinedTable {
+		return nil, ErrForeign
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := checkServer(results[1][0]); err != nil {
+		return nil, err
+	}
+	return results[2:], nil
+}
+
+// send returns the rows of each SELECT in a message. After a restart of the server, every idle
+// connection is broken, so it then sends the message again on a new one. All are safe to repeat.
+func (p *postgres) send(ctx context.Context, message string) ([]selected, error) {
+	if conn := p.takeIdle(); conn != nil {
+		results, broken, err := p.sendOn(ctx, conn, message)
+		if !broken {
+			return results, err
+		}
+		p.dropIdle()
+		if ctx.Err() != nil {
+			return nil, err
+		}
+	}
+	conn, err := pgconn.ConnectConfig(ctx, p.config)
+	if err != nil {
+		return nil, err
+	}
+	results, _, err := p.sendOn(ctx, conn, message)
+	return results, err
+}
+
+// sendOn keeps the connection for the next message. After an error it closes it, which rolls back.
+func (p *postgres) sendOn(ctx context.Context, conn *pgconn.PgConn, message string) (rows []selected, broken bool, _ error) {
+	results, err := conn.Exec(ctx, message).ReadAll()
+	if err != nil {
+		broken = conn.IsClosed()
+		hangUp(conn)
+		return nil, broken, err
+	}
+	p.putIdle(conn)
+	for _, result := range results {
+		if result.CommandTag.Select() {
+			rows = append(rows, result.Rows)
+		}
+	}
+	return rows, false, nil
+}
+
+func hangUp(conn *pgconn.PgConn) {
+	ctx, cancel := context.WithTimeout(context.Background(), stall)
+	defer cancel()
+	_ = conn.Close(ctx) // the socket is closed either way
+}
+
+func (p *postgres) takeIdle() *pgconn.PgConn {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.idle) == 0 {
+		return nil
+	}
+	conn := p.idle[len(p.idle)-1]
+	p.idle = p.idle[:len(p.idle)-1]
+	return conn
+}
+
+func (p *postgres) putIdle(conn *pgconn.PgConn) {
+	p.mu.Lock()
+	p.idle = append(p.idle, conn)
+	closed := p.closed
+	p.mu.Unlock()
+	if closed {
+		p.dropIdle()
+	}
+}
+
+func (p *postgres) dropIdle() {
+	for conn := p.takeIdle(); conn != nil; conn = p.takeIdle() {
+		hangUp(conn)
+	}
+}
+
+func (p *postgres) close() {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.dropIdle()
+}

@@ -1,0 +1,161 @@
+package store
+
+import (
+	"encoding/hex"
+	"errors"
+	"strings"
+
+	"keelway.example/oncesig/internal/caller/job/durable"
+)
+
+// Each transaction is one message, so no row is ever locked while the server waits for a gateway that may be
+// paused or dead, and a pooler cannot change servers within it. Such a message takes no parameters, so
+// every value in it is written in hex. Names are bytes, which no encoding or collation can change.
+
+const table = "oncesig_gateway_jobs"
+
+// schema keeps the store's identity as the name of the one row that has no namespace.
+const schema = `SELECT pg_advisory_xact_lock(hashtext('` + table + `'));
+CREATE TABLE IF NOT EXISTS ` + table + ` (
+	written             timestamptz NOT NULL DEFAULT now(),
+	namespace           bytea NOT NULL,
+	name                bytea NOT NULL,
+	digest              bytea NOT NULL,
+	key                 bytea NOT NULL,
+	path                bytea NOT NULL,
+	request_id          bytea NOT NULL,
+	outcome             bytea NOT NULL,
+	earlier_request_ids bytea[],
+	PRIMARY KEY (namespace, name)
+);`
+
+const (
+	columns = "namespace, name, digest, key, path, request_id, outcome"
+	insert  = `WITH made AS (INSERT INTO ` + table + ` AS j (` + columns
+)
+
+// begin frees the server of a statement that its gateway has given up on.
+const begin = durable.Begin + ` SET LOCAL statement_timeout = '5s';`
+
+const end = `COMMIT; ` + durable.AwaitStandbys
+
+var errDamagedRow = errors.New("a job's row is damaged")
+
+// query is a message that is being written.
+type query struct {
+	strings.Builder
+	isOurs string // an SQL condition
+}
+
+func literal(value string) string {
+	return "decode('" + hex.EncodeToString([]byte(value)) + "', 'hex')"
+}
+
+// newQuery opens a transaction. The first row that it gives after begin's is for checkServer.
+func newQuery(id string) *query {
+	q := &query{isOurs: `EXISTS (SELECT FROM ` + table + ` WHERE namespace = '' AND name = ` + literal(id) + `)`}
+	q.add(begin, `SELECT `, q.isOurs, `, NOT pg_is_in_recovery(), `, durable.Settings(table), `;`)
+	return q
+}
+
+func checkServer(row [][]byte) error {
+	standby := errors.New("the database is a standby, which may lack the latest jobs")
+	for i, err := range []error{ErrForeign, standby, durable.ErrNoFsync, durable.ErrUnlogged} {
+		if string(row[i]) != "t" {
+			return err
+		}
+	}
+	return nil
+}
+
+func (q *query) add(parts ...string) {
+	for _, part := range parts {
+		q.WriteString(part)
+	}
+}
+
+// fields append a write's values: those of columns, in order, and then Was.
+var fields = []func([]byte, *Write) []byte{
+	func(b []byte, w *Write) []byte { return append(b, w.namespace...) },
+	func(b []byte, w *Write) []byte { return append(b, w.Name...) },
+	func(b []byte, w *Write) []byte { return append(b, w.Next.Digest[:]...) },
+	func(b []byte, w *Write) []byte { return append(b, w.Next.Key[:]...) },
+	func(b []byte, w *Write) []byte { return append(b, w.Next.Path...) },
+	func(b []byte, w *Write) []byte { return append(b, w.Next.ID...) },
+	func(b []byte, w *Write) []byte { return append(b, w.Next.End...) },
+	func(b []byte, w *Write) []byte { return append(b, w.Was...) },
+}
+
+// unnest adds a table of the writes' first fields, in the writes' order.
+func (q *query) unnest(writes []*Write, count int) {
+	var value, spelled []byte
+	q.Grow(len(writes) * count * 80)
+	q.add("unnest(")
+	for i, field := range fields[:count] {
+		if i > 0 {
+			q.add(", ")
+		}
+		q.add("$${")
+		for j, w := range writes {
+			value = field(value[:0], w)
+			spelled = hex.AppendEncode(append(spelled[:0], `,\\x`...), value)
+			if j == 0 {
+				q.Write(spelled[1:])
+			} else {
+				q.Write(spelled)
+			}
+		}
+		q.add("}$$::bytea[]")
+	}
+	q.add(")")
+}
+
+// insert begins jobs, and gives the number of those that were new. It neither locks nor writes the others.
+func (q *query) insert(writes []*Write) {
+	q.add(insert, `) SELECT * FROM `)
+	q.unnest(writes, len(fields)-1)
+	q.add(` WHERE `, q.isOurs, ` ON CONFLICT DO NOTHING RETURNING 1) SELECT count(*) FROM made;`)
+}
+
+// update is a compare-and-swap of each job, and gives the number that applied. It is an upsert because that locks
+// rows in the order given, whatever the planner thinks. Was can reach the comparison only as a column of the row.
+func (q *query) update(writes []*Write) {
+	q.add(insert, `, earlier_request_ids) SELECT `, columns, `, ARRAY[was] FROM `)
+	q.unnest(writes, len(fields))
+	q.add(` AS w (`, columns, `, was) WHERE `, q.isOurs, `
+ON CONFLICT (namespace, name) DO UPDATE SET request_id = excluded.request_id, outcome = excluded.outcome, written = now(),
+	earlier_request_ids = CASE j.request_id WHEN excluded.request_id THEN j.earlier_request_ids ELSE j.earlier_request_ids || j.request_id END
+WHERE j.request_id = excluded.earlier_request_ids[1] AND j.outcome = ''
+RETURNING 1) SELECT count(*) FROM made;`)
+}
+
+// read gives a row for each write, in order, for readRow.
+func (q *query) read(writes []*Write) {
+	q.add(`SELECT encode(digest, 'hex'), encode(key, 'hex'), encode(path, 'hex'), encode(request_id, 'hex'), encode(outcome, 'hex') FROM `)
+	q.unnest(writes, 2)
+	q.add(` WITH ORDINALITY AS w (namespace, name, place)
+LEFT JOIN LATERAL (SELECT * FROM `, table, ` WHERE namespace = w.namespace AND name = w.name LIMIT 1) AS j ON true ORDER BY place;`)
+}
+
+func readRow(spelled [][]byte) (row Row, _ error) {
+	if spelled[0] == nil {
+		return row, nil
+	}
+	var values [5][]byte
+	for i := range values {
+		value, err := hex.AppendDecode(nil, spelled[i])
+		if err != nil {
+			return row, err
+		}
+		values[i] = value
+	}
+	if len(values[0]) != len(row.Digest) || len(values[1]) != len(row.Key) || len(values[3]) == 0 {
+		return row, errDamagedRow
+	}
+	copy(row.Digest[:], values[0])
+	copy(row.Key[:], values[1])
+	row.Path = string(values[2])
+	row.ID = string(values[3])
+	row.End = values[4]
+	return row, nil
+}

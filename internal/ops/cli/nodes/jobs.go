@@ -1,0 +1,86 @@
+package nodes
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/node/jobs/store"
+	"keelway.example/oncesig/internal/ops/cli/command"
+)
+
+func init() {
+	command.Register("", func() *cobra.Command {
+		return command.Group("jobs", "Make and prune the store in which gateways keep jobs")
+	})
+	command.Register("jobs", newJobsInitCmd)
+	command.Register("jobs", newJobsPruneCmd)
+}
+
+func newJobsInitCmd() *cobra.Command {
+	var cfg config.Jobs
+	cmd := &cobra.Command{
+		Use:   "init (--postgres ADDRESS | --file FILE)",
+		Short: "Make a job store, and print its identity",
+		Long: `Make a job store, and print its identity. Give that to each gateway as jobs.id.
+
+If the store exists, this changes nothing, and prints the identity that it has.
+A new store always has a new identity, so gateways never take it for one that was lost.`,
+		Args: cobra.NoArgs,
+	}
+	cmd.Flags().StringVar(&cfg.Postgres, "postgres", "", "the database's `ADDRESS`: a URL, or a list of keyword=value")
+	cmd.Flags().StringVar(&cfg.File, "file", "", "the `FILE` of an embedded store, for gateways on one machine")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if (cfg.Postgres == "") == (cfg.File == "") {
+			return errors.New("give one of --postgres ADDRESS and --file FILE")
+		}
+		id, err := store.Create(cmd.Context(), cfg)
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(cmd.OutOrStdout(), id)
+		return err
+	}
+	return cmd
+}
+
+func newJobsPruneCmd() *cobra.Command {
+	var cfg config.Coordinator
+	var namespace, olderThan string
+	cmd := &cobra.Command{
+		Use:   "prune --config FILE --namespace NAME --older-than AGE",
+		Short: "Forget a namespace's old jobs",
+		Long: `Forget the jobs of a namespace that have not changed for some time, and print their number.
+
+A job that is forgotten is signed again if anyone sends it again. So choose an age
+beyond which none of your queues or backups can. Gateways may run meanwhile.`,
+	}
+	cmd.Flags().StringVar(&namespace, "namespace", "", "the `NAME` of the namespace")
+	cmd.Flags().StringVar(&olderThan, "older-than", "", "the `AGE`, such as 90d")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("namespace"), cmd.MarkFlagRequired("older-than")))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		var age config.Duration
+		switch err := age.UnmarshalText([]byte(olderThan)); {
+		case err != nil:
+			return fmt.Errorf("--older-than: %w", err)
+		case age.Duration <= 0:
+			return errors.New("--older-than must be above zero")
+		case cfg.Jobs == nil:
+			return errors.New("the configuration has no [jobs] table")
+		}
+		s, err := store.Open(*cfg.Jobs, nil)
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		pruned, err := s.Prune(cmd.Context(), namespace, age.Duration)
+		if err != nil {
+			return fmt.Errorf("after forgetting %d jobs: %w", pruned, err)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "forgot %d jobs\n", pruned)
+		return err
+	}
+	return command.WithConfig(&cfg, cmd)
+}
