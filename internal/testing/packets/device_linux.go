@@ -58,6 +58,11 @@ func configure(commands string) error {
 	return nil
 }
 
+// routeLoopback lets the device, which only this namespace has, carry packets to and from 127.0.0.1.
+func routeLoopback() error {
+	return os.WriteFile("/proc/sys/net/ipv4/conf/"+device+"/route_localnet", []byte("1"), 0)
+}
+
 // openQueue adds a queue to the device. The kernel keeps each flow on one queue.
 func openQueue() (int, error) {
 	request, err := unix.NewIfreq(device)

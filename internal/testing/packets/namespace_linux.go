@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -27,7 +28,11 @@ func isolated() bool {
 	return strings.HasPrefix(left, "net:") && left != namespace()
 }
 
-func leaving() []string { return append(os.Environ(), leftVariable+"="+namespace()) }
+// leaving is the environment for the new namespace, from which no proxy can be reached.
+func leaving() []string {
+	environment := slices.DeleteFunc(os.Environ(), func(setting string) bool { return strings.HasPrefix(setting, "NO_PROXY=") })
+	return append(environment, "NO_PROXY=*", leftVariable+"="+namespace())
+}
 
 // Isolate starts the program over, with the same arguments, in a new network
 // namespace. It returns nil when it is called again there.

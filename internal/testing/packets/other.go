@@ -7,6 +7,8 @@ import "testing"
 // New fails outside Linux.
 func New(Config) (*Network, error) { return nil, ErrUnavailable }
 
+func routeLoopback() error { return ErrUnavailable }
+
 // Errors has nothing to count outside Linux.
 func (*Network) Errors() Errors { return Errors{} }
 

@@ -142,6 +142,8 @@ func (d *Direction) chance(p float64) bool { return p > 0 && d.random.Float64() 
 type Path struct {
 	Near, Far netip.Addr
 	Out, Back Direction // to Far, and to Near
+
+	host netip.Addr // behind Far
 }
 
 // Set gives both directions the same conditions.
@@ -163,7 +165,9 @@ type Network struct {
 }
 
 // Path returns a new one, which passes packets at once until it is set.
-func (n *Network) Path() (*Path, error) {
+func (n *Network) Path() (*Path, error) { return n.pathTo(FarHost) }
+
+func (n *Network) pathTo(host netip.Addr) (*Path, error) {
 	number := n.made.Add(1)
 	if number >= maxPaths {
 		return nil, errors.New("the packet network has run out of addresses")
@@ -171,7 +175,7 @@ func (n *Network) Path() (*Path, error) {
 	address := func(end byte) netip.Addr {
 		return netip.AddrFrom4([4]byte{pathsByte, end, byte(number >> 8), byte(number)})
 	}
-	p := &Path{Near: address(nearByte), Far: address(farByte)}
+	p := &Path{Near: address(nearByte), Far: address(farByte), host: host}
 	p.Out.random = rand.New(rand.NewPCG(n.cfg.Seed, uint64(2*number)))
 	p.Back.random = rand.New(rand.NewPCG(n.cfg.Seed, uint64(2*number+1)))
 	n.paths[number].Store(p)
@@ -189,8 +193,14 @@ func (n *Network) turn(packet []byte) *Direction {
 	case p == nil:
 	case *destination == p.Far.As4() && *source == NearHost.As4():
 		*source, *destination = p.Near.As4(), FarHost.As4()
+		if p.host != FarHost && !replaceHost(packet, destinationAt, p.host) {
+			return nil
+		}
 		return &p.Out
-	case *destination == p.Near.As4() && *source == FarHost.As4():
+	case *destination == p.Near.As4() && *source == p.host.As4():
+		if p.host != FarHost && !replaceHost(packet, sourceAt, FarHost) {
+			return nil
+		}
 		*source, *destination = p.Far.As4(), NearHost.As4()
 		return &p.Back
 	}

@@ -16,6 +16,7 @@ import (
 
 	"keelway.example/oncesig/internal/testing/harness/fleet"
 	"keelway.example/oncesig/internal/testing/harness/report"
+	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/testing/packets"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
@@ -95,6 +96,34 @@ func TestRunThroughEveryFaultInPackets(t *testing.T) {
 		"network": {"mtu": 1280, "loss": 0.001, "congestion": "cubic"},`)
 	if r.P50 < 20 || r.PacketBytes < r.NodeBytes || r.UDPBytes < r.PacketBytes/2 || r.BetweenSites == 0 || r.BetweenSites >= r.PacketBytes {
 		t.Errorf("got a median of %v ms, and %+v", r.P50, r.Volume)
+	}
+}
+
+// Each stream's callers are at a site without machines, so no call of theirs can be quicker than the trip.
+func TestCallersAtASiteAreAtItsDistance(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		t.Run(fmt.Sprint("tls=", secure), func(t *testing.T) {
+			takeCores(t)
+			if !packets.Rerun(t) {
+				return
+			}
+			var streams []string
+			for _, api := range workload.APIs {
+				streams = append(streams, fmt.Sprintf(`{"name": %[1]q, "api": %[1]q, "at": ["bank"], "sessions": 7, "rate": [[0, 10], [4, 10]], "bytes": [[1, 0, 99]]}`, api))
+			}
+			text := fmt.Sprintf(`{"format": 1, "duration_s": 4, "streams": [%s], "pass": {"always": ["valid"], "unsigned": 0},
+				"cluster": {"keys": 5, "pool": 4000, "tls": %v, "sites": {"a": ["all"], "bank": []}, "rtt_ms": {"a-bank": 120}}}`, strings.Join(streams, ","), secure)
+			path := filepath.Join(t.TempDir(), "far.json")
+			if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			r := reportOf(t, nil, "run", path, "--oncesig", testcluster.Binary(t), "--keep", runDir(t))
+			for i, api := range workload.APIs {
+				if s := r.Streams[i]; s.Signed == 0 || s.P50 < 120 {
+					t.Errorf("%s got %+v", api, s)
+				}
+			}
+		})
 	}
 }
 

@@ -37,12 +37,14 @@ type variation struct {
 	seconds    int
 	loss       float64
 	congestion string
+	atSites    bool
 }
 
 func (v *variation) attach(cmd *cobra.Command) {
 	attachSeconds(cmd, &v.seconds)
 	cmd.Flags().Float64Var(&v.loss, "loss", 0, "replace the `fraction` of packets that the workload's network loses")
 	cmd.Flags().StringVar(&v.congestion, "congestion", "", "replace the TCP `algorithm` of the workload's network: cubic or bbr")
+	cmd.Flags().BoolVar(&v.atSites, "callers-at-sites", false, "put each caller at the site of its first coordinator, and so at a distance from the others (needs root)")
 }
 
 func attachSeconds(cmd *cobra.Command, seconds *int) {
@@ -60,6 +62,9 @@ func shorten(cmd *cobra.Command, w *workload.Workload, seconds int) error {
 func (v *variation) apply(cmd *cobra.Command, w *workload.Workload) error {
 	if err := shorten(cmd, w, v.seconds); err != nil {
 		return err
+	}
+	if v.atSites {
+		w.PutCallersAtSites()
 	}
 	network, lossGiven := w.Cluster.Network, cmd.Flags().Changed("loss")
 	if !lossGiven && v.congestion == "" {

@@ -71,9 +71,9 @@ func (f *runFlags) options(cmd *cobra.Command, path string) (trial.Options, erro
 	if err := f.overrides.apply(cmd, o.Workload); err != nil {
 		return o, err
 	}
-	if o.Workload.Cluster.Network != nil {
+	if o.Workload.NeedsPackets() {
 		if err := packets.Isolate(); err != nil {
-			return o, fmt.Errorf("cluster.network: %w", err)
+			return o, fmt.Errorf("cluster.network, or callers at sites: %w", err)
 		}
 	}
 	o.Scale, o.API, o.Connections, o.Progress = float64(f.factor), f.senders.api, f.senders.connections, cmd.ErrOrStderr()

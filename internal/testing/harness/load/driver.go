@@ -48,6 +48,8 @@ type Coordinator struct {
 	URL    string
 	Far    bool // from this machine, so that it gets sessions only while no near one answers
 	API    workload.API
+	// RoundTrip is what the harness puts between the caller's site and this URL.
+	RoundTrip time.Duration
 	// Token makes the URL a balancer's, with gateways behind it. Its JSON callers bear the token, compute
 	// no tags, and share their connections as a program's pool does.
 	Token string
@@ -72,6 +74,8 @@ type Config struct {
 	Part         Part
 	Keys         []client.KeyID
 	Coordinators []Coordinator
+	// From lists the coordinators as a site's callers reach them. If it is nil, all callers are where this machine is.
+	From func(site string) []Coordinator
 	// Connections, unless zero, makes sessions share this many from each client to
 	// each coordinator. Otherwise each session is a connection, if the limit on open
 	// files allows; the record says which it was.
@@ -104,7 +108,7 @@ type Driver struct {
 	dismiss func() // the clerk, and waits for that
 
 	mu      sync.Mutex
-	targets []*target // one for each client, API and coordinator that some stream uses
+	targets []*target // one for each client, API, site and coordinator that some stream uses
 	lines   []*line
 	streams []*stream
 	random  *rand.Rand

@@ -30,6 +30,7 @@ type fakeCluster struct {
 	paused      int // the number of a coordinator that answers no probe
 	// dismisses says whether a request meets a connection that has had to make way.
 	dismisses func(client.Request) bool
+	adjust    func(*Config)
 
 	mu     sync.Mutex
 	stamps int
@@ -43,6 +44,7 @@ type fakeLink struct {
 	api     workload.API
 	client  int
 	number  int
+	url     string
 	answers func([]client.Answer)
 	calls   chan client.Request
 	closed  context.Context
@@ -70,7 +72,7 @@ func (c fakeClient) Dial(_ context.Context, to Coordinator, answers func([]clien
 		return nil, errors.New("refused")
 	}
 	c.dials++
-	l := &fakeLink{fakeCluster: c.fakeCluster, api: to.API, client: c.from, number: to.Name.Number, answers: answers, calls: make(chan client.Request, 10_000), done: make(chan struct{})}
+	l := &fakeLink{fakeCluster: c.fakeCluster, api: to.API, client: c.from, number: to.Name.Number, url: to.URL, answers: answers, calls: make(chan client.Request, 10_000), done: make(chan struct{})}
 	l.closed, l.close = context.WithCancel(context.Background())
 	go l.serve()
 	return l, nil
@@ -144,6 +146,9 @@ func (c *fakeCluster) play(t *testing.T, stream, pass string) *Record {
 	}
 	for _, n := range workload.All().Coordinators() {
 		cfg.Coordinators = append(cfg.Coordinators, Coordinator{Name: n})
+	}
+	if c.adjust != nil {
+		c.adjust(&cfg)
 	}
 	d, err := Connect(t.Context(), cfg)
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -17,12 +16,13 @@ import (
 
 // The methods in this file need the driver's lock, but for those that keep, dial or hold a line.
 
-// target is a coordinator, as one client reaches it.
+// target is a coordinator, as one client reaches it from one site.
 type target struct {
 	Coordinator
-	client workload.Count
-	dialer Dialer
-	lines  []*line
+	from     origin
+	siblings []*target // all of that origin, with this one
+	dialer   Dialer
+	lines    []*line
 	vigil
 }
 
@@ -57,9 +57,7 @@ type stream struct {
 	*schedule
 	index  int
 	api    workload.API
-	all    []*target // of its client and API
-	via    []*target
-	spare  []*target  // those of its via that are far
+	all    []*target  // of its client and API, from each of its sites
 	homes  []*line    // of each session; broken if there was nowhere to move to
 	parked []*attempt // wait for a shared line
 }
@@ -102,54 +100,6 @@ type attempt struct {
 	moved   bool // its session has sent it again, and it is kept only to hear the answer
 	sent    time.Duration
 	target  *target
-}
-
-// targetsOf makes them, unless an earlier stream has.
-func (d *Driver) targetsOf(client workload.Count, api workload.API) []*target {
-	targets := slices.DeleteFunc(slices.Clone(d.targets), func(t *target) bool { return t.client != client || t.API != api })
-	if len(targets) > 0 {
-		return targets
-	}
-	for _, c := range d.cfg.Coordinators {
-		c.API = api
-		t := &target{Coordinator: c, client: client, dialer: d.cfg.Clients[client-1]}
-		for range max(d.cfg.Connections, 1) {
-			t.lines = append(t.lines, &line{target: t})
-		}
-		targets = append(targets, t)
-	}
-	d.targets = append(d.targets, targets...)
-	return targets
-}
-
-func (d *Driver) newStream(index int) (*stream, error) {
-	s := &stream{schedule: newSchedule(d.cfg.Workload, index, d.cfg.Part), index: index}
-	s.api = cmp.Or(s.spec.API, d.cfg.API)
-	s.all = d.targetsOf(s.spec.Client, s.api)
-	for _, t := range s.all {
-		switch {
-		case !s.spec.Via.Has(t.Name):
-		case t.Far:
-			s.spare = append(s.spare, t)
-		default:
-			s.via = append(s.via, t)
-		}
-	}
-	if len(s.via) == 0 {
-		return nil, fmt.Errorf("stream %q: the cluster has none of the coordinators %v", s.spec.Name, s.spec.Via)
-	}
-	for i := range s.sessions {
-		at := d.cfg.Part.Index*s.sessions + i
-		switch {
-		case d.cfg.Connections > 0:
-			s.homes = append(s.homes, s.via[at%len(s.via)].lines[at/len(s.via)%d.cfg.Connections])
-		case i%d.crowd[s.api] == 0:
-			s.homes = append(s.homes, &line{target: s.via[at/d.crowd[s.api]%len(s.via)], wanted: make(chan struct{}, 1), leave: make(chan struct{}, 1), via: s.spec.Via})
-		default:
-			s.homes = append(s.homes, s.homes[i-1])
-		}
-	}
-	return s, nil
 }
 
 // keep holds a shared line open until the driver closes.
@@ -197,7 +147,7 @@ func (d *Driver) keepSession(s *stream, l *line, opening chan struct{}) {
 			return
 		}
 		d.do(func() {
-			if others := s.reachable(l.target); len(others) > 0 {
+			if others := s.alternatives(l.target); len(others) > 0 {
 				l.target = others[d.random.IntN(len(others))]
 			}
 		})
@@ -237,26 +187,6 @@ func (d *Driver) opened(l *line, link Link, from *tie) {
 	d.rehome()
 }
 
-// others lists where a line's SDK may fail over to, as its user would: in an order of its
-// own, but the nearest first.
-func (d *Driver) others(l *line) (urls []string) {
-	others := slices.DeleteFunc(slices.Clone(d.cfg.Coordinators), func(c Coordinator) bool {
-		return c.URL == l.target.URL || l.via != nil && !l.via.Has(c.Name)
-	})
-	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	distance := func(c Coordinator) time.Duration {
-		if !c.Far {
-			return -1
-		}
-		return d.cfg.Workload.Cluster.RoundTrip(l.target.Name, c.Name)
-	}
-	slices.SortStableFunc(others, func(a, b Coordinator) int { return cmp.Compare(distance(a), distance(b)) })
-	for _, c := range others {
-		urls = append(urls, c.URL)
-	}
-	return urls
-}
-
 // hold returns once the link has ended, or its session has left it.
 func (d *Driver) hold(l *line, link Link) {
 	select {
@@ -270,15 +200,6 @@ func (d *Driver) hold(l *line, link Link) {
 		<-link.Done()
 	}
 	d.do(func() { d.broke(l) })
-}
-
-// reachable lists the stream's coordinators that are up, but for one. Far ones are a last resort.
-func (s *stream) reachable(but *target) []*target {
-	down := func(t *target) bool { return t == but || t.silent || t.live(0) == nil }
-	if near := slices.DeleteFunc(slices.Clone(s.via), down); len(near) > 0 {
-		return near
-	}
-	return slices.DeleteFunc(slices.Clone(s.spare), down)
 }
 
 // park keeps an attempt until its session has a connection.
@@ -308,7 +229,7 @@ func (d *Driver) broke(l *line) {
 		a.noteTry(d.now(), "the connection ended")
 		// An idle connection may not learn that its coordinator died until it is next used.
 		young := d.now()-a.sent <= d.cfg.Workload.Pass.Answer.Duration()
-		stale := young && d.cfg.Down(l.target.Name, l.heard, d.now())
+		stale := young && d.cfg.Down(l.target.Name, l.heard-l.target.RoundTrip, d.now())
 		if over && !young || !over && !d.cfg.Outside && !stale {
 			d.timeAnswer(a, never)
 		}
@@ -331,17 +252,16 @@ func (d *Driver) rehome() {
 		return
 	}
 	for _, s := range d.streams {
-		reachable := s.reachable(nil)
-		if len(reachable) == 0 {
-			continue
-		}
 		for i, home := range s.homes {
-			if home.link == nil {
+			if home.link != nil {
+				continue
+			}
+			if reachable := s.nearest(home.target.siblings, (*target).up); len(reachable) > 0 {
 				s.homes[i] = reachable[d.random.IntN(len(reachable))].live(d.random.IntN(d.cfg.Connections))
 			}
 		}
 		for _, a := range unpark(&s.parked) {
-			d.send(s.homes[a.request.session], a, d.now())
+			d.sendOrPark(s.homes[a.request.session], a, d.now())
 		}
 	}
 }
@@ -389,9 +309,10 @@ func (s *stream) aim(o *order, home *line) *line {
 		return home
 	}
 	pick := int(o.pick)
-	t := s.all[pick%len(s.all)]
-	if o.rule.To == workload.Other && len(s.all) > 1 {
-		t = s.all[(slices.Index(s.all, home.target)+1+pick%(len(s.all)-1))%len(s.all)]
+	all := home.target.siblings
+	t := all[pick%len(all)]
+	if o.rule.To == workload.Other && len(all) > 1 {
+		t = all[(slices.Index(all, home.target)+1+pick%(len(all)-1))%len(all)]
 	}
 	if t.silent {
 		return nil

@@ -11,7 +11,8 @@ import (
 
 // A paused coordinator breaks no connection, and one that has lost power none that anybody
 // hears of. Sessions learn of that as real callers must, from silence. The sessions of one
-// process watch each coordinator together, so that it is spared 10,000 heartbeats.
+// process watch each coordinator together, so that it is spared 10,000 heartbeats. Both the
+// requests and the probe get their round trip on top of these times.
 const (
 	// probeAfter is the silence after which a coordinator that owes answers is asked for a sign of life.
 	probeAfter = 25 * time.Millisecond
@@ -38,13 +39,13 @@ func (v *vigil) hear(at time.Duration) { v.since, v.probed, v.silent = max(v.sin
 
 // watch keeps a vigil up to date. A probe gets time of its own, since this process may have stalled.
 func (d *Driver) watch(t *target, now time.Duration) {
-	if t.API == workload.SDK || t.owed == 0 && !t.silent || now-t.since < probeAfter {
+	if t.API == workload.SDK || t.owed == 0 && !t.silent || now-t.since < probeAfter+t.RoundTrip {
 		return
 	}
 	if t.probed == 0 {
 		t.probed = now
 	}
-	if t.silent = now-t.probed >= leaveAfter-probeAfter; t.probing {
+	if t.silent = now-t.probed >= leaveAfter-probeAfter+t.RoundTrip; t.probing {
 		return
 	}
 	t.probing = true
@@ -74,18 +75,14 @@ func (d *Driver) noticeSilence() {
 		return
 	}
 	for _, s := range d.streams {
-		if len(s.reachable(nil)) == 0 {
-			continue
-		}
+		left := slices.DeleteFunc(slices.Clone(s.all), func(t *target) bool { return !t.silent || len(s.alternatives(t)) == 0 })
 		for _, l := range s.homes {
-			if l.target.silent && len(l.pending) > 0 {
+			if slices.Contains(left, l.target) && len(l.pending) > 0 {
 				signal(l.leave)
 			}
 		}
-		for _, t := range s.all {
-			if t.silent {
-				d.move(t.lines[0].pending)
-			}
+		for _, t := range left {
+			d.move(t.lines[0].pending)
 		}
 	}
 }

@@ -28,15 +28,16 @@ const Missed = 1e6
 
 // Setup is how a run was made, beyond what its workload says.
 type Setup struct {
-	Scale     float64      `json:"scale"`
-	Binding   string       `json:"binding"`
-	Cells     int          `json:"cells"`
-	API       workload.API `json:"api"`
-	Approver  bool         `json:"approver,omitempty"`
-	Cores     int          `json:"cores,omitempty"`
-	KeygenS   float64      `json:"keygen_s,omitempty"`
-	KeygenCPU float64      `json:"keygen_cpu_us_per_key,omitempty"` // refill runs meanwhile, and is counted
-	StockS    float64      `json:"pool_fill_s,omitempty"`
+	Scale       float64      `json:"scale"`
+	Binding     string       `json:"binding"`
+	Cells       int          `json:"cells"`
+	API         workload.API `json:"api"`
+	Approver    bool         `json:"approver,omitempty"`
+	Cores       int          `json:"cores,omitempty"`
+	KeygenS     float64      `json:"keygen_s,omitempty"`
+	KeygenCPU   float64      `json:"keygen_cpu_us_per_key,omitempty"` // refill runs meanwhile, and is counted
+	StockS      float64      `json:"pool_fill_s,omitempty"`
+	CallerSites []string     `json:"caller_sites,omitempty"`
 	meter.Weather
 }
 

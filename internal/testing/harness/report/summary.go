@@ -53,6 +53,9 @@ func (r *Report) conditions() string {
 	if n := r.Network; n != nil {
 		text += fmt.Sprintf("; %d-byte packets, %.4g%% loss, %s", n.MTU, 100*n.Loss, n.Congestion)
 	}
+	if len(r.CallerSites) > 0 {
+		text += "; callers at " + strings.Join(r.CallerSites, ", ")
+	}
 	return text
 }
 

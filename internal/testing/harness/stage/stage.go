@@ -3,6 +3,7 @@
 package stage
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -47,15 +48,16 @@ type Stage struct {
 	Watch  *watch.Watch
 	Trust  *tls.Config // nil unless the coordinators serve TLS
 
-	cfg       Config
-	hosts     *rig.Hosts
-	net       *links.Net
-	packets   *packets.Network // nil unless the workload has a network
-	spill     *os.File
-	originals []*node
-	busy      sync.WaitGroup // operations on nodes
-	failed    context.Context
-	fail      context.CancelCauseFunc
+	cfg         Config
+	hosts       *rig.Hosts
+	net         *links.Net
+	packets     *packets.Network // nil unless the workload needs packets
+	callerPaths []callerPath
+	spill       *os.File
+	originals   []*node
+	busy        sync.WaitGroup // operations on nodes
+	failed      context.Context
+	fail        context.CancelCauseFunc
 
 	mu       sync.Mutex
 	zero     time.Time
@@ -71,6 +73,17 @@ type Stage struct {
 func New(cfg Config) (_ *Stage, err error) {
 	s := &Stage{cfg: cfg, clones: map[*workload.Occurrence][]*node{}}
 	s.failed, s.fail = context.WithCancelCause(context.Background())
+	if err := s.openPackets(); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			s.closePackets()
+		}
+	}()
+	if err := s.layCallerPaths(); err != nil {
+		return nil, err
+	}
 	if err := s.layOut(); err != nil {
 		return nil, err
 	}
@@ -80,13 +93,12 @@ func New(cfg Config) (_ *Stage, err error) {
 	w := cfg.Workload
 	s.Watch = watch.New(s.Layout.Cluster.Manifest, s.spill)
 	s.Watch.Races = races.New(w)
-	if n := w.Cluster.Network; n != nil {
-		if s.packets, err = packets.New(packets.Config{MTU: int(n.MTU), Congestion: n.Congestion, Seed: uint64(w.Seed)}); err != nil {
-			return nil, errors.Join(err, s.spill.Close())
-		}
+	var betweenNodes *packets.Network
+	if w.Cluster.Network != nil {
+		betweenNodes = s.packets
 	}
 	s.net, err = links.New(links.Config{
-		Cluster: s.Layout.Cluster, Sites: &w.Cluster, Observer: s.Watch, Forge: s.Watch.Races.Mislead, Seed: uint64(w.Seed), Packets: s.packets,
+		Cluster: s.Layout.Cluster, Sites: &w.Cluster, Observer: s.Watch, Forge: s.Watch.Races.Mislead, Seed: uint64(w.Seed), Packets: betweenNodes,
 		Direct: len(w.Faults) == 0 && len(w.Cluster.RoundTrips) == 0,
 	})
 	for _, n := range s.originals {
@@ -104,6 +116,21 @@ func New(cfg Config) (_ *Stage, err error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+func (s *Stage) openPackets() (err error) {
+	w := s.cfg.Workload
+	if w.NeedsPackets() {
+		n := cmp.Or(w.Cluster.Network, &ordinary)
+		s.packets, err = packets.New(packets.Config{MTU: int(n.MTU), Congestion: n.Congestion, Seed: uint64(w.Seed)})
+	}
+	return err
+}
+
+func (s *Stage) closePackets() {
+	if s.packets != nil {
+		s.packets.Close()
+	}
 }
 
 // NameOf is what a workload calls a node.
@@ -125,7 +152,7 @@ func (s *Stage) layOut() (err error) {
 	cluster, dir := &s.cfg.Workload.Cluster, s.cfg.Scratch.Dir
 	if cluster.TLS {
 		cert, key = filepath.Join(dir, "api.crt"), filepath.Join(dir, "api.key")
-		if err := rig.Certify(cert, key, "127.0.0.1"); err != nil {
+		if err := rig.Certify(cert, key, s.apiHosts()...); err != nil {
 			return err
 		}
 		if s.Trust, err = rig.Trust(cert, key); err != nil {
@@ -195,9 +222,12 @@ func (s *Stage) TraceBatches() *trace.Log {
 }
 
 // BeginLoss starts the loss of the workload's network, which set-up is spared until then.
-func (s *Stage) BeginLoss() { s.net.BeginLoss() }
+func (s *Stage) BeginLoss() {
+	s.net.BeginLoss()
+	s.conditionCallerPaths(cmp.Or(s.cfg.Workload.Cluster.Network, &ordinary).Loss)
+}
 
-// Coordinators lists where clients connect.
+// Coordinators lists where callers connect that are at no distance.
 func (s *Stage) Coordinators() (list []load.Coordinator) {
 	for _, n := range s.Layout.Coordinators {
 		url := n.URL()
@@ -281,9 +311,7 @@ type Outcome struct {
 func (s *Stage) Close() {
 	s.Stop()
 	s.spill.Close()
-	if s.packets != nil {
-		s.packets.Close()
-	}
+	s.closePackets()
 }
 
 // Stop kills every node and closes the links. It may be called again.

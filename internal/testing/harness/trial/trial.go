@@ -78,6 +78,7 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 	m, watch := t.stage.Layout.Cluster.Manifest, t.stage.Watch
 	t.evidence = report.Evidence{Workload: o.Workload, Setup: report.Setup{
 		Scale: o.Scale, Binding: m.Binding.String(), Cells: o.Cells, API: o.API, Approver: o.Approver, Cores: runtime.NumCPU(),
+		CallerSites: o.Workload.CallerSites(),
 	}}
 	watch.Waits = waits.New(m.Cluster())
 	t.evidence.Batches = t.stage.TraceBatches()
@@ -143,7 +144,7 @@ func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	return load.Connect(ctx, load.Config{
-		Workload: w, Part: load.Part{Of: 1}, Keys: t.keys, Coordinators: t.stage.Coordinators(),
+		Workload: w, Part: load.Part{Of: 1}, Keys: t.keys, Coordinators: t.stage.Coordinators(), From: t.stage.CoordinatorsFrom,
 		Connections: t.Connections, API: t.API, Clients: clients, Down: t.stage.Down,
 	})
 }

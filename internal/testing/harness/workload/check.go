@@ -54,6 +54,10 @@ func (w *Workload) check() error {
 	p.need(len(w.Streams) > 0, "streams is missing or empty")
 	for i := range w.Streams {
 		w.Streams[i].check(p.in("streams[%d]", i), w.Cluster.Keys)
+		for _, site := range w.Streams[i].At {
+			_, known := w.Cluster.Sites[site]
+			p.in("streams[%d]", i).need(known, "at: %q is not one of cluster.sites", site)
+		}
 	}
 	for i := range w.Faults {
 		w.Faults[i].check(p.in("faults[%d]", i))
@@ -78,7 +82,7 @@ func (c *Cluster) check(p problems) {
 	p.need(c.Pool > 0, "pool must be 1 or more")
 	orDefault(&c.PoolStart, c.Pool)
 	*c.PoolStart = min(*c.PoolStart, c.Pool)
-	names := slices.Sorted(maps.Keys(c.Sites))
+	names := c.SiteNames()
 	for _, n := range All() {
 		homes := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !c.Sites[name].Has(n) })
 		p.need(len(names) == 0 || len(homes) == 1, "%v must be in exactly one site, and is in %q", n, homes)

@@ -105,6 +105,7 @@ type Stream struct {
 	API      API         `json:"api"`    // empty means that of the run
 	Sessions Count       `json:"sessions"`
 	Via      Nodes       `json:"via"`
+	At       []string    `json:"at"`   // sites, which take its sessions in turn; with none, they are at no distance
 	Rate     [][]float64 `json:"rate"` // second, requests a second
 	Clump    Count       `json:"clump"`
 	Keys     Keys        `json:"keys"`
@@ -288,30 +289,4 @@ func (w *Workload) Scale(factor float64) error {
 func (w *Workload) Shorten(length Seconds) {
 	w.Duration = min(w.Duration, length)
 	w.Pass.Serve = slices.DeleteFunc(w.Pass.Serve, func(window Window) bool { return window.From >= w.Duration })
-}
-
-// RoundTrip is the time that the sites add between two nodes.
-func (c *Cluster) RoundTrip(a, b Node) time.Duration {
-	trip, _ := c.between(c.site(a), c.site(b))
-	return trip.Duration()
-}
-
-// Apart reports whether two nodes are in different sites.
-func (c *Cluster) Apart(a, b Node) bool { return c.site(a) != c.site(b) }
-
-func (c *Cluster) site(n Node) string {
-	for name, nodes := range c.Sites {
-		if nodes.Has(n) {
-			return name
-		}
-	}
-	return ""
-}
-
-func (c *Cluster) between(a, b string) (Millis, bool) {
-	if trip, ok := c.RoundTrips[a+"-"+b]; ok {
-		return trip, true
-	}
-	trip, ok := c.RoundTrips[b+"-"+a]
-	return trip, ok
 }
