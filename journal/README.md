@@ -349,6 +349,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [One client's lookups stopped all signing at a coordinator](bug-lookup-flood-shuts-others-out.md)
 - [A lookup of an ID in doubt gets `retry` until its stamp closes](bug-lookup-in-doubt-never-ends.md)
 - [A lookup by ID that races the signature gets `message_needed`](bug-lookup-races-publication.md)
+- [`message_needed` is taken back when a late publication reaches open seats](bug-message-needed-taken-back.md)
 - [Lookups of old results could take every thread for disk work, ahead of the journal](bug-lookups-take-every-disk-thread.md)
 - [An ID whose key only an absent party had got a plain `retry` for ever](bug-lost-key-retries-without-doubt.md)
 - [The manual's cure for a lost policy switched a disabled key back on, and lifted the second approver](bug-lost-policy-lifts-guards.md)

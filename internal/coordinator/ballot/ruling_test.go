@@ -150,6 +150,8 @@ func TestEveryFinalAnswerIsTrue(t *testing.T) {
 			return "one liar could have caused it, though the others can sign or have the signature"
 		case answer == MessageNeeded && v.lane("S"+unheard) && v.count(unheard) > 0:
 			return "the parties that were not heard could make four holders"
+		case answer == MessageNeeded && v.lane("SvhkcC") && v.count("kC") > 0:
+			return "a late publication could make four holders, and one has the message"
 		case answer == MessageDropped && v.count("S") < seven.Parties:
 			return "some party may have the message"
 		}
@@ -219,6 +221,7 @@ func TestNothingThatCanBeSignedOrProvedIsCalledInDoubt(t *testing.T) {
 }
 
 func TestWhatASeatSaysOfItsHolderPutsAnAnswerOff(t *testing.T) {
+	withMessage := func(f *wire.Finding) { f.Result = &wire.Result{HasMessage: true} }
 	for _, c := range []struct {
 		what   string
 		op     service.Op
@@ -234,7 +237,11 @@ func TestWhatASeatSaysOfItsHolderPutsAnAnswerOff(t *testing.T) {
 		{"only one member's word shows it dead", service.Cancel, "CCCcccc", func(*wire.Finding) {}, InDoubt},
 		{"members are about to get the result", service.Lookup, "kSSSvvv", func(f *wire.Finding) { f.Age = 0 }, UnderWay},
 		{"a member may get it as an orphan's", service.Lookup, "kSSSvvv", func(*wire.Finding) {}, InDoubt},
-		{"too few will ever have it", service.Lookup, "kSSxvvv", func(*wire.Finding) {}, MessageNeeded},
+		{"open seats may yet be sent it", service.Lookup, "kSSxvvv", func(*wire.Finding) {}, InDoubt},
+		{"even if no member waits for it", service.Lookup, "SSSxvxx", withMessage, InDoubt},
+		{"but they will not bring its message", service.Lookup, "SSxxSSv", func(*wire.Finding) {}, MessageNeeded},
+		{"too few will ever have it", service.Lookup, "kSSxxxx", func(*wire.Finding) {}, MessageNeeded},
+		{"too few will, though a seat is open", service.Lookup, "SSxxvxx", withMessage, MessageNeeded},
 		{"no party has its message", service.Lookup, "SSSSSSS", func(*wire.Finding) {}, MessageDropped},
 		{"a party has only a copy", service.Lookup, "SSSSSSS", func(f *wire.Finding) { f.Copied = true }, MessageNeeded},
 		{"a signer may be on an old disk", service.Lookup, "xSSSSSS", func(*wire.Finding) {}, MessageNeeded},

@@ -150,10 +150,10 @@ func (c *candidates) amend(in *inquiry, f wire.Finding) wire.Finding {
 		result := &wire.Result{Key: q.Key, Path: q.Path, MessageHash: q.MessageHash, Signature: c.matching[0]}
 		return wire.Finding{Index: f.Index, Verdict: wire.Settled, Result: result, Synced: true, Copied: true}
 	case byID && some && (f.Verdict == wire.Closed || f.Verdict == wire.Vacant && f.Kept.Members == 0):
+		f.Provisional = f.Provisional || f.Verdict == wire.Vacant // its seat may yet be sent the result itself
 		f.Verdict = wire.Settled
 		f.Copied = true
 		f.Copying = false
-		f.Provisional = false
 	case c.unread && f.Result == nil:
 		return wire.Finding{Index: f.Index, Verdict: wire.Unread}
 	case f.Verdict != wire.Closed:

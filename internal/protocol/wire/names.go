@@ -181,7 +181,7 @@ type Finding struct {
 	// message. Other seats may then have signed this one.
 	Unsigned bool
 	// Provisional, with Closed, says that the party may yet take a result: its seat is
-	// only closing, or it has opened a seat that has yet to be told its stamp.
+	// only closing, or it has opened a seat that has yet to be told its stamp. With Copied, its seat may be open.
 	Provisional bool
 	// Copying, with Closed, says that the party has yet to copy what some peer has (rule 30), so it may have had a result.
 	Copying bool

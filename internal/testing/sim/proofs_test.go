@@ -204,3 +204,23 @@ func TestAnIDIsInDoubtWhileItsSeatsCannotSignTogether(t *testing.T) {
 		})
 	}
 }
+
+// Two signers end before they have the result, and its publication to the parties that did not sign is late.
+func TestALookupByIDWaitsForOpenSeatsThatMayYetGetTheResult(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		r := w.fresh(c1)
+		replies := tap[*wire.Shares](w)
+		release := w.hold(func(pc parcel) bool {
+			return pc.kind == wire.TypePublish && pc.to.owner != (*replies)[0].from && pc.to.owner != (*replies)[1].from
+		})
+		signature := w.mustSign(c1, r)
+		for _, reply := range (*replies)[2:4] {
+			w.restart(reply.from)
+		}
+		w.run(3 * time.Second)
+		w.mustDoubt(c2, lookupOf(r), 0)
+		release()
+		w.settle()
+		w.require(w.mustSign(c2, lookupOf(r)) == signature, "the lookup gave another signature")
+	})
+}

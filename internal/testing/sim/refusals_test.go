@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -77,9 +78,14 @@ func TestThreePartiesCannotAnswerALookup(t *testing.T) {
 		}}))
 		// By the ID alone, this looks just like one liar who hides a signature that three others hold.
 		unsigned := w.fresh(c1)
-		w.mustRefuse(c1, lookupOf(unsigned), service.MessageNeeded)
+		w.mustDoubt(c1, lookupOf(unsigned), 0)
 		w.mustRefuse(c1, matchOf(unsigned), service.NotFound)
 		w.require(w.mustSign(c1, lookupOf(signed)) == signature, "a lookup gave the liars' signature")
+		for p := range set(4, 5, 6, 7).All() {
+			w.restart(w.first(p))
+		}
+		w.run(5 * time.Second)
+		w.mustRefuse(c1, lookupOf(unsigned), service.MessageNeeded)
 	})
 }
 
