@@ -67,10 +67,14 @@ func (s shape) code() reedsolomon.Encoder {
 // coder is the scratch space for parity.
 type coder [maxData + maxParity][]byte
 
-// encode fills g from the start of stream.
-func (c *coder) encode(g *group, stream []byte) error {
-	copy(g.content(), stream)
+// fill writes the data shards.
+func (g *group) fill(content []byte) {
+	copy(g.content(), content)
 	clear((*g.buffer)[g.length() : g.data*g.size])
+}
+
+// encode computes the parity shards.
+func (c *coder) encode(g *group) error {
 	if g.parity == 0 {
 		return nil
 	}

@@ -133,6 +133,7 @@ func samplePackets() []packet {
 		{kind: kindEagerShard, number: 101, group: 1, shape: shape{data: 2, parity: 2}, index: 2, bytes: []byte{0, 0, 0}},
 		{kind: kindShard, number: 102, group: 1, shape: shape{data: 2, parity: 2}, index: 3, bytes: []byte{0, 0, 0}},
 		{kind: kindReport, number: 103, ack: ack{newest: 10, lost: 5}, group: 2, gaps: []gap{{0, 5}}},
+		{kind: kindShard, number: 106, shape: shape{data: 1, whole: true}, bytes: []byte{0, 0, 0, 1, 9, 0, 0, 0, 2, 9}},
 		{kind: kindPing, number: 104, size: 70},
 		{kind: kindPong, number: 105, size: 1232},
 	}

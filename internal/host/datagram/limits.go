@@ -3,6 +3,7 @@ package datagram
 import (
 	"time"
 
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/congestion"
 )
 
@@ -33,6 +34,8 @@ const (
 // Timing.
 const (
 	ackDelay = congestion.AckDelay
+	// An acknowledgement falls due on ackGrid, when the process wakes anyway. That is late enough for the next batch to carry it.
+	ackGrid = host.Phase / 2
 	// gapDelay is how long a gap may wait for parity or a late packet before it is reported.
 	gapDelay = 3 * time.Millisecond
 	// maxNudgePause bounds the backoff while nothing is acknowledged.

@@ -14,6 +14,7 @@ const MaxFrame = wire.MaxMessage + tagSize
 // marker authenticates each message as a whole. Sealing every packet is not enough:
 // two memory clones share a session's keys and numbers, so their host could pass on
 // some packets or TLS records from each, and join them into a message that neither sent.
+// Only the messages of a whole group, which no packet boundary can cut, go without.
 type marker struct{ tagger }
 
 // newMarker needs only the sender's offer, so messages can be written before the other has come.

@@ -65,6 +65,49 @@ func TestClonesPacketsMakeNoNewMessage(t *testing.T) {
 	}
 }
 
+// A packet that holds only whole messages has no marks. It must not pass for the rest of the other
+// clone's message, nor let the middle of that, which its sender's client chose, pass for messages.
+func TestAWholePacketJoinsNoOtherClonesMessage(t *testing.T) {
+	t.Parallel()
+	frame := func(message []byte) []byte {
+		return append(binary.BigEndian.AppendUint32(nil, uint32(len(message))), message...)
+	}
+	clone := func(messages ...[]byte) (packets [][]byte, peer *end) {
+		a, b := newWorld(t, 1).connect(Urgent, road{delay: ms / 10, mtu: 60_000, room: 200_000})
+		a.run(2 * time.Second)
+		a.out.sink = func(datagrams []byte, size int) {
+			packets = slices.AppendSeq(packets, slices.Chunk(slices.Clone(datagrams), size))
+		}
+		for _, m := range messages {
+			a.Queue(frame(m))
+			for a.Poll(a.now); a.sender.waiting() > 0; a.Poll(a.now) {
+				a.now += ms
+			}
+		}
+		return packets, b
+	}
+	short := []byte("short")
+	whole, _ := clone(short, short)
+	planted := bytes.Repeat(frame([]byte("planted")), 10_000)
+	for shift := range len(frame([]byte("planted"))) {
+		parts, _ := clone(planted[shift:])
+		for _, mixture := range [][][]byte{{parts[0], whole[1]}, {whole[0], parts[1]}} {
+			_, b := clone()
+			for _, p := range mixture {
+				b.Receive(b.now, p)
+			}
+			b.Take(func(m []byte) {
+				if !bytes.Equal(m, short) {
+					t.Fatalf("it delivered %.20q", m)
+				}
+			})
+			if bytes.Equal(mixture[0], parts[0]) && !errors.Is(b.Err(), ErrSpliced) {
+				t.Fatalf("a whole packet in the middle of a message gave %v", b.Err())
+			}
+		}
+	}
+}
+
 // Clones repeat TLS's nonces, which lets their host write records of its own.
 func TestAFrameOverTLSNeedsItsMark(t *testing.T) {
 	t.Parallel()

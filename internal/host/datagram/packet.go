@@ -9,7 +9,7 @@ import (
 // try a way that may not be in use, are numbered apart from the rest.
 //
 //	header  kind 1, number 5, newest 5, lost 4, held 3, next 5
-//	shard   group 5, data 1, parity 1, padding 1, index 1, bytes
+//	shard   group 5, data 1 (or zero for a whole group), parity 1, padding 1, index 1, bytes
 //	report  end 5, then for each gap: group less next 2, shards held 8
 //	ping    token 8, time 8, zeros
 //	pong    token 8, the ping's time 8, and the size of its datagram 2
@@ -51,6 +51,8 @@ type shape struct {
 	data, parity int
 	size         int // of each shard
 	padding      int // at the end of the last data shard
+	// A whole group has one data shard, which holds only whole frames. They need no marks.
+	whole bool
 }
 
 func (s shape) shards() int { return s.data + s.parity }
@@ -116,7 +118,11 @@ func (p *packet) appendTo(dst []byte) []byte {
 	switch p.kind {
 	case kindShard, kindEagerShard:
 		dst = appendUint(dst, p.group, counterSize)
-		dst = append(dst, byte(p.shape.data), byte(p.shape.parity), byte(p.shape.padding), byte(p.index))
+		data := p.shape.data
+		if p.shape.whole {
+			data = 0
+		}
+		dst = append(dst, byte(data), byte(p.shape.parity), byte(p.shape.padding), byte(p.index))
 		dst = append(dst, p.bytes...)
 	case kindReport:
 		dst = appendUint(dst, p.group, counterSize)
@@ -144,6 +150,8 @@ func (p *packet) parse(b []byte) bool {
 	case kindShard, kindEagerShard:
 		p.group = r.uint(counterSize)
 		p.shape = shape{data: int(r.uint(1)), parity: int(r.uint(1)), padding: int(r.uint(1))}
+		p.shape.whole = p.shape.data == 0
+		p.shape.data = max(p.shape.data, 1)
 		p.index = int(r.uint(1))
 		p.bytes, p.shape.size = r.rest, len(r.rest)
 		ok = p.shape.valid() && p.index < p.shape.shards()

@@ -58,7 +58,7 @@ func (r *receiver) shard(number uint64, s shape, index int, bytes []byte) {
 	case known && (g.lacks() == 0 || g.holds(index)):
 		return
 	case !known && number == r.next && s.data == 1 && index == 0:
-		r.deliver(bytes[:s.length()])
+		r.deliver(bytes[:s.length()], s.whole)
 		return
 	case !known && number != r.next && r.held > maxHeld:
 		return
@@ -74,14 +74,14 @@ func (r *receiver) shard(number uint64, s shape, index int, bytes []byte) {
 	if r.coder.restore(&g) != nil {
 		r.err = ErrProtocol
 	} else if number == r.next {
-		r.deliver(g.content())
+		r.deliver(g.content(), g.whole)
 	}
 }
 
 // deliver reads the content of the next group, and of the complete ones after it.
-func (r *receiver) deliver(content []byte) {
+func (r *receiver) deliver(content []byte, whole bool) {
 	for {
-		r.split(content)
+		r.split(content, whole)
 		if g, known := r.groups[r.next]; known {
 			r.held -= len(*g.buffer)
 			g.release()
@@ -94,11 +94,16 @@ func (r *receiver) deliver(content []byte) {
 			return
 		}
 		content = g.content()
+		whole = g.whole
 	}
 }
 
 // split cuts the stream into frames, and drops the empty ones.
-func (r *receiver) split(stream []byte) {
+func (r *receiver) split(stream []byte, whole bool) {
+	if whole {
+		r.splitWhole(stream)
+		return
+	}
 	fill := func(b []byte, size int) []byte {
 		n := min(size-len(b), len(stream))
 		b, stream = append(b, stream[:n]...), stream[n:]
@@ -130,10 +135,35 @@ func (r *receiver) split(stream []byte) {
 	}
 }
 
-// accept takes in the payload of a whole frame.
+// splitWhole is for frames that one packet brought. Its seal vouches for them, and for where they begin.
+func (r *receiver) splitWhole(frames []byte) {
+	if len(r.header) > 0 {
+		r.err = ErrSpliced
+	}
+	in := reader{rest: frames}
+	for len(in.rest) > 0 && r.err == nil {
+		size := in.uint(frameHeader)
+		if in.short || size > uint64(len(in.rest)) {
+			r.err = ErrProtocol
+			return
+		}
+		if size > 0 {
+			r.keep(append(r.spare[:0], in.rest[:size]...))
+			r.spare = nil
+		}
+		in.rest = in.rest[size:]
+	}
+}
+
+func (r *receiver) keep(message []byte) {
+	r.messages = append(r.messages, message)
+	r.ready += len(message)
+}
+
+// accept takes in the payload of a frame that has a mark.
 func (r *receiver) accept(payload []byte) {
 	if message, ok := r.box.marker.check(payload); ok {
-		r.messages, r.ready = append(r.messages, message), r.ready+len(message)
+		r.keep(message)
 	} else {
 		r.err = ErrSpliced
 	}

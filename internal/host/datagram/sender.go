@@ -26,12 +26,13 @@ type sender struct {
 	class  Class
 	room   int // in the peer's socket
 	coder  coder
+	whole  group // if it has a buffer, it is the next to be sent
 	unsent bytes.Buffer
 
 	flights  []flight
 	base     uint64 // the number of flights[0]
 	inFlight int    // bytes
-	unasked  int    // bytes since the receiver was asked to acknowledge at once
+	unasked  int    // of those, since the receiver was asked to acknowledge at once
 
 	taken, arrived uint64        // bytes of the stream that have been cut, and acknowledged
 	heldUp         time.Duration // the longest that the oldest group has been overdue
@@ -142,8 +143,11 @@ func (s *sender) nudgeAt() time.Duration {
 	return s.sentAt + max(wait, min(wait<<min(s.nudges, 4), maxNudgePause))
 }
 
+// waiting is the bytes that have yet to be sent.
+func (s *sender) waiting() int { return s.whole.length() + s.unsent.Len() }
+
 func (s *sender) mayCut() bool {
-	return s.unsent.Len() > 0 && s.inFlight < s.window.Size() && len(s.flights) < maxSpan
+	return s.waiting() > 0 && s.inFlight < s.window.Size() && len(s.flights) < maxSpan
 }
 
 func (s *sender) deadline() time.Duration {
@@ -173,7 +177,7 @@ func (s *sender) poll(now time.Duration, size int) error {
 			return err
 		}
 	}
-	s.window.Sent(s.inFlight, s.unsent.Len())
+	s.window.Sent(s.inFlight, s.waiting())
 	if now >= s.nudgeAt() {
 		s.nudge(now)
 	}
@@ -192,8 +196,8 @@ func (s *sender) nudge(now time.Duration) {
 	}
 }
 
-// plan is the shape of the next group.
-func (s *sender) plan() shape {
+// plan is the shape of the next group, which takes as many of some bytes as it can.
+func (s *sender) plan(bytes int) shape {
 	room, loss := s.size-overhead, min(s.out.random.expected(), s.window.Covered(&s.out.trip))
 	mostData, mostParity, trip := maxData, maxParity, s.out.trip.Distance()
 	switch {
@@ -204,7 +208,7 @@ func (s *sender) plan() shape {
 	case loss > congestion.MaxCovered:
 		mostData = lossyData
 	}
-	length := min(s.unsent.Len(), max(1, min(min(max(groupBytes, 2*room), s.window.Burst())/room, mostData))*room)
+	length := min(bytes, max(1, min(min(max(groupBytes, 2*room), s.window.Burst())/room, mostData))*room)
 	sh := shape{data: (length + room - 1) / room}
 	sh.size = (length + sh.data - 1) / sh.data
 	sh.padding = sh.data*sh.size - length
@@ -214,25 +218,51 @@ func (s *sender) plan() shape {
 	return sh
 }
 
+// takeWhole takes frames that are next in line and fit in one packet, and reports whether these were such.
+func (s *sender) takeWhole(frames []byte) bool {
+	if len(frames) == 0 || len(frames) > s.size-overhead || s.way == waiting || s.waiting() > 0 {
+		return false
+	}
+	sh := s.plan(len(frames))
+	if sh.data > 1 || sh.length() < len(frames) {
+		return false
+	}
+	sh.whole = true
+	s.whole = newGroup(sh)
+	s.whole.fill(frames)
+	return true
+}
+
+// next removes the next group from what waits.
+func (s *sender) next() group {
+	g := s.whole
+	if g.buffer != nil {
+		s.whole = group{}
+		return g
+	}
+	g = newGroup(s.plan(s.unsent.Len()))
+	g.fill(s.unsent.Next(g.length()))
+	if s.unsent.Len() == 0 && s.unsent.Cap() > maxKeptUnsent {
+		s.unsent = bytes.Buffer{}
+	}
+	return g
+}
+
 // cut sends the next group.
 func (s *sender) cut(now time.Duration) error {
-	sh := s.plan()
 	s.repairs.add(now, 1, 0)
 	if len(s.flights) == 0 {
 		s.progressAt = now
 	}
-	s.flights = append(s.flights, flight{group: newGroup(sh)})
+	s.flights = append(s.flights, flight{group: s.next()})
 	i := len(s.flights) - 1
 	f := &s.flights[i]
-	if err := s.coder.encode(&f.group, s.unsent.Next(sh.length())); err != nil {
+	if err := s.coder.encode(&f.group); err != nil {
 		return err
 	}
-	if s.unsent.Len() == 0 && s.unsent.Cap() > maxKeptUnsent {
-		s.unsent = bytes.Buffer{}
-	}
-	s.taken += uint64(sh.length())
+	s.taken += uint64(f.length())
 	s.inFlight += f.cost()
-	s.unasked += f.cost()
+	s.unasked = min(s.unasked+f.cost(), s.inFlight)
 	f.first, f.owed = s.out.number+1, f.shards()
 	s.send(now, i, f.owed, s.unasked >= s.window.Size()/4 || s.inFlight >= s.window.Size())
 	return nil

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/crypto/seal"
-	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/congestion"
 )
 
@@ -124,6 +123,9 @@ func (s *Session) UsePipes(now time.Duration, send func(packet []byte)) {
 
 // Queue takes whole frames for Poll to send.
 func (s *Session) Queue(frames []byte) {
+	if s.sender.takeWhole(frames) {
+		return
+	}
 	for unsent := &s.sender.unsent; len(frames) > 0; {
 		size := int(binary.BigEndian.Uint32(frames))
 		unsent.Grow(frameHeader + size + tagSize)
@@ -143,7 +145,7 @@ func (s *Session) Write(frames []byte) (tls []byte) {
 func (s *Session) HasControl() bool { return s.out.control != nil }
 
 // Backlog is the bytes that wait for room in the window, or for TLS.
-func (s *Session) Backlog() int { return s.sender.unsent.Len() + len(s.out.control) }
+func (s *Session) Backlog() int { return s.sender.waiting() + len(s.out.control) }
 
 // Control takes in the payload of a frame that came over TLS, which it may keep.
 func (s *Session) Control(now time.Duration, frame []byte) {
@@ -225,7 +227,7 @@ func (s *Session) acknowledge(now time.Duration, p *packet) {
 
 // owe plans the acknowledgement of a shard.
 func (s *Session) owe(now time.Duration, eager bool) {
-	s.ackAt = min(s.ackAt, (now+ackDelay)/host.Phase*host.Phase) // when the process wakes anyway
+	s.ackAt = min(s.ackAt, (now+ackDelay)/ackGrid*ackGrid)
 	switch {
 	case eager:
 		s.reportAt, s.eager = now, true

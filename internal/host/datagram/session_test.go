@@ -40,6 +40,23 @@ func TestMessagesArriveOnTime(t *testing.T) {
 	}
 }
 
+// Each end writes a few milliseconds after every beat, as coordinators and signers do.
+func TestBatchesCarryEveryAcknowledgement(t *testing.T) {
+	t.Parallel()
+	const beat, beats = 16 * ms, 300
+	a, b := newWorld(t, 1).connect(Urgent, road{delay: ms / 10})
+	a.run(150*beat + 2*ms - a.now)
+	before := a.out.number + b.out.number
+	a.every(beat, beats*beat, func() {
+		a.send(1000)
+		b.send(1000)
+	})
+	a.run(beats * beat)
+	if packets := a.out.number + b.out.number - before; packets != 2*beats {
+		t.Errorf("%d messages took %d packets", 2*beats, packets)
+	}
+}
+
 func TestAnIdleLinkNeedsNoSlowStart(t *testing.T) {
 	t.Parallel()
 	a, b := newWorld(t, 2).connect(Urgent, road{delay: 35 * ms, loss: 0.01})

@@ -48,7 +48,7 @@ func (s *Session) delay() time.Duration {
 }
 
 // Written is the bytes of the stream so far.
-func (s *Session) Written() uint64 { return s.sender.taken + uint64(s.sender.unsent.Len()) }
+func (s *Session) Written() uint64 { return s.sender.taken + uint64(s.sender.waiting()) }
 
 // Arrived is how many of those the peer has acknowledged.
 func (s *Session) Arrived() uint64 { return s.sender.arrived }

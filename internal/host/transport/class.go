@@ -13,7 +13,8 @@ const (
 	Urgent Class = iota
 	Bulk
 	// Results are a steady stream that must not hold up batches, and the large messages
-	// of lookups the other way. Only coordinators' links have this class.
+	// of lookups the other way. Only coordinators' links have this class. A few results
+	// hold nothing up, and go as Urgent.
 	Results
 	classes
 )

@@ -69,7 +69,7 @@ func (c *conn) fail(cause error) {
 func (c *conn) queue(m wire.Message) (mustFlush bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.parceled+len(c.backlog) > maxBacklog-wire.MaxMessage {
+	if c.full() {
 		return false, errBacklog
 	}
 	if size := wire.Weight(m); size > maxInline && size < wire.MaxMessage {
@@ -78,15 +78,33 @@ func (c *conn) queue(m wire.Message) (mustFlush bool, err error) {
 	} else if c.backlog, err = appendFrame(c.backlog, m); err != nil {
 		return false, err
 	}
-	mustFlush, c.flushing = !c.flushing, true
-	return mustFlush, nil
+	return c.claimFlush(), nil
+}
+
+// queueFrame is queue for a message that is encoded already.
+func (c *conn) queueFrame(frame []byte) (mustFlush bool, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.full() {
+		return false, errBacklog
+	}
+	c.backlog = append(c.backlog, frame...)
+	return c.claimFlush(), nil
+}
+
+func (c *conn) full() bool { return c.parceled+len(c.backlog) > maxBacklog-wire.MaxMessage }
+
+func (c *conn) claimFlush() (mustFlush bool) {
+	mustFlush = !c.flushing
+	c.flushing = true
+	return mustFlush
 }
 
 // prod causes a flush, which carries the session's control frames.
 func (c *conn) prod() {
 	c.mu.Lock()
-	mustFlush := !c.flushing
-	c.flushing, c.prodded = true, true
+	mustFlush := c.claimFlush()
+	c.prodded = true
 	c.mu.Unlock()
 	if mustFlush {
 		c.flush()

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/crypto/seal"
@@ -22,6 +23,8 @@ type datagrams struct {
 	conn  *conn
 	loop  *loop.Loop
 	alarm *loop.Alarm
+
+	backlog atomic.Int64 // the session's, at its last poll
 
 	mu      sync.Mutex // never held while waiting for a step
 	session *datagram.Session
@@ -72,6 +75,7 @@ func (d *datagrams) poll(f func(now time.Duration)) (control bool) {
 	now := d.loop.Clock()
 	f(now)
 	d.alarm.Set(d.session.Poll(now))
+	d.backlog.Store(int64(d.session.Backlog()))
 	if err := d.session.Err(); err != nil {
 		go d.conn.fail(err)
 	} else if d.session.Backlog() > maxBacklog {
@@ -86,6 +90,7 @@ func (d *datagrams) route(frames []byte) (tls []byte) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		tls = d.session.Write(nil)
+		d.backlog.Store(int64(d.session.Backlog()))
 		d.carried(d.loop.Clock(), len(tls))
 	}
 	return tls
@@ -184,10 +189,11 @@ func (d *datagrams) stats() datagram.Stats {
 	return d.session.Stats()
 }
 
-func (d *datagrams) backlog() int {
+// state reports whether packets go by UDP, and whether the peer has all that was written.
+func (d *datagrams) state() (onUDP, idle bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.session.Backlog()
+	return d.session.Carrying(), d.session.Arrived() == d.session.Written()
 }
 
 // tend is called at each tick. It returns how long messages were last held up, if they now get through again.

@@ -11,8 +11,9 @@ import (
 // that was paused does not blame its peers.
 const (
 	tick        = 5 * host.Phase
-	quietTicks  = 2 // without sending, before a keep-alive
-	silentTicks = 6 // without hearing, before the connection is given up
+	quietTicks  = 2  // without sending, before a keep-alive
+	restTicks   = 20 // the same for an idle connection, while the link's urgent one shows that the path is sound
+	silentTicks = 6  // without hearing, before the connection is given up
 
 	// A new connection holds its frames back this long, to see whether datagrams pass.
 	minDatagramWait = 150 * time.Millisecond
@@ -39,6 +40,7 @@ const (
 	handOverBytes = 64 << 10            // of messages at once, from which the loop leaves them to a goroutine
 	maxArrived    = 1 << 20             // bytes of decoded messages that wait for their step
 	maxReady      = wire.MaxMessage     // bytes behind those, from which TCP is not read
+	fewResults    = 4 << 10             // bytes of results that may go with urgent messages
 	maxDrainReads = 256
 	maxHello      = 1 << 10
 	readBuffer    = 16 << 10 // one TLS record

@@ -35,6 +35,7 @@ type link struct {
 	conns [][]*conn // by class
 	up    bool
 	ready chan struct{} // closed once up
+	sound int           // ticks since there was any sign of trouble
 }
 
 // Turn runs a machine's steps, in the order in which they are asked for. Each
@@ -74,6 +75,7 @@ type Network struct {
 	accepted map[ident.Peer]int // by identity
 	dialers  map[Target]context.CancelFunc
 	outbox   Outbox
+	results  []byte // scratch
 	ticker   *loop.Alarm
 }
 
@@ -150,12 +152,37 @@ func (n *Network) Send(to ident.Peer, m wire.Message) {
 	if l == nil || !l.up {
 		return
 	}
-	n.sendOn(l.conns[classOf(m.Type(), Class(len(l.conns)))][0], m)
+	c := l.conns[classOf(m.Type(), Class(len(l.conns)))][0]
+	if c.class == Results && m.Type() == wire.TypePublish {
+		n.sendResults(l, m)
+	} else {
+		n.sendOn(c, m)
+	}
+}
+
+// sendResults lets a few results share the urgent connection's packets and acknowledgements, unless it is behind.
+func (n *Network) sendResults(l *link, m wire.Message) {
+	frame, err := appendFrame(n.results, m)
+	n.results = reusable(frame, maxKeptBacklog[Results])
+	c := l.conns[Urgent][0]
+	if len(frame) > fewResults || c.datagrams.backlog.Load() > 0 {
+		c = l.conns[Results][0]
+	}
+	mustFlush := false
+	if err == nil {
+		mustFlush, err = c.queueFrame(frame)
+	}
+	n.queued(c, m, mustFlush, err)
 }
 
 func (n *Network) sendOn(c *conn, m wire.Message) {
+	mustFlush, err := c.queue(m)
+	n.queued(c, m, mustFlush, err)
+}
+
+func (n *Network) queued(c *conn, m wire.Message, mustFlush bool, err error) {
 	c.quiet = 0
-	switch mustFlush, err := c.queue(m); {
+	switch {
 	case mustFlush:
 		n.outbox.add(c)
 	case errors.Is(err, ErrFrameTooLong):
@@ -172,8 +199,8 @@ func (n *Network) Path(to ident.Peer) host.Path {
 		return host.Path{}
 	}
 	stats := l.conns[Urgent][0].datagrams.stats()
-	large := l.conns[classOf(wire.TypeLargeFindings, Class(len(l.conns)))][0].datagrams.backlog()
-	return host.Path{Datagram: stats.Size, Loss: stats.Loss, Unsent: stats.Unsent, UnsentLarge: large, Delay: stats.Delay}
+	large := l.conns[classOf(wire.TypeLargeFindings, Class(len(l.conns)))][0].datagrams.backlog.Load()
+	return host.Path{Datagram: stats.Size, Loss: stats.Loss, Unsent: stats.Unsent, UnsentLarge: int(large), Delay: stats.Delay}
 }
 
 // TakeOutbox returns what the current step has sent.
@@ -204,25 +231,6 @@ func (n *Network) HoldUp() (ident.Peer, time.Duration) {
 type holdUp struct {
 	peer ident.Peer
 	took time.Duration
-}
-
-func (n *Network) sweep() {
-	now := n.turn.Loop().Clock()
-	if n.ctx.Err() == nil {
-		n.ticker.Set(host.Next(now, tick))
-	}
-	n.eachConn(func(c *conn) {
-		if took, worst := c.datagrams.tend(now), n.holdUp.Load(); c.class == Urgent && took > 0 && (worst == nil || took > worst.took) {
-			n.holdUp.Store(&holdUp{c.peer, took})
-		}
-		if c.silent.Add(1) >= silentTicks {
-			c.fail(errSilent)
-		} else if c.datagrams.answered() && !c.dialed {
-			c.quiet = 0 // its acknowledgements of the dialer's keep-alives serve as its own
-		} else if c.quiet++; c.quiet >= quietTicks {
-			n.sendOn(c, nil)
-		}
-	})
 }
 
 // run serves a connection until it fails or ctx ends, and returns the cause.
@@ -266,6 +274,7 @@ func (n *Network) attach(c *conn) {
 		l = &link{conns: make([][]*conn, among), ready: make(chan struct{})}
 		n.links[c.peer] = l
 	}
+	l.sound = 0
 	c.link, c.attached, l.conns[c.class] = l, true, append(l.conns[c.class], c)
 	if !l.up && !slices.ContainsFunc(l.conns, func(conns []*conn) bool { return len(conns) == 0 }) {
 		l.up = true
@@ -281,6 +290,7 @@ func (n *Network) detach(c *conn) {
 	}
 	l := c.link
 	c.attached = false
+	l.sound = 0
 	l.conns[c.class] = slices.DeleteFunc(l.conns[c.class], func(o *conn) bool { return o == c })
 	if len(l.conns[c.class]) > 0 || n.links[c.peer] != l {
 		return
