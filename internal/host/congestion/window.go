@@ -28,8 +28,8 @@ const (
 	never       = time.Duration(math.MaxInt64)
 	smallPacket = 1232
 	longestTrip = 16 * time.Second
-	// maxSteadyLoss is the most that is put down to a path itself.
-	maxSteadyLoss = 0.35
+	// MaxSteadyLoss is the most that is put down to a path itself.
+	MaxSteadyLoss = 0.35
 
 	maxBurst = 256 << 10 // more overflows the queues of devices
 	minRound = 2 * ReorderTime
@@ -42,8 +42,8 @@ const (
 	usualMemory  = 1 << 12 // packets
 	// crowdedLoss is enough on a path that was lately full.
 	crowdedLoss = 0.015
-	// A queue of less than shortQueue is noise, and one of longQueue is congestion even without loss.
-	shortQueue = 2500 * time.Microsecond
+	// A queue of less than ShortQueue is noise, and one of longQueue is congestion even without loss.
+	ShortQueue = 2500 * time.Microsecond
 	longQueue  = 100 * time.Millisecond
 
 	// A session may keep shortShare bytes in a queue before a loss counts against it.
@@ -76,6 +76,9 @@ var (
 // TCP does, and so shares with TCP; while there is none it grows fast. Idleness
 // never shrinks it.
 type Window struct {
+	// Overflowing says that the loss has the pattern of a full queue.
+	Overflowing bool
+
 	class  Class
 	room   int  // in the peer's socket
 	size   int  // bytes that may be unacknowledged
@@ -168,11 +171,15 @@ func (w *Window) judge(now time.Duration, t *Trip) (cut bool) {
 	low := min(r.low, w.last.low)
 	queue, queued := low-t.Least(), 0
 	rate := float64(r.delivered) / (now - r.start).Seconds()
-	if queue > shortQueue && r.limited {
+	noise := ShortQueue
+	if w.full { // a small window has few samples, and their jitter must not keep it small
+		noise = min(max(noise, t.Spread), CalmDelay)
+	}
+	if queue > noise && r.limited {
 		queued = int(rate * queue.Seconds())
 	}
 	// A queue that holds still while the window has room is not ours: most likely the route is longer.
-	if w.still++; queue <= shortQueue || r.limited || (r.low-w.last.low).Abs() > queue/8 {
+	if w.still++; queue <= ShortQueue || r.limited || (r.low-w.last.low).Abs() > queue/8 {
 		w.still = 0
 	} else if w.still >= stillRounds {
 		t.restart(low)
@@ -183,6 +190,9 @@ func (w *Window) judge(now time.Duration, t *Trip) (cut bool) {
 		w.filled = 0
 	} else if w.filled > maxFilled && w.steady > 0 {
 		w.steady, w.usual = 0, Tally{}
+	}
+	if w.Overflowing {
+		w.steady = 0
 	}
 	heavy := w.steady + heavyLoss
 	if !r.limited && !w.last.limited && !r.loses(heavy, 2) {
@@ -196,6 +206,8 @@ func (w *Window) judge(now time.Duration, t *Trip) (cut bool) {
 	}
 	switch {
 	case r.recovering:
+	case !w.Pressed(t) && !t.Queued() && !r.limited && !w.full && r.loses(heavy, 1):
+		// Traffic that fits its window, meets no queue, and loses packets one by one, has not filled the path.
 	case r.loses(heavy, 2) && w.last.loses(heavy, 2) && min(r.lost, w.last.lost) >= heavyCount || w.gotThrough > 0 && r.loses(heavy, 1):
 		if w.isSteady(now, t, queue) {
 			return false
@@ -230,7 +242,7 @@ func (w *Window) judge(now time.Duration, t *Trip) (cut bool) {
 // followRoute takes a delay for the route's own once it has stayed level. A queue does that only while it overflows.
 func (w *Window) followRoute(t *Trip) {
 	r := &w.round
-	if w.level++; (r.low-w.levelAt).Abs() > CalmDelay/2 || r.loses(heavyLoss, 1) {
+	if w.level++; (r.low-w.levelAt).Abs() > CalmDelay/2 || r.loses(heavyLoss, 1) || w.Overflowing {
 		w.level, w.levelAt = 1, r.low
 	} else if w.level >= levelRounds && t.Queued() {
 		t.bare = r.low
@@ -249,10 +261,10 @@ func (w *Window) isSteady(now time.Duration, t *Trip, queue time.Duration) bool 
 	}
 	both := Tally{float64(r.packets + w.last.packets), float64(r.lost + w.last.lost)}
 	loss := both.Lost / both.Packets
-	if queue > CalmDelay || loss > maxSteadyLoss+heavyLoss || both.Packets/(now-w.last.start).Seconds() > w.gotThrough*3/4 && w.size > MinWindow {
+	if w.Overflowing || queue > CalmDelay || loss > MaxSteadyLoss+heavyLoss || both.Packets/(now-w.last.start).Seconds() > w.gotThrough*3/4 && w.size > MinWindow {
 		return false
 	}
-	w.steady, w.usual, w.gotThrough, w.filled = min(loss, maxSteadyLoss), both, 0, 0
+	w.steady, w.usual, w.gotThrough, w.filled = min(loss, MaxSteadyLoss), both, 0, 0
 	w.size, w.full = max(w.size, w.warm(t)), false
 	return true
 }
@@ -262,13 +274,16 @@ func (w *Window) Covered(t *Trip) float64 {
 	if w.Pressed(t) {
 		return MaxCovered
 	}
-	return maxSteadyLoss
+	return MaxSteadyLoss
 }
 
 // Pressed reports whether loss may be this session's own doing.
 func (w *Window) Pressed(t *Trip) bool {
-	return w.steady <= MaxCovered && (w.full || w.round.limited || w.last.limited || t.Smooth > t.Least()+4*CalmDelay)
+	return w.Overflowing || w.steady <= MaxCovered && (w.full || w.round.limited || w.last.limited || t.recent.least() > t.Least()+4*CalmDelay)
 }
+
+// Steady reports whether heavy loss has gone on when the rate fell, and so is the path's own.
+func (w *Window) Steady() bool { return w.steady > MaxCovered }
 
 // Crowded reports whether the path, and not the traffic, sets the rate.
 func (w *Window) Crowded() bool { return w.full && w.last.limited }

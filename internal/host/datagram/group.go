@@ -40,6 +40,15 @@ func (g *group) release() {
 	g.buffer = nil
 }
 
+// widen makes room for more parity.
+func (g *group) widen(parity int) {
+	wide := newGroup(g.withParity(parity))
+	copy(*wide.buffer, (*g.buffer)[:g.shards()*g.size])
+	wide.have = g.have
+	g.release()
+	*g = wide
+}
+
 func (g *group) shard(i int) []byte { return (*g.buffer)[i*g.size:][:g.size:g.size] }
 func (g *group) content() []byte    { return (*g.buffer)[:g.length()] }
 func (g *group) holds(i int) bool   { return g.have>>i&1 == 1 }
@@ -55,11 +64,8 @@ var codes [maxData + 1][maxParity + 1]struct {
 func (s shape) code() reedsolomon.Encoder {
 	c := &codes[s.data][s.parity]
 	c.Do(func() {
-		matrix := reedsolomon.WithCauchyMatrix()
-		if s.parity == 1 {
-			matrix = reedsolomon.WithFastOneParityMatrix()
-		}
-		c.Encoder = must(reedsolomon.New(s.data, s.parity, matrix, reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false)))
+		// A Cauchy matrix's rows do not depend on how many there are, so parity can be added.
+		c.Encoder = must(reedsolomon.New(s.data, s.parity, reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false)))
 	})
 	return c.Encoder
 }
@@ -74,14 +80,14 @@ func (g *group) fill(content []byte) {
 }
 
 // encode computes the parity shards.
-func (c *coder) encode(g *group) error {
+func (c *coder) encode(g *group) {
 	if g.parity == 0 {
-		return nil
+		return
 	}
 	for i := range g.shards() {
 		c[i] = g.shard(i)
 	}
-	return g.code().Encode(c[:g.shards()])
+	must(0, g.code().Encode(c[:g.shards()]))
 }
 
 // restore computes the data shards that a complete group did not receive.

@@ -31,24 +31,45 @@ const (
 // census counts the packets that never came.
 type census struct {
 	lost          uint32
+	runs          uint16
+	inRun         bool   // the last that was counted never came
 	counted, mark uint64 // packets up to mark are counted next
 	markedAt      time.Duration
+	// patience is added to the time for which a packet is awaited, while some come after they were counted.
+	patience time.Duration
+}
+
+// arrived notes a packet.
+func (c *census) arrived(number uint64) {
+	if number <= c.counted {
+		c.patience = min(c.patience+congestion.ReorderTime/4, 2*congestion.ReorderTime)
+	}
 }
 
 // update returns what it has newly counted.
-func (c *census) update(now time.Duration, s *seen) (packets, lost int) {
-	if now-c.markedAt < congestion.ReorderTime && s.newest-c.counted < replayWindow/2 {
-		return 0, 0
+func (c *census) update(now time.Duration, s *seen) (f fate) {
+	if now-c.markedAt < congestion.ReorderTime+c.patience && s.newest-c.counted < replayWindow/2 {
+		return f
 	}
-	packets = int(c.mark - c.counted)
-	lost = packets
-	for number := c.mark; number > c.counted && number+replayWindow > s.newest; number-- {
-		if s.has(number) {
-			lost--
+	f.packets = int(c.mark - c.counted)
+	for number := c.counted + 1; number <= c.mark; number++ {
+		tooOld := number+replayWindow <= s.newest
+		lost := tooOld || !s.has(number)
+		if lost && !c.inRun {
+			f.runs++
+		}
+		c.inRun = lost
+		if tooOld {
+			last := min(c.mark, s.newest-replayWindow)
+			f.lost += int(last - number)
+			number = last
+		}
+		if lost {
+			f.lost++
 		}
 	}
-	*c = census{c.lost + uint32(lost), c.mark, s.newest, now}
-	return packets, lost
+	*c = census{c.lost + uint32(f.lost), c.runs + uint16(f.runs), c.inRun, c.mark, s.newest, now, c.patience - c.patience/128}
+	return f
 }
 
 // lossMeter measures one direction's loss, before any repair.

@@ -38,8 +38,7 @@ type output struct {
 	answered   ack
 	trip       congestion.Trip
 	loss       lossMeter
-	// random is the loss that parity is for. It leaves out a queue's overflow: parity for that would keep the queue full.
-	random lossMeter
+	cover      cover
 }
 
 func (o *output) send(now time.Duration, p *packet, by way) {
@@ -103,15 +102,18 @@ func (o *output) flush() {
 
 // measure returns the round trip that an acknowledgement shows, and how many
 // packets it is the first to account for. It shows nothing unless it has news.
-func (o *output) measure(now time.Duration, a ack, by way) (sample time.Duration, packets, lost int, ok bool) {
+func (o *output) measure(now time.Duration, a ack, by way, queued bool) (sample time.Duration, packets, lost int, ok bool) {
 	before := o.answered
 	if a.newest <= before.newest {
 		return 0, 0, 0, false
 	}
 	o.answered = a
 	packets, lost = int(a.newest-before.newest), int(a.lost-before.lost)
-	if o.loss.add(now, packets, lost); by == overTCP || !o.trip.Queued() {
-		o.random.add(now, packets, lost)
+	o.loss.add(now, packets, lost)
+	if by == overTCP {
+		o.cover.random.add(now, packets, lost)
+	} else {
+		o.cover.add(now, fate{packets, lost, int(a.runs - before.runs)}, queued, o.trip.Standing())
 	}
 	for o.departures[0].last < a.newest {
 		o.forgotten, o.departures = o.departures[0].last, o.departures[1:]

@@ -8,13 +8,13 @@ import (
 // A packet is a header and a body. Numbers are big-endian. Pings and pongs, which
 // try a way that may not be in use, are numbered apart from the rest.
 //
-//	header  kind 1, number 5, newest 5, lost 4, held 3, next 5
+//	header  kind 1, number 5, newest 5, lost 4, runs 2, held 3, next 5
 //	shard   group 5, data 1 (or zero for a whole group), parity 1, padding 1, index 1, bytes
 //	report  end 5, then for each gap: group less next 2, shards held 8
 //	ping    token 8, time 8, zeros
 //	pong    token 8, the ping's time 8, and the size of its datagram 2
 const (
-	headerSize = 23
+	headerSize = 25
 	shardSize  = 9
 	gapSize    = 10
 	tokenSize  = 8
@@ -42,11 +42,13 @@ func (k kind) probes() bool { return k == kindPing || k == kindPong }
 type ack struct {
 	newest uint64        // packet received; they count from 1
 	lost   uint32        // packets in all that are known not to have come
+	runs   uint16        // of those in a row
 	held   time.Duration // since the newest came
 	next   uint64        // the oldest group that is incomplete
 }
 
 // shape is how a group is cut. Any data of its data+parity shards restore it.
+// The sender may add parity later, which changes no earlier shard.
 type shape struct {
 	data, parity int
 	size         int // of each shard
@@ -57,6 +59,15 @@ type shape struct {
 
 func (s shape) shards() int { return s.data + s.parity }
 func (s shape) length() int { return s.data*s.size - s.padding }
+
+// withParity is the same group with other parity.
+func (s shape) withParity(parity int) shape {
+	s.parity = parity
+	return s
+}
+
+// mostParity is all that the group could have.
+func (s shape) mostParity() int { return min(maxParity, maxGroup/s.size-s.data) }
 
 func (s shape) valid() bool {
 	return s.data <= maxData && s.parity <= maxParity && s.length() > 0 && s.shards()*s.size <= maxGroup
@@ -113,6 +124,7 @@ func (p *packet) appendTo(dst []byte) []byte {
 	dst = appendUint(append(dst, byte(p.kind)), p.number, counterSize)
 	dst = appendUint(dst, p.newest, counterSize)
 	dst = appendUint(dst, uint64(p.lost), 4)
+	dst = appendUint(dst, uint64(p.runs), 2)
 	dst = appendUint(dst, uint64(min(p.held, maxHeldTime)/time.Microsecond), 3)
 	dst = appendUint(dst, p.next, counterSize)
 	switch p.kind {
@@ -144,7 +156,7 @@ func (p *packet) parse(b []byte) bool {
 	r := reader{rest: b}
 	*p = packet{gaps: p.gaps[:0]}
 	p.kind, p.number = kind(r.uint(1)), r.uint(counterSize)
-	p.ack = ack{r.uint(counterSize), uint32(r.uint(4)), time.Duration(r.uint(3)) * time.Microsecond, r.uint(counterSize)}
+	p.ack = ack{r.uint(counterSize), uint32(r.uint(4)), uint16(r.uint(2)), time.Duration(r.uint(3)) * time.Microsecond, r.uint(counterSize)}
 	ok := false
 	switch p.kind {
 	case kindShard, kindEagerShard:

@@ -52,7 +52,7 @@ func (r *receiver) shard(number uint64, s shape, index int, bytes []byte) {
 	r.end = max(r.end, number+1)
 	g, known := r.groups[number]
 	switch {
-	case known && g.shape != s:
+	case known && g.withParity(s.parity) != s:
 		r.err = ErrProtocol
 		return
 	case known && (g.lacks() == 0 || g.holds(index)):
@@ -64,6 +64,12 @@ func (r *receiver) shard(number uint64, s shape, index int, bytes []byte) {
 		return
 	case !known:
 		g = newGroup(s)
+		r.held += len(*g.buffer)
+	case s.parity > g.parity && number != r.next && r.held > maxHeld:
+		return
+	case s.parity > g.parity:
+		r.held -= len(*g.buffer)
+		g.widen(s.parity)
 		r.held += len(*g.buffer)
 	}
 	copy(g.shard(index), bytes)

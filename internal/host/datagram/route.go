@@ -122,6 +122,8 @@ func (s *Session) fallBack(now time.Duration) {
 // take changes the way. What was learned about the other says nothing about this one.
 func (s *Session) take(now time.Duration, w way) {
 	s.route.way, s.route.since, s.route.pause, s.route.trialAt = w, now, 0, now
-	s.out.loss, s.out.random, s.inLoss = lossMeter{}, lossMeter{}, lossMeter{}
+	s.out.loss = lossMeter{}
+	s.out.cover = cover{}
+	s.inLoss = lossMeter{}
 	s.sender.reroute(now, w)
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // overSeeds runs a case on ten seeds, in a room and across sites.
@@ -116,33 +114,40 @@ func TestASuddenHeavyLossMakesFewMessagesLate(t *testing.T) {
 			late += every
 		}
 	}
-	if late > time.Second {
-		t.Errorf("the messages of %v were late, which is worse than is known", late)
-	}
-	var miss error
 	if late > 100*ms {
-		miss = fmt.Errorf("the messages of %v were late", late)
+		t.Errorf("the messages of %v were late", late)
 	}
-	known.Bug(t, "lossy-udp-makes-calls-late", miss)
 }
 
 // The bound is that of TestHeavyLossOfAllPacketsIsCoveredByParity, and the seeds are others.
 func TestHeavyLossIsCoveredByParityOnMoreSeeds(t *testing.T) {
 	t.Parallel()
-	var miss error
-	misses := 0
-	for seed := uint64(10); seed < 50 && (miss == nil || !testing.Short()); seed++ {
+	for seed := uint64(10); seed < 50 && (seed < 20 || !testing.Short()); seed++ {
 		a, b := newWorld(t, seed).connect(Urgent, road{delay: 35 * ms})
 		a.run(time.Second)
 		a.road.loss, b.road.loss, a.tlsLoss, b.tlsLoss = 0.15, 0.15, 0.15, 0.15
 		converse(a, b, 10*time.Second)
 		if p99 := max(quantile(lastHalf(a.delays), 0.99), quantile(lastHalf(b.delays), 0.99)); p99 > 3*a.road.delay+10*ms {
-			if miss, misses = fmt.Errorf("on seed %d the p99 was %v", seed, p99), misses+1; p99 > 400*ms || misses > 10 {
-				t.Errorf("%v, and %d seeds have missed, which is worse than is known", miss, misses)
-			}
+			t.Errorf("on seed %d the p99 was %v", seed, p99)
 		}
 	}
-	known.Bug(t, "lossy-udp-makes-calls-late", miss)
+}
+
+// The long round trips of a pause are no queue, and must not make heavy loss pass for its overflow.
+func TestAPauseCostsALossyLinkNoParity(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		a, b := newWorld(t, seed).connect(Urgent, road{delay: 35 * ms, loss: 0.15})
+		a.tlsLoss = 0.15
+		b.tlsLoss = 0.15
+		b.road.jitter = 4 * ms
+		a.run(5 * time.Second)
+		a.after(3*time.Second, func() { b.freeze(300 * ms) })
+		converse(a, b, 8*time.Second)
+		if p98 := quantile(lastHalf(b.delays), 0.98); p98 > a.road.delay+10*ms {
+			t.Errorf("on seed %d the p98 was %v", seed, p98)
+		}
+	}
 }
 
 // A peer that takes no messages still answers probes on both ways.

@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"bytes"
+	"math/bits"
 	"time"
 
 	"keelway.example/oncesig/internal/host/congestion"
@@ -12,7 +13,8 @@ type flight struct {
 	group              // without a buffer once the receiver has it
 	first, last uint64 // the packets that last carried it
 	resendAt    time.Duration
-	owed, index int // shards that are still to be sent this time, and where to go on
+	owed, index int  // shards that are still to be sent this time, and where to go on
+	judged      bool // its first sending's fate is known, or no longer can be
 }
 
 func (f *flight) cost() int { return f.shards() * (f.size + overhead) }
@@ -108,12 +110,25 @@ func (s *sender) land(now time.Duration, f *flight) {
 func (s *sender) review(now time.Duration, report *packet) {
 	gaps, trip := report.gaps, s.out.trip.Smooth
 	s.nudges = 0
+	var among fate
+	failures := 0
 	for number := max(s.base, report.next); number < report.group; number++ {
 		f := &s.flights[number-s.base]
 		for len(gaps) > 0 && gaps[0].group < number {
 			gaps = gaps[1:]
 		}
-		if len(gaps) == 0 || gaps[0].group != number {
+		complete := len(gaps) == 0 || gaps[0].group != number
+		if !f.judged && report.newest >= f.last {
+			f.judged = true
+			among.packets += f.shards()
+			if !complete {
+				missing := ^gaps[0].have & (1<<f.shards() - 1)
+				among.lost += bits.OnesCount64(missing)
+				among.runs += bits.OnesCount64(missing &^ (missing << 1))
+				failures++
+			}
+		}
+		if complete {
 			s.land(now, f)
 			continue
 		}
@@ -129,6 +144,43 @@ func (s *sender) review(now time.Duration, report *packet) {
 		}
 		s.resendAt = min(s.resendAt, f.resendAt)
 	}
+	if failures > 0 && s.way == overUDP && !s.queued(now) && !s.out.cover.wary(now) {
+		began := s.out.cover.fail(now, failures, among, s.repairs.above(rareRepair))
+		s.reinforce(now, began)
+	}
+}
+
+// reinforce plans more parity for the groups on their way, if the loss has leapt since they left.
+// Each would otherwise be repaired a round trip late.
+func (s *sender) reinforce(now time.Duration, resentToo bool) {
+	loss := s.covered(now)
+	for i := range s.flights {
+		f := &s.flights[i]
+		if f.buffer == nil || f.owed > 0 || f.judged && !resentToo {
+			continue
+		}
+		if f.judged {
+			f.resendAt = now
+			s.resendAt = now
+			continue
+		}
+		parity := min(parityFor(f.data, loss, s.out.trip.Distance()), f.mostParity())
+		if parity > 2*f.parity+1 {
+			f.judged = true
+			f.index = f.shards()
+			f.owed = parity - f.parity
+			f.resendAt = now
+			s.resendAt = now
+			s.widen(f, parity)
+		}
+	}
+}
+
+func (s *sender) widen(f *flight, parity int) {
+	s.inFlight -= f.cost()
+	f.widen(parity)
+	s.coder.encode(&f.group)
+	s.inFlight += f.cost()
 }
 
 // nudgeAt is when silence suggests that the last packets were lost.
@@ -159,7 +211,7 @@ func (s *sender) deadline() time.Duration {
 }
 
 // poll sends what is due, in datagrams of at most size bytes.
-func (s *sender) poll(now time.Duration, size int) error {
+func (s *sender) poll(now time.Duration, size int) {
 	s.size = size
 	if now >= s.resendAt {
 		s.resendAt = Never
@@ -173,15 +225,12 @@ func (s *sender) poll(now time.Duration, size int) error {
 		}
 	}
 	for s.mayCut() && now >= s.window.FreeAt() {
-		if err := s.cut(now); err != nil {
-			return err
-		}
+		s.cut(now)
 	}
 	s.window.Sent(s.inFlight, s.waiting())
 	if now >= s.nudgeAt() {
 		s.nudge(now)
 	}
-	return nil
 }
 
 // nudge resends a little of the newest group, which makes the receiver report every gap before it.
@@ -196,9 +245,20 @@ func (s *sender) nudge(now time.Duration) {
 	}
 }
 
+// queued reports whether loss is more likely a queue's than the path's own.
+func (s *sender) queued(now time.Duration) bool {
+	t := &s.out.trip
+	return t.Queued() || s.out.cover.wary(now) && t.Standing() > congestion.ShortQueue && !s.window.Steady()
+}
+
+// covered is the loss that parity is to make up for.
+func (s *sender) covered(now time.Duration) float64 {
+	return min(s.out.cover.loss(now), s.window.Covered(&s.out.trip))
+}
+
 // plan is the shape of the next group, which takes as many of some bytes as it can.
-func (s *sender) plan(bytes int) shape {
-	room, loss := s.size-overhead, min(s.out.random.expected(), s.window.Covered(&s.out.trip))
+func (s *sender) plan(now time.Duration, bytes int) shape {
+	room, loss := s.size-overhead, s.covered(now)
 	mostData, mostParity, trip := maxData, maxParity, s.out.trip.Distance()
 	switch {
 	case s.onTLS():
@@ -219,11 +279,11 @@ func (s *sender) plan(bytes int) shape {
 }
 
 // takeWhole takes frames that are next in line and fit in one packet, and reports whether these were such.
-func (s *sender) takeWhole(frames []byte) bool {
+func (s *sender) takeWhole(now time.Duration, frames []byte) bool {
 	if len(frames) == 0 || len(frames) > s.size-overhead || s.way == waiting || s.waiting() > 0 {
 		return false
 	}
-	sh := s.plan(len(frames))
+	sh := s.plan(now, len(frames))
 	if sh.data > 1 || sh.length() < len(frames) {
 		return false
 	}
@@ -234,13 +294,13 @@ func (s *sender) takeWhole(frames []byte) bool {
 }
 
 // next removes the next group from what waits.
-func (s *sender) next() group {
+func (s *sender) next(now time.Duration) group {
 	g := s.whole
 	if g.buffer != nil {
 		s.whole = group{}
 		return g
 	}
-	g = newGroup(s.plan(s.unsent.Len()))
+	g = newGroup(s.plan(now, s.unsent.Len()))
 	g.fill(s.unsent.Next(g.length()))
 	if s.unsent.Len() == 0 && s.unsent.Cap() > maxKeptUnsent {
 		s.unsent = bytes.Buffer{}
@@ -249,31 +309,39 @@ func (s *sender) next() group {
 }
 
 // cut sends the next group.
-func (s *sender) cut(now time.Duration) error {
+func (s *sender) cut(now time.Duration) {
 	s.repairs.add(now, 1, 0)
 	if len(s.flights) == 0 {
 		s.progressAt = now
 	}
-	s.flights = append(s.flights, flight{group: s.next()})
+	s.flights = append(s.flights, flight{group: s.next(now)})
 	i := len(s.flights) - 1
 	f := &s.flights[i]
-	if err := s.coder.encode(&f.group); err != nil {
-		return err
-	}
+	s.coder.encode(&f.group)
 	s.taken += uint64(f.length())
 	s.inFlight += f.cost()
 	s.unasked = min(s.unasked+f.cost(), s.inFlight)
 	f.first, f.owed = s.out.number+1, f.shards()
 	s.send(now, i, f.owed, s.unasked >= s.window.Size()/4 || s.inFlight >= s.window.Size())
-	return nil
 }
 
-// resend sends one shard more than is needed, where a second loss would be costly.
+// resend sends more shards than are needed, where a second loss would be costly.
 // It takes several calls if the window has shrunk since the group was cut.
 func (s *sender) resend(now time.Duration, i, needed int) {
 	f := &s.flights[i]
 	if f.owed == 0 {
-		f.first, f.owed, f.index = s.out.number+1, needed+min(f.parity, 1), 0
+		spare := min(f.parity, 1)
+		if s.way == overUDP {
+			spare = max(spare, parityFor(needed, s.covered(now), s.out.trip.Distance()))
+		}
+		spare = min(spare, f.mostParity())
+		if needed+spare > f.lacks()+f.parity && spare > f.parity {
+			s.widen(f, spare)
+		}
+		f.judged = true
+		f.first = s.out.number + 1
+		f.owed = needed + spare
+		f.index = 0
 		if s.base+uint64(i) >= s.outages.excused {
 			s.repairs.add(now, 0, 1)
 		}

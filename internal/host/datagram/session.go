@@ -123,7 +123,7 @@ func (s *Session) UsePipes(now time.Duration, send func(packet []byte)) {
 
 // Queue takes whole frames for Poll to send.
 func (s *Session) Queue(frames []byte) {
-	if s.sender.takeWhole(frames) {
+	if s.sender.takeWhole(s.polledAt, frames) {
 		return
 	}
 	for unsent := &s.sender.unsent; len(frames) > 0; {
@@ -193,6 +193,8 @@ func (s *Session) receive(now time.Duration, sealed []byte, by way) bool {
 	if s.in.seen.newest > before {
 		s.newestAt = now
 		s.acknowledge(now, p)
+	} else if !p.kind.probes() {
+		s.census.arrived(p.number)
 	}
 	switch {
 	case p.kind == kindReport, p.kind.probes() && by != overUDP:
@@ -220,7 +222,8 @@ func (s *Session) acknowledge(now time.Duration, p *packet) {
 	if err := s.sender.acknowledge(now, p); err != nil {
 		s.err = err
 	}
-	if sample, packets, lost, ok := s.out.measure(now, p.ack, s.route.way); ok && s.route.way != waiting {
+	if sample, packets, lost, ok := s.out.measure(now, p.ack, s.route.way, s.sender.queued(now)); ok && s.route.way != waiting {
+		s.sender.window.Overflowing = s.out.cover.overflowing(now)
 		s.sender.window.Acknowledged(now, &s.out.trip, sample, packets, lost)
 	}
 }
@@ -276,9 +279,11 @@ func (s *Session) Poll(now time.Duration) (deadline time.Duration) {
 	if s.polledAt = now; s.Err() != nil || s.in == nil {
 		return Never
 	}
-	packets, lost := s.census.update(now, &s.in.seen)
-	s.inLoss.add(now, packets, lost)
-	s.out.ack = ack{s.in.seen.newest, s.census.lost, now - s.newestAt, s.in.next}
+	counted := s.census.update(now, &s.in.seen)
+	if counted.packets > 0 {
+		s.inLoss.add(now, counted.packets, counted.lost)
+	}
+	s.out.ack = ack{s.in.seen.newest, s.census.lost, s.census.runs, now - s.newestAt, s.in.next}
 	before := s.out.number
 	for i := range s.pongs {
 		s.out.send(now, &s.pongs[i], overUDP)
@@ -287,9 +292,7 @@ func (s *Session) Poll(now time.Duration) (deadline time.Duration) {
 	deadline = s.steer(now)
 	s.path.poll(now, &s.out)
 	if s.route.way != waiting {
-		if err := s.sender.poll(now, s.path.size); err != nil {
-			s.err = err
-		}
+		s.sender.poll(now, s.path.size)
 		deadline = min(deadline, s.sender.deadline())
 	}
 	if now >= s.reportAt || now >= s.ackAt && s.out.number == before {

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 const uplinkRate = 2_000_000 // bytes a second
@@ -73,16 +71,14 @@ func TestLinksThatShareAnUplinkRecoverOnceItIsWhole(t *testing.T) {
 	}
 }
 
-// A coordinator's seven links fill two thirds of an uplink with a short queue, which is far too thin for a while.
-// Their TLS connections share that queue.
-func TestLinksRecoverOnceAnUplinkWithAShortQueueIsWhole(t *testing.T) {
-	t.Parallel()
-	const delay, every, whole, promise = 2 * ms, 16 * ms, 2_250_000, 250 * ms
-	w := newWorld(t, 1)
-	shared := &road{world: w, delay: delay, mtu: 1472, rate: whole, buffer: 80_000, carriesTLS: true}
+// afterSqueeze has a coordinator's seven links fill two thirds of an uplink, which is far too thin for a while. Their
+// TLS connections share its queue. It returns the share of batches that come in time before that, and some time after.
+func afterSqueeze(w *world, delay, jitter time.Duration, buffer int, later time.Duration) (before, after float64) {
+	const every, whole, promise = 16 * ms, 2_250_000, 250 * ms
+	shared := &road{world: w, delay: delay, mtu: 1472, rate: whole, buffer: buffer, carriesTLS: true}
 	var links [7]*end
 	for i := range links {
-		links[i], _ = w.connect(Urgent, road{delay: delay})
+		links[i], _ = w.connect(Urgent, road{delay: delay, jitter: jitter})
 		links[i].road = shared
 	}
 	w.run(time.Second)
@@ -115,14 +111,26 @@ func TestLinksRecoverOnceAnUplinkWithAShortQueueIsWhole(t *testing.T) {
 		return float64(inTime) / float64(len(links)*rounds)
 	}
 	load(whole, time.Second)
-	if before := load(whole, 3*time.Second); before < 0.99 {
-		t.Fatalf("the whole uplink had %.0f%% in time", 100*before)
-	}
+	before = load(whole, 3*time.Second)
 	load(whole/3, 6*time.Second)
-	load(whole, 10*time.Second)
-	var miss error
-	if after := load(whole, 3*time.Second); after < 0.99 {
-		miss = fmt.Errorf("%.0f%% were in time long after", 100*after)
+	load(whole, later)
+	return before, load(whole, 3*time.Second)
+}
+
+func TestLinksRecoverOnceAnUplinkWithAShortQueueIsWhole(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{ms / 10, 2 * ms, 10 * ms, 35 * ms} {
+		for _, buffer := range []int{40_000, 80_000, 200_000} {
+			t.Run(fmt.Sprint(delay, "/", buffer), func(t *testing.T) {
+				t.Parallel()
+				for seed := range uint64(4) {
+					jitter := time.Duration(seed) * ms
+					before, after := afterSqueeze(newWorld(t, seed+1), delay, jitter, buffer, 10*time.Second)
+					if min(before, after) < 0.99 {
+						t.Errorf("with %v of jitter, %.0f%% were in time before, and %.0f%% long after", jitter, 100*before, 100*after)
+					}
+				}
+			})
+		}
 	}
-	known.Bug(t, "full-uplink-never-recovers", miss)
 }

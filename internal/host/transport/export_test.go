@@ -13,6 +13,18 @@ func (n *Network) StopTicks() { n.ticker.Remove() }
 // Tick is one tick.
 func (n *Network) Tick() { n.turn.Step(n.sweep) }
 
+// Resting counts the connections that need no keep-alives.
+func (n *Network) Resting() (conns int) {
+	n.turn.Step(func() {
+		n.eachConn(func(c *conn) {
+			if c.resting() {
+				conns++
+			}
+		})
+	})
+	return conns
+}
+
 // Silence is the most ticks for which any connection has heard nothing.
 func (n *Network) Silence() (ticks int) {
 	n.turn.Step(func() { n.eachConn(func(c *conn) { ticks = max(ticks, int(c.silent.Load())) }) })

@@ -102,6 +102,32 @@ func TestIdleLinkStaysUp(t *testing.T) {
 	}
 }
 
+func TestIdleConnectionsRestOnlyWhileThePeerIsHeard(t *testing.T) {
+	t.Parallel()
+	a, b := startPair(t)
+	eventually(t, "both bulk connections rested", func() bool {
+		if a.Silence() < 2 {
+			a.Tick()
+		}
+		if b.Silence() < 2 {
+			b.Tick()
+		}
+		return a.Resting() == 2
+	})
+	stalled := make(chan struct{})
+	resume := make(chan struct{})
+	defer close(resume)
+	b.Loop().NewAlarm(func() { close(stalled); <-resume }).Set(0)
+	<-stalled
+	eventually(t, "they woke", func() bool {
+		a.Tick()
+		return a.Resting() == 0
+	})
+	if a.downs.Load() > 0 {
+		t.Error("they rested until the link was given up")
+	}
+}
+
 // The stall lasts for a second of the other end's ticks, and of real time at least.
 func TestAStalledMachineKeepsItsLinkOnUDP(t *testing.T) {
 	t.Parallel()
