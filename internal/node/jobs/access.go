@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,7 @@ import (
 
 const (
 	questionsAtOnce = 4
+	questionGap     = 10 * time.Millisecond
 	readersBacklog  = 16 << 10
 )
 

@@ -76,7 +76,7 @@ type Gateway struct {
 func New(s Store, namespace string, parties Parties) *Gateway {
 	g := &Gateway{store: s, namespace: namespace, space: s.Space(namespace), parties: parties}
 	g.readers = gather.Queue[service.GetKey, *service.Refusal]{
-		Serve: g.askWhoMayRead, Rounds: questionsAtOnce, Batch: service.MaxReadable, Backlog: readersBacklog, Stall: answerWithin,
+		Serve: g.askWhoMayRead, Rounds: questionsAtOnce, Batch: service.MaxReadable, Gap: questionGap, Backlog: readersBacklog, Stall: answerWithin,
 	}
 	return g
 }

@@ -97,10 +97,10 @@ func jobName(p *admission.Pass, g *jobs.Gateway, r *pb.SignRequest, header *stri
 	}
 	_, notID := ident.ParseRequestID(name)
 	switch {
-	case r.JobSpace != "" && (g == nil || r.JobSpace != g.Space()):
-		return name, refusal.New(service.WrongJobSpace, "this gateway has another job store or namespace than job_space names, or none")
 	case g == nil:
 		return name, noJobStore(p)
+	case r.JobSpace != "" && r.JobSpace != g.Space():
+		return name, refusal.New(service.WrongJobSpace, "this gateway has another job store or namespace than job_space names")
 	case r.RequestId != nil:
 		return name, refusal.Invalid("job", "give this or request_id, not both")
 	case notID == nil:

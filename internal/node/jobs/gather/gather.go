@@ -1,5 +1,5 @@
 // Package gather is group commit: it serves the items of many callers in one round.
-// An idle queue starts a round at once, so batches grow with load and wait for no timer.
+// An idle queue starts a round at once, and batches grow with load.
 package gather
 
 import (
@@ -13,12 +13,18 @@ import (
 // ErrBusy means that a caller was turned away without waiting.
 var ErrBusy = errors.New("it is too slow for the calls that wait for it")
 
+// busyRound is the number of items in a round that is followed by the whole Gap.
+const busyRound = 64
+
 // Queue gathers items. Set its fields before its first use.
 type Queue[Item, Result any] struct {
 	// Serve returns a result for each item, in order. It begins after each of them was added.
 	Serve func([]Item) ([]Result, error)
 	// Rounds is how many run at once, and Batch the items at which one takes no further caller.
 	Rounds, Batch int
+	// Gap is the longest that a busy queue lets items gather, since each round has a fixed cost. A
+	// round is followed by a part of it for each of its items, so a few callers hardly wait.
+	Gap time.Duration
 	// Backlog is the most items that one owner may have waiting, so that none shuts the others out.
 	Backlog int
 	// Stall is how long all rounds may be stuck before new callers are turned away.
@@ -27,8 +33,11 @@ type Queue[Item, Result any] struct {
 	mu      sync.Mutex
 	waiting list.List // of *caller
 	backlog map[string]int
+	items   int // that wait
 	running int
 	begun   time.Time // the latest round
+	next    time.Time // before which only a full round begins
+	timed   bool      // a timer will call start
 }
 
 type caller[Item, Result any] struct {
@@ -70,12 +79,9 @@ func (q *Queue[Item, Result]) join(c *caller[Item, Result]) error {
 		q.backlog = map[string]int{}
 	}
 	q.backlog[c.owner] += len(c.items)
+	q.items += len(c.items)
 	c.place = q.waiting.PushBack(c)
-	if q.running < q.Rounds {
-		q.running++
-		q.begun = time.Now()
-		go q.run()
-	}
+	q.start()
 	return nil
 }
 
@@ -84,45 +90,66 @@ func (q *Queue[Item, Result]) remove(c *caller[Item, Result]) {
 	if c.place != nil {
 		q.waiting.Remove(c.place)
 		q.backlog[c.owner] -= len(c.items)
+		q.items -= len(c.items)
 		c.place = nil
 	}
 }
 
-func (q *Queue[Item, Result]) run() {
-	for {
-		callers, count := q.take()
-		if len(callers) == 0 {
+// start begins the rounds that are due. If callers are left, a timer or the end of a round calls it again. It needs the lock.
+func (q *Queue[Item, Result]) start() {
+	for q.waiting.Len() > 0 && q.running < q.Rounds {
+		now := time.Now()
+		if q.items < q.Batch && now.Before(q.next) {
+			q.startAfter(q.next.Sub(now))
 			return
 		}
-		items := make([]Item, 0, count)
-		for _, c := range callers {
-			items = append(items, c.items...)
-		}
-		results, err := q.Serve(items)
-		for _, c := range callers {
-			c.err = err
-			if err == nil {
-				c.results = results[:len(c.items):len(c.items)]
-				results = results[len(c.items):]
-			}
-			close(c.done)
-		}
+		callers, items := q.take()
+		q.running++
+		q.begun = now
+		q.next = now.Add(q.Gap * time.Duration(min(items, busyRound)) / busyRound)
+		go q.serve(callers, items)
 	}
 }
 
-// take returns the callers of the next round. If there are none, it counts its goroutine out.
+func (q *Queue[Item, Result]) startAfter(wait time.Duration) {
+	if q.timed {
+		return
+	}
+	q.timed = true
+	time.AfterFunc(wait, func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.timed = false
+		q.start()
+	})
+}
+
 func (q *Queue[Item, Result]) take() (callers []*caller[Item, Result], items int) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
 	for q.waiting.Len() > 0 && items < q.Batch {
 		c := q.waiting.Front().Value.(*caller[Item, Result])
 		q.remove(c)
 		callers = append(callers, c)
 		items += len(c.items)
 	}
-	q.begun = time.Now()
-	if len(callers) == 0 {
-		q.running--
-	}
 	return callers, items
+}
+
+func (q *Queue[Item, Result]) serve(callers []*caller[Item, Result], count int) {
+	items := make([]Item, 0, count)
+	for _, c := range callers {
+		items = append(items, c.items...)
+	}
+	results, err := q.Serve(items)
+	q.mu.Lock()
+	q.running--
+	q.start()
+	q.mu.Unlock()
+	for _, c := range callers {
+		c.err = err
+		if err == nil {
+			c.results = results[:len(c.items):len(c.items)]
+			results = results[len(c.items):]
+		}
+		close(c.done)
+	}
 }

@@ -63,22 +63,25 @@ func (p *postgres) swap(ctx context.Context, writes []Write) ([]Row, error) {
 	// All gateways lock jobs in this order, so they cannot deadlock.
 	slices.SortFunc(left, func(a, b int) int { return cmp.Or(compareJobs(&writes[a], &writes[b]), a-b) })
 	for len(left) > 0 {
-		distinct := make([]*Write, 0, len(left))
-		places := make([]int, len(left))
+		firsts := make([]*Write, len(left)) // for each write, the first to its job
 		for n, i := range left {
-			if n == 0 || compareJobs(&writes[left[n-1]], &writes[i]) != 0 {
-				distinct = append(distinct, &writes[i])
+			firsts[n] = &writes[i]
+			if n > 0 && compareJobs(firsts[n-1], firsts[n]) == 0 {
+				firsts[n] = firsts[n-1]
 			}
-			places[n] = len(distinct) - 1
 		}
-		found, err := p.swapDistinct(ctx, distinct)
+		found, err := p.swapDistinct(ctx, slices.Compact(slices.Clone(firsts)))
 		if err != nil {
 			return nil, err
 		}
 		var again []int
 		for n, i := range left {
-			rows[i] = found[places[n]]
-			if distinct[places[n]] != &writes[i] && writes[i].replaces(&rows[i]) {
+			row, read := found[firsts[n]]
+			if !read {
+				row = firsts[n].Next
+			}
+			rows[i] = row
+			if firsts[n] != &writes[i] && writes[i].replaces(&row) {
 				again = append(again, i)
 			}
 		}
@@ -91,62 +94,71 @@ func compareJobs(a, b *Write) int {
 	return cmp.Or(strings.Compare(a.namespace, b.namespace), strings.Compare(a.Name, b.Name))
 }
 
-// swapDistinct reads nothing back if every write applied, as for new jobs that nobody races for.
-func (p *postgres) swapDistinct(ctx context.Context, writes []*Write) ([]Row, error) {
-	applied, err := p.write(ctx, writes)
-	if err != nil {
-		return nil, err
-	}
-	if applied < len(writes) {
-		return p.read(ctx, writes)
-	}
-	rows := make([]Row, len(writes))
-	for i, w := range writes {
-		rows[i] = w.Next
-	}
-	return rows, nil
-}
-
-func (p *postgres) write(ctx context.Context, writes []*Write) (applied int, _ error) {
-	var inserts, updates []*Write
+// swapDistinct makes writes to different jobs. It reads back and returns only the rows of those that changed nothing.
+func (p *postgres) swapDistinct(ctx context.Context, writes []*Write) (map[*Write]Row, error) {
+	var reads, inserts, updates []*Write
 	for _, w := range writes {
 		switch {
 		case w.Next.ID == "":
+			reads = append(reads, w)
 		case w.Was == "":
 			inserts = append(inserts, w)
 		default:
 			updates = append(updates, w)
 		}
 	}
-	if len(inserts)+len(updates) == 0 {
-		return 0, nil
+	lost, err := p.write(ctx, inserts, updates)
+	if err != nil {
+		return nil, err
 	}
+	return p.read(ctx, append(reads, lost...))
+}
+
+// write returns the writes that changed nothing.
+func (p *postgres) write(ctx context.Context, inserts, updates []*Write) (lost []*Write, _ error) {
 	// Inserts go first. They may wait for another's update, but hold no row that an update waits for.
 	q := newQuery(p.id)
+	var statements [][]*Write
 	if len(inserts) > 0 {
 		q.insert(inserts)
+		statements = append(statements, inserts)
 	}
 	if len(updates) > 0 {
 		q.update(updates)
+		statements = append(statements, updates)
 	}
-	counts, err := p.run(ctx, q)
-	for _, count := range counts {
-		n, _ := strconv.Atoi(string(count[0][0])) // too low a count costs only a read
-		applied += n
+	if len(statements) == 0 {
+		return nil, nil
 	}
-	return applied, err
+	results, err := p.run(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	for i, writes := range statements {
+		for text := range strings.FieldsSeq(string(results[i][0][0])) {
+			place, err := strconv.Atoi(text)
+			if err != nil {
+				return nil, err
+			}
+			lost = append(lost, writes[place-1])
+		}
+	}
+	return lost, nil
 }
 
-func (p *postgres) read(ctx context.Context, writes []*Write) ([]Row, error) {
+func (p *postgres) read(ctx context.Context, writes []*Write) (map[*Write]Row, error) {
+	if len(writes) == 0 {
+		return nil, nil
+	}
 	q := newQuery(p.id)
 	q.read(writes)
 	results, err := p.run(ctx, q)
 	if err != nil {
 		return nil, err
 	}
-	rows := make([]Row, len(writes))
-	for i := range rows {
-		rows[i], err = readRow(results[0][i])
+	rows := make(map[*Write]Row, len(writes))
+	for i, w := range writes {
+		rows[w], err = readRow(results[0][i])
 		if err != nil {
 			return nil, err
 		}
@@ -180,6 +192,7 @@ func (p *postgres) run(ctx context.Context, q *query) ([]selected, error) {
 		return nil, err
 	}
 	if err := checkServer(results[1][0]); err != nil {
+		p.dropIdle() // the address may lead to the right server next time
 		return nil, err
 	}
 	return results[2:], nil

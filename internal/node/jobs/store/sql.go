@@ -29,10 +29,7 @@ CREATE TABLE IF NOT EXISTS ` + table + ` (
 	PRIMARY KEY (namespace, name)
 );`
 
-const (
-	columns = "namespace, name, digest, key, path, request_id, outcome"
-	insert  = `WITH made AS (INSERT INTO ` + table + ` AS j (` + columns
-)
+const columns = "namespace, name, digest, key, path, request_id, outcome"
 
 // begin frees the server of a statement that its gateway has given up on.
 const begin = durable.Begin + ` SET LOCAL statement_timeout = '5s';`
@@ -110,23 +107,29 @@ func (q *query) unnest(writes []*Write, count int) {
 	q.add(")")
 }
 
-// insert begins jobs, and gives the number of those that were new. It neither locks nor writes the others.
+// passedOver ends a write with the places, from 1, of the jobs that it did not change. That is little enough
+// for a socket's buffer, so the server reaches its commit even if the gateway has stopped reading.
+const passedOver = ` RETURNING namespace, name)
+SELECT string_agg(place::text, ' ') FROM w WHERE (namespace || ' ' || name) NOT IN (SELECT namespace || ' ' || name FROM made);`
+
+// insert begins the jobs that are new. It neither locks nor writes the others.
 func (q *query) insert(writes []*Write) {
-	q.add(insert, `) SELECT * FROM `)
+	q.add(`WITH w (`, columns, `, place) AS (SELECT * FROM `)
 	q.unnest(writes, len(fields)-1)
-	q.add(` WHERE `, q.isOurs, ` ON CONFLICT DO NOTHING RETURNING 1) SELECT count(*) FROM made;`)
+	q.add(` WITH ORDINALITY),
+made AS (INSERT INTO `, table, ` (`, columns, `) SELECT `, columns, ` FROM w WHERE `, q.isOurs, ` ON CONFLICT DO NOTHING`, passedOver)
 }
 
-// update is a compare-and-swap of each job, and gives the number that applied. It is an upsert because that locks
-// rows in the order given, whatever the planner thinks. Was can reach the comparison only as a column of the row.
+// update is a compare-and-swap of each job. It is an upsert because that locks rows in the order
+// given, whatever the planner thinks. Was can reach the comparison only as a column of the row.
 func (q *query) update(writes []*Write) {
-	q.add(insert, `, earlier_request_ids) SELECT `, columns, `, ARRAY[was] FROM `)
+	q.add(`WITH w (`, columns, `, was, place) AS (SELECT * FROM `)
 	q.unnest(writes, len(fields))
-	q.add(` AS w (`, columns, `, was) WHERE `, q.isOurs, `
+	q.add(` WITH ORDINALITY),
+made AS (INSERT INTO `, table, ` AS j (`, columns, `, earlier_request_ids) SELECT `, columns, `, ARRAY[was] FROM w WHERE `, q.isOurs, `
 ON CONFLICT (namespace, name) DO UPDATE SET request_id = excluded.request_id, outcome = excluded.outcome, written = now(),
 	earlier_request_ids = CASE j.request_id WHEN excluded.request_id THEN j.earlier_request_ids ELSE j.earlier_request_ids || j.request_id END
-WHERE j.request_id = excluded.earlier_request_ids[1] AND j.outcome = ''
-RETURNING 1) SELECT count(*) FROM made;`)
+WHERE j.request_id = excluded.earlier_request_ids[1] AND j.outcome = ''`, passedOver)
 }
 
 // read gives a row for each write, in order, for readRow.

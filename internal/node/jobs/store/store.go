@@ -25,6 +25,8 @@ import (
 const (
 	// rowsInTransaction keeps a transaction to tens of milliseconds.
 	rowsInTransaction = 1024
+	// commitGap is worth its wait, since a transaction costs PostgreSQL as much as thirty rows.
+	commitGap = 10 * time.Millisecond
 	// backlog is for each namespace: about a quarter of a second's writes at the peak.
 	backlog = 16 << 10
 	stall   = time.Second
@@ -87,7 +89,7 @@ type Store struct {
 // Open does no I/O, so that a gateway starts and serves request IDs while its database is down.
 func Open(cfg config.Jobs, log *slog.Logger) (*Store, error) {
 	s := &Store{id: cfg.ID, log: cmp.Or(log, slog.New(slog.DiscardHandler))}
-	s.queue = gather.Queue[Write, Row]{Serve: s.commit, Rounds: 1, Batch: rowsInTransaction, Backlog: backlog, Stall: stall}
+	s.queue = gather.Queue[Write, Row]{Serve: s.commit, Rounds: 1, Batch: rowsInTransaction, Gap: commitGap, Backlog: backlog, Stall: stall}
 	if cfg.File != "" {
 		s.db = &file{path: cfg.File, id: cfg.ID}
 		return s, nil

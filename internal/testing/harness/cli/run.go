@@ -54,6 +54,7 @@ func (f *runFlags) attach(cmd *cobra.Command) {
 	f.overrides.attach(cmd)
 	cmd.Flags().IntVar(&f.given.Cells, "cells", 1, "cells, each with seven parties and seven coordinators")
 	cmd.Flags().BoolVar(&f.given.Approver, "approver", false, "make every request need a second approver, and carry its approval")
+	cmd.Flags().StringVar((*string)(&f.given.Gateway), "gateway", "", "send JSON batches through gateways, under request IDs (ids), or as jobs in a file (file) or in the PostgreSQL at this `address`")
 	cmd.Flags().StringVar(&f.given.Profiles, "profile", "", "save profiles of a party, a coordinator and the harness in this `directory`")
 	cmd.Flags().StringVar(&f.given.Keep, "keep", "", "work in this new `directory`, and leave its disks and logs behind")
 }

@@ -33,6 +33,7 @@ type Setup struct {
 	Cells       int          `json:"cells"`
 	API         workload.API `json:"api"`
 	Approver    bool         `json:"approver,omitempty"`
+	Gateway     string       `json:"gateway,omitempty"`
 	Cores       int          `json:"cores,omitempty"`
 	KeygenS     float64      `json:"keygen_s,omitempty"`
 	KeygenCPU   float64      `json:"keygen_cpu_us_per_key,omitempty"` // refill runs meanwhile, and is counted

@@ -39,7 +39,14 @@ type Config struct {
 	Binding  frost.Binding // zero means the default
 	// Each cell has seven parties and seven coordinators of its own. A workload's
 	// name for a node stands for that node in every cell.
-	Cells int
+	Cells    int
+	Gateways Gateways
+}
+
+// Gateways says whether the coordinators hold the layout's client, and where they keep jobs, as in dev.Plan.
+type Gateways struct {
+	Wanted, Jobs bool
+	Postgres     string
 }
 
 // Stage is a cluster and its hosts.
@@ -161,9 +168,14 @@ func (s *Stage) layOut() (err error) {
 	}
 	s.hosts, err = rig.LayOut(dir, dev.Plan{
 		Cells: s.cfg.Cells, Coordinators: s.cfg.Cells * workload.Parties, Binding: s.cfg.Binding,
+		Jobs: s.cfg.Gateways.Jobs, Postgres: s.cfg.Gateways.Postgres,
 		Party: func(_ *dev.Node, cfg *config.Party) { Stock(cfg, cluster) },
 		Coordinator: func(n *dev.Node, cfg *config.Coordinator) {
-			cfg.Client, cfg.TokenFile, cfg.Cell = "", "", new(ident.Cell((n.Peer.Coordinator-1)/workload.Parties))
+			if !s.cfg.Gateways.Wanted {
+				cfg.Client = ""
+				cfg.TokenFile = ""
+			}
+			cfg.Cell = new(ident.Cell((n.Peer.Coordinator - 1) / workload.Parties))
 			cfg.TLSCert, cfg.TLSKey, cfg.Memory = cert, key, config.Size(cluster.CoordinatorMemory)<<20
 		},
 	}, s.cfg.Scratch.Address, s.trouble)

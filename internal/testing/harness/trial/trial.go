@@ -39,7 +39,8 @@ type Options struct {
 	Cells       int
 	API         workload.API
 	Connections int
-	Approver    bool   // every request needs a second approver, and has its approval
+	Approver    bool // every request needs a second approver, and has its approval
+	Gateway     Gateway
 	Keep        string // a new directory to work in and leave behind
 	Profiles    string // a directory for CPU profiles
 	Callers     []Caller
@@ -57,13 +58,16 @@ type trial struct {
 
 // Run returns an error only if the workload could not be run to its end.
 func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
+	if err := o.fitGateway(); err != nil {
+		return nil, err
+	}
 	scratch, err := rig.NewScratch(o.Keep)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, scratch.Close()) }()
 	t := &trial{Options: o, began: time.Now()}
-	if t.stage, err = stage.New(stage.Config{Workload: o.Workload, Scratch: scratch, Binary: o.Binary, Harness: o.Harness, Binding: o.Binding, Cells: o.Cells}); err != nil {
+	if t.stage, err = stage.New(stage.Config{Workload: o.Workload, Scratch: scratch, Binary: o.Binary, Harness: o.Harness, Binding: o.Binding, Cells: o.Cells, Gateways: o.Gateway.onStage()}); err != nil {
 		return nil, err
 	}
 	defer t.stage.Close()
@@ -77,7 +81,7 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 	}
 	m, watch := t.stage.Layout.Cluster.Manifest, t.stage.Watch
 	t.evidence = report.Evidence{Workload: o.Workload, Setup: report.Setup{
-		Scale: o.Scale, Binding: m.Binding.String(), Cells: o.Cells, API: o.API, Approver: o.Approver, Cores: runtime.NumCPU(),
+		Scale: o.Scale, Binding: m.Binding.String(), Cells: o.Cells, API: o.API, Approver: o.Approver, Gateway: o.Gateway.kind(), Cores: runtime.NumCPU(),
 		CallerSites: o.Workload.CallerSites(),
 	}}
 	watch.Waits = waits.New(m.Cluster())
@@ -124,6 +128,9 @@ func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 	clients, err := load.Dialers(layout, w.Clients(), t.stage.Trust, t.Approver)
 	if err != nil {
 		return nil, err
+	}
+	if t.Gateway != "" {
+		clients[0] = user.ThroughGateways(layout.Token, t.Gateway.hasJobs())
 	}
 	t.say("making %d keys in %s", w.Cluster.Keys, layout.Dir)
 	if t.keys, err = t.makeKeys(ctx, user); err != nil {
