@@ -25,6 +25,12 @@ func ThreadTime() time.Duration {
 	return time.Duration(t.Nano())
 }
 
+// mayUse reports whether this process may run on a core.
+func mayUse(core int) bool {
+	var allowed unix.CPUSet
+	return unix.SchedGetaffinity(0, &allowed) != nil || allowed.IsSet(core)
+}
+
 // Sleep is time.Sleep without its rounding up to a millisecond on an idle process.
 func Sleep(d time.Duration) {
 	end := time.Now().Add(d)

@@ -18,6 +18,8 @@ func ThreadTime() time.Duration { return 0 }
 // Sleep is time.Sleep.
 func Sleep(d time.Duration) { time.Sleep(d) }
 
+func mayUse(int) bool { return true }
+
 func inSync(string) bool { return false }
 
 func identify(path string) (fileID, error) {

@@ -199,14 +199,20 @@ func figure(text []byte, label string) int64 {
 	return 0
 }
 
-// BusyTime is the CPU time that the whole machine has used.
+// BusyTime is the time for which the cores that this process may use have been busy, with anything.
 func BusyTime() (busy time.Duration) {
 	const idle, waiting, stolen = 4, 5, 8
 	stat, _ := os.ReadFile("/proc/stat")
-	first, _, _ := bytes.Cut(stat, []byte("\n"))
-	for i, field := range bytes.Fields(first) {
-		if i != idle && i != waiting && i <= stolen {
-			busy += time.Duration(number(field)) * tick
+	for row := range bytes.Lines(stat) {
+		name, _, _ := bytes.Cut(row, []byte(" "))
+		core, found := bytes.CutPrefix(name, []byte("cpu"))
+		if !found || len(core) == 0 || !mayUse(int(number(core))) {
+			continue
+		}
+		for i, field := range bytes.Fields(row) {
+			if i != idle && i != waiting && i <= stolen {
+				busy += time.Duration(number(field)) * tick
+			}
 		}
 	}
 	return busy

@@ -79,6 +79,7 @@ type Capture struct {
 	extra     []Mark     // shares whose place in a block was taken by another
 	inquiries map[inquiryKey][]wire.Question
 	kept      map[Kept]bool
+	leasing   map[ident.Block]chan struct{} // closed once the block's leases so far are filed
 }
 
 type inquiryKey struct {
@@ -105,7 +106,7 @@ func New(cfg Config) *Capture {
 	if cfg.Resident == 0 {
 		cfg.Resident = 8192
 	}
-	c := &Capture{cfg: cfg, inquiries: map[inquiryKey][]wire.Question{}, kept: map[Kept]bool{}}
+	c := &Capture{cfg: cfg, inquiries: map[inquiryKey][]wire.Question{}, kept: map[Kept]bool{}, leasing: map[ident.Block]chan struct{}{}}
 	c.blocks = blockStore{cfg: &c.cfg, byName: map[ident.Block][]*block{}, byFirst: map[solver.Nonce]*block{}}
 	c.window = window{limit: cfg.WindowBytes, byTicket: map[ticketKey][]*batch{}}
 	return c
@@ -132,6 +133,45 @@ func (c *Capture) Observe(from, to Process, message wire.Message) {
 	}
 }
 
+// ObserveLease is Observe for the lease of a block, which it decodes and files in the background.
+// Only the shares under that block wait for it.
+func (c *Capture) ObserveLease(from Process, name ident.Block, decode func() wire.Message) {
+	filed := make(chan struct{})
+	c.mu.Lock()
+	earlier := c.leasing[name]
+	c.leasing[name] = filed
+	c.mu.Unlock()
+	go func() {
+		defer close(filed)
+		if earlier != nil {
+			<-earlier
+		}
+		if m, ok := decode().(*wire.Leased); ok {
+			c.leased(from, m)
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.leasing[name] == filed {
+			delete(c.leasing, name)
+		}
+	}()
+}
+
+// awaitLeases returns once the leases so far of the blocks that it wants are filed.
+func (c *Capture) awaitLeases(wants func(ident.Block) bool) {
+	var pending []chan struct{}
+	c.mu.Lock()
+	for name, filed := range c.leasing {
+		if wants(name) {
+			pending = append(pending, filed)
+		}
+	}
+	c.mu.Unlock()
+	for _, filed := range pending {
+		<-filed
+	}
+}
+
 func (c *Capture) leased(from Process, m *wire.Leased) {
 	b := newBlock(&c.cfg, m)
 	if b == nil {
@@ -151,6 +191,7 @@ func (c *Capture) shares(from Process, to ident.Peer, m *wire.Shares) {
 		}
 		return
 	}
+	c.awaitLeases(func(name ident.Block) bool { return name == m.Block })
 	r := &release{from: from, name: m.Block, offset: int(m.Offset), shares: append([]frost.Share(nil), m.Shares...)}
 	r.items = make([]int, 0, len(r.shares))
 	for i, verdict := range m.Verdicts {

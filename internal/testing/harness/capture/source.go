@@ -30,6 +30,7 @@ func (p Part) has(m *Mark) bool { return int(binary.BigEndian.Uint16(m[:]))*p.Of
 
 // Finish implements [Source].
 func (c *Capture) Finish() (Tally, []Kept, error) {
+	c.awaitLeases(func(ident.Block) bool { return true })
 	c.checks.Wait()
 	c.mu.Lock()
 	defer c.mu.Unlock()

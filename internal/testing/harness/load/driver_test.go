@@ -1,13 +1,16 @@
 package load
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,6 +33,7 @@ type fakeCluster struct {
 	paused      int // the number of a coordinator that answers no probe
 	// dismisses says whether a request meets a connection that has had to make way.
 	dismisses func(client.Request) bool
+	closing   func() // runs as a link is closed
 	adjust    func(*Config)
 
 	mu     sync.Mutex
@@ -105,7 +109,13 @@ func (l *fakeLink) Send(r client.Request) error {
 }
 
 func (l *fakeLink) Done() <-chan struct{} { return l.done }
-func (l *fakeLink) Close()                { l.close() }
+
+func (l *fakeLink) Close() {
+	if l.closing != nil {
+		l.closing()
+	}
+	l.close()
+}
 
 func (l *fakeLink) Stamp() client.Stamp {
 	l.mu.Lock()
@@ -428,5 +438,25 @@ func TestTheWorstStretchMayStraddleTwoWindows(t *testing.T) {
 	}
 	if worst, _ := series.Worst(4, 10); worst != (Served{20, 16}) {
 		t.Errorf("a short series gave %+v", worst)
+	}
+}
+
+func TestClosingALeftConnectionHoldsUpNoSend(t *testing.T) {
+	var closed, underLock atomic.Int64
+	c := &fakeCluster{api: workload.Batches, paused: 1}
+	c.answer = func(l *fakeLink, _ client.Request, a *client.Answer) bool {
+		if l.number == 1 {
+			time.AfterFunc(2*leaveAfter, func() { l.answers([]client.Answer{*a}) })
+		}
+		return l.number != 1
+	}
+	c.closing = func() {
+		closed.Add(1)
+		if bytes.Contains(debug.Stack(), []byte("(*Driver).collect")) {
+			underLock.Add(1)
+		}
+	}
+	if r := c.run(t, steady+`, "via": ["c1", "c2"]`, patient); r.Left == 0 || closed.Load() < r.Left || underLock.Load() > 0 {
+		t.Errorf("%d sessions left, and %d of %d links were closed under the senders' lock", r.Left, underLock.Load(), closed.Load())
 	}
 }

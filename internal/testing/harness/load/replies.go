@@ -23,7 +23,7 @@ func (d *Driver) receive(l *line, answer *client.Answer, at time.Duration) {
 	}
 	a.target.owed--
 	if delete(l.pending, answer.Ref); l.abandoned && l.link != nil && len(l.pending) == 0 {
-		l.link.Close()
+		d.hangUp(l.link)
 	}
 	if a.target.API == workload.SDK {
 		d.timeCall(a, at)

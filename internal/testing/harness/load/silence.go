@@ -108,7 +108,11 @@ func (d *Driver) abandon(l *line) {
 	l.tie.line, l.link, l.pending = old, nil, nil
 	d.record.Left++
 	if d.move(old.pending); len(old.pending) == 0 {
-		link.Close()
+		d.hangUp(link)
 	}
 	d.keepers.Go(func() { d.hold(old, link) })
 }
+
+// hangUp closes a link without holding up the load. Closing a socket waits for the goroutine that
+// reads it, and thousands are closed together when a coordinator wakes.
+func (d *Driver) hangUp(link Link) { d.keepers.Go(link.Close) }

@@ -73,6 +73,9 @@ func New(w *workload.Workload) *Tracker {
 	return t
 }
 
+// Cloned reports whether a party has memory clones at some time, so that Sent needs its leases.
+func (t *Tracker) Cloned(party ident.Party) bool { return t != nil && t.clones[party] != nil }
+
 // Copy tells which memory clone of a party talks to a peer: 0 for the first, or if there is none.
 func (t *Tracker) Copy(party, peer ident.Peer) int {
 	if t != nil && !peer.IsParty() && t.clones[party.Party].Has(workload.CoordinatorNode(peer.Coordinator)) {

@@ -232,10 +232,9 @@ func (t *trial) examine() error {
 	e.Readings, e.Faults, e.Troubles, e.Waits = outcome.Readings, outcome.Faults, append(e.Troubles, outcome.Troubles...), new(watch.Waits.Result())
 	e.Races = new(watch.Races.Result())
 	var checks errgroup.Group
-	checks.Go(watch.Err)
 	checks.Go(func() (err error) {
 		e.Capture, err = capture.Judge(watch.Public, watch.Capture)
-		return err
+		return errors.Join(err, watch.Err())
 	})
 	if watch.Leaks == nil {
 		return checks.Wait()

@@ -2,12 +2,14 @@
 package watch
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"strings"
 	"sync/atomic"
 
+	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -37,7 +39,8 @@ type Watch struct {
 
 	public      atomic.Pointer[solver.PublicShares]
 	undecodable atomic.Int64
-	sent        [256]volume // by type
+	sent        [256]volume      // by type
+	spends      [64]recentSpends // by the sender's number, wrapping round
 }
 
 type volume struct {
@@ -66,7 +69,8 @@ func (w *Watch) Public(u solver.Unknown) (curve.Eighth, bool) {
 	return curve.Eighth{}, false
 }
 
-// Err reports messages that the checkers could not read, and so did not check.
+// Err reports messages that the checkers could not read, and so did not check. It knows of
+// all of them only once the capture is finished.
 func (w *Watch) Err() error {
 	if n := w.undecodable.Load(); n > 0 {
 		return fmt.Errorf("%d messages could not be decoded: the nodes and the harness speak different wire formats", n)
@@ -74,8 +78,12 @@ func (w *Watch) Err() error {
 	return nil
 }
 
-func (w *Watch) decode(message []byte) wire.Message {
-	m, err := wire.Decode(message)
+func (w *Watch) decode(from ident.Peer, message []byte) wire.Message {
+	decode := wire.Decode
+	if wire.Type(message[0]) == wire.TypeSpend {
+		decode = w.spends[int(from.Coordinator)%len(w.spends)].decode
+	}
+	m, err := decode(message)
 	if err != nil {
 		w.undecodable.Add(1)
 	}
@@ -97,7 +105,7 @@ func (w *Watch) Bytes() map[string]int64 {
 func (w *Watch) Sent(from, to ident.Peer, message []byte) {
 	t := wire.Type(message[0])
 	if v := &w.sent[t]; v.bytes.Add(int64(len(message))) == int64(len(message)) {
-		v.name.Store(new(strings.TrimPrefix(fmt.Sprintf("%T", w.decode(message)), "*wire.")))
+		v.name.Store(new(strings.TrimPrefix(fmt.Sprintf("%T", w.decode(from, message)), "*wire.")))
 	}
 	if w.Leaks != nil {
 		where := func() string { return fmt.Sprintf("a message of type %d from %v to %v", t, from, to) }
@@ -112,7 +120,11 @@ func (w *Watch) Sent(from, to ident.Peer, message []byte) {
 	if !toWaits && !capture.Wants(t) {
 		return
 	}
-	m := w.decode(message)
+	if t == wire.TypeLeased && !w.Races.Cloned(from.Party) {
+		w.leased(from, to, message)
+		return
+	}
+	m := w.decode(from, message)
 	w.Capture.Observe(capture.Process{Peer: from, Copy: w.Races.Copy(from, to)}, capture.Process{Peer: to, Copy: w.Races.Copy(to, from)}, m)
 	if w.Races != nil {
 		w.Races.Sent(from, to, m)
@@ -121,6 +133,19 @@ func (w *Watch) Sent(from, to ident.Peer, message []byte) {
 		w.Waits.Sent(from, to, m)
 		w.trace(from, to, m)
 	}
+}
+
+// leased leaves a block's points to the background. They take milliseconds, for which
+// the shares behind them would wait, and many blocks are leased just after a failure.
+func (w *Watch) leased(from, to ident.Peer, message []byte) {
+	// Cut short, a lease fails to decode just before its points, and has all its other fields by then.
+	var heading wire.Leased
+	_ = codec.Decode(message[1:max(len(message)-1, 1)], heading.Fields)
+	if w.Waits != nil {
+		w.Waits.Sent(from, to, &heading)
+	}
+	message = bytes.Clone(message)
+	w.Capture.ObserveLease(capture.Process{Peer: from}, heading.Block, func() wire.Message { return w.decode(from, message) })
 }
 
 func (w *Watch) trace(from, to ident.Peer, m wire.Message) {
@@ -134,7 +159,7 @@ func (w *Watch) Delivered(from, to ident.Peer, message []byte) {
 	if w.Waits == nil || wire.Type(message[0]) != wire.TypeReceipt {
 		return
 	}
-	if receipt, ok := w.decode(message).(*wire.Receipt); ok {
+	if receipt, ok := w.decode(from, message).(*wire.Receipt); ok {
 		w.trace(from, to, receipt)
 		if w.Waits.Delivered(from, to, receipt); w.Races != nil {
 			w.Races.Delivered(to, receipt)

@@ -44,3 +44,47 @@ func TestBytesOnALinkReachEveryChecker(t *testing.T) {
 		t.Fatal("a message that could not be checked went unreported")
 	}
 }
+
+func TestABatchIsDecodedOnceForAllItsMembers(t *testing.T) {
+	m := fixture.Seeded(1).Manifest
+	w := watch.New(m, nil)
+	w.Waits = waits.New(m.Cluster())
+	var seen []wire.Message
+	w.Trace = func(_, _ ident.Peer, m wire.Message) { seen = append(seen, m) }
+	send := func(to ident.Party, text string) {
+		message := wire.Append(nil, &wire.Spend{Ticket: 1, Items: []wire.Item{{Message: []byte(text)}}, Tags: []ident.Tag{{byte(to)}}})
+		w.Sent(ident.Peer{Coordinator: 1}, ident.Peer{Party: to}, message)
+		clear(message)
+	}
+	send(1, "pay")
+	send(2, "pay")
+	send(3, "rob")
+	if len(seen) != 3 || seen[0] != seen[1] {
+		t.Fatalf("the copies were decoded as %v", seen)
+	}
+	for i, want := range []string{"pay", "pay", "rob"} {
+		if got := seen[i].(*wire.Spend).Items[0].Message; string(got) != want {
+			t.Errorf("the checkers saw %q for %q", got, want)
+		}
+	}
+}
+
+func TestALeaseIsCheckedAsItPasses(t *testing.T) {
+	m := fixture.Seeded(1).Manifest
+	w := watch.New(m, nil)
+	w.Waits = waits.New(m.Cluster())
+	commitments := make([]frost.Commitment, 3)
+	frost.NewNonces(&frost.Seed{}, nil).Commit(commitments)
+	lane := ident.PanelID{1}
+	for early, birth := range []ident.PanelID{lane, {2}} {
+		lease := &wire.Leased{Lane: lane, Block: ident.Block{Party: 1, Birth: birth}, Commitments: commitments}
+		w.Sent(ident.Peer{Party: 1}, ident.Peer{Coordinator: 1}, wire.Append(nil, lease))
+		if got := w.Waits.Result(); got.Early != int64(early) {
+			t.Errorf("after a lease of nonces born in %v: %+v", birth, got)
+		}
+	}
+	w.Sent(ident.Peer{Party: 1}, ident.Peer{Coordinator: 1}, []byte{byte(wire.TypeLeased)})
+	if _, err := capture.Judge(w.Public, w.Capture); err != nil || w.Err() == nil {
+		t.Errorf("a lease that could not be checked went unreported, or %v", err)
+	}
+}
