@@ -120,7 +120,7 @@ func (c *Client) serve(ctx context.Context, conn *caller.Conn, again bool) {
 	if err == nil {
 		defer context.AfterFunc(ctx, stream.Close)()
 		own.stream = stream
-		c.machine.Opened(c.lock(), conn, caller.Greeting{News: stream.News(), Took: time.Since(began), Concludes: stream.Serves(pb.FeatureTries)})
+		c.machine.Opened(c.lock(), conn, caller.Greeting{News: stream.News(), Took: time.Since(began)})
 		c.unlock()
 		stream.Run()
 		err = stream.Err()

@@ -57,7 +57,7 @@ type Try struct {
 
 // ID is what the coordinator knows the try by. It is zero unless the try must be taken or abandoned.
 func (t *Try) ID() ident.Try {
-	if t.Call.Kind != Sign || !t.Conn.concludes {
+	if t.Call.Kind != Sign {
 		return ident.Try{}
 	}
 	return ident.Try{Call: t.Call.ID, Number: t.Number}

@@ -12,7 +12,6 @@ type Conn struct {
 	Owner any // the driver's own
 
 	opened, closed bool
-	concludes      bool // its coordinator knows of tries
 	draining       bool
 
 	tries fifo[*Try] // in the order of their refs, with nil for those that have ended
@@ -107,8 +106,7 @@ func (m *Machine) dial(l *link) {
 // Greeting is what the opening of a connection shows.
 type Greeting struct {
 	News
-	Took      time.Duration // since the dial
-	Concludes bool          // the coordinator knows of tries and hand-overs
+	Took time.Duration // since the dial
 }
 
 // Opened says that a coordinator has accepted a connection.
@@ -116,7 +114,7 @@ func (m *Machine) Opened(now time.Duration, conn *Conn, g Greeting) {
 	if m.advance(now); conn.closed {
 		return
 	}
-	conn.opened, conn.concludes = true, g.Concludes
+	conn.opened = true
 	m.ping(conn) // which also proves the caller
 	if l := m.links[conn.Link]; conn == l.conns[0] {
 		// Opening takes two round trips or more. That stands in until the first pong.

@@ -157,7 +157,7 @@ func (w *model) Dial(conn *Conn) {
 		return
 	}
 	w.after(2*p.roundTrip, func() {
-		w.Opened(w.time, conn, Greeting{News: p.news, Took: 2 * p.roundTrip, Concludes: true})
+		w.Opened(w.time, conn, Greeting{News: p.news, Took: 2 * p.roundTrip})
 		w.heartbeat(conn)
 	})
 }

@@ -20,10 +20,6 @@ const (
 
 // send makes the call's next try. From now on no earlier one is awaited.
 func (m *Machine) send(c *Call, to *link) {
-	if c.Kind == HandOver && !to.conns[0].concludes { // a coordinator of another release has other parties
-		m.finish(c, ErrUnsynced)
-		return
-	}
 	t, number := &c.first, uint32(1)
 	if c.latest != nil {
 		t, number = new(Try), c.latest.Number+1

@@ -97,7 +97,7 @@ func quiet(c chan struct{}) {
 
 // write sends batches until the stream ends. If it fails, the reader learns why.
 func (s *Stream) write() {
-	b := batcher{identity: s.cfg.Identity, approvals: s.Serves(pb.FeatureApprovals)}
+	b := batcher{identity: s.cfg.Identity}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var out outbox
@@ -211,8 +211,7 @@ func (s *Stream) shed(requests []Request) {
 
 // batcher holds the memory of a batch, which gRPC has copied when Send returns.
 type batcher struct {
-	identity  *Identity
-	approvals bool // the coordinator knows of them; an older one would find the batch's proof wrong
+	identity *Identity
 
 	batch pb.CallBatch
 	calls []*pb.Call
@@ -247,12 +246,11 @@ func (b *batcher) fill(o *outbox) *pb.CallBatch {
 func (b *batcher) encode(call *pb.Call, r *Request) *pb.Call {
 	call.Ref, call.RequestId, call.Lookup = r.Ref, r.ID, r.Lookup
 	call.Key, call.Path, call.Message = r.Key.String(), nil, r.Message
-	call.CallId, call.Try, call.Approval = r.Try.Call, r.Try.Number, nil
+	call.CallId = r.Try.Call
+	call.Try = r.Try.Number
+	call.Approval = r.Approval
 	if r.Path != "" {
 		call.Path = &r.Path
-	}
-	if b.approvals {
-		call.Approval = r.Approval
 	}
 	op := service.Sign
 	if r.Lookup {

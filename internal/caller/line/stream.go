@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,7 +69,6 @@ type Stream struct {
 	proofs *credential.Stream // nil with a token
 	pace   *pacer             // nil if the linger is fixed
 
-	features   []string
 	news       atomic.Pointer[caller.News]
 	unanswered atomic.Int64
 
@@ -132,15 +130,11 @@ func (s *Stream) open() error {
 	if id := s.cfg.Identity; id != nil {
 		s.proofs = id.chain.Load().maker.Stream(uint16(first.Coordinator), first.Challenge)
 	}
-	s.features = first.Features
 	return cmp.Or(s.learn(first), s.cfg.Identity.Stopped())
 }
 
 // News is what the coordinator last said of itself.
 func (s *Stream) News() caller.News { return *s.news.Load() }
-
-// Serves reports whether the coordinator's greeting listed a feature.
-func (s *Stream) Serves(feature string) bool { return slices.Contains(s.features, feature) }
 
 // Conn is the connection under the stream, for unary calls.
 func (s *Stream) Conn() *Conn { return s.conn }

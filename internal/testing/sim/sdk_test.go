@@ -179,7 +179,7 @@ func (s *sdk) Dial(conn *caller.Conn) {
 	}
 	s.mind(conn, st.via.coordinator.Ready())
 	s.fromDoor(conn, func(news caller.News) {
-		s.Opened(s.w.now, conn, caller.Greeting{News: news, Took: 4 * (s.w.now - began), Concludes: true})
+		s.Opened(s.w.now, conn, caller.Greeting{News: news, Took: 4 * (s.w.now - began)})
 	})
 }
 
