@@ -81,7 +81,7 @@ func bindJSON(request proto.Message, text []byte, unreadable handlers.Faults) *r
 // escapeLineBreaks mends strings into which a shell has pasted the output of base64(1).
 // No other field may hold a line break, escaped or not.
 func escapeLineBreaks(text []byte) []byte {
-	if !bytes.Contains(bytes.TrimSpace(text), []byte("\n")) {
+	if !mayQuoteLineBreak(bytes.TrimSpace(text)) {
 		return text
 	}
 	out, quoted, escaped := make([]byte, 0, len(text)+len(text)/16), false, false
@@ -97,6 +97,19 @@ func escapeLineBreaks(text []byte) []byte {
 		quoted, escaped = quoted != (c == '"' && !escaped), c == '\\' && !escaped
 	}
 	return out
+}
+
+// mayQuoteLineBreak spares text that is merely indented a pass over each of its bytes.
+func mayQuoteLineBreak(text []byte) bool {
+	for line := range bytes.Lines(text) {
+		if !bytes.HasSuffix(line, []byte("\n")) {
+			break
+		}
+		if bytes.IndexByte(line, '\\') >= 0 || bytes.Count(line, []byte(`"`))%2 != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // stop gives up on text that is not JSON.
@@ -199,6 +212,8 @@ func set(m protoreflect.Message, field protoreflect.FieldDescriptor, value proto
 		r.Job = new(value.String())
 	case signs && name == "message":
 		r.Message = value.Bytes()
+	case signs && name == "tags":
+		r.Tags = value.Bytes()
 	default:
 		m.Set(field, value)
 	}
@@ -238,6 +253,8 @@ func (b *binder) scalar(field protoreflect.FieldDescriptor) (protoreflect.Value,
 	switch {
 	case err != nil:
 		return protoreflect.Value{}, b.stop(err)
+	case raw.Kind() == '"' && bytes.IndexByte(raw, '\\') < 0:
+		return valueOf(field, raw[1:len(raw)-1])
 	case raw.Kind() == '"':
 		if b.quoted, err = jsontext.AppendUnquote(b.quoted[:0], raw); err == nil {
 			return valueOf(field, b.quoted)

@@ -16,7 +16,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-var native = connections.Dialect{Authorization: func(h http.Header) string { return h.Get("Authorization") }, Refuse: writeRefusal}
+var native = connections.Dialect{Authorization: func(x *connections.Exchange) string { return x.Authorization }, Refuse: writeRefusal}
 
 // schemaRoutes serves each unary method as JSON, at the place that its annotation gives.
 func (s *Server) schemaRoutes() (routes []connections.Route) {
@@ -32,6 +32,7 @@ func (s *Server) schemaRoutes() (routes []connections.Route) {
 		r.Path, field, r.Prefix = strings.Cut(strings.TrimSuffix(r.Path, "}"), "{")
 		name := "/" + pb.Signer_ServiceDesc.ServiceName + "/" + m.MethodName
 		r.Public, r.Serve = connections.Public(name), asJSON(s.api, s.unaryAt(name, m.Handler), r.Path, field)
+		r.Borrows = name == pb.Signer_Sign_FullMethodName
 		routes = append(routes, r)
 	}
 	return routes

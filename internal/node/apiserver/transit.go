@@ -14,11 +14,11 @@ import (
 // transitRoutes serve Vault's clients, whose token is a gateway's.
 func (s *Server) transitRoutes() (routes []connections.Route) {
 	vault := connections.Dialect{
-		Authorization: func(h http.Header) string {
-			if token := h.Get(transit.TokenHeader); token != "" {
+		Authorization: func(x *connections.Exchange) string {
+			if token := x.Request.Header.Get(transit.TokenHeader); token != "" {
 				return "Bearer " + token
 			}
-			return h.Get("Authorization")
+			return x.Authorization
 		},
 		Refuse: func(w *connections.Reply, no *refusal.Refusal) {
 			reply := transit.Refuse(no.Cause())
@@ -36,7 +36,7 @@ func (s *Server) transitRoutes() (routes []connections.Route) {
 		}
 		s.crew.Go(func() {
 			r := x.Request
-			_, token, _ := strings.Cut(vault.Authorization(r.Header), " ")
+			_, token, _ := strings.Cut(vault.Authorization(x), " ")
 			reply := transit.Serve(x.Pass.Into(context.Background()), s.api.Transit(), &transit.Request{
 				Method: r.Method, URL: r.URL, Header: r.Header, Body: body,
 				Token: strings.TrimSpace(token), Client: x.Pass.Client, Turn: turns.Of(x.Pass.Client),

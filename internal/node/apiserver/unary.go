@@ -33,6 +33,7 @@ func (s *Server) unaryAt(path string, handler grpc.MethodHandler) unary {
 	}
 }
 
+// startSign binds at once, since its route only borrows the body.
 func (s *Server) startSign(p *admission.Pass, bind binding, finish func(proto.Message, error)) {
 	r := new(pb.SignRequest)
 	if err := bind(r, nil); err != nil {

@@ -34,20 +34,25 @@ type Exchange struct {
 	session  *session
 	deadline time.Time     // for the request to arrive
 	Request  *http.Request // shared, so never changed, and its Body is not used
-	body     body
-	dialect  *Dialect
-	Pass     *admission.Pass
-	out      *Reply
+	// Authorization is the header of that name, which Request lacks.
+	Authorization string
+	body          body
+	dialect       *Dialect
+	Pass          *admission.Pass
+	out           *Reply
 }
 
 // begin reads the request's first line and headers. If it is not shown them, it may wait.
 func (x *Exchange) begin(head []byte) {
 	w := x.session
 	w.in.limit.N = int64(maxHeaderBytes - w.in.Buffered())
-	r, body, err := w.port.heads.read(w.in.Reader, head)
+	p, err := w.port.heads.read(w.in.Reader, head)
 	tooLong := w.in.limit.N <= 0
 	w.in.limit.N = unlimited
-	switch x.Request = r; {
+	r := p.request
+	x.Request = r
+	x.Authorization = p.authorization
+	switch {
 	case err != nil && tooLong:
 		x.Finish(headersTooLarge())
 	case err != nil && cutShort(err):
@@ -57,7 +62,7 @@ func (x *Exchange) begin(head []byte) {
 	case isGRPC(r):
 		w.aside(time.Time{}, func() { w.end(w.tunnel(r), false) }) // the call has its own deadlines
 	default:
-		x.body.Reader = body
+		x.body.Reader = p.body
 		if x.body.done.Store(r.ContentLength == 0); x.hasCome() {
 			x.serve()
 			return

@@ -22,6 +22,8 @@ type Route struct {
 	Prefix bool // it takes every path that begins so
 	Public bool // it needs no caller
 	Probe  bool // it needs no TLS either, and answers at once
+	// Borrows means that Serve has done with the body when it returns, so the memory can serve another call.
+	Borrows bool
 	Dialect
 	// Serve is called once the caller is admitted and the body read, and must not wait.
 	// In some turn of the connection it calls x.finish.
@@ -30,7 +32,7 @@ type Route struct {
 
 // Dialect is how a family of routes is told who calls, and how it says no.
 type Dialect struct {
-	Authorization func(http.Header) string
+	Authorization func(*Exchange) string
 	Refuse        func(*Reply, *refusal.Refusal)
 }
 
@@ -40,7 +42,7 @@ func (s *Port) dispatch(x *Exchange) {
 	to, no := s.find(x)
 	if no == nil {
 		x.dialect = &to.Dialect
-		x.Pass, no = s.admission.Admit(x.session.conn, to.Authorization(r.Header), to.Public, admission.AtWork)
+		x.Pass, no = s.admission.Admit(x.session.conn, to.Authorization(x), to.Public, admission.AtWork)
 	}
 	if no != nil {
 		x.Finish(no)
@@ -49,7 +51,12 @@ func (s *Port) dispatch(x *Exchange) {
 	x.Pass.IdempotencyKey = first(r.Header, "Idempotency-Key", "X-Idempotency-Key")
 	var body []byte
 	if !to.Public {
-		if body, no = x.readBody(); no != nil {
+		if to.Borrows && x.hasCome() {
+			body = x.lendBody()
+		} else {
+			body, no = x.readBody()
+		}
+		if no != nil {
 			x.Finish(s.cfg.Stamped(no))
 			return
 		}
@@ -59,6 +66,15 @@ func (s *Port) dispatch(x *Exchange) {
 		}
 	}
 	to.Serve(x, body)
+}
+
+// lendBody returns a body that has come, until the connection is next read. A call's cost includes that much input.
+func (x *Exchange) lendBody() []byte {
+	in := x.session.in
+	body, _ := in.Peek(int(x.Request.ContentLength))
+	_, _ = in.Discard(len(body))
+	x.body.done.Store(true)
+	return body
 }
 
 // readBody takes room for the whole body before it reads any.
