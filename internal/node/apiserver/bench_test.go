@@ -117,7 +117,7 @@ func serve(b *testing.B, cluster *apitest.Cluster, signer service.Signer) (addre
 	if err != nil {
 		b.Fatal(err)
 	}
-	callers, err := apiserver.Pace(l, signer)
+	callers, err := s.Pace(l)
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -59,6 +59,7 @@ type Config struct {
 
 // Server serves the public API.
 type Server struct {
+	signer  service.Signer
 	control *admission.Control
 	api     *handlers.API
 	port    *connections.Port
@@ -69,6 +70,7 @@ type Server struct {
 // New returns a server that is not listening yet.
 func New(cfg Config) *Server {
 	s := &Server{control: admission.New(cfg.Manifest, cfg.Secret, cmp.Or(cfg.Limits, admission.DefaultLimits), cfg.TLS != nil)}
+	s.signer = cfg.Signer
 	s.control.Refused = cfg.Refused
 	var closing context.Context
 	closing, s.close = context.WithCancel(context.Background())
@@ -82,9 +84,9 @@ func New(cfg Config) *Server {
 	return s
 }
 
-// Pace makes a listener for Serve that reads a signer's callers when it needs their calls.
-func Pace(l *net.TCPListener, signer service.Signer) (net.Listener, error) {
-	return paced.Listen(l, paced.Config{Pace: signer.Pace, UserTimeout: connections.ReadTimeout})
+// Pace makes a listener for Serve that reads callers when the Signer needs their calls.
+func (s *Server) Pace(l *net.TCPListener) (net.Listener, error) {
+	return paced.Listen(l, paced.Config{Pace: s.signer.Pace, Crew: &s.crew, UserTimeout: connections.ReadTimeout})
 }
 
 // SetBearers replaces every token. The streams of those that are gone end.

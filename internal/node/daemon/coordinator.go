@@ -85,7 +85,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 	}
 	defer stopAdmin()
 
-	callers, err := apiserver.Pace(listener, api.Signer)
+	callers, err := server.Pace(listener)
 	if err != nil {
 		return err
 	}

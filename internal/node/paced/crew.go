@@ -23,6 +23,7 @@ type Crew struct {
 	working int
 	hired   time.Time
 	idle    []chan func() // the last has the warmest stack
+	held    bool          // no worker is hired
 	closed  bool
 }
 
@@ -51,7 +52,20 @@ func (c *Crew) Close() {
 	c.idle, c.closed = nil, true
 }
 
+// hold lets tasks gather until it is called again. Workers that have begun go on.
+func (c *Crew) hold(held bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held = held
+	if len(c.queue) > 0 {
+		c.staff()
+	}
+}
+
 func (c *Crew) staff() {
+	if c.held {
+		return
+	}
 	if c.working == 0 || c.working < maxWorkers && time.Since(c.hired) > hireAfter {
 		c.working, c.hired = c.working+1, time.Now()
 		c.start(c.work)

@@ -29,6 +29,7 @@ type listener struct {
 	prompt, slow int
 	file         *os.File // prompt
 	rung         chan struct{}
+	woken        sync.WaitGroup // readers of a burst that have yet to run
 
 	mu    sync.Mutex
 	conns map[int32]*socket // the listening one too
@@ -117,7 +118,7 @@ func (l *listener) Close() error   { return l.listening.Close() }
 func (l *listener) leave(c *socket) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c.notice(unix.EPOLLHUP)
+	c.notice(unix.EPOLLHUP, nil)
 	if delete(l.conns, int32(c.fd)); len(l.conns) == 0 {
 		close(l.done)
 	}
@@ -162,17 +163,34 @@ func (l *listener) look(set int, events []unix.EpollEvent) (found bool) {
 		if errno != 0 { // it does not wait, so nothing interrupts it
 			panic(errno)
 		}
-		l.mu.Lock()
-		for _, e := range events[:n] {
-			if c := l.conns[e.Fd]; c != nil {
-				c.notice(e.Events)
-			} else if int(e.Fd) == l.slow {
-				signal(l.rung)
-			}
+		if set == l.slow && n > 1 {
+			l.gather(events[:n])
+		} else {
+			l.announce(events[:n], nil)
 		}
-		l.mu.Unlock()
 		if found = found || n > 0; int(n) < len(events) {
 			return found
+		}
+	}
+}
+
+// gather announces a burst, and holds the crew back until the readers that this wakes have had their
+// turn. Otherwise each would start the crew, and then the coordinator, for its one call.
+func (l *listener) gather(events []unix.EpollEvent) {
+	l.cfg.Crew.hold(true)
+	l.announce(events, &l.woken)
+	l.woken.Wait()
+	l.cfg.Crew.hold(false)
+}
+
+func (l *listener) announce(events []unix.EpollEvent, woken *sync.WaitGroup) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range events {
+		if c := l.conns[e.Fd]; c != nil {
+			c.notice(e.Events, woken)
+		} else if int(e.Fd) == l.slow {
+			signal(l.rung)
 		}
 	}
 }

@@ -19,6 +19,8 @@ type Config struct {
 	// Pace says when input is next needed, and how often. With a short period, or
 	// none, input is read as it comes.
 	Pace func() (next, period time.Duration)
+	// Crew takes the steps that input leads to. It serves no other listener.
+	Crew *Crew
 	// UserTimeout is how long a peer may acknowledge nothing before the kernel gives
 	// its connection up. By default that takes a quarter of an hour.
 	UserTimeout time.Duration

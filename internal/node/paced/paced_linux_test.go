@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/nettest"
@@ -16,7 +18,7 @@ func pair(period time.Duration) (accepted *socket, dialed net.Conn, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	l, err := Listen(tcp, Config{Pace: func() (_, _ time.Duration) { return period / 2, period }, UserTimeout: 10 * time.Second})
+	l, err := Listen(tcp, Config{Crew: new(Crew), Pace: func() (_, _ time.Duration) { return period / 2, period }, UserTimeout: 10 * time.Second})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -77,5 +79,36 @@ func TestALookComesJustBeforeInputIsNeeded(t *testing.T) {
 		if got := untilLook(next*us, period); got != want*us {
 			t.Errorf("needed in %v: look in %v, not %v", next*us, got, want*us)
 		}
+	}
+}
+
+func TestTheCrewStartsOnlyOnceABurstsReadersHaveRun(t *testing.T) {
+	for _, leaves := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			crew := new(Crew)
+			defer crew.Close()
+			l := &listener{cfg: Config{Crew: crew}, conns: map[int32]*socket{}}
+			c := l.adopt(1, nil)
+			outcomes := make(chan bool)
+			go func() { _ = c.persist(&c.in, "read", func() bool { return <-outcomes }) }()
+			synctest.Wait()
+			go l.gather([]unix.EpollEvent{{Events: unix.EPOLLIN, Fd: 1}})
+			synctest.Wait()
+
+			var ran atomic.Bool
+			crew.Add(func() { ran.Store(true) })
+			synctest.Wait()
+			if ran.Load() {
+				t.Error("the crew started before the reader")
+			}
+			outcomes <- leaves
+			synctest.Wait()
+			if !ran.Load() {
+				t.Errorf("the crew is still held; the reader has left: %v", leaves)
+			}
+			if !leaves {
+				outcomes <- true
+			}
+		})
 	}
 }

@@ -38,6 +38,7 @@ type side struct {
 	ready    chan struct{} // something has happened that is worth a look
 	turn     sync.Mutex
 	waiting  atomic.Bool
+	awaited  atomic.Pointer[sync.WaitGroup] // is told once the caller that waits has woken
 }
 
 var origin = time.Now()
@@ -58,6 +59,27 @@ func (s *side) rouse() {
 	}
 }
 
+// summon is rouse, and counts the caller among woken until it runs.
+func (s *side) summon(woken *sync.WaitGroup) {
+	if !s.waiting.Load() {
+		return
+	}
+	woken.Add(1)
+	if earlier := s.awaited.Swap(woken); earlier != nil {
+		earlier.Done()
+	}
+	signal(s.ready)
+	if !s.waiting.Load() { // it has left meanwhile, perhaps without looking
+		s.report()
+	}
+}
+
+func (s *side) report() {
+	if woken := s.awaited.Swap(nil); woken != nil {
+		woken.Done()
+	}
+}
+
 func (c *socket) join(set int) error {
 	return unix.EpollCtl(set, unix.EPOLL_CTL_ADD, c.fd, &unix.EpollEvent{Events: interest, Fd: int32(c.fd)})
 }
@@ -73,8 +95,8 @@ func (c *socket) begin() error {
 	return c.failed
 }
 
-// notice is called with the listener's mutex held.
-func (c *socket) notice(events uint32) {
+// notice is called with the listener's mutex held. If there is a woken, it counts a reader that waited.
+func (c *socket) notice(events uint32, woken *sync.WaitGroup) {
 	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 		c.hungUp.Store(true)
 	}
@@ -82,7 +104,11 @@ func (c *socket) notice(events uint32) {
 		if c.fresh.Store(true); c.notify != nil {
 			c.notify()
 		}
-		c.in.rouse()
+		if woken != nil {
+			c.in.summon(woken)
+		} else {
+			c.in.rouse()
+		}
 	}
 	c.out.rouse()
 }
@@ -137,8 +163,10 @@ func (c *socket) persist(s *side, op string, try func() bool) error {
 	s.turn.Lock()
 	defer s.turn.Unlock()
 	s.waiting.Store(true)
+	defer s.report()
 	defer s.waiting.Store(false)
 	for {
+		s.report()
 		deadline := time.Duration(s.deadline.Load())
 		left := deadline - time.Since(origin)
 		if deadline != 0 && left <= 0 {

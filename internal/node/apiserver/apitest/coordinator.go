@@ -80,6 +80,12 @@ func (c *Cluster) StartAt(t testing.TB, address string, number int, edits ...fun
 		co.URL = "https://" + co.Address
 	}
 	co.Server = apiserver.New(cfg)
+	if tcp, ok := listener.(*net.TCPListener); ok {
+		listener, err = co.Server.Pace(tcp)
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
 	served, accepting := make(chan error), make(chan struct{})
 	go func() {
 		served <- co.Server.Serve(freezableListener{listener, co, sync.OnceFunc(func() { close(accepting) })})

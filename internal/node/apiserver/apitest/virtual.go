@@ -6,8 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"keelway.example/oncesig/internal/node/apiserver"
 )
 
 // Virtually runs a test on virtual time, with a cluster whose coordinators are reached in memory, through Dial.
@@ -38,9 +36,5 @@ func (co *Coordinator) listen(address string) (net.Listener, error) {
 	if co.Virtual() {
 		return co.cluster.network.listen(address)
 	}
-	l, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return apiserver.Pace(l.(*net.TCPListener), co)
+	return net.Listen("tcp", address)
 }
