@@ -38,7 +38,7 @@ func (c Cause) String() string {
 // forbids, and what [Revokers] of the policies that the party holds forbid.
 // Its answers never change, and it is safe for concurrent use.
 //
-// It searches the policies' sorted lists for each request, and builds no table from them.
+// It searches the policies' sorted lists as requests come, and builds no table from them.
 // So taking up a peer's policy costs the same whatever that operator has put in it (rule 33).
 type Gate struct {
 	self *secret.Party
@@ -47,6 +47,7 @@ type Gate struct {
 
 	revokers  int
 	held      []*Signed
+	recent    *standings
 	approvers *sync.Map // of tagKey, by secret.ClientKey
 	observers map[ident.Client]tagKey
 }
@@ -70,7 +71,7 @@ func NewGate(s *Signed, self *secret.Party) *Gate {
 	}
 	g := &Gate{
 		self: self, tagKeys: make(map[ident.Client]tagKey, len(s.clients)),
-		revokers: ident.MaxParties, held: []*Signed{s}, approvers: new(sync.Map),
+		revokers: ident.MaxParties, held: []*Signed{s}, recent: new(standings), approvers: new(sync.Map),
 	}
 	for id, c := range s.clients {
 		if !c.Revoked() {
@@ -98,6 +99,7 @@ func (g Gate) Among(m *manifest.Manifest, held []*Signed) *Gate {
 		}
 	}
 	g.held, g.approvers = slices.Clone(held), new(sync.Map)
+	g.recent = new(standings)
 	return &g
 }
 
@@ -131,15 +133,16 @@ func (g *Gate) binds(against ident.PartySet) bool {
 // MayRead judges a client's request to see or cancel a signature. The child is
 // the key that signs, which is key itself unless the request has a path.
 func (g *Gate) MayRead(client ident.Client, key, child ident.Key, group string) Cause {
-	_, cause := g.judge(client, key, child, group)
+	_, cause := g.judge(g.standing(client, group), key, child)
 	return cause
 }
 
 // MaySign judges a spend or a takeover: as [Gate.MayRead], and by the approver's tag
 // on the request's digest, which is nil if none came.
 func (g *Gate) MaySign(client ident.Client, key, child ident.Key, group string, request ident.Digest, second *ident.Tag) Cause {
-	against, cause := g.judge(client, key, child, group)
-	if cause != Allowed {
+	st := g.standing(client, group)
+	against, cause := g.judge(st, key, child)
+	if cause != Allowed || !st.supervised {
 		return cause
 	}
 	var last secret.ClientKey // operators mostly name the same one
@@ -159,14 +162,18 @@ func (g *Gate) MaySign(client ident.Client, key, child ident.Key, group string, 
 }
 
 // judge also returns the operators who are against a request that it allows.
-func (g *Gate) judge(client ident.Client, key, child ident.Key, group string) (against ident.PartySet, _ Cause) {
-	if g.tagKeys[client] == nil {
+func (g *Gate) judge(st *standing, key, child ident.Key) (against ident.PartySet, _ Cause) {
+	if !st.listed {
 		return 0, Unlisted
 	}
-	if against = g.whose(func(s *Signed) bool { return !s.clients[client].Uses(group) }); g.binds(against) {
+	against = st.against
+	if g.binds(against) {
 		return 0, NoGroup
 	}
-	if against |= g.disablers(key) | g.disablers(child); g.binds(against) {
+	if st.byKey {
+		against |= g.disablers(key) | g.disablers(child)
+	}
+	if g.binds(against) {
 		return 0, Disabled
 	}
 	return against, Allowed

@@ -228,3 +228,19 @@ func BenchmarkMaySign(b *testing.B) {
 		})
 	}
 }
+
+// There are more clients than a gate remembers, so some take the place of others.
+func TestOneClientsStandingIsNotAnothers(t *testing.T) {
+	var rules policy.Rules
+	for i := range 1100 {
+		key := secret.ClientKey{byte(i), byte(i >> 8), 9}
+		rules.Clients = append(rules.Clients, policy.Client{Name: fmt.Sprint("client-", i), Key: key, Use: []string{fmt.Sprint("group-", i%2)}})
+	}
+	clients := slices.Clone(rules.Clients)
+	gate := policy.NewGate(sign(t, rules), cluster.Parties[0])
+	for i, c := range clients {
+		if got := uses(gate, c.Key.ID(), other, "group-0"); got != (i%2 == 0) {
+			t.Fatalf("client %d may use the group: %t", i, got)
+		}
+	}
+}
