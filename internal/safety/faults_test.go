@@ -132,7 +132,7 @@ func (c *clone) released() []frost.Share {
 
 // unchecked is what the clone would release if it believed its own work.
 func (c *clone) unchecked() []frost.Share {
-	return []frost.Share{c.lastStep()(c.round, 0, 1, &c.inputs[0].secret, new(c.block.nonces.Pair(0)))}
+	return []frost.Share{c.lastStep()(c.round, 0, 1, &c.inputs[0].share.Secret, new(c.block.nonces.Pair(0)))}
 }
 
 // stolen reports whether the solver gets party 1's key share, for a thief who knows just what each fault did.
@@ -173,7 +173,7 @@ func TestAFaultInOneCloneReleasesNoSecondShare(t *testing.T) {
 			if name == "binding factor" {
 				copies = 3
 			}
-			foreseen := func(times int) *frost.Fingerprint { return new(faulty(times, nil, nil).round.Fingerprint(0)) }
+			foreseen := func(times int) *frost.Fingerprint { return &faulty(times, nil, nil).round.Fingerprints(0, 1)[0] }
 			for coordinator, start := range map[string]func(int) *clone{
 				"is honest":                         func(i int) *clone { return faulty(i, nil, nil) },
 				"foresees the fault":                func(i int) *clone { return faulty(i, foreseen(1), foreseen(1)) },

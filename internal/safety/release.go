@@ -86,12 +86,11 @@ func (s *Spend) Witnessed(receipts *[ident.MaxParties]*Receipt) error {
 	return nil
 }
 
-// Signed is one share, and the group commitment of its signature in both forms.
+// Signed is one share, and the group commitment of its signature.
 type Signed struct {
 	Admitted int // its item's place among those given to Admit
 	Share    frost.Share
 	R        curve.Encoded
-	Point    curve.Eighth
 }
 
 // Release is the only way to a nonce. It needs every other member's receipt (rule 8).
@@ -112,19 +111,14 @@ func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() ([]Sig
 	s.released = true
 	// The job has copies, since the block may be erased while it runs.
 	nonces, witnesses, round, first := new(*s.block.nonces), *receipts, s.round, s.first
-	var damaged error
 	pass := func(work *scratch, shares []Signed) []Signed {
 		work.pairs = slices.Grow(work.pairs[:0], len(s.inputs))[:len(s.inputs)]
 		defer clear(work.pairs)
 		nonces.Pairs(work.pairs, int(s.batch.Offset))
 		for j, item := range s.admitted {
 			if !slices.ContainsFunc(witnesses[:], func(r *Receipt) bool { return r != nil && !r.granted.Has(item) }) {
-				if in := &s.inputs[item]; frost.NewBond(&in.secret, in.public) != in.bond {
-					damaged = ErrKeyShare
-					continue
-				}
-				signed := Signed{Admitted: j, Share: sign(round, first+j, uint8(s.in.self.Party), &s.inputs[item].secret, &work.pairs[item])}
-				signed.R, signed.Point = round.GroupCommitment(first + j)
+				signed := Signed{Admitted: j, Share: sign(round, first+j, uint8(s.in.self.Party), &s.inputs[item].share.Secret, &work.pairs[item])}
+				signed.R, _ = round.GroupCommitment(first + j)
 				shares = append(shares, signed)
 			}
 		}
@@ -137,15 +131,20 @@ func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() ([]Sig
 		work.again = pass(work, work.again[:0])
 		defer clear(work.again)
 		nonces.Wipe()
-		// This comes last, so that it also sees a scalar that changed while it waited.
+		// These come last, so that they also see a scalar or key share that changed while it waited.
+		prints := round.Fingerprints(first, len(s.admitted))
+		bonded := frost.BondsHold(len(s.admitted), func(j int) *frost.Bonded { return &s.inputs[s.admitted[j]].share })
 		strays := func(signed Signed) bool {
-			return round.Fingerprint(first+signed.Admitted) != s.inputs[s.admitted[signed.Admitted]].fingerprint
+			return prints[signed.Admitted] != s.inputs[s.admitted[signed.Admitted]].fingerprint
 		}
 		if !slices.Equal(shares, work.again) || slices.ContainsFunc(shares, strays) {
 			clear(shares)
 			return nil, ErrMiscomputed
 		}
-		return shares, damaged
+		if slices.Contains(bonded, false) {
+			return slices.DeleteFunc(shares, func(signed Signed) bool { return !bonded[signed.Admitted] }), ErrKeyShare
+		}
+		return shares, nil
 	}), nil
 }
 

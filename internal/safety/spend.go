@@ -46,9 +46,7 @@ type Spend struct {
 // what is hashed and what is signed cannot differ.
 type input struct {
 	key         Key
-	secret      frost.KeyShare
-	public      ident.Digest
-	bond        frost.Bond
+	share       frost.Bonded
 	id          ident.Key
 	path        string
 	message     []byte
@@ -106,7 +104,7 @@ func (s *Spend) copyInputs() {
 		in.id, in.path, in.message = items[i].Key, items[i].Path, messages[start:]
 		in.fingerprint = s.batch.Fingerprints[i]
 		if in.key = s.key(i); in.key.Secret != nil {
-			in.secret, in.public, in.bond = *in.key.Secret, *in.key.Public, *in.key.Bond
+			in.share = frost.Bonded{Secret: *in.key.Secret, Public: *in.key.Public, Bond: *in.key.Bond}
 		}
 	}
 }
@@ -165,7 +163,7 @@ func (s *Spend) appendClaim(text []byte) []byte {
 			text = append(append(append(text, 1), it.Client[:]...), it.Stamp[:]...)
 		}
 		text = appendText(appendText(text, it.Name), in.path)
-		text = append(append(text, in.id[:]...), in.public[:]...)
+		text = append(append(text, in.id[:]...), in.share.Public[:]...)
 		if in.path != "" {
 			child := s.Signer(i)
 			text = append(text, child.Key[:]...)

@@ -6,7 +6,6 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/call"
 	"keelway.example/oncesig/internal/coordinator/window"
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -20,18 +19,12 @@ type batch struct {
 	requests []*call.Request
 	nonces   nonces
 	combined []frost.Commitment
-	attempts uint32 // the highest among its requests
+	forecast *frost.Forecast // nil until the batch is sent
+	attempts uint32          // the highest among its requests
 
 	replies []*wire.Shares // by member
 	replied int
 	late    bool // it has been held against its lane
-}
-
-// signing is a request for which every member released a share.
-type signing struct {
-	index  int
-	shares []frost.Share
-	points *wire.Points
 }
 
 func (b *batch) missing() ident.PartySet {
@@ -47,7 +40,7 @@ func (b *batch) missing() ident.PartySet {
 // Shares takes a member's reply to a batch.
 func (d *Dispatcher) Shares(from ident.Peer, m *wire.Shares) {
 	b := d.flights.byTicket[m.Ticket]
-	if b == nil {
+	if b == nil || b.forecast == nil {
 		return
 	}
 	i := b.lane.member(from)
@@ -82,7 +75,7 @@ func (b *batch) wellFormed(member int) bool {
 			released++
 		}
 	}
-	return len(m.Verdicts) == len(b.requests) && len(m.Shares) == released && (member != 0 || len(m.Points) == released)
+	return len(m.Verdicts) == len(b.requests) && len(m.Shares) == released && (member != 0 || len(m.Keys) == released)
 }
 
 // faulted handles a member's refusal of a whole batch.
@@ -109,11 +102,10 @@ func (d *Dispatcher) faulted(b *batch, i int) {
 // signatures of those that all of them signed.
 func (d *Dispatcher) collect(b *batch) {
 	t := len(b.replies)
-	signings := make([]signing, 0, len(b.requests))
-	candidates := make([]frost.Candidate, 0, len(b.requests))
+	signings := make([]frost.Reply, 0, len(b.requests))
 	shares := make([]frost.Share, 0, t*len(b.requests))
 	var next [ident.MaxParties]int // each member's next share
-	for i, r := range b.requests {
+	for i := range b.requests {
 		start := len(shares)
 		for j, reply := range b.replies {
 			if reply.Verdicts[i] == wire.Released {
@@ -125,46 +117,42 @@ func (d *Dispatcher) collect(b *batch) {
 			d.unsigned(b, i)
 			continue
 		}
-		points := &b.replies[0].Points[next[0]-1]
-		signings = append(signings, signing{index: i, shares: shares[start:], points: points})
-		candidates = append(candidates, frost.Candidate{Key: curve.Encoded(r.Call.Key), Path: r.Call.Path, KeyPoint: points.Key, R: points.R, Message: r.Call.Message})
+		signings = append(signings, frost.Reply{Order: i, KeyPoint: b.replies[0].Keys[next[0]-1], Shares: shares[start:]})
 	}
 	if len(signings) < len(b.requests) && d.Judge.Outage() {
 		d.Calls.SendQuestions() // they may have moved here, and have no time to wait for the beat
 	}
 	if len(signings) == 0 {
-		d.conclude(b, nil, nil, nil)
+		d.conclude(b, nil, nil)
 		return
 	}
 	var entropy [32]byte
 	d.Host.Random(entropy[:])
-	var signatures []frost.Signature
-	var valid []bool
-	d.Host.Work(host.Sign, func() {
-		for i := range signings {
-			candidates[i].Z, _ = frost.Sum(signings[i].shares) // a bad sum fails verification
-		}
-		signatures, valid = frost.Finish(candidates, entropy)
-	}, func() {
-		d.conclude(b, signings, signatures, valid)
+	var verified []frost.Verified
+	d.Host.Work(host.Sign, func() { verified = b.forecast.Finish(signings, entropy) }, func() {
+		d.conclude(b, signings, verified)
 		d.Advance()
 	})
 }
 
 // conclude answers and publishes the verified signatures (rule 12).
-func (d *Dispatcher) conclude(b *batch, signings []signing, signatures []frost.Signature, valid []bool) {
+func (d *Dispatcher) conclude(b *batch, signings []frost.Reply, verified []frost.Verified) {
 	d.flights.window.End(b.Batch)
 	d.observe(b, d.Host.Now())
-	if bad := slices.Index(valid, false); bad >= 0 {
+	if bad := slices.IndexFunc(verified, func(v frost.Verified) bool { return !v.Valid }); bad >= 0 {
 		d.blame(b, signings[bad])
 	} else if len(signings) > 0 {
 		b.lane.Worked()
 		d.flights.window.Signed(b.Batch, d.Host.Now())
 	}
 	parcel := call.NewParcel(b.ticket, b.lane.peers, len(b.requests))
-	for i, s := range signings {
-		if r := b.requests[s.index]; valid[i] {
-			parcel.Put(s.index, r, signatures[i], s.points)
+	hints := make([]wire.Points, len(signings))
+	for i := range signings {
+		s := &signings[i]
+		r := b.requests[s.Order]
+		if v := &verified[i]; v.Valid {
+			hints[i] = wire.Points{R: v.R, Key: s.KeyPoint, Signer: ident.Key(v.Key)}
+			parcel.Put(s.Order, r, v.Signature, &hints[i])
 		} else {
 			d.Calls.Again(r)
 		}

@@ -211,15 +211,21 @@ func (d *Dispatcher) send(l *lane, requests []*call.Request, taken nonces, now t
 		Items: make([]wire.Item, len(requests)), Tags: make([]ident.Tag, len(requests)), LeaseTags: make([]ident.Tag, len(l.members)),
 	}
 	weight := 0
+	hashes := make([]ident.Digest, len(requests))
 	for i, r := range requests {
 		r.Fly(&m.Items[i])
+		hashes[i] = r.Call.MessageHash
 		b.attempts, weight = max(b.attempts, r.Attempts()), weight+r.Weight()
 		if r.Call.Approval != nil && m.Approvals == nil {
 			m.Approvals = make([]ident.Tag, len(requests))
 		}
 	}
 	ready, binding := l.outbox.reserve(), d.Binding
-	d.Host.Work(host.Sign, func() { m.Fingerprint(binding) }, func() { ready(func() { d.post(b, m) }) })
+	var forecast *frost.Forecast
+	d.Host.Work(host.Sign, func() { forecast = m.Forecast(binding, hashes) }, func() {
+		b.forecast = forecast
+		ready(func() { d.post(b, m) })
+	})
 	d.flights.add(b, weight, now)
 	d.picker.Sent(&l.Lane, len(requests), now)
 	l.rate.Add(now, float64(len(requests)))

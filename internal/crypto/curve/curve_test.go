@@ -48,6 +48,11 @@ func (exported) check(base *Scalar, scalars []Scalar, points []Eighth) (bool, er
 	return VarTimeCheck(base, scalars, points)
 }
 
+// decompress has no exported twin: see TestShiftMatchesReference.
+func (exported) decompress(s span, out []Eighth, points []Encoded) {
+	backendFor(len(out)).decompress(s, out, points)
+}
+
 var backends = func() map[string]backend {
 	all := map[string]backend{"exported": exported{}}
 	for _, c := range choices {
@@ -229,6 +234,7 @@ func checkAll(t *testing.T, b backend, r *source, n int) {
 	terms := 1 + n%3
 	checkBaseMult(t, b, r.scalars(n))
 	checkEncode(t, b, points[0])
+	checkDecompress(t, b, r.encodings(n))
 	checkEvaluate(t, b, points[:terms+1], uint8(n))
 	checkCombine(t, b, points[:terms+1], [][]Scalar{r.scalars(n), r.scalars(n), r.scalars(n)}[:terms])
 	checkCheck(t, b, r, r.scalars(n))

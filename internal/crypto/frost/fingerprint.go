@@ -10,49 +10,35 @@ import (
 // under one nonce and key share are equal if their signers computed the same fingerprint.
 type Fingerprint [16]byte
 
-// Fingerprint returns signature i's.
-func (r *Round) Fingerprint(i int) Fingerprint {
-	const label, mostScalars = "oncesig scalars v1", 2*9 + 2
-	var room [len(label) + 32*mostScalars]byte
-	text := append(room[:0], label...)
+// Fingerprints returns those of n signatures, from first on. It reads the very
+// scalars that [Round.Sign] does, and keeps nothing from an earlier call.
+func (r *Round) Fingerprints(first, n int) []Fingerprint {
+	work := getScratch()
+	defer work.release()
+	const mostScalars = 9 + 3
+	var room [32 * mostScalars]byte
+	text := append(room[:0], "oncesig scalars v2"...)
 	for s := range r.lambdas {
 		text = append(text, r.lambdas[s].Bytes()...)
 	}
-	for k := range r.factors {
-		text = append(text, r.factors[k][i].Bytes()...)
-	}
-	tweak := r.tweak(i)
-	sum := sha256.Sum256(append(append(text, r.challenges[i].Bytes()...), tweak.Bytes()...))
-	return Fingerprint(sum[:])
-}
+	common := sha256.Sum256(text)
 
-// Order is a signature as a coordinator knows it. None of it need be valid.
-type Order struct {
-	Key         curve.Encoded
-	Path        string // of Key's child, if that signs
-	Message     []byte
-	Commitments []Commitment
-}
-
-// Fingerprints returns what the signers should compute for each order. That of an order
-// which no signer would sign is zero, and it spoils no other.
-func (b Binding) Fingerprints(signers []uint8, orders []Order) []Fingerprint {
-	prints, reqs, places := make([]Fingerprint, len(orders)), make([]Request, 0, len(orders)), make([]int, 0, len(orders))
-	for i, o := range orders {
-		if len(o.Path) > MaxPath {
-			continue
+	digests := resize(&work.digests, n)
+	for i := first; i < first+n; i++ {
+		text = append(text[:0], common[:]...)
+		for k := range r.factors {
+			text = append(text, r.factors[k][i].Bytes()...)
 		}
-		if signer, err := ChildOf(o.Key, o.Path); err == nil && !signer.Key.IsIdentity() {
-			reqs = append(reqs, Request{Key: signer.Key, Tweak: signer.Tweak, Message: o.Message, MessageHash: sha256.Sum256(o.Message), Commitments: o.Commitments})
-			places = append(places, i)
+		text = append(text, r.challenges[i].Bytes()...)
+		if tweak := r.tweak(i); tweak != (curve.Scalar{}) {
+			text = append(text, tweak.Bytes()...)
 		}
+		work.digester.Add(&digests[i-first], text)
 	}
-	round, err := b.Prepare(signers, reqs)
-	if err != nil {
-		return prints // the signers or the commitments are bad, and each signer will find that too
-	}
-	for j, i := range places {
-		prints[i] = round.Fingerprint(j)
+	work.digester.Flush()
+	prints := make([]Fingerprint, n)
+	for j := range prints {
+		prints[j] = Fingerprint(digests[j][:])
 	}
 	return prints
 }

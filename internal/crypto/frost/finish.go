@@ -1,10 +1,6 @@
 package frost
 
-import (
-	"crypto/sha256"
-
-	"keelway.example/oncesig/internal/crypto/curve"
-)
+import "keelway.example/oncesig/internal/crypto/curve"
 
 func (s *Share) scalar() (z curve.Scalar, canonical bool) {
 	_, err := z.SetCanonicalBytes(s[:])
@@ -14,15 +10,25 @@ func (s *Share) scalar() (z curve.Scalar, canonical bool) {
 // Sum adds the shares of one signature. It reports false if there are none, or
 // if one is not a canonical scalar.
 func Sum(shares []Share) (Share, bool) {
-	var sum curve.Scalar
+	z, ok := sum(shares)
+	return Share(z.Bytes()), ok
+}
+
+func sum(shares []Share) (total curve.Scalar, ok bool) {
 	for i := range shares {
 		z, canonical := shares[i].scalar()
 		if !canonical {
-			return Share{}, false
+			return curve.Scalar{}, false
 		}
-		sum.Add(&sum, &z)
+		total.Add(&total, &z)
 	}
-	return Share(sum.Bytes()), len(shares) > 0
+	return total, len(shares) > 0
+}
+
+func join(r *curve.Encoded, z *Share) (s Signature) {
+	copy(s[:32], r[:])
+	copy(s[32:], z[:])
+	return s
 }
 
 // Candidate is a signature that has yet to be verified.
@@ -47,12 +53,24 @@ func Finish(cands []Candidate, entropy [32]byte) (sigs []Signature, valid []bool
 		points[2*i], points[2*i+1] = cands[i].R, cands[i].KeyPoint
 	}
 	encoded := encodeOrIdentity(points)
-	batch := newEquations(work, cands, encoded, childrenOf(cands, points))
-	batch.weigh(entropy)
-	batch.sift(0, len(batch.owners), false, func(i int) {
-		valid[i] = true
-		copy(sigs[i][:32], encoded[2*i][:])
-		copy(sigs[i][32:], cands[i].Z[:])
+	signers := childrenOf(cands, points)
+	challenges := resize(&work.scalars, len(cands))
+	for i := range cands {
+		challenge(&work.hasher, &challenges[i], &encoded[2*i], &signers[i].Key, cands[i].Message)
+	}
+	work.hasher.Flush()
+	batch := newEquations(work)
+	for i := range cands {
+		r := &encoded[2*i]
+		key := &encoded[2*i+1]
+		if z, canonical := cands[i].Z.scalar(); canonical && *key == cands[i].Key && !key.IsIdentity() && !r.IsIdentity() {
+			c := &cands[i]
+			batch.add(equation{owner: i, key: key, keyPoint: &c.KeyPoint, r: &c.R, c: challenges[i], z: z, sum: c.Z}, signers[i].Tweak)
+		}
+	}
+	batch.verify(entropy, func(e *equation) {
+		valid[e.owner] = true
+		sigs[e.owner] = join(&encoded[2*e.owner], &e.sum)
 	})
 	return sigs, valid
 }
@@ -70,129 +88,28 @@ func encodeOrIdentity(points []curve.Eighth) []curve.Encoded {
 	return encoded
 }
 
-// childrenOf derives the key of each candidate that has a path, in order, from
-// points that are valid. Whether those are the parents is checked later.
+// childrenOf returns the key that each candidate is to verify under. It derives
+// children from points that are valid. Whether those are the parents is checked later.
 func childrenOf(cands []Candidate, points []curve.Eighth) []Child {
+	signers := make([]Child, len(cands))
 	var from []Lineage
+	var derived []int
 	for i := range cands {
+		signers[i].Key = cands[i].Key
 		if cands[i].Path != "" {
 			from = append(from, Lineage{Parent: cands[i].Key, Point: points[2*i+1], Path: cands[i].Path})
+			derived = append(derived, i)
 		}
 	}
 	if from == nil {
-		return nil
+		return signers
 	}
 	children, err := Derive(from)
 	if err != nil {
 		panic(err)
 	}
-	return children
-}
-
-// equations holds w·R + w·c·A = w·z·B for each well-formed candidate, where w is
-// a random weight. For a child, A is the parent and z is less c·tweak, so that all
-// of a parent's children share one term.
-type equations struct {
-	cands   []Candidate
-	owners  []int          // positions among the candidates
-	w, c, z []curve.Scalar // by equation; c and z are multiplied by w once weighed
-	scalars []curve.Scalar // room for the terms of a check
-	points  []curve.Eighth
-	terms   map[curve.Encoded]int // each key's place among them
-}
-
-// newEquations takes each candidate's encoded R and key in turn.
-func newEquations(work *scratch, cands []Candidate, encoded []curve.Encoded, children []Child) equations {
-	n := len(cands)
-	room := resize(&work.scalars, 5*n)
-	e := equations{
-		cands: cands, owners: make([]int, 0, n), terms: work.terms,
-		w: room[:n], c: room[n:], z: room[2*n:], scalars: room[3*n:], points: resize(&work.points, 2*n),
+	for j, i := range derived {
+		signers[i] = children[j]
 	}
-	type tweaked struct {
-		equation int
-		by       *curve.Scalar
-	}
-	tweaks := make([]tweaked, 0, len(children))
-	for i := range cands {
-		r, key := &encoded[2*i], &encoded[2*i+1]
-		var child *Child
-		if cands[i].Path != "" {
-			child, children = &children[0], children[1:]
-		}
-		if z, canonical := cands[i].Z.scalar(); canonical && *key == cands[i].Key && !key.IsIdentity() && !r.IsIdentity() {
-			if child != nil {
-				key, tweaks = &child.Key, append(tweaks, tweaked{len(e.owners), &child.Tweak})
-			}
-			challenge(&work.hasher, &e.c[len(e.owners)], r, key, cands[i].Message)
-			e.z[len(e.owners)] = z
-			e.owners = append(e.owners, i)
-		}
-	}
-	work.hasher.Flush()
-	for _, t := range tweaks {
-		z := &e.z[t.equation]
-		z.Subtract(z, new(curve.Scalar).Multiply(&e.c[t.equation], t.by))
-	}
-	return e
-}
-
-// weigh hashes the equations into the weights, which keeps the check sound even
-// if the entropy repeats.
-func (e *equations) weigh(entropy [32]byte) {
-	transcript := sha256.New()
-	transcript.Write([]byte("oncesig batch verification v1"))
-	transcript.Write(entropy[:])
-	var c [32]byte
-	for j, i := range e.owners {
-		c = [32]byte(e.c[j].Bytes()) // covers R, key and message
-		transcript.Write(c[:])
-		transcript.Write(e.cands[i].Z[:])
-	}
-	var seed [32]byte
-	transcript.Sum(seed[:0])
-	curve.Weights(e.w[:len(e.owners)], seed)
-	for j := range e.owners {
-		e.c[j].Multiply(&e.c[j], &e.w[j])
-		e.z[j].Multiply(&e.z[j], &e.w[j])
-	}
-}
-
-// hold reports whether the equations from lo up to hi hold in sum. Those with one
-// key share its term, which is two thirds of an equation's cost.
-func (e *equations) hold(lo, hi int) bool {
-	var sum curve.Scalar
-	scalars, points := e.scalars[:0], e.points[:0]
-	clear(e.terms)
-	for j := lo; j < hi; j++ {
-		cand := &e.cands[e.owners[j]]
-		sum.Add(&sum, &e.z[j])
-		if at, seen := e.terms[cand.Key]; seen {
-			scalars[at].Add(&scalars[at], &e.c[j])
-		} else {
-			e.terms[cand.Key] = len(scalars)
-			scalars, points = append(scalars, e.c[j]), append(points, cand.KeyPoint)
-		}
-	}
-	for _, i := range e.owners[lo:hi] {
-		points = append(points, e.cands[i].R)
-	}
-	ok, err := curve.VarTimeCheck(sum.Negate(&sum), append(scalars, e.w[lo:hi]...), points)
-	return ok && err == nil
-}
-
-// sift calls accept for each true equation from lo up to hi, halving ranges that
-// fail, and reports whether all were true. A range known to fail is not tested.
-func (e *equations) sift(lo, hi int, fails bool, accept func(candidate int)) bool {
-	if lo == hi || !fails && e.hold(lo, hi) {
-		for _, i := range e.owners[lo:hi] {
-			accept(i)
-		}
-		return true
-	}
-	if mid := (lo + hi) / 2; mid > lo {
-		leftHolds := e.sift(lo, mid, false, accept)
-		e.sift(mid, hi, leftHolds, accept)
-	}
-	return false
+	return signers
 }

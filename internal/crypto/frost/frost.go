@@ -2,9 +2,10 @@
 // Ed25519 signatures, in batches.
 //
 // Signers publish commitments with [Nonces.Commit]. For each batch the
-// coordinator calls [Binding.Combine], each signer [Binding.Prepare] and then
-// [Round.Sign], and the coordinator [Sum] and [Finish]; if a signature is
-// invalid, [Binding.Blame] names the signers at fault.
+// coordinator calls [Binding.Combine] and [Binding.Forecast], each signer
+// [Binding.Prepare] and then [Round.Sign], and the coordinator [Forecast.Finish];
+// if a signature is invalid, [Binding.Blame] names the signers at fault. Anyone
+// else verifies a batch with [Finish].
 //
 // The package does no I/O and reads no randomness. It cannot tell whether a
 // nonce has been used before: that is the caller's duty (rules 8 and 9).

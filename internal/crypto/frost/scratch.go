@@ -11,8 +11,11 @@ import (
 type scratch struct {
 	points   []curve.Eighth
 	secrets  [][32]byte
+	digests  [][32]byte
+	text     []byte
 	scalars  []curve.Scalar
-	terms    map[curve.Encoded]int
+	list     []equation
+	terms    map[curve.Encoded]int // each key's place among the terms of a check
 	hasher   curve.Hasher
 	digester curve.Digester
 }

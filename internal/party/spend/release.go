@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host/prefetch"
 	"keelway.example/oncesig/internal/party/names"
@@ -83,9 +84,9 @@ func (w *work) draft(signed []safety.Signed, withPoints bool) *draft {
 			soon.Bytes(w.keys[i].Point[:])
 		}
 		soon.Fetch()
-		d.reply.Points = make([]wire.Points, len(signed))
+		d.reply.Keys = make([]curve.Eighth, len(signed))
 		for j := range signed {
-			d.reply.Points[j] = wire.Points{R: signed[j].Point, Key: w.keys[w.admitted[signed[j].Admitted]].Point}
+			d.reply.Keys[j] = w.keys[w.admitted[signed[j].Admitted]].Point
 		}
 	}
 	return d
@@ -114,10 +115,10 @@ func (d *draft) withdraw(released wire.Bits) {
 			d.shares[i] = names.Share{}
 			continue
 		}
-		if m.Shares[to] = m.Shares[from-1]; m.Points != nil {
-			m.Points[to] = m.Points[from-1]
+		if m.Shares[to] = m.Shares[from-1]; m.Keys != nil {
+			m.Keys[to] = m.Keys[from-1]
 		}
 		to++
 	}
-	m.Shares, m.Points = m.Shares[:to], m.Points[:min(to, len(m.Points))]
+	m.Shares, m.Keys = m.Shares[:to], m.Keys[:min(to, len(m.Keys))]
 }

@@ -406,7 +406,7 @@ func TestATakeoverOvertakesSharesThatAreBeingComputed(t *testing.T) {
 	}
 	m.h.Run()
 	m.wantShares(1, "with one name seized meanwhile")
-	if reply := sent[*wire.Shares](m)[0]; !slices.Equal(reply.Verdicts, []wire.Verdict{wire.Released, wire.Held}) || len(reply.Points) != 1 {
+	if reply := sent[*wire.Shares](m)[0]; !slices.Equal(reply.Verdicts, []wire.Verdict{wire.Released, wire.Held}) || len(reply.Keys) != 1 {
 		t.Errorf("the answer is %+v", reply)
 	}
 }

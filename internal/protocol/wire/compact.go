@@ -9,24 +9,28 @@ import (
 	"keelway.example/oncesig/internal/crypto/frost"
 )
 
-// pairList codes up to limit pairs of points, packed. Invalid points may arrive
-// as other invalid points, and spoil their neighbours.
-func pairList[T any](c *codec.Codec, list *[]T, limit int, pair func(*T) [2]*curve.Eighth) {
+// pointList codes up to limit elements of so many points each, packed. Invalid points
+// may arrive as other invalid points, and spoil their neighbours.
+func pointList[T any](c *codec.Codec, list *[]T, limit, each int, point func(i int) *curve.Eighth) {
 	n := len(*list)
 	codec.Uint(c, &n)
 	c.Require(n <= limit)
-	point := func(i int) *curve.Eighth { return pair(&(*list)[i/2])[i%2] }
 	if !c.Reading() {
-		c.Write(func(dst []byte) []byte { return curve.Pack(dst, 2*n, point) })
-	} else if packed := c.Take(curve.PackedSize(2 * min(n, limit))); len(packed) > 0 {
+		c.Write(func(dst []byte) []byte { return curve.Pack(dst, each*n, point) })
+	} else if packed := c.Take(curve.PackedSize(each * min(n, limit))); len(packed) > 0 {
 		*list = make([]T, n)
 		clear(*list) // as in codec.List
-		curve.Unpack(packed, 2*n, point)
+		curve.Unpack(packed, each*n, point)
 	}
 }
 
 func commitmentList(c *codec.Codec, list *[]frost.Commitment, limit int) {
-	pairList(c, list, limit, func(m *frost.Commitment) [2]*curve.Eighth { return [2]*curve.Eighth{&m.D, &m.E} })
+	pointList(c, list, limit, 2, func(i int) *curve.Eighth {
+		if i%2 == 0 {
+			return &(*list)[i/2].D
+		}
+		return &(*list)[i/2].E
+	})
 }
 
 // subjects codes the subjects of one message, each by what sets it apart from the

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"crypto/sha256"
+
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
@@ -110,17 +112,34 @@ func (m *Spend) body(c *codec.Codec) {
 	codec.List(c, &m.Fingerprints, MaxBatch, func(f *frost.Fingerprint, c *codec.Codec) { c.Fixed(f[:]) })
 }
 
-// Fingerprint works out the batch's Fingerprints from the rest of it. It suits a job.
-func (m *Spend) Fingerprint(binding frost.Binding) {
-	signers, orders, width := make([]uint8, len(m.Blocks)), make([]frost.Order, len(m.Items)), binding.Width(len(m.Blocks))
+// Forecast works out the batch's Fingerprints from the rest of it, and from the
+// SHA-256 of each item's message. It suits a job.
+func (m *Spend) Forecast(binding frost.Binding, messageHashes []ident.Digest) *frost.Forecast {
+	signers := make([]uint8, len(m.Blocks))
 	for i, block := range m.Blocks {
 		signers[i] = uint8(block.Party)
 	}
+	width := binding.Width(len(signers))
+	orders := make([]frost.Order, len(m.Items))
 	for i := range min(len(orders), len(m.Commitments)/max(width, 1)) {
 		it := &m.Items[i]
-		orders[i] = frost.Order{Key: curve.Encoded(it.Key), Path: it.Path, Message: it.Message, Commitments: m.Commitments[i*width:][:width]}
+		orders[i] = frost.Order{
+			Key: curve.Encoded(it.Key), Path: it.Path, Message: it.Message, MessageHash: messageHashes[i],
+			Commitments: m.Commitments[i*width:][:width],
+		}
 	}
-	m.Fingerprints = binding.Fingerprints(signers, orders)
+	forecast := binding.Forecast(signers, orders)
+	m.Fingerprints = forecast.Fingerprints()
+	return forecast
+}
+
+// Fingerprint is Forecast for a sender that has not hashed the messages, and verifies nothing.
+func (m *Spend) Fingerprint(binding frost.Binding) {
+	hashes := make([]ident.Digest, len(m.Items))
+	for i := range hashes {
+		hashes[i] = sha256.Sum256(m.Items[i].Message)
+	}
+	m.Forecast(binding, hashes)
 }
 
 // Freeze encodes what all the recipients share, once, into buf. Only the recipient's own
@@ -168,8 +187,11 @@ const (
 	FaultReceipts       // a receipt is missing, or is for another claim
 )
 
-// Points are what a coordinator needs to check one signature.
-type Points struct{ R, Key curve.Eighth }
+// Points are those of a signature that a coordinator has verified.
+type Points struct {
+	R, Key curve.Eighth
+	Signer ident.Key // that it verifies under: Key, or its child
+}
 
 // Shares answers Spend.
 type Shares struct {
@@ -177,9 +199,9 @@ type Shares struct {
 	Fault    Fault
 	Block    ident.Block // the sender's own nonces
 	Offset   uint32
-	Verdicts []Verdict     // one for each item; may be absent after a fault
-	Shares   []frost.Share // one for each Released verdict
-	Points   []Points      // likewise, from the lane's first member only
+	Verdicts []Verdict      // one for each item; may be absent after a fault
+	Shares   []frost.Share  // one for each Released verdict
+	Keys     []curve.Eighth // likewise, from the lane's first member only
 }
 
 // Type implements Message.
@@ -193,7 +215,7 @@ func (m *Shares) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Offset)
 	codec.List(c, &m.Verdicts, MaxBatch, func(v *Verdict, c *codec.Codec) { codec.Uint(c, v) })
 	codec.List(c, &m.Shares, MaxBatch, shareFields)
-	pairList(c, &m.Points, MaxBatch, func(p *Points) [2]*curve.Eighth { return [2]*curve.Eighth{&p.R, &p.Key} })
+	pointList(c, &m.Keys, MaxBatch, 1, func(i int) *curve.Eighth { return &m.Keys[i] })
 }
 
 func shareFields(s *frost.Share, c *codec.Codec) { c.Fixed(s[:]) }

@@ -54,7 +54,7 @@ func TestNoBatchGoesToALaneThatIsKnownToBeCut(t *testing.T) {
 		spends := tap[*wire.Spend](w)
 		w.rewrite(set(1), func(message wire.Message) {
 			if m, ok := message.(*wire.Shares); ok {
-				m.Verdicts, m.Shares, m.Points = []wire.Verdict{wire.Unsure}, nil, nil
+				m.Verdicts, m.Shares, m.Keys = []wire.Verdict{wire.Unsure}, nil, nil
 			}
 		})
 		w.mustRefuse(c1, w.fresh(c1), service.Retry)

@@ -195,7 +195,7 @@ func TestOneOfFourCannotRefuseForGood(t *testing.T) {
 		for _, verdict := range finalVerdicts {
 			w.rewrite(set(1), func(message wire.Message) {
 				if m, ok := message.(*wire.Shares); ok {
-					m.Verdicts, m.Shares, m.Points = []wire.Verdict{verdict}, nil, nil
+					m.Verdicts, m.Shares, m.Keys = []wire.Verdict{verdict}, nil, nil
 				}
 			})
 			w.mustRefuse(c1, w.fresh(c1), service.Retry)

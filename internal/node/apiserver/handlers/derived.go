@@ -11,6 +11,9 @@ func derivedKeyOf(call *service.Call) *string {
 	if call.Path == "" || pb.CheckAddress(call.Path) != nil {
 		return nil
 	}
+	if call.Hint != nil {
+		return new(call.Hint.Signer.String())
+	}
 	child, err := service.SigningKey(call.Key, call.Path)
 	if err != nil {
 		return nil

@@ -220,14 +220,13 @@ func (l *Liar) shares(m *wire.Shares) *wire.Shares {
 	if len(m.Shares) > 0 && l.tells(BadShares) {
 		l.dice.flip(m.Shares[l.dice.IntN(len(m.Shares))][:])
 	}
-	if len(m.Points) > 0 {
-		p := &m.Points[l.dice.IntN(len(m.Points))]
+	if len(m.Keys) > 0 {
+		p := &m.Keys[l.dice.IntN(len(m.Keys))]
 		if l.tells(SmallOrder) {
-			shift(&p.R, torsion)
-			shift(&p.Key, torsion)
+			shift(p, torsion)
 		}
 		if l.tells(BadPoints) {
-			l.dice.spoil(&p.R)
+			l.dice.spoil(p)
 		}
 	}
 	if len(m.Verdicts) > 0 && l.tells(FalseVerdicts) {
@@ -235,7 +234,7 @@ func (l *Liar) shares(m *wire.Shares) *wire.Shares {
 		for i := range m.Verdicts {
 			m.Verdicts[i] = verdict
 		}
-		m.Shares, m.Points = nil, nil
+		m.Shares, m.Keys = nil, nil
 		if l.dice.IntN(4) == 0 {
 			m.Fault = wire.Fault(l.dice.IntN(int(wire.FaultReceipts) + 2))
 		}
