@@ -20,7 +20,7 @@ func unit(i int) float64 { return math.Ldexp(1, limbStart[i]-43*(i+1)) }
 // when anything smaller than a third of it is added.
 func magic(i int) float64 { return 3 << 51 * unit(i+1) }
 
-// columnStart is what the high half of column i starts from. Instead of being
+// columnStart is what the high half of a square's column i starts from. Instead of being
 // subtracted again, a column's magic is carried into the next column, whose
 // start cancels it. Only the last is subtracted.
 func columnStart(i int) float64 {
@@ -28,6 +28,17 @@ func columnStart(i int) float64 {
 		return magic(0)
 	}
 	return magic(i) - magic(i-1)/radix
+}
+
+// pairEnd is added to the high half of a product's odd column. Both columns of a pair
+// start from the even one's magic. This takes it away from the odd one, and with it
+// what the even one's will carry into the same limb.
+func pairEnd(pair int) float64 {
+	end := -magic(2*pair) - magic(2*pair)/radix
+	if pair == limbs/2-1 {
+		return wrap * end
+	}
+	return end
 }
 
 // primeLimb is limb i of 2^255 - 19, in its units.

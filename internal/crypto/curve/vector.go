@@ -55,6 +55,7 @@ type factors struct {
 	storeBias, prime                     [limbs][maxLanes]int64
 	nineteen, signBit, toSign            [maxLanes]int64
 	wrap, unstart, up, down, wrappedDown [maxLanes]float64
+	pairStart, pairEnd                   [limbs / 2][maxLanes]float64
 	fence                                uint32 // loaded to order other loads
 }
 
@@ -69,6 +70,10 @@ func newFactors() *factors {
 		nineteen: spread[int64](19), signBit: spread[int64](math.MinInt64), toSign: spread[int64](63),
 		wrap: spread(wrap), unstart: spread(-wrap * magic(limbs-1)),
 		up: spread[float64](radix), down: spread(1.0 / radix), wrappedDown: spread(wrap / radix),
+	}
+	for pair := range k.pairStart {
+		k.pairStart[pair] = spread(magic(2 * pair))
+		k.pairEnd[pair] = spread(pairEnd(pair))
 	}
 	for i := range k.start {
 		k.start[i], k.rounder[i] = spread(columnStart(i)), spread(magic(i)*radix)

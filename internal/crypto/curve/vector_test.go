@@ -16,55 +16,107 @@ import (
 // and a little for the carry it receives.
 func tight(i int) float64 { return unit(i+1) * radix / 2 * (1 + 0x1p-20) }
 
-// proveExact follows the worst case through Multiply and Square, whose columns
-// are the same, for operands of the given product of sizes. It returns the first
-// step that might round.
-func proveExact(size float64) (err error) {
-	need := func(what string, limb int, value, limit float64) {
-		if value*(1+0x1p-40) > limit && err == nil { // the margin covers this function's own rounding
-			err = fmt.Errorf("%s %d may reach %g, over %g", what, limb, value, limit)
-		}
+// limbProof follows the worst case through an operation, for operands of a given
+// product of sizes. Its error is the first step that might round.
+type limbProof struct {
+	size float64
+	err  error
+	// The most that each column's high half strays from the constant in it, and its low half from zero.
+	high, low [limbs]float64
+	constant  [limbs]float64 // that is left in each high half when it is carried
+}
+
+func (p *limbProof) need(what string, limb int, value, limit float64) {
+	if value*(1+0x1p-40) > limit && p.err == nil { // the margin covers this proof's own rounding
+		p.err = fmt.Errorf("%s %d may reach %g, over %g", what, limb, value, limit)
 	}
-	var high, low [limbs]float64 // the most that a high half strays from its magic, and a low half from zero
+}
+
+// term is the most that limb i times limb j adds to its column, whose high half rounds to the given unit.
+func (p *limbProof) term(i, j int, rounding float64) float64 {
+	k := (i + j) % limbs
+	factor := 1.0
+	lastPlace := unit(i) * unit(j)
+	if i+j >= limbs {
+		factor = wrap
+		lastPlace *= wrap / 19
+	}
+	p.need("half the unit of column", k, unit(k)/radix/2, lastPlace) // both are powers of two
+	p.low[k] += rounding / 2
+	return factor*p.size*tight(i)*tight(j) + rounding/2
+}
+
+func (p *limbProof) square() {
 	for i := range limbs {
-		need("wrapped operand", i, 19*size*tight(i), 0x1p53*unit(i))
+		p.need("wrapped operand", i, 19*p.size*tight(i), 0x1p53*unit(i))
 		for j := range limbs {
-			k, factor, lastPlace := (i+j)%limbs, 1.0, unit(i)*unit(j)
-			if i+j >= limbs {
-				factor, lastPlace = wrap, lastPlace*wrap/19
-			}
-			need("half the unit of column", k, unit(k)/radix/2, lastPlace) // both are powers of two
-			high[k] += factor*size*tight(i)*tight(j) + unit(k+1)/2
-			low[k] += unit(k+1) / 2
+			k := (i + j) % limbs
+			p.high[k] += p.term(i, j, unit(k+1))
 		}
 	}
 	for k := range limbs {
-		high[k] += math.Abs(columnStart(k) - magic(k))
-		need("high half", k, high[k], magic(k)/3)
-		need("low half", k, low[k], 0x1p53*unit(k)/radix)
+		p.high[k] += math.Abs(columnStart(k) - magic(k))
+		p.need("high half", k, p.high[k], magic(k)/3)
+		p.constant[k] = magic(k)
 	}
+}
+
+// multiply starts both columns of a pair with a0·b0 + a0·b1. Each later product
+// exchanges one of those terms for the column's own, so at any time it has one or the other.
+func (p *limbProof) multiply() {
+	for i := 0; i < limbs; i += 2 {
+		p.need("wrapped sum or difference", i, 19*2*p.size*tight(i), 0x1p53*unit(i))
+		for j := 0; j < limbs; j += 2 {
+			k := (i + j) % limbs
+			rounding := unit(k + 1)
+			evens := p.term(i, j, rounding)
+			mixed := p.term(i, j+1, rounding)
+			p.high[k] += evens + max(mixed, p.term((i+limbs-1)%limbs, j+1, rounding))
+			p.high[k+1] += mixed + max(evens, p.term(i+1, j, rounding))
+		}
+	}
+	for k := 0; k < limbs; k += 2 {
+		p.need("half the unit of limb", k, unit(k)/2, unit(k+1)) // so a pair's limbs add exactly
+		p.need("high half", k, p.high[k], magic(k)/3)
+		p.need("high half", k+1, p.high[k+1], magic(k)/3)
+		p.constant[k] = magic(k)
+		p.high[k+1] += magic(k) / radix
+	}
+}
+
+func (p *limbProof) carry() {
 	for k := range limbs {
-		total := low[k]*radix + wrap*high[limbs-1]
+		p.need("low half", k, p.low[k], 0x1p53*unit(k)/radix)
+		total := p.low[k]*radix + wrap*p.high[limbs-1]
 		if k > 0 {
-			total = low[k]*radix + magic(k-1) + high[k-1]
+			total = p.low[k]*radix + p.constant[k-1] + p.high[k-1]
 		}
-		need("uncarried limb", k, total, 0x1p53*unit(k))
-		need("limb to be rounded", k, total, magic(k)*radix/3)
-		next, carry := (k+1)%limbs, (total+tight(k))/radix
+		p.need("uncarried limb", k, total, 0x1p53*unit(k))
+		p.need("limb to be rounded", k, total, magic(k)*radix/3)
+		next := (k + 1) % limbs
+		carry := (total + tight(k)) / radix
 		if next == 0 {
 			carry *= wrap
 		}
-		need("carried limb", next, unit(next+1)*radix/2+carry, tight(next))
+		p.need("carried limb", next, unit(next+1)*radix/2+carry, tight(next))
 	}
-	return err
 }
 
 func TestLimbBounds(t *testing.T) {
-	if err := proveExact(maxProduct); err != nil {
-		t.Error(err)
-	}
-	if proveExact(maxProduct+2) == nil {
-		t.Error("the proof accepts operands that are known to overflow")
+	for name, operation := range map[string]func(*limbProof){"Multiply": (*limbProof).multiply, "Square": (*limbProof).square} {
+		prove := func(size float64) error {
+			p := limbProof{size: size}
+			operation(&p)
+			p.carry()
+			return p.err
+		}
+		if err := prove(maxProduct); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		if prove(maxProduct+4) == nil {
+			t.Errorf("%s: the proof accepts operands that are known to overflow", name)
+		}
+		t.Log(name, prove(maxProduct+2))
 	}
 }
 

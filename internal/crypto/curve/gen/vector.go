@@ -8,7 +8,11 @@ import (
 
 // The vector fields. vector.go in the package above explains the method.
 
-const limbs = 6
+const (
+	limbs     = 6
+	pairs     = limbs / 2
+	even, odd = 0, 1
+)
 
 // vectorWriter writes the field for one instruction set.
 type vectorWriter struct {
@@ -68,17 +72,12 @@ func (w vectorWriter) constant(format string, args ...any) string {
 	return fmt.Sprintf("*(*archsimd.Float64x%[1]d)(unsafe.Pointer(&k.%[2]s))", w.lanes, fmt.Sprintf(format, args...))
 }
 
-// term adds x, which stands for limb i, times limb j of an operand to their
-// column. Column c is summed as a high half hc, whose size rounds it to a multiple
-// of the next limb's unit, and a low half lc of exactly what the rounding dropped.
-// It is written out because an inlined call would leave a no-op behind.
-func (w vectorWriter) term(operand string, i, j int) {
-	c := (i + j) % limbs
-	if i == 0 {
-		w.line("h%d := %s", c, w.constant("start[%d]", c))
-	}
-	w.line("y = %s[%d]\nhigh = y.MulAdd(x, h%d)", operand, j, c)
-	if i == 0 {
+// term adds x times a limb to a column. Column c is summed as a high half hc, whose size
+// rounds it to a multiple of the next limb's unit, and a low half lc of exactly what the
+// rounding dropped. It is written out because an inlined call would leave a no-op behind.
+func (w vectorWriter) term(c int, operand string, limb int, first bool) {
+	w.line("y = %s[%d]\nhigh = y.MulAdd(x, h%d)", operand, limb, c)
+	if first {
 		w.line("l%[1]d := y.MulAdd(x, h%[1]d.Sub(high))", c)
 	} else {
 		w.line("l%[1]d = l%[1]d.Add(y.MulAdd(x, h%[1]d.Sub(high)))", c)
@@ -90,19 +89,58 @@ func (w vectorWriter) term(operand string, i, j int) {
 // vector registers, and would otherwise spill them to a stack that is not aligned.
 func (w *writer) reload() { w.line("atomic.LoadUint32(&k.fence)") }
 
+// multiply takes 27 products of limbs in place of 36. Let a0 and a1 be a's even and odd
+// limbs, and a1' be a1 moved up by one pair. The even columns are a0·b0 + a1'·b1, and the
+// odd ones a0·b1 + a1·b0. Both start from a0·(b0 + b1). The even ones go on to add
+// (a1' - a0)·b1, and the odd ones (a1 - a0)·b0, so no column has to be put together afterwards.
 func (w vectorWriter) multiply() {
 	w.line("k := constants\nvar x, y, high archsimd.Float64x%d", w.lanes)
-	for i := range limbs {
-		w.line("x = a[%d]", i)
-		for j := range limbs {
-			if i+j == limbs {
-				w.line("x = x.Mul(%s)", w.constant("wrap"))
-			}
-			w.term("b", i, j)
-		}
-		w.reload()
+	for pair := range pairs {
+		w.line("h%d := %s", 2*pair+1, w.constant("pairStart[%d]", pair))
 	}
-	w.carry()
+	for i := range pairs {
+		w.line("x = b[%d].Add(b[%d])", 2*i, 2*i+1)
+		w.row(i, odd, "a", even, i == 0)
+	}
+	for pair := range pairs {
+		w.line("h%[1]d := h%[2]d\nl%[1]d := l%[2]d", 2*pair, 2*pair+1)
+	}
+	for i := range pairs {
+		if i == 0 {
+			w.line("x = a[%d].Mul(%s).Sub(a[0])", limbs-1, w.constant("wrap"))
+		} else {
+			w.line("x = a[%d].Sub(a[%d])", 2*i-1, 2*i)
+		}
+		w.row(i, even, "b", odd, false)
+	}
+	for i := range pairs {
+		w.line("x = a[%d].Sub(a[%d])", 2*i+1, 2*i)
+		w.row(i, odd, "b", even, false)
+	}
+	for pair := range pairs - 1 {
+		w.line("h%[1]d = h%[1]d.Add(%[2]s)", 2*pair+1, w.constant("pairEnd[%d]", pair))
+	}
+	w.carry(w.constant("pairEnd[%d]", pairs-1))
+}
+
+// row adds x, which stands in pair i, times an operand's even or odd limbs to the even or odd columns.
+func (w vectorWriter) row(i, columns int, operand string, half int, first bool) {
+	for j := range pairs {
+		if i+j == pairs {
+			w.line("x = x.Mul(%s)", w.constant("wrap"))
+		}
+		w.term(2*((i+j)%pairs)+columns, operand, 2*j+half, first)
+	}
+	w.reload()
+}
+
+// squareTerm adds x, which stands for limb i, times limb j to their column.
+func (w vectorWriter) squareTerm(i, j int) {
+	c := (i + j) % limbs
+	if i == 0 {
+		w.line("h%d := %s", c, w.constant("start[%d]", c))
+	}
+	w.term(c, "a", j, i == 0)
 }
 
 // square takes the low limbs with those above them, up to the top column, and
@@ -117,26 +155,26 @@ func (w vectorWriter) square() {
 			first, last = limbs-i, i-1
 			w.line("x = a[%d].Mul(%s)", i, w.constant("wrap"))
 		}
-		w.term("a", i, i)
+		w.squareTerm(i, i)
 		for j := first; j <= last; j++ {
 			if j == first {
 				w.line("x = x.Add(x)")
 			}
-			w.term("a", i, j)
+			w.squareTerm(i, j)
 		}
 		w.reload()
 	}
-	w.carry()
+	w.carry(w.constant("unstart"))
 }
 
 // carry moves each high half, and then whatever a limb holds of the next limb's
 // unit, into that next limb.
-func (w vectorWriter) carry() {
+func (w vectorWriter) carry(unstart string) {
 	w.line("up := %s", w.constant("up"))
 	for c := 1; c < limbs; c++ {
 		w.line("t%[1]d := l%[1]d.MulAdd(up, h%d)", c, c-1)
 	}
-	w.line("t0 := l0.MulAdd(up, h%d.MulAdd(%s, %s))", limbs-1, w.constant("wrap"), w.constant("unstart"))
+	w.line("t0 := l0.MulAdd(up, h%d.MulAdd(%s, %s))", limbs-1, w.constant("wrap"), unstart)
 	for c := range limbs {
 		if w.residue {
 			w.line("r%[1]d := residue(t%[1]d, %[2]d); q%[1]d := t%[1]d.Sub(r%[1]d)", c, (c+1)/2)
