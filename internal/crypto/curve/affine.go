@@ -1,15 +1,11 @@
 package curve
 
-import (
-	"sync"
+import "filippo.io/edwards25519/field"
 
-	"filippo.io/edwards25519/field"
-)
-
-// For a large batch the portable back end adds the rows of [baseTable] on the
-// equivalent Weierstrass curve, in affine coordinates, with one inversion for
-// the whole batch in each row. An addition then takes six multiplications in
-// place of seven, and an entry has two coordinates to scan in place of three.
+// A large batch adds the rows of [baseTable] on the equivalent Weierstrass curve,
+// in affine coordinates, with one inversion for the whole batch in each row. An
+// addition then takes six multiplications in place of seven, and an entry has two
+// coordinates to scan in place of three.
 //
 // The chord formula fails for equal or opposite points, which no scalar can
 // bring about. In units of G/2, the sum of the rows before row j is odd and less
@@ -19,133 +15,145 @@ import (
 // the Edwards curve.
 
 const (
-	affineLeast = 96   // items for which the inversions pay
-	affineChunk = 2048 // items that share them
+	affineChunk = 2048 // items that share the inversions
+	// looseRows is how often x is reduced. Each x is a sum that holds the one before.
+	looseRows = 5
 )
 
-type portableEngine struct {
-	*engine[narrow, *narrow]
-	chords *sync.Pool
+// chord is a table's entry, and the sum in the making to which it is about to be added.
+type chord[E any] struct {
+	entry [2]E
+	x, y  E
 }
 
-// chord is a sum in the making, and the entry that is about to be added to it.
-type chord struct {
-	x, y      narrow
-	entryX    narrow
-	rise, run narrow // entry less sum; the rise is multiplied by all the earlier runs
-}
+// With A = 486662, the maps of RFC 7748, section 4.1, lead to the curve y² = x³ + ax + b
+// by way of (u, v) = (x - A/3, y). Their scale is a square root of -(A+2).
+var (
+	chordThird    = fraction(486662, 3)
+	chordScale, _ = new(field.Element).SqrtRatio(new(field.Element).Negate(fraction(486664, 1)), fraction(1, 1))
+)
 
-// chordTable has the rows on the curve y² = x³ + ax + b. With A = 486662, the
-// maps of RFC 7748, section 4.1, lead there by way of (u, v) = (x - A/3, y).
-type chordTable struct {
-	rows         [][2][packedEntries]narrow
-	third, scale narrow // A/3, and a square root of -(A+2)
-}
-
-var affineTable = sync.OnceValue(func() *chordTable {
-	one, third := new(field.Element).One(), fraction(486662, 3)
-	scale, _ := new(field.Element).SqrtRatio(new(field.Element).Negate(fraction(486664, 1)), one)
-	t := &chordTable{rows: make([][2][packedEntries]narrow, windowRows(portableBaseWindow)-1)}
-	t.third.setElement(third)
-	t.scale.setElement(scale)
-
-	entries := baseTable(portableBaseWindow)[:len(t.rows)*packedEntries]
-	xs, ys, inverses := make([]field.Element, len(entries)), make([]field.Element, len(entries)), make([]field.Element, len(entries))
+// chordTable is [baseTable] in two coordinates, of which negating a point negates the
+// second. They are x and y on the Weierstrass curve, but in the last row the Edwards y and x.
+func chordTable(window int) []baseEntry {
+	entries := baseTable(window)
+	one := new(field.Element).One()
+	xs := make([]field.Element, len(entries))
+	ys := make([]field.Element, len(entries))
+	inverses := make([]field.Element, len(entries)-1<<(window-1))
 	for i := range entries {
 		var sum, difference, below field.Element
 		setBytes(&sum, &entries[i][0])
 		setBytes(&difference, &entries[i][1])
 		xs[i].Multiply(xs[i].Subtract(&sum, &difference), oneHalf)
 		ys[i].Subtract(&sum, &xs[i])
-		inverses[i].Multiply(below.Subtract(one, &ys[i]), &xs[i])
+		if i < len(inverses) {
+			inverses[i].Multiply(below.Subtract(one, &ys[i]), &xs[i])
+		} else {
+			entries[i] = baseEntry{[32]byte(ys[i].Bytes()), [32]byte(xs[i].Bytes())}
+		}
 	}
-	invertAll(inverses, make([]field.Element, len(entries)))
-	for i := range entries {
+	invertAll(inverses, make([]field.Element, len(inverses)))
+	for i := range inverses {
 		var ratio, x, y field.Element
 		ratio.Multiply(ratio.Add(one, &ys[i]), &inverses[i]) // u over the Edwards x
-		row := &t.rows[i/packedEntries]
-		row[0][i%packedEntries].setElement(x.Add(x.Multiply(&ratio, &xs[i]), third))
-		row[1][i%packedEntries].setElement(y.Multiply(&ratio, scale))
+		x.Add(x.Multiply(&ratio, &xs[i]), chordThird)
+		y.Multiply(&ratio, chordScale)
+		entries[i] = baseEntry{[32]byte(x.Bytes()), [32]byte(y.Bytes())}
 	}
-	return t
-})
+	return entries
+}
 
-func (v *narrow) setElement(e *field.Element) { v.setBytes((*[32]byte)(e.Bytes())) }
-
-func (e portableEngine) baseMult(s span, out []Eighth, scalars [][32]byte) {
-	if s.hi-s.lo < affineLeast {
-		e.engine.baseMult(s, out, scalars)
-		return
+// multiplyByChords has no branch or address that depends on the scalars.
+func (w *worker[E, P]) multiplyByChords(chunk span, out []Eighth, scalars [][32]byte) {
+	sets := span{0, chunk.count(w.size.lanes)}
+	w.chords = resize(w.chords, sets.hi+baseSets)
+	w.recodeSecrets(scalars[chunk.lo:chunk.hi], w.size.chordWindow)
+	last := windowRows(w.size.chordWindow) - 1
+	w.eachEntry(0, sets, sets, func(_ int, c *chord[E]) {
+		w.set(&c.x, &c.entry[0])
+		w.set(&c.y, &c.entry[1])
+	})
+	for row := 1; row < last; row++ {
+		w.addRow(row, sets)
 	}
-	w := e.worker()
-	defer e.workers.Put(w)
-	room, _ := e.chords.Get().(*[affineChunk]chord)
-	defer e.chords.Put(room)
-	// Chunks of equal size leave no small one at the end.
-	for chunk := range s.pieces(s.count(s.count(affineChunk))) {
-		sums := room[:chunk.hi-chunk.lo]
-		w.recodeSecrets(scalars[chunk.lo:chunk.hi])
-		table := affineTable()
-		table.sumRows(w, sums)
-		last := w.digits[len(table.rows)*len(sums):]
-		w.results = resize(w.results, len(sums))
-		for i := range sums {
-			table.toEdwards(&w.results[i], &sums[i])
-			packedTable()[len(table.rows)].lookup(&w.term, last[i][0])
-			w.addAffine(&w.results[i], &w.term)
+	third := &w.step.sum
+	scale := &w.step.difference
+	w.constant(third, [32]byte(chordThird.Bytes()))
+	w.constant(scale, [32]byte(chordScale.Bytes()))
+	for items := range chunk.pieces(chunkItems) {
+		w.results = resize(w.results, items.count(w.size.lanes))
+		first := (items.lo - chunk.lo) / w.size.lanes
+		w.eachEntry(last, sets, span{first, first + len(w.results)}, func(set int, c *chord[E]) {
+			w.set(&w.loaded.y, &c.entry[0])
+			w.set(&w.loaded.x, &c.entry[1])
+			w.completeAffine(&w.loaded)
+			w.toAddend(&w.term, &w.loaded)
+			w.toEdwards(&w.results[set-first], c, third, scale)
+			w.addAffine(&w.results[set-first], &w.term)
+		})
+		w.writeSecrets(items, out)
+	}
+	w.setIdentity(&w.loaded)
+	clear(w.chords)
+	clear(w.digits)
+}
+
+// eachEntry looks up a row's entries for some of all the sets, and visits each while it is in the cache.
+func (w *worker[E, P]) eachEntry(row int, all, some span, visit func(set int, c *chord[E])) {
+	choices := w.digits[row*all.hi:]
+	for group := range some.pieces(baseSets) {
+		w.lookupChords((*[baseSets]chord[E])(w.chords[group.lo:]), row, choices[group.lo:group.hi])
+		for set := group.lo; set < group.hi; set++ {
+			visit(set, &w.chords[set])
 		}
-		clear(sums)
-		clear(w.digits)
-		w.writeSecrets(chunk, out)
 	}
 }
 
-// lookup sets x and y to a digit's entry, in constant time.
-func (t *chordTable) lookup(x, y *narrow, row int, digit int8) {
-	index, negate := entryFor(digit)
-	scan(x, &t.rows[row][0], index)
-	scan(y, &t.rows[row][1], index)
-	y.negateIf(negate)
-}
-
-// sumRows adds up the entries that w.digits choose from all rows but the last.
-func (t *chordTable) sumRows(w *worker[narrow, *narrow], sums []chord) {
-	for i := range sums {
-		t.lookup(&sums[i].x, &sums[i].y, 0, w.digits[i][0])
-	}
-	runs, slope, x := &w.value, &w.a, &w.b
-	for row := 1; row < len(t.rows); row++ {
-		*runs = narrow{1}
-		for i, d := range w.digits[row*len(sums):][:len(sums)] {
-			c := &sums[i]
-			t.lookup(&c.entryX, &c.rise, row, d[0])
-			c.run.Subtract(&c.entryX, &c.x)
-			c.rise.Subtract(&c.rise, &c.y)
-			c.rise.Multiply(&c.rise, runs)
-			runs.Multiply(runs, &c.run)
+// addRow adds to each sum the entry that its digit chooses from a row.
+func (w *worker[E, P]) addRow(row int, sets span) {
+	// Each y becomes its chord's rise, times the runs of all the chords before it.
+	runs := &w.value
+	w.set(runs, &w.one)
+	w.eachEntry(row, sets, sets, func(_ int, c *chord[E]) {
+		P(&w.a).Subtract(&c.entry[0], &c.x)
+		P(&w.b).Subtract(&c.entry[1], &c.y)
+		P(&c.y).Multiply(&w.b, runs)
+		P(runs).Multiply(runs, &w.a)
+	})
+	w.invert(runs)
+	for hi := sets.hi; hi > 0; hi -= baseSets {
+		// Each step goes through a whole group, so that no product waits for the one before.
+		group := w.chords[max(hi-baseSets, 0):hi]
+		for i := len(group) - 1; i >= 0; i-- {
+			c := &group[i]
+			P(&w.a).Subtract(&c.entry[0], &c.x)
+			P(&c.y).Multiply(&c.y, runs) // the slope
+			P(runs).Multiply(runs, &w.a)
+			P(&c.x).Add(&c.x, &c.entry[0])
+			P(&w.b).Square(&c.y)
+			P(&c.x).Subtract(&w.b, &c.x)
 		}
-		w.invert(runs)
-		for i := len(sums) - 1; i >= 0; i-- {
-			c := &sums[i]
-			slope.Multiply(&c.rise, runs)
-			runs.Multiply(runs, &c.run)
-			c.entryX.Add(&c.entryX, &c.x)
-			x.Subtract(x.Square(slope), &c.entryX)
-			c.x.Subtract(&c.x, x)
-			c.y.Subtract(slope.Multiply(slope, &c.x), &c.y)
-			c.x = *x
+		for i := 0; row%looseRows == 0 && i < len(group); i++ {
+			P(&group[i].x).Multiply(&group[i].x, &w.one)
+		}
+		for i := range group {
+			c := &group[i]
+			P(&w.a).Subtract(&c.entry[0], &c.x)
+			P(&c.y).Multiply(&c.y, &w.a)
+			P(&c.y).Subtract(&c.y, &c.entry[1])
 		}
 	}
 }
 
 // toEdwards sets p to (scale·u/v, (u-1)/(u+1)), and overwrites c. Only points of
 // small order make a denominator zero.
-func (t *chordTable) toEdwards(p *point[narrow], c *chord) {
-	u, above := c.x.Subtract(&c.x, &t.third), &c.run
-	above.Add(u, &narrow{1})
-	p.e.Multiply(u, &t.scale)
-	p.h.Subtract(u, &narrow{1})
-	p.x.Multiply(&p.e, above)
-	p.y.Multiply(&p.h, &c.y)
-	p.z.Multiply(above, &c.y)
+func (w *worker[E, P]) toEdwards(p *point[E], c *chord[E], third, scale *E) {
+	u := P(&c.x).Subtract(&c.x, third)
+	above := P(&c.entry[0]).Add(u, &w.one)
+	P(&p.e).Multiply(u, scale)
+	P(&p.h).Subtract(u, &w.one)
+	P(&p.y).Multiply(&p.h, &c.y)
+	P(&p.z).Multiply(above, &c.y)
+	P(&p.x).Multiply(&p.e, above)
 }

@@ -18,7 +18,7 @@ const (
 )
 
 func (fourLanes) shape() shape {
-	return shape{lanes: quadLanes, baseWindow: quadBaseWindow, window: 5, checkWindow: 4}
+	return shape{lanes: quadLanes, baseWindow: quadBaseWindow, chordWindow: quadBaseWindow, largeBatch: 768, window: 5, checkWindow: 4}
 }
 
 type quadWords = archsimd.Uint64x4

@@ -4,6 +4,7 @@ package curve
 
 import (
 	"simd/archsimd"
+	"slices"
 	"sync"
 	"unsafe"
 )
@@ -19,12 +20,14 @@ const shuffled = 16 // entries
 // bytePlane is one byte of a limb of a row's entries. A vector has the same 16 in both halves.
 type bytePlane [1 << (quadBaseWindow - 1) / shuffled]byteLanes
 
-// quadRow has the limbs in the order that an addend has them.
-type quadRow [3 * limbs][8]bytePlane
+// quadLimb is each byte of one limb of a row's entries.
+type quadLimb [8]bytePlane
 
-var quadTable = sync.OnceValue(func() []quadRow {
-	rows := make([]quadRow, windowRows(quadBaseWindow))
-	loadBaseTable(fourLanes{}, func(row, coordinate, column int, v *quad) {
+// newQuadRows returns a table by row, and then by coordinate and limb.
+func newQuadRows(coordinates int, load func(lanes[quad], func(row, coordinate, column int, v *quad))) [][]quadLimb {
+	all := make([]quadLimb, windowRows(quadBaseWindow)*coordinates*limbs)
+	rows := slices.Collect(slices.Chunk(all, coordinates*limbs))
+	load(fourLanes{}, func(row, coordinate, column int, v *quad) {
 		for i, limb := range (*[limbs][quadLanes][8]byte)(unsafe.Pointer(v)) {
 			for lane := range limb {
 				for k, b := range limb[lane] {
@@ -36,20 +39,46 @@ var quadTable = sync.OnceValue(func() []quadRow {
 		}
 	})
 	return rows
-})
+}
 
-func (fourLanes) lookup(dst *[baseSets]addend[quad], row int, choices []digits) {
+var (
+	quadTable  = sync.OnceValue(func() [][]quadLimb { return newQuadRows(3, loadBaseTable) })
+	quadChords = sync.OnceValue(func() [][]quadLimb { return newQuadRows(2, loadChordTable) })
+)
+
+// quadSets is the limbs of some addends or chords, each of which has four elements.
+type quadSets [baseSets][4 * limbs]archsimd.Uint32x8
+
+// scan sets the first limbs of each set to the entries that the digits name, but negates none.
+func (dst *quadSets) scan(row []quadLimb, choices []digits) {
 	var entries [quadLanes / 2][baseSets / 2][2][2]byte // as the interleaving deals them out
 	for set := range choices {
 		for lane, digit := range choices[set][:quadLanes] {
 			entries[lane/2][set%4][lane%2][set/4] = byte(digit ^ digit>>7)
 		}
 	}
-	scanBytes((*[baseSets][4 * limbs]archsimd.Uint32x8)(unsafe.Pointer(dst)), &quadTable()[row], (*[32]byte)(unsafe.Pointer(&entries)))
+	scanBytes(dst, row, (*[32]byte)(unsafe.Pointer(&entries)))
 	clear(entries[:])
+}
+
+func (fourLanes) lookup(dst *[baseSets]addend[quad], row int, choices []digits) {
+	(*quadSets)(unsafe.Pointer(dst)).scan(quadTable()[row], choices)
 	for set := range choices {
 		negateQuad(&dst[set], &choices[set])
 	}
+}
+
+//go:norace
+func (fourLanes) lookupChords(dst *[baseSets]chord[quad], row int, choices []digits) {
+	(*quadSets)(unsafe.Pointer(dst)).scan(quadChords()[row], choices)
+	for set := range choices {
+		y := &dst[set].entry[1]
+		flip := choices[set].widen4().AsUint64x4().And(getWords4(&constants.signBit))
+		for i := range y {
+			y[i] = y[i].AsUint64x4().Xor(flip).AsFloat64x4()
+		}
+	}
+	archsimd.ClearAVXUpperBits()
 }
 
 const eachByte = 0x0101010101010101
@@ -65,7 +94,7 @@ var (
 func getBytes(x *[maxLanes]int64) byteLanes { return *(*byteLanes)(unsafe.Pointer(x)) }
 
 //go:norace
-func scanBytes(dst *[baseSets][4 * limbs]archsimd.Uint32x8, row *quadRow, entries *[32]byte) {
+func scanBytes(dst *quadSets, row []quadLimb, entries *[32]byte) {
 	step, past, even := getBytes(&nextVector), getBytes(&outOfRange), getBytes(&evenBytes).AsUint16x16()
 	n0 := *(*byteLanes)(unsafe.Pointer(entries))
 	n1 := n0.Sub(step)

@@ -21,7 +21,7 @@ type eightLanes struct{}
 const wideBaseWindow = 7
 
 func (eightLanes) shape() shape {
-	return shape{lanes: maxLanes, baseWindow: wideBaseWindow, window: 5, checkWindow: 4}
+	return shape{lanes: maxLanes, baseWindow: wideBaseWindow, chordWindow: wideChordWindow, largeBatch: 768, window: 5, checkWindow: 4}
 }
 
 func getInt(x *[maxLanes]int64) integers       { return *(*integers)(unsafe.Pointer(x)) }

@@ -65,12 +65,23 @@ func baseEntries(points []edwards25519.Point) []baseEntry {
 // loadBaseTable gives put each coordinate of a back end's [baseTable], as many
 // entries at a time as there are lanes.
 func loadBaseTable[E any](l lanes[E], put func(row, coordinate, column int, v *E)) {
+	window := l.shape().baseWindow
+	loadTable(l, baseTable(window), window, 3, put)
+}
+
+// loadChordTable does the same for its [chordTable].
+func loadChordTable[E any](l lanes[E], put func(row, coordinate, column int, v *E)) {
+	window := l.shape().chordWindow
+	loadTable(l, chordTable(window), window, 2, put)
+}
+
+func loadTable[E any](l lanes[E], entries []baseEntry, window, coordinates int, put func(row, coordinate, column int, v *E)) {
 	size := l.shape()
-	entries, columns := baseTable(size.baseWindow), 1<<(size.baseWindow-1)/size.lanes
+	columns := 1 << (window - 1) / size.lanes
 	var b laneBytes
 	var v E
 	for i := range len(entries) / size.lanes {
-		for k := range entries[0] {
+		for k := range coordinates {
 			for lane := range size.lanes {
 				b[lane] = entries[i*size.lanes+lane][k]
 			}
@@ -83,6 +94,13 @@ func loadBaseTable[E any](l lanes[E], put func(row, coordinate, column int, v *E
 func (e *engine[E, P]) baseMult(s span, out []Eighth, scalars [][32]byte) {
 	w := e.worker()
 	defer e.workers.Put(w)
+	if s.hi-s.lo >= w.size.largeBatch {
+		// Chunks of equal size leave no small one at the end.
+		for chunk := range s.pieces(s.count(s.count(affineChunk))) {
+			w.multiplyByChords(chunk, out, scalars)
+		}
+		return
+	}
 	for chunk := range s.pieces(chunkItems) {
 		w.results = resize(w.results, chunk.count(w.size.lanes))
 		for items := range chunk.pieces(baseSets * w.size.lanes) {
@@ -106,9 +124,9 @@ func (w *worker[E, P]) writeSecrets(chunk span, out []Eighth) {
 }
 
 // recodeSecrets sets w.digits to a row for each window, in constant time.
-func (w *worker[E, P]) recodeSecrets(scalars [][32]byte) {
+func (w *worker[E, P]) recodeSecrets(scalars [][32]byte, window int) {
 	sets := span{0, len(scalars)}.count(w.size.lanes)
-	w.digits = resize(w.digits, windowRows(w.size.baseWindow)*sets)
+	w.digits = resize(w.digits, windowRows(window)*sets)
 	var k scalarWords
 	var c columns
 	for set := range sets {
@@ -116,7 +134,7 @@ func (w *worker[E, P]) recodeSecrets(scalars [][32]byte) {
 			k[0], k[1], k[2], k[3] = wordsOf(&scalars[i])
 			c.set(lane, &k)
 		}
-		c.windows(w.digits[set:], sets, w.size.baseWindow)
+		c.windows(w.digits[set:], sets, window)
 	}
 	clear(k[:])
 	clear(c[:])
@@ -124,7 +142,7 @@ func (w *worker[E, P]) recodeSecrets(scalars [][32]byte) {
 
 // multiplyBase has no branch or address that depends on the scalars.
 func (w *worker[E, P]) multiplyBase(points []point[E], scalars [][32]byte) {
-	w.recodeSecrets(scalars)
+	w.recodeSecrets(scalars, w.size.baseWindow)
 	for row := range windowRows(w.size.baseWindow) {
 		w.lookup(&w.entries, row, w.digits[row*len(points):][:len(points)])
 		for i := range points {

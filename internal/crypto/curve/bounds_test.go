@@ -51,7 +51,7 @@ type step struct {
 var observer observerLanes
 
 type observerLanes struct {
-	table                 []baseEntry
+	table, chords         []baseEntry
 	largest, largestDense int
 	steps                 []step
 }
@@ -96,7 +96,7 @@ func (v *observed) Multiply(a, b *observed) *observed {
 func (v *observed) Square(a *observed) *observed { return v.Multiply(a, a) }
 
 func (*observerLanes) shape() shape {
-	return shape{lanes: maxLanes, baseWindow: 7, window: 5, checkWindow: 4}
+	return shape{lanes: maxLanes, baseWindow: 7, chordWindow: 8, largeBatch: 17, window: 5, checkWindow: 4}
 }
 
 func (*observerLanes) load(dst *observed, src *laneBytes) {
@@ -167,8 +167,24 @@ func (o *observerLanes) lookupOne(dst *addend[observed], row int, choices *digit
 	allowNegation(dst)
 }
 
+func (o *observerLanes) lookupChords(dst *[baseSets]chord[observed], row int, choices []digits) {
+	for i := range choices {
+		for k := range dst[i].entry {
+			v := &dst[i].entry[k]
+			v.extent = tightExtent
+			for lane, digit := range choices[i] {
+				setBytes(&v.lanes[lane], &o.chords[row<<7+int(max(digit, ^digit))][k])
+				if k == 1 && digit < 0 {
+					v.lanes[lane].Negate(&v.lanes[lane])
+				}
+			}
+		}
+		dst[i].entry[1].extent = tightExtent.or(tightExtent.negated())
+	}
+}
+
 func newObserver() *engine[observed, *observed] {
-	observer = observerLanes{table: baseTable(7)}
+	observer = observerLanes{table: baseTable(7), chords: chordTable(8)}
 	e := newEngine[observed](&observer)
 	w := e.worker()
 	w.zero.extent = extent{}
@@ -194,7 +210,12 @@ func TestFormulasStayInBounds(t *testing.T) {
 }
 
 func TestBaseMultTakesOnePathAndLeavesNoTrace(t *testing.T) {
-	const n = 11
+	checkOnePathAndNoTrace(t, 11)
+	checkOnePathAndNoTrace(t, observer.shape().largeBatch)
+}
+
+func checkOnePathAndNoTrace(t *testing.T, n int) {
+	t.Helper()
 	e, r := newObserver(), newSource(nil)
 	run := func(scalars []Scalar) []step {
 		observer.steps = nil

@@ -254,7 +254,7 @@ func TestMatchesReference(t *testing.T) {
 func TestEveryBaseEntry(t *testing.T) {
 	eachBackend(t, func(t *testing.T, b backend, _ *source) {
 		scalars := []Scalar{*new(Scalar).Negate(new(ScalarOf(1)))}
-		for _, window := range []uint{portableBaseWindow, 7} {
+		for _, window := range []uint{portableBaseWindow, 7, 8} {
 			for value := range int64(1) << window {
 				n := new(big.Int)
 				for range 252 / window {
@@ -264,8 +264,8 @@ func TestEveryBaseEntry(t *testing.T) {
 				scalars = append(scalars, ShortScalar(new(littleEndian(n))))
 			}
 		}
-		checkBaseMult(t, b, scalars)
-		for few := range slices.Chunk(scalars, affineLeast-1) {
+		checkBaseMult(t, b, slices.Repeat(scalars, largestThreshold/len(scalars)+1))
+		for few := range slices.Chunk(scalars, oneLane{}.shape().largeBatch-1) {
 			checkBaseMult(t, b, few)
 		}
 	})

@@ -24,12 +24,16 @@ type lanes[E any] interface {
 	// lookup sets each lane of dst[i] to the entry that choices[i] names in a row of
 	// the back end's [baseTable], in constant time. It may overwrite the rest of dst.
 	lookup(dst *[baseSets]addend[E], row int, choices []digits)
+	// lookupChords does the same for the entries of dst, from its [chordTable]. It leaves their sums alone.
+	lookupChords(dst *[baseSets]chord[E], row int, choices []digits)
 }
 
 // shape holds the sizes that suit a back end.
 type shape struct {
 	lanes       int
 	baseWindow  int // bits of a secret scalar for each addition
+	chordWindow int // the same, in a large batch
+	largeBatch  int // items from which the inversions of affine.go pay
 	window      int // bits of a public scalar for each addition
 	checkWindow int // the same, where many tables compete for the cache
 }
@@ -50,6 +54,7 @@ type worker[E any, P element[E]] struct {
 	products []E
 	tables   []addend[E]
 	digits   []digits
+	chords   []chord[E]
 
 	groups    []unpacked[E]
 	temporary []E

@@ -7,10 +7,7 @@ import (
 )
 
 // portable runs on every CPU, one item at a time.
-var portable backend = portableEngine{
-	engine: newEngine[narrow](oneLane{}),
-	chords: &sync.Pool{New: func() any { return new([affineChunk]chord) }},
-}
+var portable backend = newEngine[narrow](oneLane{})
 
 // narrow is one field element: any 256-bit number, lowest word first. Its
 // arithmetic is in portable_field.go. Every operation takes constant time.
@@ -54,7 +51,7 @@ type oneLane struct{}
 const portableBaseWindow = 5
 
 func (oneLane) shape() shape {
-	return shape{lanes: 1, baseWindow: portableBaseWindow, window: 5, checkWindow: 5}
+	return shape{lanes: 1, baseWindow: portableBaseWindow, chordWindow: portableBaseWindow, largeBatch: 96, window: 5, checkWindow: 5}
 }
 
 func (oneLane) load(dst *narrow, src *laneBytes) { dst.setBytes(&src[0]) }
@@ -97,6 +94,22 @@ func (entries *packedRow) lookup(dst *addend[narrow], digit int8) {
 	scan(&dst.t2d, &entries[2], index)
 	exchange(&dst.sum, &dst.difference, negate)
 	dst.t2d.negateIf(negate)
+}
+
+var packedChords = sync.OnceValue(func() [][2][packedEntries]narrow {
+	rows := make([][2][packedEntries]narrow, windowRows(portableBaseWindow))
+	loadChordTable(oneLane{}, func(row, coordinate, column int, v *narrow) { rows[row][coordinate][column] = *v })
+	return rows
+})
+
+func (oneLane) lookupChords(dst *[baseSets]chord[narrow], row int, choices []digits) {
+	entries := &packedChords()[row]
+	for i := range choices {
+		index, negate := entryFor(choices[i][0])
+		scan(&dst[i].entry[0], &entries[0], index)
+		scan(&dst[i].entry[1], &entries[1], index)
+		dst[i].entry[1].negateIf(negate)
+	}
 }
 
 // entryFor returns a digit's place in its row, and all ones if the entry is to be negated.

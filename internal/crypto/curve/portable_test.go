@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/big"
 	"slices"
-	"sync"
 	"testing"
 )
 
@@ -74,29 +73,4 @@ func FuzzPortableField(f *testing.F) {
 		r := newSource(data)
 		checkNarrow(t, r.narrow(), r.narrow())
 	})
-}
-
-func TestAffineBaseMultAtItsEdges(t *testing.T) {
-	r := newSource(nil)
-	for _, n := range []int{affineLeast, affineChunk + 1} {
-		checkBaseMult(t, portable, r.scalars(n))
-	}
-}
-
-// The chord formula is safe only while every sum stays below the group's order.
-func TestAffineRowsCannotWrap(t *testing.T) {
-	if bits := portableBaseWindow * len(affineTable().rows); bits > scalarBits-1 {
-		t.Errorf("sums reach 2^%d", bits)
-	}
-}
-
-func TestAffineBaseMultLeavesNoTrace(t *testing.T) {
-	e, room := portableEngine{engine: newEngine[narrow](oneLane{}), chords: new(sync.Pool)}, new([affineChunk]chord)
-	w := e.worker()
-	e.workers.New, e.chords.New = func() any { return w }, func() any { return room }
-	checkBaseMult(t, e, newSource(nil).scalars(affineLeast))
-	left := slices.ContainsFunc(w.digits[:cap(w.digits)], func(d digits) bool { return d != digits{} })
-	if left || *room != [affineChunk]chord{} || w.results[0] != (point[narrow]{}) || [...]narrow{w.a, w.b, w.value, w.term.sum} != [4]narrow{} {
-		t.Error("the scratch space still holds something derived from the scalars")
-	}
 }

@@ -41,7 +41,7 @@ func (c *columns) set(lane int, k *scalarWords) {
 	}
 }
 
-// windows writes the value of each window of up to seven bits, less half its
+// windows writes the value of each window of up to eight bits, less half its
 // range, in constant time. A word holds a byte of every lane.
 func (c *columns) windows(out []digits, stride, window int) {
 	const each = 0x0101010101010101

@@ -103,20 +103,22 @@ func (p *limbProof) carry() {
 }
 
 func TestLimbBounds(t *testing.T) {
-	for name, operation := range map[string]func(*limbProof){"Multiply": (*limbProof).multiply, "Square": (*limbProof).square} {
+	for name, operation := range map[string]struct {
+		follow    func(*limbProof)
+		overflows float64
+	}{"Multiply": {(*limbProof).multiply, 16}, "Square": {(*limbProof).square, 14}} {
 		prove := func(size float64) error {
 			p := limbProof{size: size}
-			operation(&p)
+			operation.follow(&p)
 			p.carry()
 			return p.err
 		}
 		if err := prove(maxProduct); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
-		if prove(maxProduct+4) == nil {
+		if prove(operation.overflows) == nil {
 			t.Errorf("%s: the proof accepts operands that are known to overflow", name)
 		}
-		t.Log(name, prove(maxProduct+2))
 	}
 }
 
