@@ -95,11 +95,14 @@ func TestAForecastVerifiesExactlyTheSoundReplies(t *testing.T) {
 }
 
 // Signers who hold one key could otherwise pass its shares off as another's.
-func TestAForecastTakesNoOtherKeysPoint(t *testing.T) {
+func TestNoOtherKeysPointIsTaken(t *testing.T) {
 	x := newBatch(FROST3, lane, 2)
 	orders := x.orders()
 	x.keys[0] = x.keys[1]
 	if got := FROST3.Forecast(lane, orders).Finish(x.replies(), [32]byte{}); got[0].Valid || !got[1].Valid {
-		t.Errorf("got %+v", got)
+		t.Errorf("a forecast gave %+v", got)
+	}
+	if _, valid := Finish(x.candidates(), [32]byte{}); valid[0] || !valid[1] {
+		t.Errorf("Finish gave %v", valid)
 	}
 }
