@@ -48,6 +48,11 @@ func (exported) check(base *Scalar, scalars []Scalar, points []Eighth) (bool, er
 	return VarTimeCheck(base, scalars, points)
 }
 
+// decompress has no exported twin: see TestShiftMatchesReference.
+func (exported) decompress(s span, out []Eighth, points []Encoded) {
+	backendFor(len(out)).decompress(s, out, points)
+}
+
 var backends = func() map[string]backend {
 	all := map[string]backend{"exported": exported{}}
 	for _, c := range choices {
@@ -229,6 +234,7 @@ func checkAll(t *testing.T, b backend, r *source, n int) {
 	terms := 1 + n%3
 	checkBaseMult(t, b, r.scalars(n))
 	checkEncode(t, b, points[0])
+	checkDecompress(t, b, r.encodings(n))
 	checkEvaluate(t, b, points[:terms+1], uint8(n))
 	checkCombine(t, b, points[:terms+1], [][]Scalar{r.scalars(n), r.scalars(n), r.scalars(n)}[:terms])
 	checkCheck(t, b, r, r.scalars(n))
@@ -248,7 +254,7 @@ func TestMatchesReference(t *testing.T) {
 func TestEveryBaseEntry(t *testing.T) {
 	eachBackend(t, func(t *testing.T, b backend, _ *source) {
 		scalars := []Scalar{*new(Scalar).Negate(new(ScalarOf(1)))}
-		for _, window := range []uint{portableBaseWindow, 7} {
+		for _, window := range []uint{portableBaseWindow, 7, 8} {
 			for value := range int64(1) << window {
 				n := new(big.Int)
 				for range 252 / window {
@@ -258,8 +264,8 @@ func TestEveryBaseEntry(t *testing.T) {
 				scalars = append(scalars, ShortScalar(new(littleEndian(n))))
 			}
 		}
-		checkBaseMult(t, b, scalars)
-		for few := range slices.Chunk(scalars, affineLeast-1) {
+		checkBaseMult(t, b, slices.Repeat(scalars, largestThreshold/len(scalars)+1))
+		for few := range slices.Chunk(scalars, oneLane{}.shape().largeBatch-1) {
 			checkBaseMult(t, b, few)
 		}
 	})
