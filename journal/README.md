@@ -41,7 +41,8 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Store results in logs of our own](result-store.md) | Pebble, bbolt | 1.3 µs a record, against 6 and 17 | Yes |
 | [A party pulls the signatures that it lacks, by comparing each stamp with each peer](copying-signatures.md) | Copy rows under their owners' keys; follow each peer's log | Seven disks in turn lost 50 of 50 signatures, and now none. Argued: either rival moves or stores each row six times | Yes |
 | [Close stamps early when their results fill the disk](full-results.md) | Stop signing until they grow old | A cell signed nothing for 229 s | Yes |
-| [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the message | Argued: that would repeat only while one stamp is open | Yes |
+| [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the message | Argued: that would repeat only while one stamp is open | Only with no job store |
+| [A gateway keeps jobs in a database, with two shared commits for each](jobs-at-the-gateway.md) | One transaction for each write; sign first, and commit once | The first stored 3,760 jobs a second, against 48,000. The second could not prove `never_signed`. |
 
 ## Keys and trust
 
@@ -208,7 +209,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Four parties that are rolled back to before a key call it unknown](bug-rolled-back-quorum-calls-key-unknown.md)
 - [The peak is missed when machines get too little CPU](bug-starved-machines-miss-the-peak.md)
 - [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](bug-stolen-admin-key-or-old-manifest.md)
-- [A retry through Vault's Transit API gets a second signature](bug-transit-retry-signs-again.md)
+- [A retry through Vault's Transit API gets a second signature, at a gateway with no job store](bug-transit-retry-signs-again.md)
 - [An upgrade across wire versions leaves unsigned IDs in doubt](bug-upgrade-leaves-ids-in-doubt.md)
 
 ### Shown to be no bug

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -14,12 +15,13 @@ var shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
 
 func TestTheDocsWorkAsPasted(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}})
 	for page, c := range map[string]struct {
 		programs []string
 		ending   string
 	}{
 		"api.md":          {[]string{"curl", "jq", "grpcurl"}, `"signature": `},
+		"jobs.md":         {[]string{"curl"}, `"outcome":"never_signed"`},
 		"derived-keys.md": {nil, "valid\n"},
 		"vault.md":        {[]string{"vault"}, "valid    true"},
 		"cli.md":          {[]string{"openssl"}, "valid\nSignature Verified Successfully"},

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
@@ -263,4 +264,20 @@ func TestATransitRetryGetsTheSameSignature(t *testing.T) {
 		fault = fmt.Errorf("one call got %v and %v", tries[0], tries[1])
 	}
 	known.Bug(t, "transit-retry-signs-again", fault)
+}
+
+func TestWithAStoreEveryGatewayGivesTransitOneSignature(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}})
+	key := cluster.Keys[0]
+	var tries [2]struct{ Data struct{ Signature string } }
+	for i := range tries {
+		v := newTransitServer(newShell(t, cluster), cluster.Coordinators[i].URL(), cluster.Token)
+		_, reply := v.call("POST", "transit/sign/"+key.Label, `{"input":"YQ=="}`)
+		cluster.Must(json.Unmarshal([]byte(reply), &tries[i]))
+		v.wantValid(key.ID, "a", strings.TrimPrefix(tries[i].Data.Signature, "vault:v1:"))
+	}
+	if tries[0] != tries[1] {
+		t.Errorf("one call got %v and %v", tries[0], tries[1])
+	}
 }

@@ -1,0 +1,41 @@
+package config
+
+import (
+	"strings"
+	"testing"
+)
+
+const (
+	gateway = common + "listen = '[::1]:80'\nclient = 'c'\ntoken_file = 't'\n"
+	store   = "[jobs]\nid = 'x'\nfile = 'jobs.db'\n"
+	tenant  = "[[gateway]]\nclient = 'd'\ntoken_file = 'u'\n"
+)
+
+func TestEachGatewayHasItsOwnNamespace(t *testing.T) {
+	var c Coordinator
+	if err := parse([]byte(gateway+"namespace = 'ours'\n"+store+tenant+"namespace = 'theirs'\ndefault_group = 'retail'"), "/node", &c); err != nil {
+		t.Fatal(err)
+	}
+	all := c.AllGateways()
+	if all[0].Tenant != (Tenant{"ours", ""}) || all[1].Tenant != (Tenant{"theirs", "retail"}) || c.Jobs.File != "/node/jobs.db" {
+		t.Errorf("got %+v and %+v", all, c.Jobs)
+	}
+}
+
+func TestMistakesAboutJobsAreNamed(t *testing.T) {
+	for text, want := range map[string]string{
+		gateway + store: "namespace is missing",
+		gateway + "namespace = 'ours'\n" + store + tenant:                   `beside client = "d"`,
+		gateway + "namespace = 'ours'":                                      "needs a [jobs] table",
+		gateway + "namespace = 'Ours '\n" + store:                           "1 to 64",
+		gateway + "namespace = 'ours'\n[jobs]\nfile = 'f'":                  "oncesig jobs init",
+		gateway + "namespace = 'ours'\n" + store + "postgres = 'p'":         "one of jobs.postgres and jobs.file",
+		gateway + store + "namespace = 'ours'":                              "above the first table",
+		gateway + "default_group = '*'":                                     "default_group",
+		common + "listen = '[::1]:80'\ndefault_group = 'retail'\n" + tenant: "go with client",
+	} {
+		if err := parse([]byte(text), "/node", &Coordinator{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want %q, got %v, for:\n%s", want, err, text)
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package gather
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// echo serves each round in some time, and notes its items.
+type echo struct {
+	Queue[int, int]
+	noting sync.Mutex
+	rounds [][]int
+}
+
+func newEcho(takes time.Duration) *echo {
+	e := &echo{}
+	e.Queue = Queue[int, int]{Rounds: 1, Batch: 100, Gap: 10 * time.Millisecond, Backlog: 300, Stall: time.Second}
+	e.Serve = func(items []int) ([]int, error) {
+		e.noting.Lock()
+		e.rounds = append(e.rounds, items)
+		e.noting.Unlock()
+		time.Sleep(takes)
+		return items, nil
+	}
+	return e
+}
+
+func (e *echo) sizes() (sizes []int) {
+	e.noting.Lock()
+	defer e.noting.Unlock()
+	for _, round := range e.rounds {
+		sizes = append(sizes, len(round))
+	}
+	return sizes
+}
+
+func TestCallersShareRoundsAndGetTheirOwnResults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newEcho(time.Millisecond)
+		began := time.Now()
+		var callers sync.WaitGroup
+		for i := range 111 {
+			callers.Go(func() {
+				if got, err := e.Do(t.Context(), "", []int{i, -i}); !slices.Equal(got, []int{i, -i}) {
+					t.Errorf("caller %d got %v and %v", i, got, err)
+				}
+			})
+			synctest.Wait()
+		}
+		callers.Wait()
+		// The first round and the full ones begin at once, and the last after the gap.
+		if took := time.Since(began); !slices.Equal(e.sizes(), []int{2, 100, 100, 20}) || took != 13*time.Millisecond {
+			t.Errorf("rounds of %v took %v", e.sizes(), took)
+		}
+	})
+}
+
+func TestAStuckQueueHoldsNobodyAndNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newEcho(time.Minute)
+		wait := func(owner string, items int, want error) {
+			ctx, cancel := context.WithTimeout(t.Context(), 600*time.Millisecond)
+			defer cancel()
+			if _, err := e.Do(ctx, owner, make([]int, items)); !errors.Is(err, want) {
+				t.Errorf("%d items of %s: want %v, got %v", items, owner, want, err)
+			}
+		}
+		wait("first", 1, context.DeadlineExceeded)
+		go wait("greedy", 300, context.DeadlineExceeded)
+		synctest.Wait()
+		wait("greedy", 1, ErrBusy)
+		wait("modest", 1, context.DeadlineExceeded)
+		wait("late", 1, ErrBusy)
+		time.Sleep(time.Hour)
+		wait("greedy", 2, context.DeadlineExceeded)
+		time.Sleep(time.Hour)
+		if !slices.Equal(e.sizes(), []int{1, 2}) {
+			t.Errorf("it served rounds of %v", e.sizes())
+		}
+	})
+}

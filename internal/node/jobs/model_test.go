@@ -1,0 +1,345 @@
+package jobs_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha512"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"filippo.io/edwards25519"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller/job"
+	"keelway.example/oncesig/internal/node/jobs"
+	"keelway.example/oncesig/internal/node/jobs/store"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// The job's key has the secret 1.
+var payout = jobs.Request{Name: "payout", Content: job.Content{Key: ident.Key(edwards25519.NewGeneratorPoint().Bytes()), Message: []byte("pay 5")}}
+
+// world is one job's store and parties, on virtual time. The parties are as bad as clones can
+// make them: they sign an ID anew each time. Only their never_signed is always true.
+type world struct {
+	*testing.T
+	mu        sync.Mutex
+	random    *rand.Rand
+	faults    float64 // the chance of each
+	cell      ident.Cell
+	refuses   func(*service.Call) *service.Refusal // if set, it is asked first
+	revoked   bool
+	row       store.Row
+	stored    map[string]bool // the IDs that the row has had
+	signed    map[string]bool
+	cancelled map[string]bool
+}
+
+func newWorld(t *testing.T, seed uint64) *world {
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // for the rounds that outlast their calls
+	return &world{T: t, random: rand.New(rand.NewPCG(seed, 0)), stored: map[string]bool{}, signed: map[string]bool{}, cancelled: map[string]bool{}}
+}
+
+func (w *world) gateway() *jobs.Gateway { return jobs.New(w, "ours", w) }
+
+func (w *world) locked(do func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	do()
+}
+
+func (w *world) fault() bool { return w.random.Float64() < w.faults }
+
+func (w *world) travel() {
+	var wait time.Duration
+	w.locked(func() {
+		wait = time.Duration(1 + w.random.IntN(20_000_000))
+		if w.fault() {
+			wait *= 20
+		}
+	})
+	time.Sleep(wait)
+}
+
+func (w *world) Space(string) string { return "" }
+
+func (w *world) Swap(_ context.Context, _ string, writes []store.Write) (rows []store.Row, err error) {
+	w.travel()
+	defer w.travel()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.fault() {
+		return nil, errors.New("the commit was lost")
+	}
+	if write := writes[0]; write.Next.ID != "" && (w.row.ID == "" || w.row.Yields(write.Was)) {
+		w.row = write.Next
+		w.stored[w.row.ID] = true
+	}
+	if w.fault() {
+		return nil, errors.New("the commit's reply was lost")
+	}
+	return []store.Row{w.row}, nil
+}
+
+func (w *world) Stamp() (stamp ident.Stamp, _ bool) {
+	w.locked(func() { stamp.Cell = w.cell })
+	return stamp, true
+}
+
+func (w *world) FindAll(_ context.Context, r service.FindKeys) (found []service.Finding, err error) {
+	w.travel()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.revoked {
+		return nil, &service.Refusal{Code: service.Denied}
+	}
+	return make([]service.Finding, r.Len()), nil
+}
+
+func (w *world) Submit(calls []*service.Call) {
+	for _, call := range calls {
+		go func() {
+			w.travel()
+			w.locked(func() { call.Refusal = w.decide(call) })
+			w.travel()
+			call.Caller.Answer(call)
+		}()
+	}
+}
+
+func (w *world) decide(call *service.Call) *service.Refusal {
+	id := call.ID.String()
+	if !w.stored[id] {
+		w.Errorf("%s was sent before it was stored", id)
+	}
+	switch {
+	case w.refuses != nil && w.refuses(call) != nil:
+		return w.refuses(call)
+	case w.fault():
+		return &service.Refusal{Code: service.Retry, InDoubt: w.random.IntN(3) > 0}
+	case w.fault():
+		return &service.Refusal{Code: service.OutcomeUnknown}
+	case call.Op == service.Cancel && !w.signed[id]:
+		w.cancelled[id] = true
+		return &service.Refusal{Code: service.NeverSigned}
+	case w.cancelled[id]:
+		return &service.Refusal{Code: service.Cancelled}
+	}
+	w.signed[id] = true
+	if w.fault() {
+		return &service.Refusal{Code: service.Retry, InDoubt: true}
+	}
+	nonce := scalarOf(fmt.Append(nil, w.random.Uint64()))
+	r := new(edwards25519.Point).ScalarBaseMult(nonce).Bytes()
+	challenge := scalarOf(slices.Concat(r, call.Key[:], call.Message))
+	call.Signature = [64]byte(append(r, nonce.Add(nonce, challenge).Bytes()...))
+	return nil
+}
+
+func scalarOf(text []byte) *edwards25519.Scalar {
+	digest := sha512.Sum512(text)
+	scalar, _ := edwards25519.NewScalar().SetUniformBytes(digest[:]) // it fails only for another length
+	return scalar
+}
+
+// ledger holds all that callers were told against rule 34.
+type ledger struct {
+	*world
+	signature []byte
+	outcome   job.Outcome // of a cancel
+	refused   bool        // as cancelled
+}
+
+// note reports whether the result is final.
+func (l *ledger) note(r jobs.Result) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch no := r.Refusal; {
+	case no != nil && (no.Code == service.Retry && !no.InDoubt || no.Code == service.NotFound):
+		return false
+	case no != nil && no.Code == service.Cancelled:
+		l.refused = true
+	case no != nil:
+		l.Errorf("a caller got %+v", *no)
+	case l.outcome != "" && (l.outcome != r.Outcome || !slices.Equal(l.signature, r.Signature)):
+		l.Errorf("the job was %s with %x, and then %s with %x", l.outcome, l.signature, r.Outcome, r.Signature)
+	case r.Outcome == job.Signed && (!slices.Equal(r.Signature, l.row.End) || !ed25519.Verify(payout.Key[:], payout.Message, r.Signature)):
+		l.Error("a caller got a signature that is not stored, or not valid")
+	default:
+		l.outcome = r.Outcome
+		l.signature = r.Signature
+	}
+	return true
+}
+
+func (l *ledger) persist(call func(*jobs.Gateway) jobs.Result) {
+	g := l.gateway()
+	for range 500 {
+		l.travel()
+		began := time.Now()
+		result := call(g)
+		if took := time.Since(began); took > time.Second {
+			l.Errorf("an answer took %v", took)
+		}
+		if l.note(result) {
+			return
+		}
+	}
+	l.Error("the job never ended")
+}
+
+func sign(g *jobs.Gateway) jobs.Result   { return g.Sign(time.Now(), []jobs.Request{payout})[0] }
+func cancel(g *jobs.Gateway) jobs.Result { return g.Cancel(time.Now(), payout) }
+
+func lookUp(g *jobs.Gateway) jobs.Result {
+	result, _ := g.Lookup(time.Now(), payout.Name, nil)
+	return result
+}
+
+func TestAJobHasOneOutcomeWhateverFails(t *testing.T) {
+	outcomes := map[job.Outcome]int{}
+	for seed := uint64(0); seed < 3000 && !t.Failed(); seed++ {
+		synctest.Test(t, func(t *testing.T) {
+			l := &ledger{world: newWorld(t, seed)}
+			l.faults = []float64{0, 0.1, 0.3}[seed%3]
+			calls := []func(*jobs.Gateway) jobs.Result{sign, sign, sign, lookUp, cancel, cancel}
+			var callers sync.WaitGroup
+			for _, call := range calls[:4+seed/3%3] {
+				callers.Go(func() { l.persist(call) })
+				synctest.Wait()
+				l.travel()
+			}
+			callers.Wait()
+			time.Sleep(time.Minute)
+			l.persist(cancel)
+			if l.outcome == job.NeverSigned && len(l.signed) > 0 || l.outcome == job.Signed && l.refused || t.Failed() {
+				t.Errorf("seed %d: the job is %s, %d of its IDs were signed, and a caller was told that it is cancelled: %v", seed, l.outcome, len(l.signed), l.refused)
+			}
+			outcomes[l.outcome]++
+		})
+	}
+	if min(outcomes[job.Signed], outcomes[job.NeverSigned], outcomes[job.Withdrawn]) < 50 || len(outcomes) != 3 {
+		t.Errorf("the outcomes were %v", outcomes)
+	}
+}
+
+func inWorld(t *testing.T, test func(*world, *jobs.Gateway)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0)
+		test(w, w.gateway())
+	})
+}
+
+// want takes an outcome or a refusal's code.
+func (w *world) want(want string, r jobs.Result) {
+	w.Helper()
+	got := string(r.Outcome)
+	if r.Refusal != nil {
+		got = string(r.Refusal.Code)
+	}
+	if got != want {
+		w.Fatalf("want %s, got %s: %v", want, got, r.Refusal)
+	}
+}
+
+func (w *world) refuse(no service.Refusal, when func(*service.Call) bool) {
+	w.locked(func() {
+		w.refuses = func(call *service.Call) *service.Refusal {
+			if when(call) {
+				return &no
+			}
+			return nil
+		}
+	})
+}
+
+func always(*service.Call) bool { return true }
+
+// begin leaves the job with an ID that no party has signed, and returns that.
+func (w *world) begin(g *jobs.Gateway) (id string) {
+	w.refuse(service.Refusal{Code: service.Retry}, always)
+	w.want("retry", sign(g))
+	w.locked(func() {
+		w.refuses = nil
+		id = w.row.ID
+	})
+	return id
+}
+
+func TestACancelClosesTheJobBeforeItAsksTheParties(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		w.signed[w.begin(g)] = true
+		w.refuse(service.Refusal{Code: service.Retry}, func(call *service.Call) bool { return call.Op == service.Cancel })
+		w.want("retry", cancel(g))
+		w.want("cancelled", sign(g))
+		w.want("cancelled", lookUp(g))
+		w.refuses = nil
+		w.want("withdrawn", cancel(g))
+	})
+}
+
+func TestOneCallReplacesAnIDThatCannotBeSigned(t *testing.T) {
+	for _, no := range []service.Refusal{{Code: service.Retry, InDoubt: true}, {Code: service.OutcomeUnknown}, {Code: service.Cancelled}, {Code: service.Conflict}} {
+		inWorld(t, func(w *world, g *jobs.Gateway) {
+			first := w.begin(g)
+			w.refuse(no, func(call *service.Call) bool { return call.ID.String() == first })
+			w.want("signed", sign(g))
+		})
+	}
+}
+
+func TestAJobLeavesACellThatIsDown(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		first := w.begin(g)
+		w.refuse(service.Refusal{Code: service.Retry}, func(call *service.Call) bool { return call.ID.Stamp.Cell == 0 })
+		time.Sleep(time.Minute)
+		w.want("retry", sign(g))
+		if w.row.ID != first {
+			t.Error("the job gave up its ID with no other cell to go to")
+		}
+		w.cell = 1
+		w.want("signed", sign(g))
+	})
+}
+
+func TestALookupWritesAndSignsNothing(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		w.want("not_found", lookUp(g))
+		w.begin(g)
+		w.want("retry", lookUp(g))
+		if len(w.stored) != 1 || len(w.signed) != 0 {
+			t.Errorf("%d IDs were stored, and %d signed", len(w.stored), len(w.signed))
+		}
+	})
+}
+
+func TestARevokedClientLearnsAndClosesNothing(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		w.revoked = true
+		w.want("denied", lookUp(g))
+		w.want("denied", cancel(g))
+		w.revoked = false
+		w.want("signed", sign(g))
+		w.want("signed", sign(g))
+		w.revoked = true
+		for _, call := range []func(*jobs.Gateway) jobs.Result{sign, lookUp, cancel} {
+			w.want("denied", call(g))
+		}
+		w.want("denied", g.Sign(time.Now(), []jobs.Request{{Name: payout.Name}})[0])
+	})
+}
+
+func TestADamagedSignatureIsNotGiven(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		w.want("signed", sign(g))
+		w.row.End[0]++
+		w.want("retry", sign(g))
+		w.want("retry", cancel(g))
+	})
+}

@@ -1,0 +1,119 @@
+package access
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+// withGuests gives the guest a gateway in each namespace. Its token is in a file of that name in dir.
+func withGuests(t *testing.T, dir string, namespaces ...string) dev.Plan {
+	secret := filepath.Join(dir, "guest.secret")
+	err := fixture.Seeded(200).Client.Save(secret)
+	var gateways []config.Gateway
+	for _, namespace := range namespaces {
+		tokens := filepath.Join(dir, namespace)
+		err = errors.Join(err, os.WriteFile(tokens, []byte(guestToken(namespace)), 0o600))
+		gateways = append(gateways, config.Gateway{Client: secret, TokenFile: tokens, Tenant: config.Tenant{Namespace: namespace}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return dev.Plan{Jobs: true, Coordinator: func(_ *dev.Node, cfg *config.Coordinator) { cfg.Gateways = gateways }}
+}
+
+func guestToken(namespace string) string { return "the-token-of-the-guest-in-" + namespace }
+
+func (c *cluster) jobsOf(token string) *client.GatewayJobs {
+	return c.connect(c.Coordinators[0], client.Access{Token: token}).GatewayJobs("")
+}
+
+func (c *cluster) signsJob(jobs *client.GatewayJobs, job client.Job) []byte {
+	c.t.Helper()
+	signature, err := jobs.Sign(c.t.Context(), job)
+	c.Must(err)
+	return signature
+}
+
+func (c *cluster) deniedTheJob(what string, jobs *client.GatewayJobs, job client.Job) {
+	c.t.Helper()
+	_, err := jobs.Sign(c.t.Context(), job)
+	c.denied(what+", signing", err)
+	_, err = jobs.Lookup(c.t.Context(), job)
+	c.denied(what+", looking up", err)
+	_, err = jobs.LookupUnverified(c.t.Context(), job.ID)
+	c.denied(what+", looking up by name", err)
+	_, err = jobs.Cancel(c.t.Context(), job)
+	c.denied(what+", cancelling", err)
+}
+
+func TestNamesBelongToANamespaceAndNotToASecret(t *testing.T) {
+	c := start(t, withGuests(t, t.TempDir(), dev.Namespace, "other"))
+	job := client.Job{ID: "payout", Key: c.Keys[0].ID, Message: message}
+	first := c.signsJob(c.jobsOf(c.Token), job)
+	c.guest(client.DefaultGroup)
+	if !bytes.Equal(first, c.signsJob(c.jobsOf(guestToken(dev.Namespace)), job)) {
+		t.Error("a new secret in the same namespace got another signature")
+	}
+	other := c.jobsOf(guestToken("other"))
+	if _, err := other.LookupUnverified(t.Context(), job.ID); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("another tenant's lookup gave %v", err)
+	}
+	job.Message = []byte("pay 20 to bob")
+	c.signsJob(other, job)
+}
+
+func TestWhatIsRevokedReadsNoJob(t *testing.T) {
+	dir := t.TempDir()
+	c := start(t, withGuests(t, dir, dev.Namespace, "other"))
+	c.guest(client.DefaultGroup)
+	own := c.jobsOf(c.Token)
+	guest := c.jobsOf(guestToken(dev.Namespace))
+	job := client.Job{ID: "payout", Key: c.Keys[0].ID, Message: message}
+	c.signsJob(guest, job)
+
+	leaked := c.jobsOf(guestToken("other"))
+	c.signsJob(leaked, job)
+	c.Must(os.WriteFile(filepath.Join(dir, "other"), []byte(guestToken("the-next")), 0o600))
+	c.Await(func() error {
+		if _, err := leaked.Lookup(t.Context(), job); !errors.Is(err, client.ErrDenied) {
+			return fmt.Errorf("the old token is not denied: %w", err)
+		}
+		return nil
+	})
+	c.deniedTheJob("a replaced token", leaked, job)
+	_, err := c.jobsOf(guestToken("the-next")).Lookup(t.Context(), job)
+	c.Must(err)
+
+	derived := client.Job{ID: "derived", Key: c.Keys[0].ID, Path: new("alice"), Message: message}
+	c.signsJob(guest, derived)
+	child, err := derived.Key.Derive("alice")
+	c.Must(err)
+	c.amend(c.Parties, disable(client.Key{ID: child}))
+	c.deniedTheJob("a disabled child", guest, derived)
+	c.signsJob(guest, job)
+
+	c.amend(c.Parties[:4], func(r *policy.Rules) {
+		for i := range r.Clients {
+			if r.Clients[i].Name == "guest" {
+				r.Clients[i].Use = []string{"another"}
+			}
+		}
+	})
+	c.deniedTheJob("a group that four operators took away", guest, job)
+
+	c.amend(c.Parties[:4], c.revokeGuest)
+	c.deniedTheJob("a revoked client", guest, job)
+	job.ID = "next"
+	c.deniedTheJob("a revoked client's new job", guest, job)
+	c.signsJob(own, job)
+}

@@ -1,0 +1,192 @@
+package interop_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/testcluster"
+)
+
+// jobCluster has gateways that keep their jobs in PostgreSQL.
+type jobCluster struct {
+	*testcluster.Cluster
+	t *testing.T
+}
+
+func (d *database) startGateways(t *testing.T, port int) jobCluster {
+	d.admin()
+	return jobCluster{testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Postgres: d.address(port)}}), t}
+}
+
+func (c jobCluster) job(name string) client.Job {
+	return client.Job{ID: name, Key: c.Keys[0].ID, Message: []byte("hi")}
+}
+
+func (c jobCluster) sign(gateway int, name string) []byte {
+	c.t.Helper()
+	signature, err := c.Client(c.Coordinators[gateway]).GatewayJobs("").Sign(c.t.Context(), c.job(name))
+	c.Must(err)
+	return signature
+}
+
+// refused sends a job until it is refused for a cause, and wants nothing but retry meanwhile.
+func (c jobCluster) refused(name, cause string) {
+	c.t.Helper()
+	c.Await(func() error {
+		body := fmt.Sprintf(`{"job":%q,"key":"%s","message":"aGk="}`, name, c.Keys[0].ID)
+		request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, c.Coordinators[0].URL()+"/v1/sign", strings.NewReader(body))
+		c.Must(err)
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+		response, err := http.DefaultClient.Do(request)
+		c.Must(err)
+		defer response.Body.Close()
+		var got struct{ Code, Message string }
+		c.Must(json.NewDecoder(response.Body).Decode(&got))
+		if got.Code != "retry" {
+			c.t.Fatalf("%s got %s and %+v", name, response.Status, got)
+		}
+		if !strings.Contains(got.Message, cause) {
+			return errors.New(got.Message)
+		}
+		return nil
+	})
+}
+
+func (c jobCluster) shares() (total uint64) {
+	for _, n := range c.Parties {
+		total += c.Status(n).SharesTotal
+	}
+	return total
+}
+
+// endsAJob is true of the message that stores a signature.
+func endsAJob(sent []byte) bool { return bytes.Contains(sent, []byte("DO UPDATE")) }
+
+func TestAJobOutlastsARollbackOfEveryParty(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	c := d.startGateways(t, postgresPort)
+	var disks []testcluster.Snapshot
+	for _, n := range c.Parties {
+		disks = append(disks, c.Snapshot(n))
+	}
+	first := c.sign(0, "finished")
+	// The parties sign these two, and the store takes neither signature.
+	d.execute("ALTER TABLE oncesig_gateway_jobs ADD CONSTRAINT unsigned CHECK (outcome = '') NOT VALID")
+	for _, name := range []string{"unfinished", "unwanted"} {
+		c.refused(name, "the gateway's log says why")
+	}
+	d.execute("ALTER TABLE oncesig_gateway_jobs DROP CONSTRAINT unsigned")
+
+	c.Kill(c.Nodes()...)
+	d.crash()
+	for i, n := range c.Parties {
+		c.Restore(n, disks[i])
+	}
+	c.Start(c.Nodes()...)
+	c.AwaitReady(c.Nodes()...) // with no database
+	d.start()
+	if !bytes.Equal(first, c.sign(0, "finished")) || !bytes.Equal(first, c.sign(1, "finished")) || c.shares() != 0 {
+		t.Error("a finished job was signed again")
+	}
+	if !bytes.Equal(c.sign(1, "unfinished"), c.sign(0, "unfinished")) {
+		t.Error("an unfinished job got two signatures")
+	}
+	jobs := c.Client().GatewayJobs("")
+	if end, err := jobs.Cancel(t.Context(), c.job("unwanted")); end.Outcome != client.Withdrawn {
+		t.Errorf("a job whose signature is forgotten was cancelled as %+v: %v", end, err)
+	}
+	if _, err := jobs.Sign(t.Context(), client.Job{ID: "finished", Key: c.Keys[0].ID}); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("another message gave %v", err)
+	}
+}
+
+func TestACommitWhoseReplyIsLostGivesNoSecondSignature(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	var losesIDs, losesSignatures atomic.Bool
+	d.loseReplies(1, func(sent []byte) bool {
+		return losesIDs.Load() && bytes.Contains(sent, []byte("DO NOTHING")) || losesSignatures.Load() && endsAJob(sent)
+	})
+	c := d.startGateways(t, 1)
+	admin := d.admin()
+	stored := func(column string) (value []byte) {
+		c.Await(func() error {
+			c.refused("payout", "job store")
+			return admin.QueryRow("SELECT " + column + " FROM oncesig_gateway_jobs WHERE name = 'payout' AND " + column + " <> ''").Scan(&value)
+		})
+		return value
+	}
+	losesIDs.Store(true)
+	stored("request_id")
+	if c.shares() != 0 {
+		t.Error("an ID was signed that the gateway did not know to be stored")
+	}
+	losesSignatures.Store(true)
+	losesIDs.Store(false)
+	signature := stored("outcome")
+	losesSignatures.Store(false)
+	for gateway := range c.Coordinators {
+		if !bytes.Equal(signature, c.sign(gateway, "payout")) {
+			t.Errorf("gateway %d gave another signature than was committed", gateway)
+		}
+	}
+}
+
+func TestAGatewayWithoutItsDatabaseSignsOnlyRequestIDs(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	var frozen atomic.Bool
+	d.relay(1, postgresPort, func([]byte) bool { return !frozen.Load() })
+	c := d.startGateways(t, 1)
+	initialize := func() string {
+		id, err := c.Run("jobs", "init", "--postgres", d.address(postgresPort))
+		c.Must(err)
+		return strings.TrimSpace(id)
+	}
+	if id := initialize(); id != c.Jobs.ID {
+		t.Errorf("the store is %s, and init printed %s", c.Jobs.ID, id)
+	}
+	d.execute("DROP TABLE oncesig_gateway_jobs")
+	c.refused("empty", "jobs.id")
+	initialize()
+	c.refused("foreign", "jobs.id")
+	frozen.Store(true)
+	c.refused("frozen", "too slow")
+	d.crash()
+	c.refused("dead", "job store")
+	if c.shares() != 0 {
+		t.Error("the parties signed a job")
+	}
+	_, _, err := c.Client(c.Coordinators[0]).SignFresh(t.Context(), client.Request{Key: c.Keys[0].ID}, nil)
+	c.Must(err)
+}
+
+func TestAPrunedJobIsANewJob(t *testing.T) {
+	t.Parallel()
+	c := jobCluster{testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}}), t}
+	first := c.sign(0, "payout")
+	prune := func(age, want string) error {
+		out, err := c.Run("jobs", "prune", "--config", c.Coordinators[0].Config, "--namespace", dev.Namespace, "--older-than", age)
+		if !strings.Contains(out, want) {
+			return errors.Join(err, fmt.Errorf("pruning at %s printed %q", age, out))
+		}
+		return nil
+	}
+	c.Must(errors.Join(prune("90d", "forgot 0 jobs"), prune("0s", "above zero"), prune("90", "not a duration")))
+	if !bytes.Equal(first, c.sign(1, "payout")) {
+		t.Error("a young job was forgotten")
+	}
+	c.Await(func() error { return prune("1s", "forgot 1 jobs") })
+	if bytes.Equal(first, c.sign(1, "payout")) {
+		t.Error("a pruned job was remembered")
+	}
+}
