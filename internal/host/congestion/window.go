@@ -78,6 +78,8 @@ var (
 type Window struct {
 	// Overflowing says that the loss has the pattern of a full queue.
 	Overflowing bool
+	// Wary says that a queue has lately been full.
+	Wary bool
 
 	class  Class
 	room   int  // in the peer's socket
@@ -208,6 +210,9 @@ func (w *Window) judge(now time.Duration, t *Trip) (cut bool) {
 	case r.recovering:
 	case !w.Pressed(t) && !t.Queued() && !r.limited && !w.full && r.loses(heavy, 1):
 		// Traffic that fits its window, meets no queue, and loses packets one by one, has not filled the path.
+		if !w.Wary && t.Standing() <= CalmDelay && w.last.loses(heavy, 0) {
+			w.bear()
+		}
 	case r.loses(heavy, 2) && w.last.loses(heavy, 2) && min(r.lost, w.last.lost) >= heavyCount || w.gotThrough > 0 && r.loses(heavy, 1):
 		if w.isSteady(now, t, queue) {
 			return false
@@ -259,14 +264,26 @@ func (w *Window) isSteady(now time.Duration, t *Trip, queue time.Duration) bool 
 		w.gotThrough = max(float64(r.packets-r.lost)/seconds, 1)
 		return false
 	}
-	both := Tally{float64(r.packets + w.last.packets), float64(r.lost + w.last.lost)}
+	both := w.twoRounds()
 	loss := both.Lost / both.Packets
 	if w.Overflowing || queue > CalmDelay || loss > MaxSteadyLoss+heavyLoss || both.Packets/(now-w.last.start).Seconds() > w.gotThrough*3/4 && w.size > MinWindow {
 		return false
 	}
-	w.steady, w.usual, w.gotThrough, w.filled = min(loss, MaxSteadyLoss), both, 0, 0
+	w.bear()
 	w.size, w.full = max(w.size, w.warm(t)), false
 	return true
+}
+
+func (w *Window) twoRounds() Tally {
+	return Tally{float64(w.round.packets + w.last.packets), float64(w.round.lost + w.last.lost)}
+}
+
+// bear takes the loss of the last two rounds for the path's own.
+func (w *Window) bear() {
+	w.usual = w.twoRounds()
+	w.steady = min(w.usual.Lost/max(w.usual.Packets, 1), MaxSteadyLoss)
+	w.gotThrough = 0
+	w.filled = 0
 }
 
 // Covered is the most loss that parity may make up for.

@@ -224,6 +224,7 @@ func (s *Session) acknowledge(now time.Duration, p *packet) {
 	}
 	if sample, packets, lost, ok := s.out.measure(now, p.ack, s.route.way, s.sender.queued(now)); ok && s.route.way != waiting {
 		s.sender.window.Overflowing = s.out.cover.overflowing(now)
+		s.sender.window.Wary = s.out.cover.wary(now)
 		s.sender.window.Acknowledged(now, &s.out.trip, sample, packets, lost)
 	}
 }

@@ -25,8 +25,9 @@ type trial struct {
 	first    uint64 // that ask; zero between trials
 	awake    bool
 	sentAt   []time.Duration
-	udp, tcp []time.Duration // the round trips of the probes that came back
-	echoed   time.Duration   // when the newest that came back by UDP was sent
+	udp, tcp []time.Duration            // the round trips of the probes that came back
+	twins    [trialProbes]time.Duration // the same for UDP by probe, or zero
+	echoed   time.Duration              // when the newest that came back by UDP was sent
 }
 
 func (t *trial) underWay() bool { return t.first != 0 }
@@ -71,7 +72,9 @@ func (t *trial) answered(now time.Duration, number uint64) {
 
 // ponged takes in the echo of a ping that was sent at some time.
 func (t *trial) ponged(now, sentAt time.Duration) {
-	if t.underWay() && len(t.udp) < len(t.sentAt) && slices.Contains(t.sentAt, sentAt) {
+	probe := slices.Index(t.sentAt, sentAt)
+	if t.underWay() && len(t.udp) < len(t.sentAt) && probe >= 0 {
+		t.twins[probe] = now - sentAt
 		t.udp, t.echoed = append(t.udp, now-sentAt), max(t.echoed, sentAt)
 	}
 }
@@ -90,6 +93,19 @@ func nineInTen(trips []time.Duration) time.Duration {
 	return slices.Sorted(slices.Values(trips))[(len(trips)-1)*9/10]
 }
 
+func muchLater(trip, other time.Duration) bool { return trip > other+max(other/2, probeGap/2) }
+
+// overtaken counts the probes by TCP that came much later than their twins. A pause
+// makes long trips usual, and would otherwise hide TCP's losses but not UDP's.
+func (t *trial) overtaken() (n int) {
+	for i, trip := range t.tcp {
+		if t.twins[i] > 0 && muchLater(trip, t.twins[i]) {
+			n++
+		}
+	}
+	return n
+}
+
 // better is the way to take after a whole trial. A probe is missed if it came much later than is
 // usual on the quicker way. Against the one quickest probe, jitter would have both ways miss nearly all.
 func (t *trial) better(current way) way {
@@ -100,13 +116,13 @@ func (t *trial) better(current way) way {
 	missed := func(trips []time.Duration) int {
 		n := trialProbes
 		for _, trip := range trips {
-			if trip <= usual+max(usual/2, probeGap/2) {
+			if !muchLater(trip, usual) {
 				n--
 			}
 		}
 		return n
 	}
-	switch udp, tcp := missed(t.udp), missed(t.tcp); {
+	switch udp, tcp := missed(t.udp), max(missed(t.tcp), t.overtaken()); {
 	case udp >= leaveAt && 4*tcp <= udp:
 		return overTCP
 	case udp <= returnAt || udp <= tcp && udp < trialProbes*3/4:

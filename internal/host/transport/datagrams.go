@@ -201,6 +201,7 @@ func (d *datagrams) tend(now time.Duration) (heldUp time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	c := d.conn
+	d.addPipes(now)
 	d.retirePipes()
 	if c.dialed && d.session.Stale(now) {
 		go d.use(func(now time.Duration) { d.aim(now, netip.AddrPort{}, addrPort(c.socket.RemoteAddr())) })

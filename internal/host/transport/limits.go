@@ -51,13 +51,15 @@ const (
 
 // Pipes. Each carries about 6 Mbit/s under CUBIC at 70 ms and 0.1% loss, and 2 at 1%.
 const (
-	maxPipes = 16
-	minPipes = 4 // for them to be used
+	maxPipes    = 64
+	pipesAtOnce = 16
+	minPipes    = 4 // for them to be used
 	// They are opened once TCP carries pipesFromBytes in a tick, on a path long enough for loss to matter.
 	pipesFromBytes  = 16 << 10
 	pipesFromTrip   = 2 * time.Millisecond
 	pipesFromProbes = 3                // in a tick; a peer that was only paused causes one each way
 	pipePause       = 10 * time.Second // between tries
+	morePipesPause  = time.Second      // between lots, while those that are open hold packets back
 	pipeIdleTicks   = 40               // unused beside UDP, before they are closed
 )
 

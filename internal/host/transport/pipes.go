@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelway.example/oncesig/internal/host/congestion"
 	"keelway.example/oncesig/internal/host/datagram"
 )
 
@@ -37,7 +38,8 @@ type pipes struct {
 	framed []byte
 
 	dialing   int
-	dialAt    time.Duration // the earliest for more
+	dialAt    time.Duration // the earliest for the first lot
+	moreAt    time.Duration // and for another
 	bytes     int           // that TCP has carried in this tick, either way
 	idleTicks int
 	probes    int    // in this tick
@@ -95,9 +97,33 @@ func (d *datagrams) carried(now time.Duration, bytes int) {
 	if ps.bytes += bytes; !d.conn.dialed || ps.bytes < pipesFromBytes || now < ps.dialAt || d.session.Stats().RoundTrip < pipesFromTrip {
 		return
 	}
-	for ps.dialAt = now + pipePause; len(ps.open)+ps.dialing < maxPipes; ps.dialing++ {
+	ps.dialAt = now + pipePause
+	d.dialPipes(now, pipesAtOnce)
+}
+
+func (d *datagrams) dialPipes(now time.Duration, total int) {
+	ps := &d.pipes
+	ps.moreAt = now + morePipesPause
+	for len(ps.open)+ps.dialing < min(total, maxPipes) {
+		ps.dialing++
 		knock := d.session.Knock()
 		d.conn.network.running.Go(func() { d.dialPipe(knock) })
+	}
+}
+
+// addPipes opens more if packets wait in the pipes of either end, as when loss keeps each one slow. The kernel's
+// own round trip leaves that wait out. It includes a queue on the path, which more pipes would only lengthen.
+func (d *datagrams) addPipes(now time.Duration) {
+	ps := &d.pipes
+	if !d.conn.dialed || len(ps.open) < minPipes || ps.bytes < pipesFromBytes || now < ps.moreAt {
+		return
+	}
+	var path time.Duration
+	for _, p := range ps.open {
+		path = max(path, roundTrip(p.socket))
+	}
+	if path > 0 && d.session.Stats().RoundTrip > path+max(path/4, congestion.CalmDelay) {
+		d.dialPipes(now, len(ps.open)+pipesAtOnce)
 	}
 }
 
