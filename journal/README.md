@@ -132,6 +132,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [The harness keeps 16 bytes for each commitment](harness.md) | Keep every batch | That would write over 20 GB in half an hour | Yes |
 | [The harness carries real packets](network-harness.md) | Delay whole messages | It had passed a workload that kept 21.7% in time on real machines | Yes |
 | [The harness judges after the load](lighter-harness.md) | Judge as it goes | Verifying alone took 2.3 cores | Yes |
+| [The harness explains misses from its links, and puts callers at sites](honest-harness.md) | Marks in the nodes; a TCP proxy | Argued: no cost to the nodes, and real TCP. Its own sends went from 158 ms late to 4 to 13. | Yes |
 | [The harness's sessions find failures for themselves](measuring-sticks.md) | Tell them | Argued: real callers have only silence to go by | Yes |
 | [A check excuses only what the manual does](excuses.md) | Excuse what failed | The checks had passed with 101 bugs present | Yes |
 | [Treat a test that fails on a slow machine as a finding](slow-machines.md) | Blame the machine | Several such failures were faults of the product | Yes |

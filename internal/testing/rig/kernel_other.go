@@ -18,6 +18,11 @@ func ThreadTime() time.Duration { return 0 }
 // Sleep is time.Sleep.
 func Sleep(d time.Duration) { time.Sleep(d) }
 
+// Favour does nothing outside Linux.
+func Favour() (end func()) { return func() {} }
+
+func disfavour() {}
+
 func mayUse(int) bool { return true }
 
 func inSync(string) bool { return false }

@@ -44,6 +44,7 @@ func Start(argv []string, logPath string, watched *Disk) (*Process, error) {
 		// The child inherits this thread's sync filter, and is killed when this
 		// thread ends. So the thread is never unlocked, and outlives the child.
 		runtime.LockOSThread()
+		disfavour()
 		var err error
 		if watched != nil {
 			err = interceptSyncs(watched.syncing)

@@ -54,6 +54,7 @@ func (f *runFlags) attach(cmd *cobra.Command) {
 	f.overrides.attach(cmd)
 	cmd.Flags().IntVar(&f.given.Cells, "cells", 1, "cells, each with seven parties and seven coordinators")
 	cmd.Flags().BoolVar(&f.given.Approver, "approver", false, "make every request need a second approver, and carry its approval")
+	cmd.Flags().BoolVar(&f.given.HarnessFirst, "harness-first", false, "run the harness ahead of the nodes, so that it sends on time when the cores are full (needs root)")
 	cmd.Flags().StringVar(&f.given.Profiles, "profile", "", "save profiles of a party, a coordinator and the harness in this `directory`")
 	cmd.Flags().StringVar(&f.given.Keep, "keep", "", "work in this new `directory`, and leave its disks and logs behind")
 }

@@ -44,6 +44,10 @@ type Options struct {
 	Profiles    string // a directory for CPU profiles
 	Callers     []Caller
 	Progress    io.Writer
+	// HarnessFirst raises the harness's priority during the load. When the cores are full, its sends are then a third
+	// as late or less. It is off because under a far greater load the harness might starve the nodes.
+	// Turn it on when late calls wait in the harness. See journal/honest-harness.md.
+	HarnessFirst bool
 }
 
 type trial struct {
@@ -210,6 +214,9 @@ func (t *trial) perform(ctx context.Context, driver *load.Driver) {
 	})
 	aside.Go(func() {
 		defer close(over)
+		if t.HarnessFirst {
+			defer rig.Favour()()
+		}
 		for at := time.Duration(0); at < length && ctx.Err() == nil; {
 			at = min(at+meter.Interval, length)
 			time.Sleep(time.Until(zero.Add(at)))
