@@ -92,6 +92,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Frames of our own between nodes](transport.md) | A gRPC stream | 5 µs a small message, against 32 | Yes |
 | [Datagrams with parity](links.md) | TCP with BBR; kcp-go | A p99 of 36 ms at 1% loss, against 212 and 48 | Yes. The next row replaced its way back to TCP. |
 | [Choose UDP or TCP by trial, and spread TCP over many connections](tcp.md) | Leave UDP only when nothing passes | With UDP shut and 0.1% loss, a p99 of 47 ms against 16 s | Yes |
+| [Tell a path's own loss from a full queue's by its pattern](two-kinds-of-loss.md) | Cut the window first, and see whether the loss goes on | When 30% loss begins, 63 ms of messages are late, against 785 (in a model) | Yes |
 | [A window on what is with the parties](controllers.md) | About fifteen separate signals | 34,600 a second in the worst second of an overload, against 20,000 (simulated) | Yes |
 | [Ask about a likely repeat before spending nonces on it](overload.md) | Treat all requests alike | 47,800 new signatures a second in a storm of retries, against 36,800 | Yes, but it now [asks every party](tries.md) |
 | [Share a surge out before any queue is reported, and do not hedge it](surge.md) | Wait for the parties' word | 28,800 signatures in a flood's first second, against 21,000 | Yes |
@@ -178,10 +179,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 - [A memory clone can give one request ID two signatures while the other parties are connected](bug-clone-race-signs-twice.md)
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
-- [A coordinator's uplink with a short queue may stay full after it has been too thin](bug-full-uplink-never-recovers.md)
 - [Calls are late for a moment when a coordinator's load leaps](bug-leap-in-load-makes-calls-late.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
-- [Calls are late when links begin to lose many packets](bug-lossy-udp-makes-calls-late.md)
 - [A few lost batches make over one call in a hundred late](bug-lost-batches-make-calls-late.md)
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
@@ -373,6 +372,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [An oversized batch on a stream sometimes got gRPC's own error](bug-oversized-batch-gets-no-code.md)
 - [After restarts, a later cell's own stranded key stops its listings](bug-own-stranded-key-stops-listing.md)
 - [An ID that was padded with spaces got a second signature](bug-padded-id-signs-twice.md)
+- [A coordinator's uplink with a short queue could stay full after it had been too thin](bug-full-uplink-never-recovers.md)
+- [Calls were late when links began to lose many packets](bug-lossy-udp-makes-calls-late.md)
 - [After a thin spell, parity kept a coordinator's uplink full](bug-parity-keeps-uplink-full.md)
 - [After a coordinator's pause, a paused seat passed for one that had ended](bug-paused-seat-passes-for-ended.md)
 - [With `lib/pq`, a worker that was paused still locked a job](bug-paused-worker-locks-job.md)

@@ -1,4 +1,4 @@
-# A coordinator's uplink with a short queue may stay full after it has been too thin
+# A coordinator's uplink with a short queue could stay full after it had been too thin
 
 **Found by** a model tester (links).
 
@@ -10,14 +10,13 @@ and most calls get `retry` for as long as the load lasts. Nothing is signed twic
 - The heavy loss moves the links to TCP, whose small probes get through where UDP's do not. Each then opens up to 16 more connections, resends what is only late on them, and adds parity. Resends came to twice the data.
 - On UDP, a queue of about 30 ms or less is not told from jitter, so parity is added for its overflow. A link that breaks and is made again never sees the path without its queue.
 
-**Tried.** We held resends and parity back on TCP once a tenth of the groups needed repair, and also kept a link on UDP while it saw a queue and any probe came back. The links then returned to UDP, and about 40% of the calls
+**Tried first.** We held resends and parity back on TCP once a tenth of the groups needed repair, and also kept a link on UDP while it saw a queue and any probe came back. The links then returned to UDP, and about 40% of the calls
 were in time, but the uplink stayed full. Neither change was kept.
 
-**The fix would be** one judge of congestion for all of a process's links, which would bound their repairs together. That is a redesign of the links.
+**Fix.** We had expected to need one judge of congestion for all of a process's links. Each link can instead [see the overflow for itself](two-kinds-of-loss.md), in the pattern of its loss,
+and then goes back to the parity that it had before.
 
-**What to do.** Give a coordinator's uplink twice the room that its load needs. If it sticks, move the load to other coordinators and restart that one. We did not test either as a cure.
+**Tests.** `TestLinksRecoverOnceAnUplinkWithAShortQueueIsWhole` in `internal/host/datagram` has 48 cases, with round trips up to 70 ms and queues of 40 to 200 KB. Before the fix 34 stayed late, and now none does.
+`BenchmarkSqueezedUplink` in `internal/host/process` runs seven links over real packets. One run had 53% in time at the end. Two now have 99.7 and 99.8%, with all seven links on UDP.
 
-**Test,** expected to fail: `TestLinksRecoverOnceAnUplinkWithAShortQueueIsWhole` in `internal/host/datagram`. It first ran seven links over real packets, where a run that recovered proved nothing.
-In the links' model the same case always recovered, until its TLS connections were made to share the full queue. Now about 80% are in time at the end; one run on real packets had 53%. It has no pipes.
-
-State: open
+State: fixed

@@ -42,7 +42,7 @@ const (
 	usualMemory  = 1 << 12 // packets
 	// crowdedLoss is enough on a path that was lately full.
 	crowdedLoss = 0.015
-	// A queue of less than ShortQueue is noise, and one of longQueue is congestion even without loss.
+	// ShortQueue is the shortest that is not noise. One of longQueue is congestion even without loss.
 	ShortQueue = 2500 * time.Microsecond
 	longQueue  = 100 * time.Millisecond
 
