@@ -1,0 +1,34 @@
+"""Signs each job once, through oncesig's gateways."""
+
+from ._client import Cancellation, Client, Job, Key
+from ._errors import (
+    BadReply,
+    Cancelled,
+    Denied,
+    IdConflict,
+    Invalid,
+    NotFound,
+    OncesigError,
+    Retry,
+    UnknownKey,
+    WrongJobSpace,
+)
+from ._keys import verify
+
+__all__ = [
+    "BadReply",
+    "Cancellation",
+    "Cancelled",
+    "Client",
+    "Denied",
+    "IdConflict",
+    "Invalid",
+    "Job",
+    "Key",
+    "NotFound",
+    "OncesigError",
+    "Retry",
+    "UnknownKey",
+    "WrongJobSpace",
+    "verify",
+]

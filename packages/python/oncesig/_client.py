@@ -1,0 +1,233 @@
+import base64
+import functools
+import json
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Literal, Self, TypeVar
+from urllib.parse import urlencode
+
+from ._errors import OncesigError, Retry, failure
+from ._gateways import Gateways, Try
+from ._keys import derive, key_bytes, verify
+from ._reply import Reply
+
+T = TypeVar("T")
+
+# The API's limits, with room for the rest of a body.
+_BATCH_JOBS = 1024
+_BATCH_BYTES = 500_000
+_KEYS_IN_CALL = 1000
+
+
+@dataclass(frozen=True)
+class Job:
+    """One thing to sign, once."""
+
+    job: str
+    """Your name for it. The same name always gives the same signature."""
+    key: str
+    """The key's ID, in hex."""
+    message: bytes
+    path: str | None = None
+    """Signs with the key's child at this path."""
+
+
+@dataclass(frozen=True)
+class Cancellation:
+    """How a cancelled job ended. "withdrawn" means that no signature was or will be given, though one may exist."""
+
+    outcome: Literal["signed", "never_signed", "withdrawn"]
+    signature: bytes | None = None
+
+
+@dataclass(frozen=True)
+class Key:
+    id: str
+    """The Ed25519 public key, in hex."""
+    label: str
+    group: str
+    disabled: bool
+
+
+class Client:
+    """Signs jobs through a cluster's gateways, and verifies every signature that it returns. Threads may share one.
+
+    `urls` is the gateways, as a list or with commas between. They must share one job store. Without `job_space`, the
+    client keeps to the one that they give at its first call. A call goes on trying for `timeout` seconds, and waits at
+    least `hedge_after` for one gateway before it asks the next too.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        *,
+        job_space: str | None = None,
+        timeout: float = 30,
+        hedge_after: float = 0.12,
+    ) -> None:
+        self._gateways = Gateways(urls.split(",") if isinstance(urls, str) else urls, token, timeout, hedge_after)
+        self._space = job_space
+        self._lock = threading.Lock()
+
+    def close(self) -> None:
+        self._gateways.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def sign(self, job: Job) -> bytes:
+        """Returns the job's signature, and makes it if there is none yet."""
+        return self._ask("/v1/sign", job, _signature_in)
+
+    def lookup(self, job: Job) -> bytes:
+        """Returns the job's signature, or raises NotFound. It never signs."""
+        return self._ask("/v1/lookup", job, _signature_in)
+
+    def cancel(self, job: Job) -> Cancellation:
+        """Closes the job to new signatures, and says how it ended."""
+        return self._ask("/v1/cancel", job, _cancellation_in)
+
+    def sign_batch(self, jobs: Sequence[Job]) -> list[bytes | OncesigError]:
+        """Signs any number of jobs. It returns each one's signature or error, in order."""
+        results: dict[int, bytes | OncesigError] = {}
+        unfinished = failure("retry", "the job has no answer")
+        try:
+            space = self._job_space()
+            for batch in _batches(jobs, space):
+                self._gateways.call("/v1/sign/batch", functools.partial(_unanswered, batch, space, results))
+        except OncesigError as error:
+            unfinished = error
+        return [results.get(i, unfinished) for i in range(len(jobs))]
+
+    def create_keys(self, labels: list[str], *, group: str | None = None) -> list[Key]:
+        """Returns a key for each label, and makes those that do not exist. Making one needs every party."""
+        keys: list[Key] = []
+        for at in range(0, len(labels), _KEYS_IN_CALL):
+            body = _given(labels=labels[at : at + _KEYS_IN_CALL], group=group)
+            made = self._gateways.call("/v1/keys", functools.partial(Try[list[Key]], body, _keys_in), slow=60)
+            keys += made
+        return keys
+
+    def list_keys(self, *, group: str | None = None) -> Iterator[Key]:
+        """Yields the keys of a group, or all that the token may use."""
+        cursor = None
+        while cursor != "":
+            page = self._get("/v1/keys", limit=_KEYS_IN_CALL, group=group, cursor=cursor)
+            yield from _keys_in(page)
+            cursor = page.text("next")
+
+    def find_key(self, label: str, *, group: str | None = None) -> Key:
+        """Returns the key with a label, or raises UnknownKey."""
+        # A label that is None must be refused, and not left out: that would list every key.
+        keys = _keys_in(self._get("/v1/keys", label=label or "", group=group))
+        if not keys:
+            raise failure("unknown_key", f"no key has the label {label!r}", "label")
+        return keys[0]
+
+    def derived_key(self, key: str, path: str) -> str:
+        """Returns the public key, in hex, under which a key's jobs with this path verify."""
+        # The gateway refuses a path that versions of Unicode normalize differently.
+        child = self._get(f"/v1/keys/{key_bytes(key).hex()}", path=path).text("id")
+        if child != derive(key, path):
+            raise failure("bad_reply", "the gateway derived another key")
+        return child
+
+    def _get(self, url: str, **query: object) -> Reply:
+        return self._gateways.call(f"{url}?{urlencode(_given(**query))}", lambda: Try(None, lambda reply: reply))
+
+    def _ask(self, path: str, job: Job, read: Callable[[Reply, Job], T]) -> T:
+        body = _encode(job, self._job_space())
+        return self._gateways.call(path, lambda: Try(body, lambda reply: read(reply, job)))
+
+    def _job_space(self) -> str:
+        """Every job carries this, so that a gateway with another store refuses it."""
+        if self._space is not None:
+            return self._space
+        replies = self._gateways.poll("/v1/coordinator") or [self._get("/v1/coordinator")]
+        spaces = {reply.text("job_space") for reply in replies} - {""}
+        if len(spaces) > 1:
+            raise failure("wrong_job_space", "the gateways do not all have the same job store and namespace", "urls")
+        if not spaces:
+            # No gateway takes this one, and its refusal will say whether the token or the store is missing.
+            return "none"
+        with self._lock:
+            self._space = self._space or spaces.pop()
+            return self._space
+
+
+def _given(**fields: object) -> dict[str, object]:
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def _encode(job: Job, space: str) -> dict[str, object]:
+    # A name that is None must be refused, and not left out: the gateway would then sign with no name.
+    return _given(job=job.job or "", key=job.key, path=job.path, message_hex=job.message.hex(), job_space=space)
+
+
+def _batches(jobs: Sequence[Job], space: str) -> Iterator[dict[int, Job]]:
+    batch: dict[int, Job] = {}
+    total = 0
+    for i, job in enumerate(jobs):
+        size = len(json.dumps(_encode(job, space)))
+        if len(batch) == _BATCH_JOBS or (batch and total + size > _BATCH_BYTES):
+            yield batch
+            batch = {}
+            total = 0
+        batch[i] = job
+        total += size
+    if batch:
+        yield batch
+
+
+def _unanswered(batch: dict[int, Job], space: str, results: dict[int, bytes | OncesigError]) -> Try[None]:
+    """Makes a try for the jobs that have no final answer. Reading it raises Retry if some still have none."""
+    sent = [i for i in batch if i not in results]
+
+    def record(reply: Reply) -> None:
+        answers = reply.parts("results")
+        if len(answers) != len(sent):
+            raise failure("bad_reply", f"{len(sent)} jobs got {len(answers)} results")
+        retry = None
+        for i, answer in zip(sent, answers, strict=True):
+            if i in results:
+                continue
+            refusal = answer.part("refusal").refusal()
+            if isinstance(refusal, Retry):
+                retry = refusal
+            else:
+                results[i] = refusal or _signature_in(answer, batch[i])
+        if retry:
+            raise retry
+
+    return Try({"requests": [_encode(batch[i], space) for i in sent]}, record)
+
+
+def _signature_in(reply: Reply, job: Job) -> bytes:
+    try:
+        signature = base64.b64decode(reply.text("signature"))
+    except ValueError:
+        signature = b""
+    if not verify(job.key if job.path is None else derive(job.key, job.path), job.message, signature):
+        raise failure("bad_reply", f"the signature of job {job.job!r} does not verify")
+    return signature
+
+
+def _cancellation_in(reply: Reply, job: Job) -> Cancellation:
+    match reply.text("outcome"):
+        case "signed":
+            return Cancellation("signed", _signature_in(reply, job))
+        case "never_signed":
+            return Cancellation("never_signed")
+        case "withdrawn":
+            return Cancellation("withdrawn")
+        case _:
+            raise failure("bad_reply", f"a cancel had the outcome {reply.text('outcome')!r}")
+
+
+def _keys_in(reply: Reply) -> list[Key]:
+    return [Key(k.text("id"), k.text("label"), k.text("group"), k.flag("disabled")) for k in reply.parts("keys")]

@@ -1,0 +1,150 @@
+"""Sends each call to one gateway after another, as docs/request-ids.md says. Times are in seconds."""
+
+import contextlib
+import itertools
+import re
+import threading
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+import httpx
+
+from ._errors import OncesigError, Retry, failure
+from ._reply import Reply
+
+T = TypeVar("T")
+
+# A gateway answers within a second, if only with `retry`.
+TRY_TIME = 2.0
+
+
+@dataclass
+class Try(Generic[T]):
+    """What to send, and how to read the reply. If `read` raises Retry, the call goes on."""
+
+    body: object
+    read: Callable[[Reply], T]
+
+
+@dataclass(frozen=True)
+class _Sent(Generic[T]):
+    gateway: int
+    at: float
+    what: Try[T]
+
+
+class Gateways:
+    def __init__(self, urls: Sequence[str], token: str, timeout: float, hedge_after: float) -> None:
+        self._urls = [url.strip().rstrip("/") for url in urls if url.strip()]
+        if not self._urls or not all(re.fullmatch(r"(?i)https?://[^@\s]+", url) for url in self._urls):
+            raise failure("invalid", "give each gateway's URL, such as https://gateway.example:7400", "urls")
+        # Otherwise the HTTP library would refuse the header, and quote it in its error.
+        if not re.fullmatch("[!-~]+", token.strip()):
+            raise failure("invalid", "the token is empty, or is not one word of ASCII", "token")
+        # With a limit on connections, a frozen gateway could take them all.
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=None, keepalive_expiry=60)
+        self._http = httpx.Client(headers={"Authorization": f"Bearer {token.strip()}"}, limits=limits)
+        self._timeout = timeout
+        self._hedge_after = hedge_after
+        # Calls begin with the gateway that answered last, so a frozen one delays only those that were sent to it.
+        self._favourite = 0
+        # How long answers have lately taken, for each kind of call.
+        self._usual: dict[str, float] = {}
+
+    def close(self) -> None:
+        self._http.close()
+
+    def poll(self, path: str) -> list[Reply]:
+        """Asks every gateway at once, and returns the replies that come in about the usual time."""
+        tries = [self._start(url + path, None, TRY_TIME) for url in self._urls]
+        done, _ = wait(tries, 2 * self._hedge_after)
+        return [one.result() for one in done if one.exception() is None]
+
+    def call(self, path: str, prepare: Callable[[], Try[T]], slow: float = 0) -> T:
+        """Returns the first answer. Slow tries are left running meanwhile, since every call is safe to repeat.
+
+        For a call that may take longer than a signature, `slow` is how long one try may last.
+        """
+        kind = "query" if "?" in path else path
+        deadline = time.monotonic() + max(self._timeout, slow)
+        pause = TRY_TIME if slow else max(self._hedge_after, 1.5 * self._usual.get(kind, 0))
+        order = [(self._favourite + i) % len(self._urls) for i in range(len(self._urls))]
+        running: dict[Future[Reply], _Sent[T]] = {}
+        causes: dict[int, str] = {}
+        for gateway in itertools.cycle(order):
+            now = time.monotonic()
+            if now >= deadline:
+                break
+            what = prepare()
+            newest = self._start(self._urls[gateway] + path, what.body, slow or TRY_TIME)
+            running[newest] = _Sent(gateway, now, what)
+            last_of_round = gateway == order[-1]
+            # A failure cuts the wait short, unless every gateway has now had its turn.
+            while last_of_round or newest in running:
+                ended = _first_to_end(list(running), min(now + pause, deadline))
+                if ended is None:
+                    break
+                sent = running.pop(ended)
+                try:
+                    return self._take(kind, sent, ended.result())
+                except Retry as error:
+                    causes[sent.gateway] = f"{self._urls[sent.gateway]}: {error}"
+            # Each round waits twice as long, or the tries would add to an overload.
+            if last_of_round:
+                pause = max(pause, min(2 * pause, TRY_TIME))
+        raise failure("retry", "; ".join(["no gateway answered in time", *causes.values()]))
+
+    def _take(self, kind: str, sent: _Sent[T], reply: Reply) -> T:
+        took = time.monotonic() - sent.at
+        result = sent.what.read(reply)
+        self._favourite = sent.gateway
+        self._usual[kind] = 0.8 * self._usual.get(kind, 0) + 0.2 * took
+        return result
+
+    def _start(self, url: str, body: object, within: float) -> Future[Reply]:
+        future: Future[Reply] = Future()
+
+        def run() -> None:
+            try:
+                future.set_result(self._send(url, body, within))
+            except Exception as error:  # noqa: BLE001 - the caller's thread raises it
+                future.set_exception(error)
+
+        # An executor's threads would keep the program from ending while a frozen gateway holds a try.
+        threading.Thread(target=run, daemon=True).start()
+        return future
+
+    def _send(self, url: str, body: object, within: float) -> Reply:
+        try:
+            response = self._http.request("GET" if body is None else "POST", url, json=body, timeout=within)
+        except httpx.RequestError as error:
+            raise failure("retry", f"{type(error).__name__}: {error}") from error
+        return _parse(response)
+
+
+def _first_to_end(tries: list[Future[Reply]], until: float) -> Future[Reply] | None:
+    left = max(until - time.monotonic(), 0)
+    if not tries:
+        time.sleep(left)
+        return None
+    done, _ = wait(tries, left, FIRST_COMPLETED)
+    return next(iter(done), None)
+
+
+def _parse(response: httpx.Response) -> Reply:
+    status = response.status_code
+    refusal = None
+    # If it is not from a gateway, only the status says anything.
+    with contextlib.suppress(ValueError, OncesigError):
+        reply = Reply(response.json())
+        if status == 200:
+            return reply
+        refusal = reply.refusal()
+    if refusal:
+        raise refusal
+    if status >= 500 or status in (408, 429):
+        raise failure("retry", f"HTTP status {status}")
+    raise failure("bad_reply", f"{response.url} gave HTTP status {status}, and no reply of oncesig's")

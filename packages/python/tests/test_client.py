@@ -1,0 +1,192 @@
+import base64
+import json
+import pickle
+import threading
+from dataclasses import replace
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from nacl.signing import SigningKey
+
+import oncesig
+from oncesig._keys import derive
+
+SECRET = SigningKey(bytes(32))
+KEY = bytes(SECRET.verify_key).hex()
+JOB = oncesig.Job("payout-1", KEY, b"pay 5")
+
+
+def signature_of(message):
+    return SECRET.sign(message).signature
+
+
+def signed(request):
+    return {"signature": base64.b64encode(signature_of(bytes.fromhex(request["message_hex"]))).decode()}
+
+
+def sign_all(call):
+    return {"results": [signed(r) for r in call.body["requests"]]} if "requests" in call.body else signed(call.body)
+
+
+class Call(BaseHTTPRequestHandler):
+    """A reply with a code is sent as a refusal, and a number as a bare status."""
+
+    def do_POST(self):
+        self.raw = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.body = json.loads(self.raw or "{}")
+        if self.path.startswith("/v1/coordinator"):
+            reply = {"job_space": self.server.space}
+        else:
+            self.server.got.append(self)
+            reply = self.server.answer(self)
+        self.send_response_only(reply if isinstance(reply, int) else 400 if "code" in reply else 200)
+        self.end_headers()
+        self.wfile.write(b"<html>" if isinstance(reply, int) else json.dumps(reply).encode())
+
+    do_GET = do_POST
+
+
+@pytest.fixture
+def gateway(request):
+    """Starts stand-ins for gateways, which sign with one local key."""
+
+    def start(answer=sign_all, space="ours"):
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Call)
+        vars(server).update(answer=answer, space=space, got=[], url=f"http://127.0.0.1:{server.server_port}")
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        request.addfinalizer(server.shutdown)
+        return server
+
+    return start
+
+
+def client_of(*gateways, hedge_after=20, **settings):
+    """By default no hedge is sent, however slow the machine is."""
+    return oncesig.Client([g.url for g in gateways], "t", hedge_after=hedge_after, **settings)
+
+
+def test_a_call_goes_on_at_once_after_a_failure_and_the_next_begins_where_it_ended(gateway):
+    dead, busy, balancer, sound = gateway(), gateway(lambda _: {"code": "retry"}), gateway(lambda _: 502), gateway()
+    dead.shutdown()
+    dead.server_close()
+    client = client_of(dead, busy, balancer, sound)
+    assert client.sign(JOB) == client.sign(JOB) == signature_of(JOB.message)
+    assert [len(g.got) for g in (busy, balancer, sound)] == [1, 1, 2]
+
+
+def test_a_slow_try_is_left_running_while_the_next_gateway_is_asked(gateway):
+    asked = threading.Condition()
+
+    def slow(call):
+        with asked:
+            asked.wait()
+        return signed(call.body)
+
+    def frozen(_):
+        with asked:
+            asked.notify_all()
+        threading.Event().wait()
+
+    assert client_of(gateway(slow), gateway(frozen), hedge_after=0.12).sign(JOB) == signature_of(JOB.message)
+
+
+def test_rounds_slow_down_until_the_time_is_up_and_the_error_names_the_cause(gateway):
+    busy = gateway(lambda _: {"code": "retry", "message": "the database is down"})
+    with pytest.raises(oncesig.Retry, match="the database is down"):
+        client_of(busy, hedge_after=0.02, timeout=1.2, job_space="ours").sign(JOB)
+    assert len(busy.got) <= 8
+
+
+@pytest.mark.parametrize(
+    ("code", "kind"),
+    [
+        ("id_conflict", oncesig.IdConflict),
+        ("denied", oncesig.Denied),
+        ("cancelled", oncesig.Cancelled),
+        ("not_found", oncesig.NotFound),
+        ("wrong_job_space", oncesig.WrongJobSpace),
+        ("newer", oncesig.OncesigError),
+    ],
+)
+def test_a_final_refusal_has_its_own_class_and_is_not_sent_again(gateway, code, kind):
+    second = gateway()
+    with pytest.raises(kind) as raised:
+        client_of(gateway(lambda _: {"code": code, "field": "job"}), second).sign(JOB)
+    error = pickle.loads(pickle.dumps(raised.value))  # as a task queue passes it on
+    assert (type(error), error.code, error.field, second.got) == (kind, code, "job", [])
+
+
+@pytest.mark.parametrize("other", [signed({"message_hex": "00"}), {"signature": "A"}, {}])
+def test_no_call_returns_a_signature_that_does_not_verify(gateway, other):
+    client = client_of(gateway(lambda _: {**other, "outcome": "signed", "results": [other]}))
+    for call in (client.sign, client.lookup, client.cancel):
+        with pytest.raises(oncesig.BadReply):
+            call(JOB)
+    assert isinstance(client.sign_batch([JOB])[0], oncesig.BadReply)
+
+
+def test_a_parents_signature_does_not_pass_for_its_childs(gateway):
+    with pytest.raises(oncesig.BadReply):
+        client_of(gateway(lambda call: {**signed(call.body), "derived_key": KEY})).sign(replace(JOB, path="a"))
+
+
+def test_no_job_goes_to_gateways_with_different_stores(gateway):
+    ours, theirs = gateway(), gateway(space="theirs")
+    with pytest.raises(oncesig.WrongJobSpace):
+        client_of(ours, theirs).sign(JOB)
+    assert ours.got == theirs.got == []
+
+
+def test_every_job_carries_a_job_space_and_a_name(gateway):
+    ours, storeless = gateway(), gateway(space="")
+    client_of(ours).sign(replace(JOB, job=None))
+    client_of(ours, job_space="pinned").sign_batch([JOB])
+    client_of(storeless).sign(JOB)
+    sent = [ours.got[0].body, ours.got[1].body["requests"][0], storeless.got[0].body]
+    assert sent[0]["job"] == ""
+    assert [body["job_space"] for body in sent] == ["ours", "pinned", "none"]
+
+
+def test_a_batch_sends_again_only_what_got_retry(gateway):
+    def by_name(request):
+        return signed(request) if request["job"] == "signed" else {"refusal": {"code": request["job"]}}
+
+    first, second = gateway(lambda call: {"results": [by_name(r) for r in call.body["requests"]]}), gateway()
+    jobs = [oncesig.Job(name, KEY, name.encode()) for name in ("signed", "retry", "id_conflict")]
+    results = client_of(first, second).sign_batch(jobs)
+    assert results[:2] == [signature_of(b"signed"), signature_of(b"retry")]
+    assert isinstance(results[2], oncesig.IdConflict)
+    assert [r["job"] for r in second.got[0].body["requests"]] == ["retry"]
+
+
+def test_a_large_batch_is_split_within_the_apis_limits(gateway):
+    sound = gateway()
+    jobs = [oncesig.Job(str(i), KEY, bytes([i % 256]) * (1 if i < 1090 else 65536)) for i in range(1100)]
+    assert client_of(sound).sign_batch(jobs) == [signature_of(job.message) for job in jobs]
+    assert all(len(call.raw) <= 512 << 10 and len(call.body["requests"]) <= 1024 for call in sound.got)
+
+
+def test_keys_are_listed_page_by_page_with_the_query_encoded(gateway):
+    pages = gateway(lambda c: {"keys": [{"id": "b"}]} if "cursor" in c.path else {"keys": [{"id": "a"}], "next": "+/"})
+    assert [key.id for key in client_of(pages).list_keys(group="a b")] == ["a", "b"]
+    assert pages.got[1].path == "/v1/keys?limit=1000&group=a+b&cursor=%2B%2F"
+
+
+def test_settings_are_taken_as_people_type_them_or_refused_without_showing_the_token(gateway):
+    sound = gateway()
+    oncesig.Client(f" {sound.url}/, ", "secret\n").sign(JOB)
+    assert (sound.got[0].path, sound.got[0].headers["Authorization"]) == ("/v1/sign", "Bearer secret")
+    for urls, token in [("", "secret"), ("localhost:7400", "secret"), (sound.url, ""), (sound.url, "secret\nmore")]:
+        with pytest.raises(oncesig.Invalid) as raised:
+            oncesig.Client(urls, token)
+        assert "secret" not in str(raised.value)
+    with pytest.raises(oncesig.BadReply, match="HTTP status 404"):
+        client_of(gateway(lambda _: 404)).sign(JOB)
+
+
+def test_derived_keys_match_the_specification_whatever_a_gateway_says(gateway):
+    parent = "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a"
+    assert derive(parent, "a") == "5bff0d9a7f03219219c9e49b3183ce4de97c0d56db66f1d8d634857780f177f1"
+    assert derive(parent, "Zoe\u0308") == "58b06a03cdbdf9b24799e3a772e64ee30968db0d9843bea771545e294be4954e"
+    with pytest.raises(oncesig.BadReply):
+        client_of(gateway(lambda _: {"id": KEY})).derived_key(parent, "a")

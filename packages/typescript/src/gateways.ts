@@ -1,0 +1,137 @@
+// Sends each call to one gateway after another, as docs/request-ids.md says. Times are in milliseconds.
+import { addAbortListener, setMaxListeners } from "node:events";
+import { setTimeout as sleep } from "node:timers/promises";
+import { failure, type OncesigError, Retry } from "./errors.js";
+import { Reply } from "./reply.js";
+
+// A gateway answers within a second, if only with `retry`.
+const tryTime = 2000;
+
+export interface Call<Result> {
+  path: string;
+  /** Makes each try. If its `read` throws `Retry`, the call goes on. */
+  prepare: () => { body?: object; read: (reply: Reply) => Result };
+  /** For a call that may take longer than a signature, how long one try may last. */
+  slow?: number;
+  signal?: AbortSignal;
+}
+
+/** Waits for a promise, unless the signal comes first. */
+export function until<Result>(promise: Promise<Result>, signal?: AbortSignal): Promise<Result> {
+  if (!signal) return promise;
+  return new Promise((resolve, reject) => {
+    const listener = addAbortListener(signal, () => reject(signal.reason as Error));
+    void promise.then(resolve, reject).finally(() => listener[Symbol.dispose]());
+  });
+}
+
+export class Gateways {
+  readonly #urls: string[];
+  readonly #headers: Record<string, string>;
+  readonly #timeout: number;
+  readonly #hedgeAfter: number;
+  // Calls begin with the gateway that answered last, so a frozen one delays only those that were sent to it.
+  #favourite = 0;
+  // How long answers have lately taken, for each kind of call.
+  readonly #usual = new Map<string, number>();
+
+  constructor(urls: readonly string[], token: string, timeout: number, hedgeAfter: number) {
+    this.#urls = urls.map((url) => url.trim().replace(/\/+$/, "")).filter(Boolean);
+    if (this.#urls.length === 0 || !this.#urls.every((url) => /^https?:\/\/[^@]+$/i.test(url) && URL.canParse(url))) {
+      throw failure("invalid", "give each gateway's URL, such as https://gateway.example:7400", "urls");
+    }
+    // Otherwise fetch would refuse the header, and quote it in its error.
+    if (!/^[!-~]+$/.test(token.trim())) throw failure("invalid", "the token is empty, or is not one word of ASCII", "token");
+    this.#headers = { Authorization: `Bearer ${token.trim()}`, "Content-Type": "application/json" };
+    this.#timeout = timeout;
+    this.#hedgeAfter = hedgeAfter;
+  }
+
+  /** Returns the first answer. Slow tries are left running meanwhile, since every call is safe to repeat. */
+  async call<Result>(call: Call<Result>): Promise<Result> {
+    call.signal?.throwIfAborted();
+    const ended = new AbortController();
+    setMaxListeners(0, ended.signal); // one for each try that is running
+    const answer = new Promise<Result>((resolve, reject) => {
+      this.#tryInTurn(call, ended.signal, resolve, reject).catch(reject);
+    });
+    try {
+      return await until(answer, call.signal);
+    } finally {
+      ended.abort("ended");
+    }
+  }
+
+  /** Asks every gateway at once, and returns the replies that come in about the usual time. */
+  async poll(path: string): Promise<Reply[]> {
+    const tries = await Promise.allSettled(this.#urls.map((url) => this.#send(url, path, undefined, 2 * this.#hedgeAfter)));
+    return tries.flatMap((one) => (one.status === "fulfilled" ? [one.value] : []));
+  }
+
+  async #tryInTurn<Result>(call: Call<Result>, ended: AbortSignal, resolve: (result: Result) => void, reject: (error: unknown) => void) {
+    const kind = call.path.includes("?") ? "query" : call.path;
+    const deadline = performance.now() + Math.max(this.#timeout, call.slow ?? 0);
+    const hedgeAfter = call.slow ? tryTime : Math.max(this.#hedgeAfter, 1.5 * (this.#usual.get(kind) ?? 0));
+    const first = this.#favourite;
+    const causes = new Map<number, string>();
+
+    const attempt = async (gateway: number) => {
+      const sent = performance.now();
+      try {
+        const { body, read } = call.prepare();
+        const result = read(await this.#send(this.#urls[gateway], call.path, JSON.stringify(body), call.slow ?? tryTime, ended));
+        this.#favourite = gateway;
+        this.#usual.set(kind, 0.8 * (this.#usual.get(kind) ?? 0) + 0.2 * (performance.now() - sent));
+        resolve(result);
+      } catch (error) {
+        if (error instanceof Retry) causes.set(gateway, `${this.#urls[gateway]}: ${error.message}`);
+        else reject(error);
+      }
+    };
+
+    for (let tries = 0; !ended.aborted && performance.now() < deadline; tries++) {
+      const tried = attempt((first + tries) % this.#urls.length);
+      // Each round waits twice as long, or the tries would add to an overload.
+      const round = Math.floor(tries / this.#urls.length);
+      const wait = Math.min(hedgeAfter * 2 ** round, Math.max(hedgeAfter, tryTime), deadline - performance.now());
+      const waited = sleep(Math.max(wait, 0), undefined, { signal: ended }).catch(() => undefined);
+      // A failure cuts the wait short, unless every gateway has now had its turn.
+      const lastOfRound = (tries + 1) % this.#urls.length === 0;
+      await (lastOfRound ? waited : Promise.race([waited, tried.then(() => sleep(0))]));
+    }
+    reject(failure("retry", ["no gateway answered in time", ...causes.values()].join("; ")));
+  }
+
+  async #send(url: string, path: string, body: string | undefined, within: number, ended?: AbortSignal): Promise<Reply> {
+    const stop = new AbortController();
+    const timer = setTimeout(() => stop.abort(new Error(`no reply in ${within} ms`)), within);
+    const abort = () => stop.abort();
+    ended?.addEventListener("abort", abort);
+    let response: Response;
+    let text: string;
+    try {
+      response = await fetch(url + path, { method: body ? "POST" : "GET", headers: this.#headers, body, redirect: "manual", signal: stop.signal });
+      text = await response.text();
+    } catch (error) {
+      throw failure("retry", String((error as Error).cause ?? error));
+    } finally {
+      clearTimeout(timer);
+      ended?.removeEventListener("abort", abort);
+    }
+    return parse(response.status, text, url);
+  }
+}
+
+function parse(status: number, text: string, url: string): Reply {
+  let refusal: OncesigError | undefined;
+  try {
+    const reply = new Reply(JSON.parse(text));
+    if (status === 200) return reply;
+    refusal = reply.refusal();
+  } catch {
+    // It is not from a gateway, so only the status says anything.
+  }
+  if (refusal) throw refusal;
+  const fromBalancer = status >= 500 || status === 408 || status === 429;
+  throw fromBalancer ? failure("retry", `HTTP status ${status}`) : failure("bad_reply", `${url} gave HTTP status ${status}, and no reply of oncesig's`);
+}

@@ -1,0 +1,29 @@
+import { createHash, createPublicKey, verify as verifyEd25519 } from "node:crypto";
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { bytesToNumberLE } from "@noble/curves/utils.js";
+import { failure } from "./errors.js";
+
+/** A key's ID is its Ed25519 public key. */
+export function keyBytes(key: string): Buffer {
+  if (!/^[0-9a-f]{64}$/i.test(key)) throw failure("invalid", "a key's ID is 64 hex digits; findKey gives it for a label", "key");
+  return Buffer.from(key, "hex");
+}
+
+/** A path as docs/derived-keys.md encodes it, with its length first. */
+export function pathBytes(path: string): Buffer {
+  const text = Buffer.from(path.normalize("NFC"));
+  return Buffer.concat([Buffer.of(text.length), text]);
+}
+
+export function derive(parent: string, path: string): string {
+  const { Point } = ed25519;
+  const hash = createHash("sha512").update("oncesig child key v1").update(keyBytes(parent)).update(pathBytes(path)).digest();
+  const tweak = Point.Fn.create(bytesToNumberLE(hash));
+  return Point.fromBytes(keyBytes(parent)).add(Point.BASE.multiplyUnsafe(tweak)).toHex();
+}
+
+/** Reports whether a signature is valid under a public key in hex. */
+export function verify(publicKey: string, message: Uint8Array, signature: Uint8Array): boolean {
+  const x = keyBytes(publicKey).toString("base64url");
+  return verifyEd25519(null, message, createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x } }), signature);
+}

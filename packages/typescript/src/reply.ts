@@ -1,0 +1,36 @@
+import { failure, type OncesigError } from "./errors.js";
+
+/** A JSON object from a gateway. A field that is absent reads as empty, and one of another type is an error. */
+export class Reply {
+  readonly #fields: Record<string, unknown>;
+
+  constructor(value: unknown) {
+    if (typeof value !== "object" || value === null || Array.isArray(value)) throw failure("bad_reply", "it is not a JSON object");
+    this.#fields = value as Record<string, unknown>;
+  }
+
+  text(name: string): string {
+    const value = this.#fields[name] ?? "";
+    if (typeof value !== "string") throw failure("bad_reply", `${name} is not text`);
+    return value;
+  }
+
+  flag(name: string): boolean {
+    return this.#fields[name] === true;
+  }
+
+  object(name: string): Reply {
+    return new Reply(this.#fields[name] ?? {});
+  }
+
+  list(name: string): Reply[] {
+    const value = this.#fields[name] ?? [];
+    if (!Array.isArray(value)) throw failure("bad_reply", `${name} is not a list`);
+    return value.map((item) => new Reply(item));
+  }
+
+  refusal(): OncesigError | undefined {
+    const code = this.text("code");
+    return code ? failure(code, this.text("message"), this.text("field")) : undefined;
+  }
+}

@@ -1,0 +1,133 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+import * as kit from "@solana/kit";
+import * as oncesig from "../dist/index.js";
+import { derive } from "../dist/keys.js";
+import { createSolanaSigner, solanaJob } from "../dist/solana.js";
+import { gateway, key, signAll, signatureOf, signed } from "./gateway.js";
+
+const job = { job: "payout-1", key, message: Buffer.from("pay 5") };
+const never = () => new Promise(() => {});
+// No hedge is sent, however slow the machine is.
+const clientOf = (gateways, settings) => new oncesig.Client({ urls: gateways.map((g) => g.url), token: "t", hedgeAfter: 20_000, ...settings });
+
+test("a call goes on at once after a failure, and the next begins where it ended", async (t) => {
+  const [dead, busy, balancer, sound] = await Promise.all([gateway(t), gateway(t, () => ({ code: "retry" })), gateway(t, () => 502), gateway(t)]);
+  dead.close();
+  const client = clientOf([dead, busy, balancer, sound]);
+  assert.deepEqual(await client.sign(job), signatureOf(job.message));
+  await client.sign(job);
+  assert.deepEqual([busy, balancer, sound].map((g) => g.got.length), [1, 1, 2]);
+});
+
+test("a slow try is left running while the next gateway is asked", async (t) => {
+  const asked = new EventTarget();
+  const slow = await gateway(t, (body) => once(asked, "asked").then(() => signed(body)));
+  const frozen = await gateway(t, () => asked.dispatchEvent(new Event("asked")) && never());
+  assert.deepEqual(await clientOf([slow, frozen], { hedgeAfter: 120 }).sign(job), signatureOf(job.message));
+});
+
+test("rounds slow down until the time is up, and the error names the cause", async (t) => {
+  const busy = await gateway(t, () => ({ code: "retry", message: "the database is down" }));
+  await assert.rejects(clientOf([busy], { hedgeAfter: 20, timeout: 1200, jobSpace: "ours" }).sign(job), (error) => {
+    return error instanceof oncesig.Retry && error.message.includes("the database is down");
+  });
+  assert.ok(busy.got.length <= 8, `${busy.got.length} tries`);
+});
+
+test("a final refusal has its own class, and is not sent again", async (t) => {
+  const classes = { id_conflict: "IdConflict", denied: "Denied", cancelled: "Cancelled", not_found: "NotFound", wrong_job_space: "WrongJobSpace", newer: "OncesigError" };
+  for (const [code, name] of Object.entries(classes)) {
+    const [first, second] = [await gateway(t, () => ({ code, field: "job" })), await gateway(t)];
+    await assert.rejects(clientOf([first, second]).sign(job), (error) => error.constructor === oncesig[name] && error.code === code && error.field === "job");
+    assert.equal(second.got.length, 0);
+  }
+});
+
+test("no call returns a signature that does not verify", async (t) => {
+  const other = signed({ message_hex: "00" });
+  const client = clientOf([await gateway(t, () => ({ ...other, outcome: "signed", results: [other] }))]);
+  for (const call of ["sign", "lookup", "cancel"]) await assert.rejects(client[call](job), oncesig.BadReply);
+  assert.ok((await client.signBatch([job]))[0] instanceof oncesig.BadReply);
+  const parents = clientOf([await gateway(t, (body) => ({ ...signed(body), derived_key: key }))]);
+  await assert.rejects(parents.sign({ ...job, path: "a" }), oncesig.BadReply);
+});
+
+test("no job goes to gateways with different stores", async (t) => {
+  const [ours, theirs] = [await gateway(t), await gateway(t, signAll, "theirs")];
+  await assert.rejects(clientOf([ours, theirs]).sign(job), oncesig.WrongJobSpace);
+  assert.equal(ours.got.length + theirs.got.length, 0);
+});
+
+test("every job carries a job space and a name", async (t) => {
+  const [ours, storeless] = [await gateway(t), await gateway(t, signAll, "")];
+  await clientOf([ours]).sign({ ...job, job: undefined });
+  await clientOf([ours], { jobSpace: "pinned" }).signBatch([job]);
+  await clientOf([storeless]).sign(job);
+  assert.equal(ours.got[0].body.job, "");
+  assert.deepEqual([ours.got[0].body, ours.got[1].body.requests[0], storeless.got[0].body].map((body) => body.job_space), ["ours", "pinned", "none"]);
+});
+
+test("a batch sends again only what got retry", async (t) => {
+  const jobs = ["signed", "retry", "id_conflict"].map((name) => ({ job: name, key, message: Buffer.from(name) }));
+  const first = await gateway(t, (body) => ({ results: body.requests.map((r) => (r.job === "signed" ? signed(r) : { refusal: { code: r.job } })) }));
+  const second = await gateway(t);
+  const results = await clientOf([first, second]).signBatch(jobs);
+  assert.deepEqual(results.slice(0, 2), [signatureOf(jobs[0].message), signatureOf(jobs[1].message)]);
+  assert.ok(results[2] instanceof oncesig.IdConflict);
+  assert.deepEqual(second.got[0].body.requests.map((r) => r.job), ["retry"]);
+});
+
+test("a large batch is split within the API's limits", async (t) => {
+  const sound = await gateway(t);
+  const jobs = Array.from({ length: 1100 }, (_, i) => ({ job: `${i}`, key, message: Buffer.alloc(i < 1090 ? 1 : 65536, i) }));
+  assert.deepEqual(await clientOf([sound]).signBatch(jobs), jobs.map((one) => signatureOf(one.message)));
+  assert.ok(sound.got.every(({ bytes, body }) => bytes <= 512 << 10 && body.requests.length <= 1024));
+});
+
+test("a signal ends the wait", async (t) => {
+  const stop = new AbortController();
+  const frozen = await gateway(t, () => stop.abort(new RangeError("enough")) ?? never());
+  await assert.rejects(clientOf([frozen]).sign(job, { signal: stop.signal }), RangeError);
+});
+
+test("keys are listed page by page, with the query encoded", async (t) => {
+  const pages = await gateway(t, (_, request) => (request.url.includes("cursor") ? { keys: [{ id: "b" }] } : { keys: [{ id: "a" }], next: "+/" }));
+  const ids = [];
+  for await (const found of clientOf([pages]).listKeys({ group: "a b" })) ids.push(found.id);
+  assert.deepEqual(ids, ["a", "b"]);
+  assert.equal(pages.got[1].url, "/v1/keys?limit=1000&group=a+b&cursor=%2B%2F");
+});
+
+test("settings are taken as people type them, or refused without showing the token", async (t) => {
+  const sound = await gateway(t, (body, request) => (request.headers.authorization === "Bearer secret" ? signed(body) : { code: "denied" }));
+  await new oncesig.Client({ urls: ` ${sound.url}/, `, token: "secret\n" }).sign(job);
+  assert.equal(sound.got[0].url, "/v1/sign");
+  for (const settings of [{ token: "secret" }, { urls: "localhost:7400", token: "secret" }, { urls: sound.url }, { urls: sound.url, token: "secret\nmore" }]) {
+    assert.throws(() => new oncesig.Client(settings), (error) => error instanceof oncesig.Invalid && !error.message.includes("secret"));
+  }
+  await assert.rejects(clientOf([await gateway(t, () => 404)]).sign(job), /HTTP status 404/);
+});
+
+test("derived keys match the specification, whatever a gateway says", async (t) => {
+  const parent = "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a";
+  assert.equal(derive(parent, "a"), "5bff0d9a7f03219219c9e49b3183ce4de97c0d56db66f1d8d634857780f177f1");
+  assert.equal(derive(parent, "Zoe\u0308"), "58b06a03cdbdf9b24799e3a772e64ee30968db0d9843bea771545e294be4954e");
+  await assert.rejects(clientOf([await gateway(t, () => ({ id: key }))]).derivedKey(parent, "a"), oncesig.BadReply);
+});
+
+test("the Solana signer signs what the library compiles, under a name that never changes", async (t) => {
+  const sound = await gateway(t);
+  const signer = await createSolanaSigner(clientOf([sound]), key);
+  const transaction = await kit.pipe(
+    kit.createTransactionMessage({ version: 0 }),
+    (m) => kit.setTransactionMessageFeePayerSigner(signer, m),
+    (m) => kit.setTransactionMessageLifetimeUsingBlockhash({ blockhash: kit.blockhash(signer.address), lastValidBlockHeight: 1n }, m),
+    kit.signTransactionMessageWithSigners,
+  );
+  assert.deepEqual(transaction.signatures[signer.address], signatureOf(transaction.messageBytes));
+  assert.equal(sound.got[0].body.requests[0].job, solanaJob(key, transaction.messageBytes).job);
+  // Another name would give every transaction of a user who upgrades a second signature.
+  assert.equal(solanaJob("AB".repeat(32), Buffer.from("m"), "e\u0308").job, "solana/04266737c6bbd51604a4351bad3e5bbd6f2e6cea230abc31183ff0844bb10c2a");
+});
