@@ -37,12 +37,14 @@ type variation struct {
 	seconds    int
 	loss       float64
 	congestion string
+	atSites    bool
 }
 
 func (v *variation) attach(cmd *cobra.Command) {
 	attachSeconds(cmd, &v.seconds)
 	cmd.Flags().Float64Var(&v.loss, "loss", 0, "replace the `fraction` of packets that the workload's network loses")
 	cmd.Flags().StringVar(&v.congestion, "congestion", "", "replace the TCP `algorithm` of the workload's network: cubic or bbr")
+	cmd.Flags().BoolVar(&v.atSites, "callers-at-sites", false, "put each caller at the site of its first coordinator, and so at a distance from the others (needs root)")
 }
 
 func attachSeconds(cmd *cobra.Command, seconds *int) {
@@ -60,6 +62,9 @@ func shorten(cmd *cobra.Command, w *workload.Workload, seconds int) error {
 func (v *variation) apply(cmd *cobra.Command, w *workload.Workload) error {
 	if err := shorten(cmd, w, v.seconds); err != nil {
 		return err
+	}
+	if v.atSites {
+		w.PutCallersAtSites()
 	}
 	network, lossGiven := w.Cluster.Network, cmd.Flags().Changed("loss")
 	if !lossGiven && v.congestion == "" {
@@ -124,7 +129,7 @@ func within(flag string, value, low, high int) error {
 type output struct{ report, page string }
 
 func (o *output) attach(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&o.report, "report", "", "write the report to this JSON `file`")
+	cmd.Flags().StringVar(&o.report, "report", "", "write the report to this JSON `file`, and each late or unsigned call beside it")
 	cmd.Flags().StringVar(&o.page, "page", "", "draw the run in this SVG `file` (default: beside the report)")
 }
 
@@ -138,7 +143,7 @@ func (o *output) check() error {
 
 func (o *output) save(r *report.Report) (err error) {
 	if o.report != "" {
-		err = r.Save(o.report)
+		err = errors.Join(r.Save(o.report), r.SaveMisses(strings.TrimSuffix(o.report, ".json")+".misses.jsonl"))
 	}
 	if o.page != "" {
 		err = errors.Join(err, r.SavePage(o.page))

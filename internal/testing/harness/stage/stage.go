@@ -3,6 +3,7 @@
 package stage
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -17,10 +18,12 @@ import (
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/harness/links"
 	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/meter"
 	"keelway.example/oncesig/internal/testing/harness/races"
+	"keelway.example/oncesig/internal/testing/harness/trace"
 	"keelway.example/oncesig/internal/testing/harness/watch"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/testing/packets"
@@ -45,15 +48,16 @@ type Stage struct {
 	Watch  *watch.Watch
 	Trust  *tls.Config // nil unless the coordinators serve TLS
 
-	cfg       Config
-	hosts     *rig.Hosts
-	net       *links.Net
-	packets   *packets.Network // nil unless the workload has a network
-	spill     *os.File
-	originals []*node
-	busy      sync.WaitGroup // operations on nodes
-	failed    context.Context
-	fail      context.CancelCauseFunc
+	cfg         Config
+	hosts       *rig.Hosts
+	net         *links.Net
+	packets     *packets.Network // nil unless the workload needs packets
+	callerPaths []callerPath
+	spill       *os.File
+	originals   []*node
+	busy        sync.WaitGroup // operations on nodes
+	failed      context.Context
+	fail        context.CancelCauseFunc
 
 	mu       sync.Mutex
 	zero     time.Time
@@ -69,6 +73,17 @@ type Stage struct {
 func New(cfg Config) (_ *Stage, err error) {
 	s := &Stage{cfg: cfg, clones: map[*workload.Occurrence][]*node{}}
 	s.failed, s.fail = context.WithCancelCause(context.Background())
+	if err := s.openPackets(); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			s.closePackets()
+		}
+	}()
+	if err := s.layCallerPaths(); err != nil {
+		return nil, err
+	}
 	if err := s.layOut(); err != nil {
 		return nil, err
 	}
@@ -78,13 +93,12 @@ func New(cfg Config) (_ *Stage, err error) {
 	w := cfg.Workload
 	s.Watch = watch.New(s.Layout.Cluster.Manifest, s.spill)
 	s.Watch.Races = races.New(w)
-	if n := w.Cluster.Network; n != nil {
-		if s.packets, err = packets.New(packets.Config{MTU: int(n.MTU), Congestion: n.Congestion, Seed: uint64(w.Seed)}); err != nil {
-			return nil, errors.Join(err, s.spill.Close())
-		}
+	var betweenNodes *packets.Network
+	if w.Cluster.Network != nil {
+		betweenNodes = s.packets
 	}
 	s.net, err = links.New(links.Config{
-		Cluster: s.Layout.Cluster, Sites: &w.Cluster, Observer: s.Watch, Forge: s.Watch.Races.Mislead, Seed: uint64(w.Seed), Packets: s.packets,
+		Cluster: s.Layout.Cluster, Sites: &w.Cluster, Observer: s.Watch, Forge: s.Watch.Races.Mislead, Seed: uint64(w.Seed), Packets: betweenNodes,
 		Direct: len(w.Faults) == 0 && len(w.Cluster.RoundTrips) == 0,
 	})
 	for _, n := range s.originals {
@@ -102,6 +116,21 @@ func New(cfg Config) (_ *Stage, err error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+func (s *Stage) openPackets() (err error) {
+	w := s.cfg.Workload
+	if w.NeedsPackets() {
+		n := cmp.Or(w.Cluster.Network, &ordinary)
+		s.packets, err = packets.New(packets.Config{MTU: int(n.MTU), Congestion: n.Congestion, Seed: uint64(w.Seed)})
+	}
+	return err
+}
+
+func (s *Stage) closePackets() {
+	if s.packets != nil {
+		s.packets.Close()
+	}
 }
 
 // NameOf is what a workload calls a node.
@@ -123,7 +152,7 @@ func (s *Stage) layOut() (err error) {
 	cluster, dir := &s.cfg.Workload.Cluster, s.cfg.Scratch.Dir
 	if cluster.TLS {
 		cert, key = filepath.Join(dir, "api.crt"), filepath.Join(dir, "api.key")
-		if err := rig.Certify(cert, key, "127.0.0.1"); err != nil {
+		if err := rig.Certify(cert, key, s.apiHosts()...); err != nil {
 			return err
 		}
 		if s.Trust, err = rig.Trust(cert, key); err != nil {
@@ -165,10 +194,40 @@ func (s *Stage) Start(ctx context.Context) (context.Context, error) {
 	return ctx, nil
 }
 
-// BeginLoss starts the loss of the workload's network, which set-up is spared until then.
-func (s *Stage) BeginLoss() { s.net.BeginLoss() }
+// TraceBatches logs every batch. It must precede Start.
+func (s *Stage) TraceBatches() *trace.Log {
+	log := trace.NewLog()
+	delays := map[[2]workload.Node]time.Duration{}
+	cluster := &s.cfg.Workload.Cluster
+	for _, from := range workload.All() {
+		for _, to := range workload.All() {
+			delays[[2]workload.Node{from, to}] = cluster.RoundTrip(from, to) / 2
+		}
+	}
+	s.Watch.Trace = func(from, to ident.Peer, m wire.Message) {
+		delay := delays[[2]workload.Node{NameOf(from), NameOf(to)}]
+		// Receipts are seen as they are delivered, and the rest as they are sent. But
+		// packets reach the harness only beside the party that was dialled.
+		arriving := m.Type() == wire.TypeReceipt
+		if cluster.Network != nil {
+			arriving = to.IsParty()
+		}
+		left := time.Now()
+		if arriving {
+			left = left.Add(-delay)
+		}
+		log.Observe(from, m, trace.Passage{Left: left, Arrived: left.Add(delay)})
+	}
+	return log
+}
 
-// Coordinators lists where clients connect.
+// BeginLoss starts the loss of the workload's network, which set-up is spared until then.
+func (s *Stage) BeginLoss() {
+	s.net.BeginLoss()
+	s.conditionCallerPaths(cmp.Or(s.cfg.Workload.Cluster.Network, &ordinary).Loss)
+}
+
+// Coordinators lists where callers connect that are at no distance.
 func (s *Stage) Coordinators() (list []load.Coordinator) {
 	for _, n := range s.Layout.Coordinators {
 		url := n.URL()
@@ -252,9 +311,7 @@ type Outcome struct {
 func (s *Stage) Close() {
 	s.Stop()
 	s.spill.Close()
-	if s.packets != nil {
-		s.packets.Close()
-	}
+	s.closePackets()
 }
 
 // Stop kills every node and closes the links. It may be called again.
