@@ -10,7 +10,7 @@ PLATFORMS ?= linux-amd64 linux-arm64
 LINT = ./...
 BIN = bin
 
-.PHONY: build succession races profile attack bench demo test campaign check simulate mutants lint generate install pages dist clean
+.PHONY: build succession races profile attack bench demo test campaign check check-packages simulate mutants lint generate install pages dist clean
 
 build:
 	$(BUILD) -o $(BIN)/ ./cmd/...
@@ -51,6 +51,13 @@ check: lint
 	go run ./cmd/oncesig-harness mutants --check
 	go test ./test/manual
 
+# The TypeScript and Python packages. .ci/install has their tools.
+PYTHON ?= /usr/bin/python3
+check-packages:
+	cd packages/typescript && npx tsc --noEmit && npm run lint && node --test test/*.test.js
+	ruff check --config packages/python/pyproject.toml packages/python examples/python test/interop/packages
+	cd packages/python && $(PYTHON) -m mypy oncesig ../../examples/python && $(PYTHON) -m pytest -q
+
 # `make mutants MUTANTS="--rule 8"` runs less, and `MUTANTS=--check` only sees that the breaks still apply.
 mutants: build
 	bin/oncesig-harness mutants $(MUTANTS)
@@ -81,11 +88,11 @@ install:
 	$(BUILD) -o $(DESTDIR)$(PREFIX)/bin/ ./cmd/oncesig
 
 # The manual, and everything that it links to.
-PAGES = LICENSE README.md CHANGELOG.md docs deploy journal workloads examples $(wildcard api/*.json) api/openapi.yaml api/oncesig/v1/signer.proto
+PAGES = LICENSE README.md CHANGELOG.md docs deploy journal workloads examples packages $(wildcard api/*.json) api/openapi.yaml api/oncesig/v1/signer.proto
 PAGES_DIR = dist/pages
 pages:
 	mkdir -p $(PAGES_DIR)
-	tar -cf - --exclude=node_modules $(PAGES) | tar -xf - -C $(PAGES_DIR)
+	tar -cf - --exclude=node_modules --exclude=dist --exclude=__pycache__ --exclude='.*_cache' $(PAGES) | tar -xf - -C $(PAGES_DIR)
 
 dist:
 	rm -rf dist

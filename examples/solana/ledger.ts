@@ -2,7 +2,7 @@
 import { spawnSync } from "node:child_process";
 import * as fs from "node:fs";
 import { promisify } from "node:util";
-import { syncDirectoryOf } from "../typescript/once.js";
+import { syncDirectoryOf } from "./once.js";
 
 const append = promisify(fs.appendFile);
 const sync = promisify(fs.fdatasync);

@@ -10,7 +10,7 @@ import { createPublicKey, randomUUID, verify } from "node:crypto";
 import * as fs from "node:fs";
 import { basename } from "node:path";
 import * as kit from "@solana/kit";
-import { once } from "../typescript/once.js";
+import { once } from "./once.js";
 import { Chain, type Lifetime } from "./chain.js";
 import { addressOf, build } from "./payment.js";
 
@@ -45,7 +45,6 @@ async function call(url: URL, body?: object, headers = {}): Promise<Record<strin
   return reply;
 }
 
-// ../typescript/worker.ts shows how to retry across several gateways.
 const oncesig = (path: string, body?: object) => call(new URL(path, ONCESIG_URL.split(",")[0]), body, { Authorization: `Bearer ${ONCESIG_TOKEN}` });
 
 async function newDraft(): Promise<string> {

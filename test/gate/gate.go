@@ -114,6 +114,7 @@ func drillJobs() []*job {
 	newcomer.tests = true
 	jobs := []*job{
 		newcomer,
+		drill("make check-packages", 2, "make check-packages"),
 		drill("races racing-draws", 3, "bin/oncesig-harness races --scale 0.05 racing-draws"),
 		drill("races memory-clones", 3, "bin/oncesig-harness races --scale 0.05 memory-clones"),
 		drill("deck nodes", 3, "bin/promises -decks nodes -seed 1 -duration 1m -rate 100 -pool 20000 -timed=false"),

@@ -8,17 +8,20 @@ import (
 	"strings"
 	"testing"
 
+	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
+const typeScriptExample = "../../examples/typescript"
+
 func TestTypeScriptMatchesTheApprovalVectors(t *testing.T) {
 	t.Parallel()
 	const file = "../../api/approval-vectors.json"
 	s := shell{t, os.Environ(), t.TempDir()}
-	workers["typescript"](s)
+	s.compile(typeScriptExample)
 	var vectors struct {
 		Calls  []struct{ Tags, Header string }
 		Stream struct{ Batches []struct{ Proof string } }
@@ -55,9 +58,15 @@ func TestTypeScriptSignsWithoutAGateway(t *testing.T) {
 	cluster.AwaitReady(shared)
 
 	s := newShell(t, cluster)
-	worker := workers["typescript"](s)
+	s.compile(typeScriptExample)
+	ids := map[string]client.RequestID{}
 	try := func(job string) (string, error) {
-		return s.try("", append(worker, key.String(), s.write(job, "pay 5"))...)
+		if ids[job] == "" {
+			id, err := cluster.Client(shared).NewRequestID(t.Context(), job)
+			cluster.Must(err)
+			ids[job] = id
+		}
+		return s.try("", "node", s.dir+"/direct.js", key.String(), string(ids[job]), "pay 5")
 	}
 	s.env = append(s.env, "ONCESIG_URL="+shared.URL())
 	if _, err := try("by-token"); err == nil || !strings.Contains(err.Error(), "denied") {
@@ -71,7 +80,7 @@ func TestTypeScriptSignsWithoutAGateway(t *testing.T) {
 		verified := s.run("", testcluster.Binary(t), "manifest", "verify", "--json", "--manifest", settings.Manifest)
 		s.env = append(s.env, "ONCESIG_CLIENT="+cluster.ClientPath(), "ONCESIG_MANIFEST_JSON="+s.write("manifest.json", verified))
 	}
-	signs := func(epoch string) {
+	signs := func(epoch string) string {
 		readManifest()
 		signature, err := try(epoch)
 		cluster.Must(err)
@@ -83,8 +92,9 @@ func TestTypeScriptSignsWithoutAGateway(t *testing.T) {
 		if got[2] != got[0] {
 			t.Errorf("%s: signed %s, and looked up %s", epoch, got[0], got[2])
 		}
+		return signature
 	}
-	signs("first")
+	lost := signs("first")
 
 	next := cluster.Successor(testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}})
 	_, err = cluster.HandOver(next, "--timeout", "3m")
@@ -95,9 +105,7 @@ func TestTypeScriptSignsWithoutAGateway(t *testing.T) {
 	cluster.Restart(shared)
 	cluster.AwaitReady(shared)
 	readManifest()
-	lost := string(s.read(s.dir + "/first.sig"))
-	cluster.Must(os.Remove(s.dir + "/first.sig"))
-	if again, err := try("first"); strings.TrimSpace(again) != lost {
+	if again, err := try("first"); again != lost {
 		t.Errorf("the job had the signature %s, and then %s: %v", lost, again, err)
 	}
 

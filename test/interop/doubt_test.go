@@ -21,36 +21,32 @@ import (
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
-func TestTheExampleWorkersGetPastAnIDInDoubt(t *testing.T) {
+func TestTheGoWorkerGetsPastAnIDInDoubt(t *testing.T) {
 	t.Parallel()
-	for language, build := range workers {
-		t.Run(language, func(t *testing.T) {
-			s, cluster := shell{T: t, dir: t.TempDir()}, apitest.NewCluster(t)
-			co, key := cluster.Start(t, 1), client.KeyID(cluster.Key(client.DefaultGroup, "first").ID)
-			worker := slices.Concat([]string{"env", "PATIENCE=1", "ONCESIG_URL=" + co.URL, "ONCESIG_TOKEN=" + apitest.Token}, build(s), []string{key.String()})
-			for name, doubted := range map[string][]service.Op{"provable": {service.Sign}, "unprovable": {service.Sign, service.Cancel}} {
-				first := cluster.Stamp().String() + "." + name
-				var cancelled atomic.Bool
-				co.Handle(func(call *service.Call) {
-					if call.ID.String() == first && call.Op == service.Cancel {
-						cancelled.Store(true)
-					}
-					if call.ID.String() == first && slices.Contains(doubted, call.Op) {
-						apitest.Doubt(7)(call)
-					} else {
-						cluster.Serve(call)
-					}
-				})
-				job := s.write(name, "pay 5")
-				s.write(name+".id1", first)
-				signature := strings.TrimSpace(s.run("", append(worker, job)...))
-				second, err := os.ReadFile(job + ".id2")
-				published, _ := cluster.Published(string(second))
-				if signature != base64.StdEncoding.EncodeToString(published[:]) || !cancelled.Load() {
-					t.Errorf("%s: got %s under %q, %v; the first ID was cancelled: %v", name, signature, second, err, cancelled.Load())
-				}
+	s, cluster := shell{T: t, dir: t.TempDir()}, apitest.NewCluster(t)
+	co, key := cluster.Start(t, 1), client.KeyID(cluster.Key(client.DefaultGroup, "first").ID)
+	worker := slices.Concat([]string{"env", "PATIENCE=1", "ONCESIG_URL=" + co.URL, "ONCESIG_TOKEN=" + apitest.Token}, s.goWorker(), []string{key.String()})
+	for name, doubted := range map[string][]service.Op{"provable": {service.Sign}, "unprovable": {service.Sign, service.Cancel}} {
+		first := cluster.Stamp().String() + "." + name
+		var cancelled atomic.Bool
+		co.Handle(func(call *service.Call) {
+			if call.ID.String() == first && call.Op == service.Cancel {
+				cancelled.Store(true)
+			}
+			if call.ID.String() == first && slices.Contains(doubted, call.Op) {
+				apitest.Doubt(7)(call)
+			} else {
+				cluster.Serve(call)
 			}
 		})
+		job := s.write(name, "pay 5")
+		s.write(name+".id1", first)
+		signature := strings.TrimSpace(s.run("", append(worker, job)...))
+		second, err := os.ReadFile(job + ".id2")
+		published, _ := cluster.Published(string(second))
+		if signature != base64.StdEncoding.EncodeToString(published[:]) || !cancelled.Load() {
+			t.Errorf("%s: got %s under %q, %v; the first ID was cancelled: %v", name, signature, second, err, cancelled.Load())
+		}
 	}
 }
 

@@ -77,13 +77,9 @@ func (p *payments) rpc(method string, params ...any) json.RawMessage {
 func startPayments(t *testing.T) *payments {
 	c := testcluster.Start(t, testcluster.Options{})
 	p, second := &payments{shell: newShell(t, c), cluster: c}, fixture.Seeded(200).Client
-	p.needPackages(solanaExample)
-	p.run("", "node", solanaExample+"/node_modules/typescript/bin/tsc", "--project", solanaExample, "--outDir", p.dir)
-	p.write("package.json", `{"type": "module"}`)
-	modules, err := filepath.Abs(solanaExample + "/node_modules")
+	p.compile(solanaExample)
 	in := func(name string) string { return filepath.Join(p.dir, name) }
-	c.Must(errors.Join(err, os.Symlink(modules, in("node_modules")),
-		second.Save(in("secret")), second.Public().Save(in("card")), c.Cluster.Client.Public().Save(in("worker.card"))))
+	c.Must(errors.Join(second.Save(in("secret")), second.Public().Save(in("card")), c.Cluster.Client.Public().Save(in("worker.card"))))
 
 	oncesig := func(args ...string) string {
 		return p.run("", slices.Concat([]string{testcluster.Binary(t)}, args, []string{"--manifest", c.ManifestPath()})...)
@@ -97,10 +93,15 @@ func startPayments(t *testing.T) *payments {
 		"ledger": in("ledger"), "allowed": []string{shop}, "daily_lamports": fmt.Sprint(dailyDrafts * (payout + 5000)),
 	})
 	p.approver, p.stopApprover = p.serve("approver", p.write("settings.json", string(settings)))
-	p.chain, _ = p.serve("simulator")
-	payer := p.run("", "node", "-e", `import(process.argv[1]).then((m) => console.log(m.addressOf(process.argv[2])))`, p.program("payment"), c.Keys[0].ID.String())
-	p.rpc("requestAirdrop", strings.TrimSpace(payer), 1000*payout)
+	p.startChain()
 	return p
+}
+
+// startChain starts the simulator, and funds the first key.
+func (p *payments) startChain() {
+	p.chain, _ = p.serve("simulator")
+	payer := p.run("", "node", "-e", `import(process.argv[1]).then((m) => console.log(m.addressOf(process.argv[2])))`, p.program("payment"), p.cluster.Keys[0].ID.String())
+	p.rpc("requestAirdrop", strings.TrimSpace(payer), 1000*payout)
 }
 
 func (p *payments) work(job, to, crashAt string) error { return p.workAt(p.chain, job, to, crashAt) }

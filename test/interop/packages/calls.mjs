@@ -1,0 +1,34 @@
+// Makes every call of the installed package, and prints the signatures of a key and of its child.
+import assert from "node:assert/strict";
+import * as oncesig from "oncesig";
+
+const urls = process.env.ONCESIG_URL;
+const client = new oncesig.Client({ urls, token: process.env.ONCESIG_TOKEN });
+const [key, other] = await client.createKeys(["a+b é", "other"]);
+assert.deepEqual(await client.findKey("a+b é"), key);
+await assert.rejects(client.findKey("nobody's"), oncesig.UnknownKey);
+await assert.rejects(client.findKey(undefined), oncesig.Invalid);
+const listed = [];
+for await (const one of client.listKeys()) listed.push(one.id);
+assert.ok(listed.includes(key.id) && listed.includes(other.id));
+
+const job = { job: "payout/é 1", key: key.id, message: Buffer.from("pay 5") };
+const signature = await client.sign(job);
+assert.deepEqual(await client.lookup(job), signature);
+assert.deepEqual(await client.cancel(job), { outcome: "signed", signature });
+await assert.rejects(client.sign({ ...job, job: undefined }), oncesig.Invalid);
+await assert.rejects(client.sign({ ...job, job: null }), oncesig.Invalid);
+await assert.rejects(new oncesig.Client({ urls, token: "wrong" }).sign(job), oncesig.Denied);
+await assert.rejects(new oncesig.Client({ urls, token: process.env.ONCESIG_TOKEN, jobSpace: "other" }).sign(job), oncesig.WrongJobSpace);
+
+const unsent = { ...job, job: "unsent by TypeScript" };
+await assert.rejects(client.lookup(unsent), oncesig.NotFound);
+assert.deepEqual(await client.cancel(unsent), { outcome: "never_signed" });
+await assert.rejects(client.sign(unsent), oncesig.Cancelled);
+
+const child = { job: "child", key: key.id, path: "Zoe\u0308+1", message: Buffer.alloc(0) };
+const large = Array.from({ length: 6 }, (_, i) => ({ job: `large ${i}`, key: key.id, message: Buffer.alloc(65532 + i) }));
+const [ofChild, conflict, ...rest] = await client.signBatch([child, { ...job, key: other.id }, ...large]);
+assert.ok(oncesig.verify(await client.derivedKey(key.id, child.path), child.message, ofChild));
+assert.deepEqual([conflict, ...rest].map((result) => result.code), ["id_conflict", ...Array(5), "invalid"]);
+console.log(key.id, Buffer.from(signature).toString("base64"), Buffer.from(ofChild).toString("base64"));

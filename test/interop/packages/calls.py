@@ -1,0 +1,37 @@
+"""Makes every call of the installed package, and prints the signatures of a key and of its child."""
+
+import base64
+import os
+from dataclasses import replace
+
+from pytest import raises
+
+import oncesig
+
+urls, token = os.environ["ONCESIG_URL"], os.environ["ONCESIG_TOKEN"]
+client = oncesig.Client(urls, token)
+key, other = client.create_keys(["a+b é", "other"])
+assert client.find_key("a+b é") == key
+raises(oncesig.UnknownKey, client.find_key, "nobody's")
+raises(oncesig.Invalid, client.find_key, None)
+assert {key, other} <= set(client.list_keys())
+
+job = oncesig.Job("payout/é 1", key.id, b"pay 5")
+signature = client.sign(job)
+assert client.lookup(job) == signature
+assert client.cancel(job) == oncesig.Cancellation("signed", signature)
+raises(oncesig.Invalid, client.sign, replace(job, job=None))
+raises(oncesig.Denied, oncesig.Client(urls, "wrong").sign, job)
+raises(oncesig.WrongJobSpace, oncesig.Client(urls, token, job_space="other").sign, job)
+
+unsent = replace(job, job="unsent by Python")
+raises(oncesig.NotFound, client.lookup, unsent)
+assert client.cancel(unsent) == oncesig.Cancellation("never_signed")
+raises(oncesig.Cancelled, client.sign, unsent)
+
+child = oncesig.Job("child", key.id, b"", "Zoe\u0308+1")
+large = [oncesig.Job(f"large {i}", key.id, bytes(65532 + i)) for i in range(6)]
+of_child, *rest = client.sign_batch([child, replace(job, key=other.id), *large])
+assert oncesig.verify(client.derived_key(key.id, child.path), b"", of_child)
+assert [type(result) for result in rest] == [oncesig.IdConflict, *[bytes] * 5, oncesig.Invalid]
+print(key.id, base64.b64encode(signature).decode(), base64.b64encode(of_child).decode())
