@@ -31,3 +31,10 @@ git clone --quiet "file://$repo" "$work/clone"
 make -C "$work/clone" install PREFIX="$work/prefix"
 rm -rf "$work/clone"
 signs "$work/prefix/bin/oncesig"
+
+# The README's first example, as pasted.
+cd "$work/prefix"
+sed -n '/^bin\/oncesig dev/,/^kill/p' "$repo/README.md" >example.sh
+timeout 2m bash -eo pipefail example.sh >printed
+grep -q 'Signature Verified Successfully' printed
+[[ $(grep '==$' printed | uniq -c | awk '{ print $1 }') == 2 ]]

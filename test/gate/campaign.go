@@ -36,6 +36,7 @@ func campaignStages(ctx context.Context, b *builds) ([][]*job, error) {
 		{name: "bugs outside the core", cores: 12, commands: shell("bin/oncesig-harness mutants --outside")},
 		{name: fmt.Sprint("storms from seed ", firstSeed), cores: 16, commands: shell(fmt.Sprint("bin/simulate -seed ", firstSeed, " -count ", freshSeeds))},
 		keySeedsJob(b.release),
+		jobRaceJob(b.release),
 	}
 	return [][]*job{slices.Concat(shared, safety, fuzz), timedJobs()}, nil
 }
@@ -58,6 +59,13 @@ func keySeedsJob(v *variant) *job {
 	}
 	j := v.test("key seeds", "internal/keys", flags...)
 	j.cores = 8
+	return j
+}
+
+func jobRaceJob(v *variant) *job {
+	j := v.test("race for jobs", "test/interop", "-test.run", "^TestRacingWorkersEndEachJobOnce$", "-job-rounds=50", "-jobs-in-round=2000")
+	j.cores = 4
+	j.realTime = true
 	return j
 }
 

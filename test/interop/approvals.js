@@ -1,6 +1,7 @@
 // Drives the TypeScript example's approvals, compiled into the folder argv[2].
 //
 //   approvals.js DIR vectors FILE     prints what it computes for each vector
+//   approvals.js DIR stamp ROOT       prints the current stamp
 //   approvals.js DIR calls ROOT KEY   makes each kind of call, and prints the signatures
 import { readFileSync } from 'node:fs';
 
@@ -35,6 +36,10 @@ if (mode === 'vectors') {
     }
   };
   const { stamp } = await send('/v1/stamp', []);
+  if (mode === 'stamp') {
+    process.stdout.write(stamp);
+    process.exit();
+  }
   const plain = { request_id: `${stamp}.plain/é`, key, message: Buffer.from('pay 5') };
   const child = { request_id: `${stamp}.child`, key, path: 'Zoe\u0308', message: Buffer.alloc(0) };
   const lookup = { request_id: plain.request_id };

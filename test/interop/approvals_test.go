@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
@@ -59,21 +58,19 @@ func TestTypeScriptSignsWithoutAGateway(t *testing.T) {
 
 	s := newShell(t, cluster)
 	s.compile(typeScriptExample)
-	ids := map[string]client.RequestID{}
+	root := regexp.MustCompile(`root = '(\w+)'`).FindSubmatch(s.read(cluster.ClientPath()))[1]
+	ids := map[string]string{}
 	try := func(job string) (string, error) {
 		if ids[job] == "" {
-			id, err := cluster.Client(shared).NewRequestID(t.Context(), job)
-			cluster.Must(err)
-			ids[job] = id
+			ids[job] = s.run("", "node", "approvals.js", s.dir, "stamp", string(root)) + "." + job
 		}
-		return s.try("", "node", s.dir+"/direct.js", key.String(), string(ids[job]), "pay 5")
+		return s.try("", "node", s.dir+"/direct.js", key.String(), ids[job], "pay 5")
 	}
 	s.env = append(s.env, "ONCESIG_URL="+shared.URL())
-	if _, err := try("by-token"); err == nil || !strings.Contains(err.Error(), "denied") {
+	if _, err := s.try("", "node", s.dir+"/worker.js", "key-1", "by-token", "pay 5"); err == nil || !strings.Contains(err.Error(), "denied") {
 		t.Fatalf("a shared coordinator took a token: %v", err)
 	}
 
-	root := regexp.MustCompile(`root = '(\w+)'`).FindSubmatch(s.read(cluster.ClientPath()))[1]
 	child, err := key.Derive("Zoë")
 	cluster.Must(err)
 	readManifest := func() {

@@ -42,7 +42,7 @@ func TestAReplacedWorkerGetsTheSameSignature(t *testing.T) {
 	cluster.Start(first)
 	cluster.AwaitReady(first)
 
-	job := s.write(language+"-payout", "pay 5")
+	job := s.write("payout", "pay 5")
 	lost, err := s.try("", with("-crash", key.String(), job)...)
 	if _, stored := os.Stat(job + ".sig"); err == nil || !strings.Contains(err.Error(), "crashed") || stored == nil {
 		t.Fatalf("the first worker should have crashed: %v", err)
@@ -60,11 +60,11 @@ func TestAReplacedWorkerGetsTheSameSignature(t *testing.T) {
 	}
 
 	const asHex = "\xd3\x10\x1b" // in base64, 0xAb
-	s.wantValid(key, asHex, s.run("", with(key.String(), s.write(language+"-hex", asHex))...))
+	s.wantValid(key, asHex, s.run("", with(key.String(), s.write("hex", asHex))...))
 
 	// No party knows this stamp, as when a job has lain for too long.
-	old := s.write(language+"-old", "pay 6")
-	s.write(language+"-old.id1", ident.Stamp{Panel: ident.PanelID{1}}.String()+".old")
+	old := s.write("old", "pay 6")
+	s.write("old.id1", ident.Stamp{Panel: ident.PanelID{1}}.String()+".old")
 	s.wantValid(key, "pay 6", s.run("", with(key.String(), old)...))
 	if _, err := os.Stat(old + ".id2"); err != nil {
 		t.Errorf("the new ID was not stored: %v", err)

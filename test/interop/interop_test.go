@@ -117,10 +117,14 @@ func (s shell) needPackages(dir string) {
 	s.need("run `npm ci` there", err)
 }
 
+func valid(key client.KeyID, message, signature string) bool {
+	raw, _ := base64.StdEncoding.DecodeString(signature)
+	return client.Result{Key: key, Message: []byte(message), Signature: raw}.Valid()
+}
+
 func (s shell) wantValid(key client.KeyID, message, signature string) {
 	s.Helper()
-	raw, _ := base64.StdEncoding.DecodeString(signature)
-	if !(client.Result{Key: key, Message: []byte(message), Signature: raw}).Valid() {
+	if !valid(key, message, signature) {
 		s.Errorf("%q is no signature of %q", signature, message)
 	}
 }

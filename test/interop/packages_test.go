@@ -10,13 +10,11 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
-const (
-	typeScriptPackage = "../../packages/typescript"
-	debianPython      = "/usr/bin/python3"
-)
+const typeScriptPackage = "../../packages/typescript"
 
 // installPackages builds both packages' files, and installs them in the shell's directory, beside the scripts that use them.
 func (s shell) installPackages() {
@@ -29,7 +27,7 @@ func (s shell) installPackages() {
 		npm pack --ignore-scripts --pack-destination "$0" . ./node_modules/@noble/{curves,hashes}
 		cd "$0"
 		npm install --offline --no-audit --legacy-peer-deps ./*.tgz
-		$2 -m build --wheel --no-isolation --outdir . python
+		$2 -m build --wheel --no-isolation --outdir . python >/dev/null
 		$2 -m venv --system-site-packages --without-pip venv
 		venv/bin/python -m pip install --no-index ./oncesig-*.whl
 		rm -r python`, s.dir, typeScriptPackage, debianPython)
@@ -43,7 +41,7 @@ func (s shell) script(name string, args ...string) []string {
 
 func TestBothPackagesInstallAndGiveTheSameSignatures(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}})
 	s := newShell(t, cluster)
 	s.installPackages()
 	agree := func(name string, args ...string) []string {
@@ -74,7 +72,7 @@ func TestBothPackagesInstallAndGiveTheSameSignatures(t *testing.T) {
 
 func TestASolanaTransactionThatIsSignedTwiceIsPaidOnce(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}})
 	p := &payments{shell: newShell(t, cluster), cluster: cluster}
 	p.compile(solanaExample)
 	p.startChain()
