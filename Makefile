@@ -55,8 +55,8 @@ check: lint
 PYTHON ?= /usr/bin/python3
 check-packages:
 	cd packages/typescript && npx tsc --noEmit && npm run lint && node --test test/*.test.js
-	ruff check --no-cache --config packages/python/pyproject.toml packages/python examples/python test/interop/packages
-	cd packages/python && $(PYTHON) -m mypy --cache-dir /dev/null oncesig ../../examples/python && $(PYTHON) -B -m pytest -q -p no:cacheprovider
+	ruff check --no-cache --config packages/python/pyproject.toml packages/python examples/python bench/packages test/interop/packages
+	cd packages/python && $(PYTHON) -m mypy --cache-dir /dev/null oncesig ../../examples/python ../../bench/packages && $(PYTHON) -B -m pytest -q -p no:cacheprovider
 
 # `make mutants MUTANTS="--rule 8"` runs less, and `MUTANTS=--check` only sees that the breaks still apply.
 mutants: build

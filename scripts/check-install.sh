@@ -35,6 +35,7 @@ signs "$work/prefix/bin/oncesig"
 # The README's first example, as pasted.
 cd "$work/prefix"
 sed -n '/^bin\/oncesig dev/,/^kill/p' "$repo/README.md" >example.sh
+echo wait >>example.sh
 timeout 2m bash -eo pipefail example.sh >printed
 grep -q 'Signature Verified Successfully' printed
 [[ $(grep '==$' printed | uniq -c | awk '{ print $1 }') == 2 ]]

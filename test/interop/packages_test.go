@@ -19,7 +19,7 @@ const typeScriptPackage = "../../packages/typescript"
 // installPackages builds both packages' files, and installs them in the shell's directory, beside the scripts that use them.
 func (s shell) installPackages() {
 	s.needPackages(typeScriptPackage)
-	s.need("run .ci/install", exec.CommandContext(s.Context(), debianPython, "-c", "import build, httpx, nacl, pytest").Run())
+	s.need("run .ci/install", exec.CommandContext(s.Context(), debianPython, "-c", "import build, nacl, pytest, urllib3").Run())
 	s.write("package.json", "{}")
 	s.run("", "bash", "-euc", `
 		cp -r packages/* ../../packages/python "$0"

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import re
 import threading
 import time
@@ -10,7 +11,7 @@ from concurrent.futures import FIRST_COMPLETED, Future, wait
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
-import httpx
+import urllib3
 
 from ._errors import OncesigError, Retry, failure
 from ._reply import Reply
@@ -44,9 +45,8 @@ class Gateways:
         # Otherwise the HTTP library would refuse the header, and quote it in its error.
         if not re.fullmatch("[!-~]+", token.strip()):
             raise failure("invalid", "the token is empty, or is not one word of ASCII", "token")
-        # With a limit on connections, a frozen gateway could take them all.
-        limits = httpx.Limits(max_connections=None, max_keepalive_connections=None, keepalive_expiry=60)
-        self._http = httpx.Client(headers={"Authorization": f"Bearer {token.strip()}"}, limits=limits)
+        headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
+        self._http = urllib3.PoolManager(num_pools=len(self._urls), headers=headers, maxsize=256, retries=False)
         self._timeout = timeout
         self._hedge_after = hedge_after
         # Calls begin with the gateway that answered last, so a frozen one delays only those that were sent to it.
@@ -55,7 +55,7 @@ class Gateways:
         self._usual: dict[str, float] = {}
 
     def close(self) -> None:
-        self._http.close()
+        self._http.clear()
 
     def poll(self, path: str) -> list[Reply]:
         """Asks every gateway at once, and returns the replies that come in about the usual time."""
@@ -118,11 +118,13 @@ class Gateways:
         return future
 
     def _send(self, url: str, body: object, within: float) -> Reply:
+        method = "GET" if body is None else "POST"
+        data = None if body is None else json.dumps(body).encode()
         try:
-            response = self._http.request("GET" if body is None else "POST", url, json=body, timeout=within)
-        except httpx.RequestError as error:
+            response = self._http.request(method, url, body=data, timeout=within, redirect=False)
+        except urllib3.exceptions.HTTPError as error:
             raise failure("retry", f"{type(error).__name__}: {error}") from error
-        return _parse(response)
+        return _parse(response.status, response.data, url)
 
 
 def _first_to_end(tries: list[Future[Reply]], until: float) -> Future[Reply] | None:
@@ -134,12 +136,11 @@ def _first_to_end(tries: list[Future[Reply]], until: float) -> Future[Reply] | N
     return next(iter(done), None)
 
 
-def _parse(response: httpx.Response) -> Reply:
-    status = response.status_code
+def _parse(status: int, data: bytes, url: str) -> Reply:
     refusal = None
     # If it is not from a gateway, only the status says anything.
     with contextlib.suppress(ValueError, OncesigError):
-        reply = Reply(response.json())
+        reply = Reply(json.loads(data))
         if status == 200:
             return reply
         refusal = reply.refusal()
@@ -147,4 +148,4 @@ def _parse(response: httpx.Response) -> Reply:
         raise refusal
     if status >= 500 or status in (408, 429):
         raise failure("retry", f"HTTP status {status}")
-    raise failure("bad_reply", f"{response.url} gave HTTP status {status}, and no reply of oncesig's")
+    raise failure("bad_reply", f"{url} gave HTTP status {status}, and no reply of oncesig's")
