@@ -42,7 +42,8 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Store results in logs of our own](result-store.md) | Pebble, bbolt | 1.3 µs a record, against 6 and 17 | Yes |
 | [A party pulls the signatures that it lacks, by comparing each stamp with each peer](copying-signatures.md) | Copy rows under their owners' keys; follow each peer's log | Seven disks in turn lost 50 of 50 signatures, and now none. Argued: either rival moves or stores each row six times | Yes |
 | [Close stamps early when their results fill the disk](full-results.md) | Stop signing until they grow old | A cell signed nothing for 229 s | Yes |
-| [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the message | Argued: that would repeat only while one stamp is open | Yes |
+| [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the message | Argued: that would repeat only while one stamp is open | Only with no job store |
+| [A gateway keeps jobs in a database, with two shared commits for each](jobs-at-the-gateway.md) | One transaction for each write; sign first, and commit once | The first stored 3,760 jobs a second, against 48,000. The second could not prove `never_signed`. |
 
 ## Keys and trust
 
@@ -133,6 +134,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [The harness keeps 16 bytes for each commitment](harness.md) | Keep every batch | That would write over 20 GB in half an hour | Yes |
 | [The harness carries real packets](network-harness.md) | Delay whole messages | It had passed a workload that kept 21.7% in time on real machines | Yes |
 | [The harness judges after the load](lighter-harness.md) | Judge as it goes | Verifying alone took 2.3 cores | Yes |
+| [The harness explains misses from its links, and puts callers at sites](honest-harness.md) | Marks in the nodes; a TCP proxy | Argued: no cost to the nodes, and real TCP. Its own sends went from 158 ms late to 4 to 13. | Yes |
 | [The harness's sessions find failures for themselves](measuring-sticks.md) | Tell them | Argued: real callers have only silence to go by | Yes |
 | [A check excuses only what the manual does](excuses.md) | Excuse what failed | The checks had passed with 101 bugs present | Yes |
 | [Treat a test that fails on a slow machine as a finding](slow-machines.md) | Blame the machine | Several such failures were faults of the product | Yes |
@@ -209,7 +211,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Four parties that are rolled back to before a key call it unknown](bug-rolled-back-quorum-calls-key-unknown.md)
 - [The peak is missed when machines get too little CPU](bug-starved-machines-miss-the-peak.md)
 - [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](bug-stolen-admin-key-or-old-manifest.md)
-- [A retry through Vault's Transit API gets a second signature](bug-transit-retry-signs-again.md)
+- [A retry through Vault's Transit API gets a second signature, at a gateway with no job store](bug-transit-retry-signs-again.md)
 - [An upgrade across wire versions leaves unsigned IDs in doubt](bug-upgrade-leaves-ids-in-doubt.md)
 
 ### Shown to be no bug
