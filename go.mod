@@ -45,3 +45,5 @@ require (
 	golang.org/x/term v0.46.0 // indirect
 	golang.org/x/tools v0.49.0 // indirect
 )
+
+ignore node_modules
