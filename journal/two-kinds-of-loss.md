@@ -63,4 +63,8 @@ Under CUBIC at 70 ms and 1% loss, one connection carries about 2 Mbit/s. Sixteen
 | 48 from the start | 37 | 126 |
 | 16, and 16 more each second while packets wait in them (kept) | 52 | 246 |
 
-Opening 48 at once is quicker there, but triples the connections of every busy link on TCP, most of which need none of them. A link adds pipes only while its own round trip is well above the kernel's. A queue on the path lengthens both, and so adds none.
+Opening 48 at once is quicker there, but triples the connections of every busy link on TCP, most of which need none of them. Three later runs had a p99 of 120 to 275 ms.
+
+A link adds pipes only while its own round trip is well above the kernel's. We took that to rule out a full path, wrongly. With UDP shut, seven links behind one thin uplink opened 64 each, and none of their batches was in time.
+So a link now adds none while the kernel sees a queue, opens none for under 4 KB in a round trip, and neither resends nor adds parity while all its pipes are queued.
+[That case](bug-full-uplink-never-recovers.md) then recovered in one run of two.

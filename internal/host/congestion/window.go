@@ -244,10 +244,11 @@ func (w *Window) judge(now time.Duration, t *Trip) (cut bool) {
 	return false
 }
 
-// followRoute takes a delay for the route's own once it has stayed level. A queue does that only while it overflows.
+// followRoute takes a delay for the route's own once it has stayed level. A queue does that only while it overflows,
+// which TCP would hide.
 func (w *Window) followRoute(t *Trip) {
 	r := &w.round
-	if w.level++; (r.low-w.levelAt).Abs() > CalmDelay/2 || r.loses(heavyLoss, 1) || w.Overflowing {
+	if w.level++; (r.low-w.levelAt).Abs() > CalmDelay/2 || r.loses(heavyLoss, 1) || w.Overflowing || w.beneathTCP {
 		w.level, w.levelAt = 1, r.low
 	} else if w.level >= levelRounds && t.Queued() {
 		t.bare = r.low

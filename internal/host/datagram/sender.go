@@ -54,6 +54,12 @@ const maxKeptUnsent = 2 << 20
 // onTLS reports whether packets take one connection, which loses none and keeps their order.
 func (s *sender) onTLS() bool { return s.way == overTCP && s.out.pipes == nil }
 
+// pipesQueued reports whether packets take pipes, and wait in all of them. One that is
+// missing is then most likely late, and a copy would only wait too, and lengthen the queue.
+func (s *sender) pipesQueued() bool {
+	return s.way == overTCP && !s.onTLS() && s.out.trip.Standing() > congestion.CalmDelay
+}
+
 // reroute starts afresh on a way. What is in flight is sent again if it might never arrive.
 func (s *sender) reroute(now time.Duration, w way) {
 	if len(s.flights) > 0 {
@@ -137,6 +143,8 @@ func (s *sender) review(now time.Duration, report *packet) {
 		}
 		switch {
 		case f.owed > 0:
+		case s.pipesQueued():
+			f.resendAt = min(f.resendAt, now+tlsNudgePause)
 		case report.newest >= f.last:
 			f.resendAt = min(f.resendAt, now+trip/16) // a little longer, for reordering
 		case report.newest >= f.first && !s.onTLS():
@@ -189,7 +197,7 @@ func (s *sender) nudgeAt() time.Duration {
 		return Never
 	}
 	wait := s.out.trip.Late() + ackDelay
-	if s.onTLS() {
+	if s.onTLS() || s.pipesQueued() {
 		wait += tlsNudgePause
 	}
 	return s.sentAt + max(wait, min(wait<<min(s.nudges, 4), maxNudgePause))
@@ -263,6 +271,8 @@ func (s *sender) plan(now time.Duration, bytes int) shape {
 	switch {
 	case s.onTLS():
 		room, mostParity = probeSizes[len(probeSizes)-1]-overhead, 0
+	case s.pipesQueued():
+		room, mostParity = pipeSize-overhead, 0
 	case s.way == overTCP: // one pipe at a time is held up by a loss
 		room, mostParity, trip = pipeSize-overhead, 1, s.out.trip.Least()
 	case loss > congestion.MaxCovered:

@@ -16,6 +16,7 @@ type Stats struct {
 	Size      int     // of a datagram; zero while packets go over TCP
 	Loss      float64 // the share of datagrams lately lost, in the worse direction
 	RoundTrip time.Duration
+	Distance  time.Duration // the round trip without queues
 	// Delay is what a message must expect beyond the bare path, one time in a hundred.
 	Delay  time.Duration
 	Window int
@@ -24,7 +25,7 @@ type Stats struct {
 
 // Stats describes the path at the last Poll.
 func (s *Session) Stats() Stats {
-	stats := Stats{RoundTrip: s.out.trip.Smooth, Delay: s.delay(), Window: s.sender.window.Size(), Unsent: s.Backlog()}
+	stats := Stats{RoundTrip: s.out.trip.Smooth, Distance: s.out.trip.Distance(), Delay: s.delay(), Window: s.sender.window.Size(), Unsent: s.Backlog()}
 	if s.Carrying() {
 		stats.Size, stats.Loss = s.path.size, max(s.out.loss.recent(), s.inLoss.recent())
 	}

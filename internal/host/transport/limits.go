@@ -57,6 +57,7 @@ const (
 	// They are opened once TCP carries pipesFromBytes in a tick, on a path long enough for loss to matter.
 	pipesFromBytes  = 16 << 10
 	pipesFromTrip   = 2 * time.Millisecond
+	pipesFromWindow = 4 << 10          // bytes in a round trip. One connection carries less at any loss, and many would overflow a short queue.
 	pipesFromProbes = 3                // in a tick; a peer that was only paused causes one each way
 	pipePause       = 10 * time.Second // between tries
 	morePipesPause  = time.Second      // between lots, while those that are open hold packets back

@@ -94,7 +94,12 @@ func (ps *pipes) send(packet []byte) {
 // carried notes bytes that went by TCP, and has a dialer open pipes once a long path is busy.
 func (d *datagrams) carried(now time.Duration, bytes int) {
 	ps := &d.pipes
-	if ps.bytes += bytes; !d.conn.dialed || ps.bytes < pipesFromBytes || now < ps.dialAt || d.session.Stats().RoundTrip < pipesFromTrip {
+	ps.bytes += bytes
+	if !d.conn.dialed || ps.bytes < pipesFromBytes || now < ps.dialAt {
+		return
+	}
+	trip := d.session.Stats().Distance
+	if trip < pipesFromTrip || time.Duration(ps.bytes)*trip/tick < pipesFromWindow {
 		return
 	}
 	ps.dialAt = now + pipePause
@@ -112,7 +117,7 @@ func (d *datagrams) dialPipes(now time.Duration, total int) {
 }
 
 // addPipes opens more if packets wait in the pipes of either end, as when loss keeps each one slow. The kernel's
-// own round trip leaves that wait out. It includes a queue on the path, which more pipes would only lengthen.
+// own round trip leaves that wait out. If it shows a queue on the path, more pipes would only lengthen that.
 func (d *datagrams) addPipes(now time.Duration) {
 	ps := &d.pipes
 	if !d.conn.dialed || len(ps.open) < minPipes || ps.bytes < pipesFromBytes || now < ps.moreAt {
@@ -120,9 +125,11 @@ func (d *datagrams) addPipes(now time.Duration) {
 	}
 	var path time.Duration
 	for _, p := range ps.open {
-		path = max(path, roundTrip(p.socket))
+		path += roundTrip(p.socket) / time.Duration(len(ps.open))
 	}
-	if path > 0 && d.session.Stats().RoundTrip > path+max(path/4, congestion.CalmDelay) {
+	stats := d.session.Stats()
+	clearPath := path > 0 && path <= stats.Distance+congestion.CalmDelay
+	if clearPath && stats.RoundTrip > path+max(path/4, congestion.CalmDelay) {
 		d.dialPipes(now, len(ps.open)+pipesAtOnce)
 	}
 }
