@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"strings"
@@ -10,7 +11,7 @@ import (
 
 // Each transaction is one message, so no row is ever locked while the server waits for a gateway that may be
 // paused or dead, and a pooler cannot change servers within it. Such a message takes no parameters, so
-// every value in it is written in hex. Names are bytes, which no encoding or collation can change.
+// every value in it is written in hex or base64. Names are bytes, which no encoding or collation can change.
 
 const table = "oncesig_gateway_jobs"
 
@@ -71,40 +72,60 @@ func (q *query) add(parts ...string) {
 	}
 }
 
-// fields append a write's values: those of columns, in order, and then Was.
-var fields = []func([]byte, *Write) []byte{
-	func(b []byte, w *Write) []byte { return append(b, w.namespace...) },
-	func(b []byte, w *Write) []byte { return append(b, w.Name...) },
-	func(b []byte, w *Write) []byte { return append(b, w.Next.Digest[:]...) },
-	func(b []byte, w *Write) []byte { return append(b, w.Next.Key[:]...) },
-	func(b []byte, w *Write) []byte { return append(b, w.Next.Path...) },
-	func(b []byte, w *Write) []byte { return append(b, w.Next.ID...) },
-	func(b []byte, w *Write) []byte { return append(b, w.Next.End...) },
-	func(b []byte, w *Write) []byte { return append(b, w.Was...) },
+// fields are the values of a write: those of columns, in order, and then Was, which is left out if it is the ID.
+var fields = []struct {
+	name   string
+	append func([]byte, *Write) []byte
+}{
+	{"namespace", func(b []byte, w *Write) []byte { return append(b, w.namespace...) }},
+	{"name", func(b []byte, w *Write) []byte { return append(b, w.Name...) }},
+	{"digest", func(b []byte, w *Write) []byte { return append(b, w.Next.Digest[:]...) }},
+	{"key", func(b []byte, w *Write) []byte { return append(b, w.Next.Key[:]...) }},
+	{"path", func(b []byte, w *Write) []byte { return append(b, w.Next.Path...) }},
+	{"request_id", func(b []byte, w *Write) []byte { return append(b, w.Next.ID...) }},
+	{"outcome", func(b []byte, w *Write) []byte { return append(b, w.Next.End...) }},
+	{"was", func(b []byte, w *Write) []byte {
+		if w.Was == w.Next.ID {
+			return b
+		}
+		return append(b, w.Was...)
+	}},
 }
 
-// unnest adds a table of the writes' first fields, in the writes' order.
-func (q *query) unnest(writes []*Write, count int) {
-	var value, spelled []byte
-	q.Grow(len(writes) * count * 80)
-	q.add("unnest(")
+// with begins a statement with the table w, which has each write's first fields and its place from 1, in order.
+func (q *query) with(writes []*Write, count int) {
+	q.Grow(len(writes) * count * 50)
+	q.add("WITH w AS (SELECT ")
+	for _, field := range fields[:count] {
+		q.add("decode(", field.name, ", 'base64') AS ", field.name, ", ")
+	}
+	q.add("place FROM unnest(")
 	for i, field := range fields[:count] {
 		if i > 0 {
 			q.add(", ")
 		}
-		q.add("$${")
-		for j, w := range writes {
-			value = field(value[:0], w)
-			spelled = hex.AppendEncode(append(spelled[:0], `,\\x`...), value)
-			if j == 0 {
-				q.Write(spelled[1:])
-			} else {
-				q.Write(spelled)
-			}
-		}
-		q.add("}$$::bytea[]")
+		q.array(writes, field.append)
 	}
-	q.add(")")
+	q.add(") WITH ORDINALITY AS spelled (")
+	for _, field := range fields[:count] {
+		q.add(field.name, ", ")
+	}
+	q.add("place))")
+}
+
+// array begins with a space, which base64 ignores, or one empty value would make an empty array.
+func (q *query) array(writes []*Write, field func([]byte, *Write) []byte) {
+	var value, spelled []byte
+	q.add("string_to_array(' ")
+	for i, w := range writes {
+		if i > 0 {
+			q.add(",")
+		}
+		value = field(value[:0], w)
+		spelled = base64.StdEncoding.AppendEncode(spelled[:0], value)
+		q.Write(spelled)
+	}
+	q.add("', ',')")
 }
 
 // passedOver ends a write with the places, from 1, of the jobs that it did not change. That is little enough
@@ -114,19 +135,16 @@ SELECT string_agg(place::text, ' ') FROM w WHERE (namespace || ' ' || name) NOT 
 
 // insert begins the jobs that are new. It neither locks nor writes the others.
 func (q *query) insert(writes []*Write) {
-	q.add(`WITH w (`, columns, `, place) AS (SELECT * FROM `)
-	q.unnest(writes, len(fields)-1)
-	q.add(` WITH ORDINALITY),
-made AS (INSERT INTO `, table, ` (`, columns, `) SELECT `, columns, ` FROM w WHERE `, q.isOurs, ` ON CONFLICT DO NOTHING`, passedOver)
+	q.with(writes, len(fields)-1)
+	q.add(`, made AS (INSERT INTO `, table, ` (`, columns, `) SELECT `, columns, ` FROM w WHERE `, q.isOurs, ` ON CONFLICT DO NOTHING`, passedOver)
 }
 
 // update is a compare-and-swap of each job. It is an upsert because that locks rows in the order
 // given, whatever the planner thinks. Was can reach the comparison only as a column of the row.
 func (q *query) update(writes []*Write) {
-	q.add(`WITH w (`, columns, `, was, place) AS (SELECT * FROM `)
-	q.unnest(writes, len(fields))
-	q.add(` WITH ORDINALITY),
-made AS (INSERT INTO `, table, ` AS j (`, columns, `, earlier_request_ids) SELECT `, columns, `, ARRAY[was] FROM w WHERE `, q.isOurs, `
+	q.with(writes, len(fields))
+	q.add(`, made AS (INSERT INTO `, table, ` AS j (`, columns, `, earlier_request_ids)
+SELECT `, columns, `, ARRAY[coalesce(nullif(was, ''), request_id)] FROM w WHERE `, q.isOurs, `
 ON CONFLICT (namespace, name) DO UPDATE SET request_id = excluded.request_id, outcome = excluded.outcome, written = now(),
 	earlier_request_ids = CASE j.request_id WHEN excluded.request_id THEN j.earlier_request_ids ELSE j.earlier_request_ids || j.request_id END
 WHERE j.request_id = excluded.earlier_request_ids[1] AND j.outcome = ''`, passedOver)
@@ -134,9 +152,8 @@ WHERE j.request_id = excluded.earlier_request_ids[1] AND j.outcome = ''`, passed
 
 // read gives a row for each write, in order, for readRow.
 func (q *query) read(writes []*Write) {
-	q.add(`SELECT encode(digest, 'hex'), encode(key, 'hex'), encode(path, 'hex'), encode(request_id, 'hex'), encode(outcome, 'hex') FROM `)
-	q.unnest(writes, 2)
-	q.add(` WITH ORDINALITY AS w (namespace, name, place)
+	q.with(writes, 2)
+	q.add(` SELECT encode(digest, 'hex'), encode(key, 'hex'), encode(path, 'hex'), encode(request_id, 'hex'), encode(outcome, 'hex') FROM w
 LEFT JOIN LATERAL (SELECT * FROM `, table, ` WHERE namespace = w.namespace AND name = w.name LIMIT 1) AS j ON true ORDER BY place;`)
 }
 
