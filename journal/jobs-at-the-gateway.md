@@ -17,3 +17,39 @@ A new user's first call, with a UUID as its request ID, got 400. To sign once, a
 | The embedded store | bbolt, opened for each transaction under a file lock | SQLite in pure Go shares a file by itself, but is a far larger thing to build and to trust. Not built. |
 | How SQL is sent | One message for a transaction, with its values in hex | Parameters in a pipeline. They would save up to a fifth of the server's CPU, which goes to parsing. But a gateway that stopped between the statement and the commit would keep its rows locked. |
 | An approver | Refused with a job | An approval covers one request ID, so the gateway would have to call the approver for each. |
+
+## Speed
+
+The load is the peak for 25 s, with a pool of a million, as JSON batches through seven gateways. PostgreSQL 15 runs on the same machine and disk, with synchronous commits and 1 GB of buffers. Names are short and nearly in order.
+
+    scripts/bench-jobs.sh workloads/peak.json --connections 1 --seconds 25
+
+| On 32 AMD cores, three runs | Request IDs (8 s) | Jobs |
+|---|---|---|
+| In time | 100% | 100% |
+| p50, ms | 28, 29, 31 | 53, 57, 81 |
+| p99, ms | 49, 49, 52 | 84, 91, 160 |
+| Parties' CPU for a signature, µs | 223, 235, 246 | 216, 238, 249 |
+| Gateways' | 93, 99, 102 | 117, 133, 137 |
+| PostgreSQL's | none | 95, 108, 117 |
+
+V was 71 to 87 µs. A job took 564 bytes at the end of a run, 67 of them in the index, and wrote 960 bytes of log. Much of that is the row's first version, which awaits a vacuum. The runs were too short to show what a checkpoint or a table larger than memory costs.
+
+| Change, by itself | Effect |
+|---|---|
+| First build: a transaction begins whenever one of four connections is free | On 16 Intel cores, 3% in time, and 131 µs in PostgreSQL. A transaction costs about 1 ms before its first row, a third of it the check of the standbys. |
+| A busy gateway gathers writes for up to 10 ms, and reads back only those that lost. The harness began to gather its batches in the same change. | 70% in time there, and 111 µs. Those 16 cores were full, and still miss the peak. |
+| Values as base64 in one string, in place of array literals in hex | 15% less CPU in `BenchmarkJobStore`, and 4% in the whole run, which is within the noise. One of three runs without it missed, with 98.1% in time, while the host was busy. |
+| The name before the namespace in the key | 4% less. Dropped, since pruning one namespace would read them all. |
+| A plain `UPDATE` in place of the upsert | 5% less. Dropped, since the order of its locks and its cost depend on the planner. |
+
+With random names and no cluster, on 8 cores, one gateway's store took 48,000 jobs a second on PostgreSQL before the change to base64, and 17,000 on a file.
+
+## Faults
+
+In `memory-clones` at a twentieth of the peak, the same batches got two signatures for one of 59,433 request IDs, and for no job, on either store.
+
+## Wrong guesses
+
+- That batches which grow with load need no timer. With seven gateways, 28 connections were always free soon enough to keep the transactions small.
+- That a bound on the store's queue protects request IDs. Jobs that wait for a slow store could still fill their client's share of memory, so all jobs now have half of that room.

@@ -117,3 +117,10 @@ func TestWhatIsRevokedReadsNoJob(t *testing.T) {
 	c.deniedTheJob("a revoked client's new job", guest, job)
 	c.signsJob(own, job)
 }
+
+func TestDoctorChecksTheJobStore(t *testing.T) {
+	c := start(t, dev.Plan{Jobs: true})
+	c.diagnoses(c.Coordinators[0].Config, true, `^ok +jobs`)
+	c.Must(os.Remove(c.Jobs.File))
+	c.diagnoses(c.Coordinators[0].Config, false, `jobs +the database is empty`)
+}

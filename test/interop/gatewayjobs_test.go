@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -37,21 +39,25 @@ func (c jobCluster) sign(gateway int, name string) []byte {
 	return signature
 }
 
+func (c jobCluster) post(path, body string, reply any) {
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, c.Coordinators[0].URL()+path, strings.NewReader(body))
+	c.Must(err)
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	response, err := http.DefaultClient.Do(request)
+	c.Must(err)
+	defer response.Body.Close()
+	c.Must(json.NewDecoder(response.Body).Decode(reply))
+}
+
 // refused sends a job until it is refused for a cause, and wants nothing but retry meanwhile.
 func (c jobCluster) refused(name, cause string) {
 	c.t.Helper()
 	c.Await(func() error {
 		body := fmt.Sprintf(`{"job":%q,"key":"%s","message":"aGk="}`, name, c.Keys[0].ID)
-		request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, c.Coordinators[0].URL()+"/v1/sign", strings.NewReader(body))
-		c.Must(err)
-		request.Header.Set("Authorization", "Bearer "+c.Token)
-		response, err := http.DefaultClient.Do(request)
-		c.Must(err)
-		defer response.Body.Close()
 		var got struct{ Code, Message string }
-		c.Must(json.NewDecoder(response.Body).Decode(&got))
+		c.post("/v1/sign", body, &got)
 		if got.Code != "retry" {
-			c.t.Fatalf("%s got %s and %+v", name, response.Status, got)
+			c.t.Fatalf("%s got %+v", name, got)
 		}
 		if !strings.Contains(got.Message, cause) {
 			return errors.New(got.Message)
@@ -188,5 +194,29 @@ func TestAPrunedJobIsANewJob(t *testing.T) {
 	c.Await(func() error { return prune("1s", "forgot 1 jobs") })
 	if bytes.Equal(first, c.sign(1, "payout")) {
 		t.Error("a pruned job was remembered")
+	}
+}
+
+// The parties are asked about these keys in several questions.
+func TestABatchOfJobsOverManyKeysRepeatsItself(t *testing.T) {
+	t.Parallel()
+	c := jobCluster{testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}, Keys: 2*service.MaxReadable + 1}), t}
+	var rows []string
+	for _, key := range c.Keys {
+		rows = append(rows, fmt.Sprintf(`{"job":%q,"label":%[1]q,"path":"child","message":""}`, key.Label))
+	}
+	sign := func() (got struct{ Results []struct{ Signature string } }) {
+		c.Await(func() error {
+			c.post("/v1/sign/batch", `{"requests":[`+strings.Join(rows, ",")+`]}`, &got)
+			if len(got.Results) != len(rows) || slices.Contains(got.Results, struct{ Signature string }{}) {
+				return errors.New("some jobs are not signed")
+			}
+			return nil
+		})
+		return got
+	}
+	first := sign()
+	if !slices.Equal(first.Results, sign().Results) {
+		t.Error("the repeat got other signatures")
 	}
 }

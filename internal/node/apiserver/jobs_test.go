@@ -14,6 +14,7 @@ import (
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
+	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
 )
@@ -178,6 +179,31 @@ func TestAFrozenStoreGivesAPromptRetryAndDelaysNoRequestID(t *testing.T) {
 		if refused := time.Since(began); signed > 10*time.Millisecond || refused > time.Second || r.Signs.Load() != 1 {
 			t.Errorf("the ID took %v, the jobs took %v, and %d were signed", signed, refused, r.Signs.Load())
 		}
+	})
+}
+
+func TestJobsThatPileUpLeaveRoomForRequestIDs(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		jobs := apitest.NewJobStore()
+		r := rigOf(t, cluster, jobs.In("ours"), func(cfg *apiserver.Config) {
+			cfg.Jobs = frozenStore{jobs}
+			cfg.Limits = apiserver.Limits{Memory: int64(config.MinCoordinatorMemory), Connections: 1000}
+		})
+		batch := func(n int, fields string) reply {
+			return r.do("POST", "/v1/sign/batch", `{"requests":[`+strings.Repeat(r.hi(fields)+",", n-1)+r.hi(fields)+`]}`)
+		}
+		largest := `"job":"a"` + strings.Repeat(" ", 400)
+		r.wantIn(batch(pb.MaxBatchCalls, largest), "too slow")
+		var callers sync.WaitGroup
+		for range 100 {
+			callers.Go(func() { r.wantIn(batch(50, `"job":"a"`), `"code":"retry"`) })
+			synctest.Wait()
+		}
+		if got := batch(pb.MaxBatchCalls, ""); r.Signs.Load() != pb.MaxBatchCalls {
+			t.Errorf("a batch with no jobs got %.200s", got.body)
+		}
+		callers.Wait()
+		r.wantIn(batch(pb.MaxBatchCalls, largest), "too slow")
 	})
 }
 

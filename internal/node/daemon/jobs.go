@@ -21,7 +21,7 @@ func openJobs(ctx context.Context, cfg *config.Jobs, api *apiserver.Config, log 
 	}
 	api.Jobs = s
 	go func() {
-		if err := s.Check(ctx); err != nil && ctx.Err() == nil {
+		if err := store.Check(ctx, *cfg); err != nil && ctx.Err() == nil {
 			log.Error("the job store cannot be used yet, so jobs get retry", "cause", err)
 		}
 	}()

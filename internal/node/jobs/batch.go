@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -27,11 +28,12 @@ var unfinished = refused(service.Retry, "the job is not finished yet; send it ag
 // batch takes the jobs of one call through their steps together.
 type batch struct {
 	*Gateway
-	goal  job.Goal
-	tasks []task
+	goal    job.Goal
+	tasks   []task
+	storing atomic.Bool // it is waiting for the store
 
 	mu      sync.Mutex
-	results []Result // unfinished, until a task has ended
+	results []Result // zero until a task has ended
 }
 
 type task struct {
@@ -50,7 +52,6 @@ func (g *Gateway) run(arrived time.Time, goal job.Goal, requests []Request) []Re
 	for i := range requests {
 		r := &requests[i]
 		b.tasks[i] = task{Worker: job.NewWorker(goal, idPrefix, &r.Content), Request: r, place: i, allowed: goal == job.ToWithdraw}
-		b.results[i] = unfinished
 	}
 	ctx, finish := context.WithDeadline(context.Background(), arrived.Add(answerWithin))
 	go func() {
@@ -62,9 +63,23 @@ func (g *Gateway) run(arrived time.Time, goal job.Goal, requests []Request) []Re
 		}
 	}()
 	<-ctx.Done()
+	return b.resultsSoFar()
+}
+
+func (b *batch) resultsSoFar() []Result {
+	late := unfinished
+	if b.storing.Load() {
+		late.Refusal = storeFailed(context.DeadlineExceeded)
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.Clone(b.results)
+	results := slices.Clone(b.results)
+	for i := range results {
+		if results[i].Outcome == "" && results[i].Refusal == nil {
+			results[i] = late
+		}
+	}
+	return results
 }
 
 // at lists the tasks that need one of some steps.
@@ -117,6 +132,8 @@ func (b *batch) swap(ctx context.Context, tasks []*task) {
 	}
 	storing, cancel := context.WithTimeout(context.Background(), answerWithin)
 	defer cancel()
+	b.storing.Store(true)
+	defer b.storing.Store(false)
 	rows, err := b.store.Swap(storing, b.namespace, writes)
 	if err != nil {
 		failure := Result{Refusal: storeFailed(err)}
@@ -125,6 +142,7 @@ func (b *batch) swap(ctx context.Context, tasks []*task) {
 		}
 		return
 	}
+	b.storing.Store(false)
 	var held []heldResult
 	for i, t := range tasks {
 		result, final := b.takeUp(t, &rows[i])

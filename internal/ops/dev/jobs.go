@@ -47,12 +47,7 @@ func (l *Layout) checkJobs(ctx context.Context) error {
 	if l.Jobs == nil {
 		return nil
 	}
-	s, err := store.Open(*l.Jobs, nil)
-	if err != nil {
-		return err
-	}
-	defer s.Close()
-	err = s.Check(ctx)
+	err := store.Check(ctx, *l.Jobs)
 	if errors.Is(err, store.ErrForeign) {
 		return fmt.Errorf("this cluster has kept its jobs in another store; to forget them, delete %s", l.jobsIDPath())
 	}

@@ -12,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
+	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/trust/secret"
 )
@@ -42,6 +43,9 @@ func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
 	e.routes(m, cfg.Routes)
 	if e.Offline {
 		return
+	}
+	if cfg.Jobs != nil {
+		e.check("jobs", store.Check(ctx, *cfg.Jobs), "the store is the one that jobs.id names, and keeps its commits")
 	}
 	switch reason, err := e.askAdmin(ctx, cfg.Admin, "/readyz"); {
 	case err == nil:

@@ -45,6 +45,7 @@ type API struct {
 	keys       service.Keys
 	poller     service.Poller
 	jobStore   jobs.Store
+	jobRoom    jobRoom
 	gateways   sync.Map        // of gatewayKey to *jobs.Gateway
 	closing    context.Context // ends when the server begins to stop
 	crew       *paced.Crew

@@ -2,7 +2,6 @@ package handlers
 
 import (
 	"errors"
-	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
@@ -39,33 +38,6 @@ func noJobStore(p *admission.Pass) *refusal.Refusal {
 		return refusal.Invalid("job", "jobs are kept by a gateway, so they need a gateway's token; otherwise use request IDs")
 	}
 	return refusal.Invalid("job", "this gateway has no job store; run `oncesig jobs init`, and set [jobs] and namespace in its configuration")
-}
-
-// readOneJob reads a call of one job, and charges its caller.
-func (a *API) readOneJob(p *admission.Pass, arrived time.Time, r *pb.SignRequest) (*jobs.Gateway, jobs.Request, *refusal.Refusal) {
-	g := a.gatewayOf(p.Caller)
-	request, no := a.readJob(p, g, a.startSearch(p, arrived, r), r, jobOfHeader(p))
-	return g, request, a.admitOne(p, &request, no)
-}
-
-// readOneName is readOneJob for a call that gives nothing but the job's name.
-func (a *API) readOneName(p *admission.Pass, _ time.Time, r *pb.SignRequest) (*jobs.Gateway, jobs.Request, *refusal.Refusal) {
-	g := a.gatewayOf(p.Caller)
-	name, no := jobName(p, g, r, jobOfHeader(p))
-	request := jobs.Request{Name: name}
-	return g, request, a.admitOne(p, &request, no)
-}
-
-func (a *API) admitOne(p *admission.Pass, request *jobs.Request, no *refusal.Refusal) *refusal.Refusal {
-	if no != nil {
-		no = p.Count(no, 1)
-	} else {
-		no = p.Work(jobCallCost + jobCost)
-	}
-	if no != nil {
-		return a.Stamped(a.refuseJob(p, request, no))
-	}
-	return nil
 }
 
 // readJob returns the job's name even with a refusal, if that is well formed. g is nil if the caller has no jobs.

@@ -18,13 +18,6 @@ import (
 
 // This file has the API's methods as they serve jobs.
 
-// jobCost is what a job holds of its caller's share: its task, its calls, and its part of a transaction.
-// jobCallCost is the stacks of a call's goroutines.
-const (
-	jobCost     = 4 * itemCost
-	jobCallCost = 16 << 10
-)
-
 // startJob is StartSign for a job.
 func (a *API) startJob(p *admission.Pass, r *pb.SignRequest, finish func(proto.Message, error)) {
 	a.crew.Go(func() {
@@ -33,15 +26,39 @@ func (a *API) startJob(p *admission.Pass, r *pb.SignRequest, finish func(proto.M
 	})
 }
 
-func (a *API) signJob(p *admission.Pass, r *pb.SignRequest) (*pb.SignResponse, error) {
+// serveJob reads a call of one job, and has serve do it. With byName, the call has no key or message, and serve may fill them in.
+func (a *API) serveJob(p *admission.Pass, r *pb.SignRequest, byName bool,
+	serve func(*jobs.Gateway, time.Time, *jobs.Request) jobs.Result,
+) (request jobs.Request, result jobs.Result, _ error) {
 	arrived := time.Now()
-	g, request, no := a.readOneJob(p, arrived, r)
-	if no != nil {
-		return nil, no
+	g := a.gatewayOf(p.Caller)
+	var no *refusal.Refusal
+	if byName {
+		request.Name, no = jobName(p, g, r, jobOfHeader(p))
+	} else {
+		request, no = a.readJob(p, g, a.startSearch(p, arrived, r), r, jobOfHeader(p))
 	}
-	result := g.Sign(arrived, []jobs.Request{request})[0]
+	if no != nil {
+		return request, result, a.Stamped(a.refuseJob(p, &request, p.Count(no, 1)))
+	}
+	leave, no := a.jobRoom.enter(p, 1)
+	if no != nil {
+		return request, result, a.Stamped(a.refuseJob(p, &request, no))
+	}
+	defer leave()
+	result = serve(g, arrived, &request)
 	if no := a.jobRefusal(p, &request, &result); no != nil {
-		return nil, a.Stamped(no)
+		return request, result, a.Stamped(no)
+	}
+	return request, result, nil
+}
+
+func (a *API) signJob(p *admission.Pass, r *pb.SignRequest) (*pb.SignResponse, error) {
+	request, result, err := a.serveJob(p, r, false, func(g *jobs.Gateway, arrived time.Time, request *jobs.Request) jobs.Result {
+		return g.Sign(arrived, []jobs.Request{*request})[0]
+	})
+	if err != nil {
+		return nil, err
 	}
 	return &pb.SignResponse{
 		Job: &request.Name, RequestId: result.RequestID, Signature: result.Signature, Stamp: a.stamp(),
@@ -63,9 +80,11 @@ func (a *API) signWithJobs(ctx context.Context, r *pb.SignBatchRequest, unreadab
 			others.add(i, request, unreadable[i])
 		}
 	}
-	if no := p.Work(jobCallCost + len(named.places)*jobCost); no != nil {
+	leave, no := a.jobRoom.enter(p, len(named.places))
+	if no != nil {
 		return nil, a.Stamped(no)
 	}
+	defer leave()
 	results := make([]*pb.SignResult, len(r.Requests))
 	var meanwhile sync.WaitGroup
 	if len(others.places) > 0 {
@@ -153,14 +172,11 @@ func (a *API) fillResult(p *admission.Pass, reply *pb.SignResult, request *jobs.
 }
 
 func (a *API) cancelJob(p *admission.Pass, r *pb.SignRequest) (*pb.CancelResponse, error) {
-	arrived := time.Now()
-	g, request, no := a.readOneJob(p, arrived, r)
-	if no != nil {
-		return nil, no
-	}
-	result := g.Cancel(arrived, request)
-	if no := a.jobRefusal(p, &request, &result); no != nil {
-		return nil, a.Stamped(no)
+	request, result, err := a.serveJob(p, r, false, func(g *jobs.Gateway, arrived time.Time, request *jobs.Request) jobs.Result {
+		return g.Cancel(arrived, *request)
+	})
+	if err != nil {
+		return nil, err
 	}
 	reply := &pb.CancelResponse{
 		Job: &request.Name, Outcome: string(result.Outcome), RequestId: result.RequestID, Signature: result.Signature,
@@ -173,26 +189,20 @@ func (a *API) cancelJob(p *admission.Pass, r *pb.SignRequest) (*pb.CancelRespons
 }
 
 func (a *API) lookUpJob(p *admission.Pass, r *pb.SignRequest) (*pb.LookupResponse, error) {
-	arrived := time.Now()
 	byName := r.Key == "" && r.Label == "" && r.Group == nil && r.Path == nil && r.Message == nil && r.MessageHex == nil
-	read := a.readOneJob
-	if byName {
-		read = a.readOneName
+	request, result, err := a.serveJob(p, r, byName, func(g *jobs.Gateway, arrived time.Time, request *jobs.Request) jobs.Result {
+		if !byName {
+			result, _ := g.Lookup(arrived, request.Name, &request.Content)
+			return result
+		}
+		result, signer := g.Lookup(arrived, request.Name, nil)
+		request.Key = signer.ID
+		request.Path = signer.Path
+		return result
+	})
+	if err != nil {
+		return nil, err
 	}
-	g, request, no := read(p, arrived, r)
-	if no != nil {
-		return nil, no
-	}
-	content := &request.Content
-	if byName {
-		content = nil
-	}
-	result, signer := g.Lookup(arrived, request.Name, content)
-	if no := a.jobRefusal(p, &request, &result); no != nil {
-		return nil, a.Stamped(no)
-	}
-	request.Key = signer.ID
-	request.Path = signer.Path
 	return &pb.LookupResponse{
 		Job: &request.Name, RequestId: result.RequestID, Signature: result.Signature, Stamp: a.stamp(),
 		Key: request.Key.String(), Path: request.Path, Message: request.Message, DerivedKey: derivedKeyOfJob(&request),

@@ -109,9 +109,11 @@ func (a forTransit) Sign(ctx context.Context, key ident.Key, messages [][]byte) 
 
 // signOnce gives one key and message the same signature every time, as Vault does.
 func (a forTransit) signOnce(p *admission.Pass, g *jobs.Gateway, key ident.Key, messages [][]byte) ([]transit.Signed, error) {
-	if no := p.Work(jobCallCost + len(messages)*jobCost); no != nil {
+	leave, no := a.jobRoom.enter(p, len(messages))
+	if no != nil {
 		return nil, no.Cause()
 	}
+	defer leave()
 	requests := make([]jobs.Request, len(messages))
 	for i, message := range messages {
 		requests[i] = jobs.ByContent(job.Content{Key: key, Message: message})

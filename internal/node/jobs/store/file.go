@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -22,7 +23,15 @@ import (
 // process have it open, so each transaction opens it anew.
 //
 // Its one bucket maps <namespace> 0 <name> to a record. No namespace is empty, so no job has identityKey.
-type file struct{ path, id string }
+type file struct {
+	path, id string
+	// damaged is the file as it was when bbolt last panicked. That may leak a mapping, so it is not opened again until it changes.
+	damaged atomic.Pointer[fileVersion]
+}
+
+type fileVersion struct{ size, modified int64 }
+
+var errDamagedFile = errors.New("the file of jobs is damaged")
 
 var (
 	bucketName  = []byte("jobs 1")
@@ -143,7 +152,7 @@ func (f *file) withJobs(do func(*bbolt.Bucket) (changed bool, _ error)) error {
 }
 
 // transact returns once all that do has read or written is on disk.
-func (f *file) transact(flags int, do func(*bbolt.Tx) (changed bool, _ error)) (err error) {
+func (f *file) transact(flags int, do func(*bbolt.Tx) (changed bool, _ error)) error {
 	locked, err := os.OpenFile(f.path, os.O_RDWR|flags, 0o600)
 	if err != nil {
 		return err
@@ -154,14 +163,29 @@ func (f *file) transact(flags int, do func(*bbolt.Tx) (changed bool, _ error)) (
 		return err
 	}
 	defer func() { _ = unix.Flock(int(locked.Fd()), unix.LOCK_UN) }() // bbolt has done so, unless it panicked
+	info, err := locked.Stat()
+	if err != nil {
+		return err
+	}
+	version := fileVersion{info.Size(), info.ModTime().UnixNano()}
+	if damaged := f.damaged.Load(); damaged != nil && *damaged == version {
+		return errDamagedFile
+	}
+	err = f.transactIn(locked, do)
+	if errors.Is(err, errDamagedFile) {
+		f.damaged.Store(&version)
+	}
+	return err
+}
 
+func (f *file) transactIn(locked *os.File, do func(*bbolt.Tx) (changed bool, _ error)) (err error) {
 	// A damaged file makes bbolt panic or fault, which must not end the calls that need no store.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	var shared *os.File
 	defer func() {
 		if recover() != nil {
 			_ = shared.Close() // it may be closed already
-			err = fmt.Errorf("%s is damaged", f.path)
+			err = errDamagedFile
 		}
 	}()
 	db, err := bbolt.Open(f.path, 0, &bbolt.Options{OpenFile: func(string, int, os.FileMode) (*os.File, error) {

@@ -132,9 +132,16 @@ func (s *Store) Swap(ctx context.Context, namespace string, writes []Write) ([]R
 	return s.queue.Do(ctx, namespace, writes)
 }
 
-// Check returns nil if the database can be reached, holds this store, and keeps its commits.
-func (s *Store) Check(ctx context.Context) error {
-	_, err := s.db.swap(ctx, []Write{{}})
+// Check returns nil if the database can be reached, holds the store, and keeps its commits.
+func Check(ctx context.Context, cfg config.Jobs) error {
+	s, err := Open(cfg, nil)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	ctx, cancel := context.WithTimeout(ctx, transactionLimit)
+	defer cancel()
+	_, err = s.db.swap(ctx, []Write{{}})
 	return err
 }
 
