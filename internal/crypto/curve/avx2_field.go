@@ -256,24 +256,18 @@ func (v *quad) Multiply(a, b *quad) *quad {
 	t5 := l5.MulAdd(up, h4)
 	t0 := l0.MulAdd(up, h5.MulAdd(*(*archsimd.Float64x4)(unsafe.Pointer(&k.wrap)), *(*archsimd.Float64x4)(unsafe.Pointer(&k.pairEnd[2]))))
 	q0 := t0.Add(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[0]))).Sub(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[0])))
-	r0 := t0.Sub(q0)
 	q1 := t1.Add(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[1]))).Sub(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[1])))
-	r1 := t1.Sub(q1)
 	q2 := t2.Add(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[2]))).Sub(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[2])))
-	r2 := t2.Sub(q2)
 	q3 := t3.Add(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[3]))).Sub(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[3])))
-	r3 := t3.Sub(q3)
 	q4 := t4.Add(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[4]))).Sub(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[4])))
-	r4 := t4.Sub(q4)
 	q5 := t5.Add(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[5]))).Sub(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[5])))
-	r5 := t5.Sub(q5)
-	v[0] = q5.MulAdd(*(*archsimd.Float64x4)(unsafe.Pointer(&k.wrappedDown)), r0)
+	v[0] = q5.MulAdd(*(*archsimd.Float64x4)(unsafe.Pointer(&k.wrappedDown)), t0.Sub(q0))
 	down := *(*archsimd.Float64x4)(unsafe.Pointer(&k.down))
-	v[1] = q0.MulAdd(down, r1)
-	v[2] = q1.MulAdd(down, r2)
-	v[3] = q2.MulAdd(down, r3)
-	v[4] = q3.MulAdd(down, r4)
-	v[5] = q4.MulAdd(down, r5)
+	v[1] = q0.MulAdd(down, t1.Sub(q1))
+	v[2] = q1.MulAdd(down, t2.Sub(q2))
+	v[3] = q2.MulAdd(down, t3.Sub(q3))
+	v[4] = q3.MulAdd(down, t4.Sub(q4))
+	v[5] = q4.MulAdd(down, t5.Sub(q5))
 	archsimd.ClearAVXUpperBits()
 	return v
 }
@@ -397,24 +391,18 @@ func (v *quad) Square(a *quad) *quad {
 	t5 := l5.MulAdd(up, h4)
 	t0 := l0.MulAdd(up, h5.MulAdd(*(*archsimd.Float64x4)(unsafe.Pointer(&k.wrap)), *(*archsimd.Float64x4)(unsafe.Pointer(&k.unstart))))
 	q0 := t0.Add(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[0]))).Sub(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[0])))
-	r0 := t0.Sub(q0)
 	q1 := t1.Add(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[1]))).Sub(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[1])))
-	r1 := t1.Sub(q1)
 	q2 := t2.Add(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[2]))).Sub(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[2])))
-	r2 := t2.Sub(q2)
 	q3 := t3.Add(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[3]))).Sub(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[3])))
-	r3 := t3.Sub(q3)
 	q4 := t4.Add(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[4]))).Sub(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[4])))
-	r4 := t4.Sub(q4)
 	q5 := t5.Add(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[5]))).Sub(*(*archsimd.Float64x4)(unsafe.Pointer(&k.rounder[5])))
-	r5 := t5.Sub(q5)
-	v[0] = q5.MulAdd(*(*archsimd.Float64x4)(unsafe.Pointer(&k.wrappedDown)), r0)
+	v[0] = q5.MulAdd(*(*archsimd.Float64x4)(unsafe.Pointer(&k.wrappedDown)), t0.Sub(q0))
 	down := *(*archsimd.Float64x4)(unsafe.Pointer(&k.down))
-	v[1] = q0.MulAdd(down, r1)
-	v[2] = q1.MulAdd(down, r2)
-	v[3] = q2.MulAdd(down, r3)
-	v[4] = q3.MulAdd(down, r4)
-	v[5] = q4.MulAdd(down, r5)
+	v[1] = q0.MulAdd(down, t1.Sub(q1))
+	v[2] = q1.MulAdd(down, t2.Sub(q2))
+	v[3] = q2.MulAdd(down, t3.Sub(q3))
+	v[4] = q3.MulAdd(down, t4.Sub(q4))
+	v[5] = q4.MulAdd(down, t5.Sub(q5))
 	archsimd.ClearAVXUpperBits()
 	return v
 }
@@ -426,14 +414,78 @@ func (fourLanes) formulas(t *temporaries[quad]) formulas[quad] { return (*quadFo
 //go:norace
 func (g *quadFormulas) double(r, p *point[quad]) {
 	g.b.Square(&p.y)
-	g.d.Add(&p.x, &p.y)
+	{
+		s0a0 := p.x[0].Add(p.y[0])
+		g.d[0] = s0a0
+		s1a0 := p.x[1].Add(p.y[1])
+		g.d[1] = s1a0
+		s2a0 := p.x[2].Add(p.y[2])
+		g.d[2] = s2a0
+		s3a0 := p.x[3].Add(p.y[3])
+		g.d[3] = s3a0
+		s4a0 := p.x[4].Add(p.y[4])
+		g.d[4] = s4a0
+		s5a0 := p.x[5].Add(p.y[5])
+		g.d[5] = s5a0
+	}
 	g.a.Square(&p.x)
 	g.c.Square(&p.z)
-	r.h.Butterfly(&g.g, &g.a, &g.b)
+	{
+		s0a0 := g.a[0].Add(g.b[0])
+		s0b0 := g.a[0].Sub(g.b[0])
+		g.g[0] = s0b0
+		r.h[0] = s0a0
+		s1a0 := g.a[1].Add(g.b[1])
+		s1b0 := g.a[1].Sub(g.b[1])
+		g.g[1] = s1b0
+		r.h[1] = s1a0
+		s2a0 := g.a[2].Add(g.b[2])
+		s2b0 := g.a[2].Sub(g.b[2])
+		g.g[2] = s2b0
+		r.h[2] = s2a0
+		s3a0 := g.a[3].Add(g.b[3])
+		s3b0 := g.a[3].Sub(g.b[3])
+		g.g[3] = s3b0
+		r.h[3] = s3a0
+		s4a0 := g.a[4].Add(g.b[4])
+		s4b0 := g.a[4].Sub(g.b[4])
+		g.g[4] = s4b0
+		r.h[4] = s4a0
+		s5a0 := g.a[5].Add(g.b[5])
+		s5b0 := g.a[5].Sub(g.b[5])
+		g.g[5] = s5b0
+		r.h[5] = s5a0
+	}
 	g.d.Square(&g.d)
-	g.f.AddTwice(&g.g, &g.c)
+	{
+		s0a0 := g.c[0].Add(g.c[0]).Add(g.g[0])
+		g.f[0] = s0a0
+		s1a0 := g.c[1].Add(g.c[1]).Add(g.g[1])
+		g.f[1] = s1a0
+		s2a0 := g.c[2].Add(g.c[2]).Add(g.g[2])
+		g.f[2] = s2a0
+		s3a0 := g.c[3].Add(g.c[3]).Add(g.g[3])
+		g.f[3] = s3a0
+		s4a0 := g.c[4].Add(g.c[4]).Add(g.g[4])
+		g.f[4] = s4a0
+		s5a0 := g.c[5].Add(g.c[5]).Add(g.g[5])
+		g.f[5] = s5a0
+	}
 	r.y.Multiply(&g.g, &r.h)
-	r.e.Subtract(&r.h, &g.d)
+	{
+		s0a0 := r.h[0].Sub(g.d[0])
+		r.e[0] = s0a0
+		s1a0 := r.h[1].Sub(g.d[1])
+		r.e[1] = s1a0
+		s2a0 := r.h[2].Sub(g.d[2])
+		r.e[2] = s2a0
+		s3a0 := r.h[3].Sub(g.d[3])
+		r.e[3] = s3a0
+		s4a0 := r.h[4].Sub(g.d[4])
+		r.e[4] = s4a0
+		s5a0 := r.h[5].Sub(g.d[5])
+		r.e[5] = s5a0
+	}
 	r.x.Multiply(&r.e, &g.f)
 	r.z.Multiply(&g.f, &g.g)
 }
@@ -442,13 +494,88 @@ func (g *quadFormulas) double(r, p *point[quad]) {
 func (g *quadFormulas) add(p *point[quad], q *addend[quad]) {
 	g.c.Multiply(&p.e, &p.h)
 	g.d.Multiply(&p.z, &q.z2)
-	g.b.Butterfly(&g.a, &p.y, &p.x)
+	{
+		s0a0 := p.y[0].Add(p.x[0])
+		s0b0 := p.y[0].Sub(p.x[0])
+		g.a[0] = s0b0
+		g.b[0] = s0a0
+		s1a0 := p.y[1].Add(p.x[1])
+		s1b0 := p.y[1].Sub(p.x[1])
+		g.a[1] = s1b0
+		g.b[1] = s1a0
+		s2a0 := p.y[2].Add(p.x[2])
+		s2b0 := p.y[2].Sub(p.x[2])
+		g.a[2] = s2b0
+		g.b[2] = s2a0
+		s3a0 := p.y[3].Add(p.x[3])
+		s3b0 := p.y[3].Sub(p.x[3])
+		g.a[3] = s3b0
+		g.b[3] = s3a0
+		s4a0 := p.y[4].Add(p.x[4])
+		s4b0 := p.y[4].Sub(p.x[4])
+		g.a[4] = s4b0
+		g.b[4] = s4a0
+		s5a0 := p.y[5].Add(p.x[5])
+		s5b0 := p.y[5].Sub(p.x[5])
+		g.a[5] = s5b0
+		g.b[5] = s5a0
+	}
 	g.c.Multiply(&g.c, &q.t2d)
 	g.a.Multiply(&g.a, &q.difference)
-	g.g.Butterfly(&g.f, &g.d, &g.c)
+	{
+		s0a0 := g.d[0].Add(g.c[0])
+		s0b0 := g.d[0].Sub(g.c[0])
+		g.f[0] = s0b0
+		g.g[0] = s0a0
+		s1a0 := g.d[1].Add(g.c[1])
+		s1b0 := g.d[1].Sub(g.c[1])
+		g.f[1] = s1b0
+		g.g[1] = s1a0
+		s2a0 := g.d[2].Add(g.c[2])
+		s2b0 := g.d[2].Sub(g.c[2])
+		g.f[2] = s2b0
+		g.g[2] = s2a0
+		s3a0 := g.d[3].Add(g.c[3])
+		s3b0 := g.d[3].Sub(g.c[3])
+		g.f[3] = s3b0
+		g.g[3] = s3a0
+		s4a0 := g.d[4].Add(g.c[4])
+		s4b0 := g.d[4].Sub(g.c[4])
+		g.f[4] = s4b0
+		g.g[4] = s4a0
+		s5a0 := g.d[5].Add(g.c[5])
+		s5b0 := g.d[5].Sub(g.c[5])
+		g.f[5] = s5b0
+		g.g[5] = s5a0
+	}
 	g.b.Multiply(&g.b, &q.sum)
 	p.z.Multiply(&g.f, &g.g)
-	p.h.Butterfly(&p.e, &g.b, &g.a)
+	{
+		s0a0 := g.b[0].Add(g.a[0])
+		s0b0 := g.b[0].Sub(g.a[0])
+		p.e[0] = s0b0
+		p.h[0] = s0a0
+		s1a0 := g.b[1].Add(g.a[1])
+		s1b0 := g.b[1].Sub(g.a[1])
+		p.e[1] = s1b0
+		p.h[1] = s1a0
+		s2a0 := g.b[2].Add(g.a[2])
+		s2b0 := g.b[2].Sub(g.a[2])
+		p.e[2] = s2b0
+		p.h[2] = s2a0
+		s3a0 := g.b[3].Add(g.a[3])
+		s3b0 := g.b[3].Sub(g.a[3])
+		p.e[3] = s3b0
+		p.h[3] = s3a0
+		s4a0 := g.b[4].Add(g.a[4])
+		s4b0 := g.b[4].Sub(g.a[4])
+		p.e[4] = s4b0
+		p.h[4] = s4a0
+		s5a0 := g.b[5].Add(g.a[5])
+		s5b0 := g.b[5].Sub(g.a[5])
+		p.e[5] = s5b0
+		p.h[5] = s5a0
+	}
 	p.x.Multiply(&p.e, &g.f)
 	p.y.Multiply(&g.g, &p.h)
 }
@@ -456,14 +583,100 @@ func (g *quadFormulas) add(p *point[quad], q *addend[quad]) {
 //go:norace
 func (g *quadFormulas) addAffine(p *point[quad], q *addend[quad]) {
 	g.c.Multiply(&p.e, &p.h)
-	g.d.Add(&p.z, &p.z)
-	g.b.Butterfly(&g.a, &p.y, &p.x)
+	{
+		s0a0 := p.z[0].Add(p.z[0])
+		s0a1 := p.y[0].Add(p.x[0])
+		s0b1 := p.y[0].Sub(p.x[0])
+		g.a[0] = s0b1
+		g.b[0] = s0a1
+		g.d[0] = s0a0
+		s1a0 := p.z[1].Add(p.z[1])
+		s1a1 := p.y[1].Add(p.x[1])
+		s1b1 := p.y[1].Sub(p.x[1])
+		g.a[1] = s1b1
+		g.b[1] = s1a1
+		g.d[1] = s1a0
+		s2a0 := p.z[2].Add(p.z[2])
+		s2a1 := p.y[2].Add(p.x[2])
+		s2b1 := p.y[2].Sub(p.x[2])
+		g.a[2] = s2b1
+		g.b[2] = s2a1
+		g.d[2] = s2a0
+		s3a0 := p.z[3].Add(p.z[3])
+		s3a1 := p.y[3].Add(p.x[3])
+		s3b1 := p.y[3].Sub(p.x[3])
+		g.a[3] = s3b1
+		g.b[3] = s3a1
+		g.d[3] = s3a0
+		s4a0 := p.z[4].Add(p.z[4])
+		s4a1 := p.y[4].Add(p.x[4])
+		s4b1 := p.y[4].Sub(p.x[4])
+		g.a[4] = s4b1
+		g.b[4] = s4a1
+		g.d[4] = s4a0
+		s5a0 := p.z[5].Add(p.z[5])
+		s5a1 := p.y[5].Add(p.x[5])
+		s5b1 := p.y[5].Sub(p.x[5])
+		g.a[5] = s5b1
+		g.b[5] = s5a1
+		g.d[5] = s5a0
+	}
 	g.c.Multiply(&g.c, &q.t2d)
 	g.a.Multiply(&g.a, &q.difference)
-	g.g.Butterfly(&g.f, &g.d, &g.c)
+	{
+		s0a0 := g.d[0].Add(g.c[0])
+		s0b0 := g.d[0].Sub(g.c[0])
+		g.f[0] = s0b0
+		g.g[0] = s0a0
+		s1a0 := g.d[1].Add(g.c[1])
+		s1b0 := g.d[1].Sub(g.c[1])
+		g.f[1] = s1b0
+		g.g[1] = s1a0
+		s2a0 := g.d[2].Add(g.c[2])
+		s2b0 := g.d[2].Sub(g.c[2])
+		g.f[2] = s2b0
+		g.g[2] = s2a0
+		s3a0 := g.d[3].Add(g.c[3])
+		s3b0 := g.d[3].Sub(g.c[3])
+		g.f[3] = s3b0
+		g.g[3] = s3a0
+		s4a0 := g.d[4].Add(g.c[4])
+		s4b0 := g.d[4].Sub(g.c[4])
+		g.f[4] = s4b0
+		g.g[4] = s4a0
+		s5a0 := g.d[5].Add(g.c[5])
+		s5b0 := g.d[5].Sub(g.c[5])
+		g.f[5] = s5b0
+		g.g[5] = s5a0
+	}
 	g.b.Multiply(&g.b, &q.sum)
 	p.z.Multiply(&g.f, &g.g)
-	p.h.Butterfly(&p.e, &g.b, &g.a)
+	{
+		s0a0 := g.b[0].Add(g.a[0])
+		s0b0 := g.b[0].Sub(g.a[0])
+		p.e[0] = s0b0
+		p.h[0] = s0a0
+		s1a0 := g.b[1].Add(g.a[1])
+		s1b0 := g.b[1].Sub(g.a[1])
+		p.e[1] = s1b0
+		p.h[1] = s1a0
+		s2a0 := g.b[2].Add(g.a[2])
+		s2b0 := g.b[2].Sub(g.a[2])
+		p.e[2] = s2b0
+		p.h[2] = s2a0
+		s3a0 := g.b[3].Add(g.a[3])
+		s3b0 := g.b[3].Sub(g.a[3])
+		p.e[3] = s3b0
+		p.h[3] = s3a0
+		s4a0 := g.b[4].Add(g.a[4])
+		s4b0 := g.b[4].Sub(g.a[4])
+		p.e[4] = s4b0
+		p.h[4] = s4a0
+		s5a0 := g.b[5].Add(g.a[5])
+		s5b0 := g.b[5].Sub(g.a[5])
+		p.e[5] = s5b0
+		p.h[5] = s5a0
+	}
 	p.x.Multiply(&p.e, &g.f)
 	p.y.Multiply(&g.g, &p.h)
 }

@@ -47,7 +47,7 @@ func (w vectorWriter) source() {
 	w.vectorSums(w.element, limbs)
 	w.vectorMethod(w.element, "Multiply", "a, b", w.multiply)
 	w.vectorMethod(w.element, "Square", "a", w.square)
-	w.writeFormulas(w.backend, w.element, w.calls)
+	w.writeFormulas(w.backend, w.element, w.formula)
 }
 
 func (w *writer) vectorMethod(element, name, operands string, body func()) {
@@ -175,15 +175,36 @@ func (w vectorWriter) carry(unstart string) {
 		w.line("t%[1]d := l%[1]d.MulAdd(up, h%d)", c, c-1)
 	}
 	w.line("t0 := l0.MulAdd(up, h%d.MulAdd(%s, %s))", limbs-1, w.constant("wrap"), unstart)
+	var rest [limbs]string
 	for c := range limbs {
 		if w.residue {
-			w.line("r%[1]d := residue(t%[1]d, %[2]d); q%[1]d := t%[1]d.Sub(r%[1]d)", c, (c+1)/2)
+			// An inlined call leaves a no-op behind unless it shares its line, so this one is repeated.
+			rest[c] = fmt.Sprintf("residue(t%d, %d)", c, (c+1)/2)
+			w.line("q%[1]d := t%[1]d.Sub(%s)", c, rest[c])
 		} else {
-			w.line("q%[1]d := t%[1]d.Add(%[2]s).Sub(%[2]s)\nr%[1]d := t%[1]d.Sub(q%[1]d)", c, w.constant("rounder[%d]", c))
+			rest[c] = fmt.Sprintf("t%[1]d.Sub(q%[1]d)", c)
+			w.line("q%[1]d := t%[1]d.Add(%[2]s).Sub(%[2]s)", c, w.constant("rounder[%d]", c))
 		}
 	}
-	w.line("v[0] = q%d.MulAdd(%s, r0)\ndown := %s", limbs-1, w.constant("wrappedDown"), w.constant("down"))
+	w.line("v[0] = q%d.MulAdd(%s, %s)\ndown := %s", limbs-1, w.constant("wrappedDown"), rest[0], w.constant("down"))
 	for c := 1; c < limbs; c++ {
-		w.line("v[%[1]d] = q%d.MulAdd(down, r%[1]d)", c, c-1)
+		w.line("v[%d] = q%d.MulAdd(down, %s)", c, c-1, rest[c])
+	}
+}
+
+// formula calls the products, and writes out the sums between them. With the products too,
+// it would not fit the cache of decoded instructions on most CPUs.
+func (w vectorWriter) formula(rest []operation) {
+	for len(rest) > 0 {
+		n := slices.IndexFunc(rest, func(op operation) bool { return sums[op.name] == nil })
+		if n > 0 {
+			w.line("{")
+			for i := range limbs {
+				w.limb(i, map[string]string{}, rest[:n], rest[n:])
+			}
+			w.line("}")
+		}
+		w.calls(rest[n : n+1])
+		rest = rest[n+1:]
 	}
 }
