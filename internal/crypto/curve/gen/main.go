@@ -1,4 +1,4 @@
-// Command gen writes the fields' straight-line arithmetic. Loops and generics
+// Command gen writes the straight-line code of the fields and hashes. Loops and generics
 // cannot stand in for it: the compiler neither unrolls the one nor inlines
 // through the other.
 package main
@@ -20,6 +20,7 @@ var files = map[string]func(*writer){
 		integerWriter{w, "go1.27 && !go1.28", "%s.ShiftAllLeftConcatMod64(%s, estimateBit)"}.source()
 	},
 	"avx512_tables.go": tablesSource,
+	"avx512_hashes.go": hashesSource,
 	"avx512_float_field.go": func(w *writer) {
 		vectorWriter{writer: w, backend: "eightFloats", element: "wide", lanes: 8, residue: true}.source()
 	},

@@ -50,7 +50,7 @@ func (w tableWriter) blocks() [][]string {
 
 // deal puts the even elements of some vectors before the odd ones, so many times.
 // Three rounds take eight lanes of each limb to the limbs of each lane.
-func (w tableWriter) deal(vectors []string, rounds int) []string {
+func (w *writer) deal(vectors []string, rounds int) []string {
 	for round := range rounds {
 		next := make([]string, len(vectors))
 		for i := range len(vectors) / 2 {
