@@ -51,21 +51,24 @@ func BenchmarkSignature(b *testing.B) {
 			b.Run(fmt.Sprintf("%v/batch=%d", binding, n), func(b *testing.B) {
 				x := newBatch(binding, lane, n)
 				block, stock := make([]Commitment, 1024), 0
-				shares, cands := make([]Share, n*len(lane)), x.candidates()
+				shares := make([]Share, n*len(lane))
+				orders := x.orders()
+				replies := x.replies()
 				pairs := make([]Nonce, n)
 				reportV(b, n, func() {
 					for stock -= n * len(lane); stock < 0; stock += len(block) {
 						x.nonces[0].Commit(block)
 					}
 					must(binding.Combine(x.bySigner))
+					forecast := binding.Forecast(lane, orders)
 					for s := range lane {
 						round := must(binding.Prepare(lane, x.reqs))
 						x.signAll(round, s, pairs, shares)
 					}
-					for i := range cands {
-						cands[i].Z, _ = Sum(shares[i*len(lane):][:len(lane)])
+					for i := range replies {
+						replies[i].Shares = shares[i*len(lane):][:len(lane)]
 					}
-					if _, valid := Finish(cands, [32]byte{}); !valid[0] {
+					if !forecast.Finish(replies, [32]byte{})[0].Valid {
 						b.Fatal("invalid signature")
 					}
 				})
