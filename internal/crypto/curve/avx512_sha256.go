@@ -14,7 +14,7 @@ import (
 const (
 	digestRounds = 64
 	// digestBreakEven is how many blocks crypto/sha256 hashes while the lanes hash one each.
-	digestBreakEven = 4
+	digestBreakEven = 5
 )
 
 var wideHashes = archsimd.X86.AVX512()

@@ -15,7 +15,7 @@ import (
 const (
 	shaRounds = 80
 	// shaBreakEven is how many blocks crypto/sha512 hashes while the lanes hash one each.
-	shaBreakEven = 3
+	shaBreakEven = 2
 )
 
 type shaTable struct {
@@ -78,7 +78,7 @@ func vectorSum512(digests *[maxLanes][sha512.Size]byte, inputs [][]byte) bool {
 	for _, input := range inputs {
 		total, longest = total+paddedBlocks(input), max(longest, paddedBlocks(input))
 	}
-	if !wideHashes || total <= shaBreakEven*longest {
+	if !wideHashes || total < shaBreakEven*max(longest, 1) {
 		return false
 	}
 	s, _ := shaStates.Get().(*shaState)

@@ -7,14 +7,14 @@ import (
 
 const (
 	digestLanes = 16
-	// digestRoom is the longest padded input that waits for a lane.
-	digestRoom    = 8 * sha256.BlockSize
+	// digestRoom is the longest padded input that waits for a lane. Any Solana transaction fits.
+	digestRoom    = 20 * sha256.BlockSize
 	digestPadding = 9 // at the least: an end mark and a length
 )
 
 // Digester computes SHA-256 digests of short inputs, sixteen at a time where the
 // CPU allows. Its time depends only on their lengths, and it erases its copies of
-// them. The zero value is ready; it takes 8 KB, so keep one.
+// them. The zero value is ready; it takes 20 KB, so keep one.
 type Digester struct {
 	inputs  [digestLanes][digestRoom]byte
 	lengths [digestLanes]int

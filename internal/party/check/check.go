@@ -115,6 +115,7 @@ type Checked struct {
 // scratch is room for hashing requests.
 type scratch struct {
 	digester curve.Digester
+	requests []Request
 	text     []byte
 	names    [][sha256.Size]byte
 }
@@ -125,8 +126,11 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func (c *Checker) Check(rows []Row, request func(int) Request) *Checked {
 	work, _ := scratches.Get().(*scratch)
 	defer scratches.Put(work)
+	work.requests = listRequests(work.requests[:0], len(rows), request)
+	requests := work.requests
+	defer clear(requests)
 	for i := range rows {
-		r := request(i)
+		r := &requests[i]
 		rows[i].MessageHash = *r.MessageHash
 		work.text = approval.AppendSign(work.text[:0], c.Cluster, c.id(r.Subject), r.Key, r.Path, *r.MessageHash)
 		work.digester.Add((*[sha256.Size]byte)(&rows[i].Digest), work.text)
@@ -136,12 +140,12 @@ func (c *Checker) Check(rows []Row, request func(int) Request) *Checked {
 	keyed := work.names[:len(rows)]
 	plain := work.names[len(rows):]
 	for i := range rows {
-		work.text = append(append(work.text[:0], c.Secret[:]...), request(i).Name...)
+		work.text = append(append(work.text[:0], c.Secret[:]...), requests[i].Name...)
 		work.digester.Add(&keyed[i], work.text)
 	}
 	work.digester.Flush()
 	for i := range rows {
-		work.text = append(work.text[:0], request(i).Name...)
+		work.text = append(work.text[:0], requests[i].Name...)
 		work.digester.Add(&plain[i], work.text)
 	}
 	work.digester.Flush()
@@ -152,11 +156,18 @@ func (c *Checker) Check(rows []Row, request func(int) Request) *Checked {
 		rows[i].Handle = handle(plain[i], rows[i].Digest)
 	}
 	k := &Checked{Rows: rows, checker: c, request: request}
-	if len(rows) > 0 && !request(0).Claimed {
-		c.Keys.Expect(len(rows), false, func(i int) *ident.Key { return &request(i).Key })
+	if len(rows) > 0 && !requests[0].Claimed {
+		c.Keys.Expect(len(rows), false, func(i int) *ident.Key { return &requests[i].Key })
 	}
-	k.judge()
+	k.judge(requests)
 	return k
+}
+
+func listRequests(dst []Request, n int, request func(int) Request) []Request {
+	for i := range n {
+		dst = append(dst, request(i))
+	}
+	return dst
 }
 
 // Handle is what other parties know a request's signature by.
@@ -172,11 +183,11 @@ func (c *Checker) id(s *wire.Subject) ident.RequestID {
 	return ident.RequestID{Stamp: ident.Stamp{Cell: c.Cell, Panel: s.Stamp}, Name: s.Name}
 }
 
-func (k *Checked) judge() {
+func (k *Checked) judge(requests []Request) {
 	k.gate = k.checker.Gate()
 	for i := range k.Rows {
-		r, row := k.request(i), &k.Rows[i]
-		row.Verdict, row.Allowed = k.checker.judge(k.gate, &r, &row.Digest)
+		row := &k.Rows[i]
+		row.Verdict, row.Allowed = k.checker.judge(k.gate, &requests[i], &row.Digest)
 		k.missing = k.missing || row.Verdict == wire.Unsure
 	}
 }
@@ -185,7 +196,7 @@ func (k *Checked) judge() {
 // and tells keys that do not exist from those that the party may yet be given.
 func (k *Checked) Confirm() {
 	if k.gate != k.checker.Gate() {
-		k.judge()
+		k.judge(listRequests(nil, len(k.Rows), k.request))
 	}
 	for i := 0; k.missing && i < len(k.Rows); i++ {
 		if row := &k.Rows[i]; row.Verdict == wire.Unsure {
