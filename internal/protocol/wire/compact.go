@@ -9,18 +9,32 @@ import (
 	"keelway.example/oncesig/internal/crypto/frost"
 )
 
-// pointList codes up to limit elements of so many points each, packed. Invalid points
-// may arrive as other invalid points, and spoil their neighbours.
+// fewestPacked is the points from which packing saves enough bytes to pay for the receiver's inversion.
+const fewestPacked = 16
+
+// pointList codes up to limit elements of so many points each. Invalid points may
+// arrive as other invalid points, and spoil their neighbours.
 func pointList[T any](c *codec.Codec, list *[]T, limit, each int, point func(i int) *curve.Eighth) {
 	n := len(*list)
 	codec.Uint(c, &n)
 	c.Require(n <= limit)
-	if !c.Reading() {
+	switch {
+	case n < fewestPacked/each:
+		if c.Reading() && n > 0 {
+			*list = make([]T, n)
+		}
+		for i := range each * n {
+			c.Fixed(point(i)[:])
+		}
+	case !c.Reading():
 		c.Write(func(dst []byte) []byte { return curve.Pack(dst, each*n, point) })
-	} else if packed := c.Take(curve.PackedSize(each * min(n, limit))); len(packed) > 0 {
-		*list = make([]T, n)
-		clear(*list) // as in codec.List
-		curve.Unpack(packed, each*n, point)
+	default:
+		packed := c.Take(curve.PackedSize(each * min(n, limit)))
+		if len(packed) > 0 {
+			*list = make([]T, n)
+			clear(*list) // as in codec.List
+			curve.Unpack(packed, each*n, point)
+		}
 	}
 }
 

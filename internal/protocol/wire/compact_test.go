@@ -27,10 +27,24 @@ func mixedSpend(n int, seed uint64) *Spend {
 }
 
 func TestCompactListsComeBack(t *testing.T) {
-	for seed, n := range []int{1, 2, 3, 4, 5, 64, 301, MaxBatch} {
+	for seed, n := range []int{1, 2, 3, 4, 5, 7, 8, 9, 64, 301, MaxBatch} {
 		m := mixedSpend(n, uint64(seed))
 		if got, err := Decode(Append(nil, m)); err != nil || !reflect.DeepEqual(got, m) {
 			t.Errorf("a batch of %d came back changed: %v", n, err)
+		}
+	}
+}
+
+func TestKeysComeBackPackedOrNot(t *testing.T) {
+	m := new(Shares)
+	for _, c := range mixedSpend(2*fewestPacked, 1).Commitments {
+		m.Keys = append(m.Keys, c.D)
+		encoded := Append(nil, m)
+		if got, err := Decode(encoded); err != nil || !reflect.DeepEqual(got, m) {
+			t.Errorf("%d keys came back changed: %v", len(m.Keys), err)
+		}
+		if _, err := Decode(encoded[:len(encoded)-1]); err == nil {
+			t.Errorf("%d keys were read from too few bytes", len(m.Keys))
 		}
 	}
 }
