@@ -15,10 +15,10 @@ const signers, others = 4, 3
 const (
 	message, point, tag, name = 250.0, 40.0, 16.0, 14.0
 
-	toSigner   = message + name + tag + 2*point + 32 // the request with its commitments, and later the sum
-	fromSigner = 2*point + 32 + point/signers        // a leased nonce and the share; one signer adds R
-	toOther    = name + 32 + 64 + tag                // the result
-	withCaller = message + 32 + 20 + 7*tag + 68      // the call and its answer
+	toSigner   = message + name + 2*tag + 2*point + 32 // the request with its fingerprint and commitments, and later the sum
+	fromSigner = 2*point + 32 + point/signers          // a leased nonce and the share; one signer adds the key
+	toOther    = name + 32 + 64 + tag                  // the result
+	withCaller = message + 32 + 20 + 7*tag + 68        // the call and its answer
 
 	// NodeBytes pass between nodes.
 	NodeBytes = signers*(toSigner+fromSigner) + others*toOther
@@ -34,20 +34,31 @@ type Field struct {
 	Name                             string
 	lanes                            float64
 	multiply, double, add, addAffine float64
+	chord, rows                      float64 // an addition in affine coordinates, and the rows of the base table
 	scan, pick                       float64
 	// The operations for one block of a hash, where many at once beat the library; or zero.
 	sha256, sha512 float64
 }
 
 var (
-	avx512 = Field{Name: "AVX-512", lanes: 8, multiply: 124, double: 774, add: 1022, addAffine: 903, scan: 120, pick: 60, sha256: 138, sha512: 344}
-	avx2   = Field{Name: "AVX2", lanes: 4, multiply: 174, double: 1026, add: 1434, addAffine: 1266, scan: 220, pick: 60}
+	avx512Integers = Field{
+		Name: "AVX-512", lanes: 8, multiply: 124, double: 774, add: 1022, addAffine: 903,
+		chord: 748, rows: 32, scan: 90, pick: 60, sha256: 138, sha512: 344,
+	}
+	// avx512Floats is for Intel's CPUs, on which a multiplication of words counts as three operations.
+	avx512Floats = Field{
+		Name: "AVX-512", lanes: 8, multiply: 148, double: 924, add: 1220, addAffine: 1078,
+		chord: 893, rows: 32, scan: 108, pick: 72, sha256: 138, sha512: 344,
+	}
+	avx2 = Field{
+		Name: "AVX2", lanes: 4, multiply: 154, double: 966, add: 1268, addAffine: 1120,
+		chord: 929, rows: 37, scan: 126, pick: 60,
+	}
 )
 
-// nonces is two multiples of the base point, from a table of 37 rows.
+// nonces is two multiples of the base point, with a table's entry for each row. The last is added on the Edwards curve.
 func (f Field) nonces() float64 {
-	const rows = 37
-	return 2 * (rows*f.scan + (rows-1)*f.addAffine + 7*f.multiply)
+	return 2 * (f.rows*f.scan + (f.rows-2)*f.chord + f.addAffine + 11*f.multiply)
 }
 
 // commitment is D + bE in windows of five bits, with the three points checked, cleared and encoded.
@@ -118,11 +129,11 @@ func (u *Units) At(rate float64) Budget {
 	link, datagram, stored := u.SealByte+u.PacketByte/2, u.SmallSeal+u.SmallPacket/2, u.SealByte+u.AppendByte
 	wakes := Line{"wakes", 2 / group, 1 / group, 2 / n}
 	return Budget{Batch: n, Group: group, Wakes: wakes.Cluster(), Lines: []Line{
-		{"curve: nonces", f.nonces()*op + inverse/512, 0, 0},
-		{"curve: group commitment", f.commitment()*op + 2*inverse/group, 0, 0},
+		{"curve: nonces", f.nonces()*op + f.rows*inverse/1024, 0, 0},
+		{"curve: group commitment", f.commitment()*op + 2*inverse/group, 0, f.commitment()*op + 2*inverse/n},
 		{"curve: sums and verifying", 0, 0, f.check(n)*op + 2*inverse/n},
-		{"curve: unpacking, scalars", 2*unpack + 5*scalar + inverse/n, 0, 9*unpack + 3*scalar + inverse/n},
-		{"hashes and tags", 5*sha512 + 15*sha256, 4 * sha256, 3*sha512 + 6*sha256},
+		{"curve: unpacking, scalars", 2*unpack + 8*scalar + inverse/n, 0, 9*unpack + 3*scalar + inverse/n},
+		{"hashes and tags", 5*sha512 + 21*sha256, 4 * sha256, 5*sha512 + 8*sha256},
 		{"tables of keys and names", 3 * u.CacheMiss, 2 * u.CacheMiss, 2 * u.CacheMiss},
 		{"links: bytes", (toSigner + fromSigner) * link, toOther * link, (NodeBytes + withCaller) * link},
 		{"links: calls for a batch", 2*datagram/n + 6*datagram/group, datagram / n, 12 * datagram / n},

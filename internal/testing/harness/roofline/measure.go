@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/testing/rig"
 )
 
@@ -108,7 +109,10 @@ func (b *bench) pages(size int) []byte {
 func (b *bench) arithmetic(u *Units) []trial {
 	ports := busyPorts256
 	if u.Field = avx2; archsimd.X86.AVX512() {
-		u.Field, ports = avx512, busyPorts512
+		u.Field, ports = avx512Floats, busyPorts512
+	}
+	if curve.Backend() == "avx512-integer" {
+		u.Field = avx512Integers
 	}
 	const steps, multiplyCycles = 4096, 3
 	return []trial{
