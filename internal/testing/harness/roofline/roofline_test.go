@@ -17,6 +17,8 @@ func zen5(f Field) *Units { return &Units{Field: f, Cycle: 1 / 146e3, VectorOp: 
 func TestTheArithmeticCostsWhatWasCounted(t *testing.T) {
 	// 55,174 operations for the nonces and 277,544 for the commitment, which the coordinator also computes, eight signatures at a time.
 	want := (signers*55_174 + (signers+1)*277_544) / 8 / 4 / 146e3
+	// An inversion takes 10,600 cycles. A block of 1,024 pairs needs 32, and a batch of 512 needs two.
+	want += (signers*32/1024.0 + (signers+1)*2/512.0) * 10_600 / 146e3
 	lines := zen5(avx512Integers).At(1e6).Lines
 	if got := lines[0].Cluster() + lines[1].Cluster(); math.Abs(got/want-1) > 0.01 {
 		t.Errorf("%.3f V, not %.3f", got, want)
