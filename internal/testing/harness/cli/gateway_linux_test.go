@@ -9,7 +9,6 @@ import (
 )
 
 func TestALoadOfJobsHasOneSignatureEachAmongClones(t *testing.T) {
-	t.Parallel()
 	takeCores(t)
 	workload := filepath.Join(t.TempDir(), "jobs.json")
 	err := os.WriteFile(workload, []byte(`{"format": 1, "name": "jobs", "about": "Jobs among memory clones.", "seed": 17, "duration_s": 8,
