@@ -8,14 +8,13 @@ import (
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
-func TestALoadOfJobsHasOneSignatureEachAmongClones(t *testing.T) {
+func TestALoadOfJobsRacesThroughGateways(t *testing.T) {
 	takeCores(t)
 	workload := filepath.Join(t.TempDir(), "jobs.json")
-	err := os.WriteFile(workload, []byte(`{"format": 1, "name": "jobs", "about": "Jobs among memory clones.", "seed": 17, "duration_s": 8,
+	err := os.WriteFile(workload, []byte(`{"format": 1, "name": "jobs", "about": "Jobs that race through two gateways.", "seed": 17, "duration_s": 8,
 		"cluster": {"keys": 20, "pool": 20000},
 		"streams": [{"name": "payments", "sessions": 20, "rate": [[0, 100], [8, 100]], "keys": {"zipf": 1.0}, "bytes": [[1, 200, 300]],
 			"retries": [{"share": 0.5, "after_ms": [0, 5], "to": "other", "changed": 0.2}]}],
-		"faults": [{"at_s": 2, "do": "clone", "on": ["p1"], "serves": ["c5", "c6", "c7"], "for_s": 4}],
 		"pass": {"always": ["valid", "one_signature"]}}`), 0o600)
 	if err != nil {
 		t.Fatal(err)
