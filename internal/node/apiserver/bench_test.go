@@ -23,6 +23,7 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // BenchmarkAPI reports what one call costs the server, for each way to call and each shape of request.
@@ -42,6 +43,7 @@ func BenchmarkAPI(b *testing.B) {
 type clocked struct {
 	service.Signer
 	signature [64]byte
+	hint      wire.Points
 	calls     atomic.Int64
 
 	mu      sync.Mutex
@@ -93,6 +95,9 @@ func (s *clocked) step(passed []*service.Call) []*service.Call {
 	defer s.mu.Unlock()
 	for _, call := range passed {
 		call.Signature = s.signature
+		if call.Path != "" {
+			call.Hint = &s.hint
+		}
 		call.Offer = call.Keeper != nil
 		if call.Offer {
 			s.offered[call.Try] = call

@@ -65,7 +65,10 @@ var binders = sync.Pool{New: func() any { return &binder{Decoder: new(jsontext.D
 func bindJSON(request proto.Message, text []byte, unreadable handlers.Faults) *refusal.Refusal {
 	b := binders.Get().(*binder)
 	defer binders.Put(b)
-	text = escapeLineBreaks(bytes.TrimPrefix(text, []byte("\ufeff")))
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	if mayQuoteLineBreak(bytes.TrimSpace(text)) {
+		text = escapeLineBreaks(text)
+	}
 	b.text, b.unreadable, b.broken = *bytes.NewBuffer(text), unreadable, nil
 	// Values are checked one by one, so that a refusal can name the field.
 	b.Reset(&b.text, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
@@ -81,9 +84,6 @@ func bindJSON(request proto.Message, text []byte, unreadable handlers.Faults) *r
 // escapeLineBreaks mends strings into which a shell has pasted the output of base64(1).
 // No other field may hold a line break, escaped or not.
 func escapeLineBreaks(text []byte) []byte {
-	if !mayQuoteLineBreak(bytes.TrimSpace(text)) {
-		return text
-	}
 	out, quoted, escaped := make([]byte, 0, len(text)+len(text)/16), false, false
 	for _, c := range text {
 		switch {

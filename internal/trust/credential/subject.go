@@ -70,8 +70,11 @@ func (h *hasher) calls(calls ...*pb.Call) Subject {
 		if call.GetLookup() {
 			kind = kindLookup
 		}
+		// The message may be long, so it is hashed where it is.
+		h.text = appendBeforeMessage(h.text, kind, call)
 		h.Write(h.text)
-		h.text = appendCall(h.text[:0], kind, call)
+		h.Write(call.GetMessage())
+		h.text = appendAfterMessage(h.text[:0], call)
 	}
 	h.Write(h.text)
 	h.Sum(h.sum[:0])
@@ -112,15 +115,29 @@ func Batch(batch *pb.CallBatch) Subject {
 }
 
 func appendCall(b []byte, kind byte, call *pb.Call) []byte {
-	if call.GetCallId() != 0 || call.GetTry() != 0 || len(call.GetApproval()) != 0 {
+	b = appendBeforeMessage(b, kind, call)
+	b = append(b, call.GetMessage()...)
+	return appendAfterMessage(b, call)
+}
+
+func isExtended(call *pb.Call) bool {
+	return call.GetCallId() != 0 || call.GetTry() != 0 || len(call.GetApproval()) != 0
+}
+
+func appendBeforeMessage(b []byte, kind byte, call *pb.Call) []byte {
+	if isExtended(call) {
 		kind |= extended
 	}
 	b = appendField(appendField(appendField(append(b, kind), call.GetRequestId()), call.GetKey()), call.GetPath())
-	b = appendField(appendField(b, call.GetTags()), call.GetMessage())
-	if kind&extended != 0 {
-		b = appendField(appendTry(b, call.CallId, call.Try), call.Approval)
+	b = appendField(b, call.GetTags())
+	return binary.BigEndian.AppendUint32(b, uint32(len(call.GetMessage())))
+}
+
+func appendAfterMessage(b []byte, call *pb.Call) []byte {
+	if !isExtended(call) {
+		return b
 	}
-	return b
+	return appendField(appendTry(b, call.CallId, call.Try), call.Approval)
 }
 
 func appendTry(b []byte, call uint64, number uint32) []byte {
