@@ -115,6 +115,8 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | Decision | Rival | What decided it | Stands? |
 |---|---|---|---|
 | [Split one port between grpc-go and HTTP/1.1](public-api.md) | connect and vanguard | 37 µs for a unary gRPC call, against 128 | Yes |
+| [Keep our HTTP/1.1 loop and listener](own-http1.md) | net/http on Go's listener | With 10,000 TLS connections a coordinator took 175 µs, against 288 | Yes |
+| [Trim the door's passes and hand-offs](door-cpu.md) | Carry a stream's frames past grpc-go | A JSON call costs a fifth less, and one on a stream 4% less. The rival was argued. | Yes |
 | [Keep grpc-go's HTTP/2](front-door.md#no-goroutine-for-a-connection) | Our own | Ours was 0.35 V cheaper, but nobody else would have found its flaws | Yes |
 | [Verify one signature at a time in the SDK](public-api.md#why-the-sdk-verifies-one-signature-at-a-time) | Verify in batches | Argued: a batch can accept a signature that `crypto/ed25519` refuses | No. See the next row. |
 | [Verify in batches, with hints from the coordinator](sdk-calls.md#the-callers-cpu) | One at a time | 26 to 39 µs a signature, against 85 | Yes |
