@@ -80,6 +80,11 @@ func Uint[T Number](c *Codec, p *T) {
 		c.buf = binary.AppendUvarint(c.buf, uint64(*p))
 		return
 	}
+	if len(c.buf) > 0 && c.buf[0] < 0x80 { // most take one byte, which every type holds
+		*p = T(c.buf[0])
+		c.buf = c.buf[1:]
+		return
+	}
 	v, n := binary.Uvarint(c.buf)
 	c.Require(n > 0 && uint64(T(v)) == v && T(v) >= 0)
 	if !c.failed {

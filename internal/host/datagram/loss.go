@@ -109,6 +109,9 @@ func parityFor(data int, loss float64, roundTrip time.Duration) int {
 	}
 	shortness := float64(referenceTrip) / float64(max(roundTrip, time.Microsecond))
 	allowed := referenceMiss * shortness * shortness
+	if loss*float64(data) <= allowed {
+		return 0
+	}
 	// The group is complete after exactly data+parity shards with a negative binomial chance.
 	chance := math.Pow(1-loss, float64(data))
 	parity := 0

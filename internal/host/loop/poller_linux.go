@@ -3,6 +3,7 @@ package loop
 import (
 	"errors"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 	"unsafe"
@@ -15,12 +16,18 @@ const (
 	timerEvent   = -1 // the one that is not a socket's
 )
 
+// reader is a watched socket. A free place has no function.
+type reader struct {
+	socket int
+	read   func() (more bool)
+}
+
 // poller is an epoll set of the loop's own, which the runtime's poller watches as
 // one file. Like rawconn, it makes its calls without telling the runtime.
 type poller struct {
 	set, timer int
 	file       *os.File
-	readers    map[int32]func() (more bool)
+	readers    []reader // an event names its place here
 
 	// These belong to the loop's goroutine.
 	events [eventsAtOnce]unix.EpollEvent
@@ -37,11 +44,11 @@ func (l *Loop) open() (err error) {
 	// On an edge, the timer need never be read.
 	err = errors.Join(unix.SetNonblock(l.set, true),
 		unix.EpollCtl(l.set, unix.EPOLL_CTL_ADD, l.timer, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: timerEvent}))
-	l.file, l.readers = os.NewFile(uintptr(l.set), "loop"), map[int32]func() bool{}
+	l.file = os.NewFile(uintptr(l.set), "loop")
 	return err
 }
 
-// Watch has read called on the loop while a socket holds something. It must not
+// Watch has read called on the loop while a socket holds something, and seldom otherwise. It must not
 // wait, and reports whether it has left some unread.
 func (l *Loop) Watch(socket int, read func() (more bool)) error {
 	l.mu.Lock()
@@ -49,15 +56,25 @@ func (l *Loop) Watch(socket int, read func() (more bool)) error {
 	if l.closed {
 		return os.ErrClosed
 	}
-	l.readers[int32(socket)] = read
-	return unix.EpollCtl(l.set, unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(socket)})
+	place := slices.IndexFunc(l.readers, func(r reader) bool { return r.read == nil })
+	if place < 0 {
+		place = len(l.readers)
+		l.readers = append(l.readers, reader{})
+	}
+	l.readers[place] = reader{socket, read}
+	return unix.EpollCtl(l.set, unix.EPOLL_CTL_ADD, socket, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(place)})
 }
 
 // Forget is for before a socket is closed. Its read may still be called once.
 func (l *Loop) Forget(socket int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if delete(l.readers, int32(socket)); !l.closed {
+	for place, r := range l.readers {
+		if r.socket == socket {
+			l.readers[place].read = nil
+		}
+	}
+	if !l.closed {
 		_ = unix.EpollCtl(l.set, unix.EPOLL_CTL_DEL, socket, nil) // fails only if it was not watched
 	}
 }
@@ -84,8 +101,8 @@ func (l *Loop) collect() (more bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, e := range l.events[:n] {
-		if read := l.readers[e.Fd]; read != nil {
-			l.ready = append(l.ready, read)
+		if e.Fd != timerEvent && l.readers[e.Fd].read != nil {
+			l.ready = append(l.ready, l.readers[e.Fd].read)
 		}
 	}
 	return n == eventsAtOnce

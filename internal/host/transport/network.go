@@ -32,6 +32,7 @@ var (
 
 // link is the connections to one peer, oldest first in each class.
 type link struct {
+	peer  ident.Peer
 	conns [][]*conn // by class
 	up    bool
 	ready chan struct{} // closed once up
@@ -72,6 +73,7 @@ type Network struct {
 
 	// Used only in steps.
 	links    map[ident.Peer]*link
+	recent   [32]*link          // some that are up, by their peer's number, which is quicker than hashing
 	accepted map[ident.Peer]int // by identity
 	dialers  map[Target]context.CancelFunc
 	outbox   Outbox
@@ -146,10 +148,24 @@ func (n *Network) Close() {
 	n.running.Wait()
 }
 
+// linkTo returns the link to an incarnation, if it is up.
+func (n *Network) linkTo(peer ident.Peer) *link {
+	recent := &n.recent[(int(peer.Party)+ident.MaxParties*min(int(peer.Coordinator), 1)+int(peer.Coordinator))%len(n.recent)]
+	if l := *recent; l != nil && l.peer == peer {
+		return l
+	}
+	l := n.links[peer]
+	if l == nil || !l.up {
+		return nil
+	}
+	*recent = l
+	return l
+}
+
 // Send queues m if the link to that very incarnation is up. It is for steps.
 func (n *Network) Send(to ident.Peer, m wire.Message) {
-	l := n.links[to]
-	if l == nil || !l.up {
+	l := n.linkTo(to)
+	if l == nil {
 		return
 	}
 	c := l.conns[classOf(m.Type(), Class(len(l.conns)))][0]
@@ -194,8 +210,8 @@ func (n *Network) queued(c *conn, m wire.Message, mustFlush bool, err error) {
 
 // Path describes how messages reach a peer. It is for steps.
 func (n *Network) Path(to ident.Peer) host.Path {
-	l := n.links[to]
-	if l == nil || !l.up {
+	l := n.linkTo(to)
+	if l == nil {
 		return host.Path{}
 	}
 	stats := l.conns[Urgent][0].datagrams.stats()
@@ -271,7 +287,7 @@ func (n *Network) attach(c *conn) {
 	}
 	l := n.links[c.peer]
 	if l == nil {
-		l = &link{conns: make([][]*conn, among), ready: make(chan struct{})}
+		l = &link{peer: c.peer, conns: make([][]*conn, among), ready: make(chan struct{})}
 		n.links[c.peer] = l
 	}
 	l.sound = 0
@@ -296,6 +312,7 @@ func (n *Network) detach(c *conn) {
 		return
 	}
 	delete(n.links, c.peer)
+	clear(n.recent[:])
 	for _, other := range slices.Concat(l.conns...) {
 		other.fail(errLinkDown)
 	}

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -73,6 +74,7 @@ func Dial(from, to netip.AddrPort, l *loop.Loop, readable func() (more bool)) (*
 	s.segment.Level, s.segment.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 	s.segment.SetLen(unix.CmsgLen(2))
 	s.message.Control = (*byte)(unsafe.Pointer(&s.segment))
+	s.message.SetControllen(unix.CmsgSpace(2))
 	if err := l.Watch(s.fd, readable); err != nil {
 		s.Close()
 		return nil, err
@@ -132,13 +134,13 @@ func (s *Socket) Send(datagrams []byte, size int) {
 }
 
 func (s *Socket) sendRun(run []byte, size int) syscall.Errno {
+	if len(run) <= size { // the kernel has less to read for this call
+		_, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(s.fd), uintptr(unsafe.Pointer(&run[0])), uintptr(len(run)), 0, 0, 0)
+		return errno
+	}
 	s.vector.Base = &run[0]
 	s.vector.SetLen(len(run))
-	s.message.SetControllen(0)
-	if len(run) > size {
-		binary.NativeEndian.PutUint16(s.segment.size[:], uint16(size))
-		s.message.SetControllen(unix.CmsgSpace(2))
-	}
+	binary.NativeEndian.PutUint16(s.segment.size[:], uint16(size))
 	_, _, errno := syscall.RawSyscall(unix.SYS_SENDMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&s.message)), 0)
 	return errno
 }
@@ -156,21 +158,24 @@ type lot struct {
 
 // spareLots keeps a lot for each of a few threads that read at once. A sync.Pool would
 // drop them, at random under the race detector, and each takes a megabyte to make.
-var spareLots = make(chan *lot, 4)
+var spareLots [4]atomic.Pointer[lot]
 
 func takeLot() *lot {
-	select {
-	case in := <-spareLots:
-		return in
-	default:
-		return newLot()
+	for i := range spareLots {
+		in := spareLots[i].Swap(nil)
+		if in != nil {
+			return in
+		}
 	}
+	return newLot()
 }
 
+// release puts a lot where it is taken first, while it is still in the cache.
 func (in *lot) release() {
-	select {
-	case spareLots <- in:
-	default:
+	for i := range spareLots {
+		if spareLots[i].CompareAndSwap(nil, in) {
+			return
+		}
 	}
 }
 
