@@ -150,7 +150,7 @@ func (n *Network) Close() {
 
 // linkTo returns the link to an incarnation, if it is up.
 func (n *Network) linkTo(peer ident.Peer) *link {
-	recent := &n.recent[(int(peer.Party)+ident.MaxParties*min(int(peer.Coordinator), 1)+int(peer.Coordinator))%len(n.recent)]
+	recent := &n.recent[(uint(peer.Party)-uint(peer.Coordinator))%uint(len(n.recent))]
 	if l := *recent; l != nil && l.peer == peer {
 		return l
 	}

@@ -14,9 +14,9 @@ import (
 const (
 	// rideAfter is the age at which the next message takes a beat with it.
 	rideAfter = 15 * time.Millisecond
-	// To fail over, a coordinator must know at once which parties died, and which cannot hear
-	// one another. So a party that serves beats in each half period to everyone. Each of
-	// these is the least time to the next beat, which leaves at a tick or half way between two.
+	// To fail over, a coordinator must know at once which parties died, and which signers cannot hear one
+	// another. So a party that serves beats in each half period to coordinators, and a signer to other signers.
+	// Each of these is the least time to the next beat, which leaves at a tick or half way between two.
 	keen      = Period / 3
 	brisk     = 30 * time.Millisecond
 	leisurely = 200 * time.Millisecond
@@ -74,7 +74,8 @@ func (ls *Links) promise(now, gap time.Duration) time.Duration {
 // Beat sends a beat now.
 func (ls *Links) Beat(l *Link) {
 	now, b, gap := ls.host.Now(), ls.compose(l), brisk
-	if ls.Keen {
+	bothSign := b.Rate > 0 && l.Beat.Rate > 0
+	if ls.Keen && (!l.Peer.IsParty() || bothSign) {
 		gap = keen
 	}
 	if l.Peer.IsParty() && !b.Ready {

@@ -22,13 +22,14 @@ type station struct {
 	host  *hosttest.Host
 	links *presence.Links
 	ready bool
+	rate  uint32
 	mute  bool
 }
 
 func newStation(party ident.Party, run byte) *station {
 	s := &station{peer: ident.Peer{Party: party, Incarnation: ident.Incarnation{run}}, host: hosttest.New(0)}
 	s.host.Skip(time.Duration(party) * time.Hour) // no two clocks agree
-	s.links = presence.NewLinks(s.host, func(*presence.Link) wire.Beat { return wire.Beat{Ready: s.ready} })
+	s.links = presence.NewLinks(s.host, func(*presence.Link) wire.Beat { return wire.Beat{Ready: s.ready, Rate: s.rate} })
 	host.Every(s.host, presence.Period, s.links.Tick)
 	return s
 }
@@ -166,9 +167,27 @@ func TestFadingHalvesAndMeasuresARate(t *testing.T) {
 }
 
 func TestAKeenPeerIsMissedWithinHalfAPeriod(t *testing.T) {
+	t.Run("by a coordinator", func(t *testing.T) {
+		missedWithin(t, presence.Period/2, func(_, b *station) { b.peer = ident.Peer{Coordinator: 1} })
+	})
+	t.Run("by a fellow signer", func(t *testing.T) {
+		missedWithin(t, presence.Period/2, func(a, b *station) {
+			a.rate = 1
+			b.rate = 1
+		})
+	})
+}
+
+func TestAPartyThatSignsNothingIsMissedWithinAPeriod(t *testing.T) {
+	missedWithin(t, presence.Period, func(_, b *station) { b.rate = 1 })
+}
+
+func missedWithin(t *testing.T, limit time.Duration, arrange func(a, b *station)) {
+	t.Helper()
 	for phase := range presence.Period / time.Millisecond {
 		a, b := newStation(1, 1), newStation(2, 2)
 		a.ready, a.links.Keen = true, true
+		arrange(a, b)
 		link(a, b)
 		pass(time.Second+phase*time.Millisecond, a, b)
 		l := b.links.Find(a.peer)
@@ -176,7 +195,7 @@ func TestAKeenPeerIsMissedWithinHalfAPeriod(t *testing.T) {
 			t.Fatalf("while it beats, it is %v overdue", quiet)
 		}
 		a.mute = true
-		if pass(oneWay+presence.Period/2+2*time.Millisecond, a, b); l.Quiet(b.host.Now()) == 0 {
+		if pass(oneWay+limit+2*time.Millisecond, a, b); l.Quiet(b.host.Now()) == 0 {
 			t.Fatalf("it fell silent %d ms into a period, and is not yet overdue", phase)
 		}
 	}
