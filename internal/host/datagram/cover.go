@@ -50,6 +50,7 @@ type cover struct {
 	runs          float64
 	overflowUntil time.Duration
 	waryUntil     time.Duration
+	retreatAt     time.Duration // the earliest for the next
 
 	failedAt   time.Duration // when parity was last found to have failed
 	failed     fate          // the groups that it was found among
@@ -58,7 +59,7 @@ type cover struct {
 }
 
 // add takes in the receiver's count of datagrams.
-func (c *cover) add(now time.Duration, f fate, queued bool, standing time.Duration) {
+func (c *cover) add(now time.Duration, f fate, queued bool, t *congestion.Trip) {
 	if f.lost >= outageRun*max(f.runs, 1) {
 		return
 	}
@@ -66,11 +67,16 @@ func (c *cover) add(now time.Duration, f fate, queued bool, standing time.Durati
 	c.pattern.Add(keep, f.packets, f.lost)
 	c.runs = c.runs*keep + float64(f.runs)
 	heavy := f.lost > 0 && c.pattern.Lost >= overflowLoss*c.pattern.Packets && c.runs >= overflowRuns
-	if heavy && c.inRuns() {
+	inRuns := heavy && c.inRuns()
+	behindQueue := heavy && t.Queued() && t.Standing() > congestion.CalmDelay
+	if inRuns || behindQueue || heavy && queued && c.wary(now) {
+		c.retreat(now)
+	}
+	if inRuns {
 		c.overflowUntil = now + overflowFor
-		c.beware(now)
-	} else if heavy && (standing > congestion.CalmDelay && !c.wary(now) || queued && c.wary(now)) {
-		c.beware(now)
+	}
+	if inRuns || behindQueue {
+		c.waryUntil = now + waryFor
 	}
 	if queued || c.overflowing(now) {
 		f = fate{}
@@ -92,9 +98,9 @@ func (c *cover) inRuns() bool {
 	return lost-c.runs > lost*worst+4*math.Sqrt(lost*worst*(1-worst))
 }
 
-// beware goes back to the parity from before the queue filled, or to less if that has been tried.
-func (c *cover) beware(now time.Duration) {
-	if now+waryFor < c.waryUntil+overflowFor {
+// retreat goes back to the parity from before the queue filled, or to less if that has been tried.
+func (c *cover) retreat(now time.Duration) {
+	if now < c.retreatAt {
 		return
 	}
 	before := c.kept[1]
@@ -104,7 +110,7 @@ func (c *cover) beware(now time.Duration) {
 	c.kept = [...]congestion.Tally{before, before}
 	c.random = lossMeter{long: before}
 	c.shockUntil = 0
-	c.waryUntil = now + waryFor
+	c.retreatAt = now + overflowFor
 }
 
 // overflowing reports whether packets have lately been lost to a full queue.

@@ -113,7 +113,7 @@ func (o *output) measure(now time.Duration, a ack, by way, queued bool) (sample 
 	if by == overTCP {
 		o.cover.random.add(now, packets, lost)
 	} else {
-		o.cover.add(now, fate{packets, lost, int(a.runs - before.runs)}, queued, o.trip.Standing())
+		o.cover.add(now, fate{packets, lost, int(a.runs - before.runs)}, queued, &o.trip)
 	}
 	for o.departures[0].last < a.newest {
 		o.forgotten, o.departures = o.departures[0].last, o.departures[1:]

@@ -150,6 +150,21 @@ func TestAPauseCostsALossyLinkNoParity(t *testing.T) {
 	}
 }
 
+func TestALittleMoreDistanceCostsALossyLinkNoParity(t *testing.T) {
+	t.Parallel()
+	a, b := newWorld(t, 1).connect(Urgent, road{delay: 25 * ms})
+	a.run(time.Second)
+	for _, e := range []*end{a, b} {
+		e.road.delay = 35 * ms
+		e.road.loss = 0.15
+		e.tlsLoss = 0.15
+	}
+	converse(a, b, 8*time.Second)
+	if p98 := quantile(lastHalf(b.delays), 0.98); p98 > a.road.delay+10*ms {
+		t.Errorf("the p98 was %v", p98)
+	}
+}
+
 // A peer that takes no messages still answers probes on both ways.
 func TestAPeerThatCannotKeepUpCausesNoFallback(t *testing.T) {
 	t.Parallel()
