@@ -79,6 +79,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Whoever finds the state machine free runs every waiting step](the-turn.md) | A plain mutex | 210,000 signatures a second under overload, against 191,000 | Yes |
 | [One loop wakes for all datagrams and timers](wakes.md) | A goroutine for each | A quiet signer uses about a fifth less CPU | Yes |
 | [A quiet cluster's batches keep to the beat, and wait for one another](counting-the-work.md) | Each has its own sync and curve job | At 1,000 a second, 21 to 23 V against 24 to 28. The entry also says why the peak misses its bar | Yes |
+| [Acknowledgements and a few results ride with batches, and a whole packet needs no marks](fewer-packets.md) | Wider spacing of batches; huge pages | About 7% less CPU at 1,000 a second, with no added wait | Yes |
 | [A stream of many small batches is paced](gateway-cpu.md) | Only one of large batches is | With 70 SDK clients, coordinators use about 7% less CPU | Yes |
 | [A crowd of busy streams sends every second period](gateway-cpu.md#a-crowd-of-clients) | Every period | With 30 clients each, gateways use about a fifth less CPU, for 10 ms at the median | Yes |
 | [A seat keeps its names by batch](names-by-batch.md) | A lock for each stamp | A saturated signer makes 55% of what its cryptography allows, where it made 39%. Locks saved no CPU. | Yes |

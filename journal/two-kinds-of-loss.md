@@ -50,6 +50,7 @@ Messages of one packet give less evidence. For them the mean fell from 477 to 98
 | Any two failed groups show a leap | Reordering and jitter fail groups all the time, and the bytes went to 2.4 and 2.9 times the data | Only where repairs were rare |
 | Runs alone are enough | With no parity a burst is three packets, and losing its last looks like chance | The standing queue counts too |
 | The smoothed round trip shows a queue | So does a paused peer | A standing queue is the least trip of 200 to 400 ms |
+| Any standing queue of 10 ms with heavy loss is an overflow | A route that grew by 20 ms and lost 15% never got parity: p98 314 ms | It takes 30 ms to make a link wary, and a shorter queue does not keep it so |
 | A link that was never cut need not remember its loss | After a pause of 300 ms at 15% loss, its window fell to 22 KB and stayed | It takes that loss for the path's own |
 | A pause in a trial favours neither way | It made long trips usual, which hid TCP's losses. The link left UDP for a TCP that lost 15%, and took 2.3 s. | A probe that its twin overtakes is missed |
 
