@@ -39,6 +39,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Verify a published signature only when it is disputed](invalid-results.md) | The signers verify all, in batches | That would cost 0.34 to 0.68 V | Yes |
 | [A final refusal takes four parties' word](refusals.md) | One party's | One liar could end any request | Yes, and [tries](tries.md) added `message_needed` |
 | [Store results in logs of our own](result-store.md) | Pebble, bbolt | 1.3 µs a record, against 6 and 17 | Yes |
+| [One log for the journal and the results of all stamps](one-log.md) | A file and a sync for each stamp; results inside the journal | A signer at the peak made about 500 syncs a second, and now under 170 with any number of coordinators | Yes |
 | [A party pulls the signatures that it lacks, by comparing each stamp with each peer](copying-signatures.md) | Copy rows under their owners' keys; follow each peer's log | Seven disks in turn lost 50 of 50 signatures, and now none. Argued: either rival moves or stores each row six times | Yes |
 | [Close stamps early when their results fill the disk](full-results.md) | Stop signing until they grow old | A cell signed nothing for 229 s | Yes |
 | [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the message | Argued: that would repeat only while one stamp is open | Only with no job store |
@@ -183,7 +184,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
 - [Calls are late when links begin to lose many packets](bug-lossy-udp-makes-calls-late.md)
 - [A few lost batches make over one call in a hundred late](bug-lost-batches-make-calls-late.md)
-- [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
 - [Parties that withhold receipts or shares make calls late](bug-withholding-parties-make-calls-late.md)
@@ -451,6 +451,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The Solana worker paid twice when one status came from a node that was behind](bug-solana-pays-twice-behind-a-lagging-node.md)
 - [A signature that only one party had was given, if no other could take a copy](bug-sole-copy-is-given.md)
 - [Repeats of large requests could crowd the link to a signature's only holder](bug-sole-copy-repeats-crowd-a-link.md)
+- [With three slow disks among the last four parties, the second sync made signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The guard let a disk go that others waited to copy from](bug-guard-lets-last-copy-go.md)
 - [Results that were truncated raised no alarm](bug-emptied-results-no-alarm.md)
 - [A journal that was mounted late was overwritten](bug-late-mount-overwrites-journal.md)

@@ -115,6 +115,10 @@ type Disk interface {
 	// write over them later. It writes over nothing else, and fails with fs.ErrExist if it would.
 	// After an error, any of the sectors of data may be there.
 	Extend(name string, offset int64, data []byte, expected int64) error
+	// Patch durably writes data at an offset, creating the file if need be. It is for a write that may have been
+	// tried before. It first shows check the file's size and what data would replace, and stops at its error.
+	// After any other error, any of the sectors of data may be there.
+	Patch(name string, offset int64, data []byte, check func(size int64, old []byte) error) error
 	// Uncache says that a file will hardly be read before an offset, and need not stay in memory.
 	Uncache(name string, before int64)
 	// Remove deletes a file, if it exists. A power cut may bring it back.

@@ -8,14 +8,16 @@ import (
 	"keelway.example/oncesig/internal/party/reserve"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/space"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
 // openStores opens the journal and the results, and has them looked after.
 func (p *Party) openStores(jobs *space.Jobs, d *space.Faults, box *seal.Box) {
 	t := &p.cfg.Tuning
-	p.journal = journal.Open(jobs, d, box, p.self, t.JournalQuota)
-	p.results = results.Open(jobs, d, box, p.resultKeys(), t.ResultsQuota, t.Retention)
+	log := wal.Open(jobs, d, box)
+	p.journal = journal.Open(jobs, log, box, p.self, t.JournalQuota)
+	p.results = results.Open(jobs, log, box, p.resultKeys(), t.ResultsQuota, t.Retention)
 	p.results.LimitRecent(t.RecentMemory)
 	p.space = space.Keep(space.Config{
 		Host: jobs, Disk: d, Journal: p.journal, Results: p.results, JournalQuota: t.JournalQuota, Retention: t.Retention,

@@ -146,6 +146,13 @@ func (d *Dir) Extend(name string, offset int64, data []byte, expected int64) err
 	})
 }
 
+// Patch implements host.Disk.
+func (d *Dir) Patch(name string, offset int64, data []byte, check func(size int64, old []byte) error) error {
+	return d.with(name, func(f *file) error {
+		return d.inDir(filepath.Dir(f.path), func() error { return f.patch(offset, data, check) })
+	})
+}
+
 // Uncache implements host.Disk. The kernel drops what is on the disk already, and starts
 // writing the rest. New writes then reuse those pages, which costs a third of what fresh ones do.
 func (d *Dir) Uncache(name string, before int64) {
@@ -320,5 +327,6 @@ var syncDir = func(path string) error {
 		return err
 	}
 	defer dir.Close()
+	syncs.Add(1)
 	return dir.Sync()
 }

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -90,6 +91,41 @@ func (f *file) append(data []byte, sync bool) error {
 		return err
 	}
 	if _, err := fd.Write(data); err != nil || !sync {
+		return err
+	}
+	return f.sync(fd)
+}
+
+// patch opens the name afresh, so that it checks and writes the file that the name refers to now.
+func (f *file) patch(offset int64, data []byte, check func(size int64, old []byte) error) error {
+	defer f.follow()
+	f.name.RLock()
+	defer f.name.RUnlock()
+	fd, err := os.OpenFile(f.path, os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := check(0, nil); err != nil {
+			return err
+		}
+		f.listed.Store(false)
+		check = func(int64, []byte) error { return nil }
+		fd, err = os.OpenFile(f.path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	defer fd.Close()
+	size, err := fd.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	old := make([]byte, min(max(size-offset, 0), int64(len(data))))
+	if _, err := fd.ReadAt(old, offset); err != nil {
+		return err
+	}
+	if err := check(size, old); err != nil {
+		return err
+	}
+	if _, err := fd.WriteAt(data, offset); err != nil {
 		return err
 	}
 	return f.sync(fd)

@@ -3,6 +3,7 @@
 package memdisk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -124,6 +125,27 @@ func (d *Disk) Extend(name string, offset int64, data []byte, expected int64) er
 	f.padding = int(min(max(expected-offset-int64(len(data)), 0), 100))
 	d.put(name, f)
 	return d.append(name, data, true)
+}
+
+// Patch implements host.Disk.
+func (d *Disk) Patch(name string, offset int64, data []byte, check func(size int64, old []byte) error) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f := d.files[name]
+	size := int64(len(f.data))
+	old := f.data[min(offset, size):min(offset+int64(len(data)), size)]
+	if err := check(size, old); err != nil {
+		return err
+	}
+	if !bytes.HasPrefix(data, old) {
+		f.data = slices.Clone(f.data)
+		copy(f.data[offset:], data)
+		d.put(name, f)
+	}
+	if offset > size {
+		data = append(make([]byte, offset-size), data...)
+	}
+	return d.append(name, data[len(old):], true)
 }
 
 // Uncache implements host.Disk.

@@ -23,6 +23,9 @@ const (
 	marker     = "\xf5os1" // the last byte is the format's version
 	headerSize = len(marker) + 4
 	scanChunk  = 1 << 20
+	visitChunk = 256 << 10
+	// It costs less to read past this much than to make another read.
+	closeBytes = 64 << 10
 )
 
 // Overhead is the size of a page beyond its plaintext.
@@ -34,6 +37,15 @@ var ErrDamaged = errors.New("damaged page")
 // Source is the part of host.Disk that reading needs.
 type Source interface {
 	ReadAt(name string, b []byte, offset int64) error
+}
+
+// Image is a file's content in memory.
+type Image []byte
+
+// ReadAt implements Source.
+func (m Image) ReadAt(_ string, b []byte, offset int64) error {
+	_, err := bytes.NewReader(m).ReadAt(b, offset)
+	return err
 }
 
 // File identifies a file of pages. Its methods are safe for concurrent use.
@@ -128,6 +140,27 @@ func (r *Reader) Read(src Source, f File, size, offset int64, guess int) ([]byte
 	}
 	r.window = r.window[:0]
 	return r.page(src, f, size, offset, guess)
+}
+
+// Visit reads the intact pages at some rising offsets, until visit returns false. Pages take
+// about guess bytes at most, and those that lie close together share a read.
+func (r *Reader) Visit(src Source, f File, size int64, offsets []uint32, guess int, visit func(offset int64, plaintext []byte) bool) error {
+	r.window = r.window[:0]
+	last := 0 // of the pages that are close to this one
+	for i, offset := range offsets {
+		last = max(last, i)
+		for last+1 < len(offsets) && offsets[last+1]-offsets[last] <= closeBytes && offsets[last+1]-offset <= visitChunk {
+			last++
+		}
+		plaintext, err := r.page(src, f, size, int64(offset), int(offsets[last]-offset)+guess)
+		if errors.Is(err, ErrDamaged) {
+			continue
+		}
+		if err != nil || !visit(int64(offset), plaintext) {
+			return err
+		}
+	}
+	return nil
 }
 
 // Scan visits every intact page between offset and size, and returns how many

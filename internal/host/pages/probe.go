@@ -44,12 +44,22 @@ func (r *Reader) Probe(src Source, f File, size, offset int64) (Condition, error
 	case len(data) < n && strings.HasPrefix(marker, string(start)), data[len(data)-1] == 0:
 		return Torn, nil
 	}
-	for rest, n := data, sector-int(offset%sector); len(rest) > 0; rest, n = rest[min(n, len(rest)):], sector {
-		if zeros(rest[:min(n, len(rest))]) {
-			return Torn, nil
-		}
+	if HasBlankSector(data, offset) {
+		return Torn, nil
 	}
 	return Altered, nil
+}
+
+// HasBlankSector reports whether data, which lies at offset in a file, has only zeros in one of its sectors.
+func HasBlankSector(data []byte, offset int64) bool {
+	for n := sector - int(offset%sector); len(data) > 0; n = sector {
+		n = min(n, len(data))
+		if zeros(data[:n]) {
+			return true
+		}
+		data = data[n:]
+	}
+	return false
 }
 
 func zeros(b []byte) bool { return len(bytes.TrimRight(b, "\x00")) == 0 }

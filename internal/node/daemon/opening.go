@@ -82,6 +82,10 @@ func (o *opening) Extend(name string, offset int64, data []byte, expected int64)
 	return o.write(func() error { return o.Disk.Extend(name, offset, data, expected) })
 }
 
+func (o *opening) Patch(name string, offset int64, data []byte, check func(size int64, old []byte) error) error {
+	return o.write(func() error { return o.Disk.Patch(name, offset, data, check) })
+}
+
 func (o *opening) Remove(name string) error {
 	return o.write(func() error { return o.Disk.Remove(name) })
 }

@@ -18,6 +18,7 @@ import (
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
@@ -64,7 +65,7 @@ func (w *world) start(p ident.Party, dir string) {
 	w.runs++
 	n := &party{number: p, dir: dir, disk: must(disk.Open(dir)), host: hosttest.New(0)}
 	box := seal.NewBox(cluster.Parties[p-1].Sealing(), p, 0)
-	n.journal = journal.Open(n.host, n.disk, box, ident.Peer{Party: p, Incarnation: ident.Incarnation{w.runs}}, 1<<30)
+	n.journal = journal.Open(n.host, wal.Open(n.host, n.disk, box), box, ident.Peer{Party: p, Incarnation: ident.Incarnation{w.runs}}, 1<<30)
 	must(0, os.MkdirAll(filepath.Join(dir, journal.Dir), 0o700)) // as a party that starts does
 	w.parties[p] = n
 	w.Cleanup(func() { n.disk.Close() })

@@ -13,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -25,6 +26,7 @@ import (
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/space"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
@@ -87,6 +89,10 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 		Format: formatName, Cluster: hex32(src.Secret.Cluster()), Cell: src.Cell, Party: src.Secret.Number,
 		Started: time.Now().UTC(), Number: number, Packed: o.Compress,
 	}
+	var err error
+	if x.pending, err = wal.ReadPending(logFiles(src.DataDir), x.box); err != nil {
+		return Exported{}, err
+	}
 	var from end
 	if after := o.After; after != nil {
 		if after.header.Cell != head.Cell || after.header.Party != head.Party {
@@ -133,11 +139,17 @@ type exporter struct {
 	reader pages.Reader
 	out    *writer
 	end    end
+	seen   map[hex32]bool // the groups of the last segment
 	pinned map[uint64]*os.File
+	// pending has the latest groups, which the party's log holds for the journal's files.
+	pending wal.Pending
 }
 
-func (x *exporter) list() ([]journal.Segment, error) {
-	entries, err := os.ReadDir(filepath.Join(x.DataDir, journal.Dir))
+// logFiles is a wal.Source for a data directory.
+type logFiles string
+
+func (d logFiles) List(dir string) ([]host.File, error) {
+	entries, err := os.ReadDir(filepath.Join(string(d), dir))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -145,7 +157,31 @@ func (x *exporter) list() ([]journal.Segment, error) {
 	for i, e := range entries {
 		files[i].Name = e.Name()
 	}
-	segments := journal.Segments(files)
+	return files, nil
+}
+
+func (d logFiles) Read(name string) ([]byte, error) {
+	file, err := os.Open(filepath.Join(string(d), name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	return content, cmp.Or(err, segmentFile{file: file}.sync())
+}
+
+func (x *exporter) list() ([]journal.Segment, error) {
+	files, err := logFiles(x.DataDir).List(journal.Dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range x.pending.Names() {
+		if path.Dir(name) == journal.Dir {
+			files = append(files, host.File{Name: path.Base(name)})
+		}
+	}
+	slices.SortFunc(files, func(a, b host.File) int { return cmp.Compare(a.Name, b.Name) })
+	segments := journal.Segments(slices.Compact(files))
 	if len(segments) == 0 {
 		return nil, x.checkMounted()
 	}
@@ -176,7 +212,7 @@ func (x *exporter) pin(segments []journal.Segment) error {
 		file, err := os.Open(filepath.Join(x.DataDir, s.Name()))
 		if err == nil {
 			x.pinned[s.Number] = file
-		} else if len(x.pinned) == 0 {
+		} else if s == segments[len(segments)-1] && !x.pending.Whole(s.Name()) {
 			return err
 		}
 	}
@@ -191,34 +227,48 @@ func (x *exporter) unpin() {
 
 // segmentFile is a pages.Source for one open segment.
 type segmentFile struct {
-	file *os.File
+	file *os.File // nil if the log has all of it
+	tail wal.Tail
 	size int64
 }
 
-func (f segmentFile) ReadAt(_ string, b []byte, offset int64) error {
+func (f segmentFile) ReadAt(name string, b []byte, offset int64) error {
+	return f.tail.Over(openFile{f.file}).ReadAt(name, b, offset)
+}
+
+type openFile struct{ file *os.File }
+
+func (f openFile) ReadAt(_ string, b []byte, offset int64) error {
 	_, err := f.file.ReadAt(b, offset)
 	return err
 }
 
-func (x *exporter) open(s journal.Segment) (segmentFile, error) {
-	file := x.pinned[s.Number]
-	if delete(x.pinned, s.Number); file == nil {
-		var err error
-		if file, err = os.Open(filepath.Join(x.DataDir, s.Name())); err != nil {
-			return segmentFile{}, err
-		}
+func (x *exporter) open(s journal.Segment) (f segmentFile, err error) {
+	f = segmentFile{file: x.pinned[s.Number], size: wal.Missing}
+	delete(x.pinned, s.Number)
+	if f.file == nil {
+		f.file, err = os.Open(filepath.Join(x.DataDir, s.Name()))
 	}
-	info, err := file.Stat()
+	if err == nil {
+		f.size, err = f.file.Seek(0, io.SeekEnd)
+	}
+	if err == nil || errors.Is(err, fs.ErrNotExist) && x.pending.Whole(s.Name()) {
+		f.tail, _, err = x.pending.Tail(openFile{f.file}, s.Name(), f.size)
+	}
 	if err != nil {
-		file.Close()
+		f.file.Close()
 		return segmentFile{}, err
 	}
-	return segmentFile{file, info.Size()}, nil
+	f.size = max(f.size, f.tail.End())
+	return f, nil
 }
 
 // sync makes durable what has been read. Were a group exported and then lost to a
 // power cut, that crash would look like a rollback.
 func (f segmentFile) sync() error {
+	if f.file == nil {
+		return nil
+	}
 	// A read-only file system cannot sync, and has nothing to.
 	if err := f.file.Sync(); !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
 		return err
@@ -248,16 +298,19 @@ func (x *exporter) readSegment(ctx context.Context, s journal.Segment, offset in
 	}
 	defer f.file.Close()
 	s.Size = f.size
+	before := x.seen
+	x.seen = map[hex32]bool{x.end.Head: true}
 	scanned, err := s.Scan(f, x.box, offset, func(offset int64, page []byte) error {
 		g, err := journal.DecodeGroup(bytes.Clone(page))
 		if err != nil {
 			return fmt.Errorf("%s was written by a newer release: %w", s.Name(), err)
 		}
-		// After a failed write, the journal holds the same group twice.
+		// After a failed write, a segment may begin with the groups that end the one before.
 		head := hex32(journal.Hash(page))
-		if head != x.end.Head {
+		if !before[head] {
 			x.out.add(g)
 		}
+		x.seen[head] = true
 		x.end = end{Groups: g.Number + 1, Head: head, Segment: s.Number, Offset: offset}
 		return errors.Join(x.out.err, ctx.Err())
 	})

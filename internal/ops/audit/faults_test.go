@@ -21,6 +21,7 @@ import (
 	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/space"
+	"keelway.example/oncesig/internal/party/wal"
 )
 
 func atPath(path string) func(ident.Party, *journal.Entry) {
@@ -145,7 +146,7 @@ func TestAPartyThatStoppedExportingLeavesNoWholeWindow(t *testing.T) {
 	for _, since := range []time.Duration{10 * time.Minute, 2 * time.Hour} {
 		w := newWorld(t)
 		n := w.parties[2]
-		n.journal = journal.Open(n.host, late{n.disk, since}, seal.NewBox(cluster.Parties[1].Sealing(), 2, 0), ident.Peer{Party: 2}, 1<<30)
+		n.journal = journal.Open(n.host, wal.Open(n.host, late{n.disk, since}, seal.NewBox(cluster.Parties[1].Sealing(), 2, 0)), seal.NewBox(cluster.Parties[1].Sealing(), 2, 0), ident.Peer{Party: 2}, 1<<30)
 		last := w.series(1)[0]
 		w.sign(spend{})
 		if report := must(audit.Verify(t.Context(), cluster.Manifest, append(w.exportAll()[1:], last))); report.WholeWindow() != (since < time.Hour) {

@@ -212,7 +212,7 @@ func TestExportsOfAJournalThatIsBeingWrittenMissNothing(t *testing.T) {
 				e.Items = append(e.Items, journal.Item{Subject: wire.Subject{Name: fmt.Sprint(i, "-", k)}})
 			}
 			n.journal.Append(e, func(_ uint64, err error) { must(0, err) })
-			n.host.Run()
+			n.host.Advance(100 * time.Millisecond) // so checkpoints come too
 		}
 	}()
 	w.compress = true

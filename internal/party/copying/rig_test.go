@@ -15,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/party/copying"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -72,7 +73,7 @@ func (c *cell) start(p ident.Party, disk *memdisk.Disk) *node {
 	}
 	n.Copier = copying.New(copying.Config{
 		Host:  n.host,
-		Store: results.Open(n.host, disk, seal.NewBox(&seal.Key{byte(p)}, p, 0), keys, c.quota, retention),
+		Store: results.Open(n.host, wal.Open(n.host, disk, seal.NewBox(&seal.Key{byte(p)}, p, 0)), seal.NewBox(&seal.Key{byte(p)}, p, 0), keys, c.quota, retention),
 		Peers: everyone.Without(p),
 		Reach: func(peer ident.Party) (ident.Peer, time.Duration, bool) {
 			return c.nodes[peer].peer, 2 * step, !c.nodes[peer].down

@@ -8,6 +8,7 @@ import (
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/party/wal"
 )
 
 // BenchmarkGroup is the time for one group of one claim. Waiting for the sync
@@ -21,7 +22,7 @@ func BenchmarkGroup(b *testing.B) {
 			}
 			defer d.Close()
 			h, e := hosttest.New(1), entry(1, items)
-			j := journal.Open(h, d, box, ident.Peer{Party: 1}, 256<<20)
+			j := journal.Open(h, wal.Open(h, d, box), box, ident.Peer{Party: 1}, 256<<20)
 			b.ReportAllocs()
 			for b.Loop() {
 				j.Append(e, func(_ uint64, err error) {

@@ -1,8 +1,6 @@
 package journal
 
 import (
-	"errors"
-	"io/fs"
 	"log/slog"
 	"slices"
 
@@ -10,6 +8,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/party/wal"
 )
 
 const (
@@ -17,6 +16,8 @@ const (
 	maxSegmentBytes = 16 << 20
 	// Start-up looks no further back than this for an intact group.
 	maxSearchBytes = 4 * maxSegmentBytes
+	// A volume's log holds fewer segments than this, of those that have no file yet.
+	maxLoggedSegments = 1 << 20
 )
 
 // tip is where the chain ends.
@@ -29,54 +30,39 @@ func tipAfter(g *Group, encoded []byte) tip {
 	return tip{groups: g.Number + 1, claims: g.Start + uint64(len(g.Entries)), hash: Hash(encoded)}
 }
 
-// files is the journal on disk. Its methods block, and one job at a time owns it.
-type files struct {
-	disk host.Disk
-	box  *seal.Box
-	log  *slog.Logger
-
-	listed     bool      // older and tip reflect the disk
-	older      []Segment // oldest first
-	current    Segment
-	bytes      int64
-	tip        tip    // counts the unsaved group
-	tipSegment uint64 // holds the last group that is surely durable
-	firstOwn   uint64 // the first segment of this run
-	damaged    string // the last file in which it met more than a crash can leave
-
-	// A group whose write failed may be on the disk or not. It stays here and is
-	// written again as it is, so that the chain does not branch either way.
-	unsaved []byte
-	page    []byte
-	// replacing says that a repair has failed, and may have left the current segment.
-	replacing bool
+// found is the journal as a start finds it.
+type found struct {
+	segments   []Segment // oldest first
+	tip        tip
+	tipSegment uint64
+	damaged    string // the last file that has more wrong with it than a crash can leave
 }
 
 // load finds the end of the chain. It fails only if the disk does; damage just
 // makes the chain shorter.
-func (f *files) load() error {
-	listing, err := f.disk.List(Dir)
+func load(d host.Disk, box *seal.Box, log *slog.Logger) (*found, error) {
+	listing, err := d.List(Dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	f.adopt(Segments(listing))
+	f := &found{segments: Segments(listing)}
 	var searched int64
-	for i, s := range slices.Backward(f.older) {
-		found, err := f.loadTip(&f.older[i])
+	for i, s := range slices.Backward(f.segments) {
+		ended, err := f.loadTip(d, box, log, &f.segments[i])
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if searched += s.Size; found || searched > maxSearchBytes {
+		searched += s.Size
+		if ended || searched > maxSearchBytes {
 			break
 		}
 	}
-	f.listed = true
-	return nil
+	return f, nil
 }
 
-func (f *files) loadTip(s *Segment) (found bool, err error) {
+func (f *found) loadTip(d host.Disk, box *seal.Box, log *slog.Logger, s *Segment) (ended bool, err error) {
 	var last []byte
-	scanned, err := s.Scan(f.disk, f.box, 0, func(_ int64, page []byte) error {
+	scanned, err := s.Scan(d, box, 0, func(_ int64, page []byte) error {
 		last = append(last[:0], page...)
 		return nil
 	})
@@ -84,8 +70,8 @@ func (f *files) loadTip(s *Segment) (found bool, err error) {
 		return false, err
 	}
 	if skipped := scanned.Inside + scanned.Tail; skipped > 0 {
-		f.log.Warn("journal has a torn write or damage; continuing in a new file", "file", s.Name(), "bytes", skipped)
-		tail, err := new(pages.Reader).Probe(f.disk, s.File(f.box), s.Size, scanned.End)
+		log.Warn("journal has a torn write or damage; continuing in a new file", "file", s.Name(), "bytes", skipped)
+		tail, err := new(pages.Reader).Probe(d, s.File(box), s.Size, scanned.End)
 		if err != nil {
 			return false, err
 		}
@@ -93,106 +79,78 @@ func (f *files) loadTip(s *Segment) (found bool, err error) {
 			f.damaged = s.Name()
 		}
 	} else if last != nil { // the zeros after it are nothing to export
-		f.bytes, s.Size = f.bytes-s.Size+scanned.End, scanned.End
+		s.Size = scanned.End
 	}
 	g, undecodable := DecodeGroup(last)
 	if undecodable != nil {
 		return false, nil //nolint:nilerr // damage is no failure of the disk
 	}
-	f.tip, f.tipSegment = tipAfter(g, last), s.Number
-	// The last run may have died between its write and its sync, and a length
+	f.tip = tipAfter(g, last)
+	f.tipSegment = s.Number
+	// A release that had no log may have died between a write and its sync, and a length
 	// must be durable before peers hear of it.
-	return true, f.disk.Append(s.Name(), nil, true)
+	return true, d.Append(s.Name(), nil, true)
 }
 
-// add links g to the chain and makes it durable, with one write and one sync.
-// It first starts a new segment if the current one is a fair part of room, or if fresh.
-func (f *files) add(g *Group, room int64, fresh bool) error {
-	g.Number, g.Start, g.Previous = f.tip.groups, f.tip.claims, f.tip.hash
-	g.UnixMS = max(f.disk.Time().UnixMilli(), 0)
-	f.unsaved = g.Append(f.unsaved[:0])
-	f.tip = tipAfter(g, f.unsaved)
-	full := min(maxSegmentBytes, max(room/8, 1))
-	if f.current.Size >= full || fresh && f.current.Size > 0 {
-		f.rotate()
+// chain is the end of the journal, with the groups that are not yet durable. It belongs
+// to the log's jobs while any group is under way.
+type chain struct {
+	box     *seal.Box
+	tip     tip
+	segment Segment
+	file    pages.File // the segment's, once it has a page
+	encoded []byte
+}
+
+// add links g to the chain. It first starts a new segment if the last is a fair part of room, or if fresh.
+func (c *chain) add(r *wal.Record, g *Group, room int64, fresh bool) {
+	g.Number = c.tip.groups
+	g.Start = c.tip.claims
+	g.Previous = c.tip.hash
+	c.encoded = g.Append(c.encoded[:0])
+	c.tip = tipAfter(g, c.encoded)
+	if c.segment.Size >= min(maxSegmentBytes, max(room/8, 1)) || fresh && c.segment.Size > 0 {
+		c.segment = Segment{Number: c.segment.Number + 1}
 	}
-	f.page = f.current.File(f.box).Append(f.page[:0], f.current.Size, f.unsaved)
-	err := f.disk.Extend(f.current.Name(), f.current.Size, f.page, full)
-	if errors.Is(err, fs.ErrExist) && f.current.Size == 0 { // the repair finds it
+	if c.segment.Size == 0 {
+		c.file = c.segment.File(c.box)
+	}
+	c.segment.Size = r.Add(c.file, c.segment.Size, c.encoded)
+}
+
+// move is the rescue of groups whose segment has been deleted or replaced, as by a volume that was mounted late.
+// The records of the segments that have appeared stay to be exported, though the chain does not follow from them.
+type move struct {
+	from     string    // the file that is not what it was
+	segments []Segment // that the disk has
+	to       Segment   // which follows them. An earlier try may have left it.
+}
+
+// run is a job. It uses Replace, so that failing for hours leaves no files behind.
+func (m *move) run(d host.Disk, box *seal.Box, tails []wal.Tail) error {
+	listing, err := d.List(Dir)
+	if err != nil {
 		return err
 	}
-	f.wrote()
-	if err != nil {
-		if f.current.failed = true; f.current.Size > int64(len(f.page)) && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist)) {
-			f.damaged = f.current.Name()
+	m.segments = slices.DeleteFunc(Segments(listing), func(s Segment) bool { return s == m.to })
+	if n := len(m.segments); n > 0 {
+		m.to.Number = max(m.to.Number, m.segments[n-1].Number+maxLoggedSegments)
+	}
+	var content []byte
+	for _, t := range tails {
+		old := m.to.File(box)
+		old.Name = t.Name
+		_, err := new(pages.Reader).Scan(t.Over(d), old, t.End(), t.Offset, func(_ int64, page []byte) error {
+			content = m.to.File(box).Append(content, int64(len(content)), page)
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		f.rotate()
-		return err
 	}
-	f.unsaved, f.tipSegment = f.unsaved[:0], f.current.Number
-	return nil
-}
-
-// repair does again whatever failed. It uses Replace, so that failing for hours
-// leaves no files behind.
-func (f *files) repair() error {
-	if !f.listed {
-		return f.load()
+	if len(tails) > 0 {
+		m.from = tails[0].Name
 	}
-	if err := f.passStrangers(); err != nil {
-		return err
-	}
-	f.page = f.current.File(f.box).Append(f.page[:0], 0, f.unsaved)
-	f.replacing = true
-	if err := f.disk.Replace(f.current.Name(), f.page); err != nil {
-		return err
-	}
-	f.replacing = false
-	f.wrote()
-	f.unsaved, f.tipSegment = f.unsaved[:0], f.current.Number
-	return nil
-}
-
-// passStrangers moves on past segments that this run neither found at its start nor wrote, as those of a
-// volume that was mounted late. Their records stay to be exported, though the chain does not follow from them.
-func (f *files) passStrangers() error {
-	listing, err := f.disk.List(Dir)
-	if err != nil {
-		return err
-	}
-	found := Segments(listing)
-	if len(found) == 0 {
-		return nil
-	}
-	last := found[len(found)-1]
-	own := f.replacing && last.Number == f.current.Number && last.Size == int64(len(f.page))
-	if last.Number < f.current.Number || own {
-		return nil
-	}
-	f.log.Warn("journal files have appeared since the start; continuing after them", "file", last.Name())
-	f.adopt(found)
-	f.damaged = last.Name()
-	f.replacing = false
-	return nil
-}
-
-// adopt takes the given segments for those of earlier runs.
-func (f *files) adopt(segments []Segment) {
-	f.older = segments
-	f.bytes = 0
-	for _, s := range segments {
-		f.bytes += s.Size
-		f.current.Number = s.Number + 1
-	}
-	f.firstOwn = f.current.Number
-}
-
-func (f *files) wrote() {
-	f.current.Size += int64(len(f.page))
-	f.bytes += int64(len(f.page))
-}
-
-func (f *files) rotate() {
-	f.older = append(f.older, f.current)
-	f.current = Segment{Number: f.current.Number + 1}
+	m.to.Size = int64(len(content))
+	return d.Replace(m.to.Name(), content)
 }

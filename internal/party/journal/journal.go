@@ -3,19 +3,19 @@
 // a rollback, and its content is what an audit exports. No safety rule depends
 // on it (rule 3).
 //
-// Claims that arrive during one write share the next: a group, which is one
-// sealed page, one write and one sync.
+// The claims in one commit of the party's log are a group, which is one sealed page.
 package journal
 
 import (
 	"errors"
-	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -43,25 +43,23 @@ type handover struct {
 
 // Journal is the writer. Its methods are steps.
 type Journal struct {
-	host  host.Host
-	run   ident.Incarnation
-	files *files
+	host   host.Host
+	disk   host.Disk
+	box    *seal.Box
+	log    *wal.Log
+	writer *wal.Writer
+	run    ident.Incarnation
+	chain  chain
 
 	length uint64
-	err    error
+	health
+	files
 
-	quota                   int64
-	room                    Room
-	roomChanged             bool
-	bytes, unexported, lost int64
-	view                    view
-	undeleted               []Segment
-	deleting                bool
-
-	writing      bool // a job has the files
+	underWay     []*write // oldest first
 	gathering    bool
 	queue        []waiter
-	queuedItems  int
+	queuedClaims int   // with those under way
+	queuedItems  int   // likewise
 	backlog      int64 // the memory that the queue may take
 	moveOn       bool  // the chain ends in a damaged file
 	releases     []Release
@@ -74,12 +72,13 @@ type Journal struct {
 
 // Open reads the end of the journal, and blocks while it does. Damage is logged
 // and never fatal; if the disk itself fails, Err says so until it works again.
-func Open(h host.Host, d host.Disk, box *seal.Box, self ident.Peer, quotaBytes int64) *Journal {
-	j := &Journal{host: h, run: self.Incarnation, files: &files{disk: d, box: box, log: h.Log()}, quota: quotaBytes, backlog: math.MaxInt64}
+func Open(h host.Host, log *wal.Log, box *seal.Box, self ident.Peer, quotaBytes int64) *Journal {
+	j := &Journal{host: h, disk: log.Disk(), box: box, log: log, run: self.Incarnation, backlog: math.MaxInt64}
+	j.chain.box = box
+	j.quota = quotaBytes
 	j.room = Room{Spare: quotaBytes, Most: quotaBytes}
-	j.settle(j.files.load())
-	j.moveOn = j.files.damaged != ""
-	j.write()
+	j.writer = log.Join(wal.Owner{Dir: Dir, Cold: true, Take: j.take, Changed: j.review})
+	j.loaded(load(j.disk, box, h.Log()))
 	return j
 }
 
@@ -92,7 +91,7 @@ func (j *Journal) Err() error { return j.err }
 // Full reports whether so much waits for the disk that no claim should be added.
 // It leaves a margin for those on their way.
 func (j *Journal) Full() bool {
-	return j.queuedItems > maxQueuedItems-maxQueuedItems/16 || int64(len(j.queue))*entryMemory+int64(j.queuedItems)*itemMemory > j.backlog
+	return j.queuedItems > maxQueuedItems-maxQueuedItems/16 || int64(j.queuedClaims)*entryMemory+int64(j.queuedItems)*itemMemory > j.backlog
 }
 
 // LimitBacklog says how much memory may be held by claims that wait for the disk.
@@ -111,6 +110,7 @@ func (j *Journal) Append(e *Entry, done func(length uint64, err error)) {
 		return
 	}
 	j.queue = append(j.queue, waiter{e, done})
+	j.queuedClaims++
 	j.queuedItems += e.weight()
 	j.write()
 }
@@ -155,65 +155,58 @@ func (j *Journal) Flush(done func(error)) {
 	j.write()
 }
 
-// write starts the next group, if there is one and the disk is free.
+// due reports whether the journal has anything that calls for a group.
+func (j *Journal) due() bool {
+	return j.moveOn || len(j.queue)+len(j.handovers) > 0 || len(j.releases) > 0 && (j.releasesDue || len(j.flushes) > 0)
+}
+
+// write asks for a commit, or answers those who need none or can have none.
 func (j *Journal) write() {
-	if j.writing || j.gathering {
-		return
-	}
-	urgent := j.moveOn || len(j.queue)+len(j.handovers) > 0 || len(j.releases) > 0 && (j.releasesDue || len(j.flushes) > 0)
-	if j.err != nil || !urgent {
+	switch {
+	case j.gathering:
+	case j.err != nil:
 		for _, h := range j.handovers {
 			j.flushes = append(j.flushes, h.done)
 		}
-		j.flushed(j.flushes)
-		j.flushes, j.handovers = nil, nil
-		return
-	}
-	g, taken, flushes := j.take()
-	var err error
-	if len(j.handovers) > 0 {
-		h := j.handovers[0]
-		g.Successor, j.handovers = h.successor, j.handovers[1:]
-		flushes = append(flushes, h.done)
-	}
-	room, fresh := j.room.Most, j.moveOn
-	j.writing, j.moveOn = true, false
-	j.host.Work(host.IO, func() { err = j.files.add(g, room, fresh) }, func() {
-		j.writing = false
-		if j.settle(err); err == nil {
-			j.trim()
-		} else {
-			// Shares may have left for the claims that wait, so those stay to be written.
-			taken = append(taken, j.queue...)
-			for i := range j.queue {
-				j.queue[i].done = nil
-			}
+		j.flushed(j.flushes, j.err)
+		j.flushes = nil
+		j.handovers = nil
+	case j.due():
+		j.writer.Commit()
+	case len(j.underWay) == 0:
+		for _, done := range j.flushes {
+			j.writer.Flush(done)
 		}
-		// The disk starts on the next group before this one's receipts go out.
-		j.write()
-		for i, a := range taken {
-			switch {
-			case a.done == nil:
-			case j.err != nil:
-				a.done(0, j.err)
-			default:
-				a.done(g.Start+uint64(i)+1, nil)
-			}
-		}
-		j.flushed(flushes)
-	})
+		j.flushes = nil
+	}
 }
 
-func (j *Journal) flushed(flushes []func(error)) {
-	err := j.err
+func (j *Journal) flushed(flushes []func(error), err error) {
 	for _, done := range flushes {
 		j.host.After(0, func() { done(err) })
 	}
 }
 
+// write is a group on its way into the log.
+type write struct {
+	journal *Journal
+	group   Group
+	room    int64
+	fresh   bool
+	claims  []waiter
+	items   int           // their weight
+	handed  []func(error) // of its handover, if it has one
+
+	segment Segment // that it went to, with the size that this then had
+}
+
 // take moves as much as fits from the queues into a group.
-func (j *Journal) take() (g *Group, taken []waiter, flushes []func(error)) {
-	g = &Group{Run: j.run}
+func (j *Journal) take() wal.Write {
+	if j.err != nil || !j.due() {
+		return nil
+	}
+	w := &write{journal: j, group: Group{Run: j.run}, room: j.room.Most, fresh: j.moveOn}
+	g := &w.group
 	items := 0
 	for _, a := range j.queue {
 		if items+a.entry.weight() > maxGroupItems {
@@ -222,14 +215,45 @@ func (j *Journal) take() (g *Group, taken []waiter, flushes []func(error)) {
 		items += a.entry.weight()
 		g.Entries = append(g.Entries, a.entry)
 	}
-	j.queuedItems -= items
-	taken, j.queue = split(j.queue, len(g.Entries))
+	w.items = items
+	w.claims, j.queue = split(j.queue, len(g.Entries))
 	g.Releases, j.releases = split(j.releases, maxGroupReleases)
-	j.releasesDue = len(j.releases) > 0
-	if len(j.queue) == 0 && len(j.releases) == 0 && len(j.handovers) <= 1 {
-		flushes, j.flushes = j.flushes, nil
+	if len(j.handovers) > 0 {
+		g.Successor = j.handovers[0].successor
+		w.handed = append(w.handed, j.handovers[0].done)
+		j.handovers = j.handovers[1:]
 	}
-	return g, taken, flushes
+	j.releasesDue = len(j.releases) > 0
+	j.moveOn = false
+	j.underWay = append(j.underWay, w)
+	j.write()
+	return w
+}
+
+// Stage implements wal.Write.
+func (w *write) Stage(r *wal.Record) {
+	j := w.journal
+	w.group.UnixMS = max(j.disk.Time().UnixMilli(), 0)
+	j.chain.add(r, &w.group, w.room, w.fresh)
+	w.segment = j.chain.segment
+}
+
+// Done implements wal.Write.
+func (w *write) Done() {
+	j := w.journal
+	j.underWay = slices.Delete(j.underWay, 0, 1)
+	j.length = w.group.Start + uint64(len(w.claims))
+	j.queuedClaims -= len(w.claims)
+	j.queuedItems -= w.items
+	j.grown(w.segment)
+	j.trim()
+	for i, a := range w.claims {
+		if a.done != nil {
+			a.done(w.group.Start+uint64(i)+1, nil)
+		}
+	}
+	j.flushed(w.handed, nil)
+	j.write()
 }
 
 func split[T any](s []T, n int) (head, tail []T) {
@@ -237,32 +261,6 @@ func split[T any](s []T, n int) (head, tail []T) {
 		return s, nil
 	}
 	return s[:n:n], s[n:]
-}
-
-// settle takes in the outcome of a job on the files.
-func (j *Journal) settle(err error) {
-	j.look()
-	if err == nil {
-		if j.err != nil {
-			j.host.Log().Info("journal is writable again")
-		}
-		j.length, j.err = j.files.tip.claims, nil
-		return
-	}
-	if j.err == nil {
-		j.host.Log().Error("journal cannot be written; signing nothing until it can", "error", err)
-	}
-	j.err = fmt.Errorf("journal: %w", err)
-	j.host.After(repairInterval, func() {
-		j.writing = true
-		j.host.Work(host.IO, func() { err = j.files.repair() }, func() {
-			j.writing = false
-			j.settle(err)
-			j.trim()
-			j.releasesDue = true
-			j.write()
-		})
-	})
 }
 
 // Together puts all that appends adds into one group, as far as it fits.

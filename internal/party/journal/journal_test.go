@@ -16,6 +16,7 @@ import (
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -42,7 +43,7 @@ func newRig(t *testing.T, quota int64) *rig {
 
 func (r *rig) restart(seed uint64) {
 	r.host = hosttest.New(seed)
-	r.journal = journal.Open(r.host, r.disk, box, ident.Peer{Party: 1, Incarnation: ident.Incarnation{byte(seed)}}, r.quota)
+	r.journal = journal.Open(r.host, wal.Open(r.host, r.disk, box), box, ident.Peer{Party: 1, Incarnation: ident.Incarnation{byte(seed)}}, r.quota)
 }
 
 func entry(n, items int) *journal.Entry {
@@ -74,16 +75,23 @@ func (r *rig) append(items int) {
 	returned = true
 }
 
+// flush moves all that the log holds to the journal's files.
+func (r *rig) flush() {
+	r.journal.Flush(func(error) {})
+	r.host.Run()
+}
+
 // chain reads the disk, and fails unless it holds one unbroken chain with every
 // confirmed claim in its place.
 func (r *rig) chain() (groups []*journal.Group) {
 	r.Helper()
-	files, _ := r.disk.List(journal.Dir)
+	disk := wal.Open(hosttest.New(0), r.disk.Snapshot(), box).Disk()
+	files, _ := disk.List(journal.Dir)
 	var last ident.Digest
 	var reader pages.Reader
 	var length uint64
 	for _, s := range journal.Segments(files) {
-		_, err := reader.Scan(r.disk, s.File(box), s.Size, 0, func(_ int64, page []byte) error {
+		_, err := reader.Scan(disk, s.File(box), s.Size, 0, func(_ int64, page []byte) error {
 			g, err := journal.DecodeGroup(bytes.Clone(page))
 			if err != nil || journal.Hash(page) == last {
 				return err // written twice, after a failure
@@ -115,7 +123,7 @@ func TestClaimsThatArriveDuringAWriteShareTheNext(t *testing.T) {
 	for range 100 {
 		r.append(3)
 	}
-	r.host.Run()
+	r.flush()
 	used := r.disk.Used()
 	r.disk.LoseUnsynced(nil)
 	groups := r.chain()
@@ -197,7 +205,7 @@ func TestAFullDiskFailsClaimsUntilSpaceReturns(t *testing.T) {
 		r.append(1)
 		r.host.Advance(time.Second)
 	}
-	if r.failed != 100 || !errors.Is(r.journal.Err(), memdisk.ErrFull) || r.journal.Length() != 1 || len(r.disk.Files()) != 1 {
+	if r.failed != 100 || !errors.Is(r.journal.Err(), memdisk.ErrFull) || r.journal.Length() != 1 || len(r.disk.Files()) != 2 { // one is the torn write
 		t.Fatalf("%d failed, error %v, length %d, files %v", r.failed, r.journal.Err(), r.journal.Length(), r.disk.Files())
 	}
 	r.disk.SetCapacity(memdisk.Unlimited)
@@ -262,7 +270,7 @@ func TestDamageIsLoggedAndOnlyTheLastGroupShortens(t *testing.T) {
 	r := newRig(t, 1<<30)
 	for range 4 {
 		r.append(1)
-		r.host.Run()
+		r.flush()
 	}
 	clean, file := r.disk, r.disk.Files()[0]
 	for at := range file.Size {
@@ -287,7 +295,8 @@ func TestQuotaKeepsTheLength(t *testing.T) {
 		r := newRig(t, quota)
 		for i := range uint64(500) {
 			r.append(5)
-			if r.host.Run(); r.disk.Used() > max(quota, 1000) {
+			r.flush()
+			if r.disk.Used() > max(quota, 1000) {
 				t.Fatalf("%d bytes with a quota of %d", r.disk.Used(), quota)
 			}
 			if i%100 == 99 {

@@ -24,6 +24,10 @@ func TestAVolumeThatIsMountedLateKeepsItsRecords(t *testing.T) {
 			r.append(1)
 			r.host.Run()
 		}
+		volume.restart(4)
+		volume.host.Run()
+		volume.append(2) // to a segment that only its log has
+		volume.host.Run()
 		held := map[string][]byte{}
 		for _, f := range volume.disk.Files() {
 			held[f.Name], _ = volume.disk.Read(f.Name)

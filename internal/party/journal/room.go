@@ -64,6 +64,45 @@ type Room struct {
 	Exported    Mark
 }
 
+// files is the segments as far as they are durable, and the room that they have.
+type files struct {
+	older      []Segment // oldest first
+	current    Segment
+	tipSegment uint64 // holds the last group
+	firstOwn   uint64 // the first segment of this run
+
+	quota                   int64
+	room                    Room
+	roomChanged             bool
+	bytes, unexported, lost int64
+	undeleted               []Segment
+	deleting                bool
+}
+
+// adopt takes some segments for those of earlier runs, and goes on in another. No group may be under way.
+func (j *Journal) adopt(older []Segment, current Segment) {
+	j.older = older
+	j.current = current
+	j.chain.segment = current
+	j.chain.file = current.File(j.box)
+	j.firstOwn = current.Number
+	j.bytes = current.Size
+	for _, s := range older {
+		j.bytes += s.Size
+	}
+}
+
+// grown notes the segment in which a group has become durable.
+func (j *Journal) grown(s Segment) {
+	if s.Number != j.current.Number {
+		j.older = append(j.older, j.current)
+		j.current = Segment{}
+	}
+	j.bytes += s.Size - j.current.Size
+	j.current = s
+	j.tipSegment = s.Number
+}
+
 // SetRoom has the journal keep within r, as well as its quota.
 func (j *Journal) SetRoom(r Room) {
 	j.room, j.roomChanged = Room{min(r.Spare, j.quota), min(r.Most, j.quota), r.Exported}, true
@@ -80,24 +119,21 @@ func (j *Journal) Unexported() (kept, lost int64) { return j.unexported, j.lost 
 // trim gives up the oldest segments until the rest fit, but never the end of the
 // chain. They are deleted in a job of their own, so that no claim waits for it.
 func (j *Journal) trim() {
-	if j.writing {
-		return
-	}
-	f, n := j.files, 0
-	mark := j.room.Exported.within([]Segment{f.current})
-	for ; n < len(f.older) && f.older[n].Number < f.tipSegment; n++ {
-		s := f.older[n]
-		if f.bytes <= j.room.Most && (f.bytes <= j.room.Spare || s.Number >= mark.Segment) {
+	n := 0
+	mark := j.room.Exported.within([]Segment{j.current})
+	for ; n < len(j.older) && j.older[n].Number < j.tipSegment && j.move == nil; n++ {
+		s := j.older[n]
+		if j.bytes <= j.room.Most && (j.bytes <= j.room.Spare || s.Number >= mark.Segment) {
 			break
 		}
-		f.bytes -= s.Size
+		j.bytes -= s.Size
 		j.lost += mark.unexported(s)
 	}
-	j.undeleted = append(j.undeleted, f.older[:n]...)
-	f.older = f.older[n:]
-	j.look()
+	j.undeleted = append(j.undeleted, j.older[:n]...)
+	j.older = j.older[n:]
 	if j.roomChanged {
-		j.unexported, j.roomChanged = mark.Unexported(append(f.older, f.current)), false
+		j.unexported = mark.Unexported(append(j.older, j.current))
+		j.roomChanged = false
 	}
 	if len(j.undeleted) > 0 && !j.deleting {
 		j.delete()
@@ -106,7 +142,7 @@ func (j *Journal) trim() {
 
 // delete removes the files that trim has given up. Those that it cannot are tried again after a pause.
 func (j *Journal) delete() {
-	excess, disk := j.undeleted, j.files.disk
+	excess, disk := j.undeleted, j.disk
 	j.undeleted, j.deleting = nil, true
 	j.host.Work(host.IO, func() {
 		excess = slices.DeleteFunc(excess, func(s Segment) bool { return disk.Remove(s.Name()) == nil })

@@ -8,17 +8,17 @@ import (
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/party/wal"
 )
 
 // Dir is the journal's place in a party's data directory.
-const Dir = "journal"
+const Dir = wal.Dir
 
 // Segment is one file of the journal, with a page for each group. It is written
-// by one run, and never again after a write to it has failed. Zeros may follow its last page.
+// by one run. Zeros may follow its last page.
 type Segment struct {
 	Number uint64
 	Size   int64
-	failed bool // a write to it did, so the file may be shorter, or missing
 }
 
 // Name is the segment's path in the data directory.

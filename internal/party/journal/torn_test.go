@@ -13,11 +13,14 @@ func TestAPowerCutThatTearsAWriteInPlaceCostsThatGroupAlone(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	r := newRig(t, 1<<30)
 	for round := range uint64(150) {
+		r.append(1)
+		r.flush() // so no checkpoint is due
 		for range 1 + random.IntN(3) {
 			r.append(1 + random.IntN(20))
 			r.host.Run()
 		}
-		name := journal.Segment{Number: round}.Name()
+		files := r.disk.Files()
+		name := files[len(files)-1].Name // the log's
 		before, _ := r.disk.Read(name)
 		r.journal.Append(entry(0, random.IntN(30)), func(uint64, error) {}) // the power fails before anyone hears
 		r.host.Run()
@@ -41,7 +44,7 @@ func TestDamageInsideTheLastFileIsNoCrash(t *testing.T) {
 	r := newRig(t, 1<<30)
 	for range 3 {
 		r.append(5)
-		r.host.Run()
+		r.flush()
 	}
 	name := journal.Segment{}.Name()
 	r.disk.Corrupt(name, uint64(r.disk.Used()/2*8))

@@ -15,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/party/check/checktest"
 	"keelway.example/oncesig/internal/party/names"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
 )
@@ -50,7 +51,7 @@ func clerkOf(t *testing.T, self ident.Party, disk *memdisk.Disk) *clerk {
 	c.party, checker = checktest.New()
 	c.Book = NewBook(Config{
 		Host: c.host, Self: self, Seats: safety.NewSeats(ident.Peer{Party: self}, ident.Cluster{Threshold: 4, Parties: 7}), Checker: checker,
-		Store: results.Open(c.host, disk, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, 1<<30, time.Hour),
+		Store: results.Open(c.host, wal.Open(c.host, disk, seal.NewBox(&seal.Key{1}, 1, 0)), seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, 1<<30, time.Hour),
 		Alive: func(ident.Peer) bool { return true }, Crowded: func() bool { return false }, Strained: func() bool { return false },
 		Life: time.Minute, Memory: 1 << 20,
 	})

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"keelway.example/oncesig/internal/party/results"
 )
 
 func (s *stamp) opener() uint16 { return s.seat.Requester().Coordinator }
@@ -108,17 +110,20 @@ func (b *Book) makeRoom() {
 }
 
 // spareDisk closes the oldest stamps while their signatures crowd the disk, or the party would sign
-// nothing until they grew old. It leaves those that may still be handed out, and those that would free little.
+// nothing until they grew old. It leaves those that may still be handed out.
 func (b *Book) spareDisk() {
-	open := slices.DeleteFunc(slices.Clone(b.order), func(s *stamp) bool { return !s.Open() })
-	var total int64
-	for _, s := range open {
-		total += s.Table.Bytes()
+	crowding := b.Store.Crowding(func(yield func(*results.Table) bool) {
+		for _, s := range slices.Backward(b.order) {
+			if s.Open() && !yield(s.Table) {
+				return
+			}
+		}
+	})
+	if len(crowding) == 0 {
+		return
 	}
-	little := total / int64(4*max(len(open), 1))
-	for _, s := range open {
-		if bytes := s.Table.Bytes(); total > b.Store.OpenRoom() && bytes >= little && b.mature(s) {
-			total -= bytes
+	for _, s := range slices.Clone(b.order) {
+		if crowding[s.Table] && b.mature(s) {
 			b.cutShort(s)
 		}
 	}

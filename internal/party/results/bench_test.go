@@ -11,6 +11,7 @@ import (
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -27,7 +28,7 @@ func BenchmarkStore(b *testing.B) {
 			}
 			defer d.Close()
 			h, message := hosttest.New(1), make([]byte, 250)
-			store := results.Open(h, d, seal.NewBox(&seal.Key{}, 1, 0), results.Keys{}, 256<<20, time.Hour)
+			store := results.Open(h, wal.Open(h, d, seal.NewBox(&seal.Key{}, 1, 0)), seal.NewBox(&seal.Key{}, 1, 0), results.Keys{}, 256<<20, time.Hour)
 			var table *results.Table
 			var recs []results.Record
 			b.ReportAllocs()
@@ -71,14 +72,14 @@ func BenchmarkStore(b *testing.B) {
 // the largest part, which the first Get for it waits for.
 func BenchmarkFirstGetAfterCrash(b *testing.B) {
 	d, box, h := memdisk.New(nil), seal.NewBox(&seal.Key{}, 1, 0), hosttest.New(1)
-	table := results.Open(h, d, box, results.Keys{}, 1<<40, time.Hour).Begin(stamp(1))
+	table := results.Open(h, wal.Open(h, d, box), box, results.Keys{}, 1<<40, time.Hour).Begin(stamp(1))
 	for i := 0; d.Used() < 127<<20; i += 1000 {
 		put(table, 1, i, i+1000)
 		h.Advance(20 * time.Millisecond)
 	}
 	for b.Loop() {
 		h := hosttest.New(2)
-		results.Open(h, d.Snapshot(), box, results.Keys{}, 1<<40, time.Hour).Get([]results.Query{{Stamp: stamp(1), Name: record(1, 0).Name}}, func(got []*results.Record) {
+		results.Open(h, wal.Open(h, d.Snapshot(), box), box, results.Keys{}, 1<<40, time.Hour).Get([]results.Query{{Stamp: stamp(1), Name: record(1, 0).Name}}, func(got []*results.Record) {
 			if got[0] == nil {
 				b.Fatal("lost a result")
 			}

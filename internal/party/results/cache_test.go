@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/wal"
 )
 
 // cachingDisk remembers how much of each file it was told to forget.
@@ -30,7 +30,7 @@ func (d cachingDisk) cached(suffix string) (cached, all int64) {
 
 func TestOnlyRecentSignaturesStayInThePageCache(t *testing.T) {
 	h, d := hosttest.New(1), cachingDisk{memdisk.New(nil), map[string]int64{}}
-	table := results.Open(h, d, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, 1<<40, retention).Begin(stamp(1))
+	table := results.Open(h, wal.Open(h, d, box), box, results.Keys{}, 1<<40, retention).Begin(stamp(1))
 	for i := 0; d.Used() < 10<<20; i += 1000 {
 		put(table, 1, i, i+1000)
 		h.Advance(20 * time.Millisecond)

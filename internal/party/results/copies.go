@@ -34,24 +34,18 @@ type source struct {
 	bytes int64
 }
 
-func (s *Store) addCopies(h *holding, p *part) {
+func (s *Store) addCopies(p *part) {
 	p.dropped[detailsKind] = true
 	p.dropped[largeKind] = true
 	p.expires = (time.Duration(p.number)-time.Duration(p.older))*time.Millisecond + s.retention
 	s.sources[p.source].parts = append(s.sources[p.source].parts, p)
-	if len(h.copies) == 0 || p.expires > h.expiry {
+	h := s.section(p, p.stamp).holding
+	if len(h.copies) == 1 || p.expires > h.expiry {
 		h.expiry = p.expires
 	}
-	h.copies = append(h.copies, p)
 }
 
-func (s *Store) removeCopies(p *part) {
-	s.sources[p.source].parts = without(s.sources[p.source].parts, p)
-	h := s.holdings[p.stamp]
-	h.copies = without(h.copies, p)
-}
-
-func (s *Store) copiesUnder(stamp ident.PanelID) []*part {
+func (s *Store) copiesUnder(stamp ident.PanelID) []*section {
 	if h := s.holdings[stamp]; h != nil {
 		return h.copies
 	}
@@ -62,15 +56,15 @@ func (s *Store) copiesUnder(stamp ident.PanelID) []*part {
 func (s *Store) expireCopies() {
 	var expired []*part
 	before := s.age() - s.grain()
-	for _, h := range s.listed {
-		if len(h.copies) > 0 && h.expiry <= before {
-			expired = append(expired, h.copies...)
+	for i := range s.sources {
+		for _, p := range s.sources[i].parts {
+			if p.expires <= before && p.sections[0].holding.expiry <= before && p.finished() {
+				expired = append(expired, p)
+			}
 		}
 	}
 	for _, p := range expired {
-		if p.table == nil {
-			s.remove(p)
-		}
+		s.remove(p)
 	}
 }
 
@@ -90,7 +84,7 @@ func (s *Store) largestSource() (largest *source, total int64) {
 // It is the oldest of the largest source, so that one peer's cannot push out another's.
 func (s *Store) spareCopies() *part {
 	largest, total := s.largestSource()
-	i := slices.IndexFunc(largest.parts, func(p *part) bool { return p.table == nil })
+	i := slices.IndexFunc(largest.parts, (*part).finished)
 	if i < 0 {
 		return nil
 	}
@@ -142,7 +136,7 @@ func (in Intake) Put(rows []wire.Row, done func(synced bool)) {
 		return
 	}
 	t.count += uint32(len(rows))
-	s.await([]*Table{t}, func(err error) { s.host.After(0, func() { done(err == nil) }) })
+	s.await(t.last(), func(err error) { s.host.After(0, func() { done(err == nil) }) })
 }
 
 // Close ends the intake, once its rows are written.
@@ -220,6 +214,7 @@ func (s *Store) fetchCopies(r *pages.Reader, pr *probe, name Name, offsets []uin
 		} else if readErr != nil {
 			pr.damaged = true
 		}
+		_, data = id.open(data)
 		for i, key := range page.V3.Keys(data) {
 			if key == name.Key() {
 				c.Found = append(c.Found, Copy{page.V3.Row(data, i), id.source})

@@ -3,19 +3,16 @@ package results
 import (
 	"slices"
 
-	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
-	"keelway.example/oncesig/internal/party/results/index"
 	"keelway.example/oncesig/internal/party/results/page"
 )
 
-// A part's tally is kept in a page at the end of its index, with the size of the log that it
-// counts. A start reads that page of each part, and has the indexer scan a log that it does not fit.
+// A part's stamps and their tallies are kept at the end of its index, with the size of the log that they
+// count. A start reads those of each part, and has the indexer scan a log that they do not fit.
 
 const (
-	tallyBytes   = 8*(2+ident.MaxParties) + pages.Overhead
 	maxCounters  = 4
 	partsToCount = 64 // in one job
 )
@@ -27,6 +24,10 @@ type counts struct {
 	counters int     // jobs under way
 	suspects []*part // to be scanned once nothing writes them
 	losses   int
+
+	// Until the counters have been through the indexes, a Get would not know where to look.
+	starting bool
+	parked   []func()
 }
 
 // Counted reports whether the store knows what rows it has, so that its summaries are true.
@@ -34,23 +35,6 @@ func (s *Store) Counted() bool { return s.unlisted == nil && s.unknown == 0 }
 
 // Losses counts the times that the store has found rows gone which it had counted.
 func (s *Store) Losses() int { return s.losses }
-
-func (s *Store) tallyFile(id partID) pages.File {
-	return pages.File{Box: s.box, Kind: "results tally v1", Name: id.path(indexKind)}
-}
-
-// appendTally runs in the indexer's job. The page is too short to be taken for a bucket.
-func (s *Store) appendTally(built index.Image, id partID, logSize int64, t *tally) index.Image {
-	if id.version != version {
-		return built
-	}
-	size := uint64(logSize)
-	text := codec.Append(nil, func(c *codec.Codec) {
-		c.Uint64(&size)
-		t.fields(c)
-	})
-	return s.tallyFile(id).Append(built, int64(len(built)), text)
-}
 
 // wantCount is for a part of an earlier run. One without an index is counted by the indexer.
 func (s *Store) wantCount(p *part) {
@@ -70,13 +54,35 @@ func (s *Store) uncount(p *part) {
 	}
 }
 
-// counted takes a part's tally, which may show that rows have gone.
-func (s *Store) counted(p *part, t *tally) {
-	if t.rows < p.tally.rows {
-		s.losses++
-		s.holdings[p.stamp].lost = true
+// counted takes a part's contents, which may show that rows have gone.
+func (s *Store) counted(p *part, c *contents) {
+	found := make(map[ident.PanelID]*outline, len(c.sections))
+	for _, o := range c.sections {
+		found[o.stamp] = o
+		s.section(p, o.stamp)
 	}
-	p.tally = *t
+	for _, section := range p.sections {
+		o := found[section.holding.stamp]
+		if o == nil {
+			o = new(outline)
+		}
+		if o.tally.rows < section.tally.rows {
+			s.losses++
+			section.holding.lost = true
+		}
+		section.tally = o.tally
+		section.list = o.list
+		section.pages = o.pages
+	}
+	p.buckets = c.buckets
+	s.known(p)
+}
+
+// known notes that there is nothing more to learn of a part.
+func (s *Store) known(p *part) {
+	if slices.Contains(s.opaque, p) {
+		s.opaque = without(s.opaque, p)
+	}
 	if p.uncounted {
 		p.uncounted = false
 		s.unknown--
@@ -89,9 +95,9 @@ type count struct {
 	logSize, indexSize int64
 	probeLog           bool
 
-	tally  tally
-	fits   bool
-	shrunk bool // the log is shorter than when it was synced and counted
+	contents *contents
+	fits     bool
+	shrunk   bool // the log is shorter than when it was synced and counted
 }
 
 func (s *Store) startCounts() {
@@ -119,17 +125,13 @@ func (s *Store) readTally(r *pages.Reader, c *count) (fits bool) {
 			return false
 		}
 	}
-	text, err := r.Read(s.disk, s.tallyFile(id), c.indexSize, c.indexSize-int64(tallyBytes), tallyBytes)
+	found, err := s.readContents(r, id, c.indexSize)
 	if err != nil {
 		return false
 	}
-	var size uint64
-	err = codec.Decode(text, func(fields *codec.Codec) {
-		fields.Uint64(&size)
-		c.tally.fields(fields)
-	})
-	c.shrunk = err == nil && size > uint64(c.logSize) && c.tally.rows > 0
-	return err == nil && size == uint64(c.logSize)
+	c.contents = found
+	c.shrunk = found.logSize > c.logSize && slices.ContainsFunc(found.sections, func(o *outline) bool { return o.tally.rows > 0 })
+	return found.logSize == c.logSize
 }
 
 func (s *Store) endCounts(job []count) {
@@ -143,11 +145,18 @@ func (s *Store) endCounts(job []count) {
 		case !c.fits:
 			s.suspect(c.part)
 		case !c.part.suspected && c.part.uncounted:
-			s.counted(c.part, &c.tally)
+			s.counted(c.part, c.contents)
 		}
 	}
 	s.recount()
 	s.startCounts()
+	if s.starting && s.counters == 0 {
+		s.starting = false
+		for _, get := range s.parked {
+			get()
+		}
+		s.parked = nil
+	}
 }
 
 // damaged takes note of a part in which a read has met damage. Whatever did that may have
@@ -174,7 +183,7 @@ func (s *Store) suspect(p *part) {
 // recount hands the indexer those suspects that no job writes.
 func (s *Store) recount() {
 	s.suspects = slices.DeleteFunc(s.suspects, func(p *part) bool {
-		if p.evicted() || p.table != nil || p.indexing {
+		if p.evicted() || !p.finished() || p.indexing {
 			return p.evicted()
 		}
 		s.uncount(p)

@@ -1,6 +1,7 @@
 package results
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -31,13 +32,13 @@ const (
 
 var suffixes = [kinds]string{".msg", ".big", ".log", ".idx"}
 
-// version is that of the logs which are written. Those of earlier ones have no handles.
+// version is that of the logs which are written. Those of earlier ones have one stamp each, and no handles.
 const version = 3
 
 // partID names a part's files. Its number is the store's age when it was begun, in milliseconds.
 type partID struct {
 	number  uint64
-	stamp   ident.PanelID
+	stamp   ident.PanelID // unless it is shared
 	version int
 
 	// A part of copies has the party that they came from, and how old they were when it was begun, in milliseconds.
@@ -45,9 +46,14 @@ type partID struct {
 	older  uint64
 }
 
+// shared reports whether the part may have any number of stamps.
+func (id partID) shared() bool { return id.version == version && id.source == 0 }
+
 func (id partID) path(k kind) string {
 	form := ""
 	switch {
+	case id.shared():
+		return fmt.Sprintf("%s/%012x.v%d%s", Dir, id.number, id.version, suffixes[k])
 	case id.source != 0:
 		form = fmt.Sprintf(".v%d-%x-%x", id.version, uint8(id.source), id.older)
 	case id.version > 1:
@@ -85,4 +91,21 @@ func (id partID) layout() page.Layout {
 		return page.V2
 	}
 	return page.V3
+}
+
+// open splits a page of signatures into its stamp and the rest.
+func (id partID) open(data []byte) (stamp ident.PanelID, rest []byte) {
+	if id.version < version {
+		return id.stamp, data
+	}
+	n := copy(stamp[:], data)
+	return stamp, data[n:]
+}
+
+// key is what the part's index files a name's key under. Names may be the same under several stamps.
+func (id *partID) key(stamp *ident.PanelID, name uint64) uint64 {
+	if id.version < version {
+		return name
+	}
+	return name ^ binary.BigEndian.Uint64(stamp[:])
 }

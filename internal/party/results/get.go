@@ -73,6 +73,10 @@ var readers = sync.Pool{New: func() any { return new(pages.Reader) }}
 // Get looks up results of open and closed stamps, and of earlier runs. In a later
 // step, done gets one for each query, or nil. The caller bounds the calls in progress.
 func (s *Store) Get(queries []Query, done func([]*Record)) {
+	if s.starting {
+		s.parked = append(s.parked, func() { s.Get(queries, done) })
+		return
+	}
 	g := &get{queries: queries, found: make([]*Record, len(queries)), from: make([]uint64, len(queries)), done: done}
 	var ready, indexed []*probe
 	byPart := map[*part]*probe{}
@@ -87,12 +91,18 @@ func (s *Store) Get(queries []Query, done func([]*Record)) {
 				continue
 			}
 		}
-		queries[i].Unread = t == nil && s.unlisted != nil
-		for _, p := range s.candidates(&q, t, ordinal, known) {
-			if offset, ok := p.pageOf(ordinal); ok && known {
-				ready = append(ready, &probe{get: g, part: p, size: p.good, sought: []sought{{query: i, offset: offset}}})
+		queries[i].Unread = t == nil && s.unlisted != nil || t != nil && t.nameless
+		var candidates []*part
+		if !known {
+			candidates = s.candidates(&q, t)
+		} else if c := t.sectionWith(ordinal); c != nil {
+			if offset, ok := c.pageOf(ordinal); ok {
+				ready = append(ready, &probe{get: g, part: c.part, size: c.part.good, sought: []sought{{query: i, offset: offset}}})
 				continue
 			}
+			candidates = append(candidates, c.part)
+		}
+		for _, p := range candidates {
 			if byPart[p] == nil {
 				byPart[p] = &probe{get: g, part: p}
 				indexed = append(indexed, byPart[p])
@@ -142,34 +152,44 @@ func (t *Table) findUnwritten(name Name, ordinal uint32) *Record {
 	return nil
 }
 
-// candidates returns the parts that may hold a name, given what its stamp's
-// table t, if any, knows of it.
-func (s *Store) candidates(q *Query, t *Table, ordinal uint32, known bool) []*part {
-	if q.Copies != nil {
-		return slices.DeleteFunc(slices.Clone(s.copiesUnder(q.Stamp)), func(p *part) bool { return p.good == 0 })
+// candidates returns the parts that may hold a name which its stamp's table t, if any, does not know.
+func (s *Store) candidates(q *Query, t *Table) (parts []*part) {
+	sections := s.copiesUnder(q.Stamp)
+	if q.Copies == nil {
+		sections = s.ownUnder(q.Stamp)
+		parts = slices.Clone(s.opaque)
 	}
-	if known {
-		i := sort.Search(len(t.parts), func(i int) bool { return t.parts[i].first > ordinal })
-		if i == 0 || t.parts[i-1].good == 0 {
-			return nil
+	for _, c := range sections {
+		if t != nil && !t.nameless && len(t.sections) > 0 && c.part.number >= t.sections[0].part.number {
+			break // an open table knows all that it wrote itself
 		}
-		return t.parts[i-1 : i]
+		if c.part.good > 0 {
+			parts = append(parts, c.part)
+		}
 	}
-	all := s.ownUnder(q.Stamp)
-	if t != nil && len(t.parts) > 0 {
-		// An open table knows all that it wrote itself.
-		return all[:sort.Search(len(all), func(i int) bool { return all[i].number >= t.parts[0].number })]
-	}
-	return all
+	return parts
 }
 
-// pageOf is the offset of the page that holds a record, if the part still knows where its pages are.
-func (p *part) pageOf(ordinal uint32) (offset uint32, ok bool) {
-	i := sort.Search(len(p.marks), func(i int) bool { return p.marks[i].ordinal > ordinal })
+// sectionWith returns the section to which a record was last written, or nil.
+func (t *Table) sectionWith(ordinal uint32) *section {
+	for _, c := range slices.Backward(t.sections) {
+		if c.first <= ordinal && c.part.good > 0 {
+			return c
+		}
+	}
+	return nil
+}
+
+// pageOf is the offset of the page that holds a record, if the section still knows where its pages are.
+func (c *section) pageOf(ordinal uint32) (offset uint32, ok bool) {
+	if c.pages == nil {
+		return 0, false
+	}
+	i := sort.Search(len(c.pages.ordinals), func(i int) bool { return c.pages.ordinals[i] > ordinal })
 	if i == 0 {
 		return 0, false
 	}
-	return p.marks[i-1].offset, true
+	return c.pages.offsets[i-1], true
 }
 
 // aimAtIndex points the probe at its part's index, or leaves it to wait for one.
@@ -180,7 +200,7 @@ func (s *Store) aimAtIndex(pr *probe) bool {
 		return true
 	}
 	if p.size[indexKind] > 0 || p.evicted() {
-		pr.index, pr.indexSize, pr.size, pr.last = s.disk, p.size[indexKind], p.good, p.evicted()
+		pr.index, pr.indexSize, pr.size, pr.last = s.disk, p.buckets, p.good, p.evicted()
 		return true
 	}
 	p.waiting = append(p.waiting, pr)
@@ -236,12 +256,13 @@ func (s *Store) search(r *pages.Reader, pr *probe) {
 	for i := range pr.sought {
 		one := &pr.sought[i]
 		q, offsets := &pr.get.queries[one.query], []uint32{one.offset}
+		key := pr.part.key(&q.Stamp, q.Name.Key())
 		if pr.index != nil {
-			if offsets, pr.badIndex = index.Search(r, pr.index, s.box, pr.part.path(indexKind), pr.indexSize, q.Name.Key(), buckets); pr.badIndex != nil {
+			if offsets, pr.badIndex = index.Search(r, pr.index, s.box, pr.part.path(indexKind), pr.indexSize, key, buckets); pr.badIndex != nil {
 				return
 			}
 		} else if listed != nil {
-			offsets = listed[index.Tag(q.Name.Key())]
+			offsets = listed[index.Tag(key)]
 		}
 		slices.Sort(offsets)
 		if q.Copies != nil {
@@ -264,7 +285,8 @@ func (pr *probe) list() map[uint32][]uint32 {
 	listed := make(map[uint32][]uint32, len(pr.sought))
 	var likely [1 << 12]bool
 	for _, one := range pr.sought {
-		tag := index.Tag(pr.get.queries[one.query].Name.Key())
+		q := &pr.get.queries[one.query]
+		tag := index.Tag(pr.part.key(&q.Stamp, q.Name.Key()))
 		listed[tag], likely[tag%uint32(len(likely))] = nil, true
 	}
 	for _, e := range pr.entries {
@@ -285,6 +307,10 @@ func (s *Store) fetch(r *pages.Reader, pr *probe, q *Query, offset uint32) (*Rec
 	if err != nil {
 		pr.damaged = pr.damaged || failure(err) == nil
 		return nil, failure(err)
+	}
+	stamp, data := id.open(data)
+	if stamp != q.Stamp {
+		return nil, nil
 	}
 	if id.version == 1 {
 		return page.FindV1(data, q.Name), nil

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/wal"
 )
 
 // ailing is a disk on which reads of some files fail, and which counts reads.
@@ -38,7 +38,7 @@ func (d *ailing) List(dir string) ([]host.File, error) {
 func (r *rig) reopen(suffix string) *ailing {
 	r.restart(2)
 	d := &ailing{Disk: r.disk, suffix: suffix}
-	r.store = results.Open(r.host, d, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, r.quota, retention)
+	r.store = results.Open(r.host, wal.Open(r.host, d, box), box, results.Keys{}, r.quota, retention)
 	return d
 }
 

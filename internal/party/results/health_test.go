@@ -1,6 +1,7 @@
 package results_test
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"strings"
@@ -8,10 +9,10 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/wal"
 )
 
 func (r *rig) flush() error {
@@ -23,7 +24,7 @@ func (r *rig) flush() error {
 
 func (r *rig) openOn(d host.Disk) {
 	r.restart(2)
-	r.store = results.Open(r.host, d, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, r.quota, retention)
+	r.store = results.Open(r.host, wal.Open(r.host, d, box), box, results.Keys{}, r.quota, retention)
 }
 
 func TestADiskThatTakesNoWritesIsReportedUntilItDoes(t *testing.T) {
@@ -64,8 +65,22 @@ func (d *forgetful) Append(name string, data []byte, sync bool) error {
 	return d.Disk.Append(name, data, sync && !d.spoiled[name])
 }
 
+func (d *forgetful) Extend(name string, offset int64, data []byte, expected int64) error {
+	if d.failing && strings.HasSuffix(name, d.suffix) {
+		return cmp.Or(d.Append(name, data, false), d.Append(name, nil, true))
+	}
+	return d.Disk.Extend(name, offset, data, expected)
+}
+
+func (d *forgetful) Patch(name string, offset int64, data []byte, check func(int64, []byte) error) error {
+	if old, _ := d.Read(name); d.failing && strings.HasSuffix(name, d.suffix) {
+		return cmp.Or(d.Append(name, data[int64(len(old))-offset:], false), d.Append(name, nil, true))
+	}
+	return d.Disk.Patch(name, offset, data, check)
+}
+
 func TestWhatAFailedSyncLeftIsWrittenAgain(t *testing.T) {
-	for _, suffix := range []string{".log", ".msg"} {
+	for _, suffix := range []string{".wal", ".log", ".msg"} {
 		t.Run(suffix, func(t *testing.T) { failSync(t, suffix) })
 	}
 }
@@ -197,7 +212,7 @@ func TestAStormOfReadsLeavesThreadsForWrites(t *testing.T) {
 	r.fill(1, 400)
 	r.restart(2)
 	h, served := &counting{Host: r.host}, 0
-	r.store = results.Open(h, r.disk, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, r.quota, retention)
+	r.store = results.Open(h, wal.Open(h, r.disk, box), box, results.Keys{}, r.quota, retention)
 	for i := range 400 {
 		r.ask(1, i, i+1, func(signatures, _ int) { served += signatures })
 	}

@@ -14,6 +14,9 @@ func FuzzPartID(f *testing.F) {
 	f.Fuzz(func(t *testing.T, file string) {
 		id, _, ok := parsePartID(file)
 		length := map[int]int{1: 65, 2: 68, 3: 68}[id.version]
+		if id.shared() {
+			length = 19
+		}
 		if id.source != 0 {
 			length += len(fmt.Sprintf("-1-%x", id.older))
 		}

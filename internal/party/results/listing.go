@@ -2,7 +2,6 @@ package results
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"sort"
 	"time"
@@ -28,9 +27,17 @@ type holding struct {
 	closed bool // this run has had a table for it, and has written all of that
 	lost   bool // this run has found some of its rows gone
 
-	own    []*part       // oldest first
-	copies []*part       // oldest first
+	own    []*section    // oldest first
+	copies []*section    // oldest first
 	expiry time.Duration // of all of those, which is the latest that any was given
+}
+
+// sections is the list in which the stamp's section of a part belongs.
+func (h *holding) sections(p *part) *[]*section {
+	if p.source != 0 {
+		return &h.copies
+	}
+	return &h.own
 }
 
 func (s *Store) hold(stamp ident.PanelID) *holding {
@@ -43,7 +50,7 @@ func (s *Store) hold(stamp ident.PanelID) *holding {
 	return h
 }
 
-func (s *Store) ownUnder(stamp ident.PanelID) []*part {
+func (s *Store) ownUnder(stamp ident.PanelID) []*section {
 	if h := s.holdings[stamp]; h != nil {
 		return h.own
 	}
@@ -56,12 +63,23 @@ func (s *Store) listLast(h *holding) {
 	s.listed = append(s.listed, h)
 }
 
-// letGo forgets a stamp if its last part has gone.
-func (s *Store) letGo(stamp ident.PanelID) {
-	h := s.holdings[stamp]
-	if len(h.copies)+len(h.own) == 0 {
-		delete(s.holdings, stamp)
+func (s *Store) unlist(h *holding) {
+	i := sort.Search(len(s.listed), func(i int) bool { return s.listed[i].place >= h.place })
+	if i < len(s.listed)/2 {
 		s.listed = without(s.listed, h)
+	} else {
+		s.listed = slices.Delete(s.listed, i, i+1)
+	}
+}
+
+// letGo forgets a section, and its stamp if that has no other.
+func (s *Store) letGo(c *section) {
+	h := c.holding
+	list := h.sections(c.part)
+	*list = without(*list, c)
+	if len(h.copies)+len(h.own) == 0 {
+		delete(s.holdings, h.stamp)
+		s.unlist(h)
 	}
 }
 
@@ -69,7 +87,7 @@ func (s *Store) letGo(stamp ident.PanelID) {
 func (s *Store) announce(stamp ident.PanelID) {
 	if h := s.holdings[stamp]; h != nil {
 		h.closed = true
-		s.listed = without(s.listed, h)
+		s.unlist(h)
 		s.listLast(h)
 	}
 }
@@ -95,10 +113,10 @@ func (s *Store) List(peer ident.Party, m *wire.ListStamps) *wire.StampList {
 func (s *Store) Describe(peer ident.Party, stamp ident.PanelID) wire.ListedStamp {
 	d := wire.ListedStamp{Stamp: stamp}
 	expiry := s.age()
-	for _, p := range s.withHandles(stamp) {
-		d.Rows += p.tally.rows
-		d.Sum += p.tally.sums[peer]
-		expiry = max(expiry, s.due(p))
+	for _, c := range s.withHandles(stamp) {
+		d.Rows += c.tally.rows
+		d.Sum += c.tally.sums[peer]
+		expiry = max(expiry, s.due(c.part))
 	}
 	d.Age = max(s.age()+s.retention-expiry, 0)
 	return d
@@ -111,10 +129,10 @@ func (s *Store) Receiving(stamp ident.PanelID) bool {
 	return t != nil && !t.late && (h == nil || !h.lost)
 }
 
-// withHandles is a new list of the stamp's parts whose rows peers can use.
-func (s *Store) withHandles(stamp ident.PanelID) []*part {
-	parts := slices.Concat(s.ownUnder(stamp), s.copiesUnder(stamp))
-	return slices.DeleteFunc(parts, func(p *part) bool { return p.version != version || p.good == 0 })
+// withHandles is a new list of the stamp's sections whose rows peers can use.
+func (s *Store) withHandles(stamp ident.PanelID) []*section {
+	sections := slices.Concat(s.ownUnder(stamp), s.copiesUnder(stamp))
+	return slices.DeleteFunc(sections, func(c *section) bool { return c.part.version != version || c.part.good == 0 })
 }
 
 // Uncopyable is how much longer the store will keep results without handles, which no peer can copy.
@@ -139,56 +157,79 @@ type Stretch struct {
 // Overrun is the most rows that Read visits beyond those asked for.
 const Overrun = page.Rows
 
-var errEnough = errors.New("enough rows were read")
-
 // Read visits about so many of a stamp's synced rows, in a job, and then calls done in a step. Reads that each go
 // on from the last one's Next, until there is no More, visit every row that was there at the first and is still.
 func (s *Store) Read(stamp ident.PanelID, from wire.Position, most int, visit func(wire.Row), done func(Stretch)) {
-	parts := slices.DeleteFunc(s.withHandles(stamp), func(p *part) bool { return p.number < from.File })
-	if len(parts) == 0 {
+	sections := slices.DeleteFunc(s.withHandles(stamp), func(c *section) bool { return c.part.number < from.File || c.tally.rows == 0 })
+	if len(sections) == 0 {
 		s.host.After(0, func() { done(Stretch{}) })
 		return
 	}
-	p := slices.MinFunc(parts, func(a, b *part) int { return cmp.Compare(a.number, b.number) })
-	size := p.good
-	finished := p.table == nil
-	var start int64
+	c := slices.MinFunc(sections, func(a, b *section) int { return cmp.Compare(a.part.number, b.part.number) })
+	p := c.part
+	r := &sectionRead{id: p.partID, size: p.good, stamp: stamp, list: c.list, pages: c.pages, most: most, visit: visit}
 	if p.number == from.File {
-		start = int64(min(from.Offset, uint64(size)))
+		r.from = uint32(min(from.Offset, maxLogBytes))
 	}
-	end := min(start+int64(most)*int64(page.V3), size) // it reads the pages that begin before this
-	var read Stretch
+	// Peers fetch stamps in about the order of the sections, and those have their pages side by side.
+	lastToBeRead := p.finished() && c == p.sections[len(p.sections)-1]
 	s.host.Work(host.IO, func() {
-		read.Rows, read.Err = s.readPages(p.partID, start, end, size, visit)
-		if finished {
-			s.disk.Uncache(p.path(logKind), end)
+		r.run(s)
+		if lastToBeRead && !r.More {
+			s.disk.Uncache(p.path(logKind), r.size)
 		}
 	}, func() {
-		read.Next = wire.Position{File: p.number, Offset: uint64(end)}
-		if end == size {
-			read.Next = wire.Position{File: p.number + 1}
+		if r.badIndex && !p.evicted() && r.list == c.list {
+			s.distrustIndex(p, r.Err)
+			s.wantIndex(p)
+			s.startIndex()
 		}
-		read.More = end < size || len(parts) > 1
-		done(read)
+		r.More = r.More || len(sections) > 1
+		done(r.Stretch)
 	})
 }
 
-// readPages runs in a job. It passes over damage, and over the rest of a page that began before start.
-func (s *Store) readPages(id partID, start, end, size int64, visit func(wire.Row)) (rows int, err error) {
-	r := readers.Get().(*pages.Reader) //nolint:forcetypeassert // the pool holds nothing else
-	defer readers.Put(r)
-	_, err = r.Scan(s.disk, id.file(s.box, logKind), min(end+int64(page.MaxBytes), size), start, func(offset int64, data []byte) error {
-		if offset >= end {
-			return errEnough
+// sectionRead is the job of a Read.
+type sectionRead struct {
+	id    partID
+	size  int64
+	stamp ident.PanelID
+	list  page.Extent
+	pages *pageList // or nil, to read the list
+	from  uint32
+	most  int
+	visit func(wire.Row)
+
+	Stretch
+	badIndex bool
+}
+
+// run passes over damaged pages.
+func (r *sectionRead) run(s *Store) {
+	reader := readers.Get().(*pages.Reader) //nolint:forcetypeassert // the pool holds nothing else
+	defer readers.Put(reader)
+	if r.pages == nil {
+		r.pages = new(pageList)
+		r.pages.offsets, r.Err = s.readList(reader, r.id, r.stamp, r.list)
+		if r.Err != nil {
+			r.badIndex = failure(r.Err) == nil
+			return
 		}
-		for i := range page.V3.Keys(data) {
-			visit(page.V3.Row(data, i))
-			rows++
-		}
-		return nil
-	})
-	if errors.Is(err, errEnough) {
-		return rows, nil
 	}
-	return rows, failure(err)
+	first, _ := slices.BinarySearch(r.pages.offsets, r.from)
+	r.Next = wire.Position{File: r.id.number + 1}
+	err := reader.Visit(s.disk, r.id.file(s.box, logKind), r.size, r.pages.offsets[first:], page.MaxBytes, func(offset int64, data []byte) bool {
+		if r.Rows >= r.most {
+			r.Next = wire.Position{File: r.id.number, Offset: uint64(offset)}
+			r.More = true
+			return false
+		}
+		_, data = r.id.open(data)
+		for i := range page.V3.Keys(data) {
+			r.visit(page.V3.Row(data, i))
+			r.Rows++
+		}
+		return true
+	})
+	r.Err = failure(err)
 }

@@ -2,117 +2,202 @@ package results
 
 import (
 	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/host/prefetch"
 	"keelway.example/oncesig/internal/party/results/index"
 	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/party/results/recent"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// buffers turn records into pages. They belong to one of the writer's jobs.
-type buffers struct {
+// draft is a part with every write that has been staged. It belongs to the log's jobs.
+// They only ever add to its lists, so steps can read those as far as a write has left them.
+type draft struct {
+	id       partID
+	files    [indexKind]pages.File
+	size     [kinds]int64
+	entries  []index.Entry
+	sections map[*section]*sectionDraft
+}
+
+type sectionDraft struct {
+	pageList
+	tally tally
+}
+
+func newDraft(box *seal.Box, id partID) *draft {
+	d := &draft{id: id, sections: map[*section]*sectionDraft{}}
+	for k := range indexKind {
+		d.files[k] = id.file(box, k)
+	}
+	return d
+}
+
+// pager turns records into pages.
+type pager struct {
+	store *Store
+	// After a failure every write fails, until all can be taken again in their order.
+	err error
+
+	record  *wal.Record
+	growth  *growth
+	portion *portion
+	section *sectionDraft
+
 	page    []byte
 	undo    uint32
 	records [page.Rows]Record // those of the page
 	details page.Details
 	encoded []byte
-	marker  *Marker
-
-	files  [indexKind]pages.File
-	chunks [indexKind][]byte // pages that are yet to be appended to each
+	marker  Marker
+	chunks  [logKind][]byte // pages that are yet to be appended to each file of details
 }
 
-// appendPages appends w's records to its part's files, and syncs the log. The sweeper syncs the others.
-func (b *buffers) appendPages(s *Store, w *write) error {
-	for k := range indexKind {
-		b.files[k], b.chunks[k] = w.part.file(s.box, k), b.chunks[k][:0]
-	}
-	b.page, b.details = b.page[:0], b.details[:0]
-	if b.marker == nil {
-		b.marker = s.Marker()
-	}
-	s.ring.Clear(w.recent)
-	for _, batch := range w.batches {
-		for i := range batch.size {
-			if r, ordinal := &b.records[len(b.details)], batch.first+uint32(i); batch.rows.Record(i, r) {
-				b.add(w, r, ordinal)
-				s.ring.Put(w.recent, ordinal, recent.Row{Key: r.Name.Key(), Request: r.Request, Signature: r.Result.Signature})
+// Stage implements wal.Write. Signatures go to the log. Details go straight to their files, which the sweeper syncs.
+func (w *write) Stage(r *wal.Record) {
+	p := &w.store.pager
+	p.record = r
+	if p.err == nil {
+		p.err = r.Attempt(func() error {
+			for _, g := range w.parts {
+				if err := p.grow(g); err != nil {
+					return err
+				}
 			}
-			if len(b.details) < page.Rows {
+			return nil
+		})
+	}
+	w.err = p.err
+	p.growth = nil
+	p.portion = nil
+}
+
+func (p *pager) grow(g *growth) error {
+	defer func() {
+		g.size = g.draft.size
+		g.entries = g.draft.entries
+	}()
+	p.growth = g
+	p.page = p.page[:0]
+	p.details = p.details[:0]
+	for k := range p.chunks {
+		p.chunks[k] = p.chunks[k][:0]
+	}
+	for _, o := range g.portions {
+		if err := p.addPortion(o); err != nil {
+			return err
+		}
+	}
+	return p.flush(1)
+}
+
+func (p *pager) addPortion(o *portion) error {
+	d := p.growth.draft
+	if d.sections[o.section] == nil {
+		d.sections[o.section] = new(sectionDraft)
+	}
+	p.portion = o
+	p.section = d.sections[o.section]
+	ring := &p.store.ring
+	ring.Clear(o.recent)
+	for _, b := range o.batches {
+		for i := range b.size {
+			r := &p.records[len(p.details)]
+			if !b.rows.Record(i, r) {
 				continue
 			}
-			b.endPage(w)
-			if err := b.flush(s, false); err != nil {
+			ordinal := b.first + uint32(i)
+			p.add(r, ordinal)
+			ring.Put(o.recent, ordinal, recent.Row{Key: r.Name.Key(), Request: r.Request, Signature: r.Result.Signature})
+			if len(p.details) < page.Rows {
+				continue
+			}
+			p.endPage()
+			if err := p.flush(writeChunk); err != nil {
 				return err
 			}
 		}
 	}
-	if w.part.source != 0 && w.size[logKind] == 0 && len(b.page) == 0 { // it has only its name to tell
-		b.page = append(b.page, make([]byte, page.HeadBytes)...)
+	if d.id.source != 0 && d.size[logKind] == 0 && len(p.page) == 0 { // it has only its name to tell
+		p.beginPage(0)
 	}
-	if len(b.page) > 0 {
-		b.endPage(w)
+	if len(p.page) > 0 {
+		p.endPage()
 	}
-	return b.flush(s, true)
+	o.after = *p.section
+	return nil
 }
 
-// flush appends the chunks that are large, or at the last all of them.
-func (b *buffers) flush(s *Store, last bool) error {
-	for k, chunk := range b.chunks {
-		sync := last && kind(k) == logKind
-		if !sync && (len(chunk) == 0 || !last && len(chunk) < writeChunk) {
+// flush appends the chunks that have at least so many bytes.
+func (p *pager) flush(least int) error {
+	for k, chunk := range p.chunks {
+		if len(chunk) < least {
 			continue
 		}
-		if err := s.disk.Append(b.files[k].Name, chunk, sync); err != nil {
+		if err := p.store.disk.Append(p.growth.draft.files[k].Name, chunk, false); err != nil {
 			return err
 		}
-		b.chunks[k] = chunk[:0]
+		p.chunks[k] = chunk[:0]
 	}
 	return nil
 }
 
-func (b *buffers) add(w *write, r *Record, ordinal uint32) {
-	offset := uint32(w.size[logKind])
-	if len(b.page) == 0 {
-		w.marks = append(w.marks, mark{ordinal, offset})
-		b.page, b.undo = append(b.page, make([]byte, page.HeadBytes)...), 0
-	}
-	w.entries = append(w.entries, index.Entry{Tag: index.Tag(r.Name.Key()), Offset: offset})
-	b.page = page.AppendRow(b.page, r)
-	b.marker.add(&w.tally, wire.Row{Handle: r.Handle, Signature: r.Result.Signature})
-	if len(r.Undo) > 0 {
-		b.undo |= 1 << len(b.details)
-	}
-	d := page.Detail{Key: r.Result.Key, Path: r.Result.Path, Undo: r.Undo}
-	if len(r.Result.Message) > page.LargeMessage {
-		d.Large = b.seal(w, largeKind, r.Result.Message)
-	} else {
-		d.HasMessage, d.Message = r.Result.HasMessage, r.Result.Message
-	}
-	b.details = append(b.details, d)
+func (p *pager) beginPage(ordinal uint32) {
+	p.section.offsets = append(p.section.offsets, uint32(p.growth.draft.size[logKind]))
+	p.section.ordinals = append(p.section.ordinals, ordinal)
+	p.page = append(p.page, p.portion.table.stamp[:]...)
+	p.page = append(p.page, make([]byte, page.HeadBytes)...)
+	p.undo = 0
 }
 
-func (b *buffers) endPage(w *write) {
+func (p *pager) add(r *Record, ordinal uint32) {
+	if len(p.page) == 0 {
+		p.beginPage(ordinal)
+	}
+	d := p.growth.draft
+	key := d.id.key(&p.portion.table.stamp, r.Name.Key())
+	d.entries = append(d.entries, index.Entry{Tag: index.Tag(key), Offset: uint32(d.size[logKind])})
+	p.page = page.AppendRow(p.page, r)
+	p.marker.add(&p.section.tally, wire.Row{Handle: r.Handle, Signature: r.Result.Signature})
+	if len(r.Undo) > 0 {
+		p.undo |= 1 << len(p.details)
+	}
+	detail := page.Detail{Key: r.Result.Key, Path: r.Result.Path, Undo: r.Undo}
+	if len(r.Result.Message) > page.LargeMessage {
+		detail.Large = p.seal(largeKind, r.Result.Message)
+	} else {
+		detail.HasMessage = r.Result.HasMessage
+		detail.Message = r.Result.Message
+	}
+	p.details = append(p.details, detail)
+}
+
+func (p *pager) endPage() {
 	var soon prefetch.List // the messages have lain untouched since they were signed
-	for i := range b.details {
-		soon.Bytes(b.details[i].Message[:min(len(b.details[i].Message), 512)])
+	for i := range p.details {
+		soon.Bytes(p.details[i].Message[:min(len(p.details[i].Message), 512)])
 	}
 	soon.Fetch()
-	b.encoded = codec.Append(b.encoded[:0], b.details.Fields)
-	page.Head{Details: b.seal(w, detailsKind, b.encoded), Undo: b.undo}.Put(b.page)
-	b.seal(w, logKind, b.page)
-	clear(b.details)
-	b.page, b.details = b.page[:0], b.details[:0]
+	p.encoded = codec.Append(p.encoded[:0], p.details.Fields)
+	head := page.Head{Details: p.seal(detailsKind, p.encoded), Undo: p.undo}
+	head.Put(p.page[len(p.portion.table.stamp):])
+	d := p.growth.draft
+	d.size[logKind] = p.record.Add(d.files[logKind], d.size[logKind], p.page)
+	clear(p.details)
+	p.page = p.page[:0]
+	p.details = p.details[:0]
 }
 
-// seal adds a page to one of the files, unless that was dropped.
-func (b *buffers) seal(w *write, k kind, plaintext []byte) page.Extent {
-	if w.skip[k] {
+// seal adds a page to a file of details, unless that was dropped.
+func (p *pager) seal(k kind, plaintext []byte) page.Extent {
+	if p.growth.skip[k] {
 		return page.Extent{}
 	}
-	at := page.Extent{Offset: uint32(w.size[k]), Length: uint32(len(plaintext) + pages.Overhead)}
-	b.chunks[k] = b.files[k].Append(b.chunks[k], w.size[k], plaintext)
-	w.size[k] += int64(at.Length)
+	d := p.growth.draft
+	at := page.Extent{Offset: uint32(d.size[k]), Length: uint32(len(plaintext) + pages.Overhead)}
+	p.chunks[k] = d.files[k].Append(p.chunks[k], d.size[k], plaintext)
+	d.size[k] += int64(at.Length)
 	return at
 }

@@ -1,22 +1,27 @@
 package results
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/party/results/filling"
+	"keelway.example/oncesig/internal/party/results/page"
 )
 
 // Details may keep this part of the limit while signatures of closed stamps go,
 // so that a full store still serves lookups of what was just signed.
 const detailsShare = 16
 
+// A light table has no more than this part of the limit.
+const lightShare = 1024
+
 // room is what the store knows of its size.
 type room struct {
 	quota, limit int64
 	bytes        [kinds]int64
 	cramped      bool
-	pinned       int64 // of the logs and indexes of open stamps
+	pinned       int64 // of the logs and indexes of parts with an open stamp
 
 	// detailed lists the parts that have had each kind of details, oldest first.
 	detailed [logKind][]*part
@@ -48,15 +53,61 @@ func (s *Store) spares(b batch) bool {
 // Limit is the size that the store keeps within.
 func (s *Store) Limit() int64 { return s.limit }
 
-// OpenRoom is what the signatures of open stamps may take before one of those should close.
-func (s *Store) OpenRoom() int64 { return s.limit - s.limit/4 }
+// light reports whether the table has too few signatures to matter for room. Such tables have parts
+// of their own, so that they need not close in order to free the others' room. On a roomy disk all are light.
+func (t *Table) light() bool { return int64(t.count)*int64(page.V3) <= t.store.limit/lightShare }
 
-// Bytes is what the stamp's signatures take on disk, and cannot give up while it is open.
-func (t *Table) Bytes() (bytes int64) {
-	for _, p := range t.parts {
-		bytes += p.size[logKind] + p.size[indexKind]
+// Crowding returns the open tables that should close, so that the rest hold on to no more than three quarters
+// of the room. It is given them newest first, and chooses the oldest, and the light ones last.
+func (s *Store) Crowding(open iter.Seq[*Table]) map[*Table]bool {
+	room := s.limit - s.limit/4
+	if s.pinned <= room {
+		return nil
+	}
+	tables := map[*Table]bool{}
+	kept := map[*part]bool{}
+	for _, light := range []bool{true, false} {
+		for t := range open {
+			if t.light() != light {
+				continue
+			}
+			more := t.bytes(kept)
+			room -= more
+			if room < 0 && more > 0 {
+				tables[t] = true
+				continue
+			}
+			for _, c := range t.sections {
+				kept[c.part] = true
+			}
+		}
+	}
+	return tables
+}
+
+// Bytes is the size of the signatures that cannot be given up while the stamp is open, with others' in the same parts.
+func (t *Table) Bytes() int64 { return t.bytes(nil) }
+
+func (t *Table) bytes(except map[*part]bool) (bytes int64) {
+	for _, c := range t.sections {
+		if !except[c.part] {
+			bytes += c.part.signatureBytes()
+		}
 	}
 	return bytes
+}
+
+func (p *part) signatureBytes() int64 { return p.size[logKind] + p.size[indexKind] }
+
+// pin changes the number of a part's stamps that are open.
+func (s *Store) pin(p *part, change int) {
+	if p.pins == 0 {
+		s.pinned += p.signatureBytes()
+	}
+	p.pins += change
+	if p.pins == 0 {
+		s.pinned -= p.signatureBytes()
+	}
 }
 
 // Full says why the party should take no new work, or nothing if it may: more
@@ -80,7 +131,7 @@ func (s *Store) resize(p *part, k kind, size int64) {
 	if p.source != 0 {
 		s.sources[p.source].bytes += grown
 	}
-	if k >= logKind && p.pinned {
+	if k >= logKind && p.pins > 0 {
 		s.pinned += grown
 	}
 	p.size[k], s.bytes[k] = size, s.bytes[k]+grown
@@ -108,7 +159,7 @@ func (s *Store) evict() {
 }
 
 func (s *Store) oldestClosed() *part {
-	if i := slices.IndexFunc(s.parts, func(p *part) bool { return !p.pinned }); i >= 0 {
+	if i := slices.IndexFunc(s.parts, func(p *part) bool { return p.pins == 0 }); i >= 0 {
 		return s.parts[i]
 	}
 	return nil
@@ -151,17 +202,19 @@ func (s *Store) remove(p *part) {
 	for k := range kinds {
 		s.drop(p, k)
 	}
-	p.marks, p.entries = nil, nil
+	p.entries = nil
 	s.finish(p)
-	s.counted(p, &p.tally)
-	defer s.letGo(p.stamp)
-	if p.source != 0 {
-		s.removeCopies(p)
-		return
+	s.known(p)
+	for _, c := range p.sections {
+		c.pages = nil
+		s.letGo(c)
 	}
-	s.parts = without(s.parts, p)
-	h := s.holdings[p.stamp]
-	h.own = without(h.own, p)
+	p.sections = nil
+	if p.source != 0 {
+		s.sources[p.source].parts = without(s.sources[p.source].parts, p)
+	} else {
+		s.parts = without(s.parts, p)
+	}
 }
 
 // without removes p from list, which is quick when it is near the front.

@@ -19,9 +19,10 @@ func (s *Store) Samples(turn int) (samples []pages.Sample) {
 	}
 	for _, p := range slices.Compact([]*part{all[0], all[turn%n], newest}) {
 		for _, k := range []kind{logKind, detailsKind} {
-			if p.good > 0 && p.size[k] > 0 && !p.failed {
+			size := s.log.Stored(p.path(k), p.size[k])
+			if p.good > 0 && size > 0 && !p.failed {
 				samples = append(samples, pages.Sample{
-					File: p.file(s.box, k), Size: p.size[k], Own: !s.inherited(p), Kept: func() bool { return !p.dropped[k] },
+					File: p.file(s.box, k), Size: size, Own: !s.inherited(p), Kept: func() bool { return !p.dropped[k] },
 					Abandon: func() { s.damaged(p) },
 				})
 			}

@@ -1,21 +1,22 @@
 // Package results keeps signatures on disk so that a retry gets the same one
 // (rule 14). A result that could not be read is never called absent.
 //
-// A stamp's results go to logs of small sealed pages, called parts. While the
-// stamp is open, its Table maps each name to its place. When a part is
-// finished it gets an index on disk, which serves it after the table has
-// closed or the process has restarted. Keys and messages go to files beside
-// the log. Nothing is ever rewritten: room is made by deleting files (room.go).
+// The results of all stamps go to one file of small sealed pages, by way of the party's
+// log (package wal). Keys and messages go to files beside it. Those files are a part, and
+// the pages of one stamp in a part are a section. While a stamp is open, its Table maps each
+// name to its page. When a part is finished it gets an index on disk, which serves it after the
+// table has closed or the process has restarted. Room is made by deleting files (room.go).
 //
 // Signatures that came from other parties go to parts of their own (copies.go), and
 // the store can tell those parties what it has (listing.go).
 //
-// All methods are steps. Five kinds of job do the I/O: writers (write.go),
-// the indexer (upkeep.go) and the sweeper (sweep.go), one of each at a time,
+// All methods are steps. Five kinds of job do the I/O: the log's commits (write.go,
+// paging.go), the indexer (upkeep.go) and the sweeper (sweep.go), one of each at a time,
 // counters (counts.go), and reads (get.go, listing.go).
 package results
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ import (
 	"keelway.example/oncesig/internal/party/results/index"
 	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/party/results/recent"
+	"keelway.example/oncesig/internal/party/wal"
 )
 
 // Record is a result and the name that it is kept under.
@@ -39,37 +41,52 @@ type Fingerprint = page.Fingerprint
 // MaxUndo bounds Record.Undo.
 const MaxUndo = page.MaxUndo
 
-// part is one log, and the files beside it.
+// part is one file of signatures, and the files beside it.
 type part struct {
 	partID
-	size    [kinds]int64 // the index's is zero while there is no usable one
-	dropped [kinds]bool
-	good    int64         // of the log: what follows is from a failed write
-	expires time.Duration // by the store's age
-	pinned  bool          // its stamp is open
-	failed  bool          // its files may not hold what was written, so nothing is added to them
+	sections []*section
+	size     [kinds]int64  // the index's is zero while there is no usable one
+	buckets  int64         // the bytes at the start of the index that are its hash table
+	good     int64         // of the signatures' file, even once that is dropped
+	expires  time.Duration // by the store's age
+	pins     int           // its stamps that are open
 
-	tally     tally
-	uncounted bool // its tally is not known
+	dropped   [kinds]bool
+	failed    bool // its files may not hold what was written, so nothing is added to them
+	uncounted bool // its tallies are not known
 	suspected bool // it has been read again, or will be, to see what is left of it
+	dirty     bool // its details are not synced, and it is listed in Store.dirty
 
-	// What the writer learned, kept until the index is written.
-	first   uint32 // ordinal of the first record
-	marks   []mark
-	entries []index.Entry
+	entries []index.Entry // what the writer learned, kept until the index is written
 
-	table    *Table // set while the part is being written
+	draft    *draft // set while the part is being written
 	begun    time.Duration
-	dirty    bool     // not synced, and listed in Store.dirty
+	writes   int16    // under way
+	jobs     int16    // that may create its files, and so must end before they are removed
+	full     bool     // no more writes begin
 	indexing bool     // queued for the indexer, or with it
-	jobs     int      // that may create its files, and so must end before they are removed
 	waiting  []*probe // for the index
 }
 
 func (p *part) evicted() bool { return p.dropped[logKind] }
 
-// mark says that the page at offset starts with this record of the table.
-type mark struct{ ordinal, offset uint32 }
+func (p *part) finished() bool { return p.draft == nil }
+
+// section is one stamp's pages in one part.
+type section struct {
+	part    *part
+	holding *holding
+	tally   tally
+	list    page.Extent // of their offsets, in the index
+	pages   *pageList   // nil once the index has that
+	first   uint32      // ordinal of the first record
+}
+
+// pageList is where a section's pages are.
+type pageList struct {
+	offsets  []uint32
+	ordinals []uint32 // of each page's first record, if this run wrote them
+}
 
 // Store is a party's results.
 type Store struct {
@@ -83,6 +100,8 @@ type Store struct {
 	tables map[ident.PanelID]*Table // open, or closed with records still to write
 	parts  []*part                  // its own, oldest first
 	next   uint64
+	// The stamps of these parts, from earlier runs, are not known until they are counted.
+	opaque []*part
 
 	lateTables int // that are open
 	keys       keys
@@ -103,15 +122,17 @@ type Store struct {
 // Open lists the stored files and reads none before it returns. Indexes that a crash left
 // unwritten are rebuilt in the background, or at once when a Get needs them.
 // If the disk fails, Err says so until it works again.
-func Open(h host.Host, d host.Disk, box *seal.Box, k Keys, quotaBytes int64, retention time.Duration) *Store {
+func Open(h host.Host, log *wal.Log, box *seal.Box, k Keys, quotaBytes int64, retention time.Duration) *Store {
 	s := &Store{
-		host: h, disk: d, box: box, retention: min(retention, MaxRetention), room: room{quota: quotaBytes, limit: quotaBytes},
+		host: h, disk: log.Disk(), box: box, retention: min(retention, MaxRetention), room: room{quota: quotaBytes, limit: quotaBytes},
 		tables: map[ident.PanelID]*Table{},
 	}
 	s.keys = newKeys(k)
+	s.pager = pager{store: s, marker: *s.Marker()}
 	s.holdings = map[ident.PanelID]*holding{}
 	s.backlog.limit = MaxBacklog
-	s.load(d.List(Dir))
+	s.log = log.Join(wal.Owner{Dir: Dir, Take: s.take, Changed: s.review, Overwritten: s.overwritten})
+	s.load(s.disk.List(Dir))
 	return s
 }
 
@@ -136,6 +157,9 @@ func (s *Store) load(files []host.File, err error) {
 			// By name, a part's files come together.
 			if p == nil || p.partID != id {
 				p = s.addPart(id)
+				if id.shared() {
+					s.opaque = append(s.opaque, p)
+				}
 				if id.source == 0 {
 					p.expires = time.Duration(id.number)*time.Millisecond + s.grain() + s.retention
 				}
@@ -151,6 +175,9 @@ func (s *Store) load(files []host.File, err error) {
 	s.ageAtZero = s.openedAt - s.host.Now()
 	for _, p := range s.allParts() {
 		p.good = p.size[logKind]
+		if p.version < version {
+			p.buckets = p.size[indexKind]
+		}
 		if p.good == 0 {
 			s.remove(p)
 			continue
@@ -158,23 +185,38 @@ func (s *Store) load(files []host.File, err error) {
 		s.wantIndex(p)
 		s.wantCount(p)
 	}
+	s.starting = len(s.toCount) > 0
 	s.startCounts()
 	s.tick()
 	s.probe()
-	s.startWrite()
+	s.askForCommit()
 }
 
 func (s *Store) addPart(id partID) *part {
 	p := &part{partID: id}
 	s.next = max(s.next, id.number+1)
-	h := s.hold(id.stamp)
 	if id.source != 0 {
-		s.addCopies(h, p)
+		s.addCopies(p)
 		return p
 	}
 	s.parts = append(s.parts, p)
-	h.own = append(h.own, p)
+	if !id.shared() {
+		s.section(p, id.stamp)
+	}
 	return p
+}
+
+// section returns a stamp's section of a part, which it adds if need be.
+func (s *Store) section(p *part, stamp ident.PanelID) *section {
+	h := s.hold(stamp)
+	list := h.sections(p)
+	i, found := slices.BinarySearchFunc(*list, p.number, func(c *section, number uint64) int { return cmp.Compare(c.part.number, number) })
+	if !found || (*list)[i].part != p {
+		c := &section{part: p, holding: h}
+		*list = slices.Insert(*list, i, c)
+		p.sections = append(p.sections, c)
+	}
+	return (*list)[i]
 }
 
 // allParts is a new list of the store's own parts, and then those of copies.
@@ -186,4 +228,4 @@ func (s *Store) allParts() []*part {
 	return all
 }
 
-func (s *Store) empty() bool { return len(s.holdings) == 0 }
+func (s *Store) empty() bool { return len(s.holdings)+len(s.parts) == 0 }

@@ -15,10 +15,13 @@ import (
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 const retention = time.Hour
+
+var box = seal.NewBox(&seal.Key{1}, 1, 0)
 
 type rig struct {
 	*testing.T
@@ -44,7 +47,7 @@ func (r *rig) restart(seed uint64) {
 }
 
 func (r *rig) open(retention time.Duration) *results.Store {
-	return results.Open(r.host, r.disk, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, r.quota, retention)
+	return results.Open(r.host, wal.Open(r.host, r.disk, box), box, results.Keys{}, r.quota, retention)
 }
 
 func stamp(n int) ident.PanelID { return ident.PanelID{byte(n), byte(n >> 8), 1} }
@@ -139,11 +142,12 @@ func (r *rig) expectSignatures(when string, s, from, to, want int) {
 	}
 }
 
-// fill stores n records under stamp s and closes it.
+// fill stores n records under stamp s, closes it, and empties the log.
 func (r *rig) fill(s, n int) {
 	table := r.store.Begin(stamp(s))
 	put(table, s, 0, n)
 	table.Close()
+	r.store.Flush(func(error) {})
 	r.host.Advance(10 * time.Millisecond)
 }
 

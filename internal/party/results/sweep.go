@@ -21,7 +21,7 @@ type sweep struct {
 	undeleted []string // set by the job
 }
 
-// partSync is the details of a part, which are to be made durable. Its writer syncs the log.
+// partSync is the details of a part, which are to be made durable.
 type partSync struct {
 	part  *part
 	names []string
@@ -58,7 +58,7 @@ func (s *Store) startSweep() {
 			w.syncs, p.dirty = append(w.syncs, syncOf(p)), false
 		}
 		for _, p := range s.unsynced {
-			if p.table == nil {
+			if p.finished() {
 				w.rewrites = append(w.rewrites, syncOf(p))
 			}
 		}

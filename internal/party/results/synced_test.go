@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/wal"
 )
 
 func TestWhatIsCalledSyncedOutlastsAPowerCut(t *testing.T) {
@@ -64,24 +64,34 @@ func (h *holding) Work(class host.Class, job, done func()) {
 	start()
 }
 
-func TestAStampWaitsForNoOtherStampsSync(t *testing.T) {
+func TestAPublicationWaitsForAllItsStampsAndNoLaterWrite(t *testing.T) {
 	r := newRig(t, 1<<30)
 	h := &holding{Host: r.host}
-	r.store = results.Open(h, r.disk, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, r.quota, retention)
+	r.store = results.Open(h, wal.Open(h, r.disk, box), box, results.Keys{}, r.quota, retention)
 	r.host.Run()
-	slow, quick := r.store.Begin(stamp(1)), r.store.Begin(stamp(2))
-	h.hold = true
-	put(slow, 1, 0, 1)
-	put(quick, 2, 0, 1)
+	// held begins a write, and returns what lets its job run.
+	held := func(table *results.Table, s int) func() {
+		h.hold = true
+		put(table, s, 0, 1)
+		r.host.Advance(100 * time.Millisecond)
+		return h.release
+	}
+	early := r.store.Begin(stamp(1))
+	late := r.store.Begin(stamp(2))
+	releaseEarly := held(early, 1)
+	releaseLate := held(late, 2)
 	var alone, both, flushed bool
-	r.store.Synced([]*results.Table{quick}, func() { alone = true })
-	r.store.Synced([]*results.Table{quick, slow}, func() { both = true })
+	r.store.Synced([]*results.Table{early}, func() { alone = true })
+	r.store.Synced([]*results.Table{late, early}, func() { both = true })
 	r.store.Flush(func(error) { flushed = true })
-	if r.host.Run(); !alone || both || flushed {
+	releaseEarly()
+	r.host.Run()
+	if !alone || both || flushed {
 		t.Errorf("with one write held up, the other stamp was synced: %v; both were: %v; all were: %v", alone, both, flushed)
 	}
-	h.release()
-	if r.host.Run(); !both || !flushed {
+	releaseLate()
+	r.host.Run()
+	if !both || !flushed {
 		t.Errorf("once it had ended, both were synced: %v; all were: %v", both, flushed)
 	}
 }

@@ -17,14 +17,16 @@ import (
 // large table in memory is touched once for each. Records get ordinals in the order
 // in which they are written. A reservation turns the one into the other.
 type Table struct {
-	store  *Store
-	stamp  ident.PanelID
-	closed bool
-	late   bool // no seat has it
+	store    *Store
+	stamp    ident.PanelID
+	closed   bool
+	nameless bool
+	late     bool // no seat has it
 
 	// A table of copies has no names. It has their source, and the store's age when the newest was made.
 	source ident.Party
 	newest time.Duration
+	copies *part // that they go to
 
 	names        ordinals.Map
 	known        int           // names
@@ -32,14 +34,10 @@ type Table struct {
 	reservations []reservation // by first number
 	count        uint32        // ordinals given out, and so the next record's
 
-	unwritten []batch // the first of these may be with the writer
+	unwritten []*batch // the first of these may be with the writer
 	recent    recent.List
-	queued    bool   // listed in writer.queue
-	writing   bool   // a job has some of them
-	failure   error  // of its last write
-	waits     []wait // oldest first
-	live      *part
-	parts     []*part // its own, by first ordinal
+	portion   *portion   // of the write that is being taken
+	sections  []*section // its own, oldest first
 }
 
 // reservation says that the names numbered from first have the ordinals from ordinal.
@@ -72,10 +70,12 @@ func (rs records) Record(position int, r *Record) bool {
 
 // batch is the records of one reservation.
 type batch struct {
-	first uint32
-	size  int
-	rows  Rows
-	bytes int64 // of their messages
+	table  *Table
+	serial uint64 // its place among all the store's batches
+	first  uint32
+	size   int
+	rows   Rows
+	bytes  int64 // of their messages
 }
 
 // memory is about what the batch keeps from being freed while it waits.
@@ -187,11 +187,19 @@ func (t *Table) Memory() int64 { return t.names.Bytes() + int64(cap(t.reservatio
 // Close frees the table's memory, as soon as its records are written. Get still
 // serves its results, until they expire or their room is needed.
 func (t *Table) Close() {
-	if t.closed = true; t.queued && t.store.failing == nil { // no more will come to share its pages
-		t.store.pausing = false
-		t.store.startWrite()
+	t.closed = true
+	if t.store.logErr != nil {
+		t.forgetNames()
 	}
+	t.store.hurry(t.last())
 	t.retire()
+}
+
+// forgetNames frees a closed table's memory. Any records that have yet to be written cannot be found until they are.
+func (t *Table) forgetNames() {
+	t.names = ordinals.Map{}
+	t.reservations = nil
+	t.nameless = true
 }
 
 // retire lets go of a closed table once its records are written.
@@ -199,12 +207,16 @@ func (t *Table) retire() {
 	if !t.closed || len(t.unwritten) > 0 {
 		return
 	}
-	for _, p := range t.parts {
-		p.pinned = false
-		t.store.pinned -= p.size[logKind] + p.size[indexKind]
+	for _, c := range t.sections {
+		t.store.pin(c.part, -1)
+		if c.part.pins == 0 {
+			t.store.finish(c.part)
+		}
 	}
-	t.names, t.reservations, t.recent, t.parts = ordinals.Map{}, nil, nil, nil
-	t.store.finish(t.live)
+	t.forgetNames()
+	t.recent = nil
+	t.sections = nil
+	t.store.finish(t.copies)
 	if t.store.tables[t.stamp] == t {
 		delete(t.store.tables, t.stamp)
 		t.store.announce(t.stamp)

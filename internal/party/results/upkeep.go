@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/party/results/index"
@@ -16,8 +17,8 @@ import (
 const (
 	tickInterval = time.Second // between syncs, and between checks of age
 	indexPause   = 5 * time.Second
-	// A part is finished at this age, by when its stamp is no longer handed out. So a
-	// crash leaves few parts unindexed, and a stamp has few parts.
+	// A part is finished at this age, which is longer than a stamp is handed out. So a
+	// crash leaves little unindexed, and a stamp has few parts.
 	partLife = 30 * time.Second
 )
 
@@ -57,11 +58,11 @@ func (s *Store) wake() {
 
 func (s *Store) tick() {
 	for _, p := range s.live {
-		if (s.age()-p.begun >= partLife || p.failed) && p.jobs == 0 {
+		if s.age()-p.begun >= partLife || p.failed {
 			s.finish(p)
 		}
 	}
-	s.live = slices.DeleteFunc(s.live, func(p *part) bool { return p.table == nil })
+	s.live = slices.DeleteFunc(s.live, (*part).finished)
 	if s.dropped > 0 {
 		s.host.Log().Warn("results were not stored because the disk is behind or full", "count", s.dropped)
 	}
@@ -79,17 +80,21 @@ func (s *Store) tick() {
 	}
 }
 
-// finish ends the writing of p, which is nil or not with the writer.
+// finish ends the writing of p, which may be nil, once the writes under way have.
 func (s *Store) finish(p *part) {
-	if p != nil && p.table != nil {
-		p.table.live, p.table = nil, nil
+	if p == nil || p.finished() {
+		return
+	}
+	p.full = true
+	if p.writes == 0 {
+		p.draft = nil
 		s.wantIndex(p)
 		s.startIndex()
 	}
 }
 
 func (s *Store) wantIndex(p *part) {
-	if p.size[indexKind] == 0 && !p.indexing && p.table == nil && (!p.evicted() || len(p.waiting) > 0) {
+	if p.size[indexKind] == 0 && !p.indexing && p.finished() && (!p.evicted() || len(p.waiting) > 0) {
 		p.indexing = true
 		s.unindexed = append(s.unindexed, p)
 	}
@@ -121,9 +126,12 @@ func (s *Store) startIndex() {
 	}
 	s.indexerBusy = true
 	p.jobs++
-	entries, size, evicted, log := p.entries, p.good, p.evicted(), s.host.Log()
-	sum := p.tally
-	var built index.Image
+	size := p.good
+	evicted := p.evicted()
+	log := s.host.Log()
+	entries := p.entries
+	c := contentsOf(p)
+	var built pages.Image
 	var err error
 	var partial bool
 	s.host.Work(host.IO, func() {
@@ -132,60 +140,69 @@ func (s *Store) startIndex() {
 		}
 		if entries == nil {
 			var skipped int64
-			entries, sum, skipped, err = s.scan(p.partID, size)
+			entries, c.sections, skipped, err = s.scan(p.partID, size)
 			if skipped > 0 {
 				log.Warn("stored results have a torn write or damage; the rest are served", "file", p.path(logKind), "bytes", skipped)
 			}
 		}
 		// What could be read is served even if the scan was cut short.
 		partial = err != nil
-		built = index.Build(s.box, p.path(indexKind), entries)
-		built = s.appendTally(built, p.partID, size, &sum)
+		built = c.appendTo(index.Build(s.box, p.path(indexKind), entries), s.box, p.partID)
 		if err == nil {
 			err = s.disk.Replace(p.path(indexKind), built)
 		}
 	}, func() {
+		p.buckets = min(c.buckets, int64(len(built)))
 		if !partial && !p.evicted() {
-			s.counted(p, &sum)
+			s.counted(p, c)
 		}
 		s.endIndex(p, built, partial, err)
 	})
 }
 
 // scan runs in the indexer's job.
-func (s *Store) scan(id partID, size int64) (entries []index.Entry, sum tally, skipped int64, err error) {
-	var missing bool
-	// A run that was killed may have left its last write unsynced. If this fails, so do the writers.
-	defer func() {
-		if len(entries) > 0 || !missing && err == nil {
-			_ = s.disk.Append(id.path(logKind), nil, true)
-		}
-	}()
+func (s *Store) scan(id partID, size int64) (entries []index.Entry, sections []*outline, skipped int64, err error) {
 	var reader pages.Reader
 	marker := s.Marker()
+	byStamp := map[ident.PanelID]*outline{}
 	skipped, err = reader.Scan(s.disk, id.file(s.box, logKind), size, 0, func(offset int64, data []byte) error {
+		stamp, data := id.open(data)
 		if id.version == 1 {
 			for name := range page.RecordsV1(data) {
 				entries = append(entries, index.Entry{Tag: index.Tag(name.Key()), Offset: uint32(offset)})
 			}
 			return nil
 		}
-		for i, key := range id.layout().Keys(data) {
-			entries = append(entries, index.Entry{Tag: index.Tag(key), Offset: uint32(offset)})
-			if id.version == version {
-				marker.add(&sum, page.V3.Row(data, i))
-			}
+		for _, key := range id.layout().Keys(data) {
+			entries = append(entries, index.Entry{Tag: index.Tag(id.key(&stamp, key)), Offset: uint32(offset)})
+		}
+		if id.version < version {
+			return nil
+		}
+		o := byStamp[stamp]
+		if o == nil {
+			o = &outline{stamp: stamp, pages: new(pageList)}
+			byStamp[stamp] = o
+			sections = append(sections, o)
+		}
+		o.pages.offsets = append(o.pages.offsets, uint32(offset))
+		for i := range page.V3.Keys(data) {
+			marker.add(&o.tally, page.V3.Row(data, i))
 		}
 		return nil
 	})
-	missing = errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
-	if missing {
-		return entries, sum, size, nil // the log has shrunk, and trying again will not help
+	missing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	// A release that had no log may have been killed before it synced. If this fails, so do the writers.
+	if id.version < version && len(entries) > 0 {
+		_ = s.disk.Append(id.path(logKind), nil, true)
 	}
-	return entries, sum, skipped, err
+	if missing {
+		return entries, sections, size, nil // the file has shrunk, and trying again will not help
+	}
+	return entries, sections, skipped, err
 }
 
-func (s *Store) endIndex(p *part, built index.Image, partial bool, err error) {
+func (s *Store) endIndex(p *part, built pages.Image, partial bool, err error) {
 	p.jobs--
 	s.indexerBusy, p.indexing = false, false
 	switch {
@@ -196,7 +213,10 @@ func (s *Store) endIndex(p *part, built index.Image, partial bool, err error) {
 		// It goes last, so that one bad file holds up no other.
 		p.indexing, s.unindexed = true, slices.Insert(s.unindexed, 0, p)
 	default:
-		p.marks, p.entries = nil, nil
+		p.entries = nil
+		for _, c := range p.sections {
+			c.pages = nil
+		}
 		s.resize(p, indexKind, int64(len(built)))
 		s.cache.wrote(p, int64(len(built)))
 	}

@@ -1,7 +1,6 @@
 package results
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"slices"
@@ -11,18 +10,15 @@ import (
 	"keelway.example/oncesig/internal/party/results/index"
 	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/party/results/recent"
+	"keelway.example/oncesig/internal/party/wal"
 )
 
 const (
-	// Unless it is waited for, a writer pauses until the next multiple of host.Phase, when the party is awake anyway, so
-	// that each stamp's records share pages and write calls. After a large write it pauses this long.
-	writePause = 10 * time.Millisecond
-	largeWrite = 4096 // records
-	// After a failure it pauses this long, and the records wait in memory.
+	// After a failure nothing is written for this long, and the records wait in memory.
 	failurePause = time.Second
 
-	// Each stamp's log has a sync of its own, and up to this many wait for the disk together.
-	maxWriters = 8
+	// One commit takes about this much at most, since claims wait for it too.
+	maxWriteRecords, maxWriteBytes = 16 << 10, 8 << 20
 
 	// MaxBacklog is the most memory for what waits for a disk that hangs: half a minute of
 	// 30,000 records a second, and 20 s of their messages. Large messages are given up sooner.
@@ -35,38 +31,57 @@ const (
 	maxWaiters                = 1 << 13
 
 	// A part is finished when its files come to this size, which bounds the time to
-	// rebuild its index. One more backlog's worth cannot take it near maxLogBytes.
-	maxPartBytes = 128 << 20
+	// rebuild its index. The writes under way cannot take it near maxLogBytes.
+	maxPartBytes = 192 << 20
 	maxLogBytes  = 1<<32 - 1
 )
 
-// writer is the state of the jobs that append to logs. No two have the same stamp, and none waits for another.
+// writer is the records on their way into the log.
 type writer struct {
-	queue     []*Table // those with records that no job has taken
-	backlog   struct{ records, bytes, memory, limit int64 }
-	writes    [maxWriters][]*write // each job's, while it runs
-	pausing   bool
-	dropped   int
-	lightened int // messages that were given up
-	waiters   int
+	log          *wal.Writer
+	queue        []*batch // oldest first
+	taken        int      // of those, by the writes under way
+	underWay     int      // writes
+	serials      uint64   // given to batches
+	awaited      uint64   // the last of those that is in a hurry
+	light, heavy *part    // that such tables write to
+	backlog      struct{ records, bytes, memory, limit int64 }
+	pausing      bool
+	dropped      int
+	lightened    int // messages that were given up
+	waiters      []waiter
 
-	buffers [maxWriters]buffers // each job's
+	pager pager // belongs to the log's jobs while any write is under way
 }
 
-// write is some batches on their way into a part.
+// write is the first batches of the queue, in one commit.
 type write struct {
+	store   *Store
+	batches int
+	parts   []*growth
+	err     error // if so, it has added nothing to the log
+}
+
+// growth is what a write adds to one part.
+type growth struct {
+	part     *part
+	draft    *draft
+	skip     [kinds]bool
+	portions []*portion
+
+	// The job sets these, as they are after the write.
+	size    [kinds]int64
+	entries []index.Entry
+}
+
+// portion is what a write adds to one section.
+type portion struct {
 	table   *Table
-	part    *part
-	batches []batch
+	section *section
+	batches []*batch
 	recent  recent.Stretch
 
-	// The job extends copies of the part's fields, which steps go on reading.
-	size    [kinds]int64
-	skip    [kinds]bool
-	marks   []mark
-	entries []index.Entry
-	tally   tally
-	err     error
+	after sectionDraft // set by the job
 }
 
 // LimitBacklog says how much memory may be held by records that wait for the disk.
@@ -95,9 +110,12 @@ func (s *Store) enqueue(t *Table, b batch) bool {
 	s.backlog.records += int64(b.size)
 	s.backlog.bytes += b.bytes
 	s.backlog.memory += b.memory()
-	t.unwritten = append(t.unwritten, b)
-	s.list(t)
-	s.startWrite()
+	s.serials++
+	b.table = t
+	b.serial = s.serials
+	t.unwritten = append(t.unwritten, &b)
+	s.queue = append(s.queue, &b)
+	s.askForCommit()
 	return true
 }
 
@@ -120,295 +138,268 @@ func (s *Store) lighten(b batch) batch {
 	return batch{first: b.first, size: b.size, rows: recs, bytes: bytes}
 }
 
-func (s *Store) list(t *Table) {
-	if !t.queued {
-		t.queued = true
-		s.queue = append(s.queue, t)
+// askForCommit sees to the records that no write has. Those that nobody waits for can share a later commit.
+func (s *Store) askForCommit() {
+	switch {
+	case s.taken == len(s.queue):
+	case s.awaited >= s.queue[s.taken].serial:
+		s.log.Share(0)
+	default:
+		s.log.Share(host.Phase)
 	}
 }
 
-// waiter is someone who waits for some tables' records to be synced.
-type waiter struct {
-	left int // tables
-	err  error
-	done func(error)
-}
-
-// wait is a waiter's interest in one table's records, up to an ordinal.
-type wait struct {
-	*waiter
-	end uint32
-}
-
-// Flush calls done, in a later step, once the records put so far are durable,
-// or with the reason why they may not be.
-func (s *Store) Flush(done func(error)) {
-	if err := s.unlisted; err != nil {
-		s.host.After(0, func() { done(err) })
-		return
+// take begins a write, unless there is nothing to write or no way to.
+func (s *Store) take() wal.Write {
+	if s.taken == len(s.queue) || s.unlisted != nil || s.failing != nil && (s.underWay > 0 || s.pausing && len(s.waiters) == 0) {
+		return nil
 	}
-	tables := slices.Clone(s.queue)
-	for w := range s.writing {
-		tables = append(tables, w.table)
-	}
-	s.await(tables, func(failure error) {
-		failure = cmp.Or(failure, s.failing)
-		s.afterSweep = append(s.afterSweep, func(err error) { done(cmp.Or(failure, err)) })
-		s.evict()
-	})
-}
-
-// Synced calls done, perhaps at once, when the signatures put so far in some tables would outlast
-// a power cut (rule 30). It never does if a write fails first, or the disk is far behind.
-func (s *Store) Synced(tables []*Table, done func()) {
-	if s.failing != nil || s.waiters >= maxWaiters {
-		return
-	}
-	s.await(tables, func(err error) {
-		if err == nil {
-			done()
+	w := &write{store: s}
+	var records, bytes int64
+	for _, b := range s.queue[s.taken:] {
+		if records >= maxWriteRecords || bytes >= maxWriteBytes {
+			break
 		}
-	})
-}
-
-func (s *Store) await(tables []*Table, done func(error)) {
-	w := &waiter{done: done}
-	for _, t := range tables {
-		if len(t.unwritten) > 0 {
-			w.left, t.waits = w.left+1, append(t.waits, wait{w, t.count})
-		}
+		records += int64(b.size)
+		bytes += b.bytes
+		w.add(b)
 	}
-	if w.left == 0 {
-		done(nil)
-		return
-	}
-	s.waiters++
-	s.startWrite()
-}
-
-// release tells those who wait for a table what its last write has settled.
-func (s *Store) release(t *Table) {
-	for err := t.failure; len(t.waits) > 0 && (err != nil || len(t.unwritten) == 0 || t.waits[0].end <= t.unwritten[0].first); {
-		w := t.waits[0].waiter
-		t.waits[0], t.waits = wait{}, t.waits[1:]
-		if w.left, w.err = w.left-1, cmp.Or(w.err, err); w.left == 0 {
-			s.waiters--
-			w.done(w.err)
-		}
-	}
-}
-
-// writing yields the writes that are under way.
-func (s *Store) writing(yield func(*write) bool) {
-	for _, own := range s.writes {
-		for _, w := range own {
-			if !yield(w) {
-				return
+	for _, g := range w.parts {
+		for _, o := range g.portions {
+			o.table.portion = nil
+			if last := o.batches[len(o.batches)-1]; o.table.source == 0 {
+				o.recent = s.ring.SetAside(o.batches[0].first, last.first+uint32(last.size))
 			}
 		}
 	}
-}
-
-// idle reports whether nothing is being written, or waits to be.
-func (s *Store) idle() bool {
-	for range s.writing {
-		return false
-	}
-	return len(s.queue) == 0
-}
-
-// startWrite deals the tables that are due out to the jobs that are free, each to the one that has least.
-func (s *Store) startWrite() {
-	var free []int
-	for n, own := range s.writes {
-		if own == nil {
-			free = append(free, n)
-		}
-	}
-	if len(free) == 0 || s.unlisted != nil {
-		return
-	}
-	var records [maxWriters]uint32
-	s.queue = slices.DeleteFunc(s.queue, func(t *Table) bool {
-		if t.writing || s.pausing && len(t.waits) == 0 {
-			return false
-		}
-		n := slices.MinFunc(free, func(a, b int) int { return cmp.Compare(records[a], records[b]) })
-		s.writes[n], records[n] = append(s.writes[n], s.beginWrite(t)), records[n]+t.count-t.unwritten[0].first
-		return true
-	})
-	for _, n := range free {
-		if own := s.writes[n]; own != nil {
-			s.host.Work(host.IO, func() {
-				for _, w := range own {
-					w.err = s.buffers[n].appendPages(s, w)
-				}
-			}, func() {
-				s.writes[n] = nil
-				s.endWrite(own)
-				s.evict()
-				s.startWrite()
-			})
-		}
-	}
-}
-
-func (s *Store) beginWrite(t *Table) *write {
-	p := s.livePart(t)
-	p.jobs++
-	t.queued, t.writing = false, true
-	w := &write{table: t, part: p, batches: t.unwritten, size: p.size, skip: p.dropped, marks: p.marks, entries: p.entries}
-	w.tally = p.tally
-	if t.source != 0 {
-		return w
-	}
-	for other := range s.writing {
-		if !s.ring.Spares(other.recent, t.count-t.unwritten[0].first) { // or two jobs would fill the same rows
-			return w
-		}
-	}
-	w.recent = s.ring.SetAside(t.unwritten[0].first, t.count)
+	s.taken += w.batches
+	s.underWay++
+	s.askForCommit()
 	return w
+}
+
+// add puts a batch with the others of its table, so that they share pages.
+func (w *write) add(b *batch) {
+	t := b.table
+	if t.portion == nil {
+		g := w.growthOf(t)
+		t.portion = &portion{table: t, section: t.sectionOf(g.part, b.first)}
+		g.portions = append(g.portions, t.portion)
+	}
+	t.portion.batches = append(t.portion.batches, b)
+	w.batches++
+}
+
+func (w *write) growthOf(t *Table) *growth {
+	p := w.store.livePart(t)
+	if i := slices.IndexFunc(w.parts, func(g *growth) bool { return g.part == p }); i >= 0 {
+		return w.parts[i]
+	}
+	p.jobs++
+	p.writes++
+	g := &growth{part: p, draft: p.draft, skip: p.dropped}
+	w.parts = append(w.parts, g)
+	return g
+}
+
+// sectionOf is the table's section of the part that it is writing. A new one begins at the given ordinal.
+func (t *Table) sectionOf(p *part, ordinal uint32) *section {
+	if t.source != 0 {
+		return p.sections[0]
+	}
+	if n := len(t.sections); n > 0 && t.sections[n-1].part == p {
+		return t.sections[n-1]
+	}
+	c := t.store.section(p, t.stamp)
+	c.first = ordinal
+	t.sections = append(t.sections, c)
+	t.store.pin(p, 1)
+	return c
 }
 
 // livePart is the part that t's next records go to.
 func (s *Store) livePart(t *Table) *part {
+	live := &s.heavy
+	if t.source != 0 {
+		live = &t.copies
+	} else if t.light() {
+		live = &s.light
+	}
+	if p := *live; p != nil && !s.takesMore(p, t) {
+		s.finish(p)
+		*live = nil
+	}
+	if *live == nil {
+		*live = s.beginPart(t)
+	}
+	return *live
+}
+
+func (s *Store) takesMore(p *part, t *Table) bool {
+	age := s.age() - p.begun
+	bytes := p.size[logKind] + p.size[detailsKind] + p.size[largeKind]
+	if p.full || p.failed || age >= s.grain() || bytes > 0 && bytes >= min(maxPartBytes, s.limit/(2*detailsShare)) {
+		return false
+	}
+	if t.source != 0 {
+		return true
+	}
+	// A stamp's later records are in later parts, and a section has those of one table.
+	if own := s.ownUnder(t.stamp); len(own) > 0 {
+		last := own[len(own)-1].part
+		if last.number > p.number || last == p && len(t.sections) == 0 {
+			return false
+		}
+	}
+	// A part whose details were dropped takes no more of them.
+	return age < tickInterval || !p.dropped[detailsKind] && !p.dropped[largeKind]
+}
+
+func (s *Store) beginPart(t *Table) *part {
 	now := s.age()
-	if p := t.live; p != nil {
-		// A part whose details were dropped takes no more of them.
-		lossy := t.source == 0 && (p.dropped[detailsKind] || p.dropped[largeKind])
-		if p.size[logKind]+p.size[detailsKind]+p.size[largeKind] >= min(maxPartBytes, s.limit/(2*detailsShare)) ||
-			now-p.begun >= s.grain() || p.failed || lossy && now-p.begun >= tickInterval {
+	id := partID{number: max(s.next, uint64(now.Milliseconds())), version: version, source: t.source}
+	if t.source != 0 {
+		id.stamp = t.stamp
+		id.older = uint64(max(int64(id.number)-t.newest.Milliseconds(), 0))
+	}
+	p := s.addPart(id)
+	p.draft = newDraft(s.box, id)
+	p.begun = now
+	if t.source == 0 {
+		p.expires = now + s.retention
+	}
+	s.live = append(s.live, p)
+	s.wake()
+	return p
+}
+
+// Done implements wal.Write.
+func (w *write) Done() {
+	s := w.store
+	s.underWay--
+	for _, g := range w.parts {
+		p := g.part
+		p.jobs--
+		p.writes--
+		if w.err == nil {
+			s.grown(g)
+		} else {
+			s.failed(g, w.err)
+		}
+		if p.full {
 			s.finish(p)
 		}
 	}
-	if t.live == nil {
-		id := partID{number: max(s.next, uint64(now.Milliseconds())), stamp: t.stamp, version: version, source: t.source}
-		if t.source != 0 {
-			id.older = uint64(max(int64(id.number)-t.newest.Milliseconds(), 0))
-		}
-		p := s.addPart(id)
-		p.table = t
-		p.first = t.unwritten[0].first
-		p.begun = now
-		if t.source == 0 {
-			p.pinned = true
-			p.expires = now + s.retention
-			t.parts = append(t.parts, p)
-		}
-		t.live = p
-		s.live = append(s.live, p)
-		s.wake()
+	s.setFailing(w.err)
+	if w.err == nil {
+		s.written(w.batches)
+	} else {
+		s.rewind(w.err)
 	}
-	return t.live
+	s.evict()
 }
 
-func (s *Store) endWrite(writes []*write) {
-	var failure error
-	waited := s.backlog.records
-	for _, w := range writes {
-		w.part.jobs--
-		if w.table.writing, w.table.failure = false, w.err; w.err != nil {
-			if failure = w.err; errors.Is(failure, fs.ErrNotExist) {
-				s.gone = w.part.path(logKind)
-			}
-			s.failed(w)
-		} else {
-			s.written(w)
-		}
+func (s *Store) grown(g *growth) {
+	p := g.part
+	if p.source == 0 { // copies say nothing of how fast the store will go on filling
+		s.filling.Signatures += g.size[logKind] - p.good + int64(float64(len(g.entries)-len(p.entries))*index.EntrySpace)
+		p.expires = s.age() + s.retention
 	}
-	// One stamp's success says nothing of another's records, which have yet to be written again.
-	for _, t := range s.queue {
-		failure = cmp.Or(failure, t.failure)
+	if !p.dropped[detailsKind] {
+		s.filling.Details += g.size[detailsKind] - p.size[detailsKind]
 	}
-	for w := range s.writing {
-		failure = cmp.Or(failure, w.table.failure)
+	s.count(g, detailsKind, largeKind, logKind)
+	p.good = g.size[logKind]
+	p.entries = g.entries
+	for _, o := range g.portions {
+		o.table.recent.Add(&s.ring, o.recent)
+		o.section.tally = o.after.tally
+		o.section.pages = new(o.after.pageList)
 	}
-	s.setFailing(failure)
-	for _, w := range writes {
-		s.release(w.table)
-	}
-	switch {
-	case s.failing != nil:
-		s.pause(failurePause)
-	case waited > largeWrite:
-		s.pause(writePause)
-	default:
-		s.pause(host.Next(s.host.Now(), host.Phase) - s.host.Now())
+	if !p.dirty {
+		p.dirty = true
+		s.dirty = append(s.dirty, p)
 	}
 }
 
-func (s *Store) pause(d time.Duration) {
+// count notes what a write added to some of a part's files, but not to those that were dropped meanwhile.
+func (s *Store) count(g *growth, files ...kind) {
+	for _, k := range files {
+		if !g.part.dropped[k] && g.size[k] > g.part.size[k] {
+			s.cache.wrote(g.part, g.size[k]-g.part.size[k])
+			s.resize(g.part, k, g.size[k])
+		}
+	}
+}
+
+// written takes the first n batches off the queue, and tells those who waited for no others.
+func (s *Store) written(n int) {
+	last := s.queue[n-1].serial
+	for _, b := range s.queue[:n] {
+		s.forget(b)
+	}
+	s.queue = slices.Delete(s.queue, 0, n)
+	s.taken -= n
+	s.release(last, nil)
+}
+
+// forget takes the first of a table's batches off the backlog.
+func (s *Store) forget(b *batch) {
+	s.backlog.records -= int64(b.size)
+	s.backlog.bytes -= b.bytes
+	s.backlog.memory -= b.memory()
+	b.table.unwritten = without(b.table.unwritten, b)
+	b.table.retire()
+}
+
+// failed ends a part whose details could not be written, since nothing can follow a torn page at a known offset.
+func (s *Store) failed(g *growth, err error) {
+	p := g.part
+	p.failed = true
+	p.full = true
+	if errors.Is(err, fs.ErrNotExist) {
+		s.gone = p.path(detailsKind)
+	}
+	s.count(g, detailsKind, largeKind)
+	if p.good == 0 && p.writes == 0 {
+		s.remove(p)
+	}
+}
+
+// rewind leaves the queue to be written again, once the writes that followed a failed one
+// have failed too. A closed table gives its records up, for it must free its memory.
+func (s *Store) rewind(err error) {
+	s.release(s.serials, err)
+	if s.underWay > 0 {
+		return
+	}
+	last := s.queue[s.taken-1].serial
+	s.queue = slices.DeleteFunc(s.queue, func(b *batch) bool {
+		lost := b.table.closed && b.table.last() <= last
+		if lost {
+			s.dropped += b.size
+			s.forget(b)
+		}
+		return lost
+	})
+	s.taken = 0
+	s.pager.err = nil
+	s.pause()
+}
+
+func (s *Store) pause() {
 	if s.pausing {
 		return
 	}
 	s.pausing = true
-	s.host.After(d, func() {
+	s.host.After(failurePause, func() {
 		s.pausing = false
-		if s.startWrite(); s.failing != nil && s.idle() {
+		s.askForCommit()
+		if s.failing != nil && s.idle() {
 			s.probe()
 		}
 	})
 }
 
-func (s *Store) written(w *write) {
-	t, p := w.table, w.part
-	s.forget(t, len(w.batches))
-	t.recent.Add(&s.ring, w.recent)
-	if t.source == 0 { // copies say nothing of how fast the store will go on filling
-		s.filling.Signatures += w.size[logKind] - p.good + int64(float64(len(w.entries)-len(p.entries))*index.EntrySpace)
-		p.expires = s.age() + s.retention
-	}
-	if !p.dropped[detailsKind] {
-		s.filling.Details += w.size[detailsKind] - p.size[detailsKind]
-	}
-	s.grown(w)
-	p.good, p.marks, p.entries = w.size[logKind], w.marks, w.entries
-	p.tally = w.tally
-	if !p.dirty {
-		p.dirty = true
-		s.dirty = append(s.dirty, p)
-	}
-	t.retire()
-}
-
-// grown counts what a write added, but not to files that were dropped meanwhile.
-func (s *Store) grown(w *write) {
-	for k := range indexKind {
-		if !w.part.dropped[k] {
-			s.cache.wrote(w.part, w.size[k]-w.part.size[k])
-			s.resize(w.part, k, w.size[k])
-		}
-	}
-}
-
-// forget takes t's first n batches off the backlog.
-func (s *Store) forget(t *Table, n int) {
-	for _, b := range t.unwritten[:n] {
-		s.backlog.records -= int64(b.size)
-		s.backlog.bytes -= b.bytes
-		s.backlog.memory -= b.memory()
-	}
-	t.unwritten = slices.Delete(t.unwritten, 0, n)
-}
-
-// failed leaves the records to be written again, to a new part, since nothing
-// can follow a torn page at a known offset. A closed table gives them up, for
-// it must free its memory.
-func (s *Store) failed(w *write) {
-	t, p := w.table, w.part
-	if t.closed && !t.queued {
-		s.dropped += int(t.count - t.unwritten[0].first)
-		s.forget(t, len(t.unwritten))
-		defer t.retire()
-	} else {
-		s.list(t)
-	}
-	if p.good == 0 {
-		s.remove(p)
-		return
-	}
-	p.failed = true
-	s.grown(w)
-	s.finish(p)
-}
+// idle reports whether nothing is being written, or waits to be.
+func (s *Store) idle() bool { return len(s.queue) == 0 }

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/host/process"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -32,7 +32,7 @@ func newLive(t testing.TB) *live {
 	log := slog.New(slog.DiscardHandler)
 	l := &live{Process: process.New(transport.New(ident.Peer{Party: 1}, nil, nil, log), log)}
 	l.Step(func() {
-		l.store = results.Open(l, d, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, 1<<40, retention)
+		l.store = results.Open(l, wal.Open(l, d, box), box, results.Keys{}, 1<<40, retention)
 		for s := range l.tables {
 			l.tables[s] = l.store.Begin(stamp(s))
 		}

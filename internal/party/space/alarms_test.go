@@ -59,12 +59,13 @@ func TestResultsThatCannotBeStoredStandThePartyAside(t *testing.T) {
 	v := newVolume(t, 1<<30)
 	p := v.start(time.Hour)
 	v.run(2, false)
-	p.FailSyncs(errors.New("read-only file system"))
+	p.resultsErr = errors.New("read-only file system")
 	p.store()
+	v.host.Advance(time.Second) // the log has them until the next checkpoint
 	if v.host.Advance(time.Second); p.Journal.Err() != nil || p.Full() == "" || !strings.Contains(p.alarms[status.DiskFailing], "read-only") {
 		t.Errorf("it says %q, with alarms %v", p.Full(), p.alarms)
 	}
-	p.FailSyncs(nil)
+	p.resultsErr = nil
 	v.host.Advance(3 * time.Second)
 	v.run(1, false)
 }

@@ -55,6 +55,11 @@ func (f *Faults) Extend(name string, offset int64, data []byte, expected int64) 
 	return f.note(f.Disk.Extend(name, offset, data, expected))
 }
 
+// Patch implements host.Disk.
+func (f *Faults) Patch(name string, offset int64, data []byte, check func(size int64, old []byte) error) error {
+	return f.note(f.Disk.Patch(name, offset, data, check))
+}
+
 // Remove implements host.Disk.
 func (f *Faults) Remove(name string) error { return f.note(f.Disk.Remove(name)) }
 

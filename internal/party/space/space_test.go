@@ -13,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/space"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -64,6 +65,15 @@ type party struct {
 	hanging hanging
 	alarms  map[status.AlarmKind]string
 	signed  []results.Query // one of each second
+
+	resultsErr error // fails the writes of signatures to their files
+}
+
+func (p *party) Patch(name string, offset int64, data []byte, check func(int64, []byte) error) error {
+	if p.resultsErr != nil && strings.HasPrefix(name, results.Dir) {
+		return p.resultsErr
+	}
+	return p.Disk.Patch(name, offset, data, check)
 }
 
 func (p *party) Volume(string) (host.Volume, error) {
@@ -79,10 +89,11 @@ func (v *volume) startOn(d *memdisk.Disk, retention time.Duration) *party {
 	v.parties = append(v.parties, p)
 	h, watched := space.Watch(&p.hanging), &space.Faults{Disk: p}
 	p.hanging.Host = v.host
+	log := wal.Open(h, watched, box)
 	p.Keeper = space.Keep(space.Config{
 		Host: h, Disk: watched, ReserveBytes: func() int64 { return 0 }, JournalQuota: space.NoQuota, Retention: retention,
-		Journal: journal.Open(h, watched, box, ident.Peer{Party: 1}, space.NoQuota),
-		Results: results.Open(h, watched, box, results.Keys{}, space.NoQuota, retention),
+		Journal: journal.Open(h, log, box, ident.Peer{Party: 1}, space.NoQuota),
+		Results: results.Open(h, log, box, results.Keys{}, space.NoQuota, retention),
 		Raise:   func(kind status.AlarmKind, detail string) { p.alarms[kind] = detail },
 	})
 	return p

@@ -21,6 +21,7 @@ import (
 	"keelway.example/oncesig/internal/party/lane"
 	"keelway.example/oncesig/internal/party/requests"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
 )
@@ -93,11 +94,11 @@ func newMember(t testing.TB) *member {
 	var checker *check.Checker
 	m.party, checker = checktest.New()
 	crowded := func() bool { return true }
-	book := requests.NewBook(requests.Config{Host: h, Self: 1, Seats: seats, Store: results.Open(h, m.disk, box, results.Keys{}, 1<<30, time.Hour), Checker: checker, Crowded: crowded})
+	book := requests.NewBook(requests.Config{Host: h, Self: 1, Seats: seats, Store: results.Open(h, wal.Open(h, m.disk, box), box, results.Keys{}, 1<<30, time.Hour), Checker: checker, Crowded: crowded})
 	m.Spends = New(Config{
 		Host: h, Incarnation: in, Binding: frost.FROST3, Book: book, Checker: checker, Crowded: crowded,
 		Lanes:   lane.New(lane.Config{Host: h, Incarnation: in, Threshold: 4, Binding: frost.FROST3, BlockSize: testBlockSize}),
-		Journal: journal.Open(&m.slow, m.disk, box, self, 1<<30), RoundTrip: func(*ident.Panel) time.Duration { return 0 },
+		Journal: journal.Open(&m.slow, wal.Open(&m.slow, m.disk, box), box, self, 1<<30), RoundTrip: func(*ident.Panel) time.Duration { return 0 },
 		Serving: func(*ident.Panel) bool { return !m.busy },
 	})
 	stamp, number := ident.Panel{Kind: ident.KindStamp}, seats.Open(m.coordinator, ident.KindStamp).Number()

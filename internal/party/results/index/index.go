@@ -38,7 +38,7 @@ func Tag(key uint64) uint32 { return max(uint32(key>>32), 1) }
 func bucketOf(tag uint32, buckets int) int { return int(uint64(tag) * uint64(buckets) >> 32) }
 
 // Build returns the content of an index, for a file of the given name.
-func Build(box *seal.Box, file string, entries []Entry) Image {
+func Build(box *seal.Box, file string, entries []Entry) pages.Image {
 	const size = bucketEntries * entryBytes
 	buckets := len(entries)/bucketLoad + 1
 	table, filled := make([]byte, buckets*size), make([]int, buckets)
@@ -87,13 +87,4 @@ func Search(r *pages.Reader, src pages.Source, box *seal.Box, file string, size 
 		}
 	}
 	return offsets, nil
-}
-
-// Image is a file's content in memory.
-type Image []byte
-
-// ReadAt implements pages.Source.
-func (m Image) ReadAt(_ string, b []byte, offset int64) error {
-	_, err := bytes.NewReader(m).ReadAt(b, offset)
-	return err
 }

@@ -26,7 +26,7 @@ func FuzzIndex(f *testing.F) {
 	box, key := seal.NewBox(&seal.Key{}, 1, 0), uint64(7<<40)
 	f.Add([]byte(Build(box, "a.idx", []Entry{{Tag(key), 42}})))
 	f.Fuzz(func(t *testing.T, index []byte) {
-		got, err := Search(new(pages.Reader), Image(index), box, "a.idx", int64(len(index)), key, map[int][]byte{})
+		got, err := Search(new(pages.Reader), pages.Image(index), box, "a.idx", int64(len(index)), key, map[int][]byte{})
 		if err == nil && !slices.Equal(got, []uint32{42}) {
 			t.Fatalf("a forged index gave %v", got)
 		}

@@ -53,11 +53,6 @@ func (r *Ring) at(s Stretch, ordinal uint32) *Row {
 // Holds reports whether no later stretch has taken any of its rows.
 func (r *Ring) Holds(s Stretch) bool { return r.next-s.row <= r.rows() }
 
-// Spares reports whether so many more rows could be set aside without taking any of a stretch's.
-func (r *Ring) Spares(s Stretch, more uint32) bool {
-	return s.size == 0 || r.next+uint64(more)-s.row <= r.rows()
-}
-
 // SetAside makes room for the records with ordinals from first up to end, if the ring has so much.
 func (r *Ring) SetAside(first, end uint32) Stretch {
 	if uint64(end-first) > r.rows() {
