@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/crypto/seal"
-	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/congestion"
 )
 
@@ -124,6 +123,9 @@ func (s *Session) UsePipes(now time.Duration, send func(packet []byte)) {
 
 // Queue takes whole frames for Poll to send.
 func (s *Session) Queue(frames []byte) {
+	if s.sender.takeWhole(s.polledAt, frames) {
+		return
+	}
 	for unsent := &s.sender.unsent; len(frames) > 0; {
 		size := int(binary.BigEndian.Uint32(frames))
 		unsent.Grow(frameHeader + size + tagSize)
@@ -143,7 +145,7 @@ func (s *Session) Write(frames []byte) (tls []byte) {
 func (s *Session) HasControl() bool { return s.out.control != nil }
 
 // Backlog is the bytes that wait for room in the window, or for TLS.
-func (s *Session) Backlog() int { return s.sender.unsent.Len() + len(s.out.control) }
+func (s *Session) Backlog() int { return s.sender.waiting() + len(s.out.control) }
 
 // Control takes in the payload of a frame that came over TLS, which it may keep.
 func (s *Session) Control(now time.Duration, frame []byte) {
@@ -191,6 +193,8 @@ func (s *Session) receive(now time.Duration, sealed []byte, by way) bool {
 	if s.in.seen.newest > before {
 		s.newestAt = now
 		s.acknowledge(now, p)
+	} else if !p.kind.probes() {
+		s.census.arrived(p.number)
 	}
 	switch {
 	case p.kind == kindReport, p.kind.probes() && by != overUDP:
@@ -218,14 +222,16 @@ func (s *Session) acknowledge(now time.Duration, p *packet) {
 	if err := s.sender.acknowledge(now, p); err != nil {
 		s.err = err
 	}
-	if sample, packets, lost, ok := s.out.measure(now, p.ack, s.route.way); ok && s.route.way != waiting {
+	if sample, packets, lost, ok := s.out.measure(now, p.ack, s.route.way, s.sender.queued(now)); ok && s.route.way != waiting {
+		s.sender.window.Overflowing = s.out.cover.overflowing(now)
+		s.sender.window.Wary = s.out.cover.wary(now)
 		s.sender.window.Acknowledged(now, &s.out.trip, sample, packets, lost)
 	}
 }
 
 // owe plans the acknowledgement of a shard.
 func (s *Session) owe(now time.Duration, eager bool) {
-	s.ackAt = min(s.ackAt, (now+ackDelay)/host.Phase*host.Phase) // when the process wakes anyway
+	s.ackAt = min(s.ackAt, (now+ackDelay)/ackGrid*ackGrid)
 	switch {
 	case eager:
 		s.reportAt, s.eager = now, true
@@ -274,9 +280,11 @@ func (s *Session) Poll(now time.Duration) (deadline time.Duration) {
 	if s.polledAt = now; s.Err() != nil || s.in == nil {
 		return Never
 	}
-	packets, lost := s.census.update(now, &s.in.seen)
-	s.inLoss.add(now, packets, lost)
-	s.out.ack = ack{s.in.seen.newest, s.census.lost, now - s.newestAt, s.in.next}
+	counted := s.census.update(now, &s.in.seen)
+	if counted.packets > 0 {
+		s.inLoss.add(now, counted.packets, counted.lost)
+	}
+	s.out.ack = ack{s.in.seen.newest, s.census.lost, s.census.runs, now - s.newestAt, s.in.next}
 	before := s.out.number
 	for i := range s.pongs {
 		s.out.send(now, &s.pongs[i], overUDP)
@@ -285,9 +293,7 @@ func (s *Session) Poll(now time.Duration) (deadline time.Duration) {
 	deadline = s.steer(now)
 	s.path.poll(now, &s.out)
 	if s.route.way != waiting {
-		if err := s.sender.poll(now, s.path.size); err != nil {
-			s.err = err
-		}
+		s.sender.poll(now, s.path.size)
 		deadline = min(deadline, s.sender.deadline())
 	}
 	if now >= s.reportAt || now >= s.ackAt && s.out.number == before {
