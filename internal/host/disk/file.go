@@ -49,6 +49,10 @@ func (f *file) named(fd *os.File) error {
 	if err != nil {
 		return err
 	}
+	return f.refersTo(held)
+}
+
+func (f *file) refersTo(held fs.FileInfo) error {
 	now, err := os.Stat(f.path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(held, now) {
 		return fmt.Errorf("%s was deleted or replaced: %w", f.path, fs.ErrNotExist)
@@ -132,10 +136,19 @@ func (f *file) patch(offset int64, data []byte, check func(size int64, old []byt
 }
 
 func (f *file) sync(fd *os.File) error {
+	held, err := fd.Stat()
+	if err != nil {
+		return err
+	}
+	return f.syncKnown(fd, held)
+}
+
+// syncKnown is for a caller that has kept the descriptor's identity.
+func (f *file) syncKnown(fd *os.File, held fs.FileInfo) error {
 	if err := syncData(fd); err != nil {
 		return err
 	}
-	if err := f.named(fd); err != nil || f.listed.Load() {
+	if err := f.refersTo(held); err != nil || f.listed.Load() {
 		return err
 	}
 	if err := syncDir(filepath.Dir(f.path)); err != nil {

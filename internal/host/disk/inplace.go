@@ -30,6 +30,7 @@ const (
 // inPlace is the state of a file's one writer between calls of extend.
 type inPlace struct {
 	fd        *os.File
+	info      fs.FileInfo
 	end, size int64  // of the data, and of the file
 	head      []byte // the data in the block that end lies in
 	cached    bool   // its file system takes no direct writes
@@ -51,7 +52,7 @@ func (f *file) extend(offset int64, data []byte, expected int64) error {
 		err = p.write(f.path, offset, data, expected)
 	}
 	if err == nil {
-		err = f.sync(p.fd)
+		err = f.syncKnown(p.fd, p.info)
 	}
 	if err != nil {
 		p.close()
@@ -107,6 +108,10 @@ func (p *inPlace) open(path string, offset int64) error {
 		flags |= direct
 	}
 	p.fd, err = os.OpenFile(path, flags, 0)
+	if err != nil {
+		return err
+	}
+	p.info, err = p.fd.Stat()
 	return err
 }
 

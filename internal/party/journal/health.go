@@ -77,8 +77,8 @@ func (j *Journal) fail(err error) {
 	}
 	for _, w := range j.underWay {
 		tell(w.claims)
-		j.flushed(w.handed, j.err)
-		w.handed = nil
+		j.flushed(w.flushes, j.err)
+		w.flushes = nil
 	}
 	tell(j.queue)
 }

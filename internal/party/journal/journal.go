@@ -195,7 +195,7 @@ type write struct {
 	fresh   bool
 	claims  []waiter
 	items   int           // their weight
-	handed  []func(error) // of its handover, if it has one
+	flushes []func(error) // with that of its handover, if it has one
 
 	segment Segment // that it went to, with the size that this then had
 }
@@ -220,11 +220,15 @@ func (j *Journal) take() wal.Write {
 	g.Releases, j.releases = split(j.releases, maxGroupReleases)
 	if len(j.handovers) > 0 {
 		g.Successor = j.handovers[0].successor
-		w.handed = append(w.handed, j.handovers[0].done)
+		w.flushes = append(w.flushes, j.handovers[0].done)
 		j.handovers = j.handovers[1:]
 	}
 	j.releasesDue = len(j.releases) > 0
 	j.moveOn = false
+	if !j.due() {
+		w.flushes = append(w.flushes, j.flushes...)
+		j.flushes = nil
+	}
 	j.underWay = append(j.underWay, w)
 	j.write()
 	return w
@@ -252,7 +256,9 @@ func (w *write) Done() {
 			a.done(w.group.Start+uint64(i)+1, nil)
 		}
 	}
-	j.flushed(w.handed, nil)
+	for _, done := range w.flushes {
+		j.writer.Flush(done)
+	}
 	j.write()
 }
 

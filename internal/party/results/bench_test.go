@@ -3,9 +3,11 @@ package results_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/host/hosttest"
@@ -22,13 +24,10 @@ import (
 func BenchmarkStore(b *testing.B) {
 	for _, size := range []int{1, 32, 1000} {
 		b.Run(fmt.Sprint("put=", size), func(b *testing.B) {
-			d, err := disk.Open(b.TempDir())
-			if err != nil {
-				b.Fatal(err)
-			}
-			defer d.Close()
+			d := openDisk(b)
+			keys := results.Keys{Peers: map[ident.Party]seal.Key{2: {2}, 3: {3}, 4: {4}, 5: {5}, 6: {6}, 7: {7}}}
 			h, message := hosttest.New(1), make([]byte, 250)
-			store := results.Open(h, wal.Open(h, d, seal.NewBox(&seal.Key{}, 1, 0)), seal.NewBox(&seal.Key{}, 1, 0), results.Keys{}, 256<<20, time.Hour)
+			store := results.Open(h, wal.Open(h, d, box), box, keys, 256<<20, time.Hour)
 			var table *results.Table
 			var recs []results.Record
 			b.ReportAllocs()
@@ -86,4 +85,66 @@ func BenchmarkFirstGetAfterCrash(b *testing.B) {
 		})
 		h.Run()
 	}
+}
+
+// BenchmarkStart is the time until a store serves lookups, with a day's stamps of 100 coordinators.
+func BenchmarkStart(b *testing.B) {
+	const parts, stampsInEach = 24 * 120, 150
+	d := openDisk(b)
+	h := hosttest.New(1)
+	store := results.Open(h, wal.Open(h, d, box), box, results.Keys{}, 1<<40, 48*time.Hour)
+	for part := range parts {
+		for s := part * stampsInEach; s < (part+1)*stampsInEach; s++ {
+			table := store.Begin(ident.PanelID{byte(s), byte(s >> 8), byte(s >> 16)})
+			put(table, 1, 0, 1)
+			table.Close()
+		}
+		h.Advance(10 * time.Millisecond)
+	}
+	h.Advance(2 * time.Second)
+	for b.Loop() {
+		h = hosttest.New(2)
+		store = results.Open(h, wal.Open(h, d, box), box, results.Keys{}, 1<<40, 48*time.Hour)
+		h.Run()
+		if !store.Counted() || store.Describe(2, stamp(1)).Rows != 1 {
+			b.Fatal("lost a stamp")
+		}
+	}
+}
+
+// BenchmarkOldID is the lookup of a signature that is not in the kernel's memory. It needs TMPDIR on a real disk.
+func BenchmarkOldID(b *testing.B) {
+	const rows = 200_000
+	d := openDisk(b)
+	h := hosttest.New(1)
+	store := results.Open(h, wal.Open(h, d, box), box, results.Keys{}, 1<<40, 48*time.Hour)
+	table := store.Begin(stamp(1))
+	put(table, 1, 0, rows)
+	table.Close()
+	h.Advance(2 * time.Second)
+	files, _ := d.List(results.Dir)
+	var before, after syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)
+	for b.Loop() {
+		for _, f := range files {
+			d.Uncache(results.Dir+"/"+f.Name, f.Size)
+		}
+		store.Get([]results.Query{{Stamp: stamp(1), Name: record(1, rand.IntN(rows)).Name, Bare: true}}, func(got []*results.Record) {
+			if got[0] == nil {
+				b.Fatal("lost a result")
+			}
+		})
+		h.Run()
+	}
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
+	b.ReportMetric(float64(after.Inblock-before.Inblock)*512/float64(b.N), "read-B/op")
+}
+
+func openDisk(b *testing.B) *disk.Dir {
+	d, err := disk.Open(b.TempDir())
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(func() { d.Close() })
+	return d
 }

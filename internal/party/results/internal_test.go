@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 func FuzzPartID(f *testing.F) {
@@ -33,4 +35,12 @@ func Backlog(s *Store) int64 { return s.backlog.records }
 func (t *Table) Has(name Name) bool {
 	_, _, ok := t.Find(name)
 	return ok && !t.closed
+}
+
+func BenchmarkTally(b *testing.B) {
+	k := newKeys(Keys{Peers: map[ident.Party]seal.Key{2: {2}, 3: {3}, 4: {4}, 5: {5}, 6: {6}, 7: {7}}})
+	var t tally
+	for b.Loop() {
+		t.add(&k, wire.Row{Signature: [64]byte{byte(t.rows)}})
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/party/results/page"
+	"keelway.example/oncesig/internal/party/results/sethash"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -115,7 +116,7 @@ func (s *Store) Describe(peer ident.Party, stamp ident.PanelID) wire.ListedStamp
 	expiry := s.age()
 	for _, c := range s.withHandles(stamp) {
 		d.Rows += c.tally.rows
-		d.Sum += c.tally.sums[peer]
+		d.Sum = sethash.Union(d.Sum, c.tally.sums[peer])
 		expiry = max(expiry, s.due(c.part))
 	}
 	d.Age = max(s.age()+s.retention-expiry, 0)

@@ -51,7 +51,6 @@ type pager struct {
 	records [page.Rows]Record // those of the page
 	details page.Details
 	encoded []byte
-	marker  Marker
 	chunks  [logKind][]byte // pages that are yet to be appended to each file of details
 }
 
@@ -160,7 +159,7 @@ func (p *pager) add(r *Record, ordinal uint32) {
 	key := d.id.key(&p.portion.table.stamp, r.Name.Key())
 	d.entries = append(d.entries, index.Entry{Tag: index.Tag(key), Offset: uint32(d.size[logKind])})
 	p.page = page.AppendRow(p.page, r)
-	p.marker.add(&p.section.tally, wire.Row{Handle: r.Handle, Signature: r.Result.Signature})
+	p.section.tally.add(&p.store.keys, wire.Row{Handle: r.Handle, Signature: r.Result.Signature})
 	if len(r.Undo) > 0 {
 		p.undo |= 1 << len(p.details)
 	}

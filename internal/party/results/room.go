@@ -55,7 +55,12 @@ func (s *Store) Limit() int64 { return s.limit }
 
 // light reports whether the table has too few signatures to matter for room. Such tables have parts
 // of their own, so that they need not close in order to free the others' room. On a roomy disk all are light.
-func (t *Table) light() bool { return int64(t.count)*int64(page.V3) <= t.store.limit/lightShare }
+func (t *Table) light() bool {
+	if int64(t.count)*int64(page.V3) > t.store.limit/lightShare {
+		t.heavy = true // for good, since the limit wavers
+	}
+	return !t.heavy
+}
 
 // Crowding returns the open tables that should close, so that the rest hold on to no more than three quarters
 // of the room. It is given them newest first, and chooses the oldest, and the light ones last.

@@ -128,7 +128,7 @@ func Open(h host.Host, log *wal.Log, box *seal.Box, k Keys, quotaBytes int64, re
 		tables: map[ident.PanelID]*Table{},
 	}
 	s.keys = newKeys(k)
-	s.pager = pager{store: s, marker: *s.Marker()}
+	s.pager.store = s
 	s.holdings = map[ident.PanelID]*holding{}
 	s.backlog.limit = MaxBacklog
 	s.log = log.Join(wal.Owner{Dir: Dir, Take: s.take, Changed: s.review, Overwritten: s.overwritten})

@@ -20,7 +20,8 @@ type Table struct {
 	store    *Store
 	stamp    ident.PanelID
 	closed   bool
-	nameless bool
+	nameless bool // it has closed, and freed its memory
+	heavy    bool
 	late     bool // no seat has it
 
 	// A table of copies has no names. It has their source, and the store's age when the newest was made.

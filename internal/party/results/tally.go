@@ -9,6 +9,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/party/results/sethash"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -22,7 +23,8 @@ type Keys struct {
 
 type keys struct {
 	names cipher.Block
-	peers [ident.MaxParties + 1]cipher.Block
+	marks [ident.MaxParties + 1]cipher.Block
+	sums  [ident.MaxParties + 1]*sethash.Key
 }
 
 func newKeys(secrets Keys) (k keys) {
@@ -35,13 +37,14 @@ func newKeys(secrets Keys) (k keys) {
 	}
 	k.names = block(secrets.Names)
 	for peer, key := range secrets.Peers {
-		k.peers[peer] = block(key)
+		k.marks[peer] = block(key.Derive("marks"))
+		k.sums[peer] = sethash.NewKey(key.Derive("sums"))
 	}
 	return k
 }
 
-// tally counts a part's rows, and sums their marks for each peer. The writer keeps it up, so
-// that two parties can see that they have the same rows without reading any.
+// tally counts a section's rows, and hashes the set of them for each peer. The writer keeps
+// it up, so that two parties can see that they have the same rows without reading any.
 type tally struct {
 	rows uint64
 	sums [ident.MaxParties + 1]uint64
@@ -54,41 +57,39 @@ func (t *tally) fields(c *codec.Codec) {
 	}
 }
 
-// Marker computes the terms of a [wire.Summary]. It suits one job at a time.
+func (t *tally) add(k *keys, r wire.Row) {
+	text := rowText(&r)
+	member := sethash.NewMember(&text)
+	t.rows++
+	for peer, key := range &k.sums {
+		if key != nil {
+			t.sums[peer] = sethash.Union(t.sums[peer], key.Hash(&member))
+		}
+	}
+}
+
+const rowBytes = len(wire.Row{}.Name) + len(wire.Row{}.Request) + len(wire.Row{}.Signature)
+
+func rowText(r *wire.Row) (text [rowBytes]byte) {
+	n := copy(text[:], r.Name[:])
+	n += copy(text[n:], r.Request[:])
+	copy(text[n:], r.Signature[:])
+	return text
+}
+
+// Marker computes short stand-ins for rows. It suits one job at a time.
 type Marker struct {
 	keys *keys
-	hash [sha256.Size]byte
-	mark [aes.BlockSize]byte
+	mark [sha256.Size]byte
 }
 
 // Marker returns a new one. Jobs may call it.
 func (s *Store) Marker() *Marker { return &Marker{keys: &s.keys} }
 
-// Mark is a row's term in the summaries that the party exchanges with a peer.
+// Mark is the same at the party and a peer, and nobody else can foresee it.
 func (m *Marker) Mark(peer ident.Party, r wire.Row) uint64 {
-	m.take(&r)
-	return m.under(m.keys.peers[peer])
-}
-
-func (m *Marker) add(t *tally, r wire.Row) {
-	m.take(&r)
-	t.rows++
-	for peer, key := range m.keys.peers {
-		if key != nil {
-			t.sums[peer] += m.under(key)
-		}
-	}
-}
-
-func (m *Marker) take(r *wire.Row) {
-	var text [len(r.Name) + len(r.Request) + len(r.Signature)]byte
-	n := copy(text[:], r.Name[:])
-	n += copy(text[n:], r.Request[:])
-	copy(text[n:], r.Signature[:])
-	m.hash = sha256.Sum256(text[:])
-}
-
-func (m *Marker) under(key cipher.Block) uint64 {
-	key.Encrypt(m.mark[:], m.hash[:aes.BlockSize])
+	text := rowText(&r)
+	m.mark = sha256.Sum256(text[:])
+	m.keys.marks[peer].Encrypt(m.mark[:], m.mark[:])
 	return binary.LittleEndian.Uint64(m.mark[:])
 }

@@ -163,7 +163,6 @@ func (s *Store) startIndex() {
 // scan runs in the indexer's job.
 func (s *Store) scan(id partID, size int64) (entries []index.Entry, sections []*outline, skipped int64, err error) {
 	var reader pages.Reader
-	marker := s.Marker()
 	byStamp := map[ident.PanelID]*outline{}
 	skipped, err = reader.Scan(s.disk, id.file(s.box, logKind), size, 0, func(offset int64, data []byte) error {
 		stamp, data := id.open(data)
@@ -187,7 +186,7 @@ func (s *Store) scan(id partID, size int64) (entries []index.Entry, sections []*
 		}
 		o.pages.offsets = append(o.pages.offsets, uint32(offset))
 		for i := range page.V3.Keys(data) {
-			marker.add(&o.tally, page.V3.Row(data, i))
+			o.tally.add(&s.keys, page.V3.Row(data, i))
 		}
 		return nil
 	})

@@ -238,7 +238,8 @@ func (s *Store) livePart(t *Table) *part {
 func (s *Store) takesMore(p *part, t *Table) bool {
 	age := s.age() - p.begun
 	bytes := p.size[logKind] + p.size[detailsKind] + p.size[largeKind]
-	if p.full || p.failed || age >= s.grain() || bytes > 0 && bytes >= min(maxPartBytes, s.limit/(2*detailsShare)) {
+	large := bytes > 0 && bytes >= min(maxPartBytes, s.limit/(2*detailsShare)) || len(p.sections) >= maxSections
+	if p.full || p.failed || age >= s.grain() || large {
 		return false
 	}
 	if t.source != 0 {

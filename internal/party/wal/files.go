@@ -165,6 +165,9 @@ func (f *files) stage(r *Record) {
 		if t.End() != e.offset {
 			panic("a page was not added at the end of its file")
 		}
+		if len(data) > cap(t.Data)-len(t.Data) { // append alone would copy a large tail five times over
+			t.Data = slices.Grow(t.Data, len(t.Data)+len(data))
+		}
 		t.Data = append(t.Data, data...)
 	}
 }

@@ -3,6 +3,7 @@ package wal_test
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/wal"
 )
 
 // counting is a disk that counts syncs as a real one makes them, those of directories too.
@@ -177,4 +180,54 @@ func TestWhatAKillLeftUnsyncedIsSyncedBeforeItIsServed(t *testing.T) {
 	}
 	d.LoseUnsynced(nil)
 	check(t, d, promised{length: length})
+}
+
+func TestSignaturesOutlastTheDeletionOfTheFileThatTheyAwait(t *testing.T) {
+	d := memdisk.New(nil)
+	p := start(t, d, 1, new(promised))
+	p.publish(ident.PanelID{1}, 10)
+	p.host.Run()
+	for _, f := range d.Files() {
+		if strings.HasSuffix(f.Name, ".log") {
+			_ = d.Remove(f.Name)
+		}
+	}
+	p.publish(ident.PanelID{1}, 7)
+	p.host.Advance(3 * time.Second)
+	if p.damage == "" || p.results.Losses() == 0 || p.results.Err() != nil {
+		t.Errorf("it says %q, knows of %d losses, and has the error %v", p.damage, p.results.Losses(), p.results.Err())
+	}
+	if found := start(t, d, 2, p.promised).found(); found != 7 {
+		t.Errorf("it has %d signatures", found)
+	}
+}
+
+// unlisted is a disk that cannot list the log's directory.
+type unlisted struct {
+	*memdisk.Disk
+	err error
+}
+
+func (d *unlisted) List(dir string) ([]host.File, error) {
+	if dir == wal.Dir && d.err != nil {
+		return nil, d.err
+	}
+	return d.Disk.List(dir)
+}
+
+func TestNothingIsCalledAbsentUntilTheLogIsRead(t *testing.T) {
+	left, said := killed(t)
+	d := &unlisted{left, errors.New("input/output error")}
+	p := start(t, d, 2, said)
+	queries := slices.Clone(said.signatures[59:])
+	p.results.Get(queries, func([]*results.Record) {})
+	p.host.Advance(5 * time.Second)
+	if !queries[0].Unread || p.journal.Err() == nil {
+		t.Errorf("it did not look: %v; the journal's error is %v", queries[0].Unread, p.journal.Err())
+	}
+	d.err = nil
+	p.host.Advance(3 * time.Second)
+	if found := p.found(); found != 60 || p.journal.Err() != nil {
+		t.Errorf("it has %d signatures; the journal's error is %v", found, p.journal.Err())
+	}
 }
