@@ -94,13 +94,15 @@ func (c *cluster) fillDisks() []reply {
 	c.Start(c.Parties...)
 	c.settle()
 	c.Await(func() error { return c.everyoneHas(storedKinds...) })
-	c.Must(fs.WalkDir(os.DirFS(c.Party(1).DataDir), ".", func(path string, d fs.DirEntry, err error) error {
+	onlyKnown := func(path string, d fs.DirEntry, err error) error {
 		known := func(kind string) bool { ok, _ := filepath.Match(kind, path); return ok }
 		if err == nil && !d.IsDir() && !strings.HasPrefix(d.Name(), ".partial-") && !slices.ContainsFunc(storedKinds, known) {
 			return fmt.Errorf("%s is of a kind that this test does not damage", path)
 		}
 		return err
-	}))
+	}
+	// The log's files go once the party is idle. Package wal's tests damage those.
+	c.Await(func() error { return fs.WalkDir(os.DirFS(c.Party(1).DataDir), ".", onlyKnown) })
 	return signed
 }
 

@@ -30,3 +30,6 @@ func (s *surge) note(now time.Duration, rate float64) {
 // Surging reports whether the load has just leapt. It is then shared out without waiting for
 // a queue to show, and delays are more likely its doing than a party's or the network's.
 func (p *Picker) Surging(now time.Duration) bool { return now < p.surge.until }
+
+// echoes reports whether the queues of a surge may still be reported, though they have gone.
+func (s *surge) echoes(now time.Duration) bool { return s.until != 0 && now < s.until+surgeFor }

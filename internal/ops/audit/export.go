@@ -176,7 +176,7 @@ func (x *exporter) list() ([]journal.Segment, error) {
 		return nil, err
 	}
 	for _, name := range x.pending.Names() {
-		if path.Dir(name) == journal.Dir {
+		if path.Dir(name) == journal.Dir && x.pending.Whole(name) {
 			files = append(files, host.File{Name: path.Base(name)})
 		}
 	}

@@ -202,3 +202,27 @@ func TestAWindowWithNothingNewFromAPartyThatSignedBeforeItIsNotWhole(t *testing.
 	w.sign(spend{})
 	w.expect("?unseen-claim:1 ?stale-export:1", slices.Concat([]string{last}, carried, w.exportAll()[1:])...)
 }
+
+func TestAnExportHasEachGroupOnceWhateverBecameOfTheFileThatItAwaited(t *testing.T) {
+	w := newWorld(t)
+	for range 5 { // all but the first stay in the log
+		w.sign(spend{})
+	}
+	name := journal.Segment{}.Name()
+	must(0, os.Remove(filepath.Join(w.parties[1].dir, name)))
+	w.export(1, "")
+
+	// This one's power fails in a checkpoint, and its file system leaves stale bytes at the end.
+	crashed := w.snapshot(2)
+	w.parties[2].host.Advance(2 * time.Second)
+	content := must(w.parties[2].disk.Read(name))
+	content[len(content)-1] = content[len(content)-1]%255 + 1
+	must(0, os.WriteFile(filepath.Join(crashed, name), content, 0o600))
+	w.start(2, crashed)
+	w.parties[2].host.Advance(2 * time.Second)
+	text := string(must(os.ReadFile(w.export(2, ""))))
+	sound := string(must(os.ReadFile(w.export(3, ""))))
+	if got, want := strings.Count(text, "\n"), strings.Count(sound, "\n"); got != want || w.parties[2].journal.Err() != nil {
+		t.Errorf("its export has %d lines, not %d, and its error is %v", got, want, w.parties[2].journal.Err())
+	}
+}
