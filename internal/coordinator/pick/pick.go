@@ -191,7 +191,7 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 	if lowest.Cost += timing.SameCost; spread {
 		// Delays are known late. Shunning a lane for one would send all coordinators to and fro together.
 		lowest.Cost += timing.Detour + p.ownDoing
-		if p.surge.echoes(now) {
+		if p.Settling(now) { // the first queues are still reported once they have gone
 			lowest.Cost += timing.Promise
 		}
 		for i := range p.parties {

@@ -31,5 +31,7 @@ func (s *surge) note(now time.Duration, rate float64) {
 // a queue to show, and delays are more likely its doing than a party's or the network's.
 func (p *Picker) Surging(now time.Duration) bool { return now < p.surge.until }
 
-// echoes reports whether the queues of a surge may still be reported, though they have gone.
-func (s *surge) echoes(now time.Duration) bool { return s.until != 0 && now < s.until+surgeFor }
+// Settling reports whether there is a surge, or the queues may still be swinging after one.
+func (p *Picker) Settling(now time.Duration) bool {
+	return p.surge.until != 0 && now < p.surge.until+surgeFor
+}

@@ -205,8 +205,11 @@ func TestAWindowWithNothingNewFromAPartyThatSignedBeforeItIsNotWhole(t *testing.
 
 func TestAnExportHasEachGroupOnceWhateverBecameOfTheFileThatItAwaited(t *testing.T) {
 	w := newWorld(t)
-	for range 5 { // all but the first stay in the log
-		w.sign(spend{})
+	for i := range byte(5) { // all but the first stay in the log
+		for _, n := range w.parties {
+			n.journal.Append(&journal.Entry{Claim: ident.Digest{i}}, func(uint64, error) {})
+			n.host.Run()
+		}
 	}
 	name := journal.Segment{}.Name()
 	must(0, os.Remove(filepath.Join(w.parties[1].dir, name)))
