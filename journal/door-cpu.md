@@ -47,7 +47,7 @@ Old and new ran side by side on eight cores set apart. Figures are medians of th
 | The crew waits until a burst's gRPC readers have run | Streams: 53.3 to 51.4. gRPC: 91.5 to 88.7 | 5.0 hand-offs to 3.2; 9.1 to 7.3 |
 | A message is hashed for its credential where it lies | A shared stream at 64 KiB: 335 to 339, which is nothing | One pass fewer |
 | Indented JSON is not rewritten in search of line breaks | Not timed | One pass fewer |
-| The coordinator passes up the derived key under which it verified | Not timed again. Working it out anew cost 40 to 53. | One multiplication fewer |
+| The coordinator passes up the derived key under which it verified | One run each. JSON: **103 to 53**. gRPC: 145 to 91. Batches: 66 to 16, and 70 to 21 | One multiplication fewer |
 
 The cache of heads had been built for tokens. A client key makes a new credential for each call, so it never hit, and each miss also copied and stored its head. `FuzzHeads` holds every hit to net/http's reading of the same bytes.
 
@@ -56,7 +56,17 @@ We expected more than 4% from ending that. But a hand-off between warm goroutine
 
 ## What is left
 
-**The door alone does not come near the bar.** These changes should save the cluster about 3% by JSON, under 1% on streams, and nothing with the SDK.
+**The door alone does not come near the bar.** These are runs of 7 s in turns on eight cores, with disks in memory, and two coordinators that each had a seventh of the peak.
+They precede most other work on that bar. The SDK's load was not run, since the benchmark shows no change for it. An earlier series is left out, because other work took its cores.
+
+| | Cluster, V | Coordinators, µs | p99, ms |
+|---|---|---|---|
+| Streams: 40d7f10b | 3.94; 3.77; 3.84 | 158; 153; 150 | 40; 81; 46 |
+| Without these changes | 3.85; 3.67; 3.72 | 154; 149; 153 | 41; 42; 41 |
+| With them | 3.64; 3.61; 3.68 | 147; 143; 149 | 65; 39; 69 |
+| JSON: 40d7f10b | 3.88; 3.77; 3.89 | 160; 149; 154 | 86; 48; 51 |
+| Without these changes | 3.68; 3.66; 3.7 | 152; 142; 147 | 55; 47; 45 |
+| With them | 3.56; 3.61; 3.58 | 136; 133; 134 | 43; 45; 39 |
 
 | Not built | Why |
 |---|---|
