@@ -92,7 +92,7 @@ func (d *Dispatcher) dispatch(now time.Duration) {
 	if room >= min(calls.Waiting(), f.window.Size()/8, maxBatch/2) && !d.backedUp(now) {
 		for n := 1; room > 0 && calls.Waiting() > 0; n++ {
 			// A whole window on one lane would leave the other parties idle.
-			if room -= max(1, d.place(&rt, calls.Next())); n%(maxBatch/2) == 0 && d.picker.Settling(now) {
+			if room -= max(1, d.place(&rt, calls.Next())); n%(maxBatch/2) == 0 && d.picker.Surging(now) {
 				d.launch(&rt, now)
 				rt = sorter{}
 			}

@@ -164,7 +164,7 @@ func (d *Dispatcher) rateLanes() {
 		}
 		before := l.Network
 		// A queue that stands on a full link passes for distance, and would then be let grow.
-		if l.Forecast = d.Judge.Forecast(l.links); d.picker.Settling(d.Host.Now()) && before > 0 {
+		if l.Forecast = d.Judge.Forecast(l.links); d.picker.Surging(d.Host.Now()) && before > 0 {
 			l.Network = min(l.Network, before)
 		} else if d.Calls.Level() >= admit.Crowded && !l.Rerouted {
 			l.Network = min(l.Network, max(before, timing.Promise/2))

@@ -191,9 +191,6 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 	if lowest.Cost += timing.SameCost; spread {
 		// Delays are known late. Shunning a lane for one would send all coordinators to and fro together.
 		lowest.Cost += timing.Detour + p.ownDoing
-		if p.Settling(now) { // the first queues are still reported once they have gone
-			lowest.Cost += timing.Promise
-		}
 		for i := range p.parties {
 			burdens[i] = p.parties[i].received.Value(now) * math.Exp(p.parties[i].weakness+p.parties[i].excess/2)
 		}

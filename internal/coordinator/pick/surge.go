@@ -30,8 +30,3 @@ func (s *surge) note(now time.Duration, rate float64) {
 // Surging reports whether the load has just leapt. It is then shared out without waiting for
 // a queue to show, and delays are more likely its doing than a party's or the network's.
 func (p *Picker) Surging(now time.Duration) bool { return now < p.surge.until }
-
-// Settling reports whether there is a surge, or the queues may still be swinging after one.
-func (p *Picker) Settling(now time.Duration) bool {
-	return p.surge.until != 0 && now < p.surge.until+surgeFor
-}
