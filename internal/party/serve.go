@@ -8,7 +8,9 @@ import (
 	"keelway.example/oncesig/internal/party/lane"
 	"keelway.example/oncesig/internal/party/requests"
 	"keelway.example/oncesig/internal/party/spend"
+	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // serveRequests builds the path that a request takes through the party.
@@ -26,11 +28,12 @@ func (p *Party) serveRequests() {
 	crowded := func() bool { return p.lanes.Rate() >= t.OffloadRate }
 	p.book = requests.NewBook(requests.Config{
 		Host: p.host, Self: p.self.Party, Seats: p.seats, Store: p.results, Checker: checker, Crowded: crowded,
-		Alive:    func(peer ident.Peer) bool { return p.links.Find(peer).Alive(p.host.Now()) },
-		CutOff:   p.cutOff,
-		Copying:  func() bool { return p.copier.Uncopied() != 0 },
-		Strained: func() bool { return p.spends.Strained() },
-		Life:     t.StampLife, Memory: t.NamesMemory,
+		Alive:     func(peer ident.Peer) bool { return p.links.Find(peer).Alive(p.host.Now()) },
+		Piggyback: func(to ident.Peer, m wire.Message) { p.links.Piggyback(to, m, presence.Period) },
+		CutOff:    p.cutOff,
+		Copying:   func() bool { return p.copier.Uncopied() != 0 },
+		Strained:  func() bool { return p.spends.Strained() },
+		Life:      t.StampLife, Memory: t.NamesMemory,
 	})
 	p.spends = spend.New(spend.Config{
 		Host: p.host, Incarnation: cfg.Incarnation, Binding: cfg.Manifest.Binding, Lanes: p.lanes, Book: p.book,

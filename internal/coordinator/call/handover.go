@@ -14,7 +14,7 @@ const handOverJob = 64
 // handOver verifies and publishes a signature that a caller took, and answers once two parties
 // have synced it (rules 12 and 30).
 func (t *Table) handOver(r *Request) {
-	r.state = asking
+	r.move(checking)
 	t.handed.Push(r.client.share, admit.Entry[*Request]{Call: r, Weight: r.Weight()})
 }
 
@@ -25,27 +25,29 @@ func (t *Table) CheckHandOvers() {
 		return
 	}
 	n := min(t.handed.Len(), handOverJob)
-	group, good, signatures := make([]*Request, n), make([]bool, n), make([]frost.Signature, n)
-	for i := range group {
-		group[i] = t.handed.Next()
-		signatures[i] = group[i].Call.Signature // a refusal would overwrite the call's
+	requests := make([]*Request, n)
+	good := make([]bool, n)
+	signatures := make([]frost.Signature, n)
+	for i := range requests {
+		requests[i] = t.handed.Next()
+		signatures[i] = requests[i].Call.Signature // a refusal would overwrite the call's
 	}
 	t.checking = true
 	t.Host.Work(host.Background, func() {
-		for i, r := range group {
+		for i, r := range requests {
 			good[i] = valid(r.Call.Key, r.Call.Path, r.Call.Message, signatures[i])
 		}
 	}, func() {
-		var verified []news
-		for i, r := range group {
+		var verified []*group
+		for i, r := range requests {
 			if !good[i] {
 				t.refuse(r, errBadHandOver)
 				continue
 			}
-			r.hold(signatures[i])
+			r.signature = signatures[i]
 			r.unclaimed = true
-			verified = append(verified, news{request: r})
-			t.Rest(r, timing.Straggler)
+			verified = append(verified, newGroup(r))
+			t.store(r, timing.Straggler)
 		}
 		t.announce(verified...)
 		t.checking = false
@@ -54,17 +56,12 @@ func (t *Table) CheckHandOvers() {
 	})
 }
 
-// spreadClaimed publishes afresh the hand-overs that a party has now stored. A signature does not name
-// its ID, so until then only a seat that keeps a share of that very signature takes it.
-func (t *Table) spreadClaimed(requests ...*Request) {
-	var claimed []news
-	for _, r := range requests {
-		if r.unclaimed && r.holders != 0 {
-			r.unclaimed = false
-			claimed = append(claimed, news{request: r})
-		}
+// claim reports, once, that a party has stored a hand-over, which is then to be published afresh. A signature
+// does not name its ID, so until then only a seat that keeps a share of that very signature takes it.
+func (r *Request) claim() bool {
+	if !r.unclaimed || r.holders() == 0 {
+		return false
 	}
-	if len(claimed) > 0 {
-		t.announce(claimed...)
-	}
+	r.unclaimed = false
+	return true
 }

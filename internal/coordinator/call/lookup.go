@@ -33,7 +33,7 @@ func (t *Table) lookUp(r *Request) {
 // source is the party that a request's next question is to fetch its large message from, or zero.
 func (t *Table) source(r *Request) ident.Party {
 	sources := slices.Collect((r.sources & t.Judge.Punctual()).All())
-	if len(sources) == 0 || r.signed {
+	if len(sources) == 0 || r.signed() {
 		return 0
 	}
 	return sources[host.Uint64(t.Host)%uint64(len(sources))]

@@ -7,20 +7,12 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
-	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // A signature is published once it is taken (rule 12). The members that made it need
-// only its sum, and repeats wait at their seats, so they are told at once. So are those
-// that are nearer, since callers wait for two copies (rule 30). The other parties may have
-// nothing else to wake for, so they get several batches' news together.
-const (
-	// newsBatches is how many batches' news travels together under load.
-	newsBatches = 4
-	// maxUnsent is the most bytes waiting for a link that one dispatch explains.
-	maxUnsent = 512 << 10
-)
+// only its sum, and repeats wait at their seats, so they are told at once. So are parties
+// that are nearer, since callers wait for two copies (rule 30). The rest get it as news (news.go).
 
 // Parcel is the verified signatures of one batch.
 type Parcel struct {
@@ -35,16 +27,9 @@ type Parcel struct {
 }
 
 type entry struct {
-	request   *Request
-	signature frost.Signature
-	index     int // in the batch
-	taken     bool
-}
-
-// news is a request's signature, for the parties that did not make it.
-type news struct {
 	request *Request
-	members []ident.Peer // those who have been told; nil unless a batch has just made it
+	index   int // in the batch
+	taken   bool
 }
 
 type outbox struct {
@@ -52,17 +37,6 @@ type outbox struct {
 	taken   int           // of all of them
 	takenAt time.Duration // of the first of those
 	whole   bool          // one of those parcels has no more to wait for
-	news    []news
-	newsAt  time.Duration
-	sums    []told         // scratch
-	results []wire.Outcome // scratch
-}
-
-// told is some of a batch's sums, on their way to its members.
-type told struct {
-	sums    wire.Sums
-	members []ident.Peer
-	rows    []*Request
 }
 
 // NewParcel begins the parcel of a batch of the given size.
@@ -72,7 +46,9 @@ func NewParcel(ticket wire.Ticket, members []ident.Peer, size int) *Parcel {
 
 // Put adds the verified signature of the batch's request at the index. Indexes must rise.
 func (p *Parcel) Put(index int, r *Request, signature frost.Signature, hint *wire.Points) {
-	if p.entries = append(p.entries, entry{request: r, signature: signature, index: index}); !r.answered() {
+	p.entries = append(p.entries, entry{request: r, index: index})
+	r.signature = signature
+	if !r.answered() {
 		r.Call.Hint = hint
 	}
 }
@@ -80,8 +56,10 @@ func (p *Parcel) Put(index int, r *Request, signature frost.Signature, hint *wir
 // Signed publishes or offers the signatures of a parcel's requests.
 // It returns the parties that had refused any of them.
 func (t *Table) Signed(p *Parcel) (doubted ident.PartySet) {
-	o, now := &t.outbox, t.Host.Now()
-	p.madeAt, o.parcels = now, append(o.parcels, p)
+	o := &t.outbox
+	now := t.Host.Now()
+	p.madeAt = now
+	o.parcels = append(o.parcels, p)
 	for i := range p.entries {
 		// This coordinator takes what no caller can try again: also a signature that has come
 		// too late, unless a retry has become the call's next try.
@@ -99,25 +77,33 @@ func (t *Table) Signed(p *Parcel) (doubted ident.PartySet) {
 		}
 		t.Totals.SignedTotal++
 		r.learn(false)
-		if doubted |= r.doubted; r.callerDecides() {
-			r.Call.Offer = true
-			t.answer(r, p.entries[i].signature, nil)
-			r.state, r.offer, r.place = offered, p, i
-			p.open++
+		doubted |= r.doubted
+		if r.callerDecides() {
+			t.offer(r, p, i)
 		} else {
-			t.awaitAcknowledgements(r)
+			t.store(r, max(timing.Straggler, timing.Deadline/2-r.Age(now)))
 		}
 	}
 	return doubted
+}
+
+// offer answers a try with its signature, which is published only if the caller takes it.
+func (t *Table) offer(r *Request, p *Parcel, place int) {
+	r.Call.Offer = true
+	t.answer(r, r.signature, nil)
+	r.move(offered)
+	r.offer = p
+	r.place = place
+	p.open++
 }
 
 func (o *outbox) take(p *Parcel, place int, now time.Duration) {
 	if o.taken == 0 {
 		o.takenAt = now
 	}
-	e := &p.entries[place]
-	e.request.hold(e.signature)
-	e.taken, p.taken, o.taken = true, p.taken+1, o.taken+1
+	p.entries[place].taken = true
+	p.taken++
+	o.taken++
 }
 
 // expireOffers drops the tries whose callers have said nothing for too long.
@@ -140,6 +126,7 @@ func (t *Table) expireOffers(now time.Duration) {
 // more will be, or zero. Callers wait for that trip (rule 30), so it does not wait for the next batch. But a member
 // does least work if it hears of a batch's sums together, so the first callers wait a moment for the others.
 func (t *Table) Tell(spacing time.Duration) (next time.Duration) {
+	t.spacing = spacing
 	o := &t.outbox
 	if o.taken == 0 {
 		return 0
@@ -151,120 +138,57 @@ func (t *Table) Tell(spacing time.Duration) (next time.Duration) {
 	return 0
 }
 
-// Publish sends the other parties their news, if that is due.
-func (t *Table) Publish(spacing time.Duration) {
-	o, now := &t.outbox, t.Host.Now()
-	if len(o.news) > 0 && (now >= o.newsAt || len(o.news) >= wire.MaxBatch/2) {
-		if spacing > 0 {
-			o.newsAt = host.Next(now, newsBatches*spacing)
-		}
-		t.sendNews()
-	}
-}
-
 // Flush sends all that the parties are owed.
 func (t *Table) Flush() {
-	t.outbox.newsAt = 0
-	t.Tell(0)
-	t.Publish(0)
+	t.sendSums()
+	t.sendNews(len(t.news.list), wire.AtOnce)
 }
 
 // sendSums tells the members what has been taken since they were last told.
 func (t *Table) sendSums() {
 	o := &t.outbox
 	for _, p := range o.parcels {
-		if p.taken == 0 {
+		if p.taken > 0 {
+			t.replicate(p)
+		}
+	}
+	o.taken = 0
+	o.whole = false
+}
+
+// replicate starts a parcel's taken signatures on their way to every party, as one group.
+func (t *Table) replicate(p *Parcel) {
+	g, sums := p.collect()
+	m := wire.Publish{Ticket: t.expect([]*group{g}, p.members...), Sums: []wire.Sums{sums}}
+	prompt := t.prompt(g, p.members)
+	for _, peer := range p.members {
+		own := m
+		if !prompt.Has(peer.Party) {
+			own.Reply = wire.Piggybacked
+		}
+		t.Host.Send(peer, &own)
+	}
+	nearer := t.Judge.Nearer(p.members)
+	for _, peer := range nearer {
+		t.sendWhole(peer, wire.AtOnce, g)
+	}
+	t.news.add(news{group: g, told: append(slices.Clip(p.members), nearer...), toldAt: t.Host.Now()})
+}
+
+// collect removes the entries that have been taken.
+func (p *Parcel) collect() (*group, wire.Sums) {
+	rows := make([]*Request, 0, p.taken)
+	sums := wire.Sums{Ticket: p.ticket, Signed: wire.NewBits(p.size), Sums: make([]frost.Share, 0, p.taken)}
+	for i := range p.entries {
+		e := &p.entries[i]
+		if !e.taken {
 			continue
 		}
-		rows, nearer := make([]*Request, 0, p.taken), t.Judge.Nearer(p.members)
-		first := append(slices.Clip(p.members), nearer...)
-		sums := wire.Sums{Ticket: p.ticket, Signed: wire.NewBits(p.size), Sums: make([]frost.Share, 0, p.taken)}
-		for i := range p.entries {
-			if e := &p.entries[i]; e.taken {
-				o.news, rows = append(o.news, news{e.request, first}), append(rows, e.request)
-				sums.Signed.Set(e.index)
-				sums.Sums, e.taken = append(sums.Sums, frost.Share(e.signature[len(frost.Share{}):])), false
-			}
-		}
-		o.sums, o.taken, p.taken = append(o.sums, told{sums, p.members, rows}), o.taken-p.taken, 0
-		for _, peer := range nearer {
-			t.sendWhole(peer, rows)
-		}
+		e.taken = false
+		rows = append(rows, e.request)
+		sums.Signed.Set(e.index)
+		sums.Sums = append(sums.Sums, frost.Share(e.request.signature[len(frost.Share{}):]))
 	}
-	for group := range slices.Chunk(o.sums, wire.MaxBatch/8) {
-		for _, l := range t.Links.All() {
-			var sums []wire.Sums
-			var rows []*Request
-			for i := range group {
-				if slices.Contains(group[i].members, l.Peer) {
-					sums, rows = append(sums, group[i].sums), append(rows, group[i].rows...)
-				}
-			}
-			if sums != nil {
-				t.consign(l.Peer, &wire.Publish{Sums: sums}, rows)
-			}
-		}
-	}
-	clear(o.sums)
-	o.sums, o.whole = o.sums[:0], false
-}
-
-func (t *Table) sendNews() {
-	o := &t.outbox
-	t.announce(o.news...)
-	clear(o.news)
-	o.news = o.news[:0]
-}
-
-// announce tells every party of the signatures that it did not make. One without the seat ignores them.
-// A party that has likely died, or whose link is behind, is spared those that other parties have.
-// Otherwise, the less it were used the more it would be sent, and it would never catch up.
-func (t *Table) announce(all ...news) {
-	now, punctual := t.Host.Now(), t.Judge.Punctual()
-	for group := range slices.Chunk(all, wire.MaxBatch) {
-		for _, l := range t.Links.All() {
-			if !l.Alive(now) {
-				continue
-			}
-			behind := t.Judge.Outage() && !punctual.Has(l.Peer.Party) || t.Host.Path(l.Peer).Unsent > maxUnsent
-			if rows := lacking(group, l.Peer, behind); len(rows) > 0 {
-				t.sendWhole(l.Peer, rows)
-			}
-		}
-	}
-	for _, n := range all {
-		n.request.spread = true
-		t.review(n.request)
-	}
-}
-
-func (t *Table) sendWhole(to ident.Peer, rows []*Request) {
-	o := &t.outbox
-	o.results = outcomes(o.results[:0], rows, to.Party)
-	t.consign(to, &wire.Publish{Outcomes: o.results}, rows)
-}
-
-// lacking is the requests whose news a party is to be sent.
-func lacking(all []news, to ident.Peer, behind bool) (rows []*Request) {
-	var members *ident.Peer // of the run of news that skip is for
-	skip := false
-	for i := range all {
-		n := &all[i]
-		if n.members == nil {
-			members, skip = nil, n.request.holders.Has(to.Party)
-		} else if members != &n.members[0] {
-			members, skip = &n.members[0], behind || slices.Contains(n.members, to)
-		}
-		if !skip {
-			rows = append(slices.Grow(rows, len(all)-i), n.request)
-		}
-	}
-	return rows
-}
-
-func outcomes(dst []wire.Outcome, rows []*Request, to ident.Party) []wire.Outcome {
-	for _, r := range rows {
-		dst = append(dst, wire.Outcome{Subject: r.subject(), MessageHash: r.Call.MessageHash, Signature: r.signature, Tag: r.Call.Tags[to-1], HandedOver: r.unclaimed})
-	}
-	return dst
+	p.taken = 0
+	return newGroup(rows...), sums
 }

@@ -1,15 +1,15 @@
 // Package call takes a coordinator's requests from their arrival to their answer
 // (rules 12 to 15). Package flight carries those that are to be signed.
 //
-//	             +------- pause -------+
-//	             v                     |
-//	arrives -> Queued -> Flying ---> Resting         Flying: in a batch
-//	             |  ^      |  |        ^             Asking: a question is with the seats
-//	             |  |      |  +-> Offered -> Done    Offered: signed, until its try is taken
-//	             v  |      v           |
-//	            Asking <---+-----------+
+// A new request that meets no trouble takes this path, and from step 3 shares its state with its batch:
 //
-// A request is refused, and so Done, from any state. Asking is one of five
+//  1. It is let in, and waits for a batch.                       door.go, table.go
+//  2. Its signature is taken, or offered to its caller.          publish.go, tries.go
+//  3. The members are sent the sum.                              publish.go
+//  4. Two acknowledge it, and the caller is given it.            replication.go
+//  5. The other parties are sent it.                             news.go
+//
+// Every state and transition is in state.go. Any other request asks one of five
 // questions, each with a function that decides on the replies so far:
 //
 //	recalled   is a repeat signed, under way, or unknown?   recall.go
@@ -19,7 +19,6 @@
 //	lodged     who has synced its signature?                lodge.go
 //
 // Replies that give no signature and allow no spend all lead to one ruling (answers.go).
-// A request that has its signature rests, or asks that last question, until two parties have synced it (custody.go).
 package call
 
 import (
@@ -29,19 +28,9 @@ import (
 	"keelway.example/oncesig/internal/coordinator/ballot"
 	"keelway.example/oncesig/internal/coordinator/stamp"
 	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-)
-
-type state uint8
-
-const (
-	queued state = iota
-	flying
-	asking
-	resting
-	offered
-	done
 )
 
 // Request is a call under way.
@@ -73,11 +62,17 @@ type Request struct {
 	allowed ident.PartySet // all, or after a takeover the seats held
 	shunned ident.PartySet // better left out of its next attempt
 	votes
-	deposit
-	keeper service.Keeper // until it has been told all
-	lapse  *ballot.Lapse  // its try, kept for a retry once it has been refused
-	offer  *Parcel        // while it is offered
-	place  int            // in that
+
+	signature frost.Signature // verified, once it has one
+	group     *group          // once that is taken for good, and published
+	passTo    ident.PartySet  // take no publication of it, so its one holder is to send them copies
+	found     bool            // it came from the parties' replies, and not from a batch or a caller
+	unclaimed bool            // a caller handed it over, and no party has yet shown that this ID made it
+
+	keeper service.Keeper
+	lapse  *ballot.Lapse // its try, kept for a retry once it has been refused
+	offer  *Parcel       // while it is offered
+	place  int           // in that
 }
 
 // Weight is the work that a request makes, in short requests.
@@ -97,7 +92,7 @@ func (r *Request) Deadline() time.Duration {
 	switch {
 	case r.contested:
 		return timing.ContestedDeadline
-	case r.signed:
+	case r.signed():
 		return timing.SignedDeadline
 	}
 	return timing.Deadline
@@ -105,14 +100,16 @@ func (r *Request) Deadline() time.Duration {
 
 // Fly writes the item for a new attempt, which abandons the ballot's earlier ones (rule 12).
 func (r *Request) Fly(it *wire.Item) {
-	r.state = flying
+	r.move(flying)
 	r.doubt = nil
 	r.ballot.Attempt++
 	*it = wire.Item{Subject: r.subject(), Turn: r.ballot.Turn, Attempt: r.ballot.Attempt, Try: r.try, Message: r.Call.Message}
 }
 
-// answered reports whether its caller has been told.
-func (r *Request) answered() bool { return r.state >= offered }
+// mayPublish reports whether a seat that did not sign would take a result under the request's tags.
+func (r *Request) mayPublish() bool {
+	return r.Call.Op == service.Sign || r.Call.Op == service.HandOver
+}
 
 // callerDecides reports whether its signature waits for the caller to take it. A
 // later try of the caller's could otherwise be signed too.

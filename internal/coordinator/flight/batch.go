@@ -120,7 +120,7 @@ func (d *Dispatcher) collect(b *batch) {
 		signings = append(signings, frost.Reply{Order: i, KeyPoint: b.replies[0].Keys[next[0]-1], Shares: shares[start:]})
 	}
 	if len(signings) < len(b.requests) && d.Judge.Outage() {
-		d.Calls.SendQuestions() // they may have moved here, and have no time to wait for the beat
+		d.Calls.SendQuestions(false) // they may have moved here, and have no time to wait for the beat
 	}
 	if len(signings) == 0 {
 		d.conclude(b, nil, nil)

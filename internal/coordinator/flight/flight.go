@@ -183,9 +183,9 @@ func (d *Dispatcher) Advance() {
 	}
 	if now >= f.nextAt || d.Calls.Waiting() >= fullBatch {
 		d.dispatch(now)
-		d.Calls.SendQuestions()
+		d.Calls.SendQuestions(f.lastAt == now)
 		d.Calls.CheckHandOvers()
-		d.Calls.Publish(f.spacing)
+		d.Calls.Publish()
 	}
 	switch f.idle = !d.Calls.Pending(); {
 	case now < f.nextAt && d.Calls.Pending():

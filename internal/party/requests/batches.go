@@ -61,8 +61,6 @@ func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 	defer b.wake()
 	sender := from.Coordinator
 	k := &names.Keeping{Kept: wire.NewBits(m.Rows()), Rest: func(s *names.Stamp, p *names.Published) bool { return b.publish(sender, s, p) }}
-	reply := &wire.Synced{Ticket: m.Ticket, Rows: k.Kept} // all that may wait for a hung disk, and so not m
-	acknowledge := func() { b.Store.Synced(k.Tables, func() { b.Host.Send(from, reply) }) }
 	for i := range m.Sums {
 		id := batchID{from.Incarnation, m.Sums[i].Ticket}
 		if batch := b.unpaid.byID[id]; batch != nil {
@@ -74,7 +72,7 @@ func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 	}
 	n := len(m.Outcomes)
 	if n == 0 {
-		acknowledge()
+		b.acknowledge(from, m, k)
 		return
 	}
 	var checked *check.Checked
@@ -92,7 +90,7 @@ func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 		}
 		checked.Confirm()
 		outcomes.Store(sender, b.seat, k)
-		acknowledge()
+		b.acknowledge(from, m, k)
 		b.wake()
 	}
 	if b.checking[sender] += n; b.Crowded() && b.checking[sender] <= maxChecking {
@@ -101,6 +99,18 @@ func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 	}
 	job()
 	done()
+}
+
+// acknowledge tells a coordinator which rows of its publication the store has, once they are synced.
+func (b *Book) acknowledge(to ident.Peer, m *wire.Publish, k *names.Keeping) {
+	reply := &wire.Synced{Ticket: m.Ticket, Rows: k.Kept} // all that may wait for a hung disk, and so not m
+	switch m.Reply {
+	case wire.AtOnce:
+		b.Store.Synced(k.Tables, func() { b.Host.Send(to, reply) })
+	case wire.Piggybacked:
+		b.Store.Synced(k.Tables, func() { b.Piggyback(to, reply) })
+	case wire.Never:
+	}
 }
 
 // publish reports whether the store has the signature, though perhaps not yet on its disk.

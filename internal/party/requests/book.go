@@ -13,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/names"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
 )
 
@@ -34,6 +35,8 @@ type Config struct {
 	Seats   *safety.Seats
 	Store   *results.Store
 	Checker *check.Checker
+	// Piggyback sends a message with the next packet to its peer, which is never long in coming.
+	Piggyback func(ident.Peer, wire.Message)
 	// Alive reports whether a peer answers.
 	Alive func(ident.Peer) bool
 	// CutOff, if set, reports whether too few peers answer for the party to be sure of hearing of a revocation.

@@ -40,6 +40,7 @@ type clerk struct {
 	lane    ident.Panel
 	tickets wire.Ticket
 	names   int
+	riders  []wire.Message
 }
 
 func newClerk(t *testing.T) *clerk { return clerkOf(t, 1, memdisk.New(nil)) }
@@ -52,7 +53,8 @@ func clerkOf(t *testing.T, self ident.Party, disk *memdisk.Disk) *clerk {
 		Host: c.host, Self: self, Seats: safety.NewSeats(ident.Peer{Party: self}, ident.Cluster{Threshold: 4, Parties: 7}), Checker: checker,
 		Store: results.Open(c.host, disk, seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, 1<<30, time.Hour),
 		Alive: func(ident.Peer) bool { return true }, Crowded: func() bool { return false }, Strained: func() bool { return false },
-		Life: time.Minute, Memory: 1 << 20,
+		Piggyback: func(_ ident.Peer, m wire.Message) { c.riders = append(c.riders, m) },
+		Life:      time.Minute, Memory: 1 << 20,
 	})
 	c.stamp = c.stampOf(1, 1, 2, 3, 4, 5, 6, 7)
 	return c

@@ -35,7 +35,12 @@ type carrier struct {
 
 func (c carrier) Send(to ident.Peer, m wire.Message) {
 	c.Host.Send(to, m)
-	if l := c.links.byPeer[to]; l != nil && !m.Type().Bulk() && c.Now()-l.sentAt >= rideAfter {
+	l := c.links.byPeer[to]
+	if l == nil || m.Type().Bulk() {
+		return
+	}
+	c.links.sendRiders(l)
+	if c.Now()-l.sentAt >= rideAfter {
 		c.links.Beat(l)
 	}
 }
@@ -87,6 +92,7 @@ func (ls *Links) Beat(l *Link) {
 		l.unechoed = append(l.unechoed, b.Sent)
 	}
 	ls.host.Send(l.Peer, &b)
+	ls.sendRiders(l)
 }
 
 // Take records a beat, and reports false if a newer one had overtaken it.

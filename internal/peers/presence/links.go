@@ -47,7 +47,8 @@ type Link struct {
 	echoedAt time.Duration   // when the peer last showed that one more had arrived
 	sentAt   time.Duration
 	lastSent time.Duration
-	promised time.Duration // the tick at which we must beat again
+	promised time.Duration  // the tick at which we must beat again
+	riders   []wire.Message // wait for the next packet
 }
 
 // Heard reports whether a beat has arrived.

@@ -89,6 +89,8 @@ const MaxQuestions = 96
 type Inquiry struct {
 	Ticket    Ticket
 	Questions []Question
+	// Routine lets findings that all bring synced results wait for the party's next packet.
+	Routine bool
 }
 
 // Type implements Message.
@@ -97,6 +99,7 @@ func (*Inquiry) Type() Type { return TypeInquiry }
 // Fields implements Message.
 func (m *Inquiry) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
+	c.Bool(&m.Routine)
 	subjectList(c, &m.Questions, MaxQuestions, func(q *Question) *Subject { return &q.Subject }, func(q *Question, c *codec.Codec) {
 		codec.Uint(c, &q.Purpose)
 		c.Require(q.Purpose <= Cancel)
@@ -269,9 +272,20 @@ type Sums struct {
 	Sums   []frost.Share // of all the shares, for each item that was signed
 }
 
+// Reply says how soon a publication is to be acknowledged. It is stored and synced in any case.
+type Reply uint8
+
+// The choices.
+const (
+	AtOnce      Reply = iota // a caller waits, so it is worth a sync and a packet of its own
+	Piggybacked              // it may share the party's next sync, and then its next packet
+	Never
+)
+
 // Publish hands signatures to a party for keeping (rule 12). Its rows are each sum in turn, and then each outcome.
 type Publish struct {
 	Ticket   Ticket
+	Reply    Reply
 	Sums     []Sums
 	Outcomes []Outcome
 }
@@ -282,6 +296,8 @@ func (*Publish) Type() Type { return TypePublish }
 // Fields implements Message.
 func (m *Publish) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
+	codec.Uint(c, &m.Reply)
+	c.Require(m.Reply <= Never)
 	codec.List(c, &m.Sums, MaxBatch, func(s *Sums, c *codec.Codec) {
 		codec.Uint(c, &s.Ticket)
 		s.Signed.fields(c)

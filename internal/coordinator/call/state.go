@@ -1,0 +1,53 @@
+package call
+
+import (
+	"fmt"
+	"slices"
+)
+
+// state says what a request is waiting for.
+type state uint8
+
+const (
+	queued   state = iota // its next step, at the door or past it
+	flying                // the shares of a batch
+	asking                // the parties' replies to a question
+	resting               // the end of a pause
+	checking              // a job that verifies the signature which its caller hands over
+	offered               // its caller, to take the signature or abandon it
+	storing               // acknowledgements of its signature, which is taken for good
+	locating              // the same, and replies to the question of who has synced it
+	done
+)
+
+var stateNames = [...]string{"Queued", "Flying", "Asking", "Resting", "Checking", "Offered", "Storing", "Locating", "Done"}
+
+func (s state) String() string { return stateNames[s] }
+
+// transitions lists the states that may follow each. No path leads from a state with a signature
+// back to flying, so a request that has one is never signed again (rules 12 and 30).
+var transitions = [...][]state{
+	queued:   {queued, flying, asking, resting, checking, done},
+	flying:   {storing, offered, queued, asking, resting, done},
+	asking:   {locating, queued, asking, resting, done},
+	resting:  {queued, done},
+	checking: {storing, done},
+	offered:  {done},
+	storing:  {done, locating},
+	locating: {done, storing},
+	done:     {},
+}
+
+// move is the only way in which a request's state changes. Nothing that a peer sends can make it panic.
+func (r *Request) move(to state) {
+	if !slices.Contains(transitions[r.state], to) {
+		panic(fmt.Sprintf("call: a request went from %v to %v", r.state, to))
+	}
+	r.state = to
+}
+
+// answered reports whether its caller has been told.
+func (r *Request) answered() bool { return r.state == offered || r.state == done }
+
+// signed reports whether it has its signature, and waits only for two parties to sync that.
+func (r *Request) signed() bool { return r.state == storing || r.state == locating }
