@@ -39,11 +39,16 @@ type Options struct {
 	Cells       int
 	API         workload.API
 	Connections int
-	Approver    bool   // every request needs a second approver, and has its approval
+	Approver    bool // every request needs a second approver, and has its approval
+	Gateway     Gateway
 	Keep        string // a new directory to work in and leave behind
 	Profiles    string // a directory for CPU profiles
 	Callers     []Caller
 	Progress    io.Writer
+	// HarnessFirst raises the harness's priority during the load. When the cores are full, its sends are then a third
+	// as late or less. It is off because under a far greater load the harness might starve the nodes.
+	// Turn it on when late calls wait in the harness. See journal/honest-harness.md.
+	HarnessFirst bool
 }
 
 type trial struct {
@@ -57,13 +62,16 @@ type trial struct {
 
 // Run returns an error only if the workload could not be run to its end.
 func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
+	if err := o.fitGateway(); err != nil {
+		return nil, err
+	}
 	scratch, err := rig.NewScratch(o.Keep)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, scratch.Close()) }()
 	t := &trial{Options: o, began: time.Now()}
-	if t.stage, err = stage.New(stage.Config{Workload: o.Workload, Scratch: scratch, Binary: o.Binary, Harness: o.Harness, Binding: o.Binding, Cells: o.Cells}); err != nil {
+	if t.stage, err = stage.New(stage.Config{Workload: o.Workload, Scratch: scratch, Binary: o.Binary, Harness: o.Harness, Binding: o.Binding, Cells: o.Cells, Gateways: o.Gateway.onStage()}); err != nil {
 		return nil, err
 	}
 	defer t.stage.Close()
@@ -77,7 +85,7 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 	}
 	m, watch := t.stage.Layout.Cluster.Manifest, t.stage.Watch
 	t.evidence = report.Evidence{Workload: o.Workload, Setup: report.Setup{
-		Scale: o.Scale, Binding: m.Binding.String(), Cells: o.Cells, API: o.API, Approver: o.Approver, Cores: runtime.NumCPU(),
+		Scale: o.Scale, Binding: m.Binding.String(), Cells: o.Cells, API: o.API, Approver: o.Approver, Gateway: o.Gateway.kind(), Cores: runtime.NumCPU(),
 		CallerSites: o.Workload.CallerSites(),
 	}}
 	watch.Waits = waits.New(m.Cluster())
@@ -124,6 +132,9 @@ func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 	clients, err := load.Dialers(layout, w.Clients(), t.stage.Trust, t.Approver)
 	if err != nil {
 		return nil, err
+	}
+	if t.Gateway != "" {
+		clients[0] = user.ThroughGateways(layout.Token, t.Gateway.hasJobs())
 	}
 	t.say("making %d keys in %s", w.Cluster.Keys, layout.Dir)
 	if t.keys, err = t.makeKeys(ctx, user); err != nil {
@@ -210,6 +221,9 @@ func (t *trial) perform(ctx context.Context, driver *load.Driver) {
 	})
 	aside.Go(func() {
 		defer close(over)
+		if t.HarnessFirst {
+			defer rig.Favour()()
+		}
 		for at := time.Duration(0); at < length && ctx.Err() == nil; {
 			at = min(at+meter.Interval, length)
 			time.Sleep(time.Until(zero.Add(at)))
