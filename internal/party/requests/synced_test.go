@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -80,5 +81,34 @@ func TestAPartyThatCannotWriteAcknowledgesNothing(t *testing.T) {
 	c.disk.FailSyncs(nil)
 	if c.host.Advance(2 * time.Second); !c.ask(wire.Recall).Synced {
 		t.Error("it is not called synced once the disk works")
+	}
+}
+
+func TestAPublicationIsSyncedHoweverItIsAcknowledged(t *testing.T) {
+	for reply, want := range map[wire.Reply]int{wire.Piggybacked: 1, wire.Never: 0} {
+		c := newClerk(t)
+		c.Publish(first, &wire.Publish{Reply: reply, Outcomes: []wire.Outcome{c.outcome(valid)}})
+		if len(c.riders) != 0 {
+			t.Errorf("reply %d: it was acknowledged before the disk had it", reply)
+		}
+		c.host.Advance(host.Phase)
+		if len(c.riders) != want || c.acknowledged() != nil || !c.ask(wire.Recall).Synced {
+			t.Errorf("reply %d: %d acknowledgements were piggybacked, or it was not synced in time", reply, len(c.riders))
+		}
+	}
+}
+
+func TestOnlyResultsWaitForTheNextPacket(t *testing.T) {
+	c := newClerk(t)
+	routine := &wire.Inquiry{Routine: true, Questions: []wire.Question{c.question(wire.Recall)}}
+	c.Answer(first, routine)
+	if len(c.findings()) != 1 || len(c.riders) != 0 {
+		t.Error("a request that has yet to be signed was kept waiting")
+	}
+	c.publish(valid)
+	c.Answer(first, routine)
+	c.host.Run()
+	if len(c.findings()) != 0 || len(c.riders) != 1 {
+		t.Error("a repeat's result took a packet of its own")
 	}
 }

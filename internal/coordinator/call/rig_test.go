@@ -1,0 +1,159 @@
+package call
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/judge"
+	"keelway.example/oncesig/internal/coordinator/stamp"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/peers/presence"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+var (
+	signingKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	payment    = []byte("pay")
+	signature  = frost.Signature(ed25519.Sign(signingKey, payment))
+	customer   = ident.Client{1}
+	lane       = []ident.Peer{{Party: 1}, {Party: 2}, {Party: 3}, {Party: 4}}
+)
+
+// rig is a busy coordinator's table. The test plays the callers, the dispatcher and seven parties.
+type rig struct {
+	*Table
+	t     testing.TB
+	host  *hosttest.Host
+	names int
+	disks map[ident.Party]time.Duration // what each says that a sync takes
+
+	answered, synced, stored map[*service.Call]int
+}
+
+type soundLanes struct{}
+
+func (soundLanes) Has(*stamp.Stamp, ident.PartySet) bool           { return true }
+func (soundLanes) Serves(*stamp.Stamp) bool                        { return true }
+func (soundLanes) Hindrance(why *service.Refusal) *service.Refusal { return why }
+func (soundLanes) Latency() time.Duration                          { return 0 }
+
+func newRig(t testing.TB) *rig {
+	h := hosttest.New(1)
+	cluster := ident.Cluster{Threshold: 4, Parties: 7}
+	links := presence.NewLinks(h, func(*presence.Link) wire.Beat { return wire.Beat{Ready: true} })
+	j := judge.New(h, links, cluster)
+	r := &rig{
+		t: t, host: h, disks: map[ident.Party]time.Duration{},
+		answered: map[*service.Call]int{}, synced: map[*service.Call]int{}, stored: map[*service.Call]int{},
+	}
+	r.Table = New(Config{
+		Host: links.Host(), Cluster: cluster, Links: links, Judge: j, Lanes: soundLanes{}, Roll: admit.Roll{customer: {}},
+		Stamps: stamp.New(stamp.Config{Host: h, Cluster: cluster, Links: links, Judge: j}),
+		Totals: &status.Coordinator{RefusedTotal: map[string]uint64{}}, Advance: func() {},
+	})
+	for p := range cluster.Everyone().All() {
+		links.Up(ident.Peer{Party: p})
+	}
+	host.Every(h, presence.Period, links.Tick)
+	r.pass(4 * newsEvery)
+	r.host.Outbox = nil
+	return r
+}
+
+func (r *rig) Answer(c *service.Call) { r.answered[c]++ }
+func (r *rig) Synced(c *service.Call) { r.synced[c]++ }
+func (r *rig) Stored(c *service.Call) { r.stored[c]++ }
+
+// pass lets time go by, in which the parties echo every heartbeat at once.
+func (r *rig) pass(d time.Duration) {
+	for range d / time.Millisecond {
+		r.host.Advance(time.Millisecond)
+		for p, beats := range sent[*wire.Beat](r) {
+			echo := &wire.Beat{Sent: r.host.Now(), Echo: beats[len(beats)-1].Sent, Next: presence.Period, Ready: true, DiskDelay: r.disks[p]}
+			r.Links.Take(r.Links.Find(ident.Peer{Party: p}), echo)
+		}
+		r.Tell(timing.Spacing)
+		if r.host.Now()%timing.Spacing == 0 {
+			r.Sweep()
+			r.Publish()
+		}
+	}
+}
+
+// sent takes one type of message out of the outbox.
+func sent[M wire.Message](r *rig) map[ident.Party][]M {
+	found := map[ident.Party][]M{}
+	var others []hosttest.Sent
+	for _, s := range r.host.Outbox {
+		if m, ok := s.Message.(M); ok {
+			found[s.To.Party] = append(found[s.To.Party], m)
+		} else {
+			others = append(others, s)
+		}
+	}
+	r.host.Outbox = others
+	return found
+}
+
+func (r *rig) calls(n int) (calls []*service.Call) {
+	for range n {
+		r.names++
+		id := ident.RequestID{Name: fmt.Sprint("job-", r.names)}
+		calls = append(calls, &service.Call{Client: customer, ID: id, Key: ident.Key(signingKey[ed25519.SeedSize:]), Message: payment, Caller: r})
+	}
+	return calls
+}
+
+// try is a call whose caller takes the signature itself, and keeps it.
+func (r *rig) try(number uint32) *service.Call {
+	c := r.calls(1)[0]
+	c.Try = ident.Try{Call: uint64(r.names), Number: number}
+	c.Keeper = r
+	return c
+}
+
+// sign takes the calls through one batch.
+func (r *rig) sign(calls ...*service.Call) {
+	r.Submit(calls)
+	parcel := NewParcel(1, lane, len(calls))
+	for i := range calls {
+		request := r.Next()
+		if !r.Begin(request) {
+			r.t.Fatal("a new request was not to be signed")
+		}
+		request.Fly(new(wire.Item))
+		parcel.Put(i, request, signature, nil)
+	}
+	r.Signed(parcel)
+}
+
+func (r *rig) acknowledge(from ident.Party, m *wire.Publish, rows byte) {
+	r.Table.Synced(ident.Peer{Party: from}, &wire.Synced{Ticket: m.Ticket, Rows: wire.Bits{rows}})
+}
+
+// replies has a letter for each party: how soon it was to acknowledge its first publication, or a dash if it got none.
+func replies(published map[ident.Party][]*wire.Publish) string {
+	letters := []byte("-------")
+	for p, list := range published {
+		letters[p-1] = [...]byte{wire.AtOnce: 'A', wire.Piggybacked: 'P', wire.Never: 'N'}[list[0].Reply]
+	}
+	return string(letters)
+}
+
+func (r *rig) expectPublished(want string) map[ident.Party][]*wire.Publish {
+	r.t.Helper()
+	published := sent[*wire.Publish](r)
+	if got := replies(published); got != want {
+		r.t.Fatalf("the parties were sent %s, not %s", got, want)
+	}
+	return published
+}
