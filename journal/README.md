@@ -93,6 +93,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Frames of our own between nodes](transport.md) | A gRPC stream | 5 µs a small message, against 32 | Yes |
 | [Datagrams with parity](links.md) | TCP with BBR; kcp-go | A p99 of 36 ms at 1% loss, against 212 and 48 | Yes. The next row replaced its way back to TCP. |
 | [Choose UDP or TCP by trial, and spread TCP over many connections](tcp.md) | Leave UDP only when nothing passes | With UDP shut and 0.1% loss, a p99 of 47 ms against 16 s | Yes |
+| [Tell a path's own loss from a full queue's by its pattern](two-kinds-of-loss.md) | Cut the window first, and see whether the loss goes on | When 30% loss begins, 63 ms of messages are late, against 785 (in a model) | Yes |
 | [A window on what is with the parties](controllers.md) | About fifteen separate signals | 34,600 a second in the worst second of an overload, against 20,000 (simulated) | Yes |
 | [Ask about a likely repeat before spending nonces on it](overload.md) | Treat all requests alike | 47,800 new signatures a second in a storm of retries, against 36,800 | Yes, but it now [asks every party](tries.md) |
 | [Share a surge out before any queue is reported, and do not hedge it](surge.md) | Wait for the parties' word | 28,800 signatures in a flood's first second, against 21,000 | Yes |
@@ -114,6 +115,8 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | Decision | Rival | What decided it | Stands? |
 |---|---|---|---|
 | [Split one port between grpc-go and HTTP/1.1](public-api.md) | connect and vanguard | 37 µs for a unary gRPC call, against 128 | Yes |
+| [Keep our HTTP/1.1 loop and listener](own-http1.md) | net/http on Go's listener | With 10,000 TLS connections a coordinator took 175 µs, against 288 | Yes |
+| [Trim the door's passes and hand-offs](door-cpu.md) | Carry a stream's frames past grpc-go | A JSON call costs a fifth less, and one on a stream 4% less. The rival was argued. | Yes |
 | [Keep grpc-go's HTTP/2](front-door.md#no-goroutine-for-a-connection) | Our own | Ours was 0.35 V cheaper, but nobody else would have found its flaws | Yes |
 | [Verify one signature at a time in the SDK](public-api.md#why-the-sdk-verifies-one-signature-at-a-time) | Verify in batches | Argued: a batch can accept a signature that `crypto/ed25519` refuses | No. See the next row. |
 | [Verify in batches, with hints from the coordinator](sdk-calls.md#the-callers-cpu) | One at a time | 26 to 39 µs a signature, against 85 | Yes |
@@ -179,10 +182,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 - [A memory clone can give one request ID two signatures while the other parties are connected](bug-clone-race-signs-twice.md)
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
-- [A coordinator's uplink with a short queue may stay full after it has been too thin](bug-full-uplink-never-recovers.md)
 - [Calls are late for a moment when a coordinator's load leaps](bug-leap-in-load-makes-calls-late.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
-- [Calls are late when links begin to lose many packets](bug-lossy-udp-makes-calls-late.md)
 - [A few lost batches make over one call in a hundred late](bug-lost-batches-make-calls-late.md)
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
@@ -374,6 +375,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [An oversized batch on a stream sometimes got gRPC's own error](bug-oversized-batch-gets-no-code.md)
 - [After restarts, a later cell's own stranded key stops its listings](bug-own-stranded-key-stops-listing.md)
 - [An ID that was padded with spaces got a second signature](bug-padded-id-signs-twice.md)
+- [A coordinator's uplink with a short queue could stay full after it had been too thin](bug-full-uplink-never-recovers.md)
+- [Calls were late when links began to lose many packets](bug-lossy-udp-makes-calls-late.md)
 - [After a thin spell, parity kept a coordinator's uplink full](bug-parity-keeps-uplink-full.md)
 - [After a coordinator's pause, a paused seat passed for one that had ended](bug-paused-seat-passes-for-ended.md)
 - [With `lib/pq`, a worker that was paused still locked a job](bug-paused-worker-locks-job.md)
