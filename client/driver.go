@@ -189,6 +189,7 @@ func (*driver) Ping(conn *caller.Conn) { lineOf(conn).stream.Ping() }
 func (*driver) Send(t *caller.Try) {
 	call := callOf(t.Call)
 	r := call.request.inner()
+	r.Urgent = t.Urgent
 	if r.Ref, r.Try = t.Ref, t.ID(); call.Kind == caller.HandOver {
 		r.Signature = call.signature[:]
 	}

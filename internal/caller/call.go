@@ -51,6 +51,8 @@ type Try struct {
 	Ref    uint64 // its answer repeats it
 	Number uint32 // from 1
 	Sent   time.Duration
+	// Urgent means that its call has lost time to a coordinator that failed, and should not wait for a batch to fill.
+	Urgent bool
 
 	synced bool // two parties have its signature on disk
 }

@@ -120,6 +120,7 @@ func (m *Machine) Opened(now time.Duration, conn *Conn, g Greeting) {
 		// Opening takes two round trips or more. That stands in until the first pong.
 		l.roundTrip, l.leastTrip, l.pongs = min(g.Took/2, promise/2), g.Took/2, 0
 		l.distance = l.leastTrip
+		l.heardAt = now
 		l.news, l.err, l.denied, l.silent, l.arrears = g.News, nil, false, false, 0
 		m.regrade()
 		m.giveStamps()

@@ -14,14 +14,18 @@ type Grade uint8
 
 // The grades.
 const (
-	Opening Grade = iota // it cannot be tried yet
-	Down                 // its connection has failed
-	Silent               // it owes a batch, and sends none
-	Unready              // it says that it cannot sign
-	Failing              // it has lately failed a call, and signed nothing since
-	Slow                 // answers are overdue, or another coordinator would be much quicker
+	Opening  Grade = iota // it cannot be tried yet
+	Down                  // its connection has failed
+	Silent                // it owes a batch, and sends none
+	Unready               // it says that it cannot sign
+	Failing               // it has lately failed a call, and signed nothing since
+	Unproven              // machines may just have failed, and it has not spoken since
+	Slow                  // answers are overdue, or another coordinator would be much quicker
 	Sound
 )
+
+// lost reports whether calls that leave a link of this grade do so because its machine has likely failed.
+func (g Grade) lost() bool { return g <= Unready || g == Unproven }
 
 // News is what a coordinator says of itself in each batch.
 type News struct {
@@ -40,7 +44,7 @@ type link struct {
 	wiring
 
 	grade Grade
-	cost  time.Duration // what a new call would likely take
+	offer time.Duration // what a new try would likely take to be answered
 
 	roundTrip, usual   time.Duration // moving averages of the time to a pong, and to a signature
 	leastTrip          time.Duration // what the last wait for a first batch showed the round trip to be at least
@@ -53,6 +57,7 @@ type link struct {
 	readyAt, signedAt  time.Duration // its last batch that said ready, and its last signature or final refusal
 	blamedAt, refuseAt time.Duration // when it last failed a call by its own fault, and for any reason
 
+	heardAt  time.Duration // its last batch
 	shakenAt time.Duration // when it last began to be excused
 
 	// After a setback it is away, and then gets its calls back over a ramp.
@@ -71,6 +76,9 @@ func newLink(number int) *link {
 		wiring: wiring{pause: minRedial, hopedAt: longAgo, dialAt: longAgo, restUntil: longAgo, widenAt: longAgo},
 	}
 }
+
+// cost is what a new call would likely take. The word that its answer was taken makes the trip again (rule 30).
+func (l *link) cost() time.Duration { return l.offer + l.roundTrip }
 
 // Heard takes the news of a batch, before its answers.
 func (m *Machine) Heard(now time.Duration, conn *Conn, news News) {
@@ -94,13 +102,17 @@ func (m *Machine) Heard(now time.Duration, conn *Conn, news News) {
 	if conn == l.conns[0] {
 		l.news = news
 	}
+	l.heardAt = now
 	if news.Ready {
 		l.readyAt = now
 	}
 	if news.Shaken && now-l.shakenAt > excuseEvery {
 		l.shakenAt = now
+		if now-m.alarmAt > stuck { // or each standby that answers would raise it again
+			m.alarm(now)
+		}
 	}
-	if l.silent || l.grade == Slow && conn.open == 0 || old.Ready != l.news.Ready || old.Stamp != l.news.Stamp || old.Behind != l.news.Behind {
+	if l.silent || l.grade == Unproven || l.grade == Slow && conn.open == 0 || old.Ready != l.news.Ready || old.Stamp != l.news.Stamp || old.Behind != l.news.Behind {
 		l.silent = false
 		m.regrade()
 		m.giveStamps()
@@ -142,7 +154,7 @@ func (m *Machine) watch(l *link, fading float64) {
 	}
 	// A few answers may be slow anywhere, and a coordinator that is cut off still answers
 	// repeats. So this goes by the bulk of the first tries.
-	due := m.now - l.cost*5/4 - margin - l.news.Slack
+	due := m.now - l.offer*5/4 - margin - l.news.Slack
 	open, late, by := 0, 0, time.Duration(0)
 	heard, silent := longAgo, false
 	for _, conn := range l.conns {
@@ -162,7 +174,7 @@ func (m *Machine) watch(l *link, fading float64) {
 		}
 		open, heard, silent = open+conn.open, max(heard, conn.heardOrIdle()), silent || m.silence(conn) >= 0
 	}
-	if late > 0 && !m.excused(l) && float64(4*late) > max(float64(open), m.calls*l.cost.Seconds()) {
+	if late > 0 && !m.excused(l) && float64(4*late) > max(float64(open), m.calls*l.offer.Seconds()) {
 		l.arrears = max(l.arrears, by/time.Duration(late))
 	}
 	l.silent = silent && m.now-heard >= m.cfg.Failover
@@ -189,7 +201,7 @@ func (m *Machine) score(l *link, t *Try, verdict Verdict) {
 			return
 		}
 		// One that keeps up with other calls is only overloaded, and a later try's refusal may be the ID's own.
-		if m.tally(l, t, true); idle > max(m.cfg.Failover, l.cost) || l.arrears > 0 {
+		if m.tally(l, t, true); idle > max(m.cfg.Failover, l.offer) || l.arrears > 0 {
 			if l.refuseAt = m.now; t.Number == 1 {
 				m.blame(l)
 			}
@@ -232,14 +244,12 @@ func (m *Machine) blame(l *link) {
 func (m *Machine) regrade() {
 	cheapest := never
 	for _, l := range m.links {
-		if l.cost = l.roundTrip + l.news.Expected; l.news.Expected == 0 {
-			l.cost += guess
-		}
+		l.offer = l.roundTrip + cmp.Or(l.news.Expected, guess)
 		if m.now-l.signedAt < memory {
-			l.cost = max(l.usual, l.roundTrip+l.news.Expected)
+			l.offer = max(l.usual, l.roundTrip+l.news.Expected)
 		}
-		if l.connected() && !l.silent && l.news.Ready && !l.news.Behind && l.arrears == 0 {
-			cheapest = min(cheapest, l.cost)
+		if l.connected() && !l.silent && l.news.Ready && !l.news.Behind && l.arrears == 0 && !m.unproven(l) {
+			cheapest = min(cheapest, l.cost())
 		}
 	}
 	changed := false
@@ -256,6 +266,8 @@ func (m *Machine) regrade() {
 			grade = Unready
 		case l.blamedAt >= l.signedAt && m.now-l.blamedAt < memory:
 			grade = Failing
+		case m.unproven(l):
+			grade = Unproven
 		case dear || l.arrears > 0:
 			grade = Slow
 		}
@@ -277,11 +289,11 @@ func (l *link) dearer(cheapest time.Duration) bool {
 	case cheapest == never:
 		return l.news.Behind
 	case cheapest > comfortable:
-		return l.cost > 2*cheapest
+		return l.cost() > 2*cheapest
 	case l.news.Behind:
-		return l.cost > cheapest+margin
+		return l.cost() > cheapest+margin
 	}
-	return l.cost > comfortable && l.cost > cheapest+cheapest/4+margin
+	return l.cost() > comfortable && l.cost() > cheapest+cheapest/4+margin
 }
 
 // setAway begins or ends a setback.

@@ -64,6 +64,7 @@ type Machine struct {
 	putOff           bool // the last tick was, for a stall
 	closing          bool
 	closeBy          time.Duration
+	alarmAt          time.Duration // the last sign that machines have failed
 
 	fresh, retries, handOvers, stampless queue
 	paused                               []*Call
@@ -89,7 +90,7 @@ type Machine struct {
 
 // New returns a machine whose first tick is due at once.
 func New(cfg Config, driver Driver, now time.Duration) *Machine {
-	m := &Machine{cfg: cfg, driver: driver, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: now, ticked: now, due: now, budget: minSavings}
+	m := &Machine{cfg: cfg, driver: driver, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: now, ticked: now, due: now, alarmAt: longAgo, budget: minSavings}
 	m.unclaimed = map[string]*Call{}
 	m.turn = int(m.random.Int32() / 2)
 	for i := range cfg.Links {
@@ -147,6 +148,9 @@ func (m *Machine) Tick(now time.Duration) {
 	m.due = now + idleTick
 	for _, l := range m.links {
 		m.watch(l, fading)
+		if m.faltering(l) {
+			m.alarm(l.readyAt + l.lull())
+		}
 	}
 	m.regrade()
 	for _, l := range m.links {

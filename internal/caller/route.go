@@ -48,7 +48,7 @@ func (m *Machine) pick(except []*link) *link {
 	var ready [2 * busyLinks]*link
 	back := ready[:0]
 	for _, l := range best {
-		if l.cost < comfortable && m.isBack(l) {
+		if l.cost() < comfortable && m.isBack(l) {
 			back = append(back, l)
 		}
 	}
@@ -76,9 +76,9 @@ func (m *Machine) isBack(l *link) bool {
 func (m *Machine) share(links []*link) *link {
 	least := never
 	for _, l := range links {
-		least = min(least, l.cost+l.arrears)
+		least = min(least, l.cost()+l.arrears)
 	}
-	links = slices.DeleteFunc(links, func(l *link) bool { return l.cost+l.arrears > least+margin })
+	links = slices.DeleteFunc(links, func(l *link) bool { return l.cost()+l.arrears > least+margin })
 	if !m.busy() {
 		return links[0]
 	}

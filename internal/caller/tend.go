@@ -9,22 +9,15 @@ import (
 func (m *Machine) tend() {
 	m.choose()
 	every, serving := maxPing, m.serving()
-	stale := longAgo // what was heard before then is no longer believed
 	if m.busy() {
 		every = max(minPing, time.Duration(callsPerPing/m.calls*float64(time.Second)))
-		// By the time that calls must move, it should be known which standbys have failed too.
-		for _, l := range m.links {
-			if m.faltering(l) {
-				stale = max(stale, l.readyAt+l.lull())
-			}
-		}
 	}
 	for _, l := range m.links {
 		if len(l.conns) == 0 && l.wanted {
 			m.redial(l, serving)
 		}
 		for _, conn := range slices.Backward(slices.Clone(l.conns)) {
-			m.mind(l, conn, every, stale)
+			m.mind(l, conn, every)
 		}
 		if l.connected() {
 			m.widen(l)
@@ -39,16 +32,6 @@ func (m *Machine) tend() {
 // that its answers are stored needs only pings until it has.
 func (m *Machine) owesLastWord(l *link) bool { return l.kept.len() == 0 && l.owedAt > m.now-promise }
 
-// faltering reports whether a link that has many calls has begun to keep them waiting.
-func (m *Machine) faltering(l *link) bool {
-	return l.grade >= Slow && l.conns[0].open > 1 && m.now-l.readyAt > l.lull() && !l.conns[0].fresh
-}
-
-// lull is the longest pause between a link's batches that is nothing new.
-func (l *link) lull() time.Duration {
-	return min(max(margin, l.gap+tick/2), 2*margin+tick/2) + l.news.Slack
-}
-
 func (m *Machine) redial(l *link, serving bool) {
 	if !serving {
 		l.dialAt = min(l.dialAt, m.now+m.jitter(idleTick))
@@ -62,7 +45,7 @@ func (m *Machine) redial(l *link, serving bool) {
 }
 
 // mind pings a link's main connection when it is idle, and replaces any that is dead.
-func (m *Machine) mind(l *link, conn *Conn, every, stale time.Duration) {
+func (m *Machine) mind(l *link, conn *Conn, every time.Duration) {
 	limit := deadAfter
 	if conn.draining {
 		limit = stuck
@@ -81,7 +64,7 @@ func (m *Machine) mind(l *link, conn *Conn, every, stale time.Duration) {
 		} else if l.kept.len() > 0 {
 			every = min(every, keepFor/2) // the word that they are stored has no batch of its own
 		}
-		if m.now-conn.quietFrom >= every || conn.quietFrom < stale {
+		if m.now-conn.quietFrom >= every || conn.quietFrom < m.alarmAt {
 			m.ping(conn)
 		} else {
 			m.due = min(m.due, max(conn.quietFrom+every, m.now+tick))

@@ -27,6 +27,7 @@ func (m *Machine) send(c *Call, to *link) {
 	conn := to.stripe(c.Size)
 	m.owe(conn)
 	*t = Try{Call: c, Conn: conn, Ref: conn.base + uint64(conn.tries.len()), Number: number, Sent: m.now}
+	t.Urgent = c.waiting && c.latest != nil && m.links[c.latest.Conn.Link].grade.lost()
 	conn.tries.push(t)
 	conn.open++
 	c.on(send)
@@ -146,11 +147,12 @@ func (m *Machine) jitter(pause time.Duration) time.Duration {
 // hedge is as quick as a move, and a move would throw that hedge away.
 func (m *Machine) rescue(l *link) {
 	slack, patience := l.news.Slack, max(overdue, 3*m.cfg.Failover)
-	stalled := max(stuck, 3*m.cfg.Failover, 2*l.cost) + slack
+	stalled := max(stuck, 3*m.cfg.Failover, 2*l.offer) + slack
 	reported := l.roundTrip + l.news.Expected
 	for _, conn := range l.conns {
 		silence := m.silence(conn)
-		gone, doomed := silence > stuck || l.grade == Unready, l.grade == Slow && reported > promise
+		gone := silence > stuck || l.grade == Unready
+		doomed := l.grade == Slow && reported > promise && !m.excused(l)
 		for _, t := range conn.tries.all() {
 			if t == nil {
 				continue
@@ -165,6 +167,8 @@ func (m *Machine) rescue(l *link) {
 				// It has left coordinators that were only slow to reach, and must not go to and fro for ever.
 			case gone || silence >= 0:
 				m.move(t, gone, Failing, never)
+			case m.missedAlarm(l) && t.Call.returns == 0 && age < stuck:
+				m.move(t, false, Sound, never)
 			case min(age, m.now-l.signedAt) > stalled && !m.crowded(l):
 				// Each move waits longer, or a takeover might never have the time to finish.
 				if m.blame(l); age > min(patience, stalled*time.Duration(t.Number)) {
@@ -209,7 +213,7 @@ func (m *Machine) move(t *Try, gone bool, least Grade, within time.Duration) {
 	if to == nil || to.grade < least {
 		to = m.pick([]*link{from})
 	}
-	if to == nil || to.grade < least || to.cost >= within {
+	if to == nil || to.grade < least || to.cost() >= within {
 		return
 	}
 	if !slices.Contains(c.tried, from) {

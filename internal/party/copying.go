@@ -6,6 +6,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/party/copying"
+	"keelway.example/oncesig/internal/party/refill"
 	"keelway.example/oncesig/internal/party/results"
 )
 
@@ -41,7 +42,7 @@ func (p *Party) startCopying() {
 			return l.Peer, l.RoundTrip, true
 		},
 		Trusts:   func(peer ident.Peer) bool { return p.sharesRows() && !p.quarantined(peer) },
-		Strained: func() bool { return p.spends.Strained() },
+		Slowdown: func() float64 { return refill.Slowdown(p.congestion()) },
 		Memory:   p.cfg.Tuning.CopyingMemory,
 	})
 }

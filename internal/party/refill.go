@@ -39,7 +39,8 @@ func (p *Party) pump() {
 			return
 		}
 		done := func() {
-			if rest := p.stocking.pacer.Done(p.host.Now(), order); rest > 0 && !order.Due() && p.busy() {
+			rest := p.stocking.pacer.Done(p.host.Now(), order, p.congestion())
+			if rest > 0 && !order.Due() && p.busy() {
 				p.host.After(rest, p.pump)
 			}
 			p.pump()
@@ -78,6 +79,15 @@ func (p *Party) stock() *refill.State {
 func (p *Party) busy() bool {
 	now := p.host.Now()
 	return now-p.stocking.startedAt < warmUp || p.watch.busyAt != 0 && now-p.watch.busyAt < busyFor
+}
+
+// congestion is how long batches wait at this party, or in the queues of its links. Recovery gives way to it.
+// A party that has just returned has no batches, and knows only from its links that it is in their way.
+func (p *Party) congestion() time.Duration {
+	if !p.busy() {
+		return 0
+	}
+	return max(p.spends.Delay(), p.links.Queue())
 }
 
 // paused reports whether the pool is held at PoolStart.

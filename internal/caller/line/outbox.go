@@ -47,7 +47,7 @@ func (s *Stream) Send(r *Request) error {
 		signal(s.wake)
 	}
 	o.requests, o.moved = append(o.requests, *r), o.moved || r.Try.Number == 2
-	if o.bytes += r.Size(); o.bytes >= ampleBytes && o.bytes-r.Size() < ampleBytes {
+	if o.bytes += r.Size(); r.Urgent || o.bytes >= ampleBytes && o.bytes-r.Size() < ampleBytes {
 		signal(s.full)
 	}
 	return nil

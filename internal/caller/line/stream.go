@@ -41,6 +41,7 @@ type Request struct {
 	Lookup            bool
 	Try               ident.Try
 	Signature         []byte // to hand over
+	Urgent            bool   // it is not to wait for the coordinator's beat
 }
 
 // Config is as client.StreamConfig, but its answers are the wire's.

@@ -63,6 +63,7 @@ func (d *Dispatcher) Shares(from ident.Peer, m *wire.Shares) {
 		return
 	}
 	if b.replied == len(b.replies) {
+		b.lane.answeredUpTo = max(b.lane.answeredUpTo, b.SentAt)
 		d.flights.remove(b)
 		d.collect(b)
 	}

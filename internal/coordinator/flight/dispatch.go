@@ -21,10 +21,12 @@ const (
 	minSpacing     = timing.Spacing / 8
 	// maxHurries is how many dispatches a failover brings forward. Retries that keep
 	// coming would otherwise multiply the batches of a cell that is already behind.
-	maxHurries    = 8
+	maxHurries    = 16
 	fullBatch     = maxBatch
 	maxBatch      = 512
 	maxBatchBytes = 1 << 20
+	// leastPart is the requests beside which a batch's fixed costs are small.
+	leastPart = 96
 )
 
 // route is the requests of one dispatch that will go on one lane.
@@ -168,12 +170,21 @@ func (d *Dispatcher) place(rt *sorter, r *call.Request) int {
 	return r.Weight()
 }
 
-// fly sends the requests in as few batches as the limits allow.
+// partOf is how many of n requests go in the next batch. A backlog leaves in even parts of about the load's usual
+// size. Each hop can then share them among its cores, and begin on the first while the others are on their way.
+func partOf(n int, rate float64) int {
+	least := max(leastPart, int(rate*timing.Spacing.Seconds()*2/3))
+	parts := max(n/least, 1)
+	return min((n+parts-1)/parts, maxBatch)
+}
+
+// fly sends the requests on a lane, for as long as it has nonces.
 func (d *Dispatcher) fly(l *lane, requests []*call.Request, now time.Duration) {
 	l.usedAt = now + 1
 	for len(requests) > 0 && l.usable(now) {
 		n, bytes := 0, 0
-		for n < min(len(requests), maxBatch) && bytes < maxBatchBytes {
+		most := partOf(len(requests), d.Calls.Rate())
+		for n < most && bytes < maxBatchBytes {
 			n, bytes = n+1, bytes+len(requests[n].Call.Message)
 		}
 		taken := l.take(n)

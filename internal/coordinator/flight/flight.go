@@ -91,7 +91,8 @@ func (d *Dispatcher) Outlook() service.Outlook {
 
 // Has implements call.Lanes.
 func (d *Dispatcher) Has(s *stamp.Stamp, among ident.PartySet) bool {
-	return d.bestLane(s, among) != nil
+	l := d.bestLane(s, among)
+	return l != nil && l.State < judge.Doubtful
 }
 
 // Serves implements call.Lanes.
@@ -165,7 +166,8 @@ func (d *Dispatcher) Advance() {
 	}
 	if now >= d.sweepAt {
 		d.sweepAt = host.Next(now, timing.Spacing)
-		if d.sweep(now); d.Judge.Outage() && len(f.list) > 0 {
+		d.sweep(now)
+		if d.Judge.Unsettled() && len(f.list) > 0 {
 			d.sweepAt = now + timing.Spacing/4 // each moment that a hedge waits makes more calls late
 			d.wake(d.sweepAt)
 		}

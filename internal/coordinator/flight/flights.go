@@ -94,6 +94,8 @@ func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
 		case b.bereft(now):
 		case age >= timing.ContestedDeadline:
 			d.overdue(b, now)
+		case b.overtaken() && f.window.MayHedge(now):
+			d.overdue(b, now)
 		case d.picker.Surging(now) && !b.awaitsQuiet(now): // it is in a queue, which a hedge would lengthen
 			continue
 		case stalled || !d.outrun(b, now) || !f.window.MayHedge(now):
@@ -102,6 +104,9 @@ func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
 		d.Totals.HedgesTotal += uint64(len(b.requests))
 		f.window.Hedged(b.Batch, now)
 		d.abandon(b)
+		if d.Calls.Level() == admit.Calm {
+			f.nextAt = now
+		}
 	}
 }
 
@@ -109,7 +114,7 @@ func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
 func (d *Dispatcher) outrun(b *batch, now time.Duration) bool {
 	if late := d.Judge.Lateness(b.lane.links, b.missing()); late.State == judge.Silent {
 		other := d.otherLane(b)
-		return other != nil && d.rank(other, now).Tier == pick.Sound && late.Lag > other.Risk
+		return other != nil && d.rank(other, now).Tier == pick.Sound && (late.Lag > other.Risk || d.Judge.Outage())
 	}
 	// A member that has just woken still has the batch, and another attempt would only queue behind it.
 	if age := now - max(b.SentAt, d.flights.strandedAt); d.outlasted(b, age) || d.heldUp(b, age) {
@@ -146,7 +151,7 @@ func (d *Dispatcher) outlasted(b *batch, age time.Duration) bool {
 // heldUp reports whether a batch is past its time, and some member shows or says that another is the cause.
 // If a lane can do without the accused, there is no need to wait as long as for a batch that may only be slow.
 func (d *Dispatcher) heldUp(b *batch, age time.Duration) bool {
-	if age <= b.lane.Latency+timing.Grace || !d.Judge.Steady(b.lane.links) {
+	if age <= b.lane.Latency+2*timing.Slack || !d.Judge.Steady(b.lane.links) {
 		return false
 	}
 	r := b.requests[0]
@@ -215,6 +220,10 @@ func (b *batch) awaitsQuiet(now time.Duration) bool {
 	}
 	return false
 }
+
+// overtaken reports whether the lane has answered a batch that left clearly later. Links and queues keep order,
+// so this one is lost. Batches that leave close together are worked on side by side, and may end in any order.
+func (b *batch) overtaken() bool { return b.lane.answeredUpTo-b.SentAt > timing.WideSpacing }
 
 // bereft reports whether a member that has yet to reply is gone.
 func (b *batch) bereft(now time.Duration) bool {

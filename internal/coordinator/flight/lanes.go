@@ -33,6 +33,10 @@ type lane struct {
 	rate    presence.Fading
 	usedAt  time.Duration
 	stuckAt time.Duration // the last sweep that found one of its batches late
+	// answeredUpTo is when the newest batch left that all members have answered.
+	answeredUpTo time.Duration
+	// stocked means that it has held all that was wanted of it here. Its members can refill it before that is spent.
+	stocked bool
 }
 
 // member is one seat of a lane.
@@ -193,7 +197,7 @@ func (d *Dispatcher) cellRate() (rate float64) {
 func (d *Dispatcher) refresh(l *lane) *pick.Lane {
 	l.Lateness, l.Shunned, l.Young = d.Judge.Lateness(l.links, l.Parties), l.uneven(), false
 	for i, m := range l.members {
-		l.Young, l.Shunned = l.Young || m.young, l.Shunned || l.links[i] != nil && l.links[i].Beat.Leaving
+		l.Young, l.Shunned = l.Young || m.young && !l.stocked, l.Shunned || l.links[i] != nil && l.links[i].Beat.Leaving
 	}
 	return &l.Lane
 }

@@ -92,6 +92,8 @@ func (d *Dispatcher) tendLeases() {
 	var spare *lane
 	if frugal {
 		spare = d.spareLane(now)
+	} else {
+		spare = d.awaitedLane(now)
 	}
 	var short []*lane
 	room := stockingAtOnce
@@ -183,6 +185,21 @@ func (d *Dispatcher) spareLane(now time.Duration) (spare *lane) {
 		}
 	}
 	return spare
+}
+
+// awaitedLane is the lane that would take the load if it were not young, or nil. It is stocked ahead of the idle ones,
+// since calls are slower on the lane that outlasted a failure, and more of them would be late at the next.
+func (d *Dispatcher) awaitedLane(now time.Duration) (nearest *lane) {
+	for _, l := range d.lanes.list {
+		if l.serving(now) && (nearest == nil || l.Network+timing.SameCost < nearest.Network) {
+			nearest = l
+		}
+	}
+	if nearest == nil || !d.refresh(nearest).Young {
+		return nil
+	}
+	nearest.stocked = !slices.ContainsFunc(nearest.members, func(m *member) bool { return uint64(len(m.blocks)) < d.target(nearest, m, now) })
+	return nearest
 }
 
 // laneFor is the lane on which to try a request now, or nil. A batch on a silent lane

@@ -34,8 +34,8 @@ type Config struct {
 	Reach func(ident.Party) (peer ident.Peer, roundTrip time.Duration, ok bool)
 	// Trusts reports whether rows may be exchanged with an incarnation.
 	Trusts func(ident.Peer) bool
-	// Strained reports whether spends wait for cores.
-	Strained func() bool
+	// Slowdown is how many times as slowly the copying is to go, for signing's sake.
+	Slowdown func() float64
 	// Memory is for telling which rows the party has, under the stamps that it is fetching.
 	Memory int64
 }
@@ -129,8 +129,6 @@ const (
 	ownRead = time.Microsecond     // for a row that is read and not sent
 	// leastTime is charged for any message, since one with rows costs a sync.
 	leastTime = 4 * time.Millisecond
-	// strainedSlower is how much slower it goes while spends wait for cores.
-	strainedSlower = 4
 )
 
 type pace struct{ freeAt time.Duration }
@@ -146,8 +144,6 @@ func (c *Copier) paced(do func()) {
 }
 
 func (c *Copier) charge(cost time.Duration) {
-	if c.Strained() {
-		cost *= strainedSlower
-	}
+	cost = time.Duration(float64(cost) * c.Slowdown())
 	c.pace.freeAt = max(c.pace.freeAt, c.Host.Now()) + cost
 }

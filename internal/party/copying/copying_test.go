@@ -121,7 +121,7 @@ func TestThePaceIsBoundedAndGivesWayToSigning(t *testing.T) {
 	}
 	c.replaceDisk(1)
 	free := c.awaitAll(2 * time.Second)
-	c.strained = true
+	c.slowdown = 4
 	c.replaceDisk(1)
 	strained := c.awaitAll(10 * time.Second)
 	if free < stamps*rows*time.Second/250_000 || strained < 3*free {

@@ -34,7 +34,7 @@ type cell struct {
 	now   time.Duration
 
 	quota, memory int64
-	strained      bool
+	slowdown      float64
 	// meddle, if set, sees each message on its way, and returns what is to arrive.
 	meddle func(from, to ident.Party, m wire.Message) wire.Message
 	sent   map[wire.Type]int
@@ -78,7 +78,7 @@ func (c *cell) start(p ident.Party, disk *memdisk.Disk) *node {
 			return c.nodes[peer].peer, 2 * step, !c.nodes[peer].down
 		},
 		Trusts:   func(ident.Peer) bool { return true },
-		Strained: func() bool { return c.strained },
+		Slowdown: func() float64 { return max(c.slowdown, 1) },
 		Memory:   c.memory,
 	})
 	host.Every(n.host, host.Phase, n.Tick)

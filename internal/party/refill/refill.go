@@ -12,12 +12,16 @@ const (
 	// A short lane is due if what it has at hand would last less than cover. That is long,
 	// so that replacing what traffic spends takes little of the budget for spare work.
 	cover = 8 * time.Second
-	// A due lane gets a second core when it would last less than hurry, a third at half that, and so on.
-	hurry = 250 * time.Millisecond
+	// A due lane gets a second core when all its stock, leased or not, would last less than hurry, a third
+	// at half that, and so on. So a failover, which only empties the shelf, leaves the cores to its backlog.
+	hurry = 650 * time.Millisecond
 	// While clients are served, spare work rests for restFactor times as long as it
 	// took. Where cores are short it takes longer, and so rests longer.
 	restFactor = 2
 	maxRest    = time.Second
+	// A noticeable delay halves the pace of spare work. It never stops, since the delay may have another cause.
+	noticeable  = 10 * time.Millisecond
+	maxSlowdown = 8
 	// drawCost is what a draw counts for: it reads megabytes, but mostly waits.
 	drawCost = 10 * time.Millisecond
 )
@@ -26,6 +30,8 @@ const (
 type Lane struct {
 	// Hand is what is not leased, less what leases wait for. It may be negative.
 	Hand int
+	// Unspent is all that has not signed, leased or not.
+	Unspent int
 	// Short is what the lane lacks of its target, or for its leases.
 	Short int
 	// Rate is how many it has lately spent in a second.
@@ -45,6 +51,18 @@ func (l *Lane) lasts() float64 {
 		return math.Inf(1)
 	}
 	return float64(max(l.Hand, 0)) / l.Rate
+}
+
+// needsAnother reports whether the jobs under way are too few to keep the lane's coordinators from waiting.
+func (l *Lane) needsAnother(jobs int) bool {
+	return l.Bare || float64(l.Unspent*jobs) < l.Rate*hurry.Seconds()
+}
+
+// Slowdown is how many times as slowly work that can wait is to go, while batches meet a delay that distance does not explain.
+// The work may be the cause, through cores, disks or links that it shares with signing, or with another party's.
+func Slowdown(delay time.Duration) float64 {
+	excess := float64(delay) / float64(noticeable)
+	return min(1+excess*excess, maxSlowdown)
 }
 
 // State is all that a decision needs.
@@ -101,7 +119,7 @@ func (p *Pacer) Next(now time.Duration, s *State) (Order, bool) {
 		if lane.Drawable && s.Chunk > 0 && lane.Short >= max(s.Chunk, p.Target/2) {
 			return Order{Work: Draw, Lane: i, Urgent: true}, true
 		}
-		if p.due < max(1, p.Cores/2) && lane.lasts()*float64(p.due) < hurry.Seconds() {
+		if p.due < max(1, p.Cores/2) && lane.needsAnother(p.due) {
 			p.due++
 			return Order{Work: Generate, Lane: i, Urgent: true}, true
 		}
@@ -124,13 +142,14 @@ func (p *Pacer) Next(now time.Duration, s *State) (Order, bool) {
 	return o, true
 }
 
-// Done takes note that work has ended, and returns how long Next will hold spare work back.
-func (p *Pacer) Done(now time.Duration, o Order) (rest time.Duration) {
+// Done takes note that work has ended, and returns how long Next will hold spare work back. The delay is as for [Slowdown].
+func (p *Pacer) Done(now time.Duration, o Order, delay time.Duration) (rest time.Duration) {
 	switch {
 	case o.Work == Draw:
 	case o.spare:
 		p.spare--
-		p.restUntil = now + min(restFactor*(now-o.begun), maxRest)
+		factor := (1+restFactor)*Slowdown(delay) - 1
+		p.restUntil = now + min(time.Duration(factor*float64(now-o.begun)), maxRest)
 	default:
 		p.due--
 	}

@@ -59,17 +59,20 @@ func model(cores int, rate float64, cost time.Duration, stock int, serving bool)
 	var jobs []job
 	loaded, coming, spent := &s.Lanes[0], 0, 0
 	least, loaded.Rate = target, rate
+	leased := int(rate * 0.4) // as coordinators do
 	for now := time.Duration(0); now < span; now += step {
 		more := int(rate*now.Seconds()) - spent
 		loaded.Hand, loaded.Short, spent = loaded.Hand-more, loaded.Short+more, spent+more
+		loaded.Unspent = loaded.Hand + leased
 		for ; len(jobs) > 0 && jobs[0].ends <= now; jobs = jobs[1:] {
-			if p.Done(now, jobs[0].Order); jobs[0].Lane == 0 {
+			if p.Done(now, jobs[0].Order, 0); jobs[0].Lane == 0 {
 				coming -= block
 			}
 		}
 		for o, ok := p.Next(now, &s); ok; o, ok = p.Next(now, &s) {
 			if jobs = append(jobs, job{o, now + cost}); o.Work == Generate {
 				s.Lanes[o.Lane].Hand += block
+				s.Lanes[o.Lane].Unspent += block
 				s.Lanes[o.Lane].Short -= block
 			}
 			if o.Lane == 0 {

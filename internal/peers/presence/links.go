@@ -161,6 +161,21 @@ func (ls *Links) Felt() time.Duration {
 	return felt[(len(felt)-1)/3]
 }
 
+// Queue is the median time by which the round trips exceed the distances.
+func (ls *Links) Queue() time.Duration {
+	queues := make([]time.Duration, 0, 32)
+	for _, l := range ls.list {
+		if l.Alive(ls.host.Now()) {
+			queues = append(queues, l.RoundTrip-l.Distance)
+		}
+	}
+	if len(queues) == 0 {
+		return 0
+	}
+	slices.Sort(queues)
+	return queues[len(queues)/2]
+}
+
 // Status describes the links to parties.
 func (ls *Links) Status() []status.Link {
 	var out []status.Link

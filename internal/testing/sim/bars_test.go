@@ -55,17 +55,6 @@ var knownMisses = map[string]knownMiss{
 	"last-four-slow-disks":   {0, 7000, 15, func(t known.Test, miss error) { known.Bug(t, "second-sync-slows-slow-disks", miss) }},
 }
 
-// caseRun is one seed of one case.
-type caseRun struct {
-	name string
-	seed uint64
-}
-
-// knownRuns are expected to miss their bars, which every other seed of their cases must meet.
-var knownRuns = map[caseRun]knownMiss{
-	{"lost-spends", 3}: {0.985, 0, 0, func(t known.Test, miss error) { known.Bug(t, "lost-batches-make-calls-late", miss) }},
-}
-
 // firstMiss looks for a seed that shows a bug, beginning with one that is known to. Any change to the code
 // changes what each seed does, so the bug counts as mended only if so many in a row do not show it.
 func firstMiss(shownBy uint64, miss func(seed uint64) error) error {
@@ -123,10 +112,7 @@ func (c *loadCase) judge(t *testing.T, seed uint64) {
 	got := l.figures(c)
 	t.Logf("%s, seed %d: %v", c.name, seed, got)
 	miss := c.miss(l)
-	k, found := knownRuns[caseRun{c.name, seed}]
-	if !found {
-		k = knownMisses[c.name]
-	}
+	k := knownMisses[c.name]
 	switch {
 	case k.expect != nil && got.meets(figures{k.inTime, c.repeatsInTime, k.worstSecond, c.bar().slowest}):
 		if k.shownBy == 0 {

@@ -15,7 +15,7 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
-// maxCoordinators is the number of coordinators in every manifest.
+// maxCoordinators is the number of coordinators in a manifest, unless a test asks for another.
 const maxCoordinators = 3
 
 // shape is a kind of cluster.
@@ -38,16 +38,16 @@ type image struct {
 	files        [ident.MaxParties + 1]map[string][]byte
 }
 
-var images sync.Map // a func() (*image, error) for each shape
+var images sync.Map // a func() (*image, error) for each shape and number of coordinators
 
-func imageOf(s shape) (*image, error) {
-	build, _ := images.LoadOrStore(s, sync.OnceValues(func() (*image, error) { return buildImage(s) }))
+func imageOf(s shape, coordinators int) (*image, error) {
+	build, _ := images.LoadOrStore([2]any{s, coordinators}, sync.OnceValues(func() (*image, error) { return buildImage(s, coordinators) }))
 	return build.(func() (*image, error))()
 }
 
 // buildImage makes the keys by simulating their generation.
-func buildImage(s shape) (*image, error) {
-	f, err := fixture.New(rand.NewChaCha8([32]byte{byte(s.t), byte(s.n)}), s.t, s.n, maxCoordinators, s.binding)
+func buildImage(s shape, coordinators int) (*image, error) {
+	f, err := fixture.New(rand.NewChaCha8([32]byte{byte(s.t), byte(s.n)}), s.t, s.n, coordinators, s.binding)
 	if err != nil {
 		return nil, err
 	}

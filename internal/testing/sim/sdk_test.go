@@ -126,7 +126,7 @@ func (s *sdk) toDoor(conn *caller.Conn, f func(*process)) {
 func (s *sdk) fromDoor(conn *caller.Conn, f func(caller.News)) {
 	st := streamOf(conn)
 	outlook := st.via.coordinator.Outlook()
-	news := caller.News{Ready: st.via.coordinator.Ready(), Behind: outlook.Behind, Expected: outlook.Expected}
+	news := caller.News{Ready: st.via.coordinator.Ready(), Behind: outlook.Behind, Shaken: outlook.Shaken, Expected: outlook.Expected}
 	if stamp, ok := st.via.coordinator.Stamp(); ok {
 		news.Stamp = stamp.String()
 	}

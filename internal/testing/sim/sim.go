@@ -8,6 +8,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -35,6 +36,8 @@ var (
 
 // Options say how much of a run to narrate.
 type Options struct {
+	coordinators int // in the manifest, if not maxCoordinators
+
 	// Log, if set, is told of faults, calls, answers and the processes' logs.
 	Log io.Writer
 	// Messages adds every message but beats.
@@ -93,7 +96,7 @@ func Run(seed uint64, options Options) Result {
 
 // play runs a script in a new world, and judges it.
 func play(seed uint64, s shape, options Options, script func(*world)) Result {
-	im, err := imageOf(s)
+	im, err := imageOf(s, cmp.Or(options.coordinators, maxCoordinators))
 	if err != nil {
 		return Result{Seed: seed, Err: err}
 	}

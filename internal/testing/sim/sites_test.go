@@ -14,9 +14,11 @@ import (
 // Coordinator i is at site i-1.
 var roundTrips = [3][3]time.Duration{{ms / 2, 20 * ms, 70 * ms}, {20 * ms, ms / 2, 50 * ms}, {70 * ms, 50 * ms, ms / 2}}
 
+func siteOf(p ident.Party) int { return [...]int{0, 0, 0, 1, 1, 2, 2}[p-1] }
+
 func (p *process) site() int {
 	if p.peer.IsParty() {
-		return [...]int{0, 0, 0, 1, 1, 2, 2}[p.peer.Party-1]
+		return siteOf(p.peer.Party)
 	}
 	return int(p.peer.Coordinator) - 1
 }

@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// Seven machines in three sites each have a party, a coordinator and an SDK beside them.
+// Each call stands for several, and takes their time of a party's cores.
+
+const (
+	machines = 7
+	// standsFor is how many of the peak's 30,000 calls a second each one here stands for.
+	standsFor   = 32
+	estateRate  = 30000 / standsFor
+	requestTime = standsFor * 12 * time.Microsecond // of four cores together
+)
+
+// estate is such a cluster and its callers.
+type estate struct {
+	*world
+	sdks []*sdk
+}
+
+func machineOf(p *process) ident.Party { return max(p.peer.Party, ident.Party(p.peer.Coordinator)) }
+
+func tripBetween(a, b ident.Party) time.Duration { return roundTrips[siteOf(a)][siteOf(b)] }
+
+func (w *world) newEstate() *estate {
+	e := &estate{world: w}
+	w.appoint(1024)
+	w.size(ident.MaxBlockSize/standsFor, 0)
+	w.filter = e.carry
+	w.boot(machines)
+	for home := range w.cluster.Everyone().All() {
+		e.sdks = append(e.sdks, e.sdkAt(home))
+	}
+	w.run(2 * time.Second)
+	return e
+}
+
+// sdkAt lists its own machine first, and then the others by their distance.
+func (e *estate) sdkAt(home ident.Party) *sdk {
+	var order []uint16
+	for i := range uint16(machines) {
+		order = append(order, (uint16(home)-1+i)%machines+1)
+	}
+	slices.SortStableFunc(order, func(a, b uint16) int {
+		return cmp.Compare(tripBetween(home, ident.Party(a)), tripBetween(home, ident.Party(b)))
+	})
+	s := e.newSDK(order...)
+	s.silent = true
+	s.delay = func(via *process, _ bool) time.Duration { return tripBetween(home, machineOf(via)) / 2 }
+	return s
+}
+
+func (e *estate) carry(pc parcel) bool {
+	to, work := pc.to.owner, time.Duration(0)
+	if pc.kind == wire.TypeSpend {
+		m, _ := wire.Decode(pc.encoded)
+		work = time.Duration(len(m.(*wire.Spend).Items)) * requestTime
+	}
+	e.after(tripBetween(machineOf(pc.from()), machineOf(to))/2, func() {
+		to.busyUntil = max(to.busyUntil, e.now) + work
+		pc.deliver()
+	})
+	return false
+}
+
+// load returns the calls that it has begun.
+func (e *estate) load(length time.Duration) (calls []*errand) {
+	for end := e.now + length; e.now < end && !e.failed(); e.run(time.Second / estateRate) {
+		s := e.sdks[len(calls)%machines]
+		r, ok := s.newRequest()
+		e.require(ok, "an SDK has no stamp")
+		calls = append(calls, s.sign(r, 2*time.Second))
+	}
+	return calls
+}
+
+// cutOff takes the power of some machines, and tells nobody.
+func (e *estate) cutOff(lost ident.PartySet) {
+	for _, p := range e.all(func(p *process) bool { return lost.Has(machineOf(p)) }) {
+		if p.disk != nil {
+			p.disk.LoseUnsynced(func(int) int { return 0 })
+		}
+		e.end(p, 2*time.Second)
+	}
+}
+
+// tardy counts the calls that were late, all of which must have been signed.
+func (e *estate) tardy(calls []*errand) (late int, slowest time.Duration) {
+	e.awaitErrands(calls...)
+	for _, c := range calls {
+		e.require(c.signed(), "%q was not signed: %v", c.request.id.Name, c.err)
+		slowest = max(slowest, c.ended-c.began)
+		if c.ended-c.began > promise {
+			late++
+		}
+	}
+	return late, slowest
+}
+
+// The calls around the fault may use up what ten seconds allow at 99.7%, so none after them may be late.
+func TestCallsStayInTimeWhenAnyThreeMachinesLosePower(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs 35 clusters under load")
+	}
+	const allowed = 10 * estateRate * 3 / 1000
+	for bits := range uint64(1 << machines) {
+		var lost ident.PartySet
+		for m := range ident.Party(machines) {
+			if bits>>m&1 == 1 {
+				lost = lost.With(m + 1)
+			}
+		}
+		if lost.Len() != 3 {
+			continue
+		}
+		t.Run(lost.String(), func(t *testing.T) {
+			t.Parallel()
+			r := play(bits, shape{4, machines, frost.FROST3}, Options{coordinators: machines}, func(w *world) {
+				e := w.newEstate()
+				around := e.load(time.Second + w.upTo(50*ms))
+				e.cutOff(lost)
+				around = append(around, e.load(promise)...)
+				after := e.load(3 * promise)
+
+				late, slowest := e.tardy(around)
+				t.Logf("%v: %d calls were late, and the slowest took %v", lost, late, slowest.Round(ms))
+				w.require(late <= allowed, "%d calls were late, and %d may be", late, allowed)
+				late, slowest = e.tardy(after)
+				w.require(late == 0, "%d calls after the failover were late, by up to %v", late, slowest-promise)
+			})
+			if r.Err != nil {
+				t.Error(r.Err)
+			}
+		})
+	}
+}
