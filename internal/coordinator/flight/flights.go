@@ -151,7 +151,7 @@ func (d *Dispatcher) outlasted(b *batch, age time.Duration) bool {
 // heldUp reports whether a batch is past its time, and some member shows or says that another is the cause.
 // If a lane can do without the accused, there is no need to wait as long as for a batch that may only be slow.
 func (d *Dispatcher) heldUp(b *batch, age time.Duration) bool {
-	if age <= b.lane.Latency+2*timing.Slack || !d.Judge.Steady(b.lane.links) {
+	if age <= b.lane.Latency+timing.Grace || !d.Judge.Steady(b.lane.links) {
 		return false
 	}
 	r := b.requests[0]
@@ -221,9 +221,11 @@ func (b *batch) awaitsQuiet(now time.Duration) bool {
 	return false
 }
 
-// overtaken reports whether the lane has answered a batch that left clearly later. Links and queues keep order,
-// so this one is lost. Batches that leave close together are worked on side by side, and may end in any order.
-func (b *batch) overtaken() bool { return b.lane.answeredUpTo-b.SentAt > timing.WideSpacing }
+// overtaken reports whether the lane has answered a batch that left clearly later, and no member this one. Links
+// and journals keep order, so it is lost. Batches that leave close together are worked on side by side, and may end in any order.
+func (b *batch) overtaken() bool {
+	return b.replied == 0 && b.lane.answeredUpTo-b.SentAt > timing.WideSpacing
+}
 
 // bereft reports whether a member that has yet to reply is gone.
 func (b *batch) bereft(now time.Duration) bool {

@@ -18,8 +18,8 @@ const (
 	syncPatience = 10 * time.Millisecond
 	// longestSync is the most that one sync counts for, since the process may have been paused.
 	longestSync = time.Second
-	// receiptPatience is how much longer than a round trip a receipt may take before its sender is named to the coordinator.
-	receiptPatience = 15 * time.Millisecond
+	// receiptPatience is how long a receipt may take before its sender is named to the coordinator.
+	receiptPatience = 75 * time.Millisecond
 	// minSynced is how many members must have synced a claim before a share leaves.
 	minSynced = 2
 	// maxStraggling bounds the finished spends that a lane remembers.
@@ -100,7 +100,7 @@ func (ss *Spends) Awaited(coordinator ident.Peer) (parties ident.PartySet) {
 		if ss.Host.Now()-s.startedAt < receiptPatience {
 			break
 		}
-		if s.stage == over || s.coordinator != coordinator || ss.Host.Now()-s.startedAt < ss.RoundTrip(&s.lane.Panel)+receiptPatience {
+		if s.stage == over || s.coordinator != coordinator {
 			continue
 		}
 		for i, seat := range s.lane.Panel.Seats {
