@@ -35,6 +35,7 @@ type jobs struct {
 	workers sync.WaitGroup
 	// lodger stands for the loop, which runs a brief job itself.
 	lodger    worker
+	onSign    func(int)
 	signTakes time.Duration // about the longest of the recent Sign jobs
 }
 
@@ -58,6 +59,13 @@ func (p *Process) SetCores(cores int) {
 	j.queues[host.IO].limit = maxIO
 }
 
+// OnSignJobs has f told how many Sign jobs run or wait, whenever one is added. It is for before the first step, and f must not block.
+func (p *Process) OnSignJobs(f func(int)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.jobs.onSign = f
+}
+
 // Work implements host.Host.
 func (p *Process) Work(class host.Class, run, done func()) {
 	p.asked = append(p.asked, job{class: class, run: run, done: done})
@@ -69,6 +77,9 @@ func (p *Process) queueJobs(now time.Duration) {
 		q := &p.jobs.queues[j.class]
 		j.due = now
 		q.waiting = append(q.waiting, j)
+		if j.class == host.Sign && p.jobs.onSign != nil {
+			p.jobs.onSign(q.running + len(q.waiting))
+		}
 	}
 	clear(p.asked)
 	p.asked = p.asked[:0]

@@ -83,6 +83,7 @@ func newStation(self ident.Peer, credentials *transport.Credentials, m *manifest
 	net := transport.New(self, credentials, m, log)
 	p := process.New(net, log)
 	p.SetCores(cores(cfg))
+	p.OnSignJobs(kickdown.note)
 	return &station{Process: p, self: self, net: net, stopPulse: func() {}, routes: cfg.Routes}
 }
 

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	widenAbove = 0.6
 	// A look that comes starvedFrom late shows that the process wants more than the kernel lets it use.
 	starvedFrom = host.Phase / 4
+	// With backlogFrom more signing jobs than threads, the process does not wait for the next look.
+	backlogFrom = 6
 	// narrowEvery is how many looks at the load lie between two narrowings.
 	narrowEvery = 40
 
@@ -59,6 +62,44 @@ func (g *gearbox) look(load float64, overslept time.Duration) {
 	g.looks, g.sum = 0, 0
 }
 
+// backlog tells the gearbox of work that has come all at once, as after a failover. The load would show it too late.
+type backlog struct {
+	from atomic.Int64 // jobs, or zero while the process has all its threads
+	seen chan struct{}
+}
+
+// kickdown is shared by the process's stations, as its threads are.
+var kickdown = backlog{seen: make(chan struct{}, 1)}
+
+func (b *backlog) note(jobs int) {
+	from := b.from.Load()
+	if from == 0 || int64(jobs) < from {
+		return
+	}
+	select {
+	case b.seen <- struct{}{}:
+	default:
+	}
+}
+
+// sleep waits for a timer, and calls widen with all the threads if a backlog comes meanwhile.
+func (g *gearbox) sleep(timer <-chan time.Time, b *backlog, widen func(threads int) int) {
+	b.from.Store(0)
+	if g.threads < g.full {
+		b.from.Store(int64(g.threads + backlogFrom))
+	}
+	select {
+	case <-timer:
+	case <-b.seen:
+		b.from.Store(0)
+		g.threads = g.full
+		g.looks = 0
+		g.sum = 0
+		widen(g.full)
+		<-timer
+	}
+}
+
 // tendRuntime looks for hold-ups, and runs the process on no more threads than its
 // load needs. With threads to spare, each hand-off between goroutines wakes one,
 // which on a virtual machine takes longer than the work handed over.
@@ -70,7 +111,7 @@ func tendRuntime(ctx context.Context, r role) {
 	then := began
 	for ctx.Err() == nil {
 		nap := host.Phase - time.Duration(then.UnixNano())%host.Phase
-		time.Sleep(nap - time.Since(then))
+		box.sleep(time.After(nap-time.Since(then)), &kickdown, runtime.GOMAXPROCS)
 		now, total, before := time.Now(), cpuTime(), box.gear
 		box.look(float64(total-used)/float64(max(now.Sub(then), host.Phase)), now.Sub(then)-nap)
 		holdup.Process.Look(slog.Default(), holdup.Look{Now: now.Sub(began), Overslept: now.Sub(then) - nap, Collecting: collected.since(before.threads)})

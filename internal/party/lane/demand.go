@@ -30,6 +30,7 @@ func (ls *Lanes) stockOf(l *Lane, target int) refill.Lane {
 		}
 	}
 	stock := refill.Lane{Hand: shelved - wanted*size, Unspent: l.stock + l.coming, Rate: l.claimed.PerSecond(now), Bare: firsts*size > shelved}
+	stock.Young = l.young
 	stock.Short = -stock.Hand
 	// While a member keeps failing, an idle lane gets only what its leases want (rule 15).
 	if stock.Busy() || now >= l.pending.stockAt {

@@ -38,6 +38,8 @@ type Lane struct {
 	Rate float64
 	// Bare means that some coordinator has no block of it, and so cannot use it.
 	Bare bool
+	// Young means that it has yet to be stocked for the first time.
+	Young bool
 	// Drawable means that it may be filled from the reserve.
 	Drawable bool
 }
@@ -51,6 +53,15 @@ func (l *Lane) lasts() float64 {
 		return math.Inf(1)
 	}
 	return float64(max(l.Hand, 0)) / l.Rate
+}
+
+// due reports whether the lane is refilled outside the budget. A young one is only kept
+// ahead of its traffic, or load that moved to it would set off the making of its whole stock.
+func (l *Lane) due() bool {
+	if l.Young && l.Hand > 0 && !l.needsAnother(1) {
+		return false
+	}
+	return l.Short > 0 && l.lasts() < cover.Seconds()
 }
 
 // needsAnother reports whether the jobs under way are too few to keep the lane's coordinators from waiting.
@@ -159,11 +170,11 @@ func (p *Pacer) Done(now time.Duration, o Order, delay time.Duration) (rest time
 // Busy reports whether any block is being generated.
 func (p *Pacer) Busy() bool { return p.due+p.spare > 0 }
 
-// driest is the short lane whose traffic would empty it first, if that is within cover, or -1.
+// driest is the due lane whose traffic would empty it first, or -1.
 func driest(lanes []Lane) int {
 	first, soonest := -1, cover.Seconds()
 	for i := range lanes {
-		if l := &lanes[i]; l.Short > 0 && l.lasts() < soonest {
+		if l := &lanes[i]; l.due() && l.lasts() < soonest {
 			first, soonest = i, l.lasts()
 		}
 	}
@@ -176,7 +187,7 @@ func emptiest(lanes []Lane) int {
 	least := -1
 	for i := range lanes {
 		switch l := &lanes[i]; {
-		case l.Short <= 0 || l.lasts() < cover.Seconds():
+		case l.Short <= 0 || l.due():
 		case l.Bare:
 			return i
 		case least < 0 || l.Hand < lanes[least].Hand:

@@ -12,7 +12,7 @@ import (
 
 // Three parties are killed. One's link closes at once, and the kernel takes longer over the others.
 func TestAClosedLinkCountsTowardsAnOutage(t *testing.T) {
-	// lastToDead is how long after the deaths a batch last went to party 1.
+	// lastToDead is how long after the deaths a batch last went to any of the three.
 	lastToDead := func(fourth func(*world, *process)) (last time.Duration) {
 		if r := play(1, shape{4, 7, frost.FROST3}, Options{}, func(w *world) {
 			w.filter = w.acrossSites
@@ -25,7 +25,7 @@ func TestAClosedLinkCountsTowardsAnOutage(t *testing.T) {
 			w.first(6).pause()
 			fourth(w, w.first(4))
 			w.spies = append(w.spies, func(_ *process, to ident.Peer, m wire.Message) {
-				if m.Type() == wire.TypeSpend && to.Party == 1 {
+				if m.Type() == wire.TypeSpend && set(1, 4, 6).Has(to.Party) {
 					last = w.now - diedAt
 				}
 			})
