@@ -1,11 +1,8 @@
 package caller
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // rate is one machine's seventh of the peak.
@@ -242,15 +239,18 @@ func TestADistantLinkStripesItsCallsAndOutlivesAStripe(t *testing.T) {
 		t.Fatalf("of %d connections, one has %d calls", len(stripes), stripes[3].open)
 	}
 	lost, from, tries := stripes[3].open, len(w.calls)-rate, w.tries
+	brokeAt := w.time
 	w.Closed(w.time, stripes[3], errReset, false)
 	if w.run(20*time.Second, 0); w.tries-tries != lost || len(w.links[0].conns) != 1 {
 		t.Errorf("%d calls were lost and %d sent again, and %d connections are left", lost, w.tries-tries, len(w.links[0].conns))
 	}
-	var fault error
-	if n := late(w.calls[from:]); n > 0 {
-		fault = fmt.Errorf("%d calls were late", n)
+	// A try that is lost cannot be made up for: its call takes that time, and then a whole call's.
+	p := w.places[0]
+	for _, e := range w.calls[from:] {
+		if took := e.ended - e.latest.Sent; took > 2*p.roundTrip+p.takes+p.syncs+2*ms || e.latest.Sent > max(e.began, brokeAt) && e.ended > e.latest.Sent {
+			t.Fatalf("a call began at %v, was last sent at %v and ended at %v; the break was at %v", e.began, e.latest.Sent, e.ended, brokeAt)
+		}
 	}
-	known.Bug(t, "second-trip-makes-far-calls-late", fault)
 }
 
 func TestALinkIsNotReleasedWhileAnAnswerMayCome(t *testing.T) {

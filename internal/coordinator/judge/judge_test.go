@@ -180,3 +180,16 @@ func TestAPartyThatHasFallenSilentIsNotNear(t *testing.T) {
 		t.Errorf("with the nearest three silent, it is %v away", near())
 	}
 }
+
+// The four that are left take a failure's backlog, and are then a little late themselves.
+func TestAnOutageStandsOutFromSurvivorsThatAreLate(t *testing.T) {
+	c := newCell()
+	c.run(timing.Silence, parties(1, 3), 0)
+	c.run(timing.SharedSilence, parties(1, 4), 0)
+	if !c.Outage() {
+		t.Error("one survivor's lateness has ended the outage")
+	}
+	if state := c.Lateness(c.links.All()[3:4], parties(4, 4)).State; state != Late {
+		t.Errorf("that survivor is in state %d", state)
+	}
+}

@@ -1,6 +1,9 @@
 package daemon
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestGearFollowsLoad(t *testing.T) {
 	box := gearbox{gear: gear{threads: 5}, least: 3, full: 5}
@@ -31,5 +34,29 @@ func TestAProcessThatWaitsForItsThreadGetsMore(t *testing.T) {
 		if box.look(0.34, starvedFrom); box.threads != 5 {
 			t.Fatalf("at look %d it has %d threads", i, box.threads)
 		}
+	}
+}
+
+func TestABacklogGetsAllThreadsBeforeTheNextLook(t *testing.T) {
+	b := backlog{seen: make(chan struct{}, 1)}
+	b.from.Store(2 + backlogFrom)
+	b.note(1 + backlogFrom)
+	if len(b.seen) != 0 {
+		t.Fatal("a beat's jobs passed for a backlog")
+	}
+	b.note(2 + backlogFrom)
+	if len(b.seen) == 0 {
+		t.Fatal("the backlog went unseen")
+	}
+	box := gearbox{gear: gear{threads: 2}, least: 2, full: 5}
+	look := make(chan time.Time)
+	given := 0
+	box.sleep(look, &b, func(threads int) int {
+		given = threads
+		close(look)
+		return 0
+	})
+	if given != 5 || box.threads != 5 {
+		t.Errorf("the process was given %d threads, and keeps %d", given, box.threads)
 	}
 }

@@ -15,6 +15,8 @@ const (
 	// A due lane gets a second core when all its stock, leased or not, would last less than hurry, a third
 	// at half that, and so on. So a failover, which only empties the shelf, leaves the cores to its backlog.
 	hurry = 650 * time.Millisecond
+	// coreRate is about the pairs that a core makes in a second. For the cores that its traffic needs anyway, only a lane's shelf counts.
+	coreRate = 60_000
 	// While clients are served, spare work rests for restFactor times as long as it
 	// took. Where cores are short it takes longer, and so rests longer.
 	restFactor = 2
@@ -66,6 +68,9 @@ func (l *Lane) due() bool {
 
 // needsAnother reports whether the jobs under way are too few to keep the lane's coordinators from waiting.
 func (l *Lane) needsAnother(jobs int) bool {
+	if float64(jobs*coreRate) < l.Rate && l.lasts()*float64(jobs) < hurry.Seconds() {
+		return true
+	}
 	return l.Bare || float64(l.Unspent*jobs) < l.Rate*hurry.Seconds()
 }
 

@@ -109,3 +109,37 @@ func TestAnIdlePartyStocksAtFullSpeed(t *testing.T) {
 		t.Errorf("it used %.2f of 16 cores", first+rest)
 	}
 }
+
+func TestALaneGetsMoreCoresOnlyIfItsCoordinatorsWouldWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		Lane
+		want int
+	}{
+		"a failover has emptied its shelf": {Lane{Hand: -8 * block, Unspent: 21 * block, Short: target, Rate: 30000}, 1},
+		"its leases are nearly spent":      {Lane{Hand: -8 * block, Unspent: 2 * block, Short: target, Rate: 30000}, 8},
+		"one lease is":                     {Lane{Hand: -8 * block, Unspent: 21 * block, Short: target, Rate: 30000, Bare: true}, 8},
+		"it is young, and ahead":           {Lane{Hand: block, Unspent: 21 * block, Short: target, Rate: 30000, Young: true}, 0},
+	} {
+		p := Pacer{Cores: 16, Target: target}
+		s := State{Lanes: []Lane{c.Lane}, Serving: true}
+		cores := 0
+		for o, ok := p.Next(0, &s); ok && o.Due(); o, ok = p.Next(0, &s) {
+			cores++
+		}
+		if cores != c.want {
+			t.Errorf("%s: it gets %d cores, not %d", name, cores, c.want)
+		}
+	}
+}
+
+func TestSpareWorkGivesWayToBatchesThatWait(t *testing.T) {
+	const took = 10 * ms
+	for delay, want := range map[time.Duration]time.Duration{0: 2 * took, noticeable: 5 * took, time.Hour: 23 * took} {
+		p := Pacer{Cores: 4, Target: target}
+		o, _ := p.Next(0, &State{ReserveShort: true, Serving: true})
+		rest := p.Done(took, o, delay)
+		if rest != want {
+			t.Errorf("at a delay of %v it rests for %v, not %v", delay, rest, want)
+		}
+	}
+}

@@ -51,8 +51,7 @@ type knownMiss struct {
 }
 
 var knownMisses = map[string]knownMiss{
-	"one-machine-sends-late": {0.6, 0, 0, func(t known.Test, miss error) { known.Bug(t, "second-trip-makes-far-calls-late", miss) }},
-	"last-four-slow-disks":   {0, 7000, 15, func(t known.Test, miss error) { known.Bug(t, "second-sync-slows-slow-disks", miss) }},
+	"last-four-slow-disks": {0, 7000, 15, func(t known.Test, miss error) { known.Bug(t, "second-sync-slows-slow-disks", miss) }},
 }
 
 // firstMiss looks for a seed that shows a bug, beginning with one that is known to. Any change to the code

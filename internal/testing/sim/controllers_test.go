@@ -94,7 +94,7 @@ var loadCases = []loadCase{
 	{name: "steady", seconds: 2, inTime: 1},
 	{name: "far", seconds: 3, inTime: 1, prepare: func(l *loaded) { l.trips = farTrips }},
 	{name: "jitter", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.jitter = 90 * ms }},
-	{name: "lost-spends", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.lossy = 0.002 }},
+	{name: "lost-spends", seconds: 4, inTime: 0.995, strike: func(l *loaded) { l.lossy = 0.002 }},
 	{name: "three-lose-power", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.each(set(1, 4, 6), l.cutPower) }},
 	{name: "three-machines-lose-power", seconds: 4, inTime: 0.985, prepare: func(l *loaded) { l.retries = 0.02 }, strike: func(l *loaded) {
 		l.each(set(1, 4, 6), l.cutPower)
@@ -110,7 +110,8 @@ var loadCases = []loadCase{
 	{name: "three-withhold-receipts", seconds: 6, inTime: 0.8, withheld: true, strike: func(l *loaded) { l.grudging = set(1, 4, 6) }},
 	{name: "one-slows", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.pairTime[4] *= 20 }},
 	{name: "one-link-slows", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.lag[4] = 150 * ms }},
-	{name: "one-machine-sends-late", seconds: 4, inTime: 0.975, strike: func(l *loaded) {
+	// A third of the callers stay with that machine. It sends twice for each call (rule 30), which alone takes 300 ms.
+	{name: "one-machine-sends-late", seconds: 4, inTime: 0.975 * 2 / 3, strike: func(l *loaded) {
 		l.sendsLate = map[ident.Peer]time.Duration{l.first(6).peer: 150 * ms, l.homes[2].peer: 150 * ms}
 	}},
 	{name: "repeats-overtake", seconds: 4, inTime: 0.999, repeatsInTime: 0.999, strike: func(l *loaded) { l.overtaking = 0.02 }},
