@@ -108,6 +108,9 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Move a call on silence, or on its coordinator's own word](sdk-calls.md#when-a-call-moves) | Move it at the last moment | Argued: that would discard the coordinator's own hedge | Yes |
 | [All but urgent refill shares one budget](failover.md#restocking) | Refill on every free core | On two cores none of 12,131 were late, against 2,230 of 12,694 | Yes |
 | [Lease idle lanes slowly when machines return](failover.md#when-three-machines-come-back) | Lease them at once | 99.99% in time, against 94.37% | Yes |
+| [Send a failover's backlog in parts, on all threads](three-failures.md) | Quicker heartbeats | Traces put the loss after the hedge. With the next two rows, 99.2% were in time, against 98.4%. | Yes |
+| [A standby must speak before calls move to it](unproven-standbys.md) | Be stricter with late pongs | 14 calls were late, against 55 (simulated) | Yes |
+| [Refill and copying slow down while batches are delayed](recovery-gives-way.md) | Fixed budgets | With those, a return left 7% in time on a full machine | Yes |
 | [Lease a standby cell's lanes only on need](cells.md) | Lease them all | Eight cells sign 930,000 a second, against 600,000 | Yes |
 
 ## The public API
@@ -184,14 +187,13 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A caller whose memory is cloned in mid-call can get two signatures](bug-cloned-caller-signs-twice.md)
 - [Calls are late for a moment when a coordinator's load leaps](bug-leap-in-load-makes-calls-late.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](bug-lookup-by-id-needs-four-copies.md)
-- [A few lost batches make over one call in a hundred late](bug-lost-batches-make-calls-late.md)
 - [With three slow disks among the last four parties, the second sync makes signing uneven](bug-second-sync-slows-slow-disks.md)
-- [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](bug-unsigned-id-ends-in-doubt.md)
 - [Parties that withhold receipts or shares make calls late](bug-withholding-parties-make-calls-late.md)
 
 ### Shown to have no fix
 
+- [The trip that stores a signature makes calls late where the first trip was already long](bug-second-trip-makes-far-calls-late.md)
 - [Two alarms can be raised although nobody did what they name](bug-alarm-without-a-culprit.md)
 - [A memory clone on each side of a split gives one request ID two signatures](bug-clone-and-split-sign-twice.md)
 - [A memory clone's TLS connections repeat encryption nonces](bug-clone-repeats-tls-nonces.md)
@@ -430,6 +432,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Two client processes that stored rival successors at once could hide one](bug-rivals-stored-at-once.md)
 - [A coordinator that ran through a rollback called a key unknown, unless it had heard all four parties](bug-rollback-doubt-needs-all-four-heard.md)
 - [Three parties that returned set off a rush of refill, which made calls late](bug-rush-of-refill-after-restarts.md)
+- [A few lost batches made over one call in a hundred late](bug-lost-batches-make-calls-late.md)
 - [During a succession, `--safe-to-restart` passed for an old party that was one of the last four](bug-safe-to-restart-ignores-old-epoch.md)
 - [SDK calls ran far past their deadline in a program that called faster than its cores could serve](bug-sdk-calls-overrun-deadline.md)
 - [With the first name server silent, the SDK never connected](bug-sdk-first-name-server-dead.md)

@@ -1,11 +1,13 @@
-# A few lost batches make over one call in a hundred late
+# A few lost batches made over one call in a hundred late
 
-**Found by** the timing case `lost-spends`, which loses one spend in 500 and demands 99% in time over four seconds.
+**Found by** the timing case `lost-spends`, which loses one spend in 500. Seed 3 had 98.51% in time, and its slowest answer took 443 ms.
 
-Seed 3 has 98.51% in time, and its slowest answer takes 443 ms. It refuses nothing. The other nine seeds have 99.13 to 99.95%. At 40d7f10b the worst of the ten had 99.03%.
+**Cause.** A coordinator could not tell a lost batch from a slow one. It waited for one and a half times the lane's time and 83 ms more, and then hedged every later batch on the lane too. At the far site that is too late.
 
-**The cause is not traced.** Any change to the code redraws every seed, so we do not know whether the changes to final answers and to copying made this worse, or only drew a worse run. A batch that is lost waits for its hedge, so a handful of losses decide the figure.
+**Fix.** Links and journals keep order. So a batch that no member has answered is lost once the lane has answered one that left over 24 ms later. It is then hedged at once, and alone. Without the first condition, sound batches were hedged after a party had stalled.
 
-**Test**, expected to fail: `TestControllersKeepTheirBars` (`lost-spends`, seed 3) in `internal/testing/sim`. That run must still reach 98.5%, and the other seeds their bar.
+Seeds 1 to 3 went from 99.45, 99.95 and 98.51% to 100%, and the bar from 99% to 99.5%.
 
-State: open
+**Test.** `TestControllersKeepTheirBars` (`lost-spends`) in `internal/testing/sim`.
+
+State: fixed

@@ -17,6 +17,8 @@ Their bars rose from 50% to 80%. The promise needs 98.3%. Giving up after 42 ms,
 
 **What is left.** Each lane that is tried takes a round trip to show one or two of the three, and there may be three such rounds. Trying many lanes at once would spend nonces on every false alarm, and was not built.
 
+Giving up after 29 ms reached 93 to 97%, and [did harm on real processes](three-failures.md#what-failed-or-was-not-built). By estimate, no patience is short enough while lanes are tried in turn. From the far site, three rounds and the storing take 240 ms. Each round also signs the whole backlog again, which adds about 130 ms at this case's load.
+
 **Test**, expected to fail: those two cases of `TestControllersKeepTheirBars` in `internal/testing/sim`.
 
 State: open
