@@ -15,6 +15,8 @@ const (
 	// A due lane gets a second core when all its stock, leased or not, would last less than hurry, a third
 	// at half that, and so on. So a failover, which only empties the shelf, leaves the cores to its backlog.
 	hurry = 650 * time.Millisecond
+	// coreRate is about the pairs that a core makes in a second. For the cores that its traffic needs anyway, only a lane's shelf counts.
+	coreRate = 60_000
 	// While clients are served, spare work rests for restFactor times as long as it
 	// took. Where cores are short it takes longer, and so rests longer.
 	restFactor = 2
@@ -38,6 +40,8 @@ type Lane struct {
 	Rate float64
 	// Bare means that some coordinator has no block of it, and so cannot use it.
 	Bare bool
+	// Young means that it has yet to be stocked for the first time.
+	Young bool
 	// Drawable means that it may be filled from the reserve.
 	Drawable bool
 }
@@ -53,8 +57,20 @@ func (l *Lane) lasts() float64 {
 	return float64(max(l.Hand, 0)) / l.Rate
 }
 
+// due reports whether the lane is refilled outside the budget. A young one is only kept
+// ahead of its traffic, or load that moved to it would set off the making of its whole stock.
+func (l *Lane) due() bool {
+	if l.Young && l.Hand > 0 && !l.needsAnother(1) {
+		return false
+	}
+	return l.Short > 0 && l.lasts() < cover.Seconds()
+}
+
 // needsAnother reports whether the jobs under way are too few to keep the lane's coordinators from waiting.
 func (l *Lane) needsAnother(jobs int) bool {
+	if float64(jobs*coreRate) < l.Rate && l.lasts()*float64(jobs) < hurry.Seconds() {
+		return true
+	}
 	return l.Bare || float64(l.Unspent*jobs) < l.Rate*hurry.Seconds()
 }
 
@@ -159,11 +175,11 @@ func (p *Pacer) Done(now time.Duration, o Order, delay time.Duration) (rest time
 // Busy reports whether any block is being generated.
 func (p *Pacer) Busy() bool { return p.due+p.spare > 0 }
 
-// driest is the short lane whose traffic would empty it first, if that is within cover, or -1.
+// driest is the due lane whose traffic would empty it first, or -1.
 func driest(lanes []Lane) int {
 	first, soonest := -1, cover.Seconds()
 	for i := range lanes {
-		if l := &lanes[i]; l.Short > 0 && l.lasts() < soonest {
+		if l := &lanes[i]; l.due() && l.lasts() < soonest {
 			first, soonest = i, l.lasts()
 		}
 	}
@@ -176,7 +192,7 @@ func emptiest(lanes []Lane) int {
 	least := -1
 	for i := range lanes {
 		switch l := &lanes[i]; {
-		case l.Short <= 0 || l.lasts() < cover.Seconds():
+		case l.Short <= 0 || l.due():
 		case l.Bare:
 			return i
 		case least < 0 || l.Hand < lanes[least].Hand:
