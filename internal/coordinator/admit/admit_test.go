@@ -110,3 +110,43 @@ func TestAPoolLeavesRoomAndEvensOut(t *testing.T) {
 		t.Errorf("two floods hold %d and %d of %d", a, b, p.Size)
 	}
 }
+
+// Each millisecond three calls come, and there is room for one.
+func TestALeapIsServedInTimeAndRefusedPromptly(t *testing.T) {
+	var q Queue[time.Duration]
+	refused := 0
+	for now := ms; now < time.Second; now += ms {
+		for range 3 {
+			q.Push(Strangers, Entry[time.Duration]{Call: now, Weight: 1, At: now})
+		}
+		waited := now - q.Next()
+		if waited > timing.OverloadWait+ms {
+			t.Fatalf("at %v it served a call that had waited %v", now, waited)
+		}
+		q.Shed(now, time.Second, func(at time.Duration) {
+			refused++
+			if now-at > timing.Promise {
+				t.Fatalf("at %v it refused a call that had waited %v", now, now-at)
+			}
+		})
+	}
+	if refused == 0 {
+		t.Error("it refused nothing")
+	}
+}
+
+func TestOneLargeClumpIsServedWhole(t *testing.T) {
+	var q Queue[int]
+	unserved := map[int]bool{}
+	for i := range int(timing.Burst / ms) {
+		q.Push(Strangers, Entry[int]{Call: i, Weight: 1})
+		unserved[i] = true
+	}
+	for now := ms; q.Len() > 0; now += ms {
+		delete(unserved, q.Next())
+		q.Shed(now, time.Second, func(int) {})
+	}
+	if len(unserved) > 0 {
+		t.Errorf("%d calls were not served", len(unserved))
+	}
+}

@@ -42,8 +42,9 @@ type Entry[T any] struct {
 	At     time.Duration
 }
 
-// Queue serves clients in rotation, and each client's calls oldest first. The
-// zero value is empty.
+// Queue serves clients in rotation, and each client's calls oldest first. A client that is
+// behind has its newest served first: those can still be in time, and in order all would be late.
+// The zero value is empty.
 type Queue[T any] struct {
 	clients map[ident.Client]*client[T]
 	turns   []*client[T] // those with calls waiting
@@ -62,10 +63,20 @@ type client[T any] struct {
 }
 
 type line[T any] struct {
-	entries []Entry[T]
-	emptyAt time.Duration
+	entries  []Entry[T]
+	emptyAt  time.Duration
+	pushedAt time.Duration
 	// shedUntil keeps an overload from passing for a burst each time the line empties.
 	shedUntil time.Duration
+	behind    bool // at the last Shed
+}
+
+// next is the position of the call whose turn it is.
+func (l *line[T]) next() int {
+	if l.behind {
+		return len(l.entries) - 1
+	}
+	return 0
 }
 
 func (c *client[T]) idle() bool { return len(c.fresh.entries)+len(c.repeats.entries) == 0 }
@@ -92,8 +103,10 @@ func (q *Queue[T]) Push(who ident.Client, e Entry[T]) {
 	}
 	if len(l.entries) == 0 {
 		l.emptyAt = e.At
+		l.behind = e.At < l.shedUntil
 	}
 	l.entries = append(l.entries, e)
+	l.pushedAt = e.At
 	q.waiting++
 }
 
@@ -107,7 +120,8 @@ func (q *Queue[T]) Next() T {
 			q.turn++
 			continue
 		}
-		e := q.pop(c.due())
+		l := c.due()
+		e := q.take(l, l.next())
 		if c.debt = e.Weight - 1; c.idle() {
 			q.turns = slices.Delete(q.turns, q.turn, q.turn+1)
 		} else {
@@ -128,15 +142,21 @@ func (c *client[T]) due() *line[T] {
 	return &c.repeats
 }
 
-func (q *Queue[T]) pop(l *line[T]) Entry[T] {
-	e := l.entries[0]
-	l.entries[0], l.entries = Entry[T]{}, l.entries[1:]
+// take removes a line's first call or its last.
+func (q *Queue[T]) take(l *line[T], i int) Entry[T] {
+	e := l.entries[i]
+	l.entries[i] = Entry[T]{}
+	if i == 0 {
+		l.entries = l.entries[1:]
+	} else {
+		l.entries = l.entries[:i]
+	}
 	q.waiting--
 	return e
 }
 
 // Shed hands refuse the calls that have waited too long: for longest in a burst,
-// and only briefly in a line that has not been empty for long. Call it each time
+// and only briefly in a line that calls have long kept from emptying. Call it each time
 // that as many have been taken as there is room for. refuse must not use the queue.
 func (q *Queue[T]) Shed(now, longest time.Duration, refuse func(T)) {
 	if !q.held {
@@ -146,13 +166,14 @@ func (q *Queue[T]) Shed(now, longest time.Duration, refuse func(T)) {
 	for _, c := range q.turns {
 		for _, l := range [...]*line[T]{&c.fresh, &c.repeats} {
 			wait := max(min(longest, timing.Burst), timing.OverloadWait)
-			if now-l.emptyAt > timing.Burst || now < l.shedUntil {
+			if l.pushedAt-l.emptyAt > timing.Promise || now < l.shedUntil {
 				wait = timing.OverloadWait
 			}
 			for len(l.entries) > 0 && now-l.entries[0].At > wait {
-				refuse(q.pop(l).Call)
+				refuse(q.take(l, 0).Call)
 				l.shedUntil, q.shedUntil = now+timing.Burst, now+timing.Burst
 			}
+			l.behind = now < l.shedUntil || len(l.entries) > 0 && now-l.entries[0].At > timing.OverloadWait
 		}
 	}
 	q.turns = slices.DeleteFunc(q.turns, (*client[T]).idle)
@@ -163,14 +184,14 @@ func (q *Queue[T]) Drop(ended func(T) bool) {
 	for _, c := range q.turns {
 		for _, l := range [...]*line[T]{&c.fresh, &c.repeats} {
 			for len(l.entries) > 0 && ended(l.entries[0].Call) {
-				q.pop(l)
+				q.take(l, 0)
 			}
 		}
 	}
 	q.turns = slices.DeleteFunc(q.turns, (*client[T]).idle)
 }
 
-// Wait is how long the call whose turn is next has waited.
+// Wait is how long the oldest call has waited of the client whose turn is next.
 func (q *Queue[T]) Wait(now time.Duration) time.Duration {
 	if q.waiting == 0 {
 		return 0

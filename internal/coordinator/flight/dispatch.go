@@ -86,6 +86,10 @@ func (d *Dispatcher) dispatch(now time.Duration) {
 		return
 	}
 	room := f.window.Room() - calls.Aside()
+	crowded := calls.Level() != admit.Calm
+	if crowded {
+		room = min(room, f.window.Paced(now))
+	}
 	var rt sorter
 	for _, r := range due {
 		room -= d.place(&rt, r)
@@ -94,7 +98,7 @@ func (d *Dispatcher) dispatch(now time.Duration) {
 	if room >= min(calls.Waiting(), f.window.Size()/8, maxBatch/2) && !d.backedUp(now) {
 		for n := 1; room > 0 && calls.Waiting() > 0; n++ {
 			// A whole window on one lane would leave the other parties idle.
-			if room -= max(1, d.place(&rt, calls.Next())); n%(maxBatch/2) == 0 && d.picker.Surging(now) {
+			if room -= max(1, d.place(&rt, calls.Next())); n%(maxBatch/2) == 0 && (crowded || d.picker.Surging(now)) {
 				d.launch(&rt, now)
 				rt = sorter{}
 			}
@@ -162,7 +166,7 @@ func (d *Dispatcher) place(rt *sorter, r *call.Request) int {
 		return 0
 	}
 	// The freshest go whatever the lane is said to take, since only traffic can show that it has recovered.
-	if r.Age(d.Host.Now()) > max(r.Deadline()-ch.route.lane.Latency, 2*timing.OverloadWait) && d.Calls.Level() == admit.Shedding {
+	if r.Age(d.Host.Now()) > max(r.Deadline()-ch.route.lane.Latency, timing.OverloadWait) && d.Calls.Level() == admit.Shedding {
 		d.Calls.Late(r) // its nonces and the parties' time would be wasted
 		return 0
 	}

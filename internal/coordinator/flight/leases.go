@@ -7,6 +7,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/backoff"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/coordinator/call"
 	"keelway.example/oncesig/internal/coordinator/pick"
 	"keelway.example/oncesig/internal/coordinator/timing"
@@ -17,9 +18,9 @@ import (
 // How much to lease. An idle lane holds enough to carry the whole load until
 // more can arrive, so that failing over never waits for commitments.
 const (
-	minIdle, minActive = 2, 3 // blocks
-	maxIdlePairs       = 7 * ident.MaxBlockSize
-	maxBlocks          = 64
+	minBlocks    = 2 // blocks
+	maxIdlePairs = 7 * ident.MaxBlockSize
+	maxBlocks    = 64
 
 	// stockingAtOnce is how many idle lanes may have blocks on their way.
 	stockingAtOnce = 4
@@ -118,14 +119,23 @@ func (d *Dispatcher) tendLeases() {
 	})
 	ls := &d.lanes
 	for _, l := range short[:max(0, min(room, len(short)))] {
-		if now < ls.idleAt {
+		before := l.asked()
+		if now < ls.idleAt || before >= minBlocks && d.Calls.Level() != admit.Calm {
 			return
 		}
-		before := l.asked()
 		d.lease(l, now, uint64(ident.MaxBlockSize/max(ls.blockSize, 1)))
 		pairs := int(l.asked()-before) * ls.blockSize
-		ls.idleAt = max(ls.idleAt, now-timing.Heartbeat) + time.Duration(pairs)*time.Second/idleRate
+		ls.idleAt = max(ls.idleAt, now-timing.Heartbeat) + time.Duration(pairs)*time.Second/time.Duration(d.idlePace(before))
 	}
+}
+
+// idlePace is the pairs a second at which lanes that have some blocks are leased more. A leap in the load
+// raises the target of every lane at once, just when the cell has least to spare, so the load goes first.
+func (d *Dispatcher) idlePace(blocks uint64) int {
+	if blocks < minBlocks {
+		return idleRate
+	}
+	return max(idleRate-int(d.Calls.Rate()), idleRate/8)
 }
 
 // asked is the number of blocks that every member has sent or been asked for.
@@ -159,12 +169,12 @@ func (s *supply) oldest() uint64 {
 func (d *Dispatcher) target(l *lane, m *member, now time.Duration) uint64 {
 	switch {
 	case m.size == 0:
-		return minIdle
+		return minBlocks
 	case l.active(now):
-		return uint64(min(minActive+int(l.rate.PerSecond(now)*timing.ActiveCover.Seconds())/m.size, maxBlocks))
+		return uint64(min(minBlocks+int(l.rate.PerSecond(now)*timing.ActiveCover.Seconds())/m.size, maxBlocks))
 	}
 	pairs := min(inherited*d.flights.rate.PerSecond(now)*(timing.IdleCover+l.Network*3/2).Seconds(), maxIdlePairs)
-	return uint64(min(max(minIdle, 1+int(pairs)/m.size), maxBlocks))
+	return uint64(min(max(minBlocks, 1+int(pairs)/m.size), maxBlocks))
 }
 
 // spareLane is the one lane that a standby coordinator keeps stocked, or nil.
@@ -252,7 +262,7 @@ func (d *Dispatcher) lease(l *lane, now time.Duration, more uint64) {
 	for _, m := range l.members {
 		if m.size > 0 && !l.active(now) {
 			// A lane that once carried the load would otherwise keep its share of memory.
-			m.blocks = slices.Delete(m.blocks, 0, max(0, len(m.blocks)-max(minIdle, 1+maxIdlePairs/m.size)))
+			m.blocks = slices.Delete(m.blocks, 0, max(0, len(m.blocks)-max(minBlocks, 1+maxIdlePairs/m.size)))
 		}
 		if m.next >= m.want {
 			m.movedAt = now

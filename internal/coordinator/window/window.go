@@ -18,13 +18,17 @@ const (
 	least, first, most = 32, 512, 32768
 	// restingRate is the requests a second that a calm window lets cross the network
 	// on top of first, so that a far coordinator takes up load as fast as a near one.
-	restingRate = 40000
+	restingRate = 30000
 	// bonus is the share that a window keeps on top of its fit, for each time that
 	// it could double before it reached the usual size.
 	bonus, usual = 0.07, 4096
 	// It gives up the share excess for each time that it has doubled beyond large. The coordinator that
 	// is first in each beat meets the least queue, and its window would otherwise be several times the last one's.
 	large, excess = 2048, 0.12
+	// While calls wait for room, at most the share lump of a window leaves at once, and paceGain
+	// windows in a round. The gain lets it fill, so that it can grow.
+	lump     = 0.25
+	paceGain = 1.15
 )
 
 // Batch is the window's record of one batch.
@@ -46,6 +50,9 @@ type Window struct {
 	// floor is the time that batches take however few there are, where the network does not explain it.
 	floor              time.Duration
 	latency, deviation time.Duration
+	allowed            time.Duration // for the last batch that was observed
+	ahead              float64       // of the pace, at sentAt
+	sentAt             time.Duration
 	signed, hedged     presence.Fading
 }
 
@@ -66,6 +73,18 @@ func (w *Window) Room() int {
 	return w.Size() - w.load
 }
 
+// Paced is the part of Room that may be sent now while calls wait for it. Answers come in lumps. If each
+// lump were replaced at once, the whole window would travel together, and the parties idle in between.
+func (w *Window) Paced(now time.Duration) int {
+	return min(w.Room(), int(w.size*lump-w.unpaced(now)))
+}
+
+// unpaced is the weight that has been sent ahead of an even pace.
+func (w *Window) unpaced(now time.Duration) float64 {
+	round := max(min(w.latency, w.allowed), 1)
+	return max(0, w.ahead-paceGain*w.size*float64(now-w.sentAt)/float64(round))
+}
+
 // Latency is the time that batches have lately taken.
 func (w *Window) Latency() time.Duration { return w.latency }
 
@@ -79,6 +98,8 @@ func (w *Window) Send(now, network time.Duration, weight int) Batch {
 	} else if w.Size()-w.load < w.Size()/8 {
 		w.pressedAt = now // the overload is not over
 	}
+	w.ahead = min(w.unpaced(now)+float64(weight), w.size*lump)
+	w.sentAt = now
 	return Batch{SentAt: now, Weight: weight, network: network, company: w.load}
 }
 
@@ -110,11 +131,12 @@ func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
 		w.floor = took
 	}
 	base := max(b.network, w.floor)
-	allowed := min(base+timing.QueueTarget, timing.Hopeless)
+	allowed := min(base+timing.OverloadQueue, timing.Hopeless)
+	w.allowed = allowed
 	fit, full := float64(b.company)*float64(allowed)/float64(took), float64(b.company) > w.size/2
 	switch {
 	case b.SentAt < w.heldAt: // it waited for a party to wake
-	case took > allowed:
+	case took > min(base+timing.QueueTarget, timing.Hopeless):
 		if full || queued || took >= timing.Hopeless { // otherwise the delay is not this window's doing
 			w.shrink(b, fit, now)
 		}

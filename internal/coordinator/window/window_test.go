@@ -126,3 +126,26 @@ func TestAStallOfTheOnlyLaneNeitherFillsNorShrinksTheWindow(t *testing.T) {
 		t.Errorf("long after it has room for %d of %d", w.Room(), size)
 	}
 }
+
+func TestAWindowThatEmptiesAtOnceIsFilledOverARound(t *testing.T) {
+	const network, round = 70 * ms, 130 * ms
+	w := New()
+	now := 10 * time.Second
+	for range 50 {
+		b := w.Send(now, network, w.Room())
+		now += round
+		w.End(b)
+		w.Observe(b, now, false)
+	}
+	began := now
+	for ; w.Room() > 0 && now-began <= round; now += timing.Spacing {
+		weight := w.Paced(now)
+		if weight > w.Size()/4 {
+			t.Fatalf("it let %d of %d go at once", weight, w.Size())
+		}
+		w.Send(now, network, weight)
+	}
+	if took := now - began; took < round/2 || took > round {
+		t.Errorf("it took %v to fill", took)
+	}
+}
