@@ -88,6 +88,7 @@ func (d *Dispatcher) dispatch(now time.Duration) {
 	room := f.window.Room() - calls.Aside()
 	crowded := calls.Level() != admit.Calm
 	if crowded {
+		f.window.Crowded(now)
 		room = min(room, f.window.Paced(now))
 	}
 	var rt sorter
@@ -202,7 +203,7 @@ func (d *Dispatcher) fly(l *lane, requests []*call.Request, now time.Duration) {
 		d.Calls.Again(r)
 	}
 	if l.offset < maxBatch {
-		d.lease(l, now, maxBlocks)
+		d.lease(l, now, 0)
 	}
 }
 

@@ -100,10 +100,11 @@ func (d *Dispatcher) tendLeases() {
 	room := stockingAtOnce
 	for _, l := range d.lanes.list {
 		switch {
-		case l.active(now) || l == spare:
+		case l == spare || frugal && l.active(now):
 			d.lease(l, now, maxBlocks)
 		case !frugal:
-			if d.lease(l, now, 0); l.stocking(now) {
+			d.lease(l, now, 0)
+			if l.stocking(now) && !l.active(now) {
 				room--
 			} else if d.short(l, now) {
 				short = append(short, l)
@@ -165,16 +166,24 @@ func (s *supply) oldest() uint64 {
 	return s.next
 }
 
-// target is how many blocks to hold from a member.
-func (d *Dispatcher) target(l *lane, m *member, now time.Duration) uint64 {
+// need is how many blocks of a member's the lane's own load calls for.
+func (l *lane) need(m *member, now time.Duration) uint64 {
 	switch {
+	case !l.active(now):
+		return 0
 	case m.size == 0:
 		return minBlocks
-	case l.active(now):
-		return uint64(min(minBlocks+int(l.rate.PerSecond(now)*timing.ActiveCover.Seconds())/m.size, maxBlocks))
+	}
+	return uint64(min(minBlocks+int(l.rate.PerSecond(now)*timing.ActiveCover.Seconds())/m.size, maxBlocks))
+}
+
+// target is how many to hold, so that the lane could take the whole load too.
+func (d *Dispatcher) target(l *lane, m *member, now time.Duration) uint64 {
+	if m.size == 0 {
+		return minBlocks
 	}
 	pairs := min(inherited*d.flights.rate.PerSecond(now)*(timing.IdleCover+l.Network*3/2).Seconds(), maxIdlePairs)
-	return uint64(min(max(minBlocks, 1+int(pairs)/m.size), maxBlocks))
+	return max(l.need(m, now), uint64(min(max(minBlocks, 1+int(pairs)/m.size), maxBlocks)))
 }
 
 // spareLane is the one lane that a standby coordinator keeps stocked, or nil.
@@ -254,7 +263,7 @@ func (d *Dispatcher) surrender(l *lane) {
 func (l *lane) active(now time.Duration) bool { return l.usedAt != 0 && now-l.usedAt < activeFor }
 
 // lease tells each member what this coordinator has finished with and wants.
-// It asks for at most more blocks that it has not asked for before.
+// Beyond the lane's need, it asks for at most more blocks that it has not asked for before.
 func (d *Dispatcher) lease(l *lane, now time.Duration, more uint64) {
 	if !l.formed(now) {
 		return
@@ -272,7 +281,7 @@ func (d *Dispatcher) lease(l *lane, now time.Duration, more uint64) {
 		}
 		done := m.oldest()
 		want := max(m.want, done)
-		want = min(max(want, done+d.target(l, m, now)), want+more)
+		want = max(want, done+l.need(m, now), min(done+d.target(l, m, now), want+more))
 		if want > m.want {
 			m.wantedAt = now
 		}

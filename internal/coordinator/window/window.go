@@ -41,16 +41,17 @@ type Batch struct {
 
 // Window is one coordinator's allowance in one cell.
 type Window struct {
-	size      float64
-	load      int
-	pressedAt time.Duration // when an overload last showed
+	size         float64
+	load         int
+	pressedAt    time.Duration // when an overload last showed
+	crowdedUntil time.Duration
 	// After a stall no more than held may be in flight, for a while.
 	held   int
 	heldAt time.Duration
 	// floor is the time that batches take however few there are, where the network does not explain it.
 	floor              time.Duration
 	latency, deviation time.Duration
-	allowed            time.Duration // for the last batch that was observed
+	aim                time.Duration // the time that the last batch should have taken
 	ahead              float64       // of the pace, at sentAt
 	sentAt             time.Duration
 	signed, hedged     presence.Fading
@@ -73,6 +74,10 @@ func (w *Window) Room() int {
 	return w.Size() - w.load
 }
 
+// Crowded notes that calls wait for room. The window is then what makes the parties' queue, and aims
+// at a shorter one. At other times that would only leave it less room for a leap.
+func (w *Window) Crowded(now time.Duration) { w.crowdedUntil = now + timing.Burst }
+
 // Paced is the part of Room that may be sent now while calls wait for it. Answers come in lumps. If each
 // lump were replaced at once, the whole window would travel together, and the parties idle in between.
 func (w *Window) Paced(now time.Duration) int {
@@ -81,7 +86,7 @@ func (w *Window) Paced(now time.Duration) int {
 
 // unpaced is the weight that has been sent ahead of an even pace.
 func (w *Window) unpaced(now time.Duration) float64 {
-	round := max(min(w.latency, w.allowed), 1)
+	round := max(min(w.latency, w.aim), 1)
 	return max(0, w.ahead-paceGain*w.size*float64(now-w.sentAt)/float64(round))
 }
 
@@ -131,12 +136,15 @@ func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
 		w.floor = took
 	}
 	base := max(b.network, w.floor)
-	allowed := min(base+timing.OverloadQueue, timing.Hopeless)
-	w.allowed = allowed
-	fit, full := float64(b.company)*float64(allowed)/float64(took), float64(b.company) > w.size/2
+	allowed := min(base+timing.QueueTarget, timing.Hopeless)
+	w.aim = allowed
+	if now < w.crowdedUntil {
+		w.aim = min(base+timing.OverloadQueue, allowed)
+	}
+	fit, full := float64(b.company)*float64(w.aim)/float64(took), float64(b.company) > w.size/2
 	switch {
 	case b.SentAt < w.heldAt: // it waited for a party to wake
-	case took > min(base+timing.QueueTarget, timing.Hopeless):
+	case took > allowed:
 		if full || queued || took >= timing.Hopeless { // otherwise the delay is not this window's doing
 			w.shrink(b, fit, now)
 		}
