@@ -21,6 +21,7 @@ import (
 	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/space"
+	"keelway.example/oncesig/internal/party/wal"
 )
 
 func atPath(path string) func(ident.Party, *journal.Entry) {
@@ -145,7 +146,7 @@ func TestAPartyThatStoppedExportingLeavesNoWholeWindow(t *testing.T) {
 	for _, since := range []time.Duration{10 * time.Minute, 2 * time.Hour} {
 		w := newWorld(t)
 		n := w.parties[2]
-		n.journal = journal.Open(n.host, late{n.disk, since}, seal.NewBox(cluster.Parties[1].Sealing(), 2, 0), ident.Peer{Party: 2}, 1<<30)
+		n.journal = journal.Open(n.host, wal.Open(n.host, late{n.disk, since}, seal.NewBox(cluster.Parties[1].Sealing(), 2, 0)), seal.NewBox(cluster.Parties[1].Sealing(), 2, 0), ident.Peer{Party: 2}, 1<<30)
 		last := w.series(1)[0]
 		w.sign(spend{})
 		if report := must(audit.Verify(t.Context(), cluster.Manifest, append(w.exportAll()[1:], last))); report.WholeWindow() != (since < time.Hour) {
@@ -200,4 +201,31 @@ func TestAWindowWithNothingNewFromAPartyThatSignedBeforeItIsNotWhole(t *testing.
 	carried := w.exportAll()[1:]
 	w.sign(spend{})
 	w.expect("?unseen-claim:1 ?stale-export:1", slices.Concat([]string{last}, carried, w.exportAll()[1:])...)
+}
+
+func TestAnExportHasEachGroupOnceWhateverBecameOfTheFileThatItAwaited(t *testing.T) {
+	w := newWorld(t)
+	for i := range byte(5) { // all but the first stay in the log
+		for _, n := range w.parties {
+			n.journal.Append(&journal.Entry{Claim: ident.Digest{i}}, func(uint64, error) {})
+			n.host.Run()
+		}
+	}
+	name := journal.Segment{}.Name()
+	must(0, os.Remove(filepath.Join(w.parties[1].dir, name)))
+	w.export(1, "")
+
+	// This one's power fails in a checkpoint, and its file system leaves stale bytes at the end.
+	crashed := w.snapshot(2)
+	w.parties[2].host.Advance(2 * time.Second)
+	content := must(w.parties[2].disk.Read(name))
+	content[len(content)-1] = content[len(content)-1]%255 + 1
+	must(0, os.WriteFile(filepath.Join(crashed, name), content, 0o600))
+	w.start(2, crashed)
+	w.parties[2].host.Advance(2 * time.Second)
+	text := string(must(os.ReadFile(w.export(2, ""))))
+	sound := string(must(os.ReadFile(w.export(3, ""))))
+	if got, want := strings.Count(text, "\n"), strings.Count(sound, "\n"); got != want || w.parties[2].journal.Err() != nil {
+		t.Errorf("its export has %d lines, not %d, and its error is %v", got, want, w.parties[2].journal.Err())
+	}
 }

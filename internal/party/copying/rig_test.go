@@ -15,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/party/copying"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -34,7 +35,7 @@ type cell struct {
 	now   time.Duration
 
 	quota, memory int64
-	strained      bool
+	slowdown      float64
 	// meddle, if set, sees each message on its way, and returns what is to arrive.
 	meddle func(from, to ident.Party, m wire.Message) wire.Message
 	sent   map[wire.Type]int
@@ -72,13 +73,13 @@ func (c *cell) start(p ident.Party, disk *memdisk.Disk) *node {
 	}
 	n.Copier = copying.New(copying.Config{
 		Host:  n.host,
-		Store: results.Open(n.host, disk, seal.NewBox(&seal.Key{byte(p)}, p, 0), keys, c.quota, retention),
+		Store: results.Open(n.host, wal.Open(n.host, disk, seal.NewBox(&seal.Key{byte(p)}, p, 0)), seal.NewBox(&seal.Key{byte(p)}, p, 0), keys, c.quota, retention),
 		Peers: everyone.Without(p),
 		Reach: func(peer ident.Party) (ident.Peer, time.Duration, bool) {
 			return c.nodes[peer].peer, 2 * step, !c.nodes[peer].down
 		},
 		Trusts:   func(ident.Peer) bool { return true },
-		Strained: func() bool { return c.strained },
+		Slowdown: func() float64 { return max(c.slowdown, 1) },
 		Memory:   c.memory,
 	})
 	host.Every(n.host, host.Phase, n.Tick)

@@ -47,7 +47,8 @@ type Link struct {
 	echoedAt time.Duration   // when the peer last showed that one more had arrived
 	sentAt   time.Duration
 	lastSent time.Duration
-	promised time.Duration // the tick at which we must beat again
+	promised time.Duration  // the tick at which we must beat again
+	riders   []wire.Message // wait for the next packet
 }
 
 // Heard reports whether a beat has arrived.
@@ -159,6 +160,21 @@ func (ls *Links) Felt() time.Duration {
 		return 0
 	}
 	return felt[(len(felt)-1)/3]
+}
+
+// Queue is the median time by which the round trips exceed the distances.
+func (ls *Links) Queue() time.Duration {
+	queues := make([]time.Duration, 0, 32)
+	for _, l := range ls.list {
+		if l.Alive(ls.host.Now()) {
+			queues = append(queues, l.RoundTrip-l.Distance)
+		}
+	}
+	if len(queues) == 0 {
+		return 0
+	}
+	slices.Sort(queues)
+	return queues[len(queues)/2]
 }
 
 // Status describes the links to parties.
