@@ -49,6 +49,8 @@ With random names and no cluster, on 8 cores, one gateway's store took 48,000 jo
 
 In `memory-clones` at a twentieth of the peak, the same batches got two signatures for one of 59,433 request IDs, and for no job, on either store.
 
+`split-brain` and `all-rolled-back` pass as jobs in a file, at 3% of the peak with 3,000 keys, on eight cores of their own. Earlier runs of those two, and the only runs of `all-forked` and `process-faults`, shared a machine so busy that the harness sent 1 to 18 s late. They missed their bars for time, and left many jobs unsigned. No job got two signatures in any.
+
 ## Wrong guesses
 
 - That batches which grow with load need no timer. With seven gateways, 28 connections were always free soon enough to keep the transactions small.
