@@ -63,6 +63,7 @@ func (d *Dispatcher) Shares(from ident.Peer, m *wire.Shares) {
 		return
 	}
 	if b.replied == len(b.replies) {
+		b.lane.answeredUpTo = max(b.lane.answeredUpTo, b.SentAt)
 		d.flights.remove(b)
 		d.collect(b)
 	}
@@ -120,7 +121,7 @@ func (d *Dispatcher) collect(b *batch) {
 		signings = append(signings, frost.Reply{Order: i, KeyPoint: b.replies[0].Keys[next[0]-1], Shares: shares[start:]})
 	}
 	if len(signings) < len(b.requests) && d.Judge.Outage() {
-		d.Calls.SendQuestions() // they may have moved here, and have no time to wait for the beat
+		d.Calls.SendQuestions(false) // they may have moved here, and have no time to wait for the beat
 	}
 	if len(signings) == 0 {
 		d.conclude(b, nil, nil)

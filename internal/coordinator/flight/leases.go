@@ -7,6 +7,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/backoff"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/coordinator/call"
 	"keelway.example/oncesig/internal/coordinator/pick"
 	"keelway.example/oncesig/internal/coordinator/timing"
@@ -17,9 +18,9 @@ import (
 // How much to lease. An idle lane holds enough to carry the whole load until
 // more can arrive, so that failing over never waits for commitments.
 const (
-	minIdle, minActive = 2, 3 // blocks
-	maxIdlePairs       = 7 * ident.MaxBlockSize
-	maxBlocks          = 64
+	minBlocks    = 2 // blocks
+	maxIdlePairs = 7 * ident.MaxBlockSize
+	maxBlocks    = 64
 
 	// stockingAtOnce is how many idle lanes may have blocks on their way.
 	stockingAtOnce = 4
@@ -92,15 +93,18 @@ func (d *Dispatcher) tendLeases() {
 	var spare *lane
 	if frugal {
 		spare = d.spareLane(now)
+	} else {
+		spare = d.awaitedLane(now)
 	}
 	var short []*lane
 	room := stockingAtOnce
 	for _, l := range d.lanes.list {
 		switch {
-		case l.active(now) || l == spare:
+		case l == spare || frugal && l.active(now):
 			d.lease(l, now, maxBlocks)
 		case !frugal:
-			if d.lease(l, now, 0); l.stocking(now) {
+			d.lease(l, now, 0)
+			if l.stocking(now) && !l.active(now) {
 				room--
 			} else if d.short(l, now) {
 				short = append(short, l)
@@ -116,14 +120,23 @@ func (d *Dispatcher) tendLeases() {
 	})
 	ls := &d.lanes
 	for _, l := range short[:max(0, min(room, len(short)))] {
-		if now < ls.idleAt {
+		before := l.asked()
+		if now < ls.idleAt || before >= minBlocks && d.Calls.Level() != admit.Calm {
 			return
 		}
-		before := l.asked()
 		d.lease(l, now, uint64(ident.MaxBlockSize/max(ls.blockSize, 1)))
 		pairs := int(l.asked()-before) * ls.blockSize
-		ls.idleAt = max(ls.idleAt, now-timing.Heartbeat) + time.Duration(pairs)*time.Second/idleRate
+		ls.idleAt = max(ls.idleAt, now-timing.Heartbeat) + time.Duration(pairs)*time.Second/time.Duration(d.idlePace(before))
 	}
+}
+
+// idlePace is the pairs a second at which lanes that have some blocks are leased more. A leap in the load
+// raises the target of every lane at once, just when the cell has least to spare, so the load goes first.
+func (d *Dispatcher) idlePace(blocks uint64) int {
+	if blocks < minBlocks {
+		return idleRate
+	}
+	return max(idleRate-int(d.Calls.Rate()), idleRate/8)
 }
 
 // asked is the number of blocks that every member has sent or been asked for.
@@ -153,16 +166,24 @@ func (s *supply) oldest() uint64 {
 	return s.next
 }
 
-// target is how many blocks to hold from a member.
-func (d *Dispatcher) target(l *lane, m *member, now time.Duration) uint64 {
+// need is how many blocks of a member's the lane's own load calls for.
+func (l *lane) need(m *member, now time.Duration) uint64 {
 	switch {
+	case !l.active(now):
+		return 0
 	case m.size == 0:
-		return minIdle
-	case l.active(now):
-		return uint64(min(minActive+int(l.rate.PerSecond(now)*timing.ActiveCover.Seconds())/m.size, maxBlocks))
+		return minBlocks
+	}
+	return uint64(min(minBlocks+int(l.rate.PerSecond(now)*timing.ActiveCover.Seconds())/m.size, maxBlocks))
+}
+
+// target is how many to hold, so that the lane could take the whole load too.
+func (d *Dispatcher) target(l *lane, m *member, now time.Duration) uint64 {
+	if m.size == 0 {
+		return minBlocks
 	}
 	pairs := min(inherited*d.flights.rate.PerSecond(now)*(timing.IdleCover+l.Network*3/2).Seconds(), maxIdlePairs)
-	return uint64(min(max(minIdle, 1+int(pairs)/m.size), maxBlocks))
+	return max(l.need(m, now), uint64(min(max(minBlocks, 1+int(pairs)/m.size), maxBlocks)))
 }
 
 // spareLane is the one lane that a standby coordinator keeps stocked, or nil.
@@ -183,6 +204,21 @@ func (d *Dispatcher) spareLane(now time.Duration) (spare *lane) {
 		}
 	}
 	return spare
+}
+
+// awaitedLane is the lane that would take the load if it were not young, or nil. It is stocked ahead of the idle ones,
+// since calls are slower on the lane that outlasted a failure, and more of them would be late at the next.
+func (d *Dispatcher) awaitedLane(now time.Duration) (nearest *lane) {
+	for _, l := range d.lanes.list {
+		if l.serving(now) && (nearest == nil || l.Network+timing.SameCost < nearest.Network) {
+			nearest = l
+		}
+	}
+	if nearest == nil || !d.refresh(nearest).Young {
+		return nil
+	}
+	nearest.stocked = !slices.ContainsFunc(nearest.members, func(m *member) bool { return uint64(len(m.blocks)) < d.target(nearest, m, now) })
+	return nearest
 }
 
 // laneFor is the lane on which to try a request now, or nil. A batch on a silent lane
@@ -227,7 +263,7 @@ func (d *Dispatcher) surrender(l *lane) {
 func (l *lane) active(now time.Duration) bool { return l.usedAt != 0 && now-l.usedAt < activeFor }
 
 // lease tells each member what this coordinator has finished with and wants.
-// It asks for at most more blocks that it has not asked for before.
+// Beyond the lane's need, it asks for at most more blocks that it has not asked for before.
 func (d *Dispatcher) lease(l *lane, now time.Duration, more uint64) {
 	if !l.formed(now) {
 		return
@@ -235,7 +271,7 @@ func (d *Dispatcher) lease(l *lane, now time.Duration, more uint64) {
 	for _, m := range l.members {
 		if m.size > 0 && !l.active(now) {
 			// A lane that once carried the load would otherwise keep its share of memory.
-			m.blocks = slices.Delete(m.blocks, 0, max(0, len(m.blocks)-max(minIdle, 1+maxIdlePairs/m.size)))
+			m.blocks = slices.Delete(m.blocks, 0, max(0, len(m.blocks)-max(minBlocks, 1+maxIdlePairs/m.size)))
 		}
 		if m.next >= m.want {
 			m.movedAt = now
@@ -245,7 +281,7 @@ func (d *Dispatcher) lease(l *lane, now time.Duration, more uint64) {
 		}
 		done := m.oldest()
 		want := max(m.want, done)
-		want = min(max(want, done+d.target(l, m, now)), want+more)
+		want = max(want, done+l.need(m, now), min(done+d.target(l, m, now), want+more))
 		if want > m.want {
 			m.wantedAt = now
 		}

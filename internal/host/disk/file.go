@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -48,6 +49,10 @@ func (f *file) named(fd *os.File) error {
 	if err != nil {
 		return err
 	}
+	return f.refersTo(held)
+}
+
+func (f *file) refersTo(held fs.FileInfo) error {
 	now, err := os.Stat(f.path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(held, now) {
 		return fmt.Errorf("%s was deleted or replaced: %w", f.path, fs.ErrNotExist)
@@ -95,11 +100,55 @@ func (f *file) append(data []byte, sync bool) error {
 	return f.sync(fd)
 }
 
+// patch opens the name afresh, so that it checks and writes the file that the name refers to now.
+func (f *file) patch(offset int64, data []byte, check func(size int64, old []byte) error) error {
+	defer f.follow()
+	f.name.RLock()
+	defer f.name.RUnlock()
+	fd, err := os.OpenFile(f.path, os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := check(0, nil); err != nil {
+			return err
+		}
+		f.listed.Store(false)
+		check = func(int64, []byte) error { return nil }
+		fd, err = os.OpenFile(f.path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	defer fd.Close()
+	size, err := fd.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	old := make([]byte, min(max(size-offset, 0), int64(len(data))))
+	if _, err := fd.ReadAt(old, offset); err != nil {
+		return err
+	}
+	if err := check(size, old); err != nil {
+		return err
+	}
+	if _, err := fd.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return f.sync(fd)
+}
+
 func (f *file) sync(fd *os.File) error {
+	held, err := fd.Stat()
+	if err != nil {
+		return err
+	}
+	return f.syncKnown(fd, held)
+}
+
+// syncKnown is for a caller that has kept the descriptor's identity.
+func (f *file) syncKnown(fd *os.File, held fs.FileInfo) error {
 	if err := syncData(fd); err != nil {
 		return err
 	}
-	if err := f.named(fd); err != nil || f.listed.Load() {
+	if err := f.refersTo(held); err != nil || f.listed.Load() {
 		return err
 	}
 	if err := syncDir(filepath.Dir(f.path)); err != nil {

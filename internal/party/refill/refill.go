@@ -12,12 +12,18 @@ const (
 	// A short lane is due if what it has at hand would last less than cover. That is long,
 	// so that replacing what traffic spends takes little of the budget for spare work.
 	cover = 8 * time.Second
-	// A due lane gets a second core when it would last less than hurry, a third at half that, and so on.
-	hurry = 250 * time.Millisecond
+	// A due lane gets a second core when all its stock, leased or not, would last less than hurry, a third
+	// at half that, and so on. So a failover, which only empties the shelf, leaves the cores to its backlog.
+	hurry = 650 * time.Millisecond
+	// coreRate is about the pairs that a core makes in a second. For the cores that its traffic needs anyway, only a lane's shelf counts.
+	coreRate = 60_000
 	// While clients are served, spare work rests for restFactor times as long as it
 	// took. Where cores are short it takes longer, and so rests longer.
 	restFactor = 2
 	maxRest    = time.Second
+	// A noticeable delay halves the pace of spare work. It never stops, since the delay may have another cause.
+	noticeable  = 10 * time.Millisecond
+	maxSlowdown = 8
 	// drawCost is what a draw counts for: it reads megabytes, but mostly waits.
 	drawCost = 10 * time.Millisecond
 )
@@ -26,12 +32,16 @@ const (
 type Lane struct {
 	// Hand is what is not leased, less what leases wait for. It may be negative.
 	Hand int
+	// Unspent is all that has not signed, leased or not.
+	Unspent int
 	// Short is what the lane lacks of its target, or for its leases.
 	Short int
 	// Rate is how many it has lately spent in a second.
 	Rate float64
 	// Bare means that some coordinator has no block of it, and so cannot use it.
 	Bare bool
+	// Young means that it has yet to be stocked for the first time.
+	Young bool
 	// Drawable means that it may be filled from the reserve.
 	Drawable bool
 }
@@ -45,6 +55,30 @@ func (l *Lane) lasts() float64 {
 		return math.Inf(1)
 	}
 	return float64(max(l.Hand, 0)) / l.Rate
+}
+
+// due reports whether the lane is refilled outside the budget. A young one is only kept
+// ahead of its traffic, or load that moved to it would set off the making of its whole stock.
+func (l *Lane) due() bool {
+	if l.Young && l.Hand > 0 && !l.needsAnother(1) {
+		return false
+	}
+	return l.Short > 0 && l.lasts() < cover.Seconds()
+}
+
+// needsAnother reports whether the jobs under way are too few to keep the lane's coordinators from waiting.
+func (l *Lane) needsAnother(jobs int) bool {
+	if float64(jobs*coreRate) < l.Rate && l.lasts()*float64(jobs) < hurry.Seconds() {
+		return true
+	}
+	return l.Bare || float64(l.Unspent*jobs) < l.Rate*hurry.Seconds()
+}
+
+// Slowdown is how many times as slowly work that can wait is to go, while batches meet a delay that distance does not explain.
+// The work may be the cause, through cores, disks or links that it shares with signing, or with another party's.
+func Slowdown(delay time.Duration) float64 {
+	excess := float64(delay) / float64(noticeable)
+	return min(1+excess*excess, maxSlowdown)
 }
 
 // State is all that a decision needs.
@@ -101,7 +135,7 @@ func (p *Pacer) Next(now time.Duration, s *State) (Order, bool) {
 		if lane.Drawable && s.Chunk > 0 && lane.Short >= max(s.Chunk, p.Target/2) {
 			return Order{Work: Draw, Lane: i, Urgent: true}, true
 		}
-		if p.due < max(1, p.Cores/2) && lane.lasts()*float64(p.due) < hurry.Seconds() {
+		if p.due < max(1, p.Cores/2) && lane.needsAnother(p.due) {
 			p.due++
 			return Order{Work: Generate, Lane: i, Urgent: true}, true
 		}
@@ -124,13 +158,14 @@ func (p *Pacer) Next(now time.Duration, s *State) (Order, bool) {
 	return o, true
 }
 
-// Done takes note that work has ended, and returns how long Next will hold spare work back.
-func (p *Pacer) Done(now time.Duration, o Order) (rest time.Duration) {
+// Done takes note that work has ended, and returns how long Next will hold spare work back. The delay is as for [Slowdown].
+func (p *Pacer) Done(now time.Duration, o Order, delay time.Duration) (rest time.Duration) {
 	switch {
 	case o.Work == Draw:
 	case o.spare:
 		p.spare--
-		p.restUntil = now + min(restFactor*(now-o.begun), maxRest)
+		factor := (1+restFactor)*Slowdown(delay) - 1
+		p.restUntil = now + min(time.Duration(factor*float64(now-o.begun)), maxRest)
 	default:
 		p.due--
 	}
@@ -140,11 +175,11 @@ func (p *Pacer) Done(now time.Duration, o Order) (rest time.Duration) {
 // Busy reports whether any block is being generated.
 func (p *Pacer) Busy() bool { return p.due+p.spare > 0 }
 
-// driest is the short lane whose traffic would empty it first, if that is within cover, or -1.
+// driest is the due lane whose traffic would empty it first, or -1.
 func driest(lanes []Lane) int {
 	first, soonest := -1, cover.Seconds()
 	for i := range lanes {
-		if l := &lanes[i]; l.Short > 0 && l.lasts() < soonest {
+		if l := &lanes[i]; l.due() && l.lasts() < soonest {
 			first, soonest = i, l.lasts()
 		}
 	}
@@ -157,7 +192,7 @@ func emptiest(lanes []Lane) int {
 	least := -1
 	for i := range lanes {
 		switch l := &lanes[i]; {
-		case l.Short <= 0 || l.lasts() < cover.Seconds():
+		case l.Short <= 0 || l.due():
 		case l.Bare:
 			return i
 		case least < 0 || l.Hand < lanes[least].Hand:

@@ -59,17 +59,20 @@ func model(cores int, rate float64, cost time.Duration, stock int, serving bool)
 	var jobs []job
 	loaded, coming, spent := &s.Lanes[0], 0, 0
 	least, loaded.Rate = target, rate
+	leased := int(rate * 0.4) // as coordinators do
 	for now := time.Duration(0); now < span; now += step {
 		more := int(rate*now.Seconds()) - spent
 		loaded.Hand, loaded.Short, spent = loaded.Hand-more, loaded.Short+more, spent+more
+		loaded.Unspent = loaded.Hand + leased
 		for ; len(jobs) > 0 && jobs[0].ends <= now; jobs = jobs[1:] {
-			if p.Done(now, jobs[0].Order); jobs[0].Lane == 0 {
+			if p.Done(now, jobs[0].Order, 0); jobs[0].Lane == 0 {
 				coming -= block
 			}
 		}
 		for o, ok := p.Next(now, &s); ok; o, ok = p.Next(now, &s) {
 			if jobs = append(jobs, job{o, now + cost}); o.Work == Generate {
 				s.Lanes[o.Lane].Hand += block
+				s.Lanes[o.Lane].Unspent += block
 				s.Lanes[o.Lane].Short -= block
 			}
 			if o.Lane == 0 {
@@ -104,5 +107,39 @@ func TestRefillKeepsUpAndLeavesTheCoresMostlyFree(t *testing.T) {
 func TestAnIdlePartyStocksAtFullSpeed(t *testing.T) {
 	if _, first, rest := model(16, 0, 5*ms, 0, false); first+rest < 3.9 || first+rest > 4.1 {
 		t.Errorf("it used %.2f of 16 cores", first+rest)
+	}
+}
+
+func TestALaneGetsMoreCoresOnlyIfItsCoordinatorsWouldWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		Lane
+		want int
+	}{
+		"a failover has emptied its shelf": {Lane{Hand: -8 * block, Unspent: 21 * block, Short: target, Rate: 30000}, 1},
+		"its leases are nearly spent":      {Lane{Hand: -8 * block, Unspent: 2 * block, Short: target, Rate: 30000}, 8},
+		"one lease is":                     {Lane{Hand: -8 * block, Unspent: 21 * block, Short: target, Rate: 30000, Bare: true}, 8},
+		"it is young, and ahead":           {Lane{Hand: block, Unspent: 21 * block, Short: target, Rate: 30000, Young: true}, 0},
+	} {
+		p := Pacer{Cores: 16, Target: target}
+		s := State{Lanes: []Lane{c.Lane}, Serving: true}
+		cores := 0
+		for o, ok := p.Next(0, &s); ok && o.Due(); o, ok = p.Next(0, &s) {
+			cores++
+		}
+		if cores != c.want {
+			t.Errorf("%s: it gets %d cores, not %d", name, cores, c.want)
+		}
+	}
+}
+
+func TestSpareWorkGivesWayToBatchesThatWait(t *testing.T) {
+	const took = 10 * ms
+	for delay, want := range map[time.Duration]time.Duration{0: 2 * took, noticeable: 5 * took, time.Hour: 23 * took} {
+		p := Pacer{Cores: 4, Target: target}
+		o, _ := p.Next(0, &State{ReserveShort: true, Serving: true})
+		rest := p.Done(took, o, delay)
+		if rest != want {
+			t.Errorf("at a delay of %v it rests for %v, not %v", delay, rest, want)
+		}
 	}
 }
