@@ -69,3 +69,8 @@ Opening 48 at once is quicker there, but triples the connections of every busy l
 A link adds pipes only while its own round trip is well above the kernel's. We took that to rule out a full path, wrongly. With UDP shut, seven links behind one thin uplink opened 64 each, and none of their batches was in time.
 So a link now adds none while the kernel sees a queue, opens none for under 4 KB in a round trip, and neither resends nor adds parity while all its pipes are queued.
 [That case](bug-full-uplink-never-recovers.md) then recovered in one run of two.
+
+## In the cluster
+
+No workload has yet shown this at the peak. We ran `udp-shut.json` at 15% of its load on eight slow cores, which were too few for it. Both builds missed its bars: the worst 10 s had 0.2% in time before, and 42% after.
+That is one run each, on a machine whose other load changed between them, and the later build has other changes too.
