@@ -195,7 +195,7 @@ func TestJobsThatPileUpLeaveRoomForRequestIDs(t *testing.T) {
 		largest := `"job":"a"` + strings.Repeat(" ", 400)
 		r.wantIn(batch(pb.MaxBatchCalls, largest), "too slow")
 		var callers sync.WaitGroup
-		for range 100 {
+		for range 250 { // more than the whole room
 			callers.Go(func() { r.wantIn(batch(50, `"job":"a"`), `"code":"retry"`) })
 			synctest.Wait()
 		}
