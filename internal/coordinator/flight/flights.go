@@ -94,6 +94,8 @@ func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
 		case b.bereft(now):
 		case age >= timing.ContestedDeadline:
 			d.overdue(b, now)
+		case b.overtaken() && f.window.MayHedge(now):
+			d.overdue(b, now)
 		case d.picker.Surging(now) && !b.awaitsQuiet(now): // it is in a queue, which a hedge would lengthen
 			continue
 		case stalled || !d.outrun(b, now) || !f.window.MayHedge(now):
@@ -102,6 +104,9 @@ func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
 		d.Totals.HedgesTotal += uint64(len(b.requests))
 		f.window.Hedged(b.Batch, now)
 		d.abandon(b)
+		if d.Calls.Level() == admit.Calm {
+			f.nextAt = now
+		}
 	}
 }
 
@@ -109,7 +114,7 @@ func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
 func (d *Dispatcher) outrun(b *batch, now time.Duration) bool {
 	if late := d.Judge.Lateness(b.lane.links, b.missing()); late.State == judge.Silent {
 		other := d.otherLane(b)
-		return other != nil && d.rank(other, now).Tier == pick.Sound && late.Lag > other.Risk
+		return other != nil && d.rank(other, now).Tier == pick.Sound && (late.Lag > other.Risk || d.Judge.Outage())
 	}
 	// A member that has just woken still has the batch, and another attempt would only queue behind it.
 	if age := now - max(b.SentAt, d.flights.strandedAt); d.outlasted(b, age) || d.heldUp(b, age) {
@@ -214,6 +219,12 @@ func (b *batch) awaitsQuiet(now time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// overtaken reports whether the lane has answered a batch that left clearly later, and no member this one. Links
+// and journals keep order, so it is lost. Batches that leave close together are worked on side by side, and may end in any order.
+func (b *batch) overtaken() bool {
+	return b.replied == 0 && b.lane.answeredUpTo-b.SentAt > timing.WideSpacing
 }
 
 // bereft reports whether a member that has yet to reply is gone.

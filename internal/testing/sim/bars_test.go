@@ -41,31 +41,6 @@ func (c *loadCase) bar() figures {
 	return figures{c.inTime, c.repeatsInTime, c.capacity * 8 / 10, 3 * promise}
 }
 
-// knownMiss is a case that is expected to miss its bar. Every seed must still reach the floor.
-type knownMiss struct {
-	inTime      float64
-	worstSecond int
-	// shownBy is a seed that misses, if only some do.
-	shownBy uint64
-	expect  func(known.Test, error)
-}
-
-var knownMisses = map[string]knownMiss{
-	"one-machine-sends-late": {0.6, 0, 0, func(t known.Test, miss error) { known.Bug(t, "second-trip-makes-far-calls-late", miss) }},
-	"last-four-slow-disks":   {0, 7000, 15, func(t known.Test, miss error) { known.Bug(t, "second-sync-slows-slow-disks", miss) }},
-}
-
-// caseRun is one seed of one case.
-type caseRun struct {
-	name string
-	seed uint64
-}
-
-// knownRuns are expected to miss their bars, which every other seed of their cases must meet.
-var knownRuns = map[caseRun]knownMiss{
-	{"lost-spends", 3}: {0.985, 0, 0, func(t known.Test, miss error) { known.Bug(t, "lost-batches-make-calls-late", miss) }},
-}
-
 // firstMiss looks for a seed that shows a bug, beginning with one that is known to. Any change to the code
 // changes what each seed does, so the bug counts as mended only if so many in a row do not show it.
 func firstMiss(shownBy uint64, miss func(seed uint64) error) error {
@@ -92,12 +67,6 @@ func TestControllersKeepTheirBars(t *testing.T) {
 					c.judge(t, seed+1)
 				})
 			}
-			if k := knownMisses[c.name]; k.shownBy != 0 {
-				t.Run("known-miss", func(t *testing.T) {
-					t.Parallel()
-					k.expect(t, firstMiss(k.shownBy, func(seed uint64) error { return c.miss(c.mustRun(t, seed)) }))
-				})
-			}
 		})
 	}
 }
@@ -122,17 +91,7 @@ func (c *loadCase) judge(t *testing.T, seed uint64) {
 	l := c.mustRun(t, seed)
 	got := l.figures(c)
 	t.Logf("%s, seed %d: %v", c.name, seed, got)
-	miss := c.miss(l)
-	k, found := knownRuns[caseRun{c.name, seed}]
-	if !found {
-		k = knownMisses[c.name]
-	}
-	switch {
-	case k.expect != nil && got.meets(figures{k.inTime, c.repeatsInTime, k.worstSecond, c.bar().slowest}):
-		if k.shownBy == 0 {
-			k.expect(t, miss)
-		}
-	case miss != nil:
+	if miss := c.miss(l); miss != nil {
 		t.Error(miss)
 	}
 	if late := 1 - got.inTime; c.withheld && late*float64(c.seconds) > 0.01*10 {
