@@ -76,10 +76,12 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Curve arithmetic of our own, on vectors](curve-backend.md) | filippo.io/edwards25519 | 0.7 V with AVX-512 and 1.8 V with AVX2, against 6.4 | Yes for points. Scalars went back to the library. |
 | [Use the standard library's AES](cpu.md#our-own-aes-code-built-and-removed) | Our own | Ours saved only 3% | Yes |
 | [All coordinators send on one beat of the clock](batching.md) | Each sends when it likes | 45,000 thread switches a second, against 80,000 | Yes |
+| [Replicate a batch as one group, and hurry only what a caller waits for](spreading-results.md) | Send sums with the next batch | 4 to 5% less CPU with no added wait, against 6 to 10% for 15 ms more | Yes |
 | [A quiet coordinator waits for company, unless its callers wait for it](quiet-cluster.md) | Send each request at once | At 1,000 a second, 23 V against 46 to 61, together with the single loop below | Yes |
 | [Whoever finds the state machine free runs every waiting step](the-turn.md) | A plain mutex | 210,000 signatures a second under overload, against 191,000 | Yes |
 | [One loop wakes for all datagrams and timers](wakes.md) | A goroutine for each | A quiet signer uses about a fifth less CPU | Yes |
 | [A quiet cluster's batches keep to the beat, and wait for one another](counting-the-work.md) | Each has its own sync and curve job | At 1,000 a second, 21 to 23 V against 24 to 28. The entry also says why the peak misses its bar | Yes |
+| [Acknowledgements and a few results ride with batches, and a whole packet needs no marks](fewer-packets.md) | Wider spacing of batches; huge pages | About 7% less CPU at 1,000 a second, with no added wait | Yes |
 | [A stream of many small batches is paced](gateway-cpu.md) | Only one of large batches is | With 70 SDK clients, coordinators use about 7% less CPU | Yes |
 | [A crowd of busy streams sends every second period](gateway-cpu.md#a-crowd-of-clients) | Every period | With 30 clients each, gateways use about a fifth less CPU, for 10 ms at the median | Yes |
 | [A seat keeps its names by batch](names-by-batch.md) | A lock for each stamp | A saturated signer makes 55% of what its cryptography allows, where it made 39%. Locks saved no CPU. | Yes |
