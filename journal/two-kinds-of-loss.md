@@ -50,6 +50,7 @@ Messages of one packet give less evidence. For them the mean fell from 477 to 98
 | Any two failed groups show a leap | Reordering and jitter fail groups all the time, and the bytes went to 2.4 and 2.9 times the data | Only where repairs were rare |
 | Runs alone are enough | With no parity a burst is three packets, and losing its last looks like chance | The standing queue counts too |
 | The smoothed round trip shows a queue | So does a paused peer | A standing queue is the least trip of 200 to 400 ms |
+| Any standing queue of 10 ms with heavy loss is an overflow | A route that grew by 20 ms and lost 15% never got parity: p98 314 ms | It takes 30 ms to make a link wary, and a shorter queue does not keep it so |
 | A link that was never cut need not remember its loss | After a pause of 300 ms at 15% loss, its window fell to 22 KB and stayed | It takes that loss for the path's own |
 | A pause in a trial favours neither way | It made long trips usual, which hid TCP's losses. The link left UDP for a TCP that lost 15%, and took 2.3 s. | A probe that its twin overtakes is missed |
 
@@ -63,4 +64,8 @@ Under CUBIC at 70 ms and 1% loss, one connection carries about 2 Mbit/s. Sixteen
 | 48 from the start | 37 | 126 |
 | 16, and 16 more each second while packets wait in them (kept) | 52 | 246 |
 
-Opening 48 at once is quicker there, but triples the connections of every busy link on TCP, most of which need none of them. A link adds pipes only while its own round trip is well above the kernel's. A queue on the path lengthens both, and so adds none.
+Opening 48 at once is quicker there, but triples the connections of every busy link on TCP, most of which need none of them. Three later runs had a p99 of 120 to 275 ms.
+
+A link adds pipes only while its own round trip is well above the kernel's. We took that to rule out a full path, wrongly. With UDP shut, seven links behind one thin uplink opened 64 each, and none of their batches was in time.
+So a link now adds none while the kernel sees a queue, opens none for under 4 KB in a round trip, and neither resends nor adds parity while all its pipes are queued.
+[That case](bug-full-uplink-never-recovers.md) then recovered in one run of two.
