@@ -114,7 +114,7 @@ func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
 func (d *Dispatcher) outrun(b *batch, now time.Duration) bool {
 	if late := d.Judge.Lateness(b.lane.links, b.missing()); late.State == judge.Silent {
 		other := d.otherLane(b)
-		return other != nil && d.rank(other, now).Tier == pick.Sound && (late.Lag > other.Risk || d.Judge.Outage())
+		return other != nil && d.rank(other, now).Tier == pick.Sound && late.Lag > other.Risk
 	}
 	// A member that has just woken still has the batch, and another attempt would only queue behind it.
 	if age := now - max(b.SentAt, d.flights.strandedAt); d.outlasted(b, age) || d.heldUp(b, age) {
