@@ -41,19 +41,6 @@ func (c *loadCase) bar() figures {
 	return figures{c.inTime, c.repeatsInTime, c.capacity * 8 / 10, 3 * promise}
 }
 
-// knownMiss is a case that is expected to miss its bar. Every seed must still reach the floor.
-type knownMiss struct {
-	inTime      float64
-	worstSecond int
-	// shownBy is a seed that misses, if only some do.
-	shownBy uint64
-	expect  func(known.Test, error)
-}
-
-var knownMisses = map[string]knownMiss{
-	"last-four-slow-disks": {0, 7000, 15, func(t known.Test, miss error) { known.Bug(t, "second-sync-slows-slow-disks", miss) }},
-}
-
 // firstMiss looks for a seed that shows a bug, beginning with one that is known to. Any change to the code
 // changes what each seed does, so the bug counts as mended only if so many in a row do not show it.
 func firstMiss(shownBy uint64, miss func(seed uint64) error) error {
@@ -80,12 +67,6 @@ func TestControllersKeepTheirBars(t *testing.T) {
 					c.judge(t, seed+1)
 				})
 			}
-			if k := knownMisses[c.name]; k.shownBy != 0 {
-				t.Run("known-miss", func(t *testing.T) {
-					t.Parallel()
-					k.expect(t, firstMiss(k.shownBy, func(seed uint64) error { return c.miss(c.mustRun(t, seed)) }))
-				})
-			}
 		})
 	}
 }
@@ -110,14 +91,7 @@ func (c *loadCase) judge(t *testing.T, seed uint64) {
 	l := c.mustRun(t, seed)
 	got := l.figures(c)
 	t.Logf("%s, seed %d: %v", c.name, seed, got)
-	miss := c.miss(l)
-	k := knownMisses[c.name]
-	switch {
-	case k.expect != nil && got.meets(figures{k.inTime, c.repeatsInTime, k.worstSecond, c.bar().slowest}):
-		if k.shownBy == 0 {
-			k.expect(t, miss)
-		}
-	case miss != nil:
+	if miss := c.miss(l); miss != nil {
 		t.Error(miss)
 	}
 	if late := 1 - got.inTime; c.withheld && late*float64(c.seconds) > 0.01*10 {
