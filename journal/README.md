@@ -74,6 +74,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 |---|---|---|---|
 | [FROST3 by default](binding.md) | RFC 9591 | 1.27 V of cryptography, against 2.31 | Yes. Both can be chosen. |
 | [Curve arithmetic of our own, on vectors](curve-backend.md) | filippo.io/edwards25519 | 0.7 V with AVX-512 and 1.8 V with AVX2, against 6.4 | Yes for points. Scalars went back to the library. |
+| [Keep the path from a batch to its signatures, and repeat less work in it](spend-path.md) | Redesign it around the batch | It fell from 1.71 V to 1.55, and a bare path costs about 1.5 | Yes |
 | [Use the standard library's AES](cpu.md#our-own-aes-code-built-and-removed) | Our own | Ours saved only 3% | Yes |
 | [All coordinators send on one beat of the clock](batching.md) | Each sends when it likes | 45,000 thread switches a second, against 80,000 | Yes |
 | [A quiet coordinator waits for company, unless its callers wait for it](quiet-cluster.md) | Send each request at once | At 1,000 a second, 23 V against 46 to 61, together with the single loop below | Yes |
