@@ -13,7 +13,10 @@
 
 **Cause.** After a leap, a coordinator cannot tell a lost batch from one that waits in the queue which the leap has built, and a hedge would lengthen that queue. So it hedges only for a member that has stopped beating. Where callers must also connect, their handshakes take the cores that signing needs.
 
-No fix was tried, for lack of time. The last four rows were not measured again, and only the first has a test.
+[Bursts](bursts.md) removed the rush of leases that a leap set off, but neither of the first two rows. A batch is hedged once a later one on its lane has been answered, but a surge seldom uses a lane twice in time.
+At 80% of `coordinator-restarts.json` on 16 cores, the two restarts left 91.5 and 83.7% in time. While sessions reconnected, round trips to all parties rose by 50 to 90 ms for most of a second, though the parties' own queues stayed mostly short.
+
+The last four rows were not measured again, and only the first has a test.
 
 **Test**, expected to fail: `TestABatchThatIsLostAsTheLoadLeapsIsHedgedInTime` in `internal/testing/sim`.
 

@@ -14,7 +14,7 @@ We logged each coordinator's window, queue and leases at every heartbeat, and fo
 
 - A lane is leased at once only what its own load needs. The cover for a failover comes at a pace that falls as the load rises, and not while calls wait for room.
 - Once a client's oldest call has waited 83 ms, its newest go first. Shedding begins when calls have kept its line from emptying for 250 ms. One large clump may still wait for 500.
-- While calls wait for room, a window is sent evenly over a round trip, and aims at 62 ms of queue.
+- While calls wait for room, a window is sent evenly over a round trip, and aims at 62 ms of queue. So does any window with over 4,096 in flight.
 - A resting window has room for the peak of 30,000 a second, where it had room for 40,000.
 
 ## On real processes
@@ -33,9 +33,8 @@ The workload was cut to 22 s and 8,000 keys, on 32 quiet cores, with three runs 
 | The harness's own lateness, p99 | 114 to 532 ms | 77 to 96 ms |
 
 **The workload still failed two bars:** every answer within 500 ms, and in two runs 99% for the other client. "After" is an earlier form of the design: it aimed at 55 ms at all times, shed after 500 ms, rested at 40,000, and gave lanes in use no cover.
-The changes were not measured singly on real processes, and the final form has run only at half scale.
-
-HALF
+The changes were not measured singly on real processes, and the final form has not been timed on them.
+At half scale on 16 cores, with 62 ms and the prompter shedding, one run passed every bar. It had 98.2% of the first burst in time, and shed nothing.
 
 ## In the simulator
 
@@ -51,11 +50,12 @@ Signatures in the first second of `flood-full-links`, in thousands. The bar is 2
 | Pace at 1.15, aim at 62 ms, newest first, fewer leases | 14 | 28.9 | 29.9 |
 | ... and pace from the start of a surge | 14 | 28.5 | 29.6 |
 | ... or rest at 30,000 | 14 | 29.8 | 30.2 |
-FINAL
 
 ## Wrong guesses
 
 - We took the cold first burst for the runtime's: too few threads, or a heap that must grow. The coordinators' CPU and collections hardly differed between bursts, except in the worst run. Their leases did.
 - We first aimed at the shorter queue at all times. After an overload, windows then stayed just above their load for over ten seconds, and one coordinator shed 18,000 calls at the next leap.
+- We then aimed at it only while calls wait. In the windows' model, crowded windows gave way to one that was not, and that one kept 90,000 a second of 200,000. Hence the rule for large windows.
+  Shares are still uneven. Over 24 cells with seven floods each, the least is 25 to 92% of an even one, where it was 36 to 95%. Near cells of about 200,000 a second lost most, from 75% to 27.
 - We first gave a lane in use only what its own load needs. A lane that got a batch now and then would have met a failover with two blocks.
 - The simulator does not show the late burst: from a quarter of the peak, it had 48% in time before and after. Leases cost it no time.

@@ -137,9 +137,13 @@ func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
 	}
 	base := max(b.network, w.floor)
 	allowed := min(base+timing.QueueTarget, timing.Hopeless)
+	short := min(base+timing.OverloadQueue, allowed)
+	if b.company > usual { // or it would keep all that it has, while crowded windows gave way
+		allowed = short
+	}
 	w.aim = allowed
 	if now < w.crowdedUntil {
-		w.aim = min(base+timing.OverloadQueue, allowed)
+		w.aim = short
 	}
 	fit, full := float64(b.company)*float64(w.aim)/float64(took), float64(b.company) > w.size/2
 	switch {

@@ -15,6 +15,7 @@ type cell struct {
 	rate           int // of requests a second
 	network, extra time.Duration
 	stallAt, stall time.Duration
+	paced          bool // windows are told when calls have been left waiting, and are then paced
 }
 
 type flight struct {
@@ -50,9 +51,15 @@ func (c cell) run(offered int, windows int) (signed []int, longest time.Duration
 			if now < time.Duration(i)*time.Second {
 				continue // latecomers
 			}
+			room := ws[i].Room()
+			if c.paced && waiting[i] > 0 {
+				ws[i].Crowded(now)
+				room = ws[i].Paced(now)
+			}
 			waiting[i] = min(waiting[i]+offered/100, offered/20)
-			for waiting[i] > 0 && ws[i].Room() > 0 {
-				n := min(waiting[i], ws[i].Room(), 512)
+			for waiting[i] > 0 && room > 0 {
+				n := min(waiting[i], room, 512)
+				room -= n
 				waiting[i], freeAt = waiting[i]-n, max(freeAt, now)+time.Duration(n)*time.Second/time.Duration(c.rate)
 				flights = append(flights, flight{ws[i].Send(now, c.network, n), i, freeAt + c.network + c.extra})
 			}
@@ -79,9 +86,12 @@ func TestEachWindowGetsItsShareInTime(t *testing.T) {
 		{"slow parties", cell{rate: 3000, network: 70 * ms}, 4300, 7, 300, 250 * ms},
 		{"a delay that no queue causes", cell{rate: 200000, network: 20 * ms, extra: 300 * ms}, 20000, 3, 19000, 350 * ms},
 	} {
-		signed, longest := c.cell.run(c.offered, c.windows)
-		if slices.Min(signed) < c.each || longest > c.longest {
-			t.Errorf("%s: signed %v a second, within %v", c.what, signed, longest)
+		for _, paced := range []bool{false, true} {
+			c.cell.paced = paced
+			signed, longest := c.cell.run(c.offered, c.windows)
+			if slices.Min(signed) < c.each || longest > c.longest {
+				t.Errorf("%s, paced %t: signed %v a second, within %v", c.what, paced, signed, longest)
+			}
 		}
 	}
 }
