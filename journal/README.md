@@ -74,6 +74,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 |---|---|---|---|
 | [FROST3 by default](binding.md) | RFC 9591 | 1.27 V of cryptography, against 2.31 | Yes. Both can be chosen. |
 | [Curve arithmetic of our own, on vectors](curve-backend.md) | filippo.io/edwards25519 | 0.7 V with AVX-512 and 1.8 V with AVX2, against 6.4 | Yes for points. Scalars went back to the library. |
+| [Keep the path from a batch to its signatures, and repeat less work in it](spend-path.md) | Redesign it around the batch | It fell from 1.71 V to 1.55, and a bare path costs about 1.5 | Yes |
 | [Use the standard library's AES](cpu.md#our-own-aes-code-built-and-removed) | Our own | Ours saved only 3% | Yes |
 | [All coordinators send on one beat of the clock](batching.md) | Each sends when it likes | 45,000 thread switches a second, against 80,000 | Yes |
 | [Replicate a batch as one group, and hurry only what a caller waits for](spreading-results.md) | Send sums with the next batch | 4 to 5% less CPU with no added wait, against 6 to 10% for 15 ms more | Yes |
@@ -100,6 +101,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [A window on what is with the parties](controllers.md) | About fifteen separate signals | 34,600 a second in the worst second of an overload, against 20,000 (simulated) | Yes |
 | [Ask about a likely repeat before spending nonces on it](overload.md) | Treat all requests alike | 47,800 new signatures a second in a storm of retries, against 36,800 | Yes, but it now [asks every party](tries.md) |
 | [Share a surge out before any queue is reported, and do not hedge it](surge.md) | Wait for the parties' word | 28,800 signatures in a flood's first second, against 21,000 | Yes |
+| [In a burst, serve the newest first, pace the window, and put off idle leases](bursts.md) | Oldest first, and lease by the load of the moment | 48 to 77% of a first burst in time, against 9 to 36% | Yes |
 | [Hedge when a heartbeat is overdue and other links are punctual](failover.md#noticing-that-parties-have-failed) | Hedge whatever is late | A starved coordinator hedged twice as much as the others, and its window kept 98.06% | Yes |
 | [One judge says which party is late](judge.md) | Eleven signals in 14 files | With one slow machine, 96.8% in time in the worst seed, against 74% (simulated) | Yes, and the next row took that case to 99.4% |
 | [Beat twice as often, and count only a true silence](failing-sooner.md) | A low threshold on rare beats | With UDP shut on three machines, 99.7% in time against 98.0%. Hedges no longer come in bursts. | Yes |
