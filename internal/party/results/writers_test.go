@@ -24,7 +24,18 @@ type live struct {
 	tables [7]*results.Table
 }
 
-func newLive(t testing.TB) *live {
+// sluggish is a disk whose log takes so long to sync.
+type sluggish struct {
+	*disk.Dir
+	delay time.Duration
+}
+
+func (d sluggish) Extend(name string, offset int64, data []byte, expected int64) error {
+	time.Sleep(d.delay)
+	return d.Dir.Extend(name, offset, data, expected)
+}
+
+func newLive(t testing.TB, delay time.Duration) *live {
 	d, err := disk.Open(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -32,7 +43,7 @@ func newLive(t testing.TB) *live {
 	log := slog.New(slog.DiscardHandler)
 	l := &live{Process: process.New(transport.New(ident.Peer{Party: 1}, nil, nil, log), log)}
 	l.Step(func() {
-		l.store = results.Open(l, wal.Open(l, d, box), box, results.Keys{}, 1<<40, retention)
+		l.store = results.Open(l, wal.Open(l, sluggish{d, delay}, box), box, results.Keys{}, 1<<40, retention)
 		for s := range l.tables {
 			l.tables[s] = l.store.Begin(stamp(s))
 		}
@@ -56,7 +67,7 @@ func (l *live) flush() { l.await(func(done func()) { l.store.Flush(func(error) {
 
 func TestWritersThatRunTogetherLoseNothing(t *testing.T) {
 	const each = 1500
-	l := newLive(t)
+	l := newLive(t, 100*time.Millisecond) // they take more than one commit, and those then overlap
 	for from := 0; from < 2*each; from += each {
 		l.Step(func() {
 			for s, table := range l.tables {
@@ -83,7 +94,7 @@ func BenchmarkWriters(b *testing.B) {
 	for _, size := range []int{32, 250} {
 		b.Run(fmt.Sprint("message=", size), func(b *testing.B) {
 			const batch = 256
-			l, message := newLive(b), make([]byte, size)
+			l, message := newLive(b, 0), make([]byte, size)
 			began := cpuTime()
 			for n := 0; n < b.N; n += batch {
 				recs := make([]results.Record, batch)

@@ -85,7 +85,10 @@ func (l *Log) begin() bool {
 	if len(writes) == 0 {
 		return false
 	}
-	free := slices.IndexFunc(l.slots[:], func(s slot) bool { return !s.busy })
+	free := 0
+	for l.slots[free].busy { // a job has the buffers of such a slot, so it may not be copied
+		free++
+	}
 	c := &commit{slot: &l.slots[free], writes: writes, begunAt: l.host.Now()}
 	c.busy = true
 	c.record.sequence = l.next
