@@ -57,4 +57,7 @@ So the sealed header says that a packet holds only whole frames, and the receive
 
 ## What is left
 
+With the changes to the log, the arithmetic and the messages that were made beside these, three runs in turns on eight cores cost 1,607, 1,592 and 1,584 µs a signature, against 1,979, 2,031 and 1,932 at 40d7f10b.
+**That is 0.80, which misses the aim.** The p99 was 25 ms, against 27, 26 and 60.
+
 The cost follows the number of batches, and the p99 fixes that: each coordinator must send every 16 ms. Fewer coordinators for a light load would save more than all of the above.

@@ -72,5 +72,8 @@ So a link now adds none while the kernel sees a queue, opens none for under 4 KB
 
 ## In the cluster
 
-No workload has yet shown this at the peak. We ran `udp-shut.json` at 15% of its load on eight slow cores, which were too few for it. Both builds missed its bars: the worst 10 s had 0.2% in time before, and 42% after.
+No workload has yet shown this at the peak. At 15% of it on 16 cores, we played the faults of `lossy-machine.json` and `udp-shut.json` in one run of 48 s.
+The worst 10 s had 99.27% of the SDK's first tries in time before, and 99.69% after; its retries had 98.97 and 99.77%.
+
+We also ran `udp-shut.json` at 15% of its load on eight slow cores, which were too few for it. Both builds missed its bars: the worst 10 s had 0.2% in time before, and 42% after.
 That is one run each, on a machine whose other load changed between them, and the later build has other changes too.
