@@ -47,15 +47,15 @@ Tests of the fixes: `TestATakenSignatureDoesNotWaitForTheNextBatch` and `TestANe
 
 ## What no fix can meet
 
-[Later work](three-failures.md) shortened the failover, and `jitter` meets its bar. The two tests that were expected to fail asked for less than their trips take.
+[Later work](three-failures.md) shortened the failover, and `jitter` meets its bar. Two tests are still expected to fail, since they allow less time than their trips take.
 
-| Case | The least that a call takes | The test now demands |
+| Case | The least that a call takes | What must hold meanwhile |
 |---|---|---|
-| `one-machine-sends-late` | Its coordinator sends the batch and then the signature, each 150 ms late: 300 ms | 97.5% of the other two thirds of the calls |
+| `one-machine-sends-late` | Its coordinator sends the batch and then the signature, each 150 ms late: 300 ms | 65% of all calls are in time |
 | `TestADistantLinkStripesItsCallsAndOutlivesAStripe` | A try is lost when up to 110 ms old, and the next takes 183: 293 ms | That a lost try is sent again at once, and that no try takes longer than its trips |
 
 [The manual](../docs/performance-sites.md#three-sites-on-one-machine) has the latest runs.
 
-State: no fix
+State: open
 
 `jitter` used to miss on a few seeds. After the changes to final answers and to copying it met its bar on all of 90, the worst with 99.20%, so it must now meet it. We did not find which change did that, and it may be luck.

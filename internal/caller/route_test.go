@@ -1,8 +1,11 @@
 package caller
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 // rate is one machine's seventh of the peak.
@@ -251,6 +254,11 @@ func TestADistantLinkStripesItsCallsAndOutlivesAStripe(t *testing.T) {
 			t.Fatalf("a call began at %v, was last sent at %v and ended at %v; the break was at %v", e.began, e.latest.Sent, e.ended, brokeAt)
 		}
 	}
+	var fault error
+	if n := late(w.calls[from:]); n > 0 {
+		fault = fmt.Errorf("%d calls were late", n)
+	}
+	known.Bug(t, "second-trip-makes-far-calls-late", fault)
 }
 
 func TestALinkIsNotReleasedWhileAnAnswerMayCome(t *testing.T) {

@@ -70,8 +70,9 @@ type loadCase struct {
 	inTime            float64
 	repeatsInTime     float64
 	capacity, settled int
-	cause             string // that most refusals must name
-	withheld          bool   // its bar is below the promise, which is a known bug
+	cause             string  // that most refusals must name
+	tripsAllow        float64 // if its trips rule out its bar, which is a known bug, the share that must still be in time
+	withheld          bool    // its bar is below the promise, which is a known bug
 }
 
 func steadily(rate float64) func(time.Duration) float64 {
@@ -111,7 +112,7 @@ var loadCases = []loadCase{
 	{name: "one-slows", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.pairTime[4] *= 20 }},
 	{name: "one-link-slows", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.lag[4] = 150 * ms }},
 	// A third of the callers stay with that machine. It sends twice for each call (rule 30), which alone takes 300 ms.
-	{name: "one-machine-sends-late", seconds: 4, inTime: 0.975 * 2 / 3, strike: func(l *loaded) {
+	{name: "one-machine-sends-late", seconds: 4, inTime: 0.975, tripsAllow: 0.65, strike: func(l *loaded) {
 		l.sendsLate = map[ident.Peer]time.Duration{l.first(6).peer: 150 * ms, l.homes[2].peer: 150 * ms}
 	}},
 	{name: "repeats-overtake", seconds: 4, inTime: 0.999, repeatsInTime: 0.999, strike: func(l *loaded) { l.overtaking = 0.02 }},
