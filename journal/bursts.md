@@ -50,6 +50,7 @@ Signatures in the first second of `flood-full-links`, in thousands. The bar is 2
 | Pace at 1.15, aim at 62 ms, newest first, fewer leases | 14 | 28.9 | 29.9 |
 | ... and pace from the start of a surge | 14 | 28.5 | 29.6 |
 | ... or rest at 30,000 | 14 | 29.8 | 30.2 |
+| The whole design, with the faster log and links that came at the same time | 20 | 29.3 | 29.9 |
 
 ## Wrong guesses
 
@@ -58,4 +59,4 @@ Signatures in the first second of `flood-full-links`, in thousands. The bar is 2
 - We then aimed at it only while calls wait. In the windows' model, crowded windows gave way to one that was not, and that one kept 90,000 a second of 200,000. Hence the rule for large windows.
   Shares are still uneven. Over 24 cells with seven floods each, the least is 25 to 92% of an even one, where it was 36 to 95%. Near cells of about 200,000 a second lost most, from 75% to 27.
 - We first gave a lane in use only what its own load needs. A lane that got a batch now and then would have met a failover with two blocks.
-- The simulator does not show the late burst: from a quarter of the peak, it had 48% in time before and after. Leases cost it no time.
+- The simulator does not show the late burst: from a quarter of the peak, it had 48% in time before, and with the first form of the design. Leases cost it no time.
