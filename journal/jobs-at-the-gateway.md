@@ -55,3 +55,4 @@ In `memory-clones` at a twentieth of the peak, the same batches got two signatur
 
 - That batches which grow with load need no timer. With seven gateways, 28 connections were always free soon enough to keep the transactions small.
 - That a bound on the store's queue protects request IDs. Jobs that wait for a slow store could still fill their client's share of memory, so all jobs now have half of that room.
+- That bbolt notices damage. A model, testing from outside, flipped one bit in a name and got a second signature; one in a meta page undid a cancel. Records and their keys now have checksums, an absent job's neighbours are checked, and so are both meta pages. Damage to a page's header could still hide a job.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -56,11 +57,12 @@ func (r *record) fields(c *codec.Codec) {
 }
 
 // readRecord copies the value, which lasts only as long as its transaction.
-func readRecord(value []byte) (r record, _ error) {
-	if value == nil {
-		return r, nil
+func readRecord(key, value []byte) (r record, _ error) {
+	size := max(len(value)-crc32.Size, 0)
+	if !bytes.Equal(value[size:], checksum(key, value[:size])) {
+		return r, errDamagedRow
 	}
-	if codec.Decode(bytes.Clone(value), r.fields) != nil || r.ID == "" {
+	if codec.Decode(bytes.Clone(value[:size]), r.fields) != nil || r.ID == "" {
 		return r, errDamagedRow
 	}
 	return r, nil
@@ -93,10 +95,11 @@ func (f *file) swap(_ context.Context, writes []Write) ([]Row, error) {
 		for i := range writes {
 			w := &writes[i]
 			key := keyOf(w.namespace, w.Name)
-			r, err := readRecord(jobs.Get(key))
+			r, err := findRecord(jobs, key)
 			if err == nil && w.replaces(&r.Row) {
 				r = record{w.Next, now}
-				err = jobs.Put(key, codec.Append(nil, r.fields))
+				value := codec.Append(nil, r.fields)
+				err = jobs.Put(key, append(value, checksum(key, value)...))
 				changed = true
 			}
 			if err != nil {
@@ -121,7 +124,7 @@ func (f *file) prune(_ context.Context, namespace, after string, age time.Durati
 			}
 			after = string(key[len(prefix):])
 			last = after
-			r, err := readRecord(value)
+			r, err := readRecord(key, value)
 			if err == nil && int64(r.written) <= cutoff {
 				err = jobs.Delete(key)
 				deleted++
@@ -197,6 +200,9 @@ func (f *file) transactIn(locked *os.File, do func(*bbolt.Tx) (changed bool, _ e
 		return fmt.Errorf("%s: %w", f.path, err)
 	}
 	defer db.Close()
+	if err := checkMetaPages(locked, db.Info().PageSize); err != nil {
+		return err
+	}
 	tx, err := db.Begin(true)
 	if err != nil {
 		return err

@@ -141,7 +141,7 @@ func Check(ctx context.Context, cfg config.Jobs) error {
 	defer s.Close()
 	ctx, cancel := context.WithTimeout(ctx, transactionLimit)
 	defer cancel()
-	_, err = s.db.swap(ctx, []Write{{}})
+	_, err = s.db.swap(ctx, []Write{{namespace: "any"}})
 	return err
 }
 
