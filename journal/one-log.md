@@ -38,8 +38,29 @@ That alone lets a fast disk sync for every message. So at full load commits are 
 
 On a slow disk up to eight commits overlap, which [smooths the answers](bug-second-sync-slows-slow-disks.md). They end in order, since a file can have no gap. We thought of having each carry all the bytes before it, so that any could end the others. That would suit the simulator, whose syncs are independent, and would multiply the load on a real disk that is short of bandwidth.
 
+## Measurements
+
+The machine was crowded throughout, with V at 105 to 120 us. The clusters ran `peak.json --connections 1` for 15 s on a real disk, with fewer keys and a smaller pool.
+
+| Run | Before | After |
+|---|---|---|
+| 1,000 a second on 8 cores, once. The log alone, with no spacing. | 518 syncs a second at a signer; 1,180 us at the parties; p99 32 ms | 256; 1,048 us; 27 ms |
+| The peak on 16 cores, twice in turns | 420 and 412 syncs, without those of directories | 169 and 168, with them |
+
+The second row's later build has other speed work too, so it says nothing of the log's own CPU. We did not get a quiet run for that. With 1, 8 and 120 coordinators, the cap is shown on a simulated clock, by `TestThePeakTakesUnder170SyncsASecond`.
+
+| Change, by itself | Result |
+|---|---|
+| One file for all stamps (`BenchmarkStart`) | A day's stamps of 100 coordinators open in 2.3 s on one thread, from files in memory. That allocates 280 MB, so memory still grows with the stamps. |
+| A stamp's rows are hashed as a product of linear factors modulo 2^61 - 1, in place of one SHA-256 and six AES blocks (`BenchmarkTally`) | 474 ns a row against 1,066, each the best of four noisy runs. Kept. |
+| Tell the kernel not to read ahead (`BenchmarkOldID`) | A cold lookup reads 11.7 KB at a party either way. Dropped. |
+
+The price is bytes. By our count a signer writes about 930 for a signature where it wrote 640, since the log's are written twice, first as zeros. Reusing its files would save 200.
+
 ## Mistakes
 
+- A start took a missing file of results for a deleted one, and dropped what the log had for it. A model tester killed all parties and started them once before their volumes of results were mounted: 93 of 1,140 signatures were lost. We had seen the case, and counted on the peers. Such extents are now set aside (`TestSignaturesOutlastStartsWithoutTheirVolume`).
+- The search for a free slot copied buffers that a job was filling. Only the race detector on real processes showed it, since no test with real threads had a disk slow enough for commits to overlap. One now has.
 - The first replay found its end in one pass. A record that a checkpoint had left, whose predecessor it had deleted, then hid all later ones. Seed 62 of `TestNoAccidentShortensOrBranchesTheChain` came back with 26 claims of 34.
 - A volume that is mounted late may hold a segment in its log alone. The party took that segment's number for its own, so it now skips a million numbers.
 - Two seeds of `flood-full-links` missed their bar, and we blamed the spacing. They missed as often without it. Over 20 seeds, that case had a mean of 29,226 with the log, and three misses. Without the log it had 29,047, and two.

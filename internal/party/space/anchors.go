@@ -8,15 +8,16 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/wal"
 )
 
 // A directory that was deleted looks like one whose files have expired, and a file of zeros like one that a
 // power cut has left. So each store holds a file that never expires or changes, and another, outside them, says so.
 const (
 	// Anchor is the name of that file in the journal's and the results' directories.
-	Anchor = "anchor"
+	Anchor = wal.Anchor
 	// Anchored is the one outside.
-	Anchored   = "anchored"
+	Anchored   = wal.Anchored
 	anchorText = "oncesig anchor v1\n"
 )
 

@@ -231,3 +231,39 @@ func TestNothingIsCalledAbsentUntilTheLogIsRead(t *testing.T) {
 		t.Errorf("it has %d signatures; the journal's error is %v", found, p.journal.Err())
 	}
 }
+
+func TestSignaturesOutlastStartsWithoutTheirVolume(t *testing.T) {
+	for _, begun := range []bool{true, false} { // their file, on the volume
+		d := memdisk.New(nil)
+		p := start(t, d, 1, new(promised))
+		p.claim(1)
+		if begun {
+			p.publish(ident.PanelID{1}, 10)
+			p.results.Flush(func(error) {})
+		}
+		p.host.Run()
+		p.publish(ident.PanelID{1}, 10)
+		p.host.Run()
+		volume := d.Snapshot()
+		mount(d, memdisk.New(nil))
+		start(t, d, 2, new(promised)).host.Advance(time.Minute)
+		start(t, d, 3, new(promised)).host.Advance(time.Minute)
+		mount(d, volume)
+		if found := start(t, d, 4, p.promised).found(); found != len(p.signatures) {
+			t.Errorf("it has %d of %d signatures", found, len(p.signatures))
+		}
+	}
+}
+
+// mount gives d the results of another disk, in place of its own.
+func mount(d, volume *memdisk.Disk) {
+	hidden, _ := d.List(results.Dir)
+	for _, f := range hidden {
+		_ = d.Remove(results.Dir + "/" + f.Name)
+	}
+	shown, _ := volume.List(results.Dir)
+	for _, f := range shown {
+		data, _ := volume.Read(results.Dir + "/" + f.Name)
+		_ = d.Replace(results.Dir+"/"+f.Name, data)
+	}
+}

@@ -1,0 +1,43 @@
+package wal
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host"
+)
+
+// Anchor is the name of a file that each store's directory has for good, once the file Anchored says so.
+const Anchor, Anchored = "anchor", "anchored"
+
+// asideNumber marks a file of the log that no checkpoint deletes.
+const asideNumber = 1<<48 - 1
+
+// setAside keeps what the log has for a directory whose volume may not be mounted. A checkpoint would drop
+// those bytes, or put them where the volume will hide them. So every later start is given them again.
+func setAside(d host.Disk, box *seal.Box, found *reading) error {
+	pending := found.pending(found.end)
+	var r Record
+	for _, name := range pending.Names() {
+		if !missing(d, path.Join(path.Dir(name), Anchor)) || missing(d, Anchored) {
+			continue
+		}
+		for _, piece := range pending.pieces[name] {
+			r.extents = append(r.extents, extent{name, piece.Offset, int64(len(piece.Data))})
+			r.data = append(r.data, piece.Data...)
+		}
+	}
+	if len(r.extents) == 0 {
+		return nil
+	}
+	id := fileID{run: found.files[len(found.files)-1].run + 1, number: asideNumber}
+	found.files = append(found.files, id)
+	return d.Replace(id.name(), r.append(nil, id.pages(box), 0))
+}
+
+func missing(d Source, name string) bool {
+	_, err := d.Read(name)
+	return errors.Is(err, fs.ErrNotExist)
+}
