@@ -9,8 +9,11 @@ import (
 	"keelway.example/oncesig/internal/host"
 )
 
-// Anchor is the name of a file that each store's directory has for good, once the file Anchored says so.
-const Anchor, Anchored = "anchor", "anchored"
+// Each store's directory has a file Anchor for good, once the file Anchored says so.
+const (
+	Anchor   = "anchor"
+	Anchored = "anchored"
+)
 
 // asideNumber marks a file of the log that no checkpoint deletes.
 const asideNumber = 1<<48 - 1
