@@ -8,6 +8,8 @@
 
 **Fix.** While some party is out of reach, the refusal names it. For a call about a request ID it is also marked `in_doubt`, with those parties as unheard (rule 31).
 
+**The referee, again.** Seed 51 later met the same state with seats still open, and the referee demanded `not_found` of a lookup that brought the key. Parties without a key cannot check the policy for it, so they do not look. The referee now takes doubt in just that case.
+
 **Test.** `TestAnIDIsInDoubtWhileOnlyAbsentPartiesHaveItsKey` in the simulator.
 
 State: fixed

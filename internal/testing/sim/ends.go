@@ -71,7 +71,7 @@ func (w *world) demandAnswers(op service.Op, requests []request) []*call {
 		case debt == referee.Signature && w.owesKey(c.request.key):
 			return c.signed()
 		case debt == referee.FinalAnswer:
-			return c.final()
+			return c.final() || w.awaitsKey(c)
 		}
 		return c.final() || c.inDoubt()
 	})
@@ -80,6 +80,13 @@ func (w *world) demandAnswers(op service.Op, requests []request) []*call {
 		calls = append(calls, last[r])
 	}
 	return calls
+}
+
+// awaitsKey reports whether a call is in doubt because only absent parties may have the key that it brings.
+// The others cannot tell whether its client may use that key, so they do not look at their seats (rules 16 and 31).
+func (w *world) awaitsKey(c *call) bool {
+	someAreDown := len(w.parties()) < w.cluster.Parties
+	return c.Op != service.Lookup && c.inDoubt() && someAreDown && !w.owesKey(c.request.key)
 }
 
 // calm describes the cluster once it has been healed.
