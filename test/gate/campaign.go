@@ -35,6 +35,7 @@ func campaignStages(ctx context.Context, b *builds) ([][]*job, error) {
 		{name: "deck room", cores: 3, realTime: true, commands: shell("bin/promises -decks room -seed 1 -duration 1m -rate 50 -pool 5000 -timed=false")},
 		{name: "bugs outside the core", cores: 12, commands: shell("bin/oncesig-harness mutants --outside")},
 		{name: fmt.Sprint("storms from seed ", firstSeed), cores: 16, commands: shell(fmt.Sprint("bin/simulate -seed ", firstSeed, " -count ", freshSeeds))},
+		{name: "jobs among memory clones", cores: 4, realTime: true, commands: shell("bin/oncesig-harness run workloads/safety/memory-clones.json --scale 0.05 --gateway file")},
 		keySeedsJob(b.release),
 		jobRaceJob(b.release),
 	}

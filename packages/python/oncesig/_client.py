@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Literal, Self, TypeVar
 from urllib.parse import urlencode
 
-from ._errors import OncesigError, Retry, failure
+from ._errors import Invalid, OncesigError, Retry, failure
 from ._gateways import Gateways, Try
 from ._keys import derive, key_bytes, verify
 from ._reply import Reply
@@ -99,7 +99,12 @@ class Client:
         try:
             space = self._job_space()
             for batch in _batches(jobs, space):
-                self._gateways.call("/v1/sign/batch", functools.partial(_unanswered, batch, space, results))
+                try:
+                    self._gateways.call("/v1/sign/batch", functools.partial(_unanswered, batch, space, results))
+                except Invalid as error:
+                    # A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
+                    for i in batch:
+                        results.setdefault(i, error)
         except OncesigError as error:
             unfinished = error
         return [results.get(i, unfinished) for i in range(len(jobs))]

@@ -166,6 +166,13 @@ def test_a_large_batch_is_split_within_the_apis_limits(gateway):
     assert all(len(call.raw) <= 512 << 10 and len(call.body["requests"]) <= 1024 for call in sound.got)
 
 
+def test_a_job_that_is_too_large_costs_the_others_nothing(gateway):
+    strict = gateway(lambda call: {"code": "invalid"} if len(call.raw) > 512 << 10 else sign_all(call))
+    large, following = client_of(strict).sign_batch([oncesig.Job("large", KEY, bytes(300_000)), JOB])
+    assert isinstance(large, oncesig.Invalid)
+    assert following == signature_of(JOB.message)
+
+
 def test_keys_are_listed_page_by_page_with_the_query_encoded(gateway):
     pages = gateway(lambda c: {"keys": [{"id": "b"}]} if "cursor" in c.path else {"keys": [{"id": "a"}], "next": "+/"})
     assert [key.id for key in client_of(pages).list_keys(group="a b")] == ["a", "b"]

@@ -1,4 +1,5 @@
-import { failure, OncesigError, Retry } from "./errors.js";
+import { isUint8Array } from "node:util/types";
+import { failure, Invalid, OncesigError, Retry } from "./errors.js";
 import { Gateways, until } from "./gateways.js";
 import { derive, keyBytes, verify } from "./keys.js";
 import type { Reply } from "./reply.js";
@@ -84,12 +85,16 @@ export class Client {
     let unfinished = failure("retry", "the job has no answer");
     try {
       const space = await this.#jobSpace(options);
-      for (const batch of batches(jobs, space)) {
+      for (const batch of [...batches(jobs, space)]) {
         const prepare = () => {
           const open = batch.filter((job) => !results.has(job));
           return { body: { requests: open.map((job) => encode(job, space)) }, read: (reply: Reply) => record(reply, open, results) };
         };
-        await this.#gateways.call({ path: "/v1/sign/batch", prepare, signal: options.signal });
+        await this.#gateways.call({ path: "/v1/sign/batch", prepare, signal: options.signal }).catch((error: unknown) => {
+          // A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
+          if (!(error instanceof Invalid)) throw error;
+          for (const job of batch) results.set(job, results.get(job) ?? error);
+        });
       }
     } catch (error) {
       if (!(error instanceof OncesigError)) throw error;
@@ -167,6 +172,7 @@ export class Client {
 
 // A name that is undefined must be refused, and not left out: the gateway would then sign with no name.
 function encode({ job = "", key, path, message }: Job, space: string): object {
+  if (!isUint8Array(message)) throw new TypeError("a message must be a Uint8Array or a Buffer");
   return { job, key, path, message_hex: Buffer.from(message).toString("hex"), job_space: space };
 }
 

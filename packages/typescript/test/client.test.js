@@ -86,6 +86,19 @@ test("a large batch is split within the API's limits", async (t) => {
   assert.ok(sound.got.every(({ bytes, body }) => bytes <= 512 << 10 && body.requests.length <= 1024));
 });
 
+test("a job that is too large costs the others nothing", async (t) => {
+  const strict = await gateway(t, (body) => (JSON.stringify(body).length > 512 << 10 ? { code: "invalid" } : signAll(body)));
+  const [large, next] = await clientOf([strict]).signBatch([{ job: "large", key, message: Buffer.alloc(300_000) }, job]);
+  assert.ok(large instanceof oncesig.Invalid);
+  assert.deepEqual(next, signatureOf(job.message));
+});
+
+test("a message of another type is never sent as other bytes", async (t) => {
+  const sound = await gateway(t);
+  await assert.rejects(clientOf([sound]).sign({ ...job, message: new DataView(new ArrayBuffer(4)) }), TypeError);
+  assert.equal(sound.got.length, 0);
+});
+
 test("a signal ends the wait", async (t) => {
   const stop = new AbortController();
   const frozen = await gateway(t, () => stop.abort(new RangeError("enough")) ?? never());
