@@ -156,6 +156,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | Entry | Holds |
 |---|---|
 | [The baseline](baseline.md) | The first version that signed, and another FROST library, for comparison |
+| [What the cheaper paths save together](cpu-against-0.5.0.md) | CPU and latency in turns with release 0.5.0 |
 | [Measurements](measurements.md) | The runs behind the manual's figures, with those that failed |
 | [The runs on one machine](one-machine-runs.md) | The runs behind the manual's page for one machine, with those that failed, and the figures that it held before |
 | [Failover runs](failover-runs.md) | The runs behind the decisions on failover |

@@ -16,6 +16,12 @@ Only Go had an SDK. The TypeScript example needed 180 lines to sign one job safe
 | Python uses urllib3 | httpx | We began with httpx, for its types. Debian's build leaves Nagle's algorithm on and writes head and body apart, so a call took 51 ms. It now takes 5. Only timing it showed this. |
 | Python starts a daemon thread for each try | An executor | Its threads are joined at exit, so a frozen gateway would hold up a finished script. |
 
+## What a tester found
+
+One message of over 256 KB made every later job of its batch `Invalid`, and a `DataView` was signed as the empty message. Both are fixed.
+
+The third finding stands. A worker listed two gateways with different namespaces, and the right one was paused at its first call. It learnt the wrong `job_space`, and signed again. To that worker this looks just like two sound gateways of which one is down. Waiting for a majority of the list would close it, but then no worker with two gateways could start while either is down. So the manual tells users to set `job_space`.
+
 ## Figures
 
 One caller, against `oncesig dev` with its embedded store on a real disk, all on eight cores of a Xeon. They are of one run of `bench/packages`, with 300 single calls in each row.
