@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"strings"
+	"time"
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/journal"
@@ -43,13 +45,16 @@ func (a *anchors) place(d host.Disk) {
 		if err != nil && !missing {
 			return
 		}
-		if string(text) == anchorText {
+		if strings.HasPrefix(string(text), anchorText) {
 			continue
 		}
+		fresh := anchorText
 		if written || had && (missing || len(text) > 0) {
 			a.lost = append(a.lost, dir+"/")
+			// It may lie under a mount point, where the log must be able to tell it from the volume's.
+			fresh += d.Time().UTC().Format(time.RFC3339Nano) + "\n"
 		}
-		if d.Replace(name, []byte(anchorText)) != nil {
+		if d.Replace(name, []byte(fresh)) != nil {
 			return
 		}
 	}

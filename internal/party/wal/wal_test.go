@@ -255,6 +255,28 @@ func TestSignaturesOutlastStartsWithoutTheirVolume(t *testing.T) {
 	}
 }
 
+// The second time, the directory under the mount point has an anchor of its own.
+func TestSignaturesOutlastASecondMissedMount(t *testing.T) {
+	d := memdisk.New(nil)
+	under := memdisk.New(nil)
+	p := start(t, d, 1, new(promised))
+	for i := range uint64(2) {
+		p.claim(1)
+		p.publish(ident.PanelID{byte(i + 1)}, 10)
+		p.host.Run()
+		volume := d.Snapshot()
+		mount(d, under)
+		start(t, d, 10+i, new(promised)).host.Advance(time.Minute)
+		under = d.Snapshot()
+		mount(d, volume)
+		p = start(t, d, 20+i, p.promised)
+		if found := p.found(); found != len(p.signatures) || found != 10*int(i+1) {
+			t.Errorf("after miss %d it has %d of %d signatures", i+1, found, len(p.signatures))
+		}
+		p.host.Advance(10 * time.Second)
+	}
+}
+
 // mount gives d the results of another disk, in place of its own.
 func mount(d, volume *memdisk.Disk) {
 	hidden, _ := d.List(results.Dir)
