@@ -227,3 +227,15 @@ func TestExportsOfAJournalThatIsBeingWrittenMissNothing(t *testing.T) {
 	}
 	contains(t, w.expect("", append(w.exportAll()[1:], chain...)...), " 500 claims")
 }
+
+func TestAnExportHasTheClaimsThatOnlyTheLogHolds(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n := w.parties[1]
+	for i := range 3 {
+		e := &journal.Entry{Claim: ident.Digest{byte(i)}, Nonces: ident.Span{Block: ident.Block{Party: 1, Index: uint32(i)}}}
+		n.journal.Append(e, func(_ uint64, err error) { must(0, err) })
+		n.host.Advance(20 * time.Millisecond) // too soon for a checkpoint
+	}
+	contains(t, w.expect("", w.exportAll()...), " 3 claims")
+}

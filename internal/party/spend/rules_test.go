@@ -425,6 +425,7 @@ func TestASpendThatFailsLeavesItsNamesFreeAndUnsigned(t *testing.T) {
 
 func TestASpendIsCheckedAgainUnderAPolicyThatCameMeanwhile(t *testing.T) {
 	m := newMember(t)
+	m.h.Run() // so that the spend's job is the next
 	m.Spend(m.coordinator, leasedTo(m.coordinator, m.batch(1)))
 	m.h.Step() // the job
 	m.party.Gate = &checktest.Gate{}
@@ -444,6 +445,29 @@ func TestLeasingAndDroppingCannotDrainThePool(t *testing.T) {
 	}
 	if leased != lane.Allowance {
 		t.Errorf("a coordinator that signed nothing was leased %d blocks", leased)
+	}
+}
+
+func TestANewLaneIsLeasedABlockThoughTheAllowanceIsSpent(t *testing.T) {
+	m := newMember(t)
+	var done uint64
+	spendAllowance := func() {
+		for range 2 * lane.Allowance {
+			done++
+			m.stockUp(m.lane)
+			m.Lanes.Lease(m.coordinator, &wire.Lease{Lane: m.lane.ID(), Done: done, Want: done + 1})
+		}
+	}
+	other := m.laneAt(1)
+	ask := &wire.Lease{Lane: other.ID(), Want: 2}
+	m.Lanes.Lease(m.coordinator, ask) // while the lane has no stock
+	m.h.Advance(lane.Trickle)
+	spendAllowance()
+	m.h.Outbox = nil
+	m.stockUp(other)
+	m.Lanes.Lease(m.coordinator, ask)
+	if leased := len(sent[*wire.Leased](m)); leased != 1 {
+		t.Errorf("the new lane was leased %d blocks", leased)
 	}
 }
 

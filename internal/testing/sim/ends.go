@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/testing/sim/referee"
 )
@@ -85,8 +86,17 @@ func (w *world) demandAnswers(op service.Op, requests []request) []*call {
 // awaitsKey reports whether a call is in doubt because only absent parties may have the key that it brings.
 // The others cannot tell whether its client may use that key, so they do not look at their seats (rules 16 and 31).
 func (w *world) awaitsKey(c *call) bool {
-	someAreDown := len(w.parties()) < w.cluster.Parties
-	return c.Op != service.Lookup && c.inDoubt() && someAreDown && !w.owesKey(c.request.key)
+	if c.Op == service.Lookup || !c.inDoubt() || w.owesKey(c.request.key) {
+		return false
+	}
+	down := w.cluster.Everyone()
+	for _, p := range w.parties() {
+		if p.party.Status().Keys >= len(w.confirmed) {
+			return false
+		}
+		down &^= ident.PartySet(0).With(p.peer.Party)
+	}
+	return down != 0 && c.Refusal.Unheard == down
 }
 
 // calm describes the cluster once it has been healed.
