@@ -466,6 +466,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [With three slow disks among the last four parties, the second sync made signing uneven](bug-second-sync-slows-slow-disks.md)
 - [The guard let a disk go that others waited to copy from](bug-guard-lets-last-copy-go.md)
 - [Results that were truncated raised no alarm](bug-emptied-results-no-alarm.md)
+- [A party that started before its volume was mounted lost signatures](missed-mounts.md)
 - [A journal that was mounted late was overwritten](bug-late-mount-overwrites-journal.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](bug-stale-address-hides-party.md)
 - [A `first-start` mark that kept coming back was taken without a word](bug-stale-first-start-mark-unreported.md)

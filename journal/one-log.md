@@ -59,14 +59,8 @@ The price is bytes. By our count a signer writes about 930 for a signature where
 
 ## Mistakes
 
-- A start took a missing file of results for a deleted one, and dropped what the log had for it. A model tester killed all parties and started them once before their volumes of results were mounted: 93 of 1,140 signatures were lost. We had seen the case, and counted on the peers. Such extents are now set aside (`TestSignaturesOutlastStartsWithoutTheirVolume`).
+- A start took a missing file of results for a deleted one, and dropped what the log had for it. A model tester killed all parties and started them once before their volumes of results were mounted: 93 of 1,140 signatures were lost. We had seen the case, and counted on the peers. It took [three fixes](missed-mounts.md).
 - The search for a free slot copied buffers that a job was filling. Only the race detector on real processes showed it, since no test with real threads had a disk slow enough for commits to overlap. One now has.
 - The first replay found its end in one pass. A record that a checkpoint had left, whose predecessor it had deleted, then hid all later ones. Seed 62 of `TestNoAccidentShortensOrBranchesTheChain` came back with 26 claims of 34.
 - A volume that is mounted late may hold a segment in its log alone. The party took that segment's number for its own, so it now skips a million numbers.
 - Two seeds of `flood-full-links` missed their bar, and we blamed the spacing. They missed as often without it. Over 20 seeds, that case had a mean of 29,226 with the log, and three misses. Without the log it had 29,047, and two.
-
-## A second missed mount
-
-A reader found that the fix for a late volume worked only once. The first miss leaves an anchor under the mount point, which passed for the volume's the next time, and a party lost 10 of 20 signatures. An anchor that replaces a lost one now has its own text, and a start sets the log's signatures aside whenever the anchor has changed.
-
-Three faults are left. Signatures that a party acknowledges while the volume is away are hidden once it is mounted. Each such start adds a file that recopies the earlier ones. And a file that lies whole in one of those returns at each restart, after it has expired.

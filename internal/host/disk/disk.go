@@ -28,9 +28,10 @@ const (
 
 // Dir is a data directory.
 type Dir struct {
-	root  string
-	lock  *os.File
-	files cache
+	root   string
+	lock   *os.File
+	files  cache
+	mounts []*heldMount
 
 	mu      sync.Mutex
 	durable map[string]bool // directories known to be on disk
@@ -39,12 +40,13 @@ type Dir struct {
 var _ host.Disk = (*Dir)(nil)
 
 // Open creates the directory if need be, locks it, and clears what a crash left half written.
+// It fails with [ErrUnmounted] while a directory in it lacks its volume, and so do later calls for that directory.
 func Open(root string) (*Dir, error) {
 	root, err := filepath.Abs(root)
 	if err != nil {
 		return nil, err
 	}
-	if err := CheckLinks(root); err != nil {
+	if err := checkLinks(root); err != nil {
 		return nil, err
 	}
 	if err := makeRoot(root); err != nil {
@@ -53,6 +55,10 @@ func Open(root string) (*Dir, error) {
 	lock, err := Lock(root)
 	if err != nil {
 		return nil, err
+	}
+	d := &Dir{root: root, lock: lock, durable: map[string]bool{root: true}}
+	if err := d.holdMounts(); err != nil {
+		return nil, errors.Join(err, lock.Close())
 	}
 	// Leftovers only waste space. On a disk that has turned read-only, the party
 	// should still start, so that it can say what is wrong.
@@ -64,7 +70,7 @@ func Open(root string) (*Dir, error) {
 			}
 		}
 	}
-	return &Dir{root: root, lock: lock, durable: map[string]bool{root: true}}, nil
+	return d, nil
 }
 
 // makeRoot makes the directory and those above it, and syncs the entry of each that it made.
@@ -119,12 +125,12 @@ func (d *Dir) path(name string) (string, error) {
 }
 
 // Read implements host.Disk.
-func (d *Dir) Read(name string) ([]byte, error) {
-	path, err := d.path(name)
-	if err != nil {
-		return nil, err
-	}
-	return os.ReadFile(path)
+func (d *Dir) Read(name string) (data []byte, err error) {
+	err = d.onVolume(name, func(path string) error {
+		data, err = os.ReadFile(path)
+		return err
+	})
+	return data, err
 }
 
 // ReadAt implements host.Disk.
@@ -212,11 +218,15 @@ func (d *Dir) Erase(name string) error {
 }
 
 // List implements host.Disk.
-func (d *Dir) List(dir string) ([]host.File, error) {
-	path, err := d.path(filepath.Clean(dir))
-	if err != nil {
-		return nil, err
-	}
+func (d *Dir) List(dir string) (files []host.File, err error) {
+	err = d.onVolume(filepath.Clean(dir), func(path string) error {
+		files, err = listFiles(path)
+		return err
+	})
+	return files, err
+}
+
+func listFiles(path string) ([]host.File, error) {
 	entries, err := os.ReadDir(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -239,13 +249,11 @@ func (d *Dir) List(dir string) ([]host.File, error) {
 func (*Dir) Time() time.Time { return time.Now() }
 
 func (d *Dir) with(name string, use func(*file) error) error {
-	path, err := d.path(name)
-	if err != nil {
-		return err
-	}
-	f := d.files.acquire(path)
-	defer d.files.release(f)
-	return use(f)
+	return d.onVolume(name, func(path string) error {
+		f := d.files.acquire(path)
+		defer d.files.release(f)
+		return use(f)
+	})
 }
 
 // inDir runs write once dir exists. After a failure it stops assuming so,

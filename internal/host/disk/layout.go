@@ -17,8 +17,8 @@ func Directories(root string) []string {
 	return dirs
 }
 
-// CheckLinks refuses a link that leads nowhere, as to a volume that is not mounted.
-func CheckLinks(root string) error {
+// checkLinks refuses a link that leads nowhere, as to a volume that is not mounted.
+func checkLinks(root string) error {
 	_, err := survey(root, maxDepth)
 	return err
 }

@@ -81,6 +81,9 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 	} else if !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" && e.Name() != CountName }) {
 		return Exported{}, fmt.Errorf("%s is empty, so no party has run there; is its volume mounted?", src.DataDir)
 	}
+	if err := disk.CheckMounts(src.DataDir, journal.Dir); err != nil {
+		return Exported{}, err
+	}
 	hash := sha256.New()
 	x := &exporter{Source: src, box: seal.NewBox(src.Secret.Sealing(), src.Secret.Number, src.Cell), out: newWriter(io.MultiWriter(w, hash))}
 	number, release := src.takeNumber()
@@ -192,9 +195,6 @@ func (x *exporter) list() ([]journal.Segment, error) {
 // export without the journal would be signed evidence of a rollback.
 func (x *exporter) checkMounted() error {
 	dir := filepath.Join(x.DataDir, journal.Dir)
-	if err := disk.CheckLinks(dir); err != nil {
-		return err
-	}
 	if _, err := os.Stat(filepath.Join(x.DataDir, space.Anchored)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -4,22 +4,19 @@ import (
 	"errors"
 	"io/fs"
 	"path"
-	"strings"
-	"time"
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/results"
-	"keelway.example/oncesig/internal/party/wal"
 )
 
 // A directory that was deleted looks like one whose files have expired, and a file of zeros like one that a
 // power cut has left. So each store holds a file that never expires or changes, and another, outside them, says so.
 const (
 	// Anchor is the name of that file in the journal's and the results' directories.
-	Anchor = wal.Anchor
+	Anchor = "anchor"
 	// Anchored is the one outside.
-	Anchored   = wal.Anchored
+	Anchored   = "anchored"
 	anchorText = "oncesig anchor v1\n"
 )
 
@@ -45,16 +42,13 @@ func (a *anchors) place(d host.Disk) {
 		if err != nil && !missing {
 			return
 		}
-		if strings.HasPrefix(string(text), anchorText) {
+		if string(text) == anchorText {
 			continue
 		}
-		fresh := anchorText
 		if written || had && (missing || len(text) > 0) {
 			a.lost = append(a.lost, dir+"/")
-			// It may lie under a mount point, where the log must be able to tell it from the volume's.
-			fresh += d.Time().UTC().Format(time.RFC3339Nano) + "\n"
 		}
-		if d.Replace(name, []byte(fresh)) != nil {
+		if d.Replace(name, []byte(anchorText)) != nil {
 			return
 		}
 	}

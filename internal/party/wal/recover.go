@@ -164,9 +164,6 @@ func (f *files) load(box *seal.Box, random uint32) error {
 	for i := 0; err == nil && i < len(found.files); i++ {
 		err = f.Append(found.files[i].name(), nil, true)
 	}
-	if err == nil {
-		err = setAside(f.Disk, box, found)
-	}
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	f.mu.Lock()
@@ -175,7 +172,7 @@ func (f *files) load(box *seal.Box, random uint32) error {
 	if err != nil {
 		return err
 	}
-	f.inherited = slices.DeleteFunc(slices.Clone(found.files), func(id fileID) bool { return id.number == asideNumber })
+	f.inherited = found.files
 	f.pending = found.pending(found.end)
 	f.damaged = found.damaged
 	// The random part keeps this run's names apart from those on a volume that is mounted late.

@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/testing/testcluster"
+)
+
+// Every party is killed with a signature in its log, and is started before the volume of its results is mounted.
+func TestSignaturesOutlastStartsWithoutTheirVolume(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	point := func(n *dev.Node) string { return filepath.Join(n.DataDir, results.Dir) }
+	mountAndStart := func() {
+		for _, n := range c.Parties {
+			err := syscall.Mount(n.DataDir+"-volume", point(n), "", syscall.MS_BIND, "")
+			if errors.Is(err, syscall.EPERM) {
+				t.Skip("mounting takes root")
+			}
+			c.Must(err)
+		}
+		c.Start(c.Parties...)
+		c.AwaitSeated(c.Parties...)
+	}
+	c.Stop(c.Parties...)
+	for _, n := range c.Parties {
+		c.Must(os.Rename(point(n), n.DataDir+"-volume"))
+		c.Must(os.Mkdir(point(n), 0o700))
+		t.Cleanup(func() { _ = syscall.Unmount(point(n), syscall.MNT_DETACH) })
+	}
+	mountAndStart()
+	var signed []reply
+	for range 2 {
+		signed = append(signed, c.signs(c.Keys[0]), c.signs(c.Keys[0]))
+		c.Kill(c.Parties...)
+		for _, n := range c.Parties {
+			c.Must(syscall.Unmount(point(n), syscall.MNT_DETACH))
+			c.refusesToStart(n, "its volume is not mounted")
+		}
+		mountAndStart()
+	}
+	c.Restart(c.Coordinators...)
+	if same := c.retried(signed); same != len(signed) {
+		t.Errorf("%d of %d signatures are left", same, len(signed))
+	}
+}
+
+func (c *cluster) refusesToStart(n *dev.Node, why string) {
+	c.t.Helper()
+	p, err := n.Start(testcluster.Binary(c.t))
+	c.Must(err)
+	defer p.Kill()
+	c.Await(func() error {
+		select {
+		case <-p.Exited():
+			return nil
+		default:
+			return errors.New(n.Name + " runs")
+		}
+	})
+	if said := n.LogTail(1); p.State().Success() || !strings.Contains(said, why) {
+		c.t.Fatalf("%s ended with %v: %s", n.Name, p.State(), said)
+	}
+}
