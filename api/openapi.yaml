@@ -49,6 +49,25 @@ paths:
           $ref: '#/components/responses/Refusal'
       security: []
       summary: Returns the cluster that this coordinator serves, and its number there.
+  /v1/imports:
+    post:
+      operationId: ImportKeys
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/ImportKeysRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/ImportKeysResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Gives labels keys that the holders of another deployment have dealt. It needs every party, and every operator's consent. It is safe to repeat.
   /v1/keys:
     get:
       operationId: ListKeys
@@ -463,6 +482,31 @@ components:
           type: string
       required:
         - stamp
+      type: object
+    ImportKeysRequest:
+      description: Part of an import.
+      properties:
+        dry_run:
+          description: Have the parties check the lot, and store none of it.
+          type: boolean
+        lot:
+          description: Some keys with their labels and dealings, as `oncesig keys import` puts them together.
+          format: byte
+          type: string
+        tags:
+          description: Omit it with a bearer token.
+          format: byte
+          type: string
+      type: object
+    ImportKeysResponse:
+      description: The lot's keys. After a dry run there may be none.
+      properties:
+        keys:
+          items:
+            $ref: '#/components/schemas/Key'
+          type: array
+      required:
+        - keys
       type: object
     Key:
       description: A confirmed key.

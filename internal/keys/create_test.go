@@ -36,7 +36,7 @@ func TestCreateRefusesBadRequestsAndAbsentParties(t *testing.T) {
 		{Labels: []string{"a"}}, {Group: "*", Labels: []string{"a"}},
 	} {
 		if o := begin(n, n.coordinator(1).create, r); o.code() != service.Invalid {
-			t.Errorf("%.40q: got %v", r, o.refusal)
+			t.Errorf("%.40v: got %v", r, o.refusal)
 		}
 	}
 	n.kill(n.party(2))

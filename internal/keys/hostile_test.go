@@ -45,16 +45,17 @@ func TestLyingDealerIsNamedAndNothingIsKept(t *testing.T) {
 	}
 }
 
-// puppet is a coordinator that sends whatever the test likes, for the label "a".
+// puppet is a coordinator that sends whatever the test likes.
 type puppet struct {
 	*network
+	request service.CreateKeys // at first, for the label "a"
 	ticket  wire.Ticket
 	call    wire.Ticket                    // runs of one call displace each other at once
 	replies map[wire.Type][]*wire.RunReply // the parties that did each step
 }
 
 func (n *network) newPuppet() *puppet {
-	return &puppet{network: n, ticket: wire.Ticket(n.rng.Uint64()), replies: map[wire.Type][]*wire.RunReply{}}
+	return &puppet{network: n, request: wanting("a"), ticket: wire.Ticket(n.rng.Uint64()), replies: map[wire.Type][]*wire.RunReply{}}
 }
 
 func (c *puppet) send(to ident.Party, m wire.Message) (reply *wire.RunReply) {
@@ -89,12 +90,20 @@ func (c *puppet) message(step wire.Type, to ident.Party) wire.Message {
 	}
 	switch step {
 	case wire.TypeDeal:
-		r := wanting("a")
+		r := c.request
 		a := c.approve(r)
-		return &wire.Deal{Ticket: c.ticket, Call: c.call, Client: a.Client, Request: codec.Append(nil, r.Fields),
+		m := &wire.Deal{Ticket: c.ticket, Call: c.call, Client: a.Client, Request: codec.Append(nil, r.Fields),
 			Parts: []wire.DealPart{{Labels: len(r.Labels), Tag: a.Tags[to-1]}}}
+		if r.Import != nil {
+			m.Import = codec.Append(nil, r.Import.Fields)
+		}
+		return m
 	case wire.TypeCheck:
-		return &wire.Check{Ticket: c.ticket, Dealings: dealings}
+		m := &wire.Check{Ticket: c.ticket, Dealings: dealings}
+		if c.request.Import != nil {
+			m.Imported = c.request.Import.Dealings
+		}
+		return m
 	case wire.TypeStore:
 		return &wire.Store{Ticket: c.ticket, Checked: dkg.Record{Endorsements: endorsements}}
 	default:

@@ -1984,6 +1984,115 @@ func (x *CreateKeysResponse) GetVouchers() []*Voucher {
 	return nil
 }
 
+// Part of an import.
+type ImportKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Some keys with their labels and dealings, as `oncesig keys import` puts them together.
+	Lot []byte `protobuf:"bytes,1,opt,name=lot,proto3" json:"lot,omitempty"`
+	// Have the parties check the lot, and store none of it.
+	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Omit it with a bearer token.
+	Tags          []byte `protobuf:"bytes,3,opt,name=tags,proto3" json:"tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportKeysRequest) Reset() {
+	*x = ImportKeysRequest{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportKeysRequest) ProtoMessage() {}
+
+func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportKeysRequest.ProtoReflect.Descriptor instead.
+func (*ImportKeysRequest) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ImportKeysRequest) GetLot() []byte {
+	if x != nil {
+		return x.Lot
+	}
+	return nil
+}
+
+func (x *ImportKeysRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *ImportKeysRequest) GetTags() []byte {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+// The lot's keys. After a dry run there may be none.
+type ImportKeysResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportKeysResponse) Reset() {
+	*x = ImportKeysResponse{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportKeysResponse) ProtoMessage() {}
+
+func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportKeysResponse.ProtoReflect.Descriptor instead.
+func (*ImportKeysResponse) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ImportKeysResponse) GetKeys() []*Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // A request for a page of keys.
 type ListKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2003,7 +2112,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2124,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2137,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{22}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListKeysRequest) GetLimit() int32 {
@@ -2078,7 +2187,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2199,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2212,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{23}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2135,7 +2244,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2256,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2269,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{24}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetKeyRequest) GetId() string {
@@ -2200,7 +2309,7 @@ type VouchKeysRequest struct {
 
 func (x *VouchKeysRequest) Reset() {
 	*x = VouchKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2321,7 @@ func (x *VouchKeysRequest) String() string {
 func (*VouchKeysRequest) ProtoMessage() {}
 
 func (x *VouchKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2334,7 @@ func (x *VouchKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchKeysRequest.ProtoReflect.Descriptor instead.
 func (*VouchKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{25}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VouchKeysRequest) GetKeys() []*Key {
@@ -2259,7 +2368,7 @@ type VouchKeysResponse struct {
 
 func (x *VouchKeysResponse) Reset() {
 	*x = VouchKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2380,7 @@ func (x *VouchKeysResponse) String() string {
 func (*VouchKeysResponse) ProtoMessage() {}
 
 func (x *VouchKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2393,7 @@ func (x *VouchKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchKeysResponse.ProtoReflect.Descriptor instead.
 func (*VouchKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{26}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VouchKeysResponse) GetVouchers() []*Voucher {
@@ -2305,7 +2414,7 @@ type Voucher struct {
 
 func (x *Voucher) Reset() {
 	*x = Voucher{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2426,7 @@ func (x *Voucher) String() string {
 func (*Voucher) ProtoMessage() {}
 
 func (x *Voucher) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2439,7 @@ func (x *Voucher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
 func (*Voucher) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{27}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Voucher) GetParty() uint32 {
@@ -2356,7 +2465,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[28]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2477,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[28]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2490,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{28}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{30}
 }
 
 // A request for the coordinator's public identity.
@@ -2393,7 +2502,7 @@ type GetCoordinatorRequest struct {
 
 func (x *GetCoordinatorRequest) Reset() {
 	*x = GetCoordinatorRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[29]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2514,7 @@ func (x *GetCoordinatorRequest) String() string {
 func (*GetCoordinatorRequest) ProtoMessage() {}
 
 func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[29]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2527,7 @@ func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoordinatorRequest.ProtoReflect.Descriptor instead.
 func (*GetCoordinatorRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{29}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{31}
 }
 
 // A coordinator's public identity.
@@ -2437,7 +2546,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2558,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2571,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{30}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Coordinator) GetCluster() string {
@@ -2495,7 +2604,7 @@ type GetManifestRequest struct {
 
 func (x *GetManifestRequest) Reset() {
 	*x = GetManifestRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2616,7 @@ func (x *GetManifestRequest) String() string {
 func (*GetManifestRequest) ProtoMessage() {}
 
 func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2629,7 @@ func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManifestRequest.ProtoReflect.Descriptor instead.
 func (*GetManifestRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{31}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{33}
 }
 
 // A signed manifest. Check that it follows from your own before you use it.
@@ -2534,7 +2643,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2655,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2668,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{32}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Manifest) GetText() string {
@@ -2586,7 +2695,7 @@ type GetSignedStateRequest struct {
 
 func (x *GetSignedStateRequest) Reset() {
 	*x = GetSignedStateRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2707,7 @@ func (x *GetSignedStateRequest) String() string {
 func (*GetSignedStateRequest) ProtoMessage() {}
 
 func (x *GetSignedStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2720,7 @@ func (x *GetSignedStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSignedStateRequest.ProtoReflect.Descriptor instead.
 func (*GetSignedStateRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{33}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetSignedStateRequest) GetEpoch() []byte {
@@ -2657,7 +2766,7 @@ type SignedState struct {
 
 func (x *SignedState) Reset() {
 	*x = SignedState{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2778,7 @@ func (x *SignedState) String() string {
 func (*SignedState) ProtoMessage() {}
 
 func (x *SignedState) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2791,7 @@ func (x *SignedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedState.ProtoReflect.Descriptor instead.
 func (*SignedState) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{34}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SignedState) GetAcknowledgements() []*PartyFile {
@@ -2721,7 +2830,7 @@ type PartyFile struct {
 
 func (x *PartyFile) Reset() {
 	*x = PartyFile{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2842,7 @@ func (x *PartyFile) String() string {
 func (*PartyFile) ProtoMessage() {}
 
 func (x *PartyFile) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2855,7 @@ func (x *PartyFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartyFile.ProtoReflect.Descriptor instead.
 func (*PartyFile) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{35}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PartyFile) GetCell() uint32 {
@@ -2986,7 +3095,13 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x06_group\"j\n" +
 	"\x12CreateKeysResponse\x12#\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0f.oncesig.v1.KeyR\x04keys\x12/\n" +
-	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"\x9d\x01\n" +
+	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"R\n" +
+	"\x11ImportKeysRequest\x12\x10\n" +
+	"\x03lot\x18\x01 \x01(\fR\x03lot\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x12\n" +
+	"\x04tags\x18\x03 \x01(\fR\x04tags\"9\n" +
+	"\x12ImportKeysResponse\x12#\n" +
+	"\x04keys\x18\x01 \x03(\v2\x0f.oncesig.v1.KeyR\x04keys\"\x9d\x01\n" +
 	"\x0fListKeysRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x05R\x05limit\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x19\n" +
@@ -3037,8 +3152,7 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\tPartyFile\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05party\x18\x02 \x01(\rR\x05party\x12\x16\n" +
-	"\x06signed\x18\x03 \x01(\fR\x06signed2\xeb\n" +
-	"\n" +
+	"\x06signed\x18\x03 \x01(\fR\x06signed2\xd0\v\n" +
 	"\x06Signer\x12N\n" +
 	"\x04Sign\x12\x17.oncesig.v1.SignRequest\x1a\x18.oncesig.v1.SignResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/sign\x12c\n" +
 	"\tSignBatch\x12\x1c.oncesig.v1.SignBatchRequest\x1a\x1d.oncesig.v1.SignBatchResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/sign/batch\x12@\n" +
@@ -3051,7 +3165,9 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"/v1/cancel\x12X\n" +
 	"\bGetStamp\x12\x1b.oncesig.v1.GetStampRequest\x1a\x1c.oncesig.v1.GetStampResponse\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/stamp\x12`\n" +
 	"\n" +
-	"CreateKeys\x12\x1d.oncesig.v1.CreateKeysRequest\x1a\x1e.oncesig.v1.CreateKeysResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/keys\x12W\n" +
+	"CreateKeys\x12\x1d.oncesig.v1.CreateKeysRequest\x1a\x1e.oncesig.v1.CreateKeysResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/keys\x12c\n" +
+	"\n" +
+	"ImportKeys\x12\x1d.oncesig.v1.ImportKeysRequest\x1a\x1e.oncesig.v1.ImportKeysResponse\"\x16\x82\xd3\xe4\x93\x02\x10:\x01*\"\v/v1/imports\x12W\n" +
 	"\bListKeys\x12\x1b.oncesig.v1.ListKeysRequest\x1a\x1c.oncesig.v1.ListKeysResponse\"\x10\x82\xd3\xe4\x93\x02\n" +
 	"\x12\b/v1/keys\x12K\n" +
 	"\x06GetKey\x12\x19.oncesig.v1.GetKeyRequest\x1a\x0f.oncesig.v1.Key\"\x15\x82\xd3\xe4\x93\x02\x0f\x12\r/v1/keys/{id}\x12a\n" +
@@ -3074,7 +3190,7 @@ func file_oncesig_v1_signer_proto_rawDescGZIP() []byte {
 	return file_oncesig_v1_signer_proto_rawDescData
 }
 
-var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*Refusal)(nil),               // 0: oncesig.v1.Refusal
 	(*SignRequest)(nil),           // 1: oncesig.v1.SignRequest
@@ -3098,21 +3214,23 @@ var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*Key)(nil),                   // 19: oncesig.v1.Key
 	(*CreateKeysRequest)(nil),     // 20: oncesig.v1.CreateKeysRequest
 	(*CreateKeysResponse)(nil),    // 21: oncesig.v1.CreateKeysResponse
-	(*ListKeysRequest)(nil),       // 22: oncesig.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),      // 23: oncesig.v1.ListKeysResponse
-	(*GetKeyRequest)(nil),         // 24: oncesig.v1.GetKeyRequest
-	(*VouchKeysRequest)(nil),      // 25: oncesig.v1.VouchKeysRequest
-	(*VouchKeysResponse)(nil),     // 26: oncesig.v1.VouchKeysResponse
-	(*Voucher)(nil),               // 27: oncesig.v1.Voucher
-	(*GetStatusRequest)(nil),      // 28: oncesig.v1.GetStatusRequest
-	(*GetCoordinatorRequest)(nil), // 29: oncesig.v1.GetCoordinatorRequest
-	(*Coordinator)(nil),           // 30: oncesig.v1.Coordinator
-	(*GetManifestRequest)(nil),    // 31: oncesig.v1.GetManifestRequest
-	(*Manifest)(nil),              // 32: oncesig.v1.Manifest
-	(*GetSignedStateRequest)(nil), // 33: oncesig.v1.GetSignedStateRequest
-	(*SignedState)(nil),           // 34: oncesig.v1.SignedState
-	(*PartyFile)(nil),             // 35: oncesig.v1.PartyFile
-	(*structpb.Struct)(nil),       // 36: google.protobuf.Struct
+	(*ImportKeysRequest)(nil),     // 22: oncesig.v1.ImportKeysRequest
+	(*ImportKeysResponse)(nil),    // 23: oncesig.v1.ImportKeysResponse
+	(*ListKeysRequest)(nil),       // 24: oncesig.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),      // 25: oncesig.v1.ListKeysResponse
+	(*GetKeyRequest)(nil),         // 26: oncesig.v1.GetKeyRequest
+	(*VouchKeysRequest)(nil),      // 27: oncesig.v1.VouchKeysRequest
+	(*VouchKeysResponse)(nil),     // 28: oncesig.v1.VouchKeysResponse
+	(*Voucher)(nil),               // 29: oncesig.v1.Voucher
+	(*GetStatusRequest)(nil),      // 30: oncesig.v1.GetStatusRequest
+	(*GetCoordinatorRequest)(nil), // 31: oncesig.v1.GetCoordinatorRequest
+	(*Coordinator)(nil),           // 32: oncesig.v1.Coordinator
+	(*GetManifestRequest)(nil),    // 33: oncesig.v1.GetManifestRequest
+	(*Manifest)(nil),              // 34: oncesig.v1.Manifest
+	(*GetSignedStateRequest)(nil), // 35: oncesig.v1.GetSignedStateRequest
+	(*SignedState)(nil),           // 36: oncesig.v1.SignedState
+	(*PartyFile)(nil),             // 37: oncesig.v1.PartyFile
+	(*structpb.Struct)(nil),       // 38: google.protobuf.Struct
 }
 var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	1,  // 0: oncesig.v1.SignBatchRequest.requests:type_name -> oncesig.v1.SignRequest
@@ -3126,47 +3244,50 @@ var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	0,  // 8: oncesig.v1.Answer.refusal:type_name -> oncesig.v1.Refusal
 	15, // 9: oncesig.v1.AnswerBatch.answers:type_name -> oncesig.v1.Answer
 	19, // 10: oncesig.v1.CreateKeysResponse.keys:type_name -> oncesig.v1.Key
-	27, // 11: oncesig.v1.CreateKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
-	19, // 12: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
-	19, // 13: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
-	27, // 14: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
-	35, // 15: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
-	35, // 16: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
-	1,  // 17: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
-	3,  // 18: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
-	14, // 19: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
-	6,  // 20: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
-	8,  // 21: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
-	9,  // 22: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
-	17, // 23: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
-	20, // 24: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
-	22, // 25: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
-	24, // 26: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
-	25, // 27: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
-	28, // 28: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
-	29, // 29: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
-	31, // 30: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
-	33, // 31: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
-	2,  // 32: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
-	4,  // 33: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
-	16, // 34: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
-	7,  // 35: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
-	7,  // 36: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
-	10, // 37: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
-	18, // 38: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
-	21, // 39: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
-	23, // 40: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
-	19, // 41: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
-	26, // 42: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
-	36, // 43: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
-	30, // 44: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
-	32, // 45: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
-	34, // 46: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
-	32, // [32:47] is the sub-list for method output_type
-	17, // [17:32] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	29, // 11: oncesig.v1.CreateKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
+	19, // 12: oncesig.v1.ImportKeysResponse.keys:type_name -> oncesig.v1.Key
+	19, // 13: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
+	19, // 14: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
+	29, // 15: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
+	37, // 16: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
+	37, // 17: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
+	1,  // 18: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
+	3,  // 19: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
+	14, // 20: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
+	6,  // 21: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
+	8,  // 22: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
+	9,  // 23: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
+	17, // 24: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
+	20, // 25: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
+	22, // 26: oncesig.v1.Signer.ImportKeys:input_type -> oncesig.v1.ImportKeysRequest
+	24, // 27: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
+	26, // 28: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
+	27, // 29: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
+	30, // 30: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
+	31, // 31: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
+	33, // 32: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
+	35, // 33: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
+	2,  // 34: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
+	4,  // 35: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
+	16, // 36: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
+	7,  // 37: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
+	7,  // 38: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
+	10, // 39: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
+	18, // 40: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
+	21, // 41: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
+	23, // 42: oncesig.v1.Signer.ImportKeys:output_type -> oncesig.v1.ImportKeysResponse
+	25, // 43: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
+	19, // 44: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
+	28, // 45: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
+	38, // 46: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
+	32, // 47: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
+	34, // 48: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
+	36, // 49: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
+	34, // [34:50] is the sub-list for method output_type
+	18, // [18:34] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_oncesig_v1_signer_proto_init() }
@@ -3184,17 +3305,17 @@ func file_oncesig_v1_signer_proto_init() {
 	file_oncesig_v1_signer_proto_msgTypes[11].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[19].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[20].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[22].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[24].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[25].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[30].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[26].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[27].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_oncesig_v1_signer_proto_rawDesc), len(file_oncesig_v1_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

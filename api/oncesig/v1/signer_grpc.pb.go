@@ -28,6 +28,7 @@ const (
 	Signer_Cancel_FullMethodName         = "/oncesig.v1.Signer/Cancel"
 	Signer_GetStamp_FullMethodName       = "/oncesig.v1.Signer/GetStamp"
 	Signer_CreateKeys_FullMethodName     = "/oncesig.v1.Signer/CreateKeys"
+	Signer_ImportKeys_FullMethodName     = "/oncesig.v1.Signer/ImportKeys"
 	Signer_ListKeys_FullMethodName       = "/oncesig.v1.Signer/ListKeys"
 	Signer_GetKey_FullMethodName         = "/oncesig.v1.Signer/GetKey"
 	Signer_VouchKeys_FullMethodName      = "/oncesig.v1.Signer/VouchKeys"
@@ -67,6 +68,9 @@ type SignerClient interface {
 	// Returns a key for each label, making those that do not exist yet. Making one
 	// needs every party. It is safe to repeat.
 	CreateKeys(ctx context.Context, in *CreateKeysRequest, opts ...grpc.CallOption) (*CreateKeysResponse, error)
+	// Gives labels keys that the holders of another deployment have dealt. It needs
+	// every party, and every operator's consent. It is safe to repeat.
+	ImportKeys(ctx context.Context, in *ImportKeysRequest, opts ...grpc.CallOption) (*ImportKeysResponse, error)
 	// Returns a page of keys, in byte order of group and then label.
 	ListKeys(ctx context.Context, in *ListKeysRequest, opts ...grpc.CallOption) (*ListKeysResponse, error)
 	// Returns the key with an ID.
@@ -175,6 +179,16 @@ func (c *signerClient) CreateKeys(ctx context.Context, in *CreateKeysRequest, op
 	return out, nil
 }
 
+func (c *signerClient) ImportKeys(ctx context.Context, in *ImportKeysRequest, opts ...grpc.CallOption) (*ImportKeysResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ImportKeysResponse)
+	err := c.cc.Invoke(ctx, Signer_ImportKeys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *signerClient) ListKeys(ctx context.Context, in *ListKeysRequest, opts ...grpc.CallOption) (*ListKeysResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListKeysResponse)
@@ -275,6 +289,9 @@ type SignerServer interface {
 	// Returns a key for each label, making those that do not exist yet. Making one
 	// needs every party. It is safe to repeat.
 	CreateKeys(context.Context, *CreateKeysRequest) (*CreateKeysResponse, error)
+	// Gives labels keys that the holders of another deployment have dealt. It needs
+	// every party, and every operator's consent. It is safe to repeat.
+	ImportKeys(context.Context, *ImportKeysRequest) (*ImportKeysResponse, error)
 	// Returns a page of keys, in byte order of group and then label.
 	ListKeys(context.Context, *ListKeysRequest) (*ListKeysResponse, error)
 	// Returns the key with an ID.
@@ -323,6 +340,9 @@ func (UnimplementedSignerServer) GetStamp(context.Context, *GetStampRequest) (*G
 }
 func (UnimplementedSignerServer) CreateKeys(context.Context, *CreateKeysRequest) (*CreateKeysResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateKeys not implemented")
+}
+func (UnimplementedSignerServer) ImportKeys(context.Context, *ImportKeysRequest) (*ImportKeysResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ImportKeys not implemented")
 }
 func (UnimplementedSignerServer) ListKeys(context.Context, *ListKeysRequest) (*ListKeysResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListKeys not implemented")
@@ -499,6 +519,24 @@ func _Signer_CreateKeys_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Signer_ImportKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ImportKeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SignerServer).ImportKeys(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Signer_ImportKeys_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SignerServer).ImportKeys(ctx, req.(*ImportKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Signer_ListKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListKeysRequest)
 	if err := dec(in); err != nil {
@@ -659,6 +697,10 @@ var Signer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CreateKeys",
 			Handler:    _Signer_CreateKeys_Handler,
+		},
+		{
+			MethodName: "ImportKeys",
+			Handler:    _Signer_ImportKeys_Handler,
 		},
 		{
 			MethodName: "ListKeys",

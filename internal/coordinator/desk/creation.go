@@ -41,7 +41,7 @@ type order struct {
 	approval service.Approval
 	share    ident.Client
 	done     func(service.Created, *service.Refusal) // nil once called
-	alone    bool                                    // it shares no run, since one that it shared was denied
+	alone    bool                                    // it shares no run, since it imports, or one that it shared was denied
 }
 
 func (o *order) answer(made service.Created, refusal *service.Refusal) {
@@ -79,6 +79,9 @@ type creation struct {
 // Create returns a key for each label, making those that do not exist.
 func (d *Desk) Create(r service.CreateKeys, a service.Approval, done func(service.Created, *service.Refusal)) {
 	refusal, share, weight := r.Check(), d.share(a), max(len(r.Labels), maxQueuedLabels/maxQueued)
+	if r.Import != nil { // its dealings count as the labels that would take as much memory
+		weight += r.Import.Size() / ident.MaxName
+	}
 	if refusal == nil && !d.ordering.Take(share, weight) {
 		refusal = refuse(service.Retry, "too many calls are waiting to make keys")
 	}
@@ -86,7 +89,7 @@ func (d *Desk) Create(r service.CreateKeys, a service.Approval, done func(servic
 		done(service.Created{}, refusal)
 		return
 	}
-	d.enqueue(&order{request: r, approval: a, share: share, done: func(made service.Created, refusal *service.Refusal) {
+	d.enqueue(&order{request: r, approval: a, share: share, alone: r.Import != nil, done: func(made service.Created, refusal *service.Refusal) {
 		if d.ordering.Give(share, weight); refusal == nil {
 			d.Clients.Accept(a.Client)
 		}
@@ -169,6 +172,7 @@ func (d *Desk) dispatch() {
 // gather takes an order from the queue, with all that can share its runs.
 func (d *Desk) gather(first *order, room int) *creation {
 	c := &creation{request: service.CreateKeys{Group: first.request.Group}, call: host.NewTicket(d.host), trouble: "the parties are slow"}
+	c.request.Import = first.request.Import
 	taken := map[string]bool{}
 	take := func(o *order) {
 		c.orders, c.request.Labels = append(c.orders, o), append(c.request.Labels, o.request.Labels...)
@@ -240,6 +244,10 @@ func (d *Desk) recall(o *order, otherwise func()) {
 	if o.done == nil {
 		return
 	}
+	if o.request.Import != nil { // its tags fit no other question
+		otherwise()
+		return
+	}
 	d.ask(wire.QueryMade, codec.Append(nil, o.request.Fields), o.approval, func(answers []*wire.KeyAnswer, same bool, _ *service.Refusal) {
 		if !same || len(answers[0].Keys) != len(o.request.Labels) {
 			otherwise()
@@ -303,7 +311,7 @@ func (d *Desk) start(c *creation) {
 	}
 	var spares wire.Ticket
 	var first int
-	if c.step == 0 { // a later run is likely to find the keys made
+	if c.step == 0 && c.request.Import == nil { // a later run is likely to find the keys made
 		spares, first = d.draw(c)
 	}
 	c.own, c.drawn = false, spares != 0
@@ -317,6 +325,9 @@ func (d *Desk) start(c *creation) {
 // deal is the Deal for the party at index i.
 func (c *creation) deal(i int) *wire.Deal {
 	m := &wire.Deal{Ticket: c.ticket, Call: c.call, Client: c.orders[0].approval.Client, Request: codec.Append(nil, c.request.Fields)}
+	if c.request.Import != nil {
+		m.Import = codec.Append(nil, c.request.Import.Fields)
+	}
 	for _, o := range c.orders {
 		m.Parts = append(m.Parts, wire.DealPart{Labels: len(o.request.Labels), Tag: o.approval.Tags[i]})
 	}
@@ -379,6 +390,9 @@ func (d *Desk) proceed(c *creation) {
 		d.dealt(c)
 	case slices.ContainsFunc(c.replies, func(m *wire.RunReply) bool { return m.ID != first.ID }):
 		d.finish(c, refuse(service.Retry, "the keys are not confirmed: the parties disagree on the transcript"))
+	case c.step == wire.TypeCheck && c.request.Import != nil && c.request.Import.DryRun:
+		d.end(c)[0].answer(service.Created{}, nil)
+		d.dispatch()
 	case c.step == wire.TypeCheck:
 		d.store(c)
 	case c.step == wire.TypeStore:
@@ -454,7 +468,13 @@ func (d *Desk) check(c *creation) {
 		d.retry(c, "the parties disagree on the keys that were dealt ahead")
 		return
 	}
-	d.send(c, wire.TypeCheck, func(i int) wire.Message { return checkFor(i, c.ticket, dealt) })
+	d.send(c, wire.TypeCheck, func(i int) wire.Message {
+		m := checkFor(i, c.ticket, dealt)
+		if c.request.Import != nil {
+			m.Imported = c.request.Import.Dealings
+		}
+		return m
+	})
 }
 
 func (d *Desk) store(c *creation) {

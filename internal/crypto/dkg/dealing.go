@@ -128,17 +128,28 @@ func (m *Member) combine(from *Roster, run *Run, published [][]byte, vet func(id
 		return nil, nil, fmt.Errorf("%d dealings: %w", len(published), ErrShape)
 	}
 	context := m.context(run)
-	t := &Transcript{Run: *run, dealers: make([]dealer, len(published))}
-	dealings := make([]*Dealing, len(published))
+	digests := make([]ident.Digest, len(published))
 	bodies, signatures := make([][]byte, len(published)), make([]signed, len(published))
 	for i, p := range dealers {
 		bodies[i], signatures[i] = m.splitDealing(context, p, published[i])
+		digests[i] = signatures[i].digest
 	}
 	if p := from.forged(signatures); p != 0 {
 		return nil, nil, &DealerError{Dealer: p, Err: ErrSignature}
 	}
+	return m.merge(run, bodies, digests, vet)
+}
+
+// merge is combine for dealings without their signatures. Each digest must cover all of its dealing.
+func (m *Member) merge(run *Run, bodies [][]byte, digests []ident.Digest, vet func(ident.Party, *Dealing, ident.Digest) error) (*Transcript, []Key, error) {
+	dealers := m.dealersOf(run)
+	if len(bodies) != len(dealers) {
+		return nil, nil, fmt.Errorf("%d dealings: %w", len(bodies), ErrShape)
+	}
+	t := &Transcript{Run: *run, dealers: make([]dealer, len(bodies))}
+	dealings := make([]*Dealing, len(bodies))
 	for i, p := range dealers {
-		digest := signatures[i].digest
+		digest := digests[i]
 		d, err := m.readDealing(len(run.Labels), bodies[i])
 		if err == nil {
 			err = vet(p, d, digest)
@@ -199,7 +210,7 @@ func (m *Member) blame(t *Transcript, dealings []*Dealing, cause error) error {
 	context, dealers := m.context(&t.Run), m.dealersOf(&t.Run)
 	shares := make([]curve.Scalar, len(t.Labels))
 	for i, d := range dealings {
-		err := errors.Join(addTo(shares, d.Shares[m.party-1]), m.unpad(shares, 0, context, dealers[i], d.Ephemeral))
+		err := errors.Join(addTo(shares, d.Shares[m.party-1]), m.unpad(shares, t.positions(), context, dealers[i], d.Ephemeral))
 		if err == nil {
 			err = m.checkShares(shares, d.Commitments, t.dealers[i].digest)
 		}

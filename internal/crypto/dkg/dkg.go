@@ -7,7 +7,8 @@
 // [Member.Open].
 //
 // A handover to the next epoch is such a run too, in which t old parties call
-// [Member.Bequeath] and each new one [Member.Inherit] (rule 22).
+// [Member.Bequeath] and each new one [Member.Inherit] (rule 22). So is an import, in
+// which outsiders call [Holder.Deal] and each party [Member.CheckLot] (rule 35).
 //
 // The package does no I/O and reads no randomness. Its functions are safe for
 // concurrent use.
@@ -100,6 +101,9 @@ type Run struct {
 	// has it, and the dealings do not.
 	Revision uint64
 	Handover
+	// Imported is the key for each label, if outsiders deal them.
+	Imported []ident.Key
+	source   source
 }
 
 func (r *Run) fields(c *codec.Codec) {
@@ -112,6 +116,9 @@ func (r *Run) fields(c *codec.Codec) {
 
 // context is what everything in a run is bound to.
 func (r *Roster) context(run *Run) ident.Digest {
+	if run.Imports() {
+		return r.hash("imported", run.source.dealt[:])
+	}
 	if run.Dealers != 0 {
 		return r.hash("handover", codec.Append(nil, func(c *codec.Codec) {
 			run.fields(c)
@@ -123,8 +130,11 @@ func (r *Roster) context(run *Run) ident.Digest {
 	return r.hash("run", codec.Append(nil, run.fields))
 }
 
-// dealersOf lists the parties that deal in a run.
+// dealersOf lists the parties that deal in a run. Outsiders are numbered from 1.
 func (r *Roster) dealersOf(run *Run) []ident.Party {
+	if run.Imports() {
+		return slices.Collect(ident.Cluster{Parties: run.source.holders}.Everyone().All())
+	}
 	return slices.Collect(cmp.Or(run.Dealers, r.Cluster.Everyone()).All())
 }
 

@@ -182,5 +182,5 @@ func (r *Roster) CheckEnding(certificate []byte) error {
 // Closes reports whether t is a [Roster.Closing].
 func (t *Transcript) Closes() bool { return len(t.Labels) == 0 }
 
-// Makes reports whether t is of a run that made its keys.
+// Makes reports whether t is of a run that made or imported its keys, and so gave them their labels.
 func (t *Transcript) Makes() bool { return !t.Closes() && t.Dealers == 0 }

@@ -172,7 +172,7 @@ func TestAThiefNeedsTheThresholdInOneEpoch(t *testing.T) {
 			powers(row[:threshold], weight(h.run.Dealers, dealer), dealer)
 			powers(row[1+3*dealer:][:3], curve.ScalarOf(uint64(p)), p)
 			value := row[unknowns:]
-			if err := errors.Join(addTo(value, d.Shares[p-1]), next[p-1].unpad(value, 0, next[0].context(h.run), dealer, d.Ephemeral)); err != nil {
+			if err := errors.Join(addTo(value, d.Shares[p-1]), next[p-1].unpad(value, span(0, 1), next[0].context(h.run), dealer, d.Ephemeral)); err != nil {
 				t.Fatal(err)
 			}
 			ofOld[dealer], ofNew[p] = append(ofOld[dealer], row), append(ofNew[p], row)

@@ -66,18 +66,18 @@ func ciphertexts(scalars []curve.Scalar) []Ciphertext {
 	return row
 }
 
-// unpad removes from shares the pads that one dealer put on them, as its run's keys from first on.
-func (m *Member) unpad(shares []curve.Scalar, first int, context ident.Digest, dealer ident.Party, ephemeral [32]byte) error {
+// unpad removes from shares the pads that one dealer put on them, as its run's keys at those positions.
+func (m *Member) unpad(shares []curve.Scalar, positions []int, context ident.Digest, dealer ident.Party, ephemeral [32]byte) error {
 	public, err := ecdh.X25519().NewPublicKey(ephemeral[:])
 	if err != nil {
 		return err
 	}
-	pad, err := pads(m.decryption, public, context, dealer, m.party, ephemeral, first+len(shares))
+	pad, err := pads(m.decryption, public, context, dealer, m.party, ephemeral, slices.Max(positions)+1)
 	if err != nil {
 		return err
 	}
 	for i := range shares {
-		shares[i].Subtract(&shares[i], &pad[first+i])
+		shares[i].Subtract(&shares[i], &pad[positions[i]])
 	}
 	clear(pad)
 	return nil

@@ -20,6 +20,9 @@ const (
 
 	// extended is added to a form whose transcript ends with [Transcript.extension].
 	extended = formCut
+
+	// formImported always has the extension.
+	formImported = formCut + extended + 1
 )
 
 // MaxTranscript bounds an encoded transcript, and an encoded dealing.
@@ -50,6 +53,8 @@ type dealer struct {
 func (t *Transcript) fields(c *codec.Codec) {
 	form := formMade
 	switch {
+	case t.Imports():
+		form = formImported
 	case t.Closes():
 		form = formClosing
 	case !t.Makes():
@@ -57,12 +62,14 @@ func (t *Transcript) fields(c *codec.Codec) {
 	case t.origin.keys > 0:
 		form = formCut
 	}
-	if t.Revision > 0 || len(t.Unlabelled)+len(t.Taken)+len(t.HeldBack) > 0 {
+	if form != formImported && (t.Revision > 0 || len(t.Unlabelled)+len(t.Taken)+len(t.HeldBack) > 0) {
 		form += extended
 	}
 	codec.Uint(c, &form)
-	c.Require(form >= formMade && form <= formCut+extended)
-	if form > extended {
+	c.Require(form >= formMade && form <= formImported)
+	if form == formImported {
+		defer t.extension(c, form)
+	} else if form > extended {
 		form -= extended
 		defer t.extension(c, form)
 	}
@@ -73,6 +80,9 @@ func (t *Transcript) fields(c *codec.Codec) {
 	t.Run.fields(c)
 	if form == formInherited {
 		t.Handover.fields(c)
+	}
+	if form == formImported {
+		t.importFields(c)
 	}
 	if form == formCut {
 		t.origin.fields(c, len(t.Labels))
@@ -132,6 +142,22 @@ type Key struct {
 	Bond   frost.Bond   // of Secret to Public
 }
 
+// positions says where each key lay in the dealings.
+func (t *Transcript) positions() []int {
+	if t.Imports() {
+		return t.source.positions
+	}
+	return span(t.origin.first, len(t.Labels))
+}
+
+func span(first, count int) []int {
+	positions := make([]int, count)
+	for i := range positions {
+		positions[i] = first + i
+	}
+	return positions
+}
+
 // Open decrypts the member's shares, one for each label, and checks them
 // against the commitments.
 func (m *Member) Open(t *Transcript) ([]Key, error) {
@@ -144,8 +170,9 @@ func (m *Member) Open(t *Transcript) ([]Key, error) {
 	if err := addTo(shares, t.Shares[m.party-1]); err != nil {
 		return nil, err
 	}
+	positions := t.positions()
 	for i, p := range m.dealersOf(&t.Run) {
-		if err := m.unpad(shares, t.origin.first, context, p, t.dealers[i].ephemeral); err != nil {
+		if err := m.unpad(shares, positions, context, p, t.dealers[i].ephemeral); err != nil {
 			return nil, err
 		}
 	}

@@ -75,9 +75,12 @@ func (k *Maker) commit(l *store.Lock, reply Responder) {
 	case k.store.Taken(t):
 		reply.Refuse(wire.KeyFailed, errors.New("it has committed one of the labels to another transcript"))
 		return
+	case t.Imports() && k.repeats(t):
+		reply.Refuse(wire.KeyFailed, errors.New("it has committed one of the keys to another transcript"))
+		return
 	default:
 		k.store.AddLock(l)
-		rivals := k.rivals(t.Group, t.Labels)
+		rivals := k.rivals(&t.Run)
 		k.endSessions(func(s *session) bool { return s.transcript != t && slices.Contains(rivals, s) })
 	}
 	Endorse(k.store, k.member, l, reply)

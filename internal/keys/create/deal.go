@@ -18,7 +18,7 @@ import (
 // mayDeal returns an error unless the client approved the request and the party
 // is in a position to say which of its labels are free.
 func (k *Maker) mayDeal(m *wire.Deal, request *service.CreateKeys) (wire.KeyVerdict, error) {
-	if codec.Decode(m.Request, request.Fields) != nil || request.Check() != nil {
+	if !decodeRequest(m, request) {
 		return wire.KeyFailed, errors.New("the request is malformed")
 	}
 	switch gate, closed := k.Gate(), k.Closed(request.Group, nil); {
@@ -35,7 +35,21 @@ func (k *Maker) mayDeal(m *wire.Deal, request *service.CreateKeys) (wire.KeyVerd
 	case !k.Copier.Current():
 		return wire.KeyLater, cmp.Or(k.Copier.Unfilled(), errors.New("it is catching up with its peers"))
 	}
+	if request.Import != nil {
+		return wire.KeyDenied, k.mayImport(request)
+	}
 	return wire.KeyDone, nil
+}
+
+// decodeRequest reports whether a Deal's request is well formed.
+func decodeRequest(m *wire.Deal, request *service.CreateKeys) bool {
+	if len(m.Import) > 0 {
+		request.Import = new(service.Import)
+		if codec.Decode(m.Import, request.Import.Fields) != nil || len(m.Parts) != 1 {
+			return false
+		}
+	}
+	return codec.Decode(m.Request, request.Fields) == nil && request.Check() == nil
 }
 
 // approvesAll reports whether each label is in a part that the client approved.
@@ -45,7 +59,7 @@ func (k *Maker) approvesAll(gate *policy.Gate, m *wire.Deal, request *service.Cr
 		if part.Labels > len(rest) {
 			return false
 		}
-		call := service.CreateKeys{Group: request.Group, Labels: rest[:part.Labels]}
+		call := service.CreateKeys{Group: request.Group, Labels: rest[:part.Labels], Import: request.Import}
 		if !gate.Approved(m.Client, call.Digest(k.member.Cluster.ID), part.Tag) {
 			return false
 		}
@@ -80,6 +94,14 @@ func (k *Maker) Deal(from ident.Peer, m *wire.Deal, reply Responder) {
 		reply.Refuse(verdict, err)
 		return
 	}
+	var imported []ident.Key
+	if request.Import != nil {
+		imported, err = k.lacking(&request, answer.Keys)
+	}
+	if err != nil {
+		reply.Refuse(wire.KeyDenied, err)
+		return
+	}
 	if len(free) == 0 {
 		k.vouchParts(m, &request, answer, func(r wire.RunReply) { k.store.WhenRecorded(func() { reply(r) }) })
 		return
@@ -88,10 +110,15 @@ func (k *Maker) Deal(from ident.Peer, m *wire.Deal, reply Responder) {
 		reply.Refuse(wire.KeyClosed, err)
 		return
 	}
-	run := dkg.Run{Serial: uint64(m.Ticket), Client: m.Client, Group: request.Group, Labels: free, Revision: answer.Revision}
+	run := dkg.Run{Serial: uint64(m.Ticket), Client: m.Client, Group: request.Group, Labels: free, Revision: answer.Revision, Imported: imported}
 	s := &session{coordinator: from, call: m.Call, ticket: m.Ticket, run: run}
 	if err := k.begin(s); err != nil {
 		reply.Refuse(wire.KeyLater, err)
+		return
+	}
+	if request.Import != nil {
+		s.lot = request.Lot()
+		k.giveToken(s, answer, reply)
 		return
 	}
 	if len(free) < len(request.Labels) || !k.cut(s, m) {
@@ -115,6 +142,9 @@ func (k *Maker) unfinished(request *service.CreateKeys) *store.Lock {
 				return blockers[0]
 			}
 		}
+	}
+	if request.Import != nil {
+		return k.lockOnAny(request.Import.Keys)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ package create
 import (
 	"bytes"
 	"errors"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -39,6 +40,7 @@ type session struct {
 	leaseEnd     time.Duration
 	ended        bool
 
+	lot        *dkg.Lot        // if it imports
 	dealing    []byte          // its own, until the check begins
 	transcript *dkg.Transcript // once checked
 	keys       []dkg.Key
@@ -127,18 +129,34 @@ func (k *Maker) endSessions(doomed func(*session) bool) {
 				k.endSpares(func(*spares) bool { return true })
 			}
 			clear(s.keys)
-			for _, label := range s.run.Labels {
-				delete(k.dealing, store.Name{Group: s.run.Group, Label: label})
+			for name := range claims(&s.run) {
+				delete(k.dealing, name)
 			}
 		}
 		return s.ended
 	})
 }
 
-// rivals returns the sessions that have any of the labels.
-func (k *Maker) rivals(group string, labels []string) (found []*session) {
-	for _, label := range labels {
-		if s := k.dealing[store.Name{Group: group, Label: label}]; s != nil && !slices.Contains(found, s) {
+// claims yields what only one session may have: each label of a run, and each key that it imports, as a label of no group.
+func claims(run *dkg.Run) iter.Seq[store.Name] {
+	return func(yield func(store.Name) bool) {
+		for _, label := range run.Labels {
+			if !yield(store.Name{Group: run.Group, Label: label}) {
+				return
+			}
+		}
+		for _, key := range run.Imported {
+			if !yield(store.Name{Label: string(key[:])}) {
+				return
+			}
+		}
+	}
+}
+
+// rivals returns the sessions that have any of a run's claims.
+func (k *Maker) rivals(run *dkg.Run) (found []*session) {
+	for name := range claims(run) {
+		if s := k.dealing[name]; s != nil && !slices.Contains(found, s) {
 			found = append(found, s)
 		}
 	}
@@ -156,14 +174,14 @@ func (k *Maker) begin(s *session) error {
 	if open >= wire.KeyRunQuota {
 		return errors.New("this coordinator has too many runs open")
 	}
-	rivals := k.rivals(s.run.Group, s.run.Labels)
+	rivals := k.rivals(&s.run)
 	if slices.ContainsFunc(rivals, func(o *session) bool { return k.host.Now() < o.leaseEnd }) {
 		return errors.New("another call is making a key for one of the labels")
 	}
 	k.endSessions(func(o *session) bool { return slices.Contains(rivals, o) })
 	k.sessions = append(k.sessions, s)
-	for _, label := range s.run.Labels {
-		k.dealing[store.Name{Group: s.run.Group, Label: label}] = s
+	for name := range claims(&s.run) {
+		k.dealing[name] = s
 	}
 	k.renew(s.coordinator, s.ticket)
 	return nil
@@ -194,7 +212,11 @@ func (k *Maker) stillOpen(s *session, jobErr error, reply Responder) bool {
 	case jobErr != nil:
 		k.host.Log().Error("key generation failed", "coordinator", s.coordinator.String(), "err", jobErr)
 		k.endSessions(func(o *session) bool { return o == s })
-		reply.Refuse(wire.KeyFailed, jobErr)
+		verdict := wire.KeyFailed
+		if s.lot != nil { // another try would bring the same dealings
+			verdict = wire.KeyDenied
+		}
+		reply.Refuse(verdict, jobErr)
 	case s.ended:
 		reply.Refuse(wire.KeyLater, errNoSession)
 	default:
@@ -227,6 +249,10 @@ func (k *Maker) Check(from ident.Peer, m *wire.Check, reply Responder) {
 		}
 		dealings := slices.Clone(m.Dealings)
 		dealings[i] = own
+		if s.lot != nil {
+			t, keys, err = k.member.CheckLot(&s.run, s.lot, m.Imported, dealings)
+			return
+		}
 		t, keys, err = k.member.Check(&s.run, dealings)
 	}, func() {
 		if !k.stillOpen(s, err, reply) {

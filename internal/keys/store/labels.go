@@ -125,7 +125,8 @@ func (t *Table) enter(position uint32, name Name) {
 		t.byLabel.insert(position, func(p uint32) uint64 { return t.labelHash(t.at(p).group, t.label(t.at(p))) })
 		return
 	}
-	if t.at(holder-1).id == s.id {
+	// Two imports of one key may differ in standing, and only a contest gives the label to the better.
+	if t.at(holder-1).id == s.id && t.RunOf(t.at(holder-1)).Revision == t.RunOf(s).Revision {
 		return
 	}
 	entrants := []uint32{position}
@@ -241,8 +242,8 @@ func (t *Table) Shown(s *Share) wire.KeyEntry {
 	return e
 }
 
-// Labelled reports whether a share's label names its key. It is for steps only.
+// Labelled reports whether a share's label names its key, and no later import has given the key another. It is for steps only.
 func (t *Table) Labelled(s *Share) bool {
 	owner := t.Named(t.Group(s), string(t.label(s)))
-	return owner != nil && owner.id == s.id
+	return owner != nil && owner.id == s.id && t.Entry(t.Find(s.id)) == t.Entry(s)
 }

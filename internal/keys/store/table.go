@@ -190,6 +190,19 @@ func (t *Table) probeLabel(group uint32, label []byte) (*atomic.Uint32, uint32) 
 	})
 }
 
+// supersedes reports which of two sharings of one key is used, and gives the key its group. A handover that
+// is repeated leaves two. So does an import that was stranded in a lost cell, which a later one must outrank.
+func (t *Table) supersedes(s, other *Share) bool {
+	x, y := t.RunOf(s), t.RunOf(other)
+	switch {
+	case (s.labelSize > 0) != (other.labelSize > 0):
+		return s.labelSize > 0
+	case x.Revision != y.Revision:
+		return x.Revision > y.Revision
+	}
+	return bytes.Compare(x.ID[:], y.ID[:]) < 0
+}
+
 // add holds the keys of one run side by side, never overwriting a share (rules 20 and 23).
 func (t *Table) add(r *Run, group string, labels []string, keys []dkg.Key) {
 	number, ok := t.groupNumber[group]
@@ -217,7 +230,7 @@ func (t *Table) add(r *Run, group string, labels []string, keys []dkg.Key) {
 		}
 		labelAt += uint32(s.labelSize)
 		if slot, other := t.probeID(&s.id); other != 0 {
-			if bytes.Compare(r.ID[:], t.RunOf(t.at(other - 1)).ID[:]) < 0 {
+			if t.supersedes(s, t.at(other-1)) {
 				slot.Store(position + 1)
 			}
 		} else {

@@ -9,6 +9,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/trust/approval"
 )
@@ -81,9 +82,10 @@ type Created struct {
 type CreateKeys struct {
 	Group  string
 	Labels []string
+	Import *Import // nil for keys that the parties make
 }
 
-// Fields codes the request.
+// Fields codes the group and the labels.
 func (r *CreateKeys) Fields(c *codec.Codec) {
 	c.String(&r.Group, MaxGroup)
 	codec.List(c, &r.Labels, MaxLabels, func(s *string, c *codec.Codec) { c.String(s, ident.MaxName) })
@@ -91,6 +93,9 @@ func (r *CreateKeys) Fields(c *codec.Codec) {
 
 // Digest is what the client tags.
 func (r CreateKeys) Digest(cluster ident.ClusterID) ident.Digest {
+	if r.Import != nil {
+		return approval.Other(cluster, "import keys", codec.Append(codec.Append(nil, r.Fields), r.Import.Fields))
+	}
 	return approval.Other(cluster, "create keys", codec.Append(nil, r.Fields))
 }
 
@@ -108,6 +113,9 @@ func (r CreateKeys) Check() *Refusal {
 			return invalid("labels[%d]: %q is listed twice", i, label)
 		}
 		seen[label] = true
+	}
+	if r.Import != nil && r.Lot().Check() != nil {
+		return invalid("lot: %v", dkg.ErrLot)
 	}
 	return checkGroup(r.Group)
 }

@@ -12,6 +12,7 @@ type Deal struct {
 	Call    Ticket // the same in each run that one call starts
 	Client  ident.Client
 	Request []byte // service.CreateKeys, with the labels of all the parts
+	Import  []byte // the request's service.Import, if it has one
 	Parts   []DealPart
 	// Ahead asks instead for a set of spares: SpareKeys keys with no labels, which a Check completes.
 	Ahead bool
@@ -41,6 +42,7 @@ func (m *Deal) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Call)
 	c.Fixed(m.Client[:])
 	c.Bytes(&m.Request, dkg.MaxTranscript)
+	c.Bytes(&m.Import, dkg.MaxTranscript)
 	codec.List(c, &m.Parts, dkg.MaxKeys, func(p *DealPart, c *codec.Codec) {
 		codec.Uint(c, &p.Labels)
 		c.Fixed(p.Tag[:])
@@ -55,6 +57,7 @@ func (m *Deal) Fields(c *codec.Codec) {
 type Check struct {
 	Ticket   Ticket
 	Dealings [][]byte
+	Imported [][]byte // the outsiders' dealings, in an import; the parties' are then only tokens
 }
 
 // Type implements Message.
@@ -63,7 +66,8 @@ func (*Check) Type() Type { return TypeCheck }
 // Fields implements Message.
 func (m *Check) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
-	codec.List(c, &m.Dealings, ident.MaxParties, func(d *[]byte, c *codec.Codec) { c.Bytes(d, dkg.MaxTranscript) })
+	dkg.DealingsFields(c, &m.Dealings)
+	dkg.DealingsFields(c, &m.Imported)
 }
 
 // Store asks a party to commit its labels to a transcript that all n have checked.

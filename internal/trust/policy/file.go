@@ -25,6 +25,7 @@ type policyFile struct {
 	Disabled    []textfile.Hex `toml:"disabled_keys,multiline,omitempty"`
 	Quarantined []textfile.Hex `toml:"quarantined,omitempty"`
 	Clients     []clientText   `toml:"client,omitempty"`
+	Imports     []importText   `toml:"import,omitempty"`
 }
 
 type clientText struct {
@@ -58,6 +59,9 @@ func (s *Signed) Text() []byte {
 			text.Approvers = append(text.Approvers, approverText{a.Group, textfile.ToHex(a.Key[:])})
 		}
 		file.Clients = append(file.Clients, text)
+	}
+	for _, x := range s.rules.Imports {
+		file.Imports = append(file.Imports, importText{x.Group, textfile.ToHex(x.ID[:])})
 	}
 	return format.Encode(&file)
 }
@@ -131,6 +135,13 @@ func (f *policyFile) rules() (Rules, error) {
 		if err := run.Into(r.Quarantined[i][:], "a quarantined incarnation"); err != nil {
 			return Rules{}, err
 		}
+	}
+	for _, text := range f.Imports {
+		x := Import{Group: text.Group}
+		if err := text.ID.Into(x.ID[:], "an import's ID"); err != nil {
+			return Rules{}, err
+		}
+		r.Imports = append(r.Imports, x)
 	}
 	return r, nil
 }

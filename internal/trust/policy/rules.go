@@ -122,6 +122,7 @@ type Rules struct {
 	Clients     []Client
 	Disabled    []ident.Key // keys that nobody may use
 	Quarantined []Run       // the party's own incarnations that its operator disowns
+	Imports     []Import
 }
 
 // canonical returns a deep copy with every list sorted and free of repeats.
@@ -135,6 +136,7 @@ func (r Rules) canonical() Rules {
 	}
 	r.Disabled = sortedSet(r.Disabled, func(a, b ident.Key) int { return bytes.Compare(a[:], b[:]) })
 	r.Quarantined = sortedSet(r.Quarantined, func(a, b Run) int { return bytes.Compare(a[:], b[:]) })
+	r.Imports = sortedSet(r.Imports, compareImports)
 	return r
 }
 
@@ -144,6 +146,11 @@ func sortedSet[T comparable](list []T, compare func(a, b T) int) []T {
 
 // check expects canonical rules.
 func (r Rules) check() error {
+	for _, x := range r.Imports {
+		if err := checkName(x.Group); err != nil {
+			return fmt.Errorf("group %w", err)
+		}
+	}
 	names := make(map[secret.ClientKey]string, len(r.Clients))
 	for i, c := range r.Clients {
 		if err := checkName(c.Name); err != nil {

@@ -21,6 +21,8 @@ const (
 	domain = "oncesig policy v"
 	// A policy that names no approver is in the first format, so that its bytes never change.
 	plainFormat, approversFormat = "1", "2"
+	// thirdFormat is likewise only for a policy that has something which the second lacks.
+	thirdFormat = "3"
 )
 
 // Signed is a policy whose signature has been checked. It never changes.
@@ -83,7 +85,7 @@ func Parse(m *manifest.Manifest, party ident.Party, signed []byte) (*Signed, err
 }
 
 func (s *Signed) readRules(format string, fields []byte) error {
-	if format != plainFormat && format != approversFormat || codec.Decode(fields, s.fields(format)) != nil {
+	if format != plainFormat && format != approversFormat && format != thirdFormat || codec.Decode(fields, s.fields(format)) != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, ErrUnreadable)
 	}
 	s.rules = s.rules.canonical()
@@ -172,6 +174,9 @@ func (s *Signed) encode() []byte {
 	if slices.ContainsFunc(s.rules.Clients, func(c Client) bool { return len(c.Approvers) > 0 }) {
 		format = approversFormat
 	}
+	if len(s.rules.Imports) > 0 {
+		format = thirdFormat
+	}
 	return codec.Append([]byte(domain+format+"\x00"), s.fields(format))
 }
 
@@ -190,7 +195,7 @@ func (s *Signed) fields(format string) func(*codec.Codec) {
 			c.Fixed(client.Key[:])
 			codec.List(c, &client.Use, MaxBytes, name)
 			codec.List(c, &client.Create, MaxBytes, name)
-			if format == approversFormat {
+			if format != plainFormat {
 				codec.List(c, &client.Approvers, MaxBytes/len(secret.ClientKey{}), func(a *Approver, c *codec.Codec) {
 					name(&a.Group, c)
 					c.Fixed(a.Key[:])
@@ -199,5 +204,8 @@ func (s *Signed) fields(format string) func(*codec.Codec) {
 		})
 		codec.List(c, &s.rules.Disabled, MaxBytes/len(ident.Key{}), func(k *ident.Key, c *codec.Codec) { c.Fixed(k[:]) })
 		codec.List(c, &s.rules.Quarantined, MaxBytes/len(Run{}), func(r *Run, c *codec.Codec) { c.Fixed(r[:]) })
+		if format == thirdFormat {
+			codec.List(c, &s.rules.Imports, MaxBytes/len(ident.Digest{}), (*Import).fields)
+		}
 	}
 }

@@ -85,4 +85,7 @@ func printPolicy(w io.Writer, s *policy.Signed, labels map[ident.Key]string) {
 	for _, run := range rules.Quarantined {
 		fmt.Fprintf(w, "quarantined  %v\n", run)
 	}
+	for _, x := range rules.Imports {
+		fmt.Fprintf(w, "import       %x into group %q\n", x.ID[:], x.Group)
+	}
 }

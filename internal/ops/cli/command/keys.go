@@ -75,17 +75,23 @@ func CountLabels(prefix string, count int) ([]string, error) {
 	return labels, nil
 }
 
+// ShowProgress draws a bar on out if the keys are many. The caller adds those that are done, and ends the bar.
+func ShowProgress(out io.Writer, doing string, keys int) (add func(more int), end func()) {
+	const worthABar = 100
+	if keys < worthABar {
+		return func(int) {}, func() {}
+	}
+	bar := progressbar.NewOptions(keys,
+		progressbar.OptionSetWriter(out), progressbar.OptionSetDescription(doing), progressbar.OptionShowCount(),
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetRenderBlankState(true))
+	return func(more int) { _ = bar.Add(more) }, func() { fmt.Fprintln(out) }
+}
+
 // CreateKeysWithBar creates keys, and shows progress on out if they are many.
 func CreateKeysWithBar(ctx context.Context, c *client.Client, out io.Writer, group string, labels []string) ([]client.Key, error) {
-	const worthABar = 100
-	bar := progressbar.NewOptions(len(labels),
-		progressbar.OptionSetWriter(out), progressbar.OptionSetVisibility(len(labels) >= worthABar),
-		progressbar.OptionSetDescription("creating keys"), progressbar.OptionShowCount(),
-		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetRenderBlankState(true))
-	keys, err := c.CreateKeys(ctx, group, labels, func(more int) { _ = bar.Add(more) })
-	if len(labels) >= worthABar {
-		fmt.Fprintln(out)
-	}
+	progress, end := ShowProgress(out, "creating keys", len(labels))
+	keys, err := c.CreateKeys(ctx, group, labels, progress)
+	end()
 	if errors.Is(err, client.ErrRetry) {
 		return nil, fmt.Errorf("%w\nRun the same command again: keys made so far are kept, and none is made twice", err)
 	}

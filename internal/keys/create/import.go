@@ -1,0 +1,84 @@
+package create
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// A run that imports keys takes the steps of one that makes them (rule 35). It holds its
+// keys as it holds its labels, so that no key gets two names.
+
+// mayImport returns an error unless the party's operator has allowed these very keys under these labels.
+// The right to make keys is not enough: whoever stole it could give labels keys that it knows.
+func (k *Maker) mayImport(request *service.CreateKeys) error {
+	if request.Import.Epoch != k.member.Cluster.ID {
+		return errors.New("the dealings are for another cluster or epoch; have the holders deal again, with the present manifest")
+	}
+	if !slices.Contains(request.Import.Lots, request.Lot().Digest()) {
+		return errors.New("those keys and labels are not part of the import")
+	}
+	id := k.member.ImportID(request.Import.Lots)
+	if !k.Gate().MayImport(request.Group, id) {
+		return fmt.Errorf("its policy does not allow this import; each operator must run `oncesig policy allow-import %s %x`", request.Group, id[:])
+	}
+	return nil
+}
+
+// lacking returns the keys of an import that the party does not hold, given the key that each label has.
+func (k *Maker) lacking(request *service.CreateKeys, labelled []ident.Key) ([]ident.Key, error) {
+	var keys []ident.Key
+	for i, key := range request.Import.Keys {
+		switch {
+		case labelled[i] == key && key != ident.Key{}:
+		case labelled[i] != ident.Key{}:
+			return nil, fmt.Errorf("the label %s already has another key", request.Labels[i])
+		case k.store.Find(key) != nil:
+			return nil, fmt.Errorf("the key for %s is already held, under another label or group", request.Labels[i])
+		case k.Gate().Stopped(key):
+			return nil, service.DisabledLabel(request.Labels[i])
+		default:
+			keys = append(keys, key)
+		}
+	}
+	return keys, nil
+}
+
+// lockOnAny returns a lock whose transcript imports one of the keys, or nil.
+func (k *Maker) lockOnAny(keys []ident.Key) *store.Lock {
+	wanted := make(map[ident.Key]bool, len(keys))
+	for _, key := range keys {
+		wanted[key] = true
+	}
+	for _, l := range k.store.MakingLocks() {
+		if slices.ContainsFunc(l.Transcript.Imported, func(key ident.Key) bool { return wanted[key] }) {
+			return l
+		}
+	}
+	return nil
+}
+
+// repeats reports whether the party has committed one of a transcript's imported keys to another.
+// A run of an earlier revision does not count. No party had it when they all checked this one,
+// so it was stranded in a lost cell, and must not block labels that other parties have locked.
+func (k *Maker) repeats(t *dkg.Transcript) bool {
+	return k.lockOnAny(t.Imported) != nil || slices.ContainsFunc(t.Imported, func(key ident.Key) bool {
+		s := k.store.Find(key)
+		return s != nil && k.store.RunOf(s).Revision >= t.Revision
+	})
+}
+
+// giveToken answers a Deal with fresh bytes in place of a dealing. As with a dealing, no party
+// can then check the run before this one has given up its rivals, so two runs cannot split the parties.
+func (k *Maker) giveToken(s *session, answer wire.RunReply, reply Responder) {
+	s.dealing = make([]byte, len(ident.Digest{}))
+	k.host.Random(s.dealing)
+	answer.Dealing = s.dealing
+	reply(answer)
+}

@@ -1,0 +1,271 @@
+package keys
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"filippo.io/edwards25519"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+// dealt returns an import of keys, each given as "label=K". One holder's share is K's first byte, and the other's is 1.
+func (n *network) dealt(group string, lie func(*dkg.Dealing), names ...string) service.CreateKeys {
+	x := &service.Import{Epoch: n.Manifest.Cluster().ID, Holders: []string{"ann", "bob"}}
+	r := service.CreateKeys{Group: group, Import: x}
+	var weighted [2][]curve.Scalar
+	for _, name := range names {
+		label, key, _ := strings.Cut(name, "=")
+		whole := curve.ScalarOf(uint64(key[0]) + 1)
+		weighted[0] = append(weighted[0], curve.ScalarOf(uint64(key[0])))
+		weighted[1] = append(weighted[1], curve.ScalarOf(1))
+		r.Labels = append(r.Labels, label)
+		x.Keys = append(x.Keys, ident.Key(new(edwards25519.Point).ScalarBaseMult(&whole).Bytes()))
+	}
+	x.Lots = []ident.Digest{r.Lot().Digest()}
+	for i := range weighted {
+		h := n.Manifest.Roster().Holder(r.Lot(), i, weighted[i])
+		d := must(h.Deal([32]byte{byte(n.rng.Uint64())}))
+		if i == 1 && lie != nil {
+			lie(d)
+		}
+		x.Dealings = append(x.Dealings, h.Publish(d))
+	}
+	return r
+}
+
+func (n *network) allowBy(operators ident.PartySet, group string, r service.CreateKeys) {
+	allowed := policy.Import{Group: group, ID: n.Manifest.Roster().ImportID(r.Import.Lots)}
+	for p := range operators.All() {
+		if err := n.Amend(p, func(rules *policy.Rules) { rules.Imports = append(rules.Imports, allowed) }); err != nil {
+			n.t.Fatal(err)
+		}
+	}
+}
+
+// allowed is an honest import that every operator allows.
+func (n *network) allowed(group string, names ...string) service.CreateKeys {
+	r := n.dealt(group, nil, names...)
+	n.allowBy(n.Manifest.Cluster().Everyone(), group, r)
+	return r
+}
+
+func (n *network) imports(via *node, r service.CreateKeys) []service.KeyInfo {
+	n.t.Helper()
+	var want []service.KeyInfo
+	for i, label := range r.Labels {
+		want = append(want, service.KeyInfo{ID: r.Import.Keys[i], Group: r.Group, Label: label})
+	}
+	if o := call(n, via.create, r); !slices.Equal(o.value, want) {
+		n.t.Fatalf("the import gave %v, %v", o.value, o.refusal)
+	}
+	return want
+}
+
+func (n *network) checkDenied(r service.CreateKeys, why string) {
+	n.t.Helper()
+	if o := call(n, n.coordinator(1).create, r); o.code() != service.Denied || !strings.Contains(o.refusal.Message, why) {
+		n.t.Errorf("got %v, %v, and not %q", o.value, o.refusal, why)
+	}
+}
+
+func TestAnImportAddsTheKeysThatAreNewAndMovesNone(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, 7, 1)
+	made := n.create("made")
+	n.imports(n.coordinator(1), n.allowed("g", "b=B"))
+	all := n.allowed("g", "a=A", "b=B", "c=C")
+	n.imports(n.coordinator(1), all)
+	keys := n.imports(n.coordinator(2), all)
+	n.checkDenied(n.allowed("g", "d=D", "made=E"), "already has another key")
+	n.checkDenied(n.allowed("g", "d=D", "e=A"), "already held")
+	n.checkDenied(n.allowed("h", "a=A"), "already held")
+	n.checkSettled(append(made, keys...))
+	for _, key := range keys {
+		n.checkShares(key.ID)
+	}
+	if got := n.party(1).Transcripts(); got != 3 || n.create("c")[0] != keys[2] {
+		t.Errorf("there are %d transcripts, or a label has lost its imported key", got)
+	}
+}
+
+func TestEveryOperatorMustAllowTheVeryKeysOfAnImport(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	everyone := n.Manifest.Cluster().Everyone()
+	r := n.dealt("g", nil, "a=A")
+	n.allowBy(everyone.Without(3), "g", r)
+	n.allowBy(everyone, "h", r)
+	n.checkDenied(r, "party 3 says \"its policy does not allow this import")
+	n.allowBy(everyone, "g", r)
+
+	thief := n.dealt("g", nil, "a=T")
+	n.checkDenied(thief, "does not allow")
+	thief.Import.Lots = r.Import.Lots
+	n.checkDenied(thief, "not part of the import")
+	thief.Import.Epoch[0]++
+	n.checkDenied(thief, "another cluster or epoch")
+	n.checkSettled(nil)
+}
+
+func TestTagsForImportingAndForMakingAreNotInterchangeable(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	r := n.allowed("g", "a=A")
+	for _, pair := range [][2]service.CreateKeys{{r, wanting("a")}, {wanting("a"), r}} {
+		var code service.Code
+		n.coordinator(1).desk.Create(pair[0], n.approve(pair[1]), func(_ service.Created, no *service.Refusal) {
+			if no != nil {
+				code = no.Code
+			}
+		})
+		n.pass(time.Second)
+		if code != service.Denied {
+			t.Errorf("got %q", code)
+		}
+	}
+	n.checkSettled(nil)
+}
+
+func TestALyingHolderIsNamedAndADryRunKeepsNothing(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 4, 7, 1)
+	honest := n.allowed("g", "a=A", "b=B")
+	lying := n.dealt("g", func(d *dkg.Dealing) { d.Shares[6][1][0] ^= 1 }, "a=A", "b=B")
+	for _, dry := range []bool{false, true} {
+		lying.Import.DryRun = dry
+		n.checkDenied(lying, "party 7 says \"dealing of holder bob")
+	}
+	honest.Import.DryRun = true
+	if o := call(n, n.coordinator(1).create, honest); o.refusal != nil {
+		t.Fatal(o.refusal)
+	}
+	n.pass(time.Second)
+	n.checkSettled(nil)
+}
+
+func TestAnImportThatIsKilledAtAnyStepCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		n := newNetwork(t, 2, 3, seed)
+		begin(n, n.coordinator(1).create, n.allowed("g", "a=A", "b=B"))
+		for range seed / 2 {
+			n.step()
+		}
+		for _, x := range slices.Clone(n.nodes) {
+			if x.desk != nil || n.rng.IntN(2) == 0 {
+				n.restart(x)
+			}
+		}
+		keys := n.imports(n.coordinator(2), n.dealt("g", nil, "a=A", "b=B"))
+		n.pass(time.Second)
+		n.checkSettled(keys)
+		n.checkShares(keys[1].ID)
+	}
+}
+
+// The holders' dealings can be replayed at will, so this rests on the parties' tokens.
+func TestInterleavedImportsOfOneKeyNeverSplitTheParties(t *testing.T) {
+	t.Parallel()
+	for _, rival := range []string{"a=B", "b=A"} {
+		n := newNetwork(t, 2, 3, 1)
+		first := n.newPuppet()
+		second := n.newPuppet()
+		first.request = n.allowed("g", "a=A")
+		second.request = n.allowed("g", rival)
+		second.call = 1
+		first.all(wire.TypeDeal, wire.TypeCheck)
+		store := first.message(wire.TypeStore, 1)
+		n.pass(10 * time.Second)
+		second.all(wire.TypeDeal, wire.TypeCheck)
+		if !second.do(wire.TypeStore, 2) || first.send(1, store).Verdict == wire.KeyDone {
+			t.Fatalf("%s: the run that was given up is the one to be stored", rival)
+		}
+		n.pass(10 * time.Second)
+		if !first.do(wire.TypeDeal, 1) || !first.do(wire.TypeCheck, 1) {
+			t.Fatalf("%s: party 1 refuses to begin the first run again", rival)
+		}
+		if first.send(1, store).Verdict == wire.KeyDone {
+			t.Fatalf("%s: both runs were stored", rival)
+		}
+		n.checkDenied(first.request, "already")
+		n.checkSettled(n.imports(n.coordinator(2), second.request))
+	}
+}
+
+// A broken party can vouch for a run that was given up.
+func TestAPartyStoresOneTranscriptForAnImportedKey(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	given := n.newPuppet()
+	kept := n.newPuppet()
+	given.request = n.allowed("g", "a=A")
+	kept.request = n.allowed("h", "a=A")
+	given.all(wire.TypeDeal, wire.TypeCheck)
+	check := given.message(wire.TypeCheck, 3).(*wire.Check)
+	run := &dkg.Run{
+		Serial: uint64(given.ticket), Client: n.tagger.Client(), Revision: n.Manifest.Revision,
+		Group: "g", Labels: []string{"a"}, Imported: given.request.Import.Keys,
+	}
+	broken := n.party(3).member
+	old, _, err := broken.CheckLot(run, given.request.Lot(), check.Imported, check.Dealings)
+	if err != nil {
+		t.Fatal(err)
+	}
+	store := given.message(wire.TypeStore, 1).(*wire.Store)
+	store.Checked.Transcript = old.Bytes
+	store.Witness = 3
+	store.Stored = broken.Endorse(dkg.Stored, old.ID)
+
+	for _, steps := range [][]wire.Type{{wire.TypeDeal, wire.TypeCheck, wire.TypeStore}, {wire.TypeCertify}} {
+		kept.all(steps...)
+		n.restart(n.party(1))
+		n.pass(time.Second)
+		if r := given.send(1, store); !strings.Contains(r.Detail, "one of the keys") {
+			t.Errorf("after step %d, a second transcript gets %+v", steps[len(steps)-1], r)
+		}
+	}
+}
+
+// A cell is lost with an import that it never confirmed. The next cell takes the key in again, and then the first comes back.
+func TestAStrandedImportTakesNoKeyFromALaterOne(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		n := newNetwork(t, 2, 3, seed)
+		n.addCell(1)
+		n.pass(time.Second)
+		n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
+		stranded := n.allowed([]string{"g", "h"}[seed%2], "a=A", "b=B")
+		if o := call(n, n.coordinator(1).create, stranded); o.refusal == nil || n.party(1).Count() != 2 {
+			t.Fatalf("nothing was stranded: %v", o)
+		}
+		lost := n.cell(0)
+		n.killAll(lost)
+		n.meddle = nil
+		n.settle(1)
+		desk := n.startDesk(1, 3)
+		keys := n.imports(desk, n.allowed("g", "a=A"))
+		keys = append(keys, call(n, desk.create, wanting("b")).value...)
+		n.revive(lost)
+		n.settle(0, 1)
+		n.pass(5 * time.Second)
+		for _, via := range []*node{n.coordinator(1), desk} {
+			if o := call(n, via.desk.Get, service.GetKey{ID: keys[0].ID}); o.value != keys[0] {
+				t.Fatalf("seed %d: in cell %d the key is now %v, %v", seed, via.peer.Cell, o.value, o.refusal)
+			}
+			if o := call(n, via.desk.List, service.ListKeys{Group: "g"}); !slices.Equal(o.value.Keys, keys) {
+				t.Fatalf("seed %d: cell %d lists %v, %v", seed, via.peer.Cell, o.value, o.refusal)
+			}
+			if o := call(n, via.desk.Find, service.FindKey{Group: "g", Label: "a"}); o.value != keys[0] {
+				t.Fatalf("seed %d: in cell %d its label gives %v, %v", seed, via.peer.Cell, o.value, o.refusal)
+			}
+		}
+	}
+}

@@ -1,0 +1,218 @@
+package callers
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/base/textfile"
+	"keelway.example/oncesig/internal/keys/importing"
+	"keelway.example/oncesig/internal/keys/sharefile"
+	"keelway.example/oncesig/internal/ops/cli/command"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// lotsAtOnce keeps the parties busy, and leaves a coordinator room for other clients' keys.
+const lotsAtOnce = 8
+
+func init() {
+	command.Register("keys", newKeysDealCmd)
+	command.Register("keys", newKeysImportCmd)
+}
+
+func newKeysDealCmd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "deal SHARES --cluster ID --group GROUP --dealers N,N,... --out FILE",
+		Short: "Deal an old holder's shares to the parties, offline, for 'keys import'",
+		Long: `Deal an old holder's shares to the parties, offline, for 'keys import'.
+
+SHARES is that holder's file (docs/moving-keys.md), or - for standard input. Get the
+cluster's ID from its operators themselves, and not with the manifest: whoever has the
+secrets of that cluster's parties gets these shares.`,
+		Example: "  oncesig keys deal shares.jsonl --cluster $ID --group retail --dealers 1,2,4,7 --out holder1.dealing",
+		Args:    oneArg("the file of this holder's shares"),
+	}
+	manifestPath := cmd.Flags().String("manifest", "manifest.toml", "the cluster's manifest `FILE`")
+	cluster := cmd.Flags().String("cluster", "", "the cluster `ID` that its operators confirmed")
+	group := cmd.Flags().String("group", client.DefaultGroup, "the group that the keys go into")
+	dealerNames := cmd.Flags().StringSlice("dealers", nil, "the `IDENTIFIERS` of the holders who deal, as many as it takes to sign")
+	out := cmd.Flags().String("out", "", "the new `FILE` to write")
+	for _, name := range []string{"cluster", "dealers", "out"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		m, err := loadPinned(*manifestPath, *cluster)
+		if err != nil {
+			return err
+		}
+		dealers, err := parseDealers(*dealerNames)
+		if err != nil {
+			return err
+		}
+		shares, err := readShares(cmd, args[0])
+		if err != nil {
+			return err
+		}
+		defer clear(shares)
+		file, err := importing.Deal(m.Roster(), pb.Group(*group), dealers, shares, freshBytes())
+		if err != nil {
+			return err
+		}
+		if err := file.Create(*out); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "Dealt holder %v's shares of %d keys for group %q into %s. Give every operator the import's ID:\n",
+			file.Holders[file.Self], file.Keys(), file.Group, *out)
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%x\n", file.ID())
+		return err
+	}
+	return cmd
+}
+
+func freshBytes() (fresh [32]byte) {
+	_, _ = rand.Read(fresh[:]) // it never fails
+	return fresh
+}
+
+func loadPinned(path, confirmed string) (*manifest.Manifest, error) {
+	var id ident.ClusterID
+	if textfile.Hex(confirmed).Into(id[:], "") != nil {
+		return nil, fmt.Errorf("--cluster must be the %d hex digits that `oncesig manifest verify` prints for the cluster's operators", 2*len(id))
+	}
+	m, err := manifest.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	if m.Cluster().ID != id {
+		return nil, fmt.Errorf("%s is not the manifest of that cluster; deal nothing until its operators have told you why", path)
+	}
+	return m, nil
+}
+
+func parseDealers(names []string) ([]sharefile.Identifier, error) {
+	var dealers []sharefile.Identifier
+	for _, name := range names {
+		id, err := sharefile.ParseIdentifier(strings.TrimSpace(name))
+		if err != nil {
+			return nil, fmt.Errorf("--dealers: %w", err)
+		}
+		dealers = append(dealers, id)
+	}
+	return dealers, nil
+}
+
+func readShares(cmd *cobra.Command, path string) ([]sharefile.Share, error) {
+	in := cmd.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		in = file
+	}
+	shares, err := sharefile.Read(in, importing.MaxKeys)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for i := range shares {
+		shares[i].Label = pb.Label(shares[i].Label)
+	}
+	return shares, nil
+}
+
+func newKeysImportCmd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import DEALING...",
+		Short: "Bring in the keys that their old holders have dealt",
+		Long: `Bring in the keys that their old holders have dealt, and print the ID, group and label of all.
+
+Give one file from 'keys deal' for each dealer. Every party must be up, and its policy
+must allow the import. All keys are checked before the first is stored. After a crash
+or a lost reply, run the same command again.`,
+		Example: "  oncesig keys import holder*.dealing > keys.tsv",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	conn := command.AddConnectFlags(cmd)
+	printer := addKeyPrinter(cmd)
+	dryRun := cmd.Flags().Bool("dry-run", false, "have the parties check everything, and store nothing")
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "json", "pem")
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		lots, err := loadLots(paths)
+		if err != nil {
+			return fmt.Errorf("%w\nNothing was imported", err)
+		}
+		c, err := conn.Open()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		keys := keysOfLots(lots)
+		if err := sendLots(cmd, c, lots, len(keys), true); err != nil {
+			return fmt.Errorf("%w\nNothing was imported", err)
+		}
+		if *dryRun {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Dry run: every party accepts these %d keys.\n", len(keys))
+			return nil
+		}
+		if err := sendLots(cmd, c, lots, len(keys), false); err != nil {
+			return fmt.Errorf("%w\nRun the same command again: keys imported so far are kept, and none is imported twice", err)
+		}
+		return printer.print(cmd.OutOrStdout(), keys...)
+	}
+	return cmd
+}
+
+func loadLots(paths []string) ([]service.CreateKeys, error) {
+	var files []*importing.File
+	for _, path := range paths {
+		file, err := importing.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, file)
+	}
+	return importing.Assemble(files, freshBytes())
+}
+
+func keysOfLots(lots []service.CreateKeys) (keys []client.Key) {
+	for _, lot := range lots {
+		for i, label := range lot.Labels {
+			keys = append(keys, client.Key{ID: client.KeyID(lot.Import.Keys[i]), Group: lot.Group, Label: label})
+		}
+	}
+	return keys
+}
+
+func sendLots(cmd *cobra.Command, c *client.Client, lots []service.CreateKeys, keys int, dryRun bool) error {
+	doing := "importing keys"
+	if dryRun {
+		doing = "checking keys"
+	}
+	progress, end := command.ShowProgress(cmd.ErrOrStderr(), doing, keys)
+	defer end()
+	calls, ctx := errgroup.WithContext(cmd.Context())
+	calls.SetLimit(lotsAtOnce)
+	for turn, lot := range lots {
+		calls.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			err := c.ImportLot(ctx, turn, codec.Append(nil, lot.LotFields), dryRun)
+			if err == nil {
+				progress(len(lot.Labels))
+			}
+			return err
+		})
+	}
+	return calls.Wait()
+}
