@@ -99,3 +99,11 @@ signing, since its digest no longer matches its peers'.
 One wrong guess: giving every start of a party the same incarnation was expected to show reuse, and showed none in 8,506
 nonces. That does not make it safe, since seats would come back empty. `Start` reads its own random bytes and a test bars
 `Clone` from the product, so the bug left the list.
+
+## A slip that they caught
+
+Commit 412a51ee hashed a batch's bonds sixteen at a time, and for that moved the test behind the signing. A share was then computed from a damaged key share, and dropped before it left the core. With the bug "the key store gives one copy of a party another share", the ledger showed 200 of 24,658 nonces with two shares, since it counts those that are never sent. Nothing leaked, but only one filter stood between a fault and the key share, and rule 9 says "computed once".
+
+We first suspected the harness's capture too, which had changed in the same hour. It plays no part: the ledger sits inside `Round.Sign`.
+
+The bonds are now tested before the signing, as they used to be, and again after it, which catches a key share that changes in between. Each has a unit test and a planted break, so the gate sees what only the campaign saw.

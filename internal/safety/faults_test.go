@@ -243,3 +243,29 @@ func TestABatchNeedsAFingerprintForEachItem(t *testing.T) {
 		}
 	}
 }
+
+func TestADamagedKeyShareNeverMeetsANonce(t *testing.T) {
+	c := scene{binding: frost.FROST3}.clone(nil, nil)
+	c.inputs[0].share.Secret = frost.NewKeyShare(&one)
+	defer func() { sign = (*frost.Round).Sign }()
+	sign = func(*frost.Round, int, uint8, *frost.KeyShare, *frost.Nonce) frost.Share {
+		t.Error("a share was computed from it")
+		return frost.Share{}
+	}
+	if len(sharesOf(c.Spend, receiptOf(c.partner, c.in))) > 0 {
+		t.Error("a share was released")
+	}
+}
+
+// Both passes then agree on a wrong share.
+func TestAKeyShareThatChangesInUseReleasesNothing(t *testing.T) {
+	c := scene{binding: frost.FROST3}.clone(nil, nil)
+	defer func() { sign = (*frost.Round).Sign }()
+	sign = func(r *frost.Round, i int, self uint8, key *frost.KeyShare, nonce *frost.Nonce) frost.Share {
+		*key = frost.NewKeyShare(&one)
+		return r.Sign(i, self, key, nonce)
+	}
+	if len(sharesOf(c.Spend, receiptOf(c.partner, c.in))) > 0 {
+		t.Error("a share was released")
+	}
+}

@@ -111,12 +111,15 @@ func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() ([]Sig
 	s.released = true
 	// The job has copies, since the block may be erased while it runs.
 	nonces, witnesses, round, first := new(*s.block.nonces), *receipts, s.round, s.first
-	pass := func(work *scratch, shares []Signed) []Signed {
+	bondsHold := func() []bool {
+		return frost.BondsHold(len(s.admitted), func(j int) *frost.Bonded { return &s.inputs[s.admitted[j]].share })
+	}
+	pass := func(work *scratch, bonded []bool, shares []Signed) []Signed {
 		work.pairs = slices.Grow(work.pairs[:0], len(s.inputs))[:len(s.inputs)]
 		defer clear(work.pairs)
 		nonces.Pairs(work.pairs, int(s.batch.Offset))
 		for j, item := range s.admitted {
-			if !slices.ContainsFunc(witnesses[:], func(r *Receipt) bool { return r != nil && !r.granted.Has(item) }) {
+			if bonded[j] && !slices.ContainsFunc(witnesses[:], func(r *Receipt) bool { return r != nil && !r.granted.Has(item) }) {
 				signed := Signed{Admitted: j, Share: sign(round, first+j, uint8(s.in.self.Party), &s.inputs[item].share.Secret, &work.pairs[item])}
 				signed.R, _ = round.GroupCommitment(first + j)
 				shares = append(shares, signed)
@@ -127,22 +130,23 @@ func (s *Spend) Release(receipts *[ident.MaxParties]*Receipt) (job func() ([]Sig
 	return sync.OnceValues(func() ([]Signed, error) {
 		work := borrow()
 		defer scratches.Put(work)
-		shares := pass(work, make([]Signed, 0, len(s.admitted)))
-		work.again = pass(work, work.again[:0])
+		// A damaged key share must not meet the nonce at all, since a twin may use that nonce with the sound one.
+		bonded := bondsHold()
+		shares := pass(work, bonded, make([]Signed, 0, len(s.admitted)))
+		work.again = pass(work, bonded, work.again[:0])
 		defer clear(work.again)
 		nonces.Wipe()
 		// These come last, so that they also see a scalar or key share that changed while it waited.
 		prints := round.Fingerprints(first, len(s.admitted))
-		bonded := frost.BondsHold(len(s.admitted), func(j int) *frost.Bonded { return &s.inputs[s.admitted[j]].share })
 		strays := func(signed Signed) bool {
 			return prints[signed.Admitted] != s.inputs[s.admitted[signed.Admitted]].fingerprint
 		}
-		if !slices.Equal(shares, work.again) || slices.ContainsFunc(shares, strays) {
+		if !slices.Equal(shares, work.again) || slices.ContainsFunc(shares, strays) || !slices.Equal(bonded, bondsHold()) {
 			clear(shares)
 			return nil, ErrMiscomputed
 		}
 		if slices.Contains(bonded, false) {
-			return slices.DeleteFunc(shares, func(signed Signed) bool { return !bonded[signed.Admitted] }), ErrKeyShare
+			return shares, ErrKeyShare
 		}
 		return shares, nil
 	}), nil
