@@ -67,6 +67,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [A second client can hold a veto](second-approver.md) | The parties parse transactions | Argued. It costs under 2% more CPU, against an aim of 5. | Yes |
 | [A credential covers one call](credentials.md) | A fixed one for each coordinator | A coordinator could collect that and use it elsewhere | Yes |
 | [Only one named series of exports frees audit records](whole-audits.md) | Every export does | One copy on the side let a party delete 8,606 records that the regular exports never got | Yes |
+| [Two commands of the operator's seal a party's secret](sealed-secret.md) | A client for each KMS | Argued: no new format, command or dependency | Yes |
 
 ## Speed
 
@@ -132,6 +133,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [An empty value is refused](api-input.md) | It means the default | A worker with an unset variable signed anew on each try | Yes |
 | [A balancer's checks use no TLS](balancer.md) | Checks under TLS | With 9,500 connections, none of 160,000 calls was signed | Yes |
 | [400 connections from the balancer to each gateway](balancer.md#the-collapse-was-the-configurations) | 2,000 | At 10,000 calls a second, none was in time after a fault; now 99.97% or more | Yes |
+| [A client's rate limit takes a batch whole, on credit](gateway-clients.md) | A token bucket that takes the rows that fit | Argued: a batch that is sent again whole would never finish | Yes |
 
 ## Testing
 

@@ -84,7 +84,7 @@ func (s *Server) probeRoutes() []connections.Route {
 
 func writeRefusal(w *connections.Reply, no *refusal.Refusal) {
 	switch no.HTTP {
-	case http.StatusServiceUnavailable:
+	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
 		w.Header().Set("Retry-After", "1")
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")

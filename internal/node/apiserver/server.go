@@ -19,6 +19,7 @@ import (
 	"net"
 	"slices"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/connections"
 	"keelway.example/oncesig/internal/node/apiserver/handlers"
@@ -94,6 +95,9 @@ func (s *Server) SetBearers(bearers []admission.Bearer) {
 	s.control.SetBearers(bearers)
 	s.api.Review()
 }
+
+// Usage is the totals of each client that has a token.
+func (s *Server) Usage() map[ident.Client]service.Usage { return s.control.Usage() }
 
 // SetManifest takes a later revision or a successor. The Signer and Keys must have it already.
 func (s *Server) SetManifest(m *manifest.Manifest) { s.api.SetManifest(m) }

@@ -78,6 +78,7 @@ type Coordinator struct {
 	Client    string `toml:"client,omitempty"`
 	TokenFile string `toml:"token_file,omitempty"`
 	Tenant
+	RateLimit int `toml:"rate_limit,omitempty"`
 	// Gateways are further such clients.
 	Gateways []Gateway `toml:"gateway,omitempty"`
 	Jobs     *Jobs     `toml:"jobs,omitempty"`
@@ -88,6 +89,8 @@ type Gateway struct {
 	Client    string `toml:"client"`
 	TokenFile string `toml:"token_file"`
 	Tenant
+	// RateLimit is the most requests a second that the client may make here, or zero for no limit.
+	RateLimit int `toml:"rate_limit,omitempty"`
 }
 
 // AllGateways includes the coordinator's own pair, whose Client may be empty.
@@ -95,7 +98,18 @@ func (c *Coordinator) AllGateways() []Gateway {
 	if c.TokenFile == "" {
 		return c.Gateways
 	}
-	return append([]Gateway{{c.Client, c.TokenFile, c.Tenant}}, c.Gateways...)
+	return append([]Gateway{{c.Client, c.TokenFile, c.Tenant, c.RateLimit}}, c.Gateways...)
+}
+
+// WithoutGateways is the settings that only a restart changes.
+func (c *Coordinator) WithoutGateways() Coordinator {
+	rest := *c
+	rest.Client = ""
+	rest.TokenFile = ""
+	rest.Tenant = Tenant{}
+	rest.RateLimit = 0
+	rest.Gateways = nil
+	return rest
 }
 
 // File is the configuration of either kind of node.
@@ -161,6 +175,11 @@ func (c *Coordinator) check() error {
 	}
 	if c.Client != "" && c.TokenFile == "" {
 		errs = append(errs, errors.New("client needs token_file, or anyone who can connect could sign"))
+	}
+	for _, g := range append([]Gateway{{Client: c.Client, RateLimit: c.RateLimit}}, c.Gateways...) {
+		if g.RateLimit < 0 || g.RateLimit > 0 && g.Client == "" {
+			errs = append(errs, errors.New("rate_limit is a number of requests a second, and goes with client; each [[gateway]] has its own"))
+		}
 	}
 	for _, g := range c.Gateways {
 		errs = append(errs, required("gateway.client", g.Client), required("gateway.token_file", g.TokenFile))

@@ -21,8 +21,9 @@ import (
 // flushWait is apart from stopWait, so that callers who are slow to leave cannot use it up.
 const flushWait = stopWait / 2
 
-// RunCoordinator runs a coordinator until ctx ends, and then answers the calls under way.
-func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
+// RunCoordinator runs a coordinator until ctx ends, and then answers the calls under way. The configuration was read from path.
+func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) error {
+	asWritten := *cfg
 	if err := console.ShowTracebacks(); err != nil {
 		return err
 	}
@@ -50,7 +51,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 		return err
 	}
 	defer closeJobs()
-	watchers := gateways.watchers()
+	watchers := []*watcher{gateways.watchConfig(path, asWritten)}
 	if cfg.TLSCert != "" {
 		certificate, err := loadCertificate(cfg, log)
 		if err != nil {
@@ -78,7 +79,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator) error {
 		server.SetManifest(m)
 	}))
 	stopAdmin, err := admin[[]status.Coordinator]{
-		status: r.Local, unready: r.Unready, metrics: metrics.Coordinator(r, latency, api.Refused, anyRefused(watchers)),
+		status: r.Local, unready: r.Unready, metrics: metrics.Coordinator(r, latency, api.Refused, server.Usage, anyRefused(watchers)),
 	}.serve(&cfg.Node)
 	if err != nil {
 		return err

@@ -52,7 +52,7 @@ func isComment(line string) bool {
 // because it has leaked, so a file that is missing or refused opens nothing.
 type gateways struct {
 	list    []*gateway
-	holders map[string]*gateway // of each token that works
+	holders map[string]config.Gateway // of each token that works
 	log     *slog.Logger
 	set     func([]apiserver.Bearer)
 }
@@ -108,15 +108,15 @@ func (gs *gateways) assign() {
 			}
 		}
 	}
-	holders := make(map[string]*gateway, len(listers))
+	holders := make(map[string]config.Gateway, len(listers))
 	for token, all := range listers {
 		if len(all) == 1 {
-			holders[token] = all[0]
+			holders[token] = all[0].Gateway
 			continue
 		}
 		for i, g := range all {
-			if g == gs.holders[token] {
-				holders[token] = g
+			if held := gs.holders[token]; g.Client == held.Client && g.TokenFile == held.TokenFile && g.Tenant == held.Tenant {
+				holders[token] = g.Gateway
 			} else {
 				g.clash = fmt.Errorf("%s and %s hold the same token; each client needs its own", all[(i+1)%len(all)].TokenFile, g.TokenFile)
 			}
@@ -138,9 +138,12 @@ func (gs *gateways) serve(set func([]apiserver.Bearer)) {
 func (gs *gateways) publish() {
 	var bearers []apiserver.Bearer
 	for _, g := range gs.list {
+		if g.Client != "" && g.client == nil {
+			continue
+		}
 		for _, token := range g.tokens {
-			if gs.holders[token] == g {
-				bearers = append(bearers, apiserver.Bearer{Token: token, Client: g.client, Tenant: apiserver.Tenant(g.Tenant)})
+			if gs.holders[token] == g.Gateway {
+				bearers = append(bearers, apiserver.Bearer{Token: token, Client: g.client, Tenant: apiserver.Tenant(g.Tenant), RateLimit: g.RateLimit})
 			}
 		}
 	}

@@ -26,18 +26,30 @@ const (
 type watcher struct {
 	path  string
 	apply func(text []byte) error
-	gone  func() // if set, it is told when the file cannot be read
+	gone  func()                     // if set, it is told when the file cannot be read
+	named atomic.Pointer[[]*watcher] // of the files that this one names, if any
 
 	text    []byte // as last applied or refused; nil if it could not be read
 	scratch bytes.Buffer
 	refused atomic.Bool // the file is not what is in force
 }
 
+// withNamed adds the watchers of the files that these name. Those come first, so that none is checked once it has been replaced.
+func withNamed(watchers []*watcher) []*watcher {
+	var all []*watcher
+	for _, w := range watchers {
+		if named := w.named.Load(); named != nil {
+			all = append(all, *named...)
+		}
+	}
+	return append(all, watchers...)
+}
+
 // watch polls until ctx ends. Polling sees a file that is replaced, edited in
 // place, or swapped through a symbolic link, on any file system.
 func watch(ctx context.Context, log *slog.Logger, watchers ...*watcher) {
 	for range loop.Beats(ctx, watchInterval) {
-		for _, w := range watchers {
+		for _, w := range withNamed(watchers) {
 			if changed, err := w.check(); changed {
 				w.refused.Store(err != nil)
 				if err != nil {
@@ -80,7 +92,7 @@ func (w *watcher) read() error {
 
 func anyRefused(watchers []*watcher) func() bool {
 	return func() bool {
-		for _, w := range watchers {
+		for _, w := range withNamed(watchers) {
 			if w.refused.Load() {
 				return true
 			}

@@ -157,7 +157,7 @@ type Epochs interface {
 }
 
 // Coordinator serves a coordinator's metrics.
-func Coordinator(source Epochs, latency *Latency, unrouted *service.Tally, reloadFailed func() bool) http.Handler {
+func Coordinator(source Epochs, latency *Latency, unrouted *service.Tally, usage func() map[ident.Client]service.Usage, reloadFailed func() bool) http.Handler {
 	return handler(reloadFailed, latency.seconds, collector(func(out chan<- prometheus.Metric) {
 		all := scrape{out: out, prefix: "coordinator_"}
 		all.gauge("ready", "Whether a signature would succeed.", flag(source.Ready()))
@@ -165,6 +165,12 @@ func Coordinator(source Epochs, latency *Latency, unrouted *service.Tally, reloa
 		refused := unrouted.Counts()
 		for _, code := range refusalCodes {
 			all.with("cell", "none").with("code", string(code)).counter("refused", "Refusals.", refused[code])
+		}
+		for client, used := range usage() {
+			s := scrape{out: out, prefix: "gateway_"}.with("client", client.String())
+			s.counter("requests", "Requests of a client that were taken up.", used.Requests)
+			s.counter("limited", "Requests that a client's rate limit refused.", used.Limited)
+			s.counter("signatures", "Answers to a client that had a signature, new or stored.", used.Signatures)
 		}
 		for _, c := range source.Local() {
 			s := all.with("cell", strconv.Itoa(c.Cell))

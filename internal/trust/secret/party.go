@@ -159,10 +159,16 @@ func (p *Party) encode() []byte {
 }
 
 // Save writes the secret to a new file that only its owner can read.
-func (p *Party) Save(path string) error { return partyFormat.Create(path, p.encode()) }
+func (p *Party) Save(path string) error {
+	stored, err := p.sealed()
+	if err != nil {
+		return err
+	}
+	return partyFormat.Create(path, stored)
+}
 
 // LoadParty reads a party's secret. Nothing may run on it before [Party.Check].
-func LoadParty(path string) (*Party, error) { return textfile.Load(partyFormat, path, parseParty) }
+func LoadParty(path string) (*Party, error) { return textfile.Load(partyFormat, path, unsealParty) }
 
 // FirstStartPath is where the mark of a new epoch lies, beside the secret at path, until the party first starts (rule 32).
 func FirstStartPath(path string) string { return path + ".first-start" }
@@ -181,10 +187,14 @@ func PinFile(path string, m *manifest.Manifest, earlier ...*manifest.Manifest) (
 	if err != nil || p.Pinned() {
 		return pinned, err
 	}
+	stored, err := pinned.sealed()
+	if err != nil {
+		return nil, err
+	}
 	if err := MarkFirstStart(path); err != nil {
 		return nil, err
 	}
-	return pinned, partyFormat.Replace(path, pinned.encode())
+	return pinned, partyFormat.Replace(path, stored)
 }
 
 func parseParty(text []byte) (*Party, error) {

@@ -30,6 +30,7 @@ type Bearer struct {
 	// whatever the bearer asks. Without it the token opens only stamp and status.
 	Client *secret.Client
 	Tenant
+	RateLimit int // for the client, in requests a second; zero for none
 }
 
 // Tenant is what a gateway's configuration says of its bearers.
@@ -45,6 +46,7 @@ type Caller struct {
 	Tagger *approval.Tagger // for the bearer of a gateway's token
 	Labels labels           // likewise
 	Tenant                  // likewise
+	meter  *meter           // likewise
 
 	// Accepted means that it has a share of its own. For a client key, that takes a
 	// call which the parties have served.
@@ -81,6 +83,7 @@ type callers struct {
 
 	mu        sync.RWMutex
 	bearers   map[ident.Digest]*Caller
+	meters    map[ident.Client]*meter
 	clients   map[secret.ClientKey]*Caller
 	newcomers int // since strangers were last forgotten
 }
@@ -92,7 +95,9 @@ func newCallers(m *manifest.Manifest, own *secret.Coordinator, memory int64) *ca
 	}
 }
 
+// SetBearers replaces every token. Calls must take turns.
 func (cs *callers) SetBearers(bearers []Bearer) {
+	meters := metersFor(bearers, cs.meters)
 	next, first := map[ident.Digest]*Caller{}, map[*secret.Client]*Caller{}
 	for _, b := range bearers {
 		who := new(Caller)
@@ -103,6 +108,7 @@ func (cs *callers) SetBearers(bearers []Bearer) {
 			who.Client, who.Tagger = first[b.Client].Client, first[b.Client].Tagger
 			who.Labels = labels{cs.labels, who.Client}
 			who.Tenant = b.Tenant
+			who.meter = meters[who.Client]
 			who.Accepted.Store(true)
 		}
 		if token := strings.TrimSpace(b.Token); token != "" {
@@ -119,6 +125,7 @@ func (cs *callers) SetBearers(bearers []Bearer) {
 		}
 	}
 	cs.bearers = next
+	cs.meters = meters
 }
 
 func (cs *callers) identify(header string) (identity, *refusal.Refusal) {

@@ -3,6 +3,7 @@ package admission
 import (
 	"container/list"
 	"context"
+	"net/http"
 	"sync"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -73,9 +74,9 @@ func (ctl *Control) Admit(c *Conn, authorization string, public bool, rank int32
 }
 
 // Count notes that n requests get a refusal before any cell has seen them, and returns it.
-// It leaves out strangers and malformed requests, which say nothing of the service.
+// It leaves out strangers, malformed requests and those over a rate limit, which say nothing of the service.
 func (p *Pass) Count(no *refusal.Refusal, n int) *refusal.Refusal {
-	if !p.Stranger() && !no.Has(service.Invalid) {
+	if !p.Stranger() && !no.Has(service.Invalid) && no.HTTP != http.StatusTooManyRequests {
 		p.control.Refused.Add(service.Code(no.Body.Code), n)
 	}
 	return no

@@ -32,7 +32,10 @@ func (a *API) serveJob(p *admission.Pass, r *pb.SignRequest, byName bool,
 ) (request jobs.Request, result jobs.Result, _ error) {
 	arrived := time.Now()
 	g := a.gatewayOf(p.Caller)
-	var no *refusal.Refusal
+	no := p.Charge(1)
+	if no != nil {
+		return request, result, a.Stamped(no)
+	}
 	if byName {
 		request.Name, no = jobName(p, g, r, jobOfHeader(p))
 	} else {
@@ -114,7 +117,7 @@ func (s *part) add(place int, r *pb.SignRequest, unreadable *refusal.Refusal) {
 }
 
 func (a *API) signOthers(ctx context.Context, others *part, results []*pb.SignResult) {
-	reply, err := a.SignRows(ctx, &pb.SignBatchRequest{Requests: others.requests}, others.unreadable)
+	reply, err := a.signIDs(ctx, &pb.SignBatchRequest{Requests: others.requests}, others.unreadable)
 	for i, place := range others.places {
 		if err != nil {
 			results[place] = &pb.SignResult{RequestId: others.requests[i].GetRequestId(), Refusal: refusal.Of(err).Body}
@@ -213,6 +216,9 @@ func (a *API) lookUpJob(p *admission.Pass, r *pb.SignRequest) (*pb.LookupRespons
 func (a *API) jobRefusal(p *admission.Pass, request *jobs.Request, result *jobs.Result) *refusal.Refusal {
 	switch {
 	case result.Refusal == nil:
+		if result.Signature != nil {
+			p.GotSignature()
+		}
 		return nil
 	case result.FromParties:
 		return a.refuseJob(p, request, refusal.Of(result.Refusal))

@@ -16,6 +16,14 @@ type keyRequest interface {
 	Digest(ident.ClusterID) ident.Digest
 }
 
+// requestsIn is what a call about keys counts against a rate limit.
+func requestsIn(r keyRequest) int {
+	if create, ok := r.(service.CreateKeys); ok {
+		return min(len(create.Labels), service.MaxLabels)
+	}
+	return 1
+}
+
 // askKeys approves the request and makes the call.
 func askKeys[Request keyRequest, Reply any](ctx context.Context, a *API, r Request, tags []byte,
 	call func(context.Context, Request, service.Approval) (Reply, error),
@@ -23,6 +31,9 @@ func askKeys[Request keyRequest, Reply any](ctx context.Context, a *API, r Reque
 	var none Reply
 	p := admission.PassOf(ctx)
 	if no := p.Covers(func() credential.Subject { return credential.KeyCall(r.Digest(a.origin), tags) }); no != nil {
+		return none, no
+	}
+	if no := p.Charge(requestsIn(r)); no != nil {
 		return none, no
 	}
 	epoch := a.manifest.Load().keysOf(p.Client)

@@ -11,6 +11,9 @@ import (
 
 // Lookup implements pb.SignerServer.
 func (a *API) Lookup(ctx context.Context, r *pb.LookupRequest) (*pb.LookupResponse, error) {
+	if no := admission.PassOf(ctx).Charge(1); no != nil {
+		return nil, a.Stamped(no)
+	}
 	if no := admission.PassOf(ctx).Work(lookupWeight); no != nil {
 		return nil, no
 	}
@@ -25,6 +28,9 @@ func (a *API) LookupMessage(ctx context.Context, r *pb.LookupMessageRequest) (*p
 	}
 	if p := admission.PassOf(ctx); isOneJob(p, request) {
 		return a.lookUpJob(p, request)
+	}
+	if no := admission.PassOf(ctx).Charge(1); no != nil {
+		return nil, a.Stamped(no)
 	}
 	in, no := a.oneCall(ctx, service.Match, request)
 	if no != nil {
@@ -56,6 +62,9 @@ func (a *API) Cancel(ctx context.Context, r *pb.CancelRequest) (*pb.CancelRespon
 	}
 	if p := admission.PassOf(ctx); isOneJob(p, request) {
 		return a.cancelJob(p, request)
+	}
+	if no := admission.PassOf(ctx).Charge(1); no != nil {
+		return nil, a.Stamped(no)
 	}
 	in, no := a.oneCall(ctx, service.Cancel, request)
 	if no != nil {

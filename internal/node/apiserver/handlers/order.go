@@ -73,6 +73,7 @@ func (a *API) settle(p *admission.Pass, o *order) {
 			_ = p.Count(o.refusals[i], 1)
 		case o.calls[i].Refusal == nil:
 			p.Served()
+			p.GotSignature()
 			continue
 		default:
 			o.refusals[i] = refusal.Of(refusalOf(&o.calls[i]))

@@ -61,6 +61,9 @@ func (a *API) StartSign(p *admission.Pass, r *pb.SignRequest, finish func(proto.
 
 func (a *API) submitOne(ctx context.Context, r *pb.SignRequest, o *order, done func()) *refusal.Refusal {
 	p := admission.PassOf(ctx)
+	if no := p.Charge(1); no != nil {
+		return a.Stamped(no)
+	}
 	in, no := a.oneCall(ctx, service.Sign, r)
 	if no != nil {
 		return a.Stamped(p.Count(no, 1))
@@ -94,13 +97,21 @@ type Faults map[int]*refusal.Refusal
 
 // SignRows is SignBatch for a request some of whose rows could not be read.
 func (a *API) SignRows(ctx context.Context, r *pb.SignBatchRequest, unreadable Faults) (*pb.SignBatchResponse, error) {
-	p, n := admission.PassOf(ctx), len(r.Requests)
-	if n == 0 {
+	if len(r.Requests) == 0 {
 		return nil, a.Stamped(refusal.Invalid("requests", "one call takes 1 to %d", pb.MaxBatchCalls))
+	}
+	if no := admission.PassOf(ctx).Charge(len(r.Requests)); no != nil {
+		return nil, a.Stamped(no)
 	}
 	if slices.ContainsFunc(r.Requests, isJob) {
 		return a.signWithJobs(ctx, r, unreadable)
 	}
+	return a.signIDs(ctx, r, unreadable)
+}
+
+// signIDs is SignRows for a batch that has no job.
+func (a *API) signIDs(ctx context.Context, r *pb.SignBatchRequest, unreadable Faults) (*pb.SignBatchResponse, error) {
+	p, n := admission.PassOf(ctx), len(r.Requests)
 	if p.IdempotencyKey != nil && !slices.ContainsFunc(r.Requests, func(r *pb.SignRequest) bool { return r.RequestId != nil }) {
 		return nil, a.Stamped(refusal.Invalid("requests", notForBatch))
 	}

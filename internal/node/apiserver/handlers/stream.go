@@ -283,12 +283,19 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
 	case !room || s.pass.Work(batchCost(ins)) != nil:
 		return s.turnAway(ins, errCrowded)
 	}
+	var limited *refusal.Refusal // never for a hand-over, which stores a signature that was taken (rule 30)
+	if len(batch.Calls) > 0 {
+		limited = s.pass.Charge(len(batch.Calls))
+	}
 	slab, calls := make([]service.Call, len(ins)), make([]*service.Call, 0, len(ins))
 	for i, in := range ins {
 		call := &slab[i]
-		if over := i - len(batch.Calls); over >= 0 {
+		switch over := i - len(batch.Calls); {
+		case over >= 0:
 			no = s.api.prepareHandOver(call, s.pass.Caller, in, batch.HandOvers[over].Signature)
-		} else {
+		case limited != nil:
+			no = limited
+		default:
 			no = s.api.prepare(call, s.pass.Caller, opOf(in), in)
 		}
 		if no != nil {
@@ -455,6 +462,7 @@ func (s *stream) settle(out *outgoing) []*pb.Answer {
 			s.api.refusals.note(s.pass.Caller, call, "", slab[i].Refusal)
 		} else {
 			s.pass.Served()
+			s.pass.GotSignature()
 			offered = offered || call.Offer
 		}
 		if s.hints && call.Hint != nil && call.Refusal == nil {

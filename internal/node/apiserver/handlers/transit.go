@@ -59,6 +59,9 @@ func live(key service.KeyInfo) (ident.Key, error) {
 
 func (a forTransit) Find(ctx context.Context, name string) (ident.Key, error) {
 	p := admission.PassOf(ctx)
+	if no := p.Charge(0); no != nil { // signing will count
+		return ident.Key{}, no.Cause()
+	}
 	key, no := a.startSearch(p, time.Now(), &pb.SignRequest{Label: name}).key(p, nil, name)
 	if no != nil {
 		return key, no.Cause()
@@ -109,6 +112,9 @@ func (a forTransit) Sign(ctx context.Context, key ident.Key, messages [][]byte) 
 
 // signOnce gives one key and message the same signature every time, as Vault does.
 func (a forTransit) signOnce(p *admission.Pass, g *jobs.Gateway, key ident.Key, messages [][]byte) ([]transit.Signed, error) {
+	if no := p.Charge(len(messages)); no != nil {
+		return nil, no.Cause()
+	}
 	leave, no := a.jobRoom.enter(p, len(messages))
 	if no != nil {
 		return nil, no.Cause()

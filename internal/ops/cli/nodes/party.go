@@ -31,7 +31,7 @@ func newCoordinatorCmd() *cobra.Command {
 		Use:   "coordinator --config FILE",
 		Short: "Run a coordinator, or set one up",
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return daemon.RunCoordinator(cmd.Context(), &cfg)
+			return daemon.RunCoordinator(cmd.Context(), &cfg, cmd.Flag("config").Value.String())
 		},
 	})
 }
