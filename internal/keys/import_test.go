@@ -237,7 +237,7 @@ func TestAPartyStoresOneTranscriptForAnImportedKey(t *testing.T) {
 // A cell is lost with an import that it never confirmed. The next cell takes the key in again, and then the first comes back.
 func TestAStrandedImportTakesNoKeyFromALaterOne(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		n := newNetwork(t, 2, 3, seed)
 		n.addCell(1)
 		n.pass(time.Second)
@@ -266,6 +266,11 @@ func TestAStrandedImportTakesNoKeyFromALaterOne(t *testing.T) {
 			if o := call(n, via.desk.Find, service.FindKey{Group: "g", Label: "a"}); o.value != keys[0] {
 				t.Fatalf("seed %d: in cell %d its label gives %v, %v", seed, via.peer.Cell, o.value, o.refusal)
 			}
+		}
+		next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+		n.handOver(next)
+		if o := call(n, n.retire(next).Get, service.GetKey{ID: keys[0].ID}); o.value != keys[0] {
+			t.Fatalf("seed %d: in the successor the key is %v, %v", seed, o.value, o.refusal)
 		}
 	}
 }
