@@ -30,6 +30,13 @@ groups:
           summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} is dealing its shares to a successor"
           runbook: docs/runbook.md#handing_over
 
+      - alert: OncesigExporting
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="exporting"}) < 900
+        labels: {severity: page}
+        annotations:
+          summary: "The operator of party {{ $labels.peer }} of cell {{ $labels.cell }} is exporting keys"
+          runbook: docs/runbook.md#exporting
+
       - alert: OncesigOldPartyAnswers
         expr: oncesig_coordinator_old_parties > 0
         for: 5m

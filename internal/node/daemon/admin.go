@@ -25,6 +25,7 @@ type admin[Status any] struct {
 	metrics http.Handler
 	drain   func() <-chan error  // nil for a coordinator
 	keys    func() <-chan Status // likewise; it asks the other parties first
+	export  http.HandlerFunc     // likewise nil
 }
 
 // serve listens on the addresses that cfg has, until stop is called.
@@ -97,6 +98,9 @@ func (a admin[Status]) routes() *http.ServeMux {
 			case <-r.Context().Done():
 			}
 		})
+	}
+	if a.export != nil {
+		mux.Handle("POST /export/{consent}", a.export)
 	}
 	if a.drain != nil {
 		mux.HandleFunc("POST /drain", func(w http.ResponseWriter, r *http.Request) {

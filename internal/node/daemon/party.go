@@ -104,7 +104,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 
 	watchers := p.watchers(cfg, setup)
 	stopAdmin, err := admin[status.Party]{
-		status: p.status, unready: p.unready, drain: p.drain, keys: p.statusOfKeys,
+		status: p.status, unready: p.unready, drain: p.drain, keys: p.statusOfKeys, export: p.announceExport(setup.Secret.Card()),
 		metrics: metrics.Party(m.Cluster(), p.status, anyRefused(watchers)),
 	}.serve(&cfg.Node)
 	if err != nil {

@@ -74,13 +74,15 @@ type groupLine struct {
 	UnixMS   int64  `json:"unix_ms"`
 	Format   int    `json:"format,omitempty"` // absent for 1
 	// Successor is an epoch to which the party was about to deal its shares.
-	Successor hex32 `json:"hands_over_to,omitzero"`
+	Successor hex32  `json:"hands_over_to,omitzero"`
+	Event     string `json:"event,omitempty"`
 }
 
 const groupFormat = 2
 
 func newGroupLine(g *journal.Group) *groupLine {
 	l := &groupLine{Number: g.Number, Start: g.Start, Previous: hex32(g.Previous), Run: hex32(g.Run), UnixMS: g.UnixMS, Successor: hex32(g.Successor)}
+	l.Event = g.Event
 	if !g.V1 {
 		l.Format = groupFormat
 	}
@@ -95,7 +97,7 @@ func timeOf(g *journal.Group) string {
 func (l *groupLine) group() *journal.Group {
 	return &journal.Group{
 		V1: l.Format != groupFormat, Number: l.Number, Start: l.Start, Previous: ident.Digest(l.Previous), Run: ident.Incarnation(l.Run), UnixMS: l.UnixMS,
-		Successor: ident.ClusterID(l.Successor),
+		Successor: ident.ClusterID(l.Successor), Event: l.Event,
 	}
 }
 

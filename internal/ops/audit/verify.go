@@ -156,6 +156,9 @@ func (h *history) coverage() verdict.Coverage {
 		total.From, total.Until = time.UnixMilli(h.groups[0].unixMS).UTC(), time.UnixMilli(h.groups[len(h.groups)-1].unixMS).UTC()
 	}
 	for _, g := range h.groups {
+		if g.event != "" {
+			total.Events = append(total.Events, verdict.Event{Time: time.UnixMilli(g.unixMS).UTC(), Text: g.event})
+		}
 		if g.successor != nil {
 			total.Successors = append(total.Successors, hex.EncodeToString(g.successor[:]))
 		}

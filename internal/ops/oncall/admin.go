@@ -40,6 +40,12 @@ func (a Admin) Drain(ctx context.Context) error {
 	return err
 }
 
+// AnnounceExport returns once the party has put on its audit record the export to which its operator gave that consent.
+func (a Admin) AnnounceExport(ctx context.Context, consent []byte) error {
+	_, err := a.call(ctx, http.MethodPost, fmt.Sprintf("/export/%x", consent), drainWait)
+	return err
+}
+
 func (a Admin) call(ctx context.Context, method, path string, wait time.Duration) ([]byte, error) {
 	if a == "" {
 		return nil, ErrNoAdmin

@@ -14,6 +14,7 @@ const (
 	formatV1 = 1
 	formatV2 = 2
 	formatV3 = 3 // format 2 and then a successor; only a group that has one uses it
+	formatV4 = 4 // format 2 and then an event; likewise
 )
 
 // Append encodes the group after dst, as the journal stores it.
@@ -24,6 +25,9 @@ func (g *Group) Append(dst []byte) []byte {
 	if g.HandsOver() {
 		return codec.Append(append(dst, formatV3), g.fieldsV3)
 	}
+	if g.Event != "" {
+		return codec.Append(append(dst, formatV4), g.fieldsV4)
+	}
 	return codec.Append(append(dst, formatV2), g.fields)
 }
 
@@ -32,15 +36,18 @@ func Hash(encoded []byte) ident.Digest { return sha256.Sum256(encoded) }
 
 // DecodeGroup parses a group, which keeps references into encoded.
 func DecodeGroup(encoded []byte) (*Group, error) {
-	if len(encoded) == 0 || encoded[0] < formatV1 || encoded[0] > formatV3 {
+	if len(encoded) == 0 || encoded[0] < formatV1 || encoded[0] > formatV4 {
 		return nil, codec.ErrMalformed
 	}
 	g := &Group{V1: encoded[0] == formatV1}
 	fields := g.fields
-	if g.V1 {
+	switch encoded[0] {
+	case formatV1:
 		fields = g.fieldsV1
-	} else if encoded[0] == formatV3 {
+	case formatV3:
 		fields = g.fieldsV3
+	case formatV4:
+		fields = g.fieldsV4
 	}
 	if err := codec.Decode(encoded[1:], fields); err != nil {
 		return nil, err
@@ -64,10 +71,21 @@ func (g *Group) successor(c *codec.Codec) {
 	c.Require(g.HandsOver())
 }
 
+func (g *Group) fieldsV4(c *codec.Codec) {
+	g.fields(c)
+	g.event(c)
+}
+
+func (g *Group) event(c *codec.Codec) {
+	c.String(&g.Event, maxEvent)
+	c.Require(g.Event != "")
+}
+
 // A packed group starts with 0 for format 2, or else with one of these.
 const (
 	packedV1 = 1
 	packedV3 = 2
+	packedV4 = 3
 )
 
 // Packer codes a run of groups in fewer bytes than the journal can, since each
@@ -85,9 +103,9 @@ func (p *Packer) Code(g *Group, c *codec.Codec) ident.Digest {
 		p.keys = new(terms[ident.Key])
 	}
 	follows := g.Previous == p.last
-	format := flag(packedV1, g.V1) | flag(packedV3, g.HandsOver())
+	format := flag(packedV1, g.V1) | flag(packedV3, g.HandsOver()) | flag(packedV4, g.Event != "")
 	codec.Uint(c, &format)
-	c.Require(format <= packedV3)
+	c.Require(format <= packedV4)
 	g.V1 = format == packedV1
 	if c.Bool(&follows); follows {
 		g.Previous = p.last
@@ -96,6 +114,9 @@ func (p *Packer) Code(g *Group, c *codec.Codec) ident.Digest {
 	}
 	if p.group(g, c); format == packedV3 {
 		g.successor(c)
+	}
+	if format == packedV4 {
+		g.event(c)
 	}
 	p.encoded = g.Append(p.encoded[:0])
 	p.last = Hash(p.encoded)

@@ -9,6 +9,7 @@ import (
 const (
 	maxGroupItems    = 32 << 10
 	maxGroupReleases = 8 << 10
+	maxEvent         = 1 << 10
 )
 
 // Item is one request of a claim.
@@ -51,6 +52,8 @@ type Group struct {
 	Releases []Release
 	// Successor, unless zero, is an epoch to which the party is about to deal its shares (rule 21).
 	Successor ident.ClusterID
+	// Event, unless empty, says in words what else the party is about to do. No group has it beside a successor.
+	Event string
 }
 
 // HandsOver reports whether the group records a handover.

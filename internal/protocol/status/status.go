@@ -13,6 +13,7 @@ const (
 	Forked      AlarmKind = "forked"       // two incarnations of a party were alive at once
 	StalePolicy AlarmKind = "stale_policy" // a party started with an old policy
 	HandingOver AlarmKind = "handing_over" // a party is dealing its shares to a successor
+	Exporting   AlarmKind = "exporting"    // a party's operator is dealing some of its shares to outsiders
 	BadShare    AlarmKind = "bad_share"    // a party sent a wrong share or point
 	DiskFailing AlarmKind = "disk_failing" // a party's disk is full, fails or hangs
 )

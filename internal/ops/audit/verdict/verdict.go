@@ -62,6 +62,13 @@ type Coverage struct {
 	Until time.Time `json:"until,omitzero"`
 	// Successors are the IDs of the epochs to which the party set about dealing its shares.
 	Successors []string `json:"handed_over_to,omitempty"`
+	Events     []Event  `json:"events,omitempty"`
+}
+
+// Event is something other than signing that a party recorded, such as an export.
+type Event struct {
+	Time time.Time `json:"time"` // the host's
+	Text string    `json:"text"`
 }
 
 // Report is the outcome of Verify.
@@ -86,6 +93,9 @@ func (r *Report) WriteText(w io.Writer) error {
 			fmt.Fprintf(&b, ", from %s until %s", c.From.Format(time.RFC3339), c.Until.Format(time.RFC3339))
 		}
 		b.WriteByte('\n')
+		for _, e := range c.Events {
+			fmt.Fprintf(&b, "EVENT: cell %d party %d at %s: %q\n", c.Cell, c.Party, e.Time.Format(time.RFC3339), e.Text)
+		}
 		for _, id := range c.Successors {
 			fmt.Fprintf(&b, "HANDOVER: cell %d party %d began to deal its shares of every key to epoch %s\n", c.Cell, c.Party, id)
 		}

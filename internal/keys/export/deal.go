@@ -1,0 +1,170 @@
+package export
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"iter"
+
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/base/textfile"
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+// Dealer is a party, as its operator's command sees it.
+type Dealer struct {
+	Manifest *manifest.Manifest
+	Secret   *secret.Party
+	// Transcripts yields each that the party has, or why it cannot be read.
+	Transcripts iter.Seq2[*dkg.Record, error]
+	// Announce returns once the party has raised its alarm and synced its audit record.
+	Announce func(own *Consent) error
+}
+
+const dealingMagic = "oncesig export dealing v1\n"
+
+// A dealing is binary, so its format serves only to read and write it.
+var dealingFormat = textfile.Format{Name: "dealing", MaxBytes: MaxKeys << 10}
+
+// parts is one dealer's dealing, with a part for each batch.
+type parts []dkg.Exported
+
+func (p *parts) fields(c *codec.Codec) {
+	codec.List(c, (*[]dkg.Exported)(p), MaxKeys/dkg.MaxKeys, (*dkg.Exported).Fields)
+}
+
+func parseDealing(file []byte, batches int) (p parts, _ error) {
+	body, ours := bytes.CutPrefix(file, []byte(dealingMagic))
+	if !ours || codec.Decode(body, p.fields) != nil || len(p) != batches {
+		return nil, errors.New("it is damaged, or is not a dealing for this order")
+	}
+	return p, nil
+}
+
+// Deal adds a party's dealing.
+func (f *Folder) Deal(d Dealer) error {
+	if err := cmp.Or(d.Secret.Check(d.Manifest), f.Fits(d.Manifest), f.Signed()); err != nil {
+		return err
+	}
+	self, err := find(f.dealers(), d.Secret)
+	if err != nil {
+		return err
+	}
+	own, err := f.consent(self)
+	if err != nil {
+		return err
+	}
+	member := store.NewMember(d.Manifest, d.Secret)
+	held := make([]dkg.Held, len(f.Keys))
+	defer clear(held)
+	if err := f.gather(held, member, d.Transcripts); err != nil {
+		return err
+	}
+	if err := d.Announce(own); err != nil {
+		return fmt.Errorf("nothing is dealt until the party has put the export on its audit record: %w", err)
+	}
+	var all parts
+	for i, x := range f.batches() {
+		var fresh [32]byte
+		rand.Read(fresh[:])
+		part, err := member.Export(x, held[i*dkg.MaxKeys:][:len(x.Keys)], fresh)
+		if err != nil {
+			return err
+		}
+		all = append(all, part)
+	}
+	return dealingFormat.Create(f.path(self, dealing), codec.Append([]byte(dealingMagic), all.fields))
+}
+
+// search finds a party's shares of an order's keys.
+type search struct {
+	*Order
+	member   *dkg.Member
+	position map[ident.Key]int
+	held     []dkg.Held
+	source   []ident.Digest // the transcript of each
+	misnamed map[int]error
+}
+
+func (o *Order) gather(held []dkg.Held, member *dkg.Member, transcripts iter.Seq2[*dkg.Record, error]) error {
+	s := search{Order: o, member: member, position: map[ident.Key]int{}, held: held, source: make([]ident.Digest, len(held))}
+	s.misnamed = map[int]error{}
+	for i, k := range o.Keys {
+		s.position[k.ID] = i
+	}
+	var damage error // which matters only if it hides a key
+	for rec, err := range transcripts {
+		var t *dkg.Transcript
+		if err == nil {
+			t, err = member.Parse(rec.Transcript)
+		}
+		if err != nil {
+			damage = err
+			continue
+		}
+		if err := s.take(t, rec.Endorsements); err != nil {
+			return err
+		}
+	}
+	for i, k := range o.Keys {
+		switch {
+		case held[i].Commitments != nil:
+		case s.misnamed[i] != nil:
+			return s.misnamed[i]
+		case damage != nil:
+			return fmt.Errorf("key %v is in no transcript that can be read: %w", k.ID, damage)
+		default:
+			return fmt.Errorf("the party has no key %v; if that is a derived key, it can leave only with its parent", k.ID)
+		}
+	}
+	return nil
+}
+
+// take keeps the wanted shares of one transcript. Of two sharings of a key, every dealer takes the lowest.
+func (s *search) take(t *dkg.Transcript, certificate []dkg.Endorsement) error {
+	if t.Closes() {
+		return nil
+	}
+	ids := make([]curve.Encoded, len(t.Labels))
+	if err := curve.Encode(ids, t.Commitments[0]); err != nil {
+		return err
+	}
+	labels := t.FinalLabels()
+	var columns []int
+	for column, id := range ids {
+		i, wanted := s.position[ident.Key(id)]
+		if !wanted || s.held[i].Commitments != nil && bytes.Compare(s.source[i][:], t.ID[:]) < 0 {
+			continue
+		}
+		if k := s.Keys[i]; k.Group != t.Group || labels[column] != "" && k.Label != labels[column] {
+			s.misnamed[i] = fmt.Errorf("the order calls key %v %q of group %q, but it is %q of group %q; tell the other operators",
+				k.ID, k.Label, k.Group, labels[column], t.Group)
+			continue
+		}
+		columns = append(columns, column)
+	}
+	if len(columns) == 0 {
+		return nil
+	}
+	keys, err := s.member.Open(t)
+	defer clear(keys)
+	if err := cmp.Or(err, s.member.Unanimous(dkg.Stored, t.ID, certificate)); err != nil {
+		return fmt.Errorf("transcript %s: %w", store.Short(t.ID), err)
+	}
+	for _, column := range columns {
+		i := s.position[keys[column].ID]
+		s.source[i] = t.ID
+		s.held[i] = dkg.Held{Share: keys[column].Secret}
+		for _, row := range t.Commitments {
+			s.held[i].Commitments = append(s.held[i].Commitments, row[column])
+		}
+	}
+	return nil
+}
