@@ -34,4 +34,13 @@ Receivers use `party init` for their cards, so there is no new kind of secret, a
 
 ## Figures
 
-EXPORTTIMES
+These are from one run of `go test ./test/e2e -run TestExportedKeys -v -export-keys 60000`, on a machine that was busy with other tests. The receivers were 2-of-3.
+
+| Step, for one participant | 5 keys | 60,000 keys |
+|---|---|---|
+| `sign` | 20 ms | 0.4 to 0.8 s |
+| `deal` | 35 ms | 1.5 to 1.9 s |
+| `receive` | 30 ms | 2.8 to 3.2 s |
+| `finish` | 20 ms | 0.35 s |
+
+Each step uses one core. People take far longer than that to pass the files on, so nothing was made parallel. The search for whole keys found none of the 60,000 in any file. `@noble/curves` signed with 200 exported keys; it was not run on all 60,000.

@@ -209,7 +209,9 @@ func newExportDealCmd() *cobra.Command {
 		}
 		err = folder.Deal(export.Dealer{
 			Manifest: o.Manifest, Secret: o.Secret, Transcripts: storedTranscripts(&cfg, o.Secret),
-			Announce: func(own *export.Consent) error { return oncall.Admin(cfg.Admin).AnnounceExport(cmd.Context(), own.Text()) },
+			Announce: func(own *export.Consent) error {
+				return oncall.Admin(cfg.Admin).AnnounceExport(cmd.Context(), own.Text())
+			},
 		})
 		if err != nil {
 			return err
