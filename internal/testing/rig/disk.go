@@ -137,6 +137,23 @@ func (d *Disk) fill(s *Snapshot, mayLink bool) error {
 	})
 }
 
+// Settle counts all that is on the disk as synced. The process must be dead.
+func (d *Disk) Settle() error {
+	return walk(d.Dir, func(name string, _ fs.FileInfo) error { return d.settle(filepath.Join(d.Dir, name)) })
+}
+
+// Uncache has the kernel drop the disk's files from memory, which it cannot do on a tmpfs.
+func (d *Disk) Uncache() error {
+	return walk(d.Dir, func(name string, _ fs.FileInfo) error {
+		f, err := os.Open(filepath.Join(d.Dir, name))
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		return errors.Join(f.Sync(), uncache(f))
+	})
+}
+
 // settle counts a file as synced, as it stands.
 func (d *Disk) settle(path string) error {
 	info, err := os.Stat(path)

@@ -135,3 +135,5 @@ func ioctl(fd, request uintptr, argument unsafe.Pointer) unix.Errno {
 		}
 	}
 }
+
+func uncache(f *os.File) error { return unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }

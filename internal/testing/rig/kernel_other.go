@@ -4,6 +4,7 @@ package rig
 
 import (
 	"errors"
+	"os"
 	"syscall"
 	"time"
 )
@@ -34,3 +35,5 @@ func identify(path string) (fileID, error) {
 }
 
 func interceptSyncs(func(string) func()) error { return errNotLinux }
+
+func uncache(*os.File) error { return errNotLinux }

@@ -48,6 +48,19 @@ func NewScratch(keepIn string) (s *Scratch, err error) {
 	return s, err
 }
 
+// ReuseScratch uses a directory that an earlier run may have left, and leaves it behind.
+func ReuseScratch(dir string) (*Scratch, error) {
+	dir, err := filepath.Abs(dir)
+	if err := errors.Join(err, os.MkdirAll(dir, 0o700)); err != nil {
+		return nil, err
+	}
+	held, err := lock(dir)
+	if err != nil {
+		return nil, fmt.Errorf("another run is using %s: %w", dir, err)
+	}
+	return &Scratch{Dir: dir, keep: true, next: firstPort, holds: []io.Closer{held}}, nil
+}
+
 func lock(dir string) (*os.File, error) {
 	f, err := os.Open(dir)
 	if err != nil {

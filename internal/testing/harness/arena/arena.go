@@ -176,7 +176,7 @@ func (a *Arena) boot(ctx context.Context) error {
 // learnKeys reads the verification shares, against which a theft is checked.
 func (a *Arena) learnKeys() error {
 	first := a.Parties[1].node
-	transcripts, err := keyring.Transcripts(a.layout.Cluster, first.Peer, first.DataDir)
+	transcripts, err := keyring.Transcripts(a.layout.Cluster, first.Peer, first.DataDir, keyCount)
 	if err != nil {
 		return err
 	}

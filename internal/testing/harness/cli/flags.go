@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -35,6 +36,7 @@ func (s scale) load(path string) (*workload.Workload, error) {
 // variation is the flags that run a workload under other conditions than its own.
 type variation struct {
 	seconds    int
+	keys       int
 	loss       float64
 	congestion string
 	atSites    bool
@@ -42,6 +44,7 @@ type variation struct {
 
 func (v *variation) attach(cmd *cobra.Command) {
 	attachSeconds(cmd, &v.seconds)
+	cmd.Flags().IntVar(&v.keys, "keys", 0, "replace the workload's `number` of keys")
 	cmd.Flags().Float64Var(&v.loss, "loss", 0, "replace the `fraction` of packets that the workload's network loses")
 	cmd.Flags().StringVar(&v.congestion, "congestion", "", "replace the TCP `algorithm` of the workload's network: cubic or bbr")
 	cmd.Flags().BoolVar(&v.atSites, "callers-at-sites", false, "put each caller at the site of its first coordinator, and so at a distance from the others (needs root)")
@@ -62,6 +65,12 @@ func shorten(cmd *cobra.Command, w *workload.Workload, seconds int) error {
 func (v *variation) apply(cmd *cobra.Command, w *workload.Workload) error {
 	if err := shorten(cmd, w, v.seconds); err != nil {
 		return err
+	}
+	if cmd.Flags().Changed("keys") {
+		if err := within("keys", v.keys, 1, math.MaxInt32); err != nil {
+			return err
+		}
+		w.SetKeys(workload.Count(v.keys))
 	}
 	if v.atSites {
 		w.PutCallersAtSites()
@@ -102,6 +111,10 @@ type clients struct {
 func (c *clients) attach(cmd *cobra.Command) {
 	cmd.Flags().StringVar((*string)(&c.api), "api", string(workload.Batches), "stream; sdk, which also retries and fails over; or one call for each signature: grpc, json or json-h2")
 	attachConnections(cmd, &c.connections)
+}
+
+func attachByLabel(cmd *cobra.Command, on *bool) {
+	cmd.Flags().BoolVar(on, "by-label", false, "name each key by its label, in JSON batches through gateways")
 }
 
 const maxShared = 10_000

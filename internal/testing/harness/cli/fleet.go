@@ -165,6 +165,8 @@ func newDriveCmd() *cobra.Command {
 	cmd.Flags().StringSliceVar(&d.Near, "near", nil, "keep this part's sessions on these hosts' coordinators")
 	cmd.Flags().StringVar(&d.Balancer, "balancer", "", "send every call to this `host:port`, with the gateways' token; JSON only")
 	cmd.MarkFlagsMutuallyExclusive("near", "balancer")
+	attachByLabel(cmd, &d.ByLabel)
+	cmd.MarkFlagsMutuallyExclusive("by-label", "balancer")
 	return cmd
 }
 

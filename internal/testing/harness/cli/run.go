@@ -58,6 +58,10 @@ func (f *runFlags) attach(cmd *cobra.Command) {
 	cmd.Flags().StringVar((*string)(&f.given.Gateway), "gateway", "", "send JSON batches through gateways, under request IDs (ids), or as jobs in a file (file) or in the PostgreSQL at this `address`")
 	cmd.Flags().StringVar(&f.given.Profiles, "profile", "", "save profiles of a party, a coordinator and the harness in this `directory`")
 	cmd.Flags().StringVar(&f.given.Keep, "keep", "", "work in this new `directory`, and leave its disks and logs behind")
+	cmd.Flags().StringVar(&f.given.Reuse, "reuse", "", "like --keep, but go on with the keys and disks that an earlier run left in this `directory`")
+	cmd.MarkFlagsMutuallyExclusive("keep", "reuse")
+	cmd.Flags().BoolVar(&f.given.Cold, "cold", false, "drop the parties' files from the kernel's cache before the load")
+	attachByLabel(cmd, &f.given.ByLabel)
 }
 
 // options also moves the process into a network of its own, if the workload asks for real packets.

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -10,14 +9,13 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/testing/harness/keyring"
 	"keelway.example/oncesig/internal/testing/harness/load"
@@ -35,7 +33,8 @@ func (f *Fleet) Ready(ctx context.Context, w *workload.Workload, progress io.Wri
 	}
 	began, keys := time.Now(), int(w.Cluster.Keys)
 	fmt.Fprintf(progress, "making %d keys\n", keys)
-	if _, err := user.Keys(ctx, f.coordinators(nil), keys); err != nil {
+	list, err := user.ListedKeys(ctx, f.coordinators(nil), keys, filepath.Join(f.dir, "key-ids"), func(made int) { fmt.Fprintf(progress, "%d keys\n", made) })
+	if err != nil {
 		return fmt.Errorf("making keys: %w", err)
 	}
 	fmt.Fprintf(progress, "made them in %.1f s; waiting for the pools\n", time.Since(began).Seconds())
@@ -47,11 +46,15 @@ func (f *Fleet) Ready(ctx context.Context, w *workload.Workload, progress io.Wri
 			return err
 		}
 	}
-	return f.teach(ctx)
+	_, errs := callEach[None](ctx, f, f.Hosts[:min(len(f.Hosts), listKeepers)], "KeepKeys", list)
+	return errors.Join(errors.Join(errs...), f.teach(ctx, keyring.Sample(keys)))
 }
 
-// teach has each tap read the keys off a party's disk, and sends them to those that have none.
-func (f *Fleet) teach(ctx context.Context) error {
+// listKeepers is how many taps keep the list of keys for the drivers. It may be hundreds of megabytes.
+const listKeepers = 4
+
+// teach has each tap read some keys off a party's disk, and sends them to those that have none.
+func (f *Fleet) teach(ctx context.Context, keys int) error {
 	var hosting, lacking []*Host
 	for _, h := range f.Hosts {
 		if len(h.parties()) > 0 {
@@ -60,11 +63,11 @@ func (f *Fleet) teach(ctx context.Context) error {
 			lacking = append(lacking, h)
 		}
 	}
-	if _, errs := callEach[None](ctx, f, hosting, "Study", None{}); errors.Join(errs...) != nil || len(lacking) == 0 {
+	if _, errs := callEach[None](ctx, f, hosting, "Study", keys); errors.Join(errs...) != nil || len(lacking) == 0 {
 		return errors.Join(errs...)
 	}
 	var commitments keyring.Commitments
-	if err := f.call(ctx, hosting[0], "Learnt", true, &commitments); err != nil {
+	if err := f.call(ctx, hosting[0], "Learnt", None{}, &commitments); err != nil {
 		return err
 	}
 	_, errs := callEach[None](ctx, f, lacking, "Learn", &commitments)
@@ -80,6 +83,7 @@ type Drive struct {
 	In          time.Duration // unless zero, the parts agree on a Start this long after the first of them began
 	Near        []string      // hosts whose coordinators get this part's sessions; none means all
 	Balancer    string        // if set, the host:port that gets all of this part's calls
+	ByLabel     bool          // calls name their keys by label, in JSON batches with the gateways' token
 	API         workload.API
 	Connections int
 }
@@ -148,21 +152,34 @@ func (f *Fleet) connect(ctx context.Context, d *Drive) (_ *load.Driver, err erro
 			return nil, err
 		}
 	}
-	var known keyring.Commitments
+	var list load.KeyList
+	keys := int(d.Workload.Cluster.Keys)
 	cfg.Clients, err = load.Dialers(f.layout(), d.Workload.Clients(), trust, false)
-	if err := errors.Join(err, f.callAny(ctx, "Learnt", false, &known)); err != nil {
+	if err := errors.Join(err, f.callAny(ctx, "Keys", keys, &list)); err != nil {
 		return nil, err
 	}
-	keys := make([]client.KeyID, d.Workload.Cluster.Keys)
-	if len(known.Keys) < len(keys) {
-		return nil, fmt.Errorf("the cluster has %d of the %d keys; run `oncesig-harness ready` with this workload", len(known.Keys), len(keys))
+	cfg.Keys = list.IDs()
+	if d.ByLabel {
+		if err := f.useLabels(&cfg); err != nil {
+			return nil, err
+		}
 	}
-	slices.SortFunc(known.Keys, func(a, b curve.Encoded) int { return bytes.Compare(a[:], b[:]) }) // alike for all parts
-	for i := range keys {
-		keys[i] = client.KeyID(known.Keys[i])
-	}
-	cfg.Keys = keys
 	return load.Connect(ctx, cfg)
+}
+
+func (f *Fleet) useLabels(cfg *load.Config) error {
+	for _, s := range cfg.Workload.Streams {
+		if cmp.Or(s.API, cfg.API) != workload.Batches || s.Client != 1 {
+			return fmt.Errorf("stream %q cannot go by label, which takes client 1 and no API of its own", s.Name)
+		}
+	}
+	user, userErr := load.LoadClient(f.layout().ManifestPath(), f.layout().ClientPath(), f.tls)
+	token, tokenErr := os.ReadFile(f.layout().TokenPath())
+	if err := errors.Join(userErr, tokenErr); err != nil {
+		return err
+	}
+	cfg.Clients[0] = user.ThroughGateways(strings.TrimSpace(string(token)), false, cfg.Keys)
+	return nil
 }
 
 // balance leaves the sessions no address but a balancer's, so that only it can move a call, and no

@@ -72,7 +72,7 @@ func (f *Fleet) judgeCaptures(ctx context.Context, e *report.Evidence) (err erro
 		return nil
 	}
 	var commitments keyring.Commitments
-	if err := f.callAny(ctx, "Learnt", true, &commitments); err != nil {
+	if err := f.callAny(ctx, "Learnt", None{}, &commitments); err != nil {
 		return err
 	}
 	// Shares of earlier runs may lack their commitments too.

@@ -43,6 +43,7 @@ type Tap struct {
 
 	mu          sync.Mutex
 	commitments *keyring.Commitments
+	keys        load.KeyList
 	deposits    []Deposit
 	start       time.Time // of the next load
 }
@@ -224,13 +225,32 @@ func (t *Tap) Parties(_ None, out *[]status.Party) error {
 	return nil
 }
 
-// Study has the tap learn the keys that the host's first party holds.
-func (t *Tap) Study(_ None, _ *None) error {
+// KeepKeys takes the list that drivers will ask for.
+func (t *Tap) KeepKeys(list load.KeyList, _ *None) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.keys = list
+	return nil
+}
+
+// Keys returns the first n of that list.
+func (t *Tap) Keys(n int, out *load.KeyList) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.keys.Len() < n {
+		return fmt.Errorf("it knows %d of the %d keys; run `oncesig-harness ready` with this workload", t.keys.Len(), n)
+	}
+	*out = t.keys.First(n)
+	return nil
+}
+
+// Study has the tap learn so many of the keys that the host's first party holds.
+func (t *Tap) Study(keys int, _ *None) error {
 	parties := t.host.parties()
 	if len(parties) == 0 {
 		return errors.New("it has no party to learn the keys from")
 	}
-	transcripts, err := keyring.Transcripts(t.fleet.cluster, parties[0].peer(), t.parties[parties[0].Name].DataDir)
+	transcripts, err := keyring.Transcripts(t.fleet.cluster, parties[0].peer(), t.parties[parties[0].Name].DataDir, keys)
 	if err != nil {
 		return err
 	}
@@ -250,16 +270,14 @@ func (t *Tap) Learn(c *keyring.Commitments, _ *None) error {
 	return nil
 }
 
-// Learnt returns the keys that the tap has learnt, with or without the points.
-func (t *Tap) Learnt(points bool, out *keyring.Commitments) error {
+// Learnt returns the keys that the tap has learnt.
+func (t *Tap) Learnt(_ None, out *keyring.Commitments) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.commitments == nil {
 		return errors.New("it knows no keys; run `oncesig-harness ready` first")
 	}
-	if out.Keys = t.commitments.Keys; points {
-		out.Points = t.commitments.Points
-	}
+	*out = *t.commitments
 	return nil
 }
 

@@ -21,22 +21,42 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
-// Transcripts reads those in a party's data directory.
-func Transcripts(c *fixture.Cluster, party ident.Peer, dir string) ([]*dkg.Transcript, error) {
+// The checkers know every key of a cluster that has up to maxKeys. Of a larger one they know
+// a sample, since each key costs them a kilobyte. Finding a reused nonce needs no key.
+const (
+	maxKeys    = 1_000_000
+	sampleKeys = 100_000
+)
+
+// Sample is the most keys that the checkers should know, for a workload of so many.
+func Sample(keys int) int {
+	if keys > maxKeys {
+		return sampleKeys
+	}
+	return maxKeys + 1 // the nuisances have a key of their own
+}
+
+// Transcripts reads those in a party's data directory, until they have so many keys.
+func Transcripts(c *fixture.Cluster, party ident.Peer, dir string, enough int) (transcripts []*dkg.Transcript, _ error) {
 	roster := keys.NewRoster(c.Manifest)
 	archive, ids, err := store.OpenReader(os.DirFS(dir), c.Parties[party.Party-1], party.Cell)
 	if err != nil {
 		return nil, err
 	}
-	transcripts := make([]*dkg.Transcript, len(ids))
-	for i, id := range ids {
+	for _, id := range ids {
+		if enough <= 0 {
+			break
+		}
 		record, err := archive.Read(id)
 		if err != nil {
 			return nil, err
 		}
-		if transcripts[i], err = roster.Parse(record.Transcript); err != nil {
+		t, err := roster.Parse(record.Transcript)
+		if err != nil {
 			return nil, err
 		}
+		transcripts = append(transcripts, t)
+		enough -= len(t.Labels)
 	}
 	return transcripts, nil
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
 	"net/url"
 	"strings"
@@ -46,29 +45,6 @@ func LoadClient(manifestPath, secretPath string, trust *tls.Config) (*Client, er
 	}
 	tagger := approval.NewTagger(own, m)
 	return &Client{Access: client.Access{Identity: identity, TLS: trust}, manifest: m, tagger: tagger, maker: credential.NewMaker(m, tagger)}, nil
-}
-
-// Keys makes n keys through one of the coordinators, or finds them if they exist.
-func (c *Client) Keys(ctx context.Context, coordinators []Coordinator, n int) ([]client.KeyID, error) {
-	cfg := client.Config{Access: c.Access, Timeout: time.Minute}
-	for _, coordinator := range coordinators {
-		cfg.Coordinators = append(cfg.Coordinators, coordinator.URL)
-	}
-	sdk, err := client.New(cfg)
-	if err != nil {
-		return nil, err
-	}
-	defer sdk.Close()
-	labels := make([]string, n)
-	for i := range labels {
-		labels[i] = fmt.Sprintf("load-%08d", i)
-	}
-	keys, err := sdk.CreateKeys(ctx, "", labels, nil)
-	ids := make([]client.KeyID, len(keys))
-	for i, key := range keys {
-		ids[i] = key.ID
-	}
-	return ids, err
 }
 
 // Dial implements [Dialer].

@@ -5,9 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
 	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"
 )
@@ -37,6 +41,19 @@ func Enrol(l *dev.Layout, n int) error {
 		return nil
 	}
 	return Amend(l, func(r *policy.Rules) { r.Clients = append(r.Clients, added...) })
+}
+
+// Forget undoes what Enrol, Guard and Amend did to a layout in an earlier run.
+func Forget(l *dev.Layout) error {
+	errs := []error{os.RemoveAll(ApproverPath(l))}
+	for i := 2; i <= workload.MaxClients; i++ {
+		errs = append(errs, os.RemoveAll(secretPath(l, i)))
+	}
+	return errors.Join(errors.Join(errs...), Amend(l, func(r *policy.Rules) {
+		r.Clients = slices.DeleteFunc(r.Clients, func(c policy.Client) bool { return c.Name != fixture.ClientName })
+		r.Clients[0].Approvers = nil
+		r.Disabled = nil
+	}))
 }
 
 // Amend changes every party's policy.

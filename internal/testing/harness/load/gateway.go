@@ -24,17 +24,26 @@ const (
 
 // ThroughGateways returns a dialer whose links send JSON batches with a token, whatever their API.
 // With jobs, each request's name is sent as a job, and its stamp is not sent at all.
-func (c *Client) ThroughGateways(token string, jobs bool) Dialer {
+// It names the keys of labelled by their labels, and any other by its ID.
+func (c *Client) ThroughGateways(token string, jobs bool, labelled []client.KeyID) Dialer {
+	indexes := make(map[keyPrefix]int32, len(labelled))
+	for i, key := range labelled {
+		indexes[keyPrefix(key[:])] = int32(i)
+	}
 	transport := &http.Transport{TLSClientConfig: c.Access.TLS.Clone(), MaxIdleConnsPerHost: batchesAtOnce}
-	return &gatewayDialer{Client: c, token: token, jobs: jobs, http: &http.Client{Transport: transport, Timeout: batchLimit}}
+	return &gatewayDialer{Client: c, token: token, jobs: jobs, indexes: indexes, http: &http.Client{Transport: transport, Timeout: batchLimit}}
 }
+
+// keyPrefix is enough of a key's ID to tell it from the others.
+type keyPrefix [12]byte
 
 type gatewayDialer struct {
 	*Client
-	token  string
-	jobs   bool
-	http   *http.Client
-	queues sync.Map // of *batchQueue, by URL
+	token   string
+	jobs    bool
+	indexes map[keyPrefix]int32 // of the keys that go by label
+	http    *http.Client
+	queues  sync.Map // of *batchQueue, by URL
 }
 
 type batchQueue = gather.Queue[batchRow, answer]
@@ -42,7 +51,8 @@ type batchQueue = gather.Queue[batchRow, answer]
 type batchRow struct {
 	Job     string `json:"job,omitempty"`
 	ID      string `json:"request_id,omitempty"`
-	Key     string `json:"key"`
+	Key     string `json:"key,omitempty"`
+	Label   string `json:"label,omitempty"`
 	Path    string `json:"path,omitempty"`
 	Message []byte `json:"message"`
 }
@@ -55,18 +65,24 @@ func (g *gatewayDialer) Dial(ctx context.Context, to Coordinator, answers func([
 	})
 	return g.dialUnary(ctx, to, func(ctx context.Context, to Coordinator, address *url.URL) (caller, error) {
 		stamps, err := g.dialJSON(ctx, to, address)
-		return &batchCaller{caller: stamps, queue: queue.(*batchQueue), jobs: g.jobs}, err
+		return &batchCaller{caller: stamps, queue: queue.(*batchQueue), jobs: g.jobs, indexes: g.indexes}, err
 	}, answers)
 }
 
 type batchCaller struct {
 	caller
-	queue *batchQueue
-	jobs  bool
+	queue   *batchQueue
+	jobs    bool
+	indexes map[keyPrefix]int32
 }
 
 func (b *batchCaller) sign(ctx context.Context, r *client.Request) (answer, error) {
-	row := batchRow{Key: r.Key.String(), Path: r.Path, Message: append([]byte{}, r.Message...)}
+	row := batchRow{Path: r.Path, Message: append([]byte{}, r.Message...)}
+	if index, labelled := b.indexes[keyPrefix(r.Key[:])]; labelled {
+		row.Label = label(int(index))
+	} else {
+		row.Key = r.Key.String()
+	}
 	if b.jobs {
 		row.Job = r.ID.Name()
 	} else {

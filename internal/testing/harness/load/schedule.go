@@ -205,6 +205,9 @@ func (s *schedule) key(at time.Duration) int {
 	if epoch != s.epoch {
 		s.epoch, s.ranking = epoch, newRanking(rand.New(rand.NewPCG(s.rankSeed[0], s.rankSeed[1]+uint64(epoch))), s.keys)
 	}
+	if s.spec.Keys.Hot > 0 && s.random.Float64() < s.spec.Keys.Hot {
+		return s.ranking.key(0)
+	}
 	return s.ranking.key(s.ranks.pick(s.random))
 }
 

@@ -251,15 +251,25 @@ func (s *Stage) Coordinators() (list []load.Coordinator) {
 	return list
 }
 
-// AwaitStock returns once every party has the keys and has filled its pool.
-func (s *Stage) AwaitStock(ctx context.Context) error {
-	return meter.AwaitStock(ctx, int(s.cfg.Workload.Cluster.Keys), func() (parties []status.Party, err error) {
+// AwaitStock returns once every party has so many keys and has filled its pool.
+func (s *Stage) AwaitStock(ctx context.Context, keys int) error {
+	return meter.AwaitStock(ctx, keys, func() (parties []status.Party, err error) {
 		for _, n := range s.Layout.Parties {
 			p, statusErr := meter.Status(ctx, n.Admin)
 			parties, err = append(parties, p), errors.Join(err, statusErr)
 		}
 		return parties, err
 	})
+}
+
+// EachDisk does something to the disk of every original party.
+func (s *Stage) EachDisk(do func(*rig.Disk) error) (err error) {
+	for _, n := range s.originals {
+		if n.Disk != nil {
+			err = errors.Join(err, do(n.Disk))
+		}
+	}
+	return err
 }
 
 func (s *Stage) all() []*node {

@@ -37,6 +37,9 @@ func (g Gateway) onStage() stage.Gateways {
 
 // fitGateway holds jobs to one signature even where request IDs are excused.
 func (o *Options) fitGateway() error {
+	if o.ByLabel && o.Gateway == "" {
+		o.Gateway = byRequestIDs
+	}
 	if o.Gateway != "" && (o.Approver || o.API != workload.Batches || o.Workload.Clients() > 1 || slices.ContainsFunc(o.Workload.Streams, usesSDK)) {
 		return errors.New("a load through gateways has one client, no approver and no API of its own")
 	}

@@ -24,11 +24,11 @@ func (t *trial) disableKey(ctx context.Context, user *load.Client) error {
 	if t.Approver {
 		return errors.New("nuisances carry no approvals, so they cannot be run with --approver")
 	}
-	keys, err := user.Keys(ctx, t.stage.Coordinators(), len(t.keys)+1)
+	keys, err := user.KeysFrom(ctx, t.stage.Coordinators(), len(t.keys), 1)
 	if err != nil {
 		return err
 	}
-	t.pests = nuisance.Target{Manifest: t.stage.Layout.Cluster.Manifest, User: user, Disabled: keys[len(t.keys)], Scale: t.Scale}
+	t.pests = nuisance.Target{Manifest: t.stage.Layout.Cluster.Manifest, User: user, Disabled: keys[0], Scale: t.Scale}
 	if err := load.Amend(t.stage.Layout, func(r *policy.Rules) { r.Disabled = []ident.Key{ident.Key(t.pests.Disabled)} }); err != nil {
 		return err
 	}

@@ -42,6 +42,9 @@ type Options struct {
 	Approver    bool // every request needs a second approver, and has its approval
 	Gateway     Gateway
 	Keep        string // a new directory to work in and leave behind
+	Reuse       string // like Keep, but it may hold the cluster of an earlier run
+	Cold        bool   // the kernel drops the parties' files from its cache before the load
+	ByLabel     bool   // requests name their keys by label, which takes gateways
 	Profiles    string // a directory for CPU profiles
 	Callers     []Caller
 	Progress    io.Writer
@@ -65,7 +68,7 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 	if err := o.fitGateway(); err != nil {
 		return nil, err
 	}
-	scratch, err := rig.NewScratch(o.Keep)
+	scratch, err := o.scratch()
 	if err != nil {
 		return nil, err
 	}
@@ -75,6 +78,11 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 		return nil, err
 	}
 	defer t.stage.Close()
+	if o.Reuse != "" {
+		if err := errors.Join(load.Forget(t.stage.Layout), t.stage.EachDisk((*rig.Disk).Settle)); err != nil {
+			return nil, err
+		}
+	}
 	if err := load.Enrol(t.stage.Layout, o.Workload.Clients()); err != nil {
 		return nil, err
 	}
@@ -118,6 +126,13 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 	return report.New(&t.evidence), nil
 }
 
+func (o *Options) scratch() (*rig.Scratch, error) {
+	if o.Reuse != "" {
+		return rig.ReuseScratch(o.Reuse)
+	}
+	return rig.NewScratch(o.Keep)
+}
+
 func (t *trial) say(format string, args ...any) {
 	fmt.Fprintf(t.Progress, "%6.1f s  %s\n", time.Since(t.began).Seconds(), fmt.Sprintf(format, args...))
 }
@@ -133,24 +148,42 @@ func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 	if err != nil {
 		return nil, err
 	}
-	if t.Gateway != "" {
-		clients[0] = user.ThroughGateways(layout.Token, t.Gateway.hasJobs())
-	}
 	t.say("making %d keys in %s", w.Cluster.Keys, layout.Dir)
-	if t.keys, err = t.makeKeys(ctx, user); err != nil {
-		return nil, fmt.Errorf("making keys: %w", err)
+	all := int(w.Cluster.Keys)
+	sample := keyring.Sample(all)
+	// The search for secrets keeps all traffic until it knows them, so a sample comes before the other keys.
+	if sample < all {
+		if err := t.learnSample(ctx, user, sample); err != nil {
+			return nil, err
+		}
+	}
+	if err := t.makeKeys(ctx, user, all); err != nil {
+		return nil, err
+	}
+	switch {
+	case t.ByLabel:
+		clients[0] = user.ThroughGateways(layout.Token, t.Gateway.hasJobs(), t.keys)
+	case t.Gateway != "":
+		clients[0] = user.ThroughGateways(layout.Token, t.Gateway.hasJobs(), nil)
 	}
 	if err := t.disableKey(ctx, user); err != nil {
 		return nil, err
 	}
 	t.stage.BeginLoss()
 	t.say("filling the pools to %d", *w.Cluster.PoolStart)
-	if err := t.stage.AwaitStock(ctx); err != nil {
+	if err := t.stage.AwaitStock(ctx, all); err != nil {
 		return nil, err
 	}
 	t.evidence.Setup.StockS = time.Since(t.began).Round(time.Millisecond).Seconds()
-	if err := t.learnKeys(); err != nil {
-		return nil, fmt.Errorf("reading the keys off a disk: %w", err)
+	if sample >= all {
+		if err := t.learnKeys(all); err != nil {
+			return nil, fmt.Errorf("reading the keys off a disk: %w", err)
+		}
+	}
+	if t.Cold {
+		if err := t.stage.EachDisk((*rig.Disk).Uncache); err != nil {
+			return nil, err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
@@ -160,21 +193,37 @@ func (t *trial) prepare(ctx context.Context) (*load.Driver, error) {
 	})
 }
 
-func (t *trial) makeKeys(ctx context.Context, user *load.Client) ([]client.KeyID, error) {
+func (t *trial) makeKeys(ctx context.Context, user *load.Client, n int) error {
 	if err := t.stage.AwaitReady(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	n, began, cpu := int(t.Workload.Cluster.Keys), time.Now(), t.stage.CPU()
-	keys, err := user.Keys(ctx, t.stage.Coordinators(), n)
-	t.evidence.Setup.KeygenS = time.Since(began).Round(time.Millisecond).Seconds()
-	t.evidence.Setup.KeygenCPU = float64((t.stage.CPU() - cpu).Microseconds() / int64(n))
-	return keys, err
+	began := time.Now()
+	cpu := t.stage.CPU()
+	list, err := user.ListedKeys(ctx, t.stage.Coordinators(), n, filepath.Join(t.stage.Layout.Dir, "key-ids"), func(made int) { t.say("%d keys", made) })
+	if err != nil {
+		return fmt.Errorf("making keys: %w", err)
+	}
+	t.keys = list.IDs()
+	t.evidence.Setup.KeygenS += time.Since(began).Round(time.Millisecond).Seconds()
+	t.evidence.Setup.KeygenCPU += float64((t.stage.CPU() - cpu).Microseconds() / int64(t.Workload.Cluster.Keys))
+	return nil
 }
 
-// learnKeys tells the checkers what the keys are.
-func (t *trial) learnKeys() error {
+func (t *trial) learnSample(ctx context.Context, user *load.Client, sample int) error {
+	t.evidence.Notes = append(t.evidence.Notes, fmt.Sprintf("only %d of the keys were searched for, or had shares checked against their commitments", sample))
+	if err := t.makeKeys(ctx, user, sample); err != nil {
+		return err
+	}
+	if err := t.stage.AwaitStock(ctx, sample); err != nil {
+		return err
+	}
+	return t.learnKeys(sample)
+}
+
+// learnKeys tells the checkers what the keys are, or a sample of them.
+func (t *trial) learnKeys(want int) error {
 	cluster, party, watch := t.stage.Layout.Cluster, t.stage.Layout.Parties[0], t.stage.Watch
-	transcripts, err := keyring.Transcripts(cluster, party.Peer, party.DataDir)
+	transcripts, err := keyring.Transcripts(cluster, party.Peer, party.DataDir, keyring.Sample(int(t.Workload.Cluster.Keys)))
 	if err != nil {
 		return err
 	}
@@ -182,7 +231,7 @@ func (t *trial) learnKeys() error {
 	if err != nil {
 		return err
 	}
-	if want := int(t.Workload.Cluster.Keys); len(commitments.Keys) < want {
+	if len(commitments.Keys) < want {
 		return fmt.Errorf("%s holds %d of the %d keys", party.Name, len(commitments.Keys), want)
 	}
 	if watch.SetPublic(commitments.PublicShares()); watch.Leaks == nil {

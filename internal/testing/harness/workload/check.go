@@ -151,6 +151,7 @@ func (s *Stream) check(p problems, keys Count) {
 	}
 	between(p, "keys.among", s.Keys.Among, 0, keys)
 	between(p, "keys.zipf", s.Keys.Zipf, 0, 1000)
+	between(p, "keys.hot", s.Keys.Hot, 0, 1)
 	between(p, "keys.reshuffle_s", s.Keys.Reshuffle, 0, maxSeconds)
 	total := 0.0
 	for _, row := range s.Bytes {

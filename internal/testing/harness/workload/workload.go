@@ -128,6 +128,7 @@ func (w *Workload) Clients() (n int) {
 // Keys says how a stream picks keys.
 type Keys struct {
 	Zipf      float64 `json:"zipf"`
+	Hot       float64 `json:"hot"` // the share of requests that go to the first key, before the rest pick theirs
 	Among     Count   `json:"among"`
 	Reshuffle Seconds `json:"reshuffle_s"` // zero means never
 	// Derived gives each request a path of its own, and so signs with a new child of its key.
@@ -289,4 +290,15 @@ func (w *Workload) Scale(factor float64) error {
 func (w *Workload) Shorten(length Seconds) {
 	w.Duration = min(w.Duration, length)
 	w.Pass.Serve = slices.DeleteFunc(w.Pass.Serve, func(window Window) bool { return window.From >= w.Duration })
+}
+
+// SetKeys changes the number of keys. A stream that used them all still does.
+func (w *Workload) SetKeys(n Count) {
+	for i := range w.Streams {
+		keys := &w.Streams[i].Keys
+		if keys.Among == w.Cluster.Keys || keys.Among > n {
+			keys.Among = n
+		}
+	}
+	w.Cluster.Keys = n
 }
