@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
@@ -181,7 +180,7 @@ func TestNoPowerCutBringsBackTheMarkOfARestore(t *testing.T) {
 	n.killAll(n.parties())
 	for how, unmark := range map[string]func(host.Disk){
 		"a restore that failed": func(d host.Disk) {
-			must(n.operator(peer).Restore(t.Context(), os.DirFS(stale), d, []ident.Key{later}))
+			must(n.operator(peer).Restore(t.Context(), os.DirFS(stale), d, keyList(later)))
 		},
 		"a start": func(d host.Disk) {
 			h := hosttest.New(1)

@@ -212,7 +212,7 @@ func TestOneOperatorsFalseRestoreGivesNoLabelToAStrandedKey(t *testing.T) {
 	n.killAll(n.cell(1))
 	n.meddle = nil
 	dir := n.export(dead, false)
-	stranded := must(n.operator(dead.peer).Verify(t.Context(), os.DirFS(dir))).Held[0]
+	stranded := keysIn(must(n.operator(dead.peer).Verify(t.Context(), os.DirFS(dir))))[0]
 	liar := n.cell(2)[6]
 	n.restoreOn(liar, dir, liar.disk, stranded.ID)
 	n.settle(2)

@@ -92,7 +92,7 @@ func TestAClashCostsNoOtherLabelOfItsCall(t *testing.T) {
 		n.checkKept("once all but one have lost their disks", keys)
 
 		dir := n.export(n.party(2), false)
-		if held := must(n.operator(n.party(2).peer).Verify(t.Context(), os.DirFS(dir))).Held; slices.Contains(held, lost[0]) || !slices.Contains(held, lost[1]) {
+		if held := keysIn(must(n.operator(n.party(2).peer).Verify(t.Context(), os.DirFS(dir)))); slices.Contains(held, lost[0]) || !slices.Contains(held, lost[1]) {
 			t.Errorf("the backup lists %v", held)
 		}
 		n.loseAll(dir, n.party(3).peer)

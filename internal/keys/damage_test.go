@@ -183,7 +183,7 @@ func (b *backedUp) loseAllAndRecover(dir string, spoilt ...string) {
 	verified := must(b.as(2).Verify(ctx, os.DirFS(dir)))
 	d := memdisk.New(nil)
 	restored := must(b.as(1).Restore(ctx, os.DirFS(dir), d, nil))
-	if fmt.Sprint(verified.Err(), verified.Held) != fmt.Sprint(restored.Err(), restored.Held) || verified.Keys != len(left) {
+	if fmt.Sprint(verified.Err(), keysIn(verified)) != fmt.Sprint(restored.Err(), keysIn(restored)) || verified.Keys != len(left) {
 		t.Fatalf("%d keys are left; verify gives %+v, and restore %+v", len(left), verified, restored)
 	}
 	b.startFrom(d.Snapshot())

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"context"
 	"os"
 	"slices"
 	"strings"
@@ -51,7 +52,27 @@ func (n *network) export(x *node, old bool) (dir string) {
 }
 
 func (n *network) restore(peer ident.Peer, dir string, d *memdisk.Disk, known ...ident.Key) *memdisk.Disk {
-	return must(d, second(n.operator(peer).Restore(n.t.Context(), os.DirFS(dir), d, known)))
+	return must(d, second(n.operator(peer).Restore(n.t.Context(), os.DirFS(dir), d, keyList(known...))))
+}
+
+// keyList is nil without keys.
+func keyList(ids ...ident.Key) *backup.KeyList {
+	if len(ids) == 0 {
+		return nil
+	}
+	list := new(backup.KeyList)
+	for _, id := range ids {
+		list.Add(service.KeyInfo{ID: id})
+	}
+	return list
+}
+
+func keysIn(r *backup.Report) (keys []service.KeyInfo) {
+	must(0, r.EachKey(context.Background(), func(key service.KeyInfo) error {
+		keys = append(keys, key)
+		return nil
+	}))
+	return keys
 }
 
 func second[T any](_ T, err error) error { return err }
@@ -109,7 +130,7 @@ func TestARestoreDoesNotConfirmAStrandedKey(t *testing.T) {
 		n.startCell(0)
 		keys := n.create("a")
 		held := must(n.operator(first.peer).Survey(readable(n.party(1).disk)))
-		if lost := must(n.operator(first.peer).Verify(t.Context(), os.DirFS(dir))).Beyond(held); lost > 0 && !old {
+		if lost := must(must(n.operator(first.peer).Verify(t.Context(), os.DirFS(dir))).Compare(held)).Beyond; lost > 0 && !old {
 			t.Error("a key that was never confirmed counts as lost")
 		}
 		for _, d := range []*memdisk.Disk{n.party(1).disk, memdisk.New(nil)} {
@@ -171,11 +192,11 @@ func TestABackupListsAVoidKeyWithoutItsLabel(t *testing.T) {
 	forBothFormats(t, func(t *testing.T, old bool) {
 		n, keys := withLaterVoidKey(newNetwork(t, 2, 3, 1))
 		o, dir := n.operator(n.party(1).peer), os.DirFS(n.export(n.party(1), old))
-		held := must(o.Verify(t.Context(), dir)).Held
+		held := keysIn(must(o.Verify(t.Context(), dir)))
 		if len(held) != 2 || !old && !slices.Contains(held, keys[0]) || slices.ContainsFunc(held, func(key service.KeyInfo) bool { return key.Label != "" && key != keys[0] }) {
 			t.Errorf("it lists %v, and clients know %v", held, keys)
 		}
-		if _, err := o.Restore(t.Context(), dir, memdisk.New(nil), []ident.Key{held[0].ID, held[1].ID}); err == nil {
+		if _, err := o.Restore(t.Context(), dir, memdisk.New(nil), keyList(held[0].ID, held[1].ID)); err == nil {
 			t.Error("a list with both keys confirmed both")
 		}
 	})
@@ -266,7 +287,7 @@ func TestABackupThatLacksAListedKeyIsNotWhole(t *testing.T) {
 	keys := n.create("a")
 	stale := n.export(n.party(1), false)
 	keys = append(keys, n.create("b")...)
-	report := must(n.operator(n.party(1).peer).Restore(t.Context(), os.DirFS(stale), memdisk.New(nil), []ident.Key{keys[0].ID, keys[1].ID}))
+	report := must(n.operator(n.party(1).peer).Restore(t.Context(), os.DirFS(stale), memdisk.New(nil), keyList(keys[0].ID, keys[1].ID)))
 	if len(report.Problems) != 1 || !strings.Contains(report.Problems[0].Error(), keys[1].ID.String()) {
 		t.Errorf("the restore finds %v", report.Problems)
 	}

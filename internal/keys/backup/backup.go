@@ -7,10 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/host/spill"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
@@ -31,6 +32,19 @@ type Operator struct {
 	// Successor is a later epoch that the party has been shown, or nil. A backup keeps
 	// it, since a restored party that had forgotten it would make keys again.
 	Successor *manifest.Manifest
+
+	// Progress, if not nil, is told how far each stage has come. It must be quick, and safe for concurrent use.
+	Progress func(doing string, done, total int)
+	// Checkpoint, if not empty, is a file by which an interrupted Verify resumes.
+	Checkpoint string
+	// Thorough makes Export read every file.
+	Thorough bool
+}
+
+func (o Operator) progress(doing string, done, total int) {
+	if o.Progress != nil {
+		o.Progress(doing, done, total)
+	}
 }
 
 // Load reads a party's manifest and secret, and checks them against each other.
@@ -50,8 +64,6 @@ type Report struct {
 	Keys        int // in sound transcripts
 	Transcripts int // that are sound
 	Written     int // transcripts that were added or mended
-	// Held describes the keys. Those that no client was told of have no label.
-	Held []service.KeyInfo
 	// InDoubt counts the labels that have several keys, of which none is known to be confirmed.
 	InDoubt int
 	// Exporter made the last export, at Exported. Both are zero without a sound index.
@@ -66,9 +78,13 @@ type Report struct {
 	// It is zero once the last epoch is retired, since nothing can then bring them back.
 	Uninherited int
 
+	in     inspector
+	files  []*file
+	copies spill.Sorter // for each run in each file: its ID, its place and its number of keys
+	census *census
+	contest
 	ending    *ending
-	runs      []*run                    // that are sound
-	standings map[ident.Digest]standing // of those and the rest
+	inherited int // keys
 	successor []byte
 }
 
@@ -76,7 +92,7 @@ type Report struct {
 func (r *Report) Err() error {
 	switch {
 	case len(r.Problems) > 0:
-		return fmt.Errorf("the backup is not whole (bad or missing files: %d); an export from a party that has every key mends it", len(r.Problems))
+		return fmt.Errorf("the backup is not whole (bad or missing files: %d); `backup export --full` at a party that has every key mends it", len(r.Problems))
 	case r.Unended:
 		return errors.New("the backup lacks the end of the handover to its epoch, so a party that is restored from it makes no key, and may not sign; " +
 			"export again once `oncesig succession run` has ended (docs/backup.md#a-successors-backup)")
@@ -99,14 +115,29 @@ func (r *Report) Short() error {
 // Succeeded reports whether the backup says that its epoch has a successor.
 func (r *Report) Succeeded() bool { return len(r.successor) > 0 }
 
+// sizeOf refuses what is too large to be a backup's, and what is not a file, since reading that might never end.
+func sizeOf(backup fs.FS, name string, most int64) (int64, error) {
+	info, err := fs.Stat(backup, name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return 0, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+	case err != nil:
+		return 0, err
+	case info.Size() > most || !info.Mode().IsRegular():
+		return 0, fmt.Errorf("%s: %w", name, ErrDamaged)
+	}
+	return info.Size(), nil
+}
+
 func (o Operator) readFile(backup fs.FS, name string) (_ []byte, version int, _ error) {
-	if info, err := fs.Stat(backup, name); err == nil && (info.Size() > maxEnvelope || !info.Mode().IsRegular()) {
-		return nil, 0, fmt.Errorf("%s: %w", name, ErrDamaged)
+	most := int64(maxPack)
+	if strings.HasPrefix(name, indexName) {
+		most = maxEnvelope
+	}
+	if _, err := sizeOf(backup, name, most); err != nil {
+		return nil, 0, err
 	}
 	file, err := fs.ReadFile(backup, name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, 0, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
-	}
 	if err != nil {
 		return nil, 0, err
 	}

@@ -89,6 +89,18 @@ func (s *site) export() *Report {
 
 func (s *site) verify() *Report { return must(s.operator(5).Verify(s.t.Context(), os.DirFS(s.dir))) }
 
+func (s *site) compare(h Holding) Difference { return must(s.verify().Compare(h)) }
+
+// runsWith counts the sound runs that have a standing.
+func runsWith(r *Report, s standing) (runs int) {
+	for w := range r.rows() {
+		if w.has(s) {
+			runs++
+		}
+	}
+	return runs
+}
+
 func (s *site) read(name string) []byte { return must(os.ReadFile(filepath.Join(s.dir, name))) }
 
 func (s *site) write(name string, data []byte) {
@@ -180,8 +192,8 @@ func TestAnExportNamesWhatADamagedLogHasLostAndCarriesOn(t *testing.T) {
 			t.Errorf("%s: the export gave %+v, %v", what, r, err)
 			continue
 		}
-		own, _ := s.operator(1).Holds(data)
-		if lacking := s.verify().Lacking(own); lacking != 1 || len(s.verify().Problems) != 1 {
+		own, _ := s.operator(1).Survey(data)
+		if lacking := s.compare(own).Lacking; lacking != 1 || len(s.verify().Problems) != 1 {
 			t.Errorf("%s: the backup is said to lack %d transcripts, and verifies as %+v", what, lacking, s.verify())
 		}
 	}
@@ -305,7 +317,10 @@ func TestDamageIsNoticedSparesTheRestAndIsMended(t *testing.T) {
 func FuzzFile(f *testing.F) {
 	s := newSite(f, 1)
 	o := s.operator(1)
-	plain := o.newIndex(&inventory{standings: map[ident.Digest]standing{{1}: unstated}}, noon)
+	plain := o.newIndex(&inventory{}, []*file{
+		{fileName: fileName{id: ident.Digest{1}}, standings: []standing{unstated}},
+		{fileName: fileName{packed: true}, standings: []standing{confirmed, confirmed, unconfirmed}, marks: make([]mark, 2)},
+	}, noon)
 	f.Add(must(enclose(s.Manifest, indexName, indexVersion, plain)), false)
 	f.Add(plain, true)
 	f.Fuzz(func(t *testing.T, file []byte, enclosed bool) {
@@ -328,8 +343,8 @@ func TestARestoreMigratesAnOlderDirectoryFirst(t *testing.T) {
 	d := must(disk.Open(s.data))
 	defer d.Close()
 	must(s.operator(1).Restore(t.Context(), os.DirFS(s.dir), d, nil))
-	if held := must(s.operator(1).Survey(os.DirFS(s.data))); len(held.confirmed) != 1 {
-		t.Errorf("%d of the party's own runs are confirmed", len(held.confirmed))
+	if held := must(s.operator(1).Survey(os.DirFS(s.data))); held.Len() != 1 || takeOwned(held.cursor()).standing != confirmed {
+		t.Error("the party's own run is not confirmed")
 	}
 }
 
@@ -338,7 +353,7 @@ func TestABackupIsComparedWithWhatThePartyStillHas(t *testing.T) {
 	s.makeKeys("a")
 	s.export()
 	s.check(errors.Join(os.RemoveAll(filepath.Join(s.data, "keys/transcripts")), os.RemoveAll(filepath.Join(s.data, "keys/shares"))))
-	if lost := s.verify().Beyond(must(s.operator(1).Survey(os.DirFS(s.data)))); lost != 1 {
+	if lost := s.compare(must(s.operator(1).Survey(os.DirFS(s.data)))).Beyond; lost != 1 {
 		t.Errorf("the party is said to have lost %d transcripts", lost)
 	}
 }
@@ -353,8 +368,8 @@ func TestAnExportRaisesAStandingAndLowersNone(t *testing.T) {
 	held := must(s.operator(1).Survey(os.DirFS(sure)))
 	for i, data := range []string{unsure, sure, unsure} {
 		s.data = data
-		if s.export(); (s.verify().Behind(held) > 0) != (i == 0) {
-			t.Errorf("after export %d, the backup is behind by %d transcripts", i, s.verify().Behind(held))
+		if s.export(); (s.compare(held).Behind > 0) != (i == 0) {
+			t.Errorf("after export %d, the backup is behind by %d transcripts", i, s.compare(held).Behind)
 		}
 	}
 }

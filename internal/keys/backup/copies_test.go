@@ -35,8 +35,8 @@ func TestASlowExportMakesTheIndexForgetNothing(t *testing.T) {
 		s.export()
 	})}
 	must(s.operator(1).Export(t.Context(), slow, s.dir, noon))
-	if r := s.verify(); newest == "" || len(r.Problems) > 0 || len(r.with(confirmed)) != 2 {
-		t.Fatalf("the backup has %d confirmed runs, and the problems %v", len(r.with(confirmed)), r.Problems)
+	if r := s.verify(); newest == "" || len(r.Problems) > 0 || runsWith(r, confirmed) != 2 {
+		t.Fatalf("the backup has %d confirmed runs, and the problems %v", runsWith(r, confirmed), r.Problems)
 	}
 	s.check(os.Remove(filepath.Join(s.dir, newest)))
 	if r := s.verify(); !slices.ContainsFunc(r.Problems, func(err error) bool { return errors.Is(err, fs.ErrNotExist) }) {

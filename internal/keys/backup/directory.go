@@ -12,7 +12,7 @@ import (
 
 // directory is a backup that is being written. All that goes into it takes the directory's own
 // group and permissions, so that operators who share it can read and mend each other's files.
-// There is no lock, since each file appears in one step, and two exports write the same transcripts.
+// There is no lock, since each file appears in one step, and two exports write the same transcripts under any one name.
 type directory struct {
 	path  string
 	mode  fs.FileMode
@@ -22,8 +22,10 @@ type directory struct {
 
 // openDirectory makes a directory that does not exist, for its user alone.
 func openDirectory(path string) (directory, error) {
-	if err := os.MkdirAll(filepath.Join(path, transcriptDir), 0o700); err != nil {
-		return directory{}, err
+	for _, name := range []string{transcriptDir, contentsDir} {
+		if err := os.MkdirAll(filepath.Join(path, name), 0o700); err != nil {
+			return directory{}, err
+		}
 	}
 	if err := syncUpwards(filepath.Join(path, transcriptDir)); err != nil {
 		return directory{}, err
@@ -38,6 +40,7 @@ func openDirectory(path string) (directory, error) {
 		d.owner = int(stat.Uid)
 	}
 	d.permit(transcriptDir, d.mode)
+	d.permit(contentsDir, d.mode)
 	return d, nil
 }
 
@@ -87,6 +90,17 @@ func (d directory) permitOpen(f *os.File, mode fs.FileMode) {
 func (d directory) fileMode() fs.FileMode { return d.mode&0o044 | 0o600 }
 
 func (d directory) share(name string) { d.permit(name, d.fileMode()) }
+
+// shared reports whether this user can open a file, and it has the mode that share would give it.
+func (d directory) shared(name string) bool {
+	f, err := os.OpenFile(filepath.Join(d.path, name), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	return err == nil && info.Mode()&0o044 == d.mode&0o044
+}
 
 // write replaces a file durably. It gets its owner and mode before its name, so
 // that no crash, and no other export, ever finds one that the others cannot read.

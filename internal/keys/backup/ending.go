@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"fmt"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -16,51 +17,67 @@ type ending struct {
 	certificate []byte // its encoded record
 }
 
-// ending returns the one that counts the most keys, of those in a backup's files and its index, or nil.
-func (o Operator) ending(r *Report, inv *inventory) *ending {
-	best := o.readEnding(inv.ending)
-	for _, x := range r.runs {
-		if x.ending != nil && (best == nil || x.ending.estate > best.estate) {
-			best = x.ending
-		}
+// ending returns nil for any other run.
+func (x *run) ending() *ending {
+	if !x.transcript.Closes() {
+		return nil
+	}
+	return &ending{id: x.id, estate: x.transcript.Estate.Keys, certificate: x.record}
+}
+
+// greater returns the ending that counts more keys. Either may be nil.
+func greater(a, b *ending) *ending {
+	if a == nil || b != nil && b.estate > a.estate {
+		return b
+	}
+	return a
+}
+
+// ownEnding returns the one that counts the most keys, of those in a backup's files and its index, or nil.
+func (c *check) ownEnding() *ending {
+	best := c.in.readEnding(c.inv.ending)
+	for _, f := range c.files {
+		best = greater(best, f.ending)
 	}
 	return best
 }
 
+// anyEnding is ownEnding, or else the retirement's.
+func (c *check) anyEnding() *ending {
+	return cmp.Or(c.ownEnding(), c.in.readEnding([]byte(c.in.operator.Manifest.Ending)))
+}
+
 // readEnding returns nil for anything but a certified end of the handover to the party's epoch.
-func (o Operator) readEnding(certificate []byte) *ending {
-	if x := o.inspector(nil).record(certificate).run; x != nil {
-		return x.ending
+func (in inspector) readEnding(certificate []byte) *ending {
+	x, err := in.parse(certificate)
+	if err != nil || in.prove(x) != nil {
+		return nil
 	}
-	return nil
+	return x.ending()
+}
+
+// uninherited counts the keys that were handed over, that the backup lacks, and that nobody has given up.
+// A retirement gives them up, but only for a backup that was exported after the loss, and so has the ending.
+func (c *check) uninherited() int {
+	end := c.anyEnding()
+	if end == nil || c.in.operator.Manifest.Retired && c.ownEnding() != nil {
+		return 0
+	}
+	return max(0, end.estate-c.inherited)
 }
 
 // judgeHandover compares a successor's backup with the end of its handover.
-func (o Operator) judgeHandover(r *Report, inv *inventory) {
-	if o.Manifest.Predecessor == nil {
+func (c *check) judgeHandover() {
+	m := c.in.operator.Manifest
+	if m.Predecessor == nil {
 		return
 	}
-	r.ending = o.ending(r, inv)
-	own := r.ending != nil
-	if !own {
-		r.ending = o.readEnding([]byte(o.Manifest.Ending))
-	}
-	if r.ending == nil {
-		r.Unended = true
-		return
-	}
-	inherited := map[ident.Key]bool{}
-	for _, x := range r.runs {
-		for i := 0; i < len(x.keys) && !x.made; i++ {
-			inherited[x.keys[i].ID] = true
-		}
-	}
-	lacking := max(0, r.ending.estate-len(inherited))
-	if !o.Manifest.Retired {
-		r.Uninherited = lacking
-	}
-	// Nobody has given those keys up: a backup that was exported after a loss has the ending.
-	if !own && lacking > 0 && len(r.Problems) == 0 {
-		r.Problems = append(r.Problems, fmt.Errorf("the backup lacks the end of the handover, and %d of its keys; use a later one", lacking))
+	c.ending = c.anyEnding()
+	c.Unended = c.ending == nil
+	switch lacking := c.uninherited(); {
+	case !m.Retired:
+		c.Uninherited = lacking
+	case lacking > 0 && len(c.Problems) == 0:
+		c.Problems = append(c.Problems, fmt.Errorf("the backup lacks the end of the handover, and %d of its keys; use a later one", lacking))
 	}
 }

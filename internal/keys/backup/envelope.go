@@ -18,7 +18,8 @@ const (
 	magic             = "oncesig backup"
 	transcriptVersion = 1
 	standingsVersion  = 2 // of the index; adds standings and the successor
-	indexVersion      = 3 // adds the end of the handover
+	endingVersion     = 3 // adds the end of the handover
+	indexVersion      = 4 // adds packs
 	maxEnvelope       = 256 << 20
 )
 

@@ -6,75 +6,242 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
+	"sync"
 	"time"
 
-	"keelway.example/oncesig/internal/base/codec"
+	"golang.org/x/sync/errgroup"
+
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/dkg"
-	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/host/spill"
 )
+
+// maxLost bounds the transcripts that an export lists as missing because its party has lost them.
+const maxLost = 1 << 16
 
 // Export adds to the backup in dir each transcript of the party's data directory that it lacks or has
 // damaged. No transcript is ever removed, so an export from a party that has lost keys does no harm.
-// It reads back what it writes, with the checks of [Operator.Verify], so the two find the same problems.
+// It reads back what it writes, and judges the backup as [Operator.Verify] does, but reads only some of
+// the packs that have not changed since the party's last export. One that is interrupted keeps its files.
 func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.Time) (*Report, error) {
-	reader, own, unread := store.OpenReader(data, o.Secret, o.Cell)
-	if len(own) == 0 {
+	own, unread := o.Survey(data)
+	if own.Len() == 0 {
 		return nil, cmp.Or(unread, ErrNoKeys)
 	}
-	backup := os.DirFS(dir)
-	inv := o.takeInventory(backup)
-	if err := inv.mayReplace(); err != nil {
+	e := &export{check: o.newCheck(os.DirFS(dir))}
+	e.in.own = own.reader.Read
+	if err := e.inv.mayReplace(); err != nil {
 		return nil, fmt.Errorf("%w; export to another directory", err)
 	}
-	to, err := openDirectory(dir)
+	var err error
+	e.to, err = openDirectory(dir)
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range own {
-		inv.update(id, standingAt(reader, id))
-	}
-	if o.Successor != nil {
-		inv.successor = o.Successor.Bytes()
-	}
-	in := o.inspector(backup)
-	report, err := survey(ctx, inv, func(id ident.Digest) outcome { return o.exportOne(reader, in, to, id) })
-	if err != nil {
+	if err := e.update(ctx, own); err != nil {
 		return nil, err
 	}
 	// A log that cannot be read matters only until the party has fetched its keys again.
-	if unread != nil && (len(report.Problems) > 0 || reader.Known == 0) {
-		report.Problems = append(report.Problems, unread)
+	if unread != nil && (len(e.Problems) > 0 || own.reader.Known == 0) {
+		e.Problems = append(e.Problems, unread)
 	}
-	if end := o.ending(report, inv); end != nil {
-		inv.ending = end.certificate
+	if end := e.ownEnding(); end != nil {
+		e.inv.ending = end.certificate
 	}
-	// The index goes last, so that an interrupted export leaves a sound backup.
-	if err := o.replaceIndex(to, inv, o.newIndex(inv, now)); err != nil {
+	if err := e.takeCensus(ctx); err != nil {
 		return nil, err
 	}
-	o.conclude(report, o.takeInventory(backup))
-	return report, nil
+	// The index goes last, so that an interrupted export leaves a sound backup.
+	e.inv.inherited = e.inherited
+	if err := o.replaceIndex(e.to, e.inv, o.newIndex(e.inv, e.files, now)); err != nil {
+		return nil, err
+	}
+	e.inv = o.takeInventory(e.in.backup)
+	return e.Report, e.conclude(ctx)
 }
 
-func (o Operator) exportOne(reader *store.Reader, in inspector, to directory, id ident.Digest) outcome {
-	name := store.FileName(transcriptDir, id)
-	old := in.file(id)
-	if old.problem == nil {
-		to.share(name)
-		return old
+type export struct {
+	*check
+	to directory
+	mu sync.Mutex // for files and Written
+}
+
+// update brings the files of transcripts up to date with a party.
+func (e *export) update(ctx context.Context, own Holding) error {
+	if err := e.mendAll(ctx); err != nil {
+		return err
 	}
-	rec, err := reader.Read(id)
-	if err == nil {
-		_, err = in.roster.Verify(dkg.Stored, rec)
-	}
+	// Each record is an ID, and a further byte if a damaged pack lists it.
+	var wanted spill.Sorter
+	defer wanted.Close()
+	alone := func(at place) bool { return !e.files[at.file].packed }
+	err := e.join(own, func(w *row, own *owned) error {
+		switch {
+		case own == nil:
+		case w == nil:
+			wanted.Add(own.id[:])
+		case !w.sound && !slices.ContainsFunc(w.copies, alone):
+			wanted.Add(append(own.id[:], 0))
+		}
+		return nil
+	})
 	if err != nil {
-		return outcome{problem: fmt.Errorf("%w; and on the party's disk: %w", old.problem, err)}
+		return err
 	}
-	if err := o.writeFile(to, name, codec.Append(nil, rec.Fields)); err != nil {
-		return outcome{fatal: err}
+	if err := e.addAll(ctx, &wanted); err != nil {
+		return err
 	}
-	fresh := in.file(id)
-	fresh.written = true
-	return fresh
+	e.gatherProblems()
+	return e.count(own)
+}
+
+// packer gathers new runs into files.
+type packer struct {
+	*export
+	perFile, total int
+
+	mu         sync.Mutex
+	runs       []*run
+	bytes      int
+	done, lost int
+}
+
+func (e *export) addAll(ctx context.Context, wanted *spill.Sorter) error {
+	p := &packer{export: e, perFile: runsPerFile(e.copies.Len() + wanted.Len()), total: wanted.Len()}
+	group, running := errgroup.WithContext(ctx)
+	queue := wanted.Cursor()
+	for range workers() {
+		group.Go(func() error {
+			for running.Err() == nil {
+				record := p.next(queue)
+				if record == nil {
+					break
+				}
+				if err := p.add(ident.Digest(record), len(record) > idBytes); err != nil {
+					return err
+				}
+			}
+			return running.Err()
+		})
+	}
+	if err := cmp.Or(group.Wait(), wanted.Err()); err != nil {
+		return err
+	}
+	return p.write(p.runs)
+}
+
+// next returns nil once the queue is empty.
+func (p *packer) next(queue *spill.Cursor) []byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !queue.Valid() {
+		return nil
+	}
+	defer queue.Next()
+	p.done++
+	p.in.operator.progress("exporting transcripts", p.done, p.total)
+	return slices.Clone(queue.Record())
+}
+
+func (p *packer) add(id ident.Digest, listed bool) error {
+	x, err := p.in.fetch(id)
+	switch {
+	case err == nil:
+		return p.write(p.gather(x))
+	case listed:
+		return nil
+	}
+	p.mu.Lock()
+	p.lost++
+	lost := p.lost
+	p.mu.Unlock()
+	if lost > maxLost {
+		return fmt.Errorf("the party has lost over %d transcripts; let it copy them from its peers first: %w", maxLost, err)
+	}
+	// The index will list it, so the backup is not whole until some export has it.
+	return p.mendAlone(p.newFile(fileName{id: id}))
+}
+
+// gather returns the runs of a file, once there are enough.
+func (p *packer) gather(x *run) (full []*run) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.runs = append(p.runs, x)
+	p.bytes += len(x.record)
+	if len(p.runs) < p.perFile && p.bytes < packBytes {
+		return nil
+	}
+	full = p.runs
+	p.runs = nil
+	p.bytes = 0
+	return full
+}
+
+func (p *packer) write(runs []*run) error {
+	switch {
+	case len(runs) == 0:
+		return nil
+	case p.perFile == 1:
+		return p.writeAlone(p.newFile(fileName{id: runs[0].id}), runs[0])
+	}
+	x, body := newPack(runs)
+	return p.writePack(p.newFile(x.name()), x, body, len(runs))
+}
+
+func (e *export) newFile(name fileName) *file {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	f := &file{fileName: name, number: len(e.files)}
+	e.files = append(e.files, f)
+	return f
+}
+
+func (e *export) writeAlone(f *file, x *run) error {
+	if err := e.in.operator.writeFile(e.to, f.path(), x.record); err != nil {
+		return err
+	}
+	e.readBack(f, 1)
+	return nil
+}
+
+func (e *export) writePack(f *file, x *contents, body []byte, written int) error {
+	if err := x.write(e.to, e.in.operator.Manifest, body); err != nil {
+		return err
+	}
+	e.readBack(f, written)
+	return nil
+}
+
+func (e *export) readBack(f *file, written int) {
+	f.listedBy = e.inv.sound + 1
+	look := e.look(f)
+	found, _ := e.read(f, true, nil)
+	e.acceptAs(f, found, look)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.Written += written
+}
+
+// takeCensus reads as few keys as it can. A label is in doubt only if two runs that are not confirmed
+// have it. Inherited keys need no new count while no file is lost and the last count was enough.
+func (e *export) takeCensus(ctx context.Context) error {
+	add := func(x *run) error {
+		e.census.add(x)
+		return nil
+	}
+	sure := func(at place) bool { return *e.standing(at) >= confirmed }
+	if err := e.reread(ctx, workers(), func(at place) bool { return !sure(at) }, add); err != nil {
+		return err
+	}
+	if len(e.Problems) == 0 {
+		e.inherited = e.inv.inherited
+	}
+	contested, err := e.census.contested()
+	if err != nil || len(contested) == 0 && e.uninherited() == 0 {
+		return err
+	}
+	if err := e.reread(ctx, workers(), sure, add); err != nil {
+		return err
+	}
+	return e.countInherited()
 }

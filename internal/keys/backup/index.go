@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
@@ -14,17 +15,63 @@ import (
 
 const indexName = "index"
 
-// index lists a backup's transcripts, so that a missing file is noticed, and says which are
+// index lists a backup's files, so that a missing one is noticed, and says which runs are
 // confirmed. The party that exported last signs it.
 type index struct {
 	version   int // of its file; the first has no standings
 	party     ident.Party
 	unix      int64
-	ids       []ident.Digest
+	ids       []ident.Digest // of the runs that have files of their own
 	standings []standing
 	successor []byte // the manifest of a later epoch, if the party had been shown one
 	ending    []byte // the certificate of the end of the handover to this epoch, if the backup has one
+	packs     []listedPack
+	scrubbed  ident.Digest // the last pack that was read although it had not changed
+	inherited int          // keys, at the last count
 	signature [ed25519.SignatureSize]byte
+}
+
+// listedPack is an index's line for a pack. Its length does not depend on how many runs have the same standing.
+type listedPack struct {
+	id        ident.Digest
+	standings []stretch
+	marks     []mark
+}
+
+// stretch is some runs in a row that have one standing.
+type stretch struct {
+	standing standing
+	runs     int
+}
+
+func (p *listedPack) fields(c *codec.Codec) {
+	c.Fixed(p.id[:])
+	runs := 0
+	codec.List(c, &p.standings, packEntries, func(s *stretch, c *codec.Codec) {
+		codec.Uint(c, &s.standing)
+		codec.Uint(c, &s.runs)
+		c.Require(s.standing <= mostJunior && s.runs <= packEntries-runs)
+		runs += s.runs
+	})
+	codec.List(c, &p.marks, ident.MaxParties, func(m *mark, c *codec.Codec) { c.Fixed(m[:]) })
+}
+
+func listPack(f *file) listedPack {
+	p := listedPack{id: f.id, marks: f.marks}
+	for i, s := range f.standings {
+		if i == 0 || s != f.standings[i-1] {
+			p.standings = append(p.standings, stretch{standing: s})
+		}
+		p.standings[len(p.standings)-1].runs++
+	}
+	return p
+}
+
+func (p *listedPack) eachStanding() (all []standing) {
+	for _, s := range p.standings {
+		all = append(all, slices.Repeat([]standing{s.standing}, s.runs)...)
+	}
+	return all
 }
 
 func (x *index) contents(c *codec.Codec) {
@@ -40,8 +87,13 @@ func (x *index) contents(c *codec.Codec) {
 		c.Require(len(x.standings) == len(x.ids))
 		c.Bytes(&x.successor, manifest.MaxBytes)
 	}
-	if x.version >= indexVersion {
+	if x.version >= endingVersion {
 		c.Bytes(&x.ending, dkg.MaxTranscript)
+	}
+	if x.version >= indexVersion {
+		codec.List(c, &x.packs, most, (*listedPack).fields)
+		c.Fixed(x.scrubbed[:])
+		codec.Uint(c, &x.inherited)
 	}
 }
 
@@ -54,20 +106,19 @@ func (x *index) signed(cluster ident.ClusterID) []byte {
 	return codec.Append(append(fmt.Appendf(nil, "oncesig backup index v%d", x.version), cluster[:]...), x.contents)
 }
 
-// byID gives the standing of each run.
-func (x *index) byID() map[ident.Digest]standing {
-	all := map[ident.Digest]standing{}
-	for i, s := range x.standings {
-		all[x.ids[i]] = s
+// newIndex encodes an index of some files, and of all else that an inventory has.
+func (o Operator) newIndex(inv *inventory, files []*file, now time.Time) []byte {
+	x := &index{
+		version: indexVersion, party: o.Secret.Number, unix: now.Unix(),
+		successor: inv.successor, ending: inv.ending, scrubbed: inv.scrubbed, inherited: inv.inherited,
 	}
-	return all
-}
-
-// newIndex encodes an index of all that an inventory has.
-func (o Operator) newIndex(inv *inventory, now time.Time) []byte {
-	x := &index{version: indexVersion, party: o.Secret.Number, unix: now.Unix(), ids: inv.ids(), successor: inv.successor, ending: inv.ending}
-	for _, id := range x.ids {
-		x.standings = append(x.standings, inv.standings[id])
+	for _, f := range files {
+		if f.packed {
+			x.packs = append(x.packs, listPack(f))
+			continue
+		}
+		x.ids = append(x.ids, f.id)
+		x.standings = append(x.standings, f.standings[0])
 	}
 	copy(x.signature[:], ed25519.Sign(o.Secret.Identity(), x.signed(o.Secret.Cluster())))
 	return codec.Append(nil, x.fields)

@@ -12,8 +12,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/keys/transcripts"
 )
 
@@ -27,21 +29,51 @@ const copyPrefix = indexName + "-"
 // copyName matches only what replaceIndex makes. Any other file in the directory is its operator's.
 var copyName = regexp.MustCompile("^" + copyPrefix + "[A-Z2-7]{26}$")
 
+// fileName is the ID of the one transcript in a file, or the hash of a pack's contents.
+type fileName struct {
+	id     ident.Digest
+	packed bool
+}
+
+func (n fileName) path() string {
+	if n.packed {
+		return store.FileName(transcriptDir, n.id) + packSuffix
+	}
+	return store.FileName(transcriptDir, n.id)
+}
+
+// file is one that holds transcripts, or should.
+type file struct {
+	fileName
+	number    int        // among a report's files
+	listedBy  int        // the last index that lists it, counting from 1
+	standings []standing // of its runs
+	marks     []mark     // by party: how the pack looked when that party last found it sound
+
+	// Once it has been looked at.
+	size     int64
+	sound    []bool
+	ending   *ending
+	problems []error
+}
+
 // inventory is all that the index, its copies and the names of the transcripts' files say.
 type inventory struct {
 	index     *index // nil if it is not sound
 	indexErr  error
-	sound     int                       // of the index and its copies
-	foreign   []error                   // of those that are another cluster's or a newer release's, or look so
-	standings map[ident.Digest]standing // of every transcript that is listed, or has a file
-	successor []byte                    // as the latest index that names one has it
-	ending    []byte                    // likewise
-	copies    []string                  // those that an export may remove
+	sound     int                // of the index and its copies
+	foreign   []error            // of those that are another cluster's or a newer release's, or look so
+	files     map[fileName]*file // all that are listed, or are there
+	successor []byte             // as the latest index that names one has it
+	ending    []byte             // likewise
+	scrubbed  ident.Digest       // likewise
+	inherited int                // the most that any index has counted
+	copies    []string           // those that an export may remove
 	problems  []error
 }
 
 func (o Operator) takeInventory(backup fs.FS) *inventory {
-	inv := &inventory{standings: map[ident.Digest]standing{}}
+	inv := &inventory{files: map[fileName]*file{}}
 	var sound []*index
 	for _, name := range inv.list(backup, ".") {
 		if !copyName.MatchString(name) {
@@ -74,8 +106,9 @@ func (o Operator) takeInventory(backup fs.FS) *inventory {
 		inv.add(x)
 	}
 	for _, name := range inv.list(backup, transcriptDir) {
+		name, packed := strings.CutSuffix(name, packSuffix)
 		if id, ok := transcripts.ParseName(name); ok {
-			inv.update(id, unstated)
+			inv.file(fileName{id, packed})
 		}
 	}
 	return inv
@@ -111,20 +144,49 @@ func (inv *inventory) add(x *index) {
 	if len(x.ending) > 0 {
 		inv.ending = x.ending
 	}
-	said := x.byID()
-	for _, id := range x.ids {
-		inv.update(id, said[id])
+	inv.scrubbed = x.scrubbed
+	inv.inherited = max(inv.inherited, x.inherited)
+	for i, id := range x.ids {
+		said := unstated
+		if x.version >= standingsVersion {
+			said = x.standings[i]
+		}
+		inv.update(fileName{id: id}, []standing{said})
+	}
+	for _, p := range x.packs {
+		inv.update(fileName{p.id, true}, p.eachStanding()).marks = p.marks
 	}
 }
 
-// update lists a transcript, and takes later news of its standing.
-func (inv *inventory) update(id ident.Digest, now standing) {
-	inv.standings[id] = updated(inv.standings[id], now)
+func (inv *inventory) file(name fileName) *file {
+	if inv.files[name] == nil {
+		inv.files[name] = &file{fileName: name}
+	}
+	return inv.files[name]
 }
 
-// ids returns those of all the transcripts, in order.
-func (inv *inventory) ids() []ident.Digest {
-	return slices.SortedFunc(maps.Keys(inv.standings), compareIDs)
+// update lists a file, and takes later news of its runs' standings.
+func (inv *inventory) update(name fileName, now []standing) *file {
+	f := inv.file(name)
+	for i := range min(len(now), len(f.standings)) {
+		now[i] = updated(f.standings[i], now[i])
+	}
+	if len(now) >= len(f.standings) { // an export that could not read a pack lists no standing for it
+		f.standings = now
+	}
+	f.listedBy = inv.sound
+	return f
+}
+
+// ordered numbers the files, so that those which a later index lists come later.
+func (inv *inventory) ordered() []*file {
+	files := slices.SortedFunc(maps.Values(inv.files), func(a, b *file) int {
+		return cmp.Or(cmp.Compare(a.listedBy, b.listedBy), compareIDs(a.id, b.id))
+	})
+	for i, f := range files {
+		f.number = i
+	}
+	return files
 }
 
 func compareIDs(a, b ident.Digest) int { return bytes.Compare(a[:], b[:]) }
@@ -135,7 +197,7 @@ func (inv *inventory) mayReplace() error {
 	switch {
 	case isForeign(inv.indexErr) && (inv.sound == 0 || len(inv.foreign) > 1):
 		return inv.indexErr
-	case errors.Is(inv.indexErr, ErrDamaged) && inv.sound == 0 && len(inv.standings) == 0:
+	case errors.Is(inv.indexErr, ErrDamaged) && inv.sound == 0 && len(inv.files) == 0:
 		return fmt.Errorf("%q is there already, and is not a backup's", indexName)
 	}
 	return nil

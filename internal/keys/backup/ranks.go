@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -11,24 +12,30 @@ import (
 // A restore takes no label from a key that the party has confirmed (rule 32). After a clash, its clients and its
 // peers know that key by the label. So a run that the party has confirmed keeps its rank, and a rival goes behind it.
 
-// ranksOn returns the rank that each of a backup's confirmed runs is to have on a party's disk.
-func (r *Report) ranksOn(files *store.Files) map[ident.Digest]store.Rank {
-	own := files.Ranks()
+// ranksOn returns the ranks on a party's disk of the backup's confirmed runs that are new to it, and have rivals.
+func (r *Report) ranksOn(ctx context.Context, party Holding) (map[ident.Digest]store.Rank, error) {
+	runs, err := r.contestedWith(ctx, party)
+	if err != nil || len(runs) == 0 {
+		return nil, err
+	}
+	own := map[ident.Digest]store.Rank{}
 	ranks := map[ident.Digest]store.Rank{}
-	var news []*run
-	for _, x := range r.runs {
-		if rank, ok := own[x.id]; ok {
-			ranks[x.id] = rank
+	var olds, news []*run
+	c := party.cursor()
+	for _, x := range runs {
+		if c.Find(x.id[:]) {
+			own[x.id] = takeOwned(c).standing.rank()
+			olds = append(olds, x)
 		} else if isConfirmed(x) {
 			ranks[x.id] = x.rank()
 			news = append(news, x)
 		}
 	}
 	if len(news) == 0 || len(own) == 0 {
-		return ranks
+		return ranks, c.Err()
 	}
 	ahead := map[*run][]*run{}
-	for _, runs := range rivals(slices.Concat(r.ownRuns(files, own), news)) {
+	for _, runs := range rivals(slices.Concat(olds, news)) {
 		for _, x := range runs {
 			ahead[x] = append(ahead[x], runs...)
 		}
@@ -48,30 +55,30 @@ func (r *Report) ranksOn(files *store.Files) map[ident.Digest]store.Rank {
 			ranks[x.id] = max(ranks[x.id], min(rank+1, store.MaxRank))
 		}
 	}
-	return ranks
+	return ranks, c.Err()
 }
 
-// ownRuns returns the runs that a party has confirmed and can read, each with the standing that the backup gives it.
-func (r *Report) ownRuns(files *store.Files, own map[ident.Digest]store.Rank) (runs []*run) {
-	sound := map[ident.Digest]*run{}
-	for _, x := range r.runs {
-		sound[x.id] = x
+// contestedWith returns the runs that share a label, among the backup's and those that a party has confirmed and can read.
+// Each has the standing that the backup gives it.
+func (r *Report) contestedWith(ctx context.Context, party Holding) ([]*run, error) {
+	beyond := 0
+	err := r.join(party, func(w *row, own *owned) error {
+		if own == nil || w != nil && w.sound {
+			return nil
+		}
+		x, err := r.in.fetchKeys(own.id, cmp.Or(w, &row{}).standing)
+		if err == nil {
+			r.census.addOwn(x)
+			beyond++
+		}
+		return ctx.Err()
+	})
+	if err != nil || beyond == 0 {
+		return r.contested, err
 	}
-	for id := range own {
-		if sound[id] != nil {
-			runs = append(runs, sound[id])
-			continue
-		}
-		rec, err := files.Read(id)
-		if err != nil {
-			continue
-		}
-		if got, err := files.Recover(rec); err == nil {
-			runs = append(runs, &run{id: id, standing: r.standings[id], keys: got.Keys()})
-		}
-	}
-	return runs
+	return r.readContested(ctx)
 }
 
 // rank is that of a confirmed run.
-func (x *run) rank() store.Rank { return store.Rank(x.standing - confirmed) }
+func (s standing) rank() store.Rank { return store.Rank(s - confirmed) }
+func (x *run) rank() store.Rank     { return x.standing.rank() }

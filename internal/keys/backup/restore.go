@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"slices"
 	"sync"
 
@@ -19,96 +21,147 @@ import (
 // until a restore succeeds. It may be interrupted and repeated.
 //
 // known, unless it is nil, is the keys that clients were given. It settles what the backup does not say.
-func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known []ident.Key) (*Report, error) {
+func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known *KeyList) (*Report, error) {
 	var wholeAt uint64
 	if _, is := o.Manifest.KeyCell(o.Cell); is {
 		wholeAt = o.Manifest.Revision
 	}
 	files := o.files(d)
-	inv := o.takeInventory(backup)
-	if err := files.BeginRestore(wholeAt, inv.ids()); err != nil {
+	c := o.newCheck(backup)
+	c.in.own = files.Read
+	if err := files.BeginRestore(wholeAt, slices.Collect(c.ids)); err != nil {
 		return nil, err
 	}
-	report, err := o.saveAll(ctx, backup, inv, files)
+	report := c.Report
+	err := c.saveAll(ctx, files)
 	if err == nil && report.Succeeded() {
 		err = d.Replace(store.SuccessorFile, report.successor)
 	}
 	if err == nil && known != nil {
-		err = report.settle(known)
+		err = report.settle(ctx, known)
 	}
-	if report != nil && len(report.Problems) > 0 {
+	if len(report.Problems) > 0 {
 		err = errors.Join(err, files.Withdraw())
 	}
 	if err != nil {
 		return report, err
 	}
-	standings := store.Standings{WholeAt: wholeAt, Presumed: report.with(unstated)}
-	ranks := report.ranksOn(files)
-	for _, x := range report.runs {
-		if isConfirmed(x) {
-			standings.Add(x.id, ranks[x.id])
-		}
+	last, err := report.recordStandings(ctx, files)
+	if err != nil {
+		return report, err
 	}
-	if report.ending != nil {
-		standings.Add(report.ending.id, 0)
-	}
-	err = files.EndRestore(standings, len(report.Problems) == 0 && report.InDoubt == 0)
+	last.WholeAt = wholeAt
+	err = files.EndRestore(last, len(report.Problems) == 0 && report.InDoubt == 0)
 	if err != nil || len(report.Problems) > 0 {
 		return report, err
 	}
 	return report, files.FinishRestore()
 }
 
-func (o Operator) files(d host.Disk) *store.Files {
-	return store.NewFiles(d, store.NewMember(o.Manifest, o.Secret), o.Secret, o.Cell)
+// ids yields those of the runs that the backup should have. A pack whose contents are lost stands for one that no party has.
+func (c *check) ids(yield func(ident.Digest) bool) {
+	for _, f := range c.files {
+		entries := []entry{{id: f.id}}
+		if f.packed {
+			x, err := c.in.operator.readContents(c.in.backup, f.fileName)
+			if err != nil {
+				x = c.in.operator.readPack(c.in.backup, f.fileName).contents
+			}
+			if x != nil {
+				entries = x.entries
+			}
+		}
+		for _, e := range entries {
+			if !yield(e.id) {
+				return
+			}
+		}
+	}
 }
 
 // saveAll writes the sound transcripts that the party lacks, many with each sync.
-func (o Operator) saveAll(ctx context.Context, backup fs.FS, inv *inventory, files *store.Files) (*Report, error) {
-	in := o.inspector(backup)
+func (c *check) saveAll(ctx context.Context, files *store.Files) error {
 	out := &saver{files: files}
-	report, err := o.read(ctx, inv, func(id ident.Digest) outcome {
-		result := in.file(id)
-		if result.problem == nil {
-			result.written, result.fatal = out.add(result.shares)
-		}
-		return result
-	})
-	if err == nil {
-		err = out.flush()
+	if err := c.readAll(ctx, out.add); err != nil {
+		return err
 	}
-	if err != nil || report.ending == nil {
-		return report, err
+	err := out.flush()
+	c.Written = out.written
+	if err != nil || c.ending == nil {
+		return err
 	}
 	// It may have come from the index or the manifest.
-	if _, err := out.add(in.record(report.ending.certificate).shares); err != nil {
-		return report, err
+	x, err := c.in.check(c.ending.id, c.ending.certificate, false)
+	if err != nil {
+		return err
 	}
-	return report, out.flush()
+	return cmp.Or(out.add(x), out.flush())
+}
+
+// standingsAtOnce is how many are recorded with one sync. It is a variable for tests.
+var standingsAtOnce = 1 << 16
+
+// recordStandings records most of those that are new to a party, and returns the rest. Rivals
+// are all among the rest, since one that was recorded alone would come first when the restore is repeated.
+func (r *Report) recordStandings(ctx context.Context, files *store.Files) (rest store.Standings, _ error) {
+	party := confirmedIn(files)
+	ranks, err := r.ranksOn(ctx, party)
+	if err != nil {
+		return rest, err
+	}
+	gathered := 0
+	err = r.join(party, func(w *row, own *owned) error {
+		if own != nil || !w.has(unstated, confirmed) {
+			return nil
+		}
+		if _, rivalled := ranks[w.id]; rivalled {
+			return nil
+		}
+		if w.has(confirmed) {
+			rest.Add(w.id, w.standing.rank())
+		} else {
+			rest.Presumed = append(rest.Presumed, w.id)
+		}
+		gathered++
+		if gathered%standingsAtOnce > 0 {
+			return nil
+		}
+		some := rest
+		rest = store.Standings{}
+		return files.EndRestore(some, false)
+	})
+	for _, id := range slices.SortedFunc(maps.Keys(ranks), compareIDs) {
+		rest.Add(id, ranks[id])
+	}
+	if r.ending != nil {
+		rest.Add(r.ending.id, 0)
+	}
+	return rest, err
 }
 
 // saver gathers transcripts into groups.
 type saver struct {
 	files *store.Files
 
-	mu    sync.Mutex
-	group []*store.Recovered
-	keys  int
+	mu      sync.Mutex
+	group   []*store.Recovered
+	keys    int
+	written int
 }
 
-// add reports whether the party lacked a transcript. It is safe for concurrent use.
-func (s *saver) add(got *store.Recovered) (lacked bool, _ error) {
-	if _, err := s.files.Read(got.ID()); err == nil {
-		return false, nil
+// add takes a transcript if the party lacks it. It is safe for concurrent use.
+func (s *saver) add(x *run) error {
+	if x.lacked == nil {
+		return nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.group = append(s.group, got)
-	s.keys += got.Len()
+	s.group = append(s.group, x.lacked)
+	s.keys += x.len()
 	if s.keys < dkg.MaxKeys {
-		return true, nil
+		return nil
 	}
-	return true, s.flush()
+	return s.flush()
 }
 
 func (s *saver) flush() error {
@@ -116,5 +169,12 @@ func (s *saver) flush() error {
 	s.group = nil
 	s.keys = 0
 	slices.SortFunc(group, func(a, b *store.Recovered) int { return compareIDs(a.ID(), b.ID()) }) // so that a small restore is repeatable
+	group = slices.CompactFunc(group, func(a, b *store.Recovered) bool { return a.ID() == b.ID() })
+	// Two packs may have the same run, and the other copy may have been saved since this one was checked.
+	group = slices.DeleteFunc(group, func(got *store.Recovered) bool {
+		_, err := s.files.Read(got.ID())
+		return err == nil
+	})
+	s.written += len(group)
 	return s.files.Save(group...)
 }

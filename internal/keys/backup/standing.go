@@ -1,10 +1,13 @@
 package backup
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/spill"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 )
@@ -35,25 +38,6 @@ func updated(was, now standing) standing {
 	return max(was, now)
 }
 
-func standingAt(party *store.Reader, id ident.Digest) standing {
-	switch rank, is, known := party.Confirmed(id); {
-	case is:
-		return confirmed + standing(rank)
-	case known:
-		return unconfirmed
-	}
-	return unstated
-}
-
-// run is a sound transcript of a backup.
-type run struct {
-	id       ident.Digest
-	standing standing
-	keys     []service.KeyInfo
-	made     bool    // by this epoch, and not handed over to it
-	ending   *ending // if it is that
-}
-
 // rivals returns, for each label that has several keys, the runs that made them.
 func rivals(runs []*run) map[store.Name][]*run {
 	type holder struct {
@@ -80,54 +64,55 @@ func rivals(runs []*run) map[store.Name][]*run {
 
 func isConfirmed(r *run) bool { return r.standing >= confirmed }
 
-// describe fills in Held and InDoubt. A key that was not confirmed, or may have lost its label to another, is given none.
+// contest is the runs that share a label with another key, which are the only ones that stay in memory.
+type contest struct {
+	contested []*run
+	rivalled  map[ident.Digest]bool
+	best      map[store.Name]standing
+}
+
+// describe fills in the rest of the contest, and InDoubt.
 func (r *Report) describe() {
-	contested, best := map[*run]bool{}, map[store.Name]standing{}
-	r.Held, r.InDoubt = nil, 0
-	for name, runs := range rivals(r.runs) {
+	r.rivalled = map[ident.Digest]bool{}
+	r.best = map[store.Name]standing{}
+	r.InDoubt = 0
+	for name, runs := range rivals(r.contested) {
 		if !slices.ContainsFunc(runs, isConfirmed) {
 			r.InDoubt++
 		}
 		for _, x := range runs {
-			contested[x], best[name] = true, higher(best[name], x.standing)
-		}
-	}
-	for _, x := range r.runs {
-		for _, key := range x.keys {
-			behind := higher(x.standing, best[store.Name{Group: key.Group, Label: key.Label}]) != x.standing
-			if x.standing == unconfirmed || x.standing == unstated && contested[x] || behind {
-				key.Label = ""
-			}
-			r.Held = append(r.Held, key)
+			r.rivalled[x.id] = true
+			r.best[name] = higher(r.best[name], x.standing)
 		}
 	}
 }
 
+// labelled is false for a key that was not confirmed, or may have lost its label to another.
+func (r *Report) labelled(x *run, key service.KeyInfo) bool {
+	if x.standing == unconfirmed || x.standing == unstated && r.rivalled[x.id] {
+		return false
+	}
+	return higher(x.standing, r.best[store.Name{Group: key.Group, Label: key.Label}]) == x.standing
+}
+
 // settle takes it that the runs of some keys that clients know were confirmed, and that their rivals were not.
-func (r *Report) settle(known []ident.Key) error {
-	told, raised := map[ident.Key]bool{}, map[*run]bool{}
-	for _, key := range known {
-		told[key] = true
+func (r *Report) settle(ctx context.Context, known *KeyList) error {
+	if err := r.raise(ctx, known); err != nil {
+		return err
 	}
-	for _, x := range r.runs {
-		if !isConfirmed(x) && slices.ContainsFunc(x.keys, func(key service.KeyInfo) bool { return told[key.ID] }) {
-			x.standing, raised[x] = confirmed, true
-		}
+	raised := map[*run]bool{}
+	for _, x := range r.contested {
+		raised[x] = x.standing != *r.standing(x.at)
+		x.standing = *r.standing(x.at)
 	}
-	for _, key := range r.Held {
-		delete(told, key.ID)
-	}
-	if i := slices.IndexFunc(known, func(key ident.Key) bool { return told[key] }); i >= 0 {
-		r.Problems = append(r.Problems, fmt.Errorf("the backup lacks %d of the listed keys, such as %v, so the party is not taken to have every key; "+
-			"restore a later backup, or take them off the list to give them up, which frees their labels", len(told), known[i]))
-	}
-	for name, runs := range rivals(r.runs) {
+	for name, runs := range rivals(r.contested) {
 		winners := slices.DeleteFunc(slices.Clone(runs), func(x *run) bool { return !isConfirmed(x) })
 		if len(winners) > 1 && slices.ContainsFunc(winners, func(x *run) bool { return raised[x] }) {
 			return fmt.Errorf("by that list, label %q of group %q would have two keys; list only keys that clients were given", name.Label, name.Group)
 		}
 		for _, x := range runs {
 			x.standing = max(x.standing, unconfirmed)
+			*r.standing(x.at) = x.standing
 		}
 	}
 	r.describe()
@@ -135,12 +120,42 @@ func (r *Report) settle(known []ident.Key) error {
 	return nil
 }
 
-// with returns the IDs of the sound runs that have one of those standings, whatever their ranks.
-func (r *Report) with(standings ...standing) (ids []ident.Digest) {
-	for _, x := range r.runs {
-		if slices.Contains(standings, min(x.standing, confirmed)) {
-			ids = append(ids, x.id)
+// raise confirms the runs that have one of those keys. Any that the backup lacks are a problem.
+func (r *Report) raise(ctx context.Context, known *KeyList) error {
+	var held spill.Sorter // of keys and places
+	defer held.Close()
+	err := r.reread(ctx, workers(), everywhere, func(x *run) error {
+		for _, key := range x.keys {
+			held.Add(x.at.append(key.ID[:]))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	c := held.Cursor()
+	var last, example *ident.Key
+	lacking := 0
+	for key := range known.All() {
+		if last != nil && *last == key.ID {
+			continue
+		}
+		last = &key.ID
+		if !c.Find(key.ID[:]) {
+			lacking++
+			example = cmp.Or(example, last)
+		}
+		for ; c.Find(key.ID[:]); c.Next() {
+			s := r.standing(placeAt(c.Record()[len(key.ID):]))
+			*s = max(*s, confirmed)
 		}
 	}
-	return ids
+	if err := cmp.Or(known.Err(), held.Err()); err != nil {
+		return err
+	}
+	if lacking > 0 {
+		r.Problems = append(r.Problems, fmt.Errorf("the backup lacks %d of the listed keys, such as %v, so the party is not taken to have every key; "+
+			"restore a later backup, or take them off the list to give them up, which frees their labels", lacking, *example))
+	}
+	return nil
 }

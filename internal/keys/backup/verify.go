@@ -3,141 +3,173 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
-	"runtime"
+	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-
-	"keelway.example/oncesig/internal/base/codec"
-	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/dkg"
-	"keelway.example/oncesig/internal/keys/store"
 )
 
 // Verify checks that the backup is whole, that all n parties signed each
 // transcript, and that the party's own shares in it are right.
 func (o Operator) Verify(ctx context.Context, backup fs.FS) (*Report, error) {
-	return o.read(ctx, o.takeInventory(backup), o.inspector(backup).file)
-}
-
-// read is the one judgement of a backup that verifying and restoring share.
-func (o Operator) read(ctx context.Context, inv *inventory, handle func(ident.Digest) outcome) (*Report, error) {
-	if len(inv.standings) == 0 {
-		return nil, fmt.Errorf("%w: %w", ErrNoBackup, cmp.Or(errors.Join(inv.problems...), errors.New("its index lists nothing")))
-	}
-	report, err := survey(ctx, inv, handle)
+	c := o.newCheck(backup)
+	c.proofs = o.openProofs()
+	err := c.readAll(ctx, nil)
+	c.proofs.close(err == nil)
 	if err != nil {
 		return nil, err
 	}
-	o.conclude(report, inv)
-	return report, nil
+	return c.Report, nil
 }
 
-// conclude adds what the index says to a report on the transcripts.
-func (o Operator) conclude(r *Report, inv *inventory) {
-	r.Problems = append(r.Problems, inv.problems...)
-	r.successor = inv.successor
-	if inv.index != nil {
-		r.Exporter = inv.index.party
-		r.Exported = time.Unix(inv.index.unix, 0)
-	}
-	r.describe()
-	o.judgeHandover(r, inv)
+// check is the one judgement of a backup that exporting, verifying and restoring share.
+type check struct {
+	*Report
+	inv    *inventory
+	proofs *proofs // may be nil
 }
 
-// outcome is what became of one transcript.
-type outcome struct {
-	run     *run
-	shares  *store.Recovered
-	written bool
-	problem error // with this transcript alone
-	fatal   error
+func (o Operator) newCheck(backup fs.FS) *check {
+	inv := o.takeInventory(backup)
+	return &check{Report: &Report{in: o.inspector(backup), files: inv.ordered(), census: newCensus()}, inv: inv}
 }
 
-// survey handles an inventory's transcripts on all cores, and adds up their outcomes in order.
-func survey(ctx context.Context, inv *inventory, handle func(ident.Digest) outcome) (*Report, error) {
-	ids := inv.ids()
-	outcomes := make([]outcome, len(ids))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i, id := range ids {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			outcomes[i] = handle(id)
-			outcomes[i].shares = nil // all of them may not fit in memory
-			return outcomes[i].fatal
-		})
+// readAll reads every file. take, if not nil, gets each sound copy of a run, on several goroutines.
+func (c *check) readAll(ctx context.Context, take func(*run) error) error {
+	if len(c.files) == 0 {
+		return fmt.Errorf("%w: %w", ErrNoBackup, cmp.Or(errors.Join(c.inv.problems...), errors.New("its index lists nothing")))
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
+	visit := func(x *run) error {
+		if err := x.findKeys(); err != nil {
+			return err
+		}
+		c.census.add(x)
+		if take == nil {
+			return ctx.Err()
+		}
+		return cmp.Or(ctx.Err(), take(x))
 	}
-	r := &Report{standings: inv.standings}
-	for _, o := range outcomes {
-		if o.problem != nil {
-			r.Problems = append(r.Problems, o.problem)
+	err := c.eachFile(ctx, "checking files", workers(), func(f *file) error {
+		found, err := c.read(f, false, visit)
+		c.accept(f, found)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.count(Holding{}); err != nil {
+		return err
+	}
+	c.gatherProblems()
+	if err := c.countInherited(); err != nil {
+		return err
+	}
+	return c.conclude(ctx)
+}
+
+// finding is what a file was found to hold.
+type finding struct {
+	entries  []entry
+	sound    []bool
+	ending   *ending
+	problems []error
+}
+
+// read checks a file, and visits its sound runs. Its error is visit's.
+// proven says that the party has checked what the file held when it was written.
+func (c *check) read(f *file, proven bool, visit func(*run) error) (finding, error) {
+	if f.packed {
+		return c.readPack(f, proven, visit)
+	}
+	found := finding{entries: []entry{{id: f.id}}, sound: []bool{false}}
+	record, _, err := c.in.operator.readFile(c.in.backup, f.path())
+	if err != nil {
+		found.problems = []error{err}
+		return found, nil
+	}
+	digest := sha256.Sum256(record)
+	x, err := c.in.check(f.id, record, c.proofs.has(digest))
+	if err != nil {
+		found.problems = []error{fmt.Errorf("%s: %w", f.path(), err)}
+		return found, nil
+	}
+	c.proofs.add(digest, len(record))
+	found.entries[0].keys = x.len()
+	err = found.take(place{f.number, 0}, x, visit)
+	return found, err
+}
+
+func (found *finding) take(at place, x *run, visit func(*run) error) error {
+	x.at = at
+	found.sound[at.entry] = true
+	found.ending = greater(found.ending, x.ending())
+	if visit == nil {
+		return nil
+	}
+	return visit(x)
+}
+
+func (c *check) readPack(f *file, proven bool, visit func(*run) error) (found finding, _ error) {
+	p := c.in.operator.readPack(c.in.backup, f.fileName)
+	if p.contents == nil {
+		found.problems = []error{p.packErr, fmt.Errorf("%w; without either file no export can tell what is lost, so export to a new directory", p.contentsErr)}
+		return found, nil
+	}
+	found.entries = p.entries
+	found.sound = make([]bool, len(p.entries))
+	intact := p.intact(p.data)
+	proven = intact && (proven || c.proofs.has(f.id))
+	unsound := 0
+	for i, record := range p.open(p.data, everyEntry) {
+		x, err := c.in.check(p.entries[i].id, record, proven)
+		if err != nil || x.len() != p.entries[i].keys {
+			unsound++
+			p.packErr = cmp.Or(p.packErr, fmt.Errorf("%s: %w", f.path(), cmp.Or(err, ErrDamaged)))
 			continue
 		}
-		o.run.standing = inv.standings[o.run.id]
-		r.runs = append(r.runs, o.run)
-		r.Keys += len(o.run.keys)
-		r.Transcripts++
-		if o.written {
-			r.Written++
+		if err := found.take(place{f.number, i}, x, visit); err != nil {
+			return found, err
 		}
 	}
-	return r, nil
+	if p.packErr != nil {
+		found.problems = append(found.problems, fmt.Errorf("%w (%d of its %d transcripts are unsound)", p.packErr, unsound, len(p.entries)))
+	} else if intact {
+		c.proofs.add(f.id, p.bodyBytes())
+	}
+	// An export that has not listed its pack may not have written the other file yet.
+	if p.contentsErr != nil && (f.listedBy > 0 || !errors.Is(p.contentsErr, fs.ErrNotExist)) {
+		found.problems = append(found.problems, p.contentsErr)
+	}
+	return found, nil
 }
 
-// inspector checks a backup's transcripts for one party. It is safe for concurrent use.
-type inspector struct {
-	operator Operator
-	backup   fs.FS
-	roster   *dkg.Roster
-	files    *store.Files // on no disk
+// accept makes a finding the last word on a file.
+func (r *Report) accept(f *file, found finding) {
+	r.enter(f, found.entries...)
+	copy(f.sound, found.sound)
+	f.ending = found.ending
+	f.problems = found.problems
 }
 
-func (o Operator) inspector(backup fs.FS) inspector {
-	return inspector{operator: o, backup: backup, roster: o.Manifest.Roster(), files: o.files(nil)}
+func (r *Report) gatherProblems() {
+	for _, f := range r.files {
+		r.Problems = append(r.Problems, f.problems...)
+	}
 }
 
-func (in inspector) file(id ident.Digest) outcome {
-	name := store.FileName(transcriptDir, id)
-	plain, _, err := in.operator.readFile(in.backup, name)
-	if err != nil {
-		return outcome{problem: err}
+// conclude adds what the index and the census say to a report on the files.
+func (c *check) conclude(ctx context.Context) error {
+	c.Problems = slices.Concat(c.Problems, c.inv.problems)
+	c.successor = c.inv.successor
+	if c.inv.index != nil {
+		c.Exporter = c.inv.index.party
+		c.Exported = time.Unix(c.inv.index.unix, 0)
 	}
-	o := in.record(plain)
-	switch {
-	case o.problem != nil:
-		return outcome{problem: fmt.Errorf("%s: %w", name, o.problem)}
-	case o.run.id != id:
-		return outcome{problem: fmt.Errorf("%s: %w", name, ErrDamaged)}
-	}
-	return o
-}
-
-// record checks an encoded transcript with its certificate.
-func (in inspector) record(plain []byte) outcome {
-	rec := new(dkg.Record)
-	if codec.Decode(plain, rec.Fields) != nil {
-		return outcome{problem: ErrDamaged}
-	}
-	shares, err := in.files.Recover(rec)
-	if err != nil {
-		return outcome{problem: err}
-	}
-	t, err := in.roster.Parse(rec.Transcript)
-	if err != nil {
-		return outcome{problem: err}
-	}
-	x := &run{id: t.ID, keys: shares.Keys(), made: t.Makes()}
-	if t.Closes() {
-		x.ending = &ending{id: t.ID, estate: t.Estate.Keys, certificate: plain}
-	}
-	return outcome{run: x, shares: shares}
+	c.judgeHandover()
+	var err error
+	c.contested, err = c.readContested(ctx)
+	c.describe()
+	return err
 }

@@ -1,9 +1,13 @@
 package retire
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"unicode/utf8"
@@ -12,28 +16,34 @@ import (
 	"golang.org/x/text/transform"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // ReadList reads a file of keys. Each line is a key's ID, alone or with its group and label after tabs.
-func ReadList(path string) ([]service.KeyInfo, error) {
-	text, err := os.ReadFile(path)
+func ReadList(path string) (*backup.KeyList, error) {
+	keys := new(backup.KeyList)
+	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return keys, err
 	}
-	return parseList(text)
+	defer file.Close()
+	if err := parseList(file, keys.Add); err != nil {
+		return new(backup.KeyList), err
+	}
+	return keys, keys.Err()
 }
 
+// maxLine is far more than one key takes.
+const maxLine = 32 << 10
+
 // parseList passes over nothing that could be a key, since a check of fewer keys than the list has would succeed.
-func parseList(text []byte) ([]service.KeyInfo, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
-	if err != nil {
-		return nil, err
-	}
-	lines := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))
-	var keys []service.KeyInfo
-	for i, line := range strings.Split(lines, "\n") {
-		cells, err := splitCells(line)
+func parseList(text io.Reader, add func(service.KeyInfo)) error {
+	lines := bufio.NewScanner(transform.NewReader(text, unicode.BOMOverride(transform.Nop)))
+	lines.Split(splitLines)
+	keys := 0
+	for number := 1; lines.Scan(); number++ {
+		cells, err := splitCells(lines.Text())
 		if err == nil && len(cells) == 0 {
 			continue
 		}
@@ -41,15 +51,34 @@ func parseList(text []byte) ([]service.KeyInfo, error) {
 		if err == nil {
 			key, err = parseKey(cells)
 		}
-		if err != nil {
-			return nil, fmt.Errorf("line %d is not a key's ID, alone or with its group and label after tabs: %w", i+1, err)
+		if err == nil && len(lines.Bytes()) >= maxLine {
+			err = errors.New("it is too long; give one key to a line")
 		}
-		keys = append(keys, key)
+		if err != nil {
+			return fmt.Errorf("line %d is not a key's ID, alone or with its group and label after tabs: %w", number, err)
+		}
+		add(key)
+		keys++
 	}
-	if len(keys) == 0 {
-		return nil, errors.New("it lists no key")
+	if keys == 0 {
+		return cmp.Or(lines.Err(), errors.New("it lists no key"))
 	}
-	return keys, nil
+	return lines.Err()
+}
+
+// splitLines ends a line at CR, LF or both, or where it has grown too long.
+func splitLines(data []byte, atEnd bool) (advance int, line []byte, _ error) {
+	end := bytes.IndexAny(data, "\r\n")
+	waiting := !atEnd && len(data) < maxLine
+	switch {
+	case len(data) == 0 || waiting && (end < 0 || end == len(data)-1):
+		return 0, nil, nil
+	case end < 0:
+		return len(data), data, nil
+	case bytes.HasPrefix(data[end:], []byte("\r\n")):
+		return end + 2, data[:end], nil
+	}
+	return end + 1, data[:end], nil
 }
 
 // splitCells drops the empty cells at a line's end. A label may have quotation

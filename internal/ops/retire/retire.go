@@ -13,7 +13,6 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/node/config"
@@ -39,6 +38,8 @@ type Evidence struct {
 	Twins []string
 	// Receipt, if set, is where to write one, for the check in another cell.
 	Receipt string
+
+	Progress func(doing string, done, total int) // may be nil
 }
 
 // Item is one condition, and why it is not met.
@@ -101,10 +102,11 @@ func Check(ctx context.Context, x Evidence, now time.Time) ([]Item, error) {
 func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time) (items []Item) {
 	add := func(claim string, missing error) { items = append(items, Item{claim, missing}) }
 
-	var left []service.KeyInfo
+	var left *backup.KeyList
 	var leftErr error
 	if old != nil {
-		left, leftErr = old.verify(ctx, x.OldBackup, "--old-backup")
+		left, leftErr = x.verify(ctx, old, x.OldBackup, "--old-backup")
+		defer left.Close()
 		add("the old backup is sound, and has all that the old party has", leftErr)
 		add("the old party's audit record is exported", old.exported(ctx, x.OldAudit))
 		add("the old party's results have expired", old.quiet(x.OldKeep, now))
@@ -116,15 +118,11 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 		add("the successor undoes no change to the old epoch", next.inForce.Upholds(old.inForce))
 	}
 	add("the handover has ended, and the new party is ready", oncall.Admin(next.cfg.Admin).Ready(ctx))
-	inherited, err := next.verify(ctx, x.Backup, "--backup")
+	held, err := x.verify(ctx, next, x.Backup, "--backup")
+	defer held.Close()
 	add("the new backup is sound, and has all that the new party has", err)
-	held := make(map[ident.Key]service.KeyInfo, len(inherited))
-	for _, key := range inherited {
-		held[key.ID] = key
-	}
 	if old != nil {
-		_, err := holds(held, unlabel(left, held))
-		add(fmt.Sprintf("it has the %d keys of the old backup", len(left)), cmp.Or(leftErr, err))
+		add(fmt.Sprintf("it has the %d keys of the old backup", left.Len()), cmp.Or(leftErr, inherits(held, left)))
 	}
 	if len(x.Lists) == 0 {
 		add("it has the keys that clients know", errors.New("give each client's list with --keys"))
@@ -132,7 +130,8 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	for _, path := range x.Lists {
 		listed, readErr := ReadList(path)
 		unlabelled, err := holds(held, listed)
-		add(fmt.Sprintf("it has the %d keys of %s", len(listed), path), cmp.Or(readErr, err))
+		add(fmt.Sprintf("it has the %d keys of %s", listed.Len(), path), cmp.Or(readErr, err))
+		listed.Close()
 		for _, key := range unlabelled {
 			add(fmt.Sprintf("key %v signs by its ID alone, since label %q of group %q has stayed with another key of that list", key.ID, key.Label, key.Group), nil)
 		}
@@ -140,60 +139,103 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	return items
 }
 
-func (s *side) verify(ctx context.Context, dir, flag string) ([]service.KeyInfo, error) {
+// verify returns the keys of a backup, or as many as it could read.
+func (x Evidence) verify(ctx context.Context, s *side, dir, flag string) (*backup.KeyList, error) {
 	if dir == "" {
-		return nil, fmt.Errorf("give %s", flag)
+		return new(backup.KeyList), fmt.Errorf("give %s", flag)
 	}
+	s.Progress = x.Progress
+	s.Checkpoint = s.CheckpointFor(dir)
 	report, err := s.Verify(ctx, os.DirFS(dir))
 	if err != nil {
-		return nil, err
+		return new(backup.KeyList), err
 	}
-	own, err := s.Holds(os.DirFS(s.cfg.DataDir))
-	if lacking := report.Lacking(own); lacking > 0 {
-		err = fmt.Errorf("it lacks %d transcripts; run `oncesig backup export`", lacking)
-	} else if err == nil && len(own) == 0 { // its volume may only be unmounted
+	own, err := s.Survey(os.DirFS(s.cfg.DataDir))
+	difference, compareErr := report.Compare(own)
+	if difference.Lacking > 0 {
+		err = fmt.Errorf("it lacks %d transcripts; run `oncesig backup export`", difference.Lacking)
+	} else if err == nil && own.Len() == 0 { // its volume may only be unmounted
 		err = fmt.Errorf("%w: %s", backup.ErrNoKeys, s.cfg.DataDir)
 	}
-	return report.Held, cmp.Or(errors.Join(report.Problems...), err, report.Err(), report.Short())
+	held, readErr := report.Held(ctx)
+	return held, cmp.Or(errors.Join(report.Problems...), compareErr, readErr, err, report.Err(), report.Short())
 }
 
-// unlabel drops the label of each old key that was handed over without one, since another key had it (rule 23).
+// shortfall counts the keys that a successor does not have as it should.
+type shortfall struct {
+	keys    int
+	example service.KeyInfo
+}
+
+func (s *shortfall) add(key service.KeyInfo) {
+	if s.keys == 0 {
+		s.example = key
+	}
+	s.keys++
+}
+
+func (s *shortfall) err() error {
+	if s.keys == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d are absent or named otherwise, such as %v %q; restore the old backup to an old party, "+
+		"run `oncesig succession run` again, and export", s.keys, s.example.ID, s.example.Label)
+}
+
+// inherits lets an old key have been handed over without its label, since another key had that (rule 23).
 // A client's list is not treated so: a label that a client knows must not have moved.
-func unlabel(left []service.KeyInfo, held map[ident.Key]service.KeyInfo) []service.KeyInfo {
-	left = slices.Clone(left)
-	for i := range left {
-		if held[left[i].ID].Label == "" {
-			left[i].Label = ""
+func inherits(held, left *backup.KeyList) error {
+	var lacking shortfall
+	for key, got := range left.Beside(held) {
+		if got == nil || key.Label != "" && got.Label != "" && *got != key {
+			lacking.add(key)
 		}
 	}
-	return left
+	return cmp.Or(held.Err(), left.Err(), lacking.err())
 }
 
 // holds compares a group and label only where the list gives them. After a clash a list may give one label to
 // several keys, and a successor gives it to one. The others must then be there with no label, and are returned.
-func holds(held map[ident.Key]service.KeyInfo, listed []service.KeyInfo) (unlabelled []service.KeyInfo, _ error) {
-	kept := map[store.Name]bool{}
-	for _, key := range listed {
-		if held[key.ID] == key {
-			kept[store.Name{Group: key.Group, Label: key.Label}] = true
-		}
-	}
-	var lacking []service.KeyInfo
-	for _, key := range listed {
-		got, found := held[key.ID]
+func holds(held, listed *backup.KeyList) (unlabelled []service.KeyInfo, _ error) {
+	var lacking shortfall
+	for key, got := range listed.Beside(held) {
 		switch {
-		case found && (key.Label == "" || got == key):
-		case found && got.Label == "" && got.Group == key.Group && kept[store.Name{Group: key.Group, Label: key.Label}]:
+		case got != nil && (key.Label == "" || *got == key):
+		case got != nil && got.Label == "" && got.Group == key.Group:
 			unlabelled = append(unlabelled, key)
 		default:
-			lacking = append(lacking, key)
+			lacking.add(key)
 		}
 	}
-	if len(lacking) > 0 {
-		return nil, fmt.Errorf("%d are absent or named otherwise, such as %v %q; restore the old backup to an old party, "+
-			"run `oncesig succession run` again, and export", len(lacking), lacking[0].ID, lacking[0].Label)
+	moved := movedLabels(held, listed, unlabelled)
+	for _, key := range unlabelled {
+		if moved[nameOf(key)] {
+			lacking.add(key)
+		}
+	}
+	if err := cmp.Or(held.Err(), listed.Err(), lacking.err()); err != nil {
+		return nil, err
 	}
 	return unlabelled, nil
+}
+
+func nameOf(key service.KeyInfo) store.Name { return store.Name{Group: key.Group, Label: key.Label} }
+
+// movedLabels returns the labels of those keys that have stayed with no key of the list.
+func movedLabels(held, listed *backup.KeyList, keys []service.KeyInfo) map[store.Name]bool {
+	moved := map[store.Name]bool{}
+	for _, key := range keys {
+		moved[nameOf(key)] = true
+	}
+	for key, got := range listed.Beside(held) {
+		if len(moved) == 0 {
+			break
+		}
+		if got != nil && *got == key {
+			delete(moved, nameOf(key))
+		}
+	}
+	return moved
 }
 
 func (s *side) exported(ctx context.Context, path string) error {

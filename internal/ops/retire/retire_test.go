@@ -30,7 +30,7 @@ func TestAListIsComparedWithWhatIsHeld(t *testing.T) {
 		}
 		listed, err := ReadList(path)
 		if err == nil {
-			_, err = holds(map[ident.Key]service.KeyInfo{key.ID: key}, listed)
+			_, err = holds(listOf(key), listed)
 		}
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
@@ -77,12 +77,12 @@ func TestARecentSignatureIsSeenThroughLinks(t *testing.T) {
 func TestAnOldKeyMayHaveLostItsLabelButNotGainedAnother(t *testing.T) {
 	old := []service.KeyInfo{{ID: ident.Key{1}, Group: "g", Label: "a"}}
 	for label, passes := range map[string]bool{"a": true, "": true, "b": false} {
-		held := map[ident.Key]service.KeyInfo{{1}: {ID: ident.Key{1}, Group: "g", Label: label}}
-		if has(held, unlabel(old, held)) != passes || has(held, old) != (label == "a") {
+		held := listOf(service.KeyInfo{ID: ident.Key{1}, Group: "g", Label: label})
+		if (inherits(held, listOf(old...)) == nil) != passes || has(held, old) != (label == "a") {
 			t.Errorf("a key that is now labelled %q is misjudged", label)
 		}
 	}
-	if has(nil, unlabel(old, nil)) {
+	if inherits(listOf(), listOf(old...)) == nil {
 		t.Error("a key that is absent passes")
 	}
 }

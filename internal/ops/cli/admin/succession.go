@@ -236,6 +236,7 @@ with --out, and give those files with --twin. Retire once it has passed for ever
 		if flags.Changed("old-keep") {
 			x.OldKeep = keep
 		}
+		x.Progress = command.Progress(cmd.ErrOrStderr())
 		items, err := retire.Check(cmd.Context(), x, time.Now())
 		if err != nil {
 			return err

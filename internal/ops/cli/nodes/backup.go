@@ -2,9 +2,11 @@ package nodes
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/ops/retire"
 	"keelway.example/oncesig/internal/party"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -34,8 +37,10 @@ func newBackupCmd() *cobra.Command {
 		"restores every party, each with its own secret."
 	restore := newBackupAction("restore", "Give a stopped party the keys that it lacks", restoreBackup)
 	restore.Flags().String("keys", "", "a `file` of the keys that clients were given, as \"oncesig keys list\" prints them, for a backup that does not say which are confirmed")
+	export := newBackupAction("export", "Add the party's new keys to a backup; the party may be running", exportBackup)
+	export.Flags().Bool("full", false, "read every file of a large backup again, to mend what verify has found")
 	cmd.AddCommand(
-		newBackupAction("export", "Add the party's new keys to a backup; the party may be running", exportBackup),
+		export,
 		newBackupAction("verify", "Check that a backup is whole and holds the party's shares", verifyBackup),
 		newBackupAction("list", "Verify a backup, and print the ID, group and label of each key", verifyBackup),
 		restore,
@@ -44,6 +49,7 @@ func newBackupCmd() *cobra.Command {
 }
 
 func exportBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error) {
+	o.Thorough, _ = cmd.Flags().GetBool("full")
 	report, err := o.Export(cmd.Context(), os.DirFS(dataDir), dir, time.Now())
 	if errors.Is(err, backup.ErrNoKeys) {
 		err = fmt.Errorf("%w: %s", err, dataDir)
@@ -52,6 +58,7 @@ func exportBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*
 }
 
 func verifyBackup(cmd *cobra.Command, o backup.Operator, _, dir string) (*backup.Report, error) {
+	o.Checkpoint = o.CheckpointFor(dir)
 	return o.Verify(cmd.Context(), os.DirFS(dir))
 }
 
@@ -59,15 +66,13 @@ func restoreBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (
 	if owner, other := doctor.OtherOwner(dataDir); other && owner != 0 {
 		return nil, fmt.Errorf("%s belongs to user %d, who could not read what user %d writes there; restore as the party's user", dataDir, owner, os.Geteuid())
 	}
-	var known []ident.Key
+	var known *backup.KeyList
 	if path := cmd.Flag("keys").Value.String(); path != "" {
 		listed, err := retire.ReadList(path)
 		if err != nil {
 			return nil, fmt.Errorf("--keys: %w", err)
 		}
-		for _, key := range listed {
-			known = append(known, key.ID)
-		}
+		known = listed
 	}
 	d, err := disk.Open(dataDir)
 	if errors.Is(err, disk.ErrLocked) {
@@ -99,6 +104,7 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		}
 		history := storedHistory(o, cfg.DataDir)
 		o.Manifest, o.Successor = history.Latest(), history.Successor()
+		o.Progress = command.Progress(cmd.ErrOrStderr())
 		var before holding
 		if !offline { // first, so that keys made meanwhile do not count against the backup
 			before = askHolding(cmd.Context(), o, &cfg)
@@ -144,8 +150,8 @@ func askHolding(ctx context.Context, o backup.Operator, cfg *config.Party) (h ho
 	h.Party, h.err = oncall.KeysHeld(ctx, oncall.Admin(cfg.Admin), ident.Peer{Cell: o.Cell, Party: o.Secret.Number})
 	// A damaged log matters only if it hides something.
 	var unread error
-	if h.Holding, unread = o.Survey(os.DirFS(cfg.DataDir)); h.err == nil && len(h.Known) < h.KeyTranscripts {
-		h.err = errors.Join(fmt.Errorf("%s shows only %d of the party's %d transcripts", cfg.DataDir, len(h.Known), h.KeyTranscripts), unread)
+	if h.Holding, unread = o.Survey(os.DirFS(cfg.DataDir)); h.err == nil && h.Len() < h.KeyTranscripts {
+		h.err = errors.Join(fmt.Errorf("%s shows only %d of the party's %d transcripts", cfg.DataDir, h.Len(), h.KeyTranscripts), unread)
 	}
 	return h
 }
@@ -153,14 +159,21 @@ func askHolding(ctx context.Context, o backup.Operator, cfg *config.Party) (h ho
 // compareBackup fails unless a backup and the cluster have the same keys. A backup outlives
 // every disk, so it is also what notices that all the parties have lost some.
 func compareBackup(cmd *cobra.Command, r *backup.Report, held holding, askAgain func() holding) error {
-	if held.err == nil && r.Lacking(held.Known)+r.Behind(held.Holding) > 0 {
+	difference, err := r.Compare(held.Holding)
+	if err != nil {
+		return err
+	}
+	if held.err == nil && difference.Lacking+difference.Behind > 0 {
 		return fmt.Errorf("the backup lacks keys, or word that they are confirmed: the cluster holds %d in %d transcripts; export again, "+
 			"after restarting the party if its files were damaged", held.Keys, held.KeyTranscripts)
 	}
-	if held.err == nil && r.Beyond(held.Holding) > 0 { // they may have been made meanwhile
+	if held.err == nil && difference.Beyond > 0 { // they may have been made meanwhile
 		held = askAgain()
+		difference, err = r.Compare(held.Holding)
 	}
-	switch beyond := r.Beyond(held.Holding); {
+	switch beyond := difference.Beyond; {
+	case err != nil:
+		return err
 	case held.err != nil && held.Party != nil && beyond > 0:
 		return fmt.Errorf("the party lacks %d of the backup's transcripts, so unless another has them the cluster has lost keys; keep this backup; %w", beyond, held.err)
 	case held.err != nil:
@@ -177,18 +190,23 @@ func compareBackup(cmd *cobra.Command, r *backup.Report, held holding, askAgain 
 	return nil
 }
 
+func printBackupKeys(ctx context.Context, out io.Writer, r *backup.Report) error {
+	lines := bufio.NewWriter(out)
+	err := r.EachKey(ctx, func(key service.KeyInfo) (err error) {
+		if key.Label == "" {
+			_, err = fmt.Fprintln(lines, key.ID)
+		} else {
+			_, err = fmt.Fprintf(lines, "%v\t%s\t%s\n", key.ID, key.Group, key.Label)
+		}
+		return err
+	})
+	return cmp.Or(err, lines.Flush())
+}
+
 func printBackupReport(cmd *cobra.Command, verb string, r *backup.Report) error {
 	out := cmd.OutOrStdout()
 	if verb == "list" {
-		lines := bufio.NewWriter(out) // it keeps the first error for Flush
-		for _, key := range r.Held {
-			if key.Label == "" {
-				fmt.Fprintln(lines, key.ID)
-			} else {
-				fmt.Fprintf(lines, "%v\t%s\t%s\n", key.ID, key.Group, key.Label)
-			}
-		}
-		if err := lines.Flush(); err != nil {
+		if err := printBackupKeys(cmd.Context(), out, r); err != nil {
 			return err
 		}
 		out = cmd.ErrOrStderr()

@@ -1,0 +1,150 @@
+package backup
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io/fs"
+	"slices"
+)
+
+// An export reads a pack again if its size or time has changed since the same party found it sound. Rot changes neither,
+// so it also reads some of the others, going on from where the last export stopped.
+
+// scrubBytes is how much of the others it reads. It is a variable for tests.
+var scrubBytes int64 = 64 << 20
+
+// look returns a mark of how a pack looks from outside. It comes before the pack is read, so that it covers no later change.
+func (e *export) look(f *file) (m mark) {
+	if !f.packed {
+		return m
+	}
+	info, err := fs.Stat(e.in.backup, f.path())
+	if err != nil {
+		return m
+	}
+	f.size = info.Size()
+	outside := binary.BigEndian.AppendUint64(nil, uint64(info.Size()))
+	outside = binary.BigEndian.AppendUint64(outside, uint64(info.ModTime().UnixNano()))
+	outside = binary.BigEndian.AppendUint32(outside, uint32(info.Mode()))
+	return e.in.operator.mark("backup pack", f.id[:], outside)
+}
+
+// acceptAs is accept, and records how the pack looked if it was sound. Damage takes away every party's mark.
+func (e *export) acceptAs(f *file, found finding, look mark) {
+	e.accept(f, found)
+	switch party := int(e.in.operator.Secret.Number); {
+	case !f.packed:
+	case len(found.problems) > 0:
+		f.marks = nil
+	default:
+		f.marks = append(f.marks, make([]mark, max(0, party-len(f.marks)))...)
+		f.marks[party-1] = look
+	}
+}
+
+// spare returns the packs that this export need not read, and notes where the next should go on.
+func (e *export) spare() map[*file]bool {
+	var unchanged []*file
+	for _, f := range e.files {
+		look := e.look(f)
+		if look != (mark{}) && slices.Contains(f.marks, look) && !e.in.operator.Thorough {
+			unchanged = append(unchanged, f)
+		}
+	}
+	slices.SortFunc(unchanged, func(a, b *file) int { return compareIDs(a.id, b.id) })
+	next := max(0, slices.IndexFunc(unchanged, func(f *file) bool { return compareIDs(f.id, e.inv.scrubbed) > 0 }))
+	spared := map[*file]bool{}
+	left := scrubBytes
+	for _, f := range slices.Concat(unchanged[next:], unchanged[:next]) {
+		spared[f] = left <= 0
+		if left > 0 {
+			e.inv.scrubbed = f.id
+		}
+		left -= f.size
+	}
+	return spared
+}
+
+// mendAll checks the files that the backup has or lists, and writes again those that the party can.
+func (e *export) mendAll(ctx context.Context) error {
+	spared := e.spare()
+	return e.eachFile(ctx, "checking files", workers(), func(f *file) error {
+		if !f.packed {
+			return e.mendAlone(f)
+		}
+		if spared[f] && e.presumeSound(f) {
+			return nil
+		}
+		return e.mendPack(f)
+	})
+}
+
+// presumeSound takes a pack's contents at their word. It leaves one that ends a handover to be read.
+func (e *export) presumeSound(f *file) bool {
+	x, err := e.in.operator.readContents(e.in.backup, f.fileName)
+	if err != nil || slices.ContainsFunc(x.entries, func(one entry) bool { return one.keys == 0 }) {
+		return false
+	}
+	if !e.to.shared(f.path()) || !e.to.shared(f.contentsPath()) {
+		return false
+	}
+	e.accept(f, finding{entries: x.entries, sound: slices.Repeat([]bool{true}, len(x.entries))})
+	return true
+}
+
+func (e *export) mendAlone(f *file) error {
+	found, _ := e.read(f, false, nil)
+	if len(found.problems) == 0 {
+		e.to.share(f.path())
+		e.accept(f, found)
+		return nil
+	}
+	x, err := e.in.fetch(f.id)
+	if err != nil {
+		found.problems[0] = fmt.Errorf("%w; and on the party's disk: %w", found.problems[0], err)
+		e.accept(f, found)
+		return nil
+	}
+	return e.writeAlone(f, x)
+}
+
+// mendPack replaces a pack only with the whole of it, so that no export can put less in the place of more.
+func (e *export) mendPack(f *file) error {
+	f.listedBy = max(f.listedBy, 1) // it is about to be, so it needs both files
+	look := e.look(f)
+	found, _ := e.read(f, look != mark{} && slices.Contains(f.marks, look), nil)
+	if len(found.problems) == 0 {
+		e.to.share(f.path())
+		e.to.share(f.contentsPath())
+	} else if x, body, fetched := e.rebuild(f, found); x != nil {
+		return e.writePack(f, x, body, fetched)
+	}
+	e.acceptAs(f, found, look)
+	return nil
+}
+
+// rebuild makes a pack's body from its sound transcripts and the party's. It returns nil if those are not enough.
+func (e *export) rebuild(f *file, found finding) (_ *contents, body []byte, fetched int) {
+	p := e.in.operator.readPack(e.in.backup, f.fileName)
+	if p.contents == nil || len(p.entries) != len(found.sound) {
+		return nil, nil, 0
+	}
+	records := p.open(p.data, func(i int) bool { return found.sound[i] })
+	for i, one := range p.entries {
+		if records[i] != nil {
+			continue
+		}
+		x, err := e.in.fetch(one.id)
+		if err != nil {
+			return nil, nil, 0
+		}
+		records[i] = x.record
+		fetched++
+	}
+	body = p.seal(records)
+	if !p.intact(body) {
+		return nil, nil, 0
+	}
+	return p.contents, body, fetched
+}
