@@ -45,6 +45,9 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	if unread != nil && (len(e.Problems) > 0 || own.reader.Known == 0) {
 		e.Problems = append(e.Problems, unread)
 	}
+	if o.Successor != nil {
+		e.inv.successor = o.Successor.Bytes()
+	}
 	if end := e.ownEnding(); end != nil {
 		e.inv.ending = end.certificate
 	}
@@ -127,6 +130,9 @@ func (e *export) addAll(ctx context.Context, wanted *spill.Sorter) error {
 	if err := cmp.Or(group.Wait(), wanted.Err()); err != nil {
 		return err
 	}
+	if p.lost > maxLost {
+		e.Problems = append(e.Problems, fmt.Errorf("the party has lost %d more transcripts than are named here", p.lost-maxLost))
+	}
 	return p.write(p.runs)
 }
 
@@ -156,7 +162,7 @@ func (p *packer) add(id ident.Digest, listed bool) error {
 	lost := p.lost
 	p.mu.Unlock()
 	if lost > maxLost {
-		return fmt.Errorf("the party has lost over %d transcripts; let it copy them from its peers first: %w", maxLost, err)
+		return nil
 	}
 	// The index will list it, so the backup is not whole until some export has it.
 	return p.mendAlone(p.newFile(fileName{id: id}))
