@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
-
-	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/host/disk"
@@ -19,17 +16,11 @@ import (
 
 // addSingleKeys makes enough runs for a backup to pack them.
 func (r *recording) addSingleKeys(api *client.Client) {
-	keys := make([][]client.Key, 32)
-	var calls errgroup.Group
-	calls.SetLimit(8)
-	for i := range keys {
-		calls.Go(func() (err error) {
-			keys[i], err = api.CreateKeys(r.t.Context(), "zz", []string{fmt.Sprintf("%02d", i)}, nil)
-			return err
-		})
+	for i := range 32 {
+		keys, err := api.CreateKeys(r.t.Context(), "zz", []string{fmt.Sprintf("%02d", i)}, nil)
+		r.Must(err)
+		r.Keys = append(r.Keys, keys...)
 	}
-	r.Must(calls.Wait())
-	r.Keys = append(r.Keys, slices.Concat(keys...)...)
 }
 
 // exportHalf leaves in dir what an export leaves that is killed between a pack and its contents.
