@@ -10,6 +10,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -223,7 +224,7 @@ func (c *Cursor) Find(prefix []byte) bool {
 // advance reports whether a run had another record.
 func (c *Cursor) advance(r *run) bool {
 	size, err := binary.ReadUvarint(r.in)
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		return false
 	}
 	if err == nil {

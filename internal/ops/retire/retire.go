@@ -106,7 +106,6 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	var leftErr error
 	if old != nil {
 		left, leftErr = x.verify(ctx, old, x.OldBackup, "--old-backup")
-		defer left.Close()
 		add("the old backup is sound, and has all that the old party has", leftErr)
 		add("the old party's audit record is exported", old.exported(ctx, x.OldAudit))
 		add("the old party's results have expired", old.quiet(x.OldKeep, now))
@@ -119,7 +118,6 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	}
 	add("the handover has ended, and the new party is ready", oncall.Admin(next.cfg.Admin).Ready(ctx))
 	held, err := x.verify(ctx, next, x.Backup, "--backup")
-	defer held.Close()
 	add("the new backup is sound, and has all that the new party has", err)
 	if old != nil {
 		add(fmt.Sprintf("it has the %d keys of the old backup", left.Len()), cmp.Or(leftErr, inherits(held, left)))
