@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -89,10 +90,12 @@ func loadKeysToExport(path string) (keys []export.Key, _ error) {
 	if err != nil {
 		return nil, fmt.Errorf("--keys: %w", err)
 	}
-	for _, k := range listed {
+	defer listed.Close()
+	for k := range listed.All() {
 		keys = append(keys, export.Key{ID: k.ID, Group: k.Group, Label: k.Label})
 	}
-	return keys, nil
+	slices.SortStableFunc(keys, func(a, b export.Key) int { return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Label, b.Label)) })
+	return keys, listed.Err()
 }
 
 func newExportShowCmd() *cobra.Command {
