@@ -272,7 +272,7 @@ func TestAnImportShowsNoKeyOrShareOnAnyLinkDiskOrLog(t *testing.T) {
 	s.Stop()
 
 	party := s.Layout.Parties[0]
-	transcripts, err := keyring.Transcripts(s.Layout.Cluster, party.Peer, party.DataDir)
+	transcripts, err := keyring.Transcripts(s.Layout.Cluster, party.Peer, party.DataDir, len(keys))
 	d.must(err)
 	secrets, err := keyring.Secrets(s.Layout.Cluster, transcripts)
 	d.must(err)
