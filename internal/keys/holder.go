@@ -17,6 +17,7 @@ import (
 	"keelway.example/oncesig/internal/keys/create"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/keys/succession"
+	"keelway.example/oncesig/internal/protocol/event"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -44,6 +45,8 @@ type Config struct {
 	Alarm func(kind status.AlarmKind, detail string)
 	// BeforeDealing, if not nil, is called before the first share goes to a successor. An error stops that.
 	BeforeDealing func(successor *manifest.Manifest, done func(error))
+	// Record, if not nil, puts keys that are made or imported on the audit record.
+	Record func(event.Event)
 	// Shown and TwinKnows are as in [succession.Config].
 	Shown     func(successor *manifest.Manifest)
 	TwinKnows func(ident.Cell) bool
@@ -91,7 +94,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 	k.succession.Copier = k.copier
 	k.maker = create.New(h, create.Config{
 		Self: cfg.Self, Member: k.member, Store: k.store, Copier: k.copier, Gate: cfg.Gate, Closed: k.closed, Voucher: k.voucherFor,
-		Full: k.noRoom,
+		Full: k.noRoom, Record: cfg.Record,
 	})
 	h.After(0, k.tick)
 	return k

@@ -18,6 +18,7 @@ import (
 	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/party/spend"
 	"keelway.example/oncesig/internal/peers/presence"
+	"keelway.example/oncesig/internal/protocol/event"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
@@ -90,6 +91,7 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 	p.keys = keys.Open(h, d, keys.Config{
 		Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate, BeforeDealing: p.beforeDealing,
 		Memory: t.KeysMemory,
+		Record: func(e event.Event) { p.journal.Record(nil, e) },
 		Shown:  p.SetManifest, TwinKnows: func(cell ident.Cell) bool { return p.policies.Succeeded(cell, p.self.Party) },
 		Alarm: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 	})

@@ -96,6 +96,7 @@ func (p *Party) loadPolicies(d host.Disk, box *seal.Box) {
 		if sealed, err := d.Read(policyFile(party)); err == nil {
 			if text, err := openPolicy(box, party, sealed); err == nil {
 				if signed, err := policy.Parse(p.cfg.Manifest, party, text); err == nil {
+					ps.applied[party] = signed // so that it is not recorded as a change
 					ps.Adopt(signed)
 				}
 			}
@@ -136,6 +137,9 @@ func (p *Party) adoptPolicy(signed *policy.Signed) {
 	}
 	if p.spends != nil && signed.Narrows(ps.applied[party]) {
 		p.spends.Abandon()
+	}
+	if signed != ps.applied[party] {
+		p.recordPolicy(signed, ps.applied[party])
 	}
 	ps.applied[party] = signed
 	p.keep(&ps.copies[party], policyFile(party), func() snapshot {

@@ -86,8 +86,14 @@ func TestExportedKeysSignElsewhere(t *testing.T) {
 	}
 	others, err := os.ReadFile(filepath.Join(x.folder, "party2.signature"))
 	x.Must(err)
-	if oncall.Admin(x.Party(1).Admin).AnnounceExport(t.Context(), others) == nil {
+	order, err := os.ReadFile(filepath.Join(x.folder, "order.toml"))
+	x.Must(err)
+	if oncall.Admin(x.Party(1).Admin).AnnounceExport(t.Context(), others, order) == nil {
 		t.Error("a party recorded an export that its operator had not signed")
+	}
+	changed := strings.Replace(string(order), labels[0], "another", 1)
+	if oncall.Admin(x.Party(2).Admin).AnnounceExport(t.Context(), others, []byte(changed)) == nil {
+		t.Error("a party recorded other keys than its operator had signed for")
 	}
 
 	x.Kill(x.Party(7))
@@ -129,6 +135,10 @@ func (x *exporter) checkRecorded() {
 	x.Must(err)
 	if out, _ := x.Run("audit", "verify", "--manifest", x.ManifestPath(), x.file("p2.audit")); !strings.Contains(out, x.order) || !strings.Contains(out, "No findings") {
 		x.t.Errorf("the audit does not show the export:\n%s", out)
+	}
+	out, _ := x.Run("audit", "find", "--events", "--format", "csv", "--manifest", x.ManifestPath(), x.file("p2.audit"))
+	if got := strings.Count(out, ",export,{2},,tenant,customer-"); got != *exportedKeys {
+		x.t.Errorf("the audit names %d exported keys:\n%.2000s", got, out)
 	}
 }
 

@@ -83,6 +83,7 @@ func (k *Maker) commit(l *store.Lock, reply Responder) {
 		rivals := k.rivals(&t.Run)
 		k.endSessions(func(s *session) bool { return s.transcript != t && slices.Contains(rivals, s) })
 	}
+	k.record(l)
 	Endorse(k.store, k.member, l, reply)
 }
 

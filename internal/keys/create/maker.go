@@ -15,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/catchup"
 	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/event"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -57,6 +58,8 @@ type Config struct {
 	Closed func(group string, labels []string) error
 	// Full says why the party has no room for a new key. It never stops a run that some party has stored.
 	Full func() error
+	// Record, if not nil, puts a run on the audit record.
+	Record func(event.Event)
 	// Voucher returns a function, safe in jobs, that signs for some of the keys, or nil if the party would not vouch for them.
 	Voucher func(ident.Client, []service.KeyInfo) func([]service.KeyInfo) dkg.Endorsement
 }

@@ -253,7 +253,7 @@ func TestTheIDCoversEveryTerm(t *testing.T) {
 		"group":     func(t *Terms) { t.Keys[0].Group += "x" },
 		"label":     func(t *Terms) { t.Keys[0].Label += "x" },
 	} {
-		terms := must(parseOrder(order.text())).Terms
+		terms := must(parseOrder(order.Text())).Terms
 		edit(&terms)
 		if must(newOrder(terms)).ID == order.ID {
 			t.Errorf("the ID does not cover the %s", name)
@@ -377,7 +377,7 @@ func FuzzFiles(f *testing.F) {
 		if c, err := ParseConsent(text); err == nil && c.By(s.Manifest.Party(2)) && c.Order != folder.ID {
 			t.Error("a consent counts for another order")
 		}
-		if o, err := parseOrder(text); err == nil && (must(parseOrder(o.text())).ID != o.ID || len(o.batches()) == 0) {
+		if o, err := parseOrder(text); err == nil && (must(parseOrder(o.Text())).ID != o.ID || len(o.batches()) == 0) {
 			t.Error("an order changed as it was written")
 		}
 	})

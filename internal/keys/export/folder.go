@@ -33,7 +33,7 @@ func Create(dir string, o *Order) (*Folder, error) {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return nil, err
 	}
-	return &Folder{Order: o, dir: dir}, orderFormat.Create(filepath.Join(dir, orderName), o.text())
+	return &Folder{Order: o, dir: dir}, orderFormat.Create(filepath.Join(dir, orderName), o.Text())
 }
 
 // Open reads a folder's order. Anyone may have written that, so compare its ID before you act on it.

@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
@@ -189,7 +190,8 @@ type keyText struct {
 	Label string       `toml:"label"`
 }
 
-func (o *Order) text() []byte {
+// Text is the order's file.
+func (o *Order) Text() []byte {
 	file := orderFile{Epoch: textfile.ToHex(o.Epoch[:]), Threshold: o.Threshold, Receivers: manifest.CardTexts(o.Receivers), Parties: manifest.CardTexts(o.Parties)}
 	for p := range o.Dealers.All() {
 		file.Dealers = append(file.Dealers, int(p))
@@ -198,6 +200,15 @@ func (o *Order) text() []byte {
 		file.Keys = append(file.Keys, keyText{ID: textfile.ToHex(k.ID[:]), Group: k.Group, Label: k.Label})
 	}
 	return orderFormat.Encode(&file)
+}
+
+// ReadOrder reads an order's file.
+func ReadOrder(r io.Reader) (*Order, error) {
+	text, err := io.ReadAll(io.LimitReader(r, int64(orderFormat.MaxBytes)))
+	if err != nil {
+		return nil, err
+	}
+	return parseOrder(text)
 }
 
 func parseOrder(text []byte) (*Order, error) {

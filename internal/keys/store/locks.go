@@ -37,6 +37,7 @@ type Lock struct {
 	Transcript *dkg.Transcript
 	Checked    []dkg.Endorsement
 	Keys       []dkg.Key // nil if they must be decrypted again
+	Audited    bool      // this process has put it on the audit record
 
 	onDisk     bool          // this process has synced it
 	waiters    []func(error) // for the write that is under way

@@ -17,8 +17,13 @@ func (p *partyDaemon) announceExport(own *manifest.Card) http.HandlerFunc {
 			http.Error(w, "this party's operator has not signed that order", http.StatusForbidden)
 			return
 		}
+		order, err := export.ReadOrder(r.Body)
+		if err != nil || order.ID != consent.Order {
+			http.Error(w, "that is not the order which this party's operator signed", http.StatusBadRequest)
+			return
+		}
 		recorded := make(chan error, 1)
-		p.Step(func() { p.party.AnnounceExport(consent.Order, func(err error) { recorded <- err }) })
+		p.Step(func() { p.party.AnnounceExport(order, func(err error) { recorded <- err }) })
 		select {
 		case err := <-recorded:
 			if err != nil {

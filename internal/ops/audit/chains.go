@@ -16,7 +16,7 @@ func (v *verifier) checkGaps(h *history) {
 	}
 	spans := make([]span, len(h.groups))
 	for i, g := range h.groups {
-		spans[i] = span{g.number, g.number, g.previous}
+		spans[i] = span{first: g.number, last: g.number, previous: g.previous}
 	}
 	v.checkStart(h, spans[0].first)
 	for _, detail := range gaps(spans, func(hash ident.Digest) bool { return h.hashes[hash] }) {

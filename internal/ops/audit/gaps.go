@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/party/journal"
 )
 
 const gapFormat = "groups %d to %d are in no export"
@@ -12,6 +13,20 @@ const gapFormat = "groups %d to %d are in no export"
 type span struct {
 	first, last uint64
 	previous    ident.Digest // the hash that the first follows
+	hash        ident.Digest // of the last
+}
+
+// spanner gathers an export's groups into spans.
+type spanner struct{ spans []span }
+
+func (s *spanner) add(g *journal.Group, hash ident.Digest) {
+	n := len(s.spans) - 1
+	if n >= 0 && s.spans[n].last+1 == g.Number && g.Previous == s.spans[n].hash {
+		s.spans[n].last++
+		s.spans[n].hash = hash
+		return
+	}
+	s.spans = append(s.spans, span{first: g.Number, last: g.Number, previous: g.Previous, hash: hash})
 }
 
 // gaps describes the holes after the first of some sorted spans. It goes by hashes, since a

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/ops/audit/rows"
 	"keelway.example/oncesig/internal/party/journal"
 )
 
@@ -31,7 +32,7 @@ const (
 )
 
 // line has exactly one field set. An export is a header, then each group
-// followed by its claims (each followed by its requests) and its releases, then
+// followed by its claims (each followed by its requests), its releases and its events, then
 // an end and a signature.
 type line struct {
 	Export    *header      `json:"export,omitempty"`
@@ -39,6 +40,7 @@ type line struct {
 	Claim     *claimLine   `json:"claim,omitempty"`
 	Request   *requestLine `json:"request,omitempty"`
 	Release   *releaseLine `json:"release,omitempty"`
+	Event     *eventLine   `json:"event,omitempty"`
 	End       *end         `json:"end,omitempty"`
 	Signature hexBytes     `json:"signature,omitempty"` // over all the lines before
 }
@@ -74,15 +76,13 @@ type groupLine struct {
 	UnixMS   int64  `json:"unix_ms"`
 	Format   int    `json:"format,omitempty"` // absent for 1
 	// Successor is an epoch to which the party was about to deal its shares.
-	Successor hex32  `json:"hands_over_to,omitzero"`
-	Event     string `json:"event,omitempty"`
+	Successor hex32 `json:"hands_over_to,omitzero"`
 }
 
 const groupFormat = 2
 
 func newGroupLine(g *journal.Group) *groupLine {
 	l := &groupLine{Number: g.Number, Start: g.Start, Previous: hex32(g.Previous), Run: hex32(g.Run), UnixMS: g.UnixMS, Successor: hex32(g.Successor)}
-	l.Event = g.Event
 	if !g.V1 {
 		l.Format = groupFormat
 	}
@@ -91,13 +91,13 @@ func newGroupLine(g *journal.Group) *groupLine {
 
 // timeOf is when the host says that a group was written.
 func timeOf(g *journal.Group) string {
-	return time.UnixMilli(g.UnixMS).UTC().Format("2006-01-02T15:04:05.000Z")
+	return time.UnixMilli(g.UnixMS).UTC().Format(rows.TimeLayout)
 }
 
 func (l *groupLine) group() *journal.Group {
 	return &journal.Group{
 		V1: l.Format != groupFormat, Number: l.Number, Start: l.Start, Previous: ident.Digest(l.Previous), Run: ident.Incarnation(l.Run), UnixMS: l.UnixMS,
-		Successor: ident.ClusterID(l.Successor), Event: l.Event,
+		Successor: ident.ClusterID(l.Successor),
 	}
 }
 

@@ -30,7 +30,7 @@ type group struct {
 	number, start  uint64
 	unixMS         int64
 	successor      *ident.ClusterID // nil unless it records a handover
-	event          string
+	exports        []string         // of keys
 	hash, previous ident.Digest
 	run            ident.Incarnation
 	claims         []*claim
@@ -115,7 +115,7 @@ func load(ctx context.Context, path string, m *manifest.Manifest, shared *batche
 	x := &export{path: path}
 	p := &parser{manifest: m, visit: func(g *journal.Group, hash ident.Digest, line int) error {
 		kept := &group{from: x, number: g.Number, start: g.Start, unixMS: g.UnixMS, hash: hash, previous: g.Previous, run: g.Run, releases: g.Releases}
-		kept.event = g.Event
+		kept.exports = exportsIn(g)
 		if g.HandsOver() {
 			kept.successor = new(g.Successor)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"keelway.example/oncesig/internal/ops/audit/files"
 	"keelway.example/oncesig/internal/ops/audit/verdict"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 // notesOfAKind is how many notes of one kind about one party are spelled out.
@@ -33,6 +34,16 @@ func (n *notes) add(kind verdict.Kind, who member, detail func() string) {
 
 func (n *notes) addf(kind verdict.Kind, who member, format string, args ...any) {
 	n.add(kind, who, func() string { return fmt.Sprintf(format, args...) })
+}
+
+func (n *notes) addAbsent(m *manifest.Manifest, given func(member) bool) {
+	for _, cell := range m.Cells {
+		for party := range m.Cluster().Everyone().All() {
+			if who := (member{cell.Number, party}); !given(who) {
+				n.addf(verdict.NoExport, who, "no export was given")
+			}
+		}
+	}
 }
 
 func (n *notes) addSkipped(found *files.Found) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -26,7 +25,7 @@ func Print(ctx context.Context, out io.Writer, m *manifest.Manifest, paths []str
 	if err != nil {
 		return nil, err
 	}
-	p := &printer{manifest: m, trails: map[member]*trail{}, piped: map[string][]byte{}}
+	p := &printer{manifest: m, trails: trails{}, piped: map[string][]byte{}}
 	for _, path := range found.Exports {
 		if err := p.survey(ctx, path); err != nil {
 			return nil, err
@@ -42,22 +41,14 @@ func Print(ctx context.Context, out io.Writer, m *manifest.Manifest, paths []str
 	}
 	missing := newNotes()
 	missing.addSkipped(found)
-	for _, who := range slices.SortedFunc(maps.Keys(p.trails), member.compare) {
-		t := p.trails[who]
-		if len(t.spans) > 0 && t.earliest.lostBefore(t.spans[0].first) {
-			missing.addf(verdict.Gap, who, gapFormat, t.earliest.After, t.spans[0].first-1)
-		}
-		for _, detail := range gaps(t.spans, func(hash ident.Digest) bool { return !t.unmet[hash] }) {
-			missing.addf(verdict.Gap, who, "%s", detail)
-		}
-	}
+	p.trails.addGaps(&missing)
 	return missing.list, nil
 }
 
 // printer reads each export twice, so that its memory grows only with what lies at their edges.
 type printer struct {
 	manifest *manifest.Manifest
-	trails   map[member]*trail
+	trails   trails
 	piped    map[string][]byte // what cannot be read again
 }
 
@@ -72,12 +63,26 @@ type trail struct {
 	printed  map[ident.Digest]bool      // the hashes of those
 }
 
-func (p *printer) trailOf(h header) *trail {
+type trails map[member]*trail
+
+func (ts trails) addGaps(missing *notes) {
+	for _, who := range slices.SortedFunc(maps.Keys(ts), member.compare) {
+		t := ts[who]
+		if len(t.spans) > 0 && t.earliest.lostBefore(t.spans[0].first) {
+			missing.addf(verdict.Gap, who, gapFormat, t.earliest.After, t.spans[0].first-1)
+		}
+		for _, detail := range gaps(t.spans, func(hash ident.Digest) bool { return !t.unmet[hash] }) {
+			missing.addf(verdict.Gap, who, "%s", detail)
+		}
+	}
+}
+
+func (ts trails) of(h header) *trail {
 	who := member{h.Cell, h.Party}
-	t := p.trails[who]
+	t := ts[who]
 	if t == nil {
 		t = &trail{earliest: h, unmet: map[ident.Digest]bool{}, awaited: map[ident.Digest]bool{}, later: map[ident.Digest]wire.Bits{}, printed: map[ident.Digest]bool{}}
-		p.trails[who] = t
+		ts[who] = t
 	}
 	if h.After < t.earliest.After {
 		t.earliest = h
@@ -109,24 +114,15 @@ func (p *printer) read(ctx context.Context, path string, with *parser) error {
 		return err
 	}
 	defer file.Close()
-	if err := with.read(cancellable{file, ctx.Err}); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
+	return with.readNamed(ctx, path, file)
 }
 
 func (p *printer) survey(ctx context.Context, path string) error {
 	var t *trail
-	var spans []span
+	var covered spanner
 	open := map[ident.Digest]bool{}
-	var last ident.Digest
 	visit := func(g *journal.Group, hash ident.Digest, _ int) error {
-		if n := len(spans) - 1; n >= 0 && spans[n].last+1 == g.Number && g.Previous == last {
-			spans[n].last++
-		} else {
-			spans = append(spans, span{g.Number, g.Number, g.Previous})
-		}
-		last = hash
+		covered.add(g, hash)
 		for _, e := range g.Entries {
 			open[e.Claim] = true
 		}
@@ -138,10 +134,10 @@ func (p *printer) survey(ctx context.Context, path string) error {
 		}
 		return nil
 	}
-	if err := p.read(ctx, path, &parser{manifest: p.manifest, visit: visit, started: func(h header) { t = p.trailOf(h) }}); err != nil {
+	if err := p.read(ctx, path, &parser{manifest: p.manifest, visit: visit, started: func(h header) { t = p.trails.of(h) }}); err != nil {
 		return err
 	}
-	t.spans = append(t.spans, spans...)
+	t.spans = append(t.spans, covered.spans...)
 	maps.Copy(t.awaited, open)
 	return nil
 }
@@ -178,7 +174,7 @@ func (p *printer) print(ctx context.Context, out io.Writer, path string) error {
 	w := newWriter(out)
 	reader := &parser{manifest: p.manifest}
 	reader.started = func(h header) {
-		t, h.Packed = p.trailOf(h), false
+		t, h.Packed = p.trails.of(h), false
 		w.later = t.later
 		w.begin(h)
 	}

@@ -2,12 +2,15 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash"
 	"io"
+	"os"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -47,6 +50,7 @@ type visitor func(g *journal.Group, hash ident.Digest, line int) error
 type parser struct {
 	Cursor
 	manifest *manifest.Manifest
+	anyEpoch bool         // an export of an earlier epoch will do
 	visit    visitor      // nil to pass over the groups
 	started  func(header) // may be nil
 	hash     hash.Hash
@@ -60,6 +64,23 @@ type parser struct {
 	reached   end // by the groups so far
 	encoded   []byte
 	stopped   error // by the visitor
+}
+
+// readFile reads the export at path, and names it in any error.
+func readFile(ctx context.Context, path string, with *parser) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return with.readNamed(ctx, path, file)
+}
+
+func (p *parser) readNamed(ctx context.Context, name string, r io.Reader) error {
+	if err := p.read(cancellable{r, ctx.Err}); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
 }
 
 func (p *parser) read(r io.Reader) error {
@@ -131,10 +152,13 @@ func (p *parser) take(l *line) error {
 }
 
 func (l *line) hasContent() bool {
-	return l.Export != nil || l.Group != nil || l.Claim != nil || l.Request != nil || l.Release != nil || l.End != nil
+	return l.Export != nil || l.Group != nil || l.Claim != nil || l.Request != nil || l.Release != nil || l.Event != nil || l.End != nil
 }
 
 func (p *parser) begin(h *header) error {
+	if h != nil && p.anyEpoch {
+		p.manifest = cmp.Or(p.manifest.Find(ident.ClusterID(h.Cluster)), p.manifest)
+	}
 	switch {
 	case h == nil:
 		return errors.New("it does not start as an export does")
@@ -155,6 +179,9 @@ func (p *parser) extendGroup(l *line) error {
 	case g == nil:
 	case l.Claim != nil && len(g.Releases) == 0:
 		g.Entries = append(g.Entries, l.Claim.entry(p.header.Party))
+		return nil
+	case l.Event != nil:
+		g.Events = append(g.Events, l.Event.event())
 		return nil
 	case l.Release != nil:
 		g.Releases = append(g.Releases, journal.Release{Claim: ident.Digest(l.Release.Claim), Items: wire.Bits(l.Release.Items), Lengths: l.Release.Lengths})
@@ -177,7 +204,7 @@ func (p *parser) closeGroup() {
 
 func (p *parser) takeGroup(g *journal.Group, hash ident.Digest, line int) error {
 	// What people read must be what the chain covers.
-	if g.V1 && g.HandsOver() || g.V1 && slices.ContainsFunc(g.Entries, func(e *journal.Entry) bool {
+	if len(g.Events) > 0 && (g.V1 || g.HandsOver()) || g.V1 && g.HandsOver() || g.V1 && slices.ContainsFunc(g.Entries, func(e *journal.Entry) bool {
 		return len(e.Blocks) > 0 || slices.ContainsFunc(e.Items, func(it journal.Item) bool { return it.Path != "" })
 	}) {
 		return fmt.Errorf("%w: group %d has fields that its format lacks", files.ErrBadExport, g.Number)

@@ -74,7 +74,7 @@ func Verify(ctx context.Context, m *manifest.Manifest, paths []string) (*verdict
 	v.checkReceipts()
 	v.checkNonces()
 	v.checkRequests()
-	v.checkPresence()
+	v.unproven.addAbsent(m, func(who member) bool { return v.byMember[who] != nil })
 	report.Findings, report.Unproven = v.findings.list, v.unproven.list
 	return report, nil
 }
@@ -156,13 +156,14 @@ func (h *history) coverage() verdict.Coverage {
 		total.From, total.Until = time.UnixMilli(h.groups[0].unixMS).UTC(), time.UnixMilli(h.groups[len(h.groups)-1].unixMS).UTC()
 	}
 	for _, g := range h.groups {
-		if g.event != "" {
-			total.Events = append(total.Events, verdict.Event{Time: time.UnixMilli(g.unixMS).UTC(), Text: g.event})
+		for _, text := range g.exports {
+			total.Events = append(total.Events, verdict.Event{Time: time.UnixMilli(g.unixMS).UTC(), Text: text})
 		}
 		if g.successor != nil {
 			total.Successors = append(total.Successors, hex.EncodeToString(g.successor[:]))
 		}
 	}
+	total.Events = slices.CompactFunc(total.Events, func(a, b verdict.Event) bool { return a.Text == b.Text })
 	total.Successors = slices.Compact(total.Successors)
 	for _, c := range h.claims {
 		for i := range c.requests {
@@ -174,15 +175,4 @@ func (h *history) coverage() verdict.Coverage {
 		}
 	}
 	return total
-}
-
-func (v *verifier) checkPresence() {
-	m := v.manifest
-	for _, cell := range m.Cells {
-		for party := range m.Cluster().Everyone().All() {
-			if who := (member{cell.Number, party}); v.byMember[who] == nil {
-				v.unproven.addf(verdict.NoExport, who, "no export was given")
-			}
-		}
-	}
 }

@@ -75,6 +75,9 @@ func weigh(g *journal.Group) int {
 	for _, e := range g.Entries {
 		weight += 1 + len(e.Items)
 	}
+	for i := range g.Events {
+		weight += 1 + len(g.Events[i].Keys)
+	}
 	return weight
 }
 
@@ -105,6 +108,9 @@ func (w *writer) drain(keep int) {
 		for _, r := range g.Releases {
 			delete(w.releases, r.Claim)
 			w.write(line{Release: &releaseLine{Claim: hex32(r.Claim), Items: hexBytes(r.Items), Lengths: r.Lengths}})
+		}
+		for i := range g.Events {
+			w.write(line{Event: newEventLine(&g.Events[i])})
 		}
 	}
 }

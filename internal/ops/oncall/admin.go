@@ -2,6 +2,7 @@
 package oncall
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -25,34 +26,34 @@ const (
 
 // Ready returns nil if the node is ready, or else the reason.
 func (a Admin) Ready(ctx context.Context) error {
-	_, err := a.call(ctx, http.MethodGet, "/readyz", askWait)
+	_, err := a.call(ctx, http.MethodGet, "/readyz", nil, askWait)
 	return err
 }
 
 // Status returns a status.Party, or a coordinator's list of status.Coordinator, as JSON.
 func (a Admin) Status(ctx context.Context) ([]byte, error) {
-	return a.call(ctx, http.MethodGet, "/status", askWait)
+	return a.call(ctx, http.MethodGet, "/status", nil, askWait)
 }
 
 // Drain returns once the party has handed its work to the others.
 func (a Admin) Drain(ctx context.Context) error {
-	_, err := a.call(ctx, http.MethodPost, "/drain", drainWait)
+	_, err := a.call(ctx, http.MethodPost, "/drain", nil, drainWait)
 	return err
 }
 
-// AnnounceExport returns once the party has put on its audit record the export to which its operator gave that consent.
-func (a Admin) AnnounceExport(ctx context.Context, consent []byte) error {
-	_, err := a.call(ctx, http.MethodPost, fmt.Sprintf("/export/%x", consent), drainWait)
+// AnnounceExport returns once the party has put on its audit record the order to which its operator gave that consent.
+func (a Admin) AnnounceExport(ctx context.Context, consent, order []byte) error {
+	_, err := a.call(ctx, http.MethodPost, fmt.Sprintf("/export/%x", consent), order, drainWait)
 	return err
 }
 
-func (a Admin) call(ctx context.Context, method, path string, wait time.Duration) ([]byte, error) {
+func (a Admin) call(ctx context.Context, method, path string, sent []byte, wait time.Duration) ([]byte, error) {
 	if a == "" {
 		return nil, ErrNoAdmin
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+string(a)+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+string(a)+path, bytes.NewReader(sent))
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ const inStepWait = 10 * time.Second
 // Nothing else can tell which keys there are: a cluster that is stopped has them still.
 func KeysHeld(ctx context.Context, own Admin, self ident.Peer) (*status.Party, error) {
 	for deadline := time.Now().Add(inStepWait); ; {
-		text, err := own.call(ctx, http.MethodGet, "/keys", 2*askWait)
+		text, err := own.call(ctx, http.MethodGet, "/keys", nil, 2*askWait)
 		party := new(status.Party)
 		if err == nil {
 			err = json.Unmarshal(text, party)

@@ -6,6 +6,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/event"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -14,7 +15,7 @@ const (
 	formatV1 = 1
 	formatV2 = 2
 	formatV3 = 3 // format 2 and then a successor; only a group that has one uses it
-	formatV4 = 4 // format 2 and then an event; likewise
+	formatV4 = 4 // format 2 and then events; likewise
 )
 
 // Append encodes the group after dst, as the journal stores it.
@@ -25,7 +26,7 @@ func (g *Group) Append(dst []byte) []byte {
 	if g.HandsOver() {
 		return codec.Append(append(dst, formatV3), g.fieldsV3)
 	}
-	if g.Event != "" {
+	if len(g.Events) > 0 {
 		return codec.Append(append(dst, formatV4), g.fieldsV4)
 	}
 	return codec.Append(append(dst, formatV2), g.fields)
@@ -73,12 +74,12 @@ func (g *Group) successor(c *codec.Codec) {
 
 func (g *Group) fieldsV4(c *codec.Codec) {
 	g.fields(c)
-	g.event(c)
+	g.events(c)
 }
 
-func (g *Group) event(c *codec.Codec) {
-	c.String(&g.Event, maxEvent)
-	c.Require(g.Event != "")
+func (g *Group) events(c *codec.Codec) {
+	codec.List(c, &g.Events, maxGroupEvents, (*event.Event).Fields)
+	c.Require(len(g.Events) > 0)
 }
 
 // A packed group starts with 0 for format 2, or else with one of these.
@@ -103,7 +104,7 @@ func (p *Packer) Code(g *Group, c *codec.Codec) ident.Digest {
 		p.keys = new(terms[ident.Key])
 	}
 	follows := g.Previous == p.last
-	format := flag(packedV1, g.V1) | flag(packedV3, g.HandsOver()) | flag(packedV4, g.Event != "")
+	format := flag(packedV1, g.V1) | flag(packedV3, g.HandsOver()) | flag(packedV4, len(g.Events) > 0)
 	codec.Uint(c, &format)
 	c.Require(format <= packedV4)
 	g.V1 = format == packedV1
@@ -116,7 +117,7 @@ func (p *Packer) Code(g *Group, c *codec.Codec) ident.Digest {
 		g.successor(c)
 	}
 	if format == packedV4 {
-		g.event(c)
+		g.events(c)
 	}
 	p.encoded = g.Append(p.encoded[:0])
 	p.last = Hash(p.encoded)

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/event"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -9,7 +10,7 @@ import (
 const (
 	maxGroupItems    = 32 << 10
 	maxGroupReleases = 8 << 10
-	maxEvent         = 1 << 10
+	maxGroupEvents   = 4 << 10
 )
 
 // Item is one request of a claim.
@@ -52,8 +53,8 @@ type Group struct {
 	Releases []Release
 	// Successor, unless zero, is an epoch to which the party is about to deal its shares (rule 21).
 	Successor ident.ClusterID
-	// Event, unless empty, says in words what else the party is about to do. No group has it beside a successor.
-	Event string
+	// Events is what else has happened. No group has any beside a successor.
+	Events []event.Event
 }
 
 // HandsOver reports whether the group records a handover.

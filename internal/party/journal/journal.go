@@ -1,5 +1,5 @@
 // Package journal is a party's durable, hash-chained record of the claims it
-// witnessed and the shares it released (rule 10). Its length lets peers notice
+// witnessed and the shares it released (rule 10). Its length lets peers handover
 // a rollback, and its content is what an audit exports. No safety rule depends
 // on it (rule 3).
 //
@@ -10,7 +10,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -37,10 +36,8 @@ type waiter struct {
 	done  func(length uint64, err error) // nil once it has been told of a failure
 }
 
-// notice is a successor or an event that waits for a group.
-type notice struct {
+type handover struct {
 	successor ident.ClusterID
-	event     string
 	done      func(error)
 }
 
@@ -70,7 +67,8 @@ type Journal struct {
 	releasesDue  bool
 	awaitingRide bool // endWait is set to run
 	flushes      []func(error)
-	notices      []notice
+	handovers    []handover
+	events       events
 }
 
 // Open reads the end of the journal, and blocks while it does. Damage is logged
@@ -148,13 +146,7 @@ func (j *Journal) endWait() {
 // Handover records that the party is about to deal its shares to a successor. In a later
 // step done gets nil once that is durable, or the disk's error, after which it may be tried again.
 func (j *Journal) Handover(successor ident.ClusterID, done func(error)) {
-	j.notices = append(j.notices, notice{successor: successor, done: done})
-	j.write()
-}
-
-// Event records one line of text, and calls done as [Journal.Handover] does.
-func (j *Journal) Event(text string, done func(error)) {
-	j.notices = append(j.notices, notice{event: strings.ToValidUTF8(text[:min(len(text), maxEvent)], ""), done: done})
+	j.handovers = append(j.handovers, handover{successor: successor, done: done})
 	j.write()
 }
 
@@ -166,7 +158,7 @@ func (j *Journal) Flush(done func(error)) {
 
 // due reports whether the journal has anything that calls for a group.
 func (j *Journal) due() bool {
-	return j.moveOn || len(j.queue)+len(j.notices) > 0 || len(j.releases) > 0 && (j.releasesDue || len(j.flushes) > 0)
+	return j.moveOn || len(j.queue)+len(j.handovers)+len(j.events.waiting) > 0 || len(j.releases) > 0 && (j.releasesDue || len(j.flushes) > 0)
 }
 
 // write asks for a commit, or answers those who need none or can have none.
@@ -174,12 +166,12 @@ func (j *Journal) write() {
 	switch {
 	case j.gathering:
 	case j.err != nil:
-		for _, h := range j.notices {
+		for _, h := range j.handovers {
 			j.flushes = append(j.flushes, h.done)
 		}
 		j.flushed(j.flushes, j.err)
 		j.flushes = nil
-		j.notices = nil
+		j.handovers = nil
 	case j.due():
 		j.writer.Commit()
 	case len(j.underWay) == 0:
@@ -204,7 +196,7 @@ type write struct {
 	fresh   bool
 	claims  []waiter
 	items   int           // their weight
-	flushes []func(error) // with that of its notice, if it has one
+	flushes []func(error) // with that of its handover, if it has one
 
 	segment Segment // that it went to, with the size that this then had
 }
@@ -227,11 +219,12 @@ func (j *Journal) take() wal.Write {
 	w.items = items
 	w.claims, j.queue = split(j.queue, len(g.Entries))
 	g.Releases, j.releases = split(j.releases, maxGroupReleases)
-	if len(j.notices) > 0 {
-		g.Successor = j.notices[0].successor
-		g.Event = j.notices[0].event
-		w.flushes = append(w.flushes, j.notices[0].done)
-		j.notices = j.notices[1:]
+	if len(j.handovers) > 0 {
+		g.Successor = j.handovers[0].successor
+		w.flushes = append(w.flushes, j.handovers[0].done)
+		j.handovers = j.handovers[1:]
+	} else {
+		g.Events = j.events.take()
 	}
 	j.releasesDue = len(j.releases) > 0
 	j.moveOn = false

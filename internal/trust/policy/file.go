@@ -42,7 +42,9 @@ type approverText struct {
 }
 
 // Text is the policy's file, which [ParseText] reads.
-func (s *Signed) Text() []byte {
+func (s *Signed) Text() []byte { return format.Encode(s.file()) }
+
+func (s *Signed) file() *policyFile {
 	file := policyFile{
 		Cluster: textfile.ToHex(s.cluster[:]), Party: s.party, Version: s.version,
 		Signature: textfile.ToHex(s.encoded[len(s.encoded)-ed25519.SignatureSize:]),
@@ -63,7 +65,7 @@ func (s *Signed) Text() []byte {
 	for _, x := range s.rules.Imports {
 		file.Imports = append(file.Imports, importText{x.Group, textfile.ToHex(x.ID[:])})
 	}
-	return format.Encode(&file)
+	return &file
 }
 
 // Save writes the policy to path, replacing any file there in one step.

@@ -11,7 +11,8 @@ import (
 	"io"
 )
 
-const maxLine = 4 << 10
+// maxLine has room for the largest event, with every character escaped.
+const maxLine = 512 << 10
 
 // ErrBadExport means that a file is not a whole export signed by a party of the cluster.
 var ErrBadExport = errors.New("not a valid export")

@@ -213,7 +213,7 @@ func newExportDealCmd() *cobra.Command {
 		err = folder.Deal(export.Dealer{
 			Manifest: o.Manifest, Secret: o.Secret, Transcripts: storedTranscripts(&cfg, o.Secret),
 			Announce: func(own *export.Consent) error {
-				return oncall.Admin(cfg.Admin).AnnounceExport(cmd.Context(), own.Text())
+				return oncall.Admin(cfg.Admin).AnnounceExport(cmd.Context(), own.Text(), folder.Text())
 			},
 		})
 		if err != nil {

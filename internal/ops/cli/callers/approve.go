@@ -25,7 +25,7 @@ It asks nobody, and judges nothing: read the message first. An approval cannot b
 		Example: `  oncesig approve "$id" --client risk.secret --manifest manifest.toml --card payments.card --key "$key" --in payout.bin`,
 		Args:    oneArg("a request ID"),
 	}
-	input, path := addMessageFlags(cmd), command.AddPathFlag(cmd)
+	input, path := command.AddMessageFlags(cmd), command.AddPathFlag(cmd)
 	required := func(value *string, name, usage string) {
 		cmd.Flags().StringVar(value, name, "", usage)
 		_ = cmd.MarkFlagRequired(name)
@@ -36,7 +36,7 @@ It asks nobody, and judges nothing: read the message first. An approval cannot b
 	required(&key, "key", "the key's `ID`; an approver cannot look a label up")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		keyID, keyErr := client.ParseKeyID(key)
-		message, messageErr := input.read(cmd)
+		message, messageErr := input.Read(cmd)
 		identity, identityErr := client.LoadIdentity(manifest, own)
 		requester, cardErr := secret.LoadClientCard(card)
 		if err := errors.Join(keyErr, messageErr, identityErr, cardErr); err != nil {

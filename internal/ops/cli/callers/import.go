@@ -3,7 +3,6 @@ package callers
 import (
 	"crypto/rand"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -111,15 +110,11 @@ func parseDealers(names []string) ([]sharefile.Identifier, error) {
 }
 
 func readShares(cmd *cobra.Command, path string) ([]sharefile.Share, error) {
-	in := cmd.InOrStdin()
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		in = file
+	in, err := command.OpenInput(cmd, path)
+	if err != nil {
+		return nil, err
 	}
+	defer in.Close()
 	shares, err := sharefile.Read(in, importing.MaxKeys)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

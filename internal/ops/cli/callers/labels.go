@@ -46,16 +46,8 @@ func checkTypedLabels(labels []string, dashAt int) error {
 	return nil
 }
 
-// openInput opens a file, or standard input for "-".
-func openInput(cmd *cobra.Command, path string) (io.ReadCloser, error) {
-	if path == "-" {
-		return io.NopCloser(cmd.InOrStdin()), nil
-	}
-	return os.Open(path)
-}
-
 func readLabelsFile(cmd *cobra.Command, path string) ([]string, error) {
-	file, err := openInput(cmd, path)
+	file, err := command.OpenInput(cmd, path)
 	if err != nil {
 		return nil, err
 	}

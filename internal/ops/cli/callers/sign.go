@@ -57,37 +57,6 @@ A second run may print another ID for the same name.`,
 // pasted takes a request ID or its name without the line end that a file leaves.
 func pasted(text string) string { return strings.TrimRight(text, "\r\n") }
 
-// messageFlags says which bytes are signed.
-type messageFlags struct{ text, file string }
-
-func addMessageFlags(cmd *cobra.Command) *messageFlags {
-	m := &messageFlags{}
-	cmd.Flags().StringVarP(&m.text, "message", "m", "", "the message, as `TEXT` with no line end added")
-	cmd.Flags().StringVar(&m.file, "in", "", "`FILE` with the message's exact bytes, or - for standard input")
-	cmd.MarkFlagsMutuallyExclusive("message", "in")
-	command.FreeText(cmd, "message")
-	return m
-}
-
-func (m *messageFlags) read(cmd *cobra.Command) ([]byte, error) {
-	switch {
-	case cmd.Flags().Changed("message"):
-		return []byte(m.text), nil
-	case m.file == "":
-		return nil, errors.New("give the message: --message TEXT, --in FILE, or --in - for standard input")
-	}
-	file, err := openInput(cmd, m.file)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	message, err := io.ReadAll(io.LimitReader(file, client.MaxMessage+1))
-	if len(message) > client.MaxMessage {
-		return nil, fmt.Errorf("%s: a message has at most %d bytes; sign its hash instead", m.file, client.MaxMessage)
-	}
-	return message, err
-}
-
 // flagsOnly refuses arguments, which could be a message or a file's name.
 func flagsOnly(_ *cobra.Command, args []string) error {
 	if len(args) > 0 {
@@ -144,13 +113,13 @@ func (p *signaturePrinter) print(w io.Writer, about subject, r client.Result) (e
 // requestFlags name a request: its key, path and message.
 type requestFlags struct {
 	conn       *command.ConnectFlags
-	input      *messageFlags
+	input      *command.MessageFlags
 	path       *command.PathFlag
 	key, group string
 }
 
 func addRequestFlags(cmd *cobra.Command) *requestFlags {
-	f := &requestFlags{conn: command.AddConnectFlags(cmd), input: addMessageFlags(cmd), path: command.AddPathFlag(cmd)}
+	f := &requestFlags{conn: command.AddConnectFlags(cmd), input: command.AddMessageFlags(cmd), path: command.AddPathFlag(cmd)}
 	cmd.Flags().StringVar(&f.key, "key", "", "the key's ID or label")
 	cmd.Flags().StringVar(&f.group, "group", client.DefaultGroup, "where to look for a label")
 	return f
@@ -159,7 +128,7 @@ func addRequestFlags(cmd *cobra.Command) *requestFlags {
 // use connects, and calls do with the request.
 func (f *requestFlags) use(cmd *cobra.Command, id string, do func(*client.Client, client.Request) error) (err error) {
 	r := client.Request{ID: client.RequestID(pasted(id)), Path: string(*f.path)}
-	if r.Message, err = f.input.read(cmd); err != nil {
+	if r.Message, err = f.input.Read(cmd); err != nil {
 		return err
 	}
 	c, err := f.conn.Open()

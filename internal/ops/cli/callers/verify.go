@@ -31,7 +31,7 @@ func newVerifyCmd() *cobra.Command {
 		Long:  "Check a signature. The cluster is called only if the key is given by its label.",
 		Args:  flagsOnly,
 	}
-	conn, input, path := command.AddConnectFlags(cmd), addMessageFlags(cmd), command.AddPathFlag(cmd)
+	conn, input, path := command.AddConnectFlags(cmd), command.AddMessageFlags(cmd), command.AddPathFlag(cmd)
 	cmd.Flags().StringVar(&key, "key", "", "the key's ID, its PEM file, or its label")
 	cmd.Flags().StringVar(&group, "group", client.DefaultGroup, "where to look for a label")
 	cmd.Flags().StringVar(&signature, "signature", "", "the signature in base64 or hex, or a file with it")
@@ -39,7 +39,7 @@ func newVerifyCmd() *cobra.Command {
 	_ = cmd.MarkFlagRequired("signature")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		var result client.Result
-		if result.Message, err = input.read(cmd); err != nil {
+		if result.Message, err = input.Read(cmd); err != nil {
 			return err
 		}
 		if result.Signature, err = readSignature(signature); err != nil {

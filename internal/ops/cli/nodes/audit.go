@@ -1,6 +1,7 @@
 package nodes
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -197,15 +198,21 @@ func newAuditPrintCmd() *cobra.Command {
 				return err
 			}
 			missing, err := audit.Print(cmd.Context(), cmd.OutOrStdout(), m, paths)
-			for _, note := range missing {
-				if fmt.Fprintln(cmd.ErrOrStderr(), note); note.Kind == verdict.Gap {
-					err = errors.New("the exports have a gap, so signatures may be missing from these lines")
-				}
-			}
-			return err
+			return cmp.Or(err, reportMissing(cmd.ErrOrStderr(), missing))
 		},
 	}
 	cmd.Flags().StringVar(&manifestPath, "manifest", "", "the cluster's manifest `file`")
 	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
 	return cmd
+}
+
+// reportMissing prints what some exports leave out, and fails if that is a gap.
+func reportMissing(w io.Writer, missing []verdict.Note) (err error) {
+	for _, note := range missing {
+		fmt.Fprintln(w, note)
+		if note.Kind == verdict.Gap {
+			err = errors.New("the exports have a gap, so signatures may be missing from these lines")
+		}
+	}
+	return err
 }

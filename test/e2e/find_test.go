@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"encoding/csv"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/internal/testing/testcluster"
+)
+
+// find runs `audit find`, and returns some columns of each row.
+func (c *cluster) find(exports []string, columns string, flags ...string) (found []string) {
+	c.t.Helper()
+	out, err := c.Run(slices.Concat([]string{"audit", "find", "--format", "csv", "--manifest", c.ManifestPath()}, flags, exports)...)
+	c.Must(err)
+	table, err := csv.NewReader(strings.NewReader(strings.TrimPrefix(out, "nothing in these exports matches\n"))).ReadAll()
+	c.Must(err)
+	for _, row := range table[1:] {
+		var cells []string
+		for column := range strings.FieldsSeq(columns) {
+			cells = append(cells, row[slices.Index(table[0], column)])
+		}
+		found = append(found, strings.Join(cells, " "))
+	}
+	slices.Sort(found)
+	return found
+}
+
+func TestAnAuditFindsWhoSignedAndWhatBefellAKey(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	client := c.Cluster.Cluster.Client.ID().String()
+	old := splitElsewhere(t, 2, 3, 1)
+	importID, files := old.deal(c.Layout, "old", "1,2")
+	old.allow(c.Layout, "old", importID, files)
+	key := old.bringIn(c.Layout, "old", files)[0].ID
+	address, err := key.Derive("a/b")
+	c.Must(err)
+	load := c.startLoad()
+	id := string(c.newID(c.api))
+	_, err = c.Run("sign", "--key", key.String(), "--path", "a/b", "--request-id", id, "-m", "pay")
+	c.Must(err)
+	load.stop()
+	_, err = c.Run("policy", "disable-key", key.String(), "--offline", "--manifest", c.ManifestPath(), "--admin-key", c.AdminPath(3), "--policy", c.PolicyPath(3))
+	c.Must(err)
+	c.Await(func() error {
+		const want = "{1,2,3,4,5,6,7} version 3 of party 3's policy is in force"
+		if got := c.find(c.exportAll(), "parties detail", "--events"); !slices.Contains(got, want) {
+			return fmt.Errorf("the events are %q", got)
+		}
+		return nil
+	})
+	c.Stop(c.Parties...)
+	exports := c.exportAll()
+
+	expect := func(got []string, want ...string) {
+		t.Helper()
+		if !slices.Equal(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+	for _, flags := range [][]string{{"--key", address.String()}, {"--key", key.String(), "--since", "1h"}, {"-m", "pay", "--client", client}, {"--request-id", id}} {
+		expect(c.find(exports, "state client address request_id", flags...), fmt.Sprint("signed ", client, " ", address, " ", id))
+	}
+	expect(c.find(exports, "state", "--until", "2020-01-31 14:05"))
+	signed := int64(1)
+	for i := range load.signed {
+		signed += load.signed[i].Load()
+	}
+	expect(c.find(exports, "state"), slices.Repeat([]string{"signed"}, int(signed))...)
+
+	expect(c.find(exports, "event parties client label detail", "--events", "--key", key.String()),
+		"import {1,2,3,4,5,6,7} "+client+" old-0 ", "policy {3}   version 3 of party 3's policy has: disabled")
+	expect(c.find(exports, "event parties group label", "--events", "--key", c.Keys[0].ID.String()), "create {1,2,3,4,5,6,7} default key-1")
+
+	// A restart is no change of policy.
+	before := c.auditReport(exports[0]).Parties[0].Groups
+	c.Start(c.Parties...)
+	c.AwaitReady(c.Parties...)
+	c.Stop(c.Parties...)
+	if after := c.auditReport(c.export(c.Party(1))).Parties[0].Groups; after != before {
+		t.Errorf("the journal went from %d groups to %d", before, after)
+	}
+}
