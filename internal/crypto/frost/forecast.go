@@ -29,7 +29,7 @@ type foreseen struct {
 func (b Binding) Forecast(signers []uint8, orders []Order) *Forecast {
 	f := &Forecast{orders: make([]foreseen, len(orders))}
 	reqs := make([]Request, 0, len(orders))
-	for i, signer := range signersOf(orders) {
+	for i, signer := range SignersOf(orders) {
 		if signer.Key.IsIdentity() {
 			continue
 		}
@@ -46,8 +46,8 @@ func (b Binding) Forecast(signers []uint8, orders []Order) *Forecast {
 	return f
 }
 
-// signersOf returns the key that each order's signature verifies under, or the identity if there is none.
-func signersOf(orders []Order) []Child {
+// SignersOf returns the key that each order's signature verifies under, or the identity if there is none.
+func SignersOf(orders []Order) []Child {
 	work := getScratch()
 	defer work.release()
 	signers := make([]Child, len(orders))

@@ -42,13 +42,13 @@ func TestEventsPastTheBacklogAreRefused(t *testing.T) {
 	large := []event.Event{{Kind: event.Policy, Text: strings.Repeat("x", 10_000)}}
 	var outcome error
 	r.journal.Record(func(err error) { outcome = err }, slices.Repeat(large, 4000)...)
-	r.host.Run()
+	r.host.Advance(time.Minute)
 	kept := len(r.events())
 	if !errors.Is(outcome, journal.ErrBacklog) || kept == 0 || kept == 4000 {
 		t.Fatalf("%d were kept, with %v", kept, outcome)
 	}
 	r.journal.Record(func(err error) { outcome = err }, slices.Repeat(large, 100)...)
-	r.host.Run()
+	r.host.Advance(time.Minute)
 	if got := len(r.events()); outcome != nil || got != kept+100 {
 		t.Errorf("once the backlog had gone, %d more were kept, with %v", got-kept, outcome)
 	}

@@ -30,20 +30,27 @@ func (s *Scan) addEvents(g *journal.Group, at time.Time) {
 		s.addHappening(happening{kind: event.Handover, id: ident.Digest(g.Successor), text: "every key is dealt to the successor"}, at)
 	}
 	for i := range g.Events {
-		e := &g.Events[i]
-		if differs(s.Client, e.Client) {
-			continue
+		if e := &g.Events[i]; !differs(s.Client, e.Client) {
+			s.addEvent(e, at)
 		}
-		keys := e.Keys
-		if len(keys) == 0 {
-			keys = []event.Key{{}}
+	}
+}
+
+func (s *Scan) addEvent(e *event.Event, at time.Time) {
+	keys := e.Keys
+	if len(keys) == 0 {
+		keys = []event.Key{{}}
+	}
+	signers := make([]signer, len(keys))
+	var aliased []int
+	for i, k := range keys {
+		signers[i] = signer{k.ID, k.Path}
+		if slices.Contains(s.found.aliases, signers[i]) {
+			aliased = append(aliased, i)
 		}
-		for _, k := range keys {
-			h := happening{kind: e.Kind, id: e.ID, client: e.Client, signer: signer{k.ID, k.Path}, group: e.Group, label: k.Label, text: e.Text}
-			if s.wants(h.signer) || slices.Contains(s.found.aliases, h.signer) {
-				s.addHappening(h, at)
-			}
-		}
+	}
+	for _, i := range append(s.matching(signers), aliased...) {
+		s.addHappening(happening{kind: e.Kind, id: e.ID, client: e.Client, signer: signers[i], group: e.Group, label: keys[i].Label, text: e.Text}, at)
 	}
 }
 

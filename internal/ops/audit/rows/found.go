@@ -30,7 +30,7 @@ type Found struct {
 func NewFound(q Query) *Found {
 	f := &Found{query: q, requests: map[request]*history{}, releases: map[claim]wire.Bits{}, events: map[happening]*sighting{}}
 	if q.Key != nil && q.Path != "" {
-		f.aliases = []signer{{key: *q.Key}, {key: signer{*q.Key, q.Path}.address()}}
+		f.aliases = []signer{{key: *q.Key}, {key: addresses(signer{*q.Key, q.Path})[0]}}
 	}
 	return f
 }
@@ -45,7 +45,7 @@ func (f *Found) Table() Table {
 
 // Scan reads one export.
 type Scan struct {
-	matcher
+	*Query
 	found *Found
 	cell  ident.Cell
 	party ident.Party
@@ -55,7 +55,7 @@ type Scan struct {
 
 // Scan begins an export of one party.
 func (f *Found) Scan(cell ident.Cell, party ident.Party) *Scan {
-	return &Scan{matcher: matcher{&f.query, map[signer]bool{}}, found: f, cell: cell, party: party, open: map[ident.Digest]bool{}}
+	return &Scan{Query: &f.query, found: f, cell: cell, party: party, open: map[ident.Digest]bool{}}
 }
 
 // Add takes the export's next group.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/party/journal"
-	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // skew is how far outside a span of time a party's record may lie, and still add to a row that is inside.
@@ -33,7 +33,7 @@ func (q *Query) covers(at time.Time, slack time.Duration) bool {
 
 func differs[T comparable](wanted *T, got T) bool { return wanted != nil && *wanted != got }
 
-// mayWant reports whether a request matches in all but its key, which costs most to compare.
+// mayWant reports whether a request matches in all but its key and path.
 func (q *Query) mayWant(cell ident.Cell, it *journal.Item) bool {
 	return !differs(q.Client, it.Client) && !differs(q.MessageHash, it.MessageHash) && !differs(q.RequestID, requestID(cell, it))
 }
@@ -48,41 +48,30 @@ type signer struct {
 	path string
 }
 
-// address is the public key that signatures verify under. It is zero if only a lying party could have named that signer.
-func (s signer) address() ident.Key {
-	if len(s.path) > frost.MaxPath {
-		return ident.Key{}
+// addresses returns the public keys that the signers' signatures verify under. Journals name a child by parent and path.
+func addresses(signers ...signer) []ident.Key {
+	orders := make([]frost.Order, len(signers))
+	for i, s := range signers {
+		orders[i] = frost.Order{Key: curve.Encoded(s.key), Path: s.path}
 	}
-	address, _ := service.SigningKey(s.key, s.path)
-	return address
+	keys := make([]ident.Key, len(signers))
+	for i, child := range frost.SignersOf(orders) {
+		keys[i] = ident.Key(child.Key)
+	}
+	return keys
 }
 
-// maxDerived bounds what a matcher remembers.
-const maxDerived = 1 << 16
-
-// matcher compares signers with a query. Journals name a child by parent and path, so it must derive each.
-type matcher struct {
-	*Query
-	derived map[signer]bool
-}
-
-func (m *matcher) wants(s signer) bool {
-	switch {
-	case m.Path != "":
-		return s.path == m.Path && !differs(m.Key, s.key)
-	case !differs(m.Key, s.key):
-		return true
-	case s.path == "":
-		return false
+// matching returns the positions of the signers that the query's key and path match.
+func (q *Query) matching(signers []signer) (positions []int) {
+	var derived []ident.Key
+	if q.Key != nil && q.Path == "" {
+		derived = addresses(signers...)
 	}
-	wanted, known := m.derived[s]
-	if known {
-		return wanted
+	for i, s := range signers {
+		named := !differs(q.Key, s.key) && (q.Path == "" || q.Path == s.path)
+		if named || derived != nil && derived[i] == *q.Key {
+			positions = append(positions, i)
+		}
 	}
-	if len(m.derived) == maxDerived {
-		clear(m.derived)
-	}
-	wanted = s.address() == *m.Key
-	m.derived[s] = wanted
-	return wanted
+	return positions
 }

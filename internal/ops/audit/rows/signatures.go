@@ -42,15 +42,7 @@ type attempt struct {
 
 func (s *Scan) addClaims(g *journal.Group, at time.Time) {
 	for _, e := range g.Entries {
-		matched := false
-		for i := 0; i < len(e.Items) && s.covers(at, skew); i++ {
-			it := &e.Items[i]
-			if s.mayWant(s.cell, it) && s.wants(signer{it.Key, it.Path}) {
-				matched = true
-				s.addAttempt(e, i, at)
-			}
-		}
-		s.open[e.Claim] = matched
+		s.open[e.Claim] = s.covers(at, skew) && s.addRequests(e, at)
 	}
 	for _, r := range g.Releases {
 		matched, ours := s.open[r.Claim]
@@ -61,6 +53,23 @@ func (s *Scan) addClaims(g *journal.Group, at time.Time) {
 			s.found.mu.Unlock()
 		}
 	}
+}
+
+// addRequests reports whether any of a claim's matched.
+func (s *Scan) addRequests(e *journal.Entry, at time.Time) bool {
+	var items []int
+	var signers []signer
+	for i := range e.Items {
+		if it := &e.Items[i]; s.mayWant(s.cell, it) {
+			items = append(items, i)
+			signers = append(signers, signer{it.Key, it.Path})
+		}
+	}
+	matched := s.matching(signers)
+	for _, i := range matched {
+		s.addAttempt(e, items[i], at)
+	}
+	return len(matched) > 0
 }
 
 func (s *Scan) addAttempt(e *journal.Entry, item int, at time.Time) {
@@ -141,24 +150,25 @@ func (f *Found) signatureTable() Table {
 		}
 		return cmp.Or(cmp.Compare(a.id.Name, b.id.Name), bytes.Compare(a.message[:], b.message[:]))
 	})
+	signers := make([]signer, len(rows))
+	for i := range rows {
+		signers[i] = rows[i].signer
+	}
+	derived := addresses(signers...)
 	return Table{
 		Columns: []string{"time", "state", "client", "coordinator", "signers", "released", "key", "path", "address", "message_hash", "request_id"},
 		Len:     len(rows),
 		Row: func(i int) []any {
 			r := &rows[i]
 			o, _ := f.outcome(r.history)
+			var child ident.Key
+			if r.signer.path != "" {
+				child = derived[i]
+			}
 			return []any{
 				r.time(), o.state(), r.client.String(), int(o.coordinator), o.signers, o.released,
-				r.signer.key.String(), r.signer.path, r.signer.child(), hex.EncodeToString(r.message[:]), r.id.String(),
+				r.signer.key.String(), r.signer.path, unlessZero(child), hex.EncodeToString(r.message[:]), r.id.String(),
 			}
 		},
 	}
-}
-
-// child is the address of a derived key, and otherwise empty.
-func (s signer) child() string {
-	if s.path == "" {
-		return ""
-	}
-	return s.address().String()
 }

@@ -30,8 +30,10 @@ them for ever, whatever the policies say, and the parties will vouch for them.`,
 		}
 		return setListed(&rules.Imports, args[1:], !*withdraw, func(arg string) (policy.Import, error) {
 			allowed := policy.Import{Group: pb.Label(args[0])}
-			err := textfile.Hex(arg).Into(allowed.ID[:], "an import's ID")
-			return allowed, err
+			if textfile.Hex(arg).Into(allowed.ID[:], "") != nil {
+				return allowed, errors.New("an import's ID is the 64 hex digits that `oncesig keys deal` prints")
+			}
+			return allowed, nil
 		})
 	})
 }

@@ -3,6 +3,7 @@ package nodes
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"strings"
@@ -12,7 +13,6 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/rows"
 	"keelway.example/oncesig/internal/ops/cli/command"
@@ -33,13 +33,13 @@ func newAuditFindCmd() *cobra.Command {
 	manifestPath := cmd.Flags().String("manifest", "", "the cluster's manifest `file`")
 	format := cmd.Flags().String("format", "table", "table, json or csv")
 	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
-	readQuery := addQueryFlags(cmd)
+	filters := addQueryFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		write := rows.Formats[strings.ToLower(*format)]
 		if write == nil {
 			return errors.New("--format is table, json or csv")
 		}
-		query, err := readQuery()
+		query, err := filters.read(cmd)
 		if err != nil {
 			return err
 		}
@@ -63,66 +63,87 @@ func newAuditFindCmd() *cobra.Command {
 	return cmd
 }
 
-func addQueryFlags(cmd *cobra.Command) func() (rows.Query, error) {
-	var q rows.Query
-	flags := cmd.Flags()
-	flags.BoolVar(&q.Events, "events", false, "list what happened to keys and policies, in place of signatures")
-	flags.IntVar(&q.Limit, "limit", 1_000_000, "fail if more `rows` match, since each takes memory; 0 for no limit")
-	flags.Func("key", "a key's `ID`, which takes in its children, or a derived key's address", func(text string) error {
-		key, err := ident.ParseKey(text)
-		if err != nil {
-			return fmt.Errorf("%w; `oncesig keys show LABEL` prints it", err)
-		}
-		q.Key = &key
-		return nil
-	})
-	flags.Func("client", "the client's `ID`, as 'oncesig policy show' prints it", func(text string) error {
-		q.Client = new(ident.Client)
-		return textfile.Hex(text).Into(q.Client[:], "a client's ID")
-	})
-	flags.Func("message-hash", "the message's SHA-256, in `HEX`", func(text string) error {
-		q.MessageHash = new(ident.Digest)
-		return textfile.Hex(text).Into(q.MessageHash[:], "a hash")
-	})
-	flags.Func("request-id", "a request `ID`", func(text string) error {
-		id, err := ident.ParseRequestID(strings.TrimRight(text, "\r\n"))
-		q.RequestID = &id
-		return err
-	})
-	flags.Func("since", "from this `TIME` on: 2027-01-31, 2027-01-31T14:05:00Z, or 90m for so long ago; UTC unless it has a zone", timeInto(&q.Since))
-	flags.Func("until", "before this `TIME`", timeInto(&q.Until))
-	path := command.AddPathFlag(cmd)
-	cmd.Flag("path").Usage = "only the child at `PATH`"
-	message := command.AddMessageFlags(cmd)
-	cmd.MarkFlagsMutuallyExclusive("message", "in", "message-hash", "events")
-	cmd.MarkFlagsMutuallyExclusive("request-id", "events")
-	return func() (rows.Query, error) {
-		q.Path = pb.Label(path.String())
-		if !q.Until.IsZero() && !q.Since.Before(q.Until) {
-			return q, errors.New("--until must be later than --since; a date stands for the start of that day")
-		}
-		if !flags.Changed("message") && !flags.Changed("in") {
-			return q, nil
-		}
-		text, err := message.Read(cmd)
-		q.MessageHash = new(ident.Digest(sha256.Sum256(text)))
-		return q, err
-	}
+// queryFlags are a search as it was typed.
+type queryFlags struct {
+	events                       bool
+	limit                        int
+	key, client, hash, requestID string
+	since, until                 string
+	path                         *command.PathFlag
+	message                      *command.MessageFlags
 }
 
-func timeInto(t *time.Time) func(string) error {
-	return func(text string) error {
-		text = strings.TrimSpace(text)
-		if ago, err := time.ParseDuration(text); err == nil {
-			*t = time.Now().Add(-ago.Abs())
+func addQueryFlags(cmd *cobra.Command) *queryFlags {
+	f := &queryFlags{path: command.AddPathFlag(cmd), message: command.AddMessageFlags(cmd)}
+	flags := cmd.Flags()
+	flags.BoolVar(&f.events, "events", false, "list what happened to keys and policies, in place of signatures")
+	flags.IntVar(&f.limit, "limit", 1_000_000, "fail if more `ROWS` match, since each takes memory; 0 for no limit")
+	flags.StringVar(&f.key, "key", "", "a key's `ID`, which takes in its children, or a derived key's address")
+	flags.StringVar(&f.client, "client", "", "the client's `ID`, as 'oncesig policy show' prints it")
+	flags.StringVar(&f.hash, "message-hash", "", "the message's SHA-256, in `HEX`")
+	flags.StringVar(&f.requestID, "request-id", "", "a request `ID`")
+	flags.StringVar(&f.since, "since", "", "from this `TIME` on: 2027-01-31, 2027-01-31T14:05:00Z, or 90m for so long ago; UTC unless it has a zone")
+	flags.StringVar(&f.until, "until", "", "before this `TIME`")
+	cmd.Flag("path").Usage = "only the child at `PATH`"
+	cmd.MarkFlagsMutuallyExclusive("message", "in", "message-hash", "events")
+	cmd.MarkFlagsMutuallyExclusive("request-id", "events")
+	return f
+}
+
+func (f *queryFlags) read(cmd *cobra.Command) (rows.Query, error) {
+	q := rows.Query{Events: f.events, Limit: f.limit, Path: pb.Label(f.path.String())}
+	errs := []error{parseTime(&q.Since, "since", f.since), parseTime(&q.Until, "until", f.until)}
+	if !q.Until.IsZero() && !q.Since.Before(q.Until) {
+		errs = append(errs, errors.New("--until must be later than --since; a date stands for the start of that day"))
+	}
+	if f.key != "" {
+		q.Key = new(ident.Key)
+		errs = append(errs, parseHex(q.Key[:], "key", f.key, "oncesig keys show LABEL"))
+	}
+	if f.client != "" {
+		q.Client = new(ident.Client)
+		errs = append(errs, parseHex(q.Client[:], "client", f.client, "oncesig policy show"))
+	}
+	if f.hash != "" {
+		q.MessageHash = new(ident.Digest)
+		errs = append(errs, parseHex(q.MessageHash[:], "message-hash", f.hash, "sha256sum"))
+	}
+	if cmd.Flags().Changed("message") || cmd.Flags().Changed("in") {
+		message, err := f.message.Read(cmd)
+		q.MessageHash = new(ident.Digest(sha256.Sum256(message)))
+		errs = append(errs, err)
+	}
+	if f.requestID != "" {
+		id, err := ident.ParseRequestID(strings.TrimRight(f.requestID, "\r\n"))
+		q.RequestID = &id
+		errs = append(errs, err)
+	}
+	return q, errors.Join(errs...)
+}
+
+func parseHex(into []byte, flag, text, source string) error {
+	decoded, err := hex.DecodeString(strings.TrimSpace(text))
+	if err != nil || len(decoded) != len(into) {
+		return fmt.Errorf("--%s takes the %d hex digits that `%s` prints", flag, 2*len(into), source)
+	}
+	copy(into, decoded)
+	return nil
+}
+
+func parseTime(into *time.Time, flag, text string) error {
+	text = strings.TrimSpace(text)
+	if text == "" {
+		return nil
+	}
+	if ago, err := time.ParseDuration(text); err == nil {
+		*into = time.Now().Add(-ago.Abs())
+		return nil
+	}
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
+		if at, err := time.Parse(layout, strings.Replace(text, " ", "T", 1)); err == nil {
+			*into = at
 			return nil
 		}
-		for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
-			if at, err := time.Parse(layout, strings.Replace(text, " ", "T", 1)); err == nil {
-				*t = at
-				return nil
-			}
-		}
-		return errors.New("give a time as 2027-01-31 or 2027-01-31T14:05:00Z, or how long ago, as 90m or 48h")
 	}
+	return fmt.Errorf("give --%s as 2027-01-31 or 2027-01-31T14:05:00Z, or say how long ago, as 90m or 48h", flag)
 }
