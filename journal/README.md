@@ -69,6 +69,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [A second client can hold a veto](second-approver.md) | The parties parse transactions | Argued. It costs under 2% more CPU, against an aim of 5. | Yes |
 | [A credential covers one call](credentials.md) | A fixed one for each coordinator | A coordinator could collect that and use it elsewhere | Yes |
 | [Only one named series of exports frees audit records](whole-audits.md) | Every export does | One copy on the side let a party delete 8,606 records that the regular exports never got | Yes |
+| [Search the signed exports, and record events without waiting](audit-find.md) | Ask the parties, or keep an index | Argued. 100,000 signatures are searched in 75 ms, or 520 ms by derived address. | Yes |
 | [Two commands of the operator's seal a party's secret](sealed-secret.md) | A client for each KMS | Argued: no new format, command or dependency | Yes |
 
 ## Speed
