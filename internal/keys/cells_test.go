@@ -400,7 +400,7 @@ func TestThreeLiarsCannotHideAKeyFromThoseWhoLackItsCertificate(t *testing.T) {
 
 func TestNoKeyIsShownBeforeItsCertificateIsOnDisk(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, 2, 3, 1)
+	n := newLimitedNetwork(t, 2, 3, 1, ample)
 	n.create("other")
 	late := n.newPuppet()
 	late.all(wire.TypeDeal, wire.TypeCheck, wire.TypeStore)

@@ -205,7 +205,7 @@ func TestAJuniorKeyIsNotShownWhileItsRivalIsMissing(t *testing.T) {
 	lost, latest := n.makeAndLose("a", "b")
 	n.create("a")
 	n.restoreOn(n.party(1), latest, n.party(1).disk)
-	standings := without(n.party(2).disk, transcriptDir, "keys/shares", pendingDir)
+	standings := without(n.party(2).disk, transcriptDir, "keys/shares", indexDir, pendingDir)
 	n.killAll(n.parties())
 	for p := range n.Manifest.Cluster().Everyone().All() {
 		d := n.restore(ident.Peer{Party: p}, latest, memdisk.New(nil))

@@ -22,6 +22,7 @@ import (
 
 const (
 	transcriptDir = "keys/transcripts"
+	indexDir      = "keys/index"
 	pendingDir    = "keys/pending"
 	firstLog      = transcriptDir + "/0000000001.v2.log"
 )
@@ -164,7 +165,8 @@ func TestNoConfirmedKeyIsLostToAPowerCut(t *testing.T) {
 			d := x.disk.Snapshot()
 			d.LoseUnsynced(func(unsynced int) int { return n.rng.IntN(unsynced+1) * n.rng.IntN(2) })
 			h := hosttest.New(1)
-			reborn := Open(h, d, x.cfg)
+			reborn := &node{Holder: Open(h, d, x.cfg)}
+			reborn.follow()
 			h.Run()
 			for _, o := range calls {
 				if o.done && (reborn.Find(o.value[0].ID) == nil || !reborn.store.RunOf(reborn.Find(o.value[0].ID)).OnDisk()) {
@@ -180,7 +182,7 @@ func TestNoConfirmedKeyIsLostToAPowerCut(t *testing.T) {
 
 func TestAStalledDiskTiesUpFewWorkers(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, 2, 3, 1)
+	n := newLimitedNetwork(t, 2, 3, 1, ample)
 	key := n.create("a")[0].ID
 	x := n.party(1)
 	x.stalled = true

@@ -6,8 +6,10 @@
 package keys
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -40,6 +42,7 @@ type Config struct {
 	Self     ident.Peer
 	Gate     func() *policy.Gate // the current policy, or nil while it may be an old one
 	Memory   int64               // that its keys may take before it makes no more; zero sets no bound
+	Limits   store.Limits        // zero for those that suit Memory
 	// Alarm, if not nil, reports that a condition holds now.
 	Alarm func(kind status.AlarmKind, detail string)
 	// BeforeDealing, if not nil, is called before the first share goes to a successor. An error stops that.
@@ -52,10 +55,13 @@ type Config struct {
 // Holder is a party's keys, and its side of making them.
 type Holder struct {
 	cfg      Config
-	host     host.Host
+	host     *counted
+	disk     host.Disk
 	member   *dkg.Member
 	revision *manifest.Manifest // in force
 
+	edition    int // how often it has loaded its keys again
+	forJobs    atomic.Pointer[forJobs]
 	store      *store.Store
 	copier     *catchup.Copier
 	maker      *create.Maker
@@ -68,24 +74,58 @@ type Holder struct {
 	mendedAt time.Duration // when that number was last zero, or fell
 }
 
+// forJobs is the parts of a Holder that jobs use, since it may replace them.
+type forJobs struct {
+	store  *store.Store
+	copier *catchup.Copier
+}
+
 // Open loads a party's keys from d. It blocks. Damage is never fatal: whatever
 // is missing is fetched again.
 func Open(h host.Host, d host.Disk, cfg Config) *Holder {
-	k := &Holder{cfg: cfg, host: h, revision: cfg.Manifest, member: NewMember(cfg.Manifest, cfg.Secret), requests: map[ident.Peer]int{}}
-	busy := func() bool { runs, _ := k.maker.Open(); return runs > 0 }
-	k.store = store.Open(h, store.NewFiles(d, k.member, cfg.Secret, cfg.Self.Cell), store.Events{
-		Installed: k.installed, Clashed: k.clashed, Busy: busy,
-		Lost: func(r *store.Run) { k.copier.Want(r) }, Changed: func() { k.copier.Advance() },
-	})
+	k := &Holder{
+		cfg: cfg, host: &counted{Host: h}, disk: d, revision: cfg.Manifest, member: NewMember(cfg.Manifest, cfg.Secret), requests: map[ident.Peer]int{},
+	}
+	k.store = k.openStore(store.FromCheckpoint, k.clashed)
 	k.checkFirstStart()
-	k.succession = succession.Open(h, d, succession.Config{
-		Self: cfg.Self, Manifest: cfg.Manifest, Member: k.member, Store: k.store, Roster: NewRoster, BeforeDealing: cfg.BeforeDealing,
+	k.use(k.store)
+	h.After(0, k.tick)
+	return k
+}
+
+// openStore blocks.
+func (k *Holder) openStore(start store.Start, clashed func([]store.Name)) *store.Store {
+	cfg := &k.cfg
+	return store.Open(k.host, store.NewFiles(k.disk, k.member, cfg.Secret, cfg.Self.Cell), cmp.Or(cfg.Limits, store.LimitsFor(cfg.Memory)), store.Events{
+		Installed: k.installed,
+		Clashed:   clashed,
+		Busy:      k.busy,
+		Lost:      func(r *store.Run) { k.copier.Want(r) },
+		Changed:   func() { k.copier.Advance() },
+		Keeps:     func(r *store.Run) bool { return k.succession.Late(r) },
+		Readings:  func(leaving map[ident.Digest]bool) []store.Reading { return k.copier.Readings(leaving) },
+		Indexed:   func(leaving map[ident.Digest]bool) { k.copier.Indexed(leaving) },
+	}, start)
+}
+
+func (k *Holder) busy() bool {
+	runs, _ := k.maker.Open()
+	return runs > 0
+}
+
+// use builds the other parts around a store that has just been opened.
+func (k *Holder) use(st *store.Store) {
+	h := k.host
+	cfg := &k.cfg
+	k.store = st
+	k.succession = succession.Open(h, k.disk, succession.Config{
+		Self: cfg.Self, Manifest: k.revision, Member: k.member, Store: k.store, Roster: NewRoster, BeforeDealing: cfg.BeforeDealing,
 		Gate: cfg.Gate, Closing: func() { k.maker.AbandonAll() },
 		Shown: cfg.Shown, TwinKnows: cfg.TwinKnows,
 		Stalled: k.stalled,
 	})
 	k.copier = catchup.New(h, catchup.Config{
-		Self: cfg.Self, Manifest: cfg.Manifest, Store: k.store, Busy: busy, Awaiting: k.Awaiting,
+		Self: cfg.Self, Manifest: k.revision, Store: k.store, Edition: k.edition, Busy: k.busy, Awaiting: k.Awaiting,
 		Full: func() bool { return k.full() != nil }, Lacking: k.succession.Lacking, Succeeded: k.Succeeded, Late: k.succession.Late,
 	})
 	k.succession.Copier = k.copier
@@ -93,8 +133,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 		Self: cfg.Self, Member: k.member, Store: k.store, Copier: k.copier, Gate: cfg.Gate, Closed: k.closed, Voucher: k.voucherFor,
 		Full: k.noRoom,
 	})
-	h.After(0, k.tick)
-	return k
+	k.forJobs.Store(&forJobs{k.store, k.copier})
 }
 
 func (k *Holder) installed(r *store.Run) {
@@ -177,24 +216,42 @@ func (k *Holder) PassOver(done func(error)) {
 		done(nil)
 		return
 	}
+	if k.store.Broken() {
+		done(store.ErrUnread)
+		return
+	}
 	k.store.Mark(store.PassedOver, done)
 }
 
-// Find returns the party's share of a key, or nil. It is safe in jobs.
-func (k *Holder) Find(key ident.Key) *Share { return k.store.Find(key) }
+// Find returns the party's share of a key if that is in RAM, and otherwise nil. It is safe in jobs.
+func (k *Holder) Find(key ident.Key) *Share { return k.forJobs.Load().store.Cached(key) }
+
+// Load is [store.Store.Load], for keys that Find lacks. It is a step.
+func (k *Holder) Load(keys []ident.Key, done func(shares []*Share, looked bool)) {
+	if k.store.Broken() {
+		done(make([]*Share, len(keys)), false)
+		return
+	}
+	k.store.Load(keys, done)
+}
 
 // Expect fetches into the cache what Find will need for n keys. It is safe in jobs.
-func (k *Holder) Expect(n int, signing bool, id func(int) *ident.Key) { k.store.Expect(n, signing, id) }
+func (k *Holder) Expect(n int, signing bool, id func(int) *ident.Key) {
+	k.forJobs.Load().store.Expect(n, signing, id)
+}
 
 // Group returns the group of a share's key. It is safe in jobs.
-func (k *Holder) Group(s *Share) string { return k.store.Group(s) }
+func (*Holder) Group(s *Share) string { return s.Group() }
 
 // Usable reports whether the party has caught up with t-1 peers since it
 // started, and so may sign. It is safe in jobs.
-func (k *Holder) Usable() bool { return k.copier.Usable() }
+func (k *Holder) Usable() bool { return k.forJobs.Load().copier.Usable() }
 
 // Hindrance says why the party is not [Holder.Usable]. It is a step.
 func (k *Holder) Hindrance() string {
+	if k.store.Broken() {
+		return "it is building its index of keys again"
+	}
 	if err := k.copier.Blank(); err != nil {
 		return "it is catching up on keys: " + err.Error()
 	}
@@ -203,19 +260,25 @@ func (k *Holder) Hindrance() string {
 
 // Unknown reports whether a key does not exist. If it takes word from other parties to tell,
 // it reports false and asks them, so that it can say so when the request comes again. It is a step.
-func (k *Holder) Unknown(key ident.Key) bool { return k.copier.Unknown(key) }
+func (k *Holder) Unknown(key ident.Key) bool { return !k.store.Broken() && k.copier.Unknown(key) }
 
 // InStep reports whether the party has on disk every key that any linked party lists, and t-1 peers at least. It is a step.
 func (k *Holder) InStep() bool { return k.copier.InStep() }
 
 // Refresh passes done whether the party is in step on word that is newer than the call. It is a step.
-func (k *Holder) Refresh(done func(inStep bool)) { k.copier.Refresh(done) }
+func (k *Holder) Refresh(done func(inStep bool)) {
+	if k.store.Broken() {
+		done(false)
+		return
+	}
+	k.copier.Refresh(done)
+}
 
 // Unheard is the peers that may have keys which the party has never been told of. It is a step.
 func (k *Holder) Unheard() ident.PartySet { return k.copier.Unheard() }
 
 // Transcripts is the number of certified transcripts held.
-func (k *Holder) Transcripts() int { return len(k.store.Runs()) }
+func (k *Holder) Transcripts() int { return k.store.Total() }
 
 // RecordedRuns is the number of runs that its disk calls confirmed. It is a step.
 func (k *Holder) RecordedRuns() uint64 { return k.store.RecordedRuns() }
@@ -225,6 +288,10 @@ func (k *Holder) LostTranscripts() int { return k.store.Lost() }
 
 // LookForLosses brings LostTranscripts up to date, since guards rest on it (rule 31). It is a step, and calls done soon even if the disk hangs.
 func (k *Holder) LookForLosses(done func()) {
+	if k.store.Broken() {
+		done()
+		return
+	}
 	called := false
 	once := func() {
 		if !called {
@@ -241,7 +308,13 @@ func (k *Holder) LookForLosses(done func()) {
 func (k *Holder) Awaiting() bool { return k.succession.Awaiting() }
 
 // Ending passes done the certificate of the end of the handover to this epoch, or nil until that is on disk. It is a step.
-func (k *Holder) Ending(done func([]byte)) { k.succession.Ending(done) }
+func (k *Holder) Ending(done func([]byte)) {
+	if k.store.Broken() {
+		done(nil)
+		return
+	}
+	k.succession.Ending(done)
+}
 
 // Count is the number of keys held.
 func (k *Holder) Count() int { return k.store.Count() }
@@ -264,6 +337,9 @@ func (k *Holder) LinkDown(peer ident.Peer) {
 
 // Receive implements host.Machine.
 func (k *Holder) Receive(from ident.Peer, m wire.Message) {
+	if k.store.Broken() {
+		return
+	}
 	if from.IsParty() {
 		k.copier.Receive(from, m)
 		return
@@ -314,7 +390,11 @@ func (k *Holder) respond(to ident.Peer, m wire.Message) {
 }
 
 func (k *Holder) tick() {
-	k.host.After(catchup.Period, k.tick)
+	k.host.Host.After(catchup.Period, k.tick)
+	if k.store.Broken() {
+		k.reload()
+		return
+	}
 	k.maker.Tick()
 	k.store.Tick()
 	k.succession.Tick()

@@ -38,6 +38,7 @@ func must[T any](v T, err error) T {
 type node struct {
 	*hosttest.Host
 	*Holder
+	store   blocking
 	peer    ident.Peer
 	machine host.Machine
 	disk    *memdisk.Disk
@@ -80,16 +81,21 @@ type network struct {
 	nodes   []*node
 	flying  []packet
 	now     time.Duration
+	limits  store.Limits
 	relayed bool // whether parties hold each other's policies
 	// meddle sees each packet as it is sent, may change it, and says whether it arrives.
 	meddle func(p *packet) bool
 }
 
 func newNetwork(tb testing.TB, threshold, parties int, seed uint64) *network {
+	return newLimitedNetwork(tb, threshold, parties, seed, limitsFor(seed))
+}
+
+func newLimitedNetwork(tb testing.TB, threshold, parties int, seed uint64, limits store.Limits) *network {
 	n := &network{
 		Cluster: must(fixture.New(rand.NewChaCha8([32]byte{}), threshold, parties, 2, frost.FROST3)),
 		later:   map[ident.Cell]*fixture.Cluster{},
-		t:       tb, rng: rand.New(rand.NewPCG(seed, 1)),
+		t:       tb, rng: rand.New(rand.NewPCG(seed, 1)), limits: limits,
 	}
 	n.tagger = approval.NewTagger(n.Client, n.Manifest)
 	n.startCell(0)
@@ -161,7 +167,7 @@ func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *n
 	var gate *policy.Gate
 	var applied []*policy.Signed
 	alarm := func(kind status.AlarmKind, _ string) { x.alarms = append(x.alarms, kind) }
-	x.disk, x.Holder = d, Open(stallable{x.Host, x}, d, Config{Manifest: e.Manifest, Secret: e.Parties[p-1], Self: x.peer, Alarm: alarm, Gate: func() *policy.Gate {
+	x.disk, x.Holder = d, Open(stallable{x.Host, x}, d, Config{Manifest: e.Manifest, Secret: e.Parties[p-1], Self: x.peer, Alarm: alarm, Limits: n.limits, Gate: func() *policy.Gate {
 		if !slices.Equal(applied, e.Policies) {
 			if applied, gate = slices.Clone(e.Policies), e.Gate(p); n.relayed {
 				gate = gate.Among(e.Manifest, applied)
@@ -170,6 +176,7 @@ func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *n
 		return gate
 	}})
 	x.machine = x.Holder
+	x.follow()
 	return n.join(x)
 }
 
@@ -268,7 +275,8 @@ func (n *network) step() bool {
 	}
 	for _, i := range n.rng.Perm(len(n.nodes) + len(n.flying)) {
 		if i < len(n.nodes) {
-			if !n.nodes[i].paused && n.nodes[i].Step() {
+			if x := n.nodes[i]; !x.paused && x.Step() {
+				x.follow()
 				return true
 			}
 			continue
@@ -422,7 +430,7 @@ func (n *network) checkSettled(keys []service.KeyInfo) {
 	n.t.Helper()
 	for _, x := range n.parties() {
 		n.checkHeld(x, keys)
-		alone := &network{Cluster: n.Cluster, later: n.later, t: n.t, rng: n.rng}
+		alone := &network{Cluster: n.Cluster, later: n.later, t: n.t, rng: n.rng, limits: n.limits}
 		d := x.disk.Snapshot()
 		d.LoseUnsynced(nil)
 		reborn := alone.startParty(x.peer.Cell, x.peer.Party, d)

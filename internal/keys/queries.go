@@ -17,7 +17,6 @@ import (
 
 // listing answers requests for pages, one at a time.
 type listing struct {
-	order   []uint32 // table positions in the order of wire.KeyEntry.Compare; the running job's alone
 	waiting []func()
 }
 
@@ -60,21 +59,24 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	case m.Kind == wire.QueryNoCell && codec.Decode(m.Request, func(c *codec.Codec) { codec.Uint(c, &cell) }) == nil:
 		answer(k.noCell(cell))
 	case m.Kind == wire.QueryNoKey && len(m.Request) == len(ident.Key{}):
-		k.lookUp(m.Lowest, answer, func(sure bool) wire.KeyAnswer { return k.noKey(ident.Key(m.Request), sure) })
+		key := ident.Key(m.Request)
+		k.lookUp(byKey(key), m.Lowest, answer, func(l look) wire.KeyAnswer { return l.noKey(key) })
 	case m.Kind == wire.QueryGet && codec.Decode(m.Request, get.Fields) == nil && approved(get.Digest(cluster)):
-		k.lookUp(m.Lowest, answer, func(sure bool) wire.KeyAnswer { return k.get(gate, m.Client, get, sure) })
+		k.lookUp(byKey(get.ID), m.Lowest, answer, func(l look) wire.KeyAnswer { return k.get(gate, m.Client, get, l) })
 	case m.Kind == wire.QueryFind && codec.Decode(m.Request, find.Fields) == nil && approved(find.Digest(cluster)) &&
 		gate.MaySee(m.Client, find.Group):
-		k.lookUp(m.Lowest, answer, func(sure bool) wire.KeyAnswer { return k.find(gate, m.Client, find, sure) })
+		q := store.Query{Names: []store.Name{store.Name(find)}}
+		k.lookUp(q, m.Lowest, answer, func(l look) wire.KeyAnswer { return k.find(gate, m.Client, find, l) })
 	case m.Kind == wire.QueryFindAll && codec.Decode(m.Request, findAll.Fields) == nil && approved(findAll.Digest(cluster)):
-		k.lookUp(m.Lowest, answer, func(sure bool) wire.KeyAnswer { return k.findAll(gate, m.Client, findAll, sure) })
+		k.lookUp(toFind(findAll), m.Lowest, answer, func(l look) wire.KeyAnswer { return k.findAll(gate, m.Client, findAll, l) })
 	case m.Kind == wire.QueryList && codec.Decode(m.Request, list.Fields) == nil && approved(list.Digest(cluster)):
 		k.list(gate, m.Client, list, m.Lowest, answer)
 	case m.Kind == wire.QueryVouch && codec.Decode(m.Request, vouch.Fields) == nil && approved(vouch.Digest(cluster)):
-		k.lookUp(m.Lowest, answer, func(sure bool) wire.KeyAnswer { return k.vouch(gate, m.Client, vouch, sure) })
+		k.lookUp(toVouch(vouch), m.Lowest, answer, func(l look) wire.KeyAnswer { return k.vouch(gate, m.Client, vouch, l) })
 	case m.Kind == wire.QueryMade && codec.Decode(m.Request, create.Fields) == nil && approved(create.Digest(cluster)) &&
 		gate.MayCreate(m.Client, create.Group):
-		answer(k.made(gate, m.Client, create))
+		q := store.Query{Names: store.NamesOf(create.Group, create.Labels)}
+		k.look(q, false, answer, func(l look) wire.KeyAnswer { return k.made(gate, m.Client, create, l) })
 	default:
 		answer(wire.KeyAnswer{Verdict: wire.KeyDenied})
 	}
@@ -89,17 +91,58 @@ func (k *Holder) noCell(cell ident.Cell) wire.KeyAnswer {
 	return wire.KeyAnswer{}
 }
 
-func (k *Holder) noKey(key ident.Key, sure bool) wire.KeyAnswer {
-	if !sure || k.Find(key) != nil {
+func byKey(id ident.Key) store.Query { return store.Query{Keys: []ident.Key{id}} }
+
+func toFind(r service.FindKeys) (q store.Query) {
+	for _, name := range r.Names {
+		q.Names = append(q.Names, store.Name(name))
+	}
+	for _, key := range r.Readable {
+		q.Keys = append(q.Keys, key.ID)
+	}
+	return q
+}
+
+func toVouch(r service.VouchKeys) (q store.Query) {
+	for _, key := range r.Keys {
+		q.Keys = append(q.Keys, key.ID)
+	}
+	return q
+}
+
+// look is what the party has of some keys.
+type look struct {
+	*store.View
+	sure bool // that it had every key, before it looked
+}
+
+func (l look) noKey(key ident.Key) wire.KeyAnswer {
+	if !l.sure || l.Find(key) != nil {
 		return wire.KeyAnswer{Verdict: wire.KeyLater}
 	}
 	return wire.KeyAnswer{}
 }
 
+// look answers from what the party has, or if it cannot read that, says to ask again (rule 31).
+func (k *Holder) look(q store.Query, sure bool, answer answerer, read func(look) wire.KeyAnswer) {
+	k.store.Look(q, func(v *store.View, err error) {
+		if err != nil {
+			answer(wire.KeyAnswer{Verdict: wire.KeyLater})
+			return
+		}
+		answer(read(look{v, sure}))
+	})
+}
+
 // lookUp answers at once if it can. Otherwise it looks again once the party has made sure
 // that it has every key, or has failed to. Labels that it has found wait less long for the others.
-func (k *Holder) lookUp(lowest [2]ident.Cell, answer answerer, look func(sure bool) wire.KeyAnswer) {
-	first := look(false)
+func (k *Holder) lookUp(q store.Query, lowest [2]ident.Cell, answer answerer, read func(look) wire.KeyAnswer) {
+	k.look(q, false, func(first wire.KeyAnswer) {
+		k.makeSure(first, lowest, answer, func(sure bool) { k.look(q, sure, answer, read) })
+	}, read)
+}
+
+func (k *Holder) makeSure(first wire.KeyAnswer, lowest [2]ident.Cell, answer answerer, lookAgain func(sure bool)) {
 	if first.Verdict != wire.KeyLater && !slices.Contains(first.Each, wire.KeyLater) {
 		answer(first)
 		return
@@ -108,7 +151,7 @@ func (k *Holder) lookUp(lowest [2]ident.Cell, answer answerer, look func(sure bo
 	once := func(sure bool) {
 		if !answered {
 			answered = true
-			answer(look(sure))
+			lookAgain(sure)
 		}
 	}
 	if slices.Contains(first.Each, wire.KeyDone) {
@@ -123,9 +166,9 @@ func (k *Holder) lookUp(lowest [2]ident.Cell, answer answerer, look func(sure bo
 }
 
 // made describes the labels' keys, if all of them are confirmed and on disk.
-func (k *Holder) made(gate *policy.Gate, client ident.Client, r service.CreateKeys) (a wire.KeyAnswer) {
+func (k *Holder) made(gate *policy.Gate, client ident.Client, r service.CreateKeys, l look) (a wire.KeyAnswer) {
 	for _, label := range r.Labels {
-		s := k.store.Named(r.Group, label)
+		s := l.Named(r.Group, label)
 		if s == nil || !k.store.RunOf(s).OnDisk() {
 			return wire.KeyAnswer{Verdict: wire.KeyLater}
 		}
@@ -138,18 +181,18 @@ func (k *Holder) made(gate *policy.Gate, client ident.Client, r service.CreateKe
 	return a
 }
 
-func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindKeys, sure bool) wire.KeyAnswer {
+func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindKeys, l look) wire.KeyAnswer {
 	a := wire.KeyAnswer{Keys: make([]wire.KeyEntry, r.Len()), Each: make([]wire.KeyVerdict, r.Len())}
 	for i, name := range r.Names {
 		one := wire.KeyAnswer{Verdict: wire.KeyDenied}
 		if gate.MaySee(client, name.Group) {
-			one = k.find(gate, client, name, sure)
+			one = k.find(gate, client, name, l)
 		}
 		a.Each[i] = one.Verdict
 		copy(a.Keys[i:], one.Keys)
 	}
 	for i, key := range r.Readable {
-		one := k.readable(gate, client, key, sure)
+		one := k.readable(gate, client, key, l)
 		a.Each[len(r.Names)+i] = one.Verdict
 		copy(a.Keys[len(r.Names)+i:], one.Keys)
 	}
@@ -157,8 +200,8 @@ func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindK
 }
 
 // readable describes a key only to a client that would be shown its stored signatures.
-func (k *Holder) readable(gate *policy.Gate, client ident.Client, r service.GetKey, sure bool) wire.KeyAnswer {
-	a := k.describe(gate, client, k.Find(r.ID), sure)
+func (k *Holder) readable(gate *policy.Gate, client ident.Client, r service.GetKey, l look) wire.KeyAnswer {
+	a := k.describe(gate, client, l.Find(r.ID), l.sure)
 	if len(a.Keys) == 0 {
 		return a
 	}
@@ -173,12 +216,12 @@ func (k *Holder) readable(gate *policy.Gate, client ident.Client, r service.GetK
 	return a
 }
 
-func (k *Holder) find(gate *policy.Gate, client ident.Client, r service.FindKey, sure bool) wire.KeyAnswer {
-	return k.describe(gate, client, k.store.Named(r.Group, r.Label), sure && !k.succession.HeldBack(r.Group, r.Label))
+func (k *Holder) find(gate *policy.Gate, client ident.Client, r service.FindKey, l look) wire.KeyAnswer {
+	return k.describe(gate, client, l.Named(r.Group, r.Label), l.sure && !k.succession.HeldBack(r.Group, r.Label))
 }
 
-func (k *Holder) get(gate *policy.Gate, client ident.Client, r service.GetKey, sure bool) wire.KeyAnswer {
-	a := k.describe(gate, client, k.Find(r.ID), sure)
+func (k *Holder) get(gate *policy.Gate, client ident.Client, r service.GetKey, l look) wire.KeyAnswer {
+	a := k.describe(gate, client, l.Find(r.ID), l.sure)
 	if len(a.Keys) > 0 && r.Path != "" {
 		child, err := service.SigningKey(r.ID, r.Path)
 		a.Keys[0].Disabled = a.Keys[0].Disabled || err == nil && gate.Stopped(child)
@@ -208,8 +251,9 @@ func (k *Holder) describe(gate *policy.Gate, client ident.Client, s *Share, sure
 	return markDisabled(gate, wire.KeyAnswer{Keys: []wire.KeyEntry{k.store.Shown(s)}})
 }
 
-func (k *Holder) vouch(gate *policy.Gate, client ident.Client, r service.VouchKeys, sure bool) wire.KeyAnswer {
-	if verdict, ok := k.mayVouch(gate, client, r.Keys, sure); !ok {
+func (k *Holder) vouch(gate *policy.Gate, client ident.Client, r service.VouchKeys, l look) wire.KeyAnswer {
+	byID := func(key service.KeyInfo) *Share { return l.Find(key.ID) }
+	if verdict, ok := k.mayVouch(gate, client, r.Keys, byID, l.sure); !ok {
 		return wire.KeyAnswer{Verdict: verdict}
 	}
 	signature := k.voucher(r)
@@ -217,9 +261,9 @@ func (k *Holder) vouch(gate *policy.Gate, client ident.Client, r service.VouchKe
 }
 
 // mayVouch reports whether the keys are as described, and the client may know it.
-func (k *Holder) mayVouch(gate *policy.Gate, client ident.Client, keys []service.KeyInfo, sure bool) (wire.KeyVerdict, bool) {
+func (k *Holder) mayVouch(gate *policy.Gate, client ident.Client, keys []service.KeyInfo, find func(service.KeyInfo) *Share, sure bool) (wire.KeyVerdict, bool) {
 	for _, key := range keys {
-		if a := k.describe(gate, client, k.Find(key.ID), sure); len(a.Keys) == 0 || a.Keys[0] != wire.KeyEntry(key) {
+		if a := k.describe(gate, client, find(key), sure); len(a.Keys) == 0 || a.Keys[0] != wire.KeyEntry(key) {
 			return a.Verdict, false
 		}
 	}
@@ -227,8 +271,9 @@ func (k *Holder) mayVouch(gate *policy.Gate, client ident.Client, keys []service
 }
 
 // voucherFor is create.Config.Voucher.
-func (k *Holder) voucherFor(client ident.Client, keys []service.KeyInfo) func([]service.KeyInfo) dkg.Endorsement {
-	if _, ok := k.mayVouch(k.cfg.Gate(), client, keys, false); !ok {
+func (k *Holder) voucherFor(v *store.View, client ident.Client, keys []service.KeyInfo) func([]service.KeyInfo) dkg.Endorsement {
+	byLabel := func(key service.KeyInfo) *Share { return v.Named(key.Group, key.Label) }
+	if _, ok := k.mayVouch(k.cfg.Gate(), client, keys, byLabel, false); !ok {
 		return nil
 	}
 	return func(some []service.KeyInfo) dkg.Endorsement { return k.voucher(service.VouchKeys{Keys: some}) }
@@ -240,12 +285,24 @@ func (k *Holder) voucher(r service.VouchKeys) dkg.Endorsement {
 }
 
 func (k *Holder) verificationShares(key ident.Key, answer answerer) {
-	s := k.Find(key)
-	if s == nil {
-		answer(wire.KeyAnswer{Verdict: wire.KeyLater})
-		return
-	}
-	k.store.Read([]*store.Run{k.store.RunOf(s)}, func(records []*dkg.Record) {
+	k.store.Look(byKey(key), func(v *store.View, err error) {
+		if err != nil || v.Find(key) == nil {
+			answer(wire.KeyAnswer{Verdict: wire.KeyLater})
+			return
+		}
+		s := v.Find(key)
+		k.store.RunsFrom(s.Position(), 1, 1, func(runs []*store.Run, err error) {
+			if err != nil {
+				answer(wire.KeyAnswer{Verdict: wire.KeyLater})
+				return
+			}
+			k.readVerificationShares(runs[0], s, answer)
+		})
+	})
+}
+
+func (k *Holder) readVerificationShares(r *store.Run, s *Share, answer answerer) {
+	k.store.Read([]*store.Run{r}, func(records []*dkg.Record) {
 		a := wire.KeyAnswer{Verdict: wire.KeyFailed}
 		k.host.Work(host.Refill, func() {
 			if records[0] == nil {
@@ -276,14 +333,18 @@ func (k *Holder) list(gate *policy.Gate, client ident.Client, r service.ListKeys
 }
 
 func (k *Holder) page(gate *policy.Gate, client ident.Client, r service.ListKeys, after wire.KeyEntry, answer answerer) {
+	next := func(group string) (string, bool) {
+		if r.Group == "" {
+			return gate.NextVisible(client, group)
+		}
+		return r.Group, group <= r.Group && gate.MaySee(client, r.Group)
+	}
 	k.waiting = append(k.waiting, func() {
-		count := k.store.Size()
-		var a wire.KeyAnswer
-		k.host.Work(host.Refill, func() {
-			k.order = k.store.ExtendOrder(k.order, count)
-			a = markDisabled(gate, k.store.Page(k.order, r, after, func(s *Share) bool { return gate.MaySee(client, k.Group(s)) }))
-		}, func() {
-			answer(a)
+		k.store.Page(store.PageRequest{After: after, Size: r.PageSize(), Next: next}, func(a wire.KeyAnswer, err error) {
+			if err != nil {
+				a = wire.KeyAnswer{Verdict: wire.KeyLater}
+			}
+			answer(markDisabled(gate, a))
 			if k.waiting = slices.Delete(k.waiting, 0, 1); len(k.waiting) > 0 {
 				k.waiting[0]()
 			}

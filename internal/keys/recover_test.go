@@ -12,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys/catchup"
+	"keelway.example/oncesig/internal/keys/index"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
@@ -32,6 +33,19 @@ func (n *network) untilCertain(x *node, keys []service.KeyInfo) {
 	n.checkHeld(x, keys)
 }
 
+func sameShare(a, b *Share) bool {
+	place := a.Position() == b.Position() && a.Column() == b.Column()
+	return place && a.Entry() == b.Entry() && a.Secret == b.Secret && a.Point == b.Point && a.Public == b.Public && a.Bond == b.Bond
+}
+
+// counterpart returns the party's file of some name. Each party has other names for its segments.
+func (x *node) counterpart(name string) []byte {
+	if strings.HasSuffix(name, index.Suffix) {
+		name = indexDir + "/" + must(x.disk.List(indexDir))[0].Name
+	}
+	return must(x.disk.Read(name))
+}
+
 func TestRestartNeedsNoPeerAndNoArithmetic(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
@@ -39,7 +53,7 @@ func TestRestartNeedsNoPeerAndNoArithmetic(t *testing.T) {
 	old := n.party(1)
 	x := n.startParty(0, 1, old.disk.Snapshot())
 	n.checkHeld(x, keys)
-	if *x.Find(keys[0].ID) != *old.Find(keys[0].ID) || x.Usable() || x.Bytes() != x.disk.Used() {
+	if !sameShare(x.Find(keys[0].ID), old.Find(keys[0].ID)) || x.Usable() || x.Bytes() != x.disk.Used() {
 		t.Error("the share changed, the party is usable before any peer has spoken, or it miscounts its disk")
 	}
 	secret := x.Find(keys[0].ID).Secret.Scalar()
@@ -110,7 +124,7 @@ func TestAnyDamagedFileIsMended(t *testing.T) {
 			func(d *memdisk.Disk) { d.Truncate(f.Name, f.Size/2) },
 			func(d *memdisk.Disk) { d.Truncate(f.Name, 0) },
 			func(d *memdisk.Disk) { _ = d.Remove(f.Name) },
-			func(d *memdisk.Disk) { _ = d.Replace(f.Name, must(n.party(2).disk.Read(f.Name))) },
+			func(d *memdisk.Disk) { _ = d.Replace(f.Name, n.party(2).counterpart(f.Name)) },
 		} {
 			d := good.Snapshot()
 			damage(d)

@@ -191,7 +191,7 @@ func TestRivalCrowdsUnderLossAndCrashes(t *testing.T) {
 
 func TestPeersHearOfACrowdsRunsTogether(t *testing.T) {
 	t.Parallel()
-	n, catalogs, told := newNetwork(t, 2, 3, 1), 0, 0
+	n, catalogs, told := newLimitedNetwork(t, 2, 3, 1, ample), 0, 0
 	n.ask(1, n.dealFor(1, 1, "stuck")) // so that party 1 always has a run under way
 	x := n.party(1)
 	n.meddle = func(p *packet) bool {

@@ -18,13 +18,13 @@ func (k *Holder) Memory() int64 { return k.store.Memory() }
 
 func (k *Holder) memoryUse() string {
 	return fmt.Sprintf("its keys take %s of the %s that its memory has for them",
-		humanize.IBytes(uint64(k.Memory())), humanize.IBytes(uint64(k.cfg.Memory)))
+		humanize.IBytes(uint64(k.store.Pinned())), humanize.IBytes(uint64(k.cfg.Memory)))
 }
 
-// full is an error once the keys have used up their memory (rule 33). That stops only the dealing of new
+// full is an error once keys that cannot leave RAM have used up their memory (rule 33). That stops only the dealing of new
 // keys. Those that exist must sign, so a party takes every one that is finished, copied or handed over.
 func (k *Holder) full() error {
-	if k.cfg.Memory == 0 || k.Memory() < k.cfg.Memory {
+	if k.cfg.Memory == 0 || k.store.Pinned() < k.cfg.Memory {
 		return nil
 	}
 	return fmt.Errorf("%s, so it makes no more; raise its memory (docs/runbook.md#%s)", k.memoryUse(), status.KeysMemoryLow)
@@ -41,7 +41,7 @@ func (k *Holder) noRoom() error {
 func (k *Holder) watchMemory() {
 	if err := k.full(); err != nil {
 		k.alarm(status.KeysMemoryLow, err.Error())
-	} else if k.cfg.Memory > 0 && k.Memory() >= k.cfg.Memory/100*memoryAlarmPercent {
+	} else if k.cfg.Memory > 0 && k.store.Pinned() >= k.cfg.Memory/100*memoryAlarmPercent {
 		k.alarm(status.KeysMemoryLow, k.memoryUse())
 	}
 }

@@ -21,7 +21,7 @@ func (n *network) raises(x *node, kind status.AlarmKind) bool {
 
 func TestAPartyWarnsAndThenMakesNoMoreKeysThanItsMemoryHolds(t *testing.T) {
 	const fit = 10
-	n := newNetwork(t, 2, 3, 1)
+	n := newLimitedNetwork(t, 2, 3, 1, ample)
 	x := n.party(2)
 	keys := n.create("key-0")
 	x.cfg.Memory = fit * x.Memory()
@@ -49,7 +49,7 @@ func TestAPartyWarnsAndThenMakesNoMoreKeysThanItsMemoryHolds(t *testing.T) {
 }
 
 func TestAFullPartyInAnyCellStopsNewKeys(t *testing.T) {
-	n := newNetwork(t, 2, 3, 1)
+	n := newLimitedNetwork(t, 2, 3, 1, ample)
 	n.addCell(1)
 	n.addCell(2)
 	n.create("a")
@@ -68,7 +68,7 @@ func TestAFullPartyInAnyCellStopsNewKeys(t *testing.T) {
 }
 
 func TestAFullPartyTakesEveryKeyThatExists(t *testing.T) {
-	n := newNetwork(t, 2, 3, 1)
+	n := newLimitedNetwork(t, 2, 3, 1, ample)
 	keys := slices.Concat(n.create("a"), n.create("b", "c"))
 	dir := n.export(n.party(1), false)
 	fill := func(parties []*node) {

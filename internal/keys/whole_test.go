@@ -119,7 +119,7 @@ func TestAPartyThatHasLostConfirmedKeysIsNotWhole(t *testing.T) {
 	dir, parties := n.export(n.party(1), false), n.parties()
 	n.killAll(parties)
 	for _, x := range parties {
-		x.disk = without(x.disk, transcriptDir, "keys/shares", pendingDir)
+		x.disk = without(x.disk, transcriptDir, "keys/shares", indexDir, pendingDir)
 	}
 	n.revive(parties)
 	n.checkRefuses(0, keys[0], "has lost 1 transcripts")

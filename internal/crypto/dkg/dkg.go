@@ -22,6 +22,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"slices"
 	"sync"
 
@@ -131,14 +132,19 @@ func (r *Roster) dealersOf(run *Run) []ident.Party {
 // hash is domain-separated by cluster and purpose. Only the last part may vary
 // in length.
 func (r *Roster) hash(purpose string, parts ...[]byte) (d ident.Digest) {
-	h := sha256.New()
-	h.Write([]byte("oncesig dkg v1 " + purpose + "\x00"))
-	h.Write(r.Cluster.ID[:])
+	h := r.hasher(purpose)
 	for _, part := range parts {
 		h.Write(part)
 	}
 	h.Sum(d[:0])
 	return d
+}
+
+func (r *Roster) hasher(purpose string) hash.Hash {
+	h := sha256.New()
+	h.Write([]byte("oncesig dkg v1 " + purpose + "\x00"))
+	h.Write(r.Cluster.ID[:])
+	return h
 }
 
 // expand returns n secret scalars, each a PRF of key and its position.

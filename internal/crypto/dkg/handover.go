@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
@@ -145,12 +146,35 @@ func (e *Estate) Fields(c *codec.Codec) {
 // Estate sums up keys that are left to r's epoch. It reorders them, and ignores repeats.
 func (r *Roster) Estate(keys []ident.Key) Estate {
 	slices.SortFunc(keys, func(a, b ident.Key) int { return bytes.Compare(a[:], b[:]) })
-	keys = slices.Compact(keys)
-	all := make([]byte, 0, len(keys)*len(ident.Key{}))
-	for i := range keys {
-		all = append(all, keys[i][:]...)
+	sum := r.NewEstateSum()
+	for _, key := range keys {
+		sum.Add(key)
 	}
-	return Estate{Keys: len(keys), Digest: r.hash("estate", all)}
+	return sum.Estate()
+}
+
+// EstateSum works out the estate of keys that come in order.
+type EstateSum struct {
+	hash hash.Hash
+	keys int
+	last ident.Key
+}
+
+// NewEstateSum returns that of no keys.
+func (r *Roster) NewEstateSum() *EstateSum { return &EstateSum{hash: r.hasher("estate")} }
+
+// Add counts a key, unless it repeats the last.
+func (s *EstateSum) Add(key ident.Key) {
+	if s.keys == 0 || key != s.last {
+		s.keys++
+		s.last = key
+		s.hash.Write(s.last[:])
+	}
+}
+
+// Estate is that of the keys so far.
+func (s *EstateSum) Estate() Estate {
+	return Estate{Keys: s.keys, Digest: ident.Digest(s.hash.Sum(nil))}
 }
 
 // Closing is the transcript that ends a handover. It has no keys. Being a

@@ -107,13 +107,13 @@ func (c *Copier) Revision() uint64 { return c.manifest.Revision }
 // has reports whether the party holds, or has stored, each of the first so many runs that a source lists, and has its ballots.
 func (c *Copier) has(s *source, runs int) bool {
 	return s.state != nil && s.read >= runs && !s.state.Rebuilding && !c.lacksBallot(s) && !slices.ContainsFunc(s.wanted, func(w wish) bool {
-		return w.position < runs && c.store.Run(w.ID) == nil && c.store.LockOf(w.ID) == nil
+		return w.position < runs && c.store.Resident(w.ID) == nil && c.store.LockOf(w.ID) == nil
 	})
 }
 
 // settled reports whether the party has all that a source could deliver.
 func (c *Copier) settled(s *source) bool {
-	return s.read >= s.total && !slices.ContainsFunc(s.wanted, func(w wish) bool { return c.store.Run(w.ID) == nil && !w.refused })
+	return s.read >= s.total && !slices.ContainsFunc(s.wanted, func(w wish) bool { return c.store.Resident(w.ID) == nil && !w.refused })
 }
 
 // assess works out what the methods above report.

@@ -58,16 +58,17 @@ func (c *Copier) anyUnconfirmed(test func(*store.Run) bool) bool {
 	return slices.ContainsFunc(c.store.Unsettled(), func(r *store.Run) bool { return r.Standing() == store.Unconfirmed && test(r) })
 }
 
-// Unknown reports whether a key that the party lacks does not exist. If it takes word from others
+// Unknown reports whether a key that the party lacks does not exist. If it takes a read, or word from others,
 // to tell, it reports false and asks them, so that it can say so when the request comes again.
 // No client can know a key's ID before the key exists, so that word stays true.
 func (c *Copier) Unknown(key ident.Key) bool {
-	if c.store.Find(key) != nil {
+	if c.store.Cached(key) != nil {
 		return false
 	}
+	lacks := c.store.Lacks(key)
 	now := c.host.Now()
 	if c.Missed(); c.Certain() || now < c.absent[key] {
-		return true
+		return lacks
 	}
 	if len(c.absent) >= maxAbsent {
 		maps.DeleteFunc(c.absent, func(_ ident.Key, until time.Duration) bool { return until != stillAsking })
@@ -86,9 +87,11 @@ func (c *Copier) Unknown(key ident.Key) bool {
 // answer serves a page of the catalog. A twin that wants an echo is also told how far it can rely on that.
 func (c *Copier) answer(to ident.Peer, m *wire.CatalogQuery) {
 	send := func(a wire.Assurance) {
-		page := c.catalog(m.From)
-		page.State.Echo, page.State.Assurance = m.Echo, a
-		c.host.Send(to, page)
+		c.page(to, m, func(page *wire.Catalog) {
+			page.State.Echo = m.Echo
+			page.State.Assurance = a
+			c.host.Send(to, page)
+		})
 	}
 	if m.Echo != 0 && to.Cell != c.self.Cell && c.Makes() {
 		c.Assure(send)
@@ -127,7 +130,7 @@ func (c *Copier) beginRound() {
 	for _, s := range c.sources {
 		if s.peer.Cell == c.Maker() {
 			r.asked = append(r.asked, s)
-			c.host.Send(s.peer, &wire.CatalogQuery{From: s.read, Echo: r.echo})
+			c.host.Send(s.peer, s.query(r.echo))
 		}
 	}
 	wait := twinWait
@@ -176,7 +179,7 @@ func (c *Copier) mayBeKnown(r *store.Run) bool {
 // or has yet to find the place of a junior one.
 func (c *Copier) lacksConfirmed(s *source, runs int) bool {
 	return slices.ContainsFunc(s.listings, func(l *listing) bool {
-		r := c.store.Run(l.id)
+		r := c.store.Resident(l.id)
 		return l.confirmed && l.position < runs && (r == nil || r.Standing() != store.Confirmed)
 	})
 }

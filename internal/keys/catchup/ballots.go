@@ -109,9 +109,23 @@ func (c *Copier) answerBallots(to ident.Peer, m *wire.BallotQuery) {
 	if c.answering[to.Identity()] {
 		return
 	}
+	var ids []ident.Digest
+	for _, asked := range m.Runs {
+		ids = append(ids, asked.Run)
+	}
+	c.answering[to.Identity()] = true
+	c.store.Look(store.Query{Runs: ids}, func(v *store.View, err error) {
+		delete(c.answering, to.Identity())
+		if err == nil {
+			c.sendBallots(to, m, v)
+		}
+	})
+}
+
+func (c *Copier) sendBallots(to ident.Peer, m *wire.BallotQuery, v *store.View) {
 	reply := new(wire.Ballots)
 	for _, asked := range m.Runs {
-		r := c.store.Run(asked.Run)
+		r := v.Run(asked.Run)
 		if r == nil {
 			continue
 		}
@@ -153,7 +167,7 @@ func (c *Copier) takeBallots(from ident.Peer, m *wire.Ballots) {
 	}
 	var higher []wire.SignedBallot
 	for _, b := range m.Higher {
-		if r := c.store.Run(b.Run); c.tallies[r] != nil && b.Ballot.Compare(r.Ballot) > 0 {
+		if r := c.store.Resident(b.Run); c.tallies[r] != nil && b.Ballot.Compare(r.Ballot) > 0 {
 			higher = append(higher, b)
 		}
 	}
@@ -186,7 +200,7 @@ func (c *Copier) forged(b wire.SignedBallot) bool { return c.store.Files.VerifyB
 func (c *Copier) count(voter ident.Party, votes []wire.SignedBallot) (complete []wire.SignedBallot) {
 	peers := c.cluster.Everyone().Without(c.self.Party)
 	for _, vote := range votes {
-		r := c.store.Run(vote.Run)
+		r := c.store.Resident(vote.Run)
 		t := c.tallies[r]
 		if t == nil || vote.Ballot != t.wanted || len(vote.Signatures) != 1 {
 			continue
@@ -204,7 +218,7 @@ func (c *Copier) count(voter ident.Party, votes []wire.SignedBallot) (complete [
 // lacksBallot reports whether a source has a higher ballot than the party, for a run that neither has settled.
 func (c *Copier) lacksBallot(s *source) bool {
 	return slices.ContainsFunc(s.raised, func(l *listing) bool {
-		r := c.store.Run(l.id)
+		r := c.store.Resident(l.id)
 		return !l.confirmed && (r == nil || r.Standing() == store.Unconfirmed && l.ballot.Compare(r.Ballot) > 0)
 	})
 }

@@ -30,6 +30,7 @@ type Config struct {
 	Self     ident.Peer
 	Manifest *manifest.Manifest
 	Store    *store.Store
+	Edition  int         // how often this incarnation has loaded its keys before
 	Busy     func() bool // whether runs are under way in this cell
 	Full     func() bool // whether the keys have used up their memory
 	Awaiting func() bool // whether the epoch still waits for its predecessor's keys
@@ -47,6 +48,7 @@ type Copier struct {
 	cluster  ident.Cluster
 	manifest *manifest.Manifest
 	store    *store.Store
+	edition  int
 	busy     func() bool
 	full     func() bool
 	awaiting func() bool
@@ -57,10 +59,12 @@ type Copier struct {
 
 	sources     []*source
 	met         map[ident.Peer]acquaintance
-	coming      map[ident.Digest]bool // being fetched
-	serving     map[ident.Peer]int    // unanswered fetches, for each identity
-	serial      uint64                // of the last KeyState sent
-	refreshes   wire.Ticket           // the echo of the last
+	coming      map[ident.Digest]bool        // being fetched
+	serving     map[ident.Peer]int           // unanswered fetches, for each identity
+	listingFor  map[ident.Peer]int           // and queries of the catalog
+	readings    map[ident.Peer]store.Reading // by identity
+	serial      uint64                       // of the last KeyState sent
+	refreshes   wire.Ticket                  // the echo of the last
 	remindAfter time.Duration
 	missedAfter time.Duration
 	makingSince uint64                // the revision from which its cell has made keys throughout, if it makes them
@@ -83,10 +87,11 @@ type Copier struct {
 
 // source is a linked party, and how much of its catalog this party has.
 type source struct {
-	peer   ident.Peer
-	state  *wire.KeyState // its latest; nil until it is heard
-	read   int            // entries of its catalog
-	total  int
+	peer    ident.Peer
+	state   *wire.KeyState // its latest; nil until it is heard
+	edition int            // of its catalog
+	total   int            // entries
+	reading
 	echoed wire.Ticket // the last refresh that it has answered
 
 	told      int  // entries of this party's catalog that it has been sent
@@ -129,6 +134,13 @@ func New(h host.Host, cfg Config) *Copier {
 		newcomer: cfg.Store.Count() == 0, filled: cfg.Store.Count() > 0 || cfg.Store.Rebuilding() || cfg.Manifest.Predecessor != nil,
 		founder: cfg.Store.Marked(store.FirstStart), asking: asking{absent: map[ident.Key]time.Duration{}},
 	}
+	c.edition = cfg.Edition
+	c.refreshes = wire.Ticket(cfg.Edition) << 32 // so that no answer to an earlier edition's passes for fresh
+	c.listingFor = map[ident.Peer]int{}
+	c.readings = map[ident.Peer]store.Reading{}
+	for _, r := range c.store.Readings() {
+		c.readings[ident.Peer{Cell: r.Cell, Party: r.Party}] = r
+	}
 	c.voting = voting{tallies: map[*store.Run]*tally{}, answering: map[ident.Peer]bool{}, verifying: map[ident.Peer]bool{}}
 	c.rebuilt = c.Makes() && (c.store.Marked(store.Rebuilt) || c.store.WholeAt() == 0 && !c.founder && !c.store.Unlogged())
 	c.reviewTenure(c.store.Tenure())
@@ -152,8 +164,11 @@ func (c *Copier) Tick() {
 	if now := c.host.Now(); now >= c.remindAfter { // in case an announcement was lost
 		c.remindAfter = now + RemindEvery
 		for _, s := range c.sources {
-			c.host.Send(s.peer, &wire.Catalog{Total: len(c.store.Runs()), From: len(c.store.Runs())})
+			c.host.Send(s.peer, &wire.Catalog{Edition: c.edition, Total: c.store.Total()})
 		}
+	}
+	for _, s := range c.sources {
+		c.check(s)
 	}
 	c.Advance()
 }
@@ -179,6 +194,11 @@ func (c *Copier) isTwin(s *source) bool { return s.peer.Cell != c.self.Cell }
 
 // LinkUp adds a source.
 func (c *Copier) LinkUp(peer ident.Peer) {
+	c.link(peer)
+	c.Advance()
+}
+
+func (c *Copier) link(peer ident.Peer) *source {
 	c.drop(peer)
 	// A host that keeps reconnecting must not keep the party waiting (rule 15).
 	met := c.met[peer.Identity()]
@@ -186,10 +206,24 @@ func (c *Copier) LinkUp(peer ident.Peer) {
 		met.hopeUntil = now + FetchTimeout
 		c.met[peer.Identity()] = met
 	}
-	c.sources = append(c.sources, &source{
-		peer: peer, told: len(c.store.Runs()), toldOf: c.news(), hopeUntil: met.hopeUntil, listed: map[ident.Digest]*listing{},
-	})
-	c.Advance()
+	s := &source{peer: peer, told: c.store.Total(), toldOf: c.news(), hopeUntil: met.hopeUntil, listed: map[ident.Digest]*listing{}}
+	s.open = map[ident.Digest]store.Listed{}
+	if r, ok := c.readings[peer.Identity()]; ok {
+		s.resuming = &r
+		for _, lost := range c.store.LostRuns() { // which it may not list again
+			s.wanted = append(s.wanted, wish{CatalogEntry: lost.CatalogEntry})
+		}
+	}
+	c.sources = append(c.sources, s)
+	return s
+}
+
+// Peers returns the parties that are linked.
+func (c *Copier) Peers() (peers []ident.Peer) {
+	for _, s := range c.sources {
+		peers = append(peers, s.peer)
+	}
+	return peers
 }
 
 // LinkDown removes a source, if the peer is one.
@@ -205,6 +239,7 @@ func (c *Copier) drop(peer ident.Peer) {
 				c.endFetch(s, f)
 			}
 		}
+		c.noteBookmark(s, nil)
 		c.sources = slices.DeleteFunc(c.sources, func(o *source) bool { return o == s })
 	}
 }
@@ -233,16 +268,17 @@ func (c *Copier) news() news {
 }
 
 // catalog is a page of the party's catalog, with its present state.
-func (c *Copier) catalog(from int) *wire.Catalog {
-	runs, cells := c.store.Runs(), c.manifest.Cells
+func (c *Copier) catalog(l store.Listing) *wire.Catalog {
+	cells := c.manifest.Cells
 	c.serial++
-	m := &wire.Catalog{Total: len(runs), From: min(from, len(runs)), State: &wire.KeyState{
+	m := &wire.Catalog{Edition: c.edition, Total: c.store.Total(), From: l.From, State: &wire.KeyState{
 		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Full: c.full(), Revision: c.manifest.Revision,
 		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(), Whole: c.Whole(),
-		Founder: c.founder, Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: len(runs),
+		Founder: c.founder, Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: c.store.Total(),
+		Stable: c.store.Bookmark(),
 	}}
-	for _, r := range runs[m.From:min(m.From+wire.MaxCatalogPage, len(runs))] {
-		m.Entries = append(m.Entries, r.CatalogEntry)
+	for _, lot := range l.Lots {
+		m.Entries = append(m.Entries, lot.CatalogEntry)
 	}
 	for _, r := range c.store.Unsettled() {
 		if len(m.State.Unconfirmed) == wire.MaxCatalogPage {
@@ -258,8 +294,12 @@ func (c *Copier) catalog(from int) *wire.Catalog {
 
 func (c *Copier) readCatalog(from ident.Peer, m *wire.Catalog) {
 	s := c.source(from)
-	if s == nil {
+	if s == nil || m.Edition < s.edition {
 		return
+	}
+	if m.Edition > s.edition {
+		s = c.link(from)
+		s.edition = m.Edition
 	}
 	if m.Total > s.total {
 		s.total, s.askAfter = m.Total, 0
@@ -276,27 +316,20 @@ func (c *Copier) readCatalog(from ident.Peer, m *wire.Catalog) {
 	c.Advance()
 }
 
-func (c *Copier) readEntries(s *source, m *wire.Catalog) {
-	seen := s.read - m.From
-	if seen < 0 || seen >= len(m.Entries) || len(s.wanted) >= wire.MaxCatalogPage {
-		return
-	}
-	for _, e := range m.Entries[seen:] {
-		if c.store.Needs(e.ID) {
-			s.wanted = append(s.wanted, wish{CatalogEntry: e, position: s.read})
-		}
-		c.noteListed(s, e.ID, s.read)
-		s.read++
-	}
-	s.askAfter = 0
-}
-
 // Advance starts whatever can be started, and works out how current the party is.
 func (c *Copier) Advance() {
+	if c.store.Broken() { // nothing more may be written, since it is about to be opened again
+		c.assess()
+		c.reviewRound()
+		return
+	}
 	now := c.host.Now()
 	for _, s := range c.sources {
 		c.pursue(s, now)
 		c.noteClaims(s)
+		if s.state != nil && s.state.Stable.Position <= s.read {
+			s.passed = s.state.Stable
+		}
 	}
 	// Peers in this cell go first, as they are likely nearer than twins.
 	for _, twins := range []bool{false, true} {
@@ -320,12 +353,12 @@ func (c *Copier) Advance() {
 
 // ask requests the next page of a source's catalog, or news that may have been lost.
 func (c *Copier) ask(s *source, now time.Duration) {
-	unread := (s.state == nil || s.read < s.total) && len(s.wanted) < wire.MaxCatalogPage
+	unread := (s.state == nil || s.resuming != nil || s.received < s.total) && s.hasRoom()
 	switch {
 	case now < s.askAfter:
 	case unread:
 		s.askAfter = now + Period
-		c.host.Send(s.peer, &wire.CatalogQuery{From: s.read})
+		c.host.Send(s.peer, s.query(0))
 	case !c.expectsNews(s):
 		s.askAfter = 0
 	case s.askAfter == 0:
@@ -334,6 +367,14 @@ func (c *Copier) ask(s *source, now time.Duration) {
 		s.askAfter = now + askAgain
 		c.host.Send(s.peer, &wire.CatalogQuery{From: s.total})
 	}
+}
+
+// query is for the entries that the party has yet to be sent.
+func (s *source) query(echo wire.Ticket) *wire.CatalogQuery {
+	if s.resuming != nil {
+		return &wire.CatalogQuery{From: s.resuming.Position, Echo: echo, Resume: true}
+	}
+	return &wire.CatalogQuery{From: s.received, Echo: echo}
 }
 
 func (c *Copier) expectsNews(s *source) bool {
@@ -351,7 +392,8 @@ func (c *Copier) tell(s *source, now time.Duration) {
 	}
 	s.tellAfter = now + Period
 	if news := c.news(); s.toldOf != news {
-		c.host.Send(s.peer, c.catalog(s.told))
-		s.told, s.toldOf = len(c.store.Runs()), news
+		c.host.Send(s.peer, c.catalog(c.store.Recent(s.told, wire.MaxCatalogPage)))
+		s.told = c.store.Total()
+		s.toldOf = news
 	}
 }

@@ -25,7 +25,7 @@ type listing struct {
 }
 
 func (c *Copier) noteListed(s *source, id ident.Digest, position int) {
-	if r := c.store.Run(id); s.listed[id] == nil && (r == nil || !r.Settled()) {
+	if r := c.store.Resident(id); s.listed[id] == nil && (r == nil || !r.Settled()) {
 		l := &listing{id: id, position: position}
 		s.listed[id] = l
 		s.listings = append(s.listings, l)
@@ -68,7 +68,7 @@ func (c *Copier) readStandings(s *source, state *wire.KeyState) {
 // noteClaims passes a source's claims to the store, as soon as the party has their runs.
 func (c *Copier) noteClaims(s *source) {
 	s.listings = slices.DeleteFunc(s.listings, func(l *listing) bool {
-		r := c.store.Run(l.id)
+		r := c.store.Resident(l.id)
 		switch {
 		case r == nil:
 			return false

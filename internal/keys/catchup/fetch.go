@@ -142,15 +142,22 @@ func (c *Copier) serve(to ident.Peer, m *wire.Fetch) {
 		return
 	}
 	c.serving[to.Identity()]++
-	var runs []*store.Run
-	keys := 0
-	for _, id := range m.IDs {
-		if r := c.store.Run(id); !c.store.Needs(id) && keys+r.Keys <= keysPerFetch {
-			runs, keys = append(runs, r), keys+r.Keys
+	c.store.Look(store.Query{Runs: m.IDs}, func(v *store.View, err error) {
+		var runs []*store.Run
+		keys := 0
+		for i := 0; i < len(m.IDs) && err == nil; i++ {
+			if r := v.Run(m.IDs[i]); r != nil && !r.Lost() && keys+r.Keys <= keysPerFetch {
+				runs = append(runs, r)
+				keys += r.Keys
+			}
 		}
-	}
+		c.deliver(to, m.Ticket, runs)
+	})
+}
+
+func (c *Copier) deliver(to ident.Peer, ticket wire.Ticket, runs []*store.Run) {
 	c.store.Read(runs, func(records []*dkg.Record) {
-		reply := &wire.Fetched{Ticket: m.Ticket}
+		reply := &wire.Fetched{Ticket: ticket}
 		for _, rec := range records {
 			if rec != nil {
 				reply.Records = append(reply.Records, *rec)
@@ -181,13 +188,13 @@ func (c *Copier) takeFetched(from ident.Peer, m *wire.Fetched) {
 	}
 	for records := range slices.Chunk(m.Records[:min(len(m.Records), len(f.ids))], recordsPerJob) {
 		jobs++
-		c.takeIn(s, records, done)
+		c.takeIn(s, f, records, done)
 	}
 	done()
 }
 
 // takeIn installs those of a source's records that come before any false one.
-func (c *Copier) takeIn(s *source, records []dkg.Record, done func()) {
+func (c *Copier) takeIn(s *source, f *fetch, records []dkg.Record, done func()) {
 	log := c.host.Log()
 	var good []*store.Recovered
 	// Until it has caught up the party cannot sign, so this is no background work.
@@ -202,11 +209,10 @@ func (c *Copier) takeIn(s *source, records []dkg.Record, done func()) {
 		}
 	}, func() {
 		for _, got := range good {
-			if c.store.Needs(got.ID()) {
+			if slices.Contains(f.ids, got.ID()) && c.store.Needs(got.ID()) {
 				s.hopeUntil = c.host.Now() + 2*FetchTimeout
 			}
-			c.store.Install(got)
 		}
-		done()
+		c.store.Install(good, func([]*store.Run, error) { done() })
 	})
 }

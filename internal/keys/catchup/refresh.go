@@ -19,7 +19,7 @@ const (
 func (c *Copier) Refresh(done func(bool)) {
 	echo, end := c.newRefresh(), c.host.Now()+refreshWait
 	for _, s := range c.sources {
-		c.host.Send(s.peer, &wire.CatalogQuery{From: s.read, Echo: echo})
+		c.host.Send(s.peer, s.query(echo))
 	}
 	var check func()
 	check = func() {

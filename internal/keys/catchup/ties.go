@@ -88,7 +88,7 @@ func (c *Copier) arrival(r *store.Run) (position int, placed bool) {
 
 func (c *Copier) noteArrivals(peer ident.Party, said []wire.Arrival) {
 	for _, a := range said {
-		t := c.tallies[c.store.Run(a.Run)]
+		t := c.tallies[c.store.Resident(a.Run)]
 		if t == nil {
 			continue
 		}

@@ -57,11 +57,17 @@ func (k *Maker) adopt(m *wire.Store, reply Responder) {
 // as stored for each label, and a certificate needs every party.
 func (k *Maker) commit(l *store.Lock, reply Responder) {
 	t := l.Transcript
+	query := store.Query{Runs: []ident.Digest{t.ID}, Names: store.NamesOf(t.Group, t.Labels)}
+	k.store.Look(query, reply.Having(func(v *store.View) { k.lock(v, l, reply) }))
+}
+
+func (k *Maker) lock(v *store.View, l *store.Lock, reply Responder) {
+	t := l.Transcript
 	switch closed := k.Closed(t.Group, t.Labels); {
 	case closed != nil:
 		reply.Refuse(wire.KeyClosed, closed)
 		return
-	case k.store.Run(t.ID) != nil:
+	case v.Run(t.ID) != nil:
 		reply(wire.RunReply{ID: t.ID, Endorsement: k.member.Endorse(dkg.Stored, t.ID)})
 		return
 	case k.store.LockOf(t.ID) != nil:
@@ -72,7 +78,7 @@ func (k *Maker) commit(l *store.Lock, reply Responder) {
 	case !k.Copier.Whole():
 		reply.Refuse(wire.KeyLater, k.Copier.Unfilled())
 		return
-	case k.store.Taken(t):
+	case v.Taken(t):
 		reply.Refuse(wire.KeyFailed, errors.New("it has committed one of the labels to another transcript"))
 		return
 	default:
@@ -98,7 +104,7 @@ func Endorse(st *store.Store, member *dkg.Member, l *store.Lock, reply Responder
 func (k *Maker) Certify(from ident.Peer, m *wire.Certify, reply Responder) {
 	k.store.Certify(m.ID, m.Stored, func(err error) {
 		switch {
-		case errors.Is(err, store.ErrNoLock):
+		case errors.Is(err, store.ErrNoLock), errors.Is(err, store.ErrUnread):
 			reply.Refuse(wire.KeyLater, err)
 		case err != nil:
 			reply.Refuse(wire.KeyFailed, err)
@@ -112,10 +118,12 @@ func (k *Maker) Certify(from ident.Peer, m *wire.Certify, reply Responder) {
 
 // Installed ends the sessions on labels that now have certified keys.
 func (k *Maker) Installed(r *store.Run) {
+	if len(k.dealing) == 0 || r.Standing() == store.Void {
+		return
+	}
 	var rivals []*session
-	for i := 0; i < r.Keys && len(k.dealing) > 0 && r.Standing() != store.Void; i++ {
-		key := k.store.Entry(k.store.ShareOf(r, i))
-		if s := k.dealing[store.Name{Group: key.Group, Label: key.Label}]; s != nil && !slices.Contains(rivals, s) {
+	for name := range r.Names() {
+		if s := k.dealing[name]; s != nil && !slices.Contains(rivals, s) {
 			rivals = append(rivals, s)
 		}
 	}

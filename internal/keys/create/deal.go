@@ -18,9 +18,6 @@ import (
 // mayDeal returns an error unless the client approved the request and the party
 // is in a position to say which of its labels are free.
 func (k *Maker) mayDeal(m *wire.Deal, request *service.CreateKeys) (wire.KeyVerdict, error) {
-	if codec.Decode(m.Request, request.Fields) != nil || request.Check() != nil {
-		return wire.KeyFailed, errors.New("the request is malformed")
-	}
 	switch gate, closed := k.Gate(), k.Closed(request.Group, nil); {
 	case gate == nil:
 		return wire.KeyLater, errors.New("its peers have not confirmed its policy")
@@ -57,6 +54,18 @@ func (k *Maker) approvesAll(gate *policy.Gate, m *wire.Deal, request *service.Cr
 // Deal reports the keys that exist, and deals for the other labels.
 func (k *Maker) Deal(from ident.Peer, m *wire.Deal, reply Responder) {
 	var request service.CreateKeys
+	if codec.Decode(m.Request, request.Fields) != nil || request.Check() != nil {
+		reply.Refuse(wire.KeyFailed, errors.New("the request is malformed"))
+		return
+	}
+	var query store.Query
+	if !m.Ahead {
+		query.Names = store.NamesOf(request.Group, request.Labels)
+	}
+	k.store.Look(query, reply.Having(func(v *store.View) { k.deal(v, from, m, request, reply) }))
+}
+
+func (k *Maker) deal(v *store.View, from ident.Peer, m *wire.Deal, request service.CreateKeys, reply Responder) {
 	if verdict, err := k.mayDeal(m, &request); err != nil {
 		reply.Refuse(verdict, err)
 		return
@@ -66,7 +75,7 @@ func (k *Maker) Deal(from ident.Peer, m *wire.Deal, reply Responder) {
 		return
 	}
 	k.endSessions(func(s *session) bool { return s.coordinator == from && (s.call == m.Call || s.ticket == m.Ticket) })
-	if l := k.unfinished(&request); l != nil {
+	if l := k.unfinished(v, &request); l != nil {
 		Endorse(k.store, k.member, l, func(r wire.RunReply) {
 			if r.Verdict == wire.KeyDone {
 				r.Unfinished = dkg.Record{Endorsements: l.Checked, Transcript: l.Transcript.Bytes}
@@ -75,13 +84,13 @@ func (k *Maker) Deal(from ident.Peer, m *wire.Deal, reply Responder) {
 		})
 		return
 	}
-	answer, free, verdict, err := k.survey(&request)
+	answer, free, verdict, err := k.survey(v, &request)
 	if err != nil {
 		reply.Refuse(verdict, err)
 		return
 	}
 	if len(free) == 0 {
-		k.vouchParts(m, &request, answer, func(r wire.RunReply) { k.store.WhenRecorded(func() { reply(r) }) })
+		k.vouchParts(v, m, &request, answer, func(r wire.RunReply) { k.store.WhenRecorded(func() { reply(r) }) })
 		return
 	}
 	if err := cmp.Or(k.Closed(request.Group, free), k.Full()); err != nil {
@@ -103,13 +112,13 @@ func (k *Maker) Deal(from ident.Peer, m *wire.Deal, reply Responder) {
 }
 
 // unfinished returns a lock that must be finished before the request can be answered, or nil.
-func (k *Maker) unfinished(request *service.CreateKeys) *store.Lock {
+func (k *Maker) unfinished(v *store.View, request *service.CreateKeys) *store.Lock {
 	var checked *store.Run
 	for _, label := range request.Labels {
 		if l := k.store.LockOn(store.Name{Group: request.Group, Label: label}); l != nil {
 			return l
 		}
-		if s := k.store.Named(request.Group, label); s != nil && k.store.RunOf(s) != checked && k.store.RunOf(s).Standing() != store.Confirmed {
+		if s := v.Named(request.Group, label); s != nil && k.store.RunOf(s) != checked && k.store.RunOf(s).Standing() != store.Confirmed {
 			checked = k.store.RunOf(s)
 			if blockers := k.store.Blockers(checked); len(blockers) > 0 {
 				return blockers[0]
@@ -120,11 +129,11 @@ func (k *Maker) unfinished(request *service.CreateKeys) *store.Lock {
 }
 
 // survey begins the answer to a Deal with the key that each label has, and returns the labels that have none.
-func (k *Maker) survey(request *service.CreateKeys) (answer wire.RunReply, free []string, _ wire.KeyVerdict, _ error) {
+func (k *Maker) survey(v *store.View, request *service.CreateKeys) (answer wire.RunReply, free []string, _ wire.KeyVerdict, _ error) {
 	answer = wire.RunReply{Keys: make([]ident.Key, len(request.Labels)), Revision: k.Copier.Revision()}
 	var obstacle error
 	for i, label := range request.Labels {
-		share := k.store.Named(request.Group, label)
+		share := v.Named(request.Group, label)
 		if share == nil {
 			free = append(free, label)
 			continue
@@ -151,12 +160,12 @@ func (k *Maker) survey(request *service.CreateKeys) (answer wire.RunReply, free 
 }
 
 // vouchParts adds vouchers to an answer that has a key for every label.
-func (k *Maker) vouchParts(m *wire.Deal, request *service.CreateKeys, answer wire.RunReply, reply Responder) {
+func (k *Maker) vouchParts(v *store.View, m *wire.Deal, request *service.CreateKeys, answer wire.RunReply, reply Responder) {
 	keys := make([]service.KeyInfo, len(answer.Keys))
 	for i, id := range answer.Keys {
 		keys[i] = service.KeyInfo{ID: id, Group: request.Group, Label: request.Labels[i]}
 	}
-	voucher := k.Voucher(m.Client, keys)
+	voucher := k.Voucher(v, m.Client, keys)
 	if voucher == nil {
 		reply(answer)
 		return

@@ -56,7 +56,7 @@ type Config struct {
 	// Full says why the party has no room for a new key. It never stops a run that some party has stored.
 	Full func() error
 	// Voucher returns a function, safe in jobs, that signs for some of the keys, or nil if the party would not vouch for them.
-	Voucher func(ident.Client, []service.KeyInfo) func([]service.KeyInfo) dkg.Endorsement
+	Voucher func(*store.View, ident.Client, []service.KeyInfo) func([]service.KeyInfo) dkg.Endorsement
 }
 
 // Maker takes the steps of runs. Its methods are steps.
@@ -83,6 +83,17 @@ type Responder func(wire.RunReply)
 func (r Responder) Refuse(v wire.KeyVerdict, why error) {
 	detail := why.Error()
 	r(wire.RunReply{Verdict: v, Detail: strings.ToValidUTF8(detail[:min(len(detail), wire.MaxDetail)], "")})
+}
+
+// Having returns a callback for [store.Store.Look], which has the step tried again later if the party did not look.
+func (r Responder) Having(then func(*store.View)) func(*store.View, error) {
+	return func(v *store.View, err error) {
+		if err != nil {
+			r.Refuse(wire.KeyLater, err)
+			return
+		}
+		then(v)
+	}
 }
 
 // Open counts the runs that the party has dealt for, and the sets of spare keys that it holds.

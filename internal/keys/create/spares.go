@@ -65,7 +65,7 @@ func (k *Maker) cut(s *session, m *wire.Deal) bool {
 // strands reports whether a session that ends leaves a "checked" behind on labels that are free
 // again. Their next keys must be dealt after it, or the parties could be split between the two runs.
 func (k *Maker) strands(s *session) bool {
-	return s.transcript != nil && k.store.LockOf(s.transcript.ID) == nil && k.store.Run(s.transcript.ID) == nil
+	return s.transcript != nil && k.store.LockOf(s.transcript.ID) == nil && k.store.Resident(s.transcript.ID) == nil
 }
 
 func (s *session) expired(now time.Duration) bool { return now > s.leaseEnd+SessionGrace }

@@ -69,6 +69,13 @@ func (st *Store) applyBallot(x ballotRecord) {
 	}
 }
 
+func (st *Store) ballotOf(r *Run) wire.Ballot {
+	if b, ok := st.raised[r.ID]; ok {
+		return b.Ballot
+	}
+	return wire.Ballot{Revision: r.Revision}
+}
+
 // Tenure returns the latest that is on the disk.
 func (st *Store) Tenure() Tenure { return st.tenure }
 

@@ -17,6 +17,7 @@ type confirmations struct {
 	marks     map[Mark]bool
 
 	unrecorded      []*Run
+	beingRecorded   []*Run
 	recordedRuns    uint64
 	recordedWholeAt uint64
 	begun           bool // the log has a record
@@ -25,13 +26,13 @@ type confirmations struct {
 	waiters         []func() // for the next record
 }
 
-func (st *Store) loadConfirmations() {
-	l := readStandings(st.Files.confirmed, st.Files.disk)
+func (o *opening) loadConfirmations() {
+	st := o.Store
+	l := readStandings(st.Files.confirmed, o.logs, st.root.standings)
 	if st.diskBytes += l.bytes; l.err != nil {
 		st.host.Log().Warn("part of the log of confirmed keys is unreadable; they will be confirmed again", "err", l.err)
 	}
-	st.recorded, st.presumed, st.begun = l.confirmed, l.presumed, l.records > 0
-	st.recordedRuns = uint64(len(l.confirmed))
+	st.recorded, st.presumed, st.begun = l.confirmed, l.presumed, l.records > 0 || st.root.begun
 	st.wholeAt, st.recordedWholeAt, st.older, st.forgetful = l.wholeAt, l.wholeAt, l.absent(), l.absent() || l.err != nil
 }
 
@@ -44,11 +45,11 @@ func (st *Store) migrate(r *Run) {
 }
 
 // Unlogged reports whether the party started with keys, and with no log of their standings.
-func (st *Store) Unlogged() bool { return st.older && (len(st.Runs()) > 0 || st.Rebuilding()) }
+func (st *Store) Unlogged() bool { return st.older && (st.Total() > 0 || st.Rebuilding()) }
 
 // Older reports whether the party started on the keys of a release that did not record whether it had them all.
 func (st *Store) Older() bool {
-	return st.Unlogged() && !slices.ContainsFunc(st.Runs(), func(r *Run) bool { return r.Revision > 0 })
+	return st.Unlogged() && !st.revised
 }
 
 // Missing is the number of runs that the party once confirmed, and has neither as keys nor as locks.
@@ -144,13 +145,16 @@ func (st *Store) Recorded() bool { return !st.recording && len(st.unrecorded) ==
 // RecordedRuns is the number of runs that the log confirms.
 func (st *Store) RecordedRuns() uint64 { return st.recordedRuns }
 
-// Unrecorded reports whether a key is confirmed, and the log does not say so yet.
+// Unrecorded reports whether a key may be confirmed, while the log does not say so yet.
 func (st *Store) Unrecorded(key ident.Key) bool {
 	if st.Recorded() {
 		return false
 	}
-	s := st.Find(key)
-	return s != nil && st.RunOf(s).unrecorded
+	if s := st.Cached(key); s != nil {
+		return st.RunOf(s).unrecorded
+	}
+	notInTable := func(r *Run) bool { return r.shares == nil }
+	return slices.ContainsFunc(st.unrecorded, notInTable) || slices.ContainsFunc(st.beingRecorded, notInTable)
 }
 
 // WhenRecorded calls done once all that is confirmed now has been written to the log, or has failed to be.
@@ -183,6 +187,7 @@ func (st *Store) record() {
 	}
 	runs, waiters := st.unrecorded, st.waiters
 	st.recording, st.unrecorded, st.waiters = true, nil, nil
+	st.beingRecorded = runs
 	x := Standings{WholeAt: wholeAt}
 	for _, r := range runs {
 		x.Add(r.ID, r.Rank())
@@ -190,6 +195,7 @@ func (st *Store) record() {
 	var bytes int
 	var err error
 	st.UseDisk(func() { bytes, err = st.Files.record(x) }, func() {
+		st.beingRecorded = nil
 		if st.recording = false; err != nil {
 			st.unrecorded = append(runs, st.unrecorded...)
 		} else {

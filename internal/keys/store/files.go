@@ -11,6 +11,8 @@ import (
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/keys/index"
 	"keelway.example/oncesig/internal/keys/transcripts"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -21,9 +23,10 @@ import (
 const (
 	transcriptDir = "keys/transcripts" // certified transcripts: the truth
 	pendingDir    = "keys/pending"     // transcripts that the party has endorsed as stored
-	shareDir      = "keys/shares"      // a log of decrypted shares, which only makes a start fast
+	shareDir      = "keys/shares"      // a log of decrypted shares, which spares the arithmetic of getting them again
 	confirmedDir  = "keys/confirmed"   // a log of the runs that clients may be told of
 	ballotDir     = "keys/ballots"     // a log of the ballots that stranded runs were given
+	indexDir      = "keys/index"       // what the first and third have, sorted; it can be built again from them
 
 	sharesVersion         = 1
 	handoverSharesVersion = 2 // adds sources and estate
@@ -31,17 +34,18 @@ const (
 )
 
 // Logs are the directories in which the store notices what it cannot read, and gets that back from peers.
-var Logs = []string{transcriptDir, pendingDir, shareDir, confirmedDir, ballotDir}
+var Logs = []string{transcriptDir, pendingDir, shareDir, confirmedDir, ballotDir, indexDir}
 
 // Files is a party's keys on disk. Its methods block.
 type Files struct {
-	disk   host.Disk
+	disk   *ledger
 	box    *seal.Box
 	member *dkg.Member
 
 	certified, pending *transcripts.Dir
 	shares, confirmed  *frames
 	ballots            *frames
+	index              *index.Dir
 }
 
 // NewMember returns a party's side of key generation.
@@ -53,11 +57,15 @@ func NewMember(m *manifest.Manifest, self *secret.Party) *dkg.Member {
 func NewFiles(d host.Disk, member *dkg.Member, self *secret.Party, cell ident.Cell) *Files {
 	box := seal.NewBox(self.Sealing(), self.Number, cell)
 	return &Files{
-		disk: d, box: box, member: member,
+		disk: &ledger{Disk: d, sizes: sizes{}}, box: box, member: member,
 		certified: transcripts.New(d, box, transcriptDir), pending: transcripts.New(d, box, pendingDir),
-		shares: &frames{box: box, dir: shareDir}, confirmed: &frames{box: box, dir: confirmedDir},
+		shares: &frames{box: box, dir: shareDir}, confirmed: &frames{box: box, dir: confirmedDir, limit: standingsBytes},
 		ballots: &frames{box: box, dir: ballotDir},
 	}
+}
+
+func newIndex(from pages.Source, box *seal.Box) *index.Dir {
+	return &index.Dir{From: from, Box: box, Path: indexDir, Stem: stem}
 }
 
 // FileName is the name of the file in dir that holds a transcript.
@@ -105,7 +113,7 @@ func (s *shareSet) fields(c *codec.Codec) {
 		dkg.HeldBackFields(c, &s.heldBack, ident.MaxParties*dkg.MaxHeldBack)
 	}
 	if version >= handoverSharesVersion {
-		codec.List(c, &s.sources, dkg.MaxSources, func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
+		codec.List(c, &s.sources, dkg.MaxSources, digestFields)
 		codec.Uint(c, &s.estate)
 	}
 	c.String(&s.group, ident.MaxName)
@@ -114,17 +122,33 @@ func (s *shareSet) fields(c *codec.Codec) {
 	c.Require(len(s.keys) == len(s.labels))
 }
 
-func keyFields(k *dkg.Key, c *codec.Codec) {
-	var raw [32]byte
-	scalar := k.Secret.Scalar()
-	if c.Reading() {
-		c.Fixed(raw[:])
-		_, err := scalar.SetCanonicalBytes(raw[:])
-		c.Require(err == nil)
-		k.Secret = frost.NewKeyShare(&scalar)
-	} else {
-		c.Fixed(scalar.Bytes())
+// sharesAt is for the run at a position.
+func (s *shareSet) sharesAt(position int) []Share {
+	shares := make([]Share, len(s.keys))
+	text := strings.Join(s.labels, "") // one object for the garbage collector
+	for i, label := range s.labels {
+		shares[i] = Share{group: s.group, label: text[:len(label)], position: uint32(position), column: uint16(i)}
+		shares[i].set(&s.keys[i])
+		text = text[len(label):]
 	}
+	return shares
+}
+
+func secretFields(share *frost.KeyShare, c *codec.Codec) {
+	scalar := share.Scalar()
+	if !c.Reading() {
+		c.Fixed(scalar.Bytes())
+		return
+	}
+	var raw [32]byte
+	c.Fixed(raw[:])
+	_, err := scalar.SetCanonicalBytes(raw[:])
+	c.Require(err == nil)
+	*share = frost.NewKeyShare(&scalar)
+}
+
+func keyFields(k *dkg.Key, c *codec.Codec) {
+	secretFields(&k.Secret, c)
 	c.Fixed(k.ID[:])
 	c.Fixed(k.Point[:])
 	c.Fixed(k.Public[:])

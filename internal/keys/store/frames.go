@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,17 +16,26 @@ import (
 
 const (
 	segmentBytes = 16 << 20
-	frameHeader  = 4 + len(ident.Digest{})
+	// standingsBytes is less, since a start searches the index for each run in the last segment.
+	standingsBytes = 256 << 10
+	frameHeader    = 4 + len(ident.Digest{})
 )
 
 // frames is a log of sealed records that is only ever read whole. Calls of append must take turns.
 type frames struct {
-	box *seal.Box
-	dir string // which is also the sealed kind
+	box   *seal.Box
+	dir   string                  // which is also the sealed kind
+	limit int                     // of a segment, unless zero
+	skip  func(ident.Digest) bool // unless nil, says which records not to read
 
 	// The open segment. Every start and every failed write begins a new one, so nothing follows a torn record.
 	segment uint64
 	size    int
+}
+
+// without returns the log for reading all but some records.
+func (f *frames) without(skip func(ident.Digest) bool) *frames {
+	return &frames{box: f.box, dir: f.dir, skip: skip}
 }
 
 func (f *frames) frame(id ident.Digest, plain []byte) []byte {
@@ -51,7 +61,7 @@ func (f *frames) append(d host.Disk, data []byte, sync bool) error {
 	if err != nil && f.size == 0 { // or else each retry would leave a file
 		err = errors.Join(err, d.Remove(name))
 	}
-	if f.size += len(data); err != nil || f.size > segmentBytes {
+	if f.size += len(data); err != nil || f.size > cmp.Or(f.limit, segmentBytes) {
 		f.size = 0
 	}
 	return err
@@ -79,6 +89,10 @@ func (f *frames) scan(segment []byte, each func(ident.Digest, []byte) error) (so
 		size, id := int64(binary.BigEndian.Uint32(segment)), segment[4:frameHeader]
 		if segment = segment[frameHeader:]; size > int64(len(segment)) {
 			return false
+		}
+		if f.skip != nil && f.skip(ident.Digest(id)) {
+			segment = segment[size:]
+			continue
 		}
 		var err error
 		if plain, err = f.box.Open(plain[:0], f.dir, id, segment[:size]); err == nil {

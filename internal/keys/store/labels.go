@@ -9,6 +9,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/keys/transcripts"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -36,10 +37,11 @@ type Rank uint8
 // MaxRank is shared by runs that would be more junior still.
 const MaxRank Rank = 100
 
-// Run is a certified transcript whose shares are in the table.
+// Run is a certified transcript whose shares the party has.
 type Run struct {
 	wire.CatalogEntry
-	Position int         // in the catalog
+	Position int // in the catalog
+	Group    string
 	Revision uint64      // of the manifest that it was made under; zero if inherited, or made before that was recorded
 	Ballot   wire.Ballot // the highest that is on this disk
 	Own      bool        // this incarnation took part in it to the end
@@ -61,10 +63,15 @@ type Run struct {
 	logged     bool                       // the log confirms it, with any rank
 	raising    bool                       // a higher ballot is being written
 	contests   []*contest
-	first      uint32        // position of its first share in the table
-	lost       bool          // its file is missing or damaged
-	unsaved    *writes       // kept in RAM until the disk takes it
-	waiters    []func(error) // for the next attempt to save it
+	repeats    bool              // another run has one of its keys
+	blocked    bool              // at the last checkpoint, a lock had one of its labels
+	shares     []Share           // nil unless they are in the table
+	filed      transcripts.Place // where the index says that its transcript lies
+	fresh      int               // keys that no earlier run has, if it is recent
+	weight     int64             // toward a checkpoint, likewise
+	lost       bool              // its file is missing or damaged
+	unsaved    *writes           // kept in RAM until the disk takes it
+	waiters    []func(error)     // for the next attempt to save it
 }
 
 // Standing is safe in jobs.
@@ -104,58 +111,69 @@ func (r *Run) Contested() bool { return len(r.contests) > 0 }
 
 func (r *Run) stand(s Standing) { r.standing.Store(uint32(s)) }
 
-// contest is the positions of the shares whose keys were all made for one label.
-type contest struct{ positions []uint32 }
-
-// Named returns the share whose key has a label, or nil. Its run may be unconfirmed. It is for steps only.
-func (t *Table) Named(group, label string) *Share {
-	if number, ok := t.groupNumber[group]; ok {
-		if _, v := t.probeLabel(number, []byte(label)); v != 0 && t.RunOf(t.at(v-1)).Standing() != Void {
-			return t.at(v - 1)
-		}
+func (r *Run) made() int {
+	if len(r.Sources) > 0 {
+		return 0
 	}
-	return nil
+	return r.Keys
 }
 
-// enter indexes a share under its label, or begins a contest if another key is there.
-func (t *Table) enter(position uint32, name Name) {
-	s := t.at(position)
-	_, holder := t.probeLabel(s.group, t.label(s))
-	if holder == 0 {
-		t.byLabel.insert(position, func(p uint32) uint64 { return t.labelHash(t.at(p).group, t.label(t.at(p))) })
+// Names yields the labels of a run whose shares are in the table, as they are when it comes and while it is contested.
+func (r *Run) Names() iter.Seq2[Name, ident.Key] {
+	return func(yield func(Name, ident.Key) bool) {
+		for i := range r.shares {
+			if !yield(r.shares[i].Name(), r.shares[i].id) {
+				return
+			}
+		}
+	}
+}
+
+// contest is the shares whose keys were all made for one label.
+type contest struct{ shares []*Share }
+
+// enter files a share under its label, or begins a contest if another key is there.
+func (t *Table) enter(s *Share) {
+	name := s.Name()
+	_, holder := t.probeLabel(name)
+	if holder == nil {
+		t.byLabel.insert(s, t.labelHash)
 		return
 	}
-	if t.at(holder-1).id == s.id {
+	if holder.id == s.id {
 		return
 	}
-	entrants := []uint32{position}
+	entrants := []*Share{s}
 	if t.contests[name] == nil {
-		t.contests[name], entrants = new(contest), append(entrants, holder-1)
+		t.contests[name] = new(contest)
+		entrants = append(entrants, holder)
 	}
-	for _, p := range entrants {
-		c, r := t.contests[name], t.RunOf(t.at(p))
-		c.positions, r.contests = append(c.positions, p), append(r.contests, c)
+	c := t.contests[name]
+	for _, entrant := range entrants {
+		c.shares = append(c.shares, entrant)
+		entrant.run.contests = append(entrant.run.contests, c)
 	}
 }
 
 // precedence puts first the key that gets a label. Two are confirmed only after every party has lost one.
 // Their order must then be the same on every disk, so it takes no account of ballots, which backups lack.
-func (t *Table) precedence(a, b uint32) int {
-	x, y := t.RunOf(t.at(a)), t.RunOf(t.at(b))
+func precedence(a, b *Share) int {
+	x := a.run
+	y := b.run
 	later := y.Ballot.Compare(x.Ballot)
 	if x.Standing() == Confirmed {
 		later = cmp.Compare(y.Revision, x.Revision)
 	}
-	return cmp.Or(cmp.Compare(y.Standing(), x.Standing()), cmp.Compare(x.Rank(), y.Rank()), later, bytes.Compare(t.at(a).id[:], t.at(b).id[:]))
+	return cmp.Or(cmp.Compare(y.Standing(), x.Standing()), cmp.Compare(x.Rank(), y.Rank()), later, bytes.Compare(a.id[:], b.id[:]))
 }
 
 // Rivals yields each run that has another key for a label of r, once for each such label.
 func (t *Table) Rivals(r *Run) iter.Seq[*Run] {
 	return func(yield func(*Run) bool) {
 		for _, c := range r.contests {
-			own := t.at(c.positions[slices.IndexFunc(c.positions, func(p uint32) bool { return t.RunOf(t.at(p)) == r })])
-			for _, p := range c.positions {
-				if s := t.at(p); s.id != own.id && !yield(t.RunOf(s)) {
+			own := c.shares[slices.IndexFunc(c.shares, func(s *Share) bool { return s.run == r })]
+			for _, s := range c.shares {
+				if s.id != own.id && !yield(s.run) {
 					return
 				}
 			}
@@ -174,15 +192,13 @@ func (t *Table) decide(r *Run) (clashes []Name) {
 	}
 	for _, x := range changed {
 		for _, c := range x.contests {
-			first := slices.MinFunc(c.positions, t.precedence)
-			winner := t.at(first)
-			slot, _ := t.probeLabel(winner.group, t.label(winner))
-			slot.Store(first + 1)
-			if x == r && t.RunOf(winner).Standing() == Confirmed && slices.ContainsFunc(c.positions, func(p uint32) bool {
-				loser := t.RunOf(t.at(p))
-				return t.at(p).id != winner.id && (loser.Standing() == Confirmed || loser.Claimed())
+			winner := slices.MinFunc(c.shares, precedence)
+			at, _ := t.probeLabel(winner.Name())
+			at.Store(winner)
+			if x == r && winner.run.Standing() == Confirmed && slices.ContainsFunc(c.shares, func(loser *Share) bool {
+				return loser.id != winner.id && (loser.run.Standing() == Confirmed || loser.run.Claimed())
 			}) {
-				clashes = append(clashes, Name{t.Group(winner), string(t.label(winner))})
+				clashes = append(clashes, winner.Name())
 			}
 		}
 	}
@@ -232,17 +248,23 @@ func (r *Run) putBefore(rival *Run) (parties ident.PartySet) {
 
 // Shown describes a share's key to a client. A junior run's key has no label where another key has that. It is safe in jobs.
 func (t *Table) Shown(s *Share) wire.KeyEntry {
-	e := t.Entry(s)
-	if t.RunOf(s).Rank() > 0 && s.labelSize > 0 {
-		if _, v := t.probeLabel(s.group, t.label(s)); t.at(v-1).id != s.id {
+	e := s.Entry()
+	if s.run != nil && s.run.Rank() > 0 {
+		if _, owner := t.probeLabel(s.Name()); owner != nil && owner.id != s.id {
 			e.Label = ""
 		}
 	}
 	return e
 }
 
-// Labelled reports whether a share's label names its key. It is for steps only.
+// Labelled reports whether the label that a share has names its key. Any that might not is in the table. It is for steps only.
 func (t *Table) Labelled(s *Share) bool {
-	owner := t.Named(t.Group(s), string(t.label(s)))
-	return owner != nil && owner.id == s.id
+	_, owner := t.probeLabel(s.Name())
+	return owner == nil || owner.id == s.id && owner.run.Standing() != Void
+}
+
+// Winner returns the run that is first in line for a contested label. It is for steps only.
+func (t *Table) Winner(name Name) *Run {
+	_, owner := t.probeLabel(name)
+	return owner.run
 }

@@ -48,13 +48,14 @@ type locking struct {
 	locked map[Name]*Lock
 	offers []*Lock // those of a handover, oldest first
 
-	unwritten []*Lock        // and not being written
-	writing   bool           // or sweeping
-	unread    []ident.Digest // pending, but unreadable at the start
+	unwritten  []*Lock        // and not being written
+	writing    bool           // or sweeping
+	unreadable []ident.Digest // pending, but unreadable at the start
 }
 
 // loadLocks takes the newest first: the older of two that share a label had been given up.
-func (st *Store) loadLocks() {
+func (o *opening) loadLocks() {
+	st := o.Store
 	found, err := st.Files.pending.Load()
 	if err != nil {
 		st.host.Log().Warn("cannot list unfinished key transcripts", "err", err)
@@ -68,12 +69,33 @@ func (st *Store) loadLocks() {
 		switch {
 		case err != nil:
 			st.host.Log().Warn("an unfinished key transcript is unreadable; peers have it if it counts", "err", err)
-			st.unread = append(st.unread, id)
-		case st.byID[id] == nil && (!t.Makes() || !st.anyHolder(t, func(r *Run) bool { return yields(t, r) })):
+			st.unreadable = append(st.unreadable, id)
+		case o.stillLocked(t):
 			st.AddLock(&Lock{Transcript: t, Checked: rec.Endorsements})
 		}
 	}
 	slices.Reverse(st.offers)
+}
+
+// stillLocked reports whether a pending transcript awaits its certificate. The runs that it blocks are then in the table.
+func (o *opening) stillLocked(t *dkg.Transcript) bool {
+	if o.has(t.ID) {
+		return false
+	}
+	v, err := o.LookNow(Query{Names: NamesOf(t.Group, t.Labels), Sources: t.Sources})
+	switch {
+	case !o.ok(err):
+		return false
+	case !t.Makes():
+		return !slices.ContainsFunc(t.Sources, func(source ident.Digest) bool { return v.Heir(source).OnDisk() })
+	case v.anyHolder(t, func(r *Run) bool { return yields(t, r) }):
+		return false
+	}
+	p, err := o.searcher().precedents(&shareSet{id: t.ID, group: t.Group, labels: t.Labels, keys: make([]dkg.Key, len(t.Labels))})
+	for _, rival := range p.rivals {
+		o.promote(rival)
+	}
+	return o.ok(err)
 }
 
 // LockOf returns the lock on a transcript, or nil.
@@ -104,16 +126,11 @@ func yields(t *dkg.Transcript, to *Run) bool {
 	return to.Standing() == Confirmed || to.Standing() == Unconfirmed && to.Ballot.Revision >= t.Revision
 }
 
-// Taken reports whether any label of t has a lock or a key, so that the party must not begin to store it.
-func (st *Store) Taken(t *dkg.Transcript) bool {
-	return st.anyHolder(t, func(*Run) bool { return true })
-}
-
 // anyHolder reports whether any label of t has a lock, or a key whose run passes a test.
-func (st *Store) anyHolder(t *dkg.Transcript, test func(*Run) bool) bool {
+func (v *View) anyHolder(t *dkg.Transcript, test func(*Run) bool) bool {
 	return slices.ContainsFunc(t.Labels, func(label string) bool {
-		s := st.Named(t.Group, label)
-		return st.locked[Name{t.Group, label}] != nil || s != nil && test(st.RunOf(s))
+		s := v.Named(t.Group, label)
+		return v.st.locked[Name{t.Group, label}] != nil || s != nil && test(v.st.RunOf(s))
 	})
 }
 
@@ -153,9 +170,8 @@ func (st *Store) PruneOffers(keep int, superfluous func(*dkg.Transcript) bool) {
 
 // Blockers returns the locks on a run's labels. Each must be finished before the run is confirmed.
 func (st *Store) Blockers(r *Run) (found []*Lock) {
-	for i := 0; i < r.Keys && len(st.locked) > 0; i++ {
-		s := st.ShareOf(r, i)
-		if l := st.locked[Name{st.Group(s), string(st.label(s))}]; l != nil && !slices.Contains(found, l) {
+	for i := 0; i < len(r.shares) && len(st.locked) > 0; i++ {
+		if l := st.locked[r.shares[i].Name()]; l != nil && !slices.Contains(found, l) {
 			found = append(found, l)
 		}
 	}
@@ -221,7 +237,7 @@ func (st *Store) writeLocks() {
 // awaited reports whether a pending transcript must stay: a lock's does until its certificate is on disk.
 func (st *Store) awaited(id ident.Digest) bool {
 	r := st.byID[id]
-	return st.locks[id] != nil || r != nil && r.unsaved != nil || slices.Contains(st.unread, id)
+	return st.locks[id] != nil || r != nil && r.unsaved != nil || slices.Contains(st.unreadable, id)
 }
 
 // sweepLocks removes the files of pending transcripts that are of no more use.
@@ -245,15 +261,22 @@ func (st *Store) sweepLocks() {
 
 // Certify turns a lock into keys, and calls done once they are on disk.
 func (st *Store) Certify(id ident.Digest, stored []dkg.Endorsement, done func(error)) {
-	if r := st.byID[id]; r != nil {
-		st.WhenSaved(r, done)
-		return
-	}
-	l := st.locks[id]
-	if l == nil {
-		done(ErrNoLock)
-		return
-	}
+	st.Look(Query{Runs: []ident.Digest{id}}, func(v *View, err error) {
+		switch {
+		case err != nil:
+			done(err)
+		case v.Run(id) != nil:
+			st.WhenSaved(v.Run(id), done)
+		case st.locks[id] == nil:
+			done(ErrNoLock)
+		default:
+			st.certify(st.locks[id], stored, done)
+		}
+	})
+}
+
+func (st *Store) certify(l *Lock, stored []dkg.Endorsement, done func(error)) {
+	id := l.Transcript.ID
 	keys := l.Keys
 	l.Keys, l.fetchAfter = nil, st.host.Now()+certifyWait
 	var got *Recovered
@@ -269,8 +292,13 @@ func (st *Store) Certify(id ident.Digest, stored []dkg.Endorsement, done func(er
 			done(err)
 			return
 		}
-		r := st.Install(got)
-		r.Own = true
-		st.WhenSaved(r, done)
+		st.Install([]*Recovered{got}, func(runs []*Run, err error) {
+			if err != nil {
+				done(err)
+				return
+			}
+			runs[0].Own = true
+			st.WhenSaved(runs[0], done)
+		})
 	})
 }

@@ -7,11 +7,13 @@ import (
 	"maps"
 	"slices"
 
+	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/transcripts"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
@@ -34,6 +36,7 @@ func OpenReader(dir fs.FS, self *secret.Party, cell ident.Cell) (*Reader, []iden
 	from, box := readOnly{dir}, seal.NewBox(self.Sealing(), self.Number, cell)
 	// The other two logs come first, since a running party writes them last.
 	standings := readStandings(&frames{box: box, dir: confirmedDir}, from)
+	standings.addIndexed(from, box)
 	held := slices.Collect(maps.Keys(standings.confirmed))
 	_, _ = readShares(&frames{box: box, dir: shareDir}, from, func(s *shareSet) { held = append(held, s.id) })
 	r := &Reader{certified: transcripts.New(from, box, transcriptDir), Known: len(held), standings: standings}
@@ -49,6 +52,34 @@ func OpenReader(dir fs.FS, self *secret.Party, cell ident.Cell) (*Reader, []iden
 		}
 	}
 	return r, found.IDs, err
+}
+
+// addIndexed adds the runs that the index has as confirmed. The party would not confirm those again if their records
+// in the log were damaged, since it no longer reads them. If the index cannot be read, the log's word stands.
+func (l *standingsLog) addIndexed(from transcripts.Source, box *seal.Box) {
+	if l.err == nil {
+		return
+	}
+	x, _, segments, err := readRoot(from, newIndex(from, box))
+	if err != nil {
+		return
+	}
+	l.apply(Standings{Confirmed: x.standings.Confirmed, Junior: x.standings.Junior})
+	sc := segments.Scan()
+	defer sc.Close()
+	err = sc.Seek(atPosition(rowPlace, 0))
+	for position := 0; position < x.Position && err == nil; position++ {
+		var lot wire.Lot
+		if _, value := sc.Row(); codec.Decode(value, lot.Fields) != nil {
+			return
+		}
+		if len(x.resident) > 0 && x.resident[0].position == position {
+			x.resident = x.resident[1:]
+		} else {
+			l.confirmed[lot.ID] = 0
+		}
+		err = sc.Next()
+	}
 }
 
 // Confirmed reports whether the party has recorded a run as confirmed, and with which rank, and if not, whether it can tell.

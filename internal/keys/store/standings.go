@@ -44,7 +44,9 @@ func (x *Standings) Add(id ident.Digest, rank Rank) {
 
 func (x *Standings) runs() int { return len(x.Confirmed) + len(x.Presumed) + len(x.Junior) }
 
-func (x *Standings) fields(c *codec.Codec) {
+func (x *Standings) fields(c *codec.Codec) { x.fieldsUpTo(maxStandings, c) }
+
+func (x *Standings) fieldsUpTo(limit int, c *codec.Codec) {
 	version := standingsVersion
 	if len(x.Presumed) > 0 {
 		version = presumedVersion
@@ -58,13 +60,12 @@ func (x *Standings) fields(c *codec.Codec) {
 	codec.Uint(c, &version)
 	c.Require(version >= standingsVersion && version <= withdrawnVersion)
 	codec.Uint(c, &x.WholeAt)
-	id := func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) }
-	if codec.List(c, &x.Confirmed, maxStandings, id); version >= presumedVersion {
-		codec.List(c, &x.Presumed, maxStandings, id)
+	if codec.List(c, &x.Confirmed, limit, digestFields); version >= presumedVersion {
+		codec.List(c, &x.Presumed, limit, digestFields)
 	}
 	if version >= juniorVersion {
-		codec.List(c, &x.Junior, maxStandings, func(j *Junior, c *codec.Codec) {
-			id(&j.ID, c)
+		codec.List(c, &x.Junior, limit, func(j *Junior, c *codec.Codec) {
+			c.Fixed(j.ID[:])
 			codec.Uint(c, &j.Rank)
 			c.Require(j.Rank <= MaxRank)
 		})
@@ -93,31 +94,39 @@ func (l *standingsLog) has(id ident.Digest, rank Rank) bool {
 	return ok && own <= rank
 }
 
-func readStandings(log *frames, from transcripts.Source) *standingsLog {
+func readStandings(log *frames, from transcripts.Source, earlier ...Standings) *standingsLog {
 	l := &standingsLog{confirmed: map[ident.Digest]Rank{}, presumed: map[ident.Digest]bool{}}
+	for _, x := range earlier {
+		l.apply(x)
+	}
 	l.bytes, l.err = log.read(from, func(_ ident.Digest, plain []byte) error {
 		var x Standings
 		if err := codec.Decode(plain, x.fields); err != nil {
 			return err
 		}
-		if x.withdrawn {
-			l.wholeAt = 0
-		}
-		l.records, l.wholeAt = l.records+1, max(l.wholeAt, x.WholeAt)
-		for _, id := range x.Confirmed {
-			l.confirmed[id] = 0
-		}
-		for _, j := range x.Junior {
-			if !l.has(j.ID, j.Rank) {
-				l.confirmed[j.ID] = j.Rank
-			}
-		}
-		for _, id := range x.Presumed {
-			l.presumed[id] = true
-		}
+		l.records++
+		l.apply(x)
 		return nil
 	})
 	return l
+}
+
+func (l *standingsLog) apply(x Standings) {
+	if x.withdrawn {
+		l.wholeAt = 0
+	}
+	l.wholeAt = max(l.wholeAt, x.WholeAt)
+	for _, id := range x.Confirmed {
+		l.confirmed[id] = 0
+	}
+	for _, j := range x.Junior {
+		if !l.has(j.ID, j.Rank) {
+			l.confirmed[j.ID] = j.Rank
+		}
+	}
+	for _, id := range x.Presumed {
+		l.presumed[id] = true
+	}
 }
 
 // record adds to the log durably, and returns the bytes written. Calls must take turns.
@@ -145,6 +154,9 @@ func takeSome[T any](list *[]T) (some []T) {
 // Since the restore may be cut short, it withdraws the word of an earlier one, and any word of a party that lacks some of the backup's runs.
 // wholeAt is the manifest's revision in one of the two lowest cells, and zero in others.
 func (fs *Files) BeginRestore(wholeAt uint64, backup []ident.Digest) error {
+	if err := fs.disk.Erase(rootFile); err != nil { // a log that it covers may be lost, and another about to get that name
+		return err
+	}
 	ids, _ := fs.List() // what cannot be read is written again
 	if err := fs.beginStandings(wholeAt, ids); err != nil {
 		return err

@@ -1,14 +1,14 @@
-// Package store holds a party's keys: its shares in a [Table] that jobs may read, their
-// transcripts in [Files], and a [Store] that keeps the two in step and decides which key
-// a label names (rules 19, 20, 23 and 29).
+// Package store holds a party's keys, and decides which key a label names (rules 19, 20, 23 and 29).
+//
+// The truth is in logs, which [Files] writes. Checkpoints copy it into an index on the disk, so that neither memory nor the time
+// to start grows with the number of keys (rule 33). RAM has the latest runs, the few that are in dispute, and caches.
+// So a step that must know whether the party has something asks [Store.Look].
 package store
 
 import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
-	"math"
 	"slices"
 	"time"
 
@@ -21,25 +21,23 @@ import (
 
 const (
 	rebuildsAtOnce = 4
-	// ErrandsAtOnce bounds the jobs that wait for the disk, beside one writer for each directory.
-	// The host has few workers for that, and signing needs them too.
-	ErrandsAtOnce = 8
-	maxUnsaved    = 128 << 20 // bytes, past which no more is fetched; 60,000 transcripts of one key fit
 	// SaveRetry is the pause after a write that failed.
-	SaveRetry = time.Second
-	// RescrubEvery is the pause between checks of the transcripts, after the first pass.
-	RescrubEvery = time.Minute
-	// NoticeEvery is the least pause between looks for transcripts' files that have gone. Each thousand files add as much again.
-	NoticeEvery = time.Second
+	SaveRetry  = time.Second
+	minBacklog = 1 << 20 // bytes that may wait for the disk, whatever the limits
 )
 
 // Events are what a Store tells its owner. Each is called in a step.
 type Events struct {
-	Installed func(*Run)   // a run has come since the start
-	Lost      func(*Run)   // its file has turned out missing or damaged
-	Clashed   func([]Name) // those labels have two confirmed keys
-	Changed   func()       // a job has ended that may let other work go on
-	Busy      func() bool  // whether runs are under way, which are about to need the log of locks
+	Installed func(*Run)      // a run has come since the start
+	Lost      func(*Run)      // its file has turned out missing or damaged
+	Clashed   func([]Name)    // those labels have two confirmed keys
+	Changed   func()          // a job has ended that may let other work go on
+	Busy      func() bool     // whether runs are under way, which are about to need the log of locks
+	Keeps     func(*Run) bool // whether a run must stay resident
+	// Readings returns what a checkpoint is to record, with which some runs cease to be resident.
+	Readings func(leaving map[ident.Digest]bool) []Reading
+	// Indexed comes just before they do.
+	Indexed func(leaving map[ident.Digest]bool)
 }
 
 // Store keeps the runs in RAM and those on disk in step. Its own methods are steps.
@@ -49,10 +47,10 @@ type Store struct {
 
 	host      host.Host
 	events    Events
-	byID      map[ident.Digest]*Run
+	limits    Limits
 	diskBytes int64
 	version   uint64
-	lost      map[*Run]bool // held in memory, while their transcripts are missing or damaged
+	cache     shareCache
 
 	unsaved      []*Run // and not being saved
 	unsavedBytes int
@@ -64,38 +62,14 @@ type Store struct {
 	rebuilding int
 	rebuilds   map[ident.Digest]bool // waiting or under way
 
-	scrubbed    int
-	scrubbing   bool
-	scrubAfter  time.Duration
-	noticeAfter time.Duration
+	errands, lookups queue
 
-	errands  []errand // waiting
-	underway int
-
+	catalog
+	indexing
+	scrubber
 	confirmations
 	balloting
 	locking
-}
-
-// Open loads a party's keys. It blocks. Damage is never fatal: whatever is missing is fetched again.
-// Of the events, only Clashed is called before it returns.
-func Open(h host.Host, files *Files, events Events) *Store {
-	st := &Store{
-		Table: newTable(), Files: files, host: h, events: events, byID: map[ident.Digest]*Run{}, rebuilds: map[ident.Digest]bool{},
-		lost:          map[*Run]bool{},
-		confirmations: confirmations{marks: map[Mark]bool{}},
-		locking:       locking{locks: map[ident.Digest]*Lock{}, locked: map[Name]*Lock{}},
-	}
-	st.loadConfirmations()
-	st.loadMarks()
-	st.loadBallots()
-	st.loadShares()
-	st.loadTranscripts()
-	st.loadLocks()
-	for _, r := range st.Runs() {
-		st.migrate(r)
-	}
-	return st
 }
 
 // Tick does the store's upkeep, and should be called a few times a second.
@@ -106,36 +80,17 @@ func (st *Store) Tick() {
 	st.sweepLocks()
 	st.scrub()
 	st.rebuild()
+	st.reviewResident()
+	st.checkpoint()
+	st.writeRoot()
+	st.merge()
 }
 
-// Run returns the run with an ID, or nil.
-func (st *Store) Run(id ident.Digest) *Run { return st.byID[id] }
-
-// Needs reports whether the party lacks a run, or has lost its file.
+// Needs reports whether the party lacks a run, or has lost its file. It is for one that was lacking or resident at some time since [Events.Indexed] last named it.
 func (st *Store) Needs(id ident.Digest) bool { r := st.byID[id]; return r == nil || r.lost }
 
-// Lost is the number of transcripts that the disk once had and now lacks, void ones aside.
-// The party may sign on with their shares, but could not give them to a new disk.
-func (st *Store) Lost() int {
-	lost := st.Missing()
-	for r := range st.lost {
-		if r.Standing() != Void {
-			lost++
-		}
-	}
-	return lost
-}
-
-func (st *Store) setLost(r *Run, lost bool) {
-	if r.lost = lost; lost {
-		st.lost[r] = true
-	} else {
-		delete(st.lost, r)
-	}
-}
-
 // Rebuilding reports whether the party's own disk is about to yield more runs.
-func (st *Store) Rebuilding() bool { return len(st.rebuilds) > 0 }
+func (st *Store) Rebuilding() bool { return len(st.rebuilds) > 0 || st.broken }
 
 // Rebuilds reports whether it is about to yield this one.
 func (st *Store) Rebuilds(id ident.Digest) bool { return st.rebuilds[id] }
@@ -144,7 +99,10 @@ func (st *Store) Rebuilds(id ident.Digest) bool { return st.rebuilds[id] }
 func (st *Store) Saved() bool { return st.unsavedBytes == 0 }
 
 // Backlogged reports whether so much waits for a working disk that no more should be fetched.
-func (st *Store) Backlogged() bool { return st.unsavedBytes > maxUnsaved && st.saveErr == nil }
+func (st *Store) Backlogged() bool {
+	unindexed := st.cut != nil && max(st.weight, st.memory) > max(3*st.limits.Recent, minBacklog) && st.indexErr == nil
+	return (int64(st.unsavedBytes) > max(2*st.limits.Recent, minBacklog) || unindexed) && st.saveErr == nil
+}
 
 // Err is why the last save failed, or nil.
 func (st *Store) Err() error { return st.saveErr }
@@ -156,96 +114,90 @@ func (r *Run) OnDisk() bool { return r != nil && r.unsaved == nil && !r.lost }
 func (st *Store) Kept(r *Run) bool { return r.unsaved == nil || st.saveErr != nil && r.Claimed() }
 
 // Bytes is about how much of the disk the keys take.
-func (st *Store) Bytes() int64 { return st.diskBytes }
+func (st *Store) Bytes() int64 { return st.diskBytes + st.segments.Bytes() + int64(st.rootBytes) }
 
 // Version rises whenever a run comes, is saved or changes its standing.
 func (st *Store) Version() uint64 { return st.version }
 
-type errand struct{ job, done func() }
-
-// UseDisk runs a job that waits for the disk, in its turn.
-func (st *Store) UseDisk(job, done func()) {
-	st.errands = append(st.errands, errand{job, done})
-	st.runErrands()
-}
-
-func (st *Store) runErrands() {
-	for ; len(st.errands) > 0 && st.underway < ErrandsAtOnce; st.underway++ {
-		e := st.errands[0]
-		st.errands[0], st.errands = errand{}, st.errands[1:]
-		st.host.Work(host.IO, e.job, func() {
-			st.underway--
-			e.done()
-			st.runErrands()
-		})
-	}
-}
-
 // Short abbreviates an ID for messages.
 func Short(id ident.Digest) string { return hex.EncodeToString(id[:8]) }
 
-func (st *Store) loadShares() {
-	bytes, err := readShares(st.Files.shares, st.Files.disk, func(s *shareSet) { st.setLost(st.hold(s), true) })
-	if st.diskBytes += bytes; err != nil {
-		st.host.Log().Warn("part of the share log is unreadable; transcripts make up for it", "err", err)
-	}
-}
-
-func (st *Store) loadTranscripts() {
-	found, err := st.Files.certified.Load()
-	if err != nil {
-		st.host.Log().Warn("cannot list key transcripts", "err", err)
-	}
-	st.diskBytes += found.Bytes
-	for _, id := range found.IDs {
-		if r := st.byID[id]; r != nil {
-			st.setLost(r, false)
-		} else {
-			st.toRebuild, st.rebuilds[id] = append(st.toRebuild, id), true
-		}
-	}
-	if len(found.Damaged) > 0 || len(st.lost) > 0 {
-		st.host.Log().Warn("a key transcript is damaged, missing or half written; peers will be asked for what is lacking", "files", found.Damaged)
-	}
-}
-
-// hold puts a run's shares in the table, unless they are there.
-func (st *Store) hold(s *shareSet) *Run {
-	if r := st.byID[s.id]; r != nil {
-		return r
-	}
-	r := &Run{
-		CatalogEntry: wire.CatalogEntry{ID: s.id, Keys: len(s.keys)}, Revision: s.revision,
-		Sources: s.sources, Estate: s.estate, HeldBack: s.heldBack, Presumed: st.presumed[s.id],
-	}
-	r.Ballot = wire.Ballot{Revision: s.revision}
-	if b, ok := st.raised[r.ID]; ok {
-		r.Ballot = b.Ballot
-	}
+// recall gives a resident run the standing that the logs record.
+func (st *Store) recall(r *Run) {
+	rank, confirmed := st.recorded[r.ID]
+	delete(st.recorded, r.ID)
+	r.Presumed = st.presumed[r.ID]
+	r.logged = confirmed
+	r.rank.Store(uint32(rank))
 	r.stand(Unconfirmed)
-	if rank, ok := st.recorded[r.ID]; ok {
-		r.rank.Store(uint32(rank))
+	if confirmed {
 		r.stand(Confirmed)
-		r.logged = true
-		delete(st.recorded, r.ID)
 	}
 	if !r.Settled() {
 		st.unsettled = append(st.unsettled, r)
 	}
-	st.byID[s.id] = r
-	st.add(r, s.group, s.labels, s.keys)
+}
+
+// promote puts the shares of a run from the index in the table, unless they are there.
+func (st *Store) promote(w wholeRun) {
+	if r := st.admit(w.Run); r.shares == nil {
+		st.add(r, w.shares)
+		st.settle(r)
+	}
+}
+
+// hold adds to the catalog a run that the party lacks.
+func (st *Store) hold(s *shareSet, p precedents) *Run {
+	for _, rival := range p.rivals {
+		st.promote(rival)
+	}
+	r := st.admit(&Run{
+		CatalogEntry: wire.CatalogEntry{ID: s.id, Keys: len(s.keys)}, Position: st.Total(), Group: s.group, Revision: s.revision,
+		Sources: s.sources, Estate: s.estate, HeldBack: s.heldBack,
+	})
+	st.recall(r)
+	r.fresh = st.add(r, s.sharesAt(r.Position))
+	r.weight = runWeight + sharesMemory(r.shares)
+	st.recent = append(st.recent, r)
+	st.weight += r.weight
+	st.count += r.fresh
+	st.made += r.made()
+	st.revised = st.revised || r.Revision > 0
 	st.settle(r)
 	return r
 }
 
-// Install makes a run's keys usable at once, and saves it when the disk allows.
-func (st *Store) Install(got *Recovered) *Run {
-	defer clear(got.shares.keys)
-	r, w := st.byID[got.shares.id], got.writes
+// Install makes some runs' keys usable, and saves them when the disk allows. It first searches the index for their
+// keys and labels, and installs nothing if that fails. With no index, it calls done before it returns.
+func (st *Store) Install(all []*Recovered, done func([]*Run, error)) {
+	found := make([]precedents, len(all))
+	st.search(&st.errands, func(x searcher) (err error) {
+		for i := 0; i < len(all) && err == nil; i++ {
+			found[i], err = x.precedents(&all[i].shares)
+		}
+		return err
+	}, func(err error) {
+		var runs []*Run
+		for i, got := range all {
+			if err == nil {
+				runs = append(runs, st.install(got, found[i]))
+			}
+			clear(got.shares.keys)
+		}
+		done(runs, err)
+	})
+}
+
+func (st *Store) install(got *Recovered, p precedents) *Run {
+	if p.same != nil {
+		st.admit(p.same)
+	}
+	r := st.byID[got.shares.id]
+	w := got.writes
 	fresh := r == nil
 	switch {
 	case fresh:
-		r = st.hold(&got.shares)
+		r = st.hold(&got.shares, p)
 	case !r.lost:
 		return r
 	default:
@@ -253,7 +205,8 @@ func (st *Store) Install(got *Recovered) *Run {
 	}
 	st.setLost(r, false)
 	if r.unsaved == nil {
-		r.unsaved, st.unsaved = &w, append(st.unsaved, r)
+		r.unsaved = &w
+		st.unsaved = append(st.unsaved, r)
 		st.unsavedBytes += w.size()
 		st.save()
 	}
@@ -317,6 +270,8 @@ func (st *Store) saved(runs []*Run, w written, err error) {
 		st.sweepLocks()
 	}
 	st.version++
+	st.checkpoint()
+	st.rebuild()
 	st.events.Changed()
 	for _, r := range runs {
 		r.wake(err)
@@ -337,7 +292,7 @@ func (r *Run) wake(err error) {
 
 // rebuild gets from the party's own transcripts what the share log lacks.
 func (st *Store) rebuild() {
-	for len(st.toRebuild) > 0 && st.rebuilding < rebuildsAtOnce {
+	for len(st.toRebuild) > 0 && st.rebuilding < rebuildsAtOnce && !st.Backlogged() && !st.broken {
 		id := st.toRebuild[0]
 		st.toRebuild = st.toRebuild[1:]
 		st.rebuilding++
@@ -350,102 +305,30 @@ func (st *Store) rebuild() {
 				got, err = st.Files.Recover(rec)
 			}
 		}, func() {
-			st.rebuilding--
-			delete(st.rebuilds, id)
 			if err != nil {
 				st.host.Log().Warn("a key transcript is damaged; peers will be asked for it", "err", err)
-			} else {
-				got.writes.transcript, got.writes.found = nil, file
-				st.migrate(st.Install(got))
+				st.Files.disk.forget(st.Files.certified.Place(id).File)
+				st.rebuilt(id)
+				return
 			}
-			st.rebuild()
-			st.events.Changed()
+			got.writes.transcript = nil
+			got.writes.found = file
+			st.Install([]*Recovered{got}, func(runs []*Run, err error) {
+				if err != nil {
+					st.toRebuild = append(st.toRebuild, id)
+					st.rebuilding--
+					return
+				}
+				st.migrate(runs[0])
+				st.rebuilt(id)
+			})
 		})
 	}
 }
 
-// Read passes done the record of each run, or nil where the disk has lost it.
-func (st *Store) Read(runs []*Run, done func([]*dkg.Record)) {
-	records, errs, inRAM := make([]*dkg.Record, len(runs)), make([]error, len(runs)), make([]transcripts.Entry, len(runs))
-	for i, r := range runs {
-		if r.unsaved != nil {
-			inRAM[i] = r.unsaved.transcript
-		}
-	}
-	st.UseDisk(func() {
-		for i, r := range runs {
-			if inRAM[i] != nil {
-				records[i], errs[i] = inRAM[i].Record()
-			} else {
-				records[i], errs[i] = st.Files.Read(r.ID)
-			}
-		}
-	}, func() {
-		for i, r := range runs {
-			if errs[i] != nil {
-				st.lose(r, errs[i])
-			}
-		}
-		done(records)
-	})
-}
-
-// lose notes that the disk has failed to give a run's transcript.
-func (st *Store) lose(r *Run, why error) {
-	if !r.lost && r.unsaved == nil {
-		st.host.Log().Warn("a key transcript is damaged; peers will be asked for it", "err", why)
-		st.setLost(r, true)
-		st.events.Lost(r)
-	}
-}
-
-// scrub reads the transcripts in turn, so that damage is mended while peers
-// still have good copies. The first pass is brisk, and later ones are slow until they meet a loss.
-func (st *Store) scrub() {
-	if st.scrubbing || len(st.Runs()) == 0 || st.host.Now() < st.scrubAfter {
-		return
-	}
-	var batch []*Run
-	for keys := 0; keys < dkg.MaxKeys && len(batch) < wire.MaxFetch && st.scrubbed < len(st.Runs()); st.scrubbed++ {
-		batch, keys = append(batch, st.Runs()[st.scrubbed]), keys+st.Runs()[st.scrubbed].Keys
-	}
-	if st.scrubbed == len(st.Runs()) || st.scrubAfter > 0 {
-		st.scrubbed %= len(st.Runs())
-		st.scrubAfter = st.host.Now() + RescrubEvery
-	}
-	st.scrubbing = true
-	slow := st.scrubAfter > 0
-	read := func() {
-		known := len(st.lost)
-		st.Read(batch, func([]*dkg.Record) {
-			if st.scrubbing = false; slow && len(st.lost) > known {
-				st.scrubbed, st.scrubAfter = 0, 0
-			}
-		})
-	}
-	if slow {
-		st.Notice(read)
-	} else {
-		read()
-	}
-}
-
-// Notice counts as lost the transcripts whose files have gone, unless it has just looked, and then calls done.
-func (st *Store) Notice(done func()) {
-	if len(st.Runs()) == 0 || st.host.Now() < st.noticeAfter {
-		done()
-		return
-	}
-	st.noticeAfter = math.MaxInt64
-	var files int
-	var gone []ident.Digest
-	st.UseDisk(func() { files, gone = st.Files.certified.Notice() }, func() {
-		st.noticeAfter = st.host.Now() + NoticeEvery*time.Duration(1+files/1000)
-		for _, id := range gone {
-			if r := st.byID[id]; r != nil {
-				st.lose(r, fs.ErrNotExist)
-			}
-		}
-		done()
-	})
+func (st *Store) rebuilt(id ident.Digest) {
+	st.rebuilding--
+	delete(st.rebuilds, id)
+	st.rebuild()
+	st.events.Changed()
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"hash/maphash"
-	"strings"
 	"sync/atomic"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -13,219 +12,196 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// Share is a party's part in one key. It never changes or moves, and holds no
-// pointer, so that a million of them cost the garbage collector nothing.
+// Share is a party's part in one key. It never changes or moves.
 type Share struct {
+	run      *Run // nil unless the share is in the table
+	label    string
+	group    string
+	id       ident.Key
+	position uint32 // of its run in the catalog
+	column   uint16 // its position in the transcript
+
 	Secret frost.KeyShare
 	Point  curve.Eighth // the group key
 	Public ident.Digest // hash of the key's commitments, hence of all verification shares
 	Bond   frost.Bond   // of Secret to Public
+}
 
-	id        ident.Key
-	run       uint32 // position in the catalog
-	group     uint32
-	labelAt   uint32 // in the text of its run, so that it does not grow with the table
-	column    uint16 // position in the transcript
-	labelSize uint8
+func (s *Share) set(key *dkg.Key) {
+	s.id = key.ID
+	s.Secret = key.Secret
+	s.Point = key.Point
+	s.Public = key.Public
+	s.Bond = key.Bond
 }
 
 // Key is the ID of the share's key.
 func (s *Share) Key() ident.Key { return s.id }
 
+// Group is that of the share's key.
+func (s *Share) Group() string { return s.group }
+
+// Entry describes the share's key.
+func (s *Share) Entry() wire.KeyEntry { return wire.KeyEntry{ID: s.id, Group: s.group, Label: s.label} }
+
+// Name is the label that the key was made for.
+func (s *Share) Name() Name { return Name{s.group, s.label} }
+
+// Position is that of the key's run in the catalog.
+func (s *Share) Position() int { return int(s.position) }
+
 // Column is the key's position in its transcript.
 func (s *Share) Column() int { return int(s.column) }
 
-// growing is a list that one goroutine appends to while others read it.
-type growing[T any] struct{ items atomic.Pointer[[]T] }
+type slot = atomic.Pointer[Share]
 
-func (g *growing[T]) all() []T {
-	if items := g.items.Load(); items != nil {
-		return *items
-	}
-	return nil
-}
-
-func (g *growing[T]) add(item T) {
-	items := append(g.all(), item)
-	g.items.Store(&items)
-}
-
-// index is a hash table of positions plus one, for one writer and any readers.
+// hashTable is for one writer and any readers.
 // It is split into shards so that growing one never holds up a step for long.
-type index [64]struct {
-	slots atomic.Pointer[[]atomic.Uint32]
+type hashTable [64]struct {
+	slots atomic.Pointer[[]slot]
 	used  int
 }
 
 // probe returns the first slot on hash's path that is empty or matches, and
 // what was in it.
-func (x *index) probe(hash uint64, match func(position uint32) bool) (*atomic.Uint32, uint32) {
+func (x *hashTable) probe(hash uint64, match func(*Share) bool) (*slot, *Share) {
 	slots := x[hash%uint64(len(x))].slots.Load()
 	if slots == nil {
-		return nil, 0
+		return nil, nil
 	}
 	return probe(*slots, hash, match)
 }
 
-func probe(slots []atomic.Uint32, hash uint64, match func(position uint32) bool) (*atomic.Uint32, uint32) {
+func probe(slots []slot, hash uint64, match func(*Share) bool) (*slot, *Share) {
 	for i := hash >> 32; ; i++ {
-		slot := &slots[i&uint64(len(slots)-1)]
-		if v := slot.Load(); v == 0 || match(v-1) {
-			return slot, v
+		at := &slots[i&uint64(len(slots)-1)]
+		if s := at.Load(); s == nil || match(s) {
+			return at, s
 		}
 	}
 }
 
-// insert adds a position that matches none in the index.
-func (x *index) insert(position uint32, hashOf func(position uint32) uint64) {
-	put := func(slots []atomic.Uint32, hash uint64, position uint32) {
-		slot, _ := probe(slots, hash, func(uint32) bool { return false })
-		slot.Store(position + 1)
+// insert adds a share that matches none in the table.
+func (x *hashTable) insert(s *Share, hashOf func(*Share) uint64) {
+	put := func(slots []slot, hash uint64, s *Share) {
+		at, _ := probe(slots, hash, func(*Share) bool { return false })
+		at.Store(s)
 	}
-	hash := hashOf(position)
+	hash := hashOf(s)
 	shard := &x[hash%uint64(len(x))]
-	var old []atomic.Uint32
+	var old []slot
 	if slots := shard.slots.Load(); slots != nil {
 		old = *slots
 	}
-	if shard.used++; 2*shard.used > len(old) {
-		grown := make([]atomic.Uint32, max(8, 2*len(old)))
+	shard.used++
+	if 2*shard.used > len(old) {
+		grown := make([]slot, max(8, 2*len(old)))
 		for i := range old {
-			if v := old[i].Load(); v != 0 {
-				put(grown, hashOf(v-1), v-1)
+			if other := old[i].Load(); other != nil {
+				put(grown, hashOf(other), other)
 			}
 		}
 		shard.slots.Store(&grown)
 	}
-	put(*shard.slots.Load(), hash, position)
+	put(*shard.slots.Load(), hash, s)
 }
 
-const sharesPerChunk = 341 // just fills eight pages
+// become takes another's shares in place of its own. A reader finds throughout any that both have.
+func (x *hashTable) become(other *hashTable) {
+	for i := range x {
+		x[i].slots.Store(other[i].slots.Load())
+		x[i].used = other[i].used
+	}
+}
 
-// Table holds every share. Steps add to it, and jobs may read it meanwhile.
+// Table holds all the shares of some runs: those that are not in the index yet, and those that share a label or a key with
+// another run or a lock. So if it has a label or a key at all, it has every run with that. Steps change it, and jobs may read it meanwhile.
 type Table struct {
-	seed    maphash.Seed     // decides where things lie, never what is returned
-	chunks  growing[[]Share] // as a pointer, each would be read for its nil check: a cache miss
-	text    growing[[]byte]  // the labels of each run, end to end
-	groups  growing[string]
-	runs    growing[*Run] // the catalog
-	byID    index
-	byLabel index
+	seed    maphash.Seed // decides where things lie, never what is returned
+	byKey   hashTable
+	byLabel hashTable
 
 	// For steps only.
-	count       uint32 // of keys
-	size        uint32 // in shares, of which a key may have several
-	contests    map[Name]*contest
-	textBytes   int64
-	groupNumber map[string]uint32
+	whole    []*Run // whose shares it has
+	contests map[Name]*contest
+	order    *order
+	memory   int64
 }
 
 func newTable() *Table {
-	return &Table{seed: maphash.MakeSeed(), groupNumber: map[string]uint32{}, contests: map[Name]*contest{}}
-}
-
-// Runs is the catalog: every run in the table, in the order that they came.
-func (t *Table) Runs() []*Run { return t.runs.all() }
-
-// RunOf returns the run that a share came from.
-func (t *Table) RunOf(s *Share) *Run { return t.runs.all()[s.run] }
-
-// ShareOf returns the share of a run's key i.
-func (t *Table) ShareOf(r *Run, i int) *Share { return t.at(r.first + uint32(i)) }
-
-// Count is the number of keys. It is for steps only.
-func (t *Table) Count() int { return int(t.count) }
-
-// Size is the number of shares, of which a key may have several. It is for steps only.
-func (t *Table) Size() uint32 { return t.size }
-
-// IDs returns the key of each of the first so many shares.
-func (t *Table) IDs(size uint32) []ident.Key {
-	ids := make([]ident.Key, size)
-	for position := range size {
-		ids[position] = t.at(position).id
-	}
-	return ids
-}
-
-func (t *Table) at(position uint32) *Share {
-	return &t.chunks.all()[position/sharesPerChunk][position%sharesPerChunk]
-}
-
-// Group returns the group of a share's key.
-func (t *Table) Group(s *Share) string { return t.groups.all()[s.group] }
-
-func (t *Table) label(s *Share) []byte {
-	return t.text.all()[s.run][s.labelAt:][:s.labelSize]
-}
-
-// Entry describes a share's key.
-func (t *Table) Entry(s *Share) wire.KeyEntry {
-	return wire.KeyEntry{ID: s.id, Group: t.Group(s), Label: string(t.label(s))}
+	return &Table{seed: maphash.MakeSeed(), contests: map[Name]*contest{}, order: new(order)}
 }
 
 func (t *Table) idHash(id *ident.Key) uint64 { return maphash.Bytes(t.seed, id[:]) }
 
-func (t *Table) labelHash(group uint32, label []byte) uint64 {
-	return maphash.Bytes(t.seed, label) + uint64(group)*0x9e3779b97f4a7c15
+func (t *Table) keyHash(s *Share) uint64 { return t.idHash(&s.id) }
+
+func (t *Table) labelHash(s *Share) uint64 { return maphash.Comparable(t.seed, s.Name()) }
+
+func (t *Table) probeID(id *ident.Key) (*slot, *Share) {
+	return t.byKey.probe(t.idHash(id), func(s *Share) bool { return s.id == *id })
 }
 
-func (t *Table) probeID(id *ident.Key) (*atomic.Uint32, uint32) {
-	return t.byID.probe(t.idHash(id), func(p uint32) bool { return t.at(p).id == *id })
+func (t *Table) find(id ident.Key) *Share {
+	_, s := t.probeID(&id)
+	return s
 }
 
-// Find returns the party's share of a key, or nil.
-func (t *Table) Find(id ident.Key) *Share {
-	_, v := t.probeID(&id)
-	if v == 0 {
-		return nil
-	}
-	return t.at(v - 1)
+func (t *Table) probeLabel(name Name) (*slot, *Share) {
+	return t.byLabel.probe(maphash.Comparable(t.seed, name), func(s *Share) bool { return s.Name() == name })
 }
 
-func (t *Table) probeLabel(group uint32, label []byte) (*atomic.Uint32, uint32) {
-	return t.byLabel.probe(t.labelHash(group, label), func(p uint32) bool {
-		s := t.at(p)
-		return s.group == group && bytes.Equal(t.label(s), label)
-	})
-}
-
-// add holds the keys of one run side by side, never overwriting a share (rules 20 and 23).
-func (t *Table) add(r *Run, group string, labels []string, keys []dkg.Key) {
-	number, ok := t.groupNumber[group]
-	if !ok {
-		number = uint32(len(t.groupNumber))
-		t.groupNumber[group] = number
-		t.groups.add(group)
-	}
-	r.Position, r.first = len(t.Runs()), t.size
-	t.runs.add(r)
-	text := []byte(strings.Join(labels, ""))
-	t.text.add(text)
-	t.textBytes += int64(cap(text))
-	var labelAt uint32
-	for i := range keys {
-		key := &keys[i]
-		if t.size%sharesPerChunk == 0 {
-			t.chunks.add(make([]Share, sharesPerChunk))
-		}
-		position, s := t.size, t.at(t.size)
-		t.size++
-		*s = Share{
-			Secret: key.Secret, Point: key.Point, Public: key.Public, Bond: key.Bond, id: key.ID, run: uint32(r.Position), group: number,
-			labelAt: labelAt, column: uint16(i), labelSize: uint8(len(labels[i])),
-		}
-		labelAt += uint32(s.labelSize)
-		if slot, other := t.probeID(&s.id); other != 0 {
-			if bytes.Compare(r.ID[:], t.RunOf(t.at(other - 1)).ID[:]) < 0 {
-				slot.Store(position + 1)
+// add holds the shares of one run, never overwriting any (rules 20 and 23). It returns how many of their keys it lacked.
+func (t *Table) add(r *Run, shares []Share) (lacked int) {
+	r.shares = shares
+	t.whole = append(t.whole, r)
+	t.memory += sharesMemory(shares)
+	for i := range shares {
+		s := &shares[i]
+		s.run = r
+		if at, other := t.probeID(&s.id); other != nil {
+			r.repeats = true
+			other.run.repeats = true
+			if bytes.Compare(r.ID[:], other.run.ID[:]) < 0 {
+				at.Store(s)
 			}
 		} else {
-			t.count++
-			t.byID.insert(position, func(p uint32) uint64 { return t.idHash(&t.at(p).id) })
+			lacked++
+			t.byKey.insert(s, t.keyHash)
 		}
-		if labels[i] != "" {
-			t.enter(position, Name{group, labels[i]})
+		if s.label != "" {
+			t.enter(s)
 		}
+	}
+	return lacked
+}
+
+// retain drops the shares of all runs but some, which must include those that share a label or a key.
+func (t *Table) retain(keep func(*Run) bool) {
+	var byKey, byLabel hashTable
+	var whole []*Run
+	for _, r := range t.whole {
+		if !keep(r) {
+			r.shares = nil // they are not wiped, since a batch may be signing with them
+			continue
+		}
+		whole = append(whole, r)
+		for i := range r.shares {
+			s := &r.shares[i]
+			if !r.repeats || t.find(s.id) == s {
+				byKey.insert(s, t.keyHash)
+			}
+			if _, named := t.probeLabel(s.Name()); named == s {
+				byLabel.insert(s, t.labelHash)
+			}
+		}
+	}
+	t.byKey.become(&byKey)
+	t.byLabel.become(&byLabel)
+	t.whole = whole
+	t.order = new(order)
+	t.memory = 0
+	for _, r := range whole {
+		t.memory += sharesMemory(r.shares)
 	}
 }

@@ -70,6 +70,11 @@ func (p *Party) SetSuccessor(m *manifest.Manifest) {
 	}
 }
 
+// Continue takes over what the same process knew of a successor before it loaded its keys again.
+func (p *Party) Continue(former *Party) {
+	p.giver = former.giver
+}
+
 // Late reports whether a run is one that the party tells no client of, and leaves for the successor to confirm.
 func (p *Party) Late(r *store.Run) bool { return slices.Contains(p.late, r.ID) }
 
@@ -147,11 +152,11 @@ func (p *Party) declare(m *wire.Will, reply replier) {
 	}
 	p.forSuccessor(m.Successor, refuse, func(successor *dkg.Roster) {
 		if m.List {
-			reply(p.lots(m.From))
+			p.list(m.From, reply)
 			return
 		}
 		p.uncertified(func(answer wire.HandoverReply) { // first, so that a run that is certified meanwhile is not missed
-			p.sumUp(successor, func(e dkg.Estate) {
+			p.sumUp(successor, reply.run(), func(e dkg.Estate) {
 				if answer.Estate = e; p.upheld(successor.Cluster) {
 					answer.Endorsement = p.Member.Endorse(dkg.Left, successor.Closing(e, answer.HeldBack...).ID)
 				}
@@ -196,51 +201,61 @@ func (p *Party) uncertified(done func(wire.HandoverReply)) {
 	one()
 }
 
-func (p *Party) lots(from int) (page wire.HandoverReply) {
-	runs := p.Store.Runs()[min(from, len(p.Store.Runs())):]
-	page.More = len(runs) > wire.MaxCatalogPage
-	for _, r := range runs[:min(len(runs), wire.MaxCatalogPage)] {
-		lot := wire.Lot{CatalogEntry: r.CatalogEntry}
-		if r.Keys > 0 {
-			lot.Group = p.Store.Group(p.Store.ShareOf(r, 0))
+func (p *Party) list(from int, reply replier) {
+	more := from+wire.MaxCatalogPage < p.Store.Total()
+	p.Store.Catalog(from, wire.MaxCatalogPage, func(l store.Listing, err error) {
+		if err != nil {
+			reply.run().Refuse(wire.KeyLater, err)
+			return
 		}
-		page.Lots = append(page.Lots, lot)
-	}
-	return page
+		reply(wire.HandoverReply{Lots: l.Lots, More: more})
+	})
 }
 
 // deal deals the party's shares of some runs' keys to a successor.
 func (p *Party) deal(m *wire.Bequeath, reply replier) {
 	p.forDealing(m.Successor, reply.run(), func(successor *dkg.Roster) {
+		p.withSources(m, reply.run(), func(answer wire.HandoverReply) {
+			p.Store.Look(store.Query{Runs: m.Sources, Shares: true}, reply.run().Having(func(v *store.View) {
+				p.dealTo(v, successor, m, answer, reply)
+			}))
+		})
+	})
+}
+
+// withSources checks the runs to deal, and passes then an answer that has their records if those are wanted.
+func (p *Party) withSources(m *wire.Bequeath, reply create.Responder, then func(wire.HandoverReply)) {
+	p.Store.Look(store.Query{Runs: m.Sources}, reply.Having(func(v *store.View) {
 		var sources []*store.Run
 		keys := 0
 		for _, id := range m.Sources {
-			r := p.Store.Run(id)
+			r := v.Run(id)
 			if r == nil {
-				reply.run().Refuse(wire.KeyLater, fmt.Errorf("it lacks transcript %s", store.Short(id)))
+				reply.Refuse(wire.KeyLater, fmt.Errorf("it lacks transcript %s", store.Short(id)))
 				return
 			}
-			sources, keys = append(sources, r), keys+r.Keys
+			sources = append(sources, r)
+			keys += r.Keys
 		}
 		switch {
 		case keys > dkg.MaxKeys:
-			reply.run().Refuse(wire.KeyFailed, dkg.ErrSources)
+			reply.Refuse(wire.KeyFailed, dkg.ErrSources)
 		case !m.Enclose:
-			p.dealTo(successor, m, sources, wire.HandoverReply{}, reply)
+			then(wire.HandoverReply{})
 		default:
 			p.Store.Read(sources, func(records []*dkg.Record) {
 				if slices.Contains(records, nil) {
-					reply.run().Refuse(wire.KeyLater, errors.New("one of its transcripts is damaged"))
+					reply.Refuse(wire.KeyLater, errors.New("one of its transcripts is damaged"))
 					return
 				}
 				var answer wire.HandoverReply
 				for _, rec := range records {
 					answer.Sources = append(answer.Sources, *rec)
 				}
-				p.dealTo(successor, m, sources, answer, reply)
+				then(answer)
 			})
 		}
-	})
+	}))
 }
 
 // forDealing is forSuccessor for a step that gives shares away, which BeforeDealing must pass first.
@@ -261,16 +276,17 @@ func (p *Party) forDealing(text []byte, reply create.Responder, then func(*dkg.R
 	})
 }
 
-func (p *Party) dealTo(successor *dkg.Roster, m *wire.Bequeath, sources []*store.Run, answer wire.HandoverReply, reply replier) {
+func (p *Party) dealTo(v *store.View, successor *dkg.Roster, m *wire.Bequeath, answer wire.HandoverReply, reply replier) {
 	var fresh [32]byte
 	p.host.Random(fresh[:])
 	run := &dkg.Run{Serial: m.Serial, Handover: dkg.Handover{Dealers: m.Dealers, Sources: m.Sources}}
 	shares := make([]frost.KeyShare, 0, dkg.MaxKeys)
-	for _, r := range sources {
+	for _, id := range m.Sources {
+		r := v.Run(id)
 		tied := p.tiedLabels(r)
 		for i := range r.Keys {
-			s := p.Store.ShareOf(r, i)
-			key := p.Store.Entry(s)
+			s := &v.Shares(r)[i]
+			key := s.Entry()
 			unlabelled := key.Label != "" && !p.Store.Labelled(s)
 			if m.Follow && tied[key.Label] {
 				unlabelled = slices.Contains(m.Unlabelled, len(shares))

@@ -33,24 +33,22 @@ const StallAfter = 2 * time.Minute
 // receiver is a new party's side of a handover (rules 22 to 24). Signing waits only for a sign that the handover
 // has ended, so that a lost transcript costs no other key. Making and listing keys need every key that it brought.
 type receiver struct {
-	predecessor *dkg.Roster                 // the epoch whose keys this one takes; nil in the first
-	inherited   map[ident.Digest]*store.Run // by the old transcript's ID
-	closing     *store.Run                  // the one that counts the most keys
-	made        int                         // keys that this epoch made itself
+	predecessor *dkg.Roster // the epoch whose keys this one takes; nil in the first
+	closing     *store.Run  // the one that counts the most keys
 	heldBack    map[dkg.LabelHash]bool
 	ended       bool // it has a sign of the end, and has fetched what came before
 	progressAt  time.Duration
 }
 
 func (p *Party) openReceiver() {
-	p.receiver = receiver{inherited: map[ident.Digest]*store.Run{}, heldBack: map[dkg.LabelHash]bool{}, progressAt: p.host.Now()}
+	p.receiver = receiver{heldBack: map[dkg.LabelHash]bool{}, progressAt: p.host.Now()}
 	if old := p.Manifest.Source(); old != nil {
 		p.predecessor = p.Roster(old)
 	}
-	for _, r := range p.Store.Runs() {
+	for _, r := range p.Store.Closings() {
 		p.note(r)
 	}
-	p.Store.PruneOffers(maxOffers, p.superfluous)
+	p.pruneOffers()
 }
 
 // Awaiting reports whether the party's epoch still waits for its predecessor's keys, and so may not sign.
@@ -65,12 +63,12 @@ func (p *Party) Awaiting() bool {
 // Unended reports whether the party is a successor's, and has no sign that the handover has ended. No key is made
 // before the end, and no epoch retired. A retirement is no sign on a disk without keys, which has nothing to sign with.
 func (p *Party) Unended() bool {
-	return p.predecessor != nil && p.closing == nil && p.made == 0 && (!p.Manifest.Retired || p.Store.Count() == 0)
+	return p.predecessor != nil && p.closing == nil && p.Store.Made() == 0 && (!p.Manifest.Retired || p.Store.Count() == 0)
 }
 
 // hasEstate reports whether the party has the closing, and as many inherited keys as that counts.
 func (p *Party) hasEstate() bool {
-	return p.closing != nil && p.Store.Count()-p.made >= p.closing.Estate
+	return p.closing != nil && p.Store.Count()-p.Store.Made() >= p.closing.Estate
 }
 
 // Lacking is an error while the last epoch may have a key that this party lacks. It can then tell neither which
@@ -81,7 +79,7 @@ func (p *Party) Lacking() error {
 		return nil
 	case p.Awaiting():
 		return errAwaiting
-	case p.hasEstate() || p.Manifest.Retired && (p.closing != nil || p.made > 0):
+	case p.hasEstate() || p.Manifest.Retired && (p.closing != nil || p.Store.Made() > 0):
 		return nil
 	case p.Manifest.Retired:
 		return errors.New("it has lost the end of the handover, and maybe keys; restore the latest backup (docs/backup.md#a-successors-backup)")
@@ -89,7 +87,7 @@ func (p *Party) Lacking() error {
 		return errors.New("it has lost the end of the handover; run `oncesig succession run` again")
 	}
 	return fmt.Errorf("it has only %d of the %d keys that were handed over; run `oncesig succession run` again (docs/backup.md#a-successors-backup)",
-		p.Store.Count()-p.made, p.closing.Estate)
+		p.Store.Count()-p.Store.Made(), p.closing.Estate)
 }
 
 // HeldBack reports whether a label may have a key in an earlier epoch that was not handed over (rule 23).
@@ -118,31 +116,30 @@ func (p *Party) Installed(r *store.Run) {
 		p.Store.Confirm(r)
 	}
 	p.note(r)
-	p.Store.PruneOffers(maxOffers, p.superfluous)
+	p.pruneOffers()
 }
 
 func (p *Party) note(r *store.Run) {
-	for _, source := range r.Sources {
-		p.inherited[source] = r
-	}
 	for _, label := range r.HeldBack {
 		p.heldBack[label] = true
-	}
-	if len(r.Sources) == 0 {
-		p.made += r.Keys
 	}
 	if r.Keys == 0 && (p.closing == nil || r.Estate >= p.closing.Estate) {
 		p.closing = r
 	}
 }
 
+// pruneOffers need not search the index, since it is called whenever a run comes.
+func (p *Party) pruneOffers() {
+	p.Store.PruneOffers(maxOffers, func(t *dkg.Transcript) bool { return p.superfluous(t, p.Store.ResidentHeir) })
+}
+
 // superfluous reports whether a handover's transcript repeats anything that the party
 // has. A courier could otherwise fill the disks with sharings of the same keys.
-func (p *Party) superfluous(t *dkg.Transcript) bool {
+func (p *Party) superfluous(t *dkg.Transcript, heir func(source ident.Digest) *store.Run) bool {
 	if t.Closes() {
 		return p.closing != nil && t.Estate.Keys <= p.closing.Estate
 	}
-	return slices.ContainsFunc(t.Sources, func(id ident.Digest) bool { return p.inherited[id] != nil && !p.Store.Needs(p.inherited[id].ID) })
+	return slices.ContainsFunc(t.Sources, func(id ident.Digest) bool { return heir(id) != nil && !heir(id).Lost() })
 }
 
 func (p *Party) held(m *wire.HeldQuery, reply replier) {
@@ -162,13 +159,15 @@ func (p *Party) held(m *wire.HeldQuery, reply replier) {
 	if answer.Ended {
 		answer.Estate.Keys = p.closing.Estate
 	}
-	for _, source := range m.Sources {
-		answer.Held = append(answer.Held, p.inherited[source].OnDisk())
-	}
 	if own := p.Gate().Own(); m.Policy && own != nil {
 		answer.Policy = own.Bytes()
 	}
-	reply(answer)
+	p.Store.Look(store.Query{Sources: m.Sources}, reply.run().Having(func(v *store.View) {
+		for _, source := range m.Sources {
+			answer.Held = append(answer.Held, v.Heir(source).OnDisk())
+		}
+		reply(answer)
+	}))
 }
 
 // inherit checks the old parties' dealings, and endorses their sum once that is on disk.
@@ -188,8 +187,10 @@ func (p *Party) inherit(m *wire.Inherit, reply replier) {
 		t, keys, err = p.Member.Inherit(p.predecessor, m.Serial, dkg.Handover{Dealers: m.Dealers, Unlabelled: m.Unlabelled}, m.Sources, m.Dealings)
 	}, func() {
 		if err == nil {
-			p.Member.MarkTaken(t, p.taken(t, keys))
-			p.offer(&store.Lock{Transcript: t, Keys: keys}, reply.run())
+			p.Store.Look(store.Query{Names: store.NamesOf(t.Group, t.FinalLabels())}, reply.run().Having(func(v *store.View) {
+				p.Member.MarkTaken(t, p.taken(v, t, keys))
+				p.offer(&store.Lock{Transcript: t, Keys: keys}, reply.run())
+			}))
 			return
 		}
 		p.host.Log().Error("a handover failed", "err", err)
@@ -202,9 +203,9 @@ func (p *Party) inherit(m *wire.Inherit, reply replier) {
 }
 
 // taken returns the positions of inherited keys whose labels have, or may be about to have, other keys (rule 23).
-func (p *Party) taken(t *dkg.Transcript, keys []dkg.Key) (positions []int) {
+func (p *Party) taken(v *store.View, t *dkg.Transcript, keys []dkg.Key) (positions []int) {
 	for i, label := range t.FinalLabels() {
-		s := p.Store.Named(t.Group, label)
+		s := v.Named(t.Group, label)
 		if s != nil && s.Key() != keys[i].ID || p.Store.LockOn(store.Name{Group: t.Group, Label: label}) != nil {
 			positions = append(positions, i)
 		}
@@ -213,11 +214,16 @@ func (p *Party) taken(t *dkg.Transcript, keys []dkg.Key) (positions []int) {
 }
 
 func (p *Party) offer(l *store.Lock, reply create.Responder) {
+	query := store.Query{Runs: []ident.Digest{l.Transcript.ID}, Sources: l.Transcript.Sources}
+	p.Store.Look(query, reply.Having(func(v *store.View) { p.lock(v, l, reply) }))
+}
+
+func (p *Party) lock(v *store.View, l *store.Lock, reply create.Responder) {
 	t := l.Transcript
 	switch {
-	case p.Store.Run(t.ID) != nil:
+	case v.Run(t.ID) != nil:
 		clear(l.Keys)
-		p.Store.WhenSaved(p.Store.Run(t.ID), func(err error) {
+		p.Store.WhenSaved(v.Run(t.ID), func(err error) {
 			if err != nil {
 				reply.Refuse(wire.KeyFailed, err)
 				return
@@ -225,12 +231,12 @@ func (p *Party) offer(l *store.Lock, reply create.Responder) {
 			reply(wire.RunReply{ID: t.ID, Endorsement: p.Member.Endorse(dkg.Stored, t.ID)})
 		})
 		return
-	case !t.Closes() && p.superfluous(t):
+	case !t.Closes() && p.superfluous(t, v.Heir):
 		clear(l.Keys)
 		reply.Refuse(wire.KeyLater, errors.New("it has some of those keys already"))
 		return
 	case p.Store.LockOf(t.ID) == nil:
-		p.Store.PruneOffers(maxOffers, p.superfluous)
+		p.pruneOffers()
 		p.Store.AddLock(l)
 	}
 	create.Endorse(p.Store, p.Member, p.Store.LockOf(t.ID), reply)
@@ -273,7 +279,7 @@ func (p *Party) close(m *wire.Close, reply create.Responder) {
 				"or give the rest up by retiring it", p.closing.Estate, m.Estate.Keys))
 			return
 		}
-		p.sumUp(p.Member.Roster, func(own dkg.Estate) {
+		p.sumUp(p.Member.Roster, reply, func(own dkg.Estate) {
 			if own != m.Estate || !p.Store.Saved() {
 				reply.Refuse(wire.KeyLater, fmt.Errorf("it has inherited %d keys, which are not yet the %d that were left", own.Keys, m.Estate.Keys))
 				return
@@ -286,7 +292,7 @@ func (p *Party) close(m *wire.Close, reply create.Responder) {
 // recount endorses another end of the handover, which also counts the keys that came after the first.
 // It needs no word from the old parties, since each of those keys has its own certificate.
 func (p *Party) recount(reply create.Responder) {
-	p.sumUp(p.Member.Roster, func(own dkg.Estate) {
+	p.sumUp(p.Member.Roster, reply, func(own dkg.Estate) {
 		if !p.Store.Saved() {
 			reply.Refuse(wire.KeyLater, errors.New("it is still storing keys"))
 			return

@@ -127,34 +127,39 @@ func (p *Party) step(from ident.Peer, ticket wire.Ticket, step func(replier)) {
 
 // sumUp passes done the estate that the party's keys make for an epoch: all of them
 // for its successor, and for its own epoch, those that it has inherited.
-func (p *Party) sumUp(epoch *dkg.Roster, done func(dkg.Estate)) {
-	runs := p.Store.Runs()
-	if p.summed.epoch == epoch.Cluster.ID && p.summed.runs == len(runs) {
-		done(p.summed.estate)
+func (p *Party) sumUp(epoch *dkg.Roster, reply create.Responder, done func(dkg.Estate)) {
+	s := &p.summed
+	switch {
+	case s.waiters != nil:
+		s.waiters = append(s.waiters, func(error) { p.sumUp(epoch, reply, done) })
+		return
+	case s.epoch == epoch.Cluster.ID && s.runs == p.Store.Total():
+		done(s.estate)
 		return
 	}
-	own := epoch.Cluster.ID == p.Member.Cluster.ID
-	var estate dkg.Estate
-	p.host.Work(host.Background, func() {
-		var keys []ident.Key
-		for _, r := range runs {
-			if own && len(r.Sources) == 0 {
-				continue
-			}
-			for i := range r.Keys {
-				keys = append(keys, p.Store.ShareOf(r, i).Key())
-			}
+	runs := p.Store.Total()
+	keys := epoch.NewEstateSum()
+	s.waiters = append(s.waiters, func(err error) {
+		if err != nil {
+			reply.Refuse(wire.KeyLater, err)
+			return
 		}
-		estate = epoch.Estate(keys)
-	}, func() {
-		p.summed = sum{epoch: epoch.Cluster.ID, runs: len(runs), estate: estate}
-		done(estate)
+		*s = sum{epoch: epoch.Cluster.ID, runs: runs, estate: keys.Estate()}
+		done(s.estate)
+	})
+	p.Store.EachKey(epoch.Cluster.ID == p.Member.Cluster.ID, keys.Add, func(err error) {
+		waiters := s.waiters
+		s.waiters = nil
+		for _, waiter := range waiters {
+			waiter(err)
+		}
 	})
 }
 
 // sum is the last result of sumUp.
 type sum struct {
-	epoch  ident.ClusterID
-	runs   int
-	estate dkg.Estate
+	epoch   ident.ClusterID
+	runs    int
+	estate  dkg.Estate
+	waiters []func(error) // for the next, which reads every key
 }

@@ -1,6 +1,10 @@
 package succession
 
-import "keelway.example/oncesig/internal/keys/store"
+import (
+	"maps"
+
+	"keelway.example/oncesig/internal/keys/store"
+)
 
 // All the dealers of a key must say the same of whether it keeps its label. After a clash, one may hold two confirmed
 // keys in no order, where the others hold one before the other. It has no ground to choose, so it follows them. It never
@@ -11,11 +15,7 @@ func (p *Party) tiedLabels(r *store.Run) map[string]bool {
 	if !r.Contested() || r.Standing() != store.Confirmed {
 		return nil
 	}
-	own := map[string]*store.Share{}
-	for i := range r.Keys {
-		s := p.Store.ShareOf(r, i)
-		own[p.Store.Entry(s).Label] = s
-	}
+	own := maps.Collect(r.Names())
 	tied := map[string]bool{}
 	seen := map[*store.Run]bool{}
 	for rival := range p.Store.Rivals(r) {
@@ -23,10 +23,9 @@ func (p *Party) tiedLabels(r *store.Run) map[string]bool {
 			continue
 		}
 		seen[rival] = true
-		for i := range rival.Keys {
-			key := p.Store.Entry(p.Store.ShareOf(rival, i))
-			if s := own[key.Label]; key.Label != "" && s != nil && s.Key() != key.ID {
-				tied[key.Label] = p.Store.RunOf(p.Store.Named(key.Group, key.Label)).Rank() == r.Rank()
+		for name, key := range rival.Names() {
+			if other, shared := own[name]; name.Label != "" && shared && other != key {
+				tied[name.Label] = p.Store.Winner(name).Rank() == r.Rank()
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -80,13 +81,23 @@ func (x *contents) fields(c *codec.Codec) {
 	})
 }
 
-// place is where one copy of a transcript lies. With no size it is a whole file,
+// Place is where one copy of a transcript lies. With no size it is a whole file,
 // named after the transcript, which is version 1 of the format.
-type place struct {
-	file   string
+type Place struct {
+	File   string
 	offset int64
 	size   int
 }
+
+// Fields codes the place.
+func (p *Place) Fields(c *codec.Codec) {
+	c.String(&p.File, math.MaxUint8)
+	codec.Uint(c, &p.offset)
+	codec.Uint(c, &p.size)
+}
+
+// Within reports whether a file of some size reaches to the end of the place.
+func (p Place) Within(size int64) bool { return p.offset+int64(p.size) <= size }
 
 // Source is the part of host.Disk that reading a directory of logs needs.
 type Source interface {
@@ -103,7 +114,7 @@ type Dir struct {
 	dir  string // which is also the sealed kind
 
 	mu     sync.Mutex               // never held while the disk is waited for
-	places map[ident.Digest][]place // oldest first
+	places map[ident.Digest][]Place // oldest first
 	files  map[string]bool          // all that have been read or written
 	// open is the log being written, if any. Every start, failed write and failed
 	// read ends it, so that nothing follows a torn page.
@@ -114,7 +125,7 @@ type Dir struct {
 
 // New returns a directory that has not been loaded yet.
 func New(from Source, box *seal.Box, dir string) *Dir {
-	return &Dir{from: from, box: box, dir: dir, places: map[ident.Digest][]place{}, files: map[string]bool{}}
+	return &Dir{from: from, box: box, dir: dir, places: map[ident.Digest][]Place{}, files: map[string]bool{}}
 }
 
 func (r *Dir) pages(file string) pages.File {
@@ -136,10 +147,13 @@ type Survey struct {
 
 // Load finds the transcripts. No other call may be under way. After an error, the
 // Survey has what the other files hold.
-func (r *Dir) Load() (s Survey, err error) {
+func (r *Dir) Load() (Survey, error) { return r.LoadFrom(r.from) }
+
+// LoadFrom is Load for the files that another source shows.
+func (r *Dir) LoadFrom(from Source) (s Survey, err error) {
 	clear(r.places)
-	files, err := r.from.List(r.dir)
-	found := func(id ident.Digest, at place) {
+	files, err := from.List(r.dir)
+	found := func(id ident.Digest, at Place) {
 		if r.places[id] = append(r.places[id], at); len(r.places[id]) == 1 {
 			s.IDs = append(s.IDs, id)
 		}
@@ -147,14 +161,14 @@ func (r *Dir) Load() (s Survey, err error) {
 	for _, f := range files {
 		if id, ok := ParseName(f.Name); ok {
 			file := r.dir + "/" + f.Name
-			found(id, place{file: file})
+			found(id, Place{File: file})
 			r.files[file], s.Bytes = true, s.Bytes+f.Size
 		}
 	}
 	for _, f := range files {
 		if _, ok := logNumber(f.Name); ok {
 			file := r.dir + "/" + f.Name
-			whole, failed := r.index(file, f.Size, found)
+			whole, failed := r.index(from, file, f.Size, found)
 			if s.Bytes += f.Size; failed != nil {
 				err = errors.Join(err, failed)
 				continue
@@ -168,16 +182,16 @@ func (r *Dir) Load() (s Survey, err error) {
 }
 
 // index goes from one page of contents to the next. Where that fails, it reads every page.
-func (r *Dir) index(file string, size int64, found func(ident.Digest, place)) (whole bool, _ error) {
+func (r *Dir) index(from Source, file string, size int64, found func(ident.Digest, Place)) (whole bool, _ error) {
 	var reader pages.Reader
 	offset := int64(0)
 	for offset < size {
 		var group contents
-		page, err := reader.Read(r.from, r.pages(file), size, offset, 256)
+		page, err := reader.Read(from, r.pages(file), size, offset, 256)
 		if errors.Is(err, pages.ErrDamaged) || err == nil && codec.Decode(page, group.fields) != nil {
-			_, err = reader.Scan(r.from, r.pages(file), size, offset, func(offset int64, page []byte) error {
+			_, err = reader.Scan(from, r.pages(file), size, offset, func(offset int64, page []byte) error {
 				if Entry(page).sound() {
-					found(Entry(page).id(), place{file, offset, len(page) + pages.Overhead})
+					found(Entry(page).id(), Place{file, offset, len(page) + pages.Overhead})
 				}
 				return nil
 			})
@@ -188,7 +202,7 @@ func (r *Dir) index(file string, size int64, found func(ident.Digest, place)) (w
 		}
 		offset += int64(len(page) + pages.Overhead)
 		for _, i := range group {
-			at := place{file, offset, i.size}
+			at := Place{file, offset, i.size}
 			if offset += int64(i.size); offset <= size {
 				found(i.id, at)
 			}
@@ -197,25 +211,47 @@ func (r *Dir) index(file string, size int64, found func(ident.Digest, place)) (w
 	return offset == size, nil
 }
 
-// Read returns the newest sound copy of a transcript, and the file that it is in.
-func (r *Dir) Read(id ident.Digest) (rec *dkg.Record, file string, err error) {
+// Place returns that of a transcript's newest copy, or zero if the directory knows of none.
+func (r *Dir) Place(id ident.Digest) Place {
 	r.mu.Lock()
-	places := r.places[id]
+	defer r.mu.Unlock()
+	if places := r.places[id]; len(places) > 0 {
+		return places[len(places)-1]
+	}
+	return Place{}
+}
+
+// Forget leaves it to the caller to remember where some transcripts lie.
+func (r *Dir) Forget(ids ...ident.Digest) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range ids {
+		delete(r.places, id)
+	}
+	if len(ids) > len(r.places) { // a map never gives memory back
+		r.places = maps.Collect(maps.All(r.places))
+	}
+}
+
+// Read returns the newest sound copy of a transcript, and the file that it is in. It tries last any places that the caller remembers.
+func (r *Dir) Read(id ident.Digest, remembered ...Place) (rec *dkg.Record, file string, err error) {
+	r.mu.Lock()
+	places := slices.DeleteFunc(slices.Concat(remembered, r.places[id]), func(at Place) bool { return at.File == "" })
 	r.mu.Unlock()
 	file, err = r.dir, fs.ErrNotExist
 	for _, at := range slices.Backward(places) {
 		if rec, err = r.readAt(id, at); err == nil {
-			return rec, at.file, nil
+			return rec, at.File, nil
 		}
-		file = at.file
+		file = at.File
 		r.end(file)
 	}
 	return nil, "", fmt.Errorf("%s: transcript %x: %w", file, id[:8], err)
 }
 
-func (r *Dir) readAt(id ident.Digest, at place) (*dkg.Record, error) {
+func (r *Dir) readAt(id ident.Digest, at Place) (*dkg.Record, error) {
 	if at.size == 0 {
-		sealed, err := r.from.Read(at.file)
+		sealed, err := r.from.Read(at.File)
 		if err != nil {
 			return nil, err
 		}
@@ -226,7 +262,7 @@ func (r *Dir) readAt(id ident.Digest, at place) (*dkg.Record, error) {
 		rec := new(dkg.Record)
 		return rec, codec.Decode(plain, rec.Fields)
 	}
-	page, err := new(pages.Reader).Read(r.from, r.pages(at.file), at.offset+int64(at.size), at.offset, at.size)
+	page, err := new(pages.Reader).Read(r.from, r.pages(at.File), at.offset+int64(at.size), at.offset, at.size)
 	if err != nil {
 		return nil, err
 	}
@@ -260,9 +296,9 @@ func (r *Dir) Write(d host.Disk, entries []Entry) (int, error) {
 		size += group[i].size
 	}
 	first := r.pages(file).Append(nil, r.size, codec.Append(nil, group.fields))
-	data, places := slices.Grow(first, size), make([]place, len(entries))
+	data, places := slices.Grow(first, size), make([]Place, len(entries))
 	for i, e := range entries {
-		places[i] = place{file, r.size + int64(len(data)), group[i].size}
+		places[i] = Place{file, r.size + int64(len(data)), group[i].size}
 		data = r.pages(file).Append(data, places[i].offset, e)
 	}
 	if err = d.Append(file, data, true); err == nil {
@@ -317,11 +353,11 @@ func (r *Dir) log() (string, error) {
 func (r *Dir) Idle(wanted func(ident.Digest) bool) []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.places, func(id ident.Digest, _ []place) bool { return !wanted(id) })
+	maps.DeleteFunc(r.places, func(id ident.Digest, _ []Place) bool { return !wanted(id) })
 	idle := maps.Clone(r.files)
 	for _, places := range r.places {
 		for _, at := range places {
-			delete(idle, at.file)
+			delete(idle, at.File)
 		}
 	}
 	return slices.Sorted(maps.Keys(idle))
@@ -362,7 +398,7 @@ func (r *Dir) Notice() (left int, lost []ident.Digest) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for id, places := range r.places {
-		r.places[id] = slices.DeleteFunc(slices.Clone(places), func(at place) bool { return gone[at.file] })
+		r.places[id] = slices.DeleteFunc(slices.Clone(places), func(at Place) bool { return gone[at.File] })
 		if len(places) > 0 && len(r.places[id]) == 0 {
 			lost = append(lost, id)
 		}

@@ -28,10 +28,11 @@ type Gate interface {
 	DisablesAny() bool
 }
 
-// Keys is the party's key shares, as in [keys.Holder]. It is used in jobs.
+// Keys is the party's key shares, as in [keys.Holder]. It is used in jobs, but for Load.
 type Keys interface {
 	Expect(n int, signing bool, id func(int) *ident.Key)
-	Find(key ident.Key) *keys.Share
+	Find(key ident.Key) *keys.Share // in RAM
+	Load(ids []ident.Key, done func(shares []*keys.Share, looked bool))
 	Group(share *keys.Share) string
 }
 
@@ -109,7 +110,9 @@ type Checked struct {
 	checker *Checker
 	request func(int) Request
 	gate    Gate
-	missing bool // some key was not found
+	missing bool          // some key was not found
+	guessed bool          // some lookup names a key that was not
+	loaded  []*keys.Share // by row; nil unless Load has read any
 }
 
 // scratch is room for hashing requests.
@@ -187,9 +190,47 @@ func (k *Checked) judge(requests []Request) {
 	k.gate = k.checker.Gate()
 	for i := range k.Rows {
 		row := &k.Rows[i]
+		if k.loaded != nil {
+			requests[i].Share = k.loaded[i]
+		}
 		row.Verdict, row.Allowed = k.checker.judge(k.gate, &requests[i], &row.Digest)
 		k.missing = k.missing || row.Verdict == wire.Unsure
+		k.guessed = k.guessed || k.checker.coldGuess(&requests[i], row)
 	}
+}
+
+// coldGuess reports whether a request is a lookup whose result MayRead may have to judge by a key that is not in RAM.
+func (c *Checker) coldGuess(r *Request, row *Row) bool {
+	return r.Deed == Lookup && row.Allowed && r.Key != ident.Key{} && c.Keys.Find(r.Key) == nil
+}
+
+// Load is a step. It reads the keys that were not in RAM, judges their requests again, and calls done.
+// It does so before it returns if there are none. A key that cannot be read leaves its request [wire.Unsure].
+func (k *Checked) Load(done func()) {
+	if !k.missing && !k.guessed {
+		done()
+		return
+	}
+	var rows []int
+	var ids []ident.Key
+	for i := range k.Rows {
+		if r := k.request(i); k.Rows[i].Verdict == wire.Unsure || k.checker.coldGuess(&r, &k.Rows[i]) {
+			rows = append(rows, i)
+			ids = append(ids, r.Key)
+		}
+	}
+	k.checker.Keys.Load(ids, func(shares []*keys.Share, _ bool) {
+		k.loaded = make([]*keys.Share, len(k.Rows))
+		for j, i := range rows {
+			k.loaded[i] = shares[j]
+			r := k.request(i)
+			r.Share = shares[j]
+			if row := &k.Rows[i]; row.Verdict == wire.Unsure {
+				row.Verdict, row.Allowed = k.checker.judgeKey(k.gate, &r, &row.Digest)
+			}
+		}
+		done()
+	})
 }
 
 // Confirm is a step. It checks again if the policies have changed since the check,
@@ -236,7 +277,10 @@ func (c *Checker) judge(gate Gate, r *Request, digest *ident.Digest) (wire.Verdi
 
 func (c *Checker) judgeKey(gate Gate, r *Request, digest *ident.Digest) (wire.Verdict, bool) {
 	if !r.Claimed {
-		r.Share, r.Signer = c.Keys.Find(r.Key), r.Key
+		r.Signer = r.Key
+	}
+	if !r.Claimed && r.Share == nil {
+		r.Share = c.Keys.Find(r.Key)
 	}
 	if r.Share == nil {
 		return wire.Unsure, false
@@ -258,6 +302,12 @@ func (c *Checker) judgeKey(gate Gate, r *Request, digest *ident.Digest) (wire.Ve
 		return c.refuse(r, cause), false
 	}
 	return wire.Withheld, true
+}
+
+// Fetch is a step. It brings some keys into RAM, for MayRead, and calls done. It does so before it returns if they are there.
+func (c *Checker) Fetch(ids []ident.Key, done func()) {
+	ids = slices.DeleteFunc(ids, func(id ident.Key) bool { return c.Keys.Find(id) != nil })
+	c.Keys.Load(ids, func([]*keys.Share, bool) { done() })
 }
 
 // MayRead is the rest of a Lookup's check, once its result has named the key. It is a step.

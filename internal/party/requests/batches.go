@@ -94,11 +94,11 @@ func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 		b.wake()
 	}
 	if b.checking[sender] += n; b.Crowded() && b.checking[sender] <= maxChecking {
-		b.Host.Work(host.Brief, job, done)
+		b.Host.Work(host.Brief, job, func() { checked.Load(done) })
 		return
 	}
 	job()
-	done()
+	checked.Load(done)
 }
 
 // acknowledge tells a coordinator which rows of its publication the store has, once they are synced.

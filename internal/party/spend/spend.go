@@ -85,19 +85,45 @@ func (ss *Spends) Spend(from ident.Peer, m *wire.Spend) {
 		ss.Host.Send(from, &wire.Shares{Ticket: m.Ticket, Fault: fault})
 		return
 	}
-	w, a, n := s.work, ss.account(from), len(m.Items)
-	var err error
-	a.preparing += n
-	ss.compute(ss.Crowded() || slices.ContainsFunc(m.Items, func(it wire.Item) bool { return it.Path != "" }), func() {
-		err = w.examine(ss.Checker, from, l.Lane)
-	}, func() {
-		if a.preparing -= n; err != nil {
-			ss.abort(s, wire.FaultInvalid)
+	w := s.work
+	a := ss.account(from)
+	a.preparing += len(m.Items)
+	offload := ss.Crowded() || slices.ContainsFunc(m.Items, func(it wire.Item) bool { return it.Path != "" })
+	examine := func() {
+		if w.examine(ss.Checker, from, l.Lane) != nil {
+			fault = wire.FaultInvalid
+		}
+	}
+	examined := func() {
+		a.preparing -= len(m.Items)
+		if fault != wire.NoFault {
+			ss.abort(s, fault)
 		}
 		if s.stage != over {
 			ss.admit(s)
 			ss.gather(s)
 		}
+	}
+	var missing []ident.Key
+	ss.compute(offload, func() {
+		missing = w.findKeys(ss.Checker.Keys)
+		if len(missing) == 0 {
+			examine()
+		}
+	}, func() {
+		if len(missing) == 0 {
+			examined()
+			return
+		}
+		ss.Checker.Keys.Load(missing, func(shares []*keys.Share, looked bool) {
+			if !looked || s.stage == over { // the claim covers every key, so no member can go on without one that the others have
+				fault = wire.FaultBusy
+				examined()
+				return
+			}
+			w.addKeys(shares)
+			ss.compute(offload, examine, examined)
+		})
 	})
 }
 
@@ -176,14 +202,33 @@ func (w *work) key(item int) (key safety.Key) {
 	return key
 }
 
+// findKeys returns those that are not in RAM. It suits a job.
+func (w *work) findKeys(from check.Keys) (missing []ident.Key) {
+	items := w.batch.Items
+	from.Expect(len(items), true, func(i int) *ident.Key { return &items[i].Key })
+	w.keys = make([]*keys.Share, len(items))
+	for i := range items {
+		w.keys[i] = from.Find(items[i].Key)
+		if w.keys[i] == nil {
+			missing = append(missing, items[i].Key)
+		}
+	}
+	return missing
+}
+
+// addKeys takes what the disk has of those.
+func (w *work) addKeys(shares []*keys.Share) {
+	for i := range w.keys {
+		if w.keys[i] == nil {
+			w.keys[i] = shares[0]
+			shares = shares[1:]
+		}
+	}
+}
+
 // examine does all the work on a batch that needs nothing of the party's state. It suits a job.
 func (w *work) examine(checker *check.Checker, from ident.Peer, l *lane.Lane) error {
 	m, n := w.batch, len(w.batch.Items)
-	checker.Keys.Expect(n, true, func(i int) *ident.Key { return &m.Items[i].Key })
-	w.keys = make([]*keys.Share, n)
-	for i := range m.Items {
-		w.keys[i] = checker.Keys.Find(m.Items[i].Key)
-	}
 	if err := w.claim.Examine(); err != nil {
 		return err
 	}

@@ -6,7 +6,7 @@
 //
 //	stage      step                                 job
 //	awaited    a receipt has come before the batch
-//	examining  claim the nonces                     copy, hash and check the requests
+//	examining  claim the nonces                     read any keys that are not in RAM; copy, hash and check the requests
 //	gathering  admit the names; wait for company
 //	preparing  append the claim to the journal      group commitments and challenges
 //	prepared   send and collect receipts

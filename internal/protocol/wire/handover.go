@@ -164,6 +164,12 @@ type Lot struct {
 	Group string
 }
 
+// Fields codes the lot.
+func (l *Lot) Fields(c *codec.Codec) {
+	l.fields(c)
+	c.String(&l.Group, ident.MaxName)
+}
+
 // StoredRun is a run that an old party has stored, and has no certificate for.
 type StoredRun struct {
 	ID     ident.Digest
@@ -206,10 +212,7 @@ func (m *HandoverReply) Fields(c *codec.Codec) {
 		r.Stored.Fields(c)
 	})
 	dkg.HeldBackFields(c, &m.HeldBack, dkg.MaxHeldBack)
-	codec.List(c, &m.Lots, MaxCatalogPage, func(l *Lot, c *codec.Codec) {
-		l.fields(c)
-		c.String(&l.Group, ident.MaxName)
-	})
+	codec.List(c, &m.Lots, MaxCatalogPage, (*Lot).Fields)
 	c.Bool(&m.More)
 	codec.List(c, &m.Sources, dkg.MaxSources, (*dkg.Record).Fields)
 	dkg.PositionFields(c, &m.Unlabelled, dkg.MaxKeys)

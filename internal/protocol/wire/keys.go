@@ -159,8 +159,9 @@ func (m *KeyAnswer) Fields(c *codec.Codec) {
 
 // CatalogQuery asks a party for a page of its catalog.
 type CatalogQuery struct {
-	From int
-	Echo Ticket // if not zero, the answer repeats it, and so shows that it is newer than the query
+	From   int
+	Echo   Ticket // if not zero, the answer repeats it, and so shows that it is newer than the query
+	Resume bool   // the asker has read that far before, and needs the hash of what it would skip
 }
 
 // Type implements Message.
@@ -170,6 +171,7 @@ func (*CatalogQuery) Type() Type { return TypeCatalogQuery }
 func (m *CatalogQuery) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.Echo)
+	c.Bool(&m.Resume)
 }
 
 // CatalogEntry names a certified transcript.
@@ -184,9 +186,24 @@ func (e *CatalogEntry) fields(c *codec.Codec) {
 	c.Require(e.Keys <= dkg.MaxKeys)
 }
 
+// Bookmark stands for the start of a party's catalog, up to one of its checkpoints.
+type Bookmark struct {
+	Position int
+	Chain    ident.Digest // hash of the IDs before it, in order
+}
+
+// Fields codes the bookmark.
+func (b *Bookmark) Fields(c *codec.Codec) {
+	codec.Uint(c, &b.Position)
+	if b.Position > 0 {
+		c.Fixed(b.Chain[:])
+	}
+}
+
 // Catalog is part of the list of transcripts that one incarnation holds. The
 // list only grows, so a peer need only remember how far it has read.
 type Catalog struct {
+	Edition int // rises when the incarnation loads its keys again, and so begins another list
 	Total   int
 	From    int
 	Entries []CatalogEntry
@@ -226,6 +243,9 @@ type KeyState struct {
 	Judged      int
 	Unconfirmed []UnconfirmedRun
 
+	Stable  Bookmark // as much of the catalog as its next incarnation will have too
+	Skipped Bookmark // in the answer to a query that resumes; its hash is zero if no checkpoint ended there
+
 	// In the answer to a query with an Echo.
 	Echo      Ticket
 	Assurance Assurance
@@ -262,6 +282,8 @@ func (s *KeyState) fields(c *codec.Codec) {
 		c.Bool(&u.Presumed)
 		codec.Uint(c, &u.Rank)
 	})
+	s.Stable.Fields(c)
+	s.Skipped.Fields(c)
 	codec.Uint(c, &s.Echo)
 	codec.Uint(c, &s.Assurance)
 	c.Require(s.Assurance <= Certain)
@@ -272,6 +294,7 @@ func (*Catalog) Type() Type { return TypeCatalog }
 
 // Fields implements Message.
 func (m *Catalog) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Edition)
 	codec.Uint(c, &m.Total)
 	codec.Uint(c, &m.From)
 	codec.List(c, &m.Entries, MaxCatalogPage, (*CatalogEntry).fields)

@@ -2,6 +2,8 @@
 package checktest
 
 import (
+	"slices"
+
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
@@ -35,16 +37,19 @@ func (g *Gate) MaySign(client ident.Client, key, child ident.Key, group string, 
 // DisablesAny implements check.Gate.
 func (*Gate) DisablesAny() bool { return false }
 
-// Stranger is the client that a new party bars, and Missing the key that it lacks.
+// Stranger is the client that a new party bars, Missing the key that it lacks, and Cold one that is not in RAM.
 var (
 	Stranger = ident.Client{9}
 	Missing  = ident.Key{0xff}
+	Cold     = ident.Key{0xfe, 0xfe}
 )
 
 // Party has one share, which serves for every key.
 type Party struct {
 	Gate  check.Gate
 	Share keys.Share
+	// Loading has a function for each read of Cold, which ends that read.
+	Loading []func(looked bool)
 }
 
 // New returns a party and its checker. The test may replace the gate.
@@ -53,7 +58,7 @@ func New() (*Party, *check.Checker) {
 	p.Share.Bond = frost.NewBond(&p.Share.Secret, p.Share.Public)
 	return p, check.New(check.Config{
 		Secret: seal.Key{2}, Keys: p, Gate: func() check.Gate { return p.Gate },
-		Unknown: func(ident.Key) bool { return true },
+		Unknown: func(key ident.Key) bool { return key != Cold },
 		Explain: func(policy.Cause, ident.Client, ident.Key, ident.RequestID) {},
 	})
 }
@@ -63,10 +68,25 @@ func (*Party) Expect(int, bool, func(int) *ident.Key) {}
 
 // Find implements check.Keys.
 func (p *Party) Find(key ident.Key) *keys.Share {
-	if key == Missing {
+	if key == Missing || key == Cold {
 		return nil
 	}
 	return &p.Share
+}
+
+// Load implements check.Keys.
+func (p *Party) Load(ids []ident.Key, done func([]*keys.Share, bool)) {
+	shares := make([]*keys.Share, len(ids))
+	if i := slices.Index(ids, Cold); i >= 0 {
+		p.Loading = append(p.Loading, func(looked bool) {
+			if looked {
+				shares[i] = &p.Share
+			}
+			done(shares, looked)
+		})
+		return
+	}
+	done(shares, true)
 }
 
 // Group implements check.Keys.
