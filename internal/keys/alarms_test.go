@@ -73,8 +73,8 @@ func TestTranscriptsThatEveryPartyHasLostRaiseAnAlarm(t *testing.T) {
 const harmedRuns = 3 * wire.MaxFetch
 
 // harmTranscripts does something to each file of transcripts, under running parties.
-func harmTranscripts(t *testing.T, harm func(d *memdisk.Disk, name string, size int64) error) *network {
-	n := newNetwork(t, 2, 3, 1)
+func harmTranscripts(t *testing.T, limits store.Limits, harm func(d *memdisk.Disk, name string, size int64) error) *network {
+	n := newLimitedNetwork(t, 2, 3, 1, limits)
 	for i := range harmedRuns {
 		n.create(fmt.Sprint(i))
 	}
@@ -91,7 +91,7 @@ func harmTranscripts(t *testing.T, harm func(d *memdisk.Disk, name string, size 
 
 func TestTranscriptsThatGoFromUnderRunningPartiesAreAllMissedAtOnce(t *testing.T) {
 	t.Parallel()
-	n := harmTranscripts(t, func(d *memdisk.Disk, name string, _ int64) error { return d.Remove(name) })
+	n := harmTranscripts(t, ample, func(d *memdisk.Disk, name string, _ int64) error { return d.Remove(name) })
 	missed := map[ident.Party]int{}
 	n.party(2).stalled = true
 	for _, x := range n.parties()[:2] {
@@ -107,7 +107,7 @@ func TestTranscriptsThatGoFromUnderRunningPartiesAreAllMissedAtOnce(t *testing.T
 
 func TestTranscriptsThatAreDamagedUnderRunningPartiesAreAllMissedWithinMinutes(t *testing.T) {
 	t.Parallel()
-	n := harmTranscripts(t, func(d *memdisk.Disk, name string, size int64) error { return d.Replace(name, make([]byte, size)) })
+	n := harmTranscripts(t, store.LimitsFor(1<<20), func(d *memdisk.Disk, name string, size int64) error { return d.Replace(name, make([]byte, size)) })
 	n.pass(store.RescrubEvery)
 	n.checkLoss(harmedRuns)
 }

@@ -89,8 +89,8 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 	p.startCopying()
 	p.keys = keys.Open(h, d, keys.Config{
 		Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate, BeforeDealing: p.beforeDealing,
-		Memory: t.KeysMemory,
-		Shown:  p.SetManifest, TwinKnows: func(cell ident.Cell) bool { return p.policies.Succeeded(cell, p.self.Party) },
+		Memory: t.KeysMemory, Limits: t.KeyLimits,
+		Shown: p.SetManifest, TwinKnows: func(cell ident.Cell) bool { return p.policies.Succeeded(cell, p.self.Party) },
 		Alarm: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 	})
 	p.limitBacklog()

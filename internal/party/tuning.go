@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/party/space"
 )
 
@@ -32,8 +33,10 @@ type Tuning struct {
 	CopyingMemory int64
 	// KeysMemory is what the keys may take before no more are made. The first BacklogForKeys of it comes out of BacklogMemory.
 	KeysMemory, BacklogForKeys int64
-	Retention                  time.Duration
-	StampLife                  time.Duration
+	// KeyLimits is zero for those that suit KeysMemory.
+	KeyLimits store.Limits
+	Retention time.Duration
+	StampLife time.Duration
 }
 
 // DefaultTuning suits a party with the given pool. Small pools get small

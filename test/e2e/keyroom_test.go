@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -25,7 +26,7 @@ func statusSays(c *testcluster.Cluster, phrases ...string) {
 	})
 }
 
-func TestAPartyWhoseKeysFillItsMemoryMakesNoMoreAndSigns(t *testing.T) {
+func TestAPartyHoldsMoreKeysThanFitInItsMemory(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3, Coordinators: 1, Party: func(n *dev.Node, cfg *config.Party) {
 		if n.Peer.Party == 1 {
@@ -34,25 +35,35 @@ func TestAPartyWhoseKeysFillItsMemoryMakesNoMoreAndSigns(t *testing.T) {
 	}}})
 	api := c.Client()
 	small := c.Party(1)
-	for batch := 0; c.Status(small).KeysMemoryBytes < c.Status(small).KeysRoomBytes; batch++ {
+	const leastForAKey = 350 // in RAM, with such a label
+	label := func(batch int64, i int) string { return fmt.Sprintf("%064d-%063d", batch, i) }
+	for batch := range c.Status(small).KeysRoomBytes/leastForAKey/1000 + 2 {
 		labels := make([]string, 1000)
 		for i := range labels {
-			labels[i] = fmt.Sprintf("%064d-%063d", batch, i)
+			labels[i] = label(batch, i)
 		}
 		_, err := api.CreateKeys(t.Context(), "", labels, nil)
 		c.Must(err)
 	}
-	statusSays(c, "ALARM keys_memory_low: party 1", "Cell 0 can make no key", "raise its memory")
-	if out, err := c.Run("keys", "create", "--timeout", "1s", "one-more"); err == nil {
-		t.Errorf("a key was made: %s", out)
+	if s := c.Status(small); s.KeysMemoryBytes > s.KeysRoomBytes*3/4 {
+		t.Errorf("its keys take %d bytes of %d", s.KeysMemoryBytes, s.KeysRoomBytes)
 	}
 
-	c.Wipe(small)
-	c.Start(small)
-	c.AwaitReady(small)
 	c.Kill(c.Party(2))
-	_, err := c.Run("sign", "--key", c.Keys[0].Label, "--message", "with the full party")
-	c.Must(err)
+	for i, harm := range []func(){
+		func() { c.Kill(small) },
+		func() { c.Wipe(small) },
+		func() {
+			c.Kill(small)
+			c.Must(os.RemoveAll(filepath.Join(small.DataDir, "keys/index")))
+		},
+	} {
+		harm()
+		c.Start(small)
+		c.AwaitReady(small)
+		_, err := c.Run("sign", "--key", label(int64(i), i), "--message", "with the small party")
+		c.Must(err)
+	}
 }
 
 func TestDoctorAndStatusReportAFirstStartMarkThatComesBack(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/party/check"
+	"keelway.example/oncesig/internal/party/check/checktest"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/policy"
 )
@@ -94,4 +95,24 @@ func TestAHandOverIsStoredOnlyBesideAShareOfIt(t *testing.T) {
 		clerk.host.Advance(time.Second)
 		clerk.expect(name, clerk.ask(wire.Recall).Verdict, c.want)
 	}
+}
+
+func TestAQuestionAboutAKeyOnDiskWaitsForItAndIsUnsureIfThatFails(t *testing.T) {
+	for looked, want := range map[bool]wire.Verdict{true: wire.Vacant, false: wire.Unsure} {
+		c := newClerk(t)
+		early := c.put(first, c.question(wire.Match, func(q *wire.Question) { q.Key = checktest.Cold }))
+		c.party.Loading[0](looked)
+		c.host.Run()
+		if got := c.findings(); len(early) > 0 || len(got) != 1 || got[0].Verdict != want {
+			t.Errorf("with the key read (%t), the answer is %+v and then %+v", looked, early, got)
+		}
+	}
+}
+
+func TestACancelIsNotRefusedForAKeyThatThePartyHasNotRead(t *testing.T) {
+	c := newClerk(t)
+	c.put(first, c.question(wire.Takeover, func(q *wire.Question) { q.Key = checktest.Cold }))
+	c.party.Loading[0](true)
+	c.findings()
+	c.expect("a cancel under another key", c.ask(wire.Cancel).Verdict, wire.Unread)
 }

@@ -569,3 +569,27 @@ func TestADamagedKeyShareIsReportedAndSpoilsNoOtherRequest(t *testing.T) {
 		t.Errorf("after %d reports, the coordinator was told %+v", reports, replies[0])
 	}
 }
+
+func TestABatchWaitsForItsKeysAndHoldsUpNoOther(t *testing.T) {
+	for _, looked := range []bool{true, false} {
+		m := newMember(t)
+		cold := m.batch(1)
+		cold.Items[0].Key = checktest.Cold
+		m.spend(cold)
+		other := m.batch(2)
+		other.Offset = cold.Offset + uint32(len(cold.Items))
+		other.Commitments = slices.Clone(m.leased.Commitments[2:4])
+		m.vouch(m.spend(other), 2, 3, 4)
+		if replies := sent[*wire.Shares](m); len(replies) != 1 || replies[0].Ticket != other.Ticket || len(replies[0].Shares) != 2 {
+			t.Fatalf("while a key is read, the coordinator is told %+v", replies)
+		}
+		m.h.Outbox = nil
+		m.party.Loading[0](looked)
+		m.h.Run()
+		replies := sent[*wire.Shares](m)
+		refused := len(replies) == 1 && replies[0].Fault == wire.FaultBusy && replies[0].Verdicts == nil
+		if refused == looked || looked && m.ledger(cold.Lane).spends[cold.Ticket].keys[0] == nil {
+			t.Errorf("with the key read (%t), the coordinator is told %+v", looked, replies)
+		}
+	}
+}

@@ -19,6 +19,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/harness/hostile"
 )
@@ -101,6 +102,9 @@ func play(seed uint64, s shape, options Options, script func(*world)) Result {
 		return Result{Seed: seed, Err: err}
 	}
 	w := newWorld(seed, im)
+	if seed%3 == 2 { // every key is read from the index, as with millions
+		w.tuning.KeyLimits = store.Limits{Recent: 1, Pages: 1 << 20, Segment: 1 << 20}
+	}
 	w.log, w.logMessages = options.Log, options.Messages
 	func() {
 		defer func() {
