@@ -178,7 +178,7 @@ func (c *Copier) Missed() {
 	if now := c.host.Now(); now >= c.missedAfter {
 		c.missedAfter = now + Period
 		for _, s := range c.sources {
-			c.host.Send(s.peer, &wire.CatalogQuery{From: s.total})
+			c.host.Send(s.peer, &wire.CatalogQuery{From: max(s.total, s.query(0).From)})
 		}
 	}
 }

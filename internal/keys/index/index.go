@@ -22,11 +22,12 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/host/prefetch"
 )
 
 const (
 	// leafBytes is small, since every search must authenticate a whole leaf.
-	leafBytes    = 768
+	leafBytes    = 512
 	branchLeaves = 128
 )
 
@@ -166,6 +167,16 @@ func (b *branch) search(key []byte) int {
 		least, _ := cutField(b.page[b.rows[i+1]:])
 		return bytes.Compare(least, key) > 0
 	})
+}
+
+// expect fetches the branch into the CPU's cache, which is quicker than a search that waits for each line in turn.
+func (b *branch) expect() {
+	var soon prefetch.List
+	soon.Bytes(b.page)
+	for i := 0; i < len(b.rows); i += 16 {
+		prefetch.Start(&soon, &b.rows[i])
+	}
+	soon.Fetch()
 }
 
 func (b *branch) child(i int) extent {

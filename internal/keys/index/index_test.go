@@ -28,12 +28,12 @@ func keyOf(n int) string { return fmt.Sprintf("key-%d.", n) }
 
 // write adds some rows, of keys below a bound, to a new segment and to a model.
 func write(dir *Dir, d *memdisk.Disk, dice *rand.Rand, rows, bound int, model map[string]string) *Segment {
-	var b Batch
+	b := NewBatch(dice.Uint64())
 	for _, n := range dice.Perm(bound)[:rows] {
 		model[keyOf(n)] = fmt.Sprintf("%0*d", dice.IntN(300), dice.Int())
 		b.Add([]byte(keyOf(n)), []byte(model[keyOf(n)]))
 	}
-	return must(dir.Write(d, dice.Uint64(), &b))
+	return must(dir.Write(d, b))
 }
 
 func latest(set Set, key string) (found string, _ error) {
@@ -100,11 +100,11 @@ func FuzzDamageHidesNoRow(f *testing.F) {
 	sound := memdisk.New(nil)
 	var segments [2]*Segment
 	for side := range segments {
-		var b Batch
+		b := NewBatch(1)
 		for n := range 40 {
 			b.Add([]byte(keyOf(100*(side+1)+n)), bytes.Repeat([]byte{'v'}, 100))
 		}
-		segments[side] = must(newDir(sound, 0).Write(sound, 1, &b))
+		segments[side] = must(newDir(sound, 0).Write(sound, b))
 	}
 	own := must(sound.Read(segments[0].file.Name))
 	other := must(sound.Read(segments[1].file.Name))

@@ -31,6 +31,7 @@ func (c *cursor) seek(s *Segment, from []byte, beyond bool) (err error) {
 	if err != nil {
 		return err
 	}
+	c.branch.expect()
 	c.nthLeaf = c.branch.search(from)
 	err = c.readLeaf()
 	for err == nil && c.key != nil && bytes.Compare(c.key, from) < 0 {

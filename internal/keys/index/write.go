@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"hash"
 	"slices"
 
 	"keelway.example/oncesig/internal/host"
@@ -138,6 +139,7 @@ func (w *writer) abandon(why error) error {
 type Batch struct {
 	rows  []batched
 	chunk []byte // never grown, since that would leave secrets behind
+	hash  hash.Hash
 }
 
 type batched struct {
@@ -145,8 +147,21 @@ type batched struct {
 	row  []byte
 }
 
+// NewBatch begins one. No segment that is still in use may have been written with the same serial.
+func NewBatch(serial uint64) *Batch {
+	b := &Batch{hash: sha256.New()}
+	b.hash.Write(binary.BigEndian.AppendUint64([]byte("rows"), serial))
+	return b
+}
+
 // Add copies a row.
 func (b *Batch) Add(key, value []byte) {
+	b.AddImplied(key, value)
+	b.hash.Write(b.rows[len(b.rows)-1].row)
+}
+
+// AddImplied is Add for a row that the others decide, so that the segment's name need not cover it.
+func (b *Batch) AddImplied(key, value []byte) {
 	if size := len(key) + len(value) + 2*binary.MaxVarintLen32; size > cap(b.chunk) {
 		b.chunk = make([]byte, 0, max(size, 32<<10))
 	}
@@ -161,8 +176,7 @@ func (b *Batch) Add(key, value []byte) {
 func (b *Batch) Len() int { return len(b.rows) }
 
 // Write makes a segment of a batch that is not empty, and wipes the batch.
-// No segment that is still in use may have been written with the same serial.
-func (d *Dir) Write(disk host.Disk, serial uint64, b *Batch) (*Segment, error) {
+func (d *Dir) Write(disk host.Disk, b *Batch) (*Segment, error) {
 	defer func() {
 		for _, r := range b.rows {
 			clear(r.row)
@@ -176,12 +190,7 @@ func (d *Dir) Write(disk host.Disk, serial uint64, b *Batch) (*Segment, error) {
 		yKey, _ := cutField(y.row)
 		return bytes.Compare(xKey, yKey)
 	})
-	hash := sha256.New()
-	hash.Write(binary.BigEndian.AppendUint64([]byte("rows"), serial))
-	for _, r := range b.rows {
-		hash.Write(r.row)
-	}
-	w, err := d.create(disk, d.name(hash.Sum(nil)), len(b.rows))
+	w, err := d.create(disk, d.name(b.hash.Sum(nil)), len(b.rows))
 	if err != nil {
 		return nil, err
 	}

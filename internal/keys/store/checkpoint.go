@@ -212,7 +212,7 @@ func (st *Store) cover(p *plan, logs sizes) {
 
 // write blocks.
 func (p *plan) write(files *Files, x searcher) (err error) {
-	var b index.Batch
+	b := index.NewBatch(p.root.serial)
 	for _, row := range p.placed {
 		b.Add(withID(rowRun, row.ID), codec.Append(nil, row.fields))
 	}
@@ -224,11 +224,11 @@ func (p *plan) write(files *Files, x searcher) (err error) {
 		b.Add(groupKey(group), binary.BigEndian.AppendUint64(nil, uint64(count+p.counts[group])))
 	}
 	for _, r := range p.added {
-		addRows(&b, r.Run, r.shares)
+		addRows(b, r.Run, r.shares)
 	}
 	if b.Len() > 0 {
 		b.Add(atPosition(rowChain, p.root.Position), p.root.Chain[:])
-		p.segment, err = files.index.Write(files.disk, p.root.serial, &b)
+		p.segment, err = files.index.Write(files.disk, b)
 	}
 	return err
 }

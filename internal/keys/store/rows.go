@@ -100,7 +100,7 @@ func (x *runRow) fields(c *codec.Codec) {
 
 func digestFields(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) }
 
-// addRows adds all the rows of a run but its rowRun. It is safe in jobs.
+// addRows adds all the rows of a run but its rowRun. Its ID and position decide those of its keys. It is safe in jobs.
 func addRows(b *index.Batch, r *Run, shares []Share) {
 	b.Add(atPosition(rowPlace, r.Position), codec.Append(nil, new(r.lot()).Fields))
 	for _, source := range r.Sources {
@@ -113,10 +113,10 @@ func addRows(b *index.Batch, r *Run, shares []Share) {
 		s := &shares[i]
 		members = append(members, s.id[:memberSize]...)
 		key = append(append(append(key[:0], rowKey), s.id[:]...), position...)
-		b.Add(key, codec.Append(value, (&keyRow{len(r.Sources) > 0, s}).fields))
+		b.AddImplied(key, codec.Append(value, (&keyRow{len(r.Sources) > 0, s}).fields))
 		if s.label != "" {
 			key = append(appendName(key[:0], s.Name()), s.id[:]...)
-			b.Add(key, position)
+			b.AddImplied(key, position)
 		}
 	}
 	clear(value[:cap(value)])
