@@ -57,7 +57,7 @@ func (k *Maker) adopt(m *wire.Store, reply Responder) {
 // as stored for each label, and a certificate needs every party.
 func (k *Maker) commit(l *store.Lock, reply Responder) {
 	t := l.Transcript
-	query := store.Query{Runs: []ident.Digest{t.ID}, Names: store.NamesOf(t.Group, t.Labels)}
+	query := store.Query{Runs: []ident.Digest{t.ID}, Names: store.NamesOf(t.Group, t.Labels), Keys: t.Imported}
 	k.store.Look(query, reply.Having(func(v *store.View) { k.lock(v, l, reply) }))
 }
 
@@ -81,9 +81,12 @@ func (k *Maker) lock(v *store.View, l *store.Lock, reply Responder) {
 	case v.Taken(t):
 		reply.Refuse(wire.KeyFailed, errors.New("it has committed one of the labels to another transcript"))
 		return
+	case t.Imports() && k.repeats(v, t):
+		reply.Refuse(wire.KeyFailed, errors.New("it has committed one of the keys to another transcript"))
+		return
 	default:
 		k.store.AddLock(l)
-		rivals := k.rivals(t.Group, t.Labels)
+		rivals := k.rivals(&t.Run)
 		k.endSessions(func(s *session) bool { return s.transcript != t && slices.Contains(rivals, s) })
 	}
 	Endorse(k.store, k.member, l, reply)

@@ -32,7 +32,21 @@ func (k *Maker) mayDeal(m *wire.Deal, request *service.CreateKeys) (wire.KeyVerd
 	case !k.Copier.Current():
 		return wire.KeyLater, cmp.Or(k.Copier.Unfilled(), errors.New("it is catching up with its peers"))
 	}
+	if request.Import != nil {
+		return wire.KeyDenied, k.mayImport(request)
+	}
 	return wire.KeyDone, nil
+}
+
+// decodeRequest reports whether a Deal's request is well formed.
+func decodeRequest(m *wire.Deal, request *service.CreateKeys) bool {
+	if len(m.Import) > 0 {
+		request.Import = new(service.Import)
+		if codec.Decode(m.Import, request.Import.Fields) != nil || len(m.Parts) != 1 {
+			return false
+		}
+	}
+	return codec.Decode(m.Request, request.Fields) == nil && request.Check() == nil
 }
 
 // approvesAll reports whether each label is in a part that the client approved.
@@ -42,7 +56,7 @@ func (k *Maker) approvesAll(gate *policy.Gate, m *wire.Deal, request *service.Cr
 		if part.Labels > len(rest) {
 			return false
 		}
-		call := service.CreateKeys{Group: request.Group, Labels: rest[:part.Labels]}
+		call := service.CreateKeys{Group: request.Group, Labels: rest[:part.Labels], Import: request.Import}
 		if !gate.Approved(m.Client, call.Digest(k.member.Cluster.ID), part.Tag) {
 			return false
 		}
@@ -54,13 +68,16 @@ func (k *Maker) approvesAll(gate *policy.Gate, m *wire.Deal, request *service.Cr
 // Deal reports the keys that exist, and deals for the other labels.
 func (k *Maker) Deal(from ident.Peer, m *wire.Deal, reply Responder) {
 	var request service.CreateKeys
-	if codec.Decode(m.Request, request.Fields) != nil || request.Check() != nil {
+	if !decodeRequest(m, &request) {
 		reply.Refuse(wire.KeyFailed, errors.New("the request is malformed"))
 		return
 	}
 	var query store.Query
 	if !m.Ahead {
 		query.Names = store.NamesOf(request.Group, request.Labels)
+	}
+	if request.Import != nil {
+		query.Keys = request.Import.Keys
 	}
 	k.store.Look(query, reply.Having(func(v *store.View) { k.deal(v, from, m, request, reply) }))
 }
@@ -89,6 +106,14 @@ func (k *Maker) deal(v *store.View, from ident.Peer, m *wire.Deal, request servi
 		reply.Refuse(verdict, err)
 		return
 	}
+	var imported []ident.Key
+	if request.Import != nil {
+		imported, err = k.lacking(v, &request, answer.Keys)
+	}
+	if err != nil {
+		reply.Refuse(wire.KeyDenied, err)
+		return
+	}
 	if len(free) == 0 {
 		k.vouchParts(v, m, &request, answer, func(r wire.RunReply) { k.store.WhenRecorded(func() { reply(r) }) })
 		return
@@ -97,10 +122,15 @@ func (k *Maker) deal(v *store.View, from ident.Peer, m *wire.Deal, request servi
 		reply.Refuse(wire.KeyClosed, err)
 		return
 	}
-	run := dkg.Run{Serial: uint64(m.Ticket), Client: m.Client, Group: request.Group, Labels: free, Revision: answer.Revision}
+	run := dkg.Run{Serial: uint64(m.Ticket), Client: m.Client, Group: request.Group, Labels: free, Revision: answer.Revision, Imported: imported}
 	s := &session{coordinator: from, call: m.Call, ticket: m.Ticket, run: run}
 	if err := k.begin(s); err != nil {
 		reply.Refuse(wire.KeyLater, err)
+		return
+	}
+	if request.Import != nil {
+		s.lot = request.Lot()
+		k.giveToken(s, answer, reply)
 		return
 	}
 	if len(free) < len(request.Labels) || !k.cut(s, m) {
@@ -124,6 +154,9 @@ func (k *Maker) unfinished(v *store.View, request *service.CreateKeys) *store.Lo
 				return blockers[0]
 			}
 		}
+	}
+	if request.Import != nil {
+		return k.lockOnAny(request.Import.Keys)
 	}
 	return nil
 }

@@ -115,7 +115,7 @@ func (r *Run) made() int {
 	if len(r.Sources) > 0 {
 		return 0
 	}
-	return r.Keys
+	return r.fresh
 }
 
 // Names yields the labels of a run whose shares are in the table, as they are when it comes and while it is contested.
@@ -140,7 +140,8 @@ func (t *Table) enter(s *Share) {
 		t.byLabel.insert(s, t.labelHash)
 		return
 	}
-	if holder.id == s.id {
+	// Two imports of one key may differ in standing, and only a contest gives the label to the better.
+	if holder.id == s.id && holder.revision == s.revision {
 		return
 	}
 	entrants := []*Share{s}
@@ -257,10 +258,11 @@ func (t *Table) Shown(s *Share) wire.KeyEntry {
 	return e
 }
 
-// Labelled reports whether the label that a share has names its key. Any that might not is in the table. It is for steps only.
+// Labelled reports whether the label that a share has names its key, and no later import has given the key another.
+// Any share of which that might not hold is in the table. It is for steps only.
 func (t *Table) Labelled(s *Share) bool {
 	_, owner := t.probeLabel(s.Name())
-	return owner == nil || owner.id == s.id && owner.run.Standing() != Void
+	return owner == nil || owner.id == s.id && owner.run.Standing() != Void && t.find(s.id).Entry() == s.Entry()
 }
 
 // Winner returns the run that is first in line for a contested label. It is for steps only.

@@ -4,7 +4,7 @@ import "cmp"
 
 // What the store keeps in RAM, beside the text of the labels.
 const (
-	shareMemory = 312 // with its slots in both hash tables just after they have doubled, and its place in the order of listings
+	shareMemory = 320 // with its slots in both hash tables just after they have doubled, and its place in the order of listings
 	runMemory   = 800 // with its entries in the maps of runs and of transcripts
 	// runWeight is what a run counts for toward a checkpoint. It is more, since each link to a party lists and tracks every recent run.
 	runWeight = 3 << 10

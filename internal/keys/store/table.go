@@ -18,6 +18,7 @@ type Share struct {
 	label    string
 	group    string
 	id       ident.Key
+	revision uint64
 	position uint32 // of its run in the catalog
 	column   uint16 // its position in the transcript
 
@@ -49,6 +50,9 @@ func (s *Share) Name() Name { return Name{s.group, s.label} }
 
 // Position is that of the key's run in the catalog.
 func (s *Share) Position() int { return int(s.position) }
+
+// Revision is that of the key's run.
+func (s *Share) Revision() uint64 { return s.revision }
 
 // Column is the key's position in its transcript.
 func (s *Share) Column() int { return int(s.column) }
@@ -151,6 +155,20 @@ func (t *Table) probeLabel(name Name) (*slot, *Share) {
 	return t.byLabel.probe(maphash.Comparable(t.seed, name), func(s *Share) bool { return s.Name() == name })
 }
 
+// supersedes reports which of two sharings of one key is used, and gives the key its group. A handover that
+// is repeated leaves two. So does an import that was stranded in a lost cell, which a later one must outrank.
+func supersedes(s, other *Share) bool {
+	x := s.run
+	y := other.run
+	switch {
+	case (s.label != "") != (other.label != ""):
+		return s.label != ""
+	case x.Revision != y.Revision:
+		return x.Revision > y.Revision
+	}
+	return bytes.Compare(x.ID[:], y.ID[:]) < 0
+}
+
 // add holds the shares of one run, never overwriting any (rules 20 and 23). It returns how many of their keys it lacked.
 func (t *Table) add(r *Run, shares []Share) (lacked int) {
 	r.shares = shares
@@ -162,7 +180,7 @@ func (t *Table) add(r *Run, shares []Share) (lacked int) {
 		if at, other := t.probeID(&s.id); other != nil {
 			r.repeats = true
 			other.run.repeats = true
-			if bytes.Compare(r.ID[:], other.run.ID[:]) < 0 {
+			if supersedes(s, other) {
 				at.Store(s)
 			}
 		} else {
