@@ -29,7 +29,13 @@ func (n *network) untilCertain(x *node, keys []service.KeyInfo) {
 	n.t.Helper()
 	var absent ident.Key
 	binary.BigEndian.PutUint64(absent[:], n.rng.Uint64())
-	n.until("certainty", func() bool { return x.Unknown(absent) })
+	n.until("certainty", func() bool {
+		if !x.Unknown(absent) {
+			return false
+		}
+		_, unread := x.store.LookNow(toVouch(service.VouchKeys{Keys: keys}))
+		return unread == nil // or else it would say that it did not look
+	})
 	n.checkHeld(x, keys)
 }
 

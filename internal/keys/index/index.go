@@ -197,3 +197,43 @@ func (s *Segment) branch(i int) (*branch, error) {
 	keep(s, &s.branches[i], b, cap(b.page)+4*cap(b.rows))
 	return b, nil
 }
+
+// Patrol reads every page of a set in turn, so that damage is found before a search meets it.
+type Patrol struct {
+	segment int
+	name    Name
+	offset  int64
+}
+
+var errEnough = errors.New("enough has been read")
+
+// Step checks about so many more bytes, or fewer if that ends a round.
+func (p *Patrol) Step(set Set, bytes int) error {
+	var reader pages.Reader
+	for ; p.segment < len(set); p.segment++ {
+		s := set[p.segment]
+		if p.name != s.Name {
+			p.name = s.Name
+			p.offset = 0
+		}
+		skipped, err := reader.Scan(s.dir.From, s.file, s.Size, p.offset, func(offset int64, page []byte) error {
+			clear(page)
+			p.offset = offset + int64(len(page)+pages.Overhead)
+			bytes -= len(page) + pages.Overhead
+			if bytes < 0 {
+				return errEnough
+			}
+			return nil
+		})
+		switch {
+		case skipped > 0:
+			return s.fault(pages.ErrDamaged)
+		case errors.Is(err, errEnough):
+			return nil
+		case err != nil:
+			return s.fault(err)
+		}
+	}
+	*p = Patrol{}
+	return nil
+}

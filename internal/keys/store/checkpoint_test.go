@@ -291,3 +291,20 @@ func TestListingAGroupReadsNoOther(t *testing.T) {
 		t.Errorf("listing %d keys reads %d bytes", len(a.Keys), st.disk.bytes)
 	}
 }
+
+func TestDamageToAnyPageOfTheIndexIsFoundUnasked(t *testing.T) {
+	d := memdisk.New(nil)
+	writeLogs(d, 1, 20)
+	first := open(d, tiny)
+	first.tick()
+	s := first.segments[0]
+	for offset := int64(0); offset < s.Top; offset += 200 {
+		damaged := d.Snapshot()
+		st := open(damaged, tiny)
+		damaged.Corrupt(st.Files.index.File(s.Name), uint64(8*offset))
+		st.tick()
+		if !st.Broken() {
+			t.Fatalf("damage at %d is not found", offset)
+		}
+	}
+}

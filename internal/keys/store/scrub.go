@@ -8,6 +8,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/keys/index"
 	"keelway.example/oncesig/internal/keys/transcripts"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -17,6 +18,8 @@ const (
 	RescrubEvery = time.Minute
 	// NoticeEvery is the least pause between looks for transcripts' files that have gone. Each thousand files add as much again.
 	NoticeEvery = time.Second
+	// patrolBytes is more of the index than one transcript's keys take.
+	patrolBytes = 768 << 10
 	// maxLost stops the checks until peers have given some back, since each lost run is resident.
 	maxLost = wire.MaxCatalogPage / 2
 )
@@ -26,6 +29,7 @@ type scrubber struct {
 	lost     map[*Run]bool // whose shares the party has, while their transcripts are missing or damaged
 	doubtful bool          // a log has been lost, and no pass has ended since
 
+	patrol      index.Patrol // the running job's alone
 	scrubbed    int
 	scrubbing   bool
 	scrubAfter  time.Duration
@@ -131,10 +135,14 @@ func (st *Store) scrub() {
 	}
 	st.scrubbing = true
 	if st.scrubAfter > 0 {
-		st.Notice(st.scrubSome)
+		st.Notice(st.scrubIndex)
 	} else {
-		st.scrubSome()
+		st.scrubIndex()
 	}
+}
+
+func (st *Store) scrubIndex() {
+	st.search(&st.errands, func(x searcher) error { return st.patrol.Step(x.Set, patrolBytes) }, func(error) { st.scrubSome() })
 }
 
 func (st *Store) scrubSome() {
