@@ -201,7 +201,7 @@ func TestKeysThatClashedAreRestoredWithTheSecondCellDown(t *testing.T) {
 
 func TestAJuniorKeyIsNotShownWhileItsRivalIsMissing(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, 3, 5, 1)
+	n := newLimitedNetwork(t, 3, 5, 1, ample)
 	lost, latest := n.makeAndLose("a", "b")
 	n.create("a")
 	n.restoreOn(n.party(1), latest, n.party(1).disk)

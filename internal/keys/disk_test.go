@@ -127,7 +127,7 @@ func TestAPendingTranscriptStaysUntilItsCertificateIsOnDisk(t *testing.T) {
 // A process that dies between a write and its sync leaves pages that can be read, and yet lost.
 func TestWhatADeadProcessLeftUnsyncedIsSyncedBeforeItCounts(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, 2, 3, 1)
+	n := newLimitedNetwork(t, 2, 3, 1, ample)
 	keys := n.create("a")
 	for _, x := range n.parties() {
 		d := memdisk.New(nil)

@@ -208,7 +208,7 @@ func TestAStrandedKeyStopsNoListingAfterRestarts(t *testing.T) {
 
 func TestNoKeyIsShownBeforeItsStandingIsOnDisk(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, 2, 3, 1)
+	n := newLimitedNetwork(t, 2, 3, 1, ample)
 	n.addCell(1)
 	n.pass(time.Second)
 	n.meddle = func(p *packet) bool { return p.from.peer.Cell == 0 || p.m.Type() != wire.TypeCatalog }

@@ -220,6 +220,10 @@ func TestAnUnconfirmedRunLeavesRAMAndStaysUnconfirmed(t *testing.T) {
 		if r.Standing() != Unconfirmed || st.Pinned() != runMemory || len(st.list("g", 1).Keys) != 0 {
 			t.Errorf("its standing is %d, and it takes %d bytes", r.Standing(), st.Pinned())
 		}
+		st.Confirm(r)
+		if !st.Unrecorded(fakeID(0)) {
+			t.Error("its key would be shown before its standing is on disk")
+		}
 	}
 }
 
