@@ -22,6 +22,9 @@ const (
 	pause       = 250 * time.Millisecond // after a pass that failed
 	bytesAtOnce = 20 << 20               // on one link
 	runsAtOnce  = 16
+	// listedAtOnce is how many old runs are sorted into batches before those are handed over. Fewer would leave
+	// the batches of many groups part empty.
+	listedAtOnce = 32 * wire.MaxCatalogPage
 )
 
 // Progress is how far a handover has come.
@@ -86,13 +89,16 @@ type pass struct {
 	lister    ident.Peer   // the dealer that supplies the list and the transcripts
 	closing   wire.Close
 
-	listed  int
+	listed  int               // keys that every new party has
+	sources int               // in batches
+	handed  bool              // some, in this pass
 	batches []*batch          // to be handed over
 	filling map[string]*batch // by group
 	lagging bool              // some new parties have yet to copy from the others
 	ended   int               // new parties that say so
 	counted int               // those whose end of the handover counts all the keys
 
+	then    func() // once the batches are handed over
 	running int
 	trouble string
 }
@@ -198,12 +204,15 @@ func (p *pass) list(from int) {
 			}
 			p.ended = count(replies, func(r *wire.HandoverReply) bool { return r.Ended })
 			p.counted = count(replies, func(r *wire.HandoverReply) bool { return r.Ended && r.Estate.Keys >= p.closing.Estate.Keys })
+			p.progress.Handed = max(p.progress.Handed, min(p.listed, p.progress.Keys))
 			switch {
 			case !page.More:
 				p.work()
 			case from > p.closing.Estate.Keys*2: // even with repeated runs, no honest list is so long
 				p.faults[p.lister.Party]++
 				p.again(fmt.Sprintf("old party %d lists more than it holds", p.lister.Party))
+			case p.sources >= listedAtOnce:
+				p.handAll(func() { p.list(from + wire.MaxCatalogPage) })
 			default:
 				p.list(from + wire.MaxCatalogPage)
 			}
@@ -243,15 +252,17 @@ func (p *pass) sort(lot wire.Lot, holders int) {
 			b = new(batch)
 			p.filling[lot.Group], p.batches = b, append(p.batches, b)
 		}
-		b.keys, b.sources = b.keys+lot.Keys, append(b.sources, lot.ID)
+		b.keys += lot.Keys
+		b.sources = append(b.sources, lot.ID)
+		p.sources++
 	}
 }
 
 func (p *pass) work() {
 	p.progress.Handed = min(p.listed, p.progress.Keys)
 	switch {
-	case len(p.batches) > 0:
-		p.pump()
+	case len(p.batches) > 0 || p.handed: // only a pass that finds nothing to do may end the handover
+		p.handAll(p.begin)
 	case p.lagging || p.ended > 0 && p.ended < len(p.receivers):
 		p.again("some new parties are copying keys from the others")
 	case p.listed < p.progress.Keys:

@@ -51,7 +51,16 @@ func (p *pass) finishRuns(old []ident.Peer, replies []*wire.HandoverReply) bool 
 	return waiting > 0
 }
 
-// pump keeps runs going until all are done or one has failed, and then starts the next pass.
+// handAll hands over the batches that have been listed so far.
+func (p *pass) handAll(then func()) {
+	p.then = then
+	p.handed = true
+	p.sources = 0
+	clear(p.filling)
+	p.pump()
+}
+
+// pump keeps runs going until all are done. If one has failed, it then starts the next pass.
 func (p *pass) pump() {
 	perRun := dkg.MaxKeys * (p.old.Threshold*dkg.BytesPerKey(p.next.Cluster) + dkg.BytesPerKey(p.old.Cluster))
 	for p.trouble == "" && len(p.batches) > 0 && p.running < min(runsAtOnce, bytesAtOnce/perRun) {
@@ -60,7 +69,9 @@ func (p *pass) pump() {
 		p.hand(b, func(trouble string) {
 			p.running, p.trouble = p.running-1, cmp.Or(p.trouble, trouble)
 			if trouble == "" {
-				p.progress.Handed, p.progress.Trouble = min(p.progress.Handed+b.keys, p.progress.Keys), ""
+				p.listed += b.keys
+				p.progress.Handed = min(p.listed, p.progress.Keys)
+				p.progress.Trouble = ""
 			}
 			p.pump()
 		})
@@ -70,7 +81,7 @@ func (p *pass) pump() {
 	case p.trouble != "":
 		p.again(p.trouble)
 	default:
-		p.begin()
+		p.then()
 	}
 }
 
