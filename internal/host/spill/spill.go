@@ -51,6 +51,12 @@ type span struct {
 	start, size uint32
 }
 
+func headOf(record []byte) uint64 {
+	var head [8]byte
+	copy(head[:], record)
+	return binary.BigEndian.Uint64(head[:])
+}
+
 // Add copies a record.
 func (s *Sorter) Add(record []byte) {
 	s.mu.Lock()
@@ -58,9 +64,7 @@ func (s *Sorter) Add(record []byte) {
 	if s.err != nil {
 		return
 	}
-	var head [8]byte
-	copy(head[:], record)
-	s.spans = append(s.spans, span{binary.BigEndian.Uint64(head[:]), uint32(len(s.data)), uint32(len(record))})
+	s.spans = append(s.spans, span{headOf(record), uint32(len(s.data)), uint32(len(record))})
 	s.data = append(s.data, record...)
 	s.count++
 	if len(s.data)+spanBytes*len(s.spans) >= s.memory() {
@@ -131,7 +135,7 @@ func (s *Sorter) writeRun() error {
 		}
 	}
 	s.sort()
-	out := bufio.NewWriterSize(cipher.StreamWriter{S: s.keystream(len(s.ends)), W: s.file}, 64<<10)
+	out := bufio.NewWriterSize(cipher.StreamWriter{S: s.keystream(len(s.ends)), W: s.file}, min(s.memory(), 64<<10))
 	for _, at := range s.spans {
 		framed := binary.AppendUvarint(out.AvailableBuffer(), uint64(at.size))
 		_, _ = out.Write(append(framed, s.record(at)...)) // Flush repeats an error

@@ -2,6 +2,7 @@ package spill
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -43,6 +44,29 @@ func TestRecordsComeBackInOrderWhateverFitsInMemory(t *testing.T) {
 			t.Errorf("a kill would leave %v", left)
 		}
 		s.Close()
+	}
+}
+
+func TestATableFindsEveryRecordWithAPrefix(t *testing.T) {
+	prefix := func(n int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(n)) }
+	records := func(n int) int { return n % 3 * n } // up to several pages
+	for _, memory := range []int{10_000, 0} {
+		s := &Sorter{Memory: memory}
+		for n := range 300 {
+			for i := range records(n) {
+				s.Add(binary.BigEndian.AppendUint16(prefix(n), uint16(i)))
+			}
+		}
+		table, err := s.Table()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for n := range 301 {
+			found, err := table.Find(prefix(n))
+			if err != nil || len(found) != records(n) || !slices.IsSortedFunc(found, bytes.Compare) {
+				t.Fatalf("in %d bytes, it finds %d of %d records, or in another order: %v", memory, len(found), records(n), err)
+			}
+		}
 	}
 }
 
