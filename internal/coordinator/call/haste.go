@@ -63,5 +63,5 @@ func (r *Request) late(now time.Duration) bool {
 func (q *inquiry) routine(now time.Duration) bool {
 	r := q.request
 	untouched := r.permitters|r.objectors == 0 && !r.contested && !r.signed()
-	return q.question.Purpose == wire.Recall && r.askFirst && r.Stamp != nil && untouched && !r.late(now)
+	return q.question.Purpose == wire.Recall && r.askFirst && r.Stamp != nil && untouched && !r.late(now) && !q.narrow
 }

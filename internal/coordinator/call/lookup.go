@@ -71,6 +71,9 @@ func (t *Table) found(q *inquiry) (moved bool) {
 		return false
 	}
 	r := q.request
+	if r.Call.Op != service.Lookup && q.partial() {
+		return t.readEverywhere(q)
+	}
 	if r.Call.Op != service.Lookup {
 		return t.conclude(q, nil)
 	}
@@ -83,6 +86,8 @@ func (t *Table) found(q *inquiry) (moved bool) {
 	case best != nil && r.guess == nil && q.quiet:
 		r.guess = best
 		t.Again(r)
+	case q.partial():
+		return t.readEverywhere(q)
 	default:
 		return t.conclude(q, nil)
 	}

@@ -119,8 +119,11 @@ func (t *Table) holderTime() time.Duration {
 
 func (t *Table) recalled(q *inquiry) (moved bool) {
 	r, quorum := q.request, t.Cluster.Threshold
+	if q.narrow {
+		return !t.tryResult(q) && t.readEverywhere(q)
+	}
 	// It takes t parties to accept a client, or a liar could have a queue opened for every key that it makes up.
-	if r.Stamp == nil && (q.answered&^r.deniers).Len() >= quorum {
+	if r.Stamp == nil && ((q.answered|q.spared)&^r.deniers).Len() >= quorum {
 		if t.Roll.Accept(r.Call.Client); !t.findStamp(r) {
 			return true
 		}
@@ -137,14 +140,16 @@ func (t *Table) recalled(q *inquiry) (moved bool) {
 		t.object(r, why)
 	case r.Stamp == nil && q.last && r.deniers != 0:
 		t.refuse(r, errDivided)
-	case r.Stamp == nil && q.waiting != 0 && (q.answered|q.waiting).Len() == quorum: // each is needed, however far
+	case r.Stamp == nil && q.waiting != 0 && (q.answered|q.spared|q.waiting).Len() == quorum: // each is needed, however far
 		return false
 	case r.Stamp == nil && q.last:
 		t.Rest(r, timing.Poll)
 	case r.Stamp == nil:
 		return false
 	case vacant.Len() >= quorum && r.allowed == t.Cluster.Everyone() && !t.outwaited(r) && (!t.outlastedLanes(r) || !t.laneless(r.Stamp)):
-		t.spendOn(r, q.answered&^vacant)
+		t.spendOn(r, (q.answered|q.spared)&^vacant)
+	case q.partial():
+		return t.readEverywhere(q)
 	case !q.quiet:
 		return false
 	case r.overtaken != 0 && r.callerDecides() && held|q.with(wire.Settled) == 0:

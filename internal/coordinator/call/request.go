@@ -47,6 +47,7 @@ type Request struct {
 	early      bool // it came before its coordinator had met the parties
 	foreign    bool // another coordinator opened its stamp
 	contested  bool // it has met another ballot
+	asked      bool // it has had its first question
 	askedAgain bool // after replies that may have been stale
 	disputes   bool // a party has stored an invalid result for it
 

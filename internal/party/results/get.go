@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -56,6 +57,7 @@ type probe struct {
 	last      bool // the index is fresh, so there is no better one to wait for
 	partial   bool // it covers only what could be read of the log
 
+	files    [indexKind]pages.File
 	badIndex error
 	damaged  bool // a page of the log is not where it was written
 }
@@ -113,6 +115,8 @@ func (s *Store) Get(queries []Query, done func([]*Record)) {
 	if g.probes = len(ready) + len(indexed); g.probes == 0 {
 		s.host.After(0, g.finish)
 	}
+	// The newest record counts, so a job need not look for a name in older parts once it has found one.
+	slices.SortFunc(indexed, func(a, b *probe) int { return cmp.Compare(b.part.number, a.part.number) })
 	for _, pr := range indexed {
 		if s.aimAtIndex(pr) {
 			ready = append(ready, pr)
@@ -120,6 +124,9 @@ func (s *Store) Get(queries []Query, done func([]*Record)) {
 	}
 	s.read(ready)
 }
+
+// MayHold reports whether a Get under a stamp is likely to read the disk.
+func (s *Store) MayHold(stamp ident.PanelID) bool { return s.holdings[stamp] != nil }
 
 // Recent answers a query from memory, or returns nil. That says nothing of what is on the disk.
 func (s *Store) Recent(q Query) *Record {
@@ -224,8 +231,9 @@ func (s *Store) read(probes []*probe) {
 	s.host.Work(host.IO, func() {
 		r := readers.Get().(*pages.Reader) //nolint:forcetypeassert // the pool holds nothing else
 		defer readers.Put(r)
+		foundIn := map[*Query]uint64{}
 		for _, pr := range probes {
-			s.search(r, pr)
+			s.search(r, pr, foundIn)
 		}
 	}, func() {
 		var again []*probe
@@ -248,17 +256,23 @@ func (s *Store) read(probes []*probe) {
 	})
 }
 
-// search runs in a job. It finds the part's newest record of each name.
-func (s *Store) search(r *pages.Reader, pr *probe) {
-	buckets := map[int][]byte{}
+// search runs in a job. It finds the part's newest record of each name, unless foundIn has the number of a newer part.
+func (s *Store) search(r *pages.Reader, pr *probe, foundIn map[*Query]uint64) {
+	table := index.Open(pr.index, s.box, pr.part.path(indexKind), pr.indexSize)
+	for k := range indexKind {
+		pr.files[k] = pr.part.file(s.box, k)
+	}
 	listed := pr.list()
 	pr.badIndex = nil
 	for i := range pr.sought {
 		one := &pr.sought[i]
 		q, offsets := &pr.get.queries[one.query], []uint32{one.offset}
+		if foundIn[q] > pr.part.number {
+			continue
+		}
 		key := pr.part.key(&q.Stamp, q.Name.Key())
 		if pr.index != nil {
-			if offsets, pr.badIndex = index.Search(r, pr.index, s.box, pr.part.path(indexKind), pr.indexSize, key, buckets); pr.badIndex != nil {
+			if offsets, pr.badIndex = table.Search(r, key); pr.badIndex != nil {
 				return
 			}
 		} else if listed != nil {
@@ -273,6 +287,9 @@ func (s *Store) search(r *pages.Reader, pr *probe) {
 			if one.result, one.err = s.fetch(r, pr, q, offset); one.result != nil || one.err != nil {
 				break
 			}
+		}
+		if one.result != nil {
+			foundIn[q] = pr.part.number
 		}
 	}
 }
@@ -303,7 +320,7 @@ func (pr *probe) list() map[uint32][]uint32 {
 // fetch reads a record from one page of a log, with whatever is left of its details.
 func (s *Store) fetch(r *pages.Reader, pr *probe, q *Query, offset uint32) (*Record, error) {
 	id := pr.part.partID
-	data, err := r.Read(s.disk, id.file(s.box, logKind), pr.size, int64(offset), page.MaxBytes)
+	data, err := r.Read(s.disk, pr.files[logKind], pr.size, int64(offset), page.MaxBytes)
 	if err != nil {
 		pr.damaged = pr.damaged || failure(err) == nil
 		return nil, failure(err)
@@ -320,7 +337,7 @@ func (s *Store) fetch(r *pages.Reader, pr *probe, q *Query, offset uint32) (*Rec
 		return record, nil
 	}
 	read := func(k kind, at page.Extent) ([]byte, error) {
-		return r.Read(s.disk, id.file(s.box, k), int64(at.Offset)+int64(at.Length), int64(at.Offset), int(at.Length))
+		return r.Read(s.disk, pr.files[k], int64(at.Offset)+int64(at.Length), int64(at.Offset), int(at.Length))
 	}
 	var all page.Details
 	if data, err = read(detailsKind, page.ReadHead(data).Details); err == nil && codec.Decode(data, all.Fields) == nil && position < len(all) {

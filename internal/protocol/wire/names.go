@@ -71,6 +71,8 @@ type Question struct {
 	PassTo []Recipient
 	// Whole says that the asker of a Lookup has room for a large message.
 	Whole bool
+	// Spare lets a party that would have to read its disk answer Spared.
+	Spare bool
 }
 
 // Recipient is another party of the cell.
@@ -113,6 +115,7 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 		tryFields(&q.Try, c)
 		codec.Uint(c, &q.Wait)
 		c.Bool(&q.Whole)
+		c.Bool(&q.Spare)
 		codec.List(c, &q.PassTo, ident.MaxParties, func(to *Recipient, c *codec.Codec) {
 			codec.Uint(c, &to.Party)
 			c.Fixed(to.Incarnation[:])

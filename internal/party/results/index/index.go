@@ -2,7 +2,6 @@
 package index
 
 import (
-	"bytes"
 	"encoding/binary"
 	"strconv"
 
@@ -57,10 +56,21 @@ func Build(box *seal.Box, file string, entries []Entry) pages.Image {
 	return index
 }
 
-// Search returns the offsets of the pages that may hold a name's key. It keeps the buckets
-// that it reads in seen, for other names.
-func Search(r *pages.Reader, src pages.Source, box *seal.Box, file string, size int64, key uint64, seen map[int][]byte) ([]uint32, error) {
-	buckets := int(size / int64(bucketBytes))
+// Index is one that has been built.
+type Index struct {
+	src  pages.Source
+	file pages.File
+	size int64
+}
+
+// Open reads nothing. The buckets take the first size bytes of the file.
+func Open(src pages.Source, box *seal.Box, file string, size int64) Index {
+	return Index{src, indexFile(box, file, int(size/int64(bucketBytes))), size}
+}
+
+// Search returns the offsets of the pages that may hold a name's key.
+func (x Index) Search(r *pages.Reader, key uint64) ([]uint32, error) {
+	buckets := int(x.size / int64(bucketBytes))
 	if buckets == 0 {
 		return nil, pages.ErrDamaged
 	}
@@ -68,14 +78,9 @@ func Search(r *pages.Reader, src pages.Source, box *seal.Box, file string, size 
 	tag := Tag(key)
 	for i := range buckets {
 		at := (bucketOf(tag, buckets) + i) % buckets
-		bucket := seen[at]
-		if bucket == nil {
-			page, err := r.Read(src, indexFile(box, file, buckets), size, int64(at*bucketBytes), bucketBytes)
-			if err != nil {
-				return nil, err
-			}
-			bucket = bytes.Clone(page)
-			seen[at] = bucket
+		bucket, err := r.Read(x.src, x.file, x.size, int64(at*bucketBytes), bucketBytes)
+		if err != nil {
+			return nil, err
 		}
 		for ; len(bucket) >= entryBytes; bucket = bucket[entryBytes:] {
 			switch binary.BigEndian.Uint32(bucket) {

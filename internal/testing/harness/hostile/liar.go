@@ -243,7 +243,7 @@ func (l *Liar) shares(m *wire.Shares) *wire.Shares {
 }
 
 // verdict is any verdict, or the first number that is none.
-func (l *Liar) verdict() wire.Verdict { return wire.Verdict(l.dice.IntN(int(wire.Outlived) + 2)) }
+func (l *Liar) verdict() wire.Verdict { return wire.Verdict(l.dice.IntN(int(wire.Spared) + 2)) }
 
 func (l *Liar) findings(m *wire.Findings) *wire.Findings {
 	for i := range m.Findings {
