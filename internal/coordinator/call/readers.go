@@ -71,6 +71,16 @@ func (t *Table) chooseReaders(q *inquiry) {
 	}
 }
 
+// AsksOnlyOfOld reports whether some questions wait to be sent, and all are likely to be about old IDs.
+func (t *Table) AsksOnlyOfOld() bool {
+	for _, out := range t.inquiries.outgoing {
+		if slices.ContainsFunc(out.inquiries, func(q *inquiry) bool { return !q.narrow }) {
+			return false
+		}
+	}
+	return len(t.inquiries.outgoing) > 0
+}
+
 // partial reports whether some party in reach was not made to look.
 func (q *inquiry) partial() bool { return q.narrow || q.spared != 0 }
 

@@ -185,6 +185,10 @@ func (d *Dispatcher) Advance() {
 	}
 	if now >= f.nextAt || d.Calls.Waiting() >= fullBatch {
 		d.dispatch(now)
+		// Questions about old IDs share packets as a batch's requests do.
+		if s := spacing(d.Calls.Rate(), 0); s > 0 && now >= f.nextAt && !d.Calls.InTurn() && d.Calls.AsksOnlyOfOld() {
+			f.nextAt = host.Next(now, s)
+		}
 		d.Calls.SendQuestions(f.lastAt == now)
 		d.Calls.CheckHandOvers()
 		d.Calls.Publish()
