@@ -40,6 +40,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Verify a published signature only when it is disputed](invalid-results.md) | The signers verify all, in batches | That would cost 0.34 to 0.68 V | Yes |
 | [A final refusal takes four parties' word](refusals.md) | One party's | One liar could end any request | Yes, and [tries](tries.md) added `message_needed` |
 | [Store results in logs of our own](result-store.md) | Pebble, bbolt | 1.3 µs a record, against 6 and 17 | Yes |
+| [Only a few parties read an old signature](old-ids.md) | Every party reads; one holder is asked first | A repeat took 502 us and 122 KB of reads, and now 151 us and 48 KB | Yes |
 | [One log for the journal and the results of all stamps](one-log.md) | A file and a sync for each stamp; results inside the journal | A signer at the peak made about 500 syncs a second, and now under 170 with any number of coordinators | Yes |
 | [A party pulls the signatures that it lacks, by comparing each stamp with each peer](copying-signatures.md) | Copy rows under their owners' keys; follow each peer's log | Seven disks in turn lost 50 of 50 signatures, and now none. Argued: either rival moves or stores each row six times | Yes |
 | [Close stamps early when their results fill the disk](full-results.md) | Stop signing until they grow old | A cell signed nothing for 229 s | Yes |

@@ -175,8 +175,9 @@ type Copies struct {
 	More bool
 }
 
+// add takes those of a part. Get goes from the newest part to the oldest.
 func (c *Copies) add(o Copies) {
-	c.Found = append(c.Found, o.Found...)
+	c.Found = slices.Insert(c.Found, 0, o.Found...)
 	c.More = c.More || o.More
 }
 

@@ -258,7 +258,7 @@ func (s *Store) read(probes []*probe) {
 
 // search runs in a job. It finds the part's newest record of each name, unless foundIn has the number of a newer part.
 func (s *Store) search(r *pages.Reader, pr *probe, foundIn map[*Query]uint64) {
-	table := index.Open(pr.index, s.box, pr.part.path(indexKind), pr.indexSize)
+	table := index.Open(pr.index, s.box, pr.part.path(indexKind), pr.indexSize, len(pr.sought))
 	for k := range indexKind {
 		pr.files[k] = pr.part.file(s.box, k)
 	}

@@ -2,6 +2,7 @@
 package index
 
 import (
+	"bytes"
 	"encoding/binary"
 	"strconv"
 
@@ -61,11 +62,28 @@ type Index struct {
 	src  pages.Source
 	file pages.File
 	size int64
+	seen map[int][]byte // the buckets that have been read, if any is likely to be wanted again
 }
 
 // Open reads nothing. The buckets take the first size bytes of the file.
-func Open(src pages.Source, box *seal.Box, file string, size int64) Index {
-	return Index{src, indexFile(box, file, int(size/int64(bucketBytes))), size}
+func Open(src pages.Source, box *seal.Box, file string, size int64, searches int) Index {
+	buckets := int(size / int64(bucketBytes))
+	x := Index{src: src, file: indexFile(box, file, buckets), size: size}
+	if searches > max(buckets/8, 1) {
+		x.seen = map[int][]byte{}
+	}
+	return x
+}
+
+func (x Index) bucket(r *pages.Reader, at int) ([]byte, error) {
+	if bucket := x.seen[at]; bucket != nil {
+		return bucket, nil
+	}
+	bucket, err := r.Read(x.src, x.file, x.size, int64(at*bucketBytes), bucketBytes)
+	if x.seen != nil {
+		x.seen[at] = bytes.Clone(bucket)
+	}
+	return bucket, err
 }
 
 // Search returns the offsets of the pages that may hold a name's key.
@@ -77,8 +95,7 @@ func (x Index) Search(r *pages.Reader, key uint64) ([]uint32, error) {
 	var offsets []uint32
 	tag := Tag(key)
 	for i := range buckets {
-		at := (bucketOf(tag, buckets) + i) % buckets
-		bucket, err := r.Read(x.src, x.file, x.size, int64(at*bucketBytes), bucketBytes)
+		bucket, err := x.bucket(r, (bucketOf(tag, buckets)+i)%buckets)
 		if err != nil {
 			return nil, err
 		}

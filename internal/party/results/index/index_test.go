@@ -16,7 +16,7 @@ func TestAnOverfullBucketSpills(t *testing.T) {
 		entries, want = append(entries, Entry{Tag(key), i}), append(want, i)
 	}
 	index := Build(box, "a.idx", entries)
-	got, err := Open(index, box, "a.idx", int64(len(index))).Search(new(pages.Reader), key)
+	got, err := Open(index, box, "a.idx", int64(len(index)), 2).Search(new(pages.Reader), key)
 	if err != nil || !slices.Equal(got, want) {
 		t.Fatalf("got %d offsets, %v", len(got), err)
 	}
@@ -26,7 +26,7 @@ func FuzzIndex(f *testing.F) {
 	box, key := seal.NewBox(&seal.Key{}, 1, 0), uint64(7<<40)
 	f.Add([]byte(Build(box, "a.idx", []Entry{{Tag(key), 42}})))
 	f.Fuzz(func(t *testing.T, index []byte) {
-		got, err := Open(pages.Image(index), box, "a.idx", int64(len(index))).Search(new(pages.Reader), key)
+		got, err := Open(pages.Image(index), box, "a.idx", int64(len(index)), 2).Search(new(pages.Reader), key)
 		if err == nil && !slices.Equal(got, []uint32{42}) {
 			t.Fatalf("a forged index gave %v", got)
 		}
