@@ -213,7 +213,12 @@ func TestAKeyThatWasNeverConfirmedTakesNoLabel(t *testing.T) {
 		revive()
 		n.checkNamed(1, keys)
 		n.settle(0, 1)
-		keys = append(keys, n.create("b")...)
+		made := begin(n, n.coordinator(1).create, wanting("b"))
+		n.until("an answer", func() bool { return made.done || n.party(1).Count() > 4 })
+		if !made.done || made.refusal != nil {
+			t.Fatalf("a void key's label gets more keys than one, or none: %v", made.refusal)
+		}
+		keys = append(keys, made.value...)
 		for _, x := range n.parties() {
 			n.restart(x)
 		}
