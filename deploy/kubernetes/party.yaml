@@ -62,7 +62,11 @@ spec:
           volumeMounts:
             - {name: files, mountPath: /etc/oncesig, readOnly: true}
             - {name: data, mountPath: /var/lib/oncesig}
+            - {name: tmp, mountPath: /tmp}
       volumes:
+        # Backups and audits sort here.
+        - name: tmp
+          emptyDir: {}
         - name: data
           persistentVolumeClaim: {claimName: oncesig-party}
         - name: files

@@ -90,6 +90,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{&Coordinator{}, common + "listen = '0.0.0.0:443'", "needs tls_cert"},
 		{&Coordinator{}, common + "listen = ':443'", "needs tls_cert"},
 		{&Coordinator{}, common + "listen = ':443'\ntls_cert = 'c'", "go together"},
+		{&Coordinator{}, common + "listen = 'localhost:1'\n[[gateway]]\nclient = 'c'\ntoken_file = 't'\nrate_limit = 0", "could mean no limit"},
 		{&Coordinator{}, common + "listen = '[::1]:80'\nclient = 'c'", "needs token_file"},
 	} {
 		if err := parse([]byte(c.text), "/", c.into); err == nil || !strings.Contains(err.Error(), c.want) {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -54,6 +55,18 @@ func checkUnits(fields map[string]any) error {
 		case "memory", "names_memory", "journal_quota", "results_quota":
 			if n, err := strconv.ParseFloat(strings.TrimSpace(fmt.Sprint(value)), 64); err == nil && n > 0 && n < 1<<20 {
 				return fmt.Errorf(`%s = %v would be that many bytes; give a unit, as in "%[2]v MiB"`, field, value)
+			}
+		case "rate_limit":
+			if value == int64(0) {
+				return errors.New("rate_limit = 0 could mean no limit or no requests; leave it out for the first, and remove the client for the second")
+			}
+		case "gateway":
+			tables, _ := value.([]any)
+			for _, table := range tables {
+				inner, _ := table.(map[string]any)
+				if err := checkUnits(inner); err != nil {
+					return err
+				}
 			}
 		}
 	}

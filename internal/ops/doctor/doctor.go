@@ -110,7 +110,7 @@ func (e *exam) manifest(path string) *manifest.Manifest {
 
 // owner warns if the checks prove little, because the node runs as someone else.
 func (e *exam) owner(secretPath string) {
-	if owner, other := OtherOwner(secretPath); other {
+	if owner, other := OtherOwner(secretPath); other && owner != 0 { // an orchestrator mounts it as root's
 		e.add(Warn, "user", fmt.Sprintf("the secret belongs to user %d, and doctor runs as user %d", owner, os.Geteuid()),
 			"run doctor as the node's user, so that it meets the same permissions")
 	}

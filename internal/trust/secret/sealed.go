@@ -28,11 +28,13 @@ var encoded = regexp.MustCompile(`[A-Za-z0-9+]{16,}[A-Za-z0-9+/_=-]*`)
 // sealed returns what is written to disk for a party's secret. It has checked that this can be unsealed.
 func (p *Party) sealed() ([]byte, error) {
 	text := p.encode()
-	switch seals, unseals := os.Getenv(SealVariable) != "", os.Getenv(UnsealVariable) != ""; {
+	seal, seals := os.LookupEnv(SealVariable)
+	unseal, unseals := os.LookupEnv(UnsealVariable)
+	switch {
 	case !seals && !unseals:
 		return text, nil
-	case !seals || !unseals:
-		return nil, fmt.Errorf("to write a sealed secret, set both %s and %s", SealVariable, UnsealVariable)
+	case seal == "" || unseal == "":
+		return nil, fmt.Errorf("to write a sealed secret, set both %s and %s to commands; to write it in the clear, unset both", SealVariable, UnsealVariable)
 	}
 	stored, err := filter(SealVariable, text)
 	if err != nil {

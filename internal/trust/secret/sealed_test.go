@@ -27,6 +27,7 @@ func TestASecretThatWouldNotUnsealIsNotWritten(t *testing.T) {
 	for _, c := range []struct{ seal, unseal, want string }{
 		{"base64", "", "set both"},
 		{"", "base64 -d", "set both"},
+		{"", "", "set both"},
 		{"cat", "cat", "must print the secret sealed"},
 		{"base64; head -c 20000 /dev/zero", "base64 -d", "must print the secret sealed"},
 		{"echo permission denied >&2; exit 3", "base64 -d", "SEAL failed (exit status 3): permission denied"},

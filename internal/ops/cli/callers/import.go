@@ -160,7 +160,7 @@ or a lost reply, run the same command again.`,
 			return nil
 		}
 		if err := sendLots(cmd, c, lots, len(keys), false); err != nil {
-			return fmt.Errorf("%w\nRun the same command again: keys imported so far are kept, and none is imported twice", err)
+			return fmt.Errorf("%w\nKeys imported so far are kept, and none is imported twice. Run the same command again, or if a label was taken, deal those keys anew under other labels", err)
 		}
 		return printer.print(cmd.OutOrStdout(), keys...)
 	}
