@@ -201,16 +201,13 @@ func (f *Fleet) balance(address string, cfg *load.Config) (*tls.Config, error) {
 	return trust, err
 }
 
-// slack is how far an outside fault may be from the time that the workload gives it.
-const slack = 2 * time.Second
-
 // declaredDown takes the workload's word for when coordinators are killed or paused.
 func declaredDown(w *workload.Workload) func(workload.Node, time.Duration, time.Duration) bool {
 	stopping := []workload.Verb{workload.Kill, workload.Pause, workload.Restore, workload.Wipe}
 	events := slices.DeleteFunc(w.Timeline(), func(e workload.Event) bool { return e.Undo || !slices.Contains(stopping, e.Do) })
 	return func(n workload.Node, from, to time.Duration) bool {
 		return slices.ContainsFunc(events, func(e workload.Event) bool {
-			return e.On.Has(n) && e.Start-slack <= to && (e.For == nil || from <= e.Start+e.For.Duration()+slack)
+			return e.On.Has(n) && e.Start-load.OutsideSlack <= to && (e.For == nil || from <= e.Start+e.For.Duration()+load.OutsideSlack)
 		})
 	}
 }

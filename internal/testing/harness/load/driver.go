@@ -130,6 +130,7 @@ func Connect(ctx context.Context, cfg Config) (*Driver, error) {
 		cfg:   cfg, record: newRecord(cfg.Workload), crowd: map[workload.API]int{}, triesOf: map[client.RequestID]*[]Try{},
 		random: rand.New(rand.NewPCG(uint64(cfg.Workload.Seed), uint64(cfg.Part.Index))),
 	}
+	d.encore.powerLosses = powerLosses(cfg.Workload)
 	if err := d.fit(); err != nil {
 		return nil, err
 	}

@@ -431,6 +431,25 @@ func TestASignatureThatAnSDKWaitedForIsComparedWithTheStoredOne(t *testing.T) {
 	}
 }
 
+func TestASignatureThatAPowerLossTakesIsAViolation(t *testing.T) {
+	lost := int64(0)
+	c := &fakeCluster{answer: func(l *fakeLink, r client.Request, a *client.Answer) bool {
+		if l.number == 1 && len(l.sentTo[r.ID]) > 1 {
+			a.Refusal = &client.Refusal{Code: client.ErrOutcomeUnknown}
+			lost++
+		}
+		return true
+	}}
+	c.adjust = func(cfg *Config) {
+		cfg.Workload.Pass.Always = []workload.Check{workload.NoneLost}
+		cfg.Workload.Faults = []workload.Fault{{At: new(workload.Seconds(0.6)), Times: new(workload.Count(1)), Do: workload.Kill, LoseUnsynced: true}}
+	}
+	r := c.run(t, steady, patient)
+	if lost == 0 || r.violation(workload.NoneLost).Count != lost || r.AtRisk <= lost || r.AtRisk >= r.Requests {
+		t.Fatalf("%d were lost, and it has %d at risk of %d: %+v", lost, r.AtRisk, r.Requests, r.violation(workload.NoneLost))
+	}
+}
+
 func TestTheWorstStretchMayStraddleTwoWindows(t *testing.T) {
 	series := Series{{10, 0}, {10, 10}, {10, 10}, {10, 7}, {10, 6}, {10, 10}}
 	if worst, from := series.Worst(1, 2); worst != (Served{20, 13}) || from != 3 {

@@ -2,23 +2,61 @@ package load
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 )
 
-// maxDoubted is the most signed requests that are asked for again.
-const maxDoubted = 50_000
+const (
+	// maxDoubted is the most of an SDK's slow calls that are asked for again.
+	maxDoubted = 50_000
+	// A power loss puts at risk the signatures that are given within riskSpan of it.
+	riskSpan = 500 * time.Millisecond
+	// OutsideSlack is how far a fault that others make may be from the time that the workload gives it.
+	OutsideSlack = 2 * time.Second
+)
 
 // encore is the requests that are sent once more after the load. If the workload limits
 // them, those without a signature get this last chance. And where an SDK may have abandoned
 // a try, the answer shows whether the parties stored the signature that the SDK returned.
+// For the check none_lost, so does the answer for a signature that a power loss put at risk.
 type encore struct {
 	begun    bool
 	requests []*request
 	doubted  int
 	troubled map[client.RequestID]bool // some try of an SDK's got no signature
+
+	powerLosses []time.Duration // nil unless none_lost is checked
+}
+
+func powerLosses(w *workload.Workload) (times []time.Duration) {
+	if !slices.Contains(w.Pass.Always, workload.NoneLost) {
+		return nil
+	}
+	for _, e := range w.Timeline() {
+		if e.LoseUnsynced && !e.Undo {
+			times = append(times, e.Time)
+		}
+	}
+	return times
+}
+
+// risks reports whether a power loss came near some time.
+func (d *Driver) risks(given time.Duration) bool {
+	span := riskSpan
+	if d.cfg.Outside {
+		span += OutsideSlack
+	}
+	return slices.ContainsFunc(d.encore.powerLosses, func(at time.Duration) bool { return (given - at).Abs() <= span })
+}
+
+// noteLoss judges a request that has ended for none_lost.
+func (d *Driver) noteLoss(r *request) {
+	if r.atRisk && !r.givenAgain {
+		d.record.violation(workload.NoneLost).add(false, "%s was signed at %.3f s, and after the load got %q", r.id, r.replies[0].arrived.Seconds(), r.refusal)
+	}
 }
 
 // takes keeps a request for the encore, if it belongs there.
@@ -30,6 +68,10 @@ func (d *Driver) takes(r *request) bool {
 		return false
 	case len(r.replies) == 0:
 		r.again = d.cfg.Workload.Pass.Unsigned != nil
+	case d.risks(r.replies[0].arrived):
+		r.again = true
+		r.atRisk = true
+		d.record.AtRisk++
 	case r.stream.api == workload.SDK && e.doubted < maxDoubted && (troubled || r.replies[0].arrived-r.due >= leaveAfter):
 		r.again = true
 		e.doubted++

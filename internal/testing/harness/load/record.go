@@ -25,6 +25,7 @@ type Record struct {
 	Resent         int64 // after a connection broke
 	Unreachable    int64 // retries aimed at a dead coordinator
 	Again          int64 // requests that were sent once more after the load
+	AtRisk         int64 // those of them that had been signed around a power loss
 	Breaks         int64
 	Left           int64 // times that a session left a silent coordinator
 	Verified       int64
@@ -250,6 +251,7 @@ func (r *Record) add(o *Record) {
 	r.Resent, r.Unreachable, r.Breaks = r.Resent+o.Resent, r.Unreachable+o.Unreachable, r.Breaks+o.Breaks
 	r.Verified, r.OutcomeUnknown, r.LongCalls = r.Verified+o.Verified, r.OutcomeUnknown+o.OutcomeUnknown, r.LongCalls+o.LongCalls
 	r.InDoubt += o.InDoubt
+	r.AtRisk += o.AtRisk
 	for code, n := range o.Refusals {
 		r.Refusals[code] += n
 	}

@@ -32,6 +32,7 @@ func (d *Driver) receive(l *line, answer *client.Answer, at time.Duration) {
 	}
 	if r := a.request; answer.Refusal == nil {
 		r.replies = append(r.replies, reply{from: a.target.Name.Number, retry: a.retry, message: a.message, signature: answer.Signature, arrived: at})
+		r.givenAgain = d.encore.begun
 		a.noteTry(at, "")
 	} else {
 		r.refusal = answer.Refusal.Error()
@@ -104,6 +105,7 @@ func (d *Driver) finish(r *request) {
 	}
 	d.open--
 	d.noteMiss(r)
+	d.noteLoss(r)
 	d.docket.add(&ended{
 		id: string(r.id), stream: r.stream.index, key: r.key, first: cmp.Or(r.first, r.stream.homes[r.session].target).Name.Number,
 		due: r.due, changed: r.changed, unknown: r.unknown, doubted: r.doubted, replies: r.replies, retries: r.retries,

@@ -83,6 +83,8 @@ type request struct {
 	tries      []Try
 	refusal    string // the last
 	lastChance bool   // it had no signature when it was sent after the load
+	atRisk     bool   // it was signed around a power loss, and must be given that signature again
+	givenAgain bool   // a signature came for it after the load
 }
 
 // pathOf is that of a request's derived key, or empty.

@@ -97,6 +97,14 @@ func always(name workload.Check, e *Evidence) (c Check, made bool) {
 		}
 		c.Passed, c.Waived, c.Examples = v.Count == 0, v.Waived, v.Examples
 		c.Detail = fmt.Sprintf("%d violations and %d waived among %d signatures", v.Count, v.Waived, e.Record.Verified)
+	case name == workload.NoneLost && e.Record.AtRisk == 0:
+		c.Detail = "no signature was given around a power loss"
+		return c, false
+	case name == workload.NoneLost:
+		v := cmp.Or(e.Record.Violations[name], &load.Violations{})
+		c.Passed = v.Count == 0
+		c.Examples = v.Examples
+		c.Detail = fmt.Sprintf("%d of the %d signatures from around a power loss were not given again", v.Count, e.Record.AtRisk)
 	case name == workload.NoNonceReuse && e.Capture != nil && len(e.LostCaptures) > 0 && e.Capture.Reused == 0 && e.Capture.Misnamed == 0:
 		c.Passed = e.AllowLostCaptures && e.Capture.Shares > e.Capture.Orphans
 		c.Detail = fmt.Sprintf("CHECKED IN PART, since captures were lost on %s: no reuse among %d shares, and %d more lack their commitment; this load's signatures took %d",

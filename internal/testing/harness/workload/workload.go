@@ -165,13 +165,15 @@ const (
 	OneSignature Check = "one_signature"
 	StaleWaits   Check = "stale_waits"
 	NoWholeKey   Check = "no_whole_key"
+	// NoneLost has the signatures that were given around a power loss asked for again, after the load.
+	NoneLost Check = "none_lost"
 	// These two demand that the witnesses were put to the test.
 	RefusedDraws Check = "refused_draws"
 	RivalBatches Check = "rival_batches"
 )
 
 // Checks lists them all.
-var Checks = []Check{NoNonceReuse, Valid, OneSignature, StaleWaits, NoWholeKey, RefusedDraws, RivalBatches}
+var Checks = []Check{NoNonceReuse, Valid, OneSignature, StaleWaits, NoWholeKey, NoneLost, RefusedDraws, RivalBatches}
 
 // Span is a stretch of the run, From included and To not.
 type Span struct {
