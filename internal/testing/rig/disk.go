@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -226,9 +227,18 @@ func (d *Disk) LoseUnsynced() (lost int64, err error) {
 		case info.IsDir() || length >= info.Size():
 			return nil
 		}
-		// A snapshot may share the inode, so the file is not cut in place.
 		lost += info.Size() - length
-		return errors.Join(copyPrefix(path, path+".cut", length), os.Rename(path+".cut", path), d.settle(path))
+		return errors.Join(cut(path, info, length), d.settle(path))
 	})
 	return lost, err
+}
+
+// cut shortens a file. It copies only one that a snapshot shares, since
+// a copy holds up the syncs of the nodes that are left on the same disk.
+func cut(path string, info fs.FileInfo, length int64) error {
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	if ok && stat.Nlink == 1 {
+		return os.Truncate(path, length)
+	}
+	return errors.Join(copyPrefix(path, path+".cut", length), os.Rename(path+".cut", path))
 }
