@@ -43,6 +43,7 @@ type fate struct {
 // pattern, though none fills its window, and none need know how long the empty path is.
 type cover struct {
 	random lossMeter
+	shared *SharedLoss
 	kept   [2]congestion.Tally // its long tally at keptAt, and keepEvery before
 	keptAt time.Duration
 
@@ -82,6 +83,7 @@ func (c *cover) add(now time.Duration, f fate, queued bool, t *congestion.Trip) 
 		f = fate{}
 	}
 	c.random.add(now, f.packets, min(f.lost, longestCovered*max(f.runs, 1)))
+	c.shared.add(f, t.Least())
 	if now-c.keptAt >= keepEvery {
 		c.kept = [...]congestion.Tally{c.random.long, c.kept[0]}
 		c.keptAt = now
@@ -139,8 +141,9 @@ func (c *cover) fail(now time.Duration, groups int, among fate, usual bool) (beg
 
 // loss is the share of packets that parity should expect to be lost.
 func (c *cover) loss(now time.Duration) float64 {
+	expected := max(c.random.expected(), c.shared.expected(c.random.long))
 	if now < c.shockUntil {
-		return max(c.random.expected(), c.shock)
+		return max(expected, c.shock)
 	}
-	return c.random.expected()
+	return expected
 }

@@ -123,7 +123,7 @@ func (s *Session) fallBack(now time.Duration) {
 func (s *Session) take(now time.Duration, w way) {
 	s.route.way, s.route.since, s.route.pause, s.route.trialAt = w, now, 0, now
 	s.out.loss = lossMeter{}
-	s.out.cover = cover{}
+	s.out.cover = cover{shared: s.out.cover.shared}
 	s.inLoss = lossMeter{}
 	s.sender.reroute(now, w)
 }

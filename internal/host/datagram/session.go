@@ -65,6 +65,8 @@ type Config struct {
 	WaitUntil time.Duration
 	// Room is the bytes that this end's socket holds. Zero means plenty.
 	Room int
+	// SharedLoss may be nil.
+	SharedLoss *SharedLoss
 }
 
 // New returns a session with its offer ready to send.
@@ -72,6 +74,7 @@ func New(c Config) *Session {
 	s := &Session{side: c.Side, route: route{waitUntil: c.WaitUntil}, out: output{sink: c.Sink}, path: path{pingAt: Never}, ackAt: Never, reportAt: Never}
 	s.sender = sender{out: &s.out, class: c.Class, window: congestion.NewWindow(c.Class, 0, false), resendAt: Never}
 	s.private, s.offers[c.Side] = c.Secret, c.Secret.Derive("offer")
+	s.out.cover.shared = c.SharedLoss
 	s.marker = newMarker(s.offers[c.Side])
 	s.out.control = control{verbOffer, uint64(c.Room), s.offers[c.Side][:]}.appendFrame(nil)
 	return s

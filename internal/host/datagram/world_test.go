@@ -166,7 +166,7 @@ func (w *world) connect(class Class, r road) (a, b *end) {
 		e.road, e.alarm = new(r), Never
 		var secret seal.Key
 		binary.BigEndian.PutUint64(secret[:], w.rand.Uint64())
-		e.Session = New(Config{Side(side), class, secret, e.emit, w.now + patience, r.room})
+		e.Session = New(Config{Side(side), class, secret, e.emit, w.now + patience, r.room, nil})
 	}
 	a.settle()
 	b.settle()

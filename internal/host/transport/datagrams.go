@@ -45,7 +45,7 @@ func newDatagrams(c *conn, handshake time.Duration) *datagrams {
 	var secret seal.Key
 	rand.Read(secret[:])
 	d.session = datagram.New(datagram.Config{
-		Side: side, Class: datagramClasses[c.class], Secret: secret, Room: udp.Room(),
+		Side: side, Class: datagramClasses[c.class], Secret: secret, Room: udp.Room(), SharedLoss: &c.network.loss,
 		WaitUntil: d.loop.Clock() + min(4*handshake+minDatagramWait, maxDatagramWait),
 		Sink: func(datagrams []byte, size int) {
 			if d.pipes.beside[0] += len(datagrams); d.socket != nil {

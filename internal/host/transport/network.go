@@ -20,6 +20,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/console"
+	"keelway.example/oncesig/internal/host/datagram"
 	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -57,6 +58,7 @@ type Network struct {
 	self        ident.Peer
 	credentials *Credentials
 	log         *slog.Logger
+	loss        datagram.SharedLoss
 	answer      Answerer
 	manifest    atomic.Pointer[manifest.Manifest]
 	complained  atomic.Int64 // when a refused handshake was last logged
