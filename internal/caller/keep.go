@@ -152,6 +152,10 @@ func (m *Machine) handOver(c *Call) {
 			return
 		}
 	}
+	// One that has been given already lets the calls that have just moved go first.
+	if c.taken.synced && c.taken.Conn.closed && m.busy() {
+		c.wake = m.now + promise
+	}
 	m.handOvers.push(c)
 	// Those at the front have waited longest, and so their signers have most likely rebuilt them.
 	for m.owing > maxOwing && m.handOvers.waiting() {

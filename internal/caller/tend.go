@@ -12,6 +12,9 @@ func (m *Machine) tend() {
 	if m.busy() {
 		every = max(minPing, time.Duration(callsPerPing/m.calls*float64(time.Second)))
 	}
+	if m.busy() && slices.ContainsFunc(m.links, m.faltering) {
+		every = tick // calls are about to move, and the standbys are just learning which parties they have lost
+	}
 	for _, l := range m.links {
 		if len(l.conns) == 0 && l.wanted {
 			m.redial(l, serving)

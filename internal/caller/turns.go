@@ -84,6 +84,9 @@ func (m *Machine) serve(q *queue, turns int) {
 			m.finish(q.pop(), cmp.Or(m.denial(), ErrUnsynced))
 			continue
 		}
+		if m.now < c.wake && !m.closing {
+			return
+		}
 		purse := m.purse(c)
 		if purse != nil && *purse < 1 {
 			return
