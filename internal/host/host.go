@@ -64,6 +64,8 @@ type Host interface {
 	// Work runs job outside any step, perhaps in parallel with steps and other
 	// jobs, and then runs done as a step. Jobs may finish in any order.
 	Work(class Class, job, done func())
+	// Brace says that a backlog is coming whose callers have lost time already. A host that saves on cores stops doing so.
+	Brace()
 	// Log is safe to keep and to use from jobs.
 	Log() *slog.Logger
 }

@@ -9,15 +9,15 @@ package call
 const maxEvidence = 16
 
 // guess judges a request as it arrives. A stamp from another coordinator suggests a
-// repeat, unless this client is in the habit of mixing them, or machines have just died
-// and their callers are moving here. A later try has no time to lose on a question.
+// repeat, unless this client is in the habit of mixing them, or the caller has likely just moved
+// here: parties have died, or its stream is new. A later try has no time to lose on a question.
 func (t *Table) guess(r *Request) (repeat bool) {
 	seen := t.recent.Note(&r.Call.ID)
 	if r.try.Number > 1 {
 		return false
 	}
-	r.foreign = !t.Stamps.Own(r.Call.ID.Stamp.Panel)
-	return seen || r.foreign && r.client.evidence > 0 && !t.Judge.Outage()
+	r.foreign = !t.Stamps.Own(r.Call.ID.Stamp.Panel) && !r.Call.Newcomer
+	return seen || r.foreign && r.client.evidence > 0 && !t.Judge.Shaken()
 }
 
 // learn notes how a request came by its signature.

@@ -131,17 +131,32 @@ func (d *Dispatcher) Review() {
 	d.rateLanes()
 	d.tendLeases()
 	d.Stamps.Hand()
-	var latency, expected time.Duration
-	if s := d.Stamps.Current(); s != nil {
-		if l := d.bestLane(s, d.Cluster.Everyone()); l != nil {
-			latency = max(l.Latency+l.Lag, 1)
-			expected = latency + d.Judge.Near() + d.Calls.DoorWait() + d.flights.spacing/2 + d.Host.Wait()
-		}
-	}
+	latency := d.forecast()
 	d.ready.Store(latency != 0)
-	d.expected.Store(int64(expected))
 	d.behind.Store(d.Judge.Look(latency))
 	d.warn()
+}
+
+// forecast tells callers how long a new request should take, and returns its lane's part of that, or zero if it has none.
+// Callers whose coordinator has died choose the next by it. So it takes the parties that are late for dead, or the
+// coordinator that is last to be sure of that would seem the quickest.
+func (d *Dispatcher) forecast() (latency time.Duration) {
+	var l *lane
+	s := d.Stamps.Current()
+	if s != nil {
+		l = d.bestLane(s, d.Cluster.Everyone())
+	}
+	if l == nil {
+		d.expected.Store(0)
+		return 0
+	}
+	latency = max(l.Latency+l.Lag, 1)
+	signing := latency
+	if fallback := d.bestLane(s, d.Judge.Prompt()); fallback != nil {
+		signing = max(latency, fallback.Latency)
+	}
+	d.expected.Store(int64(signing + d.Judge.Near() + d.Calls.DoorWait() + d.flights.spacing/2 + d.Host.Wait()))
+	return latency
 }
 
 // warn passes on what callers cannot wait for the next tick to hear.
@@ -203,6 +218,13 @@ func (d *Dispatcher) Advance() {
 
 func (d *Dispatcher) sweep(now time.Duration) {
 	d.Judge.Listen(d.Calls.Level())
+	if d.Judge.Unsettled() {
+		d.forecast()
+	}
+	if d.Judge.Outage() {
+		d.Host.Brace()
+		d.flights.window.Reopen(now)
+	}
 	d.warn()
 	d.picker.Load(now, d.Calls.Rate(), d.cellRate(), d.Judge.OwnDoing())
 	d.hedge(now, d.Judge.Stalled())

@@ -96,7 +96,7 @@ func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
 			d.overdue(b, now)
 		case b.overtaken() && f.window.MayHedge(now):
 			d.overdue(b, now)
-		case d.picker.Surging(now) && !b.awaitsQuiet(now): // it is in a queue, which a hedge would lengthen
+		case d.picker.Surging(now) && !d.Judge.Outage() && !b.awaitsQuiet(now): // it is in a queue, which a hedge would lengthen
 			continue
 		case stalled || !d.outrun(b, now) || !f.window.MayHedge(now):
 			continue
@@ -114,10 +114,12 @@ func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
 func (d *Dispatcher) outrun(b *batch, now time.Duration) bool {
 	if late := d.Judge.Lateness(b.lane.links, b.missing()); late.State == judge.Silent {
 		other := d.otherLane(b)
-		return other != nil && d.rank(other, now).Tier == pick.Sound && late.Lag > other.Risk
+		return other != nil && d.rank(other, now).Tier == pick.Sound && (d.Judge.Outage() || late.Lag > other.Risk)
 	}
 	// A member that has just woken still has the batch, and another attempt would only queue behind it.
-	if age := now - max(b.SentAt, d.flights.strandedAt); d.outlasted(b, age) || d.heldUp(b, age) {
+	// Every member is waited for twice: for its receipt, and for its shares.
+	age := now - max(b.SentAt, d.flights.strandedAt) - 2*d.Judge.Jitter()
+	if d.outlasted(b, age) || d.heldUp(b, age) {
 		d.overdue(b, now)
 		b.lane.stuckAt = now
 		return true

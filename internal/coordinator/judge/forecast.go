@@ -11,12 +11,8 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-const (
-	// far bounds what a party's word can add to the time of a lane.
-	far = time.Second
-	// probation is the half-life of what a party's silence counts against its lanes.
-	probation = time.Second
-)
+// far bounds what a party's word can add to the time of a lane.
+const far = time.Second
 
 // Forecast is how long a batch should take on a lane.
 type Forecast struct {
@@ -45,7 +41,7 @@ func (j *Judge) Forecast(members []*presence.Link) (f Forecast) {
 	for i, from := range members {
 		f.Queue = max(f.Queue, from.Beat.Delay)
 		f.Rerouted = f.Rerouted || from.Rerouted != 0 && from.Rerouted <= j.calmAt+timing.Heartbeat && now-from.Rerouted < timing.Promise
-		f.Risk = max(f.Risk, time.Duration(j.stumbles[from.Peer.Party].Value(now)))
+		f.Risk = max(f.Risk, time.Duration(j.stalls[from.Peer.Party].risk.Value(now)))
 		for k, to := range members {
 			across, heard := between(from, to)
 			f.Severed = f.Severed || !heard
@@ -56,6 +52,7 @@ func (j *Judge) Forecast(members []*presence.Link) (f Forecast) {
 	}
 	f.Repair = f.Latency - plain
 	f.Risk += 2 * f.Repair
+	f.Latency -= min(plain-f.Network, j.jitter)
 	// The members' delays already hold a short wait for the disk.
 	f.Disk = max(0, hindrance.DiskWait(disks)-timing.Slack)
 	f.Latency += f.Disk

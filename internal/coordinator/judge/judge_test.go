@@ -140,6 +140,38 @@ func TestASilenceCountsAgainstALaneForSomeSeconds(t *testing.T) {
 	}
 }
 
+func TestWhereAllStallABriefSilenceMeansLittle(t *testing.T) {
+	c := newCell()
+	for p := range ident.Party(4) {
+		c.run(timing.Heartbeat*5/4, parties(p+4, p+4), 0)
+		c.run(timing.Heartbeat, 0, 0)
+	}
+	c.run(timing.Heartbeat*5/4, parties(1, 3), 0)
+	if c.Outage() || c.Punctual() != parties(1, 7) || c.Forecast(c.links.All()[:3]).Risk != 0 {
+		t.Error("three stalls at once passed for deaths")
+	}
+	c.run(timing.Heartbeat, parties(1, 3), 0)
+	if !c.Outage() || c.Punctual() != parties(4, 7) {
+		t.Error("three deaths passed for stalls")
+	}
+	c.run(stallMemory+time.Second, 0, 0)
+	c.run(timing.Heartbeat, parties(1, 3), 0)
+	if !c.Outage() {
+		t.Error("long after the stalls, deaths are still noticed late")
+	}
+}
+
+func TestAPartyThatIsOnlyLateIsNotNear(t *testing.T) {
+	c := newCell()
+	c.run(timing.SharedSilence, parties(1, 1), 0)
+	for i, l := range c.links.All() {
+		l.RoundTrip = time.Duration(i) * time.Millisecond
+	}
+	if c.Near() != 2*time.Millisecond {
+		t.Errorf("the second nearest party is %v away", c.Near())
+	}
+}
+
 // Three coordinators take turns at being slow, each for less time than it needs to recover.
 func TestCoordinatorsThatAreSlowInTurnAreNeverAllBehind(t *testing.T) {
 	cells, most := []*cell{newCell(), newCell(), newCell()}, 0

@@ -60,11 +60,11 @@ func (j *Judge) Look(latency time.Duration) (behind bool) {
 }
 
 // Near is the round trip to the second nearest party, which a signature takes before it is given (rule 30).
-// One that has fallen silent is only as near as the farthest, so that calls which must move go where two are left.
+// One that is late is only as near as the farthest, so that calls which must move go where two are left.
 func (j *Judge) Near() time.Duration {
 	farthest := j.ranked(func(alive int) int { return alive }, j.trip)
 	return j.ranked(func(int) int { return 1 }, func(l *presence.Link) time.Duration {
-		if j.Of(j.lag(l)).State >= Doubtful {
+		if !j.passesForPrompt(j.lag(l)) {
 			return farthest
 		}
 		return j.trip(l)

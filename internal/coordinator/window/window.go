@@ -154,7 +154,7 @@ func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
 		}
 	case full && took < base+timing.QueueTarget/4: // with no queue, the fit is far too modest
 		w.size = min(w.size+float64(b.Weight), most)
-	case now-w.pressedAt >= timing.Calm:
+	case now-w.pressedAt >= timing.Calm && (now >= w.crowdedUntil || fit > w.size):
 		w.size = max(w.size, min(fit, w.size+2*float64(b.Weight), most))
 	case full || fit > w.size:
 		w.approach(b, min(fit, 2*w.size))
@@ -168,6 +168,10 @@ func (w *Window) Hold(now time.Duration) {
 		w.held, w.heldAt = w.load, now
 	}
 }
+
+// Reopen is for a failover that finds no call waiting for room. A window that a past overload or stall
+// had shrunk would fit neither the longer trips nor the callers that move here.
+func (w *Window) Reopen(now time.Duration) { w.pressedAt = min(w.pressedAt, now-timing.Calm) }
 
 // Refused learns from a batch that a party had no room for.
 func (w *Window) Refused(b Batch, now time.Duration) { w.shrink(b, float64(b.company)/2, now) }

@@ -83,6 +83,7 @@ func TestEachWindowGetsItsShareInTime(t *testing.T) {
 		{"a stall", cell{rate: 200000, network: 20 * ms, stallAt: 9500 * ms, stall: 300 * ms}, 4300, 7, 4290, 40 * ms},
 		{"one near flood", cell{rate: 200000, network: ms}, 600000, 1, 190000, 130 * ms},
 		{"seven far floods", cell{rate: 200000, network: 70 * ms}, 90000, 7, 22000, 200 * ms},
+		{"seven near floods", cell{rate: 200000, network: ms}, 90000, 7, 18000, 130 * ms},
 		{"slow parties", cell{rate: 3000, network: 70 * ms}, 4300, 7, 300, 250 * ms},
 		{"a delay that no queue causes", cell{rate: 200000, network: 20 * ms, extra: 300 * ms}, 20000, 3, 19000, 350 * ms},
 	} {
@@ -108,6 +109,20 @@ func TestHedgesStopAtWhatAFailoverTakes(t *testing.T) {
 	}
 	if hedged < rate/4 || hedged > rate/2 || !w.MayHedge(now+5*time.Second) {
 		t.Errorf("it allowed %d of a second's %d", hedged, rate)
+	}
+}
+
+func TestAFailoverHasRoomAfterAnOverload(t *testing.T) {
+	const now = 10 * time.Second
+	w := New()
+	stalled := w.Send(now, 20*ms, 2*first)
+	w.End(stalled)
+	w.Observe(stalled, now+300*ms, true)
+	shrunk := w.Size()
+	w.Reopen(now + time.Second)
+	w.Send(now+time.Second, 70*ms, first)
+	if shrunk > first || w.Room() < 3*first {
+		t.Errorf("it shrank to %d, and has room for %d beside the hedge", shrunk, w.Room())
 	}
 }
 

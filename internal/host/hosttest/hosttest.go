@@ -74,6 +74,9 @@ func (h *Host) Path(to ident.Peer) host.Path { return h.Paths[to] }
 // Wait implements host.Host.
 func (h *Host) Wait() time.Duration { return h.StepWait }
 
+// Brace implements host.Host.
+func (*Host) Brace() {}
+
 // Send implements host.Host. It panics on a message that would not decode.
 func (h *Host) Send(to ident.Peer, m wire.Message) {
 	decoded, err := wire.Decode(wire.Append(nil, m))

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -69,6 +70,13 @@ func (p *Process) OnSignJobs(f func(int)) {
 // Work implements host.Host.
 func (p *Process) Work(class host.Class, run, done func()) {
 	p.asked = append(p.asked, job{class: class, run: run, done: done})
+}
+
+// Brace implements host.Host.
+func (p *Process) Brace() {
+	if p.jobs.onSign != nil {
+		p.jobs.onSign(math.MaxInt32)
+	}
 }
 
 // queueJobs lets a step's jobs start, now that it has ended.

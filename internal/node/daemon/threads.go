@@ -64,7 +64,7 @@ func (g *gearbox) look(load float64, overslept time.Duration) {
 
 // backlog tells the gearbox of work that has come all at once, as after a failover. The load would show it too late.
 type backlog struct {
-	from atomic.Int64 // jobs, or zero while the process has all its threads
+	from atomic.Int64 // jobs, or zero while the process is in the top gear
 	seen chan struct{}
 }
 
@@ -82,20 +82,21 @@ func (b *backlog) note(jobs int) {
 	}
 }
 
-// sleep waits for a timer, and calls widen with all the threads if a backlog comes meanwhile.
-func (g *gearbox) sleep(timer <-chan time.Time, b *backlog, widen func(threads int) int) {
+// sleep waits for a timer, and shifts to the top gear if a backlog comes meanwhile.
+func (g *gearbox) sleep(timer <-chan time.Time, b *backlog, shift func(gear)) {
 	b.from.Store(0)
-	if g.threads < g.full {
+	top := gear{threads: g.full, hurry: true}
+	if g.gear != top {
 		b.from.Store(int64(g.threads + backlogFrom))
 	}
 	select {
 	case <-timer:
 	case <-b.seen:
 		b.from.Store(0)
-		g.threads = g.full
+		g.gear = top
 		g.looks = 0
 		g.sum = 0
-		widen(g.full)
+		shift(top)
 		<-timer
 	}
 }
@@ -109,19 +110,24 @@ func tendRuntime(ctx context.Context, r role) {
 	box := gearbox{gear: gear{threads: full}, least: r.threads, full: full}
 	began, used, collected := time.Now(), cpuTime(), collectorTime{}
 	then := began
+	hurried := false
+	shift := func(to gear) {
+		runtime.GOMAXPROCS(to.threads)
+		if to.hurry {
+			process.SetWorkerSlack(exactSlack)
+		} else if hurried {
+			process.SetWorkerSlack(r.timerSlack)
+		}
+		hurried = to.hurry
+	}
 	for ctx.Err() == nil {
 		nap := host.Phase - time.Duration(then.UnixNano())%host.Phase
-		box.sleep(time.After(nap-time.Since(then)), &kickdown, runtime.GOMAXPROCS)
+		box.sleep(time.After(nap-time.Since(then)), &kickdown, shift)
 		now, total, before := time.Now(), cpuTime(), box.gear
 		box.look(float64(total-used)/float64(max(now.Sub(then), host.Phase)), now.Sub(then)-nap)
 		holdup.Process.Look(slog.Default(), holdup.Look{Now: now.Sub(began), Overslept: now.Sub(then) - nap, Collecting: collected.since(before.threads)})
 		then, used = now, total
-		runtime.GOMAXPROCS(box.threads)
-		if box.hurry && !before.hurry {
-			process.SetWorkerSlack(exactSlack)
-		} else if before.hurry && !box.hurry {
-			process.SetWorkerSlack(r.timerSlack)
-		}
+		shift(box.gear)
 	}
 }
 

@@ -50,13 +50,12 @@ func TestABacklogGetsAllThreadsBeforeTheNextLook(t *testing.T) {
 	}
 	box := gearbox{gear: gear{threads: 2}, least: 2, full: 5}
 	look := make(chan time.Time)
-	given := 0
-	box.sleep(look, &b, func(threads int) int {
-		given = threads
+	var given gear
+	box.sleep(look, &b, func(to gear) {
+		given = to
 		close(look)
-		return 0
 	})
-	if given != 5 || box.threads != 5 {
-		t.Errorf("the process was given %d threads, and keeps %d", given, box.threads)
+	if given != (gear{threads: 5, hurry: true}) || box.gear != given {
+		t.Errorf("the process was given %+v, and keeps %+v", given, box.gear)
 	}
 }

@@ -74,6 +74,15 @@ func (s *spend) underWay() bool { return s.stage != awaited && s.stage != over }
 
 func unprepared(s *spend) bool { return s.stage < prepared }
 
+// isBacklog reports whether a batch seems to be of requests that a failure has held up. More will then follow at once.
+func isBacklog(m *wire.Spend) bool {
+	if len(m.Items) < fewest {
+		return false
+	}
+	sample := &m.Items[len(m.Items)/2]
+	return sample.Attempt > 1 || sample.Try.Number > 1
+}
+
 // Spend takes a coordinator's batch.
 func (ss *Spends) Spend(from ident.Peer, m *wire.Spend) {
 	l := ss.ledger(m.Lane)
@@ -84,6 +93,9 @@ func (ss *Spends) Spend(from ident.Peer, m *wire.Spend) {
 	if fault != wire.NoFault {
 		ss.Host.Send(from, &wire.Shares{Ticket: m.Ticket, Fault: fault})
 		return
+	}
+	if isBacklog(m) {
+		ss.Host.Brace()
 	}
 	w := s.work
 	a := ss.account(from)

@@ -75,6 +75,8 @@ type Call struct {
 	Unproven bool
 	// Stranger means that the parties are not known to have served the caller, so its refusals raise no alert.
 	Stranger bool
+	// Newcomer means that its stream has had no answer yet, so that its caller may have just lost another coordinator.
+	Newcomer bool
 
 	// Caller is told once, within a second, when Signature or Refusal is set.
 	Caller Caller

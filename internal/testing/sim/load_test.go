@@ -32,6 +32,26 @@ func TestRetriesSoonStopBurningNonces(t *testing.T) {
 	})
 }
 
+func TestACallerThatHasJustConnectedIsNotTakenToBeRepeating(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		for range 4 {
+			repeated := w.fresh(c1)
+			w.mustSign(c1, repeated)
+			w.settle()
+			w.mustSign(c2, repeated)
+		}
+		w.settle()
+		questions := tap[*wire.Inquiry](w)
+		moved := w.newCall(c2, w.fresh(c1))
+		moved.Newcomer = true
+		w.await(w.deliverCalls(c2, moved)...)
+		w.require(moved.Refusal == nil && len(*questions) == 0, "it got %v after %d questions", moved.Refusal, len(*questions))
+		w.mustSign(c2, w.fresh(c1))
+		w.require(len(*questions) > 0, "nor is any other caller")
+	})
+}
+
 func TestAStandbyCoordinatorLeasesFewLanes(t *testing.T) {
 	scenario(t, func(w *world) {
 		w.standby = true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -112,4 +113,20 @@ func TestAQuietClusterSharesBatchesWithoutSlowingCallersThatWait(t *testing.T) {
 		}
 		w.require(offBeat < 5*w.cluster.Threshold, "%d spends left between two beats", offBeat)
 	})
+}
+
+// Its callers' SDKs choose a standby before the far party's silence can show that this is an outage.
+func TestACoordinatorExpectsTheWorstOnceItsNeighbourIsLate(t *testing.T) {
+	r := play(1, shape{4, machines, frost.FROST3}, Options{coordinators: machines}, func(w *world) {
+		e := w.newEstate()
+		e.load(time.Second)
+		far := w.coordinators()[5].coordinator
+		sound := far.Outlook().Expected
+		e.cutOff(set(7))
+		e.load(70 * ms)
+		w.require(far.Outlook().Expected > sound+60*ms, "it expected %v, and now %v", sound, far.Outlook().Expected)
+	})
+	if r.Err != nil {
+		t.Error(r.Err)
+	}
 }

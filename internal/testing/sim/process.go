@@ -171,6 +171,8 @@ func (p *process) Random(b []byte) { _, _ = p.stream.Read(b) }
 
 func (*process) Path(ident.Peer) host.Path { return host.Path{} }
 
+func (*process) Brace() {}
+
 func (*process) Wait() time.Duration { return 0 }
 
 // Log implements host.Host.

@@ -307,6 +307,7 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
 		if call.Caller, call.Unproven, call.Stranger = s, !proven, !proven || !s.pass.Accepted.Load(); call.Try.Number != 0 {
 			call.Keeper = s
 		}
+		call.Newcomer = s.sent == 0
 		s.owedBytes += weight(call)
 		calls = append(calls, call)
 	}

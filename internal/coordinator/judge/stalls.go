@@ -1,0 +1,58 @@
+package judge
+
+import (
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/peers/presence"
+)
+
+const (
+	// probation is the half-life of what a party's silence counts against its lanes.
+	probation = time.Second
+	// stallMemory is how long a silence that has ended shows that its party is prone to them.
+	stallMemory = 3 * probation
+)
+
+// stalls is what is known of one party's recent silences.
+type stalls struct {
+	risk       presence.Fading // what they count against its lanes
+	underWay   bool
+	proneUntil time.Duration
+}
+
+// noteQuiet takes how overdue a party's beat is.
+func (j *Judge) noteQuiet(p ident.Party, quiet time.Duration) {
+	now := j.host.Now()
+	s := &j.stalls[p]
+	if s.underWay && quiet <= timing.Slack {
+		s.underWay = false
+		s.proneUntil = now + stallMemory
+	}
+	if quiet <= timing.SharedSilence || j.Stalled() {
+		return
+	}
+	if quiet > j.slack {
+		s.underWay = true
+	}
+	if quiet > timing.Silence || j.jitter == 0 {
+		s.risk.HalfLife = probation
+		s.risk.Add(now, max(0, float64(min(2*(quiet-timing.Slack), timing.Promise))-s.risk.Value(now)))
+	}
+}
+
+// stallsAreUsual reports whether every lane has a member that has lately stalled and woken. A brief silence
+// then says neither that a party has died nor which will stall next, and to flee it only lengthens the trips.
+func (j *Judge) stallsAreUsual() bool {
+	prone := 0
+	for i := range j.stalls {
+		if j.host.Now() < j.stalls[i].proneUntil {
+			prone++
+		}
+	}
+	return prone > j.cluster.Parties-j.cluster.Threshold
+}
+
+// Jitter is what each wait for a party may lose to stalls, without anything being wrong.
+func (j *Judge) Jitter() time.Duration { return j.jitter }
