@@ -104,7 +104,7 @@ func (k *Holder) openStore(start store.Start, clashed func([]store.Name)) *store
 		Clashed:   clashed,
 		Busy:      k.busy,
 		Lost:      func(r *store.Run) { k.copier.Want(r) },
-		Changed:   func() { k.copier.Advance() },
+		Changed:   func() { k.copier.Progressed() },
 		Keeps:     func(r *store.Run) bool { return k.succession.Late(r) },
 		Readings:  func(leaving map[ident.Digest]bool) []store.Reading { return k.copier.Readings(leaving) },
 		Indexed:   func(leaving map[ident.Digest]bool) { k.copier.Indexed(leaving) },

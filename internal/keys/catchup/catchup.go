@@ -20,9 +20,11 @@ const (
 	// Period is how often Tick should be called.
 	Period = 250 * time.Millisecond
 	// RemindEvery is how often idle peers exchange a count, which is all that they do.
-	RemindEvery = 5 * time.Second
-	askAgain    = time.Second // while the party waits for news that may have been lost
-	hopeEvery   = time.Minute // a peer that has never caught the party up is waited for this often
+	RemindEvery  = 5 * time.Second
+	askAgain     = time.Second // while the party waits for news that may have been lost
+	hopeEvery    = time.Minute // a peer that has never caught the party up is waited for this often
+	manyRuns     = 4 * wire.MaxFetch
+	advanceEvery = 25 * time.Millisecond
 )
 
 // Config is what a Copier needs.
@@ -77,6 +79,7 @@ type Copier struct {
 	newcomer  bool // it started with no keys, and has not been usable since
 	rebuilt   bool // it began without every key, and has not yet been whole with every run settled
 	noting    bool // the mark that says so is being written
+	advancing bool // soon
 	fetched   bool
 	assurance wire.Assurance
 	usable    atomic.Bool
@@ -170,6 +173,7 @@ func (c *Copier) Tick() {
 	for _, s := range c.sources {
 		c.check(s)
 	}
+	c.reviewBookmarks()
 	c.Advance()
 }
 
@@ -314,6 +318,20 @@ func (c *Copier) readCatalog(from ident.Peer, m *wire.Catalog) {
 		c.readEcho(s, m)
 	}
 	c.Advance()
+}
+
+// Progressed is Advance after a job. While thousands of runs are being copied, one pass over them serves for many jobs.
+func (c *Copier) Progressed() {
+	switch {
+	case !slices.ContainsFunc(c.sources, func(s *source) bool { return len(s.listings) > manyRuns }):
+		c.Advance()
+	case !c.advancing:
+		c.advancing = true
+		c.host.After(advanceEvery, func() {
+			c.advancing = false
+			c.Advance()
+		})
+	}
 }
 
 // Advance starts whatever can be started, and works out how current the party is.

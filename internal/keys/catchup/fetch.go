@@ -183,7 +183,7 @@ func (c *Copier) takeFetched(from ident.Peer, m *wire.Fetched) {
 	done := func() {
 		if jobs--; jobs == 0 {
 			c.endFetch(s, f)
-			c.Advance()
+			c.Progressed()
 		}
 	}
 	for records := range slices.Chunk(m.Records[:min(len(m.Records), len(f.ids))], recordsPerJob) {
@@ -198,7 +198,11 @@ func (c *Copier) takeIn(s *source, f *fetch, records []dkg.Record, done func()) 
 	log := c.host.Log()
 	var good []*store.Recovered
 	// Until it has caught up the party cannot sign, so this is no background work.
-	c.host.Work(host.Refill, func() {
+	class := host.Refill
+	if !c.Usable() && len(s.listings) > manyRuns {
+		class = host.Brief // which may take every core
+	}
+	c.host.Work(class, func() {
 		for i := range records {
 			got, err := c.store.Files.Recover(&records[i])
 			if err != nil {

@@ -24,6 +24,7 @@ type reading struct {
 	open map[ident.Digest]store.Listed
 
 	resuming *store.Reading // until the source has said whether it holds
+	noted    int            // the position of the one that it resumed at, or that a checkpoint last took
 	passed   wire.Bookmark  // the source's latest that is no further than read
 }
 
@@ -36,6 +37,7 @@ func (c *Copier) readEntries(s *source, m *wire.Catalog) {
 		s.askAfter = 0
 		if m.State.Skipped == r.Bookmark {
 			s.received = r.Position
+			s.noted = r.Position
 			s.unchecked = slices.Clone(r.Open)
 		}
 	}
@@ -66,14 +68,14 @@ func (c *Copier) check(s *source) {
 	s.unchecked = nil
 	s.checking = true
 	returned := false
-	c.store.Look(store.Query{Runs: ids}, func(v *store.View, err error) {
+	c.store.Finished(ids, func(finished map[ident.Digest]bool, err error) {
 		s.checking = false
 		if err != nil { // the next tick tries again
 			s.unchecked = append(entries, s.unchecked...)
 			return
 		}
 		for _, e := range entries {
-			if v.Run(e.ID) == nil || c.store.Resident(e.ID) != nil {
+			if !finished[e.ID] {
 				c.noteOpen(s, e)
 			}
 		}
@@ -109,6 +111,15 @@ func (c *Copier) noteBookmark(s *source, leaving map[ident.Digest]bool) {
 	}
 }
 
+// reviewBookmarks asks for a checkpoint if a start would have much to read again, as after a peer has got a new disk.
+func (c *Copier) reviewBookmarks() {
+	for _, s := range c.sources {
+		if s.passed.Position > s.noted+maxOpen {
+			c.store.Checkpoint()
+		}
+	}
+}
+
 // maxOpen is more than the runs between two checkpoints.
 const maxOpen = 4 * wire.MaxCatalogPage
 
@@ -116,6 +127,7 @@ const maxOpen = 4 * wire.MaxCatalogPage
 func (c *Copier) Readings(leaving map[ident.Digest]bool) []store.Reading {
 	for _, s := range c.sources {
 		c.noteBookmark(s, leaving)
+		s.noted = s.passed.Position
 	}
 	maps.DeleteFunc(c.readings, func(_ ident.Peer, r store.Reading) bool { return c.manifest.Cell(r.Cell) == nil })
 	return slices.SortedFunc(maps.Values(c.readings), func(a, b store.Reading) int {

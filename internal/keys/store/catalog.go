@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
@@ -125,20 +126,80 @@ func (st *Store) Catalog(from, limit int, done func(Listing, error)) {
 	l := Listing{From: from, Lots: append(make([]wire.Lot, older), st.Recent(from, limit-older).Lots...)}
 	st.search(&st.errands, func(x searcher) (err error) {
 		l.Chain, err = x.digest(atPosition(rowChain, from))
-		sc := x.Scan()
-		defer sc.Close()
-		if err == nil {
-			err = sc.Seek(atPosition(rowPlace, from))
-		}
-		for i := 0; i < older && err == nil; i++ {
-			_, value := sc.Row()
-			err = codec.Decode(value, l.Lots[i].Fields)
-			if err == nil {
-				err = sc.Next()
-			}
-		}
-		return err
+		return cmp.Or(err, x.lots(from, l.Lots[:older]))
 	}, func(err error) { done(l, err) })
+}
+
+// lots fills a stretch of the catalog that the index must have.
+func (x searcher) lots(from int, lots []wire.Lot) error {
+	sc := x.Scan()
+	defer sc.Close()
+	err := sc.Seek(atPosition(rowPlace, from))
+	for i := 0; i < len(lots) && err == nil; i++ {
+		_, value := sc.Row()
+		err = codec.Decode(value, lots[i].Fields)
+		if err == nil {
+			err = sc.Next()
+		}
+	}
+	return err
+}
+
+// Finished passes done which of some runs, in another party's order, are in the index and not
+// resident. Those are confirmed, and on the disk. It does so before it returns if RAM has every answer.
+func (st *Store) Finished(ids []ident.Digest, done func(map[ident.Digest]bool, error)) {
+	held := map[ident.Digest]bool{}
+	var sought []ident.Digest
+	for _, id := range ids {
+		if st.byID[id] != nil {
+			held[id] = true
+		} else if st.locks[id] == nil { // a lock ends when its run comes
+			sought = append(sought, id)
+		}
+	}
+	answer := func(err error) {
+		maps.DeleteFunc(held, func(id ident.Digest, _ bool) bool { return st.byID[id] != nil })
+		done(held, err)
+	}
+	if len(sought) == 0 {
+		answer(nil)
+		return
+	}
+	indexed := st.root.Position
+	st.search(&st.errands, func(x searcher) error { return x.holds(sought, indexed, held) }, answer)
+}
+
+// holds adds to held those of some runs that the index has. Parties mostly get runs in about the same order,
+// so for as long as that pays, it reads the stretch of the catalog after each run that it had to search for.
+func (x searcher) holds(ids []ident.Digest, indexed int, held map[ident.Digest]bool) error {
+	const stretch = 128
+	credit := 4 * stretch // reading a row in order costs a tenth of a search
+	for _, id := range ids {
+		if held[id] {
+			credit += 10
+			continue
+		}
+		r, err := x.run(id)
+		if err != nil {
+			return err
+		}
+		if r == nil {
+			continue
+		}
+		held[id] = true
+		lots := make([]wire.Lot, min(stretch, credit, len(ids)-1, indexed-r.Position-1))
+		credit -= len(lots)
+		if len(lots) == 0 {
+			continue
+		}
+		if err := x.lots(r.Position+1, lots); err != nil {
+			return err
+		}
+		for _, lot := range lots {
+			held[lot.ID] = true
+		}
+	}
+	return nil
 }
 
 // RunAt returns the run at a position below the total. It blocks.

@@ -76,6 +76,9 @@ func (st *Store) Bookmark() wire.Bookmark { return st.bookmark }
 // Readings returns those of the last checkpoint.
 func (st *Store) Readings() []Reading { return st.root.readings }
 
+// Checkpoint has one made soon.
+func (st *Store) Checkpoint() { st.due = true }
+
 // tangled reports whether a run's shares must stay in the table, beside those that it shares a label or a key with.
 func (st *Store) tangled(r *Run) bool {
 	return r.Contested() || r.repeats || r.blocked
@@ -305,6 +308,9 @@ func (st *Store) writeRoot() {
 			return
 		}
 		st.rootBytes = len(sealed)
+		if x.Position > st.bookmark.Position+wire.MaxCatalogPage { // peers hear of a smaller step with the next run
+			st.version++
+		}
 		st.bookmark = x.Bookmark
 		st.writeRoot()
 	})

@@ -312,3 +312,27 @@ func TestDamageToAnyPageOfTheIndexIsFoundUnasked(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherCatalogIsComparedInAnyOrder(t *testing.T) {
+	const runs = 600
+	d := memdisk.New(nil)
+	writeLogs(d, runs, 1)
+	st := open(d, Limits{Recent: 100 * runWeight, Pages: 1 << 20})
+	st.tick()
+	st.tick()
+	st.take(fakeRun(runs, 1), func(*Run) {})
+	order := rand.New(rand.NewPCG(1, 0)).Perm(2 * runs)
+	slices.Sort(order[:runs])
+	var ids []ident.Digest
+	for _, run := range order {
+		ids = append(ids, fakeRun(run, 0).id)
+	}
+	var finished map[ident.Digest]bool
+	st.Finished(ids, func(found map[ident.Digest]bool, err error) { finished = must(found, err) })
+	st.h.Run()
+	for i, run := range order {
+		if finished[ids[i]] != (run < runs) {
+			t.Fatalf("run %d of %d is called finished: %t", run, runs, finished[ids[i]])
+		}
+	}
+}

@@ -52,3 +52,16 @@ func TestNeitherMemoryNorTheWorkOfAStartGrowsWithTheKeys(t *testing.T) {
 		runtime.KeepAlive(st)
 	}
 }
+
+func TestAFullDiskDoesNotLetFetchedKeysFillTheMemory(t *testing.T) {
+	const memory = 8 << 20
+	d := memdisk.New(nil)
+	d.SetCapacity(0)
+	st := open(d, LimitsFor(memory))
+	for run := 0; !st.Backlogged(); run++ {
+		if st.Memory() > memory {
+			t.Fatalf("it would fetch more, with %d bytes in RAM", st.Memory())
+		}
+		st.add(fakeRun(run, 1000))
+	}
+}

@@ -98,10 +98,15 @@ func (st *Store) Rebuilds(id ident.Digest) bool { return st.rebuilds[id] }
 // Saved reports whether no run waits for the disk.
 func (st *Store) Saved() bool { return st.unsavedBytes == 0 }
 
-// Backlogged reports whether so much waits for a working disk that no more should be fetched.
+// Backlogged reports whether so much waits for the disk that no more should be fetched.
+// A party whose disk fails takes more, so that it can sign, in the memory that caches would have had.
 func (st *Store) Backlogged() bool {
-	unindexed := st.cut != nil && max(st.weight, st.memory) > max(3*st.limits.Recent, minBacklog) && st.indexErr == nil
-	return (int64(st.unsavedBytes) > max(2*st.limits.Recent, minBacklog) || unindexed) && st.saveErr == nil
+	unsaved := int64(st.unsavedBytes)
+	if st.saveErr != nil || st.indexErr != nil {
+		return unsaved+st.Memory() > max(5*st.limits.Recent+st.limits.Pages+st.limits.Shares, minBacklog)
+	}
+	unindexed := st.cut != nil && max(st.weight, st.memory) > max(3*st.limits.Recent, minBacklog)
+	return unindexed || unsaved > max(2*st.limits.Recent, minBacklog)
 }
 
 // Err is why the last save failed, or nil.
