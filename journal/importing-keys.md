@@ -20,7 +20,7 @@ A custodian with 60,000 keys, already split, had to move every customer's funds 
 
 Some things have no mend, and the manual says so. The old holders can sign for ever, also with children that are derived later. No party can see that an imported key is related to another. Whoever deals a key knows its shares, and so learns one combination of each nonce pair spent on it; pairs are independent and used once, so we see no harm in that.
 
-One case is left. If two cells in turn each strand an import of one key, the earlier is confirmed, and the later turns up afterwards, the key takes the later one's label and standing.
+Our first order of two sharings took the later, whatever its standing. If two cells in turn each stranded an import of one key, and the earlier was confirmed, the later then took the key into its own group. Now two runs that give one key two labels are rivals, just as two that give one label two keys, so ballots and locks settle both.
 
 ## Options
 

@@ -274,3 +274,48 @@ func TestAStrandedImportTakesNoKeyFromALaterOne(t *testing.T) {
 		}
 	}
 }
+
+// strandImport leaves an import certified in a cell that then dies, and returns that cell's parties.
+func (n *network) strandImport(cell ident.Cell, r service.CreateKeys) []*node {
+	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
+	desk := n.startDesk(cell, 3)
+	lost := n.cell(cell)
+	if o := call(n, desk.create, r); o.refusal == nil || lost[0].Find(r.Import.Keys[0]) == nil {
+		n.t.Fatalf("nothing was stranded: %v", o)
+	}
+	n.killAll(append(lost, desk))
+	n.meddle = nil
+	return lost
+}
+
+// Two cells in turn strand an import of one key. The earlier is confirmed, and then the later turns up.
+func TestAStrandedImportTakesNoKeyFromAnEarlierOneThatWasConfirmed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		n := newNetwork(t, 2, 3, seed)
+		n.addCell(1)
+		n.addCell(2)
+		n.pass(time.Second)
+		first := n.allowed("g", "a=A")
+		earlier := n.strandImport(0, first)
+		n.settle(1, 2)
+		later := n.strandImport(1, n.allowed([]string{"g", "h"}[seed/2], "z=A"))
+		n.settle(2)
+		n.revive(earlier)
+		n.settle(0, 2)
+		n.pass(5 * time.Second)
+		keys := n.imports(n.coordinator(1), first)
+
+		n.revive(later)
+		n.settle(0, 1, 2)
+		n.pass(5 * time.Second)
+		n.restart(n.party(1))
+		n.pass(time.Second)
+		for _, x := range n.parties() {
+			if got := service.KeyInfo(x.Find(keys[0].ID).Entry()); got != keys[0] || x.Transcripts() != 2 {
+				t.Fatalf("seed %d: with %d transcripts, %v knows the key as %v", seed, x.Transcripts(), x.peer, got)
+			}
+		}
+		n.checkNamed(0, keys)
+	}
+}

@@ -52,12 +52,8 @@ func (k *Maker) lacking(v *store.View, request *service.CreateKeys, labelled []i
 
 // lockOnAny returns a lock whose transcript imports one of the keys, or nil.
 func (k *Maker) lockOnAny(keys []ident.Key) *store.Lock {
-	wanted := make(map[ident.Key]bool, len(keys))
-	for _, key := range keys {
-		wanted[key] = true
-	}
-	for _, l := range k.store.MakingLocks() {
-		if slices.ContainsFunc(l.Transcript.Imported, func(key ident.Key) bool { return wanted[key] }) {
+	for name := range store.Claims(&dkg.Run{Imported: keys}) {
+		if l := k.store.LockOn(name); l != nil {
 			return l
 		}
 	}
@@ -65,13 +61,8 @@ func (k *Maker) lockOnAny(keys []ident.Key) *store.Lock {
 }
 
 // repeats reports whether the party has committed one of a transcript's imported keys to another.
-// A run of an earlier revision does not count. No party had it when they all checked this one,
-// so it was stranded in a lost cell, and must not block labels that other parties have locked.
 func (k *Maker) repeats(v *store.View, t *dkg.Transcript) bool {
-	return k.lockOnAny(t.Imported) != nil || slices.ContainsFunc(t.Imported, func(key ident.Key) bool {
-		s := v.Find(key)
-		return s != nil && s.Revision() >= t.Revision
-	})
+	return k.lockOnAny(t.Imported) != nil || v.Repeats(t)
 }
 
 // giveToken answers a Deal with fresh bytes in place of a dealing. As with a dealing, no party

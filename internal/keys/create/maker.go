@@ -5,7 +5,6 @@ package create
 import (
 	"bytes"
 	"errors"
-	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -143,7 +142,7 @@ func (k *Maker) endSessions(doomed func(*session) bool) {
 				k.endSpares(func(*spares) bool { return true })
 			}
 			clear(s.keys)
-			for name := range claims(&s.run) {
+			for name := range store.Claims(&s.run) {
 				delete(k.dealing, name)
 			}
 		}
@@ -151,25 +150,9 @@ func (k *Maker) endSessions(doomed func(*session) bool) {
 	})
 }
 
-// claims yields what only one session may have: each label of a run, and each key that it imports, as a label of no group.
-func claims(run *dkg.Run) iter.Seq[store.Name] {
-	return func(yield func(store.Name) bool) {
-		for _, label := range run.Labels {
-			if !yield(store.Name{Group: run.Group, Label: label}) {
-				return
-			}
-		}
-		for _, key := range run.Imported {
-			if !yield(store.Name{Label: string(key[:])}) {
-				return
-			}
-		}
-	}
-}
-
 // rivals returns the sessions that have any of a run's claims.
 func (k *Maker) rivals(run *dkg.Run) (found []*session) {
-	for name := range claims(run) {
+	for name := range store.Claims(run) {
 		if s := k.dealing[name]; s != nil && !slices.Contains(found, s) {
 			found = append(found, s)
 		}
@@ -194,7 +177,7 @@ func (k *Maker) begin(s *session) error {
 	}
 	k.endSessions(func(o *session) bool { return slices.Contains(rivals, o) })
 	k.sessions = append(k.sessions, s)
-	for name := range claims(&s.run) {
+	for name := range store.Claims(&s.run) {
 		k.dealing[name] = s
 	}
 	k.renew(s.coordinator, s.ticket)

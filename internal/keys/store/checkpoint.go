@@ -81,16 +81,20 @@ func (st *Store) Checkpoint() { st.due = true }
 
 // tangled reports whether a run's shares must stay in the table, beside those that it shares a label or a key with.
 func (st *Store) tangled(r *Run) bool {
-	return r.Contested() || r.repeats || r.blocked
+	return r.Contested() || r.blocked
 }
 
-// markBlocked notes which runs have a label that is locked.
+// markBlocked notes which runs have a label or a key that is locked.
 func (st *Store) markBlocked() {
 	for _, r := range st.whole {
 		r.blocked = false
 	}
 	for name := range st.locked {
-		if _, s := st.probeLabel(name); s != nil {
+		_, s := st.probeLabel(name)
+		if name.isKey() {
+			s = st.find(ident.Key([]byte(name.Label)))
+		}
+		if s != nil {
 			s.run.blocked = true
 		}
 	}

@@ -127,7 +127,7 @@ func (s *shareSet) sharesAt(position int) []Share {
 	shares := make([]Share, len(s.keys))
 	text := strings.Join(s.labels, "") // one object for the garbage collector
 	for i, label := range s.labels {
-		shares[i] = Share{group: s.group, label: text[:len(label)], revision: s.revision, position: uint32(position), column: uint16(i)}
+		shares[i] = Share{group: s.group, label: text[:len(label)], position: uint32(position), column: uint16(i)}
 		shares[i].set(&s.keys[i])
 		text = text[len(label):]
 	}

@@ -63,7 +63,6 @@ type Run struct {
 	logged     bool                       // the log confirms it, with any rank
 	raising    bool                       // a higher ballot is being written
 	contests   []*contest
-	repeats    bool              // another run has one of its keys
 	blocked    bool              // at the last checkpoint, a lock had one of its labels
 	shares     []Share           // nil unless they are in the table
 	filed      transcripts.Place // where the index says that its transcript lies
@@ -106,7 +105,7 @@ func (r *Run) RankBy(parties ident.PartySet, count int) (_ Rank, enough bool) {
 // Claimed reports whether any peer says that the run is confirmed.
 func (r *Run) Claimed() bool { return r.Claimants != 0 }
 
-// Contested reports whether another key was made for any of the run's labels.
+// Contested reports whether another run has any of the run's labels or keys.
 func (r *Run) Contested() bool { return len(r.contests) > 0 }
 
 func (r *Run) stand(s Standing) { r.standing.Store(uint32(s)) }
@@ -129,8 +128,35 @@ func (r *Run) Names() iter.Seq2[Name, ident.Key] {
 	}
 }
 
-// contest is the shares whose keys were all made for one label.
-type contest struct{ shares []*Share }
+// contest is the shares whose keys were all made for one label, or that are all of one key.
+type contest struct {
+	shares []*Share
+	ofKey  bool
+}
+
+// keyName stands for a key among labels. No real name lacks a group.
+func keyName(id ident.Key) Name { return Name{Label: string(id[:])} }
+
+func (n Name) isKey() bool { return n.Group == "" }
+
+// Claims yields what only one run may have: each of its labels, and each key that it imports.
+func Claims(run *dkg.Run) iter.Seq[Name] {
+	return func(yield func(Name) bool) {
+		for _, label := range run.Labels {
+			if !yield(Name{run.Group, label}) {
+				return
+			}
+		}
+		for _, key := range run.Imported {
+			if !yield(keyName(key)) {
+				return
+			}
+		}
+	}
+}
+
+// conflict reports whether two shares of a contest give one label two keys, or one key two labels.
+func conflict(a, b *Share) bool { return a.label != "" && b.label != "" && a.Entry() != b.Entry() }
 
 // enter files a share under its label, or begins a contest if another key is there.
 func (t *Table) enter(s *Share) {
@@ -141,12 +167,16 @@ func (t *Table) enter(s *Share) {
 		return
 	}
 	// Two imports of one key may differ in standing, and only a contest gives the label to the better.
-	if holder.id == s.id && holder.revision == s.revision {
+	if holder.id == s.id && holder.run.Revision == s.run.Revision {
 		return
 	}
+	t.contend(name, s, holder)
+}
+
+func (t *Table) contend(name Name, s, holder *Share) {
 	entrants := []*Share{s}
 	if t.contests[name] == nil {
-		t.contests[name] = new(contest)
+		t.contests[name] = &contest{ofKey: name.isKey()}
 		entrants = append(entrants, holder)
 	}
 	c := t.contests[name]
@@ -168,13 +198,13 @@ func precedence(a, b *Share) int {
 	return cmp.Or(cmp.Compare(y.Standing(), x.Standing()), cmp.Compare(x.Rank(), y.Rank()), later, bytes.Compare(a.id[:], b.id[:]))
 }
 
-// Rivals yields each run that has another key for a label of r, once for each such label.
+// Rivals yields each run that has another key for a label of r, or another label for a key, once for each.
 func (t *Table) Rivals(r *Run) iter.Seq[*Run] {
 	return func(yield func(*Run) bool) {
 		for _, c := range r.contests {
 			own := c.shares[slices.IndexFunc(c.shares, func(s *Share) bool { return s.run == r })]
 			for _, s := range c.shares {
-				if s.id != own.id && !yield(s.run) {
+				if conflict(s, own) && !yield(s.run) {
 					return
 				}
 			}
@@ -193,17 +223,28 @@ func (t *Table) decide(r *Run) (clashes []Name) {
 	}
 	for _, x := range changed {
 		for _, c := range x.contests {
-			winner := slices.MinFunc(c.shares, precedence)
-			at, _ := t.probeLabel(winner.Name())
-			at.Store(winner)
+			winner := t.award(c)
 			if x == r && winner.run.Standing() == Confirmed && slices.ContainsFunc(c.shares, func(loser *Share) bool {
-				return loser.id != winner.id && (loser.run.Standing() == Confirmed || loser.run.Claimed())
+				return conflict(loser, winner) && (loser.run.Standing() == Confirmed || loser.run.Claimed())
 			}) {
 				clashes = append(clashes, winner.Name())
 			}
 		}
 	}
 	return clashes
+}
+
+// award gives a contest's label or key to the share that comes first, and returns that.
+func (t *Table) award(c *contest) *Share {
+	at, _ := t.probeLabel(c.shares[0].Name())
+	order := precedence
+	if c.ofKey {
+		at, _ = t.probeID(&c.shares[0].id)
+		order = preference
+	}
+	winner := slices.MinFunc(c.shares, order)
+	at.Store(winner)
+	return winner
 }
 
 // yieldTo puts an unconfirmed run behind a confirmed rival, and reports whether that changed anything.
@@ -258,7 +299,7 @@ func (t *Table) Shown(s *Share) wire.KeyEntry {
 	return e
 }
 
-// Labelled reports whether the label that a share has names its key, and no later import has given the key another.
+// Labelled reports whether the label that a share has names its key, and no other import has given the key another.
 // Any share of which that might not hold is in the table. It is for steps only.
 func (t *Table) Labelled(s *Share) bool {
 	_, owner := t.probeLabel(s.Name())

@@ -83,16 +83,20 @@ func (o *opening) stillLocked(t *dkg.Transcript) bool {
 	if o.has(t.ID) {
 		return false
 	}
-	v, err := o.LookNow(Query{Names: NamesOf(t.Group, t.Labels), Sources: t.Sources})
+	v, err := o.LookNow(Query{Names: NamesOf(t.Group, t.Labels), Keys: t.Imported, Sources: t.Sources})
 	switch {
 	case !o.ok(err):
 		return false
 	case !t.Makes():
 		return !slices.ContainsFunc(t.Sources, func(source ident.Digest) bool { return v.Heir(source).OnDisk() })
-	case v.anyHolder(t, func(r *Run) bool { return yields(t, r) }):
+	case v.anyHolder(t, func(r *Run) bool { return yields(t, r) }), v.Repeats(t):
 		return false
 	}
-	p, err := o.searcher().precedents(&shareSet{id: t.ID, group: t.Group, labels: t.Labels, keys: make([]dkg.Key, len(t.Labels))})
+	keys := make([]dkg.Key, len(t.Labels))
+	for i, id := range t.Imported {
+		keys[i].ID = id
+	}
+	p, err := o.searcher().precedents(&shareSet{id: t.ID, group: t.Group, labels: t.Labels, keys: keys})
 	for _, rival := range p.rivals {
 		o.promote(rival)
 	}
@@ -135,6 +139,15 @@ func (v *View) anyHolder(t *dkg.Transcript, test func(*Run) bool) bool {
 	})
 }
 
+// Repeats reports whether t imports a key whose run it must give way to. Any other such run was stranded in a lost cell,
+// since no party had it when they all checked t, and must not block labels that other parties have locked.
+func (v *View) Repeats(t *dkg.Transcript) bool {
+	return slices.ContainsFunc(t.Imported, func(key ident.Key) bool {
+		s := v.Find(key)
+		return s != nil && yields(t, v.st.RunOf(s))
+	})
+}
+
 // AddLock holds a lock in RAM. [Store.Sync] writes it.
 func (st *Store) AddLock(l *Lock) {
 	st.locks[l.Transcript.ID] = l
@@ -142,8 +155,8 @@ func (st *Store) AddLock(l *Lock) {
 		st.offers = append(st.offers, l)
 		return
 	}
-	for _, label := range l.Transcript.Labels {
-		st.locked[Name{l.Transcript.Group, label}] = l
+	for name := range Claims(&l.Transcript.Run) {
+		st.locked[name] = l
 	}
 }
 
@@ -154,8 +167,8 @@ func (st *Store) dropLock(l *Lock) {
 		st.offers = slices.DeleteFunc(st.offers, func(o *Lock) bool { return o == l })
 		return
 	}
-	for _, label := range l.Transcript.Labels {
-		delete(st.locked, Name{l.Transcript.Group, label})
+	for name := range Claims(&l.Transcript.Run) {
+		delete(st.locked, name)
 	}
 }
 
@@ -169,11 +182,13 @@ func (st *Store) PruneOffers(keep int, superfluous func(*dkg.Transcript) bool) {
 	}
 }
 
-// Blockers returns the locks on a run's labels. Each must be finished before the run is confirmed.
+// Blockers returns the locks on a run's labels and keys. Each must be finished before the run is confirmed.
 func (st *Store) Blockers(r *Run) (found []*Lock) {
 	for i := 0; i < len(r.shares) && len(st.locked) > 0; i++ {
-		if l := st.locked[r.shares[i].Name()]; l != nil && !slices.Contains(found, l) {
-			found = append(found, l)
+		for _, name := range [...]Name{r.shares[i].Name(), keyName(r.shares[i].id)} {
+			if l := st.locked[name]; l != nil && !slices.Contains(found, l) {
+				found = append(found, l)
+			}
 		}
 	}
 	return found

@@ -15,7 +15,7 @@ import (
 
 const (
 	rootFile    = indexDir + "/root"
-	rootVersion = 1
+	rootVersion = 2
 	unbounded   = math.MaxInt32 // for a list in a sealed record
 )
 

@@ -60,7 +60,6 @@ type keyRow struct {
 func (x *keyRow) fields(c *codec.Codec) {
 	c.Bool(&x.inherited)
 	codec.Uint(c, &x.column)
-	codec.Uint(c, &x.revision)
 	secretFields(&x.Secret, c)
 	c.Fixed(x.Point[:])
 	c.Fixed(x.Public[:])

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"hash/maphash"
 	"sync/atomic"
 
@@ -18,7 +19,6 @@ type Share struct {
 	label    string
 	group    string
 	id       ident.Key
-	revision uint64
 	position uint32 // of its run in the catalog
 	column   uint16 // its position in the transcript
 
@@ -50,9 +50,6 @@ func (s *Share) Name() Name { return Name{s.group, s.label} }
 
 // Position is that of the key's run in the catalog.
 func (s *Share) Position() int { return int(s.position) }
-
-// Revision is that of the key's run.
-func (s *Share) Revision() uint64 { return s.revision }
 
 // Column is the key's position in its transcript.
 func (s *Share) Column() int { return int(s.column) }
@@ -155,18 +152,14 @@ func (t *Table) probeLabel(name Name) (*slot, *Share) {
 	return t.byLabel.probe(maphash.Comparable(t.seed, name), func(s *Share) bool { return s.Name() == name })
 }
 
-// supersedes reports which of two sharings of one key is used, and gives the key its group. A handover that
-// is repeated leaves two. So does an import that was stranded in a lost cell, which a later one must outrank.
-func supersedes(s, other *Share) bool {
-	x := s.run
-	y := other.run
-	switch {
-	case (s.label != "") != (other.label != ""):
-		return s.label != ""
-	case x.Revision != y.Revision:
-		return x.Revision > y.Revision
-	}
-	return bytes.Compare(x.ID[:], y.ID[:]) < 0
+// preference puts first the sharing of a key that is used, and gives the key its group and label.
+// A handover that is repeated leaves two. So does an import that was stranded in a lost cell.
+func preference(a, b *Share) int {
+	x := a.run
+	y := b.run
+	labelled := cmp.Compare(min(len(b.label), 1), min(len(a.label), 1))
+	later := cmp.Compare(y.Revision, x.Revision)
+	return cmp.Or(cmp.Compare(y.Standing(), x.Standing()), labelled, cmp.Compare(x.Rank(), y.Rank()), later, bytes.Compare(x.ID[:], y.ID[:]))
 }
 
 // add holds the shares of one run, never overwriting any (rules 20 and 23). It returns how many of their keys it lacked.
@@ -177,12 +170,8 @@ func (t *Table) add(r *Run, shares []Share) (lacked int) {
 	for i := range shares {
 		s := &shares[i]
 		s.run = r
-		if at, other := t.probeID(&s.id); other != nil {
-			r.repeats = true
-			other.run.repeats = true
-			if supersedes(s, other) {
-				at.Store(s)
-			}
+		if other := t.find(s.id); other != nil {
+			t.contend(keyName(s.id), s, other)
 		} else {
 			lacked++
 			t.byKey.insert(s, t.keyHash)
@@ -206,7 +195,7 @@ func (t *Table) retain(keep func(*Run) bool) {
 		whole = append(whole, r)
 		for i := range r.shares {
 			s := &r.shares[i]
-			if !r.repeats || t.find(s.id) == s {
+			if !r.Contested() || t.find(s.id) == s {
 				byKey.insert(s, t.keyHash)
 			}
 			if _, named := t.probeLabel(s.Name()); named == s {
