@@ -76,18 +76,25 @@ func (st *Store) Bookmark() wire.Bookmark { return st.bookmark }
 // Readings returns those of the last checkpoint.
 func (st *Store) Readings() []Reading { return st.root.readings }
 
+// Checkpoint has one made soon.
+func (st *Store) Checkpoint() { st.due = true }
+
 // tangled reports whether a run's shares must stay in the table, beside those that it shares a label or a key with.
 func (st *Store) tangled(r *Run) bool {
-	return r.Contested() || r.repeats || r.blocked
+	return r.Contested() || r.blocked
 }
 
-// markBlocked notes which runs have a label that is locked.
+// markBlocked notes which runs have a label or a key that is locked.
 func (st *Store) markBlocked() {
 	for _, r := range st.whole {
 		r.blocked = false
 	}
 	for name := range st.locked {
-		if _, s := st.probeLabel(name); s != nil {
+		_, s := st.probeLabel(name)
+		if name.isKey() {
+			s = st.find(ident.Key([]byte(name.Label)))
+		}
+		if s != nil {
 			s.run.blocked = true
 		}
 	}
@@ -305,6 +312,9 @@ func (st *Store) writeRoot() {
 			return
 		}
 		st.rootBytes = len(sealed)
+		if x.Position > st.bookmark.Position+wire.MaxCatalogPage { // peers hear of a smaller step with the next run
+			st.version++
+		}
 		st.bookmark = x.Bookmark
 		st.writeRoot()
 	})
