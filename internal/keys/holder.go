@@ -89,7 +89,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 	k := &Holder{
 		cfg: cfg, host: &counted{Host: h}, disk: d, revision: cfg.Manifest, member: NewMember(cfg.Manifest, cfg.Secret), requests: map[ident.Peer]int{},
 	}
-	k.store = k.openStore(store.FromCheckpoint, k.clashed)
+	k.store = k.openStore(nil, k.clashed)
 	k.checkFirstStart()
 	k.use(k.store)
 	h.After(0, k.tick)
@@ -97,7 +97,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 }
 
 // openStore blocks.
-func (k *Holder) openStore(start store.Start, clashed func([]store.Name)) *store.Store {
+func (k *Holder) openStore(former *store.Former, clashed func([]store.Name)) *store.Store {
 	cfg := &k.cfg
 	return store.Open(k.host, store.NewFiles(k.disk, k.member, cfg.Secret, cfg.Self.Cell), cmp.Or(cfg.Limits, store.LimitsFor(cfg.Memory)), store.Events{
 		Installed: k.installed,
@@ -108,7 +108,7 @@ func (k *Holder) openStore(start store.Start, clashed func([]store.Name)) *store
 		Keeps:     func(r *store.Run) bool { return k.succession.Late(r) },
 		Readings:  func(leaving map[ident.Digest]bool) []store.Reading { return k.copier.Readings(leaving) },
 		Indexed:   func(leaving map[ident.Digest]bool) { k.copier.Indexed(leaving) },
-	}, start)
+	}, former)
 }
 
 func (k *Holder) busy() bool {

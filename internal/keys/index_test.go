@@ -112,3 +112,44 @@ func TestABookmarkSkipsNothingOfAnotherCatalog(t *testing.T) {
 	n.pass(2 * time.Second)
 	n.checkHeld(x, keys)
 }
+
+// putBack makes a running party's disk what it was.
+func (x *node) putBack(old *memdisk.Disk) {
+	for _, f := range x.disk.Files() {
+		must(0, x.disk.Remove(f.Name))
+	}
+	for _, f := range old.Files() {
+		must(0, x.disk.Replace(f.Name, must(old.Read(f.Name))))
+	}
+	x.LookForLosses(func() {})
+}
+
+func TestRunningPartiesWhoseDisksArePutBackForgetNoKeyOrLock(t *testing.T) {
+	t.Parallel()
+	n := newLimitedNetwork(t, 2, 3, 1, tiny)
+	keys := n.indexed("a", 2)
+	old := map[*node]*memdisk.Disk{}
+	for _, x := range n.parties() {
+		old[x] = x.disk.Snapshot()
+	}
+	keys = append(keys, n.indexed("b", 3)...)
+	locked := n.storedOnly("c")
+	kept := n.party(1).disk.Snapshot()
+	for _, x := range n.parties() {
+		x.putBack(old[x])
+	}
+	n.pass(2 * time.Second)
+	n.checkRefuses(0, keys[4], "has lost 3 transcripts")
+	for _, x := range n.parties() {
+		if x.edition != 1 || x.store.LockOf(locked) == nil {
+			t.Errorf("after %d reloads, %v has forgotten what it signed", x.edition, x.peer)
+		}
+	}
+	n.restartOn(n.party(1), kept)
+	n.pass(2 * time.Second)
+	for _, x := range n.parties() {
+		x.alarms = nil
+	}
+	keys = append(keys, n.create("c")...)
+	n.checkNamed(0, keys)
+}

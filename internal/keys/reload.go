@@ -7,7 +7,7 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 )
 
-// If its index turns out damaged, a party loads its keys again, just as a restart would. It takes no more messages
+// If its index turns out damaged, a party loads its keys again, much as a restart would. It takes no more messages
 // about keys, waits until all that it had begun has ended, and then builds the index anew from the logs.
 
 // counted is a host that knows how many jobs and timers are under way.
@@ -34,11 +34,12 @@ func (k *Holder) reload() {
 		return
 	}
 	k.maker.AbandonAll()
+	known := k.store.Former()
 	var st *store.Store
 	var clashes []store.Name
 	loaded := false
 	k.host.Work(host.IO, func() {
-		st = k.openStore(store.FromLogs, func(labels []store.Name) {
+		st = k.openStore(known, func(labels []store.Name) {
 			clashes = labels
 			if loaded {
 				k.clashed(labels)

@@ -11,6 +11,7 @@ type confirmations struct {
 	unsettled []*Run                // in the order of the catalog; may still hold some that are settled
 	recorded  map[ident.Digest]Rank // confirmed by the log, and not held now
 	presumed  map[ident.Digest]bool
+	had       int // runs, before this process loaded its keys again
 	wholeAt   uint64
 	older     bool // the directory was last used by a release that kept no such log
 	forgetful bool // the log was absent or damaged at the start
@@ -52,8 +53,8 @@ func (st *Store) Older() bool {
 	return st.Unlogged() && !st.revised
 }
 
-// Missing is the number of runs that the party once confirmed, and has neither as keys nor as locks.
-func (st *Store) Missing() int { return len(st.recorded) - st.Uncertified() }
+// Missing is the number of runs that the party once confirmed, or that this process once held, and that it has neither as keys nor as locks.
+func (st *Store) Missing() int { return max(len(st.recorded)-st.Uncertified(), st.had-st.Total()) }
 
 // Uncertified is the number of runs that the party once confirmed, and of which it has only a lock. Peers' word
 // can confirm a run before its certificate is on this disk. The lock still holds the labels, and can be finished again.

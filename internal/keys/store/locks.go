@@ -57,6 +57,13 @@ type locking struct {
 // loadLocks takes the newest first: the older of two that share a label had been given up.
 func (o *opening) loadLocks() {
 	st := o.Store
+	if o.former != nil {
+		for _, l := range o.former.locks {
+			if o.stillLocked(l.Transcript) {
+				st.AddLock(l)
+			}
+		}
+	}
 	found, err := st.Files.pending.Load()
 	if err != nil {
 		st.host.Log().Warn("cannot list unfinished key transcripts", "err", err)

@@ -11,23 +11,42 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/index"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// Start says what Open does about the index.
-type Start int
+// start says what Open does about the index. Each is tried if the one before fails.
+type start int
 
-// Each is tried if the one before fails.
 const (
-	FromCheckpoint Start = iota // it reads only what the logs have gained since
-	FromLogs                    // it reads them all, and builds the index as it goes
+	fromCheckpoint start = iota // it reads only what the logs have gained since
+	fromLogs                    // it reads them all, and builds the index as it goes
 	inRAM                       // the disk does not give back what is written to it
 )
+
+// Former is what a process knew before it gave its index up. The host may have put back the logs as well, and a
+// party that runs on must not forget by that: coordinators notice a loss of keys only across a restart (rules 31 and 32).
+type Former struct {
+	runs   int
+	locks  []*Lock
+	raised map[ident.Digest]wire.SignedBallot
+	marks  map[Mark]bool
+}
+
+// Former is for opening a broken store again, once it has nothing under way.
+func (st *Store) Former() *Former {
+	f := &Former{runs: st.Total() + st.Missing(), raised: maps.Clone(st.raised), marks: maps.Clone(st.marks)}
+	for _, l := range st.MakingLocks() {
+		f.locks = append(f.locks, &Lock{Transcript: l.Transcript, Checked: l.Checked})
+	}
+	return f
+}
 
 var errStandingsLost = errors.New("the log of confirmed keys has lost some of what the index covers")
 
 // opening is a store that is being loaded.
 type opening struct {
 	*Store
+	former *Former // or nil
 	logs   *uncovered
 	spills bool  // whether it writes segments, to stay within its memory
 	err    error // the first in reading the index
@@ -35,7 +54,23 @@ type opening struct {
 
 // Open loads a party's keys. It blocks, and uses only the host's log. Damage is never fatal: the index is built
 // again, and whatever else is missing is fetched again. Of the events, only Clashed is called before it returns.
-func Open(h host.Host, files *Files, limits Limits, events Events, start Start) *Store {
+// former is nil when the process starts.
+func Open(h host.Host, files *Files, limits Limits, events Events, former *Former) *Store {
+	how := fromCheckpoint
+	if former != nil {
+		how = fromLogs
+	}
+	for ; ; how++ {
+		st, err := load(h, files, limits, events, former, how)
+		if err == nil {
+			return st
+		}
+		h.Log().Warn("the index of keys is of no use, and will be built again", "err", err)
+	}
+}
+
+// load fails only in reading the index.
+func load(h host.Host, files *Files, limits Limits, events Events, former *Former, how start) (*Store, error) {
 	st := &Store{
 		Table: newTable(), Files: files, host: h, limits: limits, events: events, rebuilds: map[ident.Digest]bool{},
 		errands: queue{limit: ErrandsAtOnce}, lookups: queue{limit: lookupsAtOnce},
@@ -49,20 +84,19 @@ func Open(h host.Host, files *Files, limits Limits, events Events, start Start) 
 	files.index = newIndex(files.disk, files.box)
 	files.index.Cache.Limit = limits.Pages
 	clear(files.disk.sizes)
-	o := &opening{Store: st, logs: &uncovered{ledger: files.disk}, spills: start < inRAM}
-	if start == FromCheckpoint {
+	o := &opening{Store: st, logs: &uncovered{ledger: files.disk}, former: former, spills: how < inRAM}
+	if how == fromCheckpoint {
 		o.loadRoot()
 	}
 	for _, stage := range []func(){
-		o.sweepIndex, o.loadConfirmations, st.loadMarks, st.loadBallots, o.loadResident, o.loadShares, o.loadTranscripts, o.loadLocks,
+		o.sweepIndex, o.loadConfirmations, st.loadMarks, st.loadBallots, o.recollect, o.loadResident, o.loadShares, o.loadTranscripts, o.loadLocks,
 	} {
 		if o.err == nil {
 			stage()
 		}
 	}
 	if o.err != nil {
-		h.Log().Warn("the index of keys is of no use, and will be built again", "err", o.err)
-		return Open(h, files, limits, events, start+1)
+		return nil, o.err
 	}
 	st.diskBytes += o.logs.skipped
 	st.recorded = maps.Collect(maps.All(st.recorded)) // which had room for every run that was read
@@ -73,7 +107,19 @@ func Open(h host.Host, files *Files, limits Limits, events Events, start Start) 
 		}
 		st.migrate(r)
 	}
-	return st
+	return st, nil
+}
+
+func (o *opening) recollect() {
+	if o.former == nil {
+		return
+	}
+	o.had = o.former.runs
+	o.forgetful = true
+	o.marks = maps.Clone(o.former.marks)
+	for _, b := range o.former.raised {
+		o.applyBallot(ballotRecord{raised: b})
+	}
 }
 
 // ok takes the outcome of reading the index.

@@ -161,6 +161,7 @@ func (st *Store) hold(s *shareSet, p precedents) *Run {
 		Sources: s.sources, Estate: s.estate, HeldBack: s.heldBack,
 	})
 	st.recall(r)
+	r.Forgotten = r.Position < st.had
 	r.fresh = st.add(r, s.sharesAt(r.Position))
 	r.weight = runWeight + sharesMemory(r.shares)
 	st.recent = append(st.recent, r)

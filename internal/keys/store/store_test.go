@@ -132,7 +132,7 @@ func open(d host.Disk, limits Limits) opened {
 		Keeps:     func(*Run) bool { return false },
 		Readings:  func(map[ident.Digest]bool) []Reading { return nil },
 		Indexed:   func(map[ident.Digest]bool) {},
-	}, FromCheckpoint)
+	}, nil)
 	return st
 }
 
