@@ -19,8 +19,10 @@ func (n *network) restoreTied(x *node, dir string) {
 	n.kill(x)
 	o := n.operator(x.peer)
 	var standings store.Standings
-	for id, rank := range NewFiles(n.restore(x.peer, dir, memdisk.New(nil)), o.Manifest, o.Secret, o.Cell).Ranks() {
-		standings.Add(id, rank)
+	for k := range must(store.OpenReader(readable(n.restore(x.peer, dir, memdisk.New(nil))), o.Secret, o.Cell)).Runs {
+		if k.Confirmed {
+			standings.Add(k.ID, k.Rank)
+		}
 	}
 	d := n.restore(x.peer, dir, x.disk)
 	must(0, NewFiles(d, o.Manifest, o.Secret, o.Cell).EndRestore(standings, false))

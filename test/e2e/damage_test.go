@@ -170,8 +170,12 @@ func (c *cluster) archive(n *dev.Node) (*store.Reader, []ident.Digest) {
 	c.Must(config.Load(n.Config, &cfg))
 	self, err := secret.LoadParty(cfg.Secret)
 	c.Must(err)
-	archive, ids, err := store.OpenReader(os.DirFS(n.DataDir), self, n.Peer.Cell)
+	archive, err := store.OpenReader(os.DirFS(n.DataDir), self, n.Peer.Cell)
 	c.Must(err)
+	var ids []ident.Digest
+	for run := range archive.Runs {
+		ids = append(ids, run.ID)
+	}
 	return archive, ids
 }
 

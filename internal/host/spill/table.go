@@ -73,3 +73,6 @@ func (t *Table) page(i int) ([]byte, error) {
 	t.pages.keystream(i).XORKeyStream(page, page)
 	return page, err
 }
+
+// Close frees the table's room.
+func (t *Table) Close() { t.pages.Close() }

@@ -25,6 +25,8 @@ func (x *run) ending() *ending {
 	return &ending{id: x.id, estate: x.transcript.Estate.Keys, certificate: x.record}
 }
 
+func (e *ending) isIn(f *file) bool { return f.ending != nil && f.ending.id == e.id }
+
 // greater returns the ending that counts more keys. Either may be nil.
 func greater(a, b *ending) *ending {
 	if a == nil || b != nil && b.estate > a.estate {

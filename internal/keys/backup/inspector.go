@@ -116,6 +116,21 @@ func (in inspector) fetch(id ident.Digest) (*run, error) {
 	return in.check(id, codec.Append(make([]byte, 0, len(certificate.Transcript)+640), certificate.Fields), true)
 }
 
+// entries returns the runs that a file should hold, or its own name if that is unknown.
+func (in inspector) entries(name fileName) []entry {
+	var x *contents
+	if name.packed {
+		x, _ = in.operator.readContents(in.backup, name)
+	}
+	if name.packed && x == nil {
+		x = in.operator.readPack(in.backup, name).contents
+	}
+	if x == nil {
+		return []entry{{id: name.id}}
+	}
+	return x.entries
+}
+
 // records returns as much as can be read of a file of either kind.
 func (in inspector) records(name fileName, wanted func(entry int) bool) ([]entry, [][]byte) {
 	if !name.packed {

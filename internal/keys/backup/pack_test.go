@@ -223,6 +223,7 @@ func TestARunThatTwoExportsHavePackedCountsOnce(t *testing.T) {
 		t.Fatalf("the two have left %d packs", len(s.packs()))
 	}
 	s.checkWhole(packedRuns)
+	s.rot(s.verify().files[0].path(), 100)
 	r := must(s.operator(5).Restore(t.Context(), os.DirFS(s.dir), memdisk.New(nil), nil))
 	if listed := must(r.Held(t.Context())).Len(); r.Written != packedRuns || listed != packedRuns {
 		t.Errorf("a restore writes %d runs, and lists %d keys", r.Written, listed)

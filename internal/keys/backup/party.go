@@ -52,31 +52,41 @@ func takeOwned(c *spill.Cursor) *owned {
 
 // Survey reads a party's data directory. After an error, it has what the other files show.
 func (o Operator) Survey(data fs.FS) (Holding, error) {
-	reader, ids, err := store.OpenReader(data, o.Secret, o.Cell)
-	h := Holding{runs: new(spill.Sorter), reader: reader}
-	for i, id := range ids {
-		h.add(owned{id: id, standing: standingAt(reader, id), lost: i >= len(reader.Found)})
-	}
-	return h, err
+	reader, err := store.OpenReader(data, o.Secret, o.Cell)
+	return holdingOf(reader, func(store.Kept) bool { return true }), err
 }
 
-func standingAt(party *store.Reader, id ident.Digest) standing {
-	switch rank, is, known := party.Confirmed(id); {
-	case is:
-		return confirmed + standing(rank)
-	case known:
-		return unconfirmed
-	}
-	return unstated
+// standingsOf returns the runs that a party has recorded as confirmed or presumed.
+func standingsOf(party *store.Reader) Holding {
+	return holdingOf(party, func(k store.Kept) bool { return k.Confirmed || k.Presumed })
 }
 
-// confirmedIn returns the runs that a stopped party has confirmed.
-func confirmedIn(files *store.Files) Holding {
-	h := Holding{runs: new(spill.Sorter)}
-	for id, own := range files.Ranks() {
-		h.add(owned{id: id, standing: confirmed + standing(own)})
+func holdingOf(party *store.Reader, wanted func(store.Kept) bool) Holding {
+	h := Holding{runs: new(spill.Sorter), reader: party}
+	for k := range party.Runs {
+		if wanted(k) {
+			h.add(owned{id: k.ID, standing: standingOf(k), lost: k.Lost})
+		}
 	}
 	return h
+}
+
+// err says that any run may be missing.
+func (h Holding) err() error {
+	if h.runs == nil {
+		return nil
+	}
+	return cmp.Or(h.reader.Err(), h.runs.Err())
+}
+
+func standingOf(k store.Kept) standing {
+	switch {
+	case k.Confirmed:
+		return confirmed + standing(k.Rank)
+	case k.Presumed || k.Unlogged:
+		return unstated
+	}
+	return unconfirmed
 }
 
 func (o Operator) files(d host.Disk) *store.Files {

@@ -23,8 +23,12 @@ func (r *Report) ranksOn(ctx context.Context, party Holding) (map[ident.Digest]s
 	var olds, news []*run
 	c := party.cursor()
 	for _, x := range runs {
+		recorded := unstated
 		if c.Find(x.id[:]) {
-			own[x.id] = takeOwned(c).standing.rank()
+			recorded = takeOwned(c).standing
+		}
+		if recorded >= confirmed {
+			own[x.id] = recorded.rank()
 			olds = append(olds, x)
 		} else if isConfirmed(x) {
 			ranks[x.id] = x.rank()
@@ -63,7 +67,7 @@ func (r *Report) ranksOn(ctx context.Context, party Holding) (map[ident.Digest]s
 func (r *Report) contestedWith(ctx context.Context, party Holding) ([]*run, error) {
 	beyond := 0
 	err := r.join(party, func(w *row, own *owned) error {
-		if own == nil || w != nil && w.sound {
+		if own == nil || own.standing < confirmed || w != nil && w.sound {
 			return nil
 		}
 		x, err := r.in.fetchKeys(own.id, cmp.Or(w, &row{}).standing)

@@ -12,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/spill"
 	"keelway.example/oncesig/internal/keys/store"
 )
 
@@ -28,12 +29,18 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 	}
 	files := o.files(d)
 	c := o.newCheck(backup)
-	c.in.own = files.Read
-	if err := files.BeginRestore(wholeAt, slices.Collect(c.ids)); err != nil {
+	copies, err := c.plan()
+	if err != nil {
 		return nil, err
 	}
+	held, err := files.BeginRestore(wholeAt, copies.ids)
+	if err := cmp.Or(err, copies.sorted.Err()); err != nil {
+		return nil, err
+	}
+	copies.sorted.Close()
+	c.in.own = held.Read
 	report := c.Report
-	err := c.saveAll(ctx, files)
+	err = c.saveAll(ctx, files, copies)
 	if err == nil && report.Succeeded() {
 		err = d.Replace(store.SuccessorFile, report.successor)
 	}
@@ -46,7 +53,7 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 	if err != nil {
 		return report, err
 	}
-	last, err := report.recordStandings(ctx, files)
+	last, err := report.recordStandings(ctx, files, standingsOf(held))
 	if err != nil {
 		return report, err
 	}
@@ -58,39 +65,68 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 	return report, files.FinishRestore()
 }
 
-// ids yields those of the runs that the backup should have. A pack whose contents are lost stands for one that no party has.
-func (c *check) ids(yield func(ident.Digest) bool) {
+// plan is the copies of runs that a backup should have, by its names and contents alone.
+type plan struct {
+	sorted spill.Sorter // IDs and places
+	spare  [][]bool     // by place: an earlier copy has the same run
+}
+
+// plan lets a pack whose contents are lost stand for a run that no party has.
+func (c *check) plan() (*plan, error) {
+	p := &plan{spare: make([][]bool, len(c.files))}
 	for _, f := range c.files {
-		entries := []entry{{id: f.id}}
-		if f.packed {
-			x, err := c.in.operator.readContents(c.in.backup, f.fileName)
-			if err != nil {
-				x = c.in.operator.readPack(c.in.backup, f.fileName).contents
-			}
-			if x != nil {
-				entries = x.entries
-			}
+		entries := c.in.entries(f.fileName)
+		p.spare[f.number] = make([]bool, len(entries))
+		for i, e := range entries {
+			p.sorted.Add(place{f.number, i}.append(e.id[:]))
 		}
-		for _, e := range entries {
-			if !yield(e.id) {
-				return
-			}
+	}
+	var last ident.Digest
+	for record := range p.sorted.All() {
+		at := placeAt(record[idBytes:])
+		p.spare[at.file][at.entry] = ident.Digest(record) == last
+		last = ident.Digest(record)
+	}
+	return p, p.sorted.Err()
+}
+
+func (p *plan) ids(yield func(ident.Digest) bool) {
+	for record := range p.sorted.All() {
+		if !yield(ident.Digest(record)) {
+			return
 		}
 	}
 }
 
-// saveAll writes the sound transcripts that the party lacks, many with each sync.
-func (c *check) saveAll(ctx context.Context, files *store.Files) error {
+func (p *plan) isSpare(at place) bool {
+	return at.entry < len(p.spare[at.file]) && p.spare[at.file][at.entry]
+}
+
+// saveAll writes the sound transcripts that the party lacks, once each, and many with each sync.
+func (c *check) saveAll(ctx context.Context, files *store.Files, copies *plan) error {
 	out := &saver{files: files}
-	if err := c.readAll(ctx, out.add); err != nil {
+	err := c.readAll(ctx, func(x *run) error {
+		if copies.isSpare(x.at) {
+			return nil
+		}
+		return out.add(x)
+	})
+	if err != nil {
 		return err
 	}
-	err := out.flush()
+	// A spare copy still counts as sound only if those before it are not.
+	err = c.reread(ctx, workers(), copies.isSpare, func(x *run) error {
+		if err := c.in.prove(x); err != nil {
+			return err
+		}
+		return out.add(x)
+	})
+	err = cmp.Or(err, out.flush())
 	c.Written = out.written
-	if err != nil || c.ending == nil {
+	if err != nil || c.ending == nil || slices.ContainsFunc(c.files, c.ending.isIn) {
 		return err
 	}
-	// It may have come from the index or the manifest.
+	// It has come from the index or the manifest.
 	x, err := c.in.check(c.ending.id, c.ending.certificate, false)
 	if err != nil {
 		return err
@@ -103,15 +139,18 @@ var standingsAtOnce = 1 << 16
 
 // recordStandings records most of those that are new to a party, and returns the rest. Rivals
 // are all among the rest, since one that was recorded alone would come first when the restore is repeated.
-func (r *Report) recordStandings(ctx context.Context, files *store.Files) (rest store.Standings, _ error) {
-	party := confirmedIn(files)
+func (r *Report) recordStandings(ctx context.Context, files *store.Files, party Holding) (rest store.Standings, _ error) {
 	ranks, err := r.ranksOn(ctx, party)
 	if err != nil {
 		return rest, err
 	}
-	gathered := 0
+	unrecorded := r.ending
 	err = r.join(party, func(w *row, own *owned) error {
-		if own != nil || !w.has(unstated, confirmed) {
+		recorded := own != nil && own.standing >= confirmed
+		if recorded && r.ending != nil && own.id == r.ending.id {
+			unrecorded = nil
+		}
+		if recorded || !w.has(unstated, confirmed) {
 			return nil
 		}
 		if _, rivalled := ranks[w.id]; rivalled {
@@ -119,22 +158,21 @@ func (r *Report) recordStandings(ctx context.Context, files *store.Files) (rest 
 		}
 		if w.has(confirmed) {
 			rest.Add(w.id, w.standing.rank())
-		} else {
+		} else if own == nil {
 			rest.Presumed = append(rest.Presumed, w.id)
 		}
-		gathered++
-		if gathered%standingsAtOnce > 0 {
+		if len(rest.Confirmed)+len(rest.Junior)+len(rest.Presumed) < standingsAtOnce {
 			return nil
 		}
 		some := rest
 		rest = store.Standings{}
-		return files.EndRestore(some, false)
+		return files.Record(some)
 	})
 	for _, id := range slices.SortedFunc(maps.Keys(ranks), compareIDs) {
 		rest.Add(id, ranks[id])
 	}
-	if r.ending != nil {
-		rest.Add(r.ending.id, 0)
+	if unrecorded != nil {
+		rest.Add(unrecorded.id, 0)
 	}
 	return rest, err
 }
@@ -169,12 +207,6 @@ func (s *saver) flush() error {
 	s.group = nil
 	s.keys = 0
 	slices.SortFunc(group, func(a, b *store.Recovered) int { return compareIDs(a.ID(), b.ID()) }) // so that a small restore is repeatable
-	group = slices.CompactFunc(group, func(a, b *store.Recovered) bool { return a.ID() == b.ID() })
-	// Two packs may have the same run, and the other copy may have been saved since this one was checked.
-	group = slices.DeleteFunc(group, func(got *store.Recovered) bool {
-		_, err := s.files.Read(got.ID())
-		return err == nil
-	})
 	s.written += len(group)
 	return s.files.Save(group...)
 }

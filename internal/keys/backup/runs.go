@@ -107,7 +107,7 @@ func (r *Report) join(h Holding, visit func(*row, *owned) error) error {
 			match = takeOwned(own)
 		}
 		// After a failure, a run would pass for one that the party does not know of.
-		if err := cmp.Or(r.copies.Err(), own.Err()); err != nil {
+		if err := cmp.Or(r.copies.Err(), h.err()); err != nil {
 			return err
 		}
 		if err := visit(w, match); err != nil {
@@ -119,7 +119,7 @@ func (r *Report) join(h Holding, visit func(*row, *owned) error) error {
 			return err
 		}
 	}
-	return cmp.Or(r.copies.Err(), own.Err())
+	return cmp.Or(r.copies.Err(), h.err())
 }
 
 // count gives all of a run's copies its latest standing, with a party's word last, and leaves only one marked as sound.

@@ -276,8 +276,8 @@ func TestAReaderKnowsConfirmedRunsWhoseRecordsOnlyTheIndexHasKept(t *testing.T) 
 	for _, f := range d.Files() {
 		files[f.Name] = &fstest.MapFile{Data: must(d.Read(f.Name))}
 	}
-	r, ids, _ := OpenReader(files, party, 0)
-	if _, confirmed, _ := r.Confirmed(ids[0]); !confirmed {
+	r, _ := OpenReader(files, party, 0)
+	if runs := slices.Collect(r.Runs); len(runs) == 0 || slices.ContainsFunc(runs, func(k Kept) bool { return !k.Confirmed }) {
 		t.Error("a backup would not call the run confirmed")
 	}
 }

@@ -215,7 +215,7 @@ func (fs *Files) pack(t *dkg.Transcript, stored []dkg.Endorsement, keys []dkg.Ke
 	return r
 }
 
-// Save writes runs durably, with one sync for many. Calls must take turns.
+// Save writes runs durably, with one sync for many. It does not remember where they lie. Calls must take turns.
 func (fs *Files) Save(runs ...*Recovered) error {
 	for len(runs) > 0 {
 		group := make([]*writes, transcripts.GroupSize(len(runs), func(i int) int { return runs[i].writes.size() }))
@@ -224,6 +224,9 @@ func (fs *Files) Save(runs ...*Recovered) error {
 		}
 		if _, err := fs.save(group); err != nil {
 			return err
+		}
+		for _, r := range runs[:len(group)] {
+			fs.certified.Forget(r.ID())
 		}
 		runs = runs[len(group):]
 	}

@@ -15,6 +15,6 @@ func (st *Store) Founded() bool {
 
 // Founded is [Store.Founded] for a data directory, whose party may be running.
 func Founded(dir fs.FS, self *secret.Party, cell ident.Cell) bool {
-	r, ids, _ := OpenReader(dir, self, cell)
-	return r.standings.wholeAt > 0 && len(ids) > 0
+	r, _ := OpenReader(dir, self, cell)
+	return r.standings.wholeAt > 0 && r.notes.Len() > 0
 }

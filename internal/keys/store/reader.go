@@ -1,70 +1,109 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
-	"maps"
-	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/spill"
 	"keelway.example/oncesig/internal/keys/transcripts"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
-// Reader reads the certified transcripts in a party's data directory. It takes
-// no lock and writes nothing, so the party may be running.
+// Reader reads the certified transcripts in a party's data directory. It takes no lock and writes
+// nothing there, so the party may be running. It sorts what the logs say on disk, so its memory is bounded.
 type Reader struct {
-	certified *transcripts.Dir
-	// Known is how many runs the party's other logs name. Each of those is among the IDs, even if it is lost.
+	// Known is how often the party's other logs name a run. Each of those is among its Runs, even if it is lost.
 	Known int
-	// Found is the IDs that are not lost.
-	Found []ident.Digest
 
-	standings *standingsLog
+	certified *transcripts.Dir
+	standings *standingsLog // without its runs
+	notes     spill.Sorter
+	table     *spill.Table
+	tableErr  error
 }
 
-// OpenReader finds the transcripts that a party keeps in dir for one cell, and returns their IDs.
-// Those include any that the party is known to have held and its logs have lost, which Read then names.
-// After an error, the reader has what the other files hold.
-func OpenReader(dir fs.FS, self *secret.Party, cell ident.Cell) (*Reader, []ident.Digest, error) {
-	from, box := readOnly{dir}, seal.NewBox(self.Sealing(), self.Number, cell)
+// A note is a run's ID, one of these, and what that says.
+const (
+	noteCopy      = iota // its place
+	noteShares           // 1 if it has a revision, or 0
+	noteConfirmed        // its rank
+	notePresumed
+)
+
+// Kept is what a data directory says of a run.
+type Kept struct {
+	ID   ident.Digest
+	Lost bool // the party is known to have held it, and its logs have no copy
+
+	Confirmed bool
+	Rank      Rank
+	Presumed  bool
+	Unlogged  bool // there is no log of standings
+
+	shared, revised bool // by the log of shares
+}
+
+// OpenReader finds the transcripts that a party keeps in dir for one cell. After an error, the reader has what the other files hold.
+func OpenReader(dir fs.FS, self *secret.Party, cell ident.Cell) (*Reader, error) {
+	return openReader(readOnly{dir}, seal.NewBox(self.Sealing(), self.Number, cell))
+}
+
+func openReader(from transcripts.Source, box *seal.Box) (*Reader, error) {
+	r := &Reader{certified: transcripts.New(from, box, transcriptDir)}
 	// The other two logs come first, since a running party writes them last.
-	standings := readStandings(&frames{box: box, dir: confirmedDir}, from)
-	standings.addIndexed(from, box)
-	held := slices.Collect(maps.Keys(standings.confirmed))
-	_, _ = readShares(&frames{box: box, dir: shareDir}, from, func(s *shareSet) { held = append(held, s.id) })
-	r := &Reader{certified: transcripts.New(from, box, transcriptDir), Known: len(held), standings: standings}
-	found, err := r.certified.Load()
-	r.Found = slices.Clone(found.IDs)
-	listed := map[ident.Digest]bool{}
-	for _, id := range found.IDs {
-		listed[id] = true
+	r.standings = scanStandings(&frames{box: box, dir: confirmedDir}, from, r.noteStandings)
+	r.addIndexed(from, box)
+	// A run that the standings confirm needs no other sign, and opening its shares would take a microsecond for each key.
+	confirmed, confirmedErr := r.notes.Table()
+	shares := &frames{box: box, dir: shareDir, skip: func(id ident.Digest) bool {
+		notes, _ := confirmed.Find(id[:])
+		return len(notes) > 0
+	}}
+	_, _ = readShares(shares, from, func(s *shareSet) { r.note(s.id, noteShares, byte(min(s.revision, 1))) })
+	confirmed.Close()
+	r.Known = r.notes.Len()
+	_, err := r.certified.Walk(from, func(id ident.Digest, at transcripts.Place) { r.note(id, noteCopy, codec.Append(nil, at.Fields)...) })
+	r.table, r.tableErr = r.notes.Table()
+	r.tableErr = cmp.Or(r.tableErr, confirmedErr)
+	return r, cmp.Or(r.Err(), err)
+}
+
+func (r *Reader) note(id ident.Digest, kind byte, says ...byte) {
+	var room [128]byte
+	r.notes.Add(append(append(append(room[:0], id[:]...), kind), says...))
+}
+
+func (r *Reader) noteStandings(x Standings) {
+	for _, id := range x.Confirmed {
+		r.note(id, noteConfirmed, 0)
 	}
-	for _, id := range held {
-		if !listed[id] {
-			listed[id], found.IDs = true, append(found.IDs, id)
-		}
+	for _, j := range x.Junior {
+		r.note(j.ID, noteConfirmed, byte(j.Rank))
 	}
-	return r, found.IDs, err
+	for _, id := range x.Presumed {
+		r.note(id, notePresumed)
+	}
 }
 
 // addIndexed adds the runs that the index has as confirmed. The party would not confirm those again if their records
 // in the log were damaged, since it no longer reads them. If the index cannot be read, the log's word stands.
-func (l *standingsLog) addIndexed(from transcripts.Source, box *seal.Box) {
-	if l.err == nil {
+func (r *Reader) addIndexed(from transcripts.Source, box *seal.Box) {
+	if r.standings.err == nil {
 		return
 	}
 	x, _, segments, err := readRoot(from, newIndex(from, box))
 	if err != nil {
 		return
 	}
-	l.apply(Standings{Confirmed: x.standings.Confirmed, Junior: x.standings.Junior})
+	r.noteStandings(Standings{Confirmed: x.standings.Confirmed, Junior: x.standings.Junior})
 	sc := segments.Scan()
 	defer sc.Close()
 	err = sc.Seek(atPosition(rowPlace, 0))
@@ -76,22 +115,61 @@ func (l *standingsLog) addIndexed(from transcripts.Source, box *seal.Box) {
 		if len(x.resident) > 0 && x.resident[0].position == position {
 			x.resident = x.resident[1:]
 		} else {
-			l.confirmed[lot.ID] = 0
+			r.note(lot.ID, noteConfirmed, 0)
 		}
 		err = sc.Next()
 	}
 }
 
-// Confirmed reports whether the party has recorded a run as confirmed, and with which rank, and if not, whether it can tell.
-func (r *Reader) Confirmed(id ident.Digest) (_ Rank, confirmed, known bool) {
-	l := r.standings
-	rank, confirmed := l.confirmed[id]
-	return rank, confirmed, confirmed || !l.absent() && !l.presumed[id]
+// Runs yields them in the order of their IDs. The caller must then look at Err.
+func (r *Reader) Runs(yield func(Kept) bool) {
+	for c := r.notes.Cursor(); c.Valid(); {
+		k := Kept{ID: ident.Digest(c.Record()), Lost: true, Unlogged: r.standings.absent()}
+		for ; c.Find(k.ID[:]); c.Next() {
+			k.take(c.Record()[len(k.ID):])
+		}
+		if !yield(k) {
+			return
+		}
+	}
 }
 
-// Read returns a transcript with its certificate.
+func (k *Kept) take(note []byte) {
+	switch note[0] {
+	case noteCopy:
+		k.Lost = false
+	case noteShares:
+		k.shared = true
+		k.revised = note[1] > 0
+	case noteConfirmed:
+		if !k.Confirmed { // the best rank comes first
+			k.Rank = Rank(note[1])
+		}
+		k.Confirmed = true
+	case notePresumed:
+		k.Presumed = true
+	}
+}
+
+// Err says that the sort has failed, so that any run may be missing.
+func (r *Reader) Err() error { return cmp.Or(r.notes.Err(), r.tableErr) }
+
+func (r *Reader) places(id ident.Digest) ([]transcripts.Place, error) {
+	notes, err := r.table.Find(append(id[:], noteCopy))
+	places := make([]transcripts.Place, len(notes))
+	for i, note := range notes {
+		err = cmp.Or(err, codec.Decode(note[len(id)+1:], places[i].Fields))
+	}
+	return places, err
+}
+
+// Read returns a transcript with its certificate. It is safe for concurrent use.
 func (r *Reader) Read(id ident.Digest) (*dkg.Record, error) {
-	rec, _, err := r.certified.Read(id)
+	places, err := r.places(id)
+	if err != nil {
+		return nil, err
+	}
+	rec, _, err := r.certified.Read(id, places...)
 	return rec, err
 }
 

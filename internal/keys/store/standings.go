@@ -1,7 +1,7 @@
 package store
 
 import (
-	"slices"
+	"iter"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -97,25 +97,43 @@ func (l *standingsLog) has(id ident.Digest, rank Rank) bool {
 func readStandings(log *frames, from transcripts.Source, earlier ...Standings) *standingsLog {
 	l := &standingsLog{confirmed: map[ident.Digest]Rank{}, presumed: map[ident.Digest]bool{}}
 	for _, x := range earlier {
-		l.apply(x)
+		l.applyWhole(x)
+		l.applyRuns(x)
 	}
+	l.read(log, from, l.applyRuns)
+	return l
+}
+
+// scanStandings keeps no run in memory. It passes each record to a function, unless that is nil.
+func scanStandings(log *frames, from transcripts.Source, each func(Standings)) *standingsLog {
+	l := new(standingsLog)
+	l.read(log, from, each)
+	return l
+}
+
+func (l *standingsLog) read(log *frames, from transcripts.Source, each func(Standings)) {
 	l.bytes, l.err = log.read(from, func(_ ident.Digest, plain []byte) error {
 		var x Standings
 		if err := codec.Decode(plain, x.fields); err != nil {
 			return err
 		}
 		l.records++
-		l.apply(x)
+		l.applyWhole(x)
+		if each != nil {
+			each(x)
+		}
 		return nil
 	})
-	return l
 }
 
-func (l *standingsLog) apply(x Standings) {
+func (l *standingsLog) applyWhole(x Standings) {
 	if x.withdrawn {
 		l.wholeAt = 0
 	}
 	l.wholeAt = max(l.wholeAt, x.WholeAt)
+}
+
+func (l *standingsLog) applyRuns(x Standings) {
 	for _, id := range x.Confirmed {
 		l.confirmed[id] = 0
 	}
@@ -153,51 +171,68 @@ func takeSome[T any](list *[]T) (some []T) {
 // begins one as the party's next start would have, so that what is restored is not taken for the party's own.
 // Since the restore may be cut short, it withdraws the word of an earlier one, and any word of a party that lacks some of the backup's runs.
 // wholeAt is the manifest's revision in one of the two lowest cells, and zero in others.
-func (fs *Files) BeginRestore(wholeAt uint64, backup []ident.Digest) error {
+// It returns a reader of what the party has before the restore.
+func (fs *Files) BeginRestore(wholeAt uint64, backup iter.Seq[ident.Digest]) (*Reader, error) {
 	if err := fs.disk.Erase(rootFile); err != nil { // a log that it covers may be lost, and another about to get that name
-		return err
+		return nil, err
 	}
-	ids, _ := fs.List() // what cannot be read is written again
-	if err := fs.beginStandings(wholeAt, ids); err != nil {
-		return err
+	held, _ := openReader(fs.disk, fs.box) // what cannot be read is written again
+	if held.standings.absent() {
+		if err := fs.beginStandings(wholeAt, held); err != nil {
+			return nil, err
+		}
+		held, _ = openReader(fs.disk, fs.box)
 	}
-	held := map[ident.Digest]bool{}
-	for _, id := range ids {
-		held[id] = true
+	if err := held.Err(); err != nil {
+		return nil, err
 	}
-	if _, err := fs.disk.Read(string(Restored)); err == nil || slices.ContainsFunc(backup, func(id ident.Digest) bool { return !held[id] }) {
-		return fs.Withdraw()
+	if _, err := fs.disk.Read(string(Restored)); err == nil || held.lacksAny(backup) {
+		return held, fs.Withdraw()
 	}
-	return nil
+	return held, nil
 }
 
-func (fs *Files) beginStandings(wholeAt uint64, ids []ident.Digest) error {
-	if !readStandings(fs.confirmed, fs.disk).absent() {
-		return nil
-	}
-	revisions := map[ident.Digest]uint64{}
-	_, _ = readShares(fs.shares, fs.disk, func(s *shareSet) { revisions[s.id] = s.revision })
-	for _, id := range ids {
-		if _, known := revisions[id]; known {
-			continue
-		}
-		if rec, err := fs.Read(id); err == nil {
-			if t, err := fs.member.Parse(rec.Transcript); err == nil {
-				revisions[id] = t.Revision
-			}
+func (r *Reader) lacksAny(ids iter.Seq[ident.Digest]) bool {
+	for id := range ids {
+		if places, _ := r.places(id); len(places) == 0 {
+			return true
 		}
 	}
+	return false
+}
+
+func (fs *Files) beginStandings(wholeAt uint64, held *Reader) error {
 	var x Standings
-	for id, revision := range revisions {
-		if revision == 0 {
-			x.Confirmed = append(x.Confirmed, id)
+	runs := 0
+	for k := range held.Runs {
+		revised, known := fs.revised(k, held)
+		if known {
+			runs++
+		}
+		if known && !revised {
+			x.Confirmed = append(x.Confirmed, k.ID)
 		}
 	}
-	if len(revisions) > 0 && len(x.Confirmed) == len(revisions) {
+	if err := held.Err(); err != nil {
+		return err
+	}
+	if runs > 0 && len(x.Confirmed) == runs {
 		x.WholeAt = wholeAt
 	}
-	_, err := fs.record(x)
-	return err
+	return fs.Record(x)
+}
+
+// revised reports whether a run was made under a revision, which those of older releases were not.
+func (fs *Files) revised(k Kept, held *Reader) (revised, known bool) {
+	if k.shared {
+		return k.revised, true
+	}
+	rec, err := held.Read(k.ID)
+	if err != nil {
+		return false, false
+	}
+	t, err := fs.member.Parse(rec.Transcript)
+	return err == nil && t.Revision > 0, err == nil
 }
 
 // Withdraw takes back the word that a stopped party has every key. It must then be restored again.
@@ -205,7 +240,7 @@ func (fs *Files) Withdraw() error {
 	if err := RestoreUnfinished.Put(fs.disk); err != nil {
 		return err
 	}
-	if readStandings(fs.confirmed, fs.disk).wholeAt > 0 {
+	if scanStandings(fs.confirmed, fs.disk, nil).wholeAt > 0 {
 		if _, err := fs.record(Standings{withdrawn: true}); err != nil {
 			return err
 		}
@@ -213,16 +248,16 @@ func (fs *Files) Withdraw() error {
 	return fs.disk.Erase(string(Restored))
 }
 
-// Ranks returns the rank of each run that a stopped party's log confirms.
-func (fs *Files) Ranks() map[ident.Digest]Rank { return readStandings(fs.confirmed, fs.disk).confirmed }
+// Record records some standings of a stopped party's runs.
+func (fs *Files) Record(x Standings) error {
+	_, err := fs.record(x)
+	return err
+}
 
-// EndRestore records what is new in the standings of a backup whose runs have been saved.
+// EndRestore records the last of the standings of a backup whose runs have been saved.
 // whole is the operator's word that the party has every key (rule 32).
 func (fs *Files) EndRestore(x Standings, whole bool) error {
-	l := readStandings(fs.confirmed, fs.disk)
-	x.Confirmed = slices.DeleteFunc(slices.Clone(x.Confirmed), func(id ident.Digest) bool { return l.has(id, 0) })
-	x.Junior = slices.DeleteFunc(slices.Clone(x.Junior), func(j Junior) bool { return l.has(j.ID, j.Rank) })
-	x.Presumed = slices.DeleteFunc(slices.Clone(x.Presumed), func(id ident.Digest) bool { return l.has(id, MaxRank) || l.presumed[id] })
+	l := scanStandings(fs.confirmed, fs.disk, nil)
 	if !whole {
 		x.WholeAt = 0
 	}

@@ -150,14 +150,22 @@ type Survey struct {
 func (r *Dir) Load() (Survey, error) { return r.LoadFrom(r.from) }
 
 // LoadFrom is Load for the files that another source shows.
-func (r *Dir) LoadFrom(from Source) (s Survey, err error) {
+func (r *Dir) LoadFrom(from Source) (Survey, error) {
 	clear(r.places)
-	files, err := from.List(r.dir)
-	found := func(id ident.Digest, at Place) {
-		if r.places[id] = append(r.places[id], at); len(r.places[id]) == 1 {
-			s.IDs = append(s.IDs, id)
+	var ids []ident.Digest
+	s, err := r.Walk(from, func(id ident.Digest, at Place) {
+		r.places[id] = append(r.places[id], at)
+		if len(r.places[id]) == 1 {
+			ids = append(ids, id)
 		}
-	}
+	})
+	s.IDs = ids
+	return s, err
+}
+
+// Walk is LoadFrom for a caller that remembers the places itself. The Survey has no IDs.
+func (r *Dir) Walk(from Source, found func(ident.Digest, Place)) (s Survey, err error) {
+	files, err := from.List(r.dir)
 	for _, f := range files {
 		if id, ok := ParseName(f.Name); ok {
 			file := r.dir + "/" + f.Name

@@ -227,14 +227,17 @@ func newExportDealCmd() *cobra.Command {
 
 func storedTranscripts(cfg *config.Party, self *secret.Party) iter.Seq2[*dkg.Record, error] {
 	return func(yield func(*dkg.Record, error) bool) {
-		reader, ids, err := store.OpenReader(os.DirFS(cfg.DataDir), self, cfg.Cell)
+		reader, err := store.OpenReader(os.DirFS(cfg.DataDir), self, cfg.Cell)
 		if err != nil && !yield(nil, err) {
 			return
 		}
-		for _, id := range ids {
-			if !yield(reader.Read(id)) {
+		for run := range reader.Runs {
+			if !yield(reader.Read(run.ID)) {
 				return
 			}
+		}
+		if reader.Err() != nil {
+			yield(nil, reader.Err())
 		}
 	}
 }

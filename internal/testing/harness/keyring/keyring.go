@@ -39,15 +39,15 @@ func Sample(keys int) int {
 // Transcripts reads those in a party's data directory, until they have so many keys.
 func Transcripts(c *fixture.Cluster, party ident.Peer, dir string, enough int) (transcripts []*dkg.Transcript, _ error) {
 	roster := keys.NewRoster(c.Manifest)
-	archive, ids, err := store.OpenReader(os.DirFS(dir), c.Parties[party.Party-1], party.Cell)
+	archive, err := store.OpenReader(os.DirFS(dir), c.Parties[party.Party-1], party.Cell)
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range ids {
+	for run := range archive.Runs {
 		if enough <= 0 {
 			break
 		}
-		record, err := archive.Read(id)
+		record, err := archive.Read(run.ID)
 		if err != nil {
 			return nil, err
 		}
@@ -58,7 +58,7 @@ func Transcripts(c *fixture.Cluster, party ident.Peer, dir string, enough int) (
 		transcripts = append(transcripts, t)
 		enough -= len(t.Labels)
 	}
-	return transcripts, nil
+	return transcripts, archive.Err()
 }
 
 // Commitments is the public side of some keys: for each in turn, the points of
