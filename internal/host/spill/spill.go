@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	defaultMemory = 16 << 20
+	defaultMemory = 8 << 20
 	spanBytes     = 16
 	leastBuffer   = 4 << 10 // for reading one run
 )
@@ -31,7 +31,7 @@ const (
 // The zero value is ready for use. Calls of Add may run at once, but not while the records are being read.
 // After a failure some records are missing, so a caller must look at Err before it concludes anything.
 type Sorter struct {
-	// Memory is about how many bytes it holds. Zero means 16 MiB.
+	// Memory is about how many bytes it holds. Zero means 8 MiB.
 	Memory int
 
 	mu    sync.Mutex

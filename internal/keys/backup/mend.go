@@ -43,12 +43,17 @@ func (e *export) acceptAs(f *file, found finding, look mark) {
 	}
 }
 
+// unchanged reports whether a pack looks as it did when the party found it sound.
+func (e *export) unchanged(f *file) bool {
+	look := e.look(f)
+	return look != mark{} && slices.Contains(f.marks, look)
+}
+
 // spare returns the packs that this export need not read, and notes where the next should go on.
 func (e *export) spare() map[*file]bool {
 	var unchanged []*file
 	for _, f := range e.files {
-		look := e.look(f)
-		if look != (mark{}) && slices.Contains(f.marks, look) && !e.in.operator.Thorough {
+		if e.unchanged(f) && !e.in.operator.Thorough {
 			unchanged = append(unchanged, f)
 		}
 	}
@@ -73,11 +78,20 @@ func (e *export) mendAll(ctx context.Context) error {
 		if !f.packed {
 			return e.mendAlone(f)
 		}
-		if spared[f] && e.presumeSound(f) {
+		if (spared[f] || e.pristine(f)) && e.presumeSound(f) {
 			return nil
 		}
 		return e.mendPack(f)
 	})
+}
+
+// pristine reads a pack that the party has found sound, and reports whether it has the same bytes as then.
+func (e *export) pristine(f *file) bool {
+	if !e.unchanged(f) {
+		return false
+	}
+	p := e.in.operator.readPack(e.in.backup, f.fileName)
+	return p.packErr == nil && p.intact(p.data)
 }
 
 // presumeSound takes a pack's contents at their word. It leaves one that ends a handover to be read.
@@ -113,7 +127,7 @@ func (e *export) mendAlone(f *file) error {
 func (e *export) mendPack(f *file) error {
 	f.listedBy = max(f.listedBy, 1) // it is about to be, so it needs both files
 	look := e.look(f)
-	found, _ := e.read(f, look != mark{} && slices.Contains(f.marks, look), nil)
+	found, _ := e.read(f, false, nil)
 	if len(found.problems) == 0 {
 		e.to.share(f.path())
 		e.to.share(f.contentsPath())

@@ -25,9 +25,9 @@ const (
 	contentsDir = "contents"
 	entryKind   = "backup pack"
 
-	packBytes   = 4 << 20 // past which a pack is full
+	packBytes   = 2 << 20 // past which a pack is full; a worker holds one several times over
 	packEntries = 4096
-	maxPack     = packBytes + 2*dkg.MaxTranscript
+	maxPack     = 8 << 20 // that is read
 	lengthBytes = 4
 
 	// leastFiles is how many a backup is spread over, so that the loss of one costs few keys.
