@@ -22,7 +22,7 @@ import (
 const idBytes = len(ident.Digest{})
 
 // workers is how many files are in memory at once.
-func workers() int { return min(runtime.GOMAXPROCS(0), 12) }
+func workers() int { return min(runtime.GOMAXPROCS(0), 8) }
 
 // place is where one copy of a run is, or should be.
 type place struct{ file, entry int }
