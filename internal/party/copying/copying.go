@@ -123,6 +123,17 @@ func (c *Copier) answered(from ident.Peer, ticket wire.Ticket, kind wire.Type) *
 	return nil
 }
 
+// recall calls known, perhaps at once, in a step in which the store can describe some stamps whole. If its disk does not allow that, it calls failed.
+func (c *Copier) recall(stamps []ident.PanelID, known, failed func()) {
+	c.Store.Recall(stamps, func(err error) {
+		if err != nil || !c.Store.Counted() {
+			failed()
+			return
+		}
+		known()
+	})
+}
+
 // The pace of all that a party reads and fetches for the copying, in both directions together.
 const (
 	rowTime = 5 * time.Microsecond // 200,000 rows a second, which is 15 MB of network and 21 MB of disk

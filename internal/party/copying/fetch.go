@@ -40,9 +40,6 @@ type fetch struct {
 func (f *fetch) resume() {
 	f.fetch = f
 	f.since = f.Host.Now()
-	if f.slices == 0 {
-		f.slices = uint32(f.Store.Describe(f.party, f.stamp).Rows/uint64(f.room()/2) + 1)
-	}
 	f.askForRows()
 }
 
@@ -81,12 +78,17 @@ func (f *fetch) then(do func()) func() {
 
 func (f *fetch) askForRows() {
 	f.paced(f.then(func() {
-		m := &wire.FetchRows{
-			Stamp: f.stamp, Have: f.Store.Describe(f.party, f.stamp).Summary,
-			From: f.from, Most: uint32(f.most), Slice: f.slice, Slices: f.slices,
-		}
-		f.ask(m, &m.Ticket)
+		f.recall([]ident.PanelID{f.stamp}, f.then(f.askKnowing), f.then(func() { f.pause(retryPause) }))
 	}))
+}
+
+func (f *fetch) askKnowing() {
+	have := f.Store.Describe(f.party, f.stamp).Summary
+	if f.slices == 0 {
+		f.slices = uint32(have.Rows/uint64(f.room()/2) + 1)
+	}
+	m := &wire.FetchRows{Stamp: f.stamp, Have: have, From: f.from, Most: uint32(f.most), Slice: f.slice, Slices: f.slices}
+	f.ask(m, &m.Ticket)
 }
 
 func (f *fetch) fetched(m *wire.Copy) {

@@ -26,11 +26,12 @@ type pull struct {
 	reachable bool
 	roundTrip time.Duration
 
-	after  uint64             // how far the peer's list has been read
-	ended  bool               // todo is the last of a pass
-	listAt time.Duration      // when to ask for more of the list
-	todo   []wire.ListedStamp // from one StampList, and from seated
-	seated []wire.ListedStamp // put off until the party's own seat has closed
+	after    uint64             // how far the peer's list has been read
+	ended    bool               // todo is the last of a pass
+	listAt   time.Duration      // when to ask for more of the list
+	weighing *wire.StampList    // waits for what the party has of its stamps
+	todo     []wire.ListedStamp // from one StampList, and from seated
+	seated   []wire.ListedStamp // put off until the party's own seat has closed
 
 	fetch  *fetch // under way, and then no other pull has its stamp
 	paused *fetch // has given way to another pull, and is the next to go on
@@ -92,7 +93,7 @@ func (p *pull) took() time.Duration {
 
 // advance starts whatever comes next, unless something is under way.
 func (p *pull) advance() {
-	if !p.reachable || p.question != nil || p.fetch != nil || !p.Store.Counted() || p.Host.Now() < p.listAt {
+	if !p.reachable || p.question != nil || p.weighing != nil || p.fetch != nil || !p.Store.Counted() || p.Host.Now() < p.listAt {
 		return
 	}
 	if f := p.paused; f != nil {
@@ -125,10 +126,31 @@ func (p *pull) advance() {
 
 func (p *pull) listed(m *wire.StampList) {
 	p.took()
+	todo := slices.Concat(p.seated, m.Stamps)
+	stamps := make([]ident.PanelID, len(todo))
+	for i := range todo {
+		stamps[i] = todo[i].Stamp
+	}
+	p.weighing = m
+	p.recall(stamps, func() {
+		if p.weighing == m {
+			p.weigh(m, todo)
+		}
+	}, func() {
+		if p.weighing == m {
+			p.weighing = nil
+			p.listAt = p.Host.Now() + retryPause
+		}
+	})
+}
+
+// weigh keeps those stamps of a list that differ from the party's own, while the store has those in memory.
+func (p *pull) weigh(m *wire.StampList, todo []wire.ListedStamp) {
+	p.weighing = nil
 	p.after = m.Next
 	p.ended = !m.More
-	p.todo = append(p.seated, m.Stamps...)
 	p.seated = nil
+	p.todo = slices.DeleteFunc(todo, func(listed wire.ListedStamp) bool { return !p.needs(listed) })
 	if m.More { // or a list without end would be read without a pause
 		p.listAt = p.Host.Now() + leastTime
 	}

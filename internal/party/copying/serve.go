@@ -39,12 +39,17 @@ func (c *Copier) serve(party ident.Party) {
 		}
 		switch m := question.(type) {
 		case *wire.ListStamps:
-			list := c.Store.List(party, m)
-			list.Ticket = m.Ticket
-			c.charge(time.Duration(1+len(list.Stamps)) * rowTime)
-			reply(list)
+			c.Store.List(party, m, func(list *wire.StampList) {
+				if list == nil {
+					reply(nil)
+					return
+				}
+				list.Ticket = m.Ticket
+				c.charge(time.Duration(1+len(list.Stamps)) * rowTime)
+				reply(list)
+			})
 		case *wire.FetchRows:
-			c.readRows(party, m, reply)
+			c.recall([]ident.PanelID{m.Stamp}, func() { c.readRows(party, m, reply) }, func() { reply(nil) })
 		}
 	})
 }

@@ -3,6 +3,7 @@ package results_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -87,9 +88,15 @@ func BenchmarkFirstGetAfterCrash(b *testing.B) {
 	}
 }
 
-// BenchmarkStart is the time until a store serves lookups, with a day's stamps of 100 coordinators.
+// BenchmarkStart is the time until a store serves lookups, and the memory that it then holds, with a day's stamps.
 func BenchmarkStart(b *testing.B) {
-	const parts, stampsInEach = 24 * 120, 150
+	for _, coordinators := range []int{2, 100} {
+		b.Run(fmt.Sprint("coordinators=", coordinators), func(b *testing.B) { benchmarkStart(b, coordinators*3/2) })
+	}
+}
+
+func benchmarkStart(b *testing.B, stampsInEach int) {
+	const parts = 24 * 120
 	d := openDisk(b)
 	h := hosttest.New(1)
 	store := results.Open(h, wal.Open(h, d, box), box, results.Keys{}, 1<<40, 48*time.Hour)
@@ -106,10 +113,18 @@ func BenchmarkStart(b *testing.B) {
 		h = hosttest.New(2)
 		store = results.Open(h, wal.Open(h, d, box), box, results.Keys{}, 1<<40, 48*time.Hour)
 		h.Run()
-		if !store.Counted() || store.Describe(2, stamp(1)).Rows != 1 {
+		store.Recall([]ident.PanelID{{1}}, func(error) {})
+		h.Run()
+		if !store.Counted() || store.Describe(2, ident.PanelID{1}).Rows != 1 {
 			b.Fatal("lost a stamp")
 		}
 	}
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.GC() // which empties the pools
+	runtime.ReadMemStats(&memory)
+	runtime.KeepAlive(store)
+	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
 }
 
 // BenchmarkOldID is the lookup of a signature that is not in the kernel's memory. It needs TMPDIR on a real disk.

@@ -89,19 +89,28 @@ func (c *contents) appendTo(index pages.Image, box *seal.Box, id partID) pages.I
 		index = lists.Append(index, int64(at), codec.Append(nil, o.listFields))
 		o.list = page.Extent{Offset: uint32(at), Length: uint32(len(index) - at)}
 	}
-	at := int64(len(index))
-	index = id.indexPages(box, "contents").Append(index, at, codec.Append(nil, c.fields))
-	return id.indexPages(box, "trailer").Append(index, int64(len(index)), binary.BigEndian.AppendUint64(nil, uint64(at)))
+	return appendEnd(index, id.indexPages(box, "contents"), id.indexPages(box, "trailer"), codec.Append(nil, c.fields))
 }
 
-// readContents runs in a job.
-func (s *Store) readContents(r *pages.Reader, id partID, indexSize int64) (*contents, error) {
-	text, err := r.Read(s.disk, id.indexPages(s.box, "trailer"), indexSize, indexSize-trailerBytes, int(trailerBytes))
+// appendEnd ends a file with a page, and a trailer that tells where that is.
+func appendEnd(image pages.Image, last, trailer pages.File, text []byte) pages.Image {
+	at := int64(len(image))
+	image = last.Append(image, at, text)
+	return trailer.Append(image, int64(len(image)), binary.BigEndian.AppendUint64(nil, uint64(at)))
+}
+
+func readEnd(r *pages.Reader, src pages.Source, last, trailer pages.File, size int64) ([]byte, error) {
+	text, err := r.Read(src, trailer, size, size-trailerBytes, int(trailerBytes))
 	if err != nil {
 		return nil, err
 	}
 	at := int64(binary.BigEndian.Uint64(text))
-	text, err = r.Read(s.disk, id.indexPages(s.box, "contents"), indexSize, at, int(indexSize-at))
+	return r.Read(src, last, size, at, int(size-at))
+}
+
+// readContents runs in a job.
+func (s *Store) readContents(r *pages.Reader, id partID, indexSize int64) (*contents, error) {
+	text, err := readEnd(r, s.disk, id.indexPages(s.box, "contents"), id.indexPages(s.box, "trailer"), indexSize)
 	if err != nil {
 		return nil, err
 	}

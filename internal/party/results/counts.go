@@ -57,9 +57,22 @@ func (s *Store) uncount(p *part) {
 // counted takes a part's contents, which may show that rows have gone.
 func (s *Store) counted(p *part, c *contents) {
 	found := make(map[ident.PanelID]*outline, len(c.sections))
+	var rows uint64
 	for _, o := range c.sections {
 		found[o.stamp] = o
+		rows += o.tally.rows
 		s.section(p, o.stamp)
+		if p.relisted {
+			s.announce(o.stamp)
+		}
+	}
+	p.relisted = false
+	if p.shelved != nil {
+		if rows < p.shelved.card().rows {
+			s.losses++
+		}
+		s.unshelve(p)
+		s.shelvesChanged()
 	}
 	for _, section := range p.sections {
 		o := found[section.holding.stamp]
@@ -150,12 +163,14 @@ func (s *Store) endCounts(job []count) {
 	}
 	s.recount()
 	s.startCounts()
+	s.startShelving()
 	if s.starting && s.counters == 0 {
 		s.starting = false
-		for _, get := range s.parked {
+		parked := s.parked
+		s.parked = nil
+		for _, get := range parked {
 			get()
 		}
-		s.parked = nil
 	}
 }
 

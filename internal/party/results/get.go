@@ -1,7 +1,7 @@
 package results
 
 import (
-	"cmp"
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -75,10 +75,26 @@ var readers = sync.Pool{New: func() any { return new(pages.Reader) }}
 // Get looks up results of open and closed stamps, and of earlier runs. In a later
 // step, done gets one for each query, or nil. The caller bounds the calls in progress.
 func (s *Store) Get(queries []Query, done func([]*Record)) {
-	if s.starting {
-		s.parked = append(s.parked, func() { s.Get(queries, done) })
-		return
+	var stamps []ident.PanelID
+	for i := 0; i < len(queries) && (len(s.stacks) > 0 || s.starting); i++ {
+		q := &queries[i]
+		if _, known := s.tables[q.Stamp].ordinal(q.Name); !known && q.Copies == nil {
+			stamps = append(stamps, q.Stamp)
+		}
 	}
+	slices.SortFunc(stamps, func(a, b ident.PanelID) int { return bytes.Compare(a[:], b[:]) })
+	changes := s.changes
+	s.locate(slices.Compact(stamps), func(shelved map[ident.PanelID][]*part, err error) {
+		if changes != s.changes { // a stamp that was open may have been shelved
+			s.Get(queries, done)
+			return
+		}
+		s.get(queries, shelved, err != nil, done)
+	})
+}
+
+// get is given the shelved parts that may have the stamps, unless they are unknown.
+func (s *Store) get(queries []Query, shelved map[ident.PanelID][]*part, unknown bool, done func([]*Record)) {
 	g := &get{queries: queries, found: make([]*Record, len(queries)), from: make([]uint64, len(queries)), done: done}
 	var ready, indexed []*probe
 	byPart := map[*part]*probe{}
@@ -96,7 +112,8 @@ func (s *Store) Get(queries []Query, done func([]*Record)) {
 		queries[i].Unread = t == nil && s.unlisted != nil || t != nil && t.nameless
 		var candidates []*part
 		if !known {
-			candidates = s.candidates(&q, t)
+			candidates = s.candidates(&q, t, shelved[q.Stamp])
+			queries[i].Unread = queries[i].Unread || unknown
 		} else if c := t.sectionWith(ordinal); c != nil {
 			if offset, ok := c.pageOf(ordinal); ok {
 				ready = append(ready, &probe{get: g, part: c.part, size: c.part.good, sought: []sought{{query: i, offset: offset}}})
@@ -116,7 +133,7 @@ func (s *Store) Get(queries []Query, done func([]*Record)) {
 		s.host.After(0, g.finish)
 	}
 	// The newest record counts, so a job need not look for a name in older parts once it has found one.
-	slices.SortFunc(indexed, func(a, b *probe) int { return cmp.Compare(b.part.number, a.part.number) })
+	slices.SortFunc(indexed, func(a, b *probe) int { return compareParts(b.part, a.part) })
 	for _, pr := range indexed {
 		if s.aimAtIndex(pr) {
 			ready = append(ready, pr)
@@ -126,7 +143,9 @@ func (s *Store) Get(queries []Query, done func([]*Record)) {
 }
 
 // MayHold reports whether a Get under a stamp is likely to read the disk.
-func (s *Store) MayHold(stamp ident.PanelID) bool { return s.holdings[stamp] != nil }
+func (s *Store) MayHold(stamp ident.PanelID) bool {
+	return s.holdings[stamp] != nil || len(s.stacks) > 0
+}
 
 // Recent answers a query from memory, or returns nil. That says nothing of what is on the disk.
 func (s *Store) Recent(q Query) *Record {
@@ -160,11 +179,11 @@ func (t *Table) findUnwritten(name Name, ordinal uint32) *Record {
 }
 
 // candidates returns the parts that may hold a name which its stamp's table t, if any, does not know.
-func (s *Store) candidates(q *Query, t *Table) (parts []*part) {
+func (s *Store) candidates(q *Query, t *Table, shelved []*part) (parts []*part) {
 	sections := s.copiesUnder(q.Stamp)
 	if q.Copies == nil {
 		sections = s.ownUnder(q.Stamp)
-		parts = slices.Clone(s.opaque)
+		parts = slices.Concat(s.opaque, shelved)
 	}
 	for _, c := range sections {
 		if t != nil && !t.nameless && len(t.sections) > 0 && c.part.number >= t.sections[0].part.number {
@@ -219,18 +238,39 @@ func (s *Store) aimAtIndex(pr *probe) bool {
 // maxReaders leaves most of the threads for disk work to the journal and the writers.
 const maxReaders = 16
 
-func (s *Store) read(probes []*probe) {
-	if len(probes) > 0 {
-		s.unread = append(s.unread, probes)
-	}
-	if len(s.unread) == 0 || s.readers == maxReaders {
+// read is a job that reads, and the step that follows it.
+type read struct {
+	job  func(*pages.Reader)
+	done func()
+}
+
+func (s *Store) startRead(job func(*pages.Reader), done func()) {
+	if s.readers == maxReaders {
+		s.unread = append(s.unread, read{job, done})
 		return
 	}
-	probes, s.unread[0], s.unread = s.unread[0], nil, s.unread[1:]
 	s.readers++
 	s.host.Work(host.IO, func() {
 		r := readers.Get().(*pages.Reader) //nolint:forcetypeassert // the pool holds nothing else
 		defer readers.Put(r)
+		job(r)
+	}, func() {
+		s.readers--
+		if len(s.unread) > 0 {
+			next := s.unread[0]
+			s.unread[0] = read{}
+			s.unread = s.unread[1:]
+			s.startRead(next.job, next.done)
+		}
+		done()
+	})
+}
+
+func (s *Store) read(probes []*probe) {
+	if len(probes) == 0 {
+		return
+	}
+	s.startRead(func(r *pages.Reader) {
 		foundIn := map[*Query]uint64{}
 		for _, pr := range probes {
 			s.search(r, pr, foundIn)
@@ -251,7 +291,6 @@ func (s *Store) read(probes []*probe) {
 				again = append(again, pr)
 			}
 		}
-		s.readers--
 		s.read(again)
 	})
 }
@@ -370,6 +409,13 @@ func (s *Store) distrustIndex(p *part, err error) {
 		s.host.Log().Warn("an index of stored results is damaged; rebuilding it", "file", p.path(indexKind), "error", err)
 		s.resize(p, indexKind, 0)
 	}
+}
+
+// reindex has an index that could not be read built again.
+func (s *Store) reindex(p *part, err error) {
+	s.distrustIndex(p, err)
+	s.wantIndex(p)
+	s.startIndex()
 }
 
 func (pr *probe) answer() {

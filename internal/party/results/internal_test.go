@@ -44,3 +44,11 @@ func BenchmarkTally(b *testing.B) {
 		t.add(&k, wire.Row{Signature: [64]byte{byte(t.rows)}})
 	}
 }
+
+// Sections counts those that are in memory.
+func (s *Store) Sections() (n int) {
+	for _, h := range s.holdings {
+		n += len(h.own)
+	}
+	return n
+}

@@ -28,6 +28,9 @@ type holding struct {
 	closed bool // this run has had a table for it, and has written all of that
 	lost   bool // this run has found some of its rows gone
 
+	// part is set if it stands for all the stamps of that shelved part, which have the places up to its own.
+	part *part
+
 	own    []*section    // oldest first
 	copies []*section    // oldest first
 	expiry time.Duration // of all of those, which is the latest that any was given
@@ -64,6 +67,14 @@ func (s *Store) listLast(h *holding) {
 	s.listed = append(s.listed, h)
 }
 
+func (s *Store) listPart(p *part, stamps uint64, closed bool) *holding {
+	h := &holding{part: p, closed: closed}
+	s.places += stamps - 1
+	s.listLast(h)
+	p.relisted = closed
+	return h
+}
+
 func (s *Store) unlist(h *holding) {
 	i := sort.Search(len(s.listed), func(i int) bool { return s.listed[i].place >= h.place })
 	if i < len(s.listed)/2 {
@@ -71,6 +82,14 @@ func (s *Store) unlist(h *holding) {
 	} else {
 		s.listed = slices.Delete(s.listed, i, i+1)
 	}
+}
+
+func (s *Store) forgetSections(p *part) {
+	for _, c := range p.sections {
+		c.pages = nil
+		s.letGo(c)
+	}
+	p.sections = nil
 }
 
 // letGo forgets a section, and its stamp if that has no other.
@@ -93,24 +112,65 @@ func (s *Store) announce(stamp ident.PanelID) {
 	}
 }
 
-// List answers a peer's question, but for the ticket. The store must be Counted.
-func (s *Store) List(peer ident.Party, m *wire.ListStamps) *wire.StampList {
+// List answers a peer's question, but for the ticket, perhaps at once. The store must be Counted.
+// The answer is nil if the disk has failed.
+func (s *Store) List(peer ident.Party, m *wire.ListStamps, done func(*wire.StampList)) {
 	list := &wire.StampList{Next: m.After}
+	var stamps []ident.PanelID
+	var parts []*part
+	stretches := map[*part][2]int{}
+	room := wire.MaxListedStamps
 	rest := s.listed[sort.Search(len(s.listed), func(i int) bool { return s.listed[i].place > m.After }):]
-	for _, h := range rest[:min(len(rest), wire.MaxListedStamps)] {
+	for i := 0; i < len(rest) && room > 0; i++ {
+		h := rest[i]
 		list.Next = h.place
-		if !m.All && !h.closed {
-			continue
+		taken := 1
+		switch {
+		case !m.All && !h.closed:
+		case h.part == nil:
+			stamps = append(stamps, h.stamp)
+		default:
+			all := int(h.part.shelved.card().stamps)
+			left := int(min(h.place-m.After, uint64(all)))
+			taken = min(left, room)
+			parts = append(parts, h.part)
+			stretches[h.part] = [2]int{all - left, all - left + taken}
+			list.Next -= uint64(left - taken)
 		}
-		if stamp := s.Describe(peer, h.stamp); stamp.Rows > 0 {
-			list.Stamps = append(list.Stamps, stamp)
-		}
+		room -= taken
 	}
-	list.More = len(rest) > wire.MaxListedStamps
-	return list
+	list.More = len(rest) > 0 && list.Next < rest[len(rest)-1].place
+	s.readOutlines(parts, func(p *part, c *contents) {
+		for i := stretches[p][0]; i < min(stretches[p][1], len(c.sections)); i++ {
+			stamps = append(stamps, c.sections[i].stamp)
+		}
+	}, func(err error) {
+		if err != nil {
+			done(nil)
+			return
+		}
+		s.describeAll(peer, stamps, list, done)
+	})
 }
 
-// Describe is what the store has synced under a stamp, as a peer is told it.
+func (s *Store) describeAll(peer ident.Party, stamps []ident.PanelID, list *wire.StampList, done func(*wire.StampList)) {
+	s.Recall(stamps, func(err error) {
+		if err != nil || !s.Counted() {
+			done(nil)
+			return
+		}
+		seen := map[ident.PanelID]bool{}
+		for _, stamp := range stamps {
+			if d := s.Describe(peer, stamp); d.Rows > 0 && !seen[stamp] {
+				seen[stamp] = true
+				list.Stamps = append(list.Stamps, d)
+			}
+		}
+		done(list)
+	})
+}
+
+// Describe is what the store has synced under a stamp, as a peer is told it. It counts shelved rows only after [Store.Recall].
 func (s *Store) Describe(peer ident.Party, stamp ident.PanelID) wire.ListedStamp {
 	d := wire.ListedStamp{Stamp: stamp}
 	expiry := s.age()
@@ -132,8 +192,8 @@ func (s *Store) Receiving(stamp ident.PanelID) bool {
 
 // withHandles is a new list of the stamp's sections whose rows peers can use.
 func (s *Store) withHandles(stamp ident.PanelID) []*section {
-	sections := slices.Concat(s.ownUnder(stamp), s.copiesUnder(stamp))
-	return slices.DeleteFunc(sections, func(c *section) bool { return c.part.version != version || c.part.good == 0 })
+	sections := slices.Concat(s.recalled[stamp], s.ownUnder(stamp), s.copiesUnder(stamp))
+	return slices.DeleteFunc(sections, func(c *section) bool { return c.part.version != version || c.part.good == 0 || c.part.evicted() })
 }
 
 // Uncopyable is how much longer the store will keep results without handles, which no peer can copy.
@@ -161,6 +221,16 @@ const Overrun = page.Rows
 // Read visits about so many of a stamp's synced rows, in a job, and then calls done in a step. Reads that each go
 // on from the last one's Next, until there is no More, visit every row that was there at the first and is still.
 func (s *Store) Read(stamp ident.PanelID, from wire.Position, most int, visit func(wire.Row), done func(Stretch)) {
+	s.Recall([]ident.PanelID{stamp}, func(err error) {
+		if err != nil {
+			done(Stretch{Err: err})
+			return
+		}
+		s.readRows(stamp, from, most, visit, done)
+	})
+}
+
+func (s *Store) readRows(stamp ident.PanelID, from wire.Position, most int, visit func(wire.Row), done func(Stretch)) {
 	sections := slices.DeleteFunc(s.withHandles(stamp), func(c *section) bool { return c.part.number < from.File || c.tally.rows == 0 })
 	if len(sections) == 0 {
 		s.host.After(0, func() { done(Stretch{}) })
@@ -173,7 +243,7 @@ func (s *Store) Read(stamp ident.PanelID, from wire.Position, most int, visit fu
 		r.from = uint32(min(from.Offset, maxLogBytes))
 	}
 	// Peers fetch stamps in about the order of the sections, and those have their pages side by side.
-	lastToBeRead := p.finished() && c == p.sections[len(p.sections)-1]
+	lastToBeRead := c.last || p.finished() && p.shelved == nil && c == p.sections[len(p.sections)-1]
 	s.host.Work(host.IO, func() {
 		r.run(s)
 		if lastToBeRead && !r.More {
@@ -181,9 +251,7 @@ func (s *Store) Read(stamp ident.PanelID, from wire.Position, most int, visit fu
 		}
 	}, func() {
 		if r.badIndex && !p.evicted() && r.list == c.list {
-			s.distrustIndex(p, r.Err)
-			s.wantIndex(p)
-			s.startIndex()
+			s.reindex(p, r.Err)
 		}
 		r.More = r.More || len(sections) > 1
 		done(r.Stretch)

@@ -210,11 +210,8 @@ func (s *Store) remove(p *part) {
 	p.entries = nil
 	s.finish(p)
 	s.known(p)
-	for _, c := range p.sections {
-		c.pages = nil
-		s.letGo(c)
-	}
-	p.sections = nil
+	s.forgetSections(p)
+	s.unshelve(p)
 	if p.source != 0 {
 		s.sources[p.source].parts = without(s.sources[p.source].parts, p)
 	} else {

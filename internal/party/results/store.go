@@ -6,13 +6,14 @@
 // the pages of one stamp in a part are a section. While a stamp is open, its Table maps each
 // name to its page. When a part is finished it gets an index on disk, which serves it after the
 // table has closed or the process has restarted. Room is made by deleting files (room.go).
+// The sections of old parts are not kept in memory (shelves.go).
 //
 // Signatures that came from other parties go to parts of their own (copies.go), and
 // the store can tell those parties what it has (listing.go).
 //
-// All methods are steps. Five kinds of job do the I/O: the log's commits (write.go,
-// paging.go), the indexer (upkeep.go) and the sweeper (sweep.go), one of each at a time,
-// counters (counts.go), and reads (get.go, listing.go).
+// All methods are steps. Six kinds of job do the I/O: the log's commits (write.go,
+// paging.go), the indexer (upkeep.go), the sweeper (sweep.go) and the shelver, one of each at a time,
+// counters (counts.go), and reads (get.go, listing.go, recall.go).
 package results
 
 import (
@@ -45,6 +46,7 @@ const MaxUndo = page.MaxUndo
 type part struct {
 	partID
 	sections []*section
+	shelved  *shelved      // if so, it has none in memory
 	size     [kinds]int64  // the index's is zero while there is no usable one
 	buckets  int64         // the bytes at the start of the index that are its hash table
 	good     int64         // of the signatures' file, even once that is dropped
@@ -54,6 +56,7 @@ type part struct {
 	dropped   [kinds]bool
 	failed    bool // its files may not hold what was written, so nothing is added to them
 	uncounted bool // its tallies are not known
+	relisted  bool // its stamps were listed as one, and are to be announced if they come back to memory
 	suspected bool // it has been read again, or will be, to see what is left of it
 	dirty     bool // its details are not synced, and it is listed in Store.dirty
 
@@ -70,6 +73,8 @@ type part struct {
 
 func (p *part) evicted() bool { return p.dropped[logKind] }
 
+func compareParts(a, b *part) int { return cmp.Compare(a.number, b.number) }
+
 func (p *part) finished() bool { return p.draft == nil }
 
 // section is one stamp's pages in one part.
@@ -80,6 +85,7 @@ type section struct {
 	list    page.Extent // of their offsets, in the index
 	pages   *pageList   // nil once the index has that
 	first   uint32      // ordinal of the first record
+	last    bool        // of a shelved part
 }
 
 // pageList is where a section's pages are.
@@ -107,14 +113,15 @@ type Store struct {
 	keys       keys
 
 	ring    recent.Ring
-	readers int        // jobs under way
-	unread  [][]*probe // that wait for one
+	readers int    // jobs under way
+	unread  []read // that wait for one
 
 	copies
 	counts
 	health
 	listing
 	room
+	shelves
 	writer
 	upkeep
 }
@@ -130,6 +137,7 @@ func Open(h host.Host, log *wal.Log, box *seal.Box, k Keys, quotaBytes int64, re
 	s.keys = newKeys(k)
 	s.pager.store = s
 	s.holdings = map[ident.PanelID]*holding{}
+	s.mostSections = closedSections
 	s.backlog.limit = MaxBacklog
 	s.log = log.Join(wal.Owner{Dir: Dir, Take: s.take, Changed: s.review, Overwritten: s.overwritten})
 	s.load(s.disk.List(Dir))
@@ -150,9 +158,13 @@ func (s *Store) load(files []host.File, err error) {
 	}
 	s.unlisted = nil
 	var p *part
+	var catalogues []*catalogue
 	for _, f := range files {
 		if n, ok := parseNote(f.Name); ok {
 			s.adopt(n)
+		} else if c, ok := parseCatalogue(f.Name, f.Size); ok {
+			catalogues = append(catalogues, c)
+			s.next = max(s.next, c.number+1)
 		} else if id, k, ok := parsePartID(f.Name); ok {
 			// By name, a part's files come together.
 			if p == nil || p.partID != id {
@@ -186,7 +198,11 @@ func (s *Store) load(files []host.File, err error) {
 		s.wantCount(p)
 	}
 	s.starting = len(s.toCount) > 0
-	s.startCounts()
+	if len(catalogues) > 0 {
+		s.openShelves(catalogues)
+	} else {
+		s.startCounts()
+	}
 	s.tick()
 	s.probe()
 	s.askForCommit()

@@ -75,6 +75,7 @@ func (s *Store) tick() {
 	s.noteAge()
 	s.startSweep()
 	s.startIndex()
+	s.startShelving()
 	if !s.empty() || len(s.doomed) > 0 {
 		s.wake()
 	}

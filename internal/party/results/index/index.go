@@ -110,3 +110,17 @@ func (x Index) Search(r *pages.Reader, key uint64) ([]uint32, error) {
 	}
 	return offsets, nil
 }
+
+// Each visits every entry.
+func (x Index) Each(r *pages.Reader, visit func(Entry)) error {
+	for at := range int(x.size / int64(bucketBytes)) {
+		bucket, err := x.bucket(r, at)
+		if err != nil {
+			return err
+		}
+		for ; len(bucket) >= entryBytes && binary.BigEndian.Uint32(bucket) != 0; bucket = bucket[entryBytes:] {
+			visit(Entry{binary.BigEndian.Uint32(bucket), binary.BigEndian.Uint32(bucket[4:])})
+		}
+	}
+	return nil
+}
