@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -157,6 +158,9 @@ func (w *world) exportAll() (paths []string) {
 func (w *world) expect(want string, paths ...string) string {
 	w.Helper()
 	report := must(audit.Verify(w.Context(), cluster.Manifest, paths))
+	if spilt := must(audit.Verifier{SortMemory: 256}.Verify(w.Context(), cluster.Manifest, paths)); !reflect.DeepEqual(spilt, report) {
+		w.Fatalf("with little memory it reports %+v, and otherwise %+v", spilt, report)
+	}
 	var got []string
 	for _, n := range report.Findings {
 		got = append(got, fmt.Sprintf("%s:%d", n.Kind, n.Party))
@@ -393,7 +397,9 @@ func BenchmarkAudit(b *testing.B) {
 	})
 	b.Run("verify", func(b *testing.B) {
 		for b.Loop() {
-			w.expect("", paths...)
+			if report := must(audit.Verify(b.Context(), cluster.Manifest, paths)); len(report.Findings)+len(report.Unproven) > 0 {
+				b.Fatal(report)
+			}
 		}
 	})
 }

@@ -2,6 +2,9 @@ package audit
 
 import (
 	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/hex"
 	"slices"
 	"time"
 
@@ -9,38 +12,125 @@ import (
 	"keelway.example/oncesig/internal/ops/audit/verdict"
 )
 
-// checkGaps looks for groups that no export has.
-func (v *verifier) checkGaps(h *history) {
-	if len(h.groups) == 0 {
-		return
-	}
-	spans := make([]span, len(h.groups))
-	for i, g := range h.groups {
-		spans[i] = span{g.number, g.number, g.previous}
-	}
-	v.checkStart(h, spans[0].first)
-	for _, detail := range gaps(spans, func(hash ident.Digest) bool { return h.hashes[hash] }) {
-		v.unproven.addf(verdict.Gap, h.member, "%s", detail)
-	}
+// linkKey orders groups by member and number, with those that follow one group together.
+func linkKey(who member, g *group) []byte {
+	key := binary.BigEndian.AppendUint32(nil, uint32(who.cell))
+	key = append(key, byte(who.party))
+	key = binary.BigEndian.AppendUint64(key, g.number)
+	return append(key, g.previous[:]...)
 }
 
-// checkChain looks for two groups that cannot be in one chain.
-func (v *verifier) checkChain(h *history) {
-	// Branches never meet again, so only the start of a disagreement is news, or a further branch.
-	var disputedUpTo uint64
-	for i := 1; i < len(h.groups); i++ {
-		last, g := h.groups[i-1], h.groups[i]
-		sibling := g.number == last.number && g.previous == last.previous
-		if g.number > last.number+1 || g.number > last.number && g.previous == last.hash && g.start == last.start+uint64(len(last.claims)) {
-			continue
+// chain is how far one member's groups have been followed.
+type chain struct {
+	*history
+	last *group
+	// The hashes of the groups with the last one's number, and with the number before.
+	level, before map[ident.Digest]bool
+	gaps          gapFinder
+	disputedUpTo  uint64
+}
+
+// checkChains merges each member's exports, which may overlap, and passes on their claims.
+func (v *verifier) checkChains(ctx context.Context) error {
+	var in summaries
+	defer in.close()
+	var c chain
+	unordered := v.histories
+	err := v.drain(ctx, &v.groups, "following the journals", func(record []byte) error {
+		at := v.origin(record[len(record)-originBytes:])
+		g, err := in.group(at)
+		if err != nil {
+			return err
 		}
-		if sibling || disputedUpTo == 0 || last.number > disputedUpTo {
-			v.findings.addf(verdict.Branched, h.member,
-				"its journal has two histories, so it was forked, or rolled back and used again: group %d by incarnation %s (%s) and group %d by incarnation %s (%s)",
-				last.number, last.run, last.from.path, g.number, g.run, g.from.path)
+		for ; unordered[0].member != at.from.member(); unordered = unordered[1:] {
+			v.checkOrder(unordered[0])
 		}
-		disputedUpTo = g.number + 1
+		if c.history != unordered[0] {
+			c = chain{history: unordered[0]}
+			v.checkStart(c.history, g.number)
+		}
+		if !c.level[g.hash] {
+			v.follow(&c, g)
+			c.count(g)
+			v.listClaims(g, at)
+		}
+		return nil
+	})
+	for _, h := range unordered {
+		v.checkOrder(h)
 	}
+	return err
+}
+
+// follow looks for groups that no export has before g, and for one that cannot be in a chain with it.
+func (v *verifier) follow(c *chain, g *group) {
+	last := c.last
+	c.last = g
+	if last == nil || g.number > last.number {
+		c.before = c.level
+		c.level = map[ident.Digest]bool{}
+	}
+	c.level[g.hash] = true
+	if detail := c.gaps.next(span{g.number, g.number, g.previous}, c.before[g.previous]); detail != "" {
+		v.unproven.addf(verdict.Gap, c.member, "%s", detail)
+	}
+	if last == nil || g.number > last.number+1 || g.number > last.number && g.previous == last.hash && g.start == last.start+uint64(len(last.claims)) {
+		return
+	}
+	// Branches never meet again, so only the start of a disagreement is news, or a further branch.
+	sibling := g.number == last.number && g.previous == last.previous
+	if sibling || c.disputedUpTo == 0 || last.number > c.disputedUpTo {
+		v.findings.addf(verdict.Branched, c.member,
+			"its journal has two histories, so it was forked, or rolled back and used again: group %d by incarnation %s (%s) and group %d by incarnation %s (%s)",
+			last.number, last.run, last.from.path, g.number, g.run, g.from.path)
+	}
+	c.disputedUpTo = g.number + 1
+}
+
+// count adds a group to what the exports cover.
+func (h *history) count(g *group) {
+	total := &h.coverage
+	total.Until = time.UnixMilli(int64(g.unixMS)).UTC()
+	if total.Groups == 0 {
+		total.From = total.Until
+	}
+	total.Groups++
+	total.Claims += len(g.claims)
+	if g.event != "" {
+		total.Events = append(total.Events, verdict.Event{Time: total.Until, Text: g.event})
+	}
+	if g.successor != (ident.ClusterID{}) {
+		total.Successors = slices.Compact(append(total.Successors, hex.EncodeToString(g.successor[:])))
+	}
+	length := g.start + uint64(len(g.claims))
+	h.reach = max(h.reach, length)
+	h.places = h.places.with(stretch{g.start, max(g.start, length)})
+}
+
+// places is a set of places in a journal, as stretches that are sorted and apart. It has one more for each gap.
+type places []stretch
+
+// stretch is the places after one length of a journal, up to another.
+type stretch struct{ after, upTo uint64 }
+
+// reaching is the index of the first stretch that goes as far as a place.
+func (p places) reaching(place uint64) int {
+	i, _ := slices.BinarySearchFunc(p, place, func(s stretch, place uint64) int { return cmp.Compare(s.upTo, place) })
+	return i
+}
+
+func (p places) has(place uint64) bool {
+	i := p.reaching(place)
+	return i < len(p) && p[i].after < place
+}
+
+func (p places) with(s stretch) places {
+	first := p.reaching(s.after)
+	end := first
+	for ; end < len(p) && p[end].after <= s.upTo; end++ {
+		s = stretch{min(s.after, p[end].after), max(s.upTo, p[end].upTo)}
+	}
+	return slices.Replace(p, first, end, s)
 }
 
 // checkStart tells a window that begins where it was asked to from one that lost its beginning.
@@ -90,78 +180,4 @@ func (v *verifier) checkShorter(h *history, short, long *export) bool {
 			short.path, short.end.Groups, long.path, long.end.Groups)
 	}
 	return true
-}
-
-// checkReceipts holds each party to its receipts. A share is released only on
-// receipts from all signers, and a synced one says where in its journal the claim
-// is durable (rules 8 and 10). An unsynced one binds the party to nothing.
-func (v *verifier) checkReceipts() {
-	type absence struct {
-		who   member
-		claim ident.Digest
-	}
-	noted, unseen, stale := map[absence]bool{}, map[member]int{}, map[member]bool{}
-	for _, h := range v.histories {
-		old := h.longPast()
-		for _, c := range h.claims {
-			position := -1
-			for party := range c.signers.All() {
-				position++
-				other := v.byMember[member{h.cell, party}]
-				if other == nil || noted[absence{other.member, c.digest}] {
-					continue
-				}
-				theirs := other.byDigest[c.digest]
-				switch {
-				case theirs != nil && !theirs.agrees(c) && h.party < party:
-					v.findings.addf(verdict.RecordsDiffer, other.member, "its record of a claim (%s) differs from party %d's (%s)",
-						theirs.place(0), h.party, c.place(0))
-				case theirs != nil || !c.provesReceipts() || position >= len(c.release.Lengths) || c.release.Lengths[position] == 0:
-					continue
-				case other.byPlace[c.release.Lengths[position]] != nil:
-					v.findings.addf(verdict.DisownedClaim, other.member,
-						"party %d has its receipt for a claim (%s) as number %d of its journal, which shows another there, so it was rolled back or forked",
-						h.party, c.place(0), c.release.Lengths[position])
-				default:
-					unseen[other.member]++
-					if c.release.Lengths[position] > other.reach && old(c) {
-						stale[other.member] = true
-					}
-				}
-				noted[absence{other.member, c.digest}] = true
-			}
-		}
-	}
-	for _, h := range v.histories {
-		if n := unseen[h.member]; n > 0 {
-			v.unproven.addf(verdict.UnseenClaim, h.member,
-				"co-signers have its receipts for %d claims that its exports do not reach; if a newer export lacks them too and there is no gap, it was rolled back", n)
-		}
-		if stale[h.member] {
-			v.unproven.addf(verdict.StaleExport, h.member, "it signed on after its last export, and a whole window or hour has passed since; it may have stopped exporting")
-		}
-	}
-}
-
-// staleAfter is many turns of the timer that exports.
-const staleAfter = time.Hour
-
-// longPast tells the claims that every other signer has had the time to export: those in
-// the export with which the party's window begins, or over an hour before its end.
-func (h *history) longPast() func(*claim) bool {
-	byEnd := func(a, b *export) int { return cmp.Compare(a.end.Groups, b.end.Groups) }
-	first, last := slices.MinFunc(h.exports, byEnd).end, slices.MaxFunc(h.exports, byEnd).end
-	return func(c *claim) bool {
-		return c.group < first.Groups && first.Groups < last.Groups || last.Finished.Sub(time.UnixMilli(c.unixMS)) > staleAfter
-	}
-}
-
-// agrees reports whether two signers' records of a claim say the same. Format 1 lists no blocks.
-func (c *claim) agrees(o *claim) bool {
-	return c.batch == o.batch && (len(c.blocks) == 0 || len(o.blocks) == 0 || slices.Equal(c.blocks, o.blocks))
-}
-
-// provesReceipts reports whether the party had every signer's receipt for c.
-func (c *claim) provesReceipts() bool {
-	return c.release != nil && slices.ContainsFunc(c.release.Items, func(b byte) bool { return b != 0 })
 }

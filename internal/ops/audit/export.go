@@ -55,6 +55,8 @@ type Exported struct {
 
 // Options say what an export holds, and in which form.
 type Options struct {
+	// Progress, if set, is told how far the export has come.
+	Progress func(doing string, done, total int)
 	// After is an earlier export, from whose last group on this one is made.
 	After *Cursor
 	// Compress packs the groups, and gzips the whole.
@@ -115,9 +117,10 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 		return Exported{}, err
 	}
 	x.out.begin(head)
-	for _, s := range segments {
-		if s.Number < from.Segment {
-			continue
+	segments = slices.DeleteFunc(segments, func(s journal.Segment) bool { return s.Number < from.Segment })
+	for i, s := range segments {
+		if o.Progress != nil {
+			o.Progress("exporting the journal's files", i, len(segments))
 		}
 		if s.Number > from.Segment {
 			from.Offset = 0

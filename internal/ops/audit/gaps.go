@@ -14,22 +14,41 @@ type span struct {
 	previous    ident.Digest // the hash that the first follows
 }
 
-// gaps describes the holes after the first of some sorted spans. It goes by hashes, since a
-// journal that was replaced or rolled back uses its numbers again. held says which some export has.
-func gaps(spans []span, held func(ident.Digest) bool) (details []string) {
-	var reach uint64
-	sought := map[ident.Digest]bool{}
-	for i, s := range spans {
-		if s.first > 0 && !held(s.previous) && !sought[s.previous] {
-			switch sought[s.previous] = true; {
-			case i == 0:
-			case s.first > reach+1:
-				details = append(details, fmt.Sprintf(gapFormat, reach+1, s.first-1))
-			default:
-				details = append(details, fmt.Sprintf("in one of its journal's histories, the groups just before %d are in no export", s.first))
-			}
+// gapFinder describes the holes after the first of some sorted spans. It goes by
+// hashes, since a journal that was replaced or rolled back uses its numbers again.
+type gapFinder struct {
+	reach  uint64
+	first  uint64                // of the last span
+	sought map[ident.Digest]bool // by the spans that begin there
+}
+
+// next is told whether some export has the group that a span follows. It returns nothing if there is no new hole.
+func (f *gapFinder) next(s span, held bool) (detail string) {
+	begun := f.sought != nil
+	if !begun || s.first > f.first && len(f.sought) > 0 {
+		f.sought = map[ident.Digest]bool{}
+	}
+	if s.first > 0 && !held && !f.sought[s.previous] {
+		f.sought[s.previous] = true
+		switch {
+		case !begun:
+		case s.first > f.reach+1:
+			detail = fmt.Sprintf(gapFormat, f.reach+1, s.first-1)
+		default:
+			detail = fmt.Sprintf("in one of its journal's histories, the groups just before %d are in no export", s.first)
 		}
-		reach = max(reach, s.last)
+	}
+	f.first = s.first
+	f.reach = max(f.reach, s.last)
+	return detail
+}
+
+func gaps(spans []span, held func(ident.Digest) bool) (details []string) {
+	var f gapFinder
+	for _, s := range spans {
+		if detail := f.next(s, held(s.previous)); detail != "" {
+			details = append(details, detail)
+		}
 	}
 	return details
 }

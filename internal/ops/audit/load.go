@@ -3,95 +3,32 @@ package audit
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
-	"slices"
-	"sync"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
 
-	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/frost"
+	"golang.org/x/sync/errgroup"
+
+	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/ops/audit/files"
-	"keelway.example/oncesig/internal/party/journal"
-	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/ops/audit/verdict"
 )
 
-// export is what Verify keeps of one file.
+// export is what Verify keeps in memory of one file.
 type export struct {
 	Cursor
-	path   string
-	groups []*group
+	index   uint32 // among those given
+	path    string
+	summary string // its path
+	invalid error
 }
 
-type group struct {
-	from           *export
-	number, start  uint64
-	unixMS         int64
-	successor      *ident.ClusterID // nil unless it records a handover
-	event          string
-	hash, previous ident.Digest
-	run            ident.Incarnation
-	claims         []*claim
-	releases       []journal.Release
-}
-
-// claim is one party's record of a batch.
-type claim struct {
-	*batch
-	from     *export
-	line     int // zero if it is packed
-	group    uint64
-	unixMS   int64
-	entry    int
-	blocks   []ident.Block // of every signer
-	hearsay  bool          // it stands for the record of the signer whose nonces it has, but is a co-signer's
-	nonces   ident.Span
-	admitted wire.Bits
-	release  *journal.Release // nil if none is recorded
-}
-
-// batch is what all signers of a claim must agree on. They share one copy.
-type batch struct {
-	digest   ident.Digest
-	signers  ident.PartySet
-	requests []request
-}
-
-// request is two fingerprints, so that millions fit in memory.
-type request struct{ id, content [16]byte }
-
-func fingerprint(it *journal.Item) request {
-	var buffer [len(it.Stamp) + ident.MaxName + frost.MaxPath]byte
-	id := sha256.Sum256(append(append(buffer[:0], it.Stamp[:]...), it.Name...))
-	content := sha256.Sum256(append(append(append(buffer[:0], it.Key[:]...), it.MessageHash[:]...), it.Path...))
-	return request{id: [16]byte(id[:]), content: [16]byte(content[:])}
-}
-
-// batches finds the shared copy of a batch. It is safe for concurrent use.
-type batches struct {
-	mu    sync.Mutex
-	known map[ident.Digest]*batch // by the hash of all its fields
-}
-
-func (s *batches) intern(e *journal.Entry) *batch {
-	b := &batch{digest: e.Claim, signers: e.Signers, requests: make([]request, len(e.Items))}
-	all := append(make([]byte, 0, 34+48*len(e.Items)), byte(e.Signers), byte(e.Signers>>8))
-	all = append(all, e.Claim[:]...)
-	for i := range e.Items {
-		r := fingerprint(&e.Items[i])
-		b.requests[i] = r
-		all = append(append(append(all, r.id[:]...), r.content[:]...), e.Items[i].Client[:]...)
-	}
-	key := sha256.Sum256(all)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.known[key] == nil {
-		s.known[key] = b
-	}
-	return s.known[key]
-}
+func (x *export) member() member { return member{x.header.Cell, x.header.Party} }
 
 // cancellable stops a long read when its context ends.
 type cancellable struct {
@@ -106,93 +43,146 @@ func (c cancellable) Read(b []byte) (int, error) {
 	return c.Reader.Read(b)
 }
 
-func load(ctx context.Context, path string, m *manifest.Manifest, shared *batches) (*export, error) {
-	file, err := os.Open(path)
+// loadAll gives each valid export a summary, and lists its groups.
+func (v *verifier) loadAll(ctx context.Context, paths []string) error {
+	loaders, ctx := errgroup.WithContext(ctx)
+	loaders.SetLimit(runtime.GOMAXPROCS(0))
+	read := &meter{progress: v.Progress}
+	for i, path := range paths {
+		v.exports = append(v.exports, &export{index: uint32(i), path: path})
+		if info, err := os.Stat(path); err == nil {
+			read.total += info.Size()
+		}
+	}
+	for _, x := range v.exports {
+		loaders.Go(func() error {
+			err := v.load(ctx, x, read)
+			if errors.Is(err, files.ErrBadExport) {
+				x.invalid = err
+				return ctx.Err()
+			}
+			return err
+		})
+	}
+	if err := loaders.Wait(); err != nil {
+		return err
+	}
+	for _, x := range v.exports {
+		if x.invalid != nil {
+			v.findings.addf(verdict.BadExport, member{}, "%s: %v", x.path, x.invalid)
+		}
+	}
+	return nil
+}
+
+// meter reports how much of the exports has been read.
+type meter struct {
+	progress func(doing string, done, total int)
+	total    int64
+	done     atomic.Int64
+}
+
+func (m *meter) add(n int64) {
+	m.progress("reading exports, in MiB", int(m.done.Add(n)>>20), int(m.total>>20))
+}
+
+func (m *meter) Write(b []byte) (int, error) {
+	m.add(int64(len(b)))
+	return len(b), nil
+}
+
+func (v *verifier) load(ctx context.Context, x *export, read *meter) error {
+	file, err := os.Open(x.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if v.Resume != "" {
+		content := sha256.New()
+		size, err := io.Copy(content, cancellable{io.NewSectionReader(file, 0, math.MaxInt64), ctx.Err}) // which takes nothing from a pipe
+		x.summary = v.summaryPath(content.Sum(nil))
+		if err == nil && v.listGroups(x) == nil {
+			read.add(size)
+			return nil
+		}
+	}
+	partial, err := os.Create(filepath.Join(v.dir, fmt.Sprint(x.index, ".partial")))
+	if err != nil {
+		return err
+	}
+	defer os.Remove(partial.Name())
+	content := sha256.New()
+	in := io.TeeReader(cancellable{file, ctx.Err}, io.MultiWriter(content, read))
+	if err := errors.Join(writeSummary(partial, &parser{manifest: v.manifest}, in), partial.Close()); err != nil {
+		return err
+	}
+	x.summary = v.summaryPath(content.Sum(nil))
+	if err := os.Rename(partial.Name(), x.summary); err != nil {
+		return err
+	}
+	return v.listGroups(x)
+}
+
+// summaryPath names all that a summary depends on, so that none is taken for another file's, or for another cluster's.
+func (v *verifier) summaryPath(content []byte) string {
+	cluster := v.manifest.Cluster().ID
+	return filepath.Join(v.dir, fmt.Sprintf("%x.v%d.summary", sha256.Sum256(append(cluster[:], content...)), summaryFormat))
+}
+
+// listGroups reads an export's summary whole, and only then passes its groups on.
+func (v *verifier) listGroups(x *export) error {
+	file, err := os.Open(x.summary)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if x.Cursor, err = readSummary(file, func(*group, int64) {}); err != nil {
+		return err
+	}
+	_, err = readSummary(io.NewSectionReader(file, 0, math.MaxInt64), func(g *group, offset int64) {
+		v.groups.Add(origin{from: x, offset: offset}.append(linkKey(x.member(), g)))
+	})
+	return err
+}
+
+// summaries reads groups by their origins, which mostly come in order.
+type summaries struct {
+	file *os.File
+	at   origin
+	last *group
+}
+
+func (s *summaries) group(at origin) (*group, error) {
+	at.entry = 0
+	if at == s.at {
+		return s.last, nil
+	}
+	if at.from != s.at.from {
+		file, err := os.Open(at.from.summary)
+		if err != nil {
+			return nil, err
+		}
+		s.close()
+		s.file = file
+	}
+	content, err := readFrame(io.NewSectionReader(s.file, at.offset, math.MaxInt64))
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	x := &export{path: path}
-	p := &parser{manifest: m, visit: func(g *journal.Group, hash ident.Digest, line int) error {
-		kept := &group{from: x, number: g.Number, start: g.Start, unixMS: g.UnixMS, hash: hash, previous: g.Previous, run: g.Run, releases: g.Releases}
-		kept.event = g.Event
-		if g.HandsOver() {
-			kept.successor = new(g.Successor)
-		}
-		for i := range kept.releases {
-			kept.releases[i].Items = slices.Clone(kept.releases[i].Items) // or it would keep its whole frame
-		}
-		for n, e := range g.Entries {
-			c := &claim{batch: shared.intern(e), from: x, group: g.Number, unixMS: g.UnixMS, entry: n, nonces: e.Nonces, blocks: e.Blocks, admitted: wire.NewBits(len(e.Items))}
-			for i := range e.Items {
-				if e.Items[i].Admitted {
-					c.admitted.Set(i)
-				}
-			}
-			if kept.claims = append(kept.claims, c); line != 0 {
-				c.line, line = line+1, line+1+len(e.Items)
-			}
-		}
-		x.groups = append(x.groups, kept)
-		return nil
-	}}
-	err = p.read(cancellable{file, ctx.Err})
-	x.Cursor = p.Cursor
-	return x, err
+	s.at = at
+	s.last = &group{from: at.from}
+	return s.last, codec.Decode(content, s.last.fields)
 }
 
-// place says where the line that many after the claim's is, or else the claim's group.
-func (c *claim) place(lines int) string {
-	if c.line == 0 {
-		return fmt.Sprintf("%s group %d", c.from.path, c.group)
-	}
-	return fmt.Sprintf("%s line %d", c.from.path, c.line+lines)
-}
+func (s *summaries) close() { s.file.Close() }
 
-// describe names a claim's i'th request, for which it goes back to the file.
-func (c *claim) describe(m *manifest.Manifest, i int) string {
-	file, err := os.Open(c.from.path)
+func (s *summaries) claim(at origin) (*claim, error) {
+	g, err := s.group(at)
 	if err != nil {
-		return c.place(1 + i)
+		return nil, err
 	}
-	defer file.Close()
-	var r *requestLine
-	if c.line == 0 {
-		r = c.findPacked(file, m, i)
-	} else {
-		r = findLine(file, c.line+1+i)
-	}
-	if r == nil {
-		return c.place(1 + i)
-	}
-	key := fmt.Sprintf("%x", r.Key[:8])
-	if r.Path != "" {
-		key += fmt.Sprintf(" at path %q", r.Path)
-	}
-	return fmt.Sprintf("%q with key %s and message hash %x (%s)", r.RequestID, key, r.MessageHash[:8], c.place(1+i))
-}
-
-func (c *claim) findPacked(file io.Reader, m *manifest.Manifest, i int) (r *requestLine) {
-	p := &parser{manifest: m, visit: func(g *journal.Group, _ ident.Digest, _ int) error {
-		if g.Number != c.group || c.entry >= len(g.Entries) || g.Entries[c.entry].Claim != c.digest || i >= len(g.Entries[c.entry].Items) {
-			return nil
-		}
-		r = new(newRequestLine(c.from.header.Cell, g.Entries[c.entry], i, ""))
-		return io.EOF
-	}}
-	_ = p.read(file) // it ends early, or r stays nil
-	return r
-}
-
-func findLine(file io.Reader, number int) *requestLine {
-	in, err := files.Open(file)
-	var text []byte
-	for err == nil && in.Lines < number {
-		text, err = in.Line()
-	}
-	var l line
-	if err != nil || json.Unmarshal(text, &l) != nil {
-		return nil
-	}
-	return l.Request
+	c := &g.claims[at.entry]
+	c.origin = at
+	c.group = g.number
+	return c, nil
 }

@@ -1,24 +1,27 @@
 package audit
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/hex"
-	"errors"
 	"maps"
-	"runtime"
+	"os"
 	"slices"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/ops/audit/files"
 	"keelway.example/oncesig/internal/ops/audit/verdict"
-	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
+
+// Verify keeps nothing in memory for a group, a claim or a request. It sorts them on disk (sorting.go),
+// so that whatever is to be compared lies side by side. Its passes are:
+//
+//  1. Check each export by itself, and write its summary.      load.go, summary.go
+//  2. Follow each journal's groups by number.                  chains.go
+//  3. Compare the records of each claim.                       claims.go
+//  4. Look for two claims on one nonce.                        nonces.go
+//  5. Look for two messages under one request ID.              requests.go
 
 // member is one party in one cell, and so one chain.
 type member struct {
@@ -30,150 +33,113 @@ func (m member) compare(o member) int {
 	return cmp.Or(cmp.Compare(m.cell, o.cell), cmp.Compare(m.party, o.party))
 }
 
-// history is all that the exports show of one member, every branch included.
+// history is what the exports show of one member, every branch included.
 type history struct {
 	member
 	exports  []*export
-	groups   []*group              // by number, each once, and those that follow one group together
-	hashes   map[ident.Digest]bool // of the groups
-	reach    uint64                // the journal's greatest length in them
-	claims   []*claim
-	byDigest map[ident.Digest]*claim
-	byPlace  map[uint64]*claim // by the journal's length up to and including it
+	coverage verdict.Coverage
+	reach    uint64 // the journal's greatest length in them
+	places   places // at which they show a claim
+	longPast func(*claim) bool
+
+	unseen int  // claims that only co-signers show
+	stale  bool // it has had the time to export one of those
+}
+
+// Verifier checks exports. The zero value is ready for use.
+type Verifier struct {
+	// Resume is a directory that keeps the exports' summaries, so that a later run need not make them
+	// again. Whoever can write there can hide a finding. Without one, they go to a temporary directory.
+	Resume string
+	// Progress, if set, is told how far each pass has come, from any goroutine.
+	Progress func(doing string, done, total int)
+	// SortMemory is the bytes that each sort holds, or zero for the default.
+	SortMemory int
 }
 
 type verifier struct {
+	Verifier
+	sorters
 	manifest           *manifest.Manifest
+	dir                string // of the summaries
+	exports            []*export
 	histories          []*history // in order of member
 	byMember           map[member]*history
 	findings, unproven notes
 }
 
+// Verify is that of a zero [Verifier].
+func Verify(ctx context.Context, m *manifest.Manifest, paths []string) (*verdict.Report, error) {
+	return Verifier{}.Verify(ctx, m, paths)
+}
+
 // Verify checks exports, or directories of them, of any parties, from any times and in any
 // order. A file that is no valid export is a finding; one that cannot be read is an error.
-func Verify(ctx context.Context, m *manifest.Manifest, paths []string) (*verdict.Report, error) {
+func (o Verifier) Verify(ctx context.Context, m *manifest.Manifest, paths []string) (*verdict.Report, error) {
 	found, err := files.Find(paths)
 	if err != nil {
 		return nil, err
 	}
-	v := &verifier{manifest: m, byMember: map[member]*history{}, findings: newNotes(), unproven: newNotes()}
-	v.unproven.addSkipped(found)
-	if err := v.loadAll(ctx, m, found.Exports); err != nil {
+	if o.Progress == nil {
+		o.Progress = func(string, int, int) {}
+	}
+	v := &verifier{Verifier: o, manifest: m, byMember: map[member]*history{}, findings: newNotes(), unproven: newNotes()}
+	leave, err := v.takeDir()
+	if err != nil {
 		return nil, err
 	}
-	report := &verdict.Report{Parties: []verdict.Coverage{}}
-	for _, h := range v.histories {
-		h.index()
-		report.Parties = append(report.Parties, h.coverage())
+	defer leave()
+	for _, s := range v.all() {
+		s.Memory = o.SortMemory
+		defer s.Close()
 	}
-	for _, h := range v.histories {
-		v.checkGaps(h)
-		v.checkChain(h)
-		v.checkOrder(h)
+	v.unproven.addSkipped(found)
+	if err := v.loadAll(ctx, found.Exports); err != nil {
+		return nil, err
 	}
-	v.checkReceipts()
-	v.checkNonces()
-	v.checkRequests()
+	v.gatherHistories()
+	for _, pass := range []func(context.Context) error{v.checkChains, v.checkClaims, v.checkNonces, v.listRequests, v.checkRequests} {
+		if err := pass(ctx); err != nil {
+			return nil, err
+		}
+	}
 	v.checkPresence()
-	report.Findings, report.Unproven = v.findings.list, v.unproven.list
+	report := &verdict.Report{Parties: []verdict.Coverage{}, Findings: v.findings.list, Unproven: v.unproven.list}
+	for _, h := range v.histories {
+		report.Parties = append(report.Parties, h.coverage)
+	}
 	return report, nil
 }
 
-func (v *verifier) loadAll(ctx context.Context, m *manifest.Manifest, paths []string) error {
-	exports, errs := make([]*export, len(paths)), make([]error, len(paths))
-	shared := &batches{known: map[ident.Digest]*batch{}}
-	var loaders errgroup.Group
-	loaders.SetLimit(runtime.GOMAXPROCS(0))
-	for i, path := range paths {
-		loaders.Go(func() error {
-			if exports[i], errs[i] = load(ctx, path, m, shared); errors.Is(errs[i], files.ErrBadExport) {
-				return ctx.Err()
-			}
-			return errs[i]
-		})
+func (v *verifier) takeDir() (leave func(), err error) {
+	if v.Resume == "" {
+		v.dir, err = os.MkdirTemp("", "oncesig-audit-")
+		return func() { os.RemoveAll(v.dir) }, err
 	}
-	if err := loaders.Wait(); err != nil {
-		return err
+	v.dir = v.Resume
+	if err := os.MkdirAll(v.dir, 0o700); err != nil {
+		return nil, err
 	}
-	for i, x := range exports {
-		if errs[i] != nil {
-			v.findings.addf(verdict.BadExport, member{}, "%s: %v", paths[i], errs[i])
+	lock, err := disk.Lock(v.dir)
+	return func() { lock.Close() }, err
+}
+
+func (v *verifier) gatherHistories() {
+	for _, x := range v.exports {
+		if x.invalid != nil {
 			continue
 		}
-		who := member{x.header.Cell, x.header.Party}
+		who := x.member()
 		if v.byMember[who] == nil {
 			v.byMember[who] = &history{member: who}
 		}
 		v.byMember[who].exports = append(v.byMember[who].exports, x)
 	}
 	v.histories = slices.SortedFunc(maps.Values(v.byMember), func(a, b *history) int { return a.compare(b.member) })
-	return nil
-}
-
-// index merges the exports, which may overlap, and gives each claim its release.
-func (h *history) index() {
-	releases := map[ident.Digest]*journal.Release{}
-	h.hashes = map[ident.Digest]bool{}
-	for _, x := range h.exports {
-		for _, g := range x.groups {
-			if !h.hashes[g.hash] {
-				h.hashes[g.hash], h.reach = true, max(h.reach, g.start+uint64(len(g.claims)))
-				h.groups = append(h.groups, g)
-			}
-		}
-		x.groups = nil
+	for _, h := range v.histories {
+		h.coverage = verdict.Coverage{Cell: h.cell, Party: h.party, Exports: len(h.exports)}
+		h.longPast = longPast(h.exports)
 	}
-	slices.SortStableFunc(h.groups, func(a, b *group) int {
-		return cmp.Or(cmp.Compare(a.number, b.number), bytes.Compare(a.previous[:], b.previous[:]))
-	})
-	for _, g := range h.groups {
-		for i := range g.releases {
-			r := &g.releases[i]
-			// Clones may both have released for one claim.
-			if earlier := releases[r.Claim]; earlier != nil {
-				r.Items = union(r.Items, earlier.Items)
-			}
-			releases[r.Claim] = r
-		}
-	}
-	h.byDigest, h.byPlace = map[ident.Digest]*claim{}, map[uint64]*claim{}
-	for _, g := range h.groups {
-		for i, c := range g.claims {
-			c.release = releases[c.digest]
-			h.claims = append(h.claims, c)
-			h.byDigest[c.digest], h.byPlace[g.start+uint64(i)+1] = c, c
-		}
-	}
-}
-
-func (c *claim) released(i int) bool { return c.release != nil && c.release.Items.Has(i) }
-
-func (c *claim) unrecorded(i int) bool { return c.release == nil && c.admitted.Has(i) }
-
-func (h *history) coverage() verdict.Coverage {
-	total := verdict.Coverage{Cell: h.cell, Party: h.party, Exports: len(h.exports), Groups: len(h.groups), Claims: len(h.claims)}
-	if len(h.groups) > 0 {
-		total.From, total.Until = time.UnixMilli(h.groups[0].unixMS).UTC(), time.UnixMilli(h.groups[len(h.groups)-1].unixMS).UTC()
-	}
-	for _, g := range h.groups {
-		if g.event != "" {
-			total.Events = append(total.Events, verdict.Event{Time: time.UnixMilli(g.unixMS).UTC(), Text: g.event})
-		}
-		if g.successor != nil {
-			total.Successors = append(total.Successors, hex.EncodeToString(g.successor[:]))
-		}
-	}
-	total.Successors = slices.Compact(total.Successors)
-	for _, c := range h.claims {
-		for i := range c.requests {
-			if c.released(i) {
-				total.Released++
-			} else if c.unrecorded(i) {
-				total.Unrecorded++
-			}
-		}
-	}
-	return total
 }
 
 func (v *verifier) checkPresence() {

@@ -56,7 +56,8 @@ func newAuditExportCmd() *cobra.Command {
 			for _, why := range next.Unusable {
 				fmt.Fprintf(cmd.ErrOrStderr(), "passing over an export that cannot be read: %v\n", why)
 			}
-			sum, err := auditExportTo(cmd.Context(), next.Path, cmd.OutOrStdout(), src, audit.Options{After: next.After, Compress: compress})
+			options := audit.Options{After: next.After, Compress: compress, Progress: command.Progress(cmd.ErrOrStderr())}
+			sum, err := auditExportTo(cmd.Context(), next.Path, cmd.OutOrStdout(), src, options)
 			if err != nil {
 				return err
 			}
@@ -148,6 +149,7 @@ const statusWholeWindow = 3
 func newAuditVerifyCmd() *cobra.Command {
 	var manifestPath string
 	var asJSON, strict bool
+	var verifier audit.Verifier
 	cmd := &cobra.Command{
 		Use:   "verify --manifest FILE (EXPORT | DIR)...",
 		Short: "Check exports for repeated nonces, forks, rollbacks and gaps",
@@ -157,7 +159,8 @@ func newAuditVerifyCmd() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			report, err := audit.Verify(cmd.Context(), m, paths)
+			verifier.Progress = command.Progress(cmd.ErrOrStderr())
+			report, err := verifier.Verify(cmd.Context(), m, paths)
 			if err != nil {
 				return err
 			}
@@ -180,6 +183,7 @@ func newAuditVerifyCmd() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&manifestPath, "manifest", "", "the cluster's manifest `file`")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "write the report as JSON")
+	cmd.Flags().StringVar(&verifier.Resume, "resume", "", "keep a summary of each export in this `directory` of your own, and use those that are there")
 	cmd.Flags().BoolVar(&strict, "strict", false, "fail also if anything is unproven; with status 3 if that lies only before or after the exports")
 	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
 	return cmd
