@@ -119,7 +119,7 @@ func TestAPartyThatHasLostConfirmedKeysIsNotWhole(t *testing.T) {
 	dir, parties := n.export(n.party(1), false), n.parties()
 	n.killAll(parties)
 	for _, x := range parties {
-		x.disk = without(x.disk, transcriptDir, "keys/shares", pendingDir)
+		x.disk = without(x.disk, transcriptDir, "keys/shares", indexDir, pendingDir)
 	}
 	n.revive(parties)
 	n.checkRefuses(0, keys[0], "has lost 1 transcripts")
@@ -208,7 +208,7 @@ func TestAStrandedKeyStopsNoListingAfterRestarts(t *testing.T) {
 
 func TestNoKeyIsShownBeforeItsStandingIsOnDisk(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, 2, 3, 1)
+	n := newLimitedNetwork(t, 2, 3, 1, ample)
 	n.addCell(1)
 	n.pass(time.Second)
 	n.meddle = func(p *packet) bool { return p.from.peer.Cell == 0 || p.m.Type() != wire.TypeCatalog }
