@@ -41,6 +41,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [A final refusal takes four parties' word](refusals.md) | One party's | One liar could end any request | Yes, and [tries](tries.md) added `message_needed` |
 | [Store results in logs of our own](result-store.md) | Pebble, bbolt | 1.3 µs a record, against 6 and 17 | Yes |
 | [Only a few parties read an old signature](old-ids.md) | Every party reads; one holder is asked first | A repeat took 502 us and 122 KB of reads, and now 151 us and 48 KB | Yes |
+| [Closed stamps are catalogued on disk](closed-stamps.md) | All in memory; a filter for each file | A day of 100 coordinators took 134 MB and 645 ms at a start, and now 1.8 MB and 70 ms | Yes |
 | [One log for the journal and the results of all stamps](one-log.md) | A file and a sync for each stamp; results inside the journal | A signer at the peak made about 500 syncs a second, and now under 170 with any number of coordinators | Yes |
 | [A party pulls the signatures that it lacks, by comparing each stamp with each peer](copying-signatures.md) | Copy rows under their owners' keys; follow each peer's log | Seven disks in turn lost 50 of 50 signatures, and now none. Argued: either rival moves or stores each row six times | Yes |
 | [Close stamps early when their results fill the disk](full-results.md) | Stop signing until they grow old | A cell signed nothing for 229 s | Yes |
@@ -69,6 +70,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Count the keys' memory, and make no more once it is full](key-memory.md) | A limit on their number | A key takes 237 bytes in bulk, and 806 when made singly | Until keys move to disk |
 | [A second client can hold a veto](second-approver.md) | The parties parse transactions | Argued. It costs under 2% more CPU, against an aim of 5. | Yes |
 | [A credential covers one call](credentials.md) | A fixed one for each coordinator | A coordinator could collect that and use it elsewhere | Yes |
+| [An audit sorts on disk](sorted-audits.md) | All in memory; a sliding window | Eight million signatures took 1,452 MiB, and now 97 | Yes |
 | [Only one named series of exports frees audit records](whole-audits.md) | Every export does | One copy on the side let a party delete 8,606 records that the regular exports never got | Yes |
 | [Two commands of the operator's seal a party's secret](sealed-secret.md) | A client for each KMS | Argued: no new format, command or dependency | Yes |
 

@@ -51,7 +51,7 @@ The second row's later build has other speed work too, so it says nothing of the
 
 | Change, by itself | Result |
 |---|---|
-| One file for all stamps (`BenchmarkStart`) | A day's stamps of 100 coordinators open in 2.3 s on one thread, from files in memory. That allocates 280 MB, so memory still grows with the stamps. |
+| One file for all stamps (`BenchmarkStart`) | A day's stamps of 100 coordinators open in 2.3 s on one thread, from files in memory. That allocates 280 MB, so memory still grew with the stamps, [until they were shelved](closed-stamps.md). |
 | A stamp's rows are hashed as a product of linear factors modulo 2^61 - 1, in place of one SHA-256 and six AES blocks (`BenchmarkTally`) | 474 ns a row against 1,066, each the best of four noisy runs. Kept. |
 | Tell the kernel not to read ahead (`BenchmarkOldID`) | A cold lookup reads 11.7 KB at a party either way. Dropped. |
 
