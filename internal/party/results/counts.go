@@ -66,14 +66,7 @@ func (s *Store) counted(p *part, c *contents) {
 			s.announce(o.stamp)
 		}
 	}
-	p.relisted = false
-	if p.shelved != nil {
-		if rows < p.shelved.card().rows {
-			s.losses++
-		}
-		s.unshelve(p)
-		s.shelvesChanged()
-	}
+	s.broughtBack(p, rows)
 	for _, section := range p.sections {
 		o := found[section.holding.stamp]
 		if o == nil {

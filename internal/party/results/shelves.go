@@ -132,6 +132,19 @@ func (s *Store) unshelve(p *part) {
 	}
 }
 
+// broughtBack notes that a part's sections are in memory, and have so many rows.
+func (s *Store) broughtBack(p *part, rows uint64) {
+	p.relisted = false
+	if p.shelved == nil {
+		return
+	}
+	if rows < p.shelved.card().rows {
+		s.losses++
+	}
+	s.unshelve(p)
+	s.shelvesChanged()
+}
+
 // distrustShelf has its parts counted as at a start.
 func (s *Store) distrustShelf(h *shelf, err error) {
 	s.host.Log().Warn("a catalogue of stamps is damaged; making it again", "file", h.path(), "error", err)

@@ -134,6 +134,7 @@ func TestNoCatalogueThatIsLostOldOrDamagedHidesASignature(t *testing.T) {
 			r.host.Advance(10 * time.Second)
 			losses := r.store.Losses()
 			r.restart(4)
+			r.store.LimitClosed(stamps / 4)
 			r.host.Advance(2 * time.Second)
 			if r.store.Sections() > 0 || len(r.files(catalogues)) != 1 || losses > 0 {
 				t.Errorf("%s: it ends with %d sections, %d losses and %v", how, r.store.Sections(), losses, r.files(catalogues))
