@@ -71,7 +71,7 @@ func (v *verifier) follow(c *chain, g *group) {
 		c.level = map[ident.Digest]bool{}
 	}
 	c.level[g.hash] = true
-	if detail := c.gaps.next(span{g.number, g.number, g.previous}, c.before[g.previous]); detail != "" {
+	if detail := c.gaps.next(span{first: g.number, last: g.number, previous: g.previous}, c.before[g.previous]); detail != "" {
 		v.unproven.addf(verdict.Gap, c.member, "%s", detail)
 	}
 	if last == nil || g.number > last.number+1 || g.number > last.number && g.previous == last.hash && g.start == last.start+uint64(len(last.claims)) {
@@ -96,8 +96,10 @@ func (h *history) count(g *group) {
 	}
 	total.Groups++
 	total.Claims += len(g.claims)
-	if g.event != "" {
-		total.Events = append(total.Events, verdict.Event{Time: total.Until, Text: g.event})
+	for _, text := range g.exports {
+		if n := len(total.Events); n == 0 || total.Events[n-1].Text != text {
+			total.Events = append(total.Events, verdict.Event{Time: total.Until, Text: text})
+		}
 	}
 	if g.successor != (ident.ClusterID{}) {
 		total.Successors = slices.Compact(append(total.Successors, hex.EncodeToString(g.successor[:])))

@@ -39,7 +39,7 @@ type group struct {
 	number, start  uint64
 	unixMS         uint64
 	successor      ident.ClusterID // zero unless it records a handover
-	event          string
+	exports        []string        // of keys
 	hash, previous ident.Digest
 	run            ident.Incarnation
 	claims         []claim
@@ -107,7 +107,7 @@ func summarizeClaim(e *journal.Entry) claim {
 
 func summarizeGroup(g *journal.Group, hash ident.Digest, line int) *group {
 	kept := &group{
-		number: g.Number, start: g.Start, unixMS: uint64(g.UnixMS), successor: g.Successor, event: g.Event,
+		number: g.Number, start: g.Start, unixMS: uint64(g.UnixMS), successor: g.Successor, exports: exportsIn(g),
 		hash: hash, previous: g.Previous, run: g.Run, releases: g.Releases,
 	}
 	for _, e := range g.Entries {
@@ -126,7 +126,7 @@ func (g *group) fields(to *codec.Codec) {
 	codec.Uint(to, &g.start)
 	codec.Uint(to, &g.unixMS)
 	to.Fixed(g.successor[:])
-	to.String(&g.event, unlimited)
+	codec.List(to, &g.exports, unlimited, func(text *string, to *codec.Codec) { to.String(text, unlimited) })
 	to.Fixed(g.hash[:])
 	to.Fixed(g.previous[:])
 	to.Fixed(g.run[:])

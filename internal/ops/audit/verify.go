@@ -103,7 +103,7 @@ func (o Verifier) Verify(ctx context.Context, m *manifest.Manifest, paths []stri
 			return nil, err
 		}
 	}
-	v.checkPresence()
+	v.unproven.addAbsent(m, func(who member) bool { return v.byMember[who] != nil })
 	report := &verdict.Report{Parties: []verdict.Coverage{}, Findings: v.findings.list, Unproven: v.unproven.list}
 	for _, h := range v.histories {
 		report.Parties = append(report.Parties, h.coverage)
@@ -139,16 +139,5 @@ func (v *verifier) gatherHistories() {
 	for _, h := range v.histories {
 		h.coverage = verdict.Coverage{Cell: h.cell, Party: h.party, Exports: len(h.exports)}
 		h.longPast = longPast(h.exports)
-	}
-}
-
-func (v *verifier) checkPresence() {
-	m := v.manifest
-	for _, cell := range m.Cells {
-		for party := range m.Cluster().Everyone().All() {
-			if who := (member{cell.Number, party}); v.byMember[who] == nil {
-				v.unproven.addf(verdict.NoExport, who, "no export was given")
-			}
-		}
 	}
 }
