@@ -64,6 +64,12 @@ func TestAnAuditFindsWhoSignedAndWhatBefellAKey(t *testing.T) {
 		expect(c.find(exports, "state client address request_id", flags...), fmt.Sprint("signed ", client, " ", address, " ", id))
 	}
 	expect(c.find(exports, "state", "--until", "2020-01-31 14:05"))
+	for _, without := range []int{1, 2} {
+		out, err := c.Run(append([]string{"audit", "find", "--manifest", c.ManifestPath(), "-m", "pay"}, exports[without:]...)...)
+		if (err != nil) != (without == 2) {
+			t.Errorf("without %d parties it gives %v: %s", without, err, out)
+		}
+	}
 	signed := int64(1)
 	for i := range load.signed {
 		signed += load.signed[i].Load()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/series"
@@ -210,10 +211,18 @@ func newAuditPrintCmd() *cobra.Command {
 	return cmd
 }
 
-// reportMissing prints what some exports leave out, and fails if that is a gap.
+// reportMissing prints what some exports leave out, and fails if that could be a signature.
+// A claim is sure to be in only two journals (rule 10).
 func reportMissing(w io.Writer, missing []verdict.Note) (err error) {
+	absent := map[ident.Cell]int{}
 	for _, note := range missing {
 		fmt.Fprintln(w, note)
+		if note.Kind == verdict.NoExport {
+			absent[note.Cell]++
+		}
+		if absent[note.Cell] >= 2 {
+			err = errors.New("two or more of a cell's parties have no export here, so signatures may be missing from these lines")
+		}
 		if note.Kind == verdict.Gap {
 			err = errors.New("the exports have a gap, so signatures may be missing from these lines")
 		}
