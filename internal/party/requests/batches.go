@@ -107,10 +107,14 @@ func (b *Book) acknowledge(to ident.Peer, m *wire.Publish, k *names.Keeping) {
 	switch m.Reply {
 	case wire.AtOnce:
 		b.Store.Synced(k.Tables, func() { b.Host.Send(to, reply) })
+	case wire.Gathered:
+		b.Store.SyncedUnhurried(k.Tables, func() { b.Host.Send(to, reply) })
+		b.gather()
 	case wire.Piggybacked:
-		b.Store.Synced(k.Tables, func() { b.Piggyback(to, reply) })
+		b.Store.SyncedUnhurried(k.Tables, func() { b.Piggyback(to, reply) })
 	case wire.Never:
 	}
+	b.proceed()
 }
 
 // publish reports whether the store has the signature, though perhaps not yet on its disk.

@@ -64,12 +64,13 @@ type Book struct {
 	// When a stamp was last closed for want of room, and at what age.
 	cutAt, cutAge time.Duration
 
-	unpaid   unpaid
-	checking map[uint16]int // published results that are in jobs, by coordinator
-	holding  holding
-	reads    reads
-	rivals   map[uint16]int // results being verified, by the coordinator that raised the doubt
-	orphans  orphans
+	unpaid    unpaid
+	gathering gathering
+	checking  map[uint16]int // published results that are in jobs, by coordinator
+	holding   holding
+	reads     reads
+	rivals    map[uint16]int // results being verified, by the coordinator that raised the doubt
+	orphans   orphans
 }
 
 type stamp struct {

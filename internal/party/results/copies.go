@@ -136,7 +136,7 @@ func (in Intake) Put(rows []wire.Row, done func(synced bool)) {
 		return
 	}
 	t.count += uint32(len(rows))
-	s.await(t.last(), func(err error) { s.host.After(0, func() { done(err == nil) }) })
+	s.await(t.last(), true, func(err error) { s.host.After(0, func() { done(err == nil) }) })
 }
 
 // Close ends the intake, once its rows are written.

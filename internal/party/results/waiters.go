@@ -22,7 +22,7 @@ func (s *Store) Flush(done func(error)) {
 	if !s.idle() {
 		last = s.queue[len(s.queue)-1].serial
 	}
-	s.await(last, func(failure error) {
+	s.await(last, true, func(failure error) {
 		s.log.Flush(func(err error) {
 			failure = cmp.Or(failure, err, s.failing)
 			s.afterSweep = append(s.afterSweep, func(err error) { done(cmp.Or(failure, err)) })
@@ -33,7 +33,22 @@ func (s *Store) Flush(done func(error)) {
 
 // Synced calls done, perhaps at once, when the signatures put so far in some tables would outlast
 // a power cut (rule 30). It never does if a write fails first, or the disk is far behind.
-func (s *Store) Synced(tables []*Table, done func()) {
+func (s *Store) Synced(tables []*Table, done func()) { s.whenSynced(tables, true, done) }
+
+// SyncedUnhurried is Synced for signatures that can share the next commit, or wait for host.Phase.
+func (s *Store) SyncedUnhurried(tables []*Table, done func()) { s.whenSynced(tables, false, done) }
+
+// Sync asks for a commit of all that has been put.
+func (s *Store) Sync() { s.hurry(s.serials) }
+
+// SyncWhenSpare is Sync, but leaves the log's pace enough for a later one.
+func (s *Store) SyncWhenSpare() {
+	if s.taken < len(s.queue) {
+		s.log.Spare()
+	}
+}
+
+func (s *Store) whenSynced(tables []*Table, hurry bool, done func()) {
 	if s.failing != nil || s.logErr != nil || len(s.waiters) >= maxWaiters {
 		return
 	}
@@ -41,7 +56,7 @@ func (s *Store) Synced(tables []*Table, done func()) {
 	for _, t := range tables {
 		last = max(last, t.last())
 	}
-	s.await(last, func(err error) {
+	s.await(last, hurry, func(err error) {
 		if err == nil {
 			done()
 		}
@@ -56,13 +71,15 @@ func (t *Table) last() uint64 {
 	return t.unwritten[len(t.unwritten)-1].serial
 }
 
-func (s *Store) await(serial uint64, done func(error)) {
+func (s *Store) await(serial uint64, hurry bool, done func(error)) {
 	if serial == 0 {
 		done(nil)
 		return
 	}
 	s.waiters = append(s.waiters, waiter{serial, done})
-	s.hurry(serial)
+	if hurry {
+		s.hurry(serial)
+	}
 }
 
 func (s *Store) hurry(serial uint64) {

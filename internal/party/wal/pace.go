@@ -35,6 +35,7 @@ type pace struct {
 	load   float64       // as of the last commit
 	debt   time.Duration // by how much commits were then ahead of their spacing
 	urgent bool          // a claim waits
+	spare  bool          // a writer would take a commit that leaves credit for a result and a claim
 }
 
 func newPace(now time.Duration) pace {
@@ -55,9 +56,16 @@ func (w *Writer) Share(gap time.Duration) {
 	l.wakeIn(l.wait())
 }
 
+// Spare asks for a commit in a later step, once it would hold up no other.
+func (w *Writer) Spare() {
+	l := w.log
+	l.spare = true
+	l.wakeIn(l.wait())
+}
+
 // wait is how long it is until the next commit, unless something ends first.
 func (l *Log) wait() time.Duration {
-	if l.gap == never || l.taking || len(l.underWay) == maxCommits || l.tailBytes > maxTailBytes || l.failure() != nil {
+	if l.gap == never && !l.spare || l.taking || len(l.underWay) == maxCommits || l.tailBytes > maxTailBytes || l.failure() != nil {
 		return never
 	}
 	credit := (burst - 1) * spacing
@@ -65,6 +73,9 @@ func (l *Log) wait() time.Duration {
 		credit += spacing
 	}
 	gap := max(l.gap, l.debt-credit)
+	if l.spare {
+		gap = min(gap, l.debt-(burst-2)*spacing)
+	}
 	if len(l.underWay) > 0 {
 		gap = max(gap, leastOverlap, min(l.took/maxCommits, mostOverlap))
 	}
@@ -77,6 +88,7 @@ func (l *Log) planCommit() {
 	if l.wait() == 0 {
 		l.gap = never
 		l.urgent = false
+		l.spare = false
 		l.taking = true
 		if l.begin() {
 			l.charge()

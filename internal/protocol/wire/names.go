@@ -278,6 +278,7 @@ type Reply uint8
 // The choices.
 const (
 	AtOnce      Reply = iota // a caller waits, so it is worth a sync and a packet of its own
+	Gathered                 // a caller waits, but the sync may await the sums of the same beat
 	Piggybacked              // it may share the party's next sync, and then its next packet
 	Never
 )

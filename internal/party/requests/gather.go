@@ -1,0 +1,62 @@
+package requests
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/host"
+)
+
+// The batches of one beat are released together, so their sums come back together. If the first to come took the
+// beat's commit, all the others would wait for the next. So they wait for the last, which is thus never delayed.
+const (
+	// gatherFor is how long they do while the log has a commit to spare.
+	gatherFor = 1500 * time.Microsecond
+	// dueWithin is how long after its release a batch's sums are waited for.
+	dueWithin = host.Phase / 8
+)
+
+// gathering is the sums that wait for others before they are synced.
+type gathering struct {
+	open   bool
+	timed  bool   // a timer is set
+	number uint64 // of gatherings that have ended
+}
+
+// gather notes that sums have come which may wait.
+func (b *Book) gather() {
+	g := &b.gathering
+	g.open = true
+	if g.timed || !b.expectsSums() {
+		return
+	}
+	g.timed = true
+	number := g.number
+	b.Host.After(gatherFor, func() {
+		if g.number == number {
+			g.timed = false
+			b.Store.SyncWhenSpare()
+		}
+	})
+}
+
+// proceed ends the gathering, if it has nothing more to wait for.
+func (b *Book) proceed() {
+	g := &b.gathering
+	if g.open && !b.expectsSums() {
+		*g = gathering{number: g.number + 1}
+		b.Store.Sync()
+	}
+}
+
+func (b *Book) expectsSums() bool {
+	for _, r := range slices.Backward(b.unpaid.order) {
+		if b.Host.Now()-r.at >= dueWithin {
+			break
+		}
+		if b.unpaid.byID[r.id] != nil {
+			return true
+		}
+	}
+	return false
+}
