@@ -41,6 +41,17 @@ func (t *Table) prompt(g *group, members []ident.Peer) ident.PartySet {
 	return quickest(members, takes)
 }
 
+// haste is how soon one of so many members is to acknowledge its sums.
+func (t *Table) haste(member ident.Party, prompt ident.PartySet, members int) wire.Reply {
+	switch {
+	case !prompt.Has(member):
+		return wire.Piggybacked
+	case prompt.Len() < members && t.spacing >= timing.Spacing: // all is well, and no caller waits to call again
+		return wire.Gathered
+	}
+	return wire.AtOnce
+}
+
 // quickest is the two members that take least time, or the first of those that are as good.
 func quickest(members []ident.Peer, takes []time.Duration) (chosen ident.PartySet) {
 	sorted := append(make([]time.Duration, 0, ident.MaxParties), takes...)

@@ -161,14 +161,9 @@ func (t *Table) replicate(p *Parcel) {
 	g, sums := p.collect()
 	m := wire.Publish{Ticket: t.expect([]*group{g}, p.members...), Sums: []wire.Sums{sums}}
 	prompt := t.prompt(g, p.members)
-	if prompt.Len() < len(p.members) && t.spacing >= timing.Spacing {
-		m.Reply = wire.Gathered
-	}
 	for _, peer := range p.members {
 		own := m
-		if !prompt.Has(peer.Party) {
-			own.Reply = wire.Piggybacked
-		}
+		own.Reply = t.haste(peer.Party, prompt, len(p.members))
 		t.Host.Send(peer, &own)
 	}
 	nearer := t.Judge.Nearer(p.members)

@@ -49,7 +49,7 @@ func TestABatchTakesTwoPromptAcknowledgementsAndReachesEveryParty(t *testing.T) 
 	r := newRig(t)
 	calls := r.calls(2)
 	r.sign(calls...)
-	for p, list := range r.expectPublished("AAPP---") {
+	for p, list := range r.expectPublished("GGPP---") {
 		r.acknowledge(p, list[0], 3)
 	}
 	r.pass(newsEvery)
@@ -69,7 +69,7 @@ func TestTheQuickestMembersAcknowledgeAtOnce(t *testing.T) {
 	r.disks[2] = sameSpeed / 2
 	r.pass(newsEvery)
 	r.sign(r.calls(1)...)
-	r.expectPublished("PAAP---")
+	r.expectPublished("PGGP---")
 
 	r.host.Paths = map[ident.Peer]host.Path{lane[1]: {Delay: time.Millisecond}}
 	r.sign(r.calls(1)...)
@@ -90,7 +90,7 @@ func TestTheOtherPartiesMakeUpForMembersThatDoNotAcknowledge(t *testing.T) {
 	r := newRig(t)
 	c := r.calls(1)[0]
 	r.sign(c)
-	r.expectPublished("AAPP---")
+	r.expectPublished("GGPP---")
 	r.pass(newsBatches * timing.Spacing)
 	for p, list := range r.expectPublished("----AAA") {
 		r.acknowledge(p, list[0], 1)
@@ -106,7 +106,7 @@ func TestAKeeperIsToldOnceEveryPartyHasReplied(t *testing.T) {
 	r.sign(c)
 	r.Conclude(customer, []ident.Try{c.Try}, nil)
 	r.pass(newsBatches * timing.Spacing)
-	published := r.expectPublished("AAPPAAA")
+	published := r.expectPublished("GGPPAAA")
 	for p := range r.Cluster.Everyone().All() {
 		r.acknowledge(p, published[p][0], 1)
 		if r.synced[c] != min(int(p)/2, 1) || r.stored[c] != int(p)/7 {

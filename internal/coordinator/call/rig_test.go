@@ -144,7 +144,7 @@ func (r *rig) acknowledge(from ident.Party, m *wire.Publish, rows byte) {
 func replies(published map[ident.Party][]*wire.Publish) string {
 	letters := []byte("-------")
 	for p, list := range published {
-		letters[p-1] = [...]byte{wire.AtOnce: 'A', wire.Piggybacked: 'P', wire.Never: 'N'}[list[0].Reply]
+		letters[p-1] = [...]byte{wire.AtOnce: 'A', wire.Gathered: 'G', wire.Piggybacked: 'P', wire.Never: 'N'}[list[0].Reply]
 	}
 	return string(letters)
 }

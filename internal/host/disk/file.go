@@ -129,7 +129,7 @@ func (f *file) patch(offset int64, data []byte, check func(size int64, old []byt
 	if err := check(size, old); err != nil {
 		return err
 	}
-	if _, err := fd.WriteAt(data, offset); err != nil {
+	if err := trickle(fd, offset, data); err != nil {
 		return err
 	}
 	return f.sync(fd)

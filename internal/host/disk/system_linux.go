@@ -21,3 +21,10 @@ func blockSize(space *unix.Statfs_t) uint64 { return uint64(cmp.Or(space.Frsize,
 const direct = unix.O_DIRECT
 
 func uncache(f *os.File, before int64) { _ = unix.Fadvise(int(f.Fd()), 0, before, unix.FADV_DONTNEED) }
+
+// writeOut returns once the device has taken a part of a file. It is a variable so that a test can watch it.
+var writeOut = func(f *os.File, offset, length int64) error {
+	return os.NewSyscallError("sync_file_range "+f.Name(), uninterrupted(func() error {
+		return unix.SyncFileRange(int(f.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	}))
+}

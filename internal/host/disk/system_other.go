@@ -18,3 +18,5 @@ func blockSize(space *unix.Statfs_t) uint64 { return uint64(space.Bsize) }
 const direct = 0
 
 func uncache(*os.File, int64) {}
+
+var writeOut = func(*os.File, int64, int64) error { return nil }

@@ -73,7 +73,9 @@ func (p *party) claim(items int) {
 	p.journal.Append(e, func(length uint64, _ error) { p.length = max(p.length, length) })
 }
 
-func (p *party) publish(stamp ident.PanelID, rows int) {
+func (p *party) publish(stamp ident.PanelID, rows int) { p.put(stamp, rows, p.results.Synced) }
+
+func (p *party) put(stamp ident.PanelID, rows int, await func([]*results.Table, func())) {
 	if p.tables[stamp] == nil {
 		p.tables[stamp] = p.results.Begin(stamp)
 	}
@@ -88,7 +90,7 @@ func (p *party) publish(stamp ident.PanelID, rows int) {
 		queries = append(queries, results.Query{Stamp: stamp, Name: r.Name, Bare: true})
 	}
 	if p.tables[stamp].Put(records) {
-		p.results.Synced([]*results.Table{p.tables[stamp]}, func() { p.signatures = append(p.signatures, queries...) })
+		await([]*results.Table{p.tables[stamp]}, func() { p.signatures = append(p.signatures, queries...) })
 	}
 }
 

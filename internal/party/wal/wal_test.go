@@ -79,6 +79,36 @@ func TestThePeakTakesUnder170SyncsASecond(t *testing.T) {
 	}
 }
 
+func TestSpareCommitsDelayNeitherClaimsNorABeatsLastResults(t *testing.T) {
+	const beat, beats, size = host.Phase / 3, 125, 80
+	d := newCounting()
+	p := start(t, d, 1, new(promised))
+	for n := range 2 * beats {
+		if n == beats {
+			d.syncs = 0
+		}
+		p.claim(6 * size)
+		p.host.Run()
+		if p.length != uint64(n+1) {
+			t.Fatalf("the claim of beat %d waits", n)
+		}
+		p.host.Advance(beat * 3 / 8)
+		for range 5 {
+			p.put(ident.PanelID{1}, size, p.results.SyncedUnhurried)
+			p.results.SyncWhenSpare()
+			p.host.Advance(beat / 8)
+		}
+		p.publish(ident.PanelID{1}, size)
+		p.host.Run()
+		if len(p.signatures) != p.names {
+			t.Fatalf("the last results of beat %d wait", n)
+		}
+	}
+	if rate := float64(d.syncs) / (beats * beat).Seconds(); rate < 145 || rate > 170 {
+		t.Errorf("%.0f syncs a second", rate)
+	}
+}
+
 func TestALightLoadWaitsForNoTimer(t *testing.T) {
 	p := start(t, memdisk.New(nil), 1, new(promised))
 	for n := 1; n <= 2000; n++ {
