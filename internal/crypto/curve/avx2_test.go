@@ -52,3 +52,14 @@ func TestAVX2NeedsNoAVX512(t *testing.T) {
 		t.Error("found no AVX-512 even in the AVX-512 back end")
 	}
 }
+
+// A CPU with AVX-512 would otherwise never take this path.
+func TestHasherInFourLanes(t *testing.T) {
+	if !quadHashes {
+		t.Skip("this CPU lacks AVX2")
+	}
+	usual := wideHashes
+	defer func() { wideHashes = usual }()
+	wideHashes = false
+	TestHasherAtEveryLength(t)
+}

@@ -4,19 +4,14 @@ package curve
 
 import (
 	"crypto/sha512"
-	"encoding/binary"
-	"math/big"
 	"sync"
 	"unsafe"
 )
 
 // SHA-512 (FIPS 180-4) of eight messages at once, one in each lane.
 
-const (
-	shaRounds = 80
-	// shaBreakEven is how many blocks crypto/sha512 hashes while the lanes hash one each.
-	shaBreakEven = 2
-)
+// shaBreakEven is how many blocks crypto/sha512 hashes while the lanes hash one each.
+const shaBreakEven = 2
 
 type shaTable struct {
 	round             [shaRounds]integers
@@ -27,7 +22,6 @@ type shaTable struct {
 
 func wordsIn(v *integers) *[maxLanes]uint64 { return (*[maxLanes]uint64)(unsafe.Pointer(v)) }
 
-// shaConstants follows their definition: roots of the first primes.
 var shaConstants = sync.OnceValue(func() *shaTable {
 	k := new(shaTable)
 	put(&k.shifts[0], int64(7))
@@ -35,30 +29,14 @@ var shaConstants = sync.OnceValue(func() *shaTable {
 	*wordsIn(&k.evens) = evens
 	*wordsIn(&k.odds) = odds
 	setSwap(&k.swap, 8)
-	for n, i := int64(2), 0; i < shaRounds; n++ {
-		if !big.NewInt(n).ProbablyPrime(0) {
-			continue
-		}
-		put(&k.round[i], int64(rootFraction(n, 3)))
-		if i < len(k.initial) {
-			put(&k.initial[i], int64(rootFraction(n, 2)))
-		}
-		i++
+	for i, word := range shaWords().round {
+		put(&k.round[i], int64(word))
+	}
+	for i, word := range shaWords().initial {
+		put(&k.initial[i], int64(word))
 	}
 	return k
 })
-
-// rootFraction returns the first 64 bits of the fractional part of a root of n < 512.
-func rootFraction(n int64, degree uint) uint64 {
-	limit := new(big.Int).Lsh(big.NewInt(n), 64*degree)
-	var root, power big.Int
-	for bit := 68; bit >= 0; bit-- {
-		if power.Exp(root.SetBit(&root, bit, 1), big.NewInt(int64(degree)), nil).Cmp(limit) > 0 {
-			root.SetBit(&root, bit, 0)
-		}
-	}
-	return binary.BigEndian.Uint64(root.FillBytes(make([]byte, 16))[8:])
-}
 
 // shaState is pooled so that it is on the heap, and so aligned.
 type shaState struct {
@@ -69,17 +47,11 @@ type shaState struct {
 
 var shaStates = sync.Pool{New: func() any { return new(shaState) }}
 
-// paddedBlocks counts a message's blocks, with its end mark and 16-byte length.
-func paddedBlocks(input []byte) int { return (len(input)+16)/sha512.BlockSize + 1 }
-
-// vectorSum512 hashes the inputs, unless one at a time would be quicker. Each has room for its padding.
-func vectorSum512(digests *[maxLanes][sha512.Size]byte, inputs [][]byte) bool {
-	total, longest := 0, 0
-	for _, input := range inputs {
-		total, longest = total+paddedBlocks(input), max(longest, paddedBlocks(input))
-	}
-	if !wideHashes || total < shaBreakEven*max(longest, 1) {
-		return false
+func wideSum512(digests [][sha512.Size]byte, inputs [][]byte) {
+	longest := passesFor(inputs, shaBreakEven)
+	if longest == 0 {
+		sumEach512(digests, inputs)
+		return
 	}
 	s, _ := shaStates.Get().(*shaState)
 	defer shaStates.Put(s)
@@ -110,14 +82,5 @@ func vectorSum512(digests *[maxLanes][sha512.Size]byte, inputs [][]byte) bool {
 			digests[lane] = *(*[sha512.Size]byte)(unsafe.Pointer(&s.digests[lane]))
 		}
 	}
-	return true
 }
 
-// padded adds the end mark and the length, in the input's spare room.
-func padded(input []byte) []byte {
-	out := input[:paddedBlocks(input)*sha512.BlockSize]
-	clear(out[len(input):])
-	out[len(input)] = 0x80
-	binary.BigEndian.PutUint64(out[len(out)-8:], 8*uint64(len(input)))
-	return out
-}

@@ -34,14 +34,16 @@ func (h *Hasher) Add(dst *Scalar, parts ...[]byte) {
 func (h *Hasher) Flush() {
 	var digests [maxLanes][sha512.Size]byte
 	inputs := h.inputs[:h.queued]
-	if !vectorSum512(&digests, inputs) {
-		for i, input := range inputs {
-			digests[i] = sha512.Sum512(input)
-		}
-	}
+	sum512(digests[:], inputs)
 	for i := range inputs {
 		*h.results[i] = varTimeWide(&digests[i])
 	}
 	clear(h.results[:])
 	h.queued = 0
+}
+
+func sumEach512(digests [][sha512.Size]byte, inputs [][]byte) {
+	for i, input := range inputs {
+		digests[i] = sha512.Sum512(input)
+	}
 }

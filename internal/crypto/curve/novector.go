@@ -4,7 +4,7 @@ package curve
 
 func vectorBackends() []choice { return nil }
 
-func vectorSum512(*[maxLanes][64]byte, [][]byte) bool { return false }
+func sum512(digests [][64]byte, inputs [][]byte) { sumEach512(digests, inputs) }
 
 const wideHashes = false
 

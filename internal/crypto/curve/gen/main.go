@@ -20,6 +20,7 @@ var files = map[string]func(*writer){
 		integerWriter{w, "go1.27 && !go1.28", "%s.ShiftAllLeftConcatMod64(%s, estimateBit)"}.source()
 	},
 	"avx512_tables.go": tablesSource,
+	"avx2_hashes.go":   quadHashesSource,
 	"avx512_hashes.go": hashesSource,
 	"avx512_float_field.go": func(w *writer) {
 		vectorWriter{writer: w, backend: "eightFloats", element: "wide", lanes: 8, residue: true}.source()
