@@ -36,6 +36,9 @@ func (t *Table) prompt(g *group, members []ident.Peer) ident.PartySet {
 		if !l.Alive(now) || l.Quiet(now) > timing.Slack || t.Host.Path(peer).Delay > 0 {
 			return partiesOf(members)
 		}
+		if l.RoundTrip-l.Distance > timing.Slack { // over uneven trips, nobody can tell which two will be first
+			return partiesOf(members)
+		}
 		takes = append(takes, l.RoundTrip+l.Beat.DiskDelay)
 	}
 	return quickest(members, takes)

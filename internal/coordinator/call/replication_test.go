@@ -76,6 +76,20 @@ func TestTheQuickestMembersAcknowledgeAtOnce(t *testing.T) {
 	r.expectPublished("AAAA---")
 }
 
+func TestUnevenTripsHaveEveryMemberAcknowledgeAtOnce(t *testing.T) {
+	r := newRig(t)
+	r.Links.Find(lane[0]).RoundTrip += 2 * timing.Slack
+	r.sign(r.calls(1)...)
+	r.expectPublished("AAAA---")
+}
+
+func TestCallersThatWaitInTurnWaitForNoOtherSums(t *testing.T) {
+	r := newRig(t)
+	r.Tell(timing.Spacing / 4)
+	r.sign(r.calls(1)...)
+	r.expectPublished("AAPP---")
+}
+
 func TestALateCallHasEveryMemberAcknowledgeAtOnce(t *testing.T) {
 	r := newRig(t)
 	c := r.try(2)

@@ -11,7 +11,7 @@ import (
 
 // beat releases some batches of one request each, just after a commit, as of their claims.
 func (c *clerk) beat(batches int) (released []*spent) {
-	c.publish(valid)
+	c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{c.outcome(valid)}})
 	c.host.Run()
 	c.acknowledged()
 	for range batches {

@@ -29,6 +29,8 @@ const (
 	jobTime = 2500 * time.Microsecond
 	// fewest is the requests that a job counts as at least, for its hand-overs and its empty lanes.
 	fewest = 32
+	// ownJobFrom is the requests beside which those are small.
+	ownJobFrom = 56
 )
 
 // waiter is a spend that has yet to be recorded and prepared.
@@ -36,6 +38,9 @@ type waiter struct {
 	spend *spend
 	*work // which the spend lets go of if it ends meanwhile
 }
+
+// fillsJob reports whether the spend's curve work would gain little from company. Only its claim then waits.
+func (v waiter) fillsJob() bool { return len(v.admitted) >= ownJobFrom }
 
 // gathering is the spends that wait for company.
 type gathering struct {
@@ -48,7 +53,11 @@ func (ss *Spends) gather(s *spend) {
 	g, a := &ss.gathering, ss.account(s.coordinator)
 	onBeat := a.arrive(ss.Host.Now())
 	a.preparing, a.gathered, a.spentAt = a.preparing+len(s.admitted), g.number+1, ss.Host.Now()
-	g.spends = append(g.spends, waiter{s, s.work})
+	v := waiter{s, s.work}
+	g.spends = append(g.spends, v)
+	if v.fillsJob() {
+		ss.prepare([]waiter{v}, false)
+	}
 	if loaded := ss.Lanes.Rate() >= gatherRate; !loaded && !onBeat && len(g.spends) == 1 || !ss.expectsMore(loaded) {
 		ss.proceed()
 	} else if number := g.number; len(g.spends) == 1 {
@@ -98,6 +107,7 @@ func (ss *Spends) proceed() {
 			ss.record(v.spend, v.entry)
 		}
 	})
+	spends = slices.DeleteFunc(spends, waiter.fillsJob)
 	for first := true; len(spends) > 0; first = false {
 		n := g.nextJob(spends)
 		ss.prepare(spends[:n], first)

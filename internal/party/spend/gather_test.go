@@ -58,6 +58,33 @@ func TestGatheredBatchesGiveTheSharesThatTheyWouldAlone(t *testing.T) {
 	}
 }
 
+func TestALargeBatchIsPreparedWhileItsClaimWaitsForCompany(t *testing.T) {
+	m := newMemberWithBlocks(t, ownJobFrom)
+	m.Lanes.Deduct(m.laneAt(1), new(lane.Block), 100*gatherRate)
+	m.gathering.number = 1
+	m.account(ident.Peer{Coordinator: 2}).gathered = 1
+	large := m.batch(0)
+	for part := range wire.Ticket(ownJobFrom/2 - 1) {
+		large.Items = append(large.Items, m.batch(1+part).Items...)
+	}
+	large.Commitments = m.leased.Commitments
+	large.Tags = make([]ident.Tag, ownJobFrom)
+	if m.spend(large) != nil {
+		t.Error("its claim did not wait")
+	}
+	if m.flying[0].stage != prepared {
+		t.Error("its curve work waited")
+	}
+	m.h.Advance(gatherFor)
+	m.vouch(sent[*wire.Receipt](m)[0], 2, 3, 4)
+	if replies := sent[*wire.Shares](m); len(replies) != 1 || len(replies[0].Shares) != ownJobFrom {
+		t.Errorf("it gave %+v", replies)
+	}
+	if n := m.account(m.coordinator).preparing; n != 0 {
+		t.Errorf("%d requests count as waiting for a core", n)
+	}
+}
+
 func TestInAQuietClusterOnlyBatchesOnTheBeatWaitForThoseThatAreDue(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {

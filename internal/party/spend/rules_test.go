@@ -86,7 +86,9 @@ func (d *slowDisk) resume() {
 
 func (m *member) laneAt(i int) *lane.Lane { return m.Lanes.Find(m.Lanes.List().Panels[i].ID()) }
 
-func newMember(t testing.TB) *member {
+func newMember(t testing.TB) *member { return newMemberWithBlocks(t, testBlockSize) }
+
+func newMemberWithBlocks(t testing.TB, blockSize int) *member {
 	h, self, in := hosttest.New(1), peerOf(1), incarnationOf(1)
 	m := &member{t: t, h: h, disk: memdisk.New(h.Time), coordinator: ident.Peer{Coordinator: 1}}
 	m.slow.Host = h
@@ -97,7 +99,7 @@ func newMember(t testing.TB) *member {
 	book := requests.NewBook(requests.Config{Host: h, Self: 1, Seats: seats, Store: results.Open(h, wal.Open(h, m.disk, box), box, results.Keys{}, 1<<30, time.Hour), Checker: checker, Crowded: crowded})
 	m.Spends = New(Config{
 		Host: h, Incarnation: in, Binding: frost.FROST3, Book: book, Checker: checker, Crowded: crowded,
-		Lanes:   lane.New(lane.Config{Host: h, Incarnation: in, Threshold: 4, Binding: frost.FROST3, BlockSize: testBlockSize}),
+		Lanes:   lane.New(lane.Config{Host: h, Incarnation: in, Threshold: 4, Binding: frost.FROST3, BlockSize: blockSize}),
 		Journal: journal.Open(&m.slow, wal.Open(&m.slow, m.disk, box), box, self, 1<<30), RoundTrip: func(*ident.Panel) time.Duration { return 0 },
 		Serving: func(*ident.Panel) bool { return !m.busy },
 	})

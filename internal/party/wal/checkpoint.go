@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A checkpoint follows the last after this long, or once the tails have this many bytes.
+	// A checkpoint follows the last within this long, or once the tails have this many bytes.
 	checkpointPeriod = time.Second
 	checkpointBytes  = 8 << 20
 	// No commit begins while the tails have more than this, as when a volume hangs.
@@ -48,11 +48,16 @@ func (w *Writer) Flush(done func(error)) {
 	w.log.planCheckpoint()
 }
 
+// period differs from run to run. Load reaches all parties at once, and those that share a device would otherwise keep in step.
+func (l *Log) period() time.Duration {
+	return checkpointPeriod - time.Duration(l.random)%(checkpointPeriod/3)
+}
+
 func (l *Log) planCheckpoint() {
 	if l.checkpointing || !l.unfinished && len(l.flushes) == 0 {
 		return
 	}
-	pause := checkpointPeriod
+	pause := l.period()
 	switch {
 	case len(l.flushes) > 0:
 		pause = 0
