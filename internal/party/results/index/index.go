@@ -57,25 +57,47 @@ func Build(box *seal.Box, file string, entries []Entry) pages.Image {
 	return index
 }
 
-// Search returns the offsets of the pages that may hold a name's key. It keeps the buckets
-// that it reads in seen, for other names.
-func Search(r *pages.Reader, src pages.Source, box *seal.Box, file string, size int64, key uint64, seen map[int][]byte) ([]uint32, error) {
+// Index is one that has been built.
+type Index struct {
+	src  pages.Source
+	file pages.File
+	size int64
+	seen map[int][]byte // the buckets that have been read, if any is likely to be wanted again
+}
+
+// Open reads nothing. The buckets take the first size bytes of the file.
+func Open(src pages.Source, box *seal.Box, file string, size int64, searches int) Index {
 	buckets := int(size / int64(bucketBytes))
+	x := Index{src: src, file: indexFile(box, file, buckets), size: size}
+	if searches > max(buckets/8, 1) {
+		x.seen = map[int][]byte{}
+	}
+	return x
+}
+
+func (x Index) bucket(r *pages.Reader, at int) ([]byte, error) {
+	if bucket := x.seen[at]; bucket != nil {
+		return bucket, nil
+	}
+	bucket, err := r.Read(x.src, x.file, x.size, int64(at*bucketBytes), bucketBytes)
+	if x.seen != nil {
+		x.seen[at] = bytes.Clone(bucket)
+	}
+	return bucket, err
+}
+
+// Search returns the offsets of the pages that may hold a name's key.
+func (x Index) Search(r *pages.Reader, key uint64) ([]uint32, error) {
+	buckets := int(x.size / int64(bucketBytes))
 	if buckets == 0 {
 		return nil, pages.ErrDamaged
 	}
 	var offsets []uint32
 	tag := Tag(key)
 	for i := range buckets {
-		at := (bucketOf(tag, buckets) + i) % buckets
-		bucket := seen[at]
-		if bucket == nil {
-			page, err := r.Read(src, indexFile(box, file, buckets), size, int64(at*bucketBytes), bucketBytes)
-			if err != nil {
-				return nil, err
-			}
-			bucket = bytes.Clone(page)
-			seen[at] = bucket
+		bucket, err := x.bucket(r, (bucketOf(tag, buckets)+i)%buckets)
+		if err != nil {
+			return nil, err
 		}
 		for ; len(bucket) >= entryBytes; bucket = bucket[entryBytes:] {
 			switch binary.BigEndian.Uint32(bucket) {
