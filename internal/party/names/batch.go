@@ -19,6 +19,8 @@ import (
 // A name that the seat has never seen needs no rule: it has no holder, no rival and no
 // result. While nothing else touches it that stays so, and the batch stands for its entry.
 type Batch struct {
+	// ReleasedAt is kept here for whoever awaits the sums.
+	ReleasedAt time.Duration
 	// Verdicts is by item.
 	Verdicts []wire.Verdict
 

@@ -25,8 +25,9 @@ type batchID struct {
 
 // unpaid is the batches whose sums may yet come.
 type unpaid struct {
-	byID  map[batchID]*names.Batch
-	order []release // oldest first
+	byID     map[batchID]*names.Batch
+	order    []release     // oldest first
+	lastPaid time.Duration // when the batch that last got sums was released
 }
 
 type release struct {
@@ -45,6 +46,7 @@ func (b *Book) Release(from ident.Peer, ticket wire.Ticket, batch *names.Batch, 
 	if released = batch.Release(shares, made); !batch.Paid() {
 		u, id := &b.unpaid, batchID{from.Incarnation, ticket}
 		b.abandon(id)
+		batch.ReleasedAt = b.Host.Now()
 		u.byID[id], u.order = batch, append(u.order, release{id, b.Host.Now()})
 	}
 	return released
@@ -64,6 +66,7 @@ func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 	for i := range m.Sums {
 		id := batchID{from.Incarnation, m.Sums[i].Ticket}
 		if batch := b.unpaid.byID[id]; batch != nil {
+			b.unpaid.lastPaid = batch.ReleasedAt
 			if batch.Complete(&m.Sums[i], k); batch.Paid() {
 				delete(b.unpaid.byID, id)
 			}

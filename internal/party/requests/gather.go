@@ -1,7 +1,7 @@
 package requests
 
 import (
-	"slices"
+	"sort"
 	"time"
 
 	"keelway.example/oncesig/internal/host"
@@ -12,8 +12,8 @@ import (
 const (
 	// gatherFor is how long they do while the log has a commit to spare.
 	gatherFor = 1500 * time.Microsecond
-	// dueWithin is how long after its release a batch's sums are waited for.
-	dueWithin = host.Phase / 8
+	// sameBeat is how far apart the releases of one beat may be.
+	sameBeat = host.Phase / 8
 )
 
 // gathering is the sums that wait for others before they are synced.
@@ -49,12 +49,15 @@ func (b *Book) proceed() {
 	}
 }
 
+// expectsSums reports whether some batch lacks its sums that was released with the last to get any.
 func (b *Book) expectsSums() bool {
-	for _, r := range slices.Backward(b.unpaid.order) {
-		if b.Host.Now()-r.at >= dueWithin {
+	u := &b.unpaid
+	first := sort.Search(len(u.order), func(i int) bool { return u.order[i].at > u.lastPaid-sameBeat })
+	for _, r := range u.order[first:] {
+		if r.at >= u.lastPaid+sameBeat {
 			break
 		}
-		if b.unpaid.byID[r.id] != nil {
+		if u.byID[r.id] != nil {
 			return true
 		}
 	}

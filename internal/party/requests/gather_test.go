@@ -47,7 +47,7 @@ func TestTheSumsOfABeatAreSyncedWithTheLast(t *testing.T) {
 
 func TestSumsThatNeverComeHoldNoOthersUp(t *testing.T) {
 	c := newClerk(t)
-	batches := c.beat(5)
+	batches := c.beat(4)
 	if c.pay(batches[0], wire.AtOnce, 0) != 1 {
 		t.Error("a late call's sum waited")
 	}
@@ -56,9 +56,17 @@ func TestSumsThatNeverComeHoldNoOthersUp(t *testing.T) {
 			t.Error("a sum waited on, though the log was idle")
 		}
 	}
-	c.host.Advance(dueWithin)
-	if c.pay(batches[3], wire.Gathered, 0) != 1 {
-		t.Error("a sum waited for one that is overdue")
+}
+
+func TestSumsDoNotWaitForThoseOfOtherBeats(t *testing.T) {
+	c := newClerk(t)
+	var batches []*spent
+	for range 3 {
+		c.host.Advance(host.Phase / 3)
+		batches = append(batches, c.beat(1)...)
+	}
+	if c.pay(batches[1], wire.Gathered, 0) != 1 {
+		t.Error("the only sum of its beat waited")
 	}
 }
 
