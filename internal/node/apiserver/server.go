@@ -87,7 +87,7 @@ func New(cfg Config) *Server {
 
 // Pace makes a listener for Serve that reads callers when the Signer needs their calls.
 func (s *Server) Pace(l *net.TCPListener) (net.Listener, error) {
-	return paced.Listen(l, paced.Config{Pace: s.signer.Pace, Asked: s.api.Offers(), Crew: &s.crew, UserTimeout: connections.ReadTimeout})
+	return paced.Listen(l, paced.Config{Pace: s.signer.Pace, Crew: &s.crew, UserTimeout: connections.ReadTimeout})
 }
 
 // SetBearers replaces every token. The streams of those that are gone end.

@@ -140,18 +140,8 @@ func (l *listener) watchSlow() {
 	defer unix.Close(l.slow)
 	defer l.file.Close()
 	events, due := make([]unix.EpollEvent, 512), time.NewTimer(0)
-	var dueAt time.Time
-	lookIn := func(wait time.Duration) {
-		dueAt = time.Now().Add(wait)
-		due.Reset(wait)
-	}
 	for {
 		select {
-		case <-l.cfg.Asked:
-			if time.Until(dueAt) > replyTime {
-				lookIn(replyTime)
-			}
-			continue
 		case <-l.rung:
 		case <-due.C:
 		case <-l.done:
@@ -159,9 +149,9 @@ func (l *listener) watchSlow() {
 		}
 		found := l.look(l.slow, events)
 		if next, period := l.cfg.Pace(); found && period >= minPeriod {
-			lookIn(untilLook(next, period))
+			due.Reset(untilLook(next, period))
 		} else if l.ring(unix.EPOLL_CTL_MOD) != nil {
-			lookIn(minPeriod)
+			due.Reset(minPeriod)
 		}
 	}
 }

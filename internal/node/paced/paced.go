@@ -19,8 +19,6 @@ type Config struct {
 	// Pace says when input is next needed, and how often. With a short period, or
 	// none, input is read as it comes.
 	Pace func() (next, period time.Duration)
-	// Asked is told when peers have been sent something that they reply to at once, and then wait. It may be nil.
-	Asked <-chan struct{}
 	// Crew takes the steps that input leads to. It serves no other listener.
 	Crew *Crew
 	// UserTimeout is how long a peer may acknowledge nothing before the kernel gives
@@ -58,9 +56,6 @@ const minPeriod = 3 * time.Millisecond
 
 // lastLook is how long before input is needed it is last looked for. Timers may be a millisecond late.
 const lastLook = 1500 * time.Microsecond
-
-// replyTime is about how long a peer that is near takes to reply. One more look then finds all their replies.
-const replyTime = time.Millisecond
 
 // untilLook puts looks closer together as the moment nears. Each burst then has half
 // as long to be worked through as it took to gather, and one that is late is a small one.

@@ -14,15 +14,11 @@ import (
 )
 
 func pair(period time.Duration) (accepted *socket, dialed net.Conn, err error) {
-	return pairThatAsks(period, nil)
-}
-
-func pairThatAsks(period time.Duration, asked chan struct{}) (accepted *socket, dialed net.Conn, err error) {
 	tcp, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return nil, nil, err
 	}
-	l, err := Listen(tcp, Config{Crew: new(Crew), Asked: asked, Pace: func() (_, _ time.Duration) { return period / 2, period }, UserTimeout: 10 * time.Second})
+	l, err := Listen(tcp, Config{Crew: new(Crew), Pace: func() (_, _ time.Duration) { return period / 2, period }, UserTimeout: 10 * time.Second})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -74,26 +70,6 @@ func TestAnEndThatCameWithTheLastBytesIsSeen(t *testing.T) {
 	}
 	if millis, err := unix.GetsockoptInt(accepted.fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT); millis != 10_000 {
 		t.Errorf("its user timeout is %d ms, %v", millis, err)
-	}
-}
-
-func TestAReplyIsReadWithoutWaitingForThePeriod(t *testing.T) {
-	asked := make(chan struct{})
-	accepted, dialed, err := pairThatAsks(time.Hour, asked)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer accepted.Close()
-	defer dialed.Close()
-	_ = accepted.SetReadDeadline(time.Now().Add(time.Minute))
-	for range 5 { // the first are read as they come, until a look has found something
-		if _, err := dialed.Write([]byte{1}); err != nil {
-			t.Fatal(err)
-		}
-		asked <- struct{}{}
-		if _, err := accepted.Read(make([]byte, 2)); err != nil {
-			t.Fatal(err)
-		}
 	}
 }
 

@@ -49,7 +49,6 @@ type API struct {
 	gateways   sync.Map        // of gatewayKey to *jobs.Gateway
 	closing    context.Context // ends when the server begins to stop
 	crew       *paced.Crew
-	offers     chan struct{}
 	intake     intake
 	finder     finder
 	refusals   refusalLog
@@ -80,7 +79,6 @@ func New(closing context.Context, crew *paced.Crew, cfg Config) *API {
 	a := &API{origin: cfg.Manifest.Origin().Cluster().ID, signer: cfg.Signer, keys: cfg.Keys, poller: cfg.Poller, closing: closing, crew: crew}
 	a.intake.signer, a.intake.crew = cfg.Signer, crew
 	a.jobStore = cfg.Jobs
-	a.offers = make(chan struct{}, 1)
 	a.refusals.log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	a.identity = &pb.Coordinator{
 		Cluster: hex.EncodeToString(a.origin[:]),

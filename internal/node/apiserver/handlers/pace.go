@@ -52,17 +52,3 @@ func (s *stream) timed(sent uint64, calls int) {
 		p.due, p.period = sent+uint64(next.Microseconds()), uint32(period.Microseconds())
 	}
 }
-
-// Offers is told when signatures are offered on streams that are read at the server's pace.
-func (a *API) Offers() <-chan struct{} { return a.offers }
-
-// awaitTaken has the stream read soon, since nothing stores its offers until the client says that it took them.
-func (s *stream) awaitTaken() {
-	if s.pace.hurried {
-		return
-	}
-	select {
-	case s.api.offers <- struct{}{}:
-	default:
-	}
-}

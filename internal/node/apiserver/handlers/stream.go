@@ -473,7 +473,6 @@ func (s *stream) settle(out *outgoing) []*pb.Answer {
 	}
 	if offered {
 		s.offered = time.Now()
-		s.awaitTaken()
 	}
 	s.sent += uint64(len(answers) - n)
 	s.rejected, s.ready = rest(s.rejected, n), rest(s.ready, len(answers)-n)
