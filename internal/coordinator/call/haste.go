@@ -36,9 +36,23 @@ func (t *Table) prompt(g *group, members []ident.Peer) ident.PartySet {
 		if !l.Alive(now) || l.Quiet(now) > timing.Slack || t.Host.Path(peer).Delay > 0 {
 			return partiesOf(members)
 		}
+		if l.RoundTrip-l.Distance > timing.Slack { // over uneven trips, nobody can tell which two will be first
+			return partiesOf(members)
+		}
 		takes = append(takes, l.RoundTrip+l.Beat.DiskDelay)
 	}
 	return quickest(members, takes)
+}
+
+// haste is how soon one of so many members is to acknowledge its sums.
+func (t *Table) haste(member ident.Party, prompt ident.PartySet, members int) wire.Reply {
+	switch {
+	case !prompt.Has(member):
+		return wire.Piggybacked
+	case prompt.Len() < members && t.spacing >= timing.Spacing: // all is well, and no caller waits to call again
+		return wire.Gathered
+	}
+	return wire.AtOnce
 }
 
 // quickest is the two members that take least time, or the first of those that are as good.
