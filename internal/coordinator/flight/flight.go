@@ -59,6 +59,7 @@ type Dispatcher struct {
 
 	wakeAt  time.Duration // of the earliest timer set, or zero
 	sweepAt time.Duration
+	rouseAt time.Duration // when the calls under way end a rest, or zero
 
 	ready    atomic.Bool
 	strain   atomic.Uint32
@@ -124,6 +125,7 @@ func (d *Dispatcher) Tick() {
 	d.picker.Balance(d.queues())
 	d.Review()
 	d.strain.Store(uint32(d.gauge()))
+	d.tendRest()
 }
 
 // Review takes stock after the parties or lanes have changed.
@@ -164,6 +166,7 @@ func (d *Dispatcher) Advance() {
 		d.Judge.Overslept(now - d.wakeAt)
 		d.wakeAt = 0
 	}
+	d.MindRest()
 	if now >= d.sweepAt {
 		d.sweepAt = host.Next(now, timing.Spacing)
 		d.sweep(now)

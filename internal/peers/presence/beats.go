@@ -48,12 +48,15 @@ func (c carrier) Send(to ident.Peer, m wire.Message) {
 // Tick sends the beats that are due. It is to be called every Period.
 func (ls *Links) Tick() {
 	ls.nextTick = host.Next(ls.host.Now(), Period)
+	ls.felt = ls.rankFelt()
 	ls.beatDue()
 }
 
 func (ls *Links) beatDue() {
+	now := ls.host.Now()
+	troubled := ls.troubled()
 	for _, l := range ls.list {
-		if ls.host.Now()+Period/4 >= l.promised {
+		if now+Period/4 >= l.promised || troubled && l.Beat.Resting {
 			ls.Beat(l)
 		}
 	}
@@ -83,9 +86,10 @@ func (ls *Links) Beat(l *Link) {
 	if ls.Keen && (!l.Peer.IsParty() || bothSign) {
 		gap = keen
 	}
-	if l.Peer.IsParty() && !b.Ready {
+	if l.Peer.IsParty() && !b.Ready || l.Beat.Resting {
 		gap = leisurely
 	}
+	b.Resting = ls.resting
 	l.sentAt, l.promised = now, ls.promise(now, gap)
 	b.Sent = max(now, l.lastSent) + 1 // rising, and never zero, which means "none yet"
 	b.Echo, b.Held, b.Next = l.Beat.Sent, now-l.beatAt, l.promised-now
@@ -102,6 +106,7 @@ func (ls *Links) Take(l *Link, b *wire.Beat) bool {
 		return false
 	}
 	now, first, surprised := ls.host.Now(), !l.Heard(), false
+	roused := l.Beat.Resting && !b.Resting
 	if b.Echo > l.Beat.Echo {
 		sample := max(0, now-b.Echo-min(b.Held, now))
 		l.echoedAt = now
@@ -117,7 +122,8 @@ func (ls *Links) Take(l *Link, b *wire.Beat) bool {
 	if len(l.unechoed) > 0 {
 		l.unheard = now - l.unechoed[0] - l.RoundTrip
 	}
-	if first || surprised {
+	l.awaitAnswer(now)
+	if first || surprised || roused {
 		ls.Beat(l)
 	}
 	return true

@@ -47,6 +47,7 @@ type Link struct {
 	echoedAt time.Duration   // when the peer last showed that one more had arrived
 	sentAt   time.Duration
 	lastSent time.Duration
+	rousedAt time.Duration  // Sent of the beat that ended our last rest
 	promised time.Duration  // the tick at which we must beat again
 	riders   []wire.Message // wait for the next packet
 }
@@ -79,11 +80,14 @@ type Links struct {
 	// Keen has beats leave twice as often. It is for a party while its cell has clients.
 	Keen bool
 
-	host   host.Host
-	list   []*Link
-	byPeer map[ident.Peer]*Link
+	host    host.Host
+	list    []*Link
+	parties []*Link // those of list that lead to one
+	byPeer  map[ident.Peer]*Link
 
 	compose  func(*Link) wire.Beat
+	resting  bool
+	felt     time.Duration // as of the last tick
 	nextTick time.Duration
 	halfTick time.Duration // the last for which a timer was set
 }
@@ -105,6 +109,9 @@ func (ls *Links) Up(peer ident.Peer) {
 	now := ls.host.Now()
 	l := &Link{Peer: peer, Since: now, dueAt: now + Period}
 	ls.list, ls.byPeer[peer] = append(ls.list, l), l
+	if peer.IsParty() {
+		ls.parties = append(ls.parties, l)
+	}
 	ls.Beat(l)
 }
 
@@ -114,6 +121,7 @@ func (ls *Links) Down(peer ident.Peer) {
 		l.Down = true
 		delete(ls.byPeer, peer)
 		ls.list = slices.DeleteFunc(slices.Clone(ls.list), func(o *Link) bool { return o == l })
+		ls.parties = slices.DeleteFunc(ls.parties, func(o *Link) bool { return o == l })
 	}
 }
 
@@ -122,7 +130,7 @@ func (ls *Links) Down(peer ident.Peer) {
 func (ls *Links) Best(p ident.Party) *Link {
 	var best *Link
 	now := ls.host.Now()
-	for _, l := range ls.list {
+	for _, l := range ls.parties {
 		if l.Peer.Party == p && l.Alive(now) && (best == nil || l.Beat.Ready && !best.Beat.Ready) {
 			best = l
 		}
@@ -149,7 +157,9 @@ func (ls *Links) Replaced(peer ident.Peer) bool {
 
 // Felt is what the quicker coordinators say that their callers wait: the least but for a third
 // of them, so that one cannot make all the others seem slow. It is zero if none says.
-func (ls *Links) Felt() time.Duration {
+func (ls *Links) Felt() time.Duration { return ls.felt }
+
+func (ls *Links) rankFelt() time.Duration {
 	felt := make([]time.Duration, 0, 32)
 	for _, l := range ls.list {
 		if !l.Peer.IsParty() && l.Beat.Felt != 0 && l.Alive(ls.host.Now()) {

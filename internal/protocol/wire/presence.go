@@ -21,6 +21,8 @@ type Beat struct {
 	Felt time.Duration
 	// Ready says that a party will serve spends and inquiries, or that a coordinator has traffic.
 	Ready bool
+	// Resting says that a coordinator has no call at stake, and so needs few beats.
+	Resting bool
 
 	// The rest is from parties only.
 	Leaving       bool // it asks to be used only as a last resort
@@ -60,6 +62,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Lanes)
 	codec.Uint(c, &m.Felt)
 	c.Bool(&m.Ready)
+	c.Bool(&m.Resting)
 	c.Bool(&m.Leaving)
 	codec.Uint(c, &m.JournalStart)
 	codec.Uint(c, &m.JournalLength)
