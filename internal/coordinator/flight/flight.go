@@ -43,6 +43,8 @@ type Config struct {
 	Calls   *call.Table
 	Desk    *desk.Desk
 	Totals  *status.Coordinator
+	// Coordinators is how many the latest manifest lists.
+	Coordinators func() int
 	// Standby is for a cell that gets little of this process's traffic.
 	Standby bool
 }

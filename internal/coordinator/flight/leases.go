@@ -27,6 +27,10 @@ const (
 	// idleRate is the pairs a second that idle lanes are leased. A return of three machines
 	// empties 34 lanes at every coordinator, and their commitments would fill the links.
 	idleRate = 12000
+	// A cell can afford that pace, and minBlocks in every lane, for a handful of coordinators. More share
+	// a handful's allowance. But one whose load is busyRate, which is a handful's part of the peak, has a whole one.
+	handful  = 8
+	busyRate = 3750
 	// inherited is how many times its own load a coordinator may get when others die with the parties.
 	inherited = 2.5
 
@@ -114,6 +118,9 @@ func (d *Dispatcher) tendLeases() {
 			d.surrender(l)
 		}
 	}
+	if d.allowance(now) < 1 && !d.Ready() && spare != nil {
+		return // idle lanes would keep the others waiting for their first
+	}
 	// Every lane gets a full block before any gets a second.
 	slices.SortStableFunc(short, func(a, b *lane) int {
 		return cmp.Or(cmp.Compare(a.asked(), b.asked()), d.picker.Rank(&a.Lane, now).Compare(d.picker.Rank(&b.Lane, now)))
@@ -126,17 +133,30 @@ func (d *Dispatcher) tendLeases() {
 		}
 		d.lease(l, now, uint64(ident.MaxBlockSize/max(ls.blockSize, 1)))
 		pairs := int(l.asked()-before) * ls.blockSize
-		ls.idleAt = max(ls.idleAt, now-timing.Heartbeat) + time.Duration(pairs)*time.Second/time.Duration(d.idlePace(before))
+		ls.idleAt = max(ls.idleAt, now-timing.Heartbeat) + time.Duration(pairs)*time.Second/time.Duration(d.idlePace(before, now))
 	}
 }
 
 // idlePace is the pairs a second at which lanes that have some blocks are leased more. A leap in the load
 // raises the target of every lane at once, just when the cell has least to spare, so the load goes first.
-func (d *Dispatcher) idlePace(blocks uint64) int {
+func (d *Dispatcher) idlePace(blocks uint64, now time.Duration) float64 {
 	if blocks < minBlocks {
-		return idleRate
+		return idleRate * d.allowance(now)
 	}
-	return max(idleRate-int(d.Calls.Rate()), idleRate/8)
+	return max(idleRate-d.Calls.Rate(), idleRate/8) * d.allowance(now)
+}
+
+// allowance is this coordinator's part, up to 1, of what one of a handful may lease in idle lanes.
+func (d *Dispatcher) allowance(now time.Duration) float64 {
+	return min(max(handful/float64(d.Coordinators()), d.flights.rate.PerSecond(now)/busyRate), 1)
+}
+
+// least is the fewest blocks to hold in a lane. Nobody ever waits for a lane's first.
+func (d *Dispatcher) least(l *lane, m *member, now time.Duration) int {
+	if d.allowance(now) > 0.5 || l.offset > m.size/2 {
+		return minBlocks
+	}
+	return 1
 }
 
 // asked is the number of blocks that every member has sent or been asked for.
@@ -179,11 +199,12 @@ func (l *lane) need(m *member, now time.Duration) uint64 {
 
 // target is how many to hold, so that the lane could take the whole load too.
 func (d *Dispatcher) target(l *lane, m *member, now time.Duration) uint64 {
+	least := d.least(l, m, now)
 	if m.size == 0 {
-		return minBlocks
+		return uint64(least)
 	}
 	pairs := min(inherited*d.flights.rate.PerSecond(now)*(timing.IdleCover+l.Network*3/2).Seconds(), maxIdlePairs)
-	return max(l.need(m, now), uint64(min(max(minBlocks, 1+int(pairs)/m.size), maxBlocks)))
+	return max(l.need(m, now), uint64(min(max(least, 1+int(pairs)/m.size), maxBlocks)))
 }
 
 // spareLane is the one lane that a standby coordinator keeps stocked, or nil.

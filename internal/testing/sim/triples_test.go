@@ -28,7 +28,9 @@ type estate struct {
 	sdks []*sdk
 }
 
-func machineOf(p *process) ident.Party { return max(p.peer.Party, ident.Party(p.peer.Coordinator)) }
+func machineOf(p *process) ident.Party {
+	return (max(p.peer.Party, ident.Party(p.peer.Coordinator))-1)%machines + 1
+}
 
 func tripBetween(a, b ident.Party) time.Duration { return roundTrips[siteOf(a)][siteOf(b)] }
 

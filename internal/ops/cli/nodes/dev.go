@@ -51,7 +51,7 @@ One machine holds every secret, so this is not for real keys.`,
 }
 
 func (f *devFlags) check(cmd *cobra.Command) error {
-	const most = 64 // of either on one machine
+	const most = 128 // of either on one machine
 	switch given := cmd.Flags().Changed; {
 	case f.dir == "":
 		return errors.New("--dir is empty")

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// gateways is enough coordinators for them to share their leases: three on each machine.
+const gateways = 3 * machines
+
+func withGateways(t *testing.T, seed uint64, listed int, script func(*world)) {
+	t.Helper()
+	t.Parallel()
+	r := play(seed, shape{4, machines, frost.FROST3}, Options{coordinators: listed}, script)
+	if r.Err != nil {
+		t.Error(r.Err)
+	}
+}
+
+// newSpareEstate has the callers of each machine use its first coordinator. They fail over to others, which have never had a call.
+func (w *world) newSpareEstate() *estate {
+	e := &estate{world: w}
+	w.appoint(1024)
+	w.size(ident.MaxBlockSize/standsFor, 0)
+	w.filter = e.carry
+	w.boot(2 * machines)
+	for home := range w.cluster.Everyone().All() {
+		s := e.sdkAt(home)
+		for i := 1; i < machines; i++ {
+			s.order[i] += machines
+		}
+		e.sdks = append(e.sdks, s)
+	}
+	w.run(2 * time.Second)
+	return e
+}
+
+// The bar is that of TestCallsStayInTimeWhenAnyThreeMachinesLosePower.
+func TestCallsThatMoveToRestingCoordinatorsStayInTime(t *testing.T) {
+	const allowed = 10 * estateRate * 3 / 1000
+	for seed, lost := range []ident.PartySet{set(1, 2, 3), set(1, 4, 6), set(2, 5, 7), set(4, 5, 6), set(1, 6, 7), set(3, 4, 5)} {
+		t.Run(lost.String(), func(t *testing.T) {
+			withGateways(t, uint64(seed), gateways, func(w *world) {
+				e := w.newSpareEstate()
+				calls := e.load(time.Second + w.upTo(promise))
+				e.cutOff(lost)
+				late, slowest := e.tardy(append(calls, e.load(3*promise)...))
+				t.Logf("%v: %d calls were late, and the slowest took %v", lost, late, slowest.Round(ms))
+				w.require(late <= allowed, "%d calls were late, and %d may be", late, allowed)
+			})
+		})
+	}
+}
+
+// No party can warn of this, since only the coordinator's own links fail.
+func TestARestingCoordinatorFindsOutInTimeThatItsLaneIsOutOfReach(t *testing.T) {
+	withGateways(t, 1, gateways, func(w *world) {
+		c1, _ := w.open()
+		spends := tap[*wire.Spend](w)
+		for range 5 {
+			w.mustSign(c1, w.fresh(c1))
+			w.run(time.Second + w.upTo(promise))
+			member := (*spends)[len(*spends)-1].to
+			release := w.hold(func(pc parcel) bool { return pc.from().peer == member && pc.to.owner == c1 })
+			began := w.now
+			w.mustSign(c1, w.fresh(c1))
+			w.require(w.now-began < 150*ms, "the call took %v", w.now-began)
+			release()
+			w.settle()
+		}
+	})
+}
+
+func TestABusyCellSendsARestingCoordinatorFewBeats(t *testing.T) {
+	withGateways(t, 1, gateways, func(w *world) {
+		c1, c2 := w.open()
+		beats := 0
+		w.filter = func(pc parcel) bool {
+			if pc.kind == wire.TypeBeat && pc.to.owner == c2 {
+				beats++
+			}
+			return true
+		}
+		for range 200 {
+			w.submit(c1, w.fresh(c1))
+			w.run(10 * ms)
+		}
+		w.require(beats <= 2*5*machines, "it got %d in two seconds", beats)
+	})
+}
+
+func TestOneOfAHundredCoordinatorsLeasesLittleAndSlowly(t *testing.T) {
+	withGateways(t, 1, 100, func(w *world) {
+		const blockSize, lanes = 128, 35
+		w.size(blockSize, 0)
+		leased := tap[*wire.Leased](w)
+		blocks := func() int { return len(*leased) / w.cluster.Threshold }
+		w.boot(1)
+		w.run(2 * time.Second)
+		w.require(blocks()*blockSize <= 2500, "it leased %d blocks of each member in two seconds", blocks())
+		w.run(4 * time.Second)
+		w.require(blocks() == lanes, "it leased %d blocks of each member for %d lanes", blocks(), lanes)
+	})
+}
