@@ -53,6 +53,7 @@ func (f *runFlags) attach(cmd *cobra.Command) {
 	f.binary.attach(cmd)
 	f.overrides.attach(cmd)
 	cmd.Flags().IntVar(&f.given.Cells, "cells", 1, "cells, each with seven parties and seven coordinators")
+	cmd.Flags().IntVar(&f.given.Coordinators, "coordinators", 0, "coordinators in all; a workload's c1 stands for every seventh (default seven for each cell)")
 	cmd.Flags().BoolVar(&f.given.Approver, "approver", false, "make every request need a second approver, and carry its approval")
 	cmd.Flags().BoolVar(&f.given.HarnessFirst, "harness-first", false, "run the harness ahead of the nodes, so that it sends on time when the cores are full (needs root)")
 	cmd.Flags().StringVar((*string)(&f.given.Gateway), "gateway", "", "send JSON batches through gateways, under request IDs (ids), or as jobs in a file (file) or in the PostgreSQL at this `address`")
@@ -68,6 +69,9 @@ func (f *runFlags) options(cmd *cobra.Command, path string) (trial.Options, erro
 	o.Binding, bindingErr = f.bound.parse()
 	o.Binary, binaryErr = f.binary.find()
 	if err := errors.Join(workloadErr, bindingErr, binaryErr, f.senders.check(), f.out.check(), within("cells", o.Cells, 1, 16)); err != nil {
+		return o, err
+	}
+	if err := within("coordinators", o.Coordinators, 0, 128); err != nil {
 		return o, err
 	}
 	if err := f.overrides.apply(cmd, o.Workload); err != nil {

@@ -37,10 +37,11 @@ type Config struct {
 	Binary   string
 	Harness  string        // whose party code memory clones run; empty means this program
 	Binding  frost.Binding // zero means the default
-	// Each cell has seven parties and seven coordinators of its own. A workload's
-	// name for a node stands for that node in every cell.
-	Cells    int
-	Gateways Gateways
+	// Each cell has seven parties. A workload's name for a party stands for that party in every cell.
+	Cells int
+	// Coordinators are dealt to the cells in sevens, and one name stands for every seventh. Zero means seven for each cell.
+	Coordinators int
+	Gateways     Gateways
 }
 
 // Gateways says whether the coordinators hold the layout's client, and where they keep jobs, as in dev.Plan.
@@ -167,7 +168,7 @@ func (s *Stage) layOut() (err error) {
 		}
 	}
 	s.hosts, err = rig.LayOut(dir, dev.Plan{
-		Cells: s.cfg.Cells, Coordinators: s.cfg.Cells * workload.Parties, Binding: s.cfg.Binding,
+		Cells: s.cfg.Cells, Coordinators: cmp.Or(s.cfg.Coordinators, s.cfg.Cells*workload.Parties), Binding: s.cfg.Binding,
 		Jobs: s.cfg.Gateways.Jobs, Postgres: s.cfg.Gateways.Postgres,
 		Party: func(_ *dev.Node, cfg *config.Party) { Stock(cfg, cluster) },
 		Coordinator: func(n *dev.Node, cfg *config.Coordinator) {
@@ -175,7 +176,7 @@ func (s *Stage) layOut() (err error) {
 				cfg.Client = ""
 				cfg.TokenFile = ""
 			}
-			cfg.Cell = new(ident.Cell((n.Peer.Coordinator - 1) / workload.Parties))
+			cfg.Cell = new(ident.Cell(int(n.Peer.Coordinator-1) / workload.Parties % s.cfg.Cells))
 			cfg.TLSCert, cfg.TLSKey, cfg.Memory = cert, key, config.Size(cluster.CoordinatorMemory)<<20
 		},
 	}, s.cfg.Scratch.Address, s.trouble)

@@ -31,20 +31,21 @@ import (
 
 // Options describe a trial.
 type Options struct {
-	Workload    *workload.Workload // scaled already
-	Scale       float64
-	Binary      string
-	Harness     string        // as in stage.Config
-	Binding     frost.Binding // zero means the default
-	Cells       int
-	API         workload.API
-	Connections int
-	Approver    bool // every request needs a second approver, and has its approval
-	Gateway     Gateway
-	Keep        string // a new directory to work in and leave behind
-	Profiles    string // a directory for CPU profiles
-	Callers     []Caller
-	Progress    io.Writer
+	Workload     *workload.Workload // scaled already
+	Scale        float64
+	Binary       string
+	Harness      string        // as in stage.Config
+	Binding      frost.Binding // zero means the default
+	Cells        int
+	Coordinators int // zero means seven for each cell
+	API          workload.API
+	Connections  int
+	Approver     bool // every request needs a second approver, and has its approval
+	Gateway      Gateway
+	Keep         string // a new directory to work in and leave behind
+	Profiles     string // a directory for CPU profiles
+	Callers      []Caller
+	Progress     io.Writer
 	// HarnessFirst raises the harness's priority during the load. When the cores are full, its sends are then a third
 	// as late or less. It is off because under a far greater load the harness might starve the nodes.
 	// Turn it on when late calls wait in the harness. See journal/honest-harness.md.
@@ -71,7 +72,7 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 	}
 	defer func() { err = errors.Join(err, scratch.Close()) }()
 	t := &trial{Options: o, began: time.Now()}
-	if t.stage, err = stage.New(stage.Config{Workload: o.Workload, Scratch: scratch, Binary: o.Binary, Harness: o.Harness, Binding: o.Binding, Cells: o.Cells, Gateways: o.Gateway.onStage()}); err != nil {
+	if t.stage, err = stage.New(stage.Config{Workload: o.Workload, Scratch: scratch, Binary: o.Binary, Harness: o.Harness, Binding: o.Binding, Cells: o.Cells, Coordinators: o.Coordinators, Gateways: o.Gateway.onStage()}); err != nil {
 		return nil, err
 	}
 	defer t.stage.Close()
