@@ -199,8 +199,10 @@ func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
 	case *wire.Publish:
 		p.book.Publish(from, m)
 	case *wire.Lease:
-		p.lanes.Lease(from, m)
-		p.pump()
+		changed := p.lanes.Lease(from, m)
+		if changed { // pump looks at every lease, and coordinators repeat themselves just when it is behind
+			p.pump()
+		}
 	case *wire.Inquiry:
 		p.answer(from, m)
 	case *wire.Describe:

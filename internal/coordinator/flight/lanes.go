@@ -55,6 +55,8 @@ type lanes struct {
 	blockSize  int           // of the last block received
 	stockAt    time.Duration // when laneFor may next stock a lane
 	idleAt     time.Duration // when an idle lane may next be leased a block
+	// allowance is this coordinator's part, up to 1, of what one of a handful may lease.
+	allowance float64
 	// patience is how long each party's blocks are awaited, by its identity.
 	patience map[ident.Peer]backoff.Wait
 }

@@ -93,7 +93,9 @@ func (d *Dispatcher) Leased(from ident.Peer, m *wire.Leased) {
 
 func (d *Dispatcher) tendLeases() {
 	now := d.Host.Now()
-	frugal := d.Standby && d.flights.rate.PerSecond(now) < standbyRate
+	rate := d.flights.rate.PerSecond(now)
+	d.lanes.allowance = min(max(handful/float64(d.Coordinators()), rate/busyRate), 1)
+	frugal := d.Standby && rate < standbyRate
 	var spare *lane
 	if frugal {
 		spare = d.spareLane(now)
@@ -118,7 +120,7 @@ func (d *Dispatcher) tendLeases() {
 			d.surrender(l)
 		}
 	}
-	if d.allowance(now) < 1 && !d.Ready() && spare != nil {
+	if d.lanes.allowance < 1 && !d.Ready() && spare != nil {
 		return // idle lanes would keep the others waiting for their first
 	}
 	// Every lane gets a full block before any gets a second.
@@ -133,27 +135,22 @@ func (d *Dispatcher) tendLeases() {
 		}
 		d.lease(l, now, uint64(ident.MaxBlockSize/max(ls.blockSize, 1)))
 		pairs := int(l.asked()-before) * ls.blockSize
-		ls.idleAt = max(ls.idleAt, now-timing.Heartbeat) + time.Duration(pairs)*time.Second/time.Duration(d.idlePace(before, now))
+		ls.idleAt = max(ls.idleAt, now-timing.Heartbeat) + time.Duration(pairs)*time.Second/time.Duration(d.idlePace(before))
 	}
 }
 
 // idlePace is the pairs a second at which lanes that have some blocks are leased more. A leap in the load
 // raises the target of every lane at once, just when the cell has least to spare, so the load goes first.
-func (d *Dispatcher) idlePace(blocks uint64, now time.Duration) float64 {
+func (d *Dispatcher) idlePace(blocks uint64) float64 {
 	if blocks < minBlocks {
-		return idleRate * d.allowance(now)
+		return idleRate * d.lanes.allowance
 	}
-	return max(idleRate-d.Calls.Rate(), idleRate/8) * d.allowance(now)
+	return max(idleRate-d.Calls.Rate(), idleRate/8) * d.lanes.allowance
 }
 
-// allowance is this coordinator's part, up to 1, of what one of a handful may lease in idle lanes.
-func (d *Dispatcher) allowance(now time.Duration) float64 {
-	return min(max(handful/float64(d.Coordinators()), d.flights.rate.PerSecond(now)/busyRate), 1)
-}
-
-// least is the fewest blocks to hold in a lane. Nobody ever waits for a lane's first.
-func (d *Dispatcher) least(l *lane, m *member, now time.Duration) int {
-	if d.allowance(now) > 0.5 || l.offset > m.size/2 {
+// least is the fewest blocks to hold in a lane. On a small allowance one will do, while half of it is left and covers so many pairs.
+func (d *Dispatcher) least(l *lane, m *member, pairs int) int {
+	if d.lanes.allowance > 0.5 || l.offset+max(pairs, m.size/2) > m.size {
 		return minBlocks
 	}
 	return 1
@@ -187,24 +184,24 @@ func (s *supply) oldest() uint64 {
 }
 
 // need is how many blocks of a member's the lane's own load calls for.
-func (l *lane) need(m *member, now time.Duration) uint64 {
+func (d *Dispatcher) need(l *lane, m *member, now time.Duration) uint64 {
 	switch {
 	case !l.active(now):
 		return 0
 	case m.size == 0:
-		return minBlocks
+		return uint64(d.least(l, m, 0))
 	}
-	return uint64(min(minBlocks+int(l.rate.PerSecond(now)*timing.ActiveCover.Seconds())/m.size, maxBlocks))
+	pairs := int(l.rate.PerSecond(now) * timing.ActiveCover.Seconds())
+	return uint64(min(d.least(l, m, pairs)+pairs/m.size, maxBlocks))
 }
 
 // target is how many to hold, so that the lane could take the whole load too.
 func (d *Dispatcher) target(l *lane, m *member, now time.Duration) uint64 {
-	least := d.least(l, m, now)
 	if m.size == 0 {
-		return uint64(least)
+		return uint64(d.least(l, m, 0))
 	}
 	pairs := min(inherited*d.flights.rate.PerSecond(now)*(timing.IdleCover+l.Network*3/2).Seconds(), maxIdlePairs)
-	return max(l.need(m, now), uint64(min(max(least, 1+int(pairs)/m.size), maxBlocks)))
+	return max(d.need(l, m, now), uint64(min(max(d.least(l, m, int(pairs)), 1+int(pairs)/m.size), maxBlocks)))
 }
 
 // spareLane is the one lane that a standby coordinator keeps stocked, or nil.
@@ -302,7 +299,7 @@ func (d *Dispatcher) lease(l *lane, now time.Duration, more uint64) {
 		}
 		done := m.oldest()
 		want := max(m.want, done)
-		want = max(want, done+l.need(m, now), min(done+d.target(l, m, now), want+more))
+		want = max(want, done+d.need(l, m, now), min(done+d.target(l, m, now), want+more))
 		if want > m.want {
 			m.wantedAt = now
 		}

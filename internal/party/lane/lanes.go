@@ -146,7 +146,7 @@ func (ls *Lanes) end(c *pendingLane) {
 	}
 	for _, lease := range l.leases {
 		// The lane's end is not the coordinator's doing.
-		a := ls.accountOf(lease.holder)
+		a := lease.account.asOf(ls.Host.Now())
 		a.debt = max(0, a.debt-float64(len(lease.blocks)))
 		ls.cancel(l, lease)
 	}

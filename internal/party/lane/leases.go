@@ -32,6 +32,7 @@ type account struct {
 // lease is the blocks that one coordinator holds in one lane.
 type lease struct {
 	holder     ident.Peer
+	account    *account
 	blocks     []*Block
 	sent, want uint64
 	earned     int // pairs
@@ -45,8 +46,15 @@ func (ls *Lanes) accountOf(coordinator ident.Peer) *account {
 		a = &account{}
 		ls.accounts[coordinator.Coordinator] = a
 	}
-	now := ls.Host.Now()
-	a.debt, a.at = max(0, a.debt-(now-a.at).Seconds()*allowancePerSecond), now
+	return a
+}
+
+// asOf pays off the debt that time has forgiven.
+func (a *account) asOf(now time.Duration) *account {
+	if now != a.at {
+		a.debt = max(0, a.debt-(now-a.at).Seconds()*allowancePerSecond)
+		a.at = now
+	}
 	return a
 }
 
@@ -66,17 +74,19 @@ func (l *Lane) superseded(held *lease) bool {
 	})
 }
 
-// Lease takes a coordinator's word on which blocks it wants and has finished with.
-func (ls *Lanes) Lease(from ident.Peer, m *wire.Lease) {
+// Lease takes a coordinator's word on which blocks it wants and has finished with. It reports false if that is no news.
+func (ls *Lanes) Lease(from ident.Peer, m *wire.Lease) (changed bool) {
 	l := ls.byID[m.Lane]
 	if l == nil || m.Want < m.Done {
-		return
+		return false
 	}
 	held := l.leaseOf(from)
 	if held == nil {
-		held = &lease{holder: from, servedAt: ls.Host.Now()}
+		held = &lease{holder: from, account: ls.accountOf(from), servedAt: ls.Host.Now()}
 		l.leases = append(l.leases, held)
 	}
+	stock := l.stock
+	want := held.want
 	for len(held.blocks) > 0 && held.blocks[0].number < m.Done {
 		ls.retire(l, held.blocks[0])
 		held.blocks = slices.Delete(held.blocks, 0, 1)
@@ -84,6 +94,7 @@ func (ls *Lanes) Lease(from ident.Peer, m *wire.Lease) {
 	held.sent = max(held.sent, m.Done)
 	held.want = max(held.sent, m.Done+min(m.Want-m.Done, maxLeaseBlocks))
 	ls.serve(l)
+	return l.stock != stock || held.want != want
 }
 
 // Leased returns this party's block for a batch, if every block that it names is leased to its sender.
@@ -132,7 +143,7 @@ func (ls *Lanes) owed(l *Lane, held *lease) int {
 	if wanted == 0 {
 		return 0
 	}
-	allowed := held.earned/l.BlockSize() + int(Allowance-ls.accountOf(held.holder).debt)
+	allowed := held.earned/l.BlockSize() + int(Allowance-held.account.asOf(ls.Host.Now()).debt)
 	if len(held.blocks) == 0 && ls.Host.Now()-held.servedAt >= Trickle && !l.superseded(held) {
 		allowed = max(allowed, 1)
 	}
@@ -154,7 +165,7 @@ func (ls *Lanes) serve(l *Lane) {
 		if poorest.earned >= l.BlockSize() {
 			poorest.earned -= l.BlockSize()
 		} else {
-			a := ls.accountOf(poorest.holder)
+			a := poorest.account.asOf(ls.Host.Now())
 			a.debt = min(a.debt+1, Allowance)
 		}
 		b := l.shelf[0]
