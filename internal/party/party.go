@@ -162,7 +162,7 @@ func (p *Party) Receive(from ident.Peer, m wire.Message) {
 		if from.IsParty() {
 			p.fromParty(from, m)
 		} else {
-			p.fromCoordinator(from, m)
+			p.fromCoordinator(link, m)
 		}
 	}
 }
@@ -192,9 +192,11 @@ func (p *Party) fromParty(from ident.Peer, m wire.Message) {
 	}
 }
 
-func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
+func (p *Party) fromCoordinator(link *presence.Link, m wire.Message) {
+	from := link.Peer
 	switch m := m.(type) {
 	case *wire.Spend:
+		link.WorkedAt = p.host.Now()
 		p.spends.Spend(from, m)
 	case *wire.Publish:
 		p.book.Publish(from, m)
@@ -204,6 +206,7 @@ func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
 			p.pump()
 		}
 	case *wire.Inquiry:
+		link.WorkedAt = p.host.Now()
 		p.answer(from, m)
 	case *wire.Describe:
 		p.host.Send(from, &wire.Described{Stamp: m.Stamp, Panel: p.book.Panel(m.Stamp)})

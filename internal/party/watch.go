@@ -69,6 +69,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	}
 	now := p.host.Now()
 	b.Awaited, b.Felt, b.KeyRuns = p.spends.Awaited(to.Peer), p.links.Felt(), p.keys.RecordedRuns()
+	b.Senders = uint16(p.links.Senders())
 	b.Reach = make([]wire.Reach, 0, len(p.watch.members))
 	for _, m := range p.watch.members {
 		if l := p.links.Find(m.Peer); l.Alive(now) {

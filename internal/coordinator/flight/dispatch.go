@@ -127,8 +127,9 @@ func (d *Dispatcher) launch(rt *sorter, now time.Duration) {
 		if f.pace == timing.Spacing && widens(l, wide) {
 			f.pace, f.spacing = timing.WideSpacing, timing.WideSpacing
 		}
+		d.takeTurns()
 		if f.lastAt, f.nextAt = now, now; f.spacing > 0 {
-			f.nextAt = host.Next(now, f.spacing)
+			f.nextAt = host.Next(now-f.phase, f.spacing) + f.phase
 		}
 	}
 }

@@ -43,7 +43,8 @@ type Config struct {
 	Calls   *call.Table
 	Desk    *desk.Desk
 	Totals  *status.Coordinator
-	// Coordinators is how many the latest manifest lists.
+	// Number is this coordinator's, and Coordinators how many the latest manifest lists.
+	Number       uint16
 	Coordinators func() int
 	// Standby is for a cell that gets little of this process's traffic.
 	Standby bool
@@ -127,7 +128,7 @@ func (d *Dispatcher) Tick() {
 	d.picker.Balance(d.queues())
 	d.Review()
 	d.strain.Store(uint32(d.gauge()))
-	d.tendRest()
+	d.beginRest()
 }
 
 // Review takes stock after the parties or lanes have changed.
@@ -168,7 +169,7 @@ func (d *Dispatcher) Advance() {
 		d.Judge.Overslept(now - d.wakeAt)
 		d.wakeAt = 0
 	}
-	d.MindRest()
+	d.endRest()
 	if now >= d.sweepAt {
 		d.sweepAt = host.Next(now, timing.Spacing)
 		d.sweep(now)
@@ -179,7 +180,7 @@ func (d *Dispatcher) Advance() {
 	}
 	if f.idle && d.Calls.Waiting() > 0 && f.spacing > f.pace && now > f.nextAt && now-f.lastAt < beatsKept*f.spacing &&
 		d.Calls.Rate()*f.spacing.Seconds() >= keptFrom {
-		f.nextAt = (now/f.spacing + 1) * f.spacing // a beat went by unused, and the next is the one that the parties wake for
+		f.nextAt = ((now-f.phase)/f.spacing+1)*f.spacing + f.phase // a beat went by unused, and the next is the one that the parties wake for
 	}
 	if soon := f.lastAt + 2*minSpacing; d.Calls.Hurried() && soon < f.nextAt && f.hurries.Value(now) < maxHurries {
 		f.nextAt = soon

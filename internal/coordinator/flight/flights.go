@@ -20,6 +20,7 @@ type flights struct {
 	list       []*batch      // oldest first
 	spacing    time.Duration // of batches
 	pace       time.Duration // the part of that which load and distance call for
+	phase      time.Duration // of batches within the spacing
 	idle       bool          // nothing waited for a dispatch when the last step ended
 	lastAt     time.Duration // when a dispatch last sent a batch
 	nextAt     time.Duration

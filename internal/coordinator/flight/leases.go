@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/backoff"
+	"keelway.example/oncesig/internal/base/gx"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/coordinator/call"
@@ -94,7 +95,7 @@ func (d *Dispatcher) Leased(from ident.Peer, m *wire.Leased) {
 func (d *Dispatcher) tendLeases() {
 	now := d.Host.Now()
 	rate := d.flights.rate.PerSecond(now)
-	d.lanes.allowance = min(max(handful/float64(d.Coordinators()), rate/busyRate), 1)
+	d.lanes.allowance = min(max(handful/float64(d.Coordinators()), rate/busyRate, float64(gx.NoShare)), 1)
 	frugal := d.Standby && rate < standbyRate
 	var spare *lane
 	if frugal {
@@ -142,10 +143,14 @@ func (d *Dispatcher) tendLeases() {
 // idlePace is the pairs a second at which lanes that have some blocks are leased more. A leap in the load
 // raises the target of every lane at once, just when the cell has least to spare, so the load goes first.
 func (d *Dispatcher) idlePace(blocks uint64) float64 {
-	if blocks < minBlocks {
-		return idleRate * d.lanes.allowance
+	pace := max(idleRate-d.Calls.Rate(), idleRate/8)
+	switch {
+	case d.lanes.allowance < 1 && d.Strain() != Easy: // many coordinators' first blocks are more than the lanes have in stock
+		pace = idleRate / 8
+	case blocks < minBlocks:
+		pace = idleRate
 	}
-	return max(idleRate-d.Calls.Rate(), idleRate/8) * d.lanes.allowance
+	return pace * d.lanes.allowance
 }
 
 // least is the fewest blocks to hold in a lane. On a small allowance one will do, while half of it is left and covers so many pairs.

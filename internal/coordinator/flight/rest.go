@@ -3,33 +3,29 @@ package flight
 import (
 	"time"
 
+	"keelway.example/oncesig/internal/base/gx"
 	"keelway.example/oncesig/internal/coordinator/timing"
 )
 
-// tendRest begins or ends a rest, in which the parties send few heartbeats (presence/rest.go).
-func (d *Dispatcher) tendRest() {
-	if d.Calls.InFlight() == 0 && !d.restless() {
+// beginRest lets the parties send few heartbeats, if calls are few and none is under way.
+func (d *Dispatcher) beginRest() {
+	if gx.NoRest == 0 && d.Calls.InFlight() == 0 && d.Calls.Rate() < briskRate {
 		d.Links.Rest()
+		d.rouseAt = 0
 	}
-	d.MindRest()
 }
 
-// restless reports whether there is reason to watch the parties with no call under way.
-func (d *Dispatcher) restless() bool { return d.Calls.Rate() >= briskRate || d.Links.Warned() }
-
-// MindRest ends a rest if need be. A call that is over within one sweep is not worth the beats.
-func (d *Dispatcher) MindRest() {
-	if !d.Links.Resting() {
+// endRest asks for them again once a call is at stake. One that ends within a sweep is not worth the beats.
+func (d *Dispatcher) endRest() {
+	if d.Calls.InFlight() == 0 {
+		d.rouseAt = 0
 		return
 	}
 	now := d.Host.Now()
-	switch {
-	case d.Calls.InFlight() == 0:
-		d.rouseAt = 0
-	case d.rouseAt == 0:
+	if d.rouseAt == 0 {
 		d.rouseAt = max(now+timing.Spacing-time.Duration(d.expected.Load()), 1)
 	}
-	if d.rouseAt != 0 && now >= d.rouseAt || d.restless() {
+	if d.Links.Resting() && (now >= d.rouseAt || d.Calls.Rate() >= briskRate) {
 		d.Links.Rouse()
 	}
 }

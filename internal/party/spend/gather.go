@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/base/gx"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
@@ -52,7 +53,7 @@ func (ss *Spends) gather(s *spend) {
 	if loaded := ss.Lanes.Rate() >= gatherRate; !loaded && !onBeat && len(g.spends) == 1 || !ss.expectsMore(loaded) {
 		ss.proceed()
 	} else if number := g.number; len(g.spends) == 1 {
-		ss.Host.After(gatherFor, func() {
+		ss.Host.After(time.Duration(gx.Gather)*time.Microsecond, func() {
 			if g.number == number {
 				ss.proceed()
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/base/gx"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -49,14 +50,13 @@ func (c carrier) Send(to ident.Peer, m wire.Message) {
 func (ls *Links) Tick() {
 	ls.nextTick = host.Next(ls.host.Now(), Period)
 	ls.felt = ls.rankFelt()
+	ls.senders = ls.countSenders()
 	ls.beatDue()
 }
 
 func (ls *Links) beatDue() {
-	now := ls.host.Now()
-	troubled := ls.troubled()
 	for _, l := range ls.list {
-		if now+Period/4 >= l.promised || troubled && l.Beat.Resting {
+		if ls.host.Now()+Period/4 >= l.promised {
 			ls.Beat(l)
 		}
 	}
@@ -83,7 +83,7 @@ func (ls *Links) promise(now, gap time.Duration) time.Duration {
 func (ls *Links) Beat(l *Link) {
 	now, b, gap := ls.host.Now(), ls.compose(l), brisk
 	bothSign := b.Rate > 0 && l.Beat.Rate > 0
-	if ls.Keen && (!l.Peer.IsParty() || bothSign) {
+	if ls.Keen && (!l.Peer.IsParty() && ls.senders < gx.Keen || bothSign) {
 		gap = keen
 	}
 	if l.Peer.IsParty() && !b.Ready || l.Beat.Resting {

@@ -35,6 +35,7 @@ type Link struct {
 	RoundTrip time.Duration // smoothed
 	Distance  time.Duration // the shortest round trip of the last second or two
 	Rerouted  time.Duration // when Distance last leapt
+	WorkedAt  time.Duration // when the peer last sent a batch or a question, or zero
 	Down      bool
 
 	shortest [2]time.Duration // in this span of distanceSpan, and the one before
@@ -88,6 +89,7 @@ type Links struct {
 	compose  func(*Link) wire.Beat
 	resting  bool
 	felt     time.Duration // as of the last tick
+	senders  int           // likewise
 	nextTick time.Duration
 	halfTick time.Duration // the last for which a timer was set
 }
@@ -170,6 +172,19 @@ func (ls *Links) rankFelt() time.Duration {
 		return 0
 	}
 	return felt[(len(felt)-1)/3]
+}
+
+// Senders is how many coordinators have sent work in the last two periods.
+func (ls *Links) Senders() int { return ls.senders }
+
+func (ls *Links) countSenders() (n int) {
+	since := max(ls.host.Now()-2*Period, 0)
+	for _, l := range ls.list {
+		if l.WorkedAt > since {
+			n++
+		}
+	}
+	return n
 }
 
 // Queue is the median time by which the round trips exceed the distances.

@@ -34,6 +34,7 @@ type Beat struct {
 	Delay         time.Duration  // its recent time from spend to receipt
 	DiskDelay     time.Duration  // its recent time for one sync of the journal
 	Rate          uint32         // the requests that it has lately claimed in a second
+	Senders       uint16         // the coordinators that have just sent it batches or questions
 	Awaited       ident.PartySet // whose receipts hold up the recipient's batches
 	Uncopied      ident.PartySet // whose signatures it has yet to copy
 	Reach         []Reach
@@ -72,6 +73,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Delay)
 	codec.Uint(c, &m.DiskDelay)
 	codec.Uint(c, &m.Rate)
+	codec.Uint(c, &m.Senders)
 	codec.Uint(c, &m.Awaited)
 	codec.Uint(c, &m.Uncopied)
 	codec.List(c, &m.Reach, 4*ident.MaxParties, func(r *Reach, c *codec.Codec) {
