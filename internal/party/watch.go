@@ -30,6 +30,8 @@ type watch struct {
 	known        map[ident.Peer]*incarnation
 	order        []*incarnation // oldest first
 	members      []lane.Member
+	reach        []wire.Reach
+	reachAt      time.Duration
 	journals     presence.Journals
 	parties      [ident.MaxParties + 1]history
 }
@@ -67,20 +69,30 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 		b.Uncopied = p.copier.Uncopied()
 		return b
 	}
-	now := p.host.Now()
 	b.Awaited, b.Felt, b.KeyRuns = p.spends.Awaited(to.Peer), p.links.Felt(), p.keys.RecordedRuns()
 	b.Senders = uint16(p.links.Senders())
-	b.Reach = make([]wire.Reach, 0, len(p.watch.members))
-	for _, m := range p.watch.members {
+	b.Reach = p.reach()
+	return b
+}
+
+// reach describes the links to the other members of lanes. The beats of one moment share it.
+func (p *Party) reach() []wire.Reach {
+	now, w := p.host.Now(), &p.watch
+	if w.reach != nil && (now-w.reachAt).Abs() < time.Millisecond {
+		return w.reach
+	}
+	w.reachAt = now
+	w.reach = make([]wire.Reach, 0, len(w.members))
+	for _, m := range w.members {
 		if l := p.links.Find(m.Peer); l.Alive(now) {
 			path := p.host.Path(m.Peer)
-			b.Reach = append(b.Reach, wire.Reach{
+			w.reach = append(w.reach, wire.Reach{
 				Party: m.Peer.Party, Run: presence.RunOf(m.Peer.Incarnation),
 				RoundTrip: l.RoundTrip, Distance: l.Distance, Lag: l.Lag(now), Repair: path.Delay, LossPermille: uint16(1000 * path.Loss),
 			})
 		}
 	}
-	return b
+	return w.reach
 }
 
 // listLanes sends the lanes to the coordinators that do not have the newest list.

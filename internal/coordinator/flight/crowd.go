@@ -4,12 +4,17 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/base/gx"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/peers/presence"
 )
 
-// takeTurns spaces small batches more widely while many coordinators send them.
+// A party takes in batches one at a time, and each costs it as much as several requests do. So above
+// many senders, small batches are timing.WideSpacing apart, and above presence.Crowd a whole heartbeat.
+// A hundred coordinators then send about 2,000 a second. See journal/many-coordinators.md.
+const many = 16
+
+// takeTurns widens the spacing accordingly. It never makes a call wait that would find no company.
 func (d *Dispatcher) takeTurns() {
 	f := &d.flights
 	f.phase = 0
@@ -18,10 +23,10 @@ func (d *Dispatcher) takeTurns() {
 		return
 	}
 	switch senders := d.senders(); {
-	case senders > gx.Turns && rate*timing.Heartbeat.Seconds() >= 1:
+	case senders > presence.Crowd && rate*timing.Heartbeat.Seconds() >= 1:
 		f.spacing = timing.Heartbeat
-		f.phase = time.Duration(d.Number) * timing.Spacing % timing.Heartbeat
-	case senders > gx.Wide && rate*timing.WideSpacing.Seconds() >= 1:
+		f.phase = time.Duration(d.Number) * timing.Spacing % timing.Heartbeat // a third of them on each usual beat
+	case senders > many && rate*timing.WideSpacing.Seconds() >= 1:
 		f.spacing = timing.WideSpacing
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/backoff"
-	"keelway.example/oncesig/internal/base/gx"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/coordinator/call"
@@ -95,7 +94,7 @@ func (d *Dispatcher) Leased(from ident.Peer, m *wire.Leased) {
 func (d *Dispatcher) tendLeases() {
 	now := d.Host.Now()
 	rate := d.flights.rate.PerSecond(now)
-	d.lanes.allowance = min(max(handful/float64(d.Coordinators()), rate/busyRate, float64(gx.NoShare)), 1)
+	d.lanes.allowance = min(max(handful/float64(d.Coordinators()), rate/busyRate), 1)
 	frugal := d.Standby && rate < standbyRate
 	var spare *lane
 	if frugal {

@@ -3,13 +3,12 @@ package flight
 import (
 	"time"
 
-	"keelway.example/oncesig/internal/base/gx"
 	"keelway.example/oncesig/internal/coordinator/timing"
 )
 
 // beginRest lets the parties send few heartbeats, if calls are few and none is under way.
 func (d *Dispatcher) beginRest() {
-	if gx.NoRest == 0 && d.Calls.InFlight() == 0 && d.Calls.Rate() < briskRate {
+	if d.Calls.InFlight() == 0 && d.Calls.Rate() < briskRate {
 		d.Links.Rest()
 		d.rouseAt = 0
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/base/gx"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
@@ -22,8 +21,9 @@ const (
 	// keepsBeat is by how many its punctual batches must outnumber the others. Over a
 	// path with much jitter one in four comes on time by chance, and waiting gains nothing.
 	keepsBeat = 5
-	// gatherFor is the longest that they wait.
-	gatherFor = 1500 * time.Microsecond
+	// gatherFor is the longest that they wait, unless so many come that taking them in lasts longer.
+	gatherFor                 = 1500 * time.Microsecond
+	gatherEach, longestGather = 125 * time.Microsecond, 4 * time.Millisecond
 	// A coordinator whose last batch is no older than this is waited for.
 	regularFor = host.Phase / 2
 	// jobTime is how long a curve job may take before another core shares the work.
@@ -53,12 +53,17 @@ func (ss *Spends) gather(s *spend) {
 	if loaded := ss.Lanes.Rate() >= gatherRate; !loaded && !onBeat && len(g.spends) == 1 || !ss.expectsMore(loaded) {
 		ss.proceed()
 	} else if number := g.number; len(g.spends) == 1 {
-		ss.Host.After(time.Duration(gx.Gather)*time.Microsecond, func() {
+		ss.Host.After(ss.patience(), func() {
 			if g.number == number {
 				ss.proceed()
 			}
 		})
 	}
+}
+
+// patience is how long a gathering may last.
+func (ss *Spends) patience() time.Duration {
+	return min(max(time.Duration(ss.Senders())*gatherEach, gatherFor), longestGather)
 }
 
 // expectsMore reports whether some regular coordinator has no batch in the gathering.

@@ -45,6 +45,8 @@ type Config struct {
 	RoundTrip func(lane *ident.Panel) time.Duration
 	// Crowded reports whether steps, which take turns, should leave what they can to jobs.
 	Crowded func() bool
+	// Senders is how many coordinators are sending work.
+	Senders func() int
 	// Damaged is told when a share is withheld because its key share has changed in memory.
 	Damaged func()
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"keelway.example/oncesig/internal/base/gx"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -21,6 +20,9 @@ const (
 	keen      = Period / 3
 	brisk     = 30 * time.Millisecond
 	leisurely = 200 * time.Millisecond
+	// Crowd is the most coordinators that can be sending work while all get keen beats. More send
+	// only one batch in a period, and a second beat would add a third to a party's packets.
+	Crowd = 48
 	// level is the difference between two round trips that no queue explains.
 	level      = 5 * time.Millisecond
 	maxPromise = time.Second
@@ -83,7 +85,7 @@ func (ls *Links) promise(now, gap time.Duration) time.Duration {
 func (ls *Links) Beat(l *Link) {
 	now, b, gap := ls.host.Now(), ls.compose(l), brisk
 	bothSign := b.Rate > 0 && l.Beat.Rate > 0
-	if ls.Keen && (!l.Peer.IsParty() && ls.senders < gx.Keen || bothSign) {
+	if ls.Keen && (!l.Peer.IsParty() && ls.senders <= Crowd || bothSign) {
 		gap = keen
 	}
 	if l.Peer.IsParty() && !b.Ready || l.Beat.Resting {
