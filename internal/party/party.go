@@ -196,7 +196,7 @@ func (p *Party) fromCoordinator(link *presence.Link, m wire.Message) {
 	from := link.Peer
 	switch m := m.(type) {
 	case *wire.Spend:
-		link.WorkedAt = p.host.Now()
+		p.links.Worked(link)
 		p.spends.Spend(from, m)
 	case *wire.Publish:
 		p.book.Publish(from, m)
@@ -206,7 +206,7 @@ func (p *Party) fromCoordinator(link *presence.Link, m wire.Message) {
 			p.pump()
 		}
 	case *wire.Inquiry:
-		link.WorkedAt = p.host.Now()
+		p.links.Worked(link)
 		p.answer(from, m)
 	case *wire.Describe:
 		p.host.Send(from, &wire.Described{Stamp: m.Stamp, Panel: p.book.Panel(m.Stamp)})

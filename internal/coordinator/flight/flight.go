@@ -128,7 +128,7 @@ func (d *Dispatcher) Tick() {
 	d.picker.Balance(d.queues())
 	d.Review()
 	d.strain.Store(uint32(d.gauge()))
-	d.beginRest()
+	d.tendRest()
 }
 
 // Review takes stock after the parties or lanes have changed.

@@ -6,9 +6,12 @@ import (
 	"keelway.example/oncesig/internal/coordinator/timing"
 )
 
-// beginRest lets the parties send few heartbeats, if calls are few and none is under way.
-func (d *Dispatcher) beginRest() {
-	if d.Calls.InFlight() == 0 && d.Calls.Rate() < briskRate {
+// tendRest lets the parties send few heartbeats while all is well, calls are few, and none is under way.
+func (d *Dispatcher) tendRest() {
+	switch {
+	case d.Links.Warned():
+		d.Links.Rouse()
+	case d.Calls.InFlight() == 0 && d.Calls.Rate() < briskRate:
 		d.Links.Rest()
 		d.rouseAt = 0
 	}

@@ -57,8 +57,9 @@ func (ls *Links) Tick() {
 }
 
 func (ls *Links) beatDue() {
+	troubled := ls.troubled()
 	for _, l := range ls.list {
-		if ls.host.Now()+Period/4 >= l.promised {
+		if ls.host.Now()+Period/4 >= l.promised || troubled && l.Beat.Resting {
 			ls.Beat(l)
 		}
 	}

@@ -35,7 +35,6 @@ type Link struct {
 	RoundTrip time.Duration // smoothed
 	Distance  time.Duration // the shortest round trip of the last second or two
 	Rerouted  time.Duration // when Distance last leapt
-	WorkedAt  time.Duration // when the peer last sent a batch or a question, or zero
 	Down      bool
 
 	shortest [2]time.Duration // in this span of distanceSpan, and the one before
@@ -48,6 +47,7 @@ type Link struct {
 	echoedAt time.Duration   // when the peer last showed that one more had arrived
 	sentAt   time.Duration
 	lastSent time.Duration
+	workedAt time.Duration  // when the peer last sent work, or zero
 	rousedAt time.Duration  // Sent of the beat that ended our last rest
 	promised time.Duration  // the tick at which we must beat again
 	riders   []wire.Message // wait for the next packet
@@ -89,7 +89,7 @@ type Links struct {
 	compose  func(*Link) wire.Beat
 	resting  bool
 	felt     time.Duration // as of the last tick
-	senders  int           // likewise
+	senders  int
 	nextTick time.Duration
 	halfTick time.Duration // the last for which a timer was set
 }
@@ -177,10 +177,19 @@ func (ls *Links) rankFelt() time.Duration {
 // Senders is how many coordinators have sent work in the last two periods.
 func (ls *Links) Senders() int { return ls.senders }
 
+// Worked notes that a coordinator has sent a batch or a question. It counts at once, since many may begin together.
+func (ls *Links) Worked(l *Link) {
+	if !l.sending(ls.host.Now()) {
+		ls.senders = min(ls.senders+1, len(ls.list)-len(ls.parties))
+	}
+	l.workedAt = ls.host.Now()
+}
+
+func (l *Link) sending(now time.Duration) bool { return l.workedAt > max(now-2*Period, 0) }
+
 func (ls *Links) countSenders() (n int) {
-	since := max(ls.host.Now()-2*Period, 0)
 	for _, l := range ls.list {
-		if l.WorkedAt > since {
+		if l.sending(ls.host.Now()) {
 			n++
 		}
 	}

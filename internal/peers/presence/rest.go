@@ -1,10 +1,20 @@
 package presence
 
-import "time"
+import (
+	"slices"
+	"time"
 
-// A coordinator with no call at stake rests, and the parties then beat to it leisurely. So a party may have failed
-// unnoticed when a call comes. The coordinator then beats to every party, and each owes it a beat within the round trip.
-// That tells it of a failure as soon as keen beats would of one in the middle of the call.
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// A coordinator with no call at stake rests, and the parties then beat to it leisurely. It must still know
+// of a failure by the time that calls move to it, so two things end its rest:
+//
+//   - A call. The coordinator beats to every party, and each owes it a beat within the round trip.
+//   - A party's word that another is overdue. Parties watch one another all the time, and say so at once.
+
+// Overdue is the lateness of a beat that scheduling does not explain.
+const Overdue = Period * 3 / 10
 
 // Resting reports whether the peers have been told that they may beat leisurely.
 func (ls *Links) Resting() bool { return ls.resting }
@@ -38,4 +48,18 @@ func (l *Link) awaitAnswer(now time.Duration) {
 	if l.Beat.Echo != 0 && l.Beat.Echo < l.rousedAt {
 		l.dueAt = min(l.dueAt, max(now, l.rousedAt+l.RoundTrip))
 	}
+}
+
+// troubled reports whether a party is overdue, and has yet to be given up.
+func (ls *Links) troubled() bool {
+	now := ls.host.Now()
+	return slices.ContainsFunc(ls.parties, func(l *Link) bool { return l.Quiet(now) > Overdue && l.Alive(now) })
+}
+
+// Warned reports whether some party is overdue, here or by another's word.
+func (ls *Links) Warned() bool {
+	now := ls.host.Now()
+	return ls.troubled() || slices.ContainsFunc(ls.parties, func(l *Link) bool {
+		return l.Alive(now) && slices.ContainsFunc(l.Beat.Reach, func(r wire.Reach) bool { return r.Lag > Overdue })
+	})
 }

@@ -93,6 +93,53 @@ func TestABusyCellSendsARestingCoordinatorFewBeats(t *testing.T) {
 	})
 }
 
+// stepTimes is about what a party's one step takes for a message, where a verification takes 100 µs.
+var stepTimes = map[wire.Type]time.Duration{
+	wire.TypeSpend: 180 * time.Microsecond, wire.TypePublish: 60 * time.Microsecond, wire.TypeInquiry: 50 * time.Microsecond,
+	wire.TypeBeat: 20 * time.Microsecond, wire.TypeLease: 40 * time.Microsecond, wire.TypeDescribe: 30 * time.Microsecond,
+}
+
+// leap has so many idle coordinators each get a rate of calls at random moments, from parties that take time for each message.
+func (w *world) leap(coordinators uint16, rate float64, length time.Duration) *loaded {
+	l := &loaded{world: w, refusals: map[string]int{}}
+	w.appoint(1024)
+	w.size(256, 0)
+	w.boot(coordinators)
+	w.run(time.Second)
+	w.filter = func(pc parcel) bool {
+		p := pc.to.owner.peer.Party
+		if p == 0 {
+			return true
+		}
+		l.linkFreeAt[p] = max(l.linkFreeAt[p], w.now) + stepTimes[pc.kind]
+		w.after(l.linkFreeAt[p]-w.now, pc.deliver)
+		return false
+	}
+	l.homes = w.coordinators()
+	l.start = w.now
+	for ; w.now < l.start+length && !w.failed(); w.run(ms) {
+		for _, via := range l.homes {
+			if w.chance(rate * ms.Seconds()) {
+				l.offer(via, 1)
+			}
+		}
+	}
+	w.run(promise)
+	return l
+}
+
+// A batch from each on every beat would take more than all of a party's time.
+func TestAHundredCoordinatorsThatLeapTogetherStayInTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it signs at a real rate")
+	}
+	withGateways(t, 1, 100, func(w *world) {
+		l := w.leap(100, 300, 2*promise)
+		t.Logf("%.2f%% were in time", 100*l.shareInTime())
+		w.require(l.shareInTime() >= 0.9, "%.1f%% were in time, and it refused %v", 100*l.shareInTime(), l.refusals)
+	})
+}
+
 func TestOneOfAHundredCoordinatorsLeasesLittleAndSlowly(t *testing.T) {
 	withGateways(t, 1, 100, func(w *world) {
 		const blockSize, lanes = 128, 35
