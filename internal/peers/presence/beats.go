@@ -89,8 +89,11 @@ func (ls *Links) Beat(l *Link) {
 	if ls.Keen && (!l.Peer.IsParty() && ls.senders <= Crowd || bothSign) {
 		gap = keen
 	}
-	if l.Peer.IsParty() && !b.Ready || l.Beat.Resting {
+	if l.Peer.IsParty() && !b.Ready {
 		gap = leisurely
+	}
+	if ls.resting || l.Beat.Resting {
+		gap = l.restGap(now)
 	}
 	b.Resting = ls.resting
 	l.sentAt, l.promised = now, ls.promise(now, gap)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -15,6 +16,18 @@ import (
 
 // Overdue is the lateness of a beat that scheduling does not explain.
 const Overdue = Period * 3 / 10
+
+// restPeriod is the time between beats during a rest, both ways.
+const restPeriod = 5 * Period
+
+// restGap is the time to the next of those. All of a coordinator's links keep in step with its
+// clock, so that it wakes once for them, and gives up together on parties that failed together.
+func (l *Link) restGap(now time.Duration) time.Duration {
+	if l.Beat.Resting {
+		now += restPeriod - l.dueAt%restPeriod
+	}
+	return host.Next(now, restPeriod) - now
+}
 
 // Resting reports whether the peers have been told that they may beat leisurely.
 func (ls *Links) Resting() bool { return ls.resting }
