@@ -59,6 +59,7 @@ func newRig(t testing.TB) *rig {
 		Host: links.Host(), Cluster: cluster, Links: links, Judge: j, Lanes: soundLanes{}, Roll: admit.Roll{customer: {}},
 		Stamps: stamp.New(stamp.Config{Host: h, Cluster: cluster, Links: links, Judge: j}),
 		Totals: &status.Coordinator{RefusedTotal: map[string]uint64{}}, Advance: func() {},
+		Listed: func(ident.Client) bool { return false },
 	})
 	for p := range cluster.Everyone().All() {
 		links.Up(ident.Peer{Party: p})

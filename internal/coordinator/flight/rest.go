@@ -6,10 +6,11 @@ import (
 	"keelway.example/oncesig/internal/coordinator/timing"
 )
 
-// tendRest lets the parties send few heartbeats while all is well, calls are few, and none is under way.
+// tendRest lets the parties send few heartbeats while calls are few, and none is under way. A failure is then
+// noticed a little later, so a handful of coordinators, whose beats cost next to nothing, rest only in others' cells.
 func (d *Dispatcher) tendRest() {
 	switch {
-	case d.Links.Warned():
+	case !d.Standby && d.Coordinators() <= handful:
 		d.Links.Rouse()
 	case d.Calls.InFlight() == 0 && d.Calls.Rate() < briskRate:
 		d.Links.Rest()

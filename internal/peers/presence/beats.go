@@ -129,6 +129,7 @@ func (ls *Links) Take(l *Link, b *wire.Beat) bool {
 		l.unheard = now - l.unechoed[0] - l.RoundTrip
 	}
 	l.awaitAnswer(now)
+	ls.heed(b)
 	if first || surprised || roused {
 		ls.Beat(l)
 	}

@@ -90,6 +90,7 @@ type Links struct {
 	resting  bool
 	felt     time.Duration // as of the last tick
 	senders  int
+	warnedAt time.Duration // when a party last said that another is overdue
 	nextTick time.Duration
 	halfTick time.Duration // the last for which a timer was set
 }

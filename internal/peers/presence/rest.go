@@ -32,9 +32,9 @@ func (l *Link) restGap(now time.Duration) time.Duration {
 // Resting reports whether the peers have been told that they may beat leisurely.
 func (ls *Links) Resting() bool { return ls.resting }
 
-// Rest tells them so.
+// Rest tells them so, unless a party is overdue, here or by another's word.
 func (ls *Links) Rest() {
-	if ls.resting {
+	if ls.resting || ls.troubled() || ls.host.Now()-ls.warnedAt < restPeriod {
 		return
 	}
 	ls.resting = true
@@ -56,9 +56,12 @@ func (ls *Links) Rouse() {
 	}
 }
 
+// unanswered reports whether the peer has yet to show that it knows of the last rest's end.
+func (l *Link) unanswered() bool { return l.Beat.Echo != 0 && l.Beat.Echo < l.rousedAt }
+
 // awaitAnswer overrides the promise of a beat that the peer sent before it knew that the rest was over.
 func (l *Link) awaitAnswer(now time.Duration) {
-	if l.Beat.Echo != 0 && l.Beat.Echo < l.rousedAt {
+	if l.unanswered() {
 		l.dueAt = min(l.dueAt, max(now, l.rousedAt+l.RoundTrip))
 	}
 }
@@ -69,10 +72,19 @@ func (ls *Links) troubled() bool {
 	return slices.ContainsFunc(ls.parties, func(l *Link) bool { return l.Quiet(now) > Overdue && l.Alive(now) })
 }
 
-// Warned reports whether some party is overdue, here or by another's word.
-func (ls *Links) Warned() bool {
-	now := ls.host.Now()
-	return ls.troubled() || slices.ContainsFunc(ls.parties, func(l *Link) bool {
-		return l.Alive(now) && slices.ContainsFunc(l.Beat.Reach, func(r wire.Reach) bool { return r.Lag > Overdue })
-	})
+// heed takes a party's word on the others, during a rest or just after. Until a far party can have
+// answered, that word is fresher than its own last promise.
+func (ls *Links) heed(b *wire.Beat) {
+	for _, r := range b.Reach {
+		if r.Lag <= Overdue {
+			continue
+		}
+		ls.warnedAt = ls.host.Now()
+		ls.Rouse()
+		for _, l := range ls.parties {
+			if l.Peer.Party == r.Party && RunOf(l.Peer.Incarnation) == r.Run && l.unanswered() {
+				l.dueAt = min(l.dueAt, ls.host.Now()-min(r.Lag, Period))
+			}
+		}
+	}
 }

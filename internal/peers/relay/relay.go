@@ -89,6 +89,17 @@ func (r *Relay) All() []*policy.Signed {
 	return slices.DeleteFunc(slices.Clone(r.policies[:]), func(s *policy.Signed) bool { return s == nil })
 }
 
+// Listed reports whether t of those name a client.
+func (r *Relay) Listed(client ident.Client) bool {
+	naming := 0
+	for _, s := range r.policies {
+		if s != nil && s.Client(client) != nil {
+			naming++
+		}
+	}
+	return naming >= r.epoch.Threshold
+}
+
 // Version is that of Newest, or zero.
 func (r *Relay) Version(p ident.Party) uint64 {
 	if s := r.Newest(p); s != nil {

@@ -6,6 +6,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -54,6 +55,18 @@ func TestCallsThatMoveToRestingCoordinatorsStayInTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStrangersLaterTryBurnsNoNonce(t *testing.T) {
+	withGateways(t, 1, gateways, func(w *world) {
+		c1, _ := w.open()
+		spends := tap[*wire.Spend](w)
+		r := w.fresh(c1)
+		c := &service.Call{Client: ident.Client{1}, ID: r.id, Key: r.key, Try: ident.Try{Call: 1, Number: 2}, Caller: nobody{}}
+		c1.step(func(p *process) { p.coordinator.Submit([]*service.Call{c}) })
+		w.run(time.Second)
+		w.require(c.Refusal != nil && len(*spends) == 0, "it got %v after %d spends", c.Refusal, len(*spends))
+	})
 }
 
 // No party can warn of this, since only the coordinator's own links fail.
