@@ -96,7 +96,7 @@ func newMember(t testing.TB) *member {
 	crowded := func() bool { return true }
 	book := requests.NewBook(requests.Config{Host: h, Self: 1, Seats: seats, Store: results.Open(h, wal.Open(h, m.disk, box), box, results.Keys{}, 1<<30, time.Hour), Checker: checker, Crowded: crowded})
 	m.Spends = New(Config{
-		Host: h, Incarnation: in, Binding: frost.FROST3, Book: book, Checker: checker, Crowded: crowded,
+		Host: h, Incarnation: in, Binding: frost.FROST3, Book: book, Checker: checker, Senders: func() int { return 1 }, Crowded: crowded,
 		Lanes:   lane.New(lane.Config{Host: h, Incarnation: in, Threshold: 4, Binding: frost.FROST3, BlockSize: testBlockSize}),
 		Journal: journal.Open(&m.slow, wal.Open(&m.slow, m.disk, box), box, self, 1<<30), RoundTrip: func(*ident.Panel) time.Duration { return 0 },
 		Serving: func(*ident.Panel) bool { return !m.busy },
