@@ -31,6 +31,18 @@ func (d *Dispatcher) takeTurns() {
 	}
 }
 
+// senderLoad is about the requests a second that cost a party's step what one sender's batches do.
+const senderLoad = 200
+
+// load is the rate by which lanes are picked. Each of a crowd is light, but together they swamp one lane as a heavy one does.
+func (d *Dispatcher) load() float64 {
+	senders := d.senders()
+	if senders <= presence.Crowd {
+		return d.Calls.Rate()
+	}
+	return max(d.Calls.Rate(), float64(senders*senderLoad))
+}
+
 // senders is how many coordinators are sending work, by the word of t parties.
 func (d *Dispatcher) senders() int {
 	var counts [ident.MaxParties]int

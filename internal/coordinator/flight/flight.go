@@ -210,7 +210,7 @@ func (d *Dispatcher) Advance() {
 func (d *Dispatcher) sweep(now time.Duration) {
 	d.Judge.Listen(d.Calls.Level())
 	d.warn()
-	d.picker.Load(now, d.Calls.Rate(), d.cellRate(), d.Judge.OwnDoing())
+	d.picker.Load(now, d.load(), d.cellRate(), d.Judge.OwnDoing())
 	d.hedge(now, d.Judge.Stalled())
 	d.Calls.Sweep()
 }
