@@ -32,14 +32,14 @@ func (k *Maker) mayImport(request *service.CreateKeys) error {
 }
 
 // lacking returns the keys of an import that the party does not hold, given the key that each label has.
-func (k *Maker) lacking(request *service.CreateKeys, labelled []ident.Key) ([]ident.Key, error) {
+func (k *Maker) lacking(v *store.View, request *service.CreateKeys, labelled []ident.Key) ([]ident.Key, error) {
 	var keys []ident.Key
 	for i, key := range request.Import.Keys {
 		switch {
 		case labelled[i] == key && key != ident.Key{}:
 		case labelled[i] != ident.Key{}:
 			return nil, fmt.Errorf("the label %s already has another key", request.Labels[i])
-		case k.store.Find(key) != nil:
+		case v.Find(key) != nil:
 			return nil, fmt.Errorf("the key for %s is already held, under another label or group", request.Labels[i])
 		case k.Gate().Stopped(key):
 			return nil, service.DisabledLabel(request.Labels[i])
@@ -67,10 +67,10 @@ func (k *Maker) lockOnAny(keys []ident.Key) *store.Lock {
 // repeats reports whether the party has committed one of a transcript's imported keys to another.
 // A run of an earlier revision does not count. No party had it when they all checked this one,
 // so it was stranded in a lost cell, and must not block labels that other parties have locked.
-func (k *Maker) repeats(t *dkg.Transcript) bool {
+func (k *Maker) repeats(v *store.View, t *dkg.Transcript) bool {
 	return k.lockOnAny(t.Imported) != nil || slices.ContainsFunc(t.Imported, func(key ident.Key) bool {
-		s := k.store.Find(key)
-		return s != nil && k.store.RunOf(s).Revision >= t.Revision
+		s := v.Find(key)
+		return s != nil && s.Revision() >= t.Revision
 	})
 }
 
