@@ -164,7 +164,7 @@ func (p *Party) Receive(from ident.Peer, m wire.Message) {
 		if from.IsParty() {
 			p.fromParty(from, m)
 		} else {
-			p.fromCoordinator(from, m)
+			p.fromCoordinator(link, m)
 		}
 	}
 }
@@ -194,16 +194,21 @@ func (p *Party) fromParty(from ident.Peer, m wire.Message) {
 	}
 }
 
-func (p *Party) fromCoordinator(from ident.Peer, m wire.Message) {
+func (p *Party) fromCoordinator(link *presence.Link, m wire.Message) {
+	from := link.Peer
 	switch m := m.(type) {
 	case *wire.Spend:
+		p.links.Worked(link)
 		p.spends.Spend(from, m)
 	case *wire.Publish:
 		p.book.Publish(from, m)
 	case *wire.Lease:
-		p.lanes.Lease(from, m)
-		p.pump()
+		changed := p.lanes.Lease(from, m)
+		if changed { // pump looks at every lease, and coordinators repeat themselves just when it is behind
+			p.pump()
+		}
 	case *wire.Inquiry:
+		p.links.Worked(link)
 		p.answer(from, m)
 	case *wire.Describe:
 		p.host.Send(from, &wire.Described{Stamp: m.Stamp, Panel: p.book.Panel(m.Stamp)})

@@ -27,6 +27,10 @@ const (
 	// idleRate is the pairs a second that idle lanes are leased. A return of three machines
 	// empties 34 lanes at every coordinator, and their commitments would fill the links.
 	idleRate = 12000
+	// A cell can afford that pace, and minBlocks in every lane, for a handful of coordinators. More share
+	// a handful's allowance. But one whose load is busyRate, which is a handful's part of the peak, has a whole one.
+	handful  = 8
+	busyRate = 3750
 	// inherited is how many times its own load a coordinator may get when others die with the parties.
 	inherited = 2.5
 
@@ -89,7 +93,9 @@ func (d *Dispatcher) Leased(from ident.Peer, m *wire.Leased) {
 
 func (d *Dispatcher) tendLeases() {
 	now := d.Host.Now()
-	frugal := d.Standby && d.flights.rate.PerSecond(now) < standbyRate
+	rate := d.flights.rate.PerSecond(now)
+	d.lanes.allowance = min(max(handful/float64(d.Coordinators()), rate/busyRate), 1)
+	frugal := d.Standby && rate < standbyRate
 	var spare *lane
 	if frugal {
 		spare = d.spareLane(now)
@@ -114,6 +120,9 @@ func (d *Dispatcher) tendLeases() {
 			d.surrender(l)
 		}
 	}
+	if d.lanes.allowance < 1 && !d.Ready() && spare != nil {
+		return // idle lanes would keep the others waiting for their first
+	}
 	// Every lane gets a full block before any gets a second.
 	slices.SortStableFunc(short, func(a, b *lane) int {
 		return cmp.Or(cmp.Compare(a.asked(), b.asked()), d.picker.Rank(&a.Lane, now).Compare(d.picker.Rank(&b.Lane, now)))
@@ -132,11 +141,23 @@ func (d *Dispatcher) tendLeases() {
 
 // idlePace is the pairs a second at which lanes that have some blocks are leased more. A leap in the load
 // raises the target of every lane at once, just when the cell has least to spare, so the load goes first.
-func (d *Dispatcher) idlePace(blocks uint64) int {
-	if blocks < minBlocks {
-		return idleRate
+func (d *Dispatcher) idlePace(blocks uint64) float64 {
+	pace := max(idleRate-d.Calls.Rate(), idleRate/8)
+	switch {
+	case d.lanes.allowance < 1 && d.Strain() != Easy: // many coordinators' first blocks are more than the lanes have in stock
+		pace = idleRate / 8
+	case blocks < minBlocks:
+		pace = idleRate
 	}
-	return max(idleRate-int(d.Calls.Rate()), idleRate/8)
+	return pace * d.lanes.allowance
+}
+
+// least is the fewest blocks to hold in a lane. On a small allowance one will do, while half of it is left and covers so many pairs.
+func (d *Dispatcher) least(l *lane, m *member, pairs int) int {
+	if d.lanes.allowance > 0.5 || l.offset+max(pairs, m.size/2) > m.size {
+		return minBlocks
+	}
+	return 1
 }
 
 // asked is the number of blocks that every member has sent or been asked for.
@@ -167,23 +188,24 @@ func (s *supply) oldest() uint64 {
 }
 
 // need is how many blocks of a member's the lane's own load calls for.
-func (l *lane) need(m *member, now time.Duration) uint64 {
+func (d *Dispatcher) need(l *lane, m *member, now time.Duration) uint64 {
 	switch {
 	case !l.active(now):
 		return 0
 	case m.size == 0:
-		return minBlocks
+		return uint64(d.least(l, m, 0))
 	}
-	return uint64(min(minBlocks+int(l.rate.PerSecond(now)*timing.ActiveCover.Seconds())/m.size, maxBlocks))
+	pairs := int(l.rate.PerSecond(now) * timing.ActiveCover.Seconds())
+	return uint64(min(d.least(l, m, pairs)+pairs/m.size, maxBlocks))
 }
 
 // target is how many to hold, so that the lane could take the whole load too.
 func (d *Dispatcher) target(l *lane, m *member, now time.Duration) uint64 {
 	if m.size == 0 {
-		return minBlocks
+		return uint64(d.least(l, m, 0))
 	}
 	pairs := min(inherited*d.flights.rate.PerSecond(now)*(timing.IdleCover+l.Network*3/2).Seconds(), maxIdlePairs)
-	return max(l.need(m, now), uint64(min(max(minBlocks, 1+int(pairs)/m.size), maxBlocks)))
+	return max(d.need(l, m, now), uint64(min(max(d.least(l, m, int(pairs)), 1+int(pairs)/m.size), maxBlocks)))
 }
 
 // spareLane is the one lane that a standby coordinator keeps stocked, or nil.
@@ -281,7 +303,7 @@ func (d *Dispatcher) lease(l *lane, now time.Duration, more uint64) {
 		}
 		done := m.oldest()
 		want := max(m.want, done)
-		want = max(want, done+l.need(m, now), min(done+d.target(l, m, now), want+more))
+		want = max(want, done+d.need(l, m, now), min(done+d.target(l, m, now), want+more))
 		if want > m.want {
 			m.wantedAt = now
 		}
