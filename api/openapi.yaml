@@ -49,6 +49,44 @@ paths:
           $ref: '#/components/responses/Refusal'
       security: []
       summary: Returns the cluster that this coordinator serves, and its number there.
+  /v1/freeze:
+    post:
+      operationId: Freeze
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/FreezeRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/FreezeResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Stops keys or derived paths signing, in every cell, for an owner of their group. After a retry they may be frozen in some cells. It is safe to repeat.
+  /v1/frozen:
+    post:
+      operationId: GetFreezes
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/FreezeRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/GetFreezesResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Says which of some keys or derived paths are frozen.
   /v1/imports:
     post:
       operationId: ImportKeys
@@ -309,6 +347,25 @@ paths:
         default:
           $ref: '#/components/responses/Refusal'
       summary: Returns the state of every party that answers, and of the coordinator.
+  /v1/thaw:
+    post:
+      operationId: Thaw
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/FreezeRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/FreezeResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Undoes Freeze. It is safe to repeat.
   /v1/vouchers:
     post:
       operationId: VouchKeys
@@ -453,6 +510,83 @@ components:
       required:
         - keys
         - vouchers
+      type: object
+    FreezeRequest:
+      description: Some keys or derived paths of one group.
+      properties:
+        group:
+          description: The group of the keys; "default" if absent. An empty one is refused.
+          type: string
+        keys:
+          description: 1 to 1,000 distinct targets. Required.
+          items:
+            $ref: '#/components/schemas/FreezeTarget'
+          type: array
+        tags:
+          description: Omit it with a bearer token.
+          format: byte
+          type: string
+      required:
+        - keys
+      type: object
+    FreezeResponse:
+      description: How firmly a freeze or thaw holds.
+      properties:
+        receipts:
+          description: For a request with tags, the parties' signatures that they have it on disk.
+          items:
+            $ref: '#/components/schemas/Voucher'
+          type: array
+        withstands:
+          description: How many parties of any cell could be rolled back without undoing it.
+          type: integer
+      required:
+        - withstands
+        - receipts
+      type: object
+    FreezeState:
+      description: Whether one target is frozen.
+      properties:
+        frozen:
+          description: This is about the target alone. A path is also stopped while its key is frozen.
+          type: boolean
+        mark:
+          description: The 12 bytes that name its latest freeze; zeros if it has had none.
+          format: byte
+          type: string
+      required:
+        - frozen
+        - mark
+      type: object
+    FreezeTarget:
+      description: A key with all its children or, with a path, one child.
+      properties:
+        key:
+          description: The ID of a stored key. Give this or label.
+          type: string
+        label:
+          description: The key's label, for the bearer of a gateway's token.
+          type: string
+        mark:
+          description: The 12 bytes that name the new freeze, or the one to thaw. The bearer of a token may omit all.
+          format: byte
+          type: string
+        path:
+          type: string
+      required:
+        - key
+        - label
+        - mark
+      type: object
+    GetFreezesResponse:
+      description: The state of each target, in the same order.
+      properties:
+        states:
+          items:
+            $ref: '#/components/schemas/FreezeState'
+          type: array
+      required:
+        - states
       type: object
     GetSignedStateRequest:
       description: A challenge to the parties of one epoch.

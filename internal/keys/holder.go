@@ -53,6 +53,8 @@ type Config struct {
 	// Shown and TwinKnows are as in [succession.Config].
 	Shown     func(successor *manifest.Manifest)
 	TwinKnows func(ident.Cell) bool
+	// FreezesCarried is too.
+	FreezesCarried func(successor ident.Cluster) bool
 }
 
 // Holder is a party's keys, and its side of making them.
@@ -124,7 +126,7 @@ func (k *Holder) use(st *store.Store) {
 	k.succession = succession.Open(h, k.disk, succession.Config{
 		Self: cfg.Self, Manifest: k.revision, Member: k.member, Store: k.store, Roster: NewRoster, BeforeDealing: cfg.BeforeDealing,
 		Gate: cfg.Gate, Closing: func() { k.maker.AbandonAll() },
-		Shown: cfg.Shown, TwinKnows: cfg.TwinKnows,
+		Shown: cfg.Shown, TwinKnows: cfg.TwinKnows, FreezesCarried: cfg.FreezesCarried,
 		Stalled: k.stalled,
 	})
 	k.copier = catchup.New(h, catchup.Config{

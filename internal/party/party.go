@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/party/copying"
+	"keelway.example/oncesig/internal/party/freezes"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/lane"
 	"keelway.example/oncesig/internal/party/requests"
@@ -67,6 +68,7 @@ type Party struct {
 	copier  *copying.Copier
 	space   *space.Keeper
 	keys    *keys.Holder
+	freezes *freezes.Keeper
 
 	draining, finishing bool
 }
@@ -94,7 +96,10 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 		Memory: t.KeysMemory, Limits: t.KeyLimits,
 		Shown: p.SetManifest, TwinKnows: func(cell ident.Cell) bool { return p.policies.Succeeded(cell, p.self.Party) },
 		Alarm: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
+
+		FreezesCarried: func(successor ident.Cluster) bool { return p.freezes.Carried(successor) },
 	})
+	p.openFreezes(d, box)
 	p.limitBacklog()
 	p.watch = watch{journalStart: presence.Unread, known: map[ident.Peer]*incarnation{}}
 	p.serveRequests()
@@ -118,6 +123,7 @@ func (p *Party) tick() {
 	p.lanes.Tick()
 	p.book.Tick()
 	p.copier.Tick()
+	p.freezes.Tick()
 	p.reserve.Tick()
 	p.pump()
 	p.listLanes()
@@ -138,6 +144,7 @@ func (p *Party) LinkUp(peer ident.Peer) {
 func (p *Party) LinkDown(peer ident.Peer) {
 	p.keys.LinkDown(peer)
 	p.policies.LinkDown(peer)
+	p.freezes.LinkDown(peer)
 	p.links.Down(peer)
 	p.spends.Forget(peer)
 	p.lanes.Forget(peer)
@@ -146,6 +153,9 @@ func (p *Party) LinkDown(peer ident.Peer) {
 // Receive implements host.Machine.
 func (p *Party) Receive(from ident.Peer, m wire.Message) {
 	link := p.links.Find(from)
+	if p.freezes.Receive(from, m) {
+		return
+	}
 	if m.Type().AboutKeys() {
 		p.keys.Receive(from, m)
 		return

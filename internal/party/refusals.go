@@ -14,7 +14,7 @@ const explainedPerSecond = 10
 // refusals logs why the policies refused requests, so that an operator can tell afterwards.
 type refusals struct {
 	log    *slog.Logger
-	lately [policy.Unapproved + 1]atomic.Int64
+	lately [policy.Frozen + 1]atomic.Int64
 }
 
 // Explain logs a refusal, unless there have been too many. It is safe in jobs.

@@ -23,6 +23,8 @@ func (p *Party) unready() string {
 		return "it awaits the keys of the last epoch"
 	case !p.keys.Usable():
 		return p.keys.Hindrance()
+	case !p.freezes.CaughtUp():
+		return "it is catching up on frozen keys"
 	}
 	return ""
 }

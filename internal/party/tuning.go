@@ -31,6 +31,8 @@ type Tuning struct {
 	BacklogMemory, RecentMemory int64
 	// CopyingMemory is for telling which of a peer's signatures the party has.
 	CopyingMemory int64
+	// FreezesMemory is what frozen keys may take before no more are frozen.
+	FreezesMemory int64
 	// KeysMemory is what the keys may take before no more are made. The first BacklogForKeys of it comes out of BacklogMemory.
 	KeysMemory, BacklogForKeys int64
 	// KeyLimits is zero for those that suit KeysMemory.
@@ -53,6 +55,7 @@ func DefaultTuning(pool int) Tuning {
 		BacklogMemory: 640 << 20,
 		RecentMemory:  32 << 20,
 		CopyingMemory: 48 << 20,
+		FreezesMemory: 96 << 20,
 		Retention:     24 * time.Hour,
 		StampLife:     10 * time.Minute,
 	}

@@ -2456,6 +2456,297 @@ func (x *Voucher) GetSignature() []byte {
 	return nil
 }
 
+// A key with all its children or, with a path, one child.
+type FreezeTarget struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of a stored key. Give this or label.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The key's label, for the bearer of a gateway's token.
+	Label string  `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	Path  *string `protobuf:"bytes,3,opt,name=path,proto3,oneof" json:"path,omitempty"`
+	// The 12 bytes that name the new freeze, or the one to thaw. The bearer of a token may omit all.
+	Mark          []byte `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreezeTarget) Reset() {
+	*x = FreezeTarget{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreezeTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreezeTarget) ProtoMessage() {}
+
+func (x *FreezeTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreezeTarget.ProtoReflect.Descriptor instead.
+func (*FreezeTarget) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *FreezeTarget) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *FreezeTarget) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *FreezeTarget) GetPath() string {
+	if x != nil && x.Path != nil {
+		return *x.Path
+	}
+	return ""
+}
+
+func (x *FreezeTarget) GetMark() []byte {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+// Some keys or derived paths of one group.
+type FreezeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 1,000 distinct targets. Required.
+	Keys []*FreezeTarget `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The group of the keys; "default" if absent. An empty one is refused.
+	Group *string `protobuf:"bytes,2,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	// Omit it with a bearer token.
+	Tags          []byte `protobuf:"bytes,3,opt,name=tags,proto3" json:"tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreezeRequest) Reset() {
+	*x = FreezeRequest{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreezeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreezeRequest) ProtoMessage() {}
+
+func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreezeRequest.ProtoReflect.Descriptor instead.
+func (*FreezeRequest) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *FreezeRequest) GetKeys() []*FreezeTarget {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *FreezeRequest) GetGroup() string {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return ""
+}
+
+func (x *FreezeRequest) GetTags() []byte {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+// How firmly a freeze or thaw holds.
+type FreezeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many parties of any cell could be rolled back without undoing it.
+	Withstands uint32 `protobuf:"varint,1,opt,name=withstands,proto3" json:"withstands,omitempty"`
+	// For a request with tags, the parties' signatures that they have it on disk.
+	Receipts      []*Voucher `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreezeResponse) Reset() {
+	*x = FreezeResponse{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreezeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreezeResponse) ProtoMessage() {}
+
+func (x *FreezeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreezeResponse.ProtoReflect.Descriptor instead.
+func (*FreezeResponse) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *FreezeResponse) GetWithstands() uint32 {
+	if x != nil {
+		return x.Withstands
+	}
+	return 0
+}
+
+func (x *FreezeResponse) GetReceipts() []*Voucher {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+// The state of each target, in the same order.
+type GetFreezesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	States        []*FreezeState         `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFreezesResponse) Reset() {
+	*x = GetFreezesResponse{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFreezesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFreezesResponse) ProtoMessage() {}
+
+func (x *GetFreezesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFreezesResponse.ProtoReflect.Descriptor instead.
+func (*GetFreezesResponse) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *GetFreezesResponse) GetStates() []*FreezeState {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+// Whether one target is frozen.
+type FreezeState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// This is about the target alone. A path is also stopped while its key is frozen.
+	Frozen bool `protobuf:"varint,1,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// The 12 bytes that name its latest freeze; zeros if it has had none.
+	Mark          []byte `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FreezeState) Reset() {
+	*x = FreezeState{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FreezeState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FreezeState) ProtoMessage() {}
+
+func (x *FreezeState) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FreezeState.ProtoReflect.Descriptor instead.
+func (*FreezeState) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *FreezeState) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *FreezeState) GetMark() []byte {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 // A request for the cluster's state.
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2465,7 +2756,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2768,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2781,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{30}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{35}
 }
 
 // A request for the coordinator's public identity.
@@ -2502,7 +2793,7 @@ type GetCoordinatorRequest struct {
 
 func (x *GetCoordinatorRequest) Reset() {
 	*x = GetCoordinatorRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2805,7 @@ func (x *GetCoordinatorRequest) String() string {
 func (*GetCoordinatorRequest) ProtoMessage() {}
 
 func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2818,7 @@ func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoordinatorRequest.ProtoReflect.Descriptor instead.
 func (*GetCoordinatorRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{31}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{36}
 }
 
 // A coordinator's public identity.
@@ -2546,7 +2837,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2849,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2862,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{32}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Coordinator) GetCluster() string {
@@ -2604,7 +2895,7 @@ type GetManifestRequest struct {
 
 func (x *GetManifestRequest) Reset() {
 	*x = GetManifestRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2907,7 @@ func (x *GetManifestRequest) String() string {
 func (*GetManifestRequest) ProtoMessage() {}
 
 func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2920,7 @@ func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManifestRequest.ProtoReflect.Descriptor instead.
 func (*GetManifestRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{33}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{38}
 }
 
 // A signed manifest. Check that it follows from your own before you use it.
@@ -2643,7 +2934,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2946,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2959,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{34}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Manifest) GetText() string {
@@ -2695,7 +2986,7 @@ type GetSignedStateRequest struct {
 
 func (x *GetSignedStateRequest) Reset() {
 	*x = GetSignedStateRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2998,7 @@ func (x *GetSignedStateRequest) String() string {
 func (*GetSignedStateRequest) ProtoMessage() {}
 
 func (x *GetSignedStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +3011,7 @@ func (x *GetSignedStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSignedStateRequest.ProtoReflect.Descriptor instead.
 func (*GetSignedStateRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{35}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetSignedStateRequest) GetEpoch() []byte {
@@ -2766,7 +3057,7 @@ type SignedState struct {
 
 func (x *SignedState) Reset() {
 	*x = SignedState{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +3069,7 @@ func (x *SignedState) String() string {
 func (*SignedState) ProtoMessage() {}
 
 func (x *SignedState) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +3082,7 @@ func (x *SignedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedState.ProtoReflect.Descriptor instead.
 func (*SignedState) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{36}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SignedState) GetAcknowledgements() []*PartyFile {
@@ -2830,7 +3121,7 @@ type PartyFile struct {
 
 func (x *PartyFile) Reset() {
 	*x = PartyFile{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +3133,7 @@ func (x *PartyFile) String() string {
 func (*PartyFile) ProtoMessage() {}
 
 func (x *PartyFile) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +3146,7 @@ func (x *PartyFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartyFile.ProtoReflect.Descriptor instead.
 func (*PartyFile) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{37}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PartyFile) GetCell() uint32 {
@@ -3128,7 +3419,28 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\bvouchers\x18\x01 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"=\n" +
 	"\aVoucher\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\rR\x05party\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x12\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"l\n" +
+	"\fFreezeTarget\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05label\x18\x02 \x01(\tR\x05label\x12\x17\n" +
+	"\x04path\x18\x03 \x01(\tH\x00R\x04path\x88\x01\x01\x12\x12\n" +
+	"\x04mark\x18\x04 \x01(\fR\x04markB\a\n" +
+	"\x05_path\"v\n" +
+	"\rFreezeRequest\x12,\n" +
+	"\x04keys\x18\x01 \x03(\v2\x18.oncesig.v1.FreezeTargetR\x04keys\x12\x19\n" +
+	"\x05group\x18\x02 \x01(\tH\x00R\x05group\x88\x01\x01\x12\x12\n" +
+	"\x04tags\x18\x03 \x01(\fR\x04tagsB\b\n" +
+	"\x06_group\"a\n" +
+	"\x0eFreezeResponse\x12\x1e\n" +
+	"\n" +
+	"withstands\x18\x01 \x01(\rR\n" +
+	"withstands\x12/\n" +
+	"\breceipts\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\breceipts\"E\n" +
+	"\x12GetFreezesResponse\x12/\n" +
+	"\x06states\x18\x01 \x03(\v2\x17.oncesig.v1.FreezeStateR\x06states\"9\n" +
+	"\vFreezeState\x12\x16\n" +
+	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12\x12\n" +
+	"\x04mark\x18\x02 \x01(\fR\x04mark\"\x12\n" +
 	"\x10GetStatusRequest\"\x17\n" +
 	"\x15GetCoordinatorRequest\"o\n" +
 	"\vCoordinator\x12\x18\n" +
@@ -3152,7 +3464,7 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\tPartyFile\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05party\x18\x02 \x01(\rR\x05party\x12\x16\n" +
-	"\x06signed\x18\x03 \x01(\fR\x06signed2\xd0\v\n" +
+	"\x06signed\x18\x03 \x01(\fR\x06signed2\xdc\r\n" +
 	"\x06Signer\x12N\n" +
 	"\x04Sign\x12\x17.oncesig.v1.SignRequest\x1a\x18.oncesig.v1.SignResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/sign\x12c\n" +
 	"\tSignBatch\x12\x1c.oncesig.v1.SignBatchRequest\x1a\x1d.oncesig.v1.SignBatchResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/sign/batch\x12@\n" +
@@ -3172,6 +3484,12 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x12\b/v1/keys\x12K\n" +
 	"\x06GetKey\x12\x19.oncesig.v1.GetKeyRequest\x1a\x0f.oncesig.v1.Key\"\x15\x82\xd3\xe4\x93\x02\x0f\x12\r/v1/keys/{id}\x12a\n" +
 	"\tVouchKeys\x12\x1c.oncesig.v1.VouchKeysRequest\x1a\x1d.oncesig.v1.VouchKeysResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/vouchers\x12V\n" +
+	"\x06Freeze\x12\x19.oncesig.v1.FreezeRequest\x1a\x1a.oncesig.v1.FreezeResponse\"\x15\x82\xd3\xe4\x93\x02\x0f:\x01*\"\n" +
+	"/v1/freeze\x12R\n" +
+	"\x04Thaw\x12\x19.oncesig.v1.FreezeRequest\x1a\x1a.oncesig.v1.FreezeResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/thaw\x12^\n" +
+	"\n" +
+	"GetFreezes\x12\x19.oncesig.v1.FreezeRequest\x1a\x1e.oncesig.v1.GetFreezesResponse\"\x15\x82\xd3\xe4\x93\x02\x0f:\x01*\"\n" +
+	"/v1/frozen\x12V\n" +
 	"\tGetStatus\x12\x1c.oncesig.v1.GetStatusRequest\x1a\x17.google.protobuf.Struct\"\x12\x82\xd3\xe4\x93\x02\f\x12\n" +
 	"/v1/status\x12e\n" +
 	"\x0eGetCoordinator\x12!.oncesig.v1.GetCoordinatorRequest\x1a\x17.oncesig.v1.Coordinator\"\x17\x82\xd3\xe4\x93\x02\x11\x12\x0f/v1/coordinator\x12Y\n" +
@@ -3190,7 +3508,7 @@ func file_oncesig_v1_signer_proto_rawDescGZIP() []byte {
 	return file_oncesig_v1_signer_proto_rawDescData
 }
 
-var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*Refusal)(nil),               // 0: oncesig.v1.Refusal
 	(*SignRequest)(nil),           // 1: oncesig.v1.SignRequest
@@ -3222,15 +3540,20 @@ var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*VouchKeysRequest)(nil),      // 27: oncesig.v1.VouchKeysRequest
 	(*VouchKeysResponse)(nil),     // 28: oncesig.v1.VouchKeysResponse
 	(*Voucher)(nil),               // 29: oncesig.v1.Voucher
-	(*GetStatusRequest)(nil),      // 30: oncesig.v1.GetStatusRequest
-	(*GetCoordinatorRequest)(nil), // 31: oncesig.v1.GetCoordinatorRequest
-	(*Coordinator)(nil),           // 32: oncesig.v1.Coordinator
-	(*GetManifestRequest)(nil),    // 33: oncesig.v1.GetManifestRequest
-	(*Manifest)(nil),              // 34: oncesig.v1.Manifest
-	(*GetSignedStateRequest)(nil), // 35: oncesig.v1.GetSignedStateRequest
-	(*SignedState)(nil),           // 36: oncesig.v1.SignedState
-	(*PartyFile)(nil),             // 37: oncesig.v1.PartyFile
-	(*structpb.Struct)(nil),       // 38: google.protobuf.Struct
+	(*FreezeTarget)(nil),          // 30: oncesig.v1.FreezeTarget
+	(*FreezeRequest)(nil),         // 31: oncesig.v1.FreezeRequest
+	(*FreezeResponse)(nil),        // 32: oncesig.v1.FreezeResponse
+	(*GetFreezesResponse)(nil),    // 33: oncesig.v1.GetFreezesResponse
+	(*FreezeState)(nil),           // 34: oncesig.v1.FreezeState
+	(*GetStatusRequest)(nil),      // 35: oncesig.v1.GetStatusRequest
+	(*GetCoordinatorRequest)(nil), // 36: oncesig.v1.GetCoordinatorRequest
+	(*Coordinator)(nil),           // 37: oncesig.v1.Coordinator
+	(*GetManifestRequest)(nil),    // 38: oncesig.v1.GetManifestRequest
+	(*Manifest)(nil),              // 39: oncesig.v1.Manifest
+	(*GetSignedStateRequest)(nil), // 40: oncesig.v1.GetSignedStateRequest
+	(*SignedState)(nil),           // 41: oncesig.v1.SignedState
+	(*PartyFile)(nil),             // 42: oncesig.v1.PartyFile
+	(*structpb.Struct)(nil),       // 43: google.protobuf.Struct
 }
 var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	1,  // 0: oncesig.v1.SignBatchRequest.requests:type_name -> oncesig.v1.SignRequest
@@ -3249,45 +3572,54 @@ var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	19, // 13: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
 	19, // 14: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
 	29, // 15: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
-	37, // 16: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
-	37, // 17: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
-	1,  // 18: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
-	3,  // 19: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
-	14, // 20: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
-	6,  // 21: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
-	8,  // 22: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
-	9,  // 23: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
-	17, // 24: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
-	20, // 25: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
-	22, // 26: oncesig.v1.Signer.ImportKeys:input_type -> oncesig.v1.ImportKeysRequest
-	24, // 27: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
-	26, // 28: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
-	27, // 29: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
-	30, // 30: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
-	31, // 31: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
-	33, // 32: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
-	35, // 33: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
-	2,  // 34: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
-	4,  // 35: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
-	16, // 36: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
-	7,  // 37: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
-	7,  // 38: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
-	10, // 39: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
-	18, // 40: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
-	21, // 41: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
-	23, // 42: oncesig.v1.Signer.ImportKeys:output_type -> oncesig.v1.ImportKeysResponse
-	25, // 43: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
-	19, // 44: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
-	28, // 45: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
-	38, // 46: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
-	32, // 47: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
-	34, // 48: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
-	36, // 49: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
-	34, // [34:50] is the sub-list for method output_type
-	18, // [18:34] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	30, // 16: oncesig.v1.FreezeRequest.keys:type_name -> oncesig.v1.FreezeTarget
+	29, // 17: oncesig.v1.FreezeResponse.receipts:type_name -> oncesig.v1.Voucher
+	34, // 18: oncesig.v1.GetFreezesResponse.states:type_name -> oncesig.v1.FreezeState
+	42, // 19: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
+	42, // 20: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
+	1,  // 21: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
+	3,  // 22: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
+	14, // 23: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
+	6,  // 24: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
+	8,  // 25: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
+	9,  // 26: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
+	17, // 27: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
+	20, // 28: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
+	22, // 29: oncesig.v1.Signer.ImportKeys:input_type -> oncesig.v1.ImportKeysRequest
+	24, // 30: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
+	26, // 31: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
+	27, // 32: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
+	31, // 33: oncesig.v1.Signer.Freeze:input_type -> oncesig.v1.FreezeRequest
+	31, // 34: oncesig.v1.Signer.Thaw:input_type -> oncesig.v1.FreezeRequest
+	31, // 35: oncesig.v1.Signer.GetFreezes:input_type -> oncesig.v1.FreezeRequest
+	35, // 36: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
+	36, // 37: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
+	38, // 38: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
+	40, // 39: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
+	2,  // 40: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
+	4,  // 41: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
+	16, // 42: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
+	7,  // 43: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
+	7,  // 44: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
+	10, // 45: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
+	18, // 46: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
+	21, // 47: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
+	23, // 48: oncesig.v1.Signer.ImportKeys:output_type -> oncesig.v1.ImportKeysResponse
+	25, // 49: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
+	19, // 50: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
+	28, // 51: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
+	32, // 52: oncesig.v1.Signer.Freeze:output_type -> oncesig.v1.FreezeResponse
+	32, // 53: oncesig.v1.Signer.Thaw:output_type -> oncesig.v1.FreezeResponse
+	33, // 54: oncesig.v1.Signer.GetFreezes:output_type -> oncesig.v1.GetFreezesResponse
+	43, // 55: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
+	37, // 56: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
+	39, // 57: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
+	41, // 58: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
+	40, // [40:59] is the sub-list for method output_type
+	21, // [21:40] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_oncesig_v1_signer_proto_init() }
@@ -3308,14 +3640,16 @@ func file_oncesig_v1_signer_proto_init() {
 	file_oncesig_v1_signer_proto_msgTypes[24].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[26].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[27].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[32].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[30].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[31].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_oncesig_v1_signer_proto_rawDesc), len(file_oncesig_v1_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,9 @@ const (
 	Signer_ListKeys_FullMethodName       = "/oncesig.v1.Signer/ListKeys"
 	Signer_GetKey_FullMethodName         = "/oncesig.v1.Signer/GetKey"
 	Signer_VouchKeys_FullMethodName      = "/oncesig.v1.Signer/VouchKeys"
+	Signer_Freeze_FullMethodName         = "/oncesig.v1.Signer/Freeze"
+	Signer_Thaw_FullMethodName           = "/oncesig.v1.Signer/Thaw"
+	Signer_GetFreezes_FullMethodName     = "/oncesig.v1.Signer/GetFreezes"
 	Signer_GetStatus_FullMethodName      = "/oncesig.v1.Signer/GetStatus"
 	Signer_GetCoordinator_FullMethodName = "/oncesig.v1.Signer/GetCoordinator"
 	Signer_GetManifest_FullMethodName    = "/oncesig.v1.Signer/GetManifest"
@@ -78,6 +81,13 @@ type SignerClient interface {
 	// Returns the parties' signatures on some keys, so that a client need not
 	// take a coordinator's word for them.
 	VouchKeys(ctx context.Context, in *VouchKeysRequest, opts ...grpc.CallOption) (*VouchKeysResponse, error)
+	// Stops keys or derived paths signing, in every cell, for an owner of their group.
+	// After a retry they may be frozen in some cells. It is safe to repeat.
+	Freeze(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*FreezeResponse, error)
+	// Undoes Freeze. It is safe to repeat.
+	Thaw(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*FreezeResponse, error)
+	// Says which of some keys or derived paths are frozen.
+	GetFreezes(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*GetFreezesResponse, error)
 	// Returns the state of every party that answers, and of the coordinator.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*structpb.Struct, error)
 	// Returns the cluster that this coordinator serves, and its number there.
@@ -219,6 +229,36 @@ func (c *signerClient) VouchKeys(ctx context.Context, in *VouchKeysRequest, opts
 	return out, nil
 }
 
+func (c *signerClient) Freeze(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*FreezeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FreezeResponse)
+	err := c.cc.Invoke(ctx, Signer_Freeze_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *signerClient) Thaw(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*FreezeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FreezeResponse)
+	err := c.cc.Invoke(ctx, Signer_Thaw_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *signerClient) GetFreezes(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*GetFreezesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetFreezesResponse)
+	err := c.cc.Invoke(ctx, Signer_GetFreezes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *signerClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*structpb.Struct, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(structpb.Struct)
@@ -299,6 +339,13 @@ type SignerServer interface {
 	// Returns the parties' signatures on some keys, so that a client need not
 	// take a coordinator's word for them.
 	VouchKeys(context.Context, *VouchKeysRequest) (*VouchKeysResponse, error)
+	// Stops keys or derived paths signing, in every cell, for an owner of their group.
+	// After a retry they may be frozen in some cells. It is safe to repeat.
+	Freeze(context.Context, *FreezeRequest) (*FreezeResponse, error)
+	// Undoes Freeze. It is safe to repeat.
+	Thaw(context.Context, *FreezeRequest) (*FreezeResponse, error)
+	// Says which of some keys or derived paths are frozen.
+	GetFreezes(context.Context, *FreezeRequest) (*GetFreezesResponse, error)
 	// Returns the state of every party that answers, and of the coordinator.
 	GetStatus(context.Context, *GetStatusRequest) (*structpb.Struct, error)
 	// Returns the cluster that this coordinator serves, and its number there.
@@ -352,6 +399,15 @@ func (UnimplementedSignerServer) GetKey(context.Context, *GetKeyRequest) (*Key, 
 }
 func (UnimplementedSignerServer) VouchKeys(context.Context, *VouchKeysRequest) (*VouchKeysResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method VouchKeys not implemented")
+}
+func (UnimplementedSignerServer) Freeze(context.Context, *FreezeRequest) (*FreezeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Freeze not implemented")
+}
+func (UnimplementedSignerServer) Thaw(context.Context, *FreezeRequest) (*FreezeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Thaw not implemented")
+}
+func (UnimplementedSignerServer) GetFreezes(context.Context, *FreezeRequest) (*GetFreezesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetFreezes not implemented")
 }
 func (UnimplementedSignerServer) GetStatus(context.Context, *GetStatusRequest) (*structpb.Struct, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -591,6 +647,60 @@ func _Signer_VouchKeys_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Signer_Freeze_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FreezeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SignerServer).Freeze(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Signer_Freeze_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SignerServer).Freeze(ctx, req.(*FreezeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Signer_Thaw_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FreezeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SignerServer).Thaw(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Signer_Thaw_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SignerServer).Thaw(ctx, req.(*FreezeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Signer_GetFreezes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FreezeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SignerServer).GetFreezes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Signer_GetFreezes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SignerServer).GetFreezes(ctx, req.(*FreezeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Signer_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetStatusRequest)
 	if err := dec(in); err != nil {
@@ -713,6 +823,18 @@ var Signer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "VouchKeys",
 			Handler:    _Signer_VouchKeys_Handler,
+		},
+		{
+			MethodName: "Freeze",
+			Handler:    _Signer_Freeze_Handler,
+		},
+		{
+			MethodName: "Thaw",
+			Handler:    _Signer_Thaw_Handler,
+		},
+		{
+			MethodName: "GetFreezes",
+			Handler:    _Signer_GetFreezes_Handler,
 		},
 		{
 			MethodName: "GetStatus",

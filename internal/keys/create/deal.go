@@ -79,10 +79,11 @@ func (k *Maker) Deal(from ident.Peer, m *wire.Deal, reply Responder) {
 	if request.Import != nil {
 		query.Keys = request.Import.Keys
 	}
-	k.store.Look(query, reply.Having(func(v *store.View) { k.deal(v, from, m, request, reply) }))
+	count := k.beginCount(m.Client, &query)
+	k.store.Look(query, reply.Having(func(v *store.View) { k.deal(v, count, from, m, request, reply) }))
 }
 
-func (k *Maker) deal(v *store.View, from ident.Peer, m *wire.Deal, request service.CreateKeys, reply Responder) {
+func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Deal, request service.CreateKeys, reply Responder) {
 	if verdict, err := k.mayDeal(m, &request); err != nil {
 		reply.Refuse(verdict, err)
 		return
@@ -123,6 +124,10 @@ func (k *Maker) deal(v *store.View, from ident.Peer, m *wire.Deal, request servi
 		return
 	}
 	run := dkg.Run{Serial: uint64(m.Ticket), Client: m.Client, Group: request.Group, Labels: free, Revision: answer.Revision, Imported: imported}
+	if verdict, err := k.withinLimit(v, count, &run); err != nil {
+		reply.Refuse(verdict, err)
+		return
+	}
 	s := &session{coordinator: from, call: m.Call, ticket: m.Ticket, run: run}
 	if err := k.begin(s); err != nil {
 		reply.Refuse(wire.KeyLater, err)

@@ -46,6 +46,7 @@ type Courier struct {
 	progress  Progress
 	faults    [ident.MaxParties + 1]int // of each old party
 	finished  map[ident.Digest]bool     // old runs whose certificates it has put together
+	freezes   freezeCarrier
 }
 
 type epoch struct {
@@ -117,6 +118,7 @@ func (c *Courier) begin() {
 	case len(old) < c.old.Threshold:
 		c.again(fmt.Sprintf("%d old parties are needed, and %v cannot be reached", c.old.Threshold, gone))
 	default:
+		c.carryFreezes()
 		(&pass{Courier: c, receivers: receivers, filling: map[string]*batch{}}).survey(old)
 	}
 }

@@ -17,7 +17,7 @@ func (p *pass) endorsers() int {
 // They go one at a time, since each may take megabytes.
 func (p *pass) vet(i int) {
 	if i == len(p.receivers) {
-		p.again("the old parties are checking the new policies")
+		p.again("the old parties are checking the new policies, and that the new parties have every freeze")
 		return
 	}
 	query := func(t wire.Ticket, _ ident.Peer) wire.Message {

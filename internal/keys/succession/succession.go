@@ -37,6 +37,8 @@ type Config struct {
 	Shown func(successor *manifest.Manifest)
 	// TwinKnows, if not nil, reports whether the party's twin in a cell has a successor's manifest on disk.
 	TwinKnows func(ident.Cell) bool
+	// FreezesCarried, if not nil, reports whether every party of a successor has this one's freezes (rule 36).
+	FreezesCarried func(successor ident.Cluster) bool
 }
 
 // Party takes the steps of a handover. Its methods are steps.

@@ -43,12 +43,12 @@ func (p *Party) vet(m *wire.Vet, reply replier) {
 	})
 }
 
-// upheld reports whether every policy of a successor has passed since the party's own last changed.
+// upheld reports whether every policy of a successor has passed since the party's own last changed, and it has the freezes.
 func (p *Party) upheld(successor ident.Cluster) bool {
 	for party := range successor.Everyone().All() {
 		if p.vetted[party] != (vetting{successor.ID, p.Gate()}) {
 			return false
 		}
 	}
-	return true
+	return p.FreezesCarried == nil || p.FreezesCarried(successor)
 }

@@ -45,6 +45,7 @@ type Config struct {
 	Signer   service.Signer
 	Keys     service.Keys
 	Poller   service.Poller
+	Freezer  service.Freezer
 	Secret   *secret.Coordinator
 	Jobs     jobs.Store // nil: none
 	// Client, Token and Tenant are a Bearer, which SetBearers replaces.
@@ -75,7 +76,9 @@ func New(cfg Config) *Server {
 	s.control.Refused = cfg.Refused
 	var closing context.Context
 	closing, s.close = context.WithCancel(context.Background())
-	s.api = handlers.New(closing, &s.crew, handlers.Config{Manifest: cfg.Manifest, Number: cfg.Secret.Number, Signer: cfg.Signer, Keys: cfg.Keys, Poller: cfg.Poller, Jobs: cfg.Jobs, Log: cfg.Log})
+	s.api = handlers.New(closing, &s.crew, handlers.Config{
+		Manifest: cfg.Manifest, Number: cfg.Secret.Number, Signer: cfg.Signer, Keys: cfg.Keys, Poller: cfg.Poller, Freezer: cfg.Freezer, Jobs: cfg.Jobs, Log: cfg.Log,
+	})
 	s.port = connections.New(closing, connections.Config{
 		Admission: s.control, Crew: &s.crew, TLS: cfg.TLS, Dialect: native, Stamped: s.api.Stamped,
 		Routes: slices.Concat(s.schemaRoutes(), s.probeRoutes(), s.transitRoutes()),

@@ -73,6 +73,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 	r.Adopt(api.Manifest)
 	defer r.Close()
 	api.Signer, api.Keys, api.Poller = timedSigner{r, latency}, r.Keys(), r
+	api.Freezer = r
 	server := apiserver.New(api)
 	watchers = append(watchers, watchManifest(cfg.Manifest, api.Manifest, log, api.Secret.Check, func(m *manifest.Manifest) {
 		r.Adopt(m)

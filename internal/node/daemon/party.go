@@ -175,6 +175,7 @@ func Tuning(cfg *config.Party) party.Tuning {
 	t.ResultsQuota = cmp.Or(int64(cfg.ResultsQuota), t.ResultsQuota)
 	t.NamesMemory, t.BacklogMemory, t.RecentMemory = int64(cfg.Names()), int64(cfg.Backlog()), int64(cfg.Recent())
 	t.CopyingMemory = t.RecentMemory / 2
+	t.FreezesMemory = t.RecentMemory
 	t.KeysMemory = int64(cfg.Keys())
 	t.BacklogForKeys = int64(cfg.BacklogForKeys())
 	t.Retention = cmp.Or(cfg.Retention.Duration, t.Retention)

@@ -24,6 +24,7 @@ type Gate interface {
 	Approved(client ident.Client, digest ident.Digest, tag ident.Tag) bool
 	Untagged(client ident.Client) policy.Cause
 	MayRead(client ident.Client, key, child ident.Key, group string) policy.Cause
+	MayLookUp(client ident.Client, key, child ident.Key, group string) policy.Cause
 	MaySign(client ident.Client, key, child ident.Key, group string, request ident.Digest, second *ident.Tag) policy.Cause
 	DisablesAny() bool
 }
@@ -47,6 +48,8 @@ type Config struct {
 	Unknown func(ident.Key) bool
 	// Outlived, unless nil, reports whether only a successor could have such a key. It is a step.
 	Outlived func() bool
+	// Frozen, unless nil, reports whether an owner has stopped a key or its child signing (rule 36). It is called in jobs.
+	Frozen func(group string, key ident.Key, path string) bool
 	// Gate and Explain, which logs a refusal, are called in jobs.
 	Gate    func() Gate
 	Explain func(cause policy.Cause, client ident.Client, key ident.Key, id ident.RequestID)
@@ -293,9 +296,15 @@ func (c *Checker) judgeKey(gate Gate, r *Request, digest *ident.Digest) (wire.Ve
 		}
 	}
 	var cause policy.Cause
-	if group := c.Keys.Group(r.Share); r.Deed == Sign {
+	switch group := c.Keys.Group(r.Share); r.Deed {
+	case Sign:
 		cause = gate.MaySign(r.Client, r.Key, r.Signer, group, *digest, r.Approval)
-	} else {
+		if cause == policy.Allowed && c.Frozen != nil && c.Frozen(group, r.Key, r.Path) {
+			cause = policy.Frozen
+		}
+	case Match:
+		cause = gate.MayLookUp(r.Client, r.Key, r.Signer, group)
+	default:
 		cause = gate.MayRead(r.Client, r.Key, r.Signer, group)
 	}
 	if cause != policy.Allowed {
@@ -312,8 +321,18 @@ func (c *Checker) Fetch(ids []ident.Key, done func()) {
 
 // MayRead is the rest of a Lookup's check, once its result has named the key. It is a step.
 func (c *Checker) MayRead(s wire.Subject, result *wire.Result) (wire.Verdict, bool) {
-	s.Key, s.Path = result.Key, result.Path
-	verdict, ok := c.judgeKey(c.Gate(), &Request{Subject: &s, Deed: Match}, nil)
+	return c.mayUse(Match, s, result.Key, result.Path)
+}
+
+// MayCancel reports whether the client may cancel requests for a key. It is a step.
+func (c *Checker) MayCancel(s wire.Subject, key ident.Key) (wire.Verdict, bool) {
+	return c.mayUse(Cancel, s, key, "")
+}
+
+func (c *Checker) mayUse(deed Deed, s wire.Subject, key ident.Key, path string) (wire.Verdict, bool) {
+	s.Key = key
+	s.Path = path
+	verdict, ok := c.judgeKey(c.Gate(), &Request{Subject: &s, Deed: deed}, nil)
 	if verdict == wire.Unsure {
 		verdict = c.missing(s.Key)
 	}
@@ -335,6 +354,8 @@ func (c *Checker) refuse(r *Request, cause policy.Cause) wire.Verdict {
 		return wire.Disabled
 	case policy.Unapproved:
 		return wire.Unapproved
+	case policy.Frozen:
+		return wire.Frozen
 	}
 	return wire.Denied
 }

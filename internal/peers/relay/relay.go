@@ -44,6 +44,9 @@ type Relay struct {
 	examined map[ident.Edition]bool // valid manifests, kept or not
 	has      policy.Holding
 
+	freezes      ident.Edition
+	freezeWeight uint64
+
 	askAt   [ident.MaxParties + 1]time.Duration // by topic
 	probeAt time.Duration
 	turns   uint64 // numbers each question
@@ -154,6 +157,17 @@ func (r *Relay) NoteSucceeded() {
 	}
 }
 
+// SetFreezes changes what the listings say of this party's freezes, and tells the other parties.
+func (r *Relay) SetFreezes(head ident.Edition, weight uint64) {
+	r.freezes = head
+	r.freezeWeight = weight
+	for _, p := range r.peers {
+		if p.IsParty() {
+			r.tell(p, wire.Listing{})
+		}
+	}
+}
+
 // Succeeded reports whether a party of some cell is linked, and has said that.
 func (r *Relay) Succeeded(cell ident.Cell, party ident.Party) bool {
 	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.Cell == cell && p.Party == party && p.has != nil && p.has.Succeeded })
@@ -259,6 +273,8 @@ func (r *Relay) tend() {
 // tell sends the listing, with what m asks for.
 func (r *Relay) tell(p *peer, m wire.Listing) {
 	m.Has, m.Ask, p.tellAt = r.has, p.has == nil, r.host.Now()+repeatEvery
+	m.Freezes = r.freezes
+	m.FreezeWeight = r.freezeWeight
 	r.host.Send(p.Peer, &m)
 }
 

@@ -16,6 +16,9 @@ type Listing struct {
 	WantedManifest ident.Edition
 	// Echo, unless it is zero, asks for an empty PolicyCopy that repeats it.
 	Echo uint64
+	// Freezes is where a party's log of freezes ends, and FreezeWeight how many its table has had (rule 36).
+	Freezes      ident.Edition
+	FreezeWeight uint64
 }
 
 // Type implements Message.
@@ -28,6 +31,10 @@ func (m *Listing) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Wanted)
 	m.WantedManifest.Fields(c)
 	codec.Uint(c, &m.Echo)
+	codec.Uint(c, &m.FreezeWeight)
+	if m.FreezeWeight > 0 {
+		m.Freezes.Fields(c)
+	}
 }
 
 // ManifestCopy hands the text of a manifest to a peer that asked for it.

@@ -171,6 +171,7 @@ const (
 	Unapproved                // the policy names an approver, whose tag is missing or wrong (rule 28)
 	Superseded                // a later try of the same call holds the name (rule 12)
 	Outlived                  // the party has every key of its epoch and not this one, which the epoch's successor may have
+	Frozen                    // the group's owner has frozen the key or the path (rule 36)
 	Spared                    // the party lets the client use the key, and did not look, since others were to
 )
 

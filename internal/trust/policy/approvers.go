@@ -20,7 +20,7 @@ var (
 // Revoked reports whether the entry only keeps a client's approvers, for the day that it gets a group again.
 // The parties treat such a client as one that is not listed.
 func (c *Client) Revoked() bool {
-	return len(c.Use) == 0 && len(c.Create) == 0 && len(c.Approvers) > 0
+	return len(c.Use)+len(c.Create)+len(c.Read)+len(c.Own) == 0 && len(c.Approvers) > 0
 }
 
 // bannedSuffix ends the name of a client that was revoked as a whole, and not denied its groups one by one.
@@ -45,6 +45,7 @@ func (r Rules) ban(c *Client) {
 	}
 	c.Use = nil
 	c.Create = nil
+	c.Tenancy = Tenancy{}
 	taken := slices.ContainsFunc(r.Clients, func(other Client) bool { return other.Name == c.Name+bannedSuffix })
 	if taken || len(c.Name+bannedSuffix) > MaxName {
 		c.Name = c.Key.ID().String()
@@ -132,7 +133,7 @@ func (c *Client) HasOwnApprover(group string) bool {
 	return found
 }
 
-// Copy gives the client another's groups and approvers. It replaces none of the client's own.
+// Copy gives the client another's groups, limits and approvers. It replaces none of the client's own approvers.
 func (c *Client) Copy(model Client) error {
 	for _, a := range model.Approvers {
 		if err := c.CheckGuard([]string{a.Group}, a.Key); err != nil {
@@ -144,5 +145,9 @@ func (c *Client) Copy(model Client) error {
 	}
 	c.Use = append(c.Use, model.Use...)
 	c.Create = append(c.Create, model.Create...)
+	c.Read = append(c.Read, model.Read...)
+	c.Own = append(c.Own, model.Own...)
+	c.MaxKeys = model.MaxKeys
+	c.MaxFreezes = model.MaxFreezes
 	return nil
 }

@@ -42,8 +42,11 @@ func Carry(old ident.Cluster, like ident.Party, policies ...*Signed) (Rules, err
 	}
 	for _, c := range model.Clients {
 		if all := entries[c.Key]; len(all) >= old.Threshold {
+			c.Read = agreed(c, all, old.Threshold, func(c Client) []string { return sortedSet(slices.Concat(c.Read, c.Use), strings.Compare) })
+			c.Own = agreed(c, all, old.Threshold, func(c Client) []string { return c.Own })
 			c.Use = agreed(c, all, old.Threshold, func(c Client) []string { return c.Use })
 			c.Create = agreed(c, all, old.Threshold, func(c Client) []string { return c.Create })
+			c.Read = slices.DeleteFunc(c.Read, c.Uses)
 			if err := c.carryApprovers(all, old.Threshold); err != nil {
 				return Rules{}, err
 			}
@@ -174,8 +177,18 @@ func (g *Gate) upheldFor(c *Client) error {
 		}
 	}
 	for _, group := range c.Create {
-		if revoked(func(old *Client) bool { return !old.creates(group) }) {
+		if revoked(func(old *Client) bool { return !old.Creates(group) }) {
 			return fmt.Errorf("make keys in group %q", group)
+		}
+	}
+	for _, group := range c.Read {
+		if revoked(func(old *Client) bool { return !old.reads(group) }) {
+			return fmt.Errorf("read group %q", group)
+		}
+	}
+	for _, group := range c.Own {
+		if revoked(func(old *Client) bool { return !old.owns(group) }) {
+			return fmt.Errorf("own group %q", group)
 		}
 	}
 	return nil

@@ -91,13 +91,40 @@ func (c *Client) Allow(groups []string, create bool) {
 	}
 }
 
-// Deny stops the client making keys in the groups and, unless createOnly,
-// using them. Denying [AnyGroup] takes every group away.
-func (c *Client) Deny(groups []string, createOnly bool) error {
-	lists := []*[]string{&c.Create, &c.Use}
-	if createOnly {
-		lists = lists[:1]
+// AllowOwning lets the client freeze and thaw the groups' keys.
+func (c *Client) AllowOwning(groups []string) {
+	for _, group := range groups {
+		c.Own = append(c.Own, strings.TrimSpace(group))
 	}
+}
+
+// AllowReading lets the client look up the groups' keys and signatures. It is
+// an error if the client can do more there, since that would go on.
+func (c *Client) AllowReading(groups []string) error {
+	for _, group := range groups {
+		group = strings.TrimSpace(group)
+		overlaps := func(used string) bool { return used == group || used == AnyGroup }
+		if slices.ContainsFunc(slices.Concat(c.Use, c.Create), overlaps) {
+			return fmt.Errorf("client %q may already do more than read in group %.140q; deny it that group first", c.Name, group)
+		}
+		c.Read = append(c.Read, group)
+	}
+	return nil
+}
+
+// Disown undoes [Client.AllowOwning].
+func (c *Client) Disown(groups []string) error { return c.withdraw(groups, &c.Own) }
+
+// Deny stops the client making keys in the groups and, unless createOnly,
+// all else there. Denying [AnyGroup] takes every group away.
+func (c *Client) Deny(groups []string, createOnly bool) error {
+	if createOnly {
+		return c.withdraw(groups, &c.Create)
+	}
+	return c.withdraw(groups, &c.Create, &c.Use, &c.Read, &c.Own)
+}
+
+func (c *Client) withdraw(groups []string, lists ...*[]string) error {
 	for _, group := range groups {
 		group, held := strings.TrimSpace(group), false
 		for _, list := range lists {

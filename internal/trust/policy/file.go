@@ -29,11 +29,15 @@ type policyFile struct {
 }
 
 type clientText struct {
-	Name      string         `toml:"name"`
-	Key       textfile.Hex   `toml:"key"`
-	Use       []string       `toml:"use,omitempty"`
-	Create    []string       `toml:"create,omitempty"`
-	Approvers []approverText `toml:"approver,omitempty"`
+	Name       string         `toml:"name"`
+	Key        textfile.Hex   `toml:"key"`
+	Use        []string       `toml:"use,omitempty"`
+	Create     []string       `toml:"create,omitempty"`
+	Read       []string       `toml:"read,omitempty"`
+	Own        []string       `toml:"own,omitempty"`
+	MaxKeys    int            `toml:"max_keys,omitempty"`
+	MaxFreezes int            `toml:"max_freezes,omitempty"`
+	Approvers  []approverText `toml:"approver,omitempty"`
 }
 
 type approverText struct {
@@ -56,7 +60,10 @@ func (s *Signed) file() *policyFile {
 		file.Quarantined = append(file.Quarantined, textfile.ToHex(run[:]))
 	}
 	for _, c := range s.rules.Clients {
-		text := clientText{Name: c.Name, Key: textfile.ToHex(c.Key[:]), Use: c.Use, Create: c.Create}
+		text := clientText{
+			Name: c.Name, Key: textfile.ToHex(c.Key[:]), Use: c.Use, Create: c.Create,
+			Read: c.Read, Own: c.Own, MaxKeys: c.MaxKeys, MaxFreezes: c.MaxFreezes,
+		}
 		for _, a := range c.Approvers {
 			text.Approvers = append(text.Approvers, approverText{a.Group, textfile.ToHex(a.Key[:])})
 		}
@@ -119,6 +126,7 @@ func (f *policyFile) rules() (Rules, error) {
 	}
 	for i, c := range f.Clients {
 		r.Clients[i] = Client{Name: c.Name, Use: c.Use, Create: c.Create, Approvers: make([]Approver, len(c.Approvers))}
+		r.Clients[i].Tenancy = Tenancy{Read: c.Read, Own: c.Own, MaxKeys: c.MaxKeys, MaxFreezes: c.MaxFreezes}
 		err := c.Key.Into(r.Clients[i].Key[:], "a client's key")
 		for j, a := range c.Approvers {
 			approver := &r.Clients[i].Approvers[j]

@@ -13,7 +13,7 @@ import (
 // Cause is why a request is refused, or [Allowed].
 type Cause uint8
 
-// The causes. The last two are told only to a client that may use the key's group.
+// The causes. The last three are told only to a client that may use the key's group.
 const (
 	Allowed Cause = iota
 	Unlisted
@@ -21,6 +21,7 @@ const (
 	NoGroup
 	Disabled
 	Unapproved
+	Frozen
 )
 
 func (c Cause) String() string {
@@ -31,6 +32,7 @@ func (c Cause) String() string {
 		NoGroup:    "the client may not use the key's group",
 		Disabled:   "the key is disabled",
 		Unapproved: "the approver's tag is missing or does not fit the request",
+		Frozen:     "the group's owner has frozen the key",
 	}[c]
 }
 
@@ -130,7 +132,7 @@ func (g *Gate) binds(against ident.PartySet) bool {
 	return against != 0 && (against.Has(g.self.Number) || against.Len() >= g.revokers)
 }
 
-// MayRead judges a client's request to see or cancel a signature. The child is
+// MayRead judges a client's request to see, store or cancel a signature. The child is
 // the key that signs, which is key itself unless the request has a path.
 func (g *Gate) MayRead(client ident.Client, key, child ident.Key, group string) Cause {
 	_, cause := g.judge(g.standing(client, group), key, child)
@@ -210,7 +212,7 @@ func (g *Gate) DisablesAny() bool {
 
 // MayCreate reports whether the client may make keys in the group.
 func (g *Gate) MayCreate(client ident.Client, group string) bool {
-	return g.grants(client, func(c *Client) bool { return c.creates(group) })
+	return g.grants(client, func(c *Client) bool { return c.Creates(group) })
 }
 
 // MaySee reports whether the client may list the group's keys, disabled or not.

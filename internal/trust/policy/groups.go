@@ -20,7 +20,7 @@ func (g *Gate) NextVisible(client ident.Client, group string) (next string, more
 	if c.Has(AnyGroup) {
 		return after, true
 	}
-	for _, groups := range [][]string{c.Use, c.Create} {
+	for _, groups := range [][]string{c.Use, c.Create, c.Read, c.Own} {
 		if i, _ := slices.BinarySearch(groups, after); i < len(groups) && (!more || groups[i] < next) {
 			next = groups[i]
 			more = true

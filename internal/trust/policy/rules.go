@@ -44,6 +44,7 @@ type Client struct {
 	Create []string // groups in which it may make keys
 	// Approvers has at most one entry for a group, in order. An entry for [AnyGroup] holds for groups that have none.
 	Approvers []Approver
+	Tenancy
 }
 
 // Approver is a second client that must approve each request to sign with a group's keys (rule 28).
@@ -72,10 +73,11 @@ func (c *Client) ApproverFor(group string) (key secret.ClientKey, needed bool) {
 // Uses reports whether the client may use a group's keys.
 func (c *Client) Uses(group string) bool { return c != nil && covers(c.Use, group) }
 
-func (c *Client) creates(group string) bool { return c != nil && covers(c.Create, group) }
+// Creates reports whether the client may make keys in a group.
+func (c *Client) Creates(group string) bool { return c != nil && covers(c.Create, group) }
 
-// Has reports whether the client may use or make keys of a group.
-func (c *Client) Has(group string) bool { return c.Uses(group) || c.creates(group) }
+// Has reports whether the client has any right in a group.
+func (c *Client) Has(group string) bool { return c.reads(group) || c.Creates(group) || c.owns(group) }
 
 // covers reports whether a sorted list has the group, or [AnyGroup].
 func covers(sorted []string, group string) bool {
@@ -132,6 +134,8 @@ func (r Rules) canonical() Rules {
 	for i := range r.Clients {
 		c := &r.Clients[i]
 		c.Use, c.Create = sortedSet(c.Use, strings.Compare), sortedSet(c.Create, strings.Compare)
+		c.Read = sortedSet(c.Read, strings.Compare)
+		c.Own = sortedSet(c.Own, strings.Compare)
 		c.Approvers = sortedSet(c.Approvers, byGroup)
 	}
 	r.Disabled = sortedSet(r.Disabled, func(a, b ident.Key) int { return bytes.Compare(a[:], b[:]) })
@@ -163,7 +167,10 @@ func (r Rules) check() error {
 			return fmt.Errorf("clients %q and %q have the same key; a client is listed once", other, c.Name)
 		}
 		names[c.Key] = c.Name
-		for _, group := range slices.Concat(c.named(), c.Create) {
+		if min(c.MaxKeys, c.MaxFreezes) < 0 || max(c.MaxKeys, c.MaxFreezes) > MaxLimit {
+			return fmt.Errorf("the limits of client %q must be 0 to %d", c.Name, MaxLimit)
+		}
+		for _, group := range slices.Concat(c.named(), c.Create, c.Read, c.Own) {
 			if err := checkName(group); err != nil {
 				return fmt.Errorf("group %w", err)
 			}

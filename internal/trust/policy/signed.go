@@ -174,7 +174,7 @@ func (s *Signed) encode() []byte {
 	if slices.ContainsFunc(s.rules.Clients, func(c Client) bool { return len(c.Approvers) > 0 }) {
 		format = approversFormat
 	}
-	if len(s.rules.Imports) > 0 {
+	if len(s.rules.Imports) > 0 || slices.ContainsFunc(s.rules.Clients, func(c Client) bool { return !c.noTenancy() }) {
 		format = thirdFormat
 	}
 	return codec.Append([]byte(domain+format+"\x00"), s.fields(format))
@@ -195,6 +195,9 @@ func (s *Signed) fields(format string) func(*codec.Codec) {
 			c.Fixed(client.Key[:])
 			codec.List(c, &client.Use, MaxBytes, name)
 			codec.List(c, &client.Create, MaxBytes, name)
+			if format == thirdFormat {
+				client.tenancyFields(c, name)
+			}
 			if format != plainFormat {
 				codec.List(c, &client.Approvers, MaxBytes/len(secret.ClientKey{}), func(a *Approver, c *codec.Codec) {
 					name(&a.Group, c)

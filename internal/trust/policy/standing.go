@@ -15,6 +15,8 @@ type standing struct {
 	against    ident.PartySet // the operators who do not let it use the group
 	supervised bool           // some policy names an approver
 	byKey      bool           // some policy disables keys
+
+	againstReading ident.PartySet // those who do not even let it look
 }
 
 // standings is those that one gate has lately worked out. A new one displaces
@@ -40,6 +42,8 @@ func (g *Gate) standing(client ident.Client, group string) *standing {
 		against:    g.whose(func(s *Signed) bool { return !s.clients[client].Uses(group) }),
 		supervised: supervisors != 0,
 		byKey:      g.DisablesAny(),
+
+		againstReading: g.whose(func(s *Signed) bool { return !s.clients[client].reads(group) }),
 	}
 	slot.Store(st)
 	return st

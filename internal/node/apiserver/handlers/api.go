@@ -44,6 +44,7 @@ type API struct {
 	signer     service.Signer
 	keys       service.Keys
 	poller     service.Poller
+	freezer    service.Freezer
 	jobStore   jobs.Store
 	jobRoom    jobRoom
 	gateways   sync.Map        // of gatewayKey to *jobs.Gateway
@@ -70,6 +71,7 @@ type Config struct {
 	Signer   service.Signer
 	Keys     service.Keys
 	Poller   service.Poller
+	Freezer  service.Freezer
 	Jobs     jobs.Store   // nil: none
 	Log      *slog.Logger // for refusals; nil: none
 }
@@ -79,6 +81,7 @@ func New(closing context.Context, crew *paced.Crew, cfg Config) *API {
 	a := &API{origin: cfg.Manifest.Origin().Cluster().ID, signer: cfg.Signer, keys: cfg.Keys, poller: cfg.Poller, closing: closing, crew: crew}
 	a.intake.signer, a.intake.crew = cfg.Signer, crew
 	a.jobStore = cfg.Jobs
+	a.freezer = cfg.Freezer
 	a.refusals.log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	a.identity = &pb.Coordinator{
 		Cluster: hex.EncodeToString(a.origin[:]),

@@ -19,6 +19,8 @@ import (
 // grantFlags say on what terms a client gets groups.
 type grantFlags struct {
 	create     bool
+	own        bool
+	readOnly   bool
 	approver   string
 	noApprover bool
 }
@@ -28,11 +30,20 @@ func addGrantFlags(cmd *cobra.Command) *grantFlags {
 	cmd.Flags().BoolVar(&f.create, "create", false, "also let it make keys in those groups")
 	cmd.Flags().StringVar(&f.approver, "approver", "", "make it need, in those groups, the approval of the client with this card `FILE`")
 	cmd.Flags().BoolVar(&f.noApprover, "no-approver", false, "let it sign alone in groups where another client needs an approver")
-	cmd.MarkFlagsMutuallyExclusive("approver", "no-approver")
+	cmd.Flags().BoolVar(&f.own, "own", false, "also let it freeze and thaw the keys of those groups")
+	cmd.Flags().BoolVar(&f.readOnly, "read-only", false, "let it look up those groups' keys and signatures, and neither sign nor cancel")
+	cmd.MarkFlagsMutuallyExclusive("approver", "no-approver", "read-only")
+	cmd.MarkFlagsMutuallyExclusive("create", "read-only")
 	return f
 }
 
 func (f *grantFlags) grant(client *policy.Client, groups []string) error {
+	if f.own {
+		client.AllowOwning(groups)
+	}
+	if f.readOnly {
+		return client.AllowReading(groups)
+	}
 	client.Allow(groups, f.create)
 	if f.approver == "" {
 		return nil
@@ -82,8 +93,8 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 }
 
 func (f *clientFlags) add(rules *policy.Rules, name, card string) error {
-	if (f.create || f.approver != "") && len(f.groups) == 0 {
-		return errors.New("--create and --approver each need a --group")
+	if (f.create || f.own || f.readOnly || f.approver != "") && len(f.groups) == 0 {
+		return errors.New("--own, --read-only, --create and --approver each need a --group")
 	}
 	key, err := secret.LoadClientCard(card)
 	if err != nil {
@@ -158,12 +169,17 @@ func newAllowGroupCmd() *cobra.Command {
 }
 
 func newDenyGroupCmd() *cobra.Command {
-	cmd := &cobra.Command{Use: "deny-group CLIENT GROUP...", Short: "Stop a client using and making the keys of groups", Args: positional(2)}
+	cmd := &cobra.Command{Use: "deny-group CLIENT GROUP...", Short: "Take all its rights in groups away from a client", Args: positional(2)}
 	createOnly := cmd.Flags().Bool("create-only", false, "stop only its making of keys")
+	ownOnly := cmd.Flags().Bool("own-only", false, "stop only its freezing and thawing")
+	cmd.MarkFlagsMutuallyExclusive("create-only", "own-only")
 	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error {
 		client, err := rules.Find(args[0])
 		if err != nil {
 			return err
+		}
+		if *ownOnly {
+			return client.Disown(spellGroups(args[1:], client.Own))
 		}
 		return client.Deny(spellGroups(args[1:], client.Use), *createOnly)
 	})

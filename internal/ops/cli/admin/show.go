@@ -75,6 +75,7 @@ func printPolicy(w io.Writer, s *policy.Signed, labels map[ident.Key]string) {
 			kind = "revoked"
 		}
 		fmt.Fprintf(w, "%-12s %v %q use=%q create=%q\n", kind, c.Key.ID(), c.ListedAs(), c.Use, c.Create)
+		printTenancy(w, c.Tenancy)
 		for _, a := range c.Approvers {
 			fmt.Fprintf(w, "  approver   %v for group %q\n", a.Key.ID(), a.Group)
 		}

@@ -54,12 +54,22 @@ func exportBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*
 	if errors.Is(err, backup.ErrNoKeys) {
 		err = fmt.Errorf("%w: %s", err, dataDir)
 	}
-	return report, err
+	if err != nil {
+		return report, err
+	}
+	frozen := freezesOf(o, dataDir, dir)
+	return frozen.report(report, frozen.Export(dir, frozen.stored))
 }
 
-func verifyBackup(cmd *cobra.Command, o backup.Operator, _, dir string) (*backup.Report, error) {
+func verifyBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error) {
 	o.Checkpoint = o.CheckpointFor(dir)
-	return o.Verify(cmd.Context(), os.DirFS(dir))
+	offline, _ := cmd.Flags().GetBool("offline")
+	frozen := freezesOf(o, dataDir, dir)
+	// First, so that few freezes that are made meanwhile count against the backup.
+	if err := frozen.verify(offline || cmd.Name() == "list"); err != nil {
+		return nil, err
+	}
+	return frozen.report(o.Verify(cmd.Context(), os.DirFS(dir)))
 }
 
 func restoreBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error) {
@@ -82,7 +92,12 @@ func restoreBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (
 		return nil, err
 	}
 	defer d.Close()
-	return o.Restore(cmd.Context(), os.DirFS(dir), d, known)
+	frozen := freezesOf(o, dataDir, dir)
+	// First, so that no key comes back thawed.
+	if err := frozen.restore(d); err != nil {
+		return nil, err
+	}
+	return frozen.report(o.Restore(cmd.Context(), os.DirFS(dir), d, known))
 }
 
 func newBackupAction(verb, short string, act backupAction) *cobra.Command {

@@ -29,6 +29,11 @@ func (g *Gate) MayRead(client ident.Client, _, _ ident.Key, _ string) policy.Cau
 	return policy.Allowed
 }
 
+// MayLookUp implements check.Gate.
+func (g *Gate) MayLookUp(client ident.Client, key, child ident.Key, group string) policy.Cause {
+	return g.MayRead(client, key, child, group)
+}
+
 // MaySign implements check.Gate.
 func (g *Gate) MaySign(client ident.Client, key, child ident.Key, group string, _ ident.Digest, _ *ident.Tag) policy.Cause {
 	return g.MayRead(client, key, child, group)

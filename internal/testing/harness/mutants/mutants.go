@@ -19,7 +19,7 @@ import (
 )
 
 // Rules is how many rules docs/protocol.md numbers.
-const Rules = 35
+const Rules = 36
 
 // The ways in which a list of breaks fails.
 var (

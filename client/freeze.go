@@ -1,0 +1,166 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/caller/line"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/freeze"
+)
+
+// Target is a stored key with all its children or, with a Path, one child.
+type Target struct {
+	Key  KeyID
+	Path string
+}
+
+// freezesAtOnce keeps within what a party allows one coordinator.
+const freezesAtOnce = 4
+
+// Freeze stops targets signing, for every client and in every cell. The policies must name this
+// client as an owner of their group. It returns how many parties could be rolled back without
+// undoing that, which is n-t if all are up. After an error some may be frozen, so call it again.
+func (c *Client) Freeze(ctx context.Context, group string, targets ...Target) (withstands int, _ error) {
+	var nonce freeze.Nonce
+	rand.Read(nonce[:])
+	return c.changeFreezes(ctx, group, targets, func(q freeze.Query, now freeze.States) freeze.Change { return q.Freezing(now, nonce) })
+}
+
+// Thaw undoes Freeze. Thawing a key does not thaw the paths that were frozen by themselves.
+func (c *Client) Thaw(ctx context.Context, group string, targets ...Target) (withstands int, _ error) {
+	return c.changeFreezes(ctx, group, targets, freeze.Query.Thawing)
+}
+
+// Frozen reports whether each target is itself frozen, on the coordinator's word.
+func (c *Client) Frozen(ctx context.Context, group string, targets ...Target) ([]bool, error) {
+	var frozen sync.Map
+	err := eachQuery(group, targets, func(q freeze.Query) error {
+		now, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*freeze.States, error) {
+			now, err := c.freezeStates(ctx, api, q)
+			return &now, err
+		})
+		for i := 0; i < len(q.Targets) && err == nil; i++ {
+			if (*now)[i].Frozen() {
+				frozen.Store(q.Targets[i], nil)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	answers := make([]bool, len(targets))
+	for i, t := range targets {
+		_, answers[i] = frozen.Load(t.inner())
+	}
+	return answers, nil
+}
+
+func (t Target) inner() freeze.Target {
+	return freeze.Target{Key: ident.Key(t.Key), Path: pb.Label(t.Path)}
+}
+
+// eachQuery checks all the targets, and then does something with each batch. One that fails stops no other.
+func eachQuery(group string, targets []Target, do func(freeze.Query) error) error {
+	if len(targets) == 0 {
+		return invalid("keys", errors.New("none was given"))
+	}
+	var distinct []freeze.Target
+	seen := make(map[freeze.Target]bool, len(targets))
+	for _, given := range targets {
+		t := given.inner()
+		if no := service.CheckPath(t.Path); given.Path != "" && no != nil {
+			return invalid("path", errors.New(no.Message))
+		}
+		if !seen[t] {
+			seen[t] = true
+			distinct = append(distinct, t)
+		}
+	}
+	var calls errgroup.Group
+	calls.SetLimit(freezesAtOnce)
+	for some := range slices.Chunk(distinct, freeze.MaxItems) {
+		calls.Go(func() error { return do(freeze.Query{Group: pb.Group(group), Targets: some}) })
+	}
+	return calls.Wait()
+}
+
+// planner makes a change from the targets' states.
+type planner func(freeze.Query, freeze.States) freeze.Change
+
+func (c *Client) changeFreezes(ctx context.Context, group string, targets []Target, plan planner) (int, error) {
+	var mu sync.Mutex
+	withstands := ident.MaxParties
+	err := eachQuery(group, targets, func(q freeze.Query) error {
+		reply, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
+			return c.tryChange(ctx, api, q, plan)
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		withstands = min(withstands, int(reply.GetWithstands()))
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return withstands, nil
+}
+
+func (c *Client) tryChange(ctx context.Context, api pb.SignerClient, q freeze.Query, plan planner) (*pb.FreezeResponse, error) {
+	now, err := c.freezeStates(ctx, api, q)
+	if err != nil {
+		return nil, err
+	}
+	change := plan(q, now)
+	request, cover := c.freezeRequest(change.Query, change.Digest)
+	for i := range change.Marks {
+		request.Keys[i].Mark = change.Marks[i][:]
+	}
+	call := api.Freeze
+	if change.Thaw {
+		call = api.Thaw
+	}
+	reply, err := call(ctx, request, cover)
+	if err != nil {
+		return nil, err
+	}
+	return reply, c.cfg.Identity.inner().CheckReceipts(&change, reply.Receipts)
+}
+
+func (c *Client) freezeRequest(q freeze.Query, digest func(ident.ClusterID) ident.Digest) (*pb.FreezeRequest, line.Covering) {
+	tags, cover := c.cfg.Identity.inner().Approve(digest)
+	request := &pb.FreezeRequest{Group: &q.Group, Tags: tags}
+	for _, t := range q.Targets {
+		target := &pb.FreezeTarget{Key: t.Key.String()}
+		if t.Path != "" {
+			target.Path = &t.Path
+		}
+		request.Keys = append(request.Keys, target)
+	}
+	return request, cover
+}
+
+func (c *Client) freezeStates(ctx context.Context, api pb.SignerClient, q freeze.Query) (now freeze.States, _ error) {
+	request, cover := c.freezeRequest(q, q.Digest)
+	reply, err := api.GetFreezes(ctx, request, cover)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range reply.States {
+		if len(s.Mark) == len(freeze.Mark{}) {
+			now = append(now, freeze.State{Mark: freeze.Mark(s.Mark), Thawed: !s.Frozen})
+		}
+	}
+	if len(now) != len(q.Targets) {
+		return nil, line.ErrOtherKeys
+	}
+	return now, nil
+}

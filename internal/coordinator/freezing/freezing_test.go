@@ -1,0 +1,77 @@
+package freezing
+
+import (
+	"testing"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/freeze"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+)
+
+var cluster = fixture.Seeded(1)
+
+// play starts a step, and has parties 1 and up give the replies, each twice. The rest are silent.
+func play(step func(*Desk), replies ...wire.FreezeReply) {
+	h := hosttest.New(1)
+	d := New(h, cluster.Manifest, 0, func() (all []ident.Peer) {
+		for p := range cluster.Manifest.Cluster().Everyone().All() {
+			all = append(all, ident.Peer{Party: p}, ident.Peer{Party: p, Incarnation: ident.Incarnation{1}})
+		}
+		return all
+	})
+	step(d)
+	for _, sent := range h.Outbox[:2*len(replies)] {
+		reply := replies[sent.To.Party-1]
+		reply.Ticket = sent.Message.(*wire.FreezeCall).Ticket
+		d.Receive(sent.To, &reply)
+	}
+	h.Advance(patience)
+}
+
+func TestAChangeIsDoneOnFourPartiesGoodSignatures(t *testing.T) {
+	r := &freeze.Record{Epoch: cluster.Manifest.Cluster().ID}
+	for signers := 3; signers <= 7; signers++ {
+		replies := make([]wire.FreezeReply, 7)
+		for i := range replies {
+			replies[i].Signature = freeze.Synced.Sign(cluster.Parties[min(i, signers-1)].Identity(), r.ID())
+		}
+		calls := 0
+		play(func(d *Desk) {
+			d.Store(r, func(result service.Changed, no *service.Refusal) {
+				calls++
+				if (no == nil) != (signers >= 4) || result.Withstands != signers-4 {
+					t.Errorf("with %d signers it withstands %d: %v", signers, result.Withstands, no)
+				}
+			})
+		}, replies...)
+		if calls != 1 {
+			t.Errorf("%d answers", calls)
+		}
+	}
+}
+
+func TestThreeLiarsDecideNothing(t *testing.T) {
+	q := &freeze.Query{Targets: make([]freeze.Target, 1)}
+	truth := wire.FreezeReply{States: freeze.States{{Mark: freeze.Mark{3: 1}}}}
+	for _, lie := range []wire.FreezeReply{{States: make(freeze.States, 1)}, {Verdict: wire.FreezeDenied}, {Verdict: wire.FreezeNoKey}} {
+		var got freeze.States
+		var no *service.Refusal
+		read := func(d *Desk) {
+			d.Read(q, new(service.Approval), func(states freeze.States, why *service.Refusal) {
+				got = states
+				no = why
+			})
+		}
+		play(read, lie, lie, lie, truth, truth, truth)
+		if no == nil || no.Code != service.Retry {
+			t.Errorf("three against three: %v", no)
+		}
+		play(read, lie, lie, lie, truth, truth, truth, truth)
+		if no != nil || !got[0].Frozen() {
+			t.Errorf("three against four: %v, %v", got, no)
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/freezing"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/freeze"
+)
+
+type outcome[T any] struct {
+	value T
+	no    *service.Refusal
+}
+
+// inAnyCell tries one cell after another until one gives more than a retry. It starts with
+// those that can sign, and of those with the lowest, which has new keys first.
+func inAnyCell[T any](ctx context.Context, v *view, step func(*freezing.Desk, func(T, *service.Refusal))) (none T, _ error) {
+	var ready, others []*cell
+	for _, c := range v.all {
+		if c.machine.Ready() {
+			ready = append(ready, c)
+		} else {
+			others = append(others, c)
+		}
+	}
+	var first *service.Refusal
+	for _, c := range append(ready, others...) {
+		got, err := gather(ctx, []*cell{c}, func(c *cell, answer func(outcome[T])) {
+			step(c.machine.Freezing(), func(value T, no *service.Refusal) { answer(outcome[T]{value, no}) })
+		})
+		switch {
+		case err != nil:
+			return none, err
+		case got[0].no == nil:
+			return got[0].value, nil
+		case got[0].no.Code != service.Retry:
+			return none, got[0].no
+		}
+		first = cmp.Or(first, got[0].no)
+	}
+	return none, first
+}
+
+// States implements service.Freezer.
+func (e *Epochs) States(ctx context.Context, q freeze.Query, a service.Approval) (freeze.States, error) {
+	return inAnyCell(ctx, e.chain.Load().of(a.Epoch).view.Load(), func(d *freezing.Desk, done func(freeze.States, *service.Refusal)) {
+		d.Read(&q, &a, done)
+	})
+}
+
+// Change implements service.Freezer. It takes the word of every cell of every epoch that can sign (rule 31).
+func (e *Epochs) Change(ctx context.Context, ch freeze.Change, a service.Approval) (service.Changed, error) {
+	chain := e.chain.Load()
+	own := chain.of(a.Epoch)
+	record, err := inAnyCell(ctx, own.view.Load(), func(d *freezing.Desk, done func(*freeze.Record, *service.Refusal)) {
+		d.Certify(&ch, &a, done)
+	})
+	if err != nil {
+		return service.Changed{}, err
+	}
+	var cells []*cell
+	for _, x := range chain.epochs {
+		cells = append(cells, x.view.Load().all...)
+	}
+	got, err := gather(ctx, cells, func(c *cell, answer func(outcome[service.Changed])) { c.storeFreeze(record, cells, answer) })
+	if err != nil {
+		return service.Changed{}, err
+	}
+	total := service.Changed{Withstands: ident.MaxParties}
+	var no *service.Refusal
+	if len(chain.foreign) > 0 {
+		no = &service.Refusal{Message: "an earlier epoch does not list this coordinator; ask another"}
+	}
+	for i, one := range got {
+		no = cmp.Or(no, one.no)
+		total.Withstands = min(total.Withstands, one.value.Withstands)
+		if chain.of(cells[i].number) == own && one.value.Synced.Present() != 0 {
+			total.Synced = one.value.Synced
+		}
+	}
+	if no != nil {
+		return service.Changed{}, &service.Refusal{Code: service.Retry, Message: "the change may hold in only some cells: " + no.Message}
+	}
+	return total, nil
+}
+
+// storeFreeze is a step. It goes by the parties' manifest, which may list more cells than this coordinator serves.
+func (c *cell) storeFreeze(record *freeze.Record, served []*cell, answer func(outcome[service.Changed])) {
+	relay := c.machine.Relay()
+	c.machine.Freezing().Store(record, func(result service.Changed, no *service.Refusal) {
+		m := relay.History().InForce()
+		if m.Cell(c.number) == nil && len(relay.Parties()) < m.Threshold { // it was removed, and cannot sign
+			result = service.Changed{Withstands: ident.MaxParties}
+			no = nil
+		}
+		for _, listed := range m.Cells {
+			if !slices.ContainsFunc(served, func(other *cell) bool { return other.number == listed.Number }) {
+				no = &service.Refusal{Code: service.Retry, Message: fmt.Sprintf("this coordinator's manifest lacks cell %d", listed.Number)}
+			}
+		}
+		answer(outcome[service.Changed]{result, no})
+	})
+}

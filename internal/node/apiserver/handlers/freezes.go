@@ -1,0 +1,144 @@
+package handlers
+
+import (
+	"context"
+	"crypto/rand"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/freeze"
+)
+
+// Freeze implements pb.SignerServer.
+func (a *API) Freeze(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
+	return a.changeFreezes(ctx, r, false)
+}
+
+// Thaw implements pb.SignerServer.
+func (a *API) Thaw(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
+	return a.changeFreezes(ctx, r, true)
+}
+
+// GetFreezes implements pb.SignerServer.
+func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreezesResponse, error) {
+	q, err := a.targetsOf(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	states, err := askKeys(ctx, a, q, r.Tags, a.freezer.States)
+	reply := new(pb.GetFreezesResponse)
+	for _, s := range states {
+		reply.States = append(reply.States, &pb.FreezeState{Frozen: s.Frozen(), Mark: s.Mark[:]})
+	}
+	return reply, err
+}
+
+func (a *API) changeFreezes(ctx context.Context, r *pb.FreezeRequest, thaw bool) (*pb.FreezeResponse, error) {
+	q, err := a.targetsOf(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	change, err := a.changeOf(ctx, r, q, thaw)
+	if err != nil {
+		return nil, err
+	}
+	done, err := askKeys(ctx, a, change, r.Tags, a.freezer.Change)
+	if err != nil {
+		return nil, err
+	}
+	reply := &pb.FreezeResponse{Withstands: uint32(done.Withstands)}
+	if len(r.Tags) == 0 {
+		return reply, nil
+	}
+	for p := range done.Synced.Present().All() {
+		reply.Receipts = append(reply.Receipts, &pb.Voucher{Party: uint32(p), Signature: done.Synced[p-1][:]})
+	}
+	return reply, nil
+}
+
+// changeOf takes the request's marks, or chooses them for a bearer that gave none.
+func (a *API) changeOf(ctx context.Context, r *pb.FreezeRequest, q freeze.Query, thaw bool) (freeze.Change, error) {
+	change := freeze.Change{Query: q, Thaw: thaw}
+	unmarked := len(r.Tags) == 0
+	for _, target := range r.Keys {
+		unmarked = unmarked && len(target.Mark) == 0
+		if len(target.Mark) == len(freeze.Mark{}) {
+			change.Marks = append(change.Marks, freeze.Mark(target.Mark))
+		}
+	}
+	if len(change.Marks) == len(q.Targets) {
+		return change, nil
+	}
+	if !unmarked {
+		return change, refusal.Invalid("keys", "each needs a mark of %d bytes, unless the bearer of a token omits all", len(freeze.Mark{}))
+	}
+	now, err := askKeys(ctx, a, q, nil, a.freezer.States)
+	if thaw {
+		return q.Thawing(now), err
+	}
+	var nonce freeze.Nonce
+	rand.Read(nonce[:])
+	return q.Freezing(now, nonce), err
+}
+
+func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest) (freeze.Query, error) {
+	p := admission.PassOf(ctx)
+	q := freeze.Query{Group: groupOf(p.Caller, r.Group)}
+	if no := checkGroup(r.Group); no != nil {
+		return q, no
+	}
+	if len(r.Keys) == 0 || len(r.Keys) > freeze.MaxItems {
+		return q, refusal.Invalid("keys", "one call takes 1 to %d, and this one has %d", freeze.MaxItems, len(r.Keys))
+	}
+	if no := p.Work(len(r.Keys) * itemCost); no != nil {
+		return q, no
+	}
+	for i, given := range r.Keys {
+		path, no := pathOf(given.Path)
+		key, err := ident.ParseKey(given.Key)
+		switch {
+		case no != nil:
+			return q, no
+		case (given.Key == "") == (given.Label == ""):
+			return q, refusal.Invalid("keys", "key %d: give either its key or its label", i)
+		case given.Label != "" && p.Tagger == nil:
+			return q, refusal.Invalid("keys", "key %d: only the bearer of a gateway's token may give a label", i)
+		case given.Label == "" && err != nil:
+			return q, refusal.Invalid("keys", "key %d: %v", i, err)
+		}
+		q.Targets = append(q.Targets, freeze.Target{Key: key, Path: path})
+	}
+	if err := a.findTargets(ctx, r, &q); err != nil {
+		return q, err
+	}
+	if no := service.CheckTargets(&q); no != nil {
+		return q, refusal.Of(no)
+	}
+	return q, nil
+}
+
+// findTargets fills in the keys that were given by label.
+func (a *API) findTargets(ctx context.Context, r *pb.FreezeRequest, q *freeze.Query) error {
+	var search service.FindKeys
+	var places []int
+	for i, given := range r.Keys {
+		if given.Label != "" {
+			search.Names = append(search.Names, service.FindKey{Group: q.Group, Label: pb.Label(given.Label)})
+			places = append(places, i)
+		}
+	}
+	if len(places) == 0 {
+		return nil
+	}
+	findings, err := askKeys(ctx, a, search, nil, a.keys.FindAll)
+	for i, found := range findings {
+		if found.Refusal != nil {
+			return refusal.Of(found.Refusal)
+		}
+		q.Targets[places[i]].Key = found.Key.ID
+	}
+	return err
+}

@@ -1,0 +1,116 @@
+package callers
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/cli/command"
+	"keelway.example/oncesig/internal/ops/retire"
+)
+
+func init() {
+	command.Register("keys", func() *cobra.Command {
+		return newFreezeSwitch("freeze", "Stop keys of a group that you own signing, with all their derived keys", "frozen", (*client.Client).Freeze)
+	})
+	command.Register("keys", func() *cobra.Command { return newFreezeSwitch("thaw", "Undo freeze", "thawed", (*client.Client).Thaw) })
+	command.Register("keys", newKeysFrozenCmd)
+}
+
+type freezeChange func(*client.Client, context.Context, string, ...client.Target) (int, error)
+
+func newFreezeSwitch(verb, short, done string, change freezeChange) *cobra.Command {
+	cmd := &cobra.Command{Use: verb + " [KEY...]", Short: short}
+	cmd.Example = fmt.Sprintf("  oncesig keys %[1]s --group retail alice bob\n  oncesig keys %[1]s deposits --path customer/17\n  oncesig keys %[1]s --keys keys.tsv", verb)
+	return onTargets(cmd, func(c *client.Client, group string, targets []client.Target) error {
+		withstands, err := change(c, cmd.Context(), group, targets...)
+		if errors.Is(err, client.ErrRetry) {
+			return fmt.Errorf("%w\nSome may be %s already; run the same command again", err, done)
+		}
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%d %s in group %q; hostile hosts that this withstands: %d\n", len(targets), done, group, withstands)
+		return nil
+	})
+}
+
+func newKeysFrozenCmd() *cobra.Command {
+	cmd := &cobra.Command{Use: "frozen [KEY...]", Short: "Print those of the keys that are frozen"}
+	return onTargets(cmd, func(c *client.Client, group string, targets []client.Target) error {
+		for _, t := range targets { // a frozen key stops its paths too
+			if t.Path != "" {
+				targets = append(targets, client.Target{Key: t.Key})
+			}
+		}
+		frozen, err := c.Frozen(cmd.Context(), group, targets...)
+		out := bufio.NewWriter(cmd.OutOrStdout()) // it keeps the first error for Flush
+		for i := range frozen {
+			if frozen[i] && targets[i].Path == "" {
+				fmt.Fprintln(out, targets[i].Key)
+			} else if frozen[i] {
+				fmt.Fprintf(out, "%v\t%s\n", targets[i].Key, targets[i].Path)
+			}
+		}
+		return errors.Join(err, out.Flush())
+	})
+}
+
+// onTargets makes a command that does something with the keys of each group that its arguments name.
+func onTargets(cmd *cobra.Command, do func(c *client.Client, group string, targets []client.Target) error) *cobra.Command {
+	conn := command.AddConnectFlags(cmd)
+	path := command.AddPathFlag(cmd)
+	group := cmd.Flags().String("group", client.DefaultGroup, "the group of a label, or of a line of --keys that has only an ID")
+	list := cmd.Flags().String("keys", "", "a `FILE` of keys, as \"oncesig keys list\" prints them")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if (len(args) > 0) == (*list != "") {
+			return errors.New("give the keys in one way: as arguments, by ID or label, or with --keys FILE")
+		}
+		c, err := conn.Open()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		byGroup := map[string][]client.Target{}
+		add := func(key client.Key) {
+			byGroup[key.Group] = append(byGroup[key.Group], client.Target{Key: key.ID, Path: path.String()})
+		}
+		for _, arg := range args {
+			key, err := command.FindKey(cmd.Context(), c, *group, arg)
+			if err != nil {
+				return err
+			}
+			add(key)
+		}
+		if err := readKeys(*list, *group, add); err != nil {
+			return fmt.Errorf("--keys: %w", err)
+		}
+		for _, group := range slices.Sorted(maps.Keys(byGroup)) {
+			err = errors.Join(err, do(c, group, byGroup[group]))
+		}
+		return err
+	}
+	return cmd
+}
+
+func readKeys(path, group string, add func(client.Key)) error {
+	if path == "" {
+		return nil
+	}
+	listed, err := retire.ReadList(path)
+	if err != nil {
+		return err
+	}
+	defer listed.Close()
+	for key := range listed.All() {
+		add(client.Key{ID: client.KeyID(key.ID), Group: cmp.Or(key.Group, group)})
+	}
+	return listed.Err()
+}

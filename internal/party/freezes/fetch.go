@@ -1,0 +1,184 @@
+package freezes
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+const (
+	cursorsName, cursorsKind = "policies/freezes.cursors", "freeze cursors v1"
+	maxCursors               = 1 << 12
+	saveEvery                = time.Second
+
+	// A peer has firstWait to give a page, and twice as long after each that it has not.
+	firstWait, longestWait = time.Second, 16 * time.Second
+)
+
+// fetching follows the log of each peer and twin, a page at a time. None waits for another, so a liar costs only its own answer (rule 27).
+type fetching struct {
+	sources []*source
+	// level has each party whose whole log this one has had since it started.
+	level      map[ident.Peer]bool
+	levelPeers int // of its own cell
+
+	cursors         []cursor
+	unsaved, saving bool
+	saveAfter       time.Duration
+}
+
+// source is a linked party that has listed its log.
+type source struct {
+	ident.Peer
+	head, cursor ident.Edition
+	ahead        bool // it is a twin that had more when it was first heard
+
+	ticket      wire.Ticket // of the page that is asked for
+	taking      bool        // that page is in the intake
+	wait, askAt time.Duration
+}
+
+// cursor is the place in another party's log up to which this one has synced everything.
+type cursor struct {
+	party ident.Peer
+	place ident.Edition
+}
+
+// CaughtUp reports whether the party may sign. It must have all that t-1 peers have listed
+// since it started. In a new cell those have nothing, so it also waits for a twin that is ahead.
+func (k *Keeper) CaughtUp() bool {
+	return k.levelPeers >= k.cfg.Cluster.Threshold-1 && !slices.ContainsFunc(k.sources, func(s *source) bool { return s.ahead })
+}
+
+// LinkDown forgets a peer.
+func (k *Keeper) LinkDown(peer ident.Peer) {
+	k.sources = slices.DeleteFunc(k.sources, func(s *source) bool { return s.Peer == peer })
+}
+
+func (k *Keeper) source(peer ident.Peer) *source {
+	if i := slices.IndexFunc(k.sources, func(s *source) bool { return s.Peer == peer }); i >= 0 {
+		return k.sources[i]
+	}
+	return nil
+}
+
+func (k *Keeper) cursor(peer ident.Peer) *ident.Edition {
+	i := slices.IndexFunc(k.cursors, func(c cursor) bool { return c.party == peer.Identity() })
+	if i < 0 {
+		i = len(k.cursors)
+		k.cursors = append(k.cursors, cursor{party: peer.Identity()})
+	}
+	return &k.cursors[i].place
+}
+
+func (k *Keeper) takeListing(from ident.Peer, m *wire.Listing) {
+	if !from.IsParty() {
+		return
+	}
+	s := k.source(from)
+	if s == nil {
+		s = &source{Peer: from, cursor: *k.cursor(from)}
+		s.ahead = from.Cell != k.cfg.Self.Cell && !k.level[from.Identity()] && m.FreezeWeight > k.Table.Weight()
+		k.sources = append(k.sources, s)
+	}
+	s.head = m.Freezes
+	if s.head.Version == 0 {
+		s.cursor = s.head
+	}
+	if s.cursor == s.head {
+		k.noteLevel(s)
+	}
+	k.fetch(s)
+}
+
+func (k *Keeper) noteLevel(s *source) {
+	s.ahead = false
+	if !k.level[s.Identity()] && s.Cell == k.cfg.Self.Cell && s.Party != k.cfg.Self.Party {
+		k.levelPeers++
+	}
+	k.level[s.Identity()] = true
+}
+
+func (k *Keeper) fetch(s *source) {
+	if s.cursor != s.head && !s.taking && k.cfg.Host.Now() >= s.askAt {
+		k.ask(s)
+	}
+}
+
+func (k *Keeper) ask(s *source) {
+	s.ticket = host.NewTicket(k.cfg.Host)
+	s.wait = min(max(2*s.wait, firstWait), longestWait)
+	s.askAt = k.cfg.Host.Now() + s.wait
+	k.cfg.Host.Send(s.Peer, &wire.FreezeCall{Ticket: s.ticket, Step: wire.FreezeFetch, After: s.cursor})
+}
+
+func (k *Keeper) takePage(from ident.Peer, page *wire.FreezeReply) {
+	s := k.source(from)
+	if s == nil || s.ticket == 0 || s.ticket != page.Ticket || page.Verdict != wire.FreezeDone {
+		return
+	}
+	s.ticket = 0
+	s.taking = true
+	k.take(page.Records, func(err error) {
+		s.taking = false
+		if err != nil {
+			return
+		}
+		s.cursor = page.Last
+		s.wait = 0
+		s.askAt = 0
+		*k.cursor(from) = page.Last
+		k.unsaved = true
+		if page.More {
+			k.ask(s)
+			return
+		}
+		k.noteLevel(s)
+	})
+}
+
+// savedCursors spare a party that restarts from reading every log again. They count
+// only if its own log still has every record that it had when they were saved.
+type savedCursors struct {
+	end
+	cursors []cursor
+}
+
+func (s *savedCursors) fields(c *codec.Codec) {
+	s.head.Fields(c)
+	codec.Uint(c, &s.records)
+	codec.List(c, &s.cursors, maxCursors, func(at *cursor, c *codec.Codec) {
+		codec.Uint(c, &at.party.Cell)
+		codec.Uint(c, &at.party.Party)
+		at.place.Fields(c)
+	})
+}
+
+func (k *Keeper) loadCursors() (saved savedCursors) {
+	sealed, _ := k.cfg.Disk.Read(cursorsName) // nothing does not open
+	plain, err := k.cfg.Box.Open(nil, cursorsKind, nil, sealed)
+	if err != nil || codec.Decode(plain, saved.fields) != nil {
+		return savedCursors{}
+	}
+	return saved
+}
+
+func (k *Keeper) saveCursors() {
+	if !k.unsaved || k.saving || k.cfg.Host.Now() < k.saveAfter {
+		return
+	}
+	k.unsaved = false
+	k.saving = true
+	saved := savedCursors{end: k.log.end, cursors: k.cursors}
+	sealed := k.cfg.Box.Seal(nil, cursorsKind, nil, codec.Append(nil, saved.fields))
+	k.cfg.Host.Work(host.IO, func() {
+		_ = k.cfg.Disk.Replace(cursorsName, sealed) // they only save work
+	}, func() {
+		k.saving = false
+		k.saveAfter = k.cfg.Host.Now() + saveEvery
+	})
+}

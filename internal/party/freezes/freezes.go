@@ -1,0 +1,106 @@
+// Package freezes is a party's side of freezing keys (rule 36). It certifies owners' changes
+// (steps.go), takes certified records in (intake.go), keeps them in a log (log.go), and
+// fetches those that its peers and twins have (fetch.go).
+//
+// The table that signing reads has just what the log has synced.
+package freezes
+
+import (
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/event"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/freeze"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+// Config is what a Keeper needs. Its functions are called in steps.
+type Config struct {
+	Host    host.Host
+	Disk    host.Disk
+	Box     *seal.Box
+	Self    ident.Peer
+	Cluster ident.Cluster
+	Secret  *secret.Party
+	Memory  int64 // that the table may take before the party certifies no new target
+
+	// Gate is nil while the party's policies may be old ones.
+	Gate func() *policy.Gate
+	// Latest is the furthest epoch that the party has a manifest of, and Succeeded whether it was ever shown a successor.
+	Latest    func() *manifest.Manifest
+	Succeeded func() bool
+	// Stranger passes done a key that the party does not hold in the group, or nil, and whether it is sure.
+	Stranger func(group string, keys []ident.Key, done func(key *ident.Key, sure bool))
+	// Audit syncs events to the audit record.
+	Audit func(done func(error), happened ...event.Event)
+	// Announce tells the peers where the log ends, and the table's weight.
+	Announce func(head ident.Edition, weight uint64)
+}
+
+// Keeper is a party's freezes. Its methods are steps.
+type Keeper struct {
+	cfg Config
+	// Table is safe to read in jobs.
+	Table freeze.Table
+
+	log       log // as it was after the last write
+	announced ident.Edition
+
+	intake
+	fetching
+	serving
+}
+
+// Open reads the party's freezes. It blocks. What is damaged comes back from its peers.
+func Open(cfg Config) *Keeper {
+	k := &Keeper{cfg: cfg, log: newLog(cfg.Disk, cfg.Box)}
+	k.charged = map[ident.Peer]int{}
+	k.promised = map[ident.Digest]bool{}
+	k.promisedBy = map[string]int{}
+	k.level = map[ident.Peer]bool{}
+	saved := k.loadCursors()
+	damaged, err := k.log.load(func(ch *freeze.Change) {
+		k.Table.Apply(ch)
+		if k.log.end == saved.end {
+			k.cursors = saved.cursors
+		}
+	})
+	if damaged > 0 || err != nil {
+		cfg.Host.Log().Warn("part of the log of freezes is unreadable; peers will be asked for it", "bytes", damaged, "err", err)
+	}
+	k.Tick()
+	return k
+}
+
+// Tick should be called many times a second.
+func (k *Keeper) Tick() {
+	if k.announced != k.log.head {
+		k.announced = k.log.head
+		k.cfg.Announce(k.announced, k.Table.Weight())
+	}
+	for _, s := range k.sources {
+		k.fetch(s)
+	}
+	k.saveCursors()
+}
+
+// Memory is the most that the freezes take.
+func (k *Keeper) Memory() int64 { return int64(k.Table.Len()+k.promisedInAll) * freeze.TargetMemory }
+
+// Receive reports whether the message is for the keeper alone.
+func (k *Keeper) Receive(from ident.Peer, message wire.Message) bool {
+	switch m := message.(type) {
+	case *wire.FreezeCall:
+		k.serve(from, m)
+		return true
+	case *wire.FreezeReply:
+		k.takePage(from, m)
+		return true
+	case *wire.Listing:
+		k.takeListing(from, m)
+	}
+	return false
+}

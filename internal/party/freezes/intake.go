@@ -1,0 +1,147 @@
+package freezes
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/trust/freeze"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+var errUncertified = errors.New("a record lacks the certificate of an epoch that it knows")
+
+// intake is the one writer of log and table. It takes all that waits as one round, with one sync.
+type intake struct {
+	waiting []*arrival
+	busy    bool
+
+	summing []func(ident.Digest)
+	sum     *ident.Digest // of the table as it is, or nil
+}
+
+// arrival is records from anyone.
+type arrival struct {
+	records [][]byte
+	done    func(error)
+	err     error
+}
+
+// take calls done with nil once the disk and the table have all that the records say.
+func (k *Keeper) take(records [][]byte, done func(error)) {
+	k.waiting = append(k.waiting, &arrival{records: records, done: done})
+	k.work()
+}
+
+// sumUp passes done the table's digest.
+func (k *Keeper) sumUp(done func(ident.Digest)) {
+	if k.sum != nil {
+		done(*k.sum)
+		return
+	}
+	k.summing = append(k.summing, done)
+	k.work()
+}
+
+func (k *Keeper) work() {
+	switch {
+	case k.busy:
+	case len(k.waiting) > 0:
+		k.busy = true
+		r := &round{arrivals: k.waiting, latest: k.cfg.Latest(), taken: map[ident.Digest]bool{}}
+		k.waiting = nil
+		k.cfg.Host.Work(host.Refill, func() { r.check(&k.Table) }, func() { k.write(r) })
+	case len(k.summing) > 0:
+		k.busy = true
+		var sum ident.Digest
+		k.cfg.Host.Work(host.Refill, func() { sum = k.Table.Digest() }, func() {
+			k.sum = &sum
+			for _, done := range k.summing {
+				done(sum)
+			}
+			k.summing = nil
+			k.busy = false
+			k.work()
+		})
+	}
+}
+
+type round struct {
+	arrivals []*arrival
+	latest   *manifest.Manifest
+
+	// The records that the table lacks.
+	taken   map[ident.Digest]bool
+	ids     []ident.Digest
+	changes []freeze.Change
+	encoded [][]byte
+}
+
+// check verifies only the records that would change something, since every peer sends each.
+func (r *round) check(table *freeze.Table) {
+	for _, a := range r.arrivals {
+		for i := 0; i < len(a.records) && a.err == nil; i++ {
+			a.err = r.checkOne(table, a.records[i])
+		}
+	}
+}
+
+func (r *round) checkOne(table *freeze.Table, encoded []byte) error {
+	var record freeze.Record
+	if codec.Decode(encoded, record.Fields) != nil {
+		return errUncertified
+	}
+	if !table.Lacks(&record.Change) {
+		return nil
+	}
+	id := record.ID()
+	if r.taken[id] {
+		return nil
+	}
+	if !record.Valid(r.latest) {
+		return errUncertified
+	}
+	r.taken[id] = true
+	r.ids = append(r.ids, id)
+	r.changes = append(r.changes, record.Change)
+	r.encoded = append(r.encoded, encoded)
+	return nil
+}
+
+func (k *Keeper) write(r *round) {
+	if len(r.encoded) == 0 {
+		k.endRound(r, nil)
+		return
+	}
+	k.sum = nil
+	written := k.log
+	var err error
+	k.cfg.Host.Work(host.IO, func() {
+		err = written.append(r.encoded)
+		for i := 0; i < len(r.changes) && err == nil; i++ {
+			k.Table.Apply(&r.changes[i])
+		}
+	}, func() {
+		if err != nil {
+			k.cfg.Host.Log().Error("freezes cannot be written", "err", err)
+			k.endRound(r, fmt.Errorf("it cannot write to its disk: %w", err))
+			return
+		}
+		k.log = written
+		for i, id := range r.ids {
+			k.keepPromise(id, &r.changes[i])
+		}
+		k.endRound(r, nil)
+	})
+}
+
+func (k *Keeper) endRound(r *round, err error) {
+	for _, a := range r.arrivals {
+		a.done(cmp.Or(a.err, err))
+	}
+	k.busy = false
+	k.work()
+}

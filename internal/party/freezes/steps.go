@@ -1,0 +1,244 @@
+package freezes
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/event"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/freeze"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+// What unanswered calls may hold, in bytes (rule 33).
+const (
+	quotaOfOne, quotaOfAll = 3 << 20, 24 << 20
+	callCost, fetchCost    = 4 << 10, 2 << 20
+)
+
+var (
+	errMalformed = errors.New("the request is malformed")
+	errBehind    = errors.New("it is catching up with its peers")
+	errMoved     = errors.New("the keys were frozen or thawed meanwhile")
+	errSucceeded = errors.New("its epoch has a successor; freezing goes on once the handover has ended and this coordinator has the new manifest")
+)
+
+type serving struct {
+	charged      map[ident.Peer]int // by identity
+	chargedInAll int
+
+	// promised has the freezes that the party has certified and not yet been given.
+	// They count against the bounds, or an owner could gather certificates first.
+	promised      map[ident.Digest]bool
+	promisedBy    map[string]int // group
+	promisedInAll int
+
+	carried [ident.MaxParties + 1]carriage // by party of a successor
+}
+
+// carriage is a table that a successor's party has signed for.
+type carriage struct {
+	epoch ident.ClusterID
+	sum   ident.Digest
+}
+
+// replier answers a call, and must be called exactly once.
+type replier func(wire.FreezeReply)
+
+func (reply replier) refuse(v wire.FreezeVerdict, why error) {
+	detail := why.Error()
+	reply(wire.FreezeReply{Verdict: v, Detail: strings.ToValidUTF8(detail[:min(len(detail), wire.MaxDetail)], "")})
+}
+
+func costOf(m *wire.FreezeCall) int {
+	cost := callCost + 2*len(m.Request)
+	for _, r := range m.Records {
+		cost += 2 * len(r)
+	}
+	if m.Step == wire.FreezeFetch {
+		cost += fetchCost
+	}
+	return cost
+}
+
+func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
+	cost := costOf(m)
+	k.charged[from.Identity()] += cost
+	k.chargedInAll += cost
+	reply := replier(func(r wire.FreezeReply) {
+		k.charged[from.Identity()] -= cost
+		k.chargedInAll -= cost
+		r.Ticket = m.Ticket
+		k.cfg.Host.Send(from, &r)
+	})
+	switch {
+	case k.charged[from.Identity()] > quotaOfOne || !from.IsParty() && k.chargedInAll > quotaOfAll:
+		reply.refuse(wire.FreezeLater, errors.New("it is overloaded"))
+	case m.Step == wire.FreezeFetch && from.IsParty():
+		k.give(m, reply)
+	case k.cfg.Gate() == nil:
+		reply.refuse(wire.FreezeLater, errBehind)
+	case m.Step == wire.FreezeStore:
+		k.store(m, reply)
+	case !k.CaughtUp():
+		reply.refuse(wire.FreezeLater, errBehind)
+	case m.Step == wire.FreezeRead:
+		k.read(m, reply)
+	case m.Step == wire.FreezeCertify:
+		k.certify(m, reply)
+	default:
+		k.serveCourier(m, reply)
+	}
+}
+
+func (k *Keeper) give(m *wire.FreezeCall, reply replier) {
+	var page wire.FreezeReply
+	var err error
+	synced := k.log
+	k.cfg.Host.Work(host.IO, func() { page, err = synced.read(m.After) }, func() {
+		if err != nil {
+			reply.refuse(wire.FreezeLater, err)
+			return
+		}
+		reply(page)
+	})
+}
+
+// holding calls then if the party has every target's key in the group. A mistyped key would otherwise be frozen, and stop nothing.
+func (k *Keeper) holding(q *freeze.Query, reply replier, then func()) {
+	keys := make([]ident.Key, len(q.Targets))
+	for i := range keys {
+		keys[i] = q.Targets[i].Key
+	}
+	k.cfg.Stranger(q.Group, keys, func(key *ident.Key, sure bool) {
+		switch {
+		case key == nil:
+			then()
+		case sure:
+			reply.refuse(wire.FreezeNoKey, fmt.Errorf("group %q has no key %v; name a derived key by its parent and path", q.Group, key))
+		default:
+			reply.refuse(wire.FreezeLater, fmt.Errorf("it does not have key %v yet", key))
+		}
+	})
+}
+
+func (k *Keeper) read(m *wire.FreezeCall, reply replier) {
+	var q freeze.Query
+	gate := k.cfg.Gate()
+	switch {
+	case codec.Decode(m.Request, q.Fields) != nil:
+		reply.refuse(wire.FreezeDenied, errMalformed)
+	case !gate.Approved(m.Client, q.Digest(k.cfg.Cluster.ID), m.Tag) || !gate.MaySee(m.Client, q.Group):
+		reply.refuse(wire.FreezeDenied, fmt.Errorf("the policies do not give this client group %q", q.Group))
+	default:
+		k.holding(&q, reply, func() { reply(wire.FreezeReply{States: k.Table.States(&q)}) })
+	}
+}
+
+func (k *Keeper) certify(m *wire.FreezeCall, reply replier) {
+	var ch freeze.Change
+	if codec.Decode(m.Request, ch.Fields) != nil {
+		reply.refuse(wire.FreezeDenied, errMalformed)
+		return
+	}
+	gate := k.cfg.Gate()
+	id := ch.Digest(k.cfg.Cluster.ID)
+	if !gate.Approved(m.Client, id, m.Tag) || !gate.Owns(m.Client, ch.Group) {
+		reply.refuse(wire.FreezeDenied, fmt.Errorf("the policies do not name this client as an owner of group %q", ch.Group))
+		return
+	}
+	k.holding(&ch.Query, reply, func() {
+		if verdict, err := k.promise(id, &ch, gate.Own().Client(m.Client)); err != nil {
+			reply.refuse(verdict, err)
+			return
+		}
+		sign := func(err error) {
+			if err != nil {
+				reply.refuse(wire.FreezeLater, err)
+				return
+			}
+			reply(wire.FreezeReply{Signature: freeze.Certified.Sign(k.cfg.Secret.Identity(), id)})
+		}
+		k.cfg.Audit(sign, eventOf(id, m.Client, &ch))
+	})
+}
+
+// promise is an error unless a change follows from the table, and keeps within the owner's bound and the party's.
+func (k *Keeper) promise(id ident.Digest, ch *freeze.Change, owner *policy.Client) (wire.FreezeVerdict, error) {
+	now := k.Table.States(&ch.Query)
+	count := len(ch.Targets)
+	switch {
+	case k.cfg.Succeeded():
+		return wire.FreezeLater, errSucceeded
+	case !follows(ch, now):
+		return wire.FreezeLater, errMoved
+	case ch.Thaw || k.promised[id] || !k.Table.Lacks(ch):
+		return wire.FreezeDone, nil
+	case k.Table.Freezes(ch.Group)+k.promisedBy[ch.Group]+count > owner.FreezeLimit():
+		return wire.FreezeDenied, fmt.Errorf("group %q would have had more than %d freezes; the operators can raise that with `oncesig policy limit`",
+			ch.Group, owner.FreezeLimit())
+	case k.Memory()+int64(count)*freeze.TargetMemory > k.cfg.Memory:
+		return wire.FreezeDenied, errors.New("the parties have no room for more freezes; their operators must raise `memory`")
+	}
+	k.promised[id] = true
+	k.promisedBy[ch.Group] += count
+	k.promisedInAll += count
+	return wire.FreezeDone, nil
+}
+
+func (k *Keeper) keepPromise(id ident.Digest, ch *freeze.Change) {
+	if k.promised[id] {
+		delete(k.promised, id)
+		k.promisedBy[ch.Group] -= len(ch.Targets)
+		k.promisedInAll -= len(ch.Targets)
+	}
+}
+
+// follows reports whether a change is the next for each target, or a repeat. Thaws are not
+// bounded, so one that is to be stored may carry no target that is not frozen.
+func follows(ch *freeze.Change, now freeze.States) bool {
+	for i, held := range now {
+		if ch.Thaw && (ch.Marks[i] != held.Mark || held.Frozen() != now[0].Frozen()) {
+			return false
+		}
+		if !ch.Thaw && !ch.Marks[i].Follows(held.Mark) && ch.State(i) != held {
+			return false
+		}
+	}
+	return true
+}
+
+func eventOf(id ident.Digest, client ident.Client, ch *freeze.Change) event.Event {
+	e := event.Event{Kind: event.Freeze, ID: id, Client: client, Group: ch.Group}
+	if ch.Thaw {
+		e.Kind = event.Thaw
+	}
+	for _, t := range ch.Targets {
+		e.Keys = append(e.Keys, event.Key{ID: t.Key, Path: t.Path})
+	}
+	return e
+}
+
+// store takes records in. It signs only for one that came alone.
+func (k *Keeper) store(m *wire.FreezeCall, reply replier) {
+	k.take(m.Records, func(err error) {
+		var r freeze.Record
+		switch {
+		case err != nil:
+			reply.refuse(wire.FreezeLater, err)
+		case len(m.Records) != 1 || codec.Decode(m.Records[0], r.Fields) != nil:
+			reply(wire.FreezeReply{})
+		case k.cfg.Succeeded() && r.Epoch == k.cfg.Cluster.ID: // it may have signed the estate without this one
+			reply.refuse(wire.FreezeLater, errSucceeded)
+		case !r.Thaw && slices.ContainsFunc(k.Table.States(&r.Query), func(s freeze.State) bool { return !s.Frozen() }):
+			reply.refuse(wire.FreezeLater, errMoved)
+		default:
+			reply(wire.FreezeReply{Signature: freeze.Synced.Sign(k.cfg.Secret.Identity(), r.ID())})
+		}
+	})
+}

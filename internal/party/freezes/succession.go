@@ -1,0 +1,48 @@
+package freezes
+
+import (
+	"errors"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/freeze"
+)
+
+// A courier copies the records to a successor, and is not trusted to. The successor signs only once
+// t old parties have endorsed its estate, and one of those has each freeze that was done.
+// So they endorse it only once every new party has signed for the same table as theirs.
+
+func (k *Keeper) serveCourier(m *wire.FreezeCall, reply replier) {
+	latest := k.cfg.Latest()
+	switch {
+	case latest.Predecessor == nil || latest.Retired:
+		reply.refuse(wire.FreezeLater, errors.New("it knows of no succession"))
+	case m.Step == wire.FreezeFetch:
+		k.give(m, reply)
+	case m.Step == wire.FreezeSum:
+		k.sumUp(func(sum ident.Digest) {
+			reply(wire.FreezeReply{Digest: sum, Signature: freeze.Holds.Sign(k.cfg.Secret.Identity(), sum)})
+		})
+	case m.Step == wire.FreezeCarried && freeze.Holds.By(latest, m.Party, m.Digest, m.Signature):
+		k.carried[m.Party] = carriage{latest.Cluster().ID, m.Digest}
+		reply(wire.FreezeReply{})
+	default:
+		reply.refuse(wire.FreezeDenied, errMalformed)
+	}
+}
+
+// Carried reports whether every party of a successor has all that this one has.
+func (k *Keeper) Carried(successor ident.Cluster) bool {
+	if !k.CaughtUp() {
+		return false
+	}
+	if k.Table.Weight() == 0 {
+		return true
+	}
+	for p := range successor.Everyone().All() {
+		if k.sum == nil || k.carried[p] != (carriage{successor.ID, *k.sum}) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,34 @@
+package service
+
+import (
+	"context"
+
+	"keelway.example/oncesig/internal/trust/freeze"
+)
+
+// Freezer freezes and thaws keys (rule 36). Every error is a *Refusal, or its context's.
+type Freezer interface {
+	// States returns what t parties agree on.
+	States(ctx context.Context, q freeze.Query, a Approval) (freeze.States, error)
+	// Change returns once enough parties of every cell obey the change. After Retry, it may hold in some cells.
+	Change(ctx context.Context, ch freeze.Change, a Approval) (Changed, error)
+}
+
+// Changed says how firmly a change holds.
+type Changed struct {
+	// Withstands is how many parties of any cell may be rolled back without undoing it (rule 16).
+	Withstands int
+	Synced     freeze.Signatures
+}
+
+// CheckTargets refuses a query that repeats a target, or has a group that no key could have.
+func CheckTargets(q *freeze.Query) *Refusal {
+	seen := make(map[freeze.Target]bool, len(q.Targets))
+	for i, target := range q.Targets {
+		if seen[target] {
+			return invalid("keys[%d]: %v is listed twice", i, target.Key)
+		}
+		seen[target] = true
+	}
+	return checkGroup(q.Group)
+}

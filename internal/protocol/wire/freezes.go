@@ -1,0 +1,112 @@
+package wire
+
+import (
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/trust/freeze"
+)
+
+// The types that freeze keys (rule 36).
+const (
+	TypeFreezeCall Type = iota + 136
+	TypeFreezeReply
+)
+
+func init() {
+	register[FreezeCall](true)
+	register[FreezeReply](true)
+}
+
+// MaxFreezeRecords is the most in one message.
+const MaxFreezeRecords = 256
+
+// FreezeStep is what a FreezeCall asks for.
+type FreezeStep uint8
+
+// The steps, with the fields that each takes and gives.
+const (
+	FreezeRead    FreezeStep = iota // Client, Tag and Request; States
+	FreezeCertify                   // the same; Signature
+	FreezeStore                     // Records; for a single one, Signature
+	FreezeFetch                     // After; Records, Last and More
+	FreezeSum                       // nothing; Digest and Signature
+	FreezeCarried                   // the Party of a successor, with its sum's Digest and Signature; nothing
+)
+
+// FreezeCall asks a party to take one step.
+type FreezeCall struct {
+	Ticket Ticket
+	Step   FreezeStep
+
+	Client  ident.Client
+	Tag     ident.Tag
+	Request []byte // a freeze.Query or a freeze.Change
+	Records [][]byte
+	After   ident.Edition // a place in the party's log, or zero for its start
+
+	Party     ident.Party
+	Digest    ident.Digest
+	Signature freeze.Signature
+}
+
+// Type implements Message.
+func (*FreezeCall) Type() Type { return TypeFreezeCall }
+
+// Fields implements Message.
+func (m *FreezeCall) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.Uint(c, &m.Step)
+	c.Fixed(m.Client[:])
+	c.Fixed(m.Tag[:])
+	c.Bytes(&m.Request, freeze.MaxBytes)
+	freezeRecords(c, &m.Records)
+	m.After.Fields(c)
+	codec.Uint(c, &m.Party)
+	c.Fixed(m.Digest[:])
+	c.Fixed(m.Signature[:])
+}
+
+func freezeRecords(c *codec.Codec, records *[][]byte) {
+	codec.List(c, records, MaxFreezeRecords, func(r *[]byte, c *codec.Codec) { c.Bytes(r, freeze.MaxBytes) })
+}
+
+// FreezeVerdict is how a step ended.
+type FreezeVerdict uint8
+
+// The verdicts.
+const (
+	FreezeDone FreezeVerdict = iota
+	FreezeLater
+	FreezeDenied
+	FreezeNoKey
+)
+
+// FreezeReply answers a FreezeCall.
+type FreezeReply struct {
+	Ticket  Ticket
+	Verdict FreezeVerdict
+	Detail  string
+
+	States    freeze.States
+	Digest    ident.Digest
+	Signature freeze.Signature
+	Records   [][]byte
+	Last      ident.Edition // the place of the last of them
+	More      bool
+}
+
+// Type implements Message.
+func (*FreezeReply) Type() Type { return TypeFreezeReply }
+
+// Fields implements Message.
+func (m *FreezeReply) Fields(c *codec.Codec) {
+	codec.Uint(c, &m.Ticket)
+	codec.Uint(c, &m.Verdict)
+	c.String(&m.Detail, MaxDetail)
+	m.States.Fields(c)
+	c.Fixed(m.Digest[:])
+	c.Fixed(m.Signature[:])
+	freezeRecords(c, &m.Records)
+	m.Last.Fields(c)
+	c.Bool(&m.More)
+}

@@ -1,0 +1,226 @@
+// Package freeze is how a group's owner stops its keys signing, and lets them sign again (rule 36).
+//
+// The owner approves a [Change], and t parties certify it, each by its own policy. That makes
+// a [Record], which anyone may pass on, whoever owns the group later. A [Table] merges
+// records, and ends the same in whatever order they come.
+package freeze
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// Limits on one change.
+const (
+	MaxItems = 1000
+	MaxBytes = 192 << 10 // as a record
+)
+
+// Mark names one freeze of a target: how many it has had, in four big-endian bytes, and then
+// a [Nonce]. Zero is that of a target that was never frozen.
+type Mark [12]byte
+
+// Nonce is random bytes of the owner's, so that nobody can get it to thaw a freeze that is yet to come.
+type Nonce [8]byte
+
+func (m Mark) count() uint32 { return binary.BigEndian.Uint32(m[:]) }
+
+// Follows reports whether m has the count after another's. No freeze may skip one, or a thief could use them all up.
+func (m Mark) Follows(earlier Mark) bool { return uint64(m.count()) == uint64(earlier.count())+1 }
+
+// State is a target's latest freeze, and whether a thaw has ended it.
+type State struct {
+	Mark   Mark
+	Thawed bool
+}
+
+// Frozen reports whether the freeze holds.
+func (s State) Frozen() bool { return s.Mark != Mark{} && !s.Thawed }
+
+func (s State) beats(other State) bool {
+	if s.Mark != other.Mark {
+		return bytes.Compare(s.Mark[:], other.Mark[:]) > 0
+	}
+	return s.Thawed && other.Frozen()
+}
+
+// States are those of a query's targets, in order.
+type States []State
+
+// Fields codes the states.
+func (all *States) Fields(c *codec.Codec) {
+	codec.List(c, (*[]State)(all), MaxItems, func(s *State, c *codec.Codec) {
+		c.Fixed(s.Mark[:])
+		c.Bool(&s.Thawed)
+	})
+}
+
+// Target is a key with all its children or, with a path, one child.
+type Target struct {
+	Key  ident.Key
+	Path string
+}
+
+// Query names some targets of one group.
+type Query struct {
+	Group   string
+	Targets []Target
+}
+
+// Fields codes the query.
+func (q *Query) Fields(c *codec.Codec) {
+	c.String(&q.Group, ident.MaxName)
+	codec.List(c, &q.Targets, MaxItems, func(t *Target, c *codec.Codec) {
+		c.Fixed(t.Key[:])
+		c.String(&t.Path, frost.MaxPath)
+	})
+}
+
+// Digest is what a client tags to be told the targets' states.
+func (q Query) Digest(cluster ident.ClusterID) ident.Digest {
+	return approval.Other(cluster, "get freezes", codec.Append(nil, q.Fields))
+}
+
+// Change freezes or thaws its targets.
+type Change struct {
+	Query
+	Thaw  bool
+	Marks []Mark // for each target: of its new freeze, or of the one that ends
+}
+
+// Fields codes the change.
+func (ch *Change) Fields(c *codec.Codec) {
+	ch.Query.Fields(c)
+	c.Bool(&ch.Thaw)
+	codec.List(c, &ch.Marks, MaxItems, func(m *Mark, c *codec.Codec) { c.Fixed(m[:]) })
+	c.Require(len(ch.Marks) == len(ch.Targets))
+}
+
+// Digest is what the owner tags.
+func (ch Change) Digest(cluster ident.ClusterID) ident.Digest {
+	return approval.Other(cluster, "change freezes", codec.Append(nil, ch.Fields))
+}
+
+// State is what the change makes of its ith target.
+func (ch *Change) State(i int) State { return State{Mark: ch.Marks[i], Thawed: ch.Thaw} }
+
+// Freezing gives even a frozen target a new mark, so that no thaw that is being held back
+// can end the freeze. A call that tries again with its nonce gets the same change.
+func (q Query) Freezing(now States, nonce Nonce) Change {
+	ch := Change{Query: q}
+	for _, s := range now {
+		mark := s.Mark
+		if !s.Frozen() || Nonce(mark[4:]) != nonce {
+			binary.BigEndian.PutUint32(mark[:], mark.count()+1)
+			copy(mark[4:], nonce[:])
+		}
+		ch.Marks = append(ch.Marks, mark)
+	}
+	return ch
+}
+
+// Thawing ends the freezes that hold. If none does, it repeats their thaws, which some cell may lack.
+func (q Query) Thawing(now States) Change {
+	ch := Change{Query: Query{Group: q.Group}, Thaw: true}
+	some := slices.ContainsFunc(now, State.Frozen)
+	for i, s := range now {
+		if s.Frozen() == some {
+			ch.Targets = append(ch.Targets, q.Targets[i])
+			ch.Marks = append(ch.Marks, s.Mark)
+		}
+	}
+	return ch
+}
+
+// Statement is what a party says by signing a digest.
+type Statement string
+
+// The statements.
+const (
+	Certified Statement = "certified" // of a change that the group's owner approved
+	Synced    Statement = "synced"    // of a change that its disk has, and that it obeys
+	Holds     Statement = "holds"     // of the table that its disk has
+)
+
+// Signature is a party's on a statement.
+type Signature [ed25519.SignatureSize]byte
+
+// Signatures has each party's, or zero, at its number less one.
+type Signatures [ident.MaxParties]Signature
+
+func (s Statement) text(d ident.Digest) []byte {
+	return append([]byte("oncesig freezes v1 "+s+"\x00"), d[:]...)
+}
+
+// Sign makes the statement with a party's identity key.
+func (s Statement) Sign(identity ed25519.PrivateKey, d ident.Digest) Signature {
+	return Signature(ed25519.Sign(identity, s.text(d)))
+}
+
+// By reports whether a party of the epoch made the statement.
+func (s Statement) By(epoch *manifest.Manifest, p ident.Party, d ident.Digest, signature Signature) bool {
+	card := epoch.Party(p)
+	return card != nil && signature != Signature{} && ed25519.Verify(card.Identity, s.text(d), signature[:])
+}
+
+// Signers counts the parties of the epoch that made the statement.
+func (s Statement) Signers(epoch *manifest.Manifest, d ident.Digest, all *Signatures) (count int) {
+	for i := range all {
+		if s.By(epoch, ident.Party(i+1), d, all[i]) {
+			count++
+		}
+	}
+	return count
+}
+
+// Present is the parties that have a signature, good or not.
+func (all *Signatures) Present() (parties ident.PartySet) {
+	for i := range all {
+		if all[i] != (Signature{}) {
+			parties = parties.With(ident.Party(i + 1))
+		}
+	}
+	return parties
+}
+
+// Record is a change with its certificate.
+type Record struct {
+	Change
+	Epoch       ident.ClusterID
+	Certificate Signatures
+}
+
+const recordFormat = 1
+
+// Fields codes the record.
+func (r *Record) Fields(c *codec.Codec) {
+	format := recordFormat
+	codec.Uint(c, &format)
+	c.Require(format == recordFormat)
+	c.Fixed(r.Epoch[:])
+	r.Change.Fields(c)
+	possible := ident.Cluster{Parties: ident.MaxParties}.Everyone()
+	signers := r.Certificate.Present()
+	codec.Uint(c, &signers)
+	c.Require(possible.Covers(signers))
+	for p := range (signers & possible).All() {
+		c.Fixed(r.Certificate[p-1][:])
+	}
+}
+
+// ID is the digest that statements about the record are on.
+func (r *Record) ID() ident.Digest { return r.Digest(r.Epoch) }
+
+// Valid reports whether t parties certified the record, of the latest epoch or of any before it.
+func (r *Record) Valid(latest *manifest.Manifest) bool {
+	epoch := latest.Find(r.Epoch)
+	return epoch != nil && Certified.Signers(epoch, r.ID(), &r.Certificate) >= epoch.Threshold
+}

@@ -1,0 +1,201 @@
+package freeze_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/trust/freeze"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+)
+
+func query(group string, key byte, path string) freeze.Query {
+	return freeze.Query{Group: group, Targets: []freeze.Target{{Key: ident.Key{key}, Path: path}}}
+}
+
+func freezeIn(t *freeze.Table, q freeze.Query, nonce byte) freeze.Change {
+	ch := q.Freezing(t.States(&q), freeze.Nonce{nonce})
+	t.Apply(&ch)
+	return ch
+}
+
+func TestAFreezeStopsItsKeyOrPathInItsGroupAlone(t *testing.T) {
+	var table freeze.Table
+	freezeIn(&table, query("a", 1, ""), 1)
+	freezeIn(&table, query("a", 2, "x"), 1)
+	freezeIn(&table, query("b", 3, ""), 1)
+	for _, c := range []struct {
+		group string
+		key   byte
+		path  string
+		want  bool
+	}{{"a", 1, "", true}, {"a", 1, "any", true}, {"a", 2, "x", true}, {"a", 2, "y", false}, {"a", 2, "", false}, {"a", 3, "", false}, {"c", 1, "", false}} {
+		if table.Stops(c.group, ident.Key{c.key}, c.path) != c.want {
+			t.Errorf("%+v", c)
+		}
+	}
+}
+
+func TestOnlyAThawThatNamesAFreezeEndsIt(t *testing.T) {
+	var table freeze.Table
+	q := query("a", 1, "")
+	first := freezeIn(&table, q, 9)
+	heldBack := q.Thawing(table.States(&q))
+	second := freezeIn(&table, q, 1)
+	if again := freezeIn(&table, q, 1); !reflect.DeepEqual(again, second) {
+		t.Error("a retry is another freeze")
+	}
+	table.Apply(&heldBack)
+	if !table.States(&q)[0].Frozen() {
+		t.Error("the thaw of an earlier freeze ended a later one")
+	}
+	table.Apply(new(q.Thawing(table.States(&q))))
+	table.Apply(&first)
+	table.Apply(&second)
+	if table.States(&q)[0].Frozen() || table.Freezes("a") != 2 {
+		t.Errorf("after replays: %+v, and %d freezes", table.States(&q), table.Freezes("a"))
+	}
+}
+
+func TestChangesMergeAlikeInAnyOrder(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	var sides [2]freeze.Table
+	var changes []freeze.Change
+	for range 200 {
+		side := &sides[dice.IntN(2)]
+		q := query("a", byte(dice.IntN(10)), "")
+		ch := q.Freezing(side.States(&q), freeze.Nonce{byte(dice.Uint32())})
+		if dice.IntN(2) == 0 {
+			ch = q.Thawing(side.States(&q))
+		}
+		before := side.Digest()
+		lacked := side.Lacks(&ch)
+		side.Apply(&ch)
+		if lacked == (side.Digest() == before) {
+			t.Fatal("the digest does not follow the table")
+		}
+		changes = append(changes, ch)
+	}
+	for i := range sides {
+		for _, j := range dice.Perm(len(changes)) {
+			sides[i].Apply(&changes[j])
+		}
+	}
+	if sides[0].Digest() != sides[1].Digest() || sides[0].Weight() != sides[1].Weight() {
+		t.Error("the tables differ")
+	}
+}
+
+func certified(c *fixture.Cluster, ch freeze.Change, s freeze.Statement, signers int) *freeze.Record {
+	r := &freeze.Record{Change: ch, Epoch: c.Manifest.Cluster().ID}
+	for i := range signers {
+		r.Certificate[i] = s.Sign(c.Parties[i].Identity(), r.ID())
+	}
+	return r
+}
+
+func TestARecordTakesFourPartiesOfAKnownEpoch(t *testing.T) {
+	c := fixture.Seeded(1)
+	next, err := c.Succeed(rand.NewChaCha8([32]byte{9}), 2, 3, 0b11110)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ch := freezeIn(new(freeze.Table), query("a", 1, ""), 1)
+	good := certified(c, ch, freeze.Certified, 4)
+	if !good.Valid(c.Manifest) || !good.Valid(next.Manifest) {
+		t.Error("a good record is refused")
+	}
+	turned := *good
+	turned.Thaw = true
+	repeated := certified(c, ch, freeze.Certified, 3)
+	repeated.Certificate[3] = repeated.Certificate[0]
+	for name, r := range map[string]*freeze.Record{
+		"three parties'":     certified(c, ch, freeze.Certified, 3),
+		"a signature twice":  repeated,
+		"other statements":   certified(c, ch, freeze.Synced, 4),
+		"another cluster's":  certified(fixture.Seeded(2), ch, freeze.Certified, 7),
+		"turned into a thaw": &turned,
+	} {
+		if r.Valid(next.Manifest) {
+			t.Errorf("it takes %s", name)
+		}
+	}
+}
+
+func TestTheLargestRecordFits(t *testing.T) {
+	ch := freeze.Change{Query: freeze.Query{Group: strings.Repeat("g", ident.MaxName)}, Marks: make([]freeze.Mark, freeze.MaxItems)}
+	for range freeze.MaxItems {
+		ch.Targets = append(ch.Targets, freeze.Target{Path: strings.Repeat("p", frost.MaxPath)})
+	}
+	if size := len(codec.Append(nil, certified(fixture.Seeded(1), ch, freeze.Certified, 7).Fields)); size > freeze.MaxBytes-1024 {
+		t.Errorf("it takes %d bytes", size)
+	}
+}
+
+func numbered(i int) (key ident.Key) {
+	binary.BigEndian.PutUint64(key[:], uint64(i))
+	return key
+}
+
+func fill(table *freeze.Table, count int) {
+	ch := freeze.Change{Query: query("a", 0, ""), Marks: []freeze.Mark{{3: 1}}}
+	for i := table.Len(); i < count; i++ {
+		ch.Targets[0].Key = numbered(i)
+		table.Apply(&ch)
+	}
+}
+
+func TestATableKeepsWithinItsStatedMemory(t *testing.T) {
+	live := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	var table freeze.Table
+	before := live()
+	for count := 100_000; count <= 200_000; count += 10_000 {
+		fill(&table, count)
+		if each := (live() - before) / count; each > freeze.TargetMemory {
+			t.Errorf("each of %d targets takes %d bytes", count, each)
+		}
+	}
+	if n := testing.AllocsPerRun(10, func() { table.Stops("a", ident.Key{0xff}, "path") }); n > 0 {
+		t.Errorf("a check allocates %v times", n)
+	}
+}
+
+func BenchmarkStops(b *testing.B) {
+	for _, count := range []int{0, 1000, 1_000_000} {
+		var table freeze.Table
+		fill(&table, count)
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			for i := count; b.Loop(); i++ {
+				table.Stops("a", numbered(i), "")
+			}
+		})
+	}
+}
+
+func FuzzRecord(f *testing.F) {
+	c := fixture.Seeded(1)
+	good := certified(c, freezeIn(new(freeze.Table), query("a", 1, "x"), 1), freeze.Certified, 4)
+	f.Add(codec.Append(nil, good.Fields))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var r freeze.Record
+		if codec.Decode(b, r.Fields) != nil {
+			return
+		}
+		new(freeze.Table).Apply(&r.Change)
+		if r.Valid(c.Manifest) && r.ID() != good.ID() {
+			t.Error("another record is valid")
+		}
+	})
+}

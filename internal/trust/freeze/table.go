@@ -1,0 +1,135 @@
+package freeze
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
+)
+
+// TargetMemory is the most that a target takes in a table, which is just after its map has doubled.
+const TargetMemory = 72
+
+// subject is the hash of a target and its group. With the group in it, no owner can reach another group's key.
+type subject [16]byte
+
+func subjectOf(group string, t Target) subject {
+	var room [1 + ident.MaxName + len(ident.Key{}) + frost.MaxPath]byte
+	text := append(room[:0], byte(len(group)))
+	text = append(text, group...)
+	text = append(text, t.Key[:]...)
+	text = append(text, t.Path...)
+	sum := sha256.Sum256(text)
+	return subject(sum[:])
+}
+
+// Table is the state of every target that was ever frozen. A thawed one stays, or its
+// freeze could be replayed. The zero value is empty, and it is safe for concurrent use.
+type Table struct {
+	weight atomic.Uint64
+
+	mu      sync.RWMutex
+	states  map[subject]State // with no pointers, so the collector never reads it
+	freezes map[string]int    // by group
+}
+
+// Stops reports whether a key of the group is frozen, or its child at the path, if there is one.
+func (t *Table) Stops(group string, key ident.Key, path string) bool {
+	if t.weight.Load() == 0 {
+		return false
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if t.freezes[group] == 0 {
+		return false
+	}
+	return t.states[subjectOf(group, Target{Key: key})].Frozen() || path != "" && t.states[subjectOf(group, Target{key, path})].Frozen()
+}
+
+// States answers a query.
+func (t *Table) States(q *Query) States {
+	states := make(States, len(q.Targets))
+	for i, target := range q.Targets {
+		s := subjectOf(q.Group, target)
+		t.mu.RLock()
+		states[i] = t.states[s]
+		t.mu.RUnlock()
+	}
+	return states
+}
+
+// Lacks reports whether applying the change would alter the table.
+func (t *Table) Lacks(ch *Change) bool {
+	for i, held := range t.States(&ch.Query) {
+		if ch.State(i).beats(held) {
+			return true
+		}
+	}
+	return false
+}
+
+// Apply merges a change in. It takes the lock for one target at a time, so signing never waits for long.
+func (t *Table) Apply(ch *Change) {
+	for i, target := range ch.Targets {
+		t.merge(ch.Group, subjectOf(ch.Group, target), ch.State(i))
+	}
+}
+
+func (t *Table) merge(group string, s subject, next State) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	held := t.states[s]
+	if !next.beats(held) {
+		return
+	}
+	if t.states == nil {
+		t.states = map[subject]State{}
+		t.freezes = map[string]int{}
+	}
+	more := next.Mark.count() - held.Mark.count()
+	t.states[s] = next
+	t.freezes[group] += int(more)
+	t.weight.Add(uint64(more))
+}
+
+// Freezes counts all that a group has ever had.
+func (t *Table) Freezes(group string) int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.freezes[group]
+}
+
+// Weight is the sum of [Table.Freezes] over all groups.
+func (t *Table) Weight() uint64 { return t.weight.Load() }
+
+// Len is the number of targets.
+func (t *Table) Len() int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return len(t.states)
+}
+
+// Digest is equal for equal tables. It is slow, and must not overlap [Table.Apply]: a lock that it held would stall signing.
+func (t *Table) Digest() (d ident.Digest) {
+	subjects := slices.AppendSeq(make([]subject, 0, len(t.states)), maps.Keys(t.states))
+	slices.SortFunc(subjects, func(a, b subject) int { return bytes.Compare(a[:], b[:]) })
+	h := sha256.New()
+	var row []byte
+	for _, s := range subjects {
+		state := t.states[s]
+		row = append(append(row[:0], s[:]...), state.Mark[:]...)
+		if state.Thawed {
+			row = append(row, 1)
+		} else {
+			row = append(row, 0)
+		}
+		h.Write(row)
+	}
+	h.Sum(d[:0])
+	return d
+}

@@ -1,0 +1,54 @@
+# Parties certify a freeze, and the certificate is the record
+
+## The problem
+
+Stopping one customer's key took four operators' offline admin keys, and a policy holds only 65,000 disabled keys. A tenant must be able to do it in one call, a million times. Rule 36 said, on paper, that freezes are records which an owner signs and parties merge.
+
+## Flaws in that rule
+
+A model read it against the table of who is trusted, before any code was written.
+
+| Flaw | Mend |
+|---|---|
+| A signature says who, never when. Once a stolen owner's key is replaced, a party that catches up cannot tell its old records from new forgeries. | Four parties sign each change, by the policies of that moment. |
+| Nothing ended a record, so anyone could replay a freeze after its thaw. A thaw that a coordinator held back would end a later freeze of a key that was still frozen. | Every freeze has a new mark, which the owner's tags cover. Its random part keeps a coordinator from getting a thaw for a future one. |
+| If the owner chose versions, a thief could thaw at the highest, for good. | Parties certify only the next count. |
+| "A freeze can only forbid" overlooked that paths are unlimited, so an owner could fill every party. | Policies bound a group's freezes, which count from when they are certified. |
+| An owner could name another group's key, and a mistyped key would stop nothing. | The group is in the table's hash, and parties check that they hold the key. |
+| Nothing carried freezes to a successor, and the courier is not trusted. | Old parties end the handover only once every new party has signed for the same table. |
+| A rolled-back party, or a new cell, would sign before it had merged. | It first waits for three peers, and for a twin that is ahead. |
+| Restoring every party from a backup would thaw everything. | Backups have the records. |
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Chosen | Rivals |
+|---|---|---|
+| What proves a freeze to a party that missed it | A certificate, from any one peer | The word of four peers needs no signatures, and its state can be compacted. But a freeze that four parties made, of which one then loses its disk, would never spread. |
+| What orders changes | A count, which the caller reads first | The owner's clock saves that read, but a thaw from a fast clock ends freezes that it never saw. |
+| How parties merge | Each follows each peer's log, with a saved cursor | Digests of buckets need no cursors. But a batch of 1,000 touches most buckets, so every round would move nearly the whole table. With logs, each record comes seven times. |
+| Spends under way | They finish | Abandoning them, as a revocation does, would let one tenant disturb all others many times a second. |
+| What a cap on keys counts | The keys of the client's groups | Its own keys. A transcript forgets its client in a succession, and a new secret is a new client. |
+
+## Figures
+
+Two 4-of-7 clusters with 30,000 keys each shared eight cores with the load, on a real disk that other work used too. One had a million frozen paths in the group that signed. They took turns of 5 s at 10,000 signatures a second, 19 turns each in three runs.
+
+| | None frozen | A million frozen |
+|---|---|---|
+| The parties' CPU for a signature, median of each run | 188, 191, 181 µs | 191, 192, 184 µs |
+| Median latency | 23 to 25 ms | 23 to 26 ms |
+| p99 of a turn | 36 to 154 ms | 36 to 188 ms |
+| The largest party's resident memory | 104 to 167 MiB | 240 to 333 MiB |
+| One check (`BenchmarkStops`) | 13 ns | 434 ns |
+
+In the first two runs the slow turns were mostly the frozen cluster's, and we guessed at the garbage collector. The third counted collections and hold-ups. Both clusters had slow turns, each party logged them as waits for the disk, and the frozen one collected less often.
+
+One freeze through the SDK took 14 ms under that load, and at worst 34 ms of 900. A million took 18 to 21 s with no load. Under the load they took 31 s and filled the cores, and signing's p99 was then 163 ms.
+
+## Left open
+
+- The log is never compacted. A million freezes of one key each take about 400 MB, and an empty party would verify their signatures for some minutes on one core. That is computed, not measured.
+- A dishonest coordinator can pass a cap on keys about sevenfold, by having a different party store each unfinished run.
+- A backup's index does not list its files of freezes. `backup verify` notices a missing one only by comparing with a party.

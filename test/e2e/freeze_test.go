@@ -1,0 +1,247 @@
+package e2e
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/testcluster"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+var frozenPaths = flag.Int("frozen-paths", 9000, "how many paths the tests of freezing freeze; the default takes two pages to fetch")
+
+// own makes the client the owner of every group.
+func (c *cluster) own() *cluster {
+	operators := c.Cluster.Cluster
+	for p := range operators.Manifest.Cluster().Everyone().All() {
+		c.Must(operators.Amend(p, func(r *policy.Rules) {
+			r.Clients[0].Tenancy = policy.Tenancy{Own: []string{policy.AnyGroup}, MaxFreezes: 2 * *frozenPaths}
+		}))
+		c.Must(operators.Policies[p-1].Save(c.PolicyPath(p)))
+	}
+	for _, n := range c.Parties {
+		c.Await(func() error {
+			if c.Status(n).PolicyVersion < 2 {
+				return fmt.Errorf("%s has its old policy", n.Name)
+			}
+			return nil
+		})
+	}
+	return c
+}
+
+func (c *cluster) clocked(what string, f func()) {
+	c.t.Helper()
+	began := time.Now()
+	f()
+	c.t.Logf("%s: %v", what, time.Since(began).Round(100*time.Microsecond))
+}
+
+// freezeSome freezes the first key, and paths of the second. It leaves the third thawed.
+func (c *cluster) freezeSome(api *client.Client) {
+	targets := []client.Target{{Key: c.Keys[0].ID}, {Key: c.Keys[2].ID}}
+	for i := range *frozenPaths {
+		targets = append(targets, client.Target{Key: c.Keys[1].ID, Path: fmt.Sprint("customer/", i+1)})
+	}
+	c.clocked(fmt.Sprint("freezing ", len(targets)), func() {
+		_, err := api.Freeze(c.t.Context(), "", targets...)
+		c.Must(err)
+	})
+	c.clocked("thawing one", func() {
+		_, err := api.Thaw(c.t.Context(), "", targets[1])
+		c.Must(err)
+	})
+}
+
+// tries waits for a final answer to a new request in a cell, and fails the test unless it is the wanted one.
+func (c *cluster) tries(api *client.Client, cell ident.Cell, key client.Key, path string, frozen bool) {
+	c.t.Helper()
+	c.Await(func() error {
+		_, err := api.SignRequest(c.t.Context(), client.Request{ID: c.idIn(cell, api), Key: key.ID, Path: path, Message: []byte("pay")})
+		if errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, client.ErrInDoubt) {
+			return err
+		}
+		if refused := errors.Is(err, client.ErrDenied) && strings.Contains(err.Error(), "frozen"); refused != frozen || err != nil && !refused {
+			c.t.Fatalf("%s %q in cell %d: want frozen %t, got %v", key.Label, path, cell, frozen, err)
+		}
+		return nil
+	})
+}
+
+// obeys checks what freezeSome has done.
+func (c *cluster) obeys(via *dev.Node, cell ident.Cell) {
+	c.t.Helper()
+	api := c.Client(via)
+	c.tries(api, cell, c.Keys[0], "", true)
+	c.tries(api, cell, c.Keys[0], "any child", true)
+	c.tries(api, cell, c.Keys[1], "customer/1", true)
+	c.tries(api, cell, c.Keys[1], fmt.Sprint("customer/", *frozenPaths), true)
+	c.tries(api, cell, c.Keys[1], "customer/0", false)
+	c.tries(api, cell, c.Keys[1], "", false)
+	c.tries(api, cell, c.Keys[2], "", false)
+}
+
+func TestAFreezeHoldsInEveryCellThroughRestartsAndRollbacks(t *testing.T) {
+	c := start(t, testcluster.Options{}).own()
+	first := c.Parties
+	old := []testcluster.Snapshot{c.Snapshot(first[0]), c.Snapshot(first[1]), c.Snapshot(first[2])}
+	c.freezeSome(c.sdk(c.ManifestPath()))
+	c.obeys(c.Coordinators[0], 0)
+
+	second, err := c.AddCell(1)
+	c.Must(err)
+	c.awaitOutput(false, "cell 1", 1, "keys", "thaw", "key-3", "--timeout", "1s")
+	c.Start(second...)
+	c.obeys(c.Coordinators[1], 1)
+	elsewhere := c.Client(c.Coordinators[1])
+	for range 3 {
+		c.clocked("freezing one in two cells", func() { _, err = c.api.Freeze(t.Context(), "", client.Target{Key: c.Keys[2].ID}) })
+		c.Must(err)
+		c.tries(elsewhere, 1, c.Keys[2], "", true)
+		c.Await(func() error {
+			withstands, err := c.api.Thaw(t.Context(), "", client.Target{Key: c.Keys[2].ID})
+			c.Must(err)
+			if withstands < 3 {
+				return fmt.Errorf("the thaw withstands %d hosts", withstands)
+			}
+			return nil
+		})
+	}
+
+	c.Kill(c.Nodes()...)
+	for i, disk := range old {
+		c.Restore(first[i], disk)
+	}
+	c.Start(first...)
+	c.clocked("a restart", func() { c.AwaitReady(first[3:]...) })
+	c.clocked("and then the rolled-back parties", func() { c.AwaitReady(first[:3]...) })
+	c.Start(c.Coordinators[0])
+	c.Kill(first[4:]...)
+	c.obeys(c.Coordinators[0], 0)
+}
+
+func TestAFreezeWithThreePartiesDownReachesThemFromOnePeer(t *testing.T) {
+	c := start(t, testcluster.Options{}).own()
+	c.Kill(c.Parties[:3]...)
+	c.freezeSome(c.api)
+	c.obeys(c.Coordinators[0], 0)
+	c.Kill(c.Parties[4:]...)
+	c.Start(c.Parties[:3]...)
+	c.obeys(c.Coordinators[0], 0)
+}
+
+func TestAFreezeOutlastsASuccession(t *testing.T) {
+	c := start(t, testcluster.Options{}).separate().own()
+	c.freezeSome(c.api)
+	next := c.successor(testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}}).own()
+	c.handOver(next)
+	c.awaitOutput(false, "has a successor", 1, "keys", "freeze", c.Keys[2].ID.String(), "--timeout", "1s")
+	moved, behind := c.Coordinators[0], c.Coordinators[1]
+	c.MoveTo(next.Cluster, moved)
+	cell := next.Cluster.Cluster.Manifest.FirstCell
+	next.obeys(moved, cell)
+
+	api := c.Client(moved)
+	_, err := api.Freeze(t.Context(), "", client.Target{Key: c.Keys[2].ID})
+	c.Must(err)
+	_, err = api.Thaw(t.Context(), "", client.Target{Key: c.Keys[0].ID})
+	c.Must(err)
+	c.tries(api, cell, c.Keys[2], "", true)
+	c.tries(c.Client(behind), 0, c.Keys[2], "", true)
+	c.tries(api, cell, c.Keys[0], "", false)
+}
+
+func TestAFreezeComesBackFromABackup(t *testing.T) {
+	c := start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}}).own()
+	dir := filepath.Join(t.TempDir(), "backup")
+	c.backup("export", c.Party(1), dir, "that is all 3 keys")
+	c.Kill(c.Party(3)) // so that party 1 must have each freeze
+	c.freezeSome(c.api)
+	c.Start(c.Party(3))
+	c.backup("verify", c.Party(1), dir, "of the party's freezes")
+	c.clocked("export", func() {
+		c.awaitOutput(true, "that is all 3 keys", 1, "backup", "export", "--config", c.Party(1).Config, dir)
+	})
+	c.backup("verify", c.Party(1), dir, "that is all 3 keys")
+	for _, n := range c.Parties {
+		c.Wipe(n)
+		_, err := c.Run("backup", "restore", "--config", n.Config, dir)
+		c.Must(err)
+	}
+	c.Start(c.Parties...)
+	c.AwaitReady(c.Nodes()...)
+	c.obeys(c.Coordinators[0], 0)
+
+	files, err := filepath.Glob(filepath.Join(dir, "freezes-*"))
+	c.Must(err)
+	c.Must(os.Truncate(files[0], 100))
+	c.awaitOutput(false, filepath.Base(files[0]), 1, "backup", "verify", "--offline", "--config", c.Party(2).Config, dir)
+}
+
+func TestAnOwnerFreezesByJSONAndByTheCommandLine(t *testing.T) {
+	c := start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}})
+	send := func(path, body, want string) {
+		t.Helper()
+		request, _ := http.NewRequest(http.MethodPost, c.Coordinators[0].URL()+path, strings.NewReader(body))
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+		response, err := web.Do(request)
+		c.Must(err)
+		defer response.Body.Close()
+		if got, _ := io.ReadAll(response.Body); !strings.Contains(string(got), want) {
+			t.Errorf("%s %s: want %q, got %s", path, body, want, got)
+		}
+	}
+	const one = `{"keys": [{"label": "key-1"}]}`
+	send("/v1/freeze", one, `"denied"`)
+	c.own()
+	key := c.Keys[0].ID
+	signed, unsent := c.newID(c.api), c.newID(c.api)
+	_, err := c.api.Sign(t.Context(), signed, key, []byte("pay"))
+	c.Must(err)
+	child, err := key.Derive("x")
+	c.Must(err)
+
+	send("/v1/freeze", one, `"withstands":`)
+	send("/v1/frozen", one, `"frozen":true`)
+	send("/v1/freeze", `{"keys": []}`, "1 to 1000")
+	send("/v1/freeze", `{"keys": [{"label": "key-9"}]}`, `"unknown_key"`)
+	send("/v1/freeze", `{"keys": [{"label": "key-2", "path": ""}]}`, `"invalid"`)
+	send("/v1/freeze", fmt.Sprintf(`{"keys": [{"key": "%v"}]}`, child), "by its parent and path")
+	send("/v1/thaw", fmt.Sprintf(`{"keys": [{"key": "%v"}], "group": "other"}`, key), `"unknown_key"`)
+	send("/v1/thaw", fmt.Sprintf(`{"keys": [{"key": "%v"}, {"label": "key-1"}]}`, key), "listed twice")
+	c.tries(c.api, 0, c.Keys[0], "", true)
+	send("/v1/lookup", fmt.Sprintf(`{"key": "%v", "request_id": %q, "message": "cGF5"}`, key, signed), `"signature":"`)
+	send("/v1/cancel", fmt.Sprintf(`{"key": "%v", "request_id": %q, "message": "cGF5"}`, key, unsent), "never_signed")
+	send("/v1/thaw", one, `"withstands":`)
+	send("/v1/thaw", one, `"withstands":`)
+	c.tries(c.api, 0, c.Keys[0], "", false)
+
+	c.awaitOutput(true, "1 frozen", 1, "keys", "freeze", "key-1", "--path", "x")
+	c.awaitOutput(true, key.String()+"\tx\n", 1, "keys", "frozen", "key-1", "key-2", "--path", "x")
+	c.tries(c.api, 0, c.Keys[0], "x", true)
+	list, err := c.Run("keys", "list")
+	c.Must(err)
+	listed := c.file("keys.tsv")
+	c.Must(os.WriteFile(listed, []byte(list), 0o600))
+	c.awaitOutput(true, "3 frozen", 1, "keys", "freeze", "--keys", listed)
+	c.awaitOutput(true, "2 thawed", 1, "keys", "thaw", "key-1", c.Keys[1].ID.String())
+	if out, err := c.Run("keys", "frozen", "--keys", listed); err != nil || out != c.Keys[2].ID.String()+"\n" {
+		t.Errorf("frozen: %q, %v", out, err)
+	}
+	recorded := c.find(c.exportAll(), "event path", "--events", "--key", key.String())
+	if !slices.Contains(recorded, "freeze x") || !slices.Contains(recorded, "thaw ") {
+		t.Errorf("the audit has %q", recorded)
+	}
+}
