@@ -526,3 +526,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A successor that had lost its disks asked for a second handover, which gave its labels second keys](bug-wiped-successor-told-to-hand-over-again.md)
 - [A lookup with the wrong message gets only `retry`](bug-wrong-message-lookup-never-ends.md)
 - [A coordinator that had just started handed out a stamp with only four seats](bug-young-coordinator-narrow-stamp.md)
+
+- [Many coordinators](many-coordinators.md)
+- [Two commits a beat](two-commits-a-beat.md)
