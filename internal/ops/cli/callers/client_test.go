@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/apiserver"
@@ -136,8 +138,22 @@ func TestTheTimeoutComesFromAFlagOrElseTheEnvironment(t *testing.T) {
 		u.fails("ONCESIG_TIMEOUT is", "request-id")
 		u.run("request-id", "--timeout", "1m")
 	}
-	t.Setenv("ONCESIG_TIMEOUT", "1ns")
-	u.fails("retry", "request-id")
+	// A client connects as soon as it is made, so no timeout is too short for a gateway that answers.
+	u.gateway.Kill()
+	t.Setenv("ONCESIG_TIMEOUT", "7s")
+	u.givesUpAfter(7*time.Second, "request-id")
+	u.givesUpAfter(4*time.Second, "request-id", "--timeout", "4s")
+}
+
+// givesUpAfter runs a command in virtual time.
+func (u apiUser) givesUpAfter(want time.Duration, args ...string) {
+	synctest.Test(u.T, func(t *testing.T) {
+		began := time.Now()
+		apiUser{T: t}.fails("retry", args...)
+		if took := time.Since(began); took != want {
+			t.Errorf("%q gave up after %v, want %v", args, took, want)
+		}
+	})
 }
 
 func TestKeysCreateResumesAndListPages(t *testing.T) {
