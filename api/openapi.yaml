@@ -585,8 +585,14 @@ components:
           items:
             $ref: '#/components/schemas/FreezeState'
           type: array
+        vouchers:
+          description: For a request with tags, the parties' signatures that they have held those states.
+          items:
+            $ref: '#/components/schemas/Voucher'
+          type: array
       required:
         - states
+        - vouchers
       type: object
     GetSignedStateRequest:
       description: A challenge to the parties of one epoch.

@@ -156,11 +156,12 @@ func (c *Client) freezeStates(ctx context.Context, api pb.SignerClient, q freeze
 	}
 	for _, s := range reply.States {
 		if len(s.Mark) == len(freeze.Mark{}) {
-			now = append(now, freeze.State{Mark: freeze.Mark(s.Mark), Thawed: !s.Frozen})
+			mark := freeze.Mark(s.Mark)
+			now = append(now, freeze.State{Mark: mark, Thawed: !s.Frozen && mark != freeze.Mark{}})
 		}
 	}
 	if len(now) != len(q.Targets) {
 		return nil, line.ErrOtherKeys
 	}
-	return now, nil
+	return now, c.cfg.Identity.inner().CheckStates(&q, now, reply.Vouchers)
 }

@@ -19,6 +19,17 @@ A model read it against the table of who is trusted, before any code was written
 | A rolled-back party, or a new cell, would sign before it had merged. | It first waits for three peers, and for a twin that is ahead. |
 | Restoring every party from a backup would thaw everything. | Backups have the records. |
 
+## Flaws in the first code
+
+Another model read the code, and found two ways in which a dishonest coordinator could end a freeze that the SDK had reported as done. Both began with a lie about a key's state, which nobody signed.
+
+| Flaw | Mend |
+|---|---|
+| It held a thaw back, and later said that the key was never frozen. The new freeze got a low mark and changed nothing. Parties still acknowledged it, since the key was frozen. | A party acknowledges a freeze only if it holds that very mark. |
+| It named a future count during a freeze, and showed the resulting mark during a thaw. It thus got tags for a freeze and its thaw, to play once the count had come. | Four parties sign the states. Old signatures do no harm, since marks only rise. |
+
+To have each freeze name the mark before it would need no signatures. But a freeze that was certified and then held back could still beat a later one of the same count.
+
 ## Options
 
 Only the chosen ones were built.

@@ -250,6 +250,33 @@ func TestRunThatLostItsLeaseCannotBeStored(t *testing.T) {
 	}
 }
 
+func TestARunThatIsGivenUpDuringASlowReadIsNotStored(t *testing.T) {
+	t.Parallel()
+	n := newLimitedNetwork(t, 2, 3, 1, tiny)
+	keys := n.indexed("old", 2)
+	slow := n.newPuppet()
+	slow.all(wire.TypeDeal, wire.TypeCheck)
+	x := n.party(1)
+	x.stalled = true
+	n.coordinator(1).Send(x.peer, slow.message(wire.TypeStore, 1))
+	n.pass(0)
+	x.stalled = false
+	if len(x.stuck) == 0 {
+		t.Fatal("the party did not read its index")
+	}
+	rival := n.newPuppet()
+	rival.all(wire.TypeDeal, wire.TypeCheck)
+	if !rival.do(wire.TypeStore, 2) {
+		t.Fatal("the rival was not stored")
+	}
+	for i, job := range x.stuck {
+		job()
+		x.unstuck[i]()
+	}
+	n.pass(0)
+	n.checkSettled(append(keys, n.create("a")...))
+}
+
 func TestForgedTranscriptsFromAPeerAreRefused(t *testing.T) {
 	t.Parallel()
 	for name, forge := range map[string]func(n *network, rec *dkg.Record){

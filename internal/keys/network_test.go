@@ -49,6 +49,7 @@ type node struct {
 	paused  bool     // it takes no step, and its packets wait
 	stalled bool     // its disk never answers
 	stuck   []func() // the jobs that wait for it
+	unstuck []func() // the steps that would follow them
 }
 
 // stallable is a node's host, with a disk that may be stalled.
@@ -60,6 +61,7 @@ type stallable struct {
 func (s stallable) Work(class host.Class, job, done func()) {
 	if class == host.IO && s.of.stalled {
 		s.of.stuck = append(s.of.stuck, job)
+		s.of.unstuck = append(s.of.unstuck, done)
 		return
 	}
 	s.Host.Work(class, job, done)

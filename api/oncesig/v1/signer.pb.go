@@ -2649,8 +2649,10 @@ func (x *FreezeResponse) GetReceipts() []*Voucher {
 
 // The state of each target, in the same order.
 type GetFreezesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	States        []*FreezeState         `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	States []*FreezeState         `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty"`
+	// For a request with tags, the parties' signatures that they have held those states.
+	Vouchers      []*Voucher `protobuf:"bytes,2,rep,name=vouchers,proto3" json:"vouchers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2688,6 +2690,13 @@ func (*GetFreezesResponse) Descriptor() ([]byte, []int) {
 func (x *GetFreezesResponse) GetStates() []*FreezeState {
 	if x != nil {
 		return x.States
+	}
+	return nil
+}
+
+func (x *GetFreezesResponse) GetVouchers() []*Voucher {
+	if x != nil {
+		return x.Vouchers
 	}
 	return nil
 }
@@ -3435,9 +3444,10 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\n" +
 	"withstands\x18\x01 \x01(\rR\n" +
 	"withstands\x12/\n" +
-	"\breceipts\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\breceipts\"E\n" +
+	"\breceipts\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\breceipts\"v\n" +
 	"\x12GetFreezesResponse\x12/\n" +
-	"\x06states\x18\x01 \x03(\v2\x17.oncesig.v1.FreezeStateR\x06states\"9\n" +
+	"\x06states\x18\x01 \x03(\v2\x17.oncesig.v1.FreezeStateR\x06states\x12/\n" +
+	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"9\n" +
 	"\vFreezeState\x12\x16\n" +
 	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\fR\x04mark\"\x12\n" +
@@ -3575,51 +3585,52 @@ var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	30, // 16: oncesig.v1.FreezeRequest.keys:type_name -> oncesig.v1.FreezeTarget
 	29, // 17: oncesig.v1.FreezeResponse.receipts:type_name -> oncesig.v1.Voucher
 	34, // 18: oncesig.v1.GetFreezesResponse.states:type_name -> oncesig.v1.FreezeState
-	42, // 19: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
-	42, // 20: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
-	1,  // 21: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
-	3,  // 22: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
-	14, // 23: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
-	6,  // 24: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
-	8,  // 25: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
-	9,  // 26: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
-	17, // 27: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
-	20, // 28: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
-	22, // 29: oncesig.v1.Signer.ImportKeys:input_type -> oncesig.v1.ImportKeysRequest
-	24, // 30: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
-	26, // 31: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
-	27, // 32: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
-	31, // 33: oncesig.v1.Signer.Freeze:input_type -> oncesig.v1.FreezeRequest
-	31, // 34: oncesig.v1.Signer.Thaw:input_type -> oncesig.v1.FreezeRequest
-	31, // 35: oncesig.v1.Signer.GetFreezes:input_type -> oncesig.v1.FreezeRequest
-	35, // 36: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
-	36, // 37: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
-	38, // 38: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
-	40, // 39: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
-	2,  // 40: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
-	4,  // 41: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
-	16, // 42: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
-	7,  // 43: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
-	7,  // 44: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
-	10, // 45: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
-	18, // 46: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
-	21, // 47: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
-	23, // 48: oncesig.v1.Signer.ImportKeys:output_type -> oncesig.v1.ImportKeysResponse
-	25, // 49: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
-	19, // 50: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
-	28, // 51: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
-	32, // 52: oncesig.v1.Signer.Freeze:output_type -> oncesig.v1.FreezeResponse
-	32, // 53: oncesig.v1.Signer.Thaw:output_type -> oncesig.v1.FreezeResponse
-	33, // 54: oncesig.v1.Signer.GetFreezes:output_type -> oncesig.v1.GetFreezesResponse
-	43, // 55: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
-	37, // 56: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
-	39, // 57: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
-	41, // 58: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
-	40, // [40:59] is the sub-list for method output_type
-	21, // [21:40] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	29, // 19: oncesig.v1.GetFreezesResponse.vouchers:type_name -> oncesig.v1.Voucher
+	42, // 20: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
+	42, // 21: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
+	1,  // 22: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
+	3,  // 23: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
+	14, // 24: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
+	6,  // 25: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
+	8,  // 26: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
+	9,  // 27: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
+	17, // 28: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
+	20, // 29: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
+	22, // 30: oncesig.v1.Signer.ImportKeys:input_type -> oncesig.v1.ImportKeysRequest
+	24, // 31: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
+	26, // 32: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
+	27, // 33: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
+	31, // 34: oncesig.v1.Signer.Freeze:input_type -> oncesig.v1.FreezeRequest
+	31, // 35: oncesig.v1.Signer.Thaw:input_type -> oncesig.v1.FreezeRequest
+	31, // 36: oncesig.v1.Signer.GetFreezes:input_type -> oncesig.v1.FreezeRequest
+	35, // 37: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
+	36, // 38: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
+	38, // 39: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
+	40, // 40: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
+	2,  // 41: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
+	4,  // 42: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
+	16, // 43: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
+	7,  // 44: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
+	7,  // 45: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
+	10, // 46: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
+	18, // 47: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
+	21, // 48: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
+	23, // 49: oncesig.v1.Signer.ImportKeys:output_type -> oncesig.v1.ImportKeysResponse
+	25, // 50: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
+	19, // 51: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
+	28, // 52: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
+	32, // 53: oncesig.v1.Signer.Freeze:output_type -> oncesig.v1.FreezeResponse
+	32, // 54: oncesig.v1.Signer.Thaw:output_type -> oncesig.v1.FreezeResponse
+	33, // 55: oncesig.v1.Signer.GetFreezes:output_type -> oncesig.v1.GetFreezesResponse
+	43, // 56: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
+	37, // 57: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
+	39, // 58: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
+	41, // 59: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
+	41, // [41:60] is the sub-list for method output_type
+	22, // [22:41] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_oncesig_v1_signer_proto_init() }

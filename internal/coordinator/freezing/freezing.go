@@ -53,14 +53,16 @@ type poll struct {
 }
 
 // Read passes done the states on which t parties agree.
-func (d *Desk) Read(q *freeze.Query, a *service.Approval, done func(freeze.States, *service.Refusal)) {
-	var said [ident.MaxParties + 1]freeze.States
-	var last freeze.States
+func (d *Desk) Read(q *freeze.Query, a *service.Approval, done func(service.Shown, *service.Refusal)) {
+	said := map[ident.Digest]service.Shown{}
+	var last service.Shown
 	d.start(wire.FreezeCall{Step: wire.FreezeRead, Request: codec.Append(nil, q.Fields)}, a, &poll{
 		hear: func(p ident.Party, m *wire.FreezeReply) bool {
-			said[p] = m.States
-			last = m.States
-			return len(last) == len(q.Targets) && count(said[:], func(s freeze.States) bool { return slices.Equal(s, last) }) >= d.epoch.Threshold
+			digest := m.States.Digest(d.epoch.Cluster().ID, q)
+			last = service.Shown{States: m.States, By: said[digest].By}
+			enough := d.collect(freeze.Shown, digest, &last.By, d.epoch.Threshold)(p, m)
+			said[digest] = last
+			return enough
 		},
 		done: func(no *service.Refusal) { done(last, no) },
 	})

@@ -53,6 +53,14 @@ func TestAChangeIsDoneOnFourPartiesGoodSignatures(t *testing.T) {
 	}
 }
 
+// signed has parties 1 and up sign for the states in their replies.
+func signed(q *freeze.Query, replies ...wire.FreezeReply) []wire.FreezeReply {
+	for i := range replies {
+		replies[i].Signature = freeze.Shown.Sign(cluster.Parties[i].Identity(), replies[i].States.Digest(cluster.Manifest.Cluster().ID, q))
+	}
+	return replies
+}
+
 func TestThreeLiarsDecideNothing(t *testing.T) {
 	q := &freeze.Query{Targets: make([]freeze.Target, 1)}
 	truth := wire.FreezeReply{States: freeze.States{{Mark: freeze.Mark{3: 1}}}}
@@ -60,16 +68,16 @@ func TestThreeLiarsDecideNothing(t *testing.T) {
 		var got freeze.States
 		var no *service.Refusal
 		read := func(d *Desk) {
-			d.Read(q, new(service.Approval), func(states freeze.States, why *service.Refusal) {
-				got = states
+			d.Read(q, new(service.Approval), func(shown service.Shown, why *service.Refusal) {
+				got = shown.States
 				no = why
 			})
 		}
-		play(read, lie, lie, lie, truth, truth, truth)
+		play(read, signed(q, lie, lie, lie, truth, truth, truth)...)
 		if no == nil || no.Code != service.Retry {
 			t.Errorf("three against three: %v", no)
 		}
-		play(read, lie, lie, lie, truth, truth, truth, truth)
+		play(read, signed(q, lie, lie, lie, truth, truth, truth, truth)...)
 		if no != nil || !got[0].Frozen() {
 			t.Errorf("three against four: %v, %v", got, no)
 		}

@@ -47,8 +47,8 @@ func inAnyCell[T any](ctx context.Context, v *view, step func(*freezing.Desk, fu
 }
 
 // States implements service.Freezer.
-func (e *Epochs) States(ctx context.Context, q freeze.Query, a service.Approval) (freeze.States, error) {
-	return inAnyCell(ctx, e.chain.Load().of(a.Epoch).view.Load(), func(d *freezing.Desk, done func(freeze.States, *service.Refusal)) {
+func (e *Epochs) States(ctx context.Context, q freeze.Query, a service.Approval) (service.Shown, error) {
+	return inAnyCell(ctx, e.chain.Load().of(a.Epoch).view.Load(), func(d *freezing.Desk, done func(service.Shown, *service.Refusal)) {
 		d.Read(&q, &a, done)
 	})
 }

@@ -27,7 +27,7 @@ func (k *Maker) Store(from ident.Peer, m *wire.Store, reply Responder) {
 		err = k.member.Unanimous(dkg.Checked, s.transcript.ID, m.Checked.Endorsements)
 	}, func() {
 		if k.stillOpen(s, err, reply) {
-			k.commit(&store.Lock{Transcript: s.transcript, Checked: m.Checked.Endorsements, Keys: s.keys}, reply)
+			k.commit(&store.Lock{Transcript: s.transcript, Checked: m.Checked.Endorsements, Keys: s.keys}, s, reply)
 			s.keys = nil
 		}
 	})
@@ -49,16 +49,23 @@ func (k *Maker) adopt(m *wire.Store, reply Responder) {
 			reply.Refuse(wire.KeyFailed, err)
 			return
 		}
-		k.commit(&store.Lock{Transcript: t, Checked: m.Checked.Endorsements}, reply)
+		k.commit(&store.Lock{Transcript: t, Checked: m.Checked.Endorsements}, nil, reply)
 	})
 }
 
 // commit is the only place that locks a label. A party endorses one transcript
-// as stored for each label, and a certificate needs every party.
-func (k *Maker) commit(l *store.Lock, reply Responder) {
+// as stored for each label, and a certificate needs every party. An adopted transcript has no session.
+func (k *Maker) commit(l *store.Lock, s *session, reply Responder) {
 	t := l.Transcript
 	query := store.Query{Runs: []ident.Digest{t.ID}, Names: store.NamesOf(t.Group, t.Labels), Keys: t.Imported}
-	k.store.Look(query, reply.Having(func(v *store.View) { k.lock(v, l, reply) }))
+	k.store.Look(query, reply.Having(func(v *store.View) {
+		if s != nil && s.ended { // during the read, so other parties may have stored a rival
+			clear(l.Keys)
+			reply.Refuse(wire.KeyLater, errNoSession)
+			return
+		}
+		k.lock(v, l, reply)
+	}))
 }
 
 func (k *Maker) lock(v *store.View, l *store.Lock, reply Responder) {

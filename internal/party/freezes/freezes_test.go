@@ -275,6 +275,22 @@ func TestAnUnfinishedFreezeBlocksNoLaterOne(t *testing.T) {
 	}
 }
 
+// A coordinator holds a thaw back, and then tells the owner that the key was never frozen.
+func TestAFreezeThatAHeldBackThawWouldEndIsNotAcknowledged(t *testing.T) {
+	c := newCell(t)
+	n := c.nodes[0]
+	c.make(c.freezing(1))
+	c.make(c.freezing(1))
+	heldBack := c.certify(c.thawing(1))
+	misled := paths("a", 1).Freezing(make(freeze.States, 1), freeze.Nonce{9})
+	reply := c.store(n, &freeze.Record{Change: misled, Epoch: heldBack.Epoch})
+	c.expect(c.store(n, heldBack), wire.FreezeDone, "")
+	if n.stops(1) {
+		t.Fatal("the thaw was not taken")
+	}
+	c.expect(reply, wire.FreezeLater, "meanwhile")
+}
+
 func TestThreePartiesCanNeitherFreezeNorThaw(t *testing.T) {
 	c := newCell(t)
 	c.make(c.freezing(1))

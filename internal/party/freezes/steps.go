@@ -3,7 +3,6 @@ package freezes
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"keelway.example/oncesig/internal/base/codec"
@@ -136,7 +135,10 @@ func (k *Keeper) read(m *wire.FreezeCall, reply replier) {
 	case !gate.Approved(m.Client, q.Digest(k.cfg.Cluster.ID), m.Tag) || !gate.MaySee(m.Client, q.Group):
 		reply.refuse(wire.FreezeDenied, fmt.Errorf("the policies do not give this client group %q", q.Group))
 	default:
-		k.holding(&q, reply, func() { reply(wire.FreezeReply{States: k.Table.States(&q)}) })
+		k.holding(&q, reply, func() {
+			states := k.Table.States(&q)
+			reply(wire.FreezeReply{States: states, Signature: freeze.Shown.Sign(k.cfg.Secret.Identity(), states.Digest(k.cfg.Cluster.ID, &q))})
+		})
 	}
 }
 
@@ -235,10 +237,21 @@ func (k *Keeper) store(m *wire.FreezeCall, reply replier) {
 			reply(wire.FreezeReply{})
 		case k.cfg.Succeeded() && r.Epoch == k.cfg.Cluster.ID: // it may have signed the estate without this one
 			reply.refuse(wire.FreezeLater, errSucceeded)
-		case !r.Thaw && slices.ContainsFunc(k.Table.States(&r.Query), func(s freeze.State) bool { return !s.Frozen() }):
+		case !r.Thaw && !k.isLatest(&r.Change):
 			reply.refuse(wire.FreezeLater, errMoved)
 		default:
 			reply(wire.FreezeReply{Signature: freeze.Synced.Sign(k.cfg.Secret.Identity(), r.ID())})
 		}
 	})
+}
+
+// isLatest reports whether every target is as a change leaves it. It is not enough
+// that one is frozen under a higher mark, since a thaw of that may be held back.
+func (k *Keeper) isLatest(ch *freeze.Change) bool {
+	for i, held := range k.Table.States(&ch.Query) {
+		if held != ch.State(i) {
+			return false
+		}
+	}
+	return true
 }

@@ -9,9 +9,15 @@ import (
 // Freezer freezes and thaws keys (rule 36). Every error is a *Refusal, or its context's.
 type Freezer interface {
 	// States returns what t parties agree on.
-	States(ctx context.Context, q freeze.Query, a Approval) (freeze.States, error)
+	States(ctx context.Context, q freeze.Query, a Approval) (Shown, error)
 	// Change returns once enough parties of every cell obey the change. After Retry, it may hold in some cells.
 	Change(ctx context.Context, ch freeze.Change, a Approval) (Changed, error)
+}
+
+// Shown is states that t parties have signed for.
+type Shown struct {
+	States freeze.States
+	By     freeze.Signatures
 }
 
 // Changed says how firmly a change holds.

@@ -63,6 +63,11 @@ func (all *States) Fields(c *codec.Codec) {
 	})
 }
 
+// Digest is what a party signs when it shows the states.
+func (all *States) Digest(cluster ident.ClusterID, q *Query) ident.Digest {
+	return approval.Other(cluster, "states of freezes", codec.Append(codec.Append(nil, q.Fields), all.Fields))
+}
+
 // Target is a key with all its children or, with a path, one child.
 type Target struct {
 	Key  ident.Key
@@ -148,6 +153,7 @@ const (
 	Certified Statement = "certified" // of a change that the group's owner approved
 	Synced    Statement = "synced"    // of a change that its disk has, and that it obeys
 	Holds     Statement = "holds"     // of the table that its disk has
+	Shown     Statement = "shown"     // of some targets' states in that table
 )
 
 // Signature is a party's on a statement.

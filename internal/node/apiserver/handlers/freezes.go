@@ -28,9 +28,9 @@ func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreez
 	if err != nil {
 		return nil, err
 	}
-	states, err := askKeys(ctx, a, q, r.Tags, a.freezer.States)
-	reply := new(pb.GetFreezesResponse)
-	for _, s := range states {
+	shown, err := askKeys(ctx, a, q, r.Tags, a.freezer.States)
+	reply := &pb.GetFreezesResponse{Vouchers: vouchersFor(r, &shown.By)}
+	for _, s := range shown.States {
 		reply.States = append(reply.States, &pb.FreezeState{Frozen: s.Frozen(), Mark: s.Mark[:]})
 	}
 	return reply, err
@@ -49,14 +49,18 @@ func (a *API) changeFreezes(ctx context.Context, r *pb.FreezeRequest, thaw bool)
 	if err != nil {
 		return nil, err
 	}
-	reply := &pb.FreezeResponse{Withstands: uint32(done.Withstands)}
+	return &pb.FreezeResponse{Withstands: uint32(done.Withstands), Receipts: vouchersFor(r, &done.Synced)}, nil
+}
+
+// vouchersFor gives none to a bearer, which trusts its gateway.
+func vouchersFor(r *pb.FreezeRequest, all *freeze.Signatures) (vouchers []*pb.Voucher) {
 	if len(r.Tags) == 0 {
-		return reply, nil
+		return nil
 	}
-	for p := range done.Synced.Present().All() {
-		reply.Receipts = append(reply.Receipts, &pb.Voucher{Party: uint32(p), Signature: done.Synced[p-1][:]})
+	for p := range all.Present().All() {
+		vouchers = append(vouchers, &pb.Voucher{Party: uint32(p), Signature: all[p-1][:]})
 	}
-	return reply, nil
+	return vouchers
 }
 
 // changeOf takes the request's marks, or chooses them for a bearer that gave none.
@@ -77,11 +81,11 @@ func (a *API) changeOf(ctx context.Context, r *pb.FreezeRequest, q freeze.Query,
 	}
 	now, err := askKeys(ctx, a, q, nil, a.freezer.States)
 	if thaw {
-		return q.Thawing(now), err
+		return q.Thawing(now.States), err
 	}
 	var nonce freeze.Nonce
 	rand.Read(nonce[:])
-	return q.Freezing(now, nonce), err
+	return q.Freezing(now.States, nonce), err
 }
 
 func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest) (freeze.Query, error) {

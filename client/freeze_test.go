@@ -1,0 +1,56 @@
+package client_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/node/apiserver"
+	"keelway.example/oncesig/internal/node/apiserver/apitest"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/freeze"
+)
+
+// showing is a coordinator that shows one state, with some parties' signatures.
+type showing struct {
+	cluster *apitest.Cluster
+	state   freeze.State
+	signers int
+	tagged  atomic.Bool // the client has approved a change
+}
+
+func (s *showing) sign(statement freeze.Statement, digest ident.Digest, signers int) (all freeze.Signatures) {
+	for i := range signers {
+		all[i] = statement.Sign(s.cluster.Parties[i].Identity(), digest)
+	}
+	return all
+}
+
+func (s *showing) States(_ context.Context, q freeze.Query, _ service.Approval) (service.Shown, error) {
+	states := freeze.States{s.state}
+	return service.Shown{States: states, By: s.sign(freeze.Shown, states.Digest(s.cluster.Manifest.Cluster().ID, &q), s.signers)}, nil
+}
+
+func (s *showing) Change(_ context.Context, ch freeze.Change, _ service.Approval) (service.Changed, error) {
+	s.tagged.Store(true)
+	return service.Changed{Synced: s.sign(freeze.Synced, ch.Digest(s.cluster.Manifest.Cluster().ID), 4)}, nil
+}
+
+func TestAnOwnerBuildsOnlyOnMarksThatFourPartiesHaveHeld(t *testing.T) {
+	for _, state := range []freeze.State{{}, {Mark: freeze.Mark{3: 9}}, {Mark: freeze.Mark{3: 9}, Thawed: true}} {
+		for _, signers := range []int{3, 4} {
+			apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+				s := &showing{cluster: cluster, state: state, signers: signers}
+				co := cluster.Start(t, 1, apitest.Shared, func(cfg *apiserver.Config) { cfg.Freezer = s })
+				c := connect(t, client.Access{Identity: cluster.Identity(t, cluster.Client)}, co)
+				_, freezeErr := c.Freeze(t.Context(), "g", client.Target{})
+				_, thawErr := c.Thaw(t.Context(), "g", client.Target{})
+				if sound := signers == 4; s.tagged.Load() != sound || (freezeErr == nil) != sound || (thawErr == nil) != sound {
+					t.Errorf("%+v, with %d signers: tagged %v; %v; %v", state, signers, s.tagged.Load(), freezeErr, thawErr)
+				}
+			})
+		}
+	}
+}
