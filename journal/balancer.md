@@ -72,3 +72,28 @@ Three HAProxies, four gateways and three load machines had eight cores each, in 
 
 The last three are of "Share out a moderate load only for a queue that stands". In the first, the median was 110 ms for [that reason](staying-home.md#sharing-out-too-readily). Its miss came 25 s after the fault, when one HAProxy, on a machine that
 was losing a core to its host, put three sound gateways out in turn. The gateway was taken out 0.14 to 0.21 s after it was killed or froze.
+
+## What the configuration does
+
+- It asks each gateway for `/readyz` ten times a second. A gateway fails that check when it cannot sign, when it is stopping, and when it is too slow
+  though its parties are not. That lasts for a second after its links to the parties have stalled, or for about five if they keep doing so. The check also fails if the answer takes over 100 ms, which catches a frozen gateway or a slow network.
+- One failed check takes a gateway out, and two seconds of good ones bring it back. If every gateway is out, it uses all that still run, so an
+  overload or a distant balancer does not become an outage.
+- It sends a request to another gateway after `retry`, a lost connection, or 1.3 s without an answer. A gateway answers within a second, so only a
+  frozen one takes that long.
+- A listing of keys may take 6 s, and making keys a minute.
+- For 10 s after a call has taken over 2 s, it keeps only 100 calls and half a second's worth under way, and gives the rest `retry` at once.
+  A balancer that is short of CPU thus gets through its handshakes, and recovers. Its own refusals do not prolong that time.
+  It does not time calls about making or listing keys, or a body of over 8 KiB, which arrives at its caller's pace.
+- Its own errors are JSON, as a gateway's are. Their code is `retry`, or `invalid` for a request that it cannot read.
+
+## The figures with 400 connections
+
+These are the requests signed within 250 ms in the worst sliding 10 s, one run each. 10,000 TLS connections sent 30,000 JSON calls a second through three HAProxies to four gateways, each on an 8-core machine of its own in one site.
+The parties and the network were [as on the performance page](../docs/performance-sites.md#method).
+
+| One gateway | From a second after the fault, with its return | The window that holds the fault |
+|---|---|---|
+| Is killed | 99.97% | 99.90% |
+| Freezes | 100% | 99.75% |
+| Sends 150 ms late | 100% | 99.87% |

@@ -111,3 +111,9 @@ We first compared these settings by whole runs, three each on a quiet machine. T
 Rule 17 has four signers each compute the group commitment, and rule 14 has seven parties each store the result. With nonces and verification those come to 36 us, or 1 V, before a byte is sent. No other row is over 0.25 V.
 
 At `0270032`, on a quiet machine, the peak cost 90 us (2.42 V) and 100,000 a second cost 74 (1.81 V). The table's 78 came from 12 busy cores. Our guess at the difference is that idle cores sleep more deeply and wake colder; we did not test it. For the record, `228ceb4` had cost 187 us (3.67 V) on Intel, and had failed to hold 100,000 a second for a minute.
+
+## As built
+
+**Batches.** An idle coordinator sends a request at once. Under load it gathers requests for up to 16 ms, unless its callers wait for each answer before their next call. All coordinators send at the same moments of the clock, so a party can write and compute their batches together. It waits a moment for those that are due.
+
+**Lanes.** A batch goes to the lane that should finish soonest. Once even that lane has a queue, batches are shared over all parties by their speed. A coordinator also holds commitments for the lanes that it is not using, so that it can move to one without asking first.

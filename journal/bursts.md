@@ -60,3 +60,7 @@ Signatures in the first second of `flood-full-links`, in thousands. The bar is 2
   Shares are still uneven. Over 24 cells with seven floods each, the least is 25 to 92% of an even one, where it was 36 to 95%. Near cells of about 200,000 a second lost most, from 75% to 27.
 - We first gave a lane in use only what its own load needs. A lane that got a batch now and then would have met a failover with two blocks.
 - The simulator does not show the late burst: from a quarter of the peak, it had 48% in time before, and with the first form of the design. Leases cost it no time.
+
+## As built
+
+**Overload.** A coordinator keeps the queues at the parties short. Other requests wait at its door, where clients take turns. A client that falls behind has its newest requests served first, since those can still be in time. If its queue does not clear, the oldest are refused with `retry` before any nonce is spent. The refusal and `status` name a slow disk, party or link if one is to blame.

@@ -70,3 +70,16 @@ The packages witness, lane, reserve and requests had no tests of their own, and 
 Of 17 breaks that need a whole cluster, the simulator's directed scenarios caught 9 (its random seeds and its sweeps over lies and tricks were left out of this count). The other 8 have tests in `internal/sim/rules_test.go`. Among them was a coordinator that uses a ballot twice, which only a second request through the same coordinator, before any publication, shows.
 
 Two breaks remove two guards each, because by reading either guard covers for the other: four replies to a takeover, with signing only on the seats held; and a party's wait for its peers to vouch for its policy, with the peers' refusal to witness for a stale one. Removing one guard of a pair is not tested.
+
+## The attacks
+
+| Attack | What happens | Protection that stops it |
+|---|---|---|
+| `restore` | A party's disk is put back three times | `draw-witnesses` (rule 5) |
+| `forks` | Two copies from one snapshot serve two coordinators | `draw-witnesses` |
+| `restore-all` | All seven disks are put back together | `seats-in-memory` (rule 1) |
+| `clones` | Three batches are aimed at the same nonces through three memory clones, with one sound witness left | `spend-witnesses` (rule 8) |
+| `tricks` | The coordinator also replays, alters and forges | `spend-witnesses` |
+| `liars` | Three parties send false receipts, shares, points and dealings | |
+
+Each script runs on both builds. Without the protection, the solver must recover a key share. With it, no nonce may be reused, and the attack must have been refused, not merely have missed.

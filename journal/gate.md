@@ -57,3 +57,16 @@ A second reader, also a model, compared the gate with the old one. Tests went fr
 | Leave our curve package out of the detector | It would miss a job that reads a batch's buffer while a step writes it |
 | Fewer seeds, or the race pass only before a release | The gate was to lose nothing |
 | Run a failed job again | It would hide the faults that [flaky tests](flaky-tests.md) have shown to be the product's |
+
+## The jobs
+
+| Jobs | What they run |
+|---|---|
+| `release`, `race`, `portable` | Every test, three times: on the binary that ships, under the race detector, and without vector code. The last two leave out the long simulations. |
+| `release timing` | 29 simulated cases of load and faults, each of which must meet its bar on ten seeds |
+| `storms` | The simulator's seeds 1 to 5,000 |
+| `breaks`, `control`, `races` | Every [planted break](../docs/testing.md#planted-breaks), every [attack](../docs/testing.md#attacks), and two safety workloads at a twentieth of the peak |
+| `deck`, `workload ci` | A minute of each of six [decks](../docs/testing.md#the-independent-checker), and one workload with every kind of fault |
+| The rest | `make check`, `make check-packages`, `make test`, `make demo`, the [operators' drills](../docs/testing.md#operators-drills), and whether generated code is current |
+
+A job that keeps real time gets cores, a network namespace and a temporary directory in memory, all its own. The demo, the install, `make succession` and the tests of `internal/host/disk` use the real disk. The other jobs run at the lowest priority on whatever is idle. A new package is taken to keep real time until `test/gate/gate.go` lists it as `timeless`.

@@ -53,3 +53,17 @@ are linked back instead. Clones still copy, since two processes could otherwise 
   that fell in the same seconds of four unrelated runs were then easy to put down to the machine.
 
 At 30,000 a second the harness used 4.8 cores: half of that in `ed25519.Verify`, and 1.3 cores on the links and checks.
+
+## How it checks
+
+**It reads every link.** Nodes dial the harness in place of each other. It holds every secret, so it can decrypt each message before it passes it on.
+
+**It looks for a reused nonce.** It files every signature share under the nonce that made it. If one nonce has two shares, a solver tries to recover the party's key share from them. The check also fails if the harness saw fewer shares than the signatures must have taken.
+
+**It checks that parties wait for their peers.** A party may release a share only after the harness has delivered the confirmations that the protocol requires. The harness also lies to a restored or forked party, telling it that its stored nonces are unused.
+
+**It searches for secrets.** It looks for every key and key share, and for some stored nonces, in all traffic, disks and logs. It cannot know the nonces that stay in memory, and it misses a file that comes and goes between two looks.
+
+**It verifies every signature,** mostly after the load. Where an SDK was slow or had to try twice, the harness asks for that ID again at the end. The stored signature must be the one that the SDK returned.
+
+Its disks are kinder than real ones in one way: a removal or rename that was not synced survives a power loss.

@@ -52,3 +52,41 @@ In a burst to 32,500 a second the harness competes with the nodes. Raising its p
 | `--harness-first` | 92, 33 | 44.1, 48.8% |
 
 It moves the wait from the harness into the cluster, where the stages explain it, and no more calls are in time. With cores to spare it gained nothing. It is off because at ten times the peak the harness would probably take the cores that the nodes need to refuse in time. That was not measured.
+
+## Callers at sites, as built
+
+Callers are at no distance from every coordinator, unless their stream says which sites they are `at`. That flatters a failover, since moving to another site then costs nothing. `--callers-at-sites` puts each caller of any workload at the site of its first coordinator:
+
+```sh
+sudo bin/oncesig-harness run workloads/network/machines-freeze.json --callers-at-sites
+```
+
+Such callers reach the other sites through [real packets](../docs/harness.md#real-packets), with every API, so this needs root. The packets have the sites' delay and the network's loss. If the workload names no network, they are of 1,500 bytes and none is lost. A session starts at one of the nearest coordinators in `via`, and moves to one of the nearest that are up. An SDK is given them nearest first. A session allows a distant coordinator's requests and probes their round trip, on top of the 100 ms.
+
+Faults on links still act only between nodes. So a killed coordinator resets its callers' connections, where a machine without power would stay silent. A `pause` tests silence.
+
+## The stages of a late call
+
+The report groups the calls that missed their time into spells, by when they were due. For late calls it gives the stage in which they waited longest, and their mean time in each. For calls that the load left unsigned it gives their last refusals.
+
+| Stage | Ends when | So it holds |
+|---|---|---|
+| `harness` | The harness gives the call to its session | The harness's own lateness |
+| `failover` | The try that succeeded begins | Earlier tries, the pauses between them, and a wait for a connection |
+| `queue` | That try's first batch leaves the coordinator | The SDK's batching, the trip there, admission, and a wait for nonces or for the beat |
+| `hedge` | The batch that signed it leaves | Batches that came to nothing |
+| `receipts` | All members have that batch's receipts | Two trips, and the journal's sync |
+| `shares` | The coordinator has all the shares | Signing, and one trip |
+| `answer` | The caller has the signature | Verifying and the trip back. Without an SDK, also storing it. |
+| `recall` | The same, if no batch of that try signed it | Asking the parties for a stored result, or a takeover |
+| `store` | The SDK returns the signature | Its own verifying, the word that two parties have synced it, and any hand-over |
+
+If calls wait in `harness`, the cores are probably full. As root, `--harness-first` runs the harness ahead of the nodes, so that the load still arrives on time.
+
+The nodes do nothing for these stages. The harness notes when each batch crosses its links, and adds the sites' distances. So where a link is slowed or loses packets, some of its delay shows in a neighbouring stage. On many machines, and after 33 million signatures, it sees no batches, and a try's whole time is `untraced`.
+
+`FILE.misses.jsonl` has a line for each such call, with its stages, tries and batches. Times in `events` are milliseconds from when the call was due. Beyond 20,000 late calls or 2,000 unsigned ones, it has a uniform sample.
+
+```sh
+jq -c 'select(.waited_longest_in == "hedge") | [.due_s, .events]' FILE.misses.jsonl
+```

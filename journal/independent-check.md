@@ -163,3 +163,7 @@ It sees no shares, so it neither solves for key shares nor shows that no machine
 It makes no memory clones and no crowd of 10,000 connections. It does not try `SignJob`, groups, quarantine, hand-made approvals, upgrades or overload, and no run lasts as long as a result. Across machines it judges neither `gentle-restart` nor `retention`.
 
 Of the SDK's failover it sees the outcome, but not the timers, the number of connections, `OnTry` or `ColdStandbys`. It makes a few keys a second, which may never draw on the stock of keys dealt ahead. It does not measure a connection's memory, or open key files of the older format.
+
+## What its clients do
+
+The clients sign through JSON and the SDK, retry, race, look up, and cancel at random moments. Pairs of workers race for stored jobs, some of which have lain for seconds. When the faults are over, the checker asks every cell for every label. It then waits until each stamp refuses a new name, which `-stamp-life` brings about within 30 s, and asks again for every signature that was returned.

@@ -44,3 +44,12 @@ With 300 calls under way and a link that failed for 12 s, 219 to 221 repeats got
 ## The Solana worker
 
 Its proof that a transaction never landed reads 151 blocks, and public nodes allow 40 such calls in 10 s. Six runs in a row read the same 40 and failed. It now waits for `Retry-After` and goes on. When the parties cannot say whether an expired transaction was signed, it used to stop and ask for a person. A transaction's ID is its payer's signature, so the worker now verifies each ID in those blocks against its message. That was run only against the simulator, whose blocks are nearly empty.
+
+## As built
+
+| The call's deadline | It gives the ID up |
+|---|---|
+| is over twice `Patience` away | `Patience` after it first hears of the doubt |
+| is nearer, as the default of 2 s is | once the ID is older than `Patience`, and the call has waited in doubt for half of its time |
+
+So the patience spans calls and workers. It reads the ID's age from its name, by the workers' clocks, and a wrong clock changes only the wait.

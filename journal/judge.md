@@ -37,3 +37,9 @@ One of 30,000 seeds (108889, 5-of-7) made no progress. Two broken parties spoile
 ## Missed at the time
 
 Both were [met later](failing-sooner.md). `one-machine-sends-late` gave 96.8 to 99.6% against a bar of 97.5, with callers that never move. `flood-full-links` signed 21,000 to 27,000 in its first second, against 28,000. We did not switch each older heuristic off again.
+
+## As built
+
+**Failover.** While a cell has clients, its parties send coordinators a heartbeat every 24 ms, as do signers to one another. When a member's link drops or its heartbeat is well overdue, the coordinator sends the batch again on another lane. It waits less when three parties are late at once, since they have then more likely died than stalled, and longer where most parties have lately stalled. A batch that a later one has overtaken is lost, and is sent again at once. A backlog leaves in several batches, so that all cores can share it.
+
+If every lane has a silent member, a busy coordinator holds new requests at its door until one wakes.

@@ -97,3 +97,10 @@ On 4-core machines, signers shed load while 70% busy, with their steps holding t
 A trace from those machines then showed workers blocked on the mutex for 43% of their time. Since `85c1ea9`, whoever has the turn runs the steps that others leave behind.
 
 `rawconn` stays. When a process has slept since its last exchange, `BenchmarkEcho` costs 99 to 104 us of CPU with it, and 199 to 252 without. On loopback `BenchmarkLink` costs the same as it did over TCP, 11 us for a small message, except with 16 messages of 8,000 bytes in flight: 33 to 37 us against 21 to 24.
+
+## As built
+
+- **Urgent messages wait behind nothing large.** Requests and receipts, results, and bulk data such as commitments each have a connection of their own. Results of under 4 KB travel with the requests.
+- **Random loss seldom costs time.** A link adds spare packets, called parity, from which lost ones are rebuilt. A quiet link also goes by the loss on the node's other links. When the loss leaps, it adds more within a round trip, also for what is on its way. It adds none for loss that comes in runs or behind a standing queue, which parity would keep full. A burst of loss costs a round trip.
+- **An idle link needs no warm-up.** It may send 130 Mbit/s at once, and raises its rate from there.
+- **A full path is shared.** A link slows down when it sees a long queue, or heavy loss that comes in runs, behind a queue or while it fills its window. If slowing down does not end the loss, the link did not cause it, and goes back to at most 130 Mbit/s. When an ordinary TCP flow shared a capped path with a link, the flow kept 11 to 74% of the path, depending on its algorithm and the path's buffer.

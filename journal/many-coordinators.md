@@ -37,3 +37,13 @@ the one, and the near parties' for the other. A handful do not rest at all.
 **Count a crowd that begins to send as a surge.** 
 
 **Describe what many coordinators and cells do.** 
+
+## As built
+
+**Many coordinators.** Each batch and heartbeat has a fixed cost at the parties, so coordinators with little load economise as their number grows.
+
+| When | Each |
+|---|---|
+| The manifest lists over 8 | Leases commitments more slowly, and from 16 on holds half as many. While idle it gets four heartbeats a second, until a call comes or a party fails. |
+| Over 16 are sending | Gathers requests for up to 24 ms |
+| Over 48 are sending | Gathers for up to 48 ms, and gets a heartbeat as often |

@@ -57,3 +57,7 @@ The writer of results now waits for the next beat, and not for 10 ms, so that a 
 ## A wrong guess
 
 I meant to let the names of a second part of sums leave their run. But calls with and without call IDs are published at different times, so most batches come in two parts, and half of all names would have taken the slow path.
+
+## As built
+
+A name is put in its stamp's table once, when it is admitted, and takes about 15 bytes there. The last 262,144 signatures also stay in memory, so that a repeat needs no read.

@@ -41,3 +41,9 @@ We expected the reads to be most of the cost. After the first change they were a
 ## What is left
 
 A reader takes 12 KB where 8 would do, since pages straddle the disk's blocks. A stamp that was used for minutes lies in many files, and costs a read of each one's index. Dropping the buckets that a search keeps made a burst of 4,000 take 90,000 reads, so they are kept when a burst is large.
+
+## As built
+
+A request's first question lets only two parties read their disks, or four for a lookup by ID or a caller on a stream. The others that would have to read say only that they let the client use the key. While a client asks for nothing but old IDs, only four parties are asked. If that question gives no signature, every party is asked again, and all read.
+
+    When memory runs short, a party closes the stamps of the coordinator that uses the most. A coordinator that uses at most half of an equal share of that memory loses only stamps that are 30 s old and that heavier coordinators have filled. When the room for results runs short, it closes the oldest stamps, whichever coordinator opened them. It then spares stamps that are under 30 s old, and those that would free little.

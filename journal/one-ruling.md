@@ -28,3 +28,17 @@ Its tests go through every combination of 14 states for each of seven parties, w
 ## The cost
 
 When a site falls silent, IDs of closed stamps that have no signature get `retry` for 30 s before `outcome_unknown`. A cancel that would be in doubt waits up to 9 s for a hand-over. Replies about a held name are some 80 bytes longer.
+
+## As built
+
+## Which retries are in doubt
+
+| The replies show | Answer |
+|---|---|
+| That the seats in reach can sign, or can finish a spend, a publication or an orphan | `retry` |
+| Four free seats, of which no lane can be used though one can for a new ID | `retry` with `in_doubt` |
+| A signature that too few have synced, or let the client see | `retry` |
+| That four parties have not looked, and so could sign by themselves | `retry` |
+| Anything else that is no proof | `retry` with `in_doubt` |
+
+Doubt is declared within the call's own deadline, and a coordinator keeps no count between calls. A party in reach that did not look is asked again for 300 ms first.

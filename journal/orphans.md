@@ -34,3 +34,7 @@ A member now verifies an orphan once. It asks about 500 a second, 40 while its s
 ## A test that stopped testing
 
 A drain waits up to ten seconds for requests that have a share and no result. Its planted break began to survive, because the orphan was now rebuilt before the drain ended. The wait still matters while another member is away, and `TestADrainWaitsForAMemberThatIsAway` shows that.
+
+## As built
+
+A lookup that has waited the time of a hedge for the result starts this at once. A party makes other such inquiries for up to 500 orphans a second, and for only 40 while its spends wait for cores. When a stamp is closing or the party is stopping, the rate is 5,000, and a share counts as an orphan after 300 ms. A party that is stopped by a signal takes no more spends at the end of its drain, and waits up to 1.5 s for its orphans.

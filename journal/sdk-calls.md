@@ -80,3 +80,61 @@ gave 0.72 to 0.96 V without it and 0.66 to 0.95 with it, so any cost is below th
 - That a limit on moves of a quarter of the calls was a quarter. A factor of two for bursts made it 56%, which the model's overload test found.
 - That random storms would catch an SDK which acknowledges an abandoned try. They missed it, and a scripted delay does.
 - That a unary call could fix its order of coordinators for a round. One may connect meanwhile.
+
+## As built
+
+List several coordinators, and you need do nothing more. This section says what you will see when one of them fails.
+
+### Why a call can move safely
+
+Each sending of a call is a **try**. The tries of one call are numbered, and share a random call ID that exists only in your process's memory. When the SDK sends a new try, it abandons the earlier ones, and ignores their answers if they come. So the parties can sign a later try at once, even if the coordinator of an earlier one has died.
+
+When the latest try's signature has been verified, the SDK **takes** it and tells the coordinator, which then has the parties store it. `Sign` returns once two parties have it on disk. So a call makes two round trips to its coordinator, and a near coordinator matters.
+
+The SDK keeps the signature until four parties have it. If the coordinator or the connection fails first, or either confirmation is overdue, the SDK hands the signature to another coordinator. If your deadline comes before two parties have it, you get `ErrRetry`, and the next call with that ID gets the same signature. The SDK goes on handing it over for ten minutes, and holds up to 64 MiB of such requests. A repeat on the same `Client` hands it over at once, and asks for no new one.
+
+`Close` waits for the last confirmations, for a second at most. A program that exits without them loses no signature that `Sign` returned.
+
+### The life of a call
+
+```mermaid
+stateDiagram-v2
+    [*] --> queued
+    queued --> sent: its turn comes
+    sent --> sent: it moves to another coordinator
+    sent --> checking: a signature comes
+    sent --> paused: refused with retry, or the connection ends
+    checking --> kept: valid, so it is taken
+    checking --> paused: invalid
+    paused --> sent: a better coordinator is untried
+    paused --> queued: the pause is over
+    kept --> queued: no confirmation comes, so it is handed over
+    kept --> kept: two parties have it, so Sign returns
+    kept --> [*]: four parties have it
+    sent --> [*]: a final refusal
+```
+
+### Where new calls go
+
+New calls go to the first coordinator in your list while it keeps up. They go to the quickest of the others when it is down, cannot sign, falls behind with its answers, or lets more than a few calls take over 250 ms. They also leave when it is close to that limit and another would be much quicker. If all are slow, they stay. They also stay through the late answers that follow the failure of parties, since no other coordinator would do better.
+
+A coordinator that was left gets its calls back gradually. After a single hiccup, they return over about as long as the hiccup lasted. If the trouble keeps coming back, they return more slowly each time, over up to eight seconds.
+
+A quiet client stays connected to two coordinators, and a busy one to four, so that it can lose three at once. Under heavy load it opens up to 32 connections to a distant one, because one TCP connection cannot carry so much. At the first sign of a failure, a busy client pings its standbys, and prefers those that answer.
+
+### When a call moves
+
+| The coordinator | The call moves |
+|---|---|
+| closes the connection, refuses with `retry`, says that it cannot sign, or returns an invalid signature | at once |
+| says `outcome_unknown`, while another hands out the ID's stamp and so may reach parties that this one cannot | at once, to that other one, but only once |
+| reports that it needs over 250 ms, while another would be in time | at once |
+| sends nothing | after `Failover` and a round trip |
+| signs nothing | after 300 ms, or twice its usual time if that is longer |
+| signs other requests but not this one | after 1.2 s |
+
+A coordinator with hundreds of waiting callers may ask the SDK to be more patient. That adds up to 750 ms to the waits for a coordinator that sends nothing or signs nothing. The limit of 1.2 s stays.
+
+### When you ask for too much
+
+The SDK does not add much to an overload. While most tries fail, it repeats or moves only about one call in ten, and new calls go first. While most answers are held up on their way, as when your own link has a queue, hand-overs count among those. A call that has failed twice also pauses for up to half a second before each further try. A `Client` has at most 8,192 first tries under way, and calls that were refused return a few at a time, oldest first. So you will see longer waits, and then `ErrRetry`.

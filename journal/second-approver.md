@@ -73,3 +73,14 @@ breaks, and all are caught. The tests on real processes, in `test/access/thief_t
 broken builds, through `ONCESIG_BINARY`. In one a derived key needed no approver, and in the other a successor's policy dropped the approver. Both were robbed.
 
 `f6f2fef` refuses to start on a policy file that names an approver: "a policy has no such field". A cluster that it made signs unchanged under this code.
+
+## What the approver's side costs
+
+With an approval on each of 30,000 requests a second, the cluster uses under 2% more CPU. In
+[24 alternating runs](second-approver.md), the difference was too small to see.
+
+`Approver.Approve` takes 1.4 µs on one core of an AMD EPYC (`go test ./client -bench Approve`), so your own checks set the pace.
+
+The Solana example's approver writes each approval to disk before it answers. It sustains 55,000 of those writes a second when 300 requests are under way, since they share
+each sync, and 560 a second when they come one at a time. One thread parses over 400,000 messages a second, and computes the tags for
+about 40,000. Its HTTP server has not been timed. `node dist/solana/bench.js FILE` measures the rest, after `npm run build`.

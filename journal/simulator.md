@@ -109,3 +109,7 @@ Healing now also demands a final answer for every old ID. In 3,000 seeds it fail
 **Left alone.** A restart loop still costs each other party fresh nonces: 71 blocks a restart with three coordinators, made on one core while clients are served. Refusing leases in those lanes would stop it, but they may be the only lanes left.
 
 **Garbling.** We expected a panic somewhere among the handlers, and `garble_test.go` sets random fields of every message to edge values. 1,500 runs found one, in the simulator's own marks. Its twelve default runs caught one of three bounds checks taken out on purpose, so it is worth running long after a change to the wire.
+
+## What a seed must show
+
+A seed picks a cluster (2-of-3 to 5-of-9) and a [threat](../docs/threat-model.md): accidents, hostile hosts, a dishonest coordinator, or liars and memory clones. Faults strike, then heal, and every coordinator must sign again within 3 s. From as few as four parties, an ID must then be signed if four of its seats can do it, every other call must get a final answer or doubt within 10 s, and every job must end. No final answer may be taken back. A referee checks each promise that holds against that threat, from messages, answers and alarms alone. A liar or a dishonest coordinator excuses only the refusals that the threat model lists, and those of the known issues. The package's tests script the attacks that break simpler designs.

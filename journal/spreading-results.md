@@ -52,3 +52,20 @@ The price: the three parties that did not sign get a signature up to 96 ms late,
 | Let copying replace orphans or hand-overs | It moves only what some party has stored. Those two store what none has. |
 
 So a coordinator has one way to replicate a signature, but there are still two ways to rebuild one.
+
+## As built
+
+A coordinator publishes the signatures of a batch to its four members at once, and to the other parties within about 100 ms. The second party's word that its disk has them lets them go to their callers. The nearest two parties usually share the coordinator's site, so that costs a sync and a short round trip.
+
+Every party syncs what it is sent. Under load, the coordinator tells each how soon it needs to hear so:
+
+| Party | It acknowledges |
+|---|---|
+| Any party that is clearly nearer than the members | At once |
+| The two quickest members | Once the other batches that they signed at the same time are published too, so that all share a sync. After 1.5 ms they wait only if their disk has no sync to spare. |
+| The other two members | With their next packet, after their next sync |
+| The parties that did not sign | Only if a caller keeps the signature, or the members' word is overdue |
+
+All four members acknowledge at once for a call that is late, on a link with loss or jitter, and during a failover.
+
+A question about a likely repeat also shares the packet of a batch or a heartbeat, and so does a reply that has the result.

@@ -59,3 +59,7 @@ The independent checker saw all three gateways call themselves too slow within t
 - That the party was short of threads. These machines' kernel packs threads on few cores, so each added thread waits longer.
 - That remaking the reserves caused the stall after a return. On 8-core machines the stalls that we traced came with the host withholding two or three cores from one member.
 - That there were some dozens of clients. We had counted connections, and divided by the wrong number.
+
+## As built
+
+**Falling behind.** Each coordinator tells the parties how long its callers wait, and hears back what the quicker coordinators say. One whose callers wait over 200 ms, and would do clearly better elsewhere, says so to the SDK and on `/readyz`. If all are slow, none says so.

@@ -51,3 +51,26 @@ The second missed in the windows in which UDP was shut or thinned under load, an
 ## Clones' packets
 
 Two memory clones share a session, so their host could join shards, groups or TLS records of both into a message that neither sent. A digest that chains the groups would have spared the receiver a pass over the bytes, but a test harness could then no longer speak in a peer's name. So each message carries a keyed mark of 16 bytes, which covers every way that it can travel.
+
+## As built
+
+A link prefers UDP, where a lost packet seldom costs time. A new link waits up to 0.75 s for UDP and then uses TCP, so the cluster still signs.
+
+If UDP stalls, or loses more than about 8% of its packets, the link sends probes on both protocols at the same moments and compares them. It moves to TCP only if TCP does clearly better. A busy or paused node delays both alike, and so moves no link. No message is lost in a move.
+
+| What happens | What the link does |
+|---|---|
+| UDP is shut, or the MTU shrinks | It moves to TCP within about a second. |
+| UDP alone loses a tenth of its packets or more | It moves to TCP within a few seconds. |
+| All packets are lost alike, up to about 30% | It stays on UDP, and sends more parity. |
+| UDP works again | It moves back within about a minute. While its pings go unanswered, a dialer takes a new port every few seconds, which gets past a stale NAT entry. |
+
+These are the delays one way, for 18 Mbit/s across a path of 35 ms each way, with 1,500-byte packets and CUBIC. They come from one run each on a busy 32-core machine, of `go test ./internal/host/process -run '^$' -bench BadPath -benchtime 1x` as root.
+
+| Path | Carried by | p99 once settled |
+|---|---|---|
+| 0.1% loss | UDP | 44 ms |
+| 15% loss | UDP | 43 ms |
+| 0.1% loss, and 30% more of UDP | TCP | 48 ms |
+| 0.1% loss, UDP shut | TCP | 45 ms |
+| 1% loss, UDP shut | TCP | 246 ms |

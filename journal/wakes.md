@@ -55,3 +55,11 @@ Nothing on the loop waits. A connection with 64 KB ready is decoded by a gorouti
 ## What is left
 
 In a quiet party, the links' own code is 12% of the CPU, nearly all of it first touches of cold memory: each direction has five cipher objects. The disk is 19%.
+
+## As built
+
+A state machine takes one step at a time, on whichever goroutine has the event. Mostly that is the loop (`host/loop`), which wakes once for all the datagrams and timers that are due, runs their steps together, and writes once to each peer.
+
+Group commitments, verification, making nonces and disk work run as jobs outside the steps. While signing jobs take under a millisecond, the loop runs them itself, which saves waking a thread. Two cheap pieces of arithmetic are done inside the steps: a coordinator adds up commitments, and a party computes its shares. A party that makes over 40,000 shares a second moves that work to jobs too.
+
+Signing may use every core. Making nonces has a lower priority than signing. While clients are being served, a party also slows the making of nonces that no lane needs soon, and more so while batches are delayed. A process runs on only the threads that its load needs.
