@@ -66,3 +66,7 @@ The reserve buys no latency here. With six other parties up and cores to spare, 
 It stays because a restart ends 10 of each peer's 20 lanes, and their nonces with them. Without a reserve, one restart costs every peer half its pool and the party itself all of it. With one, the restart's CPU is about half or less, and a party needs 200 MiB less memory. The price is 425 MiB of disk, and the code for draws and moves.
 
 Not measured: signers with few cores, and several restarts close together. With three parties down the reserve cannot be drawn, so there it helps nothing.
+
+## Why a quorum of any peers is not enough
+
+The obvious design has a signer ask some of its peers to record each nonce before it uses it. With only four parties up it can ask three, and two clones of it could each find a different three. Asking four would stop that, but then signing would need five parties up. And a witness that answers from its disk can be rolled back together with the signer.

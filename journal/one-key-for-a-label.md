@@ -53,3 +53,7 @@ Four cases were left at first. [A liar's void run](bug-liar-revives-void-key.md)
 After those fixes, seeds 0 to 9,999 pass. They confirm 60,939 labels, list a removed cell again 10,177 times, and end with a void run in 3,177 histories.
 
 Making keys one to a run, from 64 callers, gave 241 and 169 keys a second, against 286 and 200 before. Those are two pairs of runs on a crowded machine, and other changes lie between the two commits. The extra sync is the likely cause of the 15%; we did not isolate it.
+
+## A label after a clash
+
+Both keys sign by their IDs. The label stays with the second, and only that is listed. Other keys that were made in the same call as the first get their labels back. If the cell that makes keys has ever changed, that takes a restore to four parties. But a party that hears of the first from four others, or that had it before it heard of the second, has no order between them. It lists both, and gives the label to the one made under the later revision of the manifest, or else to the lower ID.

@@ -150,3 +150,7 @@ These were found by searching a small model, except the last, which is reasoning
   build had the first form, in a branch that only a liar reaches.
 - We thought that the existing scenarios would guard the rival too. Of four planted breaks, answering on a single vote
   passed them all, and needed a test of its own.
+
+## The referee
+
+Two calls may race for one name. The lowest-numbered member that their lanes share is the referee. While it has one call's spend under way, for 40 to 150 ms at most, it refuses the other's. So one call gets all four shares, and the other waits for the result.
