@@ -64,3 +64,18 @@ In the second run, six of the seven new disks were sent each row once, and the l
 ## Left undone
 
 A stamp whose sums differ is fetched whole. If callers keep a trickle of late IDs under every open stamp at the peak, each restart compares up to ten minutes of rows with each party that restarted before it, at 90 s a party. Those differences lie at the ends of the logs, so subtracting the last rows from a sum would settle them.
+
+## As built
+
+| | |
+|---|---|
+| What is copied | The signature, and 12 bytes of hashes of its request. Keys and messages are not. |
+| What a copy serves | A repeat, a cancel, and a lookup with key and message. A lookup by ID alone needs four parties that had the signature when it was made, and [otherwise gets `message_needed`](../docs/request-ids.md#when-a-signature-can-be-lost). |
+| How long it is kept | Until its signature is `retention` old, and 1/256 of that more |
+| The pace | At most 200,000 signatures a second, which is 15 MB of network and 22 MB of files. It slows down while signing is delayed. A day of 30,000 a second takes 3.6 hours or more, and a day of 300 a second two minutes. |
+| When nothing is missing | 40 bytes and a small read for each stamp, from each peer |
+| Memory | At most 1/32 of `memory`. Until its copies expire, each stamp that was copied also takes two files and about 1 KB, and lengthens a start. |
+| If a peer is down or silent | It copies from the others, and goes on naming that peer. |
+| If there is no room | It leaves those signatures out, and raises `short_retention`. |
+
+A peer may lie, and no party can verify a signature without its message. So a copy replaces neither a result nor another peer's copy, and is verified when a caller brings the message.

@@ -298,3 +298,7 @@ counts for nothing: it may hold a key that was never copied.
 `unknown_key` is a real trade-off. After a restart with one party down, "no such key" looks exactly like "the other six were rolled
 back to before it". Waiting for all seven was never wrong and could be `retry` for ever. Now a party with some keys needs every peer that it can reach, and three
 at least. The answer is untrue only if all of those lost the key; nothing is lost by it, since creating still needs all seven.
+
+## Why two racing runs cannot split the parties
+
+Two racing runs could still block a label for good, if some parties stored one and some the other. That cannot happen either. When a party deals for a label, it abandons its earlier run for that label, and if it had checked that run it also burns its spare keys. Suppose that party 1 stores run T and party 2 stores run U. Storing needs all seven checks, so party 1 checked U before it dealt for T, and party 2 checked T before it dealt for U. But a run is checked only after all its dealings, so each run was dealt before the other, which is impossible. Only a broken or rolled-back party can [split the parties](../docs/runbook.md#cannot-create-keys).

@@ -67,3 +67,22 @@ Claims no longer change a standing or the order of different ballots. Proposals,
 | 2,000 histories with lost disks, restores and a succession | Pass, with 2,723 losses of every disk. In 0.5.0, 2 of 900 failed. |
 
 We did not measure the rate of making keys again.
+
+## When a party confirms a run
+
+A party of the first cell confirms a run when all of these hold.
+
+1. It and its twin in the second cell have the run and its ballot on disk, and are on the same revision.
+2. No other cell has made keys under a revision later than that ballot. Such a cell might have stranded a rival.
+3. It has stored no rival that awaits its certificate, and can have signed for no rival at a ballot as high.
+4. It took part in the run to the end. Or else four parties, itself among them, have each copied their twins in the second cell, and it has copied from the other three.
+
+A new run meets these once the twin has copied it, as does the last run of a cell that has just been removed.
+
+Any other run needs a higher ballot, and so all seven parties of both cells. They see to that by themselves. A party signs a run's next ballot if it knows of no rival with a higher one, and its twin has the run. A run that has a rival takes two rounds, since the parties may have signed the first for both.
+
+This is why a label never moves. Once an honest party has confirmed a run, a rival needs that operator's signature to pass it. The party never gives it. If its cell is lost, its twin takes over with the same ballot, and does not give it either.
+
+Two runs have the same ballot only if a cell ran without its disks and made the second. The parties then choose the run that most operators had first in the second cell, which is the only one that a client can know.
+
+A cell that takes over cannot tell whether a client knows an earlier cell's unconfirmed run, so it lists no keys until that run is settled.

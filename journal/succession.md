@@ -91,3 +91,22 @@ seconds before the handover, and in four of these runs it had most of its first 
 
 As `Refill` work, seven new parties could take half of their cores each, on the machine that the old ones signed on. Whether the
 change or a quieter moment ended the misses, these few runs cannot say.
+
+## The steps of a handover
+
+| Step | Who | Does |
+|---|---|---|
+| Will | Old parties | Check the successor's signatures, and that it undoes no change to their manifest. Stop making keys for good, pass the successor on to every cell, and wait until their twins in the second cell have it on disk. Sign the hash of all their keys, the **estate**, together with the labels of runs that they stored without a certificate. |
+| Certify | Old parties | Finish each such run that all seven have stored, so that it joins the estate. |
+| Bequeath | Four that agree | Deal their weighted shares of up to 1,000 keys of one group. |
+| Inherit | Every new party | Checks them by rule 22, then stores and certifies as above. |
+| Vet | Old parties | Check that no new party's policy allows what four old policies forbid. They sign the estate only once all have passed, and check again after any change to the old policies. |
+| Close | Every new party | Given four signatures on an estate that it holds, stores a transcript with no keys. Once that is certified, the successor signs and makes keys. |
+
+The certificate of that last transcript shows that the handover has ended, and a retirement must carry it. The transcript also **holds back** the labels of the old runs that could not be finished. Calls for those labels get `retry` until their keys are handed over or the old epoch is retired. If one old party has more than 2,000 such labels, every new label is held back.
+
+A new party signs once it has that certificate, a key that its epoch made, or the retirement. Until the retirement, it makes no key, lists none and calls none unknown while it has fewer inherited keys than the certificate counts, as after a restore of a [damaged backup](../docs/backup.md#a-successors-backup).
+
+A party that knows of a successor calls no key unknown and lists none, since the successor may have more. It confirms no run that was unfinished when it heard.
+
+After a clash, the dealers must agree on which key keeps the label. One that holds both keys as confirmed, in no order, follows the others. None gives a label to a key that it holds as void or junior.
