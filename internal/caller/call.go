@@ -98,7 +98,7 @@ const (
 	finish       // nothing is left to do, or the caller has gone
 )
 
-// transitions is the whole life of a call. docs/sdk.md draws it.
+// transitions is the whole life of a call. journal/sdk-calls.md draws it.
 var transitions = [...]map[event]state{
 	ended:    {start: queued},
 	queued:   {send: sent, finish: ended},

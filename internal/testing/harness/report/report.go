@@ -66,7 +66,7 @@ type Evidence struct {
 	Callers      []callers.Result
 }
 
-// Report is the outcome of a run. docs/harness.md explains its fields.
+// Report is the outcome of a run. docs/harness.md explains its main fields.
 type Report struct {
 	Passed   bool     `json:"passed"`
 	Failures []string `json:"failures"`

@@ -9,7 +9,7 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/load"
 )
 
-// Stage is a part of a call's way. docs/harness.md says where each begins and ends.
+// Stage is a part of a call's way. journal/honest-harness.md says where each begins and ends.
 type Stage int
 
 // The stages, in the order in which a call passes them.
