@@ -302,3 +302,15 @@ at least. The answer is untrue only if all of those lost the key; nothing is los
 ## Why two racing runs cannot split the parties
 
 Two racing runs could still block a label for good, if some parties stored one and some the other. That cannot happen either. When a party deals for a label, it abandons its earlier run for that label, and if it had checked that run it also burns its spare keys. Suppose that party 1 stores run T and party 2 stores run U. Storing needs all seven checks, so party 1 checked U before it dealt for T, and party 2 checked T before it dealt for U. But a run is checked only after all its dealings, so each run was dealt before the other, which is impossible. Only a broken or rolled-back party can [split the parties](../docs/runbook.md#cannot-create-keys).
+
+## Catching up, as built
+
+The more a party's answer claims, the more it must have copied first.
+
+| Before it | It must have |
+|---|---|
+| signs | all that three peers can give it |
+| lists keys | all that three peers list |
+| calls a key unknown | all that every linked party lists |
+
+A party with no keys waits for all six peers. No timeout ends the wait before listing keys or calling one unknown.

@@ -29,8 +29,6 @@ Its tests go through every combination of 14 states for each of seven parties, w
 
 When a site falls silent, IDs of closed stamps that have no signature get `retry` for 30 s before `outcome_unknown`. A cancel that would be in doubt waits up to 9 s for a hand-over. Replies about a held name are some 80 bytes longer.
 
-## As built
-
 ## Which retries are in doubt
 
 | The replies show | Answer |

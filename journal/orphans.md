@@ -38,3 +38,5 @@ A drain waits up to ten seconds for requests that have a share and no result. It
 ## As built
 
 A lookup that has waited the time of a hedge for the result starts this at once. A party makes other such inquiries for up to 500 orphans a second, and for only 40 while its spends wait for cores. When a stamp is closing or the party is stopping, the rate is 5,000, and a share counts as an orphan after 300 ms. A party that is stopped by a signal takes no more spends at the end of its drain, and waits up to 1.5 s for its orphans.
+
+A member that already has the result answers with that. A cancelled name is rebuilt like any other. No coordinator takes part, and the three parties that did not sign get no copy.

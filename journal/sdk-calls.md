@@ -83,8 +83,6 @@ gave 0.72 to 0.96 V without it and 0.66 to 0.95 with it, so any cost is below th
 
 ## As built
 
-List several coordinators, and you need do nothing more. This section says what you will see when one of them fails.
-
 ### Why a call can move safely
 
 Each sending of a call is a **try**. The tries of one call are numbered, and share a random call ID that exists only in your process's memory. When the SDK sends a new try, it abandons the earlier ones, and ignores their answers if they come. So the parties can sign a later try at once, even if the coordinator of an earlier one has died.
