@@ -2,12 +2,14 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 func TestJobsAtAGateway(t *testing.T) {
@@ -74,4 +76,23 @@ func TestAGatewaysFalseSignatureForAJobIsNotBelieved(t *testing.T) {
 	if signature != nil {
 		t.Errorf("it returned %x", signature)
 	}
+}
+
+func TestAWorkerThatStartsAtAForeignGatewayGetsOneSignature(t *testing.T) {
+	cluster := apitest.NewCluster(t)
+	ours := cluster.Start(t, 1, apitest.NewJobStore().In("ours"))
+	foreign := cluster.Start(t, 2, apitest.NewJobStore().In("ours"))
+	job := client.Job{ID: "payout", Key: keyOf(cluster)}
+	signature := must[[]byte](t)(connect(t, gateway, ours).GatewayJobs("").Sign(t.Context(), job))
+	ours.Kill()
+	restarted := connect(t, gateway, ours, foreign)
+	want(t, second(restarted.Status(t.Context())), nil)
+	brief, stop := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer stop()
+	want(t, second(restarted.GatewayJobs("not the foreign one's").Sign(brief, job)), client.ErrRetry)
+	var fault error
+	if again, err := restarted.GatewayJobs("").Sign(t.Context(), job); err == nil && !slices.Equal(again, signature) {
+		fault = errors.New("the job has two signatures")
+	}
+	known.Bug(t, "unpinned-worker-signs-in-another-store", fault)
 }

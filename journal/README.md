@@ -172,6 +172,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [The independent check](independent-check.md), and [its runs](promise-runs.md) | What a checker that shares no code with the harness found, and where it was wrong itself |
 | [A review of the cryptography](crypto-review.md) | The faults that a language model found by reading. It is not an outside review. |
 | [Operating it](operating.md) | What went wrong when the manual was followed from start to end |
+| [Real power losses on seven machines](seven-machines-lose-power.md) | No signature was lost, and 97.4 to 99.0% were in time |
 
 ## Mending faults
 
@@ -229,6 +230,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The peak is missed when machines get too little CPU](bug-starved-machines-miss-the-peak.md)
 - [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](bug-stolen-admin-key-or-old-manifest.md)
 - [A retry through Vault's Transit API gets a second signature, at a gateway with no job store](bug-transit-retry-signs-again.md)
+- [A worker that lists another store's gateway can sign a job twice](bug-unpinned-worker-signs-in-another-store.md)
 - [An upgrade across wire versions leaves unsigned IDs in doubt](bug-upgrade-leaves-ids-in-doubt.md)
 
 ### Shown to be no bug
