@@ -188,6 +188,11 @@ func TestAFreezeComesBackFromABackup(t *testing.T) {
 	c.Must(err)
 	c.Must(os.Truncate(files[0], 100))
 	c.awaitOutput(false, filepath.Base(files[0]), 1, "backup", "verify", "--offline", "--config", c.Party(2).Config, dir)
+	c.Must(os.Remove(files[0]))
+	c.awaitOutput(false, "the backup has lost", 1, "backup", "verify", "--offline", "--config", c.Party(2).Config, dir)
+	c.backup("export", c.Party(1), dir, "that is all 3 keys")
+	_, err = c.Run("backup", "verify", "--offline", "--config", c.Party(2).Config, dir)
+	c.Must(err)
 }
 
 func TestAnOwnerFreezesByJSONAndByTheCommandLine(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
+	"slices"
+	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/trust/freeze"
@@ -49,7 +51,22 @@ func (f *Freezes) Take(encoded []byte) (news bool, _ error) {
 }
 
 // Read merges a backup's records, and passes visit those of each file that were news.
+// It is a problem if that leaves fewer freezes than the index has counted.
 func (f *Freezes) Read(backup fs.FS, visit func(records [][]byte) error) error {
+	inv := f.takeInventory(backup) // first, since an export writes it last
+	err := f.merge(backup, visit)
+	f.expect(inv)
+	return err
+}
+
+func (f *Freezes) expect(inv *inventory) {
+	if f.Weight() < inv.freezes {
+		f.Problems = append(f.Problems, fmt.Errorf("the backup has lost %d of its %d freezes; export again, or after a restore repeat them",
+			inv.freezes-f.Weight(), inv.freezes))
+	}
+}
+
+func (f *Freezes) merge(backup fs.FS, visit func(records [][]byte) error) error {
 	entries, err := fs.ReadDir(backup, ".")
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNoBackup, err)
@@ -94,12 +111,12 @@ func (f *Freezes) readOne(backup fs.FS, name string) (news [][]byte, _ error) {
 }
 
 // Export adds to the backup in dir the records that it lacks, of those that stored visits.
-func (f *Freezes) Export(dir string, stored func(visit func(record []byte) error) error) error {
+func (f *Freezes) Export(dir string, now time.Time, stored func(visit func(record []byte) error) error) error {
 	to, err := openDirectory(dir)
 	if err != nil {
 		return err
 	}
-	if err := f.Read(os.DirFS(dir), nil); err != nil {
+	if err := f.merge(os.DirFS(dir), nil); err != nil {
 		return err
 	}
 	var lacking recordList
@@ -119,7 +136,22 @@ func (f *Freezes) Export(dir string, stored func(visit func(record []byte) error
 	if err != nil {
 		return err
 	}
-	return f.flush(to, &lacking)
+	if err := f.flush(to, &lacking); err != nil {
+		return err
+	}
+	return f.count(to, now)
+}
+
+// count puts the number of freezes in the index, so that a lost file of them is noticed.
+func (f *Freezes) count(to directory, now time.Time) error {
+	inv := f.takeInventory(os.DirFS(to.path))
+	f.expect(inv)
+	if f.Weight() <= inv.freezes || inv.sound == 0 {
+		return nil
+	}
+	inv.freezes = f.Weight()
+	listed := slices.DeleteFunc(inv.ordered(), func(x *file) bool { return x.listedBy == 0 })
+	return f.replaceIndex(to, inv, f.newIndex(inv, listed, now))
 }
 
 func (f *Freezes) flush(to directory, records *recordList) error {

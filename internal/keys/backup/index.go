@@ -28,6 +28,7 @@ type index struct {
 	packs     []listedPack
 	scrubbed  ident.Digest // the last pack that was read although it had not changed
 	inherited int          // keys, at the last count
+	freezes   uint64       // that the backup is known to have held
 	signature [ed25519.SignatureSize]byte
 }
 
@@ -94,6 +95,7 @@ func (x *index) contents(c *codec.Codec) {
 		codec.List(c, &x.packs, most, (*listedPack).fields)
 		c.Fixed(x.scrubbed[:])
 		codec.Uint(c, &x.inherited)
+		codec.Uint(c, &x.freezes)
 	}
 }
 
@@ -111,6 +113,7 @@ func (o Operator) newIndex(inv *inventory, files []*file, now time.Time) []byte 
 	x := &index{
 		version: indexVersion, party: o.Secret.Number, unix: now.Unix(),
 		successor: inv.successor, ending: inv.ending, scrubbed: inv.scrubbed, inherited: inv.inherited,
+		freezes: inv.freezes,
 	}
 	for _, f := range files {
 		if f.packed {

@@ -68,6 +68,7 @@ type inventory struct {
 	ending    []byte             // likewise
 	scrubbed  ident.Digest       // likewise
 	inherited int                // the most that any index has counted
+	freezes   uint64             // likewise
 	copies    []string           // those that an export may remove
 	problems  []error
 }
@@ -146,6 +147,7 @@ func (inv *inventory) add(x *index) {
 	}
 	inv.scrubbed = x.scrubbed
 	inv.inherited = max(inv.inherited, x.inherited)
+	inv.freezes = max(inv.freezes, x.freezes)
 	for i, id := range x.ids {
 		said := unstated
 		if x.version >= standingsVersion {

@@ -44,7 +44,13 @@ func (f *grantFlags) grant(client *policy.Client, groups []string) error {
 	if f.readOnly {
 		return client.AllowReading(groups)
 	}
-	client.Allow(groups, f.create)
+	for _, group := range groups {
+		reads := slices.Contains(client.Read, strings.TrimSpace(group)) || slices.Contains(client.Read, policy.AnyGroup)
+		if reads && *f == (grantFlags{own: true}) {
+			continue // a reader that is made an owner still cannot sign
+		}
+		client.Allow([]string{group}, f.create)
+	}
 	if f.approver == "" {
 		return nil
 	}

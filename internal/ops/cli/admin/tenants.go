@@ -1,8 +1,11 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,8 +17,8 @@ func init() { command.Register("policy", newLimitCmd) }
 
 func newLimitCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "limit CLIENT", Short: "Cap a client's keys or freezes", Args: positional(1)}
-	keys := cmd.Flags().Int("keys", 0, "it may make keys until there are `N` in all the groups where it may; 0 for no cap")
-	freezes := cmd.Flags().Int("freezes", 0, fmt.Sprint("each group that it owns may have `N` freezes, thawed ones included; 0 for ", policy.DefaultMaxFreezes))
+	keys := cmd.Flags().String("keys", "", "it may make keys until there are `N` in all the groups where it may; \"none\" for no cap")
+	freezes := cmd.Flags().Int("freezes", 0, fmt.Sprint("each group that it owns may have `N` freezes, thawed ones included; at first ", policy.DefaultMaxFreezes))
 	cmd.MarkFlagsOneRequired("keys", "freezes")
 	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error {
 		client, err := rules.Find(args[0])
@@ -23,13 +26,31 @@ func newLimitCmd() *cobra.Command {
 			return err
 		}
 		if cmd.Flags().Changed("keys") {
-			client.MaxKeys = *keys
+			client.MaxKeys, err = parseCap(*keys)
+			if err != nil {
+				return err
+			}
 		}
 		if cmd.Flags().Changed("freezes") {
+			if *freezes == 0 {
+				return errors.New("--freezes cannot be 0; `policy deny-group --own-only` stops a client freezing")
+			}
 			client.MaxFreezes = *freezes
 		}
 		return nil
 	})
+}
+
+// parseCap refuses zero, which a policy takes for no cap, and an operator for no keys.
+func parseCap(text string) (int, error) {
+	if strings.EqualFold(text, "none") {
+		return 0, nil
+	}
+	n, err := strconv.Atoi(text)
+	if err != nil || n == 0 {
+		return 0, errors.New("--keys is a number above 0, or none; `policy deny-group --create-only` stops a client making keys")
+	}
+	return n, nil
 }
 
 func printTenancy(w io.Writer, t policy.Tenancy) {

@@ -58,7 +58,7 @@ func exportBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*
 		return report, err
 	}
 	frozen := freezesOf(o, dataDir, dir)
-	return frozen.report(report, frozen.Export(dir, frozen.stored))
+	return frozen.report(report, frozen.Export(dir, time.Now(), frozen.stored))
 }
 
 func verifyBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error) {
