@@ -186,6 +186,10 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 			lowest, farthest = r, max(l.Network+timing.SameCost, timing.Promise/2)
 		}
 	}
+	// Lanes near the best count as equal. The one in use may not have that allowance on top of its own, or a far lane would be kept for good.
+	if i := slices.Index(lanes, p.inUse); i >= 0 && ranks[i] != lowest {
+		ranks[i].Cost = p.Rank(p.inUse, now).Cost
+	}
 	var burdens [ident.MaxParties + 1]float64
 	spread := p.spreading && lowest.Tier != Silent // the least used parties may be the dead ones
 	if lowest.Cost += timing.SameCost; spread {

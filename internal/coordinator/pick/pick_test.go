@@ -197,3 +197,13 @@ func TestABriefQueueSharesOutOnlyABusyCellsLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestAFarLaneIsLeftOnceTheNearOneIsSoundAgain(t *testing.T) {
+	far := &Lane{Forecast: judge.Forecast{Network: 70 * time.Millisecond, Latency: 77 * time.Millisecond}}
+	near := &Lane{Forecast: judge.Forecast{Network: 50 * time.Millisecond, Latency: 59 * time.Millisecond}}
+	p := New()
+	p.Use(far)
+	if p.Best([]*Lane{far, near}, 0) != 1 {
+		t.Error("it stays on the far lane")
+	}
+}
