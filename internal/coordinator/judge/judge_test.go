@@ -225,3 +225,18 @@ func TestAnOutageStandsOutFromSurvivorsThatAreLate(t *testing.T) {
 		t.Errorf("that survivor is in state %d", state)
 	}
 }
+
+func TestALinkThatClosesAndTwoSilencesAreAnOutage(t *testing.T) {
+	c := newCell()
+	c.run(timing.Heartbeat, parties(1, 2), 0)
+	if c.Outage() {
+		t.Fatal("two silences are an outage")
+	}
+	closed := c.links.All()[2]
+	c.Lost(closed)
+	c.links.Down(closed.Peer)
+	c.Listen(admit.Calm)
+	if !c.Outage() {
+		t.Error("the closed link does not count")
+	}
+}
