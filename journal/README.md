@@ -122,6 +122,8 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [All but urgent refill shares one budget](failover.md#restocking) | Refill on every free core | On two cores none of 12,131 were late, against 2,230 of 12,694 | Yes |
 | [Lease idle lanes slowly when machines return](failover.md#when-three-machines-come-back) | Lease them at once | 99.99% in time, against 94.37% | Yes |
 | [Send a failover's backlog in parts, on all threads](three-failures.md) | Quicker heartbeats | Traces put the loss after the hedge. With the next two rows, 99.2% were in time, against 98.4%. | Yes |
+| [Meet a failover with all threads, an open window and parity](failover-backlog.md) | Only steer the moved calls better | 470 to 1,800 late calls at a fault, against 660 to 3,800. Steering alone showed no gain. | Yes |
+| [Where most parties stall, allow each 48 ms](usual-stalls.md) | Flee each stall | 0.06% late, against 0.23% (simulated) | Yes |
 | [A standby must speak before calls move to it](unproven-standbys.md) | Be stricter with late pongs | 14 calls were late, against 55 (simulated) | Yes |
 | [Refill and copying slow down while batches are delayed](recovery-gives-way.md) | Fixed budgets | With those, a return left 7% in time on a full machine | Yes |
 | [Lease a standby cell's lanes only on need](cells.md) | Lease them all | Eight cells sign 930,000 a second, against 600,000 | Yes |

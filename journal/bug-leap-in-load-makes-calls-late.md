@@ -16,6 +16,8 @@
 [Bursts](bursts.md) removed the rush of leases that a leap set off, but neither of the first two rows. A batch is hedged once a later one on its lane has been answered, but a surge seldom uses a lane twice in time.
 At 80% of `coordinator-restarts.json` on 16 cores, the two restarts left 91.5 and 83.7% in time. While sessions reconnected, round trips to all parties rose by 50 to 90 ms for most of a second, though the parties' own queues stayed mostly short.
 
+With [the later changes](failover-backlog.md#the-runs), one run at the peak left 99.5 and 97.9%. The trips do not rule the first row out: a far call whose batch is lost needs 206 ms, if the loss is seen as soon as the batch is due.
+
 The last four rows were not measured again, and only the first has a test.
 
 **Test**, expected to fail: `TestABatchThatIsLostAsTheLoadLeapsIsHedgedInTime` in `internal/testing/sim`.

@@ -58,6 +58,7 @@ Signatures in the first second of `flood-full-links`, in thousands. The bar is 2
 - We first aimed at the shorter queue at all times. After an overload, windows then stayed just above their load for over ten seconds, and one coordinator shed 18,000 calls at the next leap.
 - We then aimed at it only while calls wait. In the windows' model, crowded windows gave way to one that was not, and that one kept 90,000 a second of 200,000. Hence the rule for large windows.
   Shares are still uneven. Over 24 cells with seven floods each, the least is 25 to 92% of an even one, where it was 36 to 95%. Near cells of about 200,000 a second lost most, from 75% to 27.
+  That was a latecomer whose batches took between the two aims, so that it never counted as pressed and never got its bonus. A crowded window now always approaches its fit, and the least share there is 70%.
 - We first gave a lane in use only what its own load needs. A lane that got a batch now and then would have met a failover with two blocks.
 - The simulator does not show the late burst: from a quarter of the peak, it had 48% in time before, and with the first form of the design. Leases cost it no time.
 

@@ -34,6 +34,8 @@ In the one quiet pair, half as many calls were late at the worse fault. **The ba
 
 In the simulator, with callers at their sites, all 35 triples keep 99.7%: `TestCallsStayInTimeWhenAnyThreeMachinesLosePower`. Its messages cost no CPU, and none is lost.
 
+[A later page](failover-backlog.md) has three runs of the whole workload, and the next changes.
+
 ## The calls that stay unsigned
 
 Of 19 in one traced run, 18 were JSON calls. Those caught by a power loss have [no call ID, and lose their coordinator and a signer together](bug-unsigned-id-ends-in-doubt.md). By estimate that is 25 to 70 ms of the dead coordinators' JSON calls, or 3 to 9 for each fault, so the workload's bar of five cannot be met while that bug stands.
