@@ -145,3 +145,29 @@ A row in bold was not measured again, and has left the manual.
 | A succession of 60,000 keys; of 1,000,000 | 2.7 s; 46 s |
 | **A signer's disk for each signature, once its message is dropped** | 180 bytes |
 | **All seven compressed audit exports, for each signature** | 166 bytes |
+
+## Three sites, at release 0.5.0
+
+These figures are of commit 40d7f10b, unless a row names another. Each row is `bin/oncesig-harness run workloads/NAME.json` on a 32-core AMD EPYC with AVX2, which held all the nodes and the load of 30,000 requests a second. Keys were skewed, and every signature was verified. No run reused a nonce or failed another safety check.
+
+The worst 10 s is the share of the first stream's requests that were signed within 250 ms, in a sliding window. "Withheld" is the CPU time that the machine's host kept from it. Each workload ran once, unless it has three figures.
+
+| Workload | Worst 10 s | p99, ms | Unsigned | Withheld, s | Its bars |
+|---|---|---|---|---|---|
+| `network/overtaking-retries` | 100% | 131 | 0 | 13 | Met |
+| `network/slow-machine` | 99.60% | 170 | 0 | 11 | Met. JSON callers, who stay with the slow machine, had **84.0%** and are not judged. |
+| `network/lost-sites`, with `--api sdk` | 99.56% | 188 | 0 | 74 | Met |
+| `network/far` | **24.4%** | 426 | 410 | 43 | Met, with 99.83% or more in each fixed 10 s before three parties die. The rest is not judged. |
+| `network/machines-freeze` | **98.87%** | 195 | 0 | 36 | Missed 99.7% |
+| `network/udp-shut` | **97.02%** | 252 | 0 | 44 | Missed 99%, as did retries with 98.04% |
+| `network/machines-lose-power` | **94.87**, **94.85**, **98.10%** | 252, 274, 223 | 27, 16, 16 | 14, 5, 4 | Missed 99.7%, five unsigned, and 99% for retries and JSON |
+| `network/power-losses` | **94.19%** | 279 | 3,731 | 15 | Missed 99% at both faults |
+| `network/coordinator-restarts` | **88.34%** | 590 | 4,688 | 19 | Missed 99% at both faults |
+| `sites/retry-storm` | **52.98%** | Over 1% unsigned | 112,345 | 16 | Missed 99% after the storm, with 80.0%. The harness itself sent 1% of its calls 14 s or more late. |
+| The same, at 5d66f4e2 | **41.42%** | Over 1% unsigned | 192,784 | 73 | Missed, with 53.7%. Release 0.4.0 missed too, with 92.0%. The harness was 19 and 17 s late. |
+| `sites/greedy-client`, at 5d66f4e2 | **88.48%** | 512 | Most of the flood | 209 | Missed 99% at the flooded coordinator, and overall with 96.2% |
+| `network/machines-lose-power`, at 5d66f4e2 | **3.24%** | 12,845 | 1,529 | 213 | Missed every bar. Its first six fixed windows had 98.1% or more, and the last collapsed. |
+
+At b3adf584, the first 50 s of `machines-lose-power` with 6,000 keys kept 99.05 and 99.23% through the SDK, and **98.90** and 99.14% through JSON, with 13 and 12 unsigned. Both runs miss the workload's bars. A third kept **6.92%** while the host withheld 273 s. [The journal](three-failures.md#the-result) has all three.
+
+The callers of `far`, `power-losses`, `coordinator-restarts` and `retry-storm` hold bare streams, and do not use the SDK. The other workloads of `network` and `sites` were not run at either commit, but for [a shortened `lossy-machine`](bug-parity-keeps-uplink-full.md). At 5d66f4e2, `peak` and `peak-three-down` had every request in time, with a p99 of 50 and 45 ms.
