@@ -50,8 +50,6 @@ The first 45 s of the workload, with 6,000 keys, in turns on that machine. Each 
 
 The first row shows no gain. The second's worst windows rose from 98.69, 99.13 and 99.42% to 99.21, 99.42 and 99.70%, but the host was also kinder to it.
 
-FINAL
-
 Other workloads ran once each, cut short and with 6,000 keys. "After" has the shared loss too, but not the changes for far lanes and new streams.
 
 | Workload, and seconds run | Before | After | Bar |
