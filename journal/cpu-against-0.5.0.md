@@ -24,7 +24,7 @@ The host starved the old commit's second turn. In V, the ratios at the peak are 
 | Change | Gain at the peak |
 |---|---|
 | [The first half of a signature](spend-path.md) | 4 to 6% with AVX-512 |
-| [Spreading results](spreading-results.md) | 4% at half the peak, with a [patch](spreading-results-unhurried.patch) that is not applied |
+| [Spreading results](spreading-results.md) | 4% at half the peak, with a part that was [applied later](two-commits-a-beat.md) |
 | [Fewer packets](fewer-packets.md) | None shown; 7% at 1,000 a second |
 | [The door](door-cpu.md) | 2 to 3% on many connections |
 | [One log](one-log.md) | Not timed alone; 11% of the parties' CPU at 1,000 a second |

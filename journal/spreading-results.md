@@ -30,7 +30,7 @@ Each change took turns of 1.5 s with the others inside one run, on eight cores w
 
 The p99 is of the time inside the coordinator. The last row lost: it adds about 15 ms to the mean, for 2 to 5% more. To try it again, have `replicate` pass every publication to `Links.Piggyback`.
 
-In those runs the two members that acknowledge later also left their sync to the next commit. The code does not yet: they sync at once. What that part gains by itself was not measured.
+In those runs the two members that acknowledge later also left their sync to the next commit. That part was [applied later](two-commits-a-beat.md).
 
 ## What is kept
 

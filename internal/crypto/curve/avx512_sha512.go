@@ -83,4 +83,3 @@ func wideSum512(digests [][sha512.Size]byte, inputs [][]byte) {
 		}
 	}
 }
-
