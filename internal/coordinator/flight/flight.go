@@ -43,6 +43,9 @@ type Config struct {
 	Calls   *call.Table
 	Desk    *desk.Desk
 	Totals  *status.Coordinator
+	// Number is this coordinator's, and Coordinators how many the latest manifest lists.
+	Number       uint16
+	Coordinators func() int
 	// Standby is for a cell that gets little of this process's traffic.
 	Standby bool
 }
@@ -59,6 +62,7 @@ type Dispatcher struct {
 
 	wakeAt  time.Duration // of the earliest timer set, or zero
 	sweepAt time.Duration
+	rouseAt time.Duration // when the calls under way end a rest, or zero
 
 	ready    atomic.Bool
 	strain   atomic.Uint32
@@ -124,6 +128,7 @@ func (d *Dispatcher) Tick() {
 	d.picker.Balance(d.queues())
 	d.Review()
 	d.strain.Store(uint32(d.gauge()))
+	d.tendRest()
 }
 
 // Review takes stock after the parties or lanes have changed.
@@ -179,6 +184,7 @@ func (d *Dispatcher) Advance() {
 		d.Judge.Overslept(now - d.wakeAt)
 		d.wakeAt = 0
 	}
+	d.endRest()
 	if now >= d.sweepAt {
 		d.sweepAt = host.Next(now, timing.Spacing)
 		d.sweep(now)
@@ -189,7 +195,7 @@ func (d *Dispatcher) Advance() {
 	}
 	if f.idle && d.Calls.Waiting() > 0 && f.spacing > f.pace && now > f.nextAt && now-f.lastAt < beatsKept*f.spacing &&
 		d.Calls.Rate()*f.spacing.Seconds() >= keptFrom {
-		f.nextAt = (now/f.spacing + 1) * f.spacing // a beat went by unused, and the next is the one that the parties wake for
+		f.nextAt = ((now-f.phase)/f.spacing+1)*f.spacing + f.phase // a beat went by unused, and the next is the one that the parties wake for
 	}
 	if soon := f.lastAt + 2*minSpacing; d.Calls.Hurried() && soon < f.nextAt && f.hurries.Value(now) < maxHurries {
 		f.nextAt = soon
@@ -226,7 +232,7 @@ func (d *Dispatcher) sweep(now time.Duration) {
 		d.flights.window.Reopen(now)
 	}
 	d.warn()
-	d.picker.Load(now, d.Calls.Rate(), d.cellRate(), d.Judge.OwnDoing())
+	d.picker.Load(now, d.load(), d.cellRate(), d.Judge.OwnDoing())
 	d.hedge(now, d.Judge.Stalled())
 	d.Calls.Sweep()
 }

@@ -20,6 +20,9 @@ const (
 	keen      = Period / 3
 	brisk     = 30 * time.Millisecond
 	leisurely = 200 * time.Millisecond
+	// Crowd is the most coordinators that can be sending work while all get keen beats. More send
+	// only one batch in a period, and a second beat would add a third to a party's packets.
+	Crowd = 48
 	// level is the difference between two round trips that no queue explains.
 	level      = 5 * time.Millisecond
 	maxPromise = time.Second
@@ -48,12 +51,15 @@ func (c carrier) Send(to ident.Peer, m wire.Message) {
 // Tick sends the beats that are due. It is to be called every Period.
 func (ls *Links) Tick() {
 	ls.nextTick = host.Next(ls.host.Now(), Period)
+	ls.felt = ls.rankFelt()
+	ls.senders = ls.countSenders()
 	ls.beatDue()
 }
 
 func (ls *Links) beatDue() {
+	troubled := ls.troubled()
 	for _, l := range ls.list {
-		if ls.host.Now()+Period/4 >= l.promised {
+		if ls.host.Now()+Period/4 >= l.promised || troubled && l.Beat.Resting {
 			ls.Beat(l)
 		}
 	}
@@ -80,12 +86,16 @@ func (ls *Links) promise(now, gap time.Duration) time.Duration {
 func (ls *Links) Beat(l *Link) {
 	now, b, gap := ls.host.Now(), ls.compose(l), brisk
 	bothSign := b.Rate > 0 && l.Beat.Rate > 0
-	if ls.Keen && (!l.Peer.IsParty() || bothSign) {
+	if ls.Keen && (!l.Peer.IsParty() && ls.senders <= Crowd || bothSign) {
 		gap = keen
 	}
 	if l.Peer.IsParty() && !b.Ready {
 		gap = leisurely
 	}
+	if ls.resting || l.Beat.Resting {
+		gap = l.restGap(now)
+	}
+	b.Resting = ls.resting
 	l.sentAt, l.promised = now, ls.promise(now, gap)
 	b.Sent = max(now, l.lastSent) + 1 // rising, and never zero, which means "none yet"
 	b.Echo, b.Held, b.Next = l.Beat.Sent, now-l.beatAt, l.promised-now
@@ -102,6 +112,7 @@ func (ls *Links) Take(l *Link, b *wire.Beat) bool {
 		return false
 	}
 	now, first, surprised := ls.host.Now(), !l.Heard(), false
+	roused := l.Beat.Resting && !b.Resting
 	if b.Echo > l.Beat.Echo {
 		sample := max(0, now-b.Echo-min(b.Held, now))
 		l.echoedAt = now
@@ -117,7 +128,9 @@ func (ls *Links) Take(l *Link, b *wire.Beat) bool {
 	if len(l.unechoed) > 0 {
 		l.unheard = now - l.unechoed[0] - l.RoundTrip
 	}
-	if first || surprised {
+	l.awaitAnswer(now)
+	ls.heed(b)
+	if first || surprised || roused {
 		ls.Beat(l)
 	}
 	return true

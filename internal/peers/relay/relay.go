@@ -44,6 +44,9 @@ type Relay struct {
 	examined map[ident.Edition]bool // valid manifests, kept or not
 	has      policy.Holding
 
+	freezes      ident.Edition
+	freezeWeight uint64
+
 	askAt   [ident.MaxParties + 1]time.Duration // by topic
 	probeAt time.Duration
 	turns   uint64 // numbers each question
@@ -87,6 +90,17 @@ func (r *Relay) Newest(p ident.Party) *policy.Signed {
 // All is the latest policy of every operator that has been heard of.
 func (r *Relay) All() []*policy.Signed {
 	return slices.DeleteFunc(slices.Clone(r.policies[:]), func(s *policy.Signed) bool { return s == nil })
+}
+
+// Listed reports whether t of those name a client.
+func (r *Relay) Listed(client ident.Client) bool {
+	naming := 0
+	for _, s := range r.policies {
+		if s != nil && s.Client(client) != nil {
+			naming++
+		}
+	}
+	return naming >= r.epoch.Threshold
 }
 
 // Version is that of Newest, or zero.
@@ -151,6 +165,17 @@ func (r *Relay) NoteSucceeded() {
 	if !r.has.Succeeded {
 		r.has.Succeeded = true
 		r.announce()
+	}
+}
+
+// SetFreezes changes what the listings say of this party's freezes, and tells the other parties.
+func (r *Relay) SetFreezes(head ident.Edition, weight uint64) {
+	r.freezes = head
+	r.freezeWeight = weight
+	for _, p := range r.peers {
+		if p.IsParty() {
+			r.tell(p, wire.Listing{})
+		}
 	}
 }
 
@@ -259,6 +284,8 @@ func (r *Relay) tend() {
 // tell sends the listing, with what m asks for.
 func (r *Relay) tell(p *peer, m wire.Listing) {
 	m.Has, m.Ask, p.tellAt = r.has, p.has == nil, r.host.Now()+repeatEvery
+	m.Freezes = r.freezes
+	m.FreezeWeight = r.freezeWeight
 	r.host.Send(p.Peer, &m)
 }
 

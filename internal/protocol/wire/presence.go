@@ -21,6 +21,8 @@ type Beat struct {
 	Felt time.Duration
 	// Ready says that a party will serve spends and inquiries, or that a coordinator has traffic.
 	Ready bool
+	// Resting says that a coordinator has no call at stake, and so needs few beats.
+	Resting bool
 
 	// The rest is from parties only.
 	Leaving       bool // it asks to be used only as a last resort
@@ -32,6 +34,7 @@ type Beat struct {
 	Delay         time.Duration  // its recent time from spend to receipt
 	DiskDelay     time.Duration  // its recent time for one sync of the journal
 	Rate          uint32         // the requests that it has lately claimed in a second
+	Senders       uint16         // the coordinators that have just sent it batches or questions
 	Awaited       ident.PartySet // whose receipts hold up the recipient's batches
 	Uncopied      ident.PartySet // whose signatures it has yet to copy
 	Reach         []Reach
@@ -60,6 +63,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Lanes)
 	codec.Uint(c, &m.Felt)
 	c.Bool(&m.Ready)
+	c.Bool(&m.Resting)
 	c.Bool(&m.Leaving)
 	codec.Uint(c, &m.JournalStart)
 	codec.Uint(c, &m.JournalLength)
@@ -69,6 +73,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Delay)
 	codec.Uint(c, &m.DiskDelay)
 	codec.Uint(c, &m.Rate)
+	codec.Uint(c, &m.Senders)
 	codec.Uint(c, &m.Awaited)
 	codec.Uint(c, &m.Uncopied)
 	codec.List(c, &m.Reach, 4*ident.MaxParties, func(r *Reach, c *codec.Codec) {
