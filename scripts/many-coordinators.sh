@@ -14,6 +14,8 @@ hosts() { seq "$1" | sed 's/.*/127.0.0.1/' | paste -sd,; }
 dir=$(mktemp -d)
 fleet=$dir/fleet
 "$harness" prepare "$fleet" "$workload" --no-capture --parties "$(hosts 7)" --coordinators "$(hosts "$1")"
+# By default each would size itself for the whole machine.
+sed -i '1i cores = 1\nmemory = "192 MiB"' "$fleet"/127.0.0.1/c[0-9]*.toml
 
 SECONDS=0
 "$harness" tap "$fleet" --host 127.0.0.1 --start-nodes --oncesig "${3:-$root/bin/oncesig}" &
