@@ -53,6 +53,8 @@ type Config struct {
 	// Shown and TwinKnows are as in [succession.Config].
 	Shown     func(successor *manifest.Manifest)
 	TwinKnows func(ident.Cell) bool
+	// FreezesCarried is too.
+	FreezesCarried func(successor ident.Cluster) bool
 }
 
 // Holder is a party's keys, and its side of making them.
@@ -89,7 +91,7 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 	k := &Holder{
 		cfg: cfg, host: &counted{Host: h}, disk: d, revision: cfg.Manifest, member: NewMember(cfg.Manifest, cfg.Secret), requests: map[ident.Peer]int{},
 	}
-	k.store = k.openStore(store.FromCheckpoint, k.clashed)
+	k.store = k.openStore(nil, k.clashed)
 	k.checkFirstStart()
 	k.use(k.store)
 	h.After(0, k.tick)
@@ -97,18 +99,18 @@ func Open(h host.Host, d host.Disk, cfg Config) *Holder {
 }
 
 // openStore blocks.
-func (k *Holder) openStore(start store.Start, clashed func([]store.Name)) *store.Store {
+func (k *Holder) openStore(former *store.Former, clashed func([]store.Name)) *store.Store {
 	cfg := &k.cfg
 	return store.Open(k.host, store.NewFiles(k.disk, k.member, cfg.Secret, cfg.Self.Cell), cmp.Or(cfg.Limits, store.LimitsFor(cfg.Memory)), store.Events{
 		Installed: k.installed,
 		Clashed:   clashed,
 		Busy:      k.busy,
 		Lost:      func(r *store.Run) { k.copier.Want(r) },
-		Changed:   func() { k.copier.Advance() },
+		Changed:   func() { k.copier.Progressed() },
 		Keeps:     func(r *store.Run) bool { return k.succession.Late(r) },
 		Readings:  func(leaving map[ident.Digest]bool) []store.Reading { return k.copier.Readings(leaving) },
 		Indexed:   func(leaving map[ident.Digest]bool) { k.copier.Indexed(leaving) },
-	}, start)
+	}, former)
 }
 
 func (k *Holder) busy() bool {
@@ -124,7 +126,7 @@ func (k *Holder) use(st *store.Store) {
 	k.succession = succession.Open(h, k.disk, succession.Config{
 		Self: cfg.Self, Manifest: k.revision, Member: k.member, Store: k.store, Roster: NewRoster, BeforeDealing: cfg.BeforeDealing,
 		Gate: cfg.Gate, Closing: func() { k.maker.AbandonAll() },
-		Shown: cfg.Shown, TwinKnows: cfg.TwinKnows,
+		Shown: cfg.Shown, TwinKnows: cfg.TwinKnows, FreezesCarried: cfg.FreezesCarried,
 		Stalled: k.stalled,
 	})
 	k.copier = catchup.New(h, catchup.Config{

@@ -163,9 +163,7 @@ func (t *Table) replicate(p *Parcel) {
 	prompt := t.prompt(g, p.members)
 	for _, peer := range p.members {
 		own := m
-		if !prompt.Has(peer.Party) {
-			own.Reply = wire.Piggybacked
-		}
+		own.Reply = t.haste(peer.Party, prompt, len(p.members))
 		t.Host.Send(peer, &own)
 	}
 	nearer := t.Judge.Nearer(p.members)

@@ -276,8 +276,8 @@ func TestAReaderKnowsConfirmedRunsWhoseRecordsOnlyTheIndexHasKept(t *testing.T) 
 	for _, f := range d.Files() {
 		files[f.Name] = &fstest.MapFile{Data: must(d.Read(f.Name))}
 	}
-	r, ids, _ := OpenReader(files, party, 0)
-	if _, confirmed, _ := r.Confirmed(ids[0]); !confirmed {
+	r, _ := OpenReader(files, party, 0)
+	if runs := slices.Collect(r.Runs); len(runs) == 0 || slices.ContainsFunc(runs, func(k Kept) bool { return !k.Confirmed }) {
 		t.Error("a backup would not call the run confirmed")
 	}
 }
@@ -309,6 +309,30 @@ func TestDamageToAnyPageOfTheIndexIsFoundUnasked(t *testing.T) {
 		st.tick()
 		if !st.Broken() {
 			t.Fatalf("damage at %d is not found", offset)
+		}
+	}
+}
+
+func TestAnotherCatalogIsComparedInAnyOrder(t *testing.T) {
+	const runs = 600
+	d := memdisk.New(nil)
+	writeLogs(d, runs, 1)
+	st := open(d, Limits{Recent: 100 * runWeight, Pages: 1 << 20})
+	st.tick()
+	st.tick()
+	st.take(fakeRun(runs, 1), func(*Run) {})
+	order := rand.New(rand.NewPCG(1, 0)).Perm(2 * runs)
+	slices.Sort(order[:runs])
+	var ids []ident.Digest
+	for _, run := range order {
+		ids = append(ids, fakeRun(run, 0).id)
+	}
+	var finished map[ident.Digest]bool
+	st.Finished(ids, func(found map[ident.Digest]bool, err error) { finished = must(found, err) })
+	st.h.Run()
+	for i, run := range order {
+		if finished[ids[i]] != (run < runs) {
+			t.Fatalf("run %d of %d is called finished: %t", run, runs, finished[ids[i]])
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/series"
@@ -57,7 +58,8 @@ func newAuditExportCmd() *cobra.Command {
 			for _, why := range next.Unusable {
 				fmt.Fprintf(cmd.ErrOrStderr(), "passing over an export that cannot be read: %v\n", why)
 			}
-			sum, err := auditExportTo(cmd.Context(), next.Path, cmd.OutOrStdout(), src, audit.Options{After: next.After, Compress: compress})
+			options := audit.Options{After: next.After, Compress: compress, Progress: command.Progress(cmd.ErrOrStderr())}
+			sum, err := auditExportTo(cmd.Context(), next.Path, cmd.OutOrStdout(), src, options)
 			if err != nil {
 				return err
 			}
@@ -149,6 +151,7 @@ const statusWholeWindow = 3
 func newAuditVerifyCmd() *cobra.Command {
 	var manifestPath string
 	var asJSON, strict bool
+	var verifier audit.Verifier
 	cmd := &cobra.Command{
 		Use:   "verify --manifest FILE (EXPORT | DIR)...",
 		Short: "Check exports for repeated nonces, forks, rollbacks and gaps",
@@ -158,7 +161,8 @@ func newAuditVerifyCmd() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			report, err := audit.Verify(cmd.Context(), m, paths)
+			verifier.Progress = command.Progress(cmd.ErrOrStderr())
+			report, err := verifier.Verify(cmd.Context(), m, paths)
 			if err != nil {
 				return err
 			}
@@ -181,6 +185,7 @@ func newAuditVerifyCmd() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&manifestPath, "manifest", "", "the cluster's manifest `file`")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "write the report as JSON")
+	cmd.Flags().StringVar(&verifier.Resume, "resume", "", "keep a summary of each export in this `directory` of your own, and use those that are there")
 	cmd.Flags().BoolVar(&strict, "strict", false, "fail also if anything is unproven; with status 3 if that lies only before or after the exports")
 	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
 	return cmd
@@ -206,10 +211,18 @@ func newAuditPrintCmd() *cobra.Command {
 	return cmd
 }
 
-// reportMissing prints what some exports leave out, and fails if that is a gap.
+// reportMissing prints what some exports leave out, and fails if that could be a signature.
+// A claim is sure to be in only two journals (rule 10).
 func reportMissing(w io.Writer, missing []verdict.Note) (err error) {
+	absent := map[ident.Cell]int{}
 	for _, note := range missing {
 		fmt.Fprintln(w, note)
+		if note.Kind == verdict.NoExport {
+			absent[note.Cell]++
+		}
+		if absent[note.Cell] >= 2 {
+			err = errors.New("two or more of a cell's parties have no export here, so signatures may be missing from these lines")
+		}
 		if note.Kind == verdict.Gap {
 			err = errors.New("the exports have a gap, so signatures may be missing from these lines")
 		}
