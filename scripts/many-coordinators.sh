@@ -27,5 +27,7 @@ done
 echo "started  $1 coordinators in $SECONDS s"
 
 "$harness" ready "$fleet" "$workload"
+# Until every lane is leased, which takes 0.4 s for each coordinator, the parties make extra nonces.
+while ((SECONDS < $1 * 2 / 5 + 3)); do sleep 1; done
 "$harness" drive "$fleet" "$workload" --scale "$2" --connections 1
 "$harness" merge "$fleet" "$workload"

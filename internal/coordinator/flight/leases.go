@@ -31,8 +31,6 @@ const (
 	// a handful's allowance. But one whose load is busyRate, which is a handful's part of the peak, has a whole one.
 	handful  = 8
 	busyRate = 3750
-	// quietHaste is how many times as fast they lease while the cell signs next to nothing.
-	quietHaste = 3
 	// inherited is how many times its own load a coordinator may get when others die with the parties.
 	inherited = 2.5
 
@@ -146,8 +144,6 @@ func (d *Dispatcher) tendLeases() {
 func (d *Dispatcher) idlePace(blocks uint64) float64 {
 	pace := max(idleRate-d.Calls.Rate(), idleRate/8)
 	switch {
-	case d.lanes.allowance < 1 && d.cellRate() < briskRate:
-		return idleRate * min(quietHaste*d.lanes.allowance, 1)
 	case d.lanes.allowance < 1 && d.Strain() > Loaded: // many coordinators' first blocks are more than the lanes have in stock
 		pace = idleRate / 8
 	case blocks < minBlocks:

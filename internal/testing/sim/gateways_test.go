@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -77,8 +78,14 @@ func TestARestingCoordinatorFindsOutInTimeThatItsLaneIsOutOfReach(t *testing.T) 
 		for range 5 {
 			w.mustSign(c1, w.fresh(c1))
 			w.run(time.Second + w.upTo(promise))
-			member := (*spends)[len(*spends)-1].to
-			release := w.hold(func(pc parcel) bool { return pc.from().peer == member && pc.to.owner == c1 })
+			// One member is lost, and the two that are next in line for its place.
+			var lane ident.PartySet
+			for _, s := range (*spends)[len(*spends)-w.cluster.Threshold:] {
+				lane = lane.With(s.to.Party)
+			}
+			others := slices.Collect((w.cluster.Everyone() &^ lane).All())
+			lost := set((*spends)[len(*spends)-1].to.Party, others[0], others[1])
+			release := w.hold(func(pc parcel) bool { return lost.Has(pc.from().peer.Party) && pc.to.owner == c1 })
 			began := w.now
 			w.mustSign(c1, w.fresh(c1))
 			w.require(w.now-began < 150*ms, "the call took %v", w.now-began)
