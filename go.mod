@@ -2,6 +2,9 @@ module keelway.example/oncesig
 
 go 1.26.0
 
+// `make dist` puts a copy of the examples there for a moment.
+ignore ./dist
+
 require (
 	filippo.io/edwards25519 v1.2.0
 	github.com/KimMachineGun/automemlimit v1.0.2
