@@ -21,7 +21,7 @@ Each ran on twelve or twenty seeds of 12 s, at an eighth of the rate with partie
 
 The last is kept. It is one number, and three deaths are still seen as an outage.
 
-On twenty seeds of the real case it had a mean of 99.85%. The worst were 99.27, 99.38 and 99.60%. In the first two, the far site was [stuck on a far lane](failover-backlog.md#what-the-traces-showed). In the third, the stalls had only just begun.
+On twenty seeds of the real case it had a mean of 99.85%. The worst were 99.27, 99.38 and 99.60%. In the first two, the far site was [stuck on a far lane](failover-backlog.md#what-the-traces-showed). In the third, the stalls had only just begun. With the far lane mended, the worst of the gate's ten seeds rose from 99.33% to 99.87%.
 
 ## The price
 
