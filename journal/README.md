@@ -68,7 +68,8 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Fail a command that has no evidence, and let coordinators and backups notice lost disks](no-evidence.md) | Pass with a note | After all seven disks were wiped, `backup verify` passed and nothing raised an alarm | Yes |
 | [A successor signs on any sign of its handover's end, and makes keys only with all that it brought](damaged-backups.md) | One flag for both | Two damaged files stopped 100 sound keys from signing, and one gave a label a second key | Yes |
 | [A client approves with a MAC for each party](approval-tags.md) | An Ed25519 signature | 33 ns a check, against 49 µs | Yes |
-| [Count the keys' memory, and make no more once it is full](key-memory.md) | A limit on their number | A key takes 237 bytes in bulk, and 806 when made singly | Until keys move to disk |
+| [Count the keys' memory, and make no more once it is full](key-memory.md) | A limit on their number | A key takes 237 bytes in bulk, and 806 when made singly | Only for keys that cannot leave RAM |
+| [Keep keys in sealed, sorted segments beside the logs](keys-on-disk.md) | Pebble | Finding a key takes 6 us against 14, and a host could edit Pebble's indexes | Yes |
 | [A second client can hold a veto](second-approver.md) | The parties parse transactions | Argued. It costs under 2% more CPU, against an aim of 5. | Yes |
 | [A credential covers one call](credentials.md) | A fixed one for each coordinator | A coordinator could collect that and use it elsewhere | Yes |
 | [An audit sorts on disk](sorted-audits.md) | All in memory; a sliding window | Eight million signatures took 1,452 MiB, and now 97 | Yes |

@@ -1,0 +1,76 @@
+# Keys on disk
+
+## The problem
+
+A party held every key in RAM, and read its whole share log at each start. On default memory all seven collapsed together between 4.0 and 4.5 million keys, and a start with 4.8 million took 12.8 s. [Refusing further keys](key-memory.md) made that safe, and no larger. Each new link also read the peer's whole catalog, and a listing walked other clients' keys.
+
+Figures are from one run each, on a shared Sapphire Rapids machine where V was up to 116 us, unless they say otherwise.
+
+## The design
+
+The logs stay the truth. A checkpoint copies recent runs into immutable, sorted, sealed segments, and one sealed root names the segments and the length of each log that they cover. So old data needs no migration, and a kill costs only time.
+
+- **Absence must be proof.** A segment is named after a hash of what went into it, and each page is sealed to that name and its offset. An old root is an earlier checkpoint, from which a start reads more of the logs. Anything else fails to open, and the index is built again.
+- **The rules for rivals did not change.** A run that shares a label or a key with another is read back into RAM whole, and stays there. An unconfirmed run keeps only its standing there.
+- **A step names what it will ask,** a job reads that, and RAM drops nothing while an older search is under way. Asking for something that was not named panics, so it cannot pass for "no such key".
+- **A catalog's start never changes,** and has a hash. A reader keeps that bookmark in its own root, and resumes there.
+
+## Pebble or our own
+
+Two million keys, the same rows, 170 MiB of cache, files in the kernel's cache. Pebble 2.1.7 got its best case: only values sealed, no log, no compression, Bloom filters. [The benchmark](keys-on-disk-pebble.patch) is a patch.
+
+| | Segments | Pebble, blocks of 1 KiB | Of 4 KiB |
+|---|---|---|---|
+| Finding a key by ID | 6.4 us | 17.7 | 14.2 |
+| By label | 6.1 | 11.3 | 9.7 |
+| One that is absent | 0.5 | 10.4 | 13.4 |
+| CPU to write a key, with merges | 10.3 | 33.8 | 23.9 |
+| Bytes for a key | 298 | 322 | 291 |
+
+Seven parties look up each signature's key, so the first row is 45 us against 100. As timed, Pebble also breaks rule 4: a host could edit its indexes and make any label free. It would need a sealed file system under it, and its goroutines cannot run in the simulator. bbolt has the same flaw, and was not timed.
+
+## Turned down by argument
+
+| Rival | Why not |
+|---|---|
+| Small rows that point into the share log | Two reads for a key, and the log seals a thousand keys as one record |
+| Deleting the share log once it is indexed | It saves a fifth of the disk. But a damaged index would then cost a millisecond of arithmetic for each run, and would lose any share whose transcript was lost too. |
+| Comparing catalogs by sums over ranges of IDs | It needs a tree of sums on disk, and gains only after a peer has got a new disk |
+| Copying segments between parties | Each party's shares differ, and rule 20 has it check them itself |
+| Leaving a slow key out of its batch | The claim covers every key, so four members would have to agree on that. The batch waits, for 200 ms at most, and other batches do not. |
+
+## Results
+
+Making ten million keys by the protocol would have taken four hours of CPU. So a throwaway program that held all seven secrets wrote valid, certified transcripts into the logs, and each party's store then indexed them, in 173 to 236 s. Six parties' directories were in RAM, without their older share logs, and one was on a disk.
+
+**The aim of 1.25 times the cost with 60,000 keys was not met, and the peak's times were not shown.** Each pair of clusters ran side by side for 20 s, from a fresh start. Other work filled the machine, so that even the small cluster had only 57 to 87% in time.
+
+| Offered | CPU for a signature, 60,000 keys | Ten million | Ratio | A party's peak, ten million |
+|---|---|---|---|---|
+| 9,000 a second, uniform, by ID, from a cold cache | 423 us | 613 | 1.45 | 391 MiB |
+| The same, warm | 526 | 714 | 1.36 | 353 |
+| The same, skewed | 469 | 656 | 1.40 | 288 |
+| 6,000 a second, uniform, by label, cold | 677 | 1,063 | 1.57 | 415 |
+
+Coordinators stayed under 170 MiB. Skewed keys cost as much more as uniform ones, so the reads are probably not the larger part. We suspect what each batch with any miss pays: a worker's wake-up, a further step and a timer. That was not profiled.
+
+| 200,000 runs of one key, on 16 cores | |
+|---|---|
+| The first start, on an earlier release's logs, all seven at once | 10.7 s |
+| From a kill to ready | 0.1 to 0.2 s, at 41 to 47 MiB |
+| From a wipe to ready | 20 to 21 s, where the aim was 10 |
+
+## What we got wrong
+
+- **A reload was not a restart.** A party that finds its index damaged loads its keys again. We argued that this was safe because a restart is. But coordinators notice lost keys only across a restart. A tester put old copies of `keys/` under four running parties, and got `unknown_key` for 30 of 30 confirmed keys. A reload now keeps the number of runs, the locks, the ballots and the marks, and the party is not whole until it has as many runs again.
+- **Bookmarks were saved only with new keys.** After an upgrade, each start read six catalogs of 200,000 runs, for 14 s of CPU. Reading a stretch of one's own catalog after each search made that 2 s. A checkpoint for the bookmarks alone made it 0.2 s.
+- **Damage was found only when a search met it.** A seeded test showed that, and the scrub now reads the index too.
+- **Sharing key agreements between runs cut from one set of spares** gained nothing on our 200,000 single keys, whose runs evidently shared none. It may help where small calls crowd one group. It is kept as [a patch](keys-on-disk-spares.patch).
+- Leaves of 512 bytes in place of 768, with the branch prefetched, gained nothing that showed: 6.4 us against 6.6.
+
+## What still grows
+
+- A wiped party spends 1.1 ms on each run, and 63% of that is seven X25519 agreements. All seven use one private key, so a vector ladder could about halve the total. It was not built.
+- Building the index from the logs keeps every run in RAM until the first checkpoint: 200,000 runs peaked at 450 MiB. Runs also wait there while fewer than four peers can confirm them, as when one restored party refills the rest. Neither matters for keys made in bulk.
+- A segment's top page and its slots in the cache stay in RAM, which is about 0.1 byte for each key.
+- After its first pass, the scrub needs a week for ten million keys.
