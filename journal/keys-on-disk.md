@@ -54,11 +54,18 @@ Making ten million keys by the protocol would have taken four hours of CPU. So a
 
 Coordinators stayed under 170 MiB. Skewed keys cost as much more as uniform ones, so the reads are probably not the larger part. We suspect what each batch with any miss pays: a worker's wake-up, a further step and a timer. That was not profiled.
 
+| Ten million keys, on that same full machine | |
+|---|---|
+| From a kill to ready | 0.2 s, at 49 MiB; 0.3 s from a cold disk |
+| From a wipe to ready, checking every share | 82 s, where the aim was 60. It got 4.4 cores, and peaked at 679 MiB. |
+
 | 200,000 runs of one key, on 16 cores | |
 |---|---|
 | The first start, on an earlier release's logs, all seven at once | 10.7 s |
 | From a kill to ready | 0.1 to 0.2 s, at 41 to 47 MiB |
 | From a wipe to ready | 20 to 21 s, where the aim was 10 |
+
+Listing one client's single key, beside 60,000 of another's, cost the parties 14 ms without `--group` and 22 ms with it. A listing now seeks to the groups in the client's policy.
 
 ## What we got wrong
 
