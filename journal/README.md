@@ -67,6 +67,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Relay all signed files, and have commands ask the parties](signed-state.md) | Believe the file at hand | Old files were believed in five places, each with a failing case | Yes |
 | [Fail a command that has no evidence, and let coordinators and backups notice lost disks](no-evidence.md) | Pass with a note | After all seven disks were wiped, `backup verify` passed and nothing raised an alarm | Yes |
 | [A successor signs on any sign of its handover's end, and makes keys only with all that it brought](damaged-backups.md) | One flag for both | Two damaged files stopped 100 sound keys from signing, and one gave a label a second key | Yes |
+| [Pack a backup's transcripts, and sort on disk](streaming-backups.md) | A file for each run, and every key in memory | A key made alone took 2,400 µs to export, and now 84. Ten million keys verify in 262 MiB. | Yes |
 | [A client approves with a MAC for each party](approval-tags.md) | An Ed25519 signature | 33 ns a check, against 49 µs | Yes |
 | [Count the keys' memory, and make no more once it is full](key-memory.md) | A limit on their number | A key takes 237 bytes in bulk, and 806 when made singly | Until keys move to disk |
 | [A second client can hold a veto](second-approver.md) | The parties parse transactions | Argued. It costs under 2% more CPU, against an aim of 5. | Yes |
