@@ -86,7 +86,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Use the standard library's AES](cpu.md#our-own-aes-code-built-and-removed) | Our own | Ours saved only 3% | Yes |
 | [All coordinators send on one beat of the clock](batching.md) | Each sends when it likes | 45,000 thread switches a second, against 80,000 | Yes |
 | [Replicate a batch as one group, and hurry only what a caller waits for](spreading-results.md) | Send sums with the next batch | 4 to 5% less CPU with no added wait, against 6 to 10% for 15 ms more | Yes |
-| [Commit a beat's sums with the last, and trickle checkpoints](two-commits-a-beat.md) | Sync each batch of sums as it comes | A p99 of 46 ms with 162 syncs a second, against 50 ms with 297. The rival's median is 3 ms lower. | Yes |
+| [Commit a beat's sums with the last, and trickle checkpoints](two-commits-a-beat.md) | Sync each batch of sums as it comes | A p99 of 46 to 48 ms with 162 syncs a second, against 50 ms with 297. The rival's median is 3 ms lower. | Yes |
 | [A quiet coordinator waits for company, unless its callers wait for it](quiet-cluster.md) | Send each request at once | At 1,000 a second, 23 V against 46 to 61, together with the single loop below | Yes |
 | [Whoever finds the state machine free runs every waiting step](the-turn.md) | A plain mutex | 210,000 signatures a second under overload, against 191,000 | Yes |
 | [One loop wakes for all datagrams and timers](wakes.md) | A goroutine for each | A quiet signer uses about a fifth less CPU | Yes |
@@ -533,4 +533,3 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A coordinator that had just started handed out a stamp with only four seats](bug-young-coordinator-narrow-stamp.md)
 
 - [Many coordinators](many-coordinators.md)
-- [Two commits a beat](two-commits-a-beat.md)

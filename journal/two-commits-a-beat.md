@@ -39,3 +39,9 @@ The coordinator allows the wait only while batches are 16 ms apart and nothing h
 | Waiting for any batch released in the last 6 ms | An SDK's sums come later than that. A batch now waits for those released within 6 ms of itself. |
 | One more look at the callers' sockets, 1 ms after offering signatures ([patch](two-commits-a-beat-extra-look.patch)) | Half a millisecond at most, at 6,000 a second through the SDK, and no CPU. The 9 ms that we had set out to remove came from a harness that was short of cores. |
 | Two members sync the claims, and the other two the sums | Not built. It would halve the syncs, but half of the receipts would always be unsynced, and the audit holds a party only to synced ones. |
+| All four members acknowledge gathered sums at once; six threads for each party | No gain in the one run of each that its host did not starve |
+| Claims wait 3.5 ms for company, not 1.5 | In one such run the median fell from 31.2 ms to 28.7, and syncs to 157, with the same p99. Across sites the wait would delay receipts, so it must first learn which coordinators are near. |
+
+## What is left
+
+In [the last comparison](cpu-against-0.5.0.md#a-second-round) the p99 was 48 ms where `40d7f10b` had 44, and the median 30 where it had 27. **About half of the regression remains.** With two commits in a beat, every batch takes as long as the slowest.
