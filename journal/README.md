@@ -124,6 +124,8 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Send a failover's backlog in parts, on all threads](three-failures.md) | Quicker heartbeats | Traces put the loss after the hedge. With the next two rows, 99.2% were in time, against 98.4%. | Yes |
 | [A standby must speak before calls move to it](unproven-standbys.md) | Be stricter with late pongs | 14 calls were late, against 55 (simulated) | Yes |
 | [Refill and copying slow down while batches are delayed](recovery-gives-way.md) | Fixed budgets | With those, a return left 7% in time on a full machine | Yes |
+| [Many coordinators share a handful's leases, rest, and take turns](many-coordinators.md) | Each acts as one of seven does; small blocks | A hundred signed 1,500 of 30,000 a second | Yes |
+| [Link twins through the two lowest cells and a ring](many-cells.md) | Link them all | 16 cells have 3,236 connections, against 5,568 | Yes |
 | [Lease a standby cell's lanes only on need](cells.md) | Lease them all | Eight cells sign 930,000 a second, against 600,000 | Yes |
 
 ## The public API
@@ -527,5 +529,4 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A lookup with the wrong message gets only `retry`](bug-wrong-message-lookup-never-ends.md)
 - [A coordinator that had just started handed out a stamp with only four seats](bug-young-coordinator-narrow-stamp.md)
 
-- [Many coordinators](many-coordinators.md)
 - [Two commits a beat](two-commits-a-beat.md)
