@@ -35,6 +35,6 @@ All late calls of the last run were in two spells, in each of which all 28 parti
 
 ## Leaving a cell that has lost parties
 
-A coordinator left its cell only after two seconds of refusals, and only for one whose parties' delay was under 8 ms. Under a high and even load there may be none. It now leaves a cell that lacks parties and keeps calls waiting after 0.4 s, for any whole cell that keeps up.
+A coordinator leaves its cell only after two seconds of refusals, and only for one whose parties' delay is under 8 ms. Under a high and even load there may be none. We tried leaving a cell that lacks parties after 0.4 s, for any whole cell that keeps up ([the patch](many-cells-leave-sooner.patch)).
 
-This is argued, and has not run at scale. A move starts cold, so it cannot make that first second timely.
+In one pair of runs with two cells and three parties frozen, both builds signed 28,000 of 36,000 a second, and the patched one moved eight times against once. Calls were refused before the fault too, so the cells had no room to share, and the trial says little. It showed no gain, and was not kept.

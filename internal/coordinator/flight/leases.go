@@ -144,7 +144,7 @@ func (d *Dispatcher) tendLeases() {
 func (d *Dispatcher) idlePace(blocks uint64) float64 {
 	pace := max(idleRate-d.Calls.Rate(), idleRate/8)
 	switch {
-	case d.lanes.allowance < 1 && d.Strain() > Loaded: // many coordinators' first blocks are more than the lanes have in stock
+	case d.lanes.allowance < 1 && d.Strain() != Easy: // many coordinators' first blocks are more than the lanes have in stock
 		pace = idleRate / 8
 	case blocks < minBlocks:
 		pace = idleRate

@@ -12,11 +12,9 @@ type Strain uint32
 
 // The strains.
 const (
-	Easy     Strain = iota // they have room for more
-	Loaded                 // all are up, and keep up
-	Busy                   // none of the others
-	Swamped                // requests are being shed, and the parties' queues are why
-	Depleted               // some are down, and the rest do not keep up
+	Easy    Strain = iota // they have room for more
+	Busy                  // neither of the others
+	Swamped               // requests are being shed, and the parties' queues are why
 )
 
 // The delays at the parties, for disk and cores, that divide the strains.
@@ -35,16 +33,11 @@ func (d *Dispatcher) gauge() Strain {
 	}
 	// The slowest may just have a bad disk, and lanes avoid it.
 	slices.Sort(delays)
-	whole := len(delays) == d.Cluster.Parties
 	switch delay, level := delays[len(delays)-2], d.Calls.Level(); {
-	case delay > swampedDelay && level >= admit.Crowded && !whole:
-		return Depleted
 	case delay > swampedDelay && level == admit.Shedding:
 		return Swamped
 	case delay < easyDelay && level == admit.Calm && d.Ready():
 		return Easy
-	case delay < swampedDelay && level == admit.Calm && d.Ready() && whole:
-		return Loaded
 	}
 	return Busy
 }

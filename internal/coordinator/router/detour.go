@@ -15,8 +15,6 @@ const (
 	// leaveOdds is one in how many further looks make a coordinator leave. A cell's
 	// coordinators so leave one by one, until the rest fit.
 	leaveOdds = 20
-	// haste is how many looks one at a depleted cell counts for, in both. Its overload will not pass by itself.
-	haste = 5
 )
 
 // option is a settled cell.
@@ -27,15 +25,6 @@ type option struct {
 
 func (o option) easy() bool { return o.strain == flight.Easy }
 
-// refuge is the position of the cell to leave another for, or -1.
-func refuge(options []option, depleted bool) int {
-	i := slices.IndexFunc(options, option.easy)
-	if i < 0 && depleted {
-		return slices.IndexFunc(options, func(o option) bool { return o.strain == flight.Loaded })
-	}
-	return i
-}
-
 // detour sends new request IDs to another cell, since the usual one was swamped.
 type detour struct {
 	on           bool
@@ -44,25 +33,21 @@ type detour struct {
 	swamped      int   // looks that found the cell in use so, less those that did not
 }
 
-// steer takes the options in their usual order, and the calls since the last look. The lot is random, and below leaveOdds.
+// steer takes the options in their usual order, and the calls since the last look.
 // A detour lasts until the load has halved, or it would only swamp home again.
-func (d *detour) steer(options []option, calls int64, lot int) {
+func (d *detour) steer(options []option, calls int64, lucky bool) {
 	d.load += (calls - d.load) / 4
 	serving := slices.IndexFunc(options, func(o option) bool { return !d.on || o.cell == d.to })
-	depleted := serving >= 0 && options[serving].strain == flight.Depleted
-	looks := 1
-	if depleted {
-		looks = haste
-	}
-	if depleted || serving >= 0 && options[serving].strain == flight.Swamped {
-		d.swamped = min(d.swamped+looks, patientLooks)
+	swamped := serving >= 0 && options[serving].strain == flight.Swamped
+	if swamped {
+		d.swamped = min(d.swamped+1, patientLooks)
 	} else {
 		d.swamped = max(d.swamped-1, 0)
 	}
-	switch other := refuge(options, depleted); {
-	case serving < 0, d.load < d.atTurn/2 && options[0].easy():
+	switch other := slices.IndexFunc(options, option.easy); {
+	case serving < 0, d.load < d.atTurn/2 && other == 0:
 		d.on = false
-	case d.swamped == patientLooks && other >= 0 && lot < looks:
+	case d.swamped == patientLooks && other >= 0 && lucky:
 		d.on, d.to, d.atTurn, d.swamped = other > 0, options[other].cell, d.load, 0
 	}
 }
@@ -73,7 +58,7 @@ func (r *Router) steer(calls int64) {
 		options = append(options, option{c.number, c.machine.Strain()})
 	}
 	before := r.detour
-	r.detour.steer(options, calls, rand.N(leaveOdds))
+	r.detour.steer(options, calls, rand.N(leaveOdds) == 0)
 	switch d := r.detour; {
 	case d.on && (!before.on || d.to != before.to):
 		r.cfg.Log.Warn("the cell in use is overloaded: new request IDs go to another", "to_cell", d.to)
