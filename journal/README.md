@@ -86,6 +86,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Use the standard library's AES](cpu.md#our-own-aes-code-built-and-removed) | Our own | Ours saved only 3% | Yes |
 | [All coordinators send on one beat of the clock](batching.md) | Each sends when it likes | 45,000 thread switches a second, against 80,000 | Yes |
 | [Replicate a batch as one group, and hurry only what a caller waits for](spreading-results.md) | Send sums with the next batch | 4 to 5% less CPU with no added wait, against 6 to 10% for 15 ms more | Yes |
+| [Commit a beat's sums with the last, and trickle checkpoints](two-commits-a-beat.md) | Sync each batch of sums as it comes | A p99 of 46 ms with 162 syncs a second, against 50 ms with 297. The rival's median is 3 ms lower. | Yes |
 | [A quiet coordinator waits for company, unless its callers wait for it](quiet-cluster.md) | Send each request at once | At 1,000 a second, 23 V against 46 to 61, together with the single loop below | Yes |
 | [Whoever finds the state machine free runs every waiting step](the-turn.md) | A plain mutex | 210,000 signatures a second under overload, against 191,000 | Yes |
 | [One loop wakes for all datagrams and timers](wakes.md) | A goroutine for each | A quiet signer uses about a fifth less CPU | Yes |
@@ -122,6 +123,8 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [All but urgent refill shares one budget](failover.md#restocking) | Refill on every free core | On two cores none of 12,131 were late, against 2,230 of 12,694 | Yes |
 | [Lease idle lanes slowly when machines return](failover.md#when-three-machines-come-back) | Lease them at once | 99.99% in time, against 94.37% | Yes |
 | [Send a failover's backlog in parts, on all threads](three-failures.md) | Quicker heartbeats | Traces put the loss after the hedge. With the next two rows, 99.2% were in time, against 98.4%. | Yes |
+| [Meet a failover with all threads, an open window and parity](failover-backlog.md) | Only steer the moved calls better | 470 to 1,800 late calls at a fault, against 660 to 3,800. Steering alone showed no gain. | Yes |
+| [Where most parties stall, allow each 48 ms](usual-stalls.md) | Flee each stall | 0.06% late, against 0.23% (simulated) | Yes |
 | [A standby must speak before calls move to it](unproven-standbys.md) | Be stricter with late pongs | 14 calls were late, against 55 (simulated) | Yes |
 | [Refill and copying slow down while batches are delayed](recovery-gives-way.md) | Fixed budgets | With those, a return left 7% in time on a full machine | Yes |
 | [Many coordinators share a handful's leases, rest, and take turns](many-coordinators.md) | Each acts as one of seven does; small blocks | A hundred signed 1,500 of 30,000 a second | Yes |
@@ -174,6 +177,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [The independent check](independent-check.md), and [its runs](promise-runs.md) | What a checker that shares no code with the harness found, and where it was wrong itself |
 | [A review of the cryptography](crypto-review.md) | The faults that a language model found by reading. It is not an outside review. |
 | [Operating it](operating.md) | What went wrong when the manual was followed from start to end |
+| [Real power losses on seven machines](seven-machines-lose-power.md) | No signature was lost, and 97.4 to 99.0% were in time |
 
 ## Mending faults
 
@@ -231,6 +235,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The peak is missed when machines get too little CPU](bug-starved-machines-miss-the-peak.md)
 - [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](bug-stolen-admin-key-or-old-manifest.md)
 - [A retry through Vault's Transit API gets a second signature, at a gateway with no job store](bug-transit-retry-signs-again.md)
+- [A worker that lists another store's gateway can sign a job twice](bug-unpinned-worker-signs-in-another-store.md)
 - [An upgrade across wire versions leaves unsigned IDs in doubt](bug-upgrade-leaves-ids-in-doubt.md)
 
 ### Shown to be no bug

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/apiserver"
@@ -136,8 +137,15 @@ func TestTheTimeoutComesFromAFlagOrElseTheEnvironment(t *testing.T) {
 		u.fails("ONCESIG_TIMEOUT is", "request-id")
 		u.run("request-id", "--timeout", "1m")
 	}
-	t.Setenv("ONCESIG_TIMEOUT", "1ns")
+	// A client connects as soon as it is made, so no timeout is too short for a gateway that answers.
+	u.gateway.Kill()
+	longer := client.DefaultTimeout + 500*time.Millisecond
+	t.Setenv("ONCESIG_TIMEOUT", longer.String())
+	began := time.Now()
 	u.fails("retry", "request-id")
+	if took := time.Since(began); took < longer { // which no slow machine can cause
+		t.Errorf("it gave up after %v, want %v", took, longer)
+	}
 }
 
 func TestKeysCreateResumesAndListPages(t *testing.T) {
