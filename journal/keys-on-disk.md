@@ -41,6 +41,16 @@ Seven parties look up each signature's key, so the first row is 45 us against 10
 
 ## Results
 
+Two million keys with labels of 36 bytes, made 1,000 to a call. The two commits took turns on a quiet 32-core EPYC, three times each.
+
+| | `8f763da9` | `cb70df1b` |
+|---|---|---|
+| A party's memory after a start | 702 to 724 MiB | 62 to 63 |
+| From a kill to ready | 3.9 to 4.2 s | 0.17 to 0.23 |
+| Its disk, for each key | 715 bytes | 1,132 |
+| Time to make them | 136 to 153 s | 147 to 148 |
+| CPU for the whole test | 1,931 to 2,094 s | 2,329 to 2,334 |
+
 Making ten million keys by the protocol would have taken four hours of CPU. So a throwaway program that held all seven secrets wrote valid, certified transcripts into the logs, and each party's store then indexed them, in 173 to 236 s. Six parties' directories were in RAM, without their older share logs, and one was on a disk.
 
 **The aim of 1.25 times the cost with 60,000 keys was not met, and the peak's times were not shown.** Each pair of clusters ran side by side for 20 s, from a fresh start. Other work filled the machine, so that even the small cluster had only 57 to 87% in time.
