@@ -26,7 +26,9 @@ One run each, on eight cores of a busy machine, with the backup on a disk.
 
 Release 0.5.0 was stopped after 141,000 of those 200,000 keys, at as many files and 338 CPU-s. So a key made alone went from 2,400 µs of CPU to 84. One in a batch costs 11 µs, and has a third of the bytes. The profile of the rest is flat: hashing, system calls and allocation take about a fifth each.
 
-After a kill at 12 s, the verify of the 200,000 took 15 s more, and their restore 18 s.
+After a kill at 12 s, the verify of the 200,000 took 15 s more, and their restore 18 s. Restoring the ten million took 199 CPU-s and 259 MiB. Nothing was measured with more than 200,000 runs.
+
+A succession of 2.28 million keys ended although its courier and a new party were killed. Its time means nothing, since the cores were overfull. From the first tenth to the end, an old party stayed near 120 MiB, and a new one under 250. The courier peaked at 379 MiB, and `succession check` at 351 MiB, in 99 CPU-s.
 
 ## Rivals, all argued
 
