@@ -47,11 +47,13 @@ It [traced the slower peak](two-commits-a-beat.md), and looked again for a struc
 
 One build's runs differ by up to a tenth, so no ratio has clearly moved. Two other series are left out, because their host starved both builds.
 
+With AVX-512 we have only two pairs, of earlier builds, on 16 cores of a busy Xeon: 265 µs against 235, and 266 against 247. That is about 0.9, where the bar is 0.7.
+
 **The baseline,** `732804e`, cost 1,692, 1,799 and 2,440 µs at 8,000 a second, while its pools were still filling. In turns with it `c3fd735c` cost 352, 381 and 375, which is about a fifth. The median has doubled, from 10 ms to 20.
 
 ### Where the rest is
 
-These are from profiles of all fourteen nodes, kernel included, at `8f763da9`. The machine was a shared Xeon with AVX-512, where V was about 102 µs.
+These are sorted roughly, from one profile each of all fourteen nodes, kernel included, at `8f763da9`. The machine was a shared Xeon with AVX-512, where V was about 102 µs.
 
 | µs for a signature | The peak, on 10,000 streams | 1,000 a second |
 |---|---|---|
