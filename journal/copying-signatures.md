@@ -43,7 +43,7 @@ Passes also go on after the first, for stamps that a peer has closed since. With
 
 ## One mechanism
 
-The copy that a sole holder passed on was a separate message, with the client's tags, verified by the sender, and filed under the complement of its name. It is now a one-row `Copy`. The tags protected nothing once any peer may send any row. That also ended [a known bug](bug-sole-copy-repeats-crowd-a-link.md).
+The copy that a sole holder passed on was a separate message, with the client's tags, verified by the sender, and filed under the complement of its name. It is now a one-row `Copy`. The tags protected nothing once any peer may send any row. That also ended [a known bug](bugs/sole-copy-repeats-crowd-a-link.md).
 
 The messages speak of stamps, rows and opaque positions, and of no file. A store with one log for all stamps need only provide `List`, `Describe`, `Read` and `Receive`.
 

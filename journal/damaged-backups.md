@@ -10,9 +10,9 @@ Model testers flipped one bit in files of a successor's backup, lost every disk,
 | The handover's end alone, before the retirement, once the successor had made a key | Nothing signed. A second handover never ended, and no retirement could be drafted. |
 | A file of inherited keys, before the retirement | Their labels got second keys, though the old epoch still had the first. |
 
-One flag, "the handover has ended", stood for two things: that the party may sign, and that it has every key of the last epoch. It rested on one file that holds no key. [The last fix](bug-successor-backup-lacks-ending.md) had tied it to a count of keys, which made the first row and left the third.
+One flag, "the handover has ended", stood for two things: that the party may sign, and that it has every key of the last epoch. It rested on one file that holds no key. [The last fix](bugs/successor-backup-lacks-ending.md) had tied it to a count of keys, which made the first row and left the third.
 
-Three smaller faults had one cause between them. Export judged a backup with other code than verify and restore did. So it [passed what they failed](bug-backup-export-by-root-spoils-restore.md), refused for ever to mend an index with a flipped bit in its head, and deleted any file named `index-…` that did not open.
+Three smaller faults had one cause between them. Export judged a backup with other code than verify and restore did. So it [passed what they failed](bugs/backup-export-by-root-spoils-restore.md), refused for ever to mend an index with a flipped bit in its head, and deleted any file named `index-…` that did not open.
 
 ## What was chosen
 

@@ -68,7 +68,7 @@ The host withheld 98 s from the "before" of `bursts` and `coordinator-restarts`,
 
 ## Five unsigned calls is the limit's own mean
 
-A JSON call is [in doubt](bug-unsigned-id-ends-in-doubt.md) if its coordinator and a signer die between that signer's receipt and the last share. With free CPU, those spans add up to 45 ms for the first fault's three coordinators, and to 80 for the second's. Each has 43 JSON calls a second. That is 5.4 calls a run, so a perfect build would miss the bar of five in about four runs of ten.
+A JSON call is [in doubt](bugs/unsigned-id-ends-in-doubt.md) if its coordinator and a signer die between that signer's receipt and the last share. With free CPU, those spans add up to 45 ms for the first fault's three coordinators, and to 80 for the second's. Each has 43 JSON calls a second. That is 5.4 calls a run, so a perfect build would miss the bar of five in about four runs of ten.
 
 ## Wrong guesses
 

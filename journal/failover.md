@@ -1,6 +1,6 @@
 # Failing over, and coming back
 
-This entry covers what happens when up to three machines fail and then return, as far as release 0.2.0. The long tables of runs are in [failover-runs.md](failover-runs.md).
+This entry covers what happens when up to three machines fail and then return, as far as release 0.2.0. The long tables of runs are in [failover-runs.md](runs/failover-runs.md).
 
 ## The aims
 
@@ -98,14 +98,14 @@ That spread was the second cause, and it was the product's. After 600 KB of padd
 
 ## The SDK
 
-[The independent checker](promise-runs.md) found 2,500 to 15,000 late calls at one site for each failover, where a window
+[The independent checker](runs/promise-runs.md) found 2,500 to 15,000 late calls at one site for each failover, where a window
 allows 1,000. [A return](#when-three-machines-come-back) showed retries multiplying an overload tenfold. Reading the code gave four causes.
 
 | Cause | Evidence |
 |---|---|
 | One TCP connection cannot carry 10,000 calls a second over 70 ms at 0.1% loss, however warm it is | By Mathis's formula it carries 0.8 MB/s, and the load is 6 |
 | Silence did not allow for distance. A standby 70 ms away sends its first heartbeat 95 to 120 ms after its first call, and was given up at 100 | By reading. The manual told users to raise `Failover` themselves. |
-| After 150 ms without a signature, every call was sent twice. That is how long a sound coordinator takes to leave three dead parties. | Gaps of 144 to 207 ms in [earlier runs](failover-runs.md#two-sets-of-machines) |
+| After 150 ms without a signature, every call was sent twice. That is how long a sound coordinator takes to leave three dead parties. | Gaps of 144 to 207 ms in [earlier runs](runs/failover-runs.md#two-sets-of-machines) |
 | A refused call kept its turn for a whole round of coordinators, and tried them without a pause | 2,000 calls made 21,055 to 22,401 tries in a second |
 
 ### A distant standby
@@ -119,7 +119,7 @@ allows 1,000. [A return](#when-three-machines-come-back) showed retries multiply
 The count is bytes a second times the round trip, over 14 KiB, and at most 32. So a cluster's connections still follow its load: a
 client at 100 calls a second opens none. We call these connections stripes.
 
-At 10,000 calls a second and 0.1% loss, one frozen coordinator made 510 to 1,884 ms of traffic late with padding, and 179 to 187 with more connections ([all runs](failover-runs.md#a-distant-standby)).
+At 10,000 calls a second and 0.1% loss, one frozen coordinator made 510 to 1,884 ms of traffic late with padding, and 179 to 187 with more connections ([all runs](runs/failover-runs.md#a-distant-standby)).
 
 Three frozen cost more because the client learns only after a round trip that its far standbys are frozen too. Without loss, padding was a little
 better at the highest rate, perhaps because a window that is already wide takes the burst of resent calls at once.
@@ -237,7 +237,7 @@ So we built the fixed cap that the first table rejects, though only while client
 | Resting only, two runs | 42 to 45% |
 | With the cap, one run | 33 to 34% |
 
-At 30,000/s a burned pool of five million now takes about 30 s to come back. Since the failure was never reproduced, this removes a likely cause and proves nothing. [independent-check.md](independent-check.md) has what the repeat found.
+At 30,000/s a burned pool of five million now takes about 30 s to come back. Since the failure was never reproduced, this removes a likely cause and proves nothing. [independent-check.md](runs/independent-check.md) has what the repeat found.
 
 ### One pacer
 
@@ -247,7 +247,7 @@ Using each lane's rate in place of "active" is what removes the rest. A lane tha
 
 We first compared old and new on four pinned cores of a machine at a load of 65. Both failed alike and the harness sent up to 500 ms late, so that showed nothing. So we used the simulator.
 
-Each part was then switched off in turn ([the table](failover-runs.md#each-part-of-the-pacer-switched-off)). The one that matters most keeps due lanes outside the budget: without it, 72% of requests were late at 180,000 a second on four parties, and with it none.
+Each part was then switched off in turn ([the table](runs/failover-runs.md#each-part-of-the-pacer-switched-off)). The one that matters most keeps due lanes outside the budget: without it, 72% of requests were late at 180,000 a second on four parties, and with it none.
 
 300,000/s on seven parties was in time in every row. Gone, with no request late for it: `crowding` and its two timers, the urgencies, and the guess of what one core makes. On one shared core the old code's p99 is a quarter lower.
 
@@ -290,7 +290,7 @@ four parties' capacity for that long. If four or more restart, every lane is you
 Two smaller changes came with it. The SDK returns calls to a coordinator over as long as it was away, up to 3 s. The
 harness hands the SDK's answers to its driver in lots. The effect of neither was measured alone.
 
-[No run on one machine passed](failover-runs.md#a-return-on-one-machine), and none had cores to spare.
+[No run on one machine passed](runs/failover-runs.md#a-return-on-one-machine), and none had cores to spare.
 
 ### On separate machines
 
@@ -314,7 +314,7 @@ Every finding below was read from those logs. None had been guessed.
 | With three parties killed, every batch was hedged twice, and 98.91% of a window was in time | One link closed at once and the others 80 ms later, so batches went to a dead party, and two late parties were no outage | A link that has just closed counts as late (b989a29). That window became 99.49%. |
 | At far sites, a stall of one round trip about every 5 s made 200 to 500 requests late | Parity aimed at one resend in 3,000 writes | One in 6,000 (73b6fe0) |
 
-The first row was the real cost of a return: about two million commitments, which filled the links. With it mended, the window of a return went from 94.37% to 99.99% ([the runs](failover-runs.md#traced-on-separate-machines)).
+The first row was the real cost of a return: about two million commitments, which filled the links. With it mended, the window of a return went from 94.37% to 99.99% ([the runs](runs/failover-runs.md#traced-on-separate-machines)).
 
 ### Not built
 

@@ -16,16 +16,16 @@ No test got a skip or a wider limit. Those that now ask again do so only where a
 | Test | Cause | Fix |
 |---|---|---|
 | Any that stops a node just after its start | SIGTERM came before the program could catch it, and the rig took that for a crash. | A process may die of a stop until its first line of log. |
-| `TestCallersMoveToASuccessorOfAnotherShape` | [A party that was killed during its first start lost its mark.](bug-kill-at-first-start-loses-mark.md) | In the product: the mark is copied before it is removed. |
+| `TestCallersMoveToASuccessorOfAnotherShape` | [A party that was killed during its first start lost its mark.](bugs/kill-at-first-start-loses-mark.md) | In the product: the mark is copied before it is removed. |
 | `TestNothingOfSigningCrossesEpochs` | The test replaced a disk to which the mark had just been moved. | It writes the mark again. |
-| Any that kills a stand-in coordinator at once | [`Serve` closed its listener twice](bug-stop-at-start-ends-in-error.md). The tests first excused that error. | In the product. The excuse is gone. |
+| Any that kills a stand-in coordinator at once | [`Serve` closed its listener twice](bugs/stop-at-start-ends-in-error.md). The tests first excused that error. | In the product. The excuse is gone. |
 | Two tests that restart a stand-in coordinator | Its port had gone to someone else, or was not yet closed. | A bound socket holds the port, and a start waits until it accepts. |
 | Two tests of the SDK that count calls | On a busy machine the SDK hands signatures over, and those were counted as tries. | They count requests to sign. |
 | Tests that need a second block of ports | About 25 hold one block while they wait for another, and there were 16. Run alone, 18 of them all waited for each other. | Second blocks have a range of their own. |
 | `TestAFullStoreRefusesWorkAndKeepsOpenStamps` | It signed and checked one request at a time. That took over 30 s, after which a full store rightly closes a stamp. | It takes a new stamp and sends 32 at a time, until any of the four parties stands aside with its alarm. Watching party 1 alone was wrong too: if another filled first, signing stopped until the stamp had closed. On starved cores the batches took 11 and 18 s, where the old form failed twice of two. |
 | `TestUnreadJSONRepliesStayOnTheirCallersAccount` | Loopback keeps dozens of replies for each connection, and making them all outlasted the wait. It failed 7 of 8 times on starved cores. | The connections have small segments and buffers. It passed 20 of 20, and failed 6 of 6 without the product's accounting. |
 | `TestATrysSignatureIsPublishedOnceItIsTaken` | It demands that no batch comes before the stream's end. In 3 of 300 runs the word that the signature was synced did, rightly. | The signer hears of the try only after that end. None of 1,000 runs failed. |
-| `TestAnOversizedBatchEndsOnlyItsStream` | [A read raced the refusal.](bug-oversized-batch-gets-no-code.md) | In the product. |
+| `TestAnOversizedBatchEndsOnlyItsStream` | [A read raced the refusal.](bugs/oversized-batch-gets-no-code.md) | In the product. |
 | `TestAPeerThatStopsInItsHandshakeHoldsNobodyUp`, under its planted break | It could wait for ever for a handshake that the break had turned away, which counts as no result. | That wait fails the test after 20 s. |
 | `TestARestoreGoesByTheRevisionThatItsPartyHas` | It meant to kill every cell, but two that it had removed ran on. One made a key before it read the revision. | It kills them first. None of 25 runs then failed. |
 | `TestRefusedCallsReturnInTurnsAndNewOnesGoFirst` | It ran out of its 20 s under the race detector, at a load average of over 300. | It runs on virtual time. |
@@ -65,8 +65,8 @@ The gate went on refusing changes for tests that usually pass. So each test that
 | `TestIdleLinkStaysUp`, `TestAStalledMachineKeepsItsLinkOnUDP` | No further stall of one end, for 1.44 or 0.44 s | The test gives the ticks. They fail without keep-alives, and without reading datagrams before a probe is answered. |
 | `TestConcurrentCallsShareBatches` | How the scheduler bunched 1,000 calls | They come 10 µs apart on virtual time, and none may be sent twice. |
 | Twelve more tests of the SDK, fifteen of the API server, and the load driver's | Sleeps through deadlines of up to 13 s, and margins for a slow machine | Virtual time. Two margins are gone. |
-| `TestNoRefIsCalledStoredBeforeItsAnswer` | A race, so it showed its bug only now and then | It forces the race, and [the bug is fixed](bug-stored-comes-before-answer.md). |
-| `TestLinksRecoverOnceAnUplinkWithAShortQueueIsWhole` | 23 s on real packets, where a pass proved nothing | [The links' model](bug-full-uplink-never-recovers.md) shows the bug on every run, in under a second. |
+| `TestNoRefIsCalledStoredBeforeItsAnswer` | A race, so it showed its bug only now and then | It forces the race, and [the bug is fixed](bugs/stored-comes-before-answer.md). |
+| `TestLinksRecoverOnceAnUplinkWithAShortQueueIsWhole` | 23 s on real packets, where a pass proved nothing | [The links' model](bugs/full-uplink-never-recovers.md) shows the bug on every run, in under a second. |
 | Timing cases that miss on some seeds | Nothing failed if no seed missed | Each names a seed that misses. Any change redraws the seeds, so the next 59 are tried before the bug counts as mended. `full-links` missed on none of ten, and must now meet its bar. |
 | `TestACommandDiesOfItsSignal` | Not inheriting an ignored SIGINT, as from a script's `&` | The test catches that signal, so its children do not inherit it. |
 
@@ -119,7 +119,7 @@ In the runs with freezes, three tests waited over a minute for the reserves to b
 `TestABalancerThatHasFallenBehindRefusesTheExcess` was told that the balancer had no gateway, after its checks had all taken over 100 ms. `TestRunThroughEveryFaultInPackets` served nothing for 8 s, while callers were told that the parties' disks were slow.
 None of these was changed.
 
-`TestAnOversizedBatchEndsOnlyItsStream` had [a second, far rarer cause](bug-reset-overtakes-refusal.md), which is also fixed.
+`TestAnOversizedBatchEndsOnlyItsStream` had [a second, far rarer cause](bugs/reset-overtakes-refusal.md), which is also fixed.
 
 `TestLargeMessagesCostNoSignature` once met the alarm `disk_failing`, when several parties at once said that their disk had not answered for 18 s. Other work shared that disk, so the
 alarm was most likely true. It has not been seen again, and the test is unchanged.

@@ -27,12 +27,12 @@ Three details came from asking what a host or coordinator could do next:
 
 - A dispute must be verified by the seat. Taken at its word, it would let a coordinator clear a valid result and publish another.
 - A restored name stays in memory until the stamp closes. Otherwise a host could serve the old record again, and the seat would go back to an old holder.
-- A result for another message than the seat's is ignored, [if the seat keeps a share](bug-raced-result-has-few-copies.md). It used to replace the entry.
+- A result for another message than the seat's is ignored, [if the seat keeps a share](bugs/raced-result-has-few-copies.md). It used to replace the entry.
 
 We first meant to verify only on a dispute. But if the invalid result comes just before the honest one, nobody disputes until the client retries, perhaps after the stamp has closed. So a signer also verifies when it is told a second, different result.
 
 ## What remains
 
 - A party that did not sign has no message, so it keeps an invalid result until a takeover brings one. The four signers keep the valid one.
-- An invalid result could not be undone once its stamp had closed, which [has been mended](bug-invalid-result-outlasts-shares.md). It still cannot once its details have been dropped for lack of room.
+- An invalid result could not be undone once its stamp had closed, which [has been mended](bugs/invalid-result-outlasts-shares.md). It still cannot once its details have been dropped for lack of room.
 - A coordinator that has been shown a request can still deny that ID, by seizing it with the highest ballot. It erases nothing by that.

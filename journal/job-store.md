@@ -21,7 +21,7 @@ can mend `fsync=off` or an unlogged table, so those are refused. A failover to a
 
 The first migration failed for one racing worker in eight. At the serializable level, its look at the catalogue was older than its lock.
 
-The transaction later proved to need [a timeout](bug-dead-worker-locks-its-jobs.md), and [its own `BEGIN` and `COMMIT`](bug-pooler-keeps-cancelled-statement.md).
+The transaction later proved to need [a timeout](bugs/dead-worker-locks-its-jobs.md), and [its own `BEGIN` and `COMMIT`](bugs/pooler-keeps-cancelled-statement.md).
 
 ## The cancelled state
 

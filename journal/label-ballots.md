@@ -6,10 +6,10 @@ In 0.5.0, [three standings](one-key-for-a-label.md) decided which run had a labe
 
 | Case | Cause |
 |---|---|
-| [A cell is started without its volumes, and then with them](bug-remounted-cell-moves-labels.md) | A timer stood for having seen every rival |
-| [A cell settles a stranded key, returns it and dies](bug-label-moves-after-three-failovers.md) | The next cell ordered it by the revision that made it, and not the one that chose it. This is figure 8 of the Raft paper. |
-| [One operator restores a stranded key as confirmed](bug-liar-confirms-stranded-key.md) | One claim put a run first |
-| [A cell dies just after it returned a key](bug-listing-omits-key-after-failover.md) | Only all seven could confirm a run of an earlier revision |
+| [A cell is started without its volumes, and then with them](bugs/remounted-cell-moves-labels.md) | A timer stood for having seen every rival |
+| [A cell settles a stranded key, returns it and dies](bugs/label-moves-after-three-failovers.md) | The next cell ordered it by the revision that made it, and not the one that chose it. This is figure 8 of the Raft paper. |
+| [One operator restores a stranded key as confirmed](bugs/liar-confirms-stranded-key.md) | One claim put a run first |
+| [A cell dies just after it returned a key](bugs/listing-omits-key-after-failover.md) | Only all seven could confirm a run of an earlier revision |
 
 Each earlier fix had added a rule to a consensus protocol that had no ballots.
 
@@ -19,7 +19,7 @@ Each earlier fix had added a rule to a consensus protocol that had no ballots.
 |---|---|
 | A party and its twin stamp a run with the present revision, and then confirm it | The first plan. It holds if a cell is one honest node. But parties see different rivals, and a client needs only one honest party beside three liars. In the model below, a ballot that one honest party can raise gives two keys. |
 | The same, but confirm only once all seven have stamped it | Safe, on paper. But if a late rival splits the stamps, no party can tell whether its own may have been shown, and the label is stuck for good. |
-| Unsigned votes, with fresh word before a party changes its mind | Built earlier, with proposals. A party that alone has confirmed a run can bring the others round only by its claim, which is what a liar uses. A proposal was [forgotten after two revisions](bug-label-moves-when-proposal-misses-revision.md). |
+| Unsigned votes, with fresh word before a party changes its mind | Built earlier, with proposals. A party that alone has confirmed a run can bring the others round only by its claim, which is what a liar uses. A proposal was [forgotten after two revisions](bugs/label-moves-when-proposal-misses-revision.md). |
 | The second cell confirms first | On paper it ends ties, for one more sync. But the first cell could then never tell what the second has shown, and could not list while that is down. |
 | Ballots that all seven sign | Chosen. A ballot is then a fact, like a certificate. Whoever has it can bring the others round, and a liar cannot. |
 
@@ -62,7 +62,7 @@ Claims no longer change a standing or the order of different ballots. Proposals,
 |---|---|
 | The model, with every sequence of four revisions | No second key in 31.5 million states |
 | 2,000 histories of cells that come and go | Pass. They confirm 11,422 labels, and 538 end with a void run. |
-| 2,000 more, with a party that claims runs at random and signs any ballot | No label moves. Short listings are [not checked](bug-liar-hides-key-after-failover.md). |
+| 2,000 more, with a party that claims runs at random and signs any ballot | No label moves. Short listings are [not checked](bugs/liar-hides-key-after-failover.md). |
 | 2,000 races between two stranded keys, with such a liar | Pass |
 | 2,000 histories with lost disks, restores and a succession | Pass, with 2,723 losses of every disk. In 0.5.0, 2 of 900 failed. |
 

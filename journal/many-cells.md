@@ -23,7 +23,7 @@ By count, 32 cells need 6,580. We take the rest for starved links that moved to 
 
 ## Do cells add up?
 
-Four cells on separate machines once had a worst window of 89.5% with no fault. [That run's own note](measurements.md) says that one of the load's machines was starved, and that its calls gave that window. We looked for a second cause on one machine, with three coordinators and 5,000 a second for each cell.
+Four cells on separate machines once had a worst window of 89.5% with no fault. [That run's own note](runs/measurements.md) says that one of the load's machines was starved, and that its calls gave that window. We looked for a second cause on one machine, with three coordinators and 5,000 a second for each cell.
 
 | One run each | The parties' V a signature | Worst 10 s |
 |---|---|---|

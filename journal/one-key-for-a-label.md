@@ -46,7 +46,7 @@ A cell that is left alone before it is whole makes no key for good. The way out 
 
 ## What is left
 
-Four cases were left at first. [A liar's void run](bug-liar-revives-void-key.md) and [a former making cell's `unknown_key`](bug-cut-off-cell-calls-key-unknown.md) are fixed. [Two keys that `f6f2fef` made](bug-label-had-two-keys-before-upgrade.md) have no fix. The fourth, in which one operator is away through two changes of the making cell, is told with the first.
+Four cases were left at first. [A liar's void run](bugs/liar-revives-void-key.md) and [a former making cell's `unknown_key`](bugs/cut-off-cell-calls-key-unknown.md) are fixed. [Two keys that `f6f2fef` made](bugs/label-had-two-keys-before-upgrade.md) have no fix. The fourth, in which one operator is away through two changes of the making cell, is told with the first.
 
 ## Figures
 

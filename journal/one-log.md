@@ -36,7 +36,7 @@ A claim starts one at once. Results wait for the end of the loop's turn, and tho
 
 That alone lets a fast disk sync for every message. So at full load commits are 6.7 ms apart on average, with a credit of three, of which the last is kept for claims. The spacing shrinks with the square of the load, so callers that wait for each answer meet none.
 
-On a slow disk up to eight commits overlap, which [smooths the answers](bug-second-sync-slows-slow-disks.md). They end in order, since a file can have no gap. We thought of having each carry all the bytes before it, so that any could end the others. That would suit the simulator, whose syncs are independent, and would multiply the load on a real disk that is short of bandwidth.
+On a slow disk up to eight commits overlap, which [smooths the answers](bugs/second-sync-slows-slow-disks.md). They end in order, since a file can have no gap. We thought of having each carry all the bytes before it, so that any could end the others. That would suit the simulator, whose syncs are independent, and would multiply the load on a real disk that is short of bandwidth.
 
 ## Measurements
 

@@ -4,7 +4,7 @@
 
 `outcome_unknown` was called final, and sent its caller to a second signature. But it rested on guesses: that a party silent for 30 s would not return, that a link which closed in good health meant a dead process, and that a caller would not hand a signature over after 9 s. In a record of 1.4 million calls under 479 faults, it was taken back for 101 of the 35,630 IDs that got it.
 
-We had mended such cases one by one, each time with [another wait](bug-killed-holders-not-awaited.md). Model testers then found a dozen more, and the simulator one in 20,000 seeds with accidents alone. Hosts choose when a party returns, so every timer has an absence that outlasts it.
+We had mended such cases one by one, each time with [another wait](bugs/killed-holders-not-awaited.md). Model testers then found a dozen more, and the simulator one in 20,000 seeds with accidents alone. Hosts choose when a party returns, so every timer has an absence that outlasts it.
 
 Our wrong guess was the rule itself: that with four parties up, every call must get a final answer. Four parties that know nothing look the same whether the other three are dead or hold the signature. What a caller needs is that its *job* ends, and that needs no final answer about the ID.
 

@@ -71,4 +71,4 @@ What still misses is the first half second of a flood, before the window has fou
 | `5b3bd8e` | 225,000/s | 140,000/s |
 | `0270032` | 215,000/s | 145,000/s |
 
-At `5b3bd8e` every overload workload answered every attempt within a second. At `0270032`, on other machines, three did not; see ["Two sets of machines"](failover-runs.md#two-sets-of-machines).
+At `5b3bd8e` every overload workload answered every attempt within a second. At `0270032`, on other machines, three did not; see ["Two sets of machines"](runs/failover-runs.md#two-sets-of-machines).

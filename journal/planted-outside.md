@@ -91,7 +91,7 @@ signing, since its digest no longer matches its peers'.
 
 ## What stays trusted
 
-- **The key store**, until the core came to [test each share's bond](bug-key-share-unchecked.md).
+- **The key store**, until the core came to [test each share's bond](bugs/key-share-unchecked.md).
 - **`protocol/ident`**, which computes the draw's quorum and judges a panel's shape.
 - **Who an incarnation is, t and n, and one step at a time.** These come from reading the code. The simulator has no TLS
   and no threads, so no bug was planted there. A wrong threshold or cluster at one party only stopped that party.

@@ -84,9 +84,9 @@ The host withheld much CPU during the second run of c0fd6de. So the rule costs a
 | First tries in time, in the worst 10 s | 0.01%, 99.55%, 99.70% | 92.03%, 98.56%, 57.83% |
 | Seconds that the cores waited for their host | 602, 131, 113 | 171, 27, 135 |
 
-No run of either met the workload's bar of 99.7%, and the host starved the first. But even its quietest run with rule 30 missed the promised 99%, which c0fd6de kept in two of three. The rule adds 25 ms or more to the median here, and so takes most of the room that failover had. [Most of that was waiting](bug-second-trip-makes-far-calls-late.md), and has since been removed.
+No run of either met the workload's bar of 99.7%, and the host starved the first. But even its quietest run with rule 30 missed the promised 99%, which c0fd6de kept in two of three. The rule adds 25 ms or more to the median here, and so takes most of the room that failover had. [Most of that was waiting](bugs/second-trip-makes-far-calls-late.md), and has since been removed.
 
-In the simulator, 26 of the 29 timed cases still meet their bars. The others are open bugs: [two for the second trip](bug-second-trip-makes-far-calls-late.md), and [one for the second sync](bug-second-sync-slows-slow-disks.md).
+In the simulator, 26 of the 29 timed cases still meet their bars. The others are open bugs: [two for the second trip](bugs/second-trip-makes-far-calls-late.md), and [one for the second sync](bugs/second-sync-slows-slow-disks.md).
 
 The stronger form, in which four parties hold the signature too, was to be kept only if no timed case then failed. This form already fails three, and that one adds the lane's whole round trip to every call, so we did not build it.
 

@@ -38,7 +38,7 @@ In the simulator, with callers at their sites, all 35 triples keep 99.7%: `TestC
 
 ## The calls that stay unsigned
 
-Of 19 in one traced run, 18 were JSON calls. Those caught by a power loss have [no call ID, and lose their coordinator and a signer together](bug-unsigned-id-ends-in-doubt.md). By estimate that is 25 to 70 ms of the dead coordinators' JSON calls, or 3 to 9 for each fault, so the workload's bar of five cannot be met while that bug stands.
+Of 19 in one traced run, 18 were JSON calls. Those caught by a power loss have [no call ID, and lose their coordinator and a signer together](bugs/unsigned-id-ends-in-doubt.md). By estimate that is 25 to 70 ms of the dead coordinators' JSON calls, or 3 to 9 for each fault, so the workload's bar of five cannot be met while that bug stands.
 
 The one SDK call that we traced had raced a retry of its own ID. Its second try lost time on a dead lane, as above, and the retry's takeover then displaced its call ID.
 
@@ -46,7 +46,7 @@ The one SDK call that we traced had raced a retry of its own ID. Its second try 
 
 | Option | Outcome |
 |---|---|
-| Give a [withheld batch](bug-withholding-parties-make-calls-late.md) up after 29 ms in place of 83 ([patch](three-failures-impatient.patch)) | The simulator rose from about 90% to 93 to 97%. Real processes that were short of CPU hedged sound batches up to four times, and the penalties kept them on far lanes for seconds. Undone. |
+| Give a [withheld batch](bugs/withholding-parties-make-calls-late.md) up after 29 ms in place of 83 ([patch](three-failures-impatient.patch)) | The simulator rose from about 90% to 93 to 97%. Real processes that were short of CPU hedged sound batches up to four times, and the penalties kept them on far lanes for seconds. Undone. |
 | Let hedges share the limit on early dispatches with calls that move | Those used it up, and a hedge waited 9 to 13 ms in place of 2 |
 | In an outage, hedge even onto a lane whose members have just stumbled | `jitter` missed on two seeds of ten, with 98.50 and 98.82%. Undone, and all ten met the bar, the worst with 99.15%. On nearly the same code, three seeds rose from 98.84, 99.38 and 99.80% to 99.53, 100 and 100%, and seven kept their share. The runs above still had it. |
 | Split jobs, and keep large batches | Argued: it takes a change in three kinds of job, and no hop can begin before a whole batch has arrived |

@@ -44,4 +44,4 @@ The coordinator allows the wait only while batches are 16 ms apart and nothing h
 
 ## What is left
 
-In [the last comparison](cpu-against-0.5.0.md#a-second-round) the p99 was 48 ms where `40d7f10b` had 44, and the median 30 where it had 27. **About half of the regression remains.** With two commits in a beat, every batch takes as long as the slowest.
+In [the last comparison](runs/cpu-against-0.5.0.md#a-second-round) the p99 was 48 ms where `40d7f10b` had 44, and the median 30 where it had 27. **About half of the regression remains.** With two commits in a beat, every batch takes as long as the slowest.

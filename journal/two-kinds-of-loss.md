@@ -2,8 +2,8 @@
 
 ## The problem
 
-Two open bugs pulled in opposite directions. When a path [began to lose 30%](bug-lossy-udp-makes-calls-late.md), a link cut its window and was slow to add parity, so 0.8 s of messages were late.
-When [seven links overflowed one uplink](bug-full-uplink-never-recovers.md), each took the loss for the path's own, and their parity kept the uplink full for good.
+Two open bugs pulled in opposite directions. When a path [began to lose 30%](bugs/lossy-udp-makes-calls-late.md), a link cut its window and was slow to add parity, so 0.8 s of messages were late.
+When [seven links overflowed one uplink](bugs/full-uplink-never-recovers.md), each took the loss for the path's own, and their parity kept the uplink full for good.
 
 A trace of the second case showed links with 7 to 11 parity shards for 3 of data, offering 4 MB/s to a path of 2.25. Each had taken the full queue for a longer route, since a thin link's round
 has too few packets to show heavy loss. Cutting and seeing whether the loss went on told it nothing either, since six other links kept the queue full.
@@ -68,7 +68,7 @@ Opening 48 at once is quicker there, but triples the connections of every busy l
 
 A link adds pipes only while its own round trip is well above the kernel's. We took that to rule out a full path, wrongly. With UDP shut, seven links behind one thin uplink opened 64 each, and none of their batches was in time.
 So a link now adds none while the kernel sees a queue, opens none for under 4 KB in a round trip, and neither resends nor adds parity while all its pipes are queued.
-[That case](bug-full-uplink-never-recovers.md) then recovered in one run of two.
+[That case](bugs/full-uplink-never-recovers.md) then recovered in one run of two.
 
 ## In the cluster
 

@@ -8,11 +8,11 @@ A reading of the manual at c0fd6de found 26 places where it asks the operator to
 |---|---|
 | Restore before creating keys | [Empty disks wait for a restore](empty-disks.md) |
 | Call `Client.Close`, and prefer a planned stop to a kill, or lose signatures | [Stored before given](stored-before-given.md) |
-| Restart a coordinator after a party is installed beside it | [It has a user of its own](bug-coordinator-shares-partys-user.md) |
-| Install a new cell on every coordinator, or its IDs get `outcome_unknown` | [They get `retry`](bug-new-cell-id-outcome-unknown.md) |
-| Sign no second successor | [The operator's record refuses it](bug-rival-revisions-with-url.md) |
-| During a succession, revoke in both epochs | [`policy await` checks both](bug-await-ignores-other-epoch.md) |
-| Wait before removing the second of the two lowest cells | The cell that is left makes no key, and [a restore mends it](bug-removed-cell-refills-with-stale-keys.md) |
+| Restart a coordinator after a party is installed beside it | [It has a user of its own](bugs/coordinator-shares-partys-user.md) |
+| Install a new cell on every coordinator, or its IDs get `outcome_unknown` | [They get `retry`](bugs/new-cell-id-outcome-unknown.md) |
+| Sign no second successor | [The operator's record refuses it](bugs/rival-revisions-with-url.md) |
+| During a succession, revoke in both epochs | [`policy await` checks both](bugs/await-ignores-other-epoch.md) |
+| Wait before removing the second of the two lowest cells | The cell that is left makes no key, and [a restore mends it](bugs/removed-cell-refills-with-stale-keys.md) |
 
 ## Beyond what a node can know
 

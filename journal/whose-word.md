@@ -23,4 +23,4 @@ The first idea was to repeat `--old-config`. That needs every cell's data direct
 
 ## Passing over an epoch
 
-Two gaps were left at first, and [are closed](bug-unfinished-evidence-goes-stale.md). What remains takes four parties of one epoch that are rolled back to before the handover's end while the other three are down. That looks just like an unfinished epoch with three parties lost, which must be rescued.
+Two gaps were left at first, and [are closed](bugs/unfinished-evidence-goes-stale.md). What remains takes four parties of one epoch that are rolled back to before the handover's end while the other three are down. That looks just like an unfinished epoch with three parties lost, which must be rescued.

@@ -38,15 +38,18 @@ func expectedFailures(t *testing.T) map[string]bool {
 // A bug that has no fix is among the README's limits, and may have such a test too.
 func TestEachOpenBugHasAFailingTestAndIsAKnownIssue(t *testing.T) {
 	t.Chdir("../..")
-	_, issues, _ := strings.Cut(prose(t, "README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
+	issues := prose(t, "docs/known-issues.md")
 	tested := expectedFailures(t)
-	for _, page := range pages(t, "journal/bug-*.md") {
-		name, state := strings.TrimSuffix(strings.TrimPrefix(page, "journal/bug-"), ".md"), bugState.FindStringSubmatch(prose(t, page))
+	for _, page := range pages(t, "journal/bugs/*.md") {
+		name := strings.TrimSuffix(filepath.Base(page), ".md")
+		if name == "README" {
+			continue
+		}
+		state := bugState.FindStringSubmatch(prose(t, page))
 		if state == nil {
 			t.Errorf("%s has no line that gives its state", page)
-		} else if open, listed := state[1] == "open", strings.Contains(issues, "]("+page+")"); open != listed || open != tested[name] && state[1] != "no fix" {
-			t.Errorf("%s is %s; among the README's known issues: %v; a test is expected to fail: %v", name, state[1], listed, tested[name])
+		} else if open, listed := state[1] == "open", strings.Contains(issues, "](../"+page+")"); open != listed || open != tested[name] && state[1] != "no fix" {
+			t.Errorf("%s is %s; among the known issues: %v; a test is expected to fail: %v", name, state[1], listed, tested[name])
 		}
 		delete(tested, name)
 	}

@@ -16,7 +16,7 @@ var (
 	fenced      = regexp.MustCompile("(?s)```.*?```")
 	localLink   = regexp.MustCompile(`\]\(([^):#\s]*)(?:#([^)\s]+))?\)`)
 	heading     = regexp.MustCompile(`(?m)^#+ (.+)$`)
-	citation    = regexp.MustCompile(`\bjournal/[a-z-]+\.md\b`)
+	citation    = regexp.MustCompile(`\bjournal/[a-z0-9./-]+\.md\b`)
 	punctuation = regexp.MustCompile(`[^\pL\pN_ -]`)
 )
 
@@ -58,7 +58,7 @@ func TestAReleaseHasEveryPageThatItLinksTo(t *testing.T) {
 }
 
 func checkLinks(t *testing.T) {
-	for _, page := range slices.Concat(pages(t, "*.md"), pages(t, "docs/*.md"), pages(t, "journal/*.md")) {
+	for _, page := range slices.Concat(pages(t, "*.md"), pages(t, "docs/*.md"), pages(t, "journal/*.md"), pages(t, "journal/*/*.md")) {
 		for _, link := range localLink.FindAllStringSubmatch(prose(t, page), -1) {
 			target, anchor := page, link[2]
 			if link[1] != "" {
@@ -84,11 +84,12 @@ func TestTheReadmeListsEveryPage(t *testing.T) {
 }
 
 func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
-	t.Chdir("../../journal")
-	index := prose(t, "README.md")
-	for _, entry := range pages(t, "*.md") {
-		if entry != "README.md" && !strings.Contains(index, "]("+entry) {
-			t.Errorf("journal/README.md has no link to %s", entry)
+	t.Chdir("../..")
+	for _, entry := range slices.Concat(pages(t, "journal/*.md"), pages(t, "journal/*/*.md")) {
+		dir, name := filepath.Split(entry)
+		index := dir + "README.md"
+		if entry != index && !strings.Contains(prose(t, index), "]("+name) {
+			t.Errorf("%s has no link to %s", index, name)
 		}
 	}
 }

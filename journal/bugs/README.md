@@ -1,0 +1,344 @@
+# Bugs
+
+Each entry says who found the bug, its cause, and the test that shows it.
+
+## Open
+
+- [A memory clone can give one request ID two signatures while the other parties are connected](clone-race-signs-twice.md)
+- [A caller whose memory is cloned in mid-call can get two signatures](cloned-caller-signs-twice.md)
+- [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
+- [A lookup by ID alone gets `message_needed` for a signature that exists](lookup-by-id-needs-four-copies.md)
+- [An ID that nobody was given a signature for can end as `outcome_unknown`](unsigned-id-ends-in-doubt.md)
+- [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
+- [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
+
+## Shown to have no fix
+
+- [Two alarms can be raised although nobody did what they name](alarm-without-a-culprit.md)
+- [A memory clone on each side of a split gives one request ID two signatures](clone-and-split-sign-twice.md)
+- [A memory clone's TLS connections repeat encryption nonces](clone-repeats-tls-nonces.md)
+- [A coordinator can forward a client's streams to another](coordinator-forwards-streams.md)
+- [A first cell that is cut off from its own removal leaves later keys out of listings](cut-off-cell-lists-too-few.md)
+- [A party that dies of a fatal runtime error leaves only exit status 2](fatal-error-says-nothing.md)
+- [A flood of approved requests shortens other callers' stamps and retention](flood-shortens-retention.md)
+- [Four old parties that lie or have lost a key can end a handover without it](handover-ends-without-some-keys.md)
+- [`SignJob` can sign a job twice after a failover to an asynchronous standby](job-lost-by-asynchronous-failover.md)
+- [Making keys can stop until an operator acts](key-creation-stops-for-good.md)
+- [Two keys that 0.2.0 made for one label both count as confirmed](label-had-two-keys-before-upgrade.md)
+- [A lying party can hide a key from a listing, just after a failover](liar-hides-key-after-failover.md)
+- [A broken signer can deny a signature while the other signers are out of reach](lying-signer-denies-signature.md)
+- [Under TLS, most callers beyond the room for connections are not told why they cannot connect](no-room-no-refusal-under-tls.md)
+- [A restore that is out of date passes for the latest, if nothing newer is left](old-restore-passes-for-latest.md)
+- [A host in a restart loop costs the other parties nonces and CPU](restart-loop-burns-nonces.md)
+- [A rollback of all seven parties raises no alarm if the coordinators restart too](rollback-of-all-goes-unseen.md)
+- [Four parties that are rolled back to before a key call it unknown](rolled-back-quorum-calls-key-unknown.md)
+- [The peak is missed when machines get too little CPU](starved-machines-miss-the-peak.md)
+- [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](stolen-admin-key-or-old-manifest.md)
+- [A retry through Vault's Transit API gets a second signature, at a gateway with no job store](transit-retry-signs-again.md)
+- [A worker that lists another store's gateway can sign a job twice](unpinned-worker-signs-in-another-store.md)
+- [An upgrade across wire versions leaves unsigned IDs in doubt](upgrade-leaves-ids-in-doubt.md)
+
+## Seen once and never traced
+
+The page of each has a fix for its likeliest cause, but nothing shows that this was the cause.
+
+- [Late refusals after four or more parties restarted](rush-of-refill-after-restarts.md)
+- [Doubt after a drain on starved cores](starved-drain-leaves-doubt.md)
+- [`unknown_key` in a succession under faults](successor-key-called-unknown.md)
+- [Lookups that went on getting `retry`](lookup-in-doubt-never-ends.md)
+
+## Shown to be no bug
+
+- [After a crash, the audit cannot say whether a share was released](audit-leaves-release-unrecorded.md)
+- [Can one party block an ID by reporting a false result?](false-result-blocks-an-id.md)
+- [Four stalls of early builds were never traced](old-stalls-never-traced.md)
+- [`/readyz` can say "too slow" while the coordinator's calls are in time](ready-says-too-slow.md)
+- [`status` exits with 0 when a cell cannot sign](status-exits-with-zero.md)
+- [A call on a raw stream can go unanswered at a coordinator's planned stop](stream-call-crosses-stop.md)
+- [Three leads about disks and `Signer` that break no promise](three-leads-on-disks-and-signers.md)
+- [Three leads about keys that were no bugs](three-leads-on-keys.md)
+
+## Fixed
+
+- [A lookup of a call that its caller had abandoned waited about 3 s](abandoned-lookup-waits.md)
+- [After all seven parties started on empty directories, a label got a second key](all-disks-lost-label-moves.md)
+- [One operator's policy with many approvers stopped all seven parties for seconds, and again at each later change](approver-list-stalls-all-parties.md)
+- [One `audit export` as root stopped the timer's exports for good](audit-export-by-root-stops-timer.md)
+- [`audit export` signed an empty export while the journal's volume was away](audit-export-without-journal-volume.md)
+- [After a party's disk was replaced, the audit missed holes in its exports](audit-gap-hidden-after-new-disk.md)
+- [`audit verify` missed a request ID that two derived keys had signed](audit-misses-two-paths.md)
+- [A party that had stopped exporting passed `audit verify --strict` with status 3](audit-window-passes-silent-party.md)
+- [`policy await` waited for a retired epoch, and gave no way forward](await-asks-retired-epoch.md)
+- [`policy await` confirmed a revocation while another epoch could still sign](await-ignores-other-epoch.md)
+- [`policy await` left the old epoch out once a retirement was signed](await-trusts-undelivered-retirement.md)
+- [One export as root left a backup whose restore was not whole](backup-export-by-root-spoils-restore.md)
+- [Behind the shipped HAProxy, a read of one key hung for a minute when a gateway froze](balancer-holds-key-reads-a-minute.md)
+- [After one slow call, the shipped HAProxy refused most of every burst for good](balancer-refuses-bursts-for-good.md)
+- [The shipped HAProxy answered a stalled request with an HTML page](balancer-timeout-is-html.md)
+- [On a busy machine a coordinator stayed on one thread, and collapsed](busy-machine-one-thread.md)
+- [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](cancel-gives-up-on-paused-seat.md)
+- [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](cancel-in-removed-cell-then-signed.md)
+- [`Cancel` stopped at the first `outcome_unknown`, though another coordinator could say `never_signed`](cancel-makes-no-appeal.md)
+- [A cancel that raced many copies of its request said `outcome_unknown` for good](cancel-of-repeated-request-in-doubt.md)
+- [A cancel that races its request says `outcome_unknown` for an ID that was never signed](cancel-race-ends-in-doubt.md)
+- [A cancel says `outcome_unknown` for a signature that is about to be stored](cancel-unknown-just-after-signature.md)
+- [A cancel that brought another message said `outcome_unknown`, and the first was then signed](cancel-with-other-message-then-signed.md)
+- [Redials that had been cancelled held up the rest of a program's](cancelled-redials-keep-their-place.md)
+- [A request is refused as `cancelled`, and the ID is then signed](cancelled-then-signed.md)
+- [A changed message is told to go on under a new ID while the original can still be signed](changed-message-told-new-id.md)
+- [`CheckLabels` passed a list that `CreateKeys` refused](checklabels-misses-equal-labels.md)
+- [After a clash, a restore lost the other labels of a call, or stopped all listing](clash-costs-other-labels.md)
+- [After a label clash, a handover needed more than four old parties](clash-stops-handover.md)
+- [A clock that went back could make a party divide by zero](clock-back-divides-by-zero.md)
+- [A memory clone and one fault in computation could leak a key share](clone-and-fault-leak-a-share.md)
+- [`Client.Close` took three seconds just after a coordinator was cut off](close-waits-for-cut-coordinator.md)
+- [After a long cut, a coordinator handed out a stamp that had closed](closed-stamp-handed-out.md)
+- [A power cut just after a key was confirmed could keep the last disk from refilling its cell](confirmed-lock-counts-as-lost.md)
+- [A dishonest coordinator could block a request ID for good](coordinator-blocks-an-id.md)
+- [A coordinator ran as the same user as a party on its host](coordinator-shares-partys-user.md)
+- [`--count 0100` made 64 keys](count-read-as-octal.md)
+- [Killing all nodes lost signatures that callers had been given](crash-forgets-signatures.md)
+- [A cursor that was not UTF-8 gave `ErrRetry`](cursor-not-utf8-retried.md)
+- [A first cell that was cut off from its own removal called new keys unknown](cut-off-cell-calls-key-unknown.md)
+- [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](cut-off-party-serves-revoked-client.md)
+- [The runbook's cure for `storage_damaged` dropped audit records, and made the party look rolled back](damaged-journal-cure-forks-the-audit.md)
+- [When a worker's machine died, some of its jobs were locked for two hours](dead-worker-locks-its-jobs.md)
+- [`--safe-to-restart` said safe for a minute after transcripts were deleted](deleted-transcripts-pass-for-safe.md)
+- [When another program took the margin, a party deleted records far below its promised floor](deletes-below-floor.md)
+- [`outcome_unknown` is said while the parties that hold the signature deny the request](denying-holder-counts-as-empty.md)
+- [`doctor` passed on another party's data directory](doctor-passes-foreign-directory.md)
+- [`party drain` passed while the party held the only way to rebuild some signatures](drain-passes-with-orphans.md)
+- [A new party that lost its disk early left a successor that listed and made no key](early-lost-disk-strands-successor.md)
+- [The command line read `--group ""` as the group `default`](empty-group-is-default.md)
+- [The example workers gave two jobs one request ID](example-workers-share-an-id.md)
+- [The example workers used a stored value whose directory might not be synced](example-workers-trust-unsynced-link.md)
+- [Two exports at once left an index that lacked the newest key](export-at-once-forgets-index-entry.md)
+- [An export from a party that had not started since its restore left out the successor](export-drops-restored-successor.md)
+- [After a clash, an export to the usual directory forgot which key had the label](export-keeps-stale-rank.md)
+- [`backup export` passed in a first cell that was cut off, while the cluster had keys that the backup lacked](export-passes-in-cut-off-cell.md)
+- [`backup export` said "that is all" on the word of parties that were all rolled back](export-trusts-rolled-back-quorum.md)
+- [`backup export` said "that is all" without a key, if its party had just been cut off or paused](export-vouches-on-stale-word.md)
+- [Peers that had copied a stale restore undid a failed one](failed-restore-regains-word-from-peers.md)
+- [A caller 300 ms from the cluster got almost no signature if it listed two coordinators](far-caller-never-signs.md)
+- [Seven distant coordinators that were all flooded shared a cell unevenly](far-floods-share-unevenly.md)
+- [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](far-party-blocks-final-answer.md)
+- [A party over 400 ms away never got a seat, though the manual allows 700 ms](far-party-never-seated.md)
+- [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](fips-only-blames-manifest.md)
+- [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](first-cell-not-zero-never-refills.md)
+- [A coordinator that signed IDs of another's stamps stopped signing once `names_memory` was full](foreign-stamps-bar-coordinator.md)
+- [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](fork-passes-for-ended-signer.md)
+- [A forked party lets an ID be signed after its cancel said `outcome_unknown`](fork-signs-after-cancel.md)
+- [A full coordinator closed gRPC connections without a word, and so cut calls off](full-coordinator-cuts-calls-off.md)
+- [After a rescue, a signed ID got `outcome_unknown` at a coordinator that was a moment behind](further-successor-id-outcome-unknown.md)
+- [A hand-over of another ID's signature, during a signing, gives one ID two signatures](hand-over-race-gives-two-signatures.md)
+- [A hand-over gives a `never_signed` ID a signature that was made under another ID](hand-over-takes-another-ids-signature.md)
+- [`succession run` succeeded for a successor that could list and make no key](handover-ends-in-blank-successor.md)
+- [`succession run` waited for ever for an old cell that had been removed](handover-stuck-after-old-cell-removed.md)
+- [10,000 JSON or gRPC callers seemed to collapse a busy coordinator, and the harness was to blame](harness-caps-calls-of-a-crowd.md)
+- [A `HEAD` with a gRPC content type got a body, which broke other callers' requests behind a proxy](head-reply-has-body.md)
+- [A gRPC health watch over HTTP/1.1 was never ended, so the coordinator's memory grew without bound](health-watch-leaks.md)
+- [One address's flood of TLS hellos delayed everyone's new connections](hello-flood-delays-others.md)
+- [Some hex messages of 16 characters or more were signed as base64](hex-message-signed-as-base64.md)
+- [A hung disk raised no alarm while it hung](hung-disk-no-alarm.md)
+- [While its disk hung, a party grew far past `memory`](hung-disk-outgrows-memory.md)
+- [A hung `keys/` stopped all making of keys, and raised no alarm](hung-keys-volume-no-alarm.md)
+- [An `Idempotency-Key` that ended in a quotation mark named another ID](idempotency-key-loses-quote.md)
+- [An interrupted restore left a party sure that it had every key](interrupted-restore-keeps-word.md)
+- [A dishonest coordinator's invalid result outlasted the shares of the real one](invalid-result-outlasts-shares.md)
+- [The job table's index depended on the C library's order of text](job-column-collation.md)
+- [`SignJob` gave a job two signatures after failover to a synchronous standby](job-commit-cancelled-before-standby.md)
+- [In a database that is not UTF8, two drivers gave one job two signatures](job-name-depends-on-driver.md)
+- [A party went on syncing into a journal file that had been deleted or replaced](journal-deleted-while-running.md)
+- [A party behind a thin link never finishes copying the keys](key-catch-up-livelock.md)
+- [A few listings at once stalled all signing at the coordinator](key-listings-stall-signing.md)
+- [The core signed with whatever key share it was handed](key-share-unchecked.md)
+- [A confirmed key could not be found or listed with six parties up](key-unreadable-with-six-up.md)
+- [A party that was killed in its first moments lost its `first-start` mark](kill-at-first-start-loses-mark.md)
+- [`outcome_unknown` came at once while a signature's only holders were restarting](killed-holders-not-awaited.md)
+- [A batch with many unknown labels was answered after more than a second](label-batch-hangs.md)
+- [Each token had a label cache of its own, outside the memory limit](label-caches-pass-memory.md)
+- [A returned key lost its label to a stranded one, after three failovers](label-moves-after-three-failovers.md)
+- [A label can move if the cell that chose its key is down for two revisions](label-moves-when-proposal-misses-revision.md)
+- [A label moved after the second cell had shown a key that the first had only proposed](label-moves-when-second-cell-shows-first.md)
+- [Labels were overwritten past 4 GiB of label text](label-text-wraps.md)
+- [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](labels-file-takes-invisible-spaces.md)
+- [A lane's count of blocks could wrap](lane-serials-wrap.md)
+- [A party's bound on large replies watched the wrong connection](large-findings-pass-their-bound.md)
+- [A burst of lookups of large messages cut the coordinator off from its parties](large-lookups-break-links.md)
+- [Steady lookups of large messages filled a thin link with answers that came too late](large-lookups-collapse.md)
+- [Lookups of large messages made a coordinator behind 100 Mbit/s lose its parties](large-lookups-silence-parties.md)
+- [Over a thin uplink, the SDK sent a large message to and fro until its time was up](large-message-bounces-between-coordinators.md)
+- [A party behind a thin link did not finish fetching large policies](large-policy-thin-link.md)
+- [A repeat was told `outcome_unknown`, and the signature was handed over later](late-hand-over-follows-doubt.md)
+- [With too few parties, a listing was refused only after 5 s, and a batch by label after 1.8 s](late-refusals-about-keys.md)
+- [With two cells that were both added later, one restored party was not enough](later-cells-need-four-restores.md)
+- [A lying party can have a stranded key confirmed, after cells have died while making keys](liar-confirms-stranded-key.md)
+- [One lying party could give a label to a key that was never confirmed](liar-revives-void-key.md)
+- [One lying party can have a request refused as `cancelled`, though nobody cancelled it](liar-says-cancelled.md)
+- [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](listing-abandoned-on-ordinary-link.md)
+- [A listing of 10,000 keys failed at a coordinator behind a thin link](listing-never-fits-thin-link.md)
+- [After a failover, listings left out a key that a create had returned](listing-omits-key-after-failover.md)
+- [After two creates are cut short, listings stop until that create is repeated](lock-and-stranded-key-stop-listing.md)
+- [After a coordinator's pause of over 30 s, a party that was paused for 3 s passed for ended](long-pause-spends-the-wait.md)
+- [A `stamp_life` of over 2 h 51 min was accepted, and not kept](long-stamp-life-not-kept.md)
+- [A lookup by ID got `message_needed` though four parties had the signature, and one its message](lookup-by-id-fails-after-power-cut.md)
+- [One client's lookups stopped all signing at a coordinator](lookup-flood-shuts-others-out.md)
+- [A lookup of an ID in doubt gets `retry` until its stamp closes](lookup-in-doubt-never-ends.md)
+- [A lookup by ID that races the signature gets `message_needed`](lookup-races-publication.md)
+- [`message_needed` is taken back when a late publication reaches open seats](message-needed-taken-back.md)
+- [Lookups of old results could take every thread for disk work, ahead of the journal](lookups-take-every-disk-thread.md)
+- [An ID whose key only an absent party had got a plain `retry` for ever](lost-key-retries-without-doubt.md)
+- [The manual's cure for a lost policy switched a disabled key back on, and lifted the second approver](lost-policy-lifts-guards.md)
+- [With the transcripts lost at all seven parties, nothing said so](lost-transcripts-no-alarm.md)
+- [A returned signature was lost when its stamp closed while one of its signers was out of reach](lost-without-any-restart.md)
+- [A lookup was told that a message is no longer kept, while a signer had it](message-dropped-while-a-member-has-it.md)
+- [Operators who differed on two groups stopped a client's listings](mixed-policies-block-sdk-listing.md)
+- [Moving a token between two clients' files shut the second client out for good](moved-token-kills-file.md)
+- [A cancel says `never_signed`, and its repeat says `outcome_unknown`](never-signed-turns-unknown.md)
+- [A coordinator that lacked a new cell said `outcome_unknown` of its signed IDs](new-cell-id-outcome-unknown.md)
+- [A coordinator that only the successor lists answered old IDs with `outcome_unknown`](new-coordinator-old-ids-outcome-unknown.md)
+- [With `--offline`, operators whose copies were stale could sign a rival revision](offline-signers-sign-rivals.md)
+- [A coordinator's restart lost an old cell that was added after the successor's draft](old-cell-forgotten-on-restart.md)
+- [After step 5 of a succession, the revocation commands failed for the old epoch, which still signs](old-epoch-revocation-cannot-be-awaited.md)
+- [Retrying a batch of old IDs froze the coordinator for up to 24 s](old-ids-hang-coordinator.md)
+- [During a handover from two cells, a listing left out keys that the one before it had returned](old-listing-omits-late-key.md)
+- [After a handover, the old epoch's second cell could go on to make keys](old-second-cell-never-closes.md)
+- [A coordinator could hide that a stored key is disabled, by repeating old vouchers](old-vouchers-hide-a-disabled-key.md)
+- [An oversized batch on a stream sometimes got gRPC's own error](oversized-batch-gets-no-code.md)
+- [After restarts, a later cell's own stranded key stops its listings](own-stranded-key-stops-listing.md)
+- [An ID that was padded with spaces got a second signature](padded-id-signs-twice.md)
+- [A coordinator's uplink with a short queue could stay full after it had been too thin](full-uplink-never-recovers.md)
+- [Calls were late when links began to lose many packets](lossy-udp-makes-calls-late.md)
+- [After a thin spell, parity kept a coordinator's uplink full](parity-keeps-uplink-full.md)
+- [After a coordinator's pause, a paused seat passed for one that had ended](paused-seat-passes-for-ended.md)
+- [With `lib/pq`, a worker that was paused still locked a job](paused-worker-locks-job.md)
+- [A planned stop lost returned signatures while a fellow signer was frozen](planned-stop-loses-orphans.md)
+- [With `lib/pq` behind PgBouncer, one cancelled `SignJob` made other processes' jobs fail](pooler-keeps-cancelled-statement.md)
+- [A file that a power cut had left blank raised `storage_damaged` a day later](power-cut-false-damage-later.md)
+- [A power cut could bring back the mark of a restore](power-cut-revives-restored-mark.md)
+- [A signature whose ID was raced by another message was not stored by every party](raced-result-has-few-copies.md)
+- [A damaged page of signatures raised no alarm, even when a request needed it](read-damage-no-alarm.md)
+- [One failed read at a party's start made it invent a successor](read-error-invents-successor.md)
+- [An empty first cell whose second cell was removed gave confirmed labels new keys](rebuilt-first-cell-makes-second-key.md)
+- [A first cell that was rebuilt listed without a key that a create had returned](rebuilt-first-cell-omits-key.md)
+- [A party with the least `memory` outgrew it on a sound disk](recent-ring-outgrows-memory.md)
+- [Refusals that reached no cell were not counted, so no alert fired for them](refusals-not-counted-no-page.md)
+- [A first cell that ran without its volumes moved labels once they were mounted](remounted-cell-moves-labels.md)
+- [A removed cell would not start on the latest manifest](removed-cell-cannot-start.md)
+- [A removed cell went on giving stamps while no listed cell could sign](removed-cell-gives-stamps.md)
+- [A removed cell passed an empty one for whole, and a label got a second key](removed-cell-refills-with-stale-keys.md)
+- [A removed cell's stranded key kept an old backup from bringing the cluster back](removed-cell-stops-old-restore.md)
+- [A coordinator that was removed during a succession came back, and signed](removed-coordinator-returns-in-successor.md)
+- [A gateway that the successor had removed signed again in the old epoch](removed-gateway-signs-in-old-epoch.md)
+- [A removed token signed new messages for up to ten seconds, on calls whose headers had come earlier](removed-token-still-signs.md)
+- [A repeated flag was silently dropped, so `policy await` confirmed a revocation that was not made](repeated-flag-revokes-less.md)
+- [A party filled its own volume with its reserve, and then signed nothing](reserve-fills-volume.md)
+- [Holders whose links to a coordinator were reset passed for ended](reset-holders-pass-for-ended.md)
+- [A stream that was refused in mid-upload could be reset before it was told why](reset-overtakes-refusal.md)
+- [A seat whose connections were all reset passes for ended](reset-seat-passes-for-ended.md)
+- [A coordinator's restart sent new IDs back to the old epoch, and the retirement lost their signatures](restart-stamps-old-epoch.md)
+- [A restore onto a data directory of 0.2.0 made every label unusable until all seven parties were up](restore-before-upgrade-unconfirms-keys.md)
+- [A restore confirmed keys that a dead cell had stranded, and moved confirmed labels](restore-confirms-stranded-keys.md)
+- [Restoring a backup to one party made void keys confirmed everywhere](restore-confirms-void-keys.md)
+- [`backup restore --keys` took a backup that lacked some of those keys for whole](restore-ignores-missing-keys.md)
+- [After a restore to a party of a third cell, labels got second keys](restore-in-third-cell.md)
+- [A restore that failed left standing an earlier one's word that the party had every key](restore-keeps-earlier-word.md)
+- [Restoring a backup to one party moved confirmed labels to void keys](restore-moves-label.md)
+- [Once the first cell had been replaced, a restore needed the same four parties in both cells](restore-needs-same-four-twins.md)
+- [With two cells, a cell that was restored alone found no label](restore-one-cell-of-two.md)
+- [A restore that was interrupted and run again left labels and listings at `retry` for good](restore-run-twice-leaves-keys-unconfirmed.md)
+- [A restore did nothing for a party whose host had an old manifest](restore-uses-stale-manifest.md)
+- [An old epoch that was restored forgot its successor, and a label got two keys](restored-old-epoch-forgets-successor.md)
+- [A party that could not write its results signed on, and said that all was well](results-unwritable-no-alarm.md)
+- [`succession check` allowed the retirement although the successor's second cell had never run](retire-check-ignores-new-second-cell.md)
+- [`succession check` allowed the retirement while the old epoch's second cell was signing](retire-check-ignores-other-cells.md)
+- [With a void key in the old epoch, `succession check` could never pass](retire-check-never-passes-with-void-keys.md)
+- [An unsigned ID got `retry` for as long as parties came and went](retry-never-ends-while-parties-come-and-go.md)
+- [A revocation in the old epoch, after the new policies were made, was not carried over](revocation-not-carried-over.md)
+- [After four operators denied a group, one party being down stopped the client's listings and turned `denied` into `retry`](revoked-group-blocks-listing.md)
+- [Two `manifest sign` commands at once each signed a rival revision](rival-revisions-at-once.md)
+- [Two rival revisions gave a label a second key](rival-revisions-second-key.md)
+- [Given the cluster's URL, operators signed two revisions of one number](rival-revisions-with-url.md)
+- [Two client processes that stored rival successors at once could hide one](rivals-stored-at-once.md)
+- [A coordinator that ran through a rollback called a key unknown, unless it had heard all four parties](rollback-doubt-needs-all-four-heard.md)
+- [Three parties that returned set off a rush of refill, which made calls late](rush-of-refill-after-restarts.md)
+- [A few lost batches made over one call in a hundred late](lost-batches-make-calls-late.md)
+- [During a succession, `--safe-to-restart` passed for an old party that was one of the last four](safe-to-restart-ignores-old-epoch.md)
+- [SDK calls ran far past their deadline in a program that called faster than its cores could serve](sdk-calls-overrun-deadline.md)
+- [With the first name server silent, the SDK never connected](sdk-first-name-server-dead.md)
+- [After a stall of two seconds, an SDK client's thin uplink stayed jammed](sdk-long-stall-never-recovers.md)
+- [After its round trip grew, a quiet SDK client left every coordinator just before the answer came](sdk-stops-signing-after-reroute.md)
+- [After a second's outage, an SDK client whose uplink was two thirds full never signed again](sdk-uplink-never-recovers.md)
+- [Ordinary policy commands did without a client's approver, and did not say so](second-approver-replaces-first.md)
+- [A setting in two letter cases took its last value](setting-twice-in-other-case.md)
+- [`sqlstore` read digits in a standby's name as the number of standbys](standby-name-read-as-count.md)
+- [After one short cut, `/readyz` failed for five seconds while calls were quick](one-cut-keeps-gateway-out.md)
+- [A gRPC reply that was dropped unread came out as `INTERNAL`](dropped-reply-is-internal.md)
+- [Replies about a derived key named neither its path nor the key that verifies](replies-hide-derived-key.md)
+- [Starting the Solana approver a second time erased approvals from the running one's ledger](second-approver-start-erases-ledger.md)
+- [An empty second cell of a cluster's first revision gave confirmed labels new keys](second-cell-of-first-revision-passes-for-whole.md)
+- [A second `party drain` said that the party could be stopped, without looking](second-drain-checks-nothing.md)
+- [Operators who signed one draft at once lost signatures](shared-draft-loses-signatures.md)
+- [`short_retention` stayed on after `results_quota` was raised](short-retention-outlasts-its-cure.md)
+- [A request for an ID that was signed and then cancelled got `cancelled`](signed-id-called-cancelled.md)
+- [With `lib/pq`, `SignJob` ignored its deadline while PostgreSQL was silent](signjob-hangs-on-silent-database.md)
+- [An export that the quota outran was reported as `rolled-back`](slow-export-looks-rolled-back.md)
+- [The Solana approver could not start on a ledger of over 512 MB](solana-ledger-too-large-to-load.md)
+- [The Solana worker paid a finished job again once the node had pruned its history](solana-pays-again-after-pruning.md)
+- [The Solana worker paid twice when one status came from a node that was behind](solana-pays-twice-behind-a-lagging-node.md)
+- [A signature that only one party had was given, if no other could take a copy](sole-copy-is-given.md)
+- [Repeats of large requests could crowd the link to a signature's only holder](sole-copy-repeats-crowd-a-link.md)
+- [With three slow disks among the last four parties, the second sync made signing uneven](second-sync-slows-slow-disks.md)
+- [The guard let a disk go that others waited to copy from](guard-lets-last-copy-go.md)
+- [Results that were truncated raised no alarm](emptied-results-no-alarm.md)
+- [A party that started before its volume was mounted lost signatures](../missed-mounts.md)
+- [A journal that was mounted late was overwritten](late-mount-overwrites-journal.md)
+- [If a name's first address accepted connections but was not the party, the others were never tried](stale-address-hides-party.md)
+- [A `first-start` mark that kept coming back was taken without a word](stale-first-start-mark-unreported.md)
+- [Calls stayed late for a moment after one of the last four parties woke](stall-of-last-four-lingers.md)
+- [One party in a crash loop made the other six drop signatures that had just been returned](stamp-quota-loses-signatures.md)
+- [A HAProxy that was short of CPU collapsed, and did not recover](starved-balancer-never-recovers.md)
+- [A drained party that was needed again could be stopped with shares in hand](starved-drain-leaves-doubt.md)
+- [The `label_clash` alarm showed a label and its group to anyone who could reach a coordinator](status-shows-label-to-stranger.md)
+- [`status` did not say that no key could be made, or which links were broken](status-silent-on-keys-and-links.md)
+- [A coordinator that was stopped as it started could end with an error](stop-at-start-ends-in-error.md)
+- [A stream was told `stored` for signatures that only one party had](stored-for-refused-key.md)
+- [`SignJob` could not return a job's stored signature while the cluster was down](stored-job-needs-stamp.md)
+- [One create that was cut short stopped all listing, with all seven parties up](stranded-key-stops-listing-seven-up.md)
+- [One create that was cut short stopped all listing while a party was down](stranded-key-stops-listing.md)
+- [A stream can call a signature stored before it brings it](stored-comes-before-answer.md)
+- [A stranger could write 5 MB a second into a coordinator's log](stranger-fills-log.md)
+- [A stranger's bad hand-overs held up every client's real ones](stranger-hand-overs-block-failover.md)
+- [A stranger's long request IDs stalled a coordinator](stranger-long-id-stalls-coordinator.md)
+- [One call by a stranger took a core of a coordinator for minutes](stranger-successor-burns-cores.md)
+- [A successor's backup was useless without one file that holds no key](successor-backup-lacks-ending.md)
+- [The old epoch called a key unknown that its successor had confirmed](successor-key-called-unknown.md)
+- [For a signed ID with a stray first character, the refusal suggested a new ID](suggested-id-signs-twice.md)
+- [Behind a thin link, a restarted coordinator fetches commitments for ever](thin-link-never-recovers.md)
+- [The gateway's token was printed by fmt and slog for a `Client`, and by slog's JSON for settings that hold an `Access`](token-printed-by-fmt-and-slog.md)
+- [Transit decoded a long list before it counted it, and the gateway outgrew `memory`](transit-long-list-passes-memory.md)
+- [Transit took `INPUT` for `input`, and signed its value](transit-reads-names-in-any-case.md)
+- [One client's bulk `transit/verify` stopped all signing at its gateway](transit-verify-starves-signing.md)
+- [Two revisions that each list a lower cell can stop all making and listing of keys](two-lower-cells-in-two-revisions.md)
+- [One revision that listed two lower cells stopped all making and listing of keys](two-lower-cells-stop-keys.md)
+- [The TypeScript worker could not sign a message whose base64 reads as hex](typescript-worker-refused-as-hex.md)
+- [After a succession, the TypeScript worker could not finish a job that was begun before it](typescript-worker-stuck-after-succession.md)
+- [`--unfinished` was accepted after the handover had ended](unfinished-accepted-after-handover.md)
+- [`--unfinished` could pass over an epoch that had made keys, or went on to](unfinished-evidence-goes-stale.md)
+- [A key that does not exist got `retry` unless the same four parties were up in both of the lowest cells](unknown-key-needs-same-twins.md)
+- [A file with 30,000 unknown keys took 18 s or more to refuse](unknown-keys-slow-to-refuse.md)
+- [One unknown label made a gateway refuse sound requests by label](unknown-label-refuses-good-rows.md)
+- [One client's made-up stamps could shut out IDs of other coordinators' stamps](unknown-stamps-fill-the-book.md)
+- [A party crashed when it could not list its results](unlisted-results-crash-party.md)
+- [After a failed listing, the next restart deleted that run's signatures](unlisted-results-expire-at-once.md)
+- [One failed listing of results/ at a start was never repeated](unlisted-results-for-good.md)
+- [gRPC replies that were left unread were in no account and had no deadline](unread-replies-pass-memory.md)
+- [`outcome_unknown` is said while the parties that hold the signature are up but not ready](unready-holder-not-awaited.md)
+- [During an upgrade from 0.3.0, the SDK could be told that signatures were stored when they were not](upgrade-sample-confirms-batch.md)
+- [Vault's `LIST transit/keys` got 503 for ever on an idle gateway with 60,000 keys](vault-list-never-fits.md)
+- [`backup verify` passed against a cluster that had lost its keys](verify-passes-though-keys-are-lost.md)
+- [`oncesig verify --key ID` said `valid` for a signature by another key](verify-trusts-hex-label.md)
+- [Many large calls for vouchers made signing late at other coordinators](vouchers-stall-signing.md)
+- [A successor that had lost its disks asked for a second handover, which gave its labels second keys](wiped-successor-told-to-hand-over-again.md)
+- [A lookup with the wrong message gets only `retry`](wrong-message-lookup-never-ends.md)
+- [A coordinator that had just started handed out a stamp with only four seats](young-coordinator-narrow-stamp.md)

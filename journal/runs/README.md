@@ -1,0 +1,13 @@
+# Records of runs and reviews
+
+| Entry | Holds |
+|---|---|
+| [The baseline](baseline.md) | The first version that signed, and another FROST library, for comparison |
+| [What the cheaper paths save together](cpu-against-0.5.0.md) | CPU and latency in turns with release 0.5.0 |
+| [Measurements](measurements.md) | The runs behind the manual's figures, with those that failed |
+| [The runs on one machine](one-machine-runs.md) | The runs behind the manual's page for one machine, with those that failed, and the figures that it held before |
+| [Failover runs](failover-runs.md) | The runs behind the decisions on failover |
+| [The independent check](independent-check.md), and [its runs](promise-runs.md) | What a checker that shares no code with the harness found, and where it was wrong itself |
+| [A review of the cryptography](crypto-review.md) | The faults that a language model found by reading. It is not an outside review. |
+| [Operating it](operating.md) | What went wrong when the manual was followed from start to end |
+| [Real power losses on seven machines](seven-machines-lose-power.md) | No signature was lost, and 97.4 to 99.0% were in time |
