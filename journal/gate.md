@@ -65,7 +65,7 @@ A second reader, also a model, compared the gate with the old one. Tests went fr
 | `release`, `race`, `portable` | Every test, three times: on the binary that ships, under the race detector, and without vector code. The last two leave out the long simulations. |
 | `release timing` | 29 simulated cases of load and faults, each of which must meet its bar on ten seeds |
 | `storms` | The simulator's seeds 1 to 5,000 |
-| `breaks`, `control`, `races` | Every [planted break](../docs/testing.md#planted-breaks), every [attack](../docs/testing.md#attacks), and two safety workloads at a twentieth of the peak |
+| `breaks`, `control`, `races` | Every [planted break](../docs/testing.md), every [attack](../docs/testing.md#attacks), and two safety workloads at a twentieth of the peak |
 | `deck`, `workload ci` | A minute of each of six [decks](../docs/testing.md#the-independent-checker), and one workload with every kind of fault |
 | The rest | `make check`, `make check-packages`, `make test`, `make demo`, the [operators' drills](../docs/testing.md#operators-drills), and whether generated code is current |
 

@@ -15,7 +15,10 @@ import (
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
-// The size of the two drills, which docs/testing.md runs in full.
+// The size of the two drills. These run them in full, the second on an otherwise idle machine:
+//
+//	go test ./test/e2e -v -run OneBackup -keys 60000
+//	go test ./test/e2e -v -run DrainedRestarts -keys 60000 -pool 5000000 -rate 30000 -sessions -1 -deadline 2s
 var (
 	drillKeys     = flag.Int("keys", 300, "keys of the restart and backup drills")
 	drillPool     = flag.Int("pool", 20000, "each party's pool in the restart drill")

@@ -1,6 +1,3 @@
-// Promises runs a dev cluster under load and faults, or visits a remote one,
-// records what its clients sent and got, and checks the record against what the
-// documents promise. It uses only what a user or an operator can. See docs/testing.md.
 package main
 
 import (

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 )
 
-// promise is one of the checks that docs/testing.md lists.
+// promise is one of the checks that doc.go lists.
 type promise struct {
 	name  string
 	timed bool // its verdict depends on the machine's speed

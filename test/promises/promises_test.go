@@ -372,13 +372,13 @@ func TestServiceIsOwedOnlyOverFourConnectedParties(t *testing.T) {
 }
 
 func TestEveryCheckIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../docs/testing.md")
+	page, err := os.ReadFile("doc.go")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, p := range promises {
-		if !regexp.MustCompile("(?m)^\\|[^|]*`" + p.name + "`").Match(page) {
-			t.Errorf("docs/testing.md has no row for %s", p.name)
+		if !regexp.MustCompile(`(?m)^//   - ([a-z0-9-]+, )*` + p.name + "[,:]").Match(page) {
+			t.Errorf("doc.go has no item for %s", p.name)
 		}
 	}
 }

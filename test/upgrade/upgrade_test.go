@@ -1,4 +1,11 @@
 // Package upgrade checks that this build opens whatever earlier builds stored.
+//
+// Before changing a format, record it with test/upgrade/record.sh and record-cells.sh.
+//
+// This upgrades a cluster that an old release made and runs, under load, and checks that nothing is
+// lost. For a release of the same wire version, also run OneAtATime.
+//
+//	go test ./test/upgrade -v -run InTwoHalves -from OLD_ONCESIG -recording NAME -rate 20000
 package upgrade
 
 import (

@@ -12,6 +12,11 @@
 //
 // The package does no I/O and reads no randomness. Its functions are safe for
 // concurrent use.
+//
+// Transcript versions 5 to 8 are versions 1 to 4 with one more part at the end. In a run that makes
+// keys, that part is the manifest's revision. In a handover, it lists the keys that get no label. In
+// the transcript that ends a handover, it lists the labels that are held back. Version 9 is a run that
+// imports keys.
 package dkg
 
 import (

@@ -3,6 +3,39 @@
 // The truth is in logs, which [Files] writes. Checkpoints copy it into an index on the disk, so that neither memory nor the time
 // to start grows with the number of keys (rule 33). RAM has the latest runs, the few that are in dispute, and caches.
 // So a step that must know whether the party has something asks [Store.Look].
+//
+// The files, in a party's data directory:
+//
+//   - keys/transcripts/*.v2.log (version 2; each transcript 1 to 9): runs of key generation, of an
+//     import or of a handover: every party's encrypted shares, and seven signatures. If lost or
+//     damaged: fetched from a peer or a backup; a background read finds damage.
+//   - keys/pending/*.v2.log (the same versions): runs that await their certificates. If lost or
+//     damaged: finished by the others, or made again.
+//   - first-start, keys/restored (no version): nothing; they say that the epoch is new, or that a
+//     backup was restored, and are deleted once they have served. If lost or damaged: the party waits
+//     for the keys.
+//   - keys/restore-unfinished (no version): nothing; it says that the last restore failed, and one
+//     that succeeds deletes it. If lost or damaged: the party takes its peers' word that no key is
+//     missing.
+//   - keys/rebuilt (no version): nothing; it says that a party on a new disk has copied keys that are
+//     not yet confirmed, and is deleted once they are. If lost or damaged: a listing may leave those
+//     keys out until all seven are up.
+//   - keys/confirmed/* (version 1 to 4): which runs are confirmed, and the last revision under which
+//     the cell had every key. If lost or damaged: confirmed again; with no such directory, keys that
+//     record no revision count as confirmed.
+//   - keys/shares/* (version 1 to 3): the party's own shares. If lost or damaged: rebuilt from the
+//     transcripts.
+//   - keys/index/root, *.seg (version 2): the shares and runs, sorted by key, label and run. The root
+//     names the segments, and the length of each log that they cover. If lost or damaged: rebuilt
+//     from the logs.
+//   - keys/ballots/* (version 1): the ballots of stranded runs, each with seven signatures, and since
+//     which revision the cell has made keys. If lost or damaged: fetched from a peer or a twin.
+//   - keys/passed-over (no version): nothing; it says that the operator has signed to pass over this
+//     epoch. If lost or damaged: the handover could end after all.
+//   - keys/succession/closed (no version): that the epoch has a successor; IDs of runs then
+//     unfinished. If lost or damaged: it may make keys that the successor lacks.
+//   - keys/succession/successor (a manifest's version): the successor that a restored backup named. If
+//     lost or damaged: the same, unless a peer has it.
 package store
 
 import (

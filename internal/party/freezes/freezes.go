@@ -3,6 +3,13 @@
 // fetches those that its peers and twins have (fetch.go).
 //
 // The table that signing reads has just what the log has synced.
+//
+// The files, in a party's data directory:
+//
+//   - policies/freezes.log (version 1): each freeze and thaw, with four parties' signatures. If lost
+//     or damaged: fetched from a peer or a backup.
+//   - policies/freezes.cursors (version 1): how far it has copied each peer's log of those. If lost or
+//     damaged: they are read again.
 package freezes
 
 import (

@@ -4,6 +4,19 @@
 // on it (rule 3).
 //
 // The claims in one commit of the party's log are a group, which is one sealed page.
+//
+// The files, in a party's data directory:
+//
+//   - journal/*.log (groups of versions 1 to 4): claims, releases, handovers and events; zeros may
+//     follow the last page. If lost or damaged: a gap in the audit; peers may report a rollback.
+//   - journal/*.wal (version 1): the log: about the last second of journal/*.log and results/*.log. A
+//     clean stop leaves none. If lost or damaged: the same, and those signatures are copied from the
+//     peers.
+//   - journal/exported, export-count (version 1, and none): where the last regular export ended, and
+//     its directory; a byte per export. If lost or damaged: export_overdue until the next export.
+//   - journal/anchor, results/anchor, anchored (version 1): markers that show whether journal/ or
+//     results/ was deleted or overwritten: one fixed line. If lost or damaged: written again; a
+//     missing or changed anchor raises storage_damaged if anchored is still there.
 package journal
 
 import (

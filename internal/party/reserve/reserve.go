@@ -1,6 +1,23 @@
 // Package reserve keeps the bulk of a party's nonces sealed on its disk. The
 // disk is not believed: a chunk of blocks leaves only when enough of the other
 // parties' seats have granted a claim on it (rules 5 and 6).
+//
+// A quarter of a party's pool is in its lanes, in RAM. With the default of five million, each of its
+// 20 lanes holds two seconds of 30,000 signatures a second. The rest is the reserve, at 128 bytes of
+// disk for each pair.
+//
+//   - When a party restarts, its 20 lanes are burned and drawn again. It keeps its reserve, and the
+//     others move theirs to new panels.
+//   - A party that is restored from an old disk keeps only the chunks that its peers confirm.
+//   - When two parties restart together, the other five lose their reserves, and make new ones.
+//   - While two or more are down, no reserve can be drawn, and the remaining lanes are refilled
+//     directly.
+//
+// The files, in a party's data directory:
+//
+//   - reserve/deed (version 2; 1 is burned): the reserve's panel, and each chunk's secret. If lost or
+//     damaged: the reserve is burned and refilled.
+//   - reserve/* (version 1): one chunk's commitments. If lost or damaged: that chunk is burned.
 package reserve
 
 import (

@@ -14,6 +14,22 @@
 // All methods are steps. Six kinds of job do the I/O: the log's commits (write.go,
 // paging.go), the indexer (upkeep.go), the sweeper (sweep.go) and the shelver, one of each at a time,
 // counters (counts.go), and reads (get.go, listing.go, recall.go).
+//
+// The files, in a party's data directory:
+//
+//   - results/*.v3.log (version 3): half a minute of signatures of all stamps, in pages of one stamp
+//     and up to 25, each with the handle by which other parties find it. If lost or damaged: copied
+//     from the peers.
+//   - results/*.v3-P-AGE.log (version 3): one stamp's copies from party P, which were AGE milliseconds
+//     old, in hex. If lost or damaged: the same.
+//   - results/*.msg, *.big (their logs' version): their keys and messages; messages over 2 KiB. If
+//     lost or damaged: a peer serves the lookup.
+//   - results/*.idx, *.stamps.idx (version 1): an index of one log; a catalogue of which logs have
+//     each closed stamp. If lost or damaged: rebuilt from the logs.
+//   - results/probe (no version): one byte, for a moment, to see whether the directory takes writes.
+//     If lost or damaged: nothing.
+//   - results/*.age (no version): in its name, how long the party has run, and what went early. If
+//     lost or damaged: results last longer.
 package results
 
 import (

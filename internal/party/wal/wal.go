@@ -7,6 +7,14 @@
 //  4. About once a second, a checkpoint writes them to their own files, and deletes the log's (checkpoint.go).
 //
 // A start reads what the log still holds (recover.go), and goes on from step 3.
+//
+// A file of the log is named RUN-NUMBER.wal, where a later run of the party has a higher RUN. It holds
+// one record for each commit, and then perhaps zeros. On a slow disk several commits are under way at
+// once, each in a file of its own.
+//
+// A start keeps each run's records up to the first that may not have become durable, and reads every
+// file as if it had their extents. So does an audit export. Extents of a file that has since been
+// deleted are dropped.
 package wal
 
 import (

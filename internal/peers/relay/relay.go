@@ -5,6 +5,12 @@
 // Nodes list what they have to each other, and fetch what they lack from one peer at a
 // time. The files are signed, so it does not matter which peer that is. Only a whole
 // file counts: what a peer merely lists is kept with that peer, and goes with its link.
+//
+// The files, in a party's data directory:
+//
+//   - policies/N (version 1): party N's latest policy. If lost or damaged: fetched from a peer.
+//   - policies/manifests (version 1): the latest revision, any rival that removes more, the last that
+//     lists the party's cell, and the epoch's successor and retirement. If lost or damaged: the same.
 package relay
 
 import (

@@ -5,6 +5,13 @@
 // A run boots a cluster, lets a storm of faults loose on it (faults.go) while
 // callers keep it busy (clients.go), and then heals some parties and demands
 // progress (heal.go) and an end to every job (ends.go). Package referee holds it to its promises throughout.
+//
+// A seed picks a cluster (2-of-3 to 5-of-9) and a threat. Faults strike, then heal, and every
+// coordinator must sign again within 3 s. Each promise that holds against that threat is checked from
+// messages, answers and alarms alone.
+//
+// A range of 1,000 seeds or more also fails if it leaves a rare branch unreached. Any change to the
+// code changes what a seed does, so keep a failure as a scripted test.
 package sim
 
 import (

@@ -1,5 +1,16 @@
 // Package testcluster runs a small cluster of real processes for a test, and
 // lets the test play their hosts.
+//
+// A test must pass on a busy machine too. So choose its tool by what it must show:
+//
+//   - That something happens: a wait for that state, such as Await, whose limit only ends a broken
+//     test.
+//   - A deadline, a pause, or that nothing happens, in the API or the SDK: apitest.Virtually, which
+//     runs real servers and clients in memory, on virtual time.
+//   - The same in the protocol, or an exact count: a script in the simulator.
+//
+// When a test with a real cluster fails, it saves the nodes' logs and prints where. ONCESIG_TEST_LOGS
+// names the directory for that.
 package testcluster
 
 import (

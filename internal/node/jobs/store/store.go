@@ -2,6 +2,16 @@
 //
 // A store's identity is kept among its jobs, and every transaction looks for it. So a database that
 // is absent, empty or another gives an error, even if it takes the right one's place under a running gateway.
+//
+// In PostgreSQL, oncesig_gateway_jobs has a row for each namespace and name. Text is kept as bytes.
+// earlier_request_ids has what request_id held before. The one row with no namespace has the store's
+// identity as its name. A file has the same, but for the earlier IDs, and each record ends in a CRC-32
+// of its key and itself. The name of the table or the bucket gives the version.
+//
+// A job has the SHA-256 of its key, its path's length, its path and its message; its key and path; its
+// request ID; and an outcome, which is empty, a signature, or cancelled: and a word. The ID has ! for
+// its dot while it is being replaced, and # once a cancel has closed the job. The name of a Transit
+// call is the byte 1 and its digest.
 package store
 
 import (

@@ -23,7 +23,41 @@ func newPrepareCmd() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "prepare DIR WORKLOAD.json --parties HOST,...",
 		Short: "Many machines, step 1: write the secrets and configuration that each gets a copy of",
-		Args:  cobra.ExactArgs(2),
+		Long: `Many machines, step 1: write the secrets and configuration that each gets a copy of.
+
+You make the faults, distance and loss yourself, at the times that the workload
+declares. Every machine gets all the secrets, so use this for tests only.
+
+  W=workloads/network/machines-freeze.json
+  # Once, with seven hosts for each cell. Then copy fleet/ to every machine.
+  oncesig-harness prepare fleet $W --parties s1,s2,s3,s4,s5,s6,s7 --data /var/tmp/oncesig
+  # On each host, and again after it loses power:
+  oncesig-harness tap fleet --host $HOST --start-nodes &
+  # Anywhere. It makes the keys and waits for the pools.
+  oncesig-harness ready fleet $W
+  # On each of three load machines. All parts start 20 s after the first was launched.
+  oncesig-harness drive fleet $W --in 20s --part 1 --of 3 --near s1,s2,s3
+  # Anywhere, when all parts have ended:
+  oncesig-harness merge fleet $W --report out/freeze.json
+
+A tap is the harness's process on each host, and measures that machine. It also forwards
+and reads its coordinators' links, which costs about as much CPU as a coordinator. To
+measure speed, give prepare the flag --no-capture; nonce reuse is then not checked. With
+that flag, tap --oncesig PATH can also run an older release under the same load.
+
+drive --balancer HOST:PORT sends a JSON load through a balancer, which must serve the
+certificate in fleet/cluster. The calls bear the gateways' token, and only the balancer
+can move them. To time a fault, run oncesig-harness agree fleet as the parts are
+launched. It prints the second at which they will start.
+
+A machine that loses power loses what its tap had read. merge then checks the rest, and
+fails unless it is given --allow-lost-captures.
+
+You may repeat ready, drive and merge with other workloads. On many machines the harness
+does not check that parties wait for their peers (stale_waits), does not search for
+secrets (no_whole_key), and does not play callers that misbehave (pester). A broken
+connection is excused, and so is silence within 2 s of a declared fault.`,
+		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			w, err := factor.load(args[1])
 			if err != nil {

@@ -24,7 +24,13 @@ func newRooflineCmd() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "roofline WORKLOAD.json",
 		Short: "Run a workload, and print what a signature cost beside what the hardware allows",
-		Args:  cobra.ExactArgs(1),
+		Long: `Run a workload, and print what a signature cost beside what the hardware allows.
+
+The command needs an x86 CPU with AVX2, and the build that make build gives.
+
+To see where the time goes, run make profile, and give bin/profile/oncesig-harness the
+flag --profile DIR.`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			self, selfErr := os.Executable()
 			o, err := flags.options(cmd, args[0])

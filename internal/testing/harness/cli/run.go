@@ -17,7 +17,22 @@ func newRunCmd() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "run WORKLOAD.json",
 		Short: "Run a workload against real processes on this machine",
-		Args:  cobra.ExactArgs(1),
+		Long: `Run a workload against real processes on this machine.
+
+Each session has its own connection, unless --connections or the limit on open files
+makes them share. The report says which it was.
+
+With several cells, a party's name in the workload stands for it in every cell.
+
+With --gateway, the sessions of each gateway share up to 32 JSON batches at a time. With
+jobs, no waiver of one_signature counts, and the database's CPU is not in cost_v.
+
+For millions of keys, give --reuse, and a later run with any workload makes only the
+keys that are lacking. Ten million take 70 GB. Past a million keys, the search for
+secrets covers 100,000 of them. Compare --by-label with --gateway ids.
+
+  oncesig-harness run workloads/speed/uniform-keys.json --keys 10000000 --reuse DIR --cold --by-label`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			o, err := flags.options(cmd, args[0])
 			if err != nil {

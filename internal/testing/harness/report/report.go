@@ -1,5 +1,22 @@
 // Package report judges a run by its workload, and describes it in JSON, in a
 // few lines of text and on one page of plots.
+//
+// The main fields of the JSON are:
+//
+//   - p50_ms, p99_ms: The time from when a request was due to its first valid signature. One that was
+//     never signed counts as 1,000,000.
+//   - streams: For each stream, the worst ten seconds of its first tries and of its retries
+//   - late_spells, unsigned_spells: When the calls that missed their time were due, and the stage in
+//     which they waited longest. FILE.misses.jsonl has a line for each such call.
+//   - cost_v: The CPU that all nodes spent on one signature. The unit V is the time of one
+//     crypto/ed25519.Verify in the same run.
+//   - signer_syncs_per_s: The file syncs of the party that made most
+//   - node_bytes_per_signature: Traffic between nodes. packet_bytes_per_signature adds headers and
+//     parity.
+//   - nonces_made_per_share: Under 1 means that the pools shrank, so the cost is too low
+//   - send_delay_p99_ms, machine_busy_cores, notes: Whether the harness itself was late. If so, the
+//     times say more about the machine than about the cluster. As root, --harness-first runs it ahead
+//     of the nodes.
 package report
 
 import (
