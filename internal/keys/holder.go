@@ -346,7 +346,7 @@ func (k *Holder) Receive(from ident.Peer, m wire.Message) {
 		return
 	}
 	if from.IsParty() {
-		k.copier.Receive(from, m)
+		k.receiveFromParty(from, m)
 		return
 	}
 	switch m := m.(type) {
@@ -364,6 +364,17 @@ func (k *Holder) Receive(from ident.Peer, m wire.Message) {
 		k.query(from, m)
 	default:
 		k.succession.Receive(from, m)
+	}
+}
+
+func (k *Holder) receiveFromParty(from ident.Peer, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Store:
+		k.takeStep(from, m.Ticket, m, func(r create.Responder) { k.maker.Store(from, m, r) })
+	case *wire.RunReply:
+		k.maker.Stored(from, m)
+	default:
+		k.copier.Receive(from, m)
 	}
 }
 

@@ -142,6 +142,7 @@ func TestAPartyThatHasOnlyALockOnAConfirmedKeyRefillsItsCell(t *testing.T) {
 		}
 	}
 	n.wipeAll(n.parties())
+	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeStore || !p.from.peer.IsParty() } // the call finishes it
 	x := n.restartOn(n.party(1), locked)
 	n.pass(2 * time.Second)
 	if x.store.Uncertified() != 1 || x.Unknown(keys[1].ID) {

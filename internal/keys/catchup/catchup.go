@@ -75,6 +75,7 @@ type Copier struct {
 	filled    bool // it is not of a new cell that has yet to copy the keys
 	founder   bool // it started with the mark of a new epoch
 	refilled  bool // it has copied all from a twin that is whole
+	waiting   bool // it has copied all from a whole peer, but one of the two has a lock
 	relaying  bool // it has copied all from a restored twin, and says so to its peers
 	newcomer  bool // it started with no keys, and has not been usable since
 	rebuilt   bool // it began without every key, and has not yet been whole with every run settled
@@ -118,7 +119,7 @@ type news struct {
 	version, revision, wholeAt uint64
 	rebuilding, filled, ready  bool
 	restored, refilled, whole  bool
-	full                       bool
+	full, waiting              bool
 }
 
 // acquaintance is how far the party has caught up with any incarnation of a peer.
@@ -268,7 +269,7 @@ func (c *Copier) Receive(from ident.Peer, m wire.Message) {
 
 func (c *Copier) news() news {
 	return news{c.store.Version(), c.manifest.Revision, c.offeredWhole(),
-		c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled, c.Whole(), c.full()}
+		c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled, c.Whole(), c.full(), c.waiting}
 }
 
 // catalog is a page of the party's catalog, with its present state.
@@ -279,7 +280,7 @@ func (c *Copier) catalog(l store.Listing) *wire.Catalog {
 		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Full: c.full(), Revision: c.manifest.Revision,
 		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(), Whole: c.Whole(),
 		Founder: c.founder, Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: c.store.Total(),
-		Stable: c.store.Bookmark(),
+		Stable: c.store.Bookmark(), Locked: c.store.Locked(), Waiting: c.waiting,
 	}}
 	for _, lot := range l.Lots {
 		m.Entries = append(m.Entries, lot.CatalogEntry)

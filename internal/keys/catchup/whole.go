@@ -21,7 +21,7 @@ func (c *Copier) Whole() bool {
 }
 
 // original reports whether the party's cell has made every key of its epoch. Each
-// of its parties then stored each key, so any one that is whole has them all.
+// of its parties then stored each key, so any one that is whole has them all, if only as locks.
 func (c *Copier) original() bool { return c.manifest.Original(c.self.Cell) }
 
 // openWhole takes a disk with keys and no log of standings for whole where no key can have passed it by.
@@ -40,6 +40,7 @@ func (c *Copier) reviewWhole() {
 	}
 	since, is := c.manifest.KeyCell(c.self.Cell)
 	c.reviewRebuilt()
+	c.waiting = false
 	may := is && !c.noting && !c.store.Marked(store.RestoreUnfinished)
 	if may && c.store.WholeAt() < c.manifest.Revision && (c.store.WholeAt() >= max(since, 1) || c.founded() || c.copiedAll(since)) {
 		c.store.SetWhole(c.manifest.Revision)
@@ -130,7 +131,10 @@ func (c *Copier) copiedAll(since uint64) bool {
 	for _, s := range c.sources {
 		speaksForAll := !c.isTwin(s) && c.has(s, s.total) && whole(s) && (c.original() || s.state.Restored && c.Makes() && c.copiedSecond(s, since))
 		if speaksForAll && (c.twinRemembers() || c.takeWordOf(s.peer.Party)) {
-			return true
+			c.waiting = c.original() && c.lockMayHideKey(s, c.peersThat(whole))
+			if !c.waiting {
+				return true
+			}
 		}
 	}
 	if !c.original() { // a twin is the same operator's
@@ -139,6 +143,28 @@ func (c *Copier) copiedAll(since uint64) bool {
 	// Only t parties of another cell are sure to have each key, and a whole party here speaks for all.
 	c.refilled = c.refilled || c.copiedTwin()
 	return c.refilled && c.peersThat(func(s *source) bool { return s.state.Refilled }).Len() >= c.cluster.Threshold-1
+}
+
+// lockMayHideKey reports whether a client may know a key of which the party and a peer have no more than a lock.
+// It takes t parties to show a key, so up to n-t whole ones may lack its certificate.
+func (c *Copier) lockMayHideKey(peer *source, copied ident.PartySet) bool {
+	return (peer.state.Locked || c.store.Locked()) && copied.Len() <= c.cluster.Parties-c.cluster.Threshold
+}
+
+// MayStore reports whether the party has every certificate that could stand in the way of a run.
+func (c *Copier) MayStore() bool { return c.Whole() || c.waiting && c.store.Missing() == 0 }
+
+// LocksAwaited reports whether a party of this cell waits for locks to be finished, and all are linked, as that takes.
+func (c *Copier) LocksAwaited() bool {
+	awaited := c.waiting
+	var linked ident.PartySet
+	for _, s := range c.sources {
+		if !c.isTwin(s) && s.state != nil {
+			linked = linked.With(s.peer.Party)
+			awaited = awaited || s.state.Waiting
+		}
+	}
+	return awaited && linked.Len() == c.cluster.Parties-1
 }
 
 // twinRemembers reports whether the party has a whole twin in the second cell, where another cell has made keys.
@@ -202,6 +228,8 @@ func (c *Copier) Unfilled() error {
 		return fmt.Errorf("it has lost %d transcripts of confirmed keys; if no other party has them, %s", c.store.Missing(), restore)
 	case c.founder && c.Makes() && c.store.WholeAt() == 0:
 		return fmt.Errorf("a new cluster needs all its parties up, each with its %s file, and it waits for %v", store.FirstStart, c.unfounded())
+	case c.waiting:
+		return errors.New("a key may have been finished only on disks that are lost; start every party, and they finish it again (docs/runbook.md#keys-missing)")
 	case c.original():
 		return errors.New("it has not copied the keys from a party that has them all; start one that has kept its disk, or if every disk is lost, " +
 			restore + "; a new cluster needs each party's " + string(store.FirstStart) + " file (docs/runbook.md#keys-missing)")

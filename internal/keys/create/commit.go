@@ -82,7 +82,7 @@ func (k *Maker) lock(v *store.View, l *store.Lock, reply Responder) {
 	case !k.Copier.Makes() || t.Revision > k.Copier.Revision(): // this party cannot tell whether the labels are free
 		reply.Refuse(wire.KeyLater, errors.New("the parties have different revisions of the manifest; install the same one everywhere"))
 		return
-	case !k.Copier.Whole():
+	case !k.Copier.MayStore():
 		reply.Refuse(wire.KeyLater, k.Copier.Unfilled())
 		return
 	case v.Taken(t):

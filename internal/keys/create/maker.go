@@ -73,6 +73,8 @@ type Maker struct {
 	sessions []*session
 	spares   []*spares // oldest first
 	dealing  map[store.Name]*session
+
+	finishing finishing
 }
 
 // New returns a Maker with no run under way.
@@ -103,11 +105,12 @@ func (r Responder) Having(then func(*store.View)) func(*store.View, error) {
 // Open counts the runs that the party has dealt for, and the sets of spare keys that it holds.
 func (k *Maker) Open() (runs, spares int) { return len(k.sessions), len(k.spares) }
 
-// Tick forgets what has expired.
+// Tick forgets what has expired, and finishes what is waited for.
 func (k *Maker) Tick() {
 	now := k.host.Now()
 	k.endSessions(func(s *session) bool { return s.expired(now) })
 	k.endSpares(func(s *spares) bool { return s.expired(now) })
+	k.finishLocks()
 }
 
 // LinkDown forgets what a coordinator has under way.

@@ -44,7 +44,7 @@ type Run struct {
 	Group    string
 	Revision uint64      // of the manifest that it was made under; zero if inherited, or made before that was recorded
 	Ballot   wire.Ballot // the highest that is on this disk
-	Own      bool        // this incarnation took part in it to the end
+	Own      bool        // this incarnation took part in it from start to end
 
 	Claimants ident.PartySet // the peers that say that it is confirmed, and the party itself if a twin calls it junior
 	Presumed  bool           // it came from a backup that does not say whether it was

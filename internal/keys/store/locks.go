@@ -119,6 +119,9 @@ func (st *Store) LockOn(name Name) *Lock { return st.locked[name] }
 // Unfinished is the number of locks.
 func (st *Store) Unfinished() int { return len(st.locks) }
 
+// Locked reports whether any lock holds labels.
+func (st *Store) Locked() bool { return len(st.locked) > 0 }
+
 // MakingLocks returns the locks that hold labels, in the order of their IDs.
 func (st *Store) MakingLocks() []*Lock {
 	locks := slices.DeleteFunc(slices.Collect(maps.Values(st.locks)), func(l *Lock) bool { return !l.Transcript.Makes() })
@@ -320,7 +323,7 @@ func (st *Store) certify(l *Lock, stored []dkg.Endorsement, done func(error)) {
 				done(err)
 				return
 			}
-			runs[0].Own = true
+			runs[0].Own = runs[0].Own || keys != nil
 			st.WhenSaved(runs[0], done)
 		})
 	})

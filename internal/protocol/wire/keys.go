@@ -238,6 +238,8 @@ type KeyState struct {
 	Founder  bool // it started with the mark of a new epoch
 	Restored bool // its operator has restored a whole backup to it
 	Refilled bool // it has copied all from a twin that is whole
+	Locked   bool // it has stored a run that it does not list, for want of the certificate
+	Waiting  bool // it would be whole but for such a run
 
 	// Every run at a position below Judged is confirmed, but for those in Unconfirmed.
 	Judged      int
@@ -274,6 +276,8 @@ func (s *KeyState) fields(c *codec.Codec) {
 	c.Bool(&s.Founder)
 	c.Bool(&s.Restored)
 	c.Bool(&s.Refilled)
+	c.Bool(&s.Locked)
+	c.Bool(&s.Waiting)
 	codec.Uint(c, &s.Judged)
 	codec.List(c, &s.Unconfirmed, MaxCatalogPage, func(u *UnconfirmedRun, c *codec.Codec) {
 		codec.Uint(c, &u.Position)
