@@ -37,7 +37,7 @@ From there it spreads by copying. A party becomes whole once it has copied every
 
 | The party is in | It copies from | Why that is enough |
 |---|---|---|
-| The cell that has been first since the epoch began | One whole peer, whose confirmed runs it then confirms | Every party of that cell stored every key |
+| The cell that has been first since the epoch began | One whole peer, whose confirmed runs it then confirms. While either has [a run that lacks its certificate](bugs/lock-passes-for-every-key.md), it takes four. | Every party of that cell stored every key |
 | The same cell, if no peer is whole | Its whole twin, and three peers that have copied theirs | Any four operators have each key between them |
 | Any other cell | Its whole twin | The twin has all that this operator has confirmed |
 | Any other cell | Four whole peers | One of any four has each key |

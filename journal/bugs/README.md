@@ -179,6 +179,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A listing of 10,000 keys failed at a coordinator behind a thin link](listing-never-fits-thin-link.md)
 - [After a failover, listings left out a key that a create had returned](listing-omits-key-after-failover.md)
 - [After two creates are cut short, listings stop until that create is repeated](lock-and-stranded-key-stop-listing.md)
+- [A key was called unknown after the parties that had its certificate lost their disks](lock-passes-for-every-key.md)
 - [After a coordinator's pause of over 30 s, a party that was paused for 3 s passed for ended](long-pause-spends-the-wait.md)
 - [A `stamp_life` of over 2 h 51 min was accepted, and not kept](long-stamp-life-not-kept.md)
 - [A lookup by ID got `message_needed` though four parties had the signature, and one its message](lookup-by-id-fails-after-power-cut.md)
