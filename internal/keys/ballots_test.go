@@ -59,7 +59,7 @@ func (n *network) runWithoutVolumes() (mounted []*node) {
 
 func TestARemountedCellConfirmsNoKeyThatTheSecondHasReplaced(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(8) {
+	for seed := range seedCount(8) {
 		n := newNetwork(t, 2, 3, seed)
 		mounted := n.runWithoutVolumes()
 		keys := n.create("a")
@@ -102,7 +102,7 @@ func TestARemountedPartyConfirmsNoKeyOnItsTwinsWordAlone(t *testing.T) {
 // Both runs were made under one revision, and the only word that one is confirmed was on the disks that are put away.
 func TestTheLastKeyOfACellThatRanWithoutItsVolumesKeepsItsLabel(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(16) {
+	for seed := range seedCount(16) {
 		n := newNetwork(t, 3, 5, seed)
 		mounted := n.runWithoutVolumes()
 		n.meddle = hideConfirmations(0)
@@ -229,7 +229,7 @@ func TestOneOperatorsFalseRestoreGivesNoLabelToAStrandedKey(t *testing.T) {
 // The cell with the stranded key is listed again, so its parties are not whole when they hear of the restore.
 func TestAFalseRestoreMovesNoLabelInACellThatIsStillCopying(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(8) {
+	for seed := range seedCount(8) {
 		n := newNetwork(t, 3, 5, seed)
 		n.addCell(1)
 		n.addCell(2)

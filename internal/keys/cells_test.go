@@ -203,7 +203,7 @@ func (n *network) checkNamed(cell ident.Cell, keys []service.KeyInfo) {
 
 func TestAKeyThatWasNeverConfirmedTakesNoLabel(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(8) {
+	for seed := range seedCount(8) {
 		n := newNetwork(t, 2, 3, seed)
 		n.addCell(1)
 		n.pass(time.Second)
@@ -354,7 +354,7 @@ func TestAThirdCellThatLagsMakesNoKeyOnceItIsAlone(t *testing.T) {
 
 func TestACellThatStalledAsksBeforeItCallsAKeyUnknown(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(10) {
+	for seed := range seedCount(10) {
 		n := newNetwork(t, 2, 3, seed)
 		n.addCell(1)
 		n.addCell(2)

@@ -60,7 +60,7 @@ func (n *network) partiesNumbered(numbers ...ident.Party) []*node {
 // forClusters runs a test with one cell and with two, in several orders of events.
 func forClusters(t *testing.T, test func(*testing.T, *network)) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range seedCount(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			n := newNetwork(t, 3, 5, seed)

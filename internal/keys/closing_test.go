@@ -109,7 +109,7 @@ func (n *network) createAt(e *fixture.Cluster, label string) (o *outcome[[]servi
 
 func TestASecondHandoverMovesNoLabel(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	for seed := range seedCount(12) {
 		n, stalled := stallBeforeCertifying(t, seed+1)
 		next := n.succeed(n.Cluster, 4, 7, partySet(1, 2, 3, 4))
 		n.handOver(next)
@@ -180,7 +180,7 @@ func TestACourierCannotDropALabelThatIsHeldBack(t *testing.T) {
 // Every old party had lost the key, which then comes back from a backup.
 func TestAnInheritedKeyWhoseLabelIsTakenGetsNone(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range seedCount(6) {
 		n := newNetwork(t, 2, 3, seed)
 		lost := n.create("a", "b")
 		backup := n.party(3).disk.Snapshot()

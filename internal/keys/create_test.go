@@ -138,7 +138,7 @@ func TestRunThatAllSignedOutlivesItsCertificate(t *testing.T) {
 
 func TestRivalCoordinatorsUnderLossAndCrashes(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(40) {
+	for seed := range seedCount(40) {
 		n := newNetwork(t, 2, 3, seed)
 		n.meddle = func(p *packet) bool {
 			if n.rng.IntN(50) == 0 {

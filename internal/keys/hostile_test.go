@@ -199,7 +199,7 @@ func TestPartyStoresOneTranscriptForALabel(t *testing.T) {
 // parties to store one and some the other, which would block the label for good.
 func TestInterleavedRunsNeverSplitTheParties(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(150) {
+	for seed := range seedCount(150) {
 		n := newNetwork(t, 2, 3, seed)
 		runs := []*puppet{n.newPuppet(), n.newPuppet()}
 		var done [2]int

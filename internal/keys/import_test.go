@@ -153,10 +153,10 @@ func TestALyingHolderIsNamedAndADryRunKeepsNothing(t *testing.T) {
 
 func TestAnImportThatIsKilledAtAnyStepCanBeRepeated(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(100) {
+	for seed := range seedCount(100) {
 		n := newNetwork(t, 2, 3, seed)
 		begin(n, n.coordinator(1).create, n.allowed("g", "a=A", "b=B"))
-		for range seed / 2 {
+		for range seed % 100 / 2 {
 			n.step()
 		}
 		for _, x := range slices.Clone(n.nodes) {
@@ -237,7 +237,7 @@ func TestAPartyStoresOneTranscriptForAnImportedKey(t *testing.T) {
 // A cell is lost with an import that it never confirmed. The next cell takes the key in again, and then the first comes back.
 func TestAStrandedImportTakesNoKeyFromALaterOne(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range seedCount(6) {
 		n := newNetwork(t, 2, 3, seed)
 		n.addCell(1)
 		n.pass(time.Second)
@@ -291,7 +291,7 @@ func (n *network) strandImport(cell ident.Cell, r service.CreateKeys) []*node {
 // Two cells in turn strand an import of one key. The earlier is confirmed, and then the later turns up.
 func TestAStrandedImportTakesNoKeyFromAnEarlierOneThatWasConfirmed(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range seedCount(4) {
 		n := newNetwork(t, 2, 3, seed)
 		n.addCell(1)
 		n.addCell(2)
@@ -299,7 +299,7 @@ func TestAStrandedImportTakesNoKeyFromAnEarlierOneThatWasConfirmed(t *testing.T)
 		first := n.allowed("g", "a=A")
 		earlier := n.strandImport(0, first)
 		n.settle(1, 2)
-		later := n.strandImport(1, n.allowed([]string{"g", "h"}[seed/2], "z=A"))
+		later := n.strandImport(1, n.allowed([]string{"g", "h"}[seed/2%2], "z=A"))
 		n.settle(2)
 		n.revive(earlier)
 		n.settle(0, 2)

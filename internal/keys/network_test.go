@@ -3,6 +3,7 @@ package keys
 import (
 	"cmp"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -33,6 +34,10 @@ func must[T any](v T, err error) T {
 	}
 	return v
 }
+
+var otherSeeds = flag.Uint64("other-seeds", 0, "the fewest seeds for each test that has no flag of its own")
+
+func seedCount(usual uint64) uint64 { return max(usual, *otherSeeds) }
 
 // node is a process of the test network.
 type node struct {

@@ -156,7 +156,7 @@ func TestACrowdIsServedFromSparesAndItsKeysAreLikeAnyOthers(t *testing.T) {
 func TestRivalCrowdsUnderLossAndCrashes(t *testing.T) {
 	t.Parallel()
 	taken := 0
-	for seed := range uint64(12) {
+	for seed := range seedCount(12) {
 		n := newNetwork(t, 2, 3, seed)
 		n.meddle = func(p *packet) bool {
 			if taken += cuts(p); n.rng.IntN(300) == 0 {

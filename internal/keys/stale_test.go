@@ -183,7 +183,7 @@ func TestACoordinatorThatStartsAfterARollbackHidesNoKey(t *testing.T) {
 
 func TestALiarCannotGiveALabelToAVoidKey(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(10) {
+	for seed := range seedCount(10) {
 		n, keys := withLaterVoidKey(newNetwork(t, 3, 5, seed))
 		n.meddle = func(p *packet) bool {
 			if m, ok := p.m.(*wire.Catalog); ok && m.State != nil && p.from.peer.Party == 5 {
@@ -275,7 +275,7 @@ func TestALiarCannotHaveTwoStrandedKeysConfirmedInTurn(t *testing.T) {
 func TestALabelKeepsItsKeyWhileCellsComeAndGoAndAPeerLies(t *testing.T) {
 	t.Parallel()
 	seeds := []uint64{109, 323, 355} // which once showed a short listing or a second key
-	for seed := range *churnSeeds / 6 {
+	for seed := range seedCount(*churnSeeds / 6) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
