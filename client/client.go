@@ -6,6 +6,14 @@
 // one fails or is slow, and verified before they return.
 //
 // [Stream] is the layer below, with no retries and no verification.
+//
+// Sign returns once two parties have the signature on disk. If your deadline comes first, you get
+// ErrRetry, and the next call with that ID gets the same signature. The SDK goes on trying to have it
+// stored for ten minutes, and holds up to 64 MiB of such requests. Close waits for that, for a second
+// at most. A program that exits sooner loses no signature that Sign returned.
+//
+// A quiet client stays connected to two coordinators, and a busy one to four, with up to 32
+// connections to a distant one.
 package client
 
 import (
@@ -44,6 +52,9 @@ type Config struct {
 	// Patience is how long SignJob and CancelJob wait for a request ID that is in doubt. It may span
 	// several calls and workers. A job has one signature whatever it is, but a short one
 	// more often leaves CancelJob unable to prove NeverSigned.
+	//
+	// A call whose deadline is less than twice Patience away gives up an ID that is older than
+	// Patience, once it has waited in doubt for half of its time.
 	Patience time.Duration
 	// Failover is the silence, beyond a round trip, after which a coordinator's
 	// calls move to another.

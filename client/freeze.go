@@ -39,7 +39,8 @@ func (c *Client) Thaw(ctx context.Context, group string, targets ...Target) (wit
 	return c.changeFreezes(ctx, group, targets, freeze.Query.Thawing)
 }
 
-// Frozen reports whether each target is itself frozen, on the coordinator's word.
+// Frozen reports whether each target is itself frozen. With an [Identity] that takes a threshold
+// of parties' signatures, and with a token it is the gateway's word.
 func (c *Client) Frozen(ctx context.Context, group string, targets ...Target) ([]bool, error) {
 	var frozen sync.Map
 	err := eachQuery(group, targets, func(q freeze.Query) error {

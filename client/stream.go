@@ -108,6 +108,7 @@ func (s *Stream) Err() error { return s.inner.Err() }
 func (s *Stream) Close() { s.inner.Close() }
 
 // Send queues a request and never blocks. After an error no answer will come.
+// When the link falls over 0.1 s behind, the excess is refused with [ErrRetry].
 func (s *Stream) Send(r Request) error {
 	if no := r.check(); no != nil {
 		return no

@@ -5,6 +5,15 @@
 // session or transaction mode. It refuses a database that a crash could make forget a
 // commit, and sees for itself that the synchronous standbys have each one. It cannot know
 // which server a failover will choose: promote only a synchronous standby.
+//
+// A job whose ID is not ASCII needs a database and connections in UTF8, or a database in SQL_ASCII. A
+// call ends at its deadline even if the server is silent, but with lib/pq also set connect_timeout, or
+// new connections keep waiting. A worker that dies or is paused holds no job.
+//
+// The table keeps a job's old IDs in earlier_request_ids, for auditors. An entry with ! in place of
+// its dot records that this ID was given up. One whose name is blank was never sent: it held the job's
+// place while no coordinator could give a stamp. A finished job's outcome comes from the store, even
+// then.
 package sqlstore
 
 import (

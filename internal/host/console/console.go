@@ -4,6 +4,9 @@
 // of nonces and shares. No setting stops them all, so [Shield] takes away the
 // descriptor that they go to (rule 26). What is reported instead is made from
 // program counters alone.
+//
+// A node never waits for the reader of its log. Past a backlog of 1 MiB it drops lines, and counts
+// them.
 package console
 
 import (

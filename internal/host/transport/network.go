@@ -6,6 +6,18 @@
 // on its oldest connection, so order is kept within a class; when a connection
 // breaks, what was in it is lost. A connection's messages travel in the packets of
 // package datagram: by UDP, or else by TLS and, once that is busy, by pipes.
+//
+// A link also guarantees these:
+//
+//   - A message arrives as it was sent. A host that clones a process's memory cannot join two copies'
+//     packets into a new message. Cloning repeats no nonce of the packets either.
+//   - Messages arrive once and in order while a connection lasts. A silent one is closed after about
+//     1.5 s, and dialed again.
+//   - Urgent messages wait behind nothing large, and an idle link may send 130 Mbit/s at once.
+//   - Random loss seldom costs time, since a link adds parity packets from which lost ones are
+//     rebuilt. A burst of loss costs a round trip.
+//   - A full path is shared. A link slows down when it sees a long queue, or loss that it causes.
+//   - A peer's address gets only small packets until it has answered one.
 package transport
 
 import (

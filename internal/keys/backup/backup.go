@@ -1,6 +1,14 @@
 // Package backup copies a party's key transcripts to a directory that may be
 // stored anywhere, and from which every party can get its own shares back
 // (rule 20). A backup holds no nonce, so restoring one cannot cause reuse.
+//
+// The directory has these, and an export leaves other files alone:
+//
+//   - transcripts/: A file for each of the first 31 runs of key generation. Later ones go into packs,
+//     each with about 2 MiB at most, and no more than a sixteenth of the runs.
+//   - contents/: For each pack, a copy of its table of contents
+//   - index: The list of files and of confirmed runs, signed by the party that exported last
+//   - index- and 26 capitals and digits: A copy of that, which the next export replaces
 package backup
 
 import (

@@ -1,6 +1,10 @@
 // Package catchup copies key transcripts from a party's peers in its cell, and from its
 // twins, which are the same party in other cells. It works out how sure the party can be
 // of having every key, and which keys clients may be told of (rules 20 and 29).
+//
+// If a cell is lost while it makes a key, listings get retry until four parties of the next cell have
+// settled that key. If the making cell has changed twice since, or the label has a second unfinished
+// key, that takes all seven parties of both cells.
 package catchup
 
 import (

@@ -1,5 +1,9 @@
 // Package metrics shows a node's status to Prometheus. Nothing is counted twice:
 // each scrape reads the same structs that `oncesig status` prints.
+//
+// party_nonces_burned_total leaves out what the reserve loses. A coordinator does not count malformed
+// or unauthenticated calls, and its refusals that reached no cell have cell="none". alarm_age_seconds
+// is absent while there is no alarm.
 package metrics
 
 import (

@@ -3,6 +3,23 @@
 //
 // An export is JSON Lines, or the same with its groups packed. It holds every field of the journal's groups, so a
 // verifier rebuilds each group and recomputes the hash chain itself.
+//
+// Each line before the signature has one of these keys:
+//
+//   - export: First line: format, cluster, cell, party, number.
+//   - group: One write to the journal: number, previous hash, incarnation and time. It has
+//     hands_over_to if the party then began to deal its shares to a successor.
+//   - claim: A batch in that group: digest, coordinator, lane, and every signer's nonces.
+//   - request: One request of that claim.
+//   - release: Which requests of an earlier claim got a share, and its place in each signer's journal
+//     (0 if unsynced).
+//   - event: An event's kind, id, client, group and text, and up to 100 of its keys.
+//   - end: The number of groups and the hash of the last.
+//
+// A request line stands alone, with client, request_id, key, path, message_hash, signers, the nonce's
+// serial, the time in UTC, and whether this party admitted the name. A name that is not valid text is
+// in name_hex. Its share is released, withheld or unrecorded. The last means that no release was
+// noted: the batch was given up, or the party crashed or the exports end first.
 package audit
 
 import (

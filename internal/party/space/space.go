@@ -1,5 +1,17 @@
 // Package space shares a party's disk between its journal and its results, and
 // says when either cannot keep what it should.
+//
+// short_retention is raised when signatures will last less than retention, and fill a quarter of their
+// room.
+//
+// When another program fills the volume, a party stops deleting its records when it is down to 1 GiB,
+// or to a sixteenth of the volume if that is less. A party that holds less than that grows into the
+// margin. So a volume that parties share needs that much room for each of them.
+//
+// By default, over 20 s of 30,000 signatures a second can wait in memory. Once 32 MiB of messages
+// wait, those over 2 KiB are not stored, and short_retention says so. Their signatures are.
+//
+// A whole new data directory raises only rolled_back, and only while some node remembers the old one.
 package space
 
 import (

@@ -1,5 +1,9 @@
 // Package connections serves the public API's port. A connection (session.go) speaks gRPC (grpc.go)
 // or HTTP/1.1 (http1.go), by its first bytes. Each call is admitted before its body is read.
+//
+// A reply that is dropped unread closes an HTTP/1.1 connection, and gives a gRPC call UNAVAILABLE
+// within 30 s more. A gRPC connection that is closed for want of room gets GOAWAY, which refuses every
+// call that was not taken.
 package connections
 
 import (

@@ -217,7 +217,10 @@ func newSuccessionCheckCmd() *cobra.Command {
 		Long: `Say whether the old epoch may be retired, as far as one operator can tell. An operator
 in both epochs gives every flag. One who joins leaves out those that start with --old,
 and one who leaves gives only those. With several cells, run it first in each other cell,
-with --out, and give those files with --twin. Retire once it has passed for every operator.`,
+with --out, and give those files with --twin. Retire once it has passed for every operator.
+
+After a label clash, a list may have two keys for one label. The check passes if the
+successor has both and one has the label, and it names the other.`,
 		Args: cobra.NoArgs,
 	}
 	flags := cmd.Flags()

@@ -63,7 +63,17 @@ func newKeysCreateCmd() *cobra.Command {
 		Long: `Make a key for each label that has none yet, and print the ID, group and label of all.
 
 A label never gets a second key, so after a crash or a lost reply run the same
-command again. Every party must be up.`,
+command again. Every party must be up.
+
+A labels file has one label a line, in UTF-8, or UTF-16 with a byte order mark. Blank
+lines and outer spaces are dropped. Keys are permanent, so the whole file is checked
+first. Repeated labels and invisible spaces are refused. So is a line that looks like
+part of a table, a comment, or a heading such as label. If such a line really is a
+label, put it in double quotes. The check cannot know every heading, so look at the
+output of --dry-run first.
+
+On the command line, a label that looks like a file name or a list is refused. If you
+mean it, put -- before it.`,
 		Example: `  oncesig keys create treasury
   oncesig keys create --labels customers.txt > keys.tsv
   oncesig keys create --count 60000 --prefix customer-`,

@@ -155,7 +155,41 @@ func newAuditVerifyCmd() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify --manifest FILE (EXPORT | DIR)...",
 		Short: "Check exports for repeated nonces, forks, rollbacks and gaps",
-		Args:  cobra.MinimumNArgs(1),
+		Long: `Check exports for repeated nonces, forks, rollbacks and gaps.
+
+The command takes about 100 MiB of memory however many signatures there are, and up to
+100 MiB more for each core if they use many keys. It sorts in TMPDIR, where a signature
+takes 210 bytes under heavy load and a few KB under light load. A million take about six
+seconds of CPU.
+
+With --resume DIR it keeps a summary of each export in that directory. A later run then
+parses only the rest. Whoever can write there can hide a finding.
+
+--json writes the report as {"parties", "findings", "unproven"}.
+
+What is unproven accuses nobody:
+
+  - no-export: A party of the manifest supplied nothing.
+  - gap: A chain has a hole: an export is missing, the party deleted records first, or
+    the disk was damaged.
+  - late-start: A party's exports begin after its journal did. That is normal in every
+    window but the first.
+  - skipped-file: A directory holds something that is no export, such as an archive or
+    an unfinished file. Unpack or move it.
+  - unseen-claim: Co-signers have synced receipts for claims that the party's exports do
+    not reach. That is normal under load. If the next export lacks them too, with no
+    gap, the party was rolled back.
+  - stale-export: The party's exports lack a claim that is in a co-signer's first export
+    of the window, or is over an hour older than its last. Ask its operator for newer
+    ones.
+  - claimed-twice: Two claims share a nonce, and for at least one of them no release is
+    recorded.
+  - co-signed-twice: Two claims share a nonce, and only co-signers, who may lie, show
+    one of them.
+  - shorter-export: Only the clock says that a shorter export is the later.
+
+docs/audit.md says what to do about each finding.`,
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			m, err := manifest.Load(manifestPath)
 			if err != nil {

@@ -32,7 +32,16 @@ func newDevCmd() *cobra.Command {
 
 An existing DIR is reopened with its keys. A node that dies stays down. Once a
 signature would succeed, DIR/dev.json has the token and each node's command.
-One machine holds every secret, so this is not for real keys.`,
+One machine holds every secret, so this is not for real keys.
+
+dev.json goes when this stops. It has the token, the paths of the manifest and the
+client secret, and lists of the coordinators and parties. Each node has a name, pid,
+admin, log and argv. A coordinator also has a url, and a party a data_dir. Run a dead
+node's argv to start it again; that process is then yours to stop.
+
+Secrets and policies are in DIR/cluster, and the nodes' configurations are rewritten at
+every start. Jobs are in DIR/jobs.db, in the namespace dev. Each party's journal may
+take 1 GiB, and its results 4 GiB.`,
 		Args:        cobra.NoArgs,
 		Annotations: map[string]string{command.Overridable: ""},
 		RunE:        func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },

@@ -25,6 +25,21 @@ func newAuditFindCmd() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "find --manifest FILE (EXPORT | DIR)...",
 		Short: "Print a row for each signature, or other event, that matches all the flags",
+		Long: `Print a row for each signature, or other event, that matches all the flags.
+
+In CSV, text that a spreadsheet would take for a formula gets a leading '.
+
+With --events there is a row for each key, and "parties" says who recorded it:
+
+  - create, import: every party of the cell that makes keys, as it stores them
+  - export: each dealer, before it deals
+  - freeze, thaw: each party that certifies an owner's call, which may then still fail
+  - handover: each old party, before it deals to a successor
+  - policy: every party, when it learns of a version. That operator's own party adds
+    each entry that the version has or drops.
+
+A party with a new or old disk records the policies again. To see the events of a
+child's parent too, give --key PARENT --path PATH.`,
 		Example: `  oncesig audit find --manifest manifest.toml --in payment.bin exports
   oncesig audit find --manifest manifest.toml --key $ADDRESS --since 24h --format csv exports
   oncesig audit find --manifest manifest.toml --key $KEY --events exports`,

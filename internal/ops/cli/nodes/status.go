@@ -30,6 +30,23 @@ func newStatusCmd() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show the parties, their nonces and the alarms",
+		Long: `Show the parties, their nonces and the alarms.
+
+Below each cell's table it names any broken link, and says why no key can be made, if
+none can. During a succession it shows the epoch that gets new request IDs, and then the
+other. The main columns are:
+
+  - INCARNATION: This life of the party's process. A fork has a row for each copy in
+    reach.
+  - KEYS: How many keys it holds. All parties should show the same number.
+  - LANES: The sets of four parties in which it can sign. That is 20 with all seven up.
+  - POOL, LASTS: Its nonces, and how long they would last without refill.
+  - RESERVE: How many of those nonces are on disk. If some parties that witness them are
+    missing, it also says how many are left.
+  - KEEPS: How long it keeps signatures, or will if the last minute's load goes on.
+  - POLICY: The version of its own policy that it obeys.
+  - STATE: ready, or why it is not. It also says whose signatures the party has yet to
+    copy.`,
 		Example: `  oncesig status
   oncesig status --safe-to-restart --party 3 --wait 1m && systemctl restart oncesig-party`,
 		Args: cobra.NoArgs,
