@@ -61,7 +61,7 @@ Callers are at no distance from every coordinator, unless their stream says whic
 sudo bin/oncesig-harness run workloads/network/machines-freeze.json --callers-at-sites
 ```
 
-Such callers reach the other sites through [real packets](../docs/harness.md#real-packets), with every API, so this needs root. The packets have the sites' delay and the network's loss. If the workload names no network, they are of 1,500 bytes and none is lost. A session starts at one of the nearest coordinators in `via`, and moves to one of the nearest that are up. An SDK is given them nearest first. A session allows a distant coordinator's requests and probes their round trip, on top of the 100 ms.
+Such callers reach the other sites through [real packets](../workloads/README.md#real-packets), with every API, so this needs root. The packets have the sites' delay and the network's loss. If the workload names no network, they are of 1,500 bytes and none is lost. A session starts at one of the nearest coordinators in `via`, and moves to one of the nearest that are up. An SDK is given them nearest first. A session allows a distant coordinator's requests and probes their round trip, on top of the 100 ms.
 
 Faults on links still act only between nodes. So a killed coordinator resets its callers' connections, where a machine without power would stay silent. A `pause` tests silence.
 

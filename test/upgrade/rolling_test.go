@@ -140,7 +140,7 @@ func (u *upgrade) finish(allowed ...error) {
 	u.t.Log("the audit took", time.Since(began).Round(time.Second))
 }
 
-// TestUpgradeInTwoHalves follows "Upgrading across a wire version" in docs/operations.md.
+// TestUpgradeInTwoHalves follows "Upgrading across a wire version" in CHANGELOG.md.
 func TestUpgradeInTwoHalves(t *testing.T) {
 	u := beginUpgrade(t)
 	for _, step := range [][]*dev.Node{u.Coordinators[1:], u.Parties[4:], u.Parties[3:4], u.Parties[:3], u.Coordinators[:1]} {

@@ -1,6 +1,27 @@
 // Package textfile reads and writes the small files that people pass around:
 // secrets, cards, manifests and policies. Each is TOML that starts with its
 // format and version, and survives what editors and mail do to text.
+//
+// The kinds of file hold these:
+//
+//   - party secret: the party's number and root, the admin's public key, the pinned cluster ID. It is
+//     guarded by mode 0600, a check value.
+//   - secret admin key: the operator's root, the hash of its party's card. It is guarded by mode 0600,
+//     a check value.
+//   - coordinator secret, client secret: a root; a coordinator's number. It is guarded by mode 0600, a
+//     check value.
+//   - card: a node's number and public keys. It is guarded by its owner, who checks it in the
+//     manifest.
+//   - client card: a client's public key and ID. It is guarded by the ID, which is the key's hash.
+//   - manifest: revision, threshold, binding, cards, cells, removed cards; in a successor, every
+//     earlier epoch too; in a retirement, the certificate of the handover's end. It is guarded by all
+//     operators' signatures, or four on a revision.
+//   - export order: the epoch, dealers, receivers' cards and threshold, and keys. It is guarded by its
+//     ID, which each export signature and export receipt signs.
+//   - cell check: which parties passed succession check, and when. It is guarded by nothing; it goes
+//     between one operator's own hosts.
+//   - policy: cluster, party, version, clients with their approvers and limits, disabled keys,
+//     quarantined incarnations, allowed imports. It is guarded by that operator's signature.
 package textfile
 
 import (

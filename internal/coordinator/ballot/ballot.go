@@ -1,5 +1,32 @@
 // Package ballot is a coordinator's side of rules 12, 13 and 31: how ballots and attempts
 // are numbered, and what the seats' replies allow it to do or to say.
+//
+// A party's word that it has no seat is not yet its last in three cases:
+//
+//   - Its seat is closing, and still takes results. That lasts up to five seconds.
+//   - It has opened a seat that has yet to be told its stamp. Such a seat is dropped after three
+//     seconds.
+//   - A second process of that party is in reach, and was not asked.
+//
+// An ID is in doubt for as long as the parties that could sign it, or may have its signature, are
+// away. In these cases it stays so with all seven in reach, until its stamp has closed everywhere or
+// its caller gives it up.
+//
+//   - Restarts have left the stamp one to three seats. Those that ended could have signed, and what
+//     they knew was in memory only. A cancel is in doubt too.
+//   - A member died after it had sent its receipt, so nobody can tell whether it released its share.
+//     The owner of the call ID died too, so nobody can say that no signature was taken. A cancel
+//     gives doubt, or the signature if that owner hands it over.
+//   - Two messages have each bound some seats, or a cancel has marked some, and no lane is left. A
+//     cancel gives never_signed.
+//   - A cancel stopped an attempt after some members had released shares. Only the others' word shows
+//     that it is dead, and they may be lying. A cancel is in doubt too. One that had not heard those
+//     members may have said never_signed, which stays true.
+//
+// The owner of a call ID is the caller's process, or the coordinator if the caller brought none. A
+// takeover by another caller has the same effect as the owner's death, since it shuts out the owner's
+// next try. A coordinator keeps a call ID of its own for 30 s after a refusal, so a retry that comes
+// back to it becomes the next try.
 package ballot
 
 import (

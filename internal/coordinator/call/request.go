@@ -19,6 +19,34 @@
 //	lodged     who has synced its signature?                lodge.go
 //
 // Replies that give no signature and allow no spend all lead to one ruling (answers.go).
+//
+// Signatures go to a batch's four members at once, and to the other parties within about 100 ms. If
+// fewer than two acknowledge one, it is published again.
+//
+// These are the reasons for each transition. A request is also refused from any state, when its
+// deadline passes or its try is abandoned.
+//
+//	Queued --> Flying: put in a batch
+//	Queued --> Asking: a likely repeat, a lookup or a cancel
+//	Queued --> Checking: a hand-over
+//	Queued --> Queued: its lane ran out
+//	Queued --> Resting: no lane can be used
+//	Flying --> Storing: signed
+//	Flying --> Offered: signed under the caller's try
+//	Flying --> Queued: hedged
+//	Flying --> Resting: a member failed
+//	Flying --> Asking: a seat refused it
+//	Asking --> Queued: the seats are free, or taken over
+//	Asking --> Asking: the holder's time is up, so take over
+//	Asking --> Resting: ask again later
+//	Asking --> Locating: a result
+//	Resting --> Queued
+//	Checking --> Storing: it is valid
+//	Storing --> Locating: publish it again, and ask who has it
+//	Locating --> Storing: too few have it
+//	Storing --> Done: two parties have synced it
+//	Locating --> Done: the same
+//	Offered --> Done: taken and published, or dropped
 package call
 
 import (

@@ -43,14 +43,14 @@ func TestARequestCanBeRefusedInAnyState(t *testing.T) {
 	}
 }
 
-func TestTheManualDrawsTheTransitions(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/request-protocol.md")
+func TestThePackageCommentDrawsTheTransitions(t *testing.T) {
+	comment, err := os.ReadFile("request.go")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for from := range done {
 		for to := range done {
-			drawn := strings.Contains(string(manual), fmt.Sprintf("%v --> %v", from, to))
+			drawn := strings.Contains(string(comment), fmt.Sprintf("%v --> %v", from, to))
 			if allowed := slices.Contains(transitions[from], to); drawn != allowed {
 				t.Errorf("%v to %v is drawn: %v, and allowed: %v", from, to, drawn, allowed)
 			}

@@ -1,5 +1,9 @@
 // Package router makes one service of all cells: each call goes to the cell that
 // its stamp names, and new request IDs to a cell that has room.
+//
+// Coordinators that were running serve a removed cell for 15 minutes, and may sign an ID there that a
+// restarted one has called unknown. So for its first 15 minutes a coordinator gives a cancel of such
+// an ID no outcome.
 package router
 
 import (

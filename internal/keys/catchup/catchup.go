@@ -5,6 +5,18 @@
 // If a cell is lost while it makes a key, listings get retry until four parties of the next cell have
 // settled that key. If the making cell has changed twice since, or the label has a second unfinished
 // key, that takes all seven parties of both cells.
+//
+// A party signs only once it has all that three peers can give it. Before it calls a key unknown, it
+// must have all that every linked party lists. A party that cannot write confirms no new key, but
+// signs with fetched ones.
+//
+// A run's ballot says when all seven parties last signed for it: a revision of the manifest, and a
+// round under that revision. Its certificate is round 0 of the revision that it was made under.
+// Unconfirmed rivals are ordered by ballot. Any party can check a ballot's signatures, so nobody's
+// word changes that order.
+//
+// A new run is confirmed as soon as the twin has it. A run that may have a stranded rival first needs
+// a higher ballot, and so all seven parties of both cells.
 package catchup
 
 import (

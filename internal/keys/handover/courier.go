@@ -1,7 +1,26 @@
 // Package handover carries the messages that hand an epoch's keys to its
 // successor (rules 22 to 24). A [Courier] is not trusted and keeps nothing: each
 // pass asks the parties what is left to do, so any number of them may be started,
-// killed and started again. docs/key-generation.md describes the protocol.
+// killed and started again.
+//
+// It runs between the two epochs' first cells, and replaces a dealer that lies or stalls.
+//
+//  1. The old parties stop making keys for good, and finish the runs that all seven have stored.
+//  2. Four of them deal their weighted shares, and every new party checks, stores and certifies those
+//     as it does new keys.
+//  3. The old parties check that no new policy allows what four old policies forbid, and then sign the
+//     hash of all their keys.
+//  4. Given four such signatures on the keys that they hold, the new parties certify a last
+//     transcript, with no keys. Its certificate ends the handover, and a retirement must carry it.
+//
+// That transcript also holds back the labels of old runs that could not be finished. Calls for those
+// get retry until their keys are handed over or the old epoch is retired. If one old party has more
+// than 2,000 such labels, every new label is held back. journal/succession.md has each message.
+//
+// A key that the old epoch finishes late, or regains from a backup, needs another succession run, and
+// succession check notices that. If its label has another key by then, it is handed over with no
+// label, and its transcript says so. A void key is handed over in the same way. Such a key signs by
+// its ID and appears in backup list, but not in other listings.
 package handover
 
 import (

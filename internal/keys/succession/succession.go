@@ -1,5 +1,10 @@
 // Package succession is a party's side of handing keys from one epoch to the next, as an old
 // party and as a new one (rules 21 to 24). Package handover carries the messages.
+//
+// An operator of an unfinished epoch can sign a further successor only on evidence that the handover
+// never ended, even with --offline. Either four old parties say that it never began, or four parties
+// of the unfinished epoch say that they still await its end, and no party says otherwise. A party that
+// has lost its disk counts for neither.
 package succession
 
 import (

@@ -2,6 +2,12 @@
 // questions to the right seat, where package names applies the rules, and does what needs
 // a clock, a disk or a peer: it holds questions, reads and verifies results, rebuilds
 // orphans, and closes stamps.
+//
+// A seat that has no room to hold a question or a cancel says that it has not looked, and is asked
+// again.
+//
+// When its stamp closes, a seat stops serving at once, and stays for up to five seconds more if it has
+// orphans.
 package requests
 
 import (

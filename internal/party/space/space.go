@@ -12,6 +12,12 @@
 // wait, those over 2 KiB are not stored, and short_retention says so. Their signatures are.
 //
 // A whole new data directory raises only rolled_back, and only while some node remembers the old one.
+//
+// Parties that share a volume settle on equal parts, and the reserve of nonces stops growing where it
+// would take the margin.
+//
+// Half of the room is guaranteed to journal records that were never exported. export_overdue is raised
+// when they fill half of that.
 package space
 
 import (

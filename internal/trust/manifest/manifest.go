@@ -4,6 +4,8 @@
 // revision can change only cells and coordinators. Every operator signs the first
 // revision, and t of them each later one. Other parties make another epoch, with
 // an ID of its own, whose manifest holds the signed chain of those before it.
+//
+// The ID is a SHA-256. In a successor it also covers its predecessor's ID and first cell.
 package manifest
 
 import (
