@@ -1,5 +1,7 @@
 # How a party knows that a client asked
 
+**Stands.** The code is in `internal/trust/approval`.
+
 ## Problem
 
 Rule 16 has each of four signers check a client's approval of every request. The whole cluster has about 100 us of CPU

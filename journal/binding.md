@@ -1,5 +1,7 @@
 # Binding: RFC 9591 or FROST3
 
+**Stands.** The code is in `internal/crypto/frost`.
+
 ## The problem
 
 The whole cluster may spend about 2 V on a signature, where V is one `crypto/ed25519.Verify`. The first working version,

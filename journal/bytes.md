@@ -1,5 +1,7 @@
 # Sending less
 
+**Stands.** The code is in `internal/protocol/wire`.
+
 At `1aa62fc` a signature cost about 4,270 bytes between nodes, of which 1,010 were four copies of its message. At the peak that is 6.6 TB a day between sites, which costs an operator more than the CPU does. The bar was 2,800, and the CPU had to fall too.
 
 | Bytes for each signature | `1aa62fc`, by count | `dfb7f38`, measured |

@@ -1,5 +1,7 @@
 # Curve back end
 
+**Stands.** The code for points is in `internal/crypto/curve`.
+
 ## The problem
 
 With FROST3 on filippo.io/edwards25519, a signature's cryptography cost 6.4 V (V is one `crypto/ed25519.Verify`),

@@ -1,5 +1,7 @@
 # Derived keys
 
+**Stands.** The code is in `internal/crypto/frost`.
+
 ## The problem
 
 A stored key needs all seven parties and a transcript on every disk, so one party down stops customers from signing

@@ -1,5 +1,7 @@
 # What the disk costs
 
+**Stands in part.** Direct writes over zeros now serve [one log](one-log.md), which also replaced the several writers of results. Results are still dropped from the page cache.
+
 ## The problem
 
 In a profile at 26,800 signatures a second, sealing, writes and syncs took 0.30 V a signature, against a roofline of 0.03. On separate

@@ -1,5 +1,7 @@
 # Failing over, and coming back
 
+**Stands in part.** [The table below](#what-was-decided) says which of its six decisions do.
+
 This entry covers what happens when up to three machines fail and then return, as far as release 0.2.0. The long tables of runs are in [failover-runs.md](runs/failover-runs.md).
 
 ## The aims

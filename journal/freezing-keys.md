@@ -1,5 +1,7 @@
 # Parties certify a freeze, and the certificate is the record
 
+**Stands.** The code is in `internal/trust/freeze` and `internal/party/freezes`.
+
 ## The problem
 
 Stopping one customer's key took four operators' offline admin keys, and a policy holds only 65,000 disabled keys. A tenant must be able to do it in one call, a million times. Rule 36 said, on paper, that freezes are records which an owner signs and parties merge.

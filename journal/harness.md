@@ -1,5 +1,7 @@
 # The harness
 
+**Stands.** The code is in `internal/testing/harness/capture`.
+
 The figures here were taken on a 32-core machine that other work kept at a load of 60 to 400. CPU figures are good to
 perhaps 20%; latencies are not quoted.
 

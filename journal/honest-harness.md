@@ -1,5 +1,7 @@
 # The harness explains its misses, puts callers at sites, and keeps out of the way
 
+**Stands.** The code is in `internal/testing/harness/trace`.
+
 When three machines lost power, 97 to 98% of calls were in time, and the simulator gave 99.8%. The harness could not say why, and had faults of its own. Its callers were at no distance from any coordinator. With 10,000 connections and faults it sent 60 to 180 ms late, while half the cores were idle.
 
 The figures are from 16 cores of a shared 32-core machine, where V was 92 to 118 µs. The other 16 were busy, so runs vary a lot. None is of the peak.

@@ -1,5 +1,7 @@
 # Keeping a pool across a restart
 
+**Stands.** The code is in `internal/party/reserve`.
+
 ## The problem
 
 A party holds about five million nonce pairs. Making them takes tens of CPU-seconds, so we wanted them to outlive a restart. But a stored nonce is exactly what a hostile host replays, and with three parties down a signer has only three witnesses left to ask.

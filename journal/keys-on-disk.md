@@ -1,5 +1,7 @@
 # Keys on disk
 
+**Stands.** The code is in `internal/keys/index` and `internal/keys/store`.
+
 ## The problem
 
 A party held every key in RAM, and read its whole share log at each start. On default memory all seven collapsed together between 4.0 and 4.5 million keys, and a start with 4.8 million took 12.8 s. [Refusing further keys](key-memory.md) made that safe, and no larger. Each new link also read the peer's whole catalog, and a listing walked other clients' keys.

@@ -1,5 +1,7 @@
 # Ballots for a label's key
 
+**Stands.** The code is in `internal/keys/catchup`.
+
 ## The problem
 
 In 0.5.0, [three standings](one-key-for-a-label.md) decided which run had a label. Unconfirmed rivals were ordered by who claimed them, and then by the revision that made them. Testers moved labels in three ways on the real programs, and hid a key in a fourth.

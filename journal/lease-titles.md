@@ -1,5 +1,7 @@
 # Whose blocks may a batch name?
 
+**Stands.** The code is in `internal/party/lane`.
+
 ## The problem
 
 A member records the serials of all four members' nonces (rule 8), because the one sound member of a lane must stop the other three's clones too. But it knew only whether its *own* block was leased to the sender. A coordinator could name other members' blocks, leased to someone else, and that seat would refuse them for ever. It needed no client's approval. In a script, 140 such batches made an honest coordinator take 44 batches for what needs 8. Nothing is reused that way, but rule 15 means to stop one bad host from draining the rest.

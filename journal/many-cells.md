@@ -1,5 +1,7 @@
 # Many cells
 
+**Stands.** The code is in `internal/host/transport`.
+
 ## Links
 
 Every party dialled its twin in every other cell, so links grew with the square of the cells. Only the two lowest cells' word decides anything about keys (rule 29). But policies must also spread while those are down (rules 16 and 27).

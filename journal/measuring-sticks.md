@@ -1,5 +1,7 @@
 # Making the harness less kind, and smaller
 
+**Stands.** The code is in `internal/testing/harness/load`.
+
 ## Sessions find out for themselves
 
 The harness told its sessions which coordinator it had killed or paused, so they never left a sound one and never stayed with a dead one. Real callers have only silence to go by.
@@ -28,7 +30,7 @@ Seven 4-core machines in three sites, 1,500-byte packets, 0.1% loss, 30,000 a se
 
 | Run | Build | First tries | Retries | JSON |
 |---|---|---|---|---|
-| `overtaking-retries`, 20 s, from this round's SDK | `f6f2fef` | 99.96% | 96.5% | 99.97% |
+| `overtaking-retries`, 20 s, from the newer SDK | `f6f2fef` | 99.96% | 96.5% | 99.97% |
 | `slow-machine` | `f6f2fef` | 83.4% | 85.4% | 96.6% |
 | `udp-shut`, whose worst part is 30% loss of UDP | `564c56a` | 3.8% | 5.8% | 5.7% |
 | `machines-lose-power`, BBR | `564c56a`, before any work on failover | 2.8% | 6.5% | 6.9% |

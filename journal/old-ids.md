@@ -1,5 +1,7 @@
 # Only a few parties read an old signature
 
+**Stands.** The code is in `internal/coordinator/call`.
+
 ## The problem
 
 A repeat of an old ID cost twice what a new signature does. All seven parties read their disks for it, and each searched every file that has the stamp. A service that checks yesterday's payments would thus take more of the cluster than making them did.

@@ -1,5 +1,7 @@
 # One key for a label, across cells and epochs
 
+**Stands in part.** The three standings are in `internal/keys/store`. [Ballots](label-ballots.md) now order the unconfirmed runs, in place of revisions.
+
 ## The problem
 
 At `f6f2fef` a confirmed label could name another key, with no liar and no rollback.

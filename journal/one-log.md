@@ -1,5 +1,7 @@
 # One log for the journal and the results of all stamps
 
+**Stands.** The code is in `internal/party/wal`.
+
 ## The problem
 
 Rule 30 has a party sync a signature before it acknowledges it. Each stamp had its own files, so a signer made about 500 syncs a second with seven coordinators, and more with more. Results and journal took 0.42 V a signature at the peak, and 5.6 V at 1,000 a second. A day with 100 coordinators left 1.3 million files, and a start took 24 s to list them.

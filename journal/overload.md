@@ -1,5 +1,7 @@
 # Overload, retry storms and floods
 
+**Stands in part.** A likely repeat is still asked about first, but [of every party](tries.md). The door now [serves the newest first](bursts.md) in an overload.
+
 Plain overload worked from the start: offered 300,000/s, 2-core signers that begin to refuse at 70,000/s signed 83,700/s, because batches grow. The other two cases did not.
 
 ## A storm of retries

@@ -1,5 +1,7 @@
 # Packages for TypeScript and Python
 
+**Stands.** The code is in `packages/`.
+
 ## The problem
 
 Only Go had an SDK. The TypeScript example needed 180 lines to sign one job safely: it made and stored IDs, hedged between coordinators, and got past doubt. Every user would have copied that, and changed it. With jobs at the gateway, a client has three things left to do: move between gateways, keep to one job store, and verify.

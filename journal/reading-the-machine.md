@@ -1,5 +1,7 @@
 # Reading the machine and the settings
 
+**Stands.** The code is in `internal/node/config` and `internal/party/space`.
+
 ## Memory
 
 A party ignored its cgroup, and a coordinator `memory.high`. Both now take the least of the setting, both limits and the machine. Our library reads only

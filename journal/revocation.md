@@ -1,5 +1,7 @@
 # Making a revocation stick
 
+**Stands in part.** Parties still pass on every policy. The relay and the way to count a revocation are now [those of all signed files](signed-state.md).
+
 ## Problem
 
 The manual said that undoing a revocation took four hosts. It took one. Party 1's host hid it from 5, 6 and 7 while

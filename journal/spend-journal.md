@@ -1,5 +1,7 @@
 # The spend journal and the audit
 
+**Stands in part.** The hash chain and its audit are in `internal/party/journal` and `internal/ops/audit`. Groups are now committed by [one log](one-log.md), together with the results.
+
 ## The problem
 
 Rule 10 puts a sync between every spend and its receipt. One sync takes about 160 us on this machine and milliseconds on

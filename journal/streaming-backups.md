@@ -1,5 +1,7 @@
 # Pack a backup's transcripts, and sort on disk
 
+**Stands.** The code is in `internal/keys/backup`.
+
 ## The problem
 
 The run was the unit of a backup, and real services make one key to a run. Each run cost a file, two syncs, seven key wrappings, and a check of seven signatures, which every later export repeated. The index listed every run, and ended at 8.4 million. Every check held all keys in memory: `backup verify` took 2,310 MiB for 4.8 million. The retirement check held them three times over, and the courier listed every run before it carried one.

@@ -1,5 +1,7 @@
 # What a party may tell its host
 
+**Stands.** The code is in `internal/host/console`.
+
 ## Problem
 
 A host that is kept out of a party's memory still reads its log and its admin pages. Go's goroutine profile prints the

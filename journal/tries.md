@@ -1,5 +1,7 @@
 # Moving a call: tries in place of detectors
 
+**Stands in part.** Tries are rules 11 and 12. The waits of the last section no longer decide an answer, since [only proofs are final](only-proofs-are-final.md).
+
 ## The problem
 
 At `f6f2fef` a call that moved to another coordinator met its own earlier ballot at the seats. It had to wait that ballot out and take the name over. If a member had died too, the takeover could not tell whether the first attempt was complete, and the ID ended as `outcome_unknown`. On seven machines each triple failure left 120 to 390 such requests. Since moving was dear, everything waited, and detectors decided for how long. One machine that was 150 ms slow made 14% of all calls late.

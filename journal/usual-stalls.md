@@ -1,5 +1,7 @@
 # Where most parties stall, a brief silence means little
 
+**Stands.** The code is in `internal/coordinator/judge`.
+
 ## The problem
 
 In the simulated case `jitter`, every process stalls for up to 90 ms, twice a second. Its bar is 99% in time, and some seeds had 98.85 or 99.15%, so any change could fail the gate.

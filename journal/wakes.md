@@ -1,5 +1,7 @@
 # Fewer wakes
 
+**Stands.** The code is in `internal/host/loop`.
+
 ## The problem
 
 At 1,000 signatures a second, `perf` counted 42 context switches for each signature in the parties: 16 for the network, 11 inside `fdatasync`, 10 for threads that Go woke and put back to sleep, and 5 for the runtime's monitor. Those other than the disk's were 27% of a party's CPU, and 10% at the peak.

@@ -1,6 +1,6 @@
 # The independent check
 
-`test/promises` was written from the brief and the user documents, apart from the system and its harness. [docs/testing.md](../../docs/testing.md#the-independent-checker) describes it, and [promise-runs.md](promise-runs.md) has the results. This page is about what it found. All runs were on a shared AMD EPYC virtual machine, with the clients on the same cores as the cluster.
+`test/promises` was written from the requirements and the user documents, apart from the system and its harness. [docs/testing.md](../../docs/testing.md#the-independent-checker) describes it, and [promise-runs.md](promise-runs.md) has the results. This page is about what it found. All runs were on a shared AMD EPYC virtual machine, with the clients on the same cores as the cluster.
 
 ## Seed 5
 
