@@ -2,7 +2,7 @@
 
 **Stands.** It governs `test/promises` and `internal/testing/sim/referee`. The waits that some excuses allowed for [are gone](only-proofs-are-final.md).
 
-The checker, the simulator's referee and the workloads all passed on a release in which testers then found 101 bugs. Several excuses had been added after a failing run. Once a signature was [stored before it was given](stored-before-given.md), and [one ruling](one-ruling.md) gave every final answer, we read each excuse against the manual.
+The checker, the simulator's referee and the workloads all passed on a release in which model testers then found 101 bugs. Several excuses had been added after a failing run. Once a signature was [stored before it was given](stored-before-given.md), and [one ruling](one-ruling.md) gave every final answer, we read each excuse against the manual.
 
 ## Excuses that went
 

@@ -81,7 +81,7 @@ Listing one client's single key, beside 60,000 of another's, cost the parties 14
 
 ## What we got wrong
 
-- **A reload was not a restart.** A party that finds its index damaged loads its keys again. We argued that this was safe because a restart is. But coordinators notice lost keys only across a restart. A tester put old copies of `keys/` under four running parties, and got `unknown_key` for 30 of 30 confirmed keys. A reload now keeps the number of runs, the locks, the ballots and the marks, and the party is not whole until it has as many runs again.
+- **A reload was not a restart.** A party that finds its index damaged loads its keys again. We argued that this was safe because a restart is. But coordinators notice lost keys only across a restart. A model tester put old copies of `keys/` under four running parties, and got `unknown_key` for 30 of 30 confirmed keys. A reload now keeps the number of runs, the locks, the ballots and the marks, and the party is not whole until it has as many runs again.
 - **Bookmarks were saved only with new keys.** After an upgrade, each start read six catalogs of 200,000 runs, for 14 s of CPU. Reading a stretch of one's own catalog after each search made that 2 s. A checkpoint for the bookmarks alone made it 0.2 s.
 - **Damage was found only when a search met it.** A seeded test showed that, and the scrub now reads the index too.
 - **Sharing key agreements between runs cut from one set of spares** gained nothing on our 200,000 single keys, whose runs evidently shared none. It may help where small calls crowd one group. It is kept as [a patch](keys-on-disk-spares.patch).

@@ -4,7 +4,7 @@
 
 ## The problem
 
-In 0.5.0, [three standings](one-key-for-a-label.md) decided which run had a label. Unconfirmed rivals were ordered by who claimed them, and then by the revision that made them. Testers moved labels in three ways on the real programs, and hid a key in a fourth.
+In 0.5.0, [three standings](one-key-for-a-label.md) decided which run had a label. Unconfirmed rivals were ordered by who claimed them, and then by the revision that made them. Model testers moved labels in three ways on the real programs, and hid a key in a fourth.
 
 | Case | Cause |
 |---|---|

@@ -18,7 +18,7 @@ Only Go had an SDK. The TypeScript example needed 180 lines to sign one job safe
 | Python uses urllib3 | httpx | We began with httpx, for its types. Debian's build leaves Nagle's algorithm on and writes head and body apart, so a call took 51 ms. It now takes 5. Only timing it showed this. |
 | Python starts a daemon thread for each try | An executor | Its threads are joined at exit, so a frozen gateway would hold up a finished script. |
 
-## What a tester found
+## What a model tester found
 
 One message of over 256 KB made every later job of its batch `Invalid`, and a `DataView` was signed as the empty message. Both are fixed.
 

@@ -4,7 +4,7 @@
 
 ## The problem
 
-A coordinator answered as it published. [Orphans](orphans.md) and [custody](custody.md) each closed one window in which the signature could then be lost, and testers found five more. Rule 30 closes the cause.
+A coordinator answered as it published. [Orphans](orphans.md) and [custody](custody.md) each closed one window in which the signature could then be lost, and model testers found five more. Rule 30 closes the cause.
 
 ## How the coordinator learns what is synced
 

@@ -15,7 +15,7 @@
 
 **Fix.** When a question about keys gets `retry`, and both cells can sign, the coordinator puts it to the first cell, and names the two cells that it asks. Each party then speaks only for its own. Whatever the first cell lacks, four whole parties of the second must lack too. Every returned key is on four disks of the second cell, whichever of the two made it, so any four include one that has it. Both answers are newer than the call. All this must end within a second of the call's start, or the first refusal stands.
 
-**A wrong first fix.** It asked the second cell only whether the first still made keys. A tester then put the first cell back on older disks, cut it from the second, and restarted the coordinator. A returned key got `unknown_key` in 146 of 156 calls, though the second cell had it and had just been asked. Release 0.5.0 said `retry`. A twin's word had carried more than we saw: a party also copies all that its twin lists.
+**A wrong first fix.** It asked the second cell only whether the first still made keys. A model tester then put the first cell back on older disks, cut it from the second, and restarted the coordinator. A returned key got `unknown_key` in 146 of 156 calls, though the second cell had it and had just been asked. Release 0.5.0 said `retry`. A twin's word had carried more than we saw: a party also copies all that its twin lists.
 
 A party believes the coordinator for that one answer, and remembers nothing. A refusal is not signed, so a coordinator that lies could have made it up anyway.
 

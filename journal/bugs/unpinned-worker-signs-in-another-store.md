@@ -4,7 +4,7 @@ State: no fix
 
 ## How it shows
 
-A worker is not told its `job_space`, and its list has a gateway of another database or namespace that takes the same token. If the right gateway is silent at its first call, it learns the wrong space, and signs its jobs again there. A tester found it through all three SDKs.
+A worker is not told its `job_space`, and its list has a gateway of another database or namespace that takes the same token. If the right gateway is silent at its first call, it learns the wrong space, and signs its jobs again there. A model tester found it through all three SDKs.
 
 ## Why it stays
 

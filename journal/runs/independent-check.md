@@ -136,7 +136,7 @@ The new checks were wrong four times, and each correction but the last has a for
 
 ## Where the checker was wrong
 
-Each of these was in a new check or met a new fault. The system's reviewer, which had not written them, was asked to check each correction, and tightened the second.
+Each of these was in a new check or met a new fault. Another model, which had not written them, was asked to check each correction, and tightened the second.
 
 - It owed service to SDK calls whose stamps named clones that it had just killed, and so counted 1,721 true `outcome_unknown`s against the system.
 - It demanded a final answer to every lookup, though the API promises one only if four parties hold the result. The time limit stayed.

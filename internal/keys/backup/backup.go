@@ -9,6 +9,9 @@
 //   - contents/: For each pack, a copy of its table of contents
 //   - index: The list of files and of confirmed runs, signed by the party that exported last
 //   - index- and 26 capitals and digits: A copy of that, which the next export replaces
+//
+// Each file begins with "oncesig backup" and its version, which a pack has after its transcripts. That
+// is 1, or 1 to 4 for the index.
 package backup
 
 import (

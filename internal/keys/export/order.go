@@ -3,6 +3,8 @@
 // Everyone works on a [Folder], which nobody needs to trust. Dealers and receivers each
 // sign its order. Once all have, each dealer deals its shares. Each receiver then checks and
 // stores its own, and signs a receipt. No step has a whole key, or goes through a coordinator.
+//
+// The first line of a dealing is "oncesig export dealing v1".
 package export
 
 import (

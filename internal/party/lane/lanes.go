@@ -1,5 +1,11 @@
 // Package lane is a party's nonces in use: it forms lanes with its peers, keeps
 // their stock, and leases the stock to coordinators (rule 7).
+//
+// Each member offers a seat with a generation number, and the four offers of one generation make the
+// panel. A member that loses its seat starts the next generation.
+//
+// Until a party that keeps restarting has stayed up for a while, an idle lane of its gets only the
+// nonces that coordinators ask to lease, and none from a reserve.
 package lane
 
 import (

@@ -18,6 +18,9 @@
 //   - reserve/deed (version 2; 1 is burned): the reserve's panel, and each chunk's secret. If lost or
 //     damaged: the reserve is burned and refilled.
 //   - reserve/* (version 1): one chunk's commitments. If lost or damaged: that chunk is burned.
+//
+// After a start, the owner counts a chunk as its own only once five seats report it unclaimed, and
+// discards it when two report it claimed or when too few seats are left.
 package reserve
 
 import (

@@ -30,6 +30,9 @@
 //     If lost or damaged: nothing.
 //   - results/*.age (no version): in its name, how long the party has run, and what went early. If
 //     lost or damaged: results last longer.
+//
+// Results take three to eight inodes and about 1 KB of memory for each half minute or 192 MiB, however
+// many coordinators there are.
 package results
 
 import (

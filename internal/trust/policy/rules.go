@@ -2,6 +2,10 @@
 //
 // A policy is signed by the party's operator, names its cluster and party, and
 // has a version that rises with each change, so that peers can tell an old one.
+//
+// The signed bytes begin with oncesig policy v1 and a zero byte, or v2 if it names an approver, or v3
+// if it has an import, a reader, an owner or a limit. Every format then starts with the cluster, party
+// and version, so that a party can keep and relay one that it cannot read.
 package policy
 
 import (

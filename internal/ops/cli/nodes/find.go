@@ -39,7 +39,17 @@ With --events there is a row for each key, and "parties" says who recorded it:
     each entry that the version has or drops.
 
 A party with a new or old disk records the policies again. To see the events of a
-child's parent too, give --key PARENT --path PATH.`,
+child's parent too, give --key PARENT --path PATH.
+
+A row has the time, client, coordinator, signers, key, path, derived address, message
+hash and request ID.
+
+Its state is possible if an export is missing, a party crashed, the attempt was given
+up, or only some signers admit to a share. "released" lists those that do. A request
+that every signer refused has no row.
+
+The command checks every file before it prints. If the exports have a gap, or lack two
+parties of a cell, it says so and exits with 1.`,
 		Example: `  oncesig audit find --manifest manifest.toml --in payment.bin exports
   oncesig audit find --manifest manifest.toml --key $ADDRESS --since 24h --format csv exports
   oncesig audit find --manifest manifest.toml --key $KEY --events exports`,
