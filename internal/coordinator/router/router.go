@@ -4,6 +4,8 @@
 // Coordinators that were running serve a removed cell for 15 minutes, and may sign an ID there that a
 // restarted one has called unknown. So for its first 15 minutes a coordinator gives a cancel of such
 // an ID no outcome.
+//
+// A coordinator that only a successor lists answers the old epoch's request IDs with retry.
 package router
 
 import (

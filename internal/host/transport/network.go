@@ -18,6 +18,9 @@
 //     rebuilt. A burst of loss costs a round trip.
 //   - A full path is shared. A link slows down when it sees a long queue, or loss that it causes.
 //   - A peer's address gets only small packets until it has answered one.
+//
+// If several processes run with one node's secret, as in a fork, a party accepts links from up to
+// eight of them. If a name has several addresses, each is tried in turn.
 package transport
 
 import (

@@ -1,4 +1,7 @@
 // Package retire checks what rule 24 demands before an epoch is destroyed.
+//
+// A list of keys has one to a line: its ID alone, or the ID, group and label between tabs. It may be
+// UTF-8, or UTF-16 with a byte order mark, with any line ends and with quoted cells.
 package retire
 
 import (
