@@ -1,5 +1,7 @@
 # Finding who signed
 
+**Stands.** The code is in `internal/ops/audit/rows`.
+
 ## The problem
 
 The audit could prove that no nonce was used twice, but "who signed this?" took `audit print` and `jq`. A signature appeared once for each signer and each attempt, and a derived address could not be searched for at all, since journals name a child by parent and path. Nothing recorded who had made a key, or what a policy had said.

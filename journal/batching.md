@@ -1,5 +1,7 @@
 # Batching, and the price of waking up
 
+**Stands.** The code is in `internal/coordinator/flight` and `internal/party/spend`.
+
 ## The problem
 
 With vector arithmetic a signature's cryptography took 1.3 V, yet the cluster spent 4.4 to 4.9 V on one at 30,000 a second. Profiles from inside the process showed little but `futex` and `Syscall6`. `perf` showed the cause: 2.8 context switches for each signature, at about 25 us each on these virtual machines. An idle cluster took half a core just for heartbeats.

@@ -1,5 +1,7 @@
 # A clone together with a fault
 
+**Stands.** The coordinator's fingerprints are rule 8. The first defence, in which members confirmed their challenges, is gone.
+
 ## The problem
 
 Two memory clones of a party can both release a share for one claim. That is harmless while the shares are equal. But a share is d + e·ρ + λ·s·c, and the claim covered only the inputs of ρ, λ and c. If one clone computed any of them wrongly, the difference of the two shares gave the key share s, or the nonce e.

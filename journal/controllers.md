@@ -1,5 +1,7 @@
 # The coordinator's controllers
 
+**Stands in part.** The window is `internal/coordinator/window`. [One judge](judge.md) has taken over the signals, and [their thresholds have changed](failing-sooner.md).
+
 At `1aa62fc` about ten signals judged a lane and five judged overload, with 54 durations among them. Nobody could say which mattered, because they could only be tried on real machines, where one setting varies more from run to run than most of them change.
 
 So we first made the simulator carry real rates (`BenchmarkControllers`). Three coordinators at sites 20, 50 and 70 ms apart send 4,300 requests a second each, to parties that can sign 20,000 a second, so that a cell can sign 35,000. One thing then goes wrong. All figures here are simulated, and are the worst of one to four seeds. A share in time covers the requests sent in the four seconds after the fault, so 97.5% is about 99% of a 10 s window. It leaves out those already in flight, which are up to 70 ms more.

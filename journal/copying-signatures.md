@@ -1,5 +1,7 @@
 # A party pulls the signatures that it lacks
 
+**Stands.** The code is in `internal/party/copying`.
+
 ## The problem
 
 Each operator in turn passed `status --safe-to-restart`, drained, and started on an empty disk. Six sound parties were up throughout. Of 50 returned signatures, 50 then got `outcome_unknown`. Nothing ever refilled a disk.

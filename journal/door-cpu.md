@@ -1,5 +1,7 @@
 # What a call costs at the door
 
+**Stands.** The code is in `internal/node/apiserver`.
+
 ## The problem
 
 With a connection for each session, the public API took 40% of a coordinator, or about 0.6 V. On a shared stream it takes under 0.1 V. The bar for the whole cluster was 0.7 of 40d7f10b's CPU.

@@ -1,5 +1,7 @@
 # Take no empty disk for a new cluster, and restore only what was confirmed
 
+**Stands.** The code is in `internal/keys/catchup`.
+
 ## The problem
 
 A first cell was whole from its start, so seven empty disks gave a label a second key. A backup did not say which runs were confirmed, and a restore confirmed all that it added. Twelve bugs had these two causes, which rule 32 closes.

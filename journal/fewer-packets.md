@@ -1,5 +1,7 @@
 # What a quiet cluster spends below the protocol
 
+**Stands.** The code is in `internal/peers/presence` and `internal/host/datagram`.
+
 ## The problem
 
 At 1,000 signatures a second, a signature cost about six times what it does at the peak. The aim was 0.6 of 40d7f10b's CPU there, with no worse a p99. **The changes here give about 7%, which is a small part of that.**

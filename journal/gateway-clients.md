@@ -1,5 +1,7 @@
 # A rate limit for each client, and clients without a restart
 
+**Stands.** The code is in `internal/node/apiserver/admission`.
+
 ## The problem
 
 A gateway shared its memory and queues fairly, but nothing capped a tenant that stayed within them, and no metric said who used what. Adding a tenant restarted the gateway for all the others.

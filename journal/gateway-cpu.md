@@ -1,5 +1,7 @@
 # A gateway's cost for each message
 
+**Stands.** The code is in `internal/node/apiserver/crowd`.
+
 ## The problem
 
 On 4-core machines, with 70 SDK clients over TLS, a gateway cost 1.3 V a signature, where shared streams on one machine cost it 0.7. Most of the difference was for each message: system calls,

@@ -1,5 +1,7 @@
 # Results that a party has not verified
 
+**Stands.** The code is in `internal/party/requests`.
+
 ## The problem
 
 A party stored whatever signature a coordinator published for an approved request, and erased the share that it kept. One dishonest coordinator could so destroy a signature that another had returned but not yet published, or block an ID that had not been signed. `TestAnInvalidResultErasesNoShare` and its two neighbours show it.

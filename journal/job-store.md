@@ -1,5 +1,7 @@
 # A job's state in PostgreSQL
 
+**Stands.** The code is in `client/sqlstore`. Gateways have [a store of their own](jobs-at-the-gateway.md).
+
 ## Problem
 
 With `synchronous_commit=off`, a crash made `SignJob` give a job a second signature. Behind PgBouncer in transaction mode, up to 44% of its

@@ -1,5 +1,7 @@
 # Key generation
 
+**Stands in part.** The protocol and the keys dealt ahead are in `internal/crypto/dkg` and `internal/keys/create`. A party no longer loads every key as it starts, since they are [on disk](keys-on-disk.md).
+
 The job: 60,000 keys, each from its own DKG, for at most 45 V a key across all seven parties and in 15 s; a label that
 never gets two keys; and a party that restarts in well under a second. V is one `ed25519.Verify`, about 50 µs here.
 Figures are from a 32-core Xeon that other work was loading, on the portable curve code, unless a line says otherwise.

@@ -1,5 +1,7 @@
 # A seat keeps its names by batch
 
+**Stands.** The code is in `internal/party/names`.
+
 ## The problem
 
 A signer on eight cores made 29% of what its cryptography alone can. Its one step was 96% busy. For every request it made an entry, found that again at release, copied the message, and then removed the entry and built a record when the result came. Tries, the referee and held questions would each have added to that.

@@ -1,5 +1,7 @@
 # Commands that reported success on no evidence
 
+**Stands.** The code is in `internal/peers/presence` and `internal/ops/oncall`.
+
 ## The problem
 
 `backup export` and `backup verify` exited with 0 when every party's host refused the connection. The reasoning was that a stopped cluster makes no keys. But it still has them, and a

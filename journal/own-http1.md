@@ -1,5 +1,7 @@
 # Our own HTTP/1.1 loop and listener, or net/http
 
+**Stands.** The code is in `internal/node/apiserver/connections` and `internal/node/paced`.
+
 ## The problem
 
 We [turned down an HTTP/2 of our own](front-door.md#no-goroutine-for-a-connection) because nobody else would find its flaws. The same can be said of our HTTP/1.1 loop

@@ -1,5 +1,7 @@
 # Recovery gives way to signing
 
+**Stands.** The code is in `internal/party/refill` and `internal/party/copying`.
+
 On a machine with few cores to spare, the return of three machines was far worse than their loss. At half the peak on 16 cores, the loss made 1,300 calls late, and the return left 7% and 29% of its 10 s in time, in two runs. Seven parties were stocking 34 lanes, three were copying signatures, and none of that slowed down.
 
 | Problem | Change |

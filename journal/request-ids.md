@@ -1,5 +1,7 @@
 # One signature for each request ID
 
+**Stands.** The code is in `internal/party/names`. [Tries](tries.md) were added later.
+
 ## The problem
 
 A FROST signature is random, so signing a request twice gives two valid signatures. A caller that retries must get the

@@ -1,5 +1,7 @@
 # The result store
 
+**Stands in part.** Results are still in logs of our own, in `internal/party/results`. All stamps now share [one file](one-log.md), and a row has [a handle](copying-signatures.md).
+
 ## The problem
 
 Rule 14 has every party keep every signature, so whatever one record costs is paid seven times a signature, out of a

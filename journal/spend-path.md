@@ -1,5 +1,7 @@
 # From a batch to its signatures
 
+**Stands.** The code is in `internal/party/spend`.
+
 ## The problem
 
 A signature cost 2.6 V at the peak, and the bar was 0.7 of that. Its first half, from making nonces to verifying, took 1.7 V. We expected most of the

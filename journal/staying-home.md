@@ -1,5 +1,7 @@
 # A collapse that the clients kept going
 
+**Stands.** The code is in `internal/caller`.
+
 ## The problem
 
 On seven 4-core machines, each with a party and a gateway, 0.3.0 fell apart when three failed at the peak. The worst ten seconds kept 14 to 34% of first tries in time, and it recovered only when the three came back. We had put that down to a plain lack of cores ([recovery-load.md](recovery-load.md)). That was half of it.

@@ -1,5 +1,7 @@
 # Links and the real host
 
+**Stands in part.** The frames and handshakes are in `internal/host/transport`. Messages now travel in [datagrams](links.md), and the padding is gone.
+
 A batch of about 40 signatures costs about 30 messages. With a goal of 100 us of CPU for each signature, the budget was 10 us a message, for both ends together. Links also have to fail and heal quickly, at round trips of up to 70 ms.
 
 All figures are from a 32-core Xeon VM that was busy with other work. Ranges are over three runs.

@@ -1,5 +1,7 @@
 # Whose word each guard of a revision or succession has
 
+**Stands.** The code is in `internal/ops/cli/admin`.
+
 Model testers found that several guards passed on silence, or on the word of one cell. This is what each rests on, and the options that were turned down.
 
 | Step | Whose word | Why that is enough |

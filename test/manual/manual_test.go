@@ -17,6 +17,7 @@ var (
 	localLink   = regexp.MustCompile(`\]\(([^):#\s]*)(?:#([^)\s]+))?\)`)
 	heading     = regexp.MustCompile(`(?m)^#+ (.+)$`)
 	citation    = regexp.MustCompile(`\bjournal/[a-z0-9./-]+\.md\b`)
+	standing    = regexp.MustCompile(`^# .+\n\n\*\*(Stands|Replaced)\b`)
 	punctuation = regexp.MustCompile(`[^\pL\pN_ -]`)
 )
 
@@ -90,6 +91,15 @@ func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
 		index := dir + "README.md"
 		if entry != index && !strings.Contains(prose(t, index), "]("+name) {
 			t.Errorf("%s has no link to %s", index, name)
+		}
+	}
+}
+
+func TestEveryDecisionSaysWhetherItStands(t *testing.T) {
+	t.Chdir("../../journal")
+	for _, entry := range pages(t, "*.md") {
+		if entry != "README.md" && !standing.MatchString(prose(t, entry)) {
+			t.Errorf("journal/%s needs **Stands.**, **Stands in part.** or **Replaced.** under its title", entry)
 		}
 	}
 }
