@@ -32,6 +32,12 @@ Another model read the code, and found two ways in which a dishonest coordinator
 
 To have each freeze name the mark before it would need no signatures. But a freeze that was certified and then held back could still beat a later one of the same count.
 
+## Keys came before their freezes
+
+A party waited for a twin only if that twin was ahead when first heard, and only while their link lasted. A successor's cells meet before the freezes are carried, so its second cell could copy the handover's end first, and sign with a frozen key. So could a new cell whose source died between the keys and the freezes. A reading found this, and `TestKeysAreNotCopiedAheadOfTheirFreezes` shows it in the simulator, on six new disks.
+
+Keys now travel with the end of their sender's log, and are taken only once that much is synced. To wait before signing would not do, since a restart forgets what was waited for. A liar that withholds its log holds up only its own keys.
+
 ## Options
 
 Only the chosen ones were built.

@@ -3,9 +3,11 @@ package party
 import (
 	"cmp"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/freezes"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -15,4 +17,25 @@ func (p *Party) openFreezes(d host.Disk, box *seal.Box) {
 		Gate: p.trustedGate, Succeeded: p.keys.Succeeded, Stranger: p.keys.Stranger, Audit: p.journal.Record, Announce: p.policies.SetFreezes,
 		Latest: func() *manifest.Manifest { return cmp.Or(p.policies.History().Successor(), p.Manifest()) },
 	})
+}
+
+// keysHost sends keys with word of the freezes that must come before them (rule 36).
+type keysHost struct {
+	host.Host
+	party *Party
+}
+
+func (h keysHost) Send(to ident.Peer, m wire.Message) {
+	if fetched, ok := m.(*wire.Fetched); ok {
+		fetched.Freezes = h.party.freezes.Head()
+	}
+	h.Host.Send(to, m)
+}
+
+func (p *Party) receiveAboutKeys(from ident.Peer, m wire.Message) {
+	if fetched, ok := m.(*wire.Fetched); ok && from.IsParty() {
+		p.freezes.After(from, fetched.Freezes, func() { p.keys.Receive(from, m) })
+		return
+	}
+	p.keys.Receive(from, m)
 }

@@ -90,7 +90,7 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 	p.loadPolicies(d, box)
 	p.openStores(jobs, d, box)
 	p.startCopying()
-	p.keys = keys.Open(h, d, keys.Config{
+	p.keys = keys.Open(keysHost{h, p}, d, keys.Config{
 		Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate, BeforeDealing: p.beforeDealing,
 		Record: func(e event.Event) { p.journal.Record(nil, e) },
 		Memory: t.KeysMemory, Limits: t.KeyLimits,
@@ -157,7 +157,7 @@ func (p *Party) Receive(from ident.Peer, m wire.Message) {
 		return
 	}
 	if m.Type().AboutKeys() {
-		p.keys.Receive(from, m)
+		p.receiveAboutKeys(from, m)
 		return
 	}
 	if p.policies.Receive(from, m) || link == nil {

@@ -31,11 +31,13 @@ type fetching struct {
 	saveAfter       time.Duration
 }
 
-// source is a linked party that has listed its log.
+// source is a linked party that has listed its log, or sent keys.
 type source struct {
 	ident.Peer
 	head, cursor ident.Edition
-	ahead        bool // it is a twin that had more when it was first heard
+	listed       bool
+	ahead        bool // it is a twin that had more when it first listed its log
+	held         held
 
 	ticket      wire.Ticket // of the page that is asked for
 	taking      bool        // that page is in the intake
@@ -66,6 +68,15 @@ func (k *Keeper) source(peer ident.Peer) *source {
 	return nil
 }
 
+func (k *Keeper) follow(peer ident.Peer) *source {
+	s := k.source(peer)
+	if s == nil {
+		s = &source{Peer: peer, cursor: *k.cursor(peer)}
+		k.sources = append(k.sources, s)
+	}
+	return s
+}
+
 func (k *Keeper) cursor(peer ident.Peer) *ident.Edition {
 	i := slices.IndexFunc(k.cursors, func(c cursor) bool { return c.party == peer.Identity() })
 	if i < 0 {
@@ -79,11 +90,10 @@ func (k *Keeper) takeListing(from ident.Peer, m *wire.Listing) {
 	if !from.IsParty() {
 		return
 	}
-	s := k.source(from)
-	if s == nil {
-		s = &source{Peer: from, cursor: *k.cursor(from)}
+	s := k.follow(from)
+	if !s.listed {
+		s.listed = true
 		s.ahead = from.Cell != k.cfg.Self.Cell && !k.level[from.Identity()] && m.FreezeWeight > k.Table.Weight()
-		k.sources = append(k.sources, s)
 	}
 	s.head = m.Freezes
 	if s.head.Version == 0 {
@@ -104,12 +114,14 @@ func (k *Keeper) noteLevel(s *source) {
 }
 
 func (k *Keeper) fetch(s *source) {
-	if s.cursor != s.head && !s.taking && k.cfg.Host.Now() >= s.askAt {
+	wanted := s.listed && s.cursor != s.head || s.held.len() > 0
+	if wanted && !s.taking && k.cfg.Host.Now() >= s.askAt {
 		k.ask(s)
 	}
 }
 
 func (k *Keeper) ask(s *source) {
+	s.held.ask()
 	s.ticket = host.NewTicket(k.cfg.Host)
 	s.wait = min(max(2*s.wait, firstWait), longestWait)
 	s.askAt = k.cfg.Host.Now() + s.wait
@@ -138,6 +150,7 @@ func (k *Keeper) takePage(from ident.Peer, page *wire.FreezeReply) {
 			return
 		}
 		k.noteLevel(s)
+		s.held.release()
 	})
 }
 

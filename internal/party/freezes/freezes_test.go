@@ -378,6 +378,49 @@ func TestANewCellWaitsForItsTwins(t *testing.T) {
 	}
 }
 
+// A successor's cells have met before the freezes are carried to the first, and the end of the handover follows those at once.
+func TestKeysFromATwinWaitForTheFreezesThatItHad(t *testing.T) {
+	c := newCell(t)
+	twin := c.nodes[0]
+	n := c.start(1, 1, nil)
+	c.nodes = append(c.nodes, n)
+	c.list(n, twin)
+	taken := 0
+	sendKeys := func(frozen int) {
+		n.After(twin.cfg.Self, twin.Head(), func() {
+			taken++
+			if !n.stops(frozen) {
+				t.Errorf("keys are taken before freeze %d", frozen)
+			}
+		})
+		c.run()
+	}
+	var page wire.Message
+	c.lost = func(m wire.Message) bool {
+		page = m
+		return m.Type() == wire.TypeFreezeReply
+	}
+	c.make(c.freezing(1))
+	sendKeys(1)
+	c.make(c.freezing(2))
+	for range maxHeld {
+		sendKeys(2)
+	}
+	c.lost = nil
+	n.Receive(twin.cfg.Self, page)
+	c.run()
+	n.Tick()
+	c.run()
+	if taken != maxHeld {
+		t.Fatalf("%d messages were taken", taken)
+	}
+	c.lost = func(wire.Message) bool { return true }
+	sendKeys(2)
+	if taken != maxHeld+1 {
+		t.Error("keys wait although the party has every freeze")
+	}
+}
+
 func TestARestartFetchesOnlyWhatIsNewOrDamaged(t *testing.T) {
 	c := newCell(t)
 	c.grant(policy.Tenancy{Own: []string{"a"}})

@@ -331,6 +331,7 @@ func (m *Fetch) Fields(c *codec.Codec) {
 type Fetched struct {
 	Ticket  Ticket
 	Records []dkg.Record
+	Freezes ident.Edition // where the sender's log of freezes ends
 }
 
 // Type implements Message.
@@ -340,4 +341,5 @@ func (*Fetched) Type() Type { return TypeFetched }
 func (m *Fetched) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	codec.List(c, &m.Records, MaxFetch, (*dkg.Record).Fields)
+	m.Freezes.Fields(c)
 }

@@ -81,6 +81,34 @@ func TestAFreezeOutlastsARestartOfAllAndTheRollbackOfThree(t *testing.T) {
 	})
 }
 
+// Six parties on new disks are as a new cell is: each is level with five peers that have no freeze.
+func TestKeysAreNotCopiedAheadOfTheirFreezes(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.appointOwner()
+		key := w.confirmed[0]
+		_, no := w.freeze(c1, freeze.Target{Key: key})
+		w.require(no == nil, "the freeze gives %v", no)
+		w.filter = func(pc parcel) bool { return pc.kind != wire.TypeFreezeReply }
+		wiped := w.cluster.Everyone().Without(1)
+		for p := range wiped.All() {
+			w.replace(p, w.newDisk(nil, 0))
+		}
+		w.run(5000 * ms)
+		for p := range wiped.All() {
+			status := w.first(p).party.Status()
+			w.require(!status.Ready || status.Keys == 0, "party %d would sign with a frozen key", p)
+		}
+		w.filter = nil
+		w.run(20000 * ms)
+		w.kill(w.first(1))
+		w.settle()
+		after := w.fresh(c1)
+		after.key = key
+		w.mustRefuse(c1, after, service.Denied)
+	})
+}
+
 func TestAFreezeIsDoneOnlyWithFourParties(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()

@@ -1,0 +1,46 @@
+package freezes
+
+import "keelway.example/oncesig/internal/base/ident"
+
+// The parties of a new cell all lack the freezes, so none learns from its peers that it is behind. Each therefore takes
+// keys, and the end of a handover, only after the freezes of the party that sent them. That order outlasts a crash of either.
+
+// maxHeld is for each source. Keys that are dropped are asked for again.
+const maxHeld = 16
+
+// held is what waits for a source's log to be read to its end.
+type held struct {
+	asked   []func() // came before the last page was asked for
+	unasked []func()
+}
+
+func (h *held) len() int { return len(h.asked) + len(h.unasked) }
+
+func (h *held) ask() {
+	h.asked = append(h.asked, h.unasked...)
+	h.unasked = nil
+}
+
+func (h *held) release() {
+	asked := h.asked
+	h.asked = nil
+	for _, then := range asked {
+		then()
+	}
+}
+
+// Head is where the party's log ends.
+func (k *Keeper) Head() ident.Edition { return k.log.head }
+
+// After calls then once the party has synced another's log as far as head. It does not if the link is lost, or too much waits.
+func (k *Keeper) After(from ident.Peer, head ident.Edition, then func()) {
+	if head.Version == 0 || head == *k.cursor(from) {
+		then()
+		return
+	}
+	s := k.follow(from)
+	if s.held.len() < maxHeld {
+		s.held.unasked = append(s.held.unasked, then)
+		k.fetch(s)
+	}
+}
