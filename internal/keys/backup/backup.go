@@ -43,6 +43,8 @@ type Operator struct {
 	// Successor is a later epoch that the party has been shown, or nil. A backup keeps
 	// it, since a restored party that had forgotten it would make keys again.
 	Successor *manifest.Manifest
+	// StoredFreezes, if not nil, visits the party's records of freezes, for Export.
+	StoredFreezes func(visit func(record []byte) error) error
 
 	// Progress, if not nil, is told how far each stage has come. It must be quick, and safe for concurrent use.
 	Progress func(doing string, done, total int)
@@ -75,6 +77,7 @@ type Report struct {
 	Keys        int // in sound transcripts
 	Transcripts int // that are sound
 	Written     int // transcripts that were added or mended
+	Unread      int // of the sound transcripts: an export found them so before, and their files look unchanged
 	// InDoubt counts the labels that have several keys, of which none is known to be confirmed.
 	InDoubt int
 	// Exporter made the last export, at Exported. Both are zero without a sound index.

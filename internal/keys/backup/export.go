@@ -38,6 +38,10 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	if err != nil {
 		return nil, err
 	}
+	frozen := Freezes{Operator: o}
+	if err := frozen.export(e.to, e.inv); err != nil { // first, so that an interrupted export leaves no key thawed
+		return nil, err
+	}
 	if err := e.update(ctx, own); err != nil {
 		return nil, err
 	}
@@ -54,6 +58,7 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	if err := e.takeCensus(ctx); err != nil {
 		return nil, err
 	}
+	e.Problems = append(e.Problems, frozen.Problems...)
 	// The index goes last, so that an interrupted export leaves a sound backup.
 	e.inv.inherited = e.inherited
 	if err := o.replaceIndex(e.to, e.inv, o.newIndex(e.inv, e.files, now)); err != nil {
@@ -66,7 +71,7 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 type export struct {
 	*check
 	to directory
-	mu sync.Mutex // for files and Written
+	mu sync.Mutex // for files, Written and Unread
 }
 
 // update brings the files of transcripts up to date with a party.

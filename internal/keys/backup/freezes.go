@@ -3,14 +3,14 @@ package backup
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"regexp"
-	"slices"
-	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/freeze"
 )
 
@@ -19,6 +19,8 @@ import (
 
 var freezesName = regexp.MustCompile("^freezes-[0-9a-f]{64}$")
 
+func freezesFile(hash ident.Digest) string { return fmt.Sprintf("freezes-%x", hash[:]) }
+
 const freezesPerFile = 4 << 20 // bytes
 
 // Freezes is the records that have been met so far, in a backup or on a party's disk.
@@ -26,6 +28,8 @@ type Freezes struct {
 	Operator
 	freeze.Table
 	Problems []error
+
+	sound []ident.Digest // the files that were read or written
 }
 
 type recordList [][]byte
@@ -51,11 +55,16 @@ func (f *Freezes) Take(encoded []byte) (news bool, _ error) {
 }
 
 // Read merges a backup's records, and passes visit those of each file that were news.
-// It is a problem if that leaves fewer freezes than the index has counted.
+// It is a problem if the index lists a file that is gone, or has counted more freezes.
 func (f *Freezes) Read(backup fs.FS, visit func(records [][]byte) error) error {
 	inv := f.takeInventory(backup) // first, since an export writes it last
 	err := f.merge(backup, visit)
 	f.expect(inv)
+	for _, hash := range inv.freezeFiles { // since no count shows a lost thaw
+		if _, err := sizeOf(backup, freezesFile(hash), maxPack); errors.Is(err, fs.ErrNotExist) {
+			f.Problems = append(f.Problems, err)
+		}
+	}
 	return err
 }
 
@@ -107,21 +116,31 @@ func (f *Freezes) readOne(backup fs.FS, name string) (news [][]byte, _ error) {
 			news = append(news, r)
 		}
 	}
+	f.sound = append(f.sound, sha256.Sum256(plain))
 	return news, nil
 }
 
-// Export adds to the backup in dir the records that it lacks, of those that stored visits.
-func (f *Freezes) Export(dir string, now time.Time, stored func(visit func(record []byte) error) error) error {
-	to, err := openDirectory(dir)
-	if err != nil {
+// export adds the party's records that the backup lacks, and notes what the next index is to say of them.
+func (f *Freezes) export(to directory, inv *inventory) error {
+	if err := f.merge(os.DirFS(to.path), nil); err != nil {
 		return err
 	}
-	if err := f.merge(os.DirFS(dir), nil); err != nil {
+	if err := f.addStored(to); err != nil {
 		return err
+	}
+	f.expect(inv)
+	inv.freezes = max(inv.freezes, f.Weight())
+	inv.freezeFiles = f.sound
+	return nil
+}
+
+func (f *Freezes) addStored(to directory) error {
+	if f.StoredFreezes == nil {
+		return nil
 	}
 	var lacking recordList
 	size := 0
-	err = stored(func(record []byte) error {
+	err := f.StoredFreezes(func(record []byte) error {
 		if news, err := f.Take(record); !news {
 			return err
 		}
@@ -136,22 +155,7 @@ func (f *Freezes) Export(dir string, now time.Time, stored func(visit func(recor
 	if err != nil {
 		return err
 	}
-	if err := f.flush(to, &lacking); err != nil {
-		return err
-	}
-	return f.count(to, now)
-}
-
-// count puts the number of freezes in the index, so that a lost file of them is noticed.
-func (f *Freezes) count(to directory, now time.Time) error {
-	inv := f.takeInventory(os.DirFS(to.path))
-	f.expect(inv)
-	if f.Weight() <= inv.freezes || inv.sound == 0 {
-		return nil
-	}
-	inv.freezes = f.Weight()
-	listed := slices.DeleteFunc(inv.ordered(), func(x *file) bool { return x.listedBy == 0 })
-	return f.replaceIndex(to, inv, f.newIndex(inv, listed, now))
+	return f.flush(to, &lacking)
 }
 
 func (f *Freezes) flush(to directory, records *recordList) error {
@@ -160,5 +164,7 @@ func (f *Freezes) flush(to directory, records *recordList) error {
 	}
 	plain := codec.Append(nil, records.fields)
 	*records = nil
-	return f.writeFile(to, fmt.Sprintf("freezes-%x", sha256.Sum256(plain)), plain)
+	hash := sha256.Sum256(plain)
+	f.sound = append(f.sound, hash)
+	return f.writeFile(to, freezesFile(hash), plain)
 }

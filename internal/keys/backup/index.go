@@ -18,18 +18,19 @@ const indexName = "index"
 // index lists a backup's files, so that a missing one is noticed, and says which runs are
 // confirmed. The party that exported last signs it.
 type index struct {
-	version   int // of its file; the first has no standings
-	party     ident.Party
-	unix      int64
-	ids       []ident.Digest // of the runs that have files of their own
-	standings []standing
-	successor []byte // the manifest of a later epoch, if the party had been shown one
-	ending    []byte // the certificate of the end of the handover to this epoch, if the backup has one
-	packs     []listedPack
-	scrubbed  ident.Digest // the last pack that was read although it had not changed
-	inherited int          // keys, at the last count
-	freezes   uint64       // that the backup is known to have held
-	signature [ed25519.SignatureSize]byte
+	version     int // of its file; the first has no standings
+	party       ident.Party
+	unix        int64
+	ids         []ident.Digest // of the runs that have files of their own
+	standings   []standing
+	successor   []byte // the manifest of a later epoch, if the party had been shown one
+	ending      []byte // the certificate of the end of the handover to this epoch, if the backup has one
+	packs       []listedPack
+	scrubbed    ident.Digest // the last pack that was read although it had not changed
+	inherited   int          // keys, at the last count
+	freezes     uint64       // that the backup is known to have held
+	freezeFiles []ident.Digest
+	signature   [ed25519.SignatureSize]byte
 }
 
 // listedPack is an index's line for a pack. Its length does not depend on how many runs have the same standing.
@@ -96,6 +97,7 @@ func (x *index) contents(c *codec.Codec) {
 		c.Fixed(x.scrubbed[:])
 		codec.Uint(c, &x.inherited)
 		codec.Uint(c, &x.freezes)
+		codec.List(c, &x.freezeFiles, most, func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
 	}
 }
 
@@ -113,7 +115,7 @@ func (o Operator) newIndex(inv *inventory, files []*file, now time.Time) []byte 
 	x := &index{
 		version: indexVersion, party: o.Secret.Number, unix: now.Unix(),
 		successor: inv.successor, ending: inv.ending, scrubbed: inv.scrubbed, inherited: inv.inherited,
-		freezes: inv.freezes,
+		freezes: inv.freezes, freezeFiles: inv.freezeFiles,
 	}
 	for _, f := range files {
 		if f.packed {

@@ -59,18 +59,19 @@ type file struct {
 
 // inventory is all that the index, its copies and the names of the transcripts' files say.
 type inventory struct {
-	index     *index // nil if it is not sound
-	indexErr  error
-	sound     int                // of the index and its copies
-	foreign   []error            // of those that are another cluster's or a newer release's, or look so
-	files     map[fileName]*file // all that are listed, or are there
-	successor []byte             // as the latest index that names one has it
-	ending    []byte             // likewise
-	scrubbed  ident.Digest       // likewise
-	inherited int                // the most that any index has counted
-	freezes   uint64             // likewise
-	copies    []string           // those that an export may remove
-	problems  []error
+	index       *index // nil if it is not sound
+	indexErr    error
+	sound       int                // of the index and its copies
+	foreign     []error            // of those that are another cluster's or a newer release's, or look so
+	files       map[fileName]*file // all that are listed, or are there
+	successor   []byte             // as the latest index that names one has it
+	ending      []byte             // likewise
+	scrubbed    ident.Digest       // likewise
+	freezeFiles []ident.Digest     // as the latest index has them
+	inherited   int                // the most that any index has counted
+	freezes     uint64             // likewise
+	copies      []string           // those that an export may remove
+	problems    []error
 }
 
 func (o Operator) takeInventory(backup fs.FS) *inventory {
@@ -112,6 +113,12 @@ func (o Operator) takeInventory(backup fs.FS) *inventory {
 			inv.file(fileName{id, packed})
 		}
 	}
+	// A pack is written before its contents, so those show that it is missing even if the index is an older one.
+	for _, name := range inv.list(backup, contentsDir) {
+		if id, ok := transcripts.ParseName(name); ok {
+			inv.file(fileName{id, true})
+		}
+	}
 	return inv
 }
 
@@ -146,6 +153,7 @@ func (inv *inventory) add(x *index) {
 		inv.ending = x.ending
 	}
 	inv.scrubbed = x.scrubbed
+	inv.freezeFiles = x.freezeFiles
 	inv.inherited = max(inv.inherited, x.inherited)
 	inv.freezes = max(inv.freezes, x.freezes)
 	for i, id := range x.ids {

@@ -78,7 +78,13 @@ func (e *export) mendAll(ctx context.Context) error {
 		if !f.packed {
 			return e.mendAlone(f)
 		}
-		if (spared[f] || e.pristine(f)) && e.presumeSound(f) {
+		if spared[f] && e.presumeSound(f) {
+			e.mu.Lock()
+			defer e.mu.Unlock()
+			e.Unread += len(f.sound)
+			return nil
+		}
+		if e.pristine(f) && e.presumeSound(f) {
 			return nil
 		}
 		return e.mendPack(f)

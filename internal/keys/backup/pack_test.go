@@ -162,6 +162,29 @@ func TestAnExportHidesNoPackThatItCannotMend(t *testing.T) {
 	s.checkWhole(packedRuns + 1)
 }
 
+func TestAnOlderIndexHidesNoMissingPack(t *testing.T) {
+	s := newPackedSite(t)
+	s.export()
+	older := s.read(indexName)
+	before := s.packs()
+	s.makeSingleKeys("later-", 2)
+	s.export()
+	for _, name := range must(fs.Glob(os.DirFS(s.dir), indexName+"*")) {
+		s.remove(name)
+	}
+	s.write(indexName, older)
+	if r := s.verify(); r.Err() != nil || r.Keys != packedRuns+2 {
+		t.Fatalf("with every pack there, it has %d keys: %v", r.Keys, r.Problems)
+	}
+	s.remove(slices.DeleteFunc(s.packs(), func(pack string) bool { return slices.Contains(before, pack) })[0])
+	restored := must(s.operator(5).Restore(t.Context(), os.DirFS(s.dir), memdisk.New(nil), nil))
+	if s.verify().Err() == nil || restored.Err() == nil {
+		t.Error("verify or restore passes a backup that has lost a pack")
+	}
+	s.export()
+	s.checkWhole(packedRuns + 2)
+}
+
 func TestExportsReadUnchangedPacksInTurn(t *testing.T) {
 	set(t, &scrubBytes, 1)
 	s := newPackedSite(t)
@@ -173,8 +196,8 @@ func TestExportsReadUnchangedPacksInTurn(t *testing.T) {
 	}
 	rotAll()
 	for i := range leastFiles {
-		if r := s.export(); r.Written != 1 {
-			t.Fatalf("export %d has mended %d packs", i, r.Written)
+		if r := s.export(); r.Written != 1 || r.Unread != packedRuns-3 {
+			t.Fatalf("export %d has mended %d packs, and says that it left %d runs unread", i, r.Written, r.Unread)
 		}
 	}
 	s.checkWhole(packedRuns)

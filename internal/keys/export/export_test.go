@@ -3,10 +3,10 @@ package export
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -52,8 +52,9 @@ func newSite(tb testing.TB) *site {
 	s.keys = s.makeKeys("tenant", 3)[1:]
 	s.treasury = s.makeKeys("treasury", 1)[0]
 	s.keys = append(s.keys, s.makeKeys("tenant", 1)...)
+	random := rand.NewChaCha8([32]byte{3}) // each process of a fuzzer must come to the same order
 	for i := range 3 {
-		self, admin, err := secret.NewOperator(rand.Reader, ident.Party(i+1))
+		self, admin, err := secret.NewOperator(random, ident.Party(i+1))
 		s.check(err)
 		s.receivers = append(s.receivers, self)
 		s.admins = append(s.admins, admin)
@@ -265,7 +266,7 @@ func TestAnOrderCountsOnlyInItsEpoch(t *testing.T) {
 	s := newSite(t)
 	f := s.signed(s.keys...)
 	old := s.Cluster
-	s.Cluster = must(s.Succeed(rand.Reader, 4, 7, fourDealers))
+	s.Cluster = must(s.Succeed(rand.NewChaCha8([32]byte{4}), 4, 7, fourDealers))
 	s.dealsNothing(f, s.dealer(2), "another cluster or epoch")
 	_, err := Draft(s.Manifest, fourDealers, old.Manifest.Parties[:2], 2, s.keys)
 	s.refused(err, "repeats a key of a party")

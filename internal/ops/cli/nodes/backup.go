@@ -50,15 +50,12 @@ func newBackupCmd() *cobra.Command {
 
 func exportBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error) {
 	o.Thorough, _ = cmd.Flags().GetBool("full")
+	o.StoredFreezes = freezesOf(o, dataDir, dir).stored
 	report, err := o.Export(cmd.Context(), os.DirFS(dataDir), dir, time.Now())
 	if errors.Is(err, backup.ErrNoKeys) {
 		err = fmt.Errorf("%w: %s", err, dataDir)
 	}
-	if err != nil {
-		return report, err
-	}
-	frozen := freezesOf(o, dataDir, dir)
-	return frozen.report(report, frozen.Export(dir, time.Now(), frozen.stored))
+	return report, err
 }
 
 func verifyBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error) {
@@ -232,6 +229,9 @@ func printBackupReport(cmd *cobra.Command, verb string, r *backup.Report) error 
 	}
 	if verb == "export" || verb == "restore" {
 		fmt.Fprintf(out, "%d transcripts written\n", r.Written)
+	}
+	if r.Unread > 0 {
+		fmt.Fprintf(out, "%d transcripts look unchanged and were not read; `oncesig backup verify` reads them all\n", r.Unread)
 	}
 	for _, problem := range r.Problems {
 		fmt.Fprintln(cmd.ErrOrStderr(), problem)
