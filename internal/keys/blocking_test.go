@@ -2,6 +2,7 @@ package keys
 
 import (
 	"flag"
+	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
@@ -23,6 +24,11 @@ func limitsFor(seed uint64) store.Limits {
 		return tiny
 	}
 	return ample
+}
+
+func inRAMAndIndexed(t *testing.T, test func(*testing.T, store.Limits)) {
+	t.Run("in RAM", func(t *testing.T) { test(t, ample) })
+	t.Run("indexed", func(t *testing.T) { test(t, tiny) })
 }
 
 // blocking lets a test ask a store about anything that it has, with no step or job.

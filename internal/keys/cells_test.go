@@ -405,21 +405,23 @@ func TestThreeLiarsCannotHideAKeyFromThoseWhoLackItsCertificate(t *testing.T) {
 
 func TestNoKeyIsShownBeforeItsCertificateIsOnDisk(t *testing.T) {
 	t.Parallel()
-	n := newLimitedNetwork(t, 2, 3, 1, ample)
-	n.create("other")
-	late := n.newPuppet()
-	late.all(wire.TypeDeal, wire.TypeCheck, wire.TypeStore)
-	for _, x := range n.parties() {
-		x.stalled = true
-		n.coordinator(2).Send(x.peer, late.message(wire.TypeCertify, x.peer.Party))
-	}
-	n.pass(time.Second)
-	if o := call(n, n.coordinator(1).desk.Find, service.FindKey{Group: "g", Label: "a"}); n.party(1).Count() != 2 || o.refusal == nil {
-		t.Errorf("a key that a power cut would leave unfinished was found: %v", o.value)
-	}
-	if keys := n.party(1).store; keys.RunOf(keys.Named("g", "a")).Standing() == store.Confirmed {
-		t.Error("it is confirmed, which a twin would take on trust")
-	}
+	inRAMAndIndexed(t, func(t *testing.T, limits store.Limits) {
+		n := newLimitedNetwork(t, 2, 3, 1, limits)
+		n.create("other")
+		late := n.newPuppet()
+		late.all(wire.TypeDeal, wire.TypeCheck, wire.TypeStore)
+		for _, x := range n.parties() {
+			x.writesHang = true
+			n.coordinator(2).Send(x.peer, late.message(wire.TypeCertify, x.peer.Party))
+		}
+		n.pass(time.Second)
+		if o := call(n, n.coordinator(1).desk.Find, service.FindKey{Group: "g", Label: "a"}); n.party(1).Count() != 2 || o.refusal == nil {
+			t.Errorf("a key that a power cut would leave unfinished was found: %v", o.value)
+		}
+		if keys := n.party(1).store; keys.RunOf(keys.Named("g", "a")).Standing() == store.Confirmed {
+			t.Error("it is confirmed, which a twin would take on trust")
+		}
+	})
 }
 
 func TestConfirmedKeysAreFoundAfterARestartWithTheSecondCellDown(t *testing.T) {

@@ -201,31 +201,33 @@ func TestKeysThatClashedAreRestoredWithTheSecondCellDown(t *testing.T) {
 
 func TestAJuniorKeyIsNotShownWhileItsRivalIsMissing(t *testing.T) {
 	t.Parallel()
-	n := newLimitedNetwork(t, 3, 5, 1, ample)
-	lost, latest := n.makeAndLose("a", "b")
-	n.create("a")
-	n.restoreOn(n.party(1), latest, n.party(1).disk)
-	standings := without(n.party(2).disk, transcriptDir, "keys/shares", indexDir, pendingDir)
-	n.killAll(n.parties())
-	for p := range n.Manifest.Cluster().Everyone().All() {
-		d := n.restore(ident.Peer{Party: p}, latest, memdisk.New(nil))
-		if p == 2 {
-			d = without(d, confirmedDir)
-			for _, f := range standings.Files() {
-				_ = d.Replace(f.Name, must(standings.Read(f.Name)))
+	inRAMAndIndexed(t, func(t *testing.T, limits store.Limits) {
+		n := newLimitedNetwork(t, 3, 5, 1, limits)
+		lost, latest := n.makeAndLose("a", "b")
+		n.create("a")
+		n.restoreOn(n.party(1), latest, n.party(1).disk)
+		standings := without(n.party(2).disk, transcriptDir, "keys/shares", indexDir, pendingDir)
+		n.killAll(n.parties())
+		for p := range n.Manifest.Cluster().Everyone().All() {
+			d := n.restore(ident.Peer{Party: p}, latest, memdisk.New(nil))
+			if p == 2 {
+				d = without(d, confirmedDir)
+				for _, f := range standings.Files() {
+					_ = d.Replace(f.Name, must(standings.Read(f.Name)))
+				}
 			}
+			n.startParty(0, p, d)
 		}
-		n.startParty(0, p, d)
-	}
-	n.meddle = func(p *packet) bool {
-		if a, ok := p.m.(*wire.KeyAnswer); ok && p.from.peer.Party == 2 && len(a.Keys) > 0 {
-			t.Errorf("the party gives the label to %v", a.Keys)
+		n.meddle = func(p *packet) bool {
+			if a, ok := p.m.(*wire.KeyAnswer); ok && p.from.peer.Party == 2 && len(a.Keys) > 0 {
+				t.Errorf("the party gives the label to %v", a.Keys)
+			}
+			return p.m.Type() != wire.TypeCatalog
 		}
-		return p.m.Type() != wire.TypeCatalog
-	}
-	if call(n, n.coordinator(1).desk.Find, service.FindKey{Group: "g", Label: "a"}); n.party(2).Find(lost[0].ID) == nil {
-		t.Error("the party lacks the junior key")
-	}
+		if call(n, n.coordinator(1).desk.Find, service.FindKey{Group: "g", Label: "a"}); n.party(2).Find(lost[0].ID) == nil {
+			t.Error("the party lacks the junior key")
+		}
+	})
 }
 
 // The void run has a label that no confirmed key has, and that is being made when the liar speaks.

@@ -127,18 +127,20 @@ func TestAPendingTranscriptStaysUntilItsCertificateIsOnDisk(t *testing.T) {
 // A process that dies between a write and its sync leaves pages that can be read, and yet lost.
 func TestWhatADeadProcessLeftUnsyncedIsSyncedBeforeItCounts(t *testing.T) {
 	t.Parallel()
-	n := newLimitedNetwork(t, 2, 3, 1, ample)
-	keys := n.create("a")
-	for _, x := range n.parties() {
-		d := memdisk.New(nil)
-		for _, f := range must(x.disk.List(transcriptDir)) {
-			name := transcriptDir + "/" + f.Name
-			_ = d.Append(name, must(x.disk.Read(name)), false)
+	inRAMAndIndexed(t, func(t *testing.T, limits store.Limits) {
+		n := newLimitedNetwork(t, 2, 3, 1, limits)
+		keys := n.create("a")
+		for _, x := range n.parties() {
+			d := memdisk.New(nil)
+			for _, f := range must(x.disk.List(transcriptDir)) {
+				name := transcriptDir + "/" + f.Name
+				_ = d.Append(name, must(x.disk.Read(name)), false)
+			}
+			n.restartOn(x, d)
 		}
-		n.restartOn(x, d)
-	}
-	n.create("a")
-	n.checkSettled(keys)
+		n.create("a")
+		n.checkSettled(keys)
+	})
 }
 
 func TestALogThatIsRemovedWhileRunningIsMended(t *testing.T) {
@@ -182,18 +184,27 @@ func TestNoConfirmedKeyIsLostToAPowerCut(t *testing.T) {
 
 func TestAStalledDiskTiesUpFewWorkers(t *testing.T) {
 	t.Parallel()
-	n := newLimitedNetwork(t, 2, 3, 1, ample)
-	key := n.create("a")[0].ID
-	x := n.party(1)
-	x.stalled = true
-	for i := range 16 {
-		for number := range uint16(2) {
-			d := n.coordinator(number + 1).desk
-			begin(n, d.Create, service.CreateKeys{Group: fmt.Sprint("g", i), Labels: []string{fmt.Sprint(number)}})
-			d.VerificationShares(key, func([]curve.Eighth) {})
+	inRAMAndIndexed(t, func(t *testing.T, limits store.Limits) {
+		n := newLimitedNetwork(t, 2, 3, 1, limits)
+		key := n.create("a")[0].ID
+		x := n.party(1)
+		x.stalled = true
+		for i := range 16 {
+			for number := range uint16(2) {
+				d := n.coordinator(number + 1).desk
+				begin(n, d.Create, service.CreateKeys{Group: fmt.Sprint("g", i), Labels: []string{fmt.Sprint(number)}})
+				d.VerificationShares(key, func([]curve.Eighth) {})
+			}
 		}
-	}
-	if n.pass(10 * time.Second); x.store.Unfinished() != 32 || len(x.stuck) > store.ErrandsAtOnce+2 {
-		t.Errorf("%d runs and their retries hold %d workers", x.store.Unfinished(), len(x.stuck))
-	}
+		locks := 32
+		workers := store.ErrandsAtOnce + 2
+		if limits == tiny { // no run gets past the search for its label
+			locks = 0
+			workers += store.LookupsAtOnce
+		}
+		n.pass(10 * time.Second)
+		if x.store.Unfinished() != locks || len(x.stuck) > workers {
+			t.Errorf("%d runs and their retries hold %d workers", x.store.Unfinished(), len(x.stuck))
+		}
+	})
 }

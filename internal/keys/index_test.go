@@ -55,6 +55,26 @@ func TestIndexesThatGoBadUnderEveryRunningPartyLoseNoKey(t *testing.T) {
 	}
 }
 
+func TestAPartyThatIsCertainCallsNoKeyUnknownThatItCannotRead(t *testing.T) {
+	t.Parallel()
+	n := newLimitedNetwork(t, 2, 3, 1, tiny)
+	keys := n.indexed("a", 6)
+	x := n.party(1)
+	for _, f := range x.disk.Files() {
+		if strings.HasSuffix(f.Name, index.Suffix) {
+			must(0, x.disk.Replace(f.Name, make([]byte, f.Size)))
+		}
+	}
+	if !x.copier.Certain() {
+		t.Fatal("the party would call no key unknown anyway")
+	}
+	n.untilReadable(x, keys)
+	n.untilCertain(x, keys)
+	if x.edition != 1 {
+		t.Error("the party never met the damage")
+	}
+}
+
 func TestPeersReadTheCatalogAgainOfAPartyThatRebuildsItsIndex(t *testing.T) {
 	t.Parallel()
 	n := newLimitedNetwork(t, 2, 3, 1, tiny)

@@ -55,6 +55,8 @@ type node struct {
 	stalled bool     // its disk never answers
 	stuck   []func() // the jobs that wait for it
 	unstuck []func() // the steps that would follow them
+
+	writesHang bool // its disk answers only reads
 }
 
 // stallable is a node's host, with a disk that may be stalled.
@@ -69,7 +71,25 @@ func (s stallable) Work(class host.Class, job, done func()) {
 		s.of.unstuck = append(s.of.unstuck, done)
 		return
 	}
+	if class == host.IO && s.of.writesHang {
+		s.readOnly(job, done)
+		return
+	}
 	s.Host.Work(class, job, done)
+}
+
+// readOnly never ends a job that changes the disk.
+func (s stallable) readOnly(job, done func()) {
+	wrote := false
+	s.Host.Work(host.IO, func() {
+		before := s.of.disk.Files()
+		job()
+		wrote = !slices.Equal(before, s.of.disk.Files())
+	}, func() {
+		if !wrote {
+			done()
+		}
+	})
 }
 
 type packet struct {

@@ -29,14 +29,22 @@ func (n *network) untilCertain(x *node, keys []service.KeyInfo) {
 	n.t.Helper()
 	var absent ident.Key
 	binary.BigEndian.PutUint64(absent[:], n.rng.Uint64())
-	n.until("certainty", func() bool {
-		if !x.Unknown(absent) {
-			return false
+	n.until("certainty", func() bool { return x.Unknown(absent) })
+	n.checkHeld(x, keys)
+}
+
+// untilReadable asks a party for the keys at each step while its index cannot give them, and fails if it calls one unknown.
+func (n *network) untilReadable(x *node, keys []service.KeyInfo) {
+	n.t.Helper()
+	n.until("a sound index", func() bool {
+		for _, key := range keys {
+			if x.Unknown(key.ID) {
+				n.t.Fatalf("%v calls %v unknown", x.peer, key)
+			}
 		}
 		_, unread := x.store.LookNow(toVouch(service.VouchKeys{Keys: keys}))
-		return unread == nil // or else it would say that it did not look
+		return unread == nil
 	})
-	n.checkHeld(x, keys)
 }
 
 func sameShare(a, b *Share) bool {
@@ -135,6 +143,7 @@ func TestAnyDamagedFileIsMended(t *testing.T) {
 			d := good.Snapshot()
 			damage(d)
 			x := n.startParty(0, 1, d)
+			n.untilReadable(x, keys)
 			n.untilCertain(x, keys)
 			n.pass(time.Second)
 			n.checkShares(keys[0].ID)

@@ -209,23 +209,25 @@ func TestAStrandedKeyStopsNoListingAfterRestarts(t *testing.T) {
 
 func TestNoKeyIsShownBeforeItsStandingIsOnDisk(t *testing.T) {
 	t.Parallel()
-	n := newLimitedNetwork(t, 2, 3, 1, ample)
-	n.addCell(1)
-	n.pass(time.Second)
-	n.meddle = func(p *packet) bool { return p.from.peer.Cell == 0 || p.m.Type() != wire.TypeCatalog }
-	n.tryCreate("a")
-	for _, x := range n.cell(0) {
-		x.stalled = true
-	}
-	n.meddle = nil
-	n.pass(5 * time.Second)
-	if runs := n.party(1).store.Runs(); len(runs) != 1 || runs[0].Standing() != store.Confirmed {
-		t.Fatal("the key is not confirmed in memory")
-	}
-	desk := n.coordinator(1).desk
-	if find, list := call(n, desk.Find, service.FindKey{Group: "g", Label: "a"}), call(n, desk.List, service.ListKeys{}); find.refusal == nil || list.refusal == nil {
-		t.Errorf("after a power cut, listings would leave out the key of %v and %v", find.value, list.value)
-	}
+	inRAMAndIndexed(t, func(t *testing.T, limits store.Limits) {
+		n := newLimitedNetwork(t, 2, 3, 1, limits)
+		n.addCell(1)
+		n.indexed("other", 1)
+		n.meddle = func(p *packet) bool { return p.from.peer.Cell == 0 || p.m.Type() != wire.TypeCatalog }
+		n.tryCreate("a")
+		for _, x := range n.cell(0) {
+			x.writesHang = true
+		}
+		n.meddle = nil
+		n.pass(5 * time.Second)
+		if runs := n.party(1).store.Runs(); len(runs) != 2 || runs[1].Standing() != store.Confirmed {
+			t.Fatal("the key is not confirmed in memory")
+		}
+		desk := n.coordinator(1).desk
+		if find, list := call(n, desk.Find, service.FindKey{Group: "g", Label: "a"}), call(n, desk.List, service.ListKeys{}); find.refusal == nil || list.refusal == nil {
+			t.Errorf("after a power cut, listings would leave out the key of %v and %v", find.value, list.value)
+		}
+	})
 }
 
 func TestAKeyWhoseStandingWasLostIsLeftOutOfNoListing(t *testing.T) {

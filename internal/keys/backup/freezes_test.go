@@ -55,7 +55,7 @@ func TestALostFileOfFreezesOrThawsIsNoticedAndMended(t *testing.T) {
 		}
 	}
 
-	for _, name := range files {
+	for _, name := range must(fs.Glob(os.DirFS(s.dir), "freezes-*")) {
 		s.remove(name)
 	}
 	if s.export().Err() == nil || len(s.freezes().Problems) == 0 {

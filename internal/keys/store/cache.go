@@ -132,7 +132,7 @@ func (st *Store) Load(ids []ident.Key, done func(shares []*Share, looked bool)) 
 		}
 	}
 	each := int(max(loadJobTime/max(st.cache.readTime, 1), 1))
-	each = max(each, len(ids)/lookupsAtOnce)
+	each = max(each, len(ids)/LookupsAtOnce)
 	for first := 0; first < len(ids) && len(st.segments) > 0; first += each {
 		jobs++
 		st.loadSome(ids[first:min(first+each, len(ids))], func(found []*Share, err error) {

@@ -12,8 +12,8 @@ const (
 	// ErrandsAtOnce bounds the jobs that wait for the disk, beside one writer for each directory.
 	// The host has few workers for that, and signing needs them too.
 	ErrandsAtOnce = 8
-	// lookupsAtOnce is as many more, for searches of the index that a client waits for.
-	lookupsAtOnce = 16
+	// LookupsAtOnce is as many more, for searches of the index that a client waits for.
+	LookupsAtOnce = 16
 	maxSearches   = 4096 // that wait, in each queue
 )
 
