@@ -39,7 +39,7 @@ func (b build) finding() Finding {
 	case !b.vectors:
 		return Finding{OK, subject, "portable; the faster code needs an x86 CPU with AVX2 and FMA", ""}
 	case b.asked:
-		return Finding{Warn, subject, slow + "by " + b.release + ", which leaves its vector code out", "use a release's binary, or run `make build` with Go 1.26 or 1.27"}
+		return Finding{Warn, subject, slow + "by " + b.release + ", which leaves its vector code out", "use a release's binary, or run `make build` with Go 1.26"}
 	}
 	return Finding{Warn, subject, slow + "without GOEXPERIMENT=simd", "use a release's binary, or run `make build`, which sets that"}
 }

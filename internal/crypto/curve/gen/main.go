@@ -15,13 +15,10 @@ import (
 var files = map[string]func(*writer){
 	"portable_field.go":       portableSource,
 	"avx2_field.go":           func(w *writer) { vectorWriter{writer: w, backend: "fourLanes", element: "quad", lanes: 4}.source() },
-	"avx512_integer_go126.go": func(w *writer) { integerWriter{w, "!go1.27", "%s.ShiftAllLeftConcat(estimateBit, %s)"}.source() },
-	"avx512_integer_go127.go": func(w *writer) {
-		integerWriter{w, "go1.27 && !go1.28", "%s.ShiftAllLeftConcatMod64(%s, estimateBit)"}.source()
-	},
-	"avx512_tables.go": tablesSource,
-	"avx2_hashes.go":   quadHashesSource,
-	"avx512_hashes.go": hashesSource,
+	"avx512_integer_field.go": func(w *writer) { integerWriter{w}.source() },
+	"avx512_tables.go":        tablesSource,
+	"avx2_hashes.go":          quadHashesSource,
+	"avx512_hashes.go":        hashesSource,
 	"avx512_float_field.go": func(w *writer) {
 		vectorWriter{writer: w, backend: "eightFloats", element: "wide", lanes: 8, residue: true}.source()
 	},

@@ -5,7 +5,7 @@ package curve
 import "simd/archsimd"
 
 // archsimd is an experiment, and each release of Go renames some of it. These are
-// the names of Go 1.26. A release that has no such file gets the portable code.
+// the names of Go 1.26. A later release gets the portable code.
 
 // shiftCounts is what a signed vector is shifted by.
 type shiftCounts = archsimd.Int64x8
