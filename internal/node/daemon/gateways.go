@@ -72,17 +72,25 @@ func (g *gateway) fault() error { return cmp.Or(g.unreadable, g.clash) }
 func loadGateways(cfg *config.Coordinator, log *slog.Logger) (*gateways, error) {
 	gs := &gateways{log: log}
 	for _, files := range cfg.AllGateways() {
-		g := &gateway{Gateway: files}
-		gs.list = append(gs.list, g)
-		if err := g.loadClient(); err != nil {
+		g, err := gs.add(files, nil)
+		gs.assign()
+		if err := cmp.Or(err, g.fault()); err != nil {
 			return nil, err
-		}
-		g.tokens, g.unreadable = LoadTokens(g.TokenFile)
-		if gs.assign(); g.fault() != nil {
-			return nil, g.fault()
 		}
 	}
 	return gs, nil
+}
+
+// add lists a gateway and reads its files. If its client's secret cannot be read,
+// that is the error, and it keeps the secret that one of old had from that file.
+func (gs *gateways) add(files config.Gateway, old []*gateway) (*gateway, error) {
+	g := &gateway{Gateway: files}
+	gs.list = append(gs.list, g)
+	if i := slices.IndexFunc(old, func(o *gateway) bool { return o.Client == g.Client }); i >= 0 {
+		g.client = old[i].client
+	}
+	g.tokens, g.unreadable = LoadTokens(g.TokenFile)
+	return g, g.loadClient()
 }
 
 func (g *gateway) loadClient() error {

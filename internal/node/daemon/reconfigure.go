@@ -37,13 +37,7 @@ func (gs *gateways) replace(all []config.Gateway) {
 	old := gs.list
 	gs.list = nil
 	for _, files := range all {
-		g := &gateway{Gateway: files}
-		if i := slices.IndexFunc(old, func(o *gateway) bool { return o.Client == g.Client }); i >= 0 {
-			g.client = old[i].client
-		}
-		_ = g.loadClient()
-		g.tokens, g.unreadable = LoadTokens(g.TokenFile)
-		gs.list = append(gs.list, g)
+		_, _ = gs.add(files, old)
 	}
 	gs.assign()
 	gs.publish()
