@@ -1,12 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
@@ -26,13 +28,18 @@ func statusSays(c *testcluster.Cluster, phrases ...string) {
 	})
 }
 
-func TestAPartyHoldsMoreKeysThanFitInItsMemory(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3, Coordinators: 1, Party: func(n *dev.Node, cfg *config.Party) {
+// withASmallParty gives party 1 memory for only a few thousand keys.
+func withASmallParty() dev.Plan {
+	return dev.Plan{Threshold: 2, Parties: 3, Coordinators: 1, Party: func(n *dev.Node, cfg *config.Party) {
 		if n.Peer.Party == 1 {
 			cfg.Memory = 56 << 20
 		}
-	}}})
+	}}
+}
+
+func TestAPartyHoldsMoreKeysThanFitInItsMemory(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Plan: withASmallParty()})
 	api := c.Client()
 	small := c.Party(1)
 	const leastForAKey = 350 // in RAM, with such a label
@@ -64,6 +71,35 @@ func TestAPartyHoldsMoreKeysThanFitInItsMemory(t *testing.T) {
 		_, err := c.Run("sign", "--key", label(int64(i), i), "--message", "with the small party")
 		c.Must(err)
 	}
+}
+
+// A file in the place of the index stands for a full volume, so no key can leave the party's RAM.
+func TestAPartyWhoseKeysFillItsMemoryWarnsAndThenMakesNoMore(t *testing.T) {
+	c := start(t, testcluster.Options{Plan: withASmallParty()})
+	small := c.Party(1)
+	index := filepath.Join(small.DataDir, "keys/index")
+	c.Await(func() error { return errors.Join(os.RemoveAll(index), os.WriteFile(index, nil, 0o600)) })
+
+	var keys []client.Key
+	fillTo := func(percent int64) {
+		for s := c.Status(small); s.KeysMemoryBytes*100 < s.KeysRoomBytes*percent; s = c.Status(small) {
+			labels := make([]string, 250)
+			for i := range labels {
+				labels[i] = fmt.Sprintf("%0128d", len(keys)+i)
+			}
+			made, err := c.api.CreateKeys(t.Context(), "", labels, nil)
+			c.Must(err)
+			keys = append(keys, made...)
+		}
+	}
+	fillTo(85)
+	statusSays(c.Cluster, "ALARM keys_memory_low: party 1")
+	fillTo(100)
+	c.awaitOutput(false, "raise its memory", 1, "keys", "create", "one more", "--timeout", "1s")
+	c.signs(keys[len(keys)-1])
+
+	c.Must(os.Remove(index))
+	c.awaitOutput(true, "one more", 1, "keys", "create", "one more")
 }
 
 func TestDoctorAndStatusReportAFirstStartMarkThatComesBack(t *testing.T) {
