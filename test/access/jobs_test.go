@@ -124,3 +124,26 @@ func TestDoctorChecksTheJobStore(t *testing.T) {
 	c.Must(os.Remove(c.Jobs.File))
 	c.diagnoses(c.Coordinators[0].Config, false, `jobs +the database is empty`)
 }
+
+func TestAClientThatMayNotSignBindsNoName(t *testing.T) {
+	c := start(t, withGuests(t, t.TempDir(), dev.Namespace))
+	own := c.jobsOf(c.Token)
+	guest := c.jobsOf(guestToken(dev.Namespace))
+	bindsNothing := func(who string) {
+		job := client.Job{ID: who, Key: c.Keys[0].ID, Message: []byte("pay 20 to bob")}
+		_, err := guest.Sign(t.Context(), job)
+		c.denied(who+", signing", err)
+		_, err = guest.Cancel(t.Context(), job)
+		c.denied(who+", cancelling", err)
+		job.Message = message
+		if _, err := own.Sign(t.Context(), job); err != nil {
+			t.Errorf("after %s, the owner gets %v", who, err)
+		}
+	}
+	bindsNothing("a client that is not listed")
+	c.guest()
+	c.editGuest(c.Parties, func(guest *policy.Client) { guest.Read = []string{client.DefaultGroup} })
+	bindsNothing("a client that only reads")
+	c.amend(c.Parties[:4], c.revokeGuest)
+	bindsNothing("a revoked client")
+}

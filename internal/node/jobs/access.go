@@ -23,9 +23,13 @@ const (
 
 // mayRead returns a refusal for each key whose signatures the client may not see now, and nil for the others.
 func (g *Gateway) mayRead(ctx context.Context, keys []service.GetKey) []*service.Refusal {
+	asked := time.Now()
 	refusals, err := g.readers.Do(ctx, "", keys)
 	if err != nil {
-		return slices.Repeat([]*service.Refusal{unanswered(err)}, len(keys))
+		refusals = slices.Repeat([]*service.Refusal{unanswered(err)}, len(keys))
+	}
+	for _, no := range refusals {
+		g.standing.note(asked, no)
 	}
 	return refusals
 }

@@ -45,6 +45,8 @@ type task struct {
 	allowed bool
 }
 
+func (t *task) signer() service.GetKey { return service.GetKey{ID: t.Key, Path: t.Path} }
+
 // run answers on time with what it has. The round that is then with the parties still has its
 // replies stored, or a job whose every step is slow would never get further.
 func (g *Gateway) run(arrived time.Time, goal job.Goal, requests []Request) []Result {
@@ -56,6 +58,8 @@ func (g *Gateway) run(arrived time.Time, goal job.Goal, requests []Request) []Re
 	ctx, finish := context.WithDeadline(context.Background(), arrived.Add(answerWithin))
 	go func() {
 		defer finish()
+		b.makeIDs()
+		b.screen(ctx)
 		b.record(ctx)
 		for round := 0; round < maxRounds && ctx.Err() == nil; round++ {
 			b.ask()
@@ -97,6 +101,26 @@ func (b *batch) end(t *task, result Result) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.results[t.place] = result
+}
+
+// screen ends the tasks that may not write. One key usually shows that all may.
+func (b *batch) screen(ctx context.Context) {
+	tasks := b.at(job.Store)
+	first := min(1, len(tasks))
+	for _, some := range [][]*task{tasks[:first], tasks[first:]} {
+		if len(some) == 0 || b.standing.good() {
+			return
+		}
+		keys := make([]service.GetKey, len(some))
+		for i, t := range some {
+			keys[i] = t.signer()
+		}
+		for i, no := range b.mayRead(ctx, keys) {
+			if no != nil {
+				b.end(some[i], Result{Refusal: no})
+			}
+		}
+	}
 }
 
 // record takes each task as far as the store can, so that it has ended or needs the parties.
@@ -187,7 +211,7 @@ func (b *batch) release(ctx context.Context, held []heldResult) {
 	}
 	keys := make([]service.GetKey, len(held))
 	for i, h := range held {
-		keys[i] = service.GetKey{ID: h.task.Key, Path: h.task.Path}
+		keys[i] = h.task.signer()
 	}
 	for i, no := range b.mayRead(ctx, keys) {
 		if no != nil {
@@ -224,11 +248,13 @@ func (b *batch) ask() {
 		}
 		sent = append(sent, &calls[i])
 	}
+	asked := time.Now()
 	answers.Add(len(sent))
 	b.parties.Submit(sent)
 	answers.Wait()
 	for i, t := range tasks {
 		if !t.ended {
+			b.standing.note(asked, calls[i].Refusal)
 			b.hear(t, &calls[i])
 		}
 	}

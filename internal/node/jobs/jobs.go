@@ -1,6 +1,6 @@
 // Package jobs signs under callers' own names, at a gateway (rule 34). A new job takes this path:
 //
-//  1. The store binds its name to its content and a request ID.
+//  1. If the parties have just accepted the client, the store binds its name to its content and a request ID.
 //  2. The parties sign that ID.
 //  3. The store takes the signature.
 //  4. The caller gets what the store then holds, which may be another worker's.
@@ -69,6 +69,7 @@ type Gateway struct {
 	namespace string
 	space     string
 	parties   Parties
+	standing  standing
 	readers   gather.Queue[service.GetKey, *service.Refusal]
 }
 

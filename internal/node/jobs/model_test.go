@@ -35,6 +35,7 @@ type world struct {
 	cell      ident.Cell
 	refuses   func(*service.Call) *service.Refusal // if set, it is asked first
 	revoked   bool
+	questions int
 	row       store.Row
 	stored    map[string]bool // the IDs that the row has had
 	signed    map[string]bool
@@ -84,7 +85,7 @@ func (w *world) Swap(_ context.Context, _ string, writes []store.Write) (rows []
 	if w.fault() {
 		return nil, errors.New("the commit's reply was lost")
 	}
-	return []store.Row{w.row}, nil
+	return slices.Repeat([]store.Row{w.row}, len(writes)), nil
 }
 
 func (w *world) Stamp() (stamp ident.Stamp, _ bool) {
@@ -96,6 +97,7 @@ func (w *world) FindAll(_ context.Context, r service.FindKeys) (found []service.
 	w.travel()
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.questions++
 	if w.revoked {
 		return nil, &service.Refusal{Code: service.Denied}
 	}
@@ -341,5 +343,44 @@ func TestADamagedSignatureIsNotGiven(t *testing.T) {
 		w.row.End[0]++
 		w.want("retry", sign(g))
 		w.want("retry", cancel(g))
+	})
+}
+
+func TestARevokedClientBindsNoName(t *testing.T) {
+	for name, before := range map[string]func(*world, *jobs.Gateway){
+		"at a new gateway": func(*world, *jobs.Gateway) {},
+		"a second after its last signature": func(w *world, g *jobs.Gateway) {
+			w.want("signed", sign(g))
+			time.Sleep(time.Second)
+		},
+		"once it has been denied": func(w *world, g *jobs.Gateway) {
+			w.begin(g)
+			w.refuse(service.Refusal{Code: service.Denied}, always)
+			w.want("denied", sign(g))
+		},
+	} {
+		inWorld(t, func(w *world, g *jobs.Gateway) {
+			before(w, g)
+			w.row = store.Row{}
+			w.revoked = true
+			for _, result := range g.Sign(time.Now(), []jobs.Request{payout, payout}) {
+				w.want("denied", result)
+			}
+			if w.row.ID != "" {
+				t.Errorf("it bound a name %s", name)
+			}
+		})
+	}
+}
+
+func TestABusyGatewayAsksNoQuestionForANewJob(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		for range 100 {
+			w.want("signed", sign(g))
+			w.row = store.Row{}
+		}
+		if w.questions != 1 {
+			t.Errorf("it asked %d", w.questions)
+		}
 	})
 }
