@@ -13,10 +13,14 @@ import (
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
-// Every party is killed with a signature in its log, and is started before the volume of its results is mounted.
-func TestSignaturesOutlastStartsWithoutTheirVolume(t *testing.T) {
+func TestSignaturesOutlastStartsWithoutTheirVolume(t *testing.T) { missMounts(t, results.Dir) }
+
+func TestSignaturesOutlastStartsWithoutTheirDataDirectory(t *testing.T) { missMounts(t, ".") }
+
+// missMounts kills every party with a signature in its log, and starts it before the volume of a directory is mounted.
+func missMounts(t *testing.T, dir string) {
 	c := start(t, testcluster.Options{})
-	point := func(n *dev.Node) string { return filepath.Join(n.DataDir, results.Dir) }
+	point := func(n *dev.Node) string { return filepath.Join(n.DataDir, dir) }
 	mountAndStart := func() {
 		for _, n := range c.Parties {
 			err := syscall.Mount(n.DataDir+"-volume", point(n), "", syscall.MS_BIND, "")
@@ -49,6 +53,17 @@ func TestSignaturesOutlastStartsWithoutTheirVolume(t *testing.T) {
 	if same := c.retried(signed); same != len(signed) {
 		t.Errorf("%d of %d signatures are left", same, len(signed))
 	}
+
+	replaced := c.Party(1)
+	c.Kill(replaced)
+	c.Must(syscall.Unmount(point(replaced), syscall.MNT_DETACH))
+	c.awaitOutput(false, "its volume is not mounted", 1, "doctor", "--offline", "--config", replaced.Config)
+	c.awaitOutput(false, "its volume is not mounted", 1, "backup", "restore", "--config", replaced.Config, t.TempDir())
+	c.Must(os.Mkdir(replaced.DataDir+"-new", 0o700))
+	c.Must(syscall.Mount(replaced.DataDir+"-new", point(replaced), "", syscall.MS_BIND, ""))
+	c.Start(replaced)
+	c.AwaitReady(replaced)
+	c.awaitKeys(len(c.Keys))
 }
 
 func (c *cluster) refusesToStart(n *dev.Node, why string) {

@@ -27,7 +27,7 @@ var ErrUnmounted = errors.New("its volume is not mounted")
 
 // mount is a directory that is a mount point, or a link to another place. It names no device, so a new volume will do.
 type mount struct {
-	Dir   string `json:"dir"`         // in the data directory
+	Dir   string `json:"dir"`         // in its list's base
 	Path  string `json:"path"`        // in its own file system
 	Point bool   `json:"mount_point"` // it is one, or a link to one
 }
@@ -75,22 +75,25 @@ func (t table) describe(root, dir string) (m mount, elsewhere bool) {
 	return m, p != t.place(parent).join(filepath.Base(dir))
 }
 
+// mountList is a file that lists mounts under a base directory.
+type mountList struct{ base, file string }
+
+func listIn(root string) mountList { return mountList{root, filepath.Join(root, MountsName)} }
+
 // check fails if the volume of a mount is away.
-func (t table) check(root string, was mount) error {
-	now, elsewhere := t.describe(root, was.Dir)
+func (l mountList) check(t table, was mount) error {
+	now, elsewhere := t.describe(l.base, was.Dir)
 	// A container's directory is a mount point either way. Without its volume, it lies deeper in another file system.
 	deeper := now.Path != was.Path && strings.HasSuffix(now.Path, strings.TrimSuffix(was.Path, "/"))
 	if elsewhere && !deeper && (now.Point || !was.Point) {
 		return nil
 	}
 	return fmt.Errorf("%s: %w; mount it, or an empty one in its place; if you have moved the directory for good, delete %s",
-		filepath.Join(root, was.Dir), ErrUnmounted, filepath.Join(root, MountsName))
+		filepath.Join(l.base, was.Dir), ErrUnmounted, l.file)
 }
 
-// remembered reads the list, and checks those that are within part.
-func (t table) remembered(root, part string) (mounts []mount, err error) {
-	name := filepath.Join(root, MountsName)
-	text, err := os.ReadFile(name)
+func (l mountList) read() (mounts []mount, err error) {
+	text, err := os.ReadFile(l.file)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -98,14 +101,39 @@ func (t table) remembered(root, part string) (mounts []mount, err error) {
 		return nil, err
 	}
 	if err := json.Unmarshal(text, &mounts); err != nil {
-		return nil, fmt.Errorf("%s is damaged; see that every volume is mounted, and delete it: %w", name, err)
-	}
-	for _, m := range mounts {
-		if err := t.check(root, m); err != nil && within(part, m.Dir) {
-			return nil, err
-		}
+		return nil, fmt.Errorf("%s is damaged; see that every volume is mounted, and delete it: %w", l.file, err)
 	}
 	return mounts, nil
+}
+
+// checkAll checks those of the listed mounts that are needed.
+func (l mountList) checkAll(t table, needed func(mount) bool) error {
+	mounts, err := l.read()
+	if err != nil {
+		return err
+	}
+	for _, m := range mounts {
+		if err := l.check(t, m); err != nil && needed(m) {
+			return err
+		}
+	}
+	return nil
+}
+
+// write touches the disk only if the list changes.
+func (l mountList) write(mounts []mount) error {
+	before, err := l.read()
+	if err != nil {
+		return err
+	}
+	if slices.Equal(mounts, before) {
+		return nil
+	}
+	text, err := json.Marshal(mounts)
+	if err != nil {
+		return err
+	}
+	return WriteFile(l.file, text)
 }
 
 // CheckMounts fails if a part of a data directory, which may be ".", lacks one of its volumes.
@@ -117,21 +145,22 @@ func CheckMounts(root, part string) error {
 	if err := checkLinks(filepath.Join(root, part)); err != nil {
 		return err
 	}
-	_, err = readTable().remembered(root, part)
-	return err
+	return listIn(root).checkAll(readTable(), func(m mount) bool { return within(part, m.Dir) })
 }
 
 // heldMount is a mount of an open data directory.
 type heldMount struct {
 	mount
-	seen atomic.Pointer[fs.FileInfo] // its directory, when that last passed the check
+	list  mountList
+	holds string                      // the part of the data directory that lies on it
+	seen  atomic.Pointer[fs.FileInfo] // its directory, when that last passed the check
 }
 
 // holdMounts is [CheckMounts], and then remembers the mounts that there are now.
 func (d *Dir) holdMounts() error {
 	t := readTable()
-	before, err := t.remembered(d.root, ".")
-	if err != nil {
+	list := listIn(d.root)
+	if err := list.checkAll(t, func(mount) bool { return true }); err != nil {
 		return err
 	}
 	var mounts []mount
@@ -139,17 +168,10 @@ func (d *Dir) holdMounts() error {
 		dir, _ := filepath.Rel(d.root, path) // it is inside
 		if m, elsewhere := t.describe(d.root, dir); elsewhere && path != d.root {
 			mounts = append(mounts, m)
-			d.mounts = append(d.mounts, &heldMount{mount: m})
+			d.mounts = append(d.mounts, &heldMount{mount: m, list: list, holds: dir})
 		}
 	}
-	if slices.Equal(mounts, before) {
-		return nil
-	}
-	text, err := json.Marshal(mounts)
-	if err != nil {
-		return err
-	}
-	return WriteFile(filepath.Join(d.root, MountsName), text)
+	return list.write(mounts)
 }
 
 func within(dir, name string) bool {
@@ -159,14 +181,14 @@ func within(dir, name string) bool {
 // mounted fails if a name lies on a volume that has gone since the start.
 func (d *Dir) mounted(name string) error {
 	for _, m := range d.mounts {
-		if !within(m.Dir, name) {
+		if !within(m.holds, name) {
 			continue
 		}
-		now, _ := os.Stat(filepath.Join(d.root, m.Dir)) // the check has the last word
+		now, _ := os.Stat(filepath.Join(m.list.base, m.Dir)) // the check has the last word
 		if seen := m.seen.Load(); seen != nil && os.SameFile(*seen, now) {
 			continue
 		}
-		if err := readTable().check(d.root, m.mount); err != nil {
+		if err := m.list.check(readTable(), m.mount); err != nil {
 			return err
 		}
 		m.seen.Store(&now)

@@ -63,6 +63,9 @@ type Party struct {
 	StampLife    Duration `toml:"stamp_life,omitempty"`
 }
 
+// VolumeNote is the file that remembers which volume the data directory lies on. Cells may share a secret.
+func (p *Party) VolumeNote() string { return fmt.Sprintf("%s.cell%d.mounts.v1.json", p.Secret, p.Cell) }
+
 // Coordinator configures `oncesig coordinator`.
 type Coordinator struct {
 	Node

@@ -69,7 +69,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
-	if err := CheckReserveFits(cfg); err != nil {
+	if err := cmp.Or(disk.CheckVolume(cfg.DataDir, cfg.VolumeNote()), CheckReserveFits(cfg)); err != nil {
 		return err
 	}
 	dir, err := disk.Open(cfg.DataDir)
@@ -77,6 +77,10 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 		return err
 	}
 	defer dir.Close()
+	// systemd and Kubernetes keep the secret's directory read-only, and wait for the volume themselves.
+	if err := dir.NoteVolume(cfg.VolumeNote()); err != nil {
+		log.Info("cannot remember the volume of data_dir, so whatever starts this party must wait for that mount", "err", err)
+	}
 	if err := moveFirstStart(cfg, setup.Manifest, dir); err != nil {
 		return err
 	}

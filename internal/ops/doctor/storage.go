@@ -33,7 +33,7 @@ const (
 )
 
 func (e *exam) disk(cfg *config.Party) {
-	if err := cmp.Or(disk.CheckMounts(cfg.DataDir, "."), daemon.CheckReserveFits(cfg)); err != nil {
+	if err := cmp.Or(disk.CheckVolume(cfg.DataDir, cfg.VolumeNote()), disk.CheckMounts(cfg.DataDir, "."), daemon.CheckReserveFits(cfg)); err != nil {
 		e.fail("disk", err)
 		return
 	}

@@ -113,6 +113,9 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err := config.Load(*path, &cfg); err != nil {
 			return err
 		}
+		if err := disk.CheckVolume(cfg.DataDir, cfg.VolumeNote()); err != nil && (verb == "export" || verb == "restore") {
+			return err
+		}
 		o, err := backup.Load(cfg.Manifest, cfg.Secret, cfg.Cell)
 		if err != nil {
 			return err

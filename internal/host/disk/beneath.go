@@ -1,0 +1,48 @@
+package disk
+
+import (
+	"path/filepath"
+	"strings"
+)
+
+// A data directory cannot remember the volumes beneath it, since its list would be away with them.
+// So those are kept in a note, which is a list of mounts that lies outside it.
+
+// CheckVolume fails with [ErrUnmounted] if a data directory lacks a volume that the note says it lay on.
+// The directory need not exist.
+func CheckVolume(root, note string) error {
+	dir := realName(root)
+	return noteAt(note).checkAll(readTable(), func(m mount) bool { return within(m.Dir, dir) })
+}
+
+// NoteVolume writes the note for [CheckVolume]. Call it before any other method. Even if it fails,
+// nothing is read or written from then on while one of those volumes is away.
+func (d *Dir) NoteVolume(note string) error {
+	t := readTable()
+	list := noteAt(note)
+	own := realName(note) // a note is of no use for a volume that it lies on
+	var mounts []mount
+	for dir := realName(d.root); !within(dir, own); dir = filepath.Dir(dir) {
+		if m, elsewhere := t.describe(list.base, dir); elsewhere {
+			mounts = append(mounts, m)
+			d.mounts = append(d.mounts, &heldMount{mount: m, list: list, holds: "."})
+		}
+	}
+	return list.write(mounts)
+}
+
+func noteAt(file string) mountList { return mountList{base: "/", file: file} }
+
+// realName is a path from the system's root, with the links followed in as much of it as exists.
+func realName(path string) string {
+	path, _ = filepath.Abs(path) // without a working directory, its use will fail
+	rest := ""
+	for {
+		resolved, err := filepath.EvalSymlinks(path)
+		if err == nil || path == filepath.Dir(path) {
+			return filepath.Join(".", strings.TrimPrefix(resolved, "/"), rest)
+		}
+		rest = filepath.Join(filepath.Base(path), rest)
+		path = filepath.Dir(path)
+	}
+}
