@@ -23,11 +23,13 @@ import (
 var frozenPaths = flag.Int("frozen-paths", 9000, "how many paths the tests of freezing freeze; the default takes two pages to fetch")
 
 // own makes the client the owner of every group.
-func (c *cluster) own() *cluster {
+func (c *cluster) own() *cluster { return c.ownUpTo(2 * *frozenPaths) }
+
+func (c *cluster) ownUpTo(freezes int) *cluster {
 	operators := c.Cluster.Cluster
 	for p := range operators.Manifest.Cluster().Everyone().All() {
 		c.Must(operators.Amend(p, func(r *policy.Rules) {
-			r.Clients[0].Tenancy = policy.Tenancy{Own: []string{policy.AnyGroup}, MaxFreezes: 2 * *frozenPaths}
+			r.Clients[0].Tenancy = policy.Tenancy{Own: []string{policy.AnyGroup}, MaxFreezes: freezes}
 		}))
 		c.Must(operators.Policies[p-1].Save(c.PolicyPath(p)))
 	}
