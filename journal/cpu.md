@@ -1,5 +1,7 @@
 # CPU for each signature, fourth round
 
+**Stands in part.** AES is still the standard library's. [One loop](wakes.md) has replaced the timers and readers that are tuned here.
+
 ## The problem
 
 The peak cost 2.75 to 2.83 V with AVX-512 and 3.05 to 3.25 V with AVX2, against aims of 2.0 and 2.7. Parties were three

@@ -1,5 +1,7 @@
 # Damage to a backup costs only the keys of its file
 
+**Stands.** The code is in `internal/keys/backup` and `internal/keys/succession`.
+
 ## The problem
 
 Model testers flipped one bit in files of a successor's backup, lost every disk, and followed the manual. Each command of the cure exited with 0.

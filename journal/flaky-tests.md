@@ -1,5 +1,7 @@
 # Tests that failed now and then
 
+**Stands.** The gate never repeats a job that failed.
+
 ## The problem
 
 Three runs of `.ci/run` in a row failed, each in other tests that usually pass. One such failure refuses a whole change.

@@ -1,5 +1,7 @@
 # Run the gate's jobs side by side
 
+**Stands.** The code is in `test/gate`.
+
 ## The problem
 
 Three of four submissions in a row were refused, two by a test that failed now and then and one by a lint error. `.ci/run` took 55 minutes at 40d7f10b, so nobody ran it twice. It was a list of steps, and by estimate used under a quarter of 32 cores. The attacks, the decks and the safety workloads alone took ten minutes on a core and a half. It also stopped at its first failure.

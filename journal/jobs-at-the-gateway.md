@@ -1,5 +1,7 @@
 # Jobs at the gateway
 
+**Stands.** The code is in `internal/node/jobs`.
+
 ## The problem
 
 A new user's first call, with a UUID as its request ID, got 400. To sign once, a caller had to fetch a stamp, store the ID, sign within ten minutes and handle doubt. Only Go had `SignJob` to do that, at [3,760 jobs a second](transit-and-jobs.md). The parties cannot remember a bare name, since four restored ones look like four healthy ones. So the gateway remembers it, in its owner's database (rule 34).

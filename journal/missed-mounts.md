@@ -1,5 +1,7 @@
 # A party that started before its volume was mounted lost signatures
 
+**Stands.** The code is in `internal/host/disk`.
+
 **How it showed.** A model tester killed all parties under load, and started them once before their volumes of results were mounted. Of 1,140 returned signatures, 93 were lost. Those had been in the log alone, and the start took their missing files for deleted ones.
 
 **Two fixes that failed.** The first copied the log's signatures aside when `results/` had no anchor. That start left an anchor under the mount point, so a second miss lost 10 of 20. The second gave such an anchor its own text. Four faults were left. What a party acknowledged meanwhile was hidden by the mount, the files set aside recopied each other, expired signatures came back from them, and a failed read of an anchor passed for "unchanged".

@@ -1,5 +1,7 @@
 # Real packets and real sessions in the harness
 
+**Stands.** The code is in `internal/testing/packets`.
+
 The harness passed workloads that real machines failed. With 0.1% loss between sites, seven machines kept 21.7% of
 requests in time, while the harness's proxies charged a round trip for each loss and had no congestion window. Its
 10,000 sessions shared seven connections, and 10,000 real ones collapsed a coordinator.

@@ -1,5 +1,7 @@
 # Bugs planted outside the core
 
+**Stands.** The code is in `internal/safety`.
+
 The claim was that no bug outside `internal/safety` can give a nonce two shares. Someone who had not written the core
 tried to disprove it, and did: seven of the first 38 bugs that struck gave reuse. The core now stops those seven, and
 `docs/protocol.md` names what it still believes. `make mutants MUTANTS=--outside` repeats the trial in a few minutes.

@@ -1,5 +1,7 @@
 # Batches in a quiet cluster
 
+**Stands.** The code is in `internal/coordinator/admit`.
+
 At 1,000 requests a second over seven coordinators, every signature was its own batch, with its own wakes and syncs. It cost 46 to 61 V, twenty times the cost at the peak.
 
 Waiting up to 16 ms for company halves that. But a caller that sends its next call only after an answer gains nothing from the wait, and a probe slowed such a caller from 481 calls a second to 68. So the coordinator must tell the two kinds apart.

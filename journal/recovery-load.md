@@ -1,5 +1,7 @@
 # Recovery that caused a collapse
 
+**Stands.** Recovery is still paced, but its load was [only half of the cause](staying-home.md).
+
 ## The problem
 
 The first run of moving calls on seven 4-core machines (V was 77 us) went well until three of them lost power. The other four then signed 5,000 to 15,000 a second of the 30,000 offered, and stayed so until the three returned. The worst 10 s had 0.9% in time, and 228,608 requests were never signed. Every simulated case had passed.

@@ -1,5 +1,7 @@
 # Whose word makes a refusal
 
+**Stands in part.** A final refusal still takes four parties' word, but `outcome_unknown` now [takes every party's](only-proofs-are-final.md).
+
 ## The problem
 
 Parties judge a request one by one, and up to three may lie. The first coordinator took one party's verdict as final whenever no lane without that party was left. An independent review showed three consequences.

@@ -1,5 +1,7 @@
 # Sealing a party's secret by two commands
 
+**Stands.** The code is in `internal/trust/secret`.
+
 ## The problem
 
 The secret lay in the clear on the operator's machine and on the party's host, so any snapshot of either held it.

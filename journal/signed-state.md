@@ -1,5 +1,7 @@
 # Signed files that only move forward
 
+**Stands.** The code is in `internal/peers/relay`.
+
 ## Problem
 
 A signature says who, never when, and `f6f2fef` believed old files in five places. Each had a failing case.

@@ -1,5 +1,7 @@
 # The simulator
 
+**Stands.** The code is in `internal/testing/sim`.
+
 The protocol's present form, with serials, had never been model-checked, and its code had never run under faults. The simulator was built to find out whether it is safe. It found no safety bug in about 20,000 seeds, three bugs that stopped healthy parties from signing, and one way for a coordinator to hurt others.
 
 ## Choices

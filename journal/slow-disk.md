@@ -1,5 +1,7 @@
 # Signing past a slow disk
 
+**Stands.** The code is in `internal/party/spend`.
+
 ## The problem
 
 Every receipt waited for its sender's fsync. With three parties down there is one lane, so one disk that took 300 ms put every request past the promise: 0% in time. Yet no nonce's safety rests on the journal. Only the alarms and the audit do.

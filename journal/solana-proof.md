@@ -1,5 +1,7 @@
 # Proving that a Solana transaction never landed
 
+**Stands.** The code is in `examples/solana`.
+
 ## What a node's answers mean
 
 These come from Agave's source, and from `@solana/kit`'s description of the calls. No real node was run: the tests use LiteSVM behind a made-up list of blocks.

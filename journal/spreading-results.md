@@ -1,5 +1,7 @@
 # Replicate a batch as one group, and hurry only what a caller waits for
 
+**Stands.** The code is in `internal/coordinator/call`.
+
 ## The problem
 
 [Rule 30](stored-before-given.md) made a signature cost about a quarter more CPU. After its shares were in, a batch of 65 took about 20 more messages:

@@ -1,8 +1,10 @@
 # Give no signature until two parties have synced it
 
+**Stands.** It is rule 30. But [one log](one-log.md) has replaced the sync of each stamp's file.
+
 ## The problem
 
-A coordinator answered as it published. [Orphans](orphans.md) and [custody](custody.md) each closed one window in which the signature could then be lost, and testers found five more. Rule 30 closes the cause.
+A coordinator answered as it published. [Orphans](orphans.md) and [custody](custody.md) each closed one window in which the signature could then be lost, and model testers found five more. Rule 30 closes the cause.
 
 ## How the coordinator learns what is synced
 

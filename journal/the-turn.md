@@ -1,5 +1,7 @@
 # Who runs a step
 
+**Stands.** The code is in `internal/host/process`.
+
 ## The problem
 
 Across three sites, a cell of 4-core signers stopped at about 180,000 signatures a second while each signer was only

@@ -1,5 +1,7 @@
 # Where a triple failure's late calls wait
 
+**Stands.** The code is in `internal/coordinator/flight`.
+
 `machines-lose-power.json` missed its bar of 99.7%, and at times the promised 99%. A simulation of it did not. So a throwaway build logged each stage of each late call in the SDK, the coordinator and the parties, on real processes at half the peak.
 
 ## What the traces showed

@@ -1,5 +1,7 @@
 # Vault's API, and one call for one job
 
+**Stands in part.** Vault's calls get a new ID each only at a gateway with no [job store](jobs-at-the-gateway.md). `SignJob` now also [gives up an ID in doubt](jobs-in-doubt.md).
+
 The first two sections were written after the work, from the code, its tests and its commits (4285c69, 888e54d). Their
 alternatives were weighed and not built.
 

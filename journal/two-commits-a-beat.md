@@ -1,5 +1,7 @@
 # Two commits in a beat, and checkpoints that trickle
 
+**Stands.** The code is in `internal/party/wal`.
+
 ## The problem
 
 [One log](one-log.md) brought a signer from 415 syncs a second to 160. It also raised the peak's median from 27 ms to 32, and its p99 from 44 to 52. These had different causes.

@@ -1,5 +1,7 @@
 # A standby must speak before calls move to it
 
+**Stands.** The code is in `internal/caller`.
+
 With callers at their sites, two of the 35 triples missed their bar in the simulator. A log of each late call's tries showed one cause. An SDK pings an idle standby as seldom as every three seconds, and believed its last news.
 
 - **4, 5 and 6 lost.** The caller beside machine 7 saw its coordinator grow slower. The three dead ones still looked quick, so its new calls went to each in turn, for half a second.

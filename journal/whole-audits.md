@@ -1,5 +1,7 @@
 # An audit that says what it did not see
 
+**Stands.** The code is in `internal/ops/audit/series`.
+
 ## Which export frees records
 
 Every export used to move the party's mark. One copy taken for a look let the party delete 8,606 of 130,000 records that the timer's exports never got.
