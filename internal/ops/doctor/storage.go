@@ -29,7 +29,7 @@ const (
 	// slowSync is a fair part of a request's 250 ms.
 	slowSync = 50 * time.Millisecond
 	// signatureBytes is what a result takes once its message is dropped.
-	signatureBytes = 96
+	signatureBytes = 108
 )
 
 func (e *exam) disk(cfg *config.Party) {
