@@ -271,6 +271,7 @@ The hope was IFMA. Go 1.27.3's archsimd has neither that nor a 512-bit widening 
 registers, which code written for 15 does not use: a signature takes 0.70 V against 0.69. So the Makefile leaves the
 toolchain alone. But 1.27 renamed the loads, stores and several operations, and `make build` failed with it. Loads are now
 pointer casts, the other names are in a file for each release, and a later release gets the portable code, not an error.
+We have since deleted the files for 1.27. They were 2,023 lines that no check compiled, so that release gets the portable code too.
 
 The other guess was that code tuned for Intel's two ports would leave Zen's four pipes idle. Loops of single instructions
 showed something more useful: VPMULLQ, the low 64 bits of a product, takes three steps on Intel by its manuals, and here

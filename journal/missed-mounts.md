@@ -18,6 +18,28 @@
 
 The check lies in the disk's own package, so it covers every directory, and also a volume that goes while the party runs. It costs two `stat` calls for each use of a file on a separate volume, and nothing otherwise. A start exits and does not wait, since a container sees a late mount only when it is started again. The files set aside and the anchors' texts are gone.
 
-**What is left.** A party has nowhere to remember `data_dir` itself, and cannot know of a volume that it has never started with. To it, each is a new disk and then an old one, for which it copies from its peers. The systemd unit now waits for those mounts.
-
 **Tests.** `TestSignaturesOutlastStartsWithoutTheirVolume` in `test/e2e` has real mounts, and replaces the two tests of the earlier fixes. `TestAStartNeedsEveryVolumeOrANewOne` and `TestNothingIsReadOrWrittenWhileAVolumeIsAway` are in `internal/host/disk`.
+
+## The whole data directory
+
+That list lies in `data_dir`, so it is away when `data_dir` is. At first we left this alone: to a party it is a new disk and then an old one, and it copies from its peers after each. Reading the code again showed what copying does not cover.
+
+| Stored on the bare mount point | Lost to the mount if |
+|---|---|
+| Journal records | Always, since no peer has them |
+| A returned signature | Every party that has it ran so, which may be only two |
+| A freeze | Every party that has it ran so, which may be only four |
+| A key | All seven ran so, after a restore onto a bare mount point |
+
+The first start raises `rolled_back` only if another node remembers the journal, so not after a power cut of all. The second raises nothing, unless the hidden journal had outgrown the real one. So the loss itself had no alarm.
+
+| Option | Verdict |
+|---|---|
+| Refuse an empty `data_dir` | A wiped party would no longer heal by itself. |
+| Refuse while `/etc/fstab` lists a mount that is not there | It needs no state, but covers only what the systemd unit already waits for. |
+| Have peers notice that a journal is another one | It is an alarm after the loss, and only if a peer stayed up. |
+| **Keep the same kind of list beside the secret** | Kept. It names no device, so a wiped or new volume passes. `doctor`, `backup export` and `backup restore` read it too. |
+
+**What is left.** A party cannot know of a volume that it has never started with, and [may be unable to write the note](bugs/unnoted-volume-passes-for-new.md).
+
+**Tests.** `TestSignaturesOutlastStartsWithoutTheirDataDirectory` in `test/e2e`, and `TestAStartNeedsTheVolumeBeneathItsDataDirectory` in `internal/host/disk`.

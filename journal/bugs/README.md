@@ -10,6 +10,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A lookup by ID alone gets `message_needed` for a signature that exists](lookup-by-id-needs-four-copies.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](unsigned-id-ends-in-doubt.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
+- [A party that cannot write beside its secret takes a missing volume for a new disk](unnoted-volume-passes-for-new.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
 
 ## Shown to have no fix
@@ -145,6 +146,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [An `Idempotency-Key` that ended in a quotation mark named another ID](idempotency-key-loses-quote.md)
 - [An interrupted restore left a party sure that it had every key](interrupted-restore-keeps-word.md)
 - [A dishonest coordinator's invalid result outlasted the shares of the real one](invalid-result-outlasts-shares.md)
+- [A client that the parties refused could bind job names](denied-client-binds-names.md)
 - [The job table's index depended on the C library's order of text](job-column-collation.md)
 - [`SignJob` gave a job two signatures after failover to a synchronous standby](job-commit-cancelled-before-standby.md)
 - [In a database that is not UTF8, two drivers gave one job two signatures](job-name-depends-on-driver.md)

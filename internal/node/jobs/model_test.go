@@ -327,6 +327,10 @@ func TestARevokedClientLearnsAndClosesNothing(t *testing.T) {
 		w.want("denied", lookUp(g))
 		w.want("denied", cancel(g))
 		w.revoked = false
+		w.begin(g)
+		w.revoked = true
+		w.want("denied", cancel(g))
+		w.revoked = false
 		w.want("signed", sign(g))
 		w.want("signed", sign(g))
 		w.revoked = true
