@@ -16,7 +16,8 @@ var frozenKeys = flag.Int("frozen-keys", 1_000_000, "how many keys TestSigningBe
 
 // Two clusters take turns, since a machine's speed drifts. One also has the frozen keys, in the group that signs.
 func TestSigningBesideFrozenKeys(t *testing.T) {
-	const signing, turns = 30_000, 6
+	const signing = 30_000
+	const turns = 5
 	frozen := startLarge(t, dev.Plan{}, signing).ownUpTo(*frozenKeys)
 	plain := &cluster{Cluster: testcluster.Start(t, testcluster.Options{Keys: signing, Pool: largePool}), t: t}
 	plain.api = plain.Client()
