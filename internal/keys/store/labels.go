@@ -108,7 +108,12 @@ func (r *Run) Claimed() bool { return r.Claimants != 0 }
 // Contested reports whether another run has any of the run's labels or keys.
 func (r *Run) Contested() bool { return len(r.contests) > 0 }
 
-func (r *Run) stand(s Standing) { r.standing.Store(uint32(s)) }
+func (r *Run) stand(s Standing) {
+	if r.Standing() == Confirmed && s != Confirmed {
+		panic("store: a confirmed run was given a lower standing")
+	}
+	r.standing.Store(uint32(s))
+}
 
 func (r *Run) made() int {
 	if len(r.Sources) > 0 {

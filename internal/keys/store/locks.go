@@ -166,6 +166,9 @@ func (st *Store) AddLock(l *Lock) {
 		return
 	}
 	for name := range Claims(&l.Transcript.Run) {
+		if held := st.locked[name]; held != nil && held != l && !name.isKey() {
+			panic("store: a label was committed to a second transcript")
+		}
 		st.locked[name] = l
 	}
 }

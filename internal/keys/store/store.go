@@ -167,7 +167,7 @@ func (st *Store) recall(r *Run) {
 	r.Presumed = st.presumed[r.ID]
 	r.logged = confirmed
 	r.rank.Store(uint32(rank))
-	r.stand(Unconfirmed)
+	r.standing.Store(uint32(Unconfirmed)) // a run from the index comes as confirmed, whatever it is
 	if confirmed {
 		r.stand(Confirmed)
 	}
