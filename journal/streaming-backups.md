@@ -53,3 +53,13 @@ A succession of 2.28 million keys ended although its courier and a new party wer
 - Each export that has new keys adds two files or more.
 - Verify and restore spend a millisecond on each run, for its signatures and key agreements.
 - Runs that share a label with another key stay in memory.
+
+## What passed that would not restore
+
+A later reading looked for backups over which a command reports success.
+
+| Case | Outcome |
+|---|---|
+| An older index is put back, and a newer pack is gone | Offline verify and restore passed. The pack's file of contents now shows the loss. If that is gone too, the backup is simply an older one, which only the cluster can tell. |
+| A file with only thaws is gone | The index counted freezes alone, so a restore froze those keys again. It now lists the files. |
+| A pack rots, and an export does not read it | Export still succeeds, as the manual says, but it now says how much it left unread. Verify and restore read everything. |
