@@ -58,3 +58,39 @@ func TestACallThatIsSlowToSendDoesNotGoToAndFro(t *testing.T) {
 		t.Errorf("it took %d tries", w.tries)
 	}
 }
+
+// A coordinator tells its news unasked, so that may come just after a ping has left.
+func TestNewsThatCrossesAPingDoesNotMakeACoordinatorSeemNear(t *testing.T) {
+	const trip = 70 * ms
+	for name, beforeNews := range map[string]func(*model){
+		"as its connection opens": func(w *model) {
+			for !w.links[2].connected() {
+				w.run(ms, rate)
+			}
+		},
+		"as the first one fails": func(w *model) {
+			w.run(time.Second, rate)
+			w.places[0].dead = true
+		},
+	} {
+		for delay := ms; delay < 2*trip; delay += 10 * ms {
+			w := newModel(1, ms, ms, trip)
+			far := w.places[2]
+			beforeNews(w)
+			w.after(delay, func() {
+				far.news.Shaken = true
+				w.Heard(w.time, far.conns[0], far.news)
+			})
+			least := trip
+			for range 400 {
+				w.run(ms, rate)
+				if l := w.links[2]; l.connected() {
+					least = min(least, l.roundTrip)
+				}
+			}
+			if least < trip-2*ms {
+				t.Errorf("%s, news after %v made the trip seem %v", name, delay, least)
+			}
+		}
+	}
+}

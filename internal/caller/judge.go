@@ -37,6 +37,11 @@ type News struct {
 	Slack    time.Duration // how much longer than usual its crowd of callers should wait
 }
 
+// changes reports whether a coordinator would send a batch just to bring this news.
+func (n News) changes(old News) bool {
+	return n.Stamp != old.Stamp || n.Ready != old.Ready || n.Behind != old.Behind || n.Shaken != old.Shaken
+}
+
 // link is all that the machine knows of one coordinator.
 type link struct {
 	number int
@@ -87,10 +92,7 @@ func (m *Machine) Heard(now time.Duration, conn *Conn, news News) {
 	}
 	l, old := m.links[conn.Link], m.links[conn.Link].news
 	if conn.pinged && conn == l.conns[0] {
-		// A freeze or a lost packet must not pass for distance.
-		l.pongs = min(l.pongs+1, 4)
-		l.roundTrip += min(now-conn.pingedAt-l.roundTrip, margin) / time.Duration(l.pongs)
-		l.arrears = 0
+		l.notePong(now-conn.pingedAt, news)
 	}
 	if conn.fresh && conn == l.conns[0] {
 		l.noteWait(now-conn.quietFrom, conn.pinged)
@@ -112,12 +114,24 @@ func (m *Machine) Heard(now time.Duration, conn *Conn, news News) {
 			m.alarm(now)
 		}
 	}
-	if l.silent || l.grade == Unproven || l.grade == Slow && conn.open == 0 || old.Ready != l.news.Ready || old.Stamp != l.news.Stamp || old.Behind != l.news.Behind {
+	if l.silent || l.grade == Unproven || l.grade == Slow && conn.open == 0 || l.news.changes(old) {
 		l.silent = false
 		m.regrade()
 		m.giveStamps()
 		m.pump()
 	}
+}
+
+// notePong takes the time from a ping to the next batch. A coordinator tells of a change unasked,
+// so a batch that brings one may have crossed the ping, and cannot show that the trip is shorter.
+func (l *link) notePong(took time.Duration, news News) {
+	l.arrears = 0
+	if news.changes(l.news) && took < l.roundTrip {
+		return
+	}
+	// A freeze or a lost packet must not pass for distance.
+	l.pongs = min(l.pongs+1, 4)
+	l.roundTrip += min(took-l.roundTrip, margin) / time.Duration(l.pongs)
 }
 
 // noteWait takes the time for which an idle connection has owed its first batch. A caller that keeps

@@ -156,8 +156,10 @@ func (w *model) Dial(conn *Conn) {
 		w.after(3*time.Second, func() { w.Closed(w.time, conn, errReset, false) })
 		return
 	}
+	var news News // as the greeting leaves
+	w.after(3*p.roundTrip/2, func() { news = p.news })
 	w.after(2*p.roundTrip, func() {
-		w.Opened(w.time, conn, Greeting{News: p.news, Took: 2 * p.roundTrip})
+		w.Opened(w.time, conn, Greeting{News: news, Took: 2 * p.roundTrip})
 		w.heartbeat(conn)
 	})
 }

@@ -67,10 +67,12 @@ func (m *Machine) mind(l *link, conn *Conn, every time.Duration) {
 		} else if l.kept.len() > 0 {
 			every = min(every, keepFor/2) // the word that they are stored has no batch of its own
 		}
-		if m.now-conn.quietFrom >= every || conn.quietFrom < m.alarmAt {
+		// If news crossed the last ping, its pong is still to come, and must not pass for the next one's.
+		pingAt := max(conn.quietFrom, conn.pingedAt+l.roundTrip) + every
+		if m.now >= pingAt || conn.quietFrom < m.alarmAt {
 			m.ping(conn)
 		} else {
-			m.due = min(m.due, max(conn.quietFrom+every, m.now+tick))
+			m.due = min(m.due, max(pingAt, m.now+tick))
 		}
 	}
 }
