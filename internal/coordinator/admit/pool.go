@@ -46,6 +46,12 @@ func (p *Pool) Give(who ident.Client, n int) {
 // Used is how much all clients hold.
 func (p *Pool) Used() int { return p.used }
 
+// Held is how much one client holds.
+func (p *Pool) Held(who ident.Client) int { return p.held[who] }
+
+// Holders is how many clients hold any.
+func (p *Pool) Holders() int { return len(p.held) }
+
 // Roll is the clients that the parties have accepted. It grows only with their
 // policies, so it needs no bound.
 type Roll map[ident.Client]struct{}

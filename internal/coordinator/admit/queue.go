@@ -57,6 +57,7 @@ type Queue[T any] struct {
 }
 
 type client[T any] struct {
+	who            ident.Client
 	fresh, repeats line[T]
 	served         int // new calls taken since the last repeat
 	debt           int // turns that it sits out for a heavy call
@@ -91,7 +92,7 @@ func (q *Queue[T]) Push(who ident.Client, e Entry[T]) {
 		if q.clients == nil {
 			q.clients = map[ident.Client]*client[T]{}
 		}
-		c = new(client[T])
+		c = &client[T]{who: who}
 		q.clients[who] = c
 	}
 	if c.idle() {
@@ -129,6 +130,19 @@ func (q *Queue[T]) Next() T {
 		}
 		return e.Call
 	}
+}
+
+// Clear hands serve every call of the chosen clients, out of turn. serve must not use the queue.
+func (q *Queue[T]) Clear(chosen func(ident.Client) bool, serve func(T)) {
+	for _, c := range q.turns {
+		if !chosen(c.who) {
+			continue
+		}
+		for !c.idle() {
+			serve(q.take(c.due(), 0).Call)
+		}
+	}
+	q.turns = slices.DeleteFunc(q.turns, (*client[T]).idle)
 }
 
 func (c *client[T]) due() *line[T] {

@@ -77,7 +77,9 @@ type Request struct {
 }
 
 // Weight is the work that a request makes, in short requests.
-func (r *Request) Weight() int { return 1 + len(r.Call.Message)/1024 }
+func (r *Request) Weight() int { return weightOf(1, len(r.Call.Message)) }
+
+func weightOf(requests, bytes int) int { return requests + bytes/1024 }
 
 // Among is the parties that may sign its next attempt.
 func (r *Request) Among() ident.PartySet { return r.allowed &^ r.objectors &^ r.shunned }

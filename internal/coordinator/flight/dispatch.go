@@ -95,6 +95,9 @@ func (d *Dispatcher) dispatch(now time.Duration) {
 	for _, r := range due {
 		room -= d.place(&rt, r)
 	}
+	if now >= f.nextAt { // on the beat only, or each would have a batch of its own
+		calls.ServeModest(f.window.Size(), func(r *call.Request) { room -= d.place(&rt, r) })
+	}
 	// A nearly full window waits for room, or batches would shrink to nothing.
 	if room >= min(calls.Waiting(), f.window.Size()/8, maxBatch/2) && !d.backedUp(now) {
 		for n := 1; room > 0 && calls.Waiting() > 0; n++ {

@@ -198,16 +198,22 @@ func (l *loaded) Answer(c *service.Call) {
 	}
 }
 
+// newCall is a client's request for a fresh ID. Its Ref is the time.
+func (l *loaded) newCall(via *process, client *approval.Tagger, caller service.Caller) *service.Call {
+	r, ok := l.newRequest(via, l.confirmed[0])
+	l.require(ok, "%v has no stamp", via)
+	c := &service.Call{Client: client.Client(), ID: r.id, Key: r.key, Message: []byte(r.message), Caller: caller, Ref: uint64(l.now)}
+	c.MessageHash = sha256.Sum256(c.Message)
+	client.Tags(approval.Sign(l.cluster.ID, r.id, r.key, "", c.MessageHash), &c.Tags)
+	l.referee.Approve(c)
+	return c
+}
+
 // offer gives a coordinator n new requests.
 func (l *loaded) offer(via *process, n int) {
 	var calls []*service.Call
 	for range n {
-		r, ok := l.newRequest(via, l.confirmed[0])
-		l.require(ok, "%v has no stamp", via)
-		c := &service.Call{Client: l.tagger.Client(), ID: r.id, Key: r.key, Message: []byte(r.message), Caller: l, Ref: uint64(l.now)}
-		c.MessageHash = sha256.Sum256(c.Message)
-		l.tagger.Tags(approval.Sign(l.cluster.ID, r.id, r.key, "", c.MessageHash), &c.Tags)
-		l.referee.Approve(c)
+		c := l.newCall(via, l.tagger, l)
 		if calls = append(calls, c); l.chance(l.overtaking) {
 			l.overtake(via, *c)
 		}
