@@ -73,13 +73,16 @@ func TestLinksThatShareAnUplinkRecoverOnceItIsWhole(t *testing.T) {
 
 // afterSqueeze has a coordinator's seven links fill two thirds of an uplink, which is far too thin for a while. Their
 // TLS connections share its queue. It returns the share of batches that come in time before that, and some time after.
-func afterSqueeze(w *world, delay, jitter time.Duration, buffer int, later time.Duration) (before, after float64) {
+func afterSqueeze(w *world, path road, later time.Duration) (before, after float64) {
 	const every, whole, promise = 16 * ms, 2_250_000, 250 * ms
-	shared := &road{world: w, delay: delay, mtu: 1472, rate: whole, buffer: buffer, carriesTLS: true}
+	shared := &road{world: w, delay: path.delay, mtu: path.mtu, rate: whole, buffer: path.buffer, carriesTLS: true}
 	var links [7]*end
 	for i := range links {
-		links[i], _ = w.connect(Urgent, road{delay: delay, jitter: jitter})
+		links[i], _ = w.connect(Urgent, road{delay: path.delay, jitter: path.jitter, mtu: path.mtu})
 		links[i].road = shared
+		if path.mtu == udpShut {
+			links[i].openPipes()
+		}
 	}
 	w.run(time.Second)
 	// load returns the share of batches that came in time. Like a coordinator, it sends little to a party that is far behind.
@@ -125,7 +128,7 @@ func TestLinksRecoverOnceAnUplinkWithAShortQueueIsWhole(t *testing.T) {
 				t.Parallel()
 				for seed := range uint64(4) {
 					jitter := time.Duration(seed) * ms
-					before, after := afterSqueeze(newWorld(t, seed+1), delay, jitter, buffer, 10*time.Second)
+					before, after := afterSqueeze(newWorld(t, seed+1), road{delay: delay, jitter: jitter, buffer: buffer, mtu: 1472}, 10*time.Second)
 					if min(before, after) < 0.99 {
 						t.Errorf("with %v of jitter, %.0f%% were in time before, and %.0f%% long after", jitter, 100*before, 100*after)
 					}

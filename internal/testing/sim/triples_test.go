@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 // Seven machines in three sites each have a party, a coordinator and an SDK beside them.
@@ -20,12 +22,15 @@ const (
 	standsFor   = 32
 	estateRate  = 30000 / standsFor
 	requestTime = standsFor * 12 * time.Microsecond // of four cores together
+	// lateAllowed is what ten seconds allow at 99.7%.
+	lateAllowed = 10 * estateRate * 3 / 1000
 )
 
 // estate is such a cluster and its callers.
 type estate struct {
 	*world
-	sdks []*sdk
+	sdks        []*sdk
+	requestTime time.Duration
 }
 
 func machineOf(p *process) ident.Party {
@@ -35,7 +40,7 @@ func machineOf(p *process) ident.Party {
 func tripBetween(a, b ident.Party) time.Duration { return roundTrips[siteOf(a)][siteOf(b)] }
 
 func (w *world) newEstate() *estate {
-	e := &estate{world: w}
+	e := &estate{world: w, requestTime: requestTime}
 	w.appoint(1024)
 	w.size(ident.MaxBlockSize/standsFor, 0)
 	w.filter = e.carry
@@ -66,7 +71,7 @@ func (e *estate) carry(pc parcel) bool {
 	to, work := pc.to.owner, time.Duration(0)
 	if pc.kind == wire.TypeSpend {
 		m, _ := wire.Decode(pc.encoded)
-		work = time.Duration(len(m.(*wire.Spend).Items)) * requestTime
+		work = time.Duration(len(m.(*wire.Spend).Items)) * e.requestTime
 	}
 	e.after(tripBetween(machineOf(pc.from()), machineOf(to))/2, func() {
 		to.busyUntil = max(to.busyUntil, e.now) + work
@@ -114,7 +119,6 @@ func TestCallsStayInTimeWhenAnyThreeMachinesLosePower(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs 35 clusters under load")
 	}
-	const allowed = 10 * estateRate * 3 / 1000
 	for bits := range uint64(1 << machines) {
 		var lost ident.PartySet
 		for m := range ident.Party(machines) {
@@ -136,7 +140,7 @@ func TestCallsStayInTimeWhenAnyThreeMachinesLosePower(t *testing.T) {
 
 				late, slowest := e.tardy(around)
 				t.Logf("%v: %d calls were late, and the slowest took %v", lost, late, slowest.Round(ms))
-				w.require(late <= allowed, "%d calls were late, and %d may be", late, allowed)
+				w.require(late <= lateAllowed, "%d calls were late, and %d may be", late, lateAllowed)
 				late, slowest = e.tardy(after)
 				w.require(late == 0, "%d calls after the failover were late, by up to %v", late, slowest-promise)
 			})
@@ -145,4 +149,32 @@ func TestCallsStayInTimeWhenAnyThreeMachinesLosePower(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The last four parties' cores are nine tenths full, so the backlog of the failover is slow to clear.
+func TestCallsStayInTimeWhenThreeBusyMachinesLosePower(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a cluster under load")
+	}
+	t.Parallel()
+	miss := firstMiss(1, func(seed uint64) (miss error) {
+		r := play(seed, shape{4, machines, frost.FROST3}, Options{coordinators: machines}, func(w *world) {
+			e := w.newEstate()
+			e.requestTime = time.Second / estateRate * 9 / 10
+			calls := e.load(time.Second)
+			e.cutOff(set(2, 5, 7))
+			calls = append(calls, e.load(time.Second)...)
+
+			late, slowest := e.tardy(calls)
+			w.require(late <= 10*estateRate/100, "%d calls were late, which is worse than is known", late)
+			if late > lateAllowed {
+				miss = fmt.Errorf("%d calls were late, and %d may be; the slowest took %v", late, lateAllowed, slowest.Round(ms))
+			}
+		})
+		if r.Err != nil {
+			t.Fatal(r.Err)
+		}
+		return miss
+	})
+	known.Bug(t, "triple-failure-makes-calls-late", miss)
 }
