@@ -55,28 +55,6 @@ func TestFewHandshakesComputeAtOnce(t *testing.T) {
 	dialing.Wait()
 }
 
-func TestALineOfHandshakesIsReportedBeforeItIsServed(t *testing.T) {
-	const line = 8
-	reported := make(chan struct{})
-	report := sync.OnceFunc(func() { close(reported) })
-	defer report()
-	r, config := secureRig(t, func() { <-reported }, func(cfg *apiserver.Config) {
-		cfg.OnHandshakes = func(waiting int) {
-			if waiting >= line {
-				report()
-			}
-		}
-	})
-	for range atOnce() + line {
-		_ = tls.Client(mute{r.connect().Conn}, config).Handshake()
-	}
-	select {
-	case <-reported:
-	case <-time.After(patience):
-		t.Error("nobody heard of the line")
-	}
-}
-
 // mute sends a hello and hears nothing.
 type mute struct{ net.Conn }
 

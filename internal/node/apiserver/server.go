@@ -57,8 +57,6 @@ type Config struct {
 	Log    *slog.Logger // for refusals; nil: none
 	// Refused counts the refusals that the server gives without the Signer.
 	Refused *service.Tally
-	// OnHandshakes is as in [connections.Config].
-	OnHandshakes func(int)
 }
 
 // Server serves the public API.
@@ -82,7 +80,7 @@ func New(cfg Config) *Server {
 		Manifest: cfg.Manifest, Number: cfg.Secret.Number, Signer: cfg.Signer, Keys: cfg.Keys, Poller: cfg.Poller, Freezer: cfg.Freezer, Jobs: cfg.Jobs, Log: cfg.Log,
 	})
 	s.port = connections.New(closing, connections.Config{
-		Admission: s.control, Crew: &s.crew, TLS: cfg.TLS, Dialect: native, Stamped: s.api.Stamped, OnHandshakes: cfg.OnHandshakes,
+		Admission: s.control, Crew: &s.crew, TLS: cfg.TLS, Dialect: native, Stamped: s.api.Stamped,
 		Routes: slices.Concat(s.schemaRoutes(), s.probeRoutes(), s.transitRoutes()),
 	})
 	s.api.Register(s.port)

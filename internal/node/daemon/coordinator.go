@@ -74,7 +74,6 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 	defer r.Close()
 	api.Signer, api.Keys, api.Poller = timedSigner{r, latency}, r.Keys(), r
 	api.Freezer = r
-	api.OnHandshakes = kickdown.note // a crowd that has lost its coordinator may find this one on a single thread
 	server := apiserver.New(api)
 	watchers = append(watchers, watchManifest(cfg.Manifest, api.Manifest, log, api.Secret.Check, func(m *manifest.Manifest) {
 		r.Adopt(m)

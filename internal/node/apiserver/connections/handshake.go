@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"runtime"
 	"strings"
-	"sync/atomic"
 
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
@@ -23,12 +22,10 @@ const coresPerHandshake = 4
 type secure struct {
 	config    *tls.Config
 	computing *fairTurnstile
-	waiting   atomic.Int64 // for a turn or a thread
-	onWaiting func(int)
 }
 
-func newSecure(config *tls.Config, onWaiting func(int)) *secure {
-	s := &secure{config: config.Clone(), computing: newFairTurnstile(max(runtime.GOMAXPROCS(0)/coresPerHandshake, 1)), onWaiting: onWaiting}
+func newSecure(config *tls.Config) *secure {
+	s := &secure{config.Clone(), newFairTurnstile(max(runtime.GOMAXPROCS(0)/coresPerHandshake, 1))}
 	// gRPC clients offer h2 alone, so this order sends everyone else to HTTP/1.1.
 	s.config.NextProtos = []string{"http/1.1", "h2"}
 	s.config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -48,11 +45,6 @@ type records struct {
 }
 
 func (r *records) beginComputing() error {
-	waiting := r.secure.waiting.Add(1)
-	defer r.secure.waiting.Add(-1)
-	if r.secure.onWaiting != nil {
-		r.secure.onWaiting(int(waiting))
-	}
 	if r.leave = r.secure.computing.enter(r.RemoteAddr(), ReadTimeout); r.leave == nil {
 		return net.ErrClosed
 	}

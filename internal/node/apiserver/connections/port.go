@@ -42,8 +42,6 @@ type Config struct {
 	Dialect   Dialect     // for a request that has no route
 	// Stamped adds the current stamp to a refusal.
 	Stamped func(*refusal.Refusal) *refusal.Refusal
-	// OnHandshakes, if set, is told how many TLS handshakes wait to compute, whenever one is added. It must not block.
-	OnHandshakes func(int)
 }
 
 // Port serves the connections of one listener. It is a grpc.ServiceRegistrar.
@@ -64,7 +62,7 @@ type Port struct {
 func New(closing context.Context, cfg Config) *Port {
 	s := &Port{cfg: cfg, admission: cfg.Admission, grpc: newGRPC(), toGRPC: newHandoff(), closing: closing}
 	if cfg.TLS != nil {
-		s.secure = newSecure(cfg.TLS, cfg.OnHandshakes)
+		s.secure = newSecure(cfg.TLS)
 	}
 	return s
 }
