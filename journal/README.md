@@ -1,6 +1,6 @@
 # The journal
 
-Each entry records one design decision: the problem, what was tried, what was chosen, and what we guessed wrongly. An entry describes the code at the commits that it names, so its paths and figures may be old. [The manual](../README.md#documentation) describes the product as it is.
+Each entry records one design decision: the problem, what was tried, what was chosen, and what we guessed wrongly. An entry describes the code at the commits that it names, so its paths and figures may be old. The line under its title says whether the decision stands today. [The manual](../README.md#documentation) describes the product as it is.
 
 The [bugs](bugs/README.md) and the [records of runs](runs/README.md) have folders of their own.
 
@@ -24,7 +24,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [The coordinator's fingerprints guard against a clone with a fault](clones-and-faults.md) | Members confirm their challenges | No wait between members, for one more group commitment at the coordinator. The rival kept 98.0% in time when three were cut off (simulated). | Yes |
 | [A block carries its owner's MAC for each peer](lease-titles.md) | Owners announce each lease | Argued: twelve more messages, which race the batch | Yes |
 | [Send an unsynced receipt after 10 ms, and release on two synced](slow-disk.md) | Wait for every disk | With two slow disks 100% were in time; one used to leave 0% | Yes |
-| [Write one journal page for whatever arrived during the last write](spend-journal.md) | A sync for each spend | 0.55 ms for 1,000 spends, and 0.16 ms for one | Yes |
+| [Write one journal page for whatever arrived during the last write](spend-journal.md) | A sync for each spend | 0.55 ms for 1,000 spends, and 0.16 ms for one | Yes, by way of [one log](one-log.md) |
 | [Give a party's host no traceback at all](tracebacks.md) | Remove only the profiles | A profile showed part of the key of 75 nonce blocks in 1,500, and a crash prints the same | Yes |
 
 ## One signature for each request ID
@@ -33,8 +33,9 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 |---|---|---|---|
 | [Releasing a share is the vote](request-ids.md) | Paxos on the signature | Paxos adds 20 to 50 ms, and had the higher median in all 15 pairs of runs | Yes |
 | [A caller numbers its tries, and a later one replaces the earlier](tries.md) | Wait for the first try, and take it over | Each triple failure left 120 to 390 requests in doubt | Yes |
-| [A caller keeps its signature until the parties are known to have it](custody.md) | Keep it for a second | A late acknowledgement and one restart lost a signature that had been returned | Yes, but [acknowledgements](stored-before-given.md) replaced its sample |
-| [One function gives every final answer about a request ID](one-ruling.md) | Each kind of call judges for itself | Testers found twelve answers that came too soon or never | Yes, but [proofs](only-proofs-are-final.md) replaced its waits |
+| [A caller keeps its signature until the parties are known to have it](custody.md) | Keep it for a second | A late acknowledgement and one restart lost a signature that had been returned | In part. [Acknowledgements](stored-before-given.md) replaced its sample and its marks for strays. |
+| [Give no signature until two parties have synced it](stored-before-given.md) | Answer at once, and close each window of loss | Two windows were closed, and five more were found. It cost about 5 ms. | Yes |
+| [One function gives every final answer about a request ID](one-ruling.md) | Each kind of call judges for itself | Model testers found twelve answers that came too soon or never | Yes, but [proofs](only-proofs-are-final.md) replaced its waits |
 | [Only proofs are final, and doubt is a prompt `retry`](only-proofs-are-final.md) | Wait 30 s for parties that are away, and then guess | The guess was taken back for 101 of 35,630 IDs | Yes |
 | [A job gives up an ID in doubt, and stores that before it cancels](jobs-in-doubt.md) | Replace any ID that is cancelled | Argued: a cancel by hand would be followed by a signature | Yes |
 | [The TypeScript and Python packages sign only jobs](packages.md) | Request IDs too | Argued: their logic would exist in three languages | Yes |
@@ -47,8 +48,9 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [One log for the journal and the results of all stamps](one-log.md) | A file and a sync for each stamp; results inside the journal | A signer at the peak made about 500 syncs a second, and now under 170 with any number of coordinators | Yes |
 | [A party pulls the signatures that it lacks, by comparing each stamp with each peer](copying-signatures.md) | Copy rows under their owners' keys; follow each peer's log | Seven disks in turn lost 50 of 50 signatures, and now none. Argued: either rival moves or stores each row six times | Yes |
 | [Close stamps early when their results fill the disk](full-results.md) | Stop signing until they grow old | A cell signed nothing for 229 s | Yes |
+| [A party does not start without its volumes](missed-mounts.md) | Make it safe to run on a bare mount point | One such start lost 93 of 1,140 signatures, and two fixes of that kind failed | Yes |
 | [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the message | Argued: that would repeat only while one stamp is open | Only with no job store |
-| [A gateway keeps jobs in a database, with two shared commits for each](jobs-at-the-gateway.md) | One transaction for each write; sign first, and commit once | The first stored 3,760 jobs a second, against 48,000. The second could not prove `never_signed`. |
+| [A gateway keeps jobs in a database, with two shared commits for each](jobs-at-the-gateway.md) | One transaction for each write; sign first, and commit once | The first stored 3,760 jobs a second, against 48,000. The second could not prove `never_signed`. | Yes |
 
 ## Keys and trust
 
@@ -58,9 +60,11 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Deal keys ahead of time under load](key-generation.md#keys-dealt-ahead) | Deal for each call | Two runs of three then met the aim of 2,000 single keys a second | Yes |
 | [A key is unconfirmed, confirmed or void](one-key-for-a-label.md) | The lower ID takes the label | 9 of 12 labels moved when a removed cell came back | Yes |
 | [Unconfirmed rivals are ordered by ballots that all seven sign](label-ballots.md) | Each party stamps a run with the present revision | A model with liars gives a label two keys without the signatures | Yes |
+| [Take no empty disk for a new cluster, and restore only what was confirmed](empty-disks.md) | Go by the manifest's first revision | That failed 25 of 28 seeds of lost disks and restores | Yes |
 | [A request names a parent key and a path](derived-keys.md) | It names the child | Argued: every client would pay a base multiplication for each request | Yes |
 | [Fix the Unicode version of paths](derived-keys.md#unicode-versions) | Refuse paths that change between versions | Argued: that would lock their funds | Yes |
 | [A successor is a plain new cluster](succession.md) | One process holds both epochs' secrets | Argued. 60,000 keys moved in 2.7 s at the peak, with no request late. | Yes |
+| [Each guard of a revision or succession takes a quorum's word, and a stale successor is refused](whose-word.md) | New parties follow the old epoch's revisions | Argued: they would obey the admin keys that a succession is held to be rid of | Yes |
 | [Every operator allows the exact list of an import](importing-keys.md) | A client's right to import | Argued: one stolen token could give labels keys that it knows. 60,000 keys come in within 15 s. | Yes |
 | [Operators deal an export, and running parties never do](exporting-keys.md) | A courier, as in a succession | Argued: no message can then make a party give shares away. Reading the rule first found seven flaws. | Yes |
 | [Parties certify a freeze, and the certificate is the record](freezing-keys.md) | The owner signs it | Argued: nobody can tell when an owner signed. A million frozen paths add 1 to 2% to the parties' CPU. | Yes |
@@ -68,6 +72,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Parties pass on every operator's policy](revocation.md) | Each sends only its own | One host undid a revocation, and 10 of 10 requests were signed | Yes, as part of the next row |
 | [Relay all signed files, and have commands ask the parties](signed-state.md) | Believe the file at hand | Old files were believed in five places, each with a failing case | Yes |
 | [Fail a command that has no evidence, and let coordinators and backups notice lost disks](no-evidence.md) | Pass with a note | After all seven disks were wiped, `backup verify` passed and nothing raised an alarm | Yes |
+| [Prevent the harms that the manual warned of](warnings.md) | Warn | Of 26 warnings, those that a node can check and that break no script became defaults | Yes |
 | [A successor signs on any sign of its handover's end, and makes keys only with all that it brought](damaged-backups.md) | One flag for both | Two damaged files stopped 100 sound keys from signing, and one gave a label a second key | Yes |
 | [Pack a backup's transcripts, and sort on disk](streaming-backups.md) | A file for each run, and every key in memory | A key made alone took 2,400 µs to export, and now 84. Ten million keys verify in 262 MiB. | Yes |
 | [A client approves with a MAC for each party](approval-tags.md) | An Ed25519 signature | 33 ns a check, against 49 µs | Yes |
@@ -100,7 +105,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [A crowd of busy streams sends every second period](gateway-cpu.md#a-crowd-of-clients) | Every period | With 30 clients each, gateways use about a fifth less CPU, for 10 ms at the median | Yes |
 | [A seat keeps its names by batch](names-by-batch.md) | A lock for each stamp | A saturated signer makes 55% of what its cryptography allows, where it made 39%. Locks saved no CPU. | Yes |
 | [Send four points in five coordinates, and results by reference](bytes.md) | Compressed points | They cost 2.3 µs a signature, against 10. Traffic fell from 4,270 bytes to 2,724. | Yes |
-| [Write the journal directly over zeros](disk-writes.md) | Append and sync | 103 µs of CPU for a write, against 277 | Yes |
+| [Write the journal directly over zeros](disk-writes.md) | Append and sync | 103 µs of CPU for a write, against 277 | Yes, for [the log](one-log.md) in front of it |
 | [Keep within the cgroup's memory, and refuse too little](reading-the-machine.md) | Go by the setting alone | At 64 MiB a coordinator took seven times the CPU that it takes at 192 | Yes |
 
 ## Networks, failures and overload
@@ -150,6 +155,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [A balancer's checks use no TLS](balancer.md) | Checks under TLS | With 9,500 connections, none of 160,000 calls was signed | Yes |
 | [400 connections from the balancer to each gateway](balancer.md#the-collapse-was-the-configurations) | 2,000 | At 10,000 calls a second, none was in time after a fault; now 99.97% or more | Yes |
 | [A client's rate limit takes a batch whole, on credit](gateway-clients.md) | A token bucket that takes the rows that fit | Argued: a batch that is sent again whole would never finish | Yes |
+| [The Solana worker reads every block before it pays again](solana-proof.md) | Take a node's "not found" | Argued: a node says that too when it is behind or pruned | Yes |
 
 ## Testing
 
@@ -168,14 +174,3 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [A check excuses only what the manual does](excuses.md) | Excuse what failed | The checks had passed with 101 bugs present | Yes |
 | [Treat a test that fails on a slow machine as a finding](slow-machines.md) | Blame the machine | Several such failures were faults of the product | Yes |
 | [Mend the cause of each test that fails now and then](flaky-tests.md) | Retry, or wait longer | Three of the causes were faults of the product, and one was a deadlock among the tests | Yes |
-
-## Mending faults
-
-| Decision |
-|---|
-| [Take no empty disk for a new cluster, and restore only what was confirmed](empty-disks.md) |
-| [Proving that a Solana transaction never landed](solana-proof.md) |
-| [Give no signature until two parties have synced it](stored-before-given.md) |
-| [Which warnings became safe defaults](warnings.md) |
-| [Whose word each guard of a revision or succession has](whose-word.md) |
-| [A party does not start without its volumes](missed-mounts.md) |

@@ -1,5 +1,7 @@
 # The public API: input, limits and the cost of a call
 
+**Stands.** The code is in `internal/node/apiserver`.
+
 ## An empty value is not an absent one
 
 A worker whose request ID was an unset variable signed anew on each try, and an empty group made a second key. Protobuf libraries do not send an empty

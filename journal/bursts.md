@@ -1,5 +1,7 @@
 # Bursts
 
+**Stands.** The code is in `internal/coordinator/admit` and `internal/coordinator/window`.
+
 ## The problem
 
 In `workloads/network/bursts.json` the load leaps from 7,500 a second to 65,000, much of it in batches of 300. On 32 cores the cluster signed 30,000 to 53,000 a second of the first burst, but only 9 to 36% of the calls were in time.

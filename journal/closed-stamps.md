@@ -1,5 +1,7 @@
 # Closed stamps are catalogued on disk
 
+**Stands.** The code is in `internal/party/results`.
+
 ## The problem
 
 A coordinator opens a stamp every 20 s, so a day of a hundred has 432,000. A party kept each one's place and tally in memory, and a start read the end of every index to learn them. A stamp is a hash, and says nothing of when it was made.

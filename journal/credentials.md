@@ -1,5 +1,7 @@
 # A credential that is useless to whoever receives it
 
+**Stands.** The code is in `internal/trust/credential`.
+
 ## The problem
 
 A client's credential was one fixed tag for one coordinator. The SDK asked a coordinator for its number and sent the

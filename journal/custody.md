@@ -1,5 +1,7 @@
 # A caller keeps its signature until the parties have it
 
+**Stands in part.** The SDK still keeps a signature until four parties have it. The sample and the marks for strays are both gone: parties now [acknowledge each row](stored-before-given.md).
+
 ## The problem
 
 The SDK forgot an answer once its coordinator had said "ready" a second later, on any connection. That showed only that the coordinator

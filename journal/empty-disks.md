@@ -1,5 +1,7 @@
 # Take no empty disk for a new cluster, and restore only what was confirmed
 
+**Stands.** The code is in `internal/keys/catchup`.
+
 ## The problem
 
 A first cell was whole from its start, so seven empty disks gave a label a second key. A backup did not say which runs were confirmed, and a restore confirmed all that it added. Twelve bugs had these two causes, which rule 32 closes.
@@ -37,7 +39,7 @@ From there it spreads by copying. A party becomes whole once it has copied every
 
 | The party is in | It copies from | Why that is enough |
 |---|---|---|
-| The cell that has been first since the epoch began | One whole peer, whose confirmed runs it then confirms | Every party of that cell stored every key |
+| The cell that has been first since the epoch began | One whole peer, whose confirmed runs it then confirms. While either has [a run that lacks its certificate](bugs/lock-passes-for-every-key.md), it takes four. | Every party of that cell stored every key |
 | The same cell, if no peer is whole | Its whole twin, and three peers that have copied theirs | Any four operators have each key between them |
 | Any other cell | Its whole twin | The twin has all that this operator has confirmed |
 | Any other cell | Four whole peers | One of any four has each key |

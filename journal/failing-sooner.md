@@ -1,5 +1,7 @@
 # Noticing a failure sooner, and hedging less
 
+**Stands.** The code is in `internal/peers/presence` and `internal/coordinator/judge`.
+
 ## The problem
 
 Two traces from separate machines pointed in opposite directions. When three machines died, the first hedge came 100 to 160 ms after the lost batch had left, which with a new lane of 100 to 150 ms is too late. Yet near a cell's capacity coordinators hedged batches that were nearly done, in bursts, while signers were a third idle.

@@ -1,5 +1,7 @@
 # What else held up a failover
 
+**Stands.** The code is in `internal/coordinator/window`, `internal/host/datagram` and `internal/node/daemon`.
+
 ## The problem
 
 After [the first changes](three-failures.md), `machines-lose-power.json` still missed. It ran as written, in turns, on a 32-core AMD EPYC with AVX2. Shares are of the worst 10 s.

@@ -1,5 +1,7 @@
 # When results fill their room
 
+**Stands.** The code is in `internal/party/requests`.
+
 ## The problem
 
 We ran a cell at 140,000 signatures a second with 1 GiB of room for results. After 71 s it signed nothing more, for the 229 s that were left of the run. Signatures of open stamps are never deleted, and stamps stayed open for ten minutes whatever the disk said. The manual described this, and a test required it. No run had lasted long enough to meet it.
@@ -10,7 +12,7 @@ The refusals said that the cluster was overloaded, which was untrue.
 
 | Option | Verdict |
 |---|---|
-| Keep stopping, and raise the alarm sooner | A warning is no fix. At the brief's peak, any room under 2 GiB stops the whole cell for minutes at a time. |
+| Keep stopping, and raise the alarm sooner | A warning is no fix. At the peak, any room under 2 GiB stops the whole cell for minutes at a time. |
 | Delete signatures of open stamps | A seat would then hold a name with no result, and a retry could be told nothing true. |
 | Close stamps early, as memory pressure already does (kept) | A closed stamp yields a stored result or a refusal, so no rule bends. Results last as long as they would have. What shrinks is the time in which an unsigned ID can still be signed, and a metric gives it. |
 

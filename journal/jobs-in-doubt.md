@@ -1,5 +1,7 @@
 # A job gives up an ID in doubt, and stores that before it cancels
 
+**Stands.** The code is in `internal/caller/job`.
+
 ## The problem
 
 The parties used to turn doubt into `outcome_unknown` after 30 s, and `SignJob` took a new ID on that word. That answer was a guess, and was taken back for 101 of 35,630 IDs in one record. Now doubt is a `retry` with `in_doubt`, which lasts as long as a party is away. So a job must decide when to stop waiting, or it ends only with all seven up.

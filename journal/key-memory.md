@@ -1,5 +1,7 @@
 # Keys have a share of a party's memory
 
+**Stands in part.** Keys are now [on disk](keys-on-disk.md), so the budget and its alarm apply only to those that cannot leave RAM.
+
 **The problem.** A party holds every key in RAM, and keys were in no budget. With the default memory a model tester saw all seven parties collapse between 4.0 and 4.5 million keys, with no warning: the collector never rested. With `memory = "64MiB"` a party took 400,000 keys and far outgrew that.
 
 Moving keys to disk is the real answer, and is not built. Until then a party warns, and then stops the making of more.

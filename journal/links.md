@@ -1,5 +1,7 @@
 # Links that bear loss
 
+**Stands in part.** Datagrams with parity are in `internal/host/datagram`. The [way back to TCP](tcp.md) and the [response to loss](two-kinds-of-loss.md) have been replaced.
+
 The links of `1aa62fc` were TLS over TCP. With 1,500-byte packets, at 30,000 signatures a second across three sites, 0.1% loss left 21.7% of requests within 250 ms, and 1% left 4.1%. A busy link needs about 20 Mbit/s, and CUBIC gives about 6 at 70 ms and 0.1%. BBR stalled with no loss at all. A signature waits for the slowest of about 20 messages, so a link's p99 is not enough.
 
 Unless a figure says otherwise, it is from one run on a 32-core VM that was busy with other work.

@@ -1,5 +1,7 @@
 # Only proofs are final, and doubt is a prompt `retry`
 
+**Stands.** The code is in `internal/coordinator/ballot`.
+
 ## The problem
 
 `outcome_unknown` was called final, and sent its caller to a second signature. But it rested on guesses: that a party silent for 30 s would not return, that a link which closed in good health meant a dead process, and that a caller would not hand a signature over after 9 s. In a record of 1.4 million calls under 479 faults, it was taken back for 101 of the 35,630 IDs that got it.

@@ -1,5 +1,7 @@
 # The public API: which server, and what a call costs
 
+**Stands in part.** One port still serves grpc-go and HTTP/1.1. The SDK now [fails over by tries, and verifies in batches](sdk-calls.md).
+
 [front-door.md](front-door.md) and [credentials.md](credentials.md) have since replaced the JSON server and the credential described here.
 
 ## The problem

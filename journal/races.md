@@ -1,5 +1,7 @@
 # Making the safety workloads able to fail
 
+**Stands.** The code is in `internal/testing/harness/races`.
+
 ## Problem
 
 With witnessing removed, the five fault workloads that were tried still passed. A restored party first surveys its

@@ -1,5 +1,7 @@
 # A second approver
 
+**Stands.** The code is in `internal/party/check`.
+
 One stolen token signed whatever its client might, and nothing limited amounts or destinations. Teaching the parties to parse transactions would put every
 chain's format inside the enclaves. A veto by the user's own program costs each party one more tag to check, so we built that (rule 28).
 

@@ -1,5 +1,7 @@
 # Setting up with no shared secret
 
+**Stands.** The code is in `internal/trust/secret` and `internal/trust/policy`.
+
 ## What a host must not be able to choose
 
 A host that could hand its party a manifest would name six witnesses of its own, and no rule about nonces would hold. So

@@ -1,5 +1,7 @@
 # An audit sorts on disk
 
+**Stands.** The code is in `internal/ops/audit`.
+
 ## The problem
 
 `audit verify` held 190 bytes for each signature, which is 500 GB for a day at the peak. The manual's advice was to check windows. But a nonce that is used again after a rollback may lie in any two of them.

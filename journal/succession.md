@@ -1,5 +1,7 @@
 # Succession
 
+**Stands.** The code is in `internal/keys/succession` and `internal/keys/handover`.
+
 The job: hand 60,000 keys to new parties in 15 s, while the old ones sign 30,000 a second, with only four of them up, by
 rules 21 to 24. Without it, one operator's departure ended key creation for good, and stolen secrets added up.
 

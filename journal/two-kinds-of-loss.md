@@ -1,5 +1,7 @@
 # Telling a path's own loss from a full queue's
 
+**Stands.** The code is in `internal/host/congestion` and `internal/host/datagram`.
+
 ## The problem
 
 Two open bugs pulled in opposite directions. When a path [began to lose 30%](bugs/lossy-udp-makes-calls-late.md), a link cut its window and was slow to add parity, so 0.8 s of messages were late.

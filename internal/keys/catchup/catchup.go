@@ -1,6 +1,22 @@
 // Package catchup copies key transcripts from a party's peers in its cell, and from its
 // twins, which are the same party in other cells. It works out how sure the party can be
 // of having every key, and which keys clients may be told of (rules 20 and 29).
+//
+// If a cell is lost while it makes a key, listings get retry until four parties of the next cell have
+// settled that key. If the making cell has changed twice since, or the label has a second unfinished
+// key, that takes all seven parties of both cells.
+//
+// A party signs only once it has all that three peers can give it. Before it calls a key unknown, it
+// must have all that every linked party lists. A party that cannot write confirms no new key, but
+// signs with fetched ones.
+//
+// A run's ballot says when all seven parties last signed for it: a revision of the manifest, and a
+// round under that revision. Its certificate is round 0 of the revision that it was made under.
+// Unconfirmed rivals are ordered by ballot. Any party can check a ballot's signatures, so nobody's
+// word changes that order.
+//
+// A new run is confirmed as soon as the twin has it. A run that may have a stranded rival first needs
+// a higher ballot, and so all seven parties of both cells.
 package catchup
 
 import (
@@ -75,6 +91,7 @@ type Copier struct {
 	filled    bool // it is not of a new cell that has yet to copy the keys
 	founder   bool // it started with the mark of a new epoch
 	refilled  bool // it has copied all from a twin that is whole
+	waiting   bool // it has copied all from a whole peer, but one of the two has a lock
 	relaying  bool // it has copied all from a restored twin, and says so to its peers
 	newcomer  bool // it started with no keys, and has not been usable since
 	rebuilt   bool // it began without every key, and has not yet been whole with every run settled
@@ -118,7 +135,7 @@ type news struct {
 	version, revision, wholeAt uint64
 	rebuilding, filled, ready  bool
 	restored, refilled, whole  bool
-	full                       bool
+	full, waiting              bool
 }
 
 // acquaintance is how far the party has caught up with any incarnation of a peer.
@@ -268,7 +285,7 @@ func (c *Copier) Receive(from ident.Peer, m wire.Message) {
 
 func (c *Copier) news() news {
 	return news{c.store.Version(), c.manifest.Revision, c.offeredWhole(),
-		c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled, c.Whole(), c.full()}
+		c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled, c.Whole(), c.full(), c.waiting}
 }
 
 // catalog is a page of the party's catalog, with its present state.
@@ -279,7 +296,7 @@ func (c *Copier) catalog(l store.Listing) *wire.Catalog {
 		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Full: c.full(), Revision: c.manifest.Revision,
 		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(), Whole: c.Whole(),
 		Founder: c.founder, Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: c.store.Total(),
-		Stable: c.store.Bookmark(),
+		Stable: c.store.Bookmark(), Locked: c.store.Locked(), Waiting: c.waiting,
 	}}
 	for _, lot := range l.Lots {
 		m.Entries = append(m.Entries, lot.CatalogEntry)
