@@ -1,0 +1,18 @@
+# When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late
+
+**Found by** the workload `machines-lose-power`, whose bar is 99.7%. The promise is 99%.
+
+**Cause.** Most of the late calls are the far site's, and were under way at the fault. Their trips alone [take 235 to 259 ms](../failover-backlog.md#the-limit). That site sends 8,600 calls a second, and the bar allows 900 late ones, so its backlog must be signed and stored within about 280 ms of the fault. With idle cores that takes 210 to 230 ms. With busy ones it takes longer than the bar allows.
+
+[Three](../three-failures.md) [earlier](../failover-backlog.md) [pages](far-coordinator-seems-near.md) have what was mended.
+
+**What is left,** from a trace at 35% of the peak:
+
+| Seen | A possible change | Why it is not built |
+|---|---|---|
+| Moved calls reach the far standby 16 ms before it knows that the farthest party is dead. They fly on that party's lane, and are hedged 11 ms after the others. | Hedge as soon as a member is doubtful | By estimate it saves 65 calls of 1,400, and three brief stalls would cost more hedges |
+| Small packets on the 20 ms links have no parity, and two a second were resent | Send each twice | It doubles those links' packets |
+
+**Test**, expected to fail: `TestCallsStayInTimeWhenThreeBusyMachinesLosePower` in `internal/testing/sim`. Its messages cost no CPU, so it takes parties that are nine tenths busy to show the miss.
+
+State: open
