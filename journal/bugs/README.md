@@ -11,6 +11,9 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](unsigned-id-ends-in-doubt.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
 - [A party that cannot write beside its secret takes a missing volume for a new disk](unnoted-volume-passes-for-new.md)
+- [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
+- [The start of a flood makes some calls of other clients late](flood-makes-others-late.md)
+- [Links without UDP stay late after their uplink has overflowed](thin-uplink-without-udp-stays-late.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
 
 ## Shown to have no fix
@@ -169,6 +172,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A burst of lookups of large messages cut the coordinator off from its parties](large-lookups-break-links.md)
 - [Steady lookups of large messages filled a thin link with answers that came too late](large-lookups-collapse.md)
 - [Lookups of large messages made a coordinator behind 100 Mbit/s lose its parties](large-lookups-silence-parties.md)
+- [After a failure, the SDK could take a far coordinator for a near one](far-coordinator-seems-near.md)
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](large-message-bounces-between-coordinators.md)
 - [A party behind a thin link did not finish fetching large policies](large-policy-thin-link.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](late-hand-over-follows-doubt.md)

@@ -198,8 +198,8 @@ func (l *loaded) Answer(c *service.Call) {
 	}
 }
 
-// newCall is a client's request for a fresh ID. Its Ref is the time.
-func (l *loaded) newCall(via *process, client *approval.Tagger, caller service.Caller) *service.Call {
+// callBy is a client's request for a fresh ID. Its Ref is the time.
+func (l *loaded) callBy(via *process, client *approval.Tagger, caller service.Caller) *service.Call {
 	r, ok := l.newRequest(via, l.confirmed[0])
 	l.require(ok, "%v has no stamp", via)
 	c := &service.Call{Client: client.Client(), ID: r.id, Key: r.key, Message: []byte(r.message), Caller: caller, Ref: uint64(l.now)}
@@ -213,7 +213,7 @@ func (l *loaded) newCall(via *process, client *approval.Tagger, caller service.C
 func (l *loaded) offer(via *process, n int) {
 	var calls []*service.Call
 	for range n {
-		c := l.newCall(via, l.tagger, l)
+		c := l.callBy(via, l.tagger, l)
 		if calls = append(calls, c); l.chance(l.overtaking) {
 			l.overtake(via, *c)
 		}

@@ -2,10 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
@@ -19,14 +22,19 @@ type bystander struct {
 	answers, late, refused int // in the flood's first second
 }
 
-func (b *bystander) join(l *loaded) {
+// listSecondClient has every operator let another client use all keys.
+func (w *world) listSecondClient() *approval.Tagger {
 	second := fixture.Seeded(200).Client
-	l.revoke(func(r *policy.Rules) {
+	w.revoke(func(r *policy.Rules) {
 		r.Clients = append(r.Clients, policy.Client{Name: "second", Key: second.Public(), Use: []string{policy.AnyGroup}})
-	}, l.cluster.Everyone())
-	l.settle()
+	}, w.cluster.Everyone())
+	w.settle()
+	return approval.NewTagger(second, w.fixture.Manifest)
+}
+
+func (b *bystander) join(l *loaded) {
 	b.loaded = l
-	b.tagger = approval.NewTagger(second, l.fixture.Manifest)
+	b.tagger = l.listSecondClient()
 	l.after(2*time.Second, b.call)
 }
 
@@ -35,7 +43,7 @@ func (b *bystander) call() {
 		return
 	}
 	for _, via := range b.homes {
-		b.hand(via, b.newCall(via, b.tagger, b))
+		b.hand(via, b.callBy(via, b.tagger, b))
 	}
 	b.after(10*time.Second/cellRate, b.call)
 }
@@ -68,6 +76,38 @@ func besideFlood(t *testing.T, seed uint64) *bystander {
 	c.mustRun(t, seed)
 	t.Logf("seed %d: of %d calls, %d were late and %d refused", seed, b.answers, b.late, b.refused)
 	return b
+}
+
+// No shares come back, so the first client's calls keep the window full.
+func TestAModestClientDoesNotWaitForAWindowThatAnotherHasFilled(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		l := &loaded{world: w}
+		modest := w.listSecondClient()
+		l.hand(c1, l.callBy(c1, w.tagger, nobody{}), l.callBy(c1, modest, nobody{}))
+		w.settle()
+
+		w.filter = func(pc parcel) bool { return pc.kind != wire.TypeShares }
+		spends := tap[*wire.Spend](w)
+		flood := make([]request, 40)
+		for i := range flood {
+			flood[i] = w.fresh(c1)
+			flood[i].message = strings.Repeat("x", 60<<10)
+		}
+		w.submit(c1, flood...)
+		w.run(10 * ms)
+		l.hand(c1, l.callBy(c1, modest, nobody{}))
+		w.run(40 * ms)
+
+		sent := map[ident.Client]int{}
+		for _, spend := range *spends {
+			for _, item := range spend.m.Items {
+				sent[item.Client]++
+			}
+		}
+		w.require(sent[w.tagger.Client()] < len(flood)*w.cluster.Threshold, "the window had room for the whole flood")
+		w.require(sent[modest.Client()] > 0, "the modest client's call still waits")
+	})
 }
 
 func TestAFloodMakesNoCallOfAnotherClientLate(t *testing.T) {
