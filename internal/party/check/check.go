@@ -55,10 +55,15 @@ type Config struct {
 	Explain func(cause policy.Cause, client ident.Client, key ident.Key, id ident.RequestID)
 }
 
+// warmEvery is how many publications need no read for each whose keys are read all the same.
+// So a party that does not sign has the busy keys in RAM when a failover comes.
+const warmEvery = 16
+
 // Checker checks one party's requests.
 type Checker struct {
 	Config
 	fingerprinter *approval.Key
+	spared        int // publications whose keys were neither in RAM nor needed; for steps only
 }
 
 // New returns a checker.
@@ -115,6 +120,7 @@ type Checked struct {
 	gate    Gate
 	missing bool          // some key was not found
 	guessed bool          // some lookup names a key that was not
+	spared  []ident.Key   // not found either, but their results may be stored whatever their groups
 	loaded  []*keys.Share // by row; nil unless Load has read any
 }
 
@@ -199,6 +205,9 @@ func (k *Checked) judge(requests []Request) {
 		row.Verdict, row.Allowed = k.checker.judge(k.gate, &requests[i], &row.Digest)
 		k.missing = k.missing || row.Verdict == wire.Unsure
 		k.guessed = k.guessed || k.checker.coldGuess(&requests[i], row)
+		if r := &requests[i]; r.Deed == Store && row.Allowed && r.Share == nil {
+			k.spared = append(k.spared, r.Key)
+		}
 	}
 }
 
@@ -210,6 +219,7 @@ func (c *Checker) coldGuess(r *Request, row *Row) bool {
 // Load is a step. It reads the keys that were not in RAM, judges their requests again, and calls done.
 // It does so before it returns if there are none. A key that cannot be read leaves its request [wire.Unsure].
 func (k *Checked) Load(done func()) {
+	k.checker.warm(k.spared)
 	if !k.missing && !k.guessed {
 		done()
 		return
@@ -234,6 +244,17 @@ func (k *Checked) Load(done func()) {
 		}
 		done()
 	})
+}
+
+// warm now and then reads keys that nothing waits for.
+func (c *Checker) warm(ids []ident.Key) {
+	if len(ids) == 0 {
+		return
+	}
+	c.spared++
+	if c.spared%warmEvery == 0 {
+		c.Keys.Load(ids, func([]*keys.Share, bool) {})
+	}
 }
 
 // Confirm is a step. It checks again if the policies have changed since the check,
@@ -284,6 +305,10 @@ func (c *Checker) judgeKey(gate Gate, r *Request, digest *ident.Digest) (wire.Ve
 	}
 	if !r.Claimed && r.Share == nil {
 		r.Share = c.Keys.Find(r.Key)
+	}
+	// A publication needs nothing of a key but its group, and for a client of every group not even that.
+	if r.Share == nil && r.Deed == Store && gate.MayRead(r.Client, r.Key, r.Signer, policy.AnyGroup) == policy.Allowed {
+		return wire.Withheld, true
 	}
 	if r.Share == nil {
 		return wire.Unsure, false

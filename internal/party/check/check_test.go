@@ -106,3 +106,53 @@ func TestAKeyIsUnknownOnlyOnTheHoldersWord(t *testing.T) {
 		t.Errorf("a key that came after the claim has the row %+v", arrived.Rows[0])
 	}
 }
+
+// oneGroup lets clients use only one group.
+type oneGroup struct {
+	checktest.Gate
+	group string
+}
+
+func (g *oneGroup) MayRead(_ ident.Client, _, _ ident.Key, group string) policy.Cause {
+	if group != g.group {
+		return policy.NoGroup
+	}
+	return policy.Allowed
+}
+
+func TestAPublicationWaitsForItsKeyOnlyIfTheGroupMatters(t *testing.T) {
+	for name, want := range map[string]struct {
+		gate          check.Gate
+		deed          check.Deed
+		read, allowed bool
+	}{
+		"a client of every group": {&checktest.Gate{Barred: checktest.Stranger}, check.Store, false, true},
+		"its cancel":              {&checktest.Gate{Barred: checktest.Stranger}, check.Cancel, true, true},
+		"one of the key's group":  {&oneGroup{group: "default"}, check.Store, true, true},
+		"one of another group":    {&oneGroup{group: "other"}, check.Store, true, false},
+		"one of none":             {&checktest.Gate{}, check.Store, true, false},
+	} {
+		p, c := checktest.New()
+		p.Gate = want.gate
+		checked := one(c, check.Request{Subject: &wire.Subject{Key: checktest.Cold}, Deed: want.deed, Tag: new(ident.Tag)})
+		checked.Load(checked.Confirm)
+		for _, end := range p.Loading {
+			end(true)
+		}
+		if read := len(p.Loading) > 0; read != want.read || checked.Rows[0].Allowed != want.allowed {
+			t.Errorf("%s: read is %v, and allowed %v", name, read, checked.Rows[0].Allowed)
+		}
+	}
+}
+
+func TestAPartyThatOnlyStoresResultsComesToReadABusyKey(t *testing.T) {
+	const publications = 100
+	p, c := checktest.New()
+	stored := 0
+	for range publications {
+		one(c, check.Request{Subject: &wire.Subject{Key: checktest.Cold}, Deed: check.Store, Tag: new(ident.Tag)}).Load(func() { stored++ })
+	}
+	if reads := len(p.Loading); stored != publications || reads == 0 || reads > publications/10 {
+		t.Errorf("%d publications were stored at once, and %d reads begun", stored, reads)
+	}
+}
