@@ -135,7 +135,21 @@ func (d *Dir) Read(name string) (data []byte, err error) {
 
 // ReadAt implements host.Disk.
 func (d *Dir) ReadAt(name string, b []byte, offset int64) error {
+	if offset > 0 && d.readOpen(name, b, offset) {
+		return nil
+	}
 	return d.with(name, func(f *file) error { return f.readAt(b, offset) })
+}
+
+// readOpen reports whether a file was open for reading, and gave the bytes. Its descriptor stays with the
+// volume on which it was opened, so neither the path nor the mounts need a look, which costs more than a small read.
+func (d *Dir) readOpen(name string, b []byte, offset int64) bool {
+	f := d.files.acquireKnown(d.root, name)
+	if f == nil {
+		return false
+	}
+	defer d.files.release(f)
+	return f.readOpen(b, offset)
 }
 
 // Append implements host.Disk.

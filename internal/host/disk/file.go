@@ -87,6 +87,16 @@ func (f *file) readAt(b []byte, offset int64) error {
 	return err
 }
 
+func (f *file) readOpen(b []byte, offset int64) bool {
+	f.name.RLock()
+	defer f.name.RUnlock()
+	f.opening.Lock()
+	fd := f.reader
+	f.opening.Unlock()
+	_, err := fd.ReadAt(b, offset) // which fails for a nil file
+	return err == nil
+}
+
 func (f *file) append(data []byte, sync bool) error {
 	f.name.RLock()
 	defer f.name.RUnlock()
@@ -192,11 +202,30 @@ func (c *cache) acquire(path string) *file {
 		}
 		f = &file{path: path}
 		c.files[path] = f
-	} else if f.users == 0 {
+	}
+	c.use(f)
+	return f
+}
+
+// acquireKnown returns nil unless the cache has a file under just that name.
+func (c *cache) acquireKnown(root, name string) *file {
+	path := append(make([]byte, 0, 256), root...)
+	path = append(append(path, filepath.Separator), name...)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f := c.files[string(path)]
+	if f != nil {
+		c.use(f)
+	}
+	return f
+}
+
+func (c *cache) use(f *file) {
+	if f.idle != nil {
 		c.idle.Remove(f.idle)
+		f.idle = nil
 	}
 	f.users++
-	return f
 }
 
 func (c *cache) release(f *file) {
