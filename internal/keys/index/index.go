@@ -144,8 +144,28 @@ func cutField(page []byte) (field, rest []byte) {
 
 // branch has a row for each page below it, whose key is above all before that page, and above none in it.
 type branch struct {
-	page []byte
-	rows []uint32 // where each begins
+	page   []byte
+	prefix []byte // of every key
+	rows   []branchRow
+}
+
+// branchRow is a key's head, above where its row begins. Heads mostly decide a search, which then touches little of the page.
+type branchRow uint64
+
+const offsetMask = pages.MaxPage - 1
+
+// head is the first bytes of a key after the prefix. A higher head means a higher key.
+func (b *branch) head(key []byte) branchRow {
+	var first [8]byte
+	copy(first[:], key[len(b.prefix):])
+	return branchRow(binary.BigEndian.Uint64(first[:])) &^ offsetMask
+}
+
+func (b *branch) row(i int) []byte { return b.page[b.rows[i]&offsetMask:] }
+
+func (b *branch) key(i int) []byte {
+	key, _ := cutField(b.row(i))
+	return key
 }
 
 func (s *Segment) readBranch(at extent) (*branch, error) {
@@ -153,34 +173,61 @@ func (s *Segment) readBranch(at extent) (*branch, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &branch{page: page, rows: make([]uint32, 0, branchLeaves)}
+	return parseBranch(page), nil
+}
+
+func parseBranch(page []byte) *branch {
+	b := &branch{page: page, rows: make([]branchRow, 0, branchLeaves)}
 	for rest := page; len(rest) > 0; {
-		b.rows = append(b.rows, uint32(len(page)-len(rest)))
+		b.rows = append(b.rows, branchRow(len(page)-len(rest)))
 		_, _, rest = cutRow(rest)
 	}
-	return b, nil
+	b.prefix = b.key(0)[:sharedLength(b.key(0), b.key(len(b.rows)-1))]
+	for i := range b.rows {
+		b.rows[i] |= b.head(b.key(i))
+	}
+	return b
+}
+
+// sharedLength is that of the longest prefix of both keys.
+func sharedLength(a, b []byte) int {
+	n := 0
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
 }
 
 // search returns the first of the pages below that may have a key, or a higher one.
 func (b *branch) search(key []byte) int {
-	return sort.Search(len(b.rows)-1, func(i int) bool {
-		least, _ := cutField(b.page[b.rows[i+1]:])
-		return bytes.Compare(least, key) > 0
+	last := len(b.rows) - 1
+	switch bytes.Compare(key[:min(len(key), len(b.prefix))], b.prefix) {
+	case -1:
+		return 0
+	case +1:
+		return last
+	}
+	head := b.head(key)
+	return sort.Search(last, func(i int) bool {
+		if least := b.rows[i+1] &^ offsetMask; least != head {
+			return least > head
+		}
+		return bytes.Compare(b.key(i+1), key) > 0
 	})
 }
 
-// expect fetches the branch into the CPU's cache, which is quicker than a search that waits for each line in turn.
+// expect fetches what a search needs into the CPU's cache, which is quicker than waiting for each line in turn.
 func (b *branch) expect() {
 	var soon prefetch.List
-	soon.Bytes(b.page)
-	for i := 0; i < len(b.rows); i += 16 {
+	soon.Bytes(b.prefix)
+	for i := 0; i < len(b.rows); i += 8 {
 		prefetch.Start(&soon, &b.rows[i])
 	}
 	soon.Fetch()
 }
 
 func (b *branch) child(i int) extent {
-	_, value, _ := cutRow(b.page[b.rows[i]:])
+	_, value, _ := cutRow(b.row(i))
 	offset, n := binary.Uvarint(value)
 	size, _ := binary.Uvarint(value[n:])
 	return extent{int64(offset), int(size)}

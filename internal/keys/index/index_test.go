@@ -143,3 +143,27 @@ func TestAMergeThatRunsOutOfRoomLeavesNothingBehind(t *testing.T) {
 		t.Errorf("it ends with %v, and %d bytes where there were %d", err, d.Used(), set.Bytes())
 	}
 }
+
+func FuzzABranchFindsThePageThatAWalkDoes(f *testing.F) {
+	f.Add([]byte("k1 k2 k20 k3"), []byte("k"))
+	f.Add([]byte("ka ka\x00 ka\x00\x00 kb"), []byte("l"))
+	f.Add([]byte("p-a-long-head-1 p-a-long-head-2 p-a-long-head-3 p-z"), []byte("p-a-long-head-25"))
+	f.Add([]byte("alone"), []byte("a"))
+	f.Fuzz(func(t *testing.T, text, other []byte) {
+		keys := slices.CompactFunc(slices.SortedFunc(bytes.SplitSeq(text, []byte(" ")), bytes.Compare), bytes.Equal)
+		var page []byte
+		for _, key := range keys {
+			page = appendRow(page, key, nil)
+		}
+		b := parseBranch(page)
+		for _, key := range slices.Concat(keys, [][]byte{other}) {
+			want := 0
+			for want+1 < len(keys) && bytes.Compare(keys[want+1], key) <= 0 {
+				want++
+			}
+			if got := b.search(key); got != want {
+				t.Errorf("%q is sought in page %d of %q, and not in %d", key, got, keys, want)
+			}
+		}
+	})
+}

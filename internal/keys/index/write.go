@@ -45,11 +45,7 @@ func (d *Dir) create(disk host.Disk, name Name, rows int) (*writer, error) {
 
 func (w *writer) add(key, value []byte) {
 	if len(w.leaf) == 0 {
-		shared := 0
-		for shared < len(w.last) && w.last[shared] == key[shared] {
-			shared++
-		}
-		w.leafFrom = append(w.leafFrom[:0], key[:shared+1]...)
+		w.leafFrom = append(w.leafFrom[:0], key[:sharedLength(w.last, key)+1]...)
 	}
 	w.last = append(w.last[:0], key...)
 	w.leaf = appendRow(w.leaf, key, value)
