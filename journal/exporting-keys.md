@@ -45,4 +45,4 @@ These are from one run of `go test ./test/e2e -run TestExportedKeys -v -export-k
 | `receive` | 30 ms | 2.8 to 3.2 s |
 | `finish` | 20 ms | 0.35 s |
 
-Each step uses one core. People take far longer than that to pass the files on, so nothing was made parallel. The search for whole keys found none of the 60,000 in any file. `@noble/curves` signed with 200 exported keys; it was not run on all 60,000.
+Each step uses one core. People take far longer than that to pass the files on, so nothing was made parallel. The search for whole keys found none of the 60,000 in any file. `@noble/curves` signed with every key of an export of 5,000. It took 79 ms for each, so it was not run on all 60,000.

@@ -66,6 +66,19 @@ In the first two runs the slow turns were mostly the frozen cluster's, and we gu
 
 One freeze through the SDK took 14 ms under that load, and at worst 34 ms of 900. A million took 18 to 21 s with no load. Under the load they took 31 s and filled the cores, and signing's p99 was then 163 ms.
 
+### A million keys
+
+Paths are cheap to make, but a million frozen keys must also exist. `TestSigningBesideFrozenKeys` gives one of the two clusters that many, beside the 30,000 that sign. We put the disks in RAM, since their stalls had hidden the p99. The clusters shared 16 cores of a Xeon, and took turns of 4 s at 15,000 a second.
+
+    TMPDIR=/dev/shm go test ./test/e2e -v -run BesideFrozenKeys -peak 15000
+
+| Each turn | 30,000 keys | With a million more, all frozen |
+|---|---|---|
+| p99, ms | 43.5, 43.5, 43.5, 43.0, 43.5 | 47.1, 45.1, 44.5, 43.0, 44.0 |
+| The parties' CPU for a signature, µs | 171, 164, 162, 161, 161 | 214, 173, 169, 165, 167 |
+
+Every call was in time. Making and freezing the keys took 93 s, and the first turn followed at once, so its extra cost is probably the merging of their index. The later 2 to 5% includes whatever holding the keys costs. A time limit ended the run after these turns, before its last step, which tries some of the frozen keys; that step passed with 20,000.
+
 ## Left open
 
 - The log is never compacted. A million freezes of one key each take about 400 MB, and an empty party would verify their signatures for some minutes on one core. That is computed, not measured.

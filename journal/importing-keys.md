@@ -44,6 +44,6 @@ Our first order of two sharings took the later, whatever its standing. If two ce
 | 4-of-7 | 3.7 s | 10.4 s |
 | 2-of-3 | 2.1 s | 10.5 s |
 
-All 120,000 then signed with parties 1 to 4, again with parties 4 to 7 after all seven were wiped and one restored, and again after a succession to 3-of-5.
+All 120,000 then signed with parties 1 to 4, again with parties 4 to 7 after all seven were wiped and one restored, and again after a succession to 3-of-5. The drill passed again once keys had moved to the disk. At a load of about 60, dealing and importing then took 29 s for 4-of-7, and 9 s for 2-of-3.
 
 The Zcash Foundation's crate could not be fetched, so it was not run. The field names come from its `serde_tests.rs`. We put the shares of its published DKG vector into packages of that shape, converted them with the manual's command, imported the key and signed with it. The first such command ran `jq` once for each key, at 36 ms, which would have been 36 minutes for 60,000.

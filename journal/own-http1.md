@@ -39,7 +39,4 @@ and net/http did not. The risk is also smaller than with HTTP/2, since every hea
 
 ## A crowd of JSON sessions can collapse
 
-The last row is no fault of either server. 40d7f10b does the same: on 16 cores it signed 1,100 a second, and this build 1,388 and 2,561.
-
-A session of the harness keeps one connection, and dials another whenever two of its calls overlap. At half the rate those handshakes are already a quarter of the coordinator. Once calls are slow, more of them overlap, and
-the handshakes then took 55% of the coordinator, while the harness took 9 to 14 of the cores that it shares with the cluster. We did not try callers on machines of their own, nor fewer turns for handshakes while calls are late.
+The last row is no fault of either server. 40d7f10b does the same: on 16 cores it signed 1,100 a second, and this build 1,388 and 2,561. [The sessions redial](bugs/json-crowd-redials.md), and at half the rate those handshakes are already a quarter of the coordinator.

@@ -14,6 +14,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
 - [The start of a flood makes some calls of other clients late](flood-makes-others-late.md)
 - [Links without UDP stay late after their uplink has overflowed](thin-uplink-without-udp-stays-late.md)
+- [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
 
 ## Shown to have no fix
