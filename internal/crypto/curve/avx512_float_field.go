@@ -18,6 +18,7 @@ func get8(x *[maxLanes]float64) archsimd.Float64x8 {
 }
 
 //go:norace
+//go:nocheckptr
 func (v *wide) Add(a, b *wide) *wide {
 	s0a0 := a[0].Add(b[0])
 	v[0] = s0a0
@@ -36,6 +37,7 @@ func (v *wide) Add(a, b *wide) *wide {
 }
 
 //go:norace
+//go:nocheckptr
 func (v *wide) Subtract(a, b *wide) *wide {
 	s0a0 := a[0].Sub(b[0])
 	v[0] = s0a0
@@ -54,6 +56,7 @@ func (v *wide) Subtract(a, b *wide) *wide {
 }
 
 //go:norace
+//go:nocheckptr
 func (v *wide) AddTwice(a, b *wide) *wide {
 	s0a0 := b[0].Add(b[0]).Add(a[0])
 	v[0] = s0a0
@@ -72,6 +75,7 @@ func (v *wide) AddTwice(a, b *wide) *wide {
 }
 
 //go:norace
+//go:nocheckptr
 func (v *wide) Butterfly(difference, a, b *wide) *wide {
 	s0a0 := a[0].Add(b[0])
 	s0b0 := a[0].Sub(b[0])
@@ -102,6 +106,7 @@ func (v *wide) Butterfly(difference, a, b *wide) *wide {
 }
 
 //go:norace
+//go:nocheckptr
 func (v *wide) Multiply(a, b *wide) *wide {
 	k := constants
 	var x, y, high archsimd.Float64x8
@@ -121,7 +126,9 @@ func (v *wide) Multiply(a, b *wide) *wide {
 	high = y.MulAdd(x, h5)
 	l5 := y.MulAdd(x, h5.Sub(high))
 	h5 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	x = b[2].Add(b[3])
 	y = a[0]
 	high = y.MulAdd(x, h3)
@@ -136,7 +143,9 @@ func (v *wide) Multiply(a, b *wide) *wide {
 	high = y.MulAdd(x, h1)
 	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
 	h1 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	x = b[4].Add(b[5])
 	y = a[0]
 	high = y.MulAdd(x, h5)
@@ -151,7 +160,9 @@ func (v *wide) Multiply(a, b *wide) *wide {
 	high = y.MulAdd(x, h3)
 	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
 	h3 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	h0 := h1
 	l0 := l1
 	h2 := h3
@@ -171,7 +182,9 @@ func (v *wide) Multiply(a, b *wide) *wide {
 	high = y.MulAdd(x, h4)
 	l4 = l4.Add(y.MulAdd(x, h4.Sub(high)))
 	h4 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	x = a[1].Sub(a[2])
 	y = b[1]
 	high = y.MulAdd(x, h2)
@@ -186,7 +199,9 @@ func (v *wide) Multiply(a, b *wide) *wide {
 	high = y.MulAdd(x, h0)
 	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
 	h0 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	x = a[3].Sub(a[4])
 	y = b[1]
 	high = y.MulAdd(x, h4)
@@ -201,7 +216,9 @@ func (v *wide) Multiply(a, b *wide) *wide {
 	high = y.MulAdd(x, h2)
 	l2 = l2.Add(y.MulAdd(x, h2.Sub(high)))
 	h2 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	x = a[1].Sub(a[0])
 	y = b[0]
 	high = y.MulAdd(x, h1)
@@ -215,7 +232,9 @@ func (v *wide) Multiply(a, b *wide) *wide {
 	high = y.MulAdd(x, h5)
 	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
 	h5 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	x = a[3].Sub(a[2])
 	y = b[0]
 	high = y.MulAdd(x, h3)
@@ -230,7 +249,9 @@ func (v *wide) Multiply(a, b *wide) *wide {
 	high = y.MulAdd(x, h1)
 	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
 	h1 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	x = a[5].Sub(a[4])
 	y = b[0]
 	high = y.MulAdd(x, h5)
@@ -245,7 +266,9 @@ func (v *wide) Multiply(a, b *wide) *wide {
 	high = y.MulAdd(x, h3)
 	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
 	h3 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	h1 = h1.Add(*(*archsimd.Float64x8)(unsafe.Pointer(&k.pairEnd[0])))
 	h3 = h3.Add(*(*archsimd.Float64x8)(unsafe.Pointer(&k.pairEnd[1])))
 	up := *(*archsimd.Float64x8)(unsafe.Pointer(&k.up))
@@ -273,6 +296,7 @@ func (v *wide) Multiply(a, b *wide) *wide {
 }
 
 //go:norace
+//go:nocheckptr
 func (v *wide) Square(a *wide) *wide {
 	k := constants
 	var x, y, high archsimd.Float64x8
@@ -308,7 +332,9 @@ func (v *wide) Square(a *wide) *wide {
 	high = y.MulAdd(x, h5)
 	l5 := y.MulAdd(x, h5.Sub(high))
 	h5 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	x = a[1]
 	y = a[1]
 	high = y.MulAdd(x, h2)
@@ -327,7 +353,9 @@ func (v *wide) Square(a *wide) *wide {
 	high = y.MulAdd(x, h5)
 	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
 	h5 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	x = a[2]
 	y = a[2]
 	high = y.MulAdd(x, h4)
@@ -338,13 +366,17 @@ func (v *wide) Square(a *wide) *wide {
 	high = y.MulAdd(x, h5)
 	l5 = l5.Add(y.MulAdd(x, h5.Sub(high)))
 	h5 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	x = a[3].Mul(*(*archsimd.Float64x8)(unsafe.Pointer(&k.wrap)))
 	y = a[3]
 	high = y.MulAdd(x, h0)
 	l0 = l0.Add(y.MulAdd(x, h0.Sub(high)))
 	h0 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	x = a[4].Mul(*(*archsimd.Float64x8)(unsafe.Pointer(&k.wrap)))
 	y = a[4]
 	high = y.MulAdd(x, h2)
@@ -359,7 +391,9 @@ func (v *wide) Square(a *wide) *wide {
 	high = y.MulAdd(x, h1)
 	l1 = l1.Add(y.MulAdd(x, h1.Sub(high)))
 	h1 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	x = a[5].Mul(*(*archsimd.Float64x8)(unsafe.Pointer(&k.wrap)))
 	y = a[5]
 	high = y.MulAdd(x, h4)
@@ -382,7 +416,9 @@ func (v *wide) Square(a *wide) *wide {
 	high = y.MulAdd(x, h3)
 	l3 = l3.Add(y.MulAdd(x, h3.Sub(high)))
 	h3 = high
-	atomic.LoadUint32(&k.fence)
+	if !raceDetector {
+		atomic.LoadUint32(&k.fence)
+	}
 	up := *(*archsimd.Float64x8)(unsafe.Pointer(&k.up))
 	t1 := l1.MulAdd(up, h0)
 	t2 := l2.MulAdd(up, h1)

@@ -10,6 +10,7 @@ import (
 )
 
 //go:norace
+//go:nocheckptr
 func (v *dense) Add(a, b *dense) *dense {
 	s0a0 := a[0].Add(b[0])
 	v[0] = s0a0
@@ -26,6 +27,7 @@ func (v *dense) Add(a, b *dense) *dense {
 }
 
 //go:norace
+//go:nocheckptr
 func (v *dense) Subtract(a, b *dense) *dense {
 	s0a0 := a[0].Sub(b[0])
 	v[0] = s0a0
@@ -42,6 +44,7 @@ func (v *dense) Subtract(a, b *dense) *dense {
 }
 
 //go:norace
+//go:nocheckptr
 func (v *dense) AddTwice(a, b *dense) *dense {
 	s0a0 := b[0].Add(b[0]).Add(a[0])
 	v[0] = s0a0
@@ -58,6 +61,7 @@ func (v *dense) AddTwice(a, b *dense) *dense {
 }
 
 //go:norace
+//go:nocheckptr
 func (v *dense) Butterfly(difference, a, b *dense) *dense {
 	s0a0 := a[0].Add(b[0])
 	s0b0 := a[0].Sub(b[0])
@@ -84,6 +88,7 @@ func (v *dense) Butterfly(difference, a, b *dense) *dense {
 }
 
 //go:norace
+//go:nocheckptr
 func (v *dense) Multiply(a, b *dense) *dense {
 	k := denseConstants
 	{ // v = Multiply[a b]
@@ -126,27 +131,39 @@ func (v *dense) Multiply(a, b *dense) *dense {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := b[0], b[1], b[2], b[3], b[4]
 		t4 := n4.Mul(a[0]).Add(n3.Mul(a[1])).Add(n2.Mul(a[2]).Add(n1.Mul(a[3]))).Add(n0.Mul(a[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(a[0]).Add(n2.Mul(a[1])).Add(n1.Mul(a[2]).Add(n0.Mul(a[3]))).Add(n4.Mul(a[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(a[0]).Add(n1.Mul(a[1])).Add(n0.Mul(a[2]).Add(n4.Mul(a[3]))).Add(n3.Mul(a[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(a[0]).Add(n0.Mul(a[1])).Add(n4.Mul(a[2]).Add(n3.Mul(a[3]))).Add(n2.Mul(a[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(a[0]).Add(n4.Mul(a[1])).Add(n3.Mul(a[2]).Add(n2.Mul(a[3]))).Add(n1.Mul(a[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -165,6 +182,7 @@ func (v *dense) Multiply(a, b *dense) *dense {
 }
 
 //go:norace
+//go:nocheckptr
 func (v *dense) Square(a *dense) *dense {
 	k := denseConstants
 	{ // v = Square[a]
@@ -194,28 +212,40 @@ func (v *dense) Square(a *dense) *dense {
 		h1 = x3.MulAdd(w3, h1)
 		h2 = d3.MulAdd(w4, h2)
 		h3 = x4.MulAdd(w4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := a[0], a[1], a[2], a[3], a[4]
 		twice0, twice1 := n0.Add(n0), n1.Add(n1)
 		t4 := twice0.Mul(n4).Add(twice1.Mul(n3)).Add(n2.Mul(n2)).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		wrapped4 := n4.Mul(k.nineteen)
 		t3 := twice0.Mul(n3).Add(twice1.Mul(n2)).Add(wrapped4.Mul(n4)).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		both4 := wrapped4.Add(wrapped4)
 		t2 := twice0.Mul(n2).Add(n1.Mul(n1)).Add(both4.Mul(n3)).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		wrapped3 := n3.Mul(k.nineteen)
 		t1 := twice0.Mul(n1).Add(both4.Mul(n2)).Add(wrapped3.Mul(n3)).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		twice2 := n2.Add(n2)
 		t0 := n0.Mul(n0).Add(both4.Mul(n1)).Add(wrapped3.Mul(twice2)).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -251,7 +281,9 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		g.d[1] = s1a0
 		s0a0 := p.x[0].Add(p.y[0])
 		g.d[0] = s0a0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // g.b = Square[p.y]
 		x0 := p.y[0].ConvertToFloat64()
@@ -280,28 +312,40 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		h1 = x3.MulAdd(w3, h1)
 		h2 = d3.MulAdd(w4, h2)
 		h3 = x4.MulAdd(w4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := p.y[0], p.y[1], p.y[2], p.y[3], p.y[4]
 		twice0, twice1 := n0.Add(n0), n1.Add(n1)
 		t4 := twice0.Mul(n4).Add(twice1.Mul(n3)).Add(n2.Mul(n2)).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		wrapped4 := n4.Mul(k.nineteen)
 		t3 := twice0.Mul(n3).Add(twice1.Mul(n2)).Add(wrapped4.Mul(n4)).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		both4 := wrapped4.Add(wrapped4)
 		t2 := twice0.Mul(n2).Add(n1.Mul(n1)).Add(both4.Mul(n3)).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		wrapped3 := n3.Mul(k.nineteen)
 		t1 := twice0.Mul(n1).Add(both4.Mul(n2)).Add(wrapped3.Mul(n3)).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		twice2 := n2.Add(n2)
 		t0 := n0.Mul(n0).Add(both4.Mul(n1)).Add(wrapped3.Mul(twice2)).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -314,7 +358,9 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		g.b[1] = r1
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
 		g.b[0] = r0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // g.a = Square[p.x]
 		x0 := p.x[0].ConvertToFloat64()
@@ -343,28 +389,40 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		h1 = x3.MulAdd(w3, h1)
 		h2 = d3.MulAdd(w4, h2)
 		h3 = x4.MulAdd(w4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := p.x[0], p.x[1], p.x[2], p.x[3], p.x[4]
 		twice0, twice1 := n0.Add(n0), n1.Add(n1)
 		t4 := twice0.Mul(n4).Add(twice1.Mul(n3)).Add(n2.Mul(n2)).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		wrapped4 := n4.Mul(k.nineteen)
 		t3 := twice0.Mul(n3).Add(twice1.Mul(n2)).Add(wrapped4.Mul(n4)).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		both4 := wrapped4.Add(wrapped4)
 		t2 := twice0.Mul(n2).Add(n1.Mul(n1)).Add(both4.Mul(n3)).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		wrapped3 := n3.Mul(k.nineteen)
 		t1 := twice0.Mul(n1).Add(both4.Mul(n2)).Add(wrapped3.Mul(n3)).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		twice2 := n2.Add(n2)
 		t0 := n0.Mul(n0).Add(both4.Mul(n1)).Add(wrapped3.Mul(twice2)).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -392,7 +450,9 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		s0b0 := r0.Sub(g.b[0])
 		g.g[0] = s0b0
 		r.h[0] = s0a0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // g.c = Square[p.z]
 		x0 := p.z[0].ConvertToFloat64()
@@ -421,28 +481,40 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		h1 = x3.MulAdd(w3, h1)
 		h2 = d3.MulAdd(w4, h2)
 		h3 = x4.MulAdd(w4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := p.z[0], p.z[1], p.z[2], p.z[3], p.z[4]
 		twice0, twice1 := n0.Add(n0), n1.Add(n1)
 		t4 := twice0.Mul(n4).Add(twice1.Mul(n3)).Add(n2.Mul(n2)).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		wrapped4 := n4.Mul(k.nineteen)
 		t3 := twice0.Mul(n3).Add(twice1.Mul(n2)).Add(wrapped4.Mul(n4)).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		both4 := wrapped4.Add(wrapped4)
 		t2 := twice0.Mul(n2).Add(n1.Mul(n1)).Add(both4.Mul(n3)).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		wrapped3 := n3.Mul(k.nineteen)
 		t1 := twice0.Mul(n1).Add(both4.Mul(n2)).Add(wrapped3.Mul(n3)).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		twice2 := n2.Add(n2)
 		t0 := n0.Mul(n0).Add(both4.Mul(n1)).Add(wrapped3.Mul(twice2)).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -460,7 +532,9 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
 		s0a0 := r0.Add(r0).Add(g.g[0])
 		g.f[0] = s0a0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // g.d = Square[g.d]
 		x0 := g.d[0].ConvertToFloat64()
@@ -489,28 +563,40 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		h1 = x3.MulAdd(w3, h1)
 		h2 = d3.MulAdd(w4, h2)
 		h3 = x4.MulAdd(w4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := g.d[0], g.d[1], g.d[2], g.d[3], g.d[4]
 		twice0, twice1 := n0.Add(n0), n1.Add(n1)
 		t4 := twice0.Mul(n4).Add(twice1.Mul(n3)).Add(n2.Mul(n2)).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		wrapped4 := n4.Mul(k.nineteen)
 		t3 := twice0.Mul(n3).Add(twice1.Mul(n2)).Add(wrapped4.Mul(n4)).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		both4 := wrapped4.Add(wrapped4)
 		t2 := twice0.Mul(n2).Add(n1.Mul(n1)).Add(both4.Mul(n3)).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		wrapped3 := n3.Mul(k.nineteen)
 		t1 := twice0.Mul(n1).Add(both4.Mul(n2)).Add(wrapped3.Mul(n3)).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		twice2 := n2.Add(n2)
 		t0 := n0.Mul(n0).Add(both4.Mul(n1)).Add(wrapped3.Mul(twice2)).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -528,7 +614,9 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
 		s0a0 := r.h[0].Sub(r0)
 		r.e[0] = s0a0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // r.y = Multiply[g.g r.h]
 		f0 := r.h[0].ConvertToFloat64()
@@ -570,27 +658,39 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := r.h[0], r.h[1], r.h[2], r.h[3], r.h[4]
 		t4 := n4.Mul(g.g[0]).Add(n3.Mul(g.g[1])).Add(n2.Mul(g.g[2]).Add(n1.Mul(g.g[3]))).Add(n0.Mul(g.g[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(g.g[0]).Add(n2.Mul(g.g[1])).Add(n1.Mul(g.g[2]).Add(n0.Mul(g.g[3]))).Add(n4.Mul(g.g[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(g.g[0]).Add(n1.Mul(g.g[1])).Add(n0.Mul(g.g[2]).Add(n4.Mul(g.g[3]))).Add(n3.Mul(g.g[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(g.g[0]).Add(n0.Mul(g.g[1])).Add(n4.Mul(g.g[2]).Add(n3.Mul(g.g[3]))).Add(n2.Mul(g.g[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(g.g[0]).Add(n4.Mul(g.g[1])).Add(n3.Mul(g.g[2]).Add(n2.Mul(g.g[3]))).Add(n1.Mul(g.g[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -603,7 +703,9 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		r.y[1] = r1
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
 		r.y[0] = r0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // r.x = Multiply[r.e g.f]
 		f0 := g.f[0].ConvertToFloat64()
@@ -645,27 +747,39 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := g.f[0], g.f[1], g.f[2], g.f[3], g.f[4]
 		t4 := n4.Mul(r.e[0]).Add(n3.Mul(r.e[1])).Add(n2.Mul(r.e[2]).Add(n1.Mul(r.e[3]))).Add(n0.Mul(r.e[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(r.e[0]).Add(n2.Mul(r.e[1])).Add(n1.Mul(r.e[2]).Add(n0.Mul(r.e[3]))).Add(n4.Mul(r.e[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(r.e[0]).Add(n1.Mul(r.e[1])).Add(n0.Mul(r.e[2]).Add(n4.Mul(r.e[3]))).Add(n3.Mul(r.e[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(r.e[0]).Add(n0.Mul(r.e[1])).Add(n4.Mul(r.e[2]).Add(n3.Mul(r.e[3]))).Add(n2.Mul(r.e[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(r.e[0]).Add(n4.Mul(r.e[1])).Add(n3.Mul(r.e[2]).Add(n2.Mul(r.e[3]))).Add(n1.Mul(r.e[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -678,7 +792,9 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		r.x[1] = r1
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
 		r.x[0] = r0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // r.z = Multiply[g.f g.g]
 		f0 := g.g[0].ConvertToFloat64()
@@ -720,27 +836,39 @@ func (g *denseFormulas) double(r, p *point[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := g.g[0], g.g[1], g.g[2], g.g[3], g.g[4]
 		t4 := n4.Mul(g.f[0]).Add(n3.Mul(g.f[1])).Add(n2.Mul(g.f[2]).Add(n1.Mul(g.f[3]))).Add(n0.Mul(g.f[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(g.f[0]).Add(n2.Mul(g.f[1])).Add(n1.Mul(g.f[2]).Add(n0.Mul(g.f[3]))).Add(n4.Mul(g.f[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(g.f[0]).Add(n1.Mul(g.f[1])).Add(n0.Mul(g.f[2]).Add(n4.Mul(g.f[3]))).Add(n3.Mul(g.f[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(g.f[0]).Add(n0.Mul(g.f[1])).Add(n4.Mul(g.f[2]).Add(n3.Mul(g.f[3]))).Add(n2.Mul(g.f[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(g.f[0]).Add(n4.Mul(g.f[1])).Add(n3.Mul(g.f[2]).Add(n2.Mul(g.f[3]))).Add(n1.Mul(g.f[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -781,7 +909,9 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		s0b0 := p.y[0].Sub(p.x[0])
 		g.a[0] = s0b0
 		g.b[0] = s0a0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // g.c = Multiply[p.e p.h]
 		f0 := p.h[0].ConvertToFloat64()
@@ -823,27 +953,39 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := p.h[0], p.h[1], p.h[2], p.h[3], p.h[4]
 		t4 := n4.Mul(p.e[0]).Add(n3.Mul(p.e[1])).Add(n2.Mul(p.e[2]).Add(n1.Mul(p.e[3]))).Add(n0.Mul(p.e[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(p.e[0]).Add(n2.Mul(p.e[1])).Add(n1.Mul(p.e[2]).Add(n0.Mul(p.e[3]))).Add(n4.Mul(p.e[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(p.e[0]).Add(n1.Mul(p.e[1])).Add(n0.Mul(p.e[2]).Add(n4.Mul(p.e[3]))).Add(n3.Mul(p.e[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(p.e[0]).Add(n0.Mul(p.e[1])).Add(n4.Mul(p.e[2]).Add(n3.Mul(p.e[3]))).Add(n2.Mul(p.e[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(p.e[0]).Add(n4.Mul(p.e[1])).Add(n3.Mul(p.e[2]).Add(n2.Mul(p.e[3]))).Add(n1.Mul(p.e[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -856,7 +998,9 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		g.c[1] = r1
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
 		g.c[0] = r0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // g.d = Multiply[p.z q.z2]
 		f0 := q.z2[0].ConvertToFloat64()
@@ -898,27 +1042,39 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := q.z2[0], q.z2[1], q.z2[2], q.z2[3], q.z2[4]
 		t4 := n4.Mul(p.z[0]).Add(n3.Mul(p.z[1])).Add(n2.Mul(p.z[2]).Add(n1.Mul(p.z[3]))).Add(n0.Mul(p.z[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(p.z[0]).Add(n2.Mul(p.z[1])).Add(n1.Mul(p.z[2]).Add(n0.Mul(p.z[3]))).Add(n4.Mul(p.z[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(p.z[0]).Add(n1.Mul(p.z[1])).Add(n0.Mul(p.z[2]).Add(n4.Mul(p.z[3]))).Add(n3.Mul(p.z[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(p.z[0]).Add(n0.Mul(p.z[1])).Add(n4.Mul(p.z[2]).Add(n3.Mul(p.z[3]))).Add(n2.Mul(p.z[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(p.z[0]).Add(n4.Mul(p.z[1])).Add(n3.Mul(p.z[2]).Add(n2.Mul(p.z[3]))).Add(n1.Mul(p.z[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -931,7 +1087,9 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		g.d[1] = r1
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
 		g.d[0] = r0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // g.c = Multiply[g.c q.t2d]
 		f0 := q.t2d[0].ConvertToFloat64()
@@ -973,27 +1131,39 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := q.t2d[0], q.t2d[1], q.t2d[2], q.t2d[3], q.t2d[4]
 		t4 := n4.Mul(g.c[0]).Add(n3.Mul(g.c[1])).Add(n2.Mul(g.c[2]).Add(n1.Mul(g.c[3]))).Add(n0.Mul(g.c[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(g.c[0]).Add(n2.Mul(g.c[1])).Add(n1.Mul(g.c[2]).Add(n0.Mul(g.c[3]))).Add(n4.Mul(g.c[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(g.c[0]).Add(n1.Mul(g.c[1])).Add(n0.Mul(g.c[2]).Add(n4.Mul(g.c[3]))).Add(n3.Mul(g.c[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(g.c[0]).Add(n0.Mul(g.c[1])).Add(n4.Mul(g.c[2]).Add(n3.Mul(g.c[3]))).Add(n2.Mul(g.c[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(g.c[0]).Add(n4.Mul(g.c[1])).Add(n3.Mul(g.c[2]).Add(n2.Mul(g.c[3]))).Add(n1.Mul(g.c[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -1021,7 +1191,9 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		s0b0 := g.d[0].Sub(r0)
 		g.f[0] = s0b0
 		g.g[0] = s0a0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // g.a = Multiply[g.a q.difference]
 		f0 := q.difference[0].ConvertToFloat64()
@@ -1063,27 +1235,39 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := q.difference[0], q.difference[1], q.difference[2], q.difference[3], q.difference[4]
 		t4 := n4.Mul(g.a[0]).Add(n3.Mul(g.a[1])).Add(n2.Mul(g.a[2]).Add(n1.Mul(g.a[3]))).Add(n0.Mul(g.a[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(g.a[0]).Add(n2.Mul(g.a[1])).Add(n1.Mul(g.a[2]).Add(n0.Mul(g.a[3]))).Add(n4.Mul(g.a[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(g.a[0]).Add(n1.Mul(g.a[1])).Add(n0.Mul(g.a[2]).Add(n4.Mul(g.a[3]))).Add(n3.Mul(g.a[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(g.a[0]).Add(n0.Mul(g.a[1])).Add(n4.Mul(g.a[2]).Add(n3.Mul(g.a[3]))).Add(n2.Mul(g.a[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(g.a[0]).Add(n4.Mul(g.a[1])).Add(n3.Mul(g.a[2]).Add(n2.Mul(g.a[3]))).Add(n1.Mul(g.a[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -1096,7 +1280,9 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		g.a[1] = r1
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
 		g.a[0] = r0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // g.b = Multiply[g.b q.sum]
 		f0 := q.sum[0].ConvertToFloat64()
@@ -1138,27 +1324,39 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := q.sum[0], q.sum[1], q.sum[2], q.sum[3], q.sum[4]
 		t4 := n4.Mul(g.b[0]).Add(n3.Mul(g.b[1])).Add(n2.Mul(g.b[2]).Add(n1.Mul(g.b[3]))).Add(n0.Mul(g.b[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(g.b[0]).Add(n2.Mul(g.b[1])).Add(n1.Mul(g.b[2]).Add(n0.Mul(g.b[3]))).Add(n4.Mul(g.b[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(g.b[0]).Add(n1.Mul(g.b[1])).Add(n0.Mul(g.b[2]).Add(n4.Mul(g.b[3]))).Add(n3.Mul(g.b[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(g.b[0]).Add(n0.Mul(g.b[1])).Add(n4.Mul(g.b[2]).Add(n3.Mul(g.b[3]))).Add(n2.Mul(g.b[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(g.b[0]).Add(n4.Mul(g.b[1])).Add(n3.Mul(g.b[2]).Add(n2.Mul(g.b[3]))).Add(n1.Mul(g.b[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -1186,7 +1384,9 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		s0b0 := r0.Sub(g.a[0])
 		p.e[0] = s0b0
 		p.h[0] = s0a0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // p.z = Multiply[g.f g.g]
 		f0 := g.g[0].ConvertToFloat64()
@@ -1228,27 +1428,39 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := g.g[0], g.g[1], g.g[2], g.g[3], g.g[4]
 		t4 := n4.Mul(g.f[0]).Add(n3.Mul(g.f[1])).Add(n2.Mul(g.f[2]).Add(n1.Mul(g.f[3]))).Add(n0.Mul(g.f[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(g.f[0]).Add(n2.Mul(g.f[1])).Add(n1.Mul(g.f[2]).Add(n0.Mul(g.f[3]))).Add(n4.Mul(g.f[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(g.f[0]).Add(n1.Mul(g.f[1])).Add(n0.Mul(g.f[2]).Add(n4.Mul(g.f[3]))).Add(n3.Mul(g.f[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(g.f[0]).Add(n0.Mul(g.f[1])).Add(n4.Mul(g.f[2]).Add(n3.Mul(g.f[3]))).Add(n2.Mul(g.f[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(g.f[0]).Add(n4.Mul(g.f[1])).Add(n3.Mul(g.f[2]).Add(n2.Mul(g.f[3]))).Add(n1.Mul(g.f[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -1261,7 +1473,9 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		p.z[1] = r1
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
 		p.z[0] = r0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // p.x = Multiply[p.e g.f]
 		f0 := g.f[0].ConvertToFloat64()
@@ -1303,27 +1517,39 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := g.f[0], g.f[1], g.f[2], g.f[3], g.f[4]
 		t4 := n4.Mul(p.e[0]).Add(n3.Mul(p.e[1])).Add(n2.Mul(p.e[2]).Add(n1.Mul(p.e[3]))).Add(n0.Mul(p.e[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(p.e[0]).Add(n2.Mul(p.e[1])).Add(n1.Mul(p.e[2]).Add(n0.Mul(p.e[3]))).Add(n4.Mul(p.e[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(p.e[0]).Add(n1.Mul(p.e[1])).Add(n0.Mul(p.e[2]).Add(n4.Mul(p.e[3]))).Add(n3.Mul(p.e[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(p.e[0]).Add(n0.Mul(p.e[1])).Add(n4.Mul(p.e[2]).Add(n3.Mul(p.e[3]))).Add(n2.Mul(p.e[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(p.e[0]).Add(n4.Mul(p.e[1])).Add(n3.Mul(p.e[2]).Add(n2.Mul(p.e[3]))).Add(n1.Mul(p.e[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -1336,7 +1562,9 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		p.x[1] = r1
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
 		p.x[0] = r0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // p.y = Multiply[g.g p.h]
 		f0 := p.h[0].ConvertToFloat64()
@@ -1378,27 +1606,39 @@ func (g *denseFormulas) add(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := p.h[0], p.h[1], p.h[2], p.h[3], p.h[4]
 		t4 := n4.Mul(g.g[0]).Add(n3.Mul(g.g[1])).Add(n2.Mul(g.g[2]).Add(n1.Mul(g.g[3]))).Add(n0.Mul(g.g[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(g.g[0]).Add(n2.Mul(g.g[1])).Add(n1.Mul(g.g[2]).Add(n0.Mul(g.g[3]))).Add(n4.Mul(g.g[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(g.g[0]).Add(n1.Mul(g.g[1])).Add(n0.Mul(g.g[2]).Add(n4.Mul(g.g[3]))).Add(n3.Mul(g.g[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(g.g[0]).Add(n0.Mul(g.g[1])).Add(n4.Mul(g.g[2]).Add(n3.Mul(g.g[3]))).Add(n2.Mul(g.g[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(g.g[0]).Add(n4.Mul(g.g[1])).Add(n3.Mul(g.g[2]).Add(n2.Mul(g.g[3]))).Add(n1.Mul(g.g[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -1449,7 +1689,9 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		g.a[0] = s0b0
 		g.b[0] = s0a0
 		g.d[0] = s0a1
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // g.c = Multiply[p.e p.h]
 		f0 := p.h[0].ConvertToFloat64()
@@ -1491,27 +1733,39 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := p.h[0], p.h[1], p.h[2], p.h[3], p.h[4]
 		t4 := n4.Mul(p.e[0]).Add(n3.Mul(p.e[1])).Add(n2.Mul(p.e[2]).Add(n1.Mul(p.e[3]))).Add(n0.Mul(p.e[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(p.e[0]).Add(n2.Mul(p.e[1])).Add(n1.Mul(p.e[2]).Add(n0.Mul(p.e[3]))).Add(n4.Mul(p.e[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(p.e[0]).Add(n1.Mul(p.e[1])).Add(n0.Mul(p.e[2]).Add(n4.Mul(p.e[3]))).Add(n3.Mul(p.e[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(p.e[0]).Add(n0.Mul(p.e[1])).Add(n4.Mul(p.e[2]).Add(n3.Mul(p.e[3]))).Add(n2.Mul(p.e[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(p.e[0]).Add(n4.Mul(p.e[1])).Add(n3.Mul(p.e[2]).Add(n2.Mul(p.e[3]))).Add(n1.Mul(p.e[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -1524,7 +1778,9 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		g.c[1] = r1
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
 		g.c[0] = r0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // g.c = Multiply[g.c q.t2d]
 		f0 := q.t2d[0].ConvertToFloat64()
@@ -1566,27 +1822,39 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := q.t2d[0], q.t2d[1], q.t2d[2], q.t2d[3], q.t2d[4]
 		t4 := n4.Mul(g.c[0]).Add(n3.Mul(g.c[1])).Add(n2.Mul(g.c[2]).Add(n1.Mul(g.c[3]))).Add(n0.Mul(g.c[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(g.c[0]).Add(n2.Mul(g.c[1])).Add(n1.Mul(g.c[2]).Add(n0.Mul(g.c[3]))).Add(n4.Mul(g.c[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(g.c[0]).Add(n1.Mul(g.c[1])).Add(n0.Mul(g.c[2]).Add(n4.Mul(g.c[3]))).Add(n3.Mul(g.c[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(g.c[0]).Add(n0.Mul(g.c[1])).Add(n4.Mul(g.c[2]).Add(n3.Mul(g.c[3]))).Add(n2.Mul(g.c[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(g.c[0]).Add(n4.Mul(g.c[1])).Add(n3.Mul(g.c[2]).Add(n2.Mul(g.c[3]))).Add(n1.Mul(g.c[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -1614,7 +1882,9 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		s0b0 := g.d[0].Sub(r0)
 		g.f[0] = s0b0
 		g.g[0] = s0a0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // g.a = Multiply[g.a q.difference]
 		f0 := q.difference[0].ConvertToFloat64()
@@ -1656,27 +1926,39 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := q.difference[0], q.difference[1], q.difference[2], q.difference[3], q.difference[4]
 		t4 := n4.Mul(g.a[0]).Add(n3.Mul(g.a[1])).Add(n2.Mul(g.a[2]).Add(n1.Mul(g.a[3]))).Add(n0.Mul(g.a[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(g.a[0]).Add(n2.Mul(g.a[1])).Add(n1.Mul(g.a[2]).Add(n0.Mul(g.a[3]))).Add(n4.Mul(g.a[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(g.a[0]).Add(n1.Mul(g.a[1])).Add(n0.Mul(g.a[2]).Add(n4.Mul(g.a[3]))).Add(n3.Mul(g.a[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(g.a[0]).Add(n0.Mul(g.a[1])).Add(n4.Mul(g.a[2]).Add(n3.Mul(g.a[3]))).Add(n2.Mul(g.a[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(g.a[0]).Add(n4.Mul(g.a[1])).Add(n3.Mul(g.a[2]).Add(n2.Mul(g.a[3]))).Add(n1.Mul(g.a[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -1689,7 +1971,9 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		g.a[1] = r1
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
 		g.a[0] = r0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // g.b = Multiply[g.b q.sum]
 		f0 := q.sum[0].ConvertToFloat64()
@@ -1731,27 +2015,39 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := q.sum[0], q.sum[1], q.sum[2], q.sum[3], q.sum[4]
 		t4 := n4.Mul(g.b[0]).Add(n3.Mul(g.b[1])).Add(n2.Mul(g.b[2]).Add(n1.Mul(g.b[3]))).Add(n0.Mul(g.b[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(g.b[0]).Add(n2.Mul(g.b[1])).Add(n1.Mul(g.b[2]).Add(n0.Mul(g.b[3]))).Add(n4.Mul(g.b[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(g.b[0]).Add(n1.Mul(g.b[1])).Add(n0.Mul(g.b[2]).Add(n4.Mul(g.b[3]))).Add(n3.Mul(g.b[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(g.b[0]).Add(n0.Mul(g.b[1])).Add(n4.Mul(g.b[2]).Add(n3.Mul(g.b[3]))).Add(n2.Mul(g.b[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(g.b[0]).Add(n4.Mul(g.b[1])).Add(n3.Mul(g.b[2]).Add(n2.Mul(g.b[3]))).Add(n1.Mul(g.b[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -1779,7 +2075,9 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		s0b0 := r0.Sub(g.a[0])
 		p.e[0] = s0b0
 		p.h[0] = s0a0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // p.z = Multiply[g.f g.g]
 		f0 := g.g[0].ConvertToFloat64()
@@ -1821,27 +2119,39 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := g.g[0], g.g[1], g.g[2], g.g[3], g.g[4]
 		t4 := n4.Mul(g.f[0]).Add(n3.Mul(g.f[1])).Add(n2.Mul(g.f[2]).Add(n1.Mul(g.f[3]))).Add(n0.Mul(g.f[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(g.f[0]).Add(n2.Mul(g.f[1])).Add(n1.Mul(g.f[2]).Add(n0.Mul(g.f[3]))).Add(n4.Mul(g.f[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(g.f[0]).Add(n1.Mul(g.f[1])).Add(n0.Mul(g.f[2]).Add(n4.Mul(g.f[3]))).Add(n3.Mul(g.f[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(g.f[0]).Add(n0.Mul(g.f[1])).Add(n4.Mul(g.f[2]).Add(n3.Mul(g.f[3]))).Add(n2.Mul(g.f[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(g.f[0]).Add(n4.Mul(g.f[1])).Add(n3.Mul(g.f[2]).Add(n2.Mul(g.f[3]))).Add(n1.Mul(g.f[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -1854,7 +2164,9 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		p.z[1] = r1
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
 		p.z[0] = r0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // p.x = Multiply[p.e g.f]
 		f0 := g.f[0].ConvertToFloat64()
@@ -1896,27 +2208,39 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := g.f[0], g.f[1], g.f[2], g.f[3], g.f[4]
 		t4 := n4.Mul(p.e[0]).Add(n3.Mul(p.e[1])).Add(n2.Mul(p.e[2]).Add(n1.Mul(p.e[3]))).Add(n0.Mul(p.e[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(p.e[0]).Add(n2.Mul(p.e[1])).Add(n1.Mul(p.e[2]).Add(n0.Mul(p.e[3]))).Add(n4.Mul(p.e[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(p.e[0]).Add(n1.Mul(p.e[1])).Add(n0.Mul(p.e[2]).Add(n4.Mul(p.e[3]))).Add(n3.Mul(p.e[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(p.e[0]).Add(n0.Mul(p.e[1])).Add(n4.Mul(p.e[2]).Add(n3.Mul(p.e[3]))).Add(n2.Mul(p.e[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(p.e[0]).Add(n4.Mul(p.e[1])).Add(n3.Mul(p.e[2]).Add(n2.Mul(p.e[3]))).Add(n1.Mul(p.e[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))
@@ -1929,7 +2253,9 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		p.x[1] = r1
 		r0 := t0.And(mask).Add(t4.ShiftAllRight(denseWidth).Mul(k.nineteen))
 		p.x[0] = r0
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 	}
 	{ // p.y = Multiply[g.g p.h]
 		f0 := p.h[0].ConvertToFloat64()
@@ -1971,27 +2297,39 @@ func (g *denseFormulas) addAffine(p *point[dense], q *addend[dense]) {
 		h1 = x4.MulAdd(f2, h1)
 		h2 = x4.MulAdd(f3, h2)
 		h3 = x4.MulAdd(f4, h3)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n0, n1, n2, n3, n4 := p.h[0], p.h[1], p.h[2], p.h[3], p.h[4]
 		t4 := n4.Mul(g.g[0]).Add(n3.Mul(g.g[1])).Add(n2.Mul(g.g[2]).Add(n1.Mul(g.g[3]))).Add(n0.Mul(g.g[4])).Sub(h4.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[4]))
 		over := h4.AsInt64x8().Mul(k.wrappedUp)
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n4 = n4.Mul(k.nineteen)
 		t3 := n3.Mul(g.g[0]).Add(n2.Mul(g.g[1])).Add(n1.Mul(g.g[2]).Add(n0.Mul(g.g[3]))).Add(n4.Mul(g.g[4])).Sub(h3.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[3]))
 		t4 = t4.Add(h3.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n3 = n3.Mul(k.nineteen)
 		t2 := n2.Mul(g.g[0]).Add(n1.Mul(g.g[1])).Add(n0.Mul(g.g[2]).Add(n4.Mul(g.g[3]))).Add(n3.Mul(g.g[4])).Sub(h2.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[2]))
 		t3 = t3.Add(h2.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n2 = n2.Mul(k.nineteen)
 		t1 := n1.Mul(g.g[0]).Add(n0.Mul(g.g[1])).Add(n4.Mul(g.g[2]).Add(n3.Mul(g.g[3]))).Add(n2.Mul(g.g[4])).Sub(h1.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[1]))
 		t2 = t2.Add(h1.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		n1 = n1.Mul(k.nineteen)
 		t0 := n0.Mul(g.g[0]).Add(n4.Mul(g.g[1])).Add(n3.Mul(g.g[2]).Add(n2.Mul(g.g[3]))).Add(n1.Mul(g.g[4])).Sub(h0.AsInt64x8().ShiftAllLeftConcat(estimateBit, k.unstart[0]))
 		t1 = t1.Add(h0.AsInt64x8().ShiftAllLeft(estimateBit - denseWidth))
-		atomic.LoadUint32(&k.fence)
+		if !raceDetector {
+			atomic.LoadUint32(&k.fence)
+		}
 		t0 = t0.Add(over)
 		mask := k.mask
 		r4 := t4.And(mask).Add(t3.ShiftAllRight(denseWidth))

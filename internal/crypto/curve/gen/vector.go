@@ -51,7 +51,7 @@ func (w vectorWriter) source() {
 }
 
 func (w *writer) vectorMethod(element, name, operands string, body func()) {
-	w.line("\n//go:norace\nfunc (v *%[1]s) %[2]s(%[3]s *%[1]s) *%[1]s {", element, name, operands)
+	w.line("\n//go:norace\n//go:nocheckptr\nfunc (v *%[1]s) %[2]s(%[3]s *%[1]s) *%[1]s {", element, name, operands)
 	body()
 	w.line("archsimd.ClearAVXUpperBits()\nreturn v\n}")
 }
@@ -87,7 +87,7 @@ func (w vectorWriter) term(c int, operand string, limb int, first bool) {
 
 // reload makes the compiler read operands from memory again. It allots only 15
 // vector registers, and would otherwise spill them to a stack that is not aligned.
-func (w *writer) reload() { w.line("atomic.LoadUint32(&k.fence)") }
+func (w *writer) reload() { w.line("if !raceDetector {\natomic.LoadUint32(&k.fence)\n}") }
 
 // multiply takes 27 products of limbs in place of 36. Let a0 and a1 be a's even and odd
 // limbs, and a1' be a1 moved up by one pair. The even columns are a0·b0 + a1'·b1, and the
