@@ -171,6 +171,8 @@ linters:
       forbid:
         - pattern: AllThreadsSyscall|SlackenTimers
           msg: it freezes the process while any thread waits for the disk
+        - pattern: curve\.Memoize
+          msg: only a simulation may let its time depend on secrets
     revive:
       rules:
         - name: context-as-argument
