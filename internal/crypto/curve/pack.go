@@ -1,5 +1,7 @@
 package curve
 
+import "slices"
+
 // A point's y gives x² by a division, and the usual compression then pays for a
 // square root, 265 multiplications. Given the sum of four points' x, each x is a
 // rational function of the squares, so four points fit in five coordinates and
@@ -19,6 +21,7 @@ func PackedSize(n int) int { return n/groupPoints*groupBytes + n%groupPoints*len
 
 // Pack appends n points to dst.
 func Pack(dst []byte, n int, point func(i int) *Eighth) []byte {
+	dst = slices.Grow(dst, PackedSize(n))
 	whole := n - n%groupPoints
 	for first := 0; first < whole; first += groupPoints {
 		var sum, x narrow

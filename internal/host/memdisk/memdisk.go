@@ -154,6 +154,9 @@ func (*Disk) Uncache(string, int64) {}
 func (d *Disk) append(name string, data []byte, sync bool) error {
 	f, exists := d.files[name]
 	fits := min(int64(len(data)), max(d.capacity-d.used, 0))
+	if len(f.data)+int(fits) > cap(f.data) {
+		f.data = slices.Grow(f.data, max(len(f.data), int(fits))) // append would add only a quarter
+	}
 	f.data = append(f.data, data[:fits]...)
 	if fits > 0 || !exists {
 		f.written = d.clock()

@@ -19,7 +19,8 @@ const unwritten = time.Second
 
 // history is what clients have asked and been told about one ID.
 type history struct {
-	requests  int // different ones tagged
+	requests  []tagged // all different
+	shared    *request // the last that an honest party has released a share for
 	signed    bool
 	request   request
 	signature [64]byte
@@ -32,6 +33,34 @@ type history struct {
 	told
 	holders
 	spoilt bool // a dishonest coordinator has worked on it, and may have had the parties store an invalid result
+}
+
+// tagged is a request that a client has approved, or has only cancelled.
+type tagged struct {
+	request
+	approved bool
+}
+
+// find returns nil if no client has tagged the request.
+func (h *history) find(req request) *tagged {
+	for i := range h.requests {
+		if h.requests[i].request == req {
+			return &h.requests[i]
+		}
+	}
+	return nil
+}
+
+func (h *history) mention(req request) *tagged {
+	if h.find(req) == nil {
+		h.requests = append(h.requests, tagged{request: req})
+	}
+	return h.find(req)
+}
+
+func (h *history) approves(req request) bool {
+	t := h.find(req)
+	return t != nil && t.approved
 }
 
 // release is who released a share, and when.
@@ -80,29 +109,24 @@ func requestOf(call *service.Call) request {
 
 func (r *Referee) historyOf(id ident.RequestID) *history {
 	n := name{id.Stamp.Panel, id.Name}
-	if r.history[n] == nil {
-		r.history[n] = &history{}
+	h := r.history[n]
+	if h == nil {
+		h = &history{}
+		r.history[n] = h
 	}
-	return r.history[n]
+	return h
 }
 
 // Approve notes that a client has tagged a request to sign.
 func (r *Referee) Approve(call *service.Call) {
-	r.approved[requestOf(call)] = true
-	r.mention(call)
+	r.historyOf(call.ID).mention(requestOf(call)).approved = true
 }
 
 // Cancel notes that a client has tagged a request to cancel, which binds the ID as one to sign does.
 func (r *Referee) Cancel(call *service.Call) {
-	r.historyOf(call.ID).cancelled = true
-	r.mention(call)
-}
-
-func (r *Referee) mention(call *service.Call) {
-	if req := requestOf(call); !r.mentioned[req] {
-		r.mentioned[req] = true
-		r.historyOf(call.ID).requests++
-	}
+	h := r.historyOf(call.ID)
+	h.cancelled = true
+	h.mention(requestOf(call))
 }
 
 // Ask notes that a coordinator is being given a call.
@@ -138,7 +162,7 @@ func (r *Referee) Answer(a *Asked) {
 	case !valid(call):
 		r.fault(ErrInvalid, "for %q", call.ID.Name)
 	case r.Threat.Broken != 0:
-	case !r.approved[req]:
+	case !h.approves(req):
 		r.fault(ErrUnapproved, "%q returned a signature of %q", call.ID.Name, call.Message)
 	case h.made && h.request != req:
 		r.fault(ErrTwoMessages, "%q returned signatures of two", call.ID.Name)
@@ -168,7 +192,7 @@ func (r *Referee) Take(a *Asked) {
 func (r *Referee) refused(a *Asked) {
 	call := a.call
 	h, reads := r.historyOf(call.ID), call.Op == service.Lookup || call.Op == service.Match
-	if r.Threat.Broken.Len() >= r.cluster.Threshold || !reads && !r.mentioned[requestOf(call)] {
+	if r.Threat.Broken.Len() >= r.cluster.Threshold || !reads && h.find(requestOf(call)) == nil {
 		return
 	}
 	r.noteFinal(a, h)
@@ -180,13 +204,13 @@ func (r *Referee) refused(a *Asked) {
 		// Nothing that a liar sends is seen.
 		untrue = kept || h.closed|r.Threat.Broken != r.cluster.Everyone()
 	case service.Conflict:
-		others := h.requests
-		if r.mentioned[requestOf(call)] {
+		others := len(h.requests)
+		if h.find(requestOf(call)) != nil {
 			others--
 		}
 		// Broken parties can give it while the sound ones that have the signature are out of reach.
 		shown := kept && r.whole(a.before)&r.Threat.Reached != 0
-		untrue = (others == 0 || call.Op == service.Lookup && h.requests < 2) && (sound || shown)
+		untrue = (others == 0 || call.Op == service.Lookup && len(h.requests) < 2) && (sound || shown)
 	case service.Denied:
 		// Broken parties must be most of those that are up, which one alone never is.
 		others := r.Threat.Well &^ r.Threat.Broken
@@ -195,7 +219,7 @@ func (r *Referee) refused(a *Asked) {
 		// A valid one is refused if its ID has another, which takes a liar or a cheat.
 		untrue = call.Op != service.HandOver || valid(call) && sound && !r.Threat.Dishonest
 	case service.MessageNeeded:
-		_, shared := r.shared[name{call.ID.Stamp.Panel, call.ID.Name}]
+		shared := h.shared != nil
 		untrue = call.Op != service.Lookup || sound && !h.spoilt && (!shared || r.vouched(a.before))
 	case service.MessageDropped:
 		// Only the members of the lane keep the message, and no disk here is short of room.

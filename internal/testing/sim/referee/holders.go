@@ -49,6 +49,9 @@ func (r *Referee) noteRows(from ident.Peer, to capture.Process, message wire.Mes
 		r.publications[spendKey{to, from, m.Ticket}] = rows
 		r.spoil(from, rows)
 	case *wire.Spend:
+		if !r.Threat.Dishonest {
+			return
+		}
 		for i := range m.Items {
 			rows = append(rows, r.historyAt(&m.Items[i].Subject))
 		}

@@ -64,7 +64,7 @@ func (r *Referee) Owed(call *service.Call, calm Calm) Debt {
 	switch {
 	case call.Op != service.Lookup && own && r.whole(h.holders)&up != 0:
 		return Signature
-	case call.Op == service.Sign && enough && h.requests == 1 && !h.cancelled && !h.lostAnAttempt(open):
+	case call.Op == service.Sign && enough && len(h.requests) == 1 && !h.cancelled && !h.lostAnAttempt(open):
 		return Signature
 	case call.Op != service.Sign && enough && len(h.signers) == 0:
 		return FinalAnswer

@@ -63,15 +63,12 @@ type Referee struct {
 	waits   *waits.Checker
 	err     error
 
-	lanes     map[curve.Eighth]ident.PanelID // by a block's first commitment
-	spends    map[spendKey]*wire.Spend       // that a party is working on
-	arriving  *spendKey
-	issued    map[issue]bool
-	approved  map[request]bool
-	mentioned map[request]bool // approved or cancelled
-	shared    map[name]request // what honest parties have released shares for
-	history   map[name]*history
-	ended     map[ident.Peer]time.Duration
+	lanes    map[curve.Eighth]ident.PanelID // by a block's first commitment
+	spends   map[spendKey]*wire.Spend       // that a party is working on
+	arriving *spendKey
+	issued   map[issue]bool
+	history  map[name]*history
+	ended    map[ident.Peer]time.Duration
 	custody
 	seating
 }
@@ -105,8 +102,7 @@ func New(cluster ident.Cluster, cfg capture.Config) *Referee {
 	return &Referee{
 		cluster: cluster, public: cfg.Public, capture: capture.New(cfg), waits: waits.New(cluster), issued: map[issue]bool{},
 		lanes: map[curve.Eighth]ident.PanelID{}, spends: map[spendKey]*wire.Spend{},
-		approved: map[request]bool{}, mentioned: map[request]bool{}, shared: map[name]request{}, history: map[name]*history{},
-		ended: map[ident.Peer]time.Duration{}, Now: func() time.Duration { return 0 },
+		history: map[name]*history{}, ended: map[ident.Peer]time.Duration{}, Now: func() time.Duration { return 0 },
 		custody: custody{map[spendKey][]*history{}, map[spendKey][]*history{}, map[spendKey][]*history{}},
 		seating: seating{map[spendKey]ident.PanelID{}, map[ident.PanelID][]ident.Peer{}},
 	}
@@ -216,19 +212,23 @@ func (r *Referee) released(from capture.Process, to ident.Peer, spend *wire.Spen
 		}
 		it := &spend.Items[i]
 		req := request{name{it.Stamp, it.Name}, it.Key, it.Path, sha256.Sum256(it.Message)}
-		if !r.approved[req] {
+		h := r.historyAt(&it.Subject)
+		if !h.approves(req) {
 			r.fault(ErrUnapproved, "%v signed %q under the name %q", from, it.Message, it.Name)
 		}
-		if first, known := r.shared[req.name]; known && first != req && r.Threat.Broken == 0 {
+		if h.shared != nil && *h.shared != req && r.Threat.Broken == 0 {
 			r.fault(ErrTwoMessages, "%v released a share of %q for the name %q, which had one for another", from, it.Message, it.Name)
 		}
-		r.shared[req.name] = req
-		rows[i] = r.historyAt(&it.Subject)
+		if h.shared == nil {
+			h.shared = new(request)
+		}
+		*h.shared = req
+		rows[i] = h
 		var members ident.PartySet
 		for _, block := range spend.Blocks {
 			members = members.With(block.Party)
 		}
-		r.share(rows[i], release{from.Peer, r.Now(), attempt{to, it.Turn, it.Attempt, members}}, it.Name)
+		r.share(h, release{from.Peer, r.Now(), attempt{to, it.Turn, it.Attempt, members}}, it.Name)
 	}
 }
 
