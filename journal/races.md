@@ -16,6 +16,10 @@ workload with a restore or a fork, and costs the party one pause. The first vers
 silently stopped working when links moved to datagrams, and the new check that demands a refused draw is what showed it.
 The harness now answers ahead of the witness.
 
+Sending first was not enough, since the lie goes over TLS and the truth by UDP. On full cores, a party read the truth first
+after one restore in nine, and discarded its nonces with no draw. `split-brain` has one such restore, so it sometimes ended
+with "0 of 0". The harness now follows the lie with a challenge, and holds the witness's messages until the party has answered that.
+
 Reuse in a broken build needs both runs to spend the same pair, which at a twentieth of the peak happened as few as twice.
 So the checker also fails a stored block that is leased without a grant, or into a second lane.
 

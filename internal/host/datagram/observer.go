@@ -53,6 +53,13 @@ func (o *Observer) Forge(from Side, message []byte) []byte {
 	return newMarker(o.offers[from]).appendFrame(nil, message)
 }
 
+// Challenge returns a frame for TLS, and the payload with which a session answers it
+// once it has taken in all earlier frames. The other side ignores that answer.
+func Challenge() (frame, answer []byte) {
+	const number = 1<<(8*counterSize) - 1 // no trial counts so far
+	return control{verb: verbAsk, number: number}.appendFrame(nil), control{verb: verbAnswer, number: number}.appendFrame(nil)[frameHeader:]
+}
+
 // Datagram reads a datagram, and emits the messages that it completes. It reports
 // whether the datagram was authentic and new.
 func (o *Observer) Datagram(from Side, datagram []byte, emit func(message []byte)) (ok bool) {

@@ -38,6 +38,13 @@ type recorder chan string
 func (r recorder) Sent(_, _ ident.Peer, message []byte) { r <- string(message) }
 func (recorder) Delivered(_, _ ident.Peer, _ []byte)    {}
 
+func forge(_ ident.Peer, message []byte) []byte {
+	if string(message) == "question" {
+		return []byte("lie")
+	}
+	return nil
+}
+
 // wiring is coordinator 1 and party 1, connected through a Net.
 type wiring struct {
 	t       *testing.T
@@ -53,7 +60,7 @@ var partyOne = ident.Peer{Party: 1, Incarnation: ident.Incarnation{1}}
 
 func newWiring(t *testing.T, sites *workload.Cluster) (*wiring, chan *transport.Session) {
 	w := &wiring{t: t, cluster: fixture.Seeded(1), seen: make(recorder, 100)}
-	w.net = must(New(Config{Cluster: w.cluster, Sites: sites, Observer: w.seen}))
+	w.net = must(New(Config{Cluster: w.cluster, Sites: sites, Observer: w.seen, Forge: forge}))
 	t.Cleanup(w.net.Close)
 	var accepted chan *transport.Session
 	w.party, accepted = w.listen()
@@ -128,6 +135,23 @@ func TestOneWayCutIsSilentAndStillObserved(t *testing.T) {
 	w.send(party, "lost with its sender")
 	party.Conn.Close()
 	w.silence(coordinator)
+}
+
+func TestATrueAnswerWaitsUntilTheForgedOneIsTakenIn(t *testing.T) {
+	w, accepted := newWiring(t, &workload.Cluster{})
+	coordinator, party := w.dial(accepted)
+	w.send(coordinator, "question")
+	w.receive(party, "question")
+	w.send(party, "truth")
+	if lie := must(transport.ReadFrame(coordinator.Conn)); !strings.HasPrefix(string(lie), "lie") {
+		t.Fatalf("got %q", lie)
+	}
+	w.receive(coordinator, string(challenge[frameHeader:]))
+	w.silence(coordinator)
+	if err := transport.WriteFrame(coordinator.Conn, confirmation); err != nil {
+		t.Fatal(err)
+	}
+	w.receive(coordinator, "truth")
 }
 
 func TestSitesAndSlowLinksAddUp(t *testing.T) {

@@ -38,7 +38,8 @@ type Config struct {
 	Sites    *workload.Cluster
 	Observer Observer
 	// Forge, if set, sees each message as Delivered does. What it returns goes back
-	// to the sender at once, as if the recipient had answered.
+	// to the sender at once, as if the recipient had answered. Unless the network is Direct,
+	// the sender gets it before any true answer.
 	Forge func(from ident.Peer, message []byte) (answer []byte)
 	Seed  uint64
 	// Direct forwards on the reading goroutine, which is cheaper. It is for

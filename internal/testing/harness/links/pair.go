@@ -154,7 +154,8 @@ type socket struct {
 	session *transport.Session
 	shaking *handshake // until it is done
 
-	sending sync.Mutex // held for a whole send
+	sending   sync.Mutex // held for a whole send
+	forgeries forgeries
 
 	mu        sync.Mutex
 	gathering bool

@@ -107,6 +107,10 @@ func (p *pipe) run(source, sink *socket) {
 		eachFrame(frames, p.delivered.frame)
 		sink.send(frames)
 	}
+	observe := func(payload []byte) {
+		source.forgeries.hear(payload)
+		p.sent.frame(payload)
+	}
 	var writer sync.WaitGroup
 	forward := sink.send
 	if !p.cfg.Direct {
@@ -119,7 +123,7 @@ func (p *pipe) run(source, sink *socket) {
 		}
 		n, err := source.session.Conn.Read(buffer[len(buffer):cap(buffer)])
 		buffer = buffer[:len(buffer)+n]
-		if whole := eachFrame(buffer, p.sent.frame); whole > 0 {
+		if whole := eachFrame(buffer, observe); whole > 0 {
 			forward(buffer[:whole])
 			buffer = buffer[:copy(buffer, buffer[whole:])]
 		}
@@ -127,6 +131,7 @@ func (p *pipe) run(source, sink *socket) {
 			break
 		}
 	}
+	source.forgeries.end()
 	p.mu.Lock()
 	p.ended = true
 	p.mu.Unlock()

@@ -21,6 +21,9 @@ func (p *pair) watch(dialer, listener *socket, keyed func(datagram.ID)) {
 	set := func(pipe *pipe, side datagram.Side, source, sink *socket) {
 		from, to := source.session.Hello.Peer, sink.session.Hello.Peer
 		deliver := func(m []byte) {
+			if !pipe.cfg.Direct { // or this goroutine might be the one to hear a confirmation
+				sink.forgeries.await()
+			}
 			if o.Delivered(from, to, m); pipe.cfg.Forge != nil {
 				source.tell(leaving, side.Other(), pipe.cfg.Forge(from, m))
 			}
@@ -36,13 +39,6 @@ func (p *pair) watch(dialer, listener *socket, keyed func(datagram.ID)) {
 	}
 	set(p.out, datagram.Dialer, dialer, listener)
 	set(p.back, datagram.Listener, listener, dialer)
-}
-
-// tell sends a message of the harness's own, if there is one, in the name of a side.
-func (s *socket) tell(session *datagram.Observer, from datagram.Side, message []byte) {
-	if message != nil {
-		s.send(session.Forge(from, message))
-	}
 }
 
 func (v *view) frame(payload []byte) {
