@@ -21,7 +21,7 @@ func module(t *testing.T) (root string) {
 			func idle() int { return 8 }
 			func rescue(why *any) { *why = recover() }`,
 		"internal/p/p_test.go": `package p
-			import "testing"
+			import ("testing"; "time")
 			func TestOne(t *testing.T) { if tested != 1 { t.Fail() } }
 			func TestBox(t *testing.T) {
 				var b box[bool]
@@ -29,6 +29,10 @@ func module(t *testing.T) (root string) {
 				if made, _ := zero[*int](); b.n != 2 || b.seven("") != 7 || made != nil { t.Fail() }
 			}
 			func TestRescue(t *testing.T) { var why any; defer rescue(&why); panic(0) }
+			func TestParts(t *testing.T) {
+				t.Run("first", func(t *testing.T) { if idle() != 8 { t.Fail() } })
+				for idle() != 8 { time.Sleep(time.Second) }
+			}
 			func TestNever(t *testing.T) { t.Fail() }`,
 		"internal/q/p/p_test.go": `package p
 			import "testing"
@@ -59,6 +63,8 @@ func TestOnlyAFailureOfTheNamedTestCatchesABreak(t *testing.T) {
 		{"p.TestBox", "return 7", "return 0", true, nil},
 		{"p.TestBox", "return made, nil", "panic(0)", true, nil},
 		{"p.TestBox", "return 8", "return 0", true, ErrSurvived},
+		{"p.TestParts", "return 8", "return 0", true, nil},
+		{"p.TestParts", "return 7", "return 0", true, ErrSurvived},
 		{"p.TestNever", "return 7", "return 0", true, ErrBaseline},
 		{"p.TestRescue", "*why = recover()", "_ = recover()", false, ErrSurvived},
 		{"q/p.TestNamesake", "return 7", "return 0", true, ErrSurvived},

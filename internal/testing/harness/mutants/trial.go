@@ -8,8 +8,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"sync"
+	"time"
 
 	"keelway.example/oncesig/internal/testing/testbuild"
 )
@@ -104,20 +106,50 @@ func (t *Trial) brokenBinary(ctx context.Context) (string, error) {
 }
 
 // test takes only the test's own verdict, so that a binary which hangs, or lacks
-// the test, is not mistaken for one that caught the break.
+// the test, is not mistaken for one that caught the break. One failed subtest settles
+// that verdict, so the others are not waited for.
 func (t *Trial) test(ctx context.Context, binary, setting string) (passed bool, out []byte, _ error) {
 	name := t.Break.testName()
-	cmd := exec.CommandContext(ctx, binary, "-test.v", "-test.failfast", "-test.timeout=20m", "-test.run=^"+name+"$")
+	scratch, err := os.MkdirTemp("", "") // a test that is cut short cannot clean up
+	if err != nil {
+		return false, nil, err
+	}
+	defer os.RemoveAll(scratch)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// Only in this mode is a subtest's verdict printed before its parent ends.
+	cmd := exec.CommandContext(ctx, binary, "-test.v=test2json", "-test.timeout=20m", "-test.run=^"+name+"$")
 	cmd.Dir = filepath.Join(t.root, t.Break.Package())
-	cmd.Env = append(cmd.Environ(), switchVariable+"="+setting)
-	out, err := cmd.CombinedOutput()
+	cmd.Env = append(cmd.Environ(), switchVariable+"="+setting, "TMPDIR="+scratch)
+	log := &testLog{failure: regexp.MustCompile("\x16--- FAIL: " + name + "[ /]"), stop: cancel}
+	cmd.Stdout = log
+	cmd.Stderr = log
+	cmd.WaitDelay = time.Minute
+	err = cmd.Run()
+	out = log.text
 	switch {
 	case err == nil && bytes.Contains(out, []byte("--- PASS: "+name+" ")):
 		return true, out, nil
-	case bytes.Contains(out, []byte("--- FAIL: "+name+" ")):
+	case log.failure.Match(out):
 		return false, out, nil
 	}
 	return false, out, errors.Join(fmt.Errorf("%w:\n%.2000s", ErrNoResult, out), err)
+}
+
+// testLog collects a test's output, and calls stop once that shows a failure.
+type testLog struct {
+	failure *regexp.Regexp
+	stop    func()
+	text    []byte
+}
+
+func (l *testLog) Write(more []byte) (int, error) {
+	openLine := bytes.LastIndexByte(l.text, '\n') + 1
+	l.text = append(l.text, more...)
+	if l.failure.Match(l.text[openLine:]) {
+		l.stop()
+	}
+	return len(more), nil
 }
 
 // buildTests builds the packages' tests under dir, with files in place of the module's own.
