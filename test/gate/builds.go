@@ -5,13 +5,20 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/internal/testing/testbuild"
 )
 
 const module = "keelway.example/oncesig/"
+
+// promptExit keeps a program that has the race detector from sleeping for a second as it ends.
+const promptExit = "GORACE=atexit_sleep_ms=0"
 
 // variant is one way to build and run all the tests.
 type variant struct {
@@ -26,6 +33,8 @@ type variant struct {
 
 	packages []string
 	plan     testbuild.Plan
+	// names has each package's tests, examples and fuzz targets.
+	names map[string][]string
 }
 
 // builds is all that is built once, before any check runs.
@@ -46,8 +55,8 @@ func newBuilds(ctx context.Context) (*builds, error) {
 	b := &builds{
 		bin:     bin,
 		release: &variant{name: "release", env: simd, node: bin + "/oncesig", clusterCores: 2},
-		// The detector slows a node's arithmetic many times over.
-		race:     &variant{name: "race", env: simd, buildFlags: raceFlags, runFlags: short, node: bin + "/race/oncesig", clusterCores: 4},
+		// The detector slows a node several times over.
+		race:     &variant{name: "race", env: simd, buildFlags: raceFlags, runFlags: short, node: bin + "/race/oncesig", clusterCores: 3},
 		portable: &variant{name: "portable", env: []string{"GOEXPERIMENT="}, runFlags: short, node: bin + "/portable/oncesig", clusterCores: 2},
 	}
 	for _, v := range b.variants() {
@@ -100,11 +109,30 @@ func (b *builds) buildNode(v *variant) [][]string {
 	return nil
 }
 
-// list returns the names of a package's tests, examples and fuzz targets.
+// listTests fills in the names of each variant, which must have been built.
+func (b *builds) listTests(ctx context.Context) error {
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(runtime.NumCPU())
+	for _, v := range b.variants() {
+		v.names = map[string][]string{}
+		for _, pkg := range v.packages {
+			group.Go(func() error {
+				names, err := v.list(ctx, pkg)
+				mu.Lock()
+				defer mu.Unlock()
+				v.names[pkg] = names
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
 func (v *variant) list(ctx context.Context, pkg string) ([]string, error) {
 	cmd := exec.CommandContext(ctx, v.plan.Binaries[pkg], "-test.list", "^(Test|Example|Fuzz)")
 	cmd.Dir = pkg
-	cmd.Env = append(cmd.Environ(), "GORACE=atexit_sleep_ms=0") // or each would take a second
+	cmd.Env = append(cmd.Environ(), promptExit)
 	out, err := output(cmd)
 	return strings.Fields(out), err
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -21,25 +20,20 @@ const (
 var timedWorkloads = []string{"peak", "peak-three-down", "network/machines-freeze", "network/machines-lose-power"}
 
 // campaignStages first run what can share the machine, and then what is timed, one job at a time.
-func campaignStages(ctx context.Context, b *builds) ([][]*job, error) {
+func campaignStages(b *builds) ([][]*job, error) {
 	safety, err := safetyJobs()
-	if err != nil {
-		return nil, err
-	}
-	fuzz, err := fuzzJobs(ctx, b.release)
 	if err != nil {
 		return nil, err
 	}
 	firstSeed := stormSeeds + 1 + rand.Uint64N(1e12)
 	shared := []*job{
 		{name: "deck room", cores: 3, realTime: true, commands: shell("bin/promises -decks room -seed 1 -duration 1m -rate 50 -pool 5000 -timed=false")},
-		{name: "bugs outside the core", cores: 12, commands: shell("bin/oncesig-harness mutants --outside")},
-		{name: fmt.Sprint("storms from seed ", firstSeed), cores: 16, commands: shell(fmt.Sprint("bin/simulate -seed ", firstSeed, " -count ", freshSeeds))},
-		{name: "jobs among memory clones", cores: 4, realTime: true, commands: shell("bin/oncesig-harness run workloads/safety/memory-clones.json --scale 0.05 --gateway file")},
+		{name: "bugs outside the core", cores: 20, commands: shell("bin/oncesig-harness mutants --outside")},
 		keySeedsJob(b.release),
 		jobRaceJob(b.release),
+		stormsJob(fmt.Sprint("storms from seed ", firstSeed), firstSeed, freshSeeds),
 	}
-	return [][]*job{slices.Concat(shared, safety, fuzz), timedJobs()}, nil
+	return [][]*job{slices.Concat(shared, safety, fuzzJobs(b.release)), timedJobs()}, nil
 }
 
 // safetyJobs run each safety workload on the real build and on broken ones.
@@ -59,7 +53,7 @@ func keySeedsJob(v *variant) *job {
 		flags = append(flags, fmt.Sprint("-", name, "=", keySeeds))
 	}
 	j := v.test("key seeds", "internal/keys", flags...)
-	j.cores = 8
+	j.cores = 12
 	return j
 }
 
@@ -71,21 +65,17 @@ func jobRaceJob(v *variant) *job {
 }
 
 // fuzzJobs build their own binaries, since only `go test -fuzz` adds the coverage that guides it.
-func fuzzJobs(ctx context.Context, v *variant) ([]*job, error) {
+func fuzzJobs(v *variant) []*job {
 	var jobs []*job
 	for _, pkg := range v.packages {
-		names, err := v.list(ctx, pkg)
-		if err != nil {
-			return nil, err
-		}
-		for _, name := range names {
+		for _, name := range v.names[pkg] {
 			if strings.HasPrefix(name, "Fuzz") {
 				command := []string{"go", "test", "./" + pkg, "-run", "^$", "-fuzz", "^" + name + "$", "-fuzztime", fuzzTime}
 				jobs = append(jobs, &job{name: "fuzz " + pkg + " " + name, cores: 1, realTime: true, commands: [][]string{command}})
 			}
 		}
 	}
-	return jobs, nil
+	return jobs
 }
 
 // timedJobs each take the whole machine, and its disk.
@@ -97,5 +87,8 @@ func timedJobs() []*job {
 	for _, name := range timedWorkloads {
 		jobs = append(jobs, timed(name, "bin/oncesig-harness run workloads/"+name+".json"))
 	}
-	return append(jobs, timed("promises", "bin/promises -seed 1 -duration 1m -sdk-rate 30000 -keys 60000 -pool 5000000"))
+	return append(jobs,
+		timed("promises", "bin/promises -seed 1 -duration 1m -sdk-rate 30000 -keys 60000 -pool 5000000"),
+		timed("jobs among memory clones", "bin/oncesig-harness run workloads/safety/memory-clones.json --scale 0.05 --gateway file"),
+	)
 }

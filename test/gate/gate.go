@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"runtime"
 	"slices"
@@ -18,6 +17,8 @@ const (
 	harness     = "internal/testing/harness/cli"
 	timingTest  = "TestControllersKeepTheirBars"
 	timingSeeds = 10
+	// timingCases is how many of a seed's cases run at once.
+	timingCases = 4
 	// timingMemory is what to allow for each timing case that runs at once. One needs up to 2.5 GiB.
 	timingMemory = 5 << 30
 	stormSeeds   = 5000
@@ -39,6 +40,8 @@ var clustered = map[string]struct{ raceInNodes bool }{
 var longTests = []string{
 	"TestDamagedPartiesHeal", "TestEveryAPICarriesAnApproval", "TestRunFailsWhenNothingIsServed",
 	"TestRunThroughEveryFaultInPackets", "TestDrainedRestartsFailNothingAndKeepTheReserves",
+	"TestAuditOfCrashesUnderLoadFindsNothing", "TestRacingWorkersEndEachJobOnce", "TestUpgradeOneAtATime",
+	"TestARevocationUnderLoadStopsOneClientAndNoOther", "TestABackupGainsPacksAndRestoresThoughBothStopHalfway",
 }
 
 // widePackages have many long tests that run side by side.
@@ -56,8 +59,8 @@ func keepsRealTime(pkg string) bool {
 	return !slices.ContainsFunc(timeless, func(top string) bool { return strings.HasPrefix(pkg+"/", top+"/") })
 }
 
-func gateStages(ctx context.Context, b *builds) ([][]*job, error) {
-	timing, err := timingJob(b.release)
+func gateStages(b *builds) ([][]*job, error) {
+	timing, err := timingJobs(b.release)
 	if err != nil {
 		return nil, err
 	}
@@ -65,16 +68,10 @@ func gateStages(ctx context.Context, b *builds) ([][]*job, error) {
 	if err != nil {
 		return nil, err
 	}
-	jobs := slices.Concat(staticJobs(), []*job{timing}, drillJobs(), breaks)
-	jobs = append(jobs, &job{name: "storms", cores: 12, commands: shell(fmt.Sprint("bin/simulate -seed 1 -count ", stormSeeds))})
 	var long, short []*job
 	for _, v := range b.variants() {
 		for _, pkg := range v.packages {
-			tests, err := b.testJobs(ctx, v, pkg)
-			if err != nil {
-				return nil, err
-			}
-			for _, j := range tests {
+			for _, j := range b.testJobs(v, pkg) {
 				if isLong(j) {
 					long = append(long, j)
 				} else {
@@ -83,7 +80,12 @@ func gateStages(ctx context.Context, b *builds) ([][]*job, error) {
 			}
 		}
 	}
-	return [][]*job{slices.Concat(jobs, long, short)}, nil
+	return [][]*job{slices.Concat(staticJobs(), drillJobs(), breaks, long, short, timing, []*job{stormsJob("storms", 1, stormSeeds)})}, nil
+}
+
+// stormsJob belongs last, since it can keep every core busy until its end.
+func stormsJob(name string, first uint64, count int) *job {
+	return &job{name: name, cores: 16, threads: runtime.NumCPU(), commands: shell(fmt.Sprint("bin/simulate -seed ", first, " -count ", count))}
 }
 
 func isLong(j *job) bool {
@@ -134,15 +136,22 @@ func drillJobs() []*job {
 	return jobs
 }
 
-func timingJob(v *variant) (*job, error) {
+// timingJobs has a job for each seed, since a seed's cases share much of their arithmetic.
+func timingJobs(v *variant) ([]*job, error) {
 	var machine unix.Sysinfo_t
 	if err := unix.Sysinfo(&machine); err != nil {
 		return nil, err
 	}
-	j := v.test("timing", simulator, "-test.run", "^"+timingTest+"$", fmt.Sprint("-timing-seeds=", timingSeeds))
-	fit := int(machine.Totalram * uint64(machine.Unit) / timingMemory)
-	j.cores = max(min(fit, runtime.NumCPU()*3/4), 1)
-	return j, nil
+	fit := max(int(machine.Totalram*uint64(machine.Unit)/timingMemory), 1)
+	var jobs []*job
+	for seed := 1; seed <= timingSeeds; seed++ {
+		j := v.test(fmt.Sprint("timing seed ", seed), simulator, "-test.run", "^"+timingTest+"$", "-timing-seeds=1", fmt.Sprint("-first-timing-seed=", seed))
+		j.threads = min(timingCases, fit, runtime.NumCPU())
+		// It books as large a share of the cores as it needs of the memory.
+		j.cores = max(j.threads, (overbooked(runtime.NumCPU())*j.threads+fit-1)/fit)
+		jobs = append(jobs, j)
+	}
+	return jobs, nil
 }
 
 // breakJobs try the planted breaks. A starved test may fail for the wrong reason,
@@ -166,11 +175,11 @@ func breakJobs() ([]*job, error) {
 	}, nil
 }
 
-// testJobs run all of a package's tests but the timing cases, which have a job of their own.
-func (b *builds) testJobs(ctx context.Context, v *variant, pkg string) ([]*job, error) {
-	names, err := v.list(ctx, pkg)
-	if err != nil || len(names) == 0 { // it may have only benchmarks
-		return nil, err
+// testJobs run all of a package's tests but the timing cases, which have jobs of their own.
+func (b *builds) testJobs(v *variant, pkg string) []*job {
+	names := v.names[pkg]
+	if len(names) == 0 { // it may have only benchmarks
+		return nil
 	}
 	kind, split := clustered[pkg]
 	if !split {
@@ -181,13 +190,14 @@ func (b *builds) testJobs(ctx context.Context, v *variant, pkg string) ([]*job, 
 		if slices.Contains(widePackages, pkg) {
 			j.cores = 6
 		}
-		return []*job{j}, nil
+		return []*job{j}
 	}
 	var jobs []*job
 	for _, name := range names {
 		j := v.test(pkg+" "+name, pkg, "-test.run", "^"+name+"$", "-test.parallel=1")
 		j.cores = v.clusterCores
 		j.realTime = true
+		j.env = append(j.env, promptExit)
 		if v == b.race && pkg == harness {
 			j.cores *= 2 // its tests carry every link and all the load in their own process
 		}
@@ -196,5 +206,5 @@ func (b *builds) testJobs(ctx context.Context, v *variant, pkg string) ([]*job, 
 		}
 		jobs = append(jobs, j)
 	}
-	return jobs, nil
+	return jobs
 }

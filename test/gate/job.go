@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ type job struct {
 	// cores is how many the job can keep busy. It gets fewer on a machine that has fewer.
 	// With none, it waits for no other job, and may use all.
 	cores int
+	// threads is its GOMAXPROCS, if it keeps no real time and that is not its cores.
+	threads int
 	// realTime means that its verdict could change if it had to wait for a core.
 	realTime bool
 	// realDisk means that it keeps real time, and yet must write to the machine's disk.
@@ -41,6 +44,7 @@ type outcome struct {
 	err       error
 	log       string
 	wall, cpu time.Duration
+	ended     time.Duration // since the gate began
 	// verdicts has a line for each top-level test, such as "PASS: TestSeeds".
 	verdicts []string
 }
@@ -110,8 +114,9 @@ func (j *job) confine(ctx context.Context, command []string, cores []int) *exec.
 		}
 		command = slices.Concat([]string{"taskset", "--cpu-list", strings.Join(list, ",")}, command)
 	case j.cores > 0:
-		command = slices.Concat([]string{"nice", "-n", "19"}, command)
-		env = slices.Concat(env, []string{fmt.Sprint("GOMAXPROCS=", len(cores))})
+		// Unlike with nice, a thread that wakes takes such a core at once, as if it were idle.
+		command = slices.Concat([]string{"chrt", "--idle", "0"}, command)
+		env = slices.Concat(env, []string{fmt.Sprint("GOMAXPROCS=", cmp.Or(j.threads, len(cores)))})
 	}
 	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
 	cmd.Dir = j.dir

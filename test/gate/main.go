@@ -60,7 +60,7 @@ func (s selection) of(all []*job) []*job {
 }
 
 // stages plans the checks, once all that they need is built. Each stage begins when the last has ended.
-type stages func(context.Context, *builds) ([][]*job, error)
+type stages func(*builds) ([][]*job, error)
 
 func run(ctx context.Context, plan stages, chosen selection, list bool) error {
 	if os.Geteuid() != 0 {
@@ -77,7 +77,10 @@ func run(ctx context.Context, plan stages, chosen selection, list bool) error {
 	if !r.run(ctx, built.jobs()) {
 		return r.finish()
 	}
-	all, err := plan(ctx, built)
+	if err := built.listTests(ctx); err != nil {
+		return err
+	}
+	all, err := plan(built)
 	if err != nil {
 		return err
 	}

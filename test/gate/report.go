@@ -22,7 +22,7 @@ func (o outcome) String() string {
 	if o.err != nil {
 		verdict = "FAIL"
 	}
-	return fmt.Sprintf("%s %4.0f s %5.0f CPU-s  %s", verdict, o.wall.Seconds(), o.cpu.Seconds(), o.name)
+	return fmt.Sprintf("%s %4.0f s %5.0f CPU-s  %s, after %.0f s", verdict, o.wall.Seconds(), o.cpu.Seconds(), o.name, o.ended.Seconds())
 }
 
 // report tells of a failure as soon as it is known.
@@ -30,7 +30,7 @@ func (r *runner) report(o outcome) {
 	if o.err == nil {
 		return
 	}
-	fmt.Fprintf(r.out, "%v, after %.0f s: %v\n", o, time.Since(r.start).Seconds(), o.err)
+	fmt.Fprintf(r.out, "%v: %v\n", o, o.err)
 	for _, verdict := range o.verdicts {
 		if strings.HasPrefix(verdict, "FAIL") {
 			fmt.Fprintf(r.out, "--- %s\n", verdict)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -49,29 +50,47 @@ func newRunner(out io.Writer) (*runner, error) {
 }
 
 // run runs every job, whether or not others fail, and reports whether all passed.
-// The jobs that keep real time are one queue and the others a second. Each queue has
-// all the cores, and starts its jobs in the order given, so give the longest first.
+// The jobs that keep real time are one queue and the others a second. Each queue has all the cores.
 func (r *runner) run(ctx context.Context, jobs []*job) (passed bool) {
 	failedBefore := len(r.failures())
+	queues := map[bool][]*job{}
+	for _, j := range jobs {
+		queues[j.realTime] = append(queues[j.realTime], j)
+	}
+	// Narrow jobs would keep a wide one waiting until the end.
+	slices.SortStableFunc(queues[true], func(a, b *job) int { return cmp.Compare(b.cores, a.cores) })
+	var both sync.WaitGroup
+	both.Go(func() { r.runQueue(ctx, queues[true], r.cores) })
+	both.Go(func() { r.runQueue(ctx, queues[false], slices.Repeat(r.cores, 2)[:overbooked(len(r.cores))]) })
+	both.Wait()
+	return len(r.failures()) == failedBefore
+}
+
+// overbooked is how many cores the second queue hands out, since its jobs seldom keep all of theirs busy.
+func overbooked(cores int) int { return cores + cores/2 }
+
+// runQueue always starts the first job for which enough cores are free, so give the longest first.
+func (r *runner) runQueue(ctx context.Context, queue []*job, cores []int) {
+	needs := func(j *job) int { return min(j.cores, len(cores)) }
+	free := slices.Clone(cores)
+	freed := make(chan []int, len(queue))
 	var running sync.WaitGroup
-	// The second queue books half the cores twice, since its jobs seldom keep all of theirs busy.
-	queues := map[bool]pool{true: newPool(r.cores), false: newPool(slices.Concat(r.cores, r.cores[:len(r.cores)/2]))}
-	for realTime, free := range queues {
+	for len(queue) > 0 {
+		next := slices.IndexFunc(queue, func(j *job) bool { return needs(j) <= len(free) })
+		if next < 0 {
+			free = append(free, <-freed...)
+			continue
+		}
+		j := queue[next]
+		queue = slices.Delete(queue, next, next+1)
+		held := free[:needs(j)]
+		free = free[len(held):]
 		running.Go(func() {
-			for _, j := range jobs {
-				if j.realTime != realTime {
-					continue
-				}
-				cores := free.take(j.cores)
-				running.Go(func() {
-					r.runOne(ctx, j, cores)
-					free.give(cores)
-				})
-			}
+			r.runOne(ctx, j, held)
+			freed <- held
 		})
 	}
 	running.Wait()
-	return len(r.failures()) == failedBefore
 }
 
 var notInFileName = regexp.MustCompile(`[^\w.-]+`)
@@ -81,32 +100,9 @@ func (r *runner) runOne(ctx context.Context, j *job, cores []int) {
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("it had not ended after %v", limit))
 	defer cancel()
 	o := j.run(ctx, cores, filepath.Join(r.logs, notInFileName.ReplaceAllString(j.name, "_")+".log"))
+	o.ended = time.Since(r.start)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.outcomes = append(r.outcomes, o)
 	r.report(o)
-}
-
-// pool is the cores that no job of one queue holds. Only one goroutine may take.
-type pool chan int
-
-func newPool(cores []int) pool {
-	p := make(pool, len(cores))
-	p.give(cores)
-	return p
-}
-
-// take waits for that many cores, or for all that there are.
-func (p pool) take(count int) []int {
-	cores := make([]int, min(count, cap(p)))
-	for i := range cores {
-		cores[i] = <-p
-	}
-	return cores
-}
-
-func (p pool) give(cores []int) {
-	for _, core := range cores {
-		p <- core
-	}
 }

@@ -11,7 +11,10 @@ import (
 )
 
 // One seed of all the cases takes some minutes of CPU, since the signing is real.
-var timingSeeds = flag.Int("timing-seeds", 10, "seeds over which each timing case is judged")
+var (
+	timingSeeds     = flag.Int("timing-seeds", 10, "seeds over which each timing case is judged")
+	firstTimingSeed = flag.Uint64("first-timing-seed", 1, "the first of those seeds")
+)
 
 // figures is what one run of a case achieved, or the least that it must.
 type figures struct {
@@ -61,10 +64,11 @@ func TestControllersKeepTheirBars(t *testing.T) {
 	for _, c := range loadCases {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(*timingSeeds) {
-				t.Run(fmt.Sprint("seed-", seed+1), func(t *testing.T) {
+			for i := range uint64(*timingSeeds) {
+				seed := *firstTimingSeed + i
+				t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 					t.Parallel()
-					c.judge(t, seed+1)
+					c.judge(t, seed)
 				})
 			}
 		})

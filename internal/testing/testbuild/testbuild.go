@@ -31,7 +31,7 @@ func New(dir string, packages []string, flags ...string) Plan {
 		namesakes[name]++
 		out := filepath.Join(dir, strconv.Itoa(round)) + "/"
 		if round == len(plan.Commands) {
-			plan.Commands = append(plan.Commands, slices.Concat([]string{"go", "test", "-c", "-vet=off", "-o", out}, flags))
+			plan.Commands = append(plan.Commands, slices.Concat([]string{"go", "test", "-c", "-vet=off", "-ldflags=-w", "-o", out}, flags))
 		}
 		plan.Commands[round] = append(plan.Commands[round], "./"+pkg)
 		plan.Binaries[pkg] = out + name + ".test"
