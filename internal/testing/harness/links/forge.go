@@ -2,9 +2,11 @@ package links
 
 import (
 	"bytes"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/datagram"
 )
 
@@ -17,12 +19,19 @@ type forgeries struct {
 	ended       atomic.Bool
 }
 
-// tell sends a message of the harness's own, if there is one, in the name of a side.
+// misled finds the connection on which a process was last lied to in another's name.
+// Two parties have dialed each other, so the true answer may come on another connection.
+type misled struct{ byPeers sync.Map }
+
+func (m *misled) latest(process, other ident.Peer) *atomic.Pointer[forgeries] {
+	found, _ := m.byPeers.LoadOrStore([2]ident.Peer{process, other}, new(atomic.Pointer[forgeries]))
+	return found.(*atomic.Pointer[forgeries])
+}
+
+// tell sends a message of the harness's own, in the name of a side.
 func (s *socket) tell(session *datagram.Observer, from datagram.Side, message []byte) {
-	if message != nil {
-		s.forgeries.unconfirmed.Add(1)
-		s.send(append(session.Forge(from, message), challenge...))
-	}
+	s.forgeries.unconfirmed.Add(1)
+	s.send(append(session.Forge(from, message), challenge...))
 }
 
 // hear takes each frame that the process sends.
@@ -36,7 +45,7 @@ func (f *forgeries) hear(payload []byte) {
 func (f *forgeries) end() { f.ended.Store(true) }
 
 func (f *forgeries) await() {
-	for f.unconfirmed.Load() > 0 && !f.ended.Load() {
+	for f != nil && f.unconfirmed.Load() > 0 && !f.ended.Load() {
 		time.Sleep(100 * time.Microsecond)
 	}
 }

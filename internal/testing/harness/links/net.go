@@ -69,6 +69,7 @@ type Net struct {
 	manifest    *manifest.Manifest
 	credentials map[ident.Peer]*transport.Credentials // by party or coordinator number alone
 	forwarders  sync.Map                              // by datagram.ID
+	misled      misled
 	turns       turns
 	forwarded   atomic.Int64 // bytes of datagrams
 

@@ -69,7 +69,7 @@ func (n *Net) serve(dialer *End, party ident.Peer, rank int, accepted net.Conn) 
 	if err != nil {
 		return
 	}
-	p.watch(near, far, func(id datagram.ID) { n.forwarders.Store(id, f) })
+	p.watch(near, far, &n.misled, func(id datagram.ID) { n.forwarders.Store(id, f) })
 	var listening, both sync.WaitGroup
 	listening.Go(f.listen)
 	both.Go(func() { p.out.run(near, far) })

@@ -16,16 +16,23 @@ type view struct {
 }
 
 // watch gives the pipes their views. Where nothing is held or lost, one point is enough.
-func (p *pair) watch(dialer, listener *socket, keyed func(datagram.ID)) {
+func (p *pair) watch(dialer, listener *socket, misled *misled, keyed func(datagram.ID)) {
 	o, leaving, arriving := p.out.cfg.Observer, datagram.NewObserver(), datagram.NewObserver()
 	set := func(pipe *pipe, side datagram.Side, source, sink *socket) {
 		from, to := source.session.Hello.Peer, sink.session.Hello.Peer
+		toSender := misled.latest(from, to)
+		toRecipient := misled.latest(to, from)
 		deliver := func(m []byte) {
 			if !pipe.cfg.Direct { // or this goroutine might be the one to hear a confirmation
-				sink.forgeries.await()
+				toRecipient.Load().await()
 			}
-			if o.Delivered(from, to, m); pipe.cfg.Forge != nil {
-				source.tell(leaving, side.Other(), pipe.cfg.Forge(from, m))
+			o.Delivered(from, to, m)
+			if pipe.cfg.Forge == nil {
+				return
+			}
+			if lie := pipe.cfg.Forge(from, m); lie != nil {
+				toSender.Store(&source.forgeries)
+				source.tell(leaving, side.Other(), lie)
 			}
 		}
 		pipe.sent = &view{leaving, side, func(m []byte) {
