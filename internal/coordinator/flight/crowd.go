@@ -14,6 +14,10 @@ import (
 // A hundred coordinators then send about 2,000 a second. See journal/many-coordinators.md.
 const many = 16
 
+// pacedFrom is the requests a second from which one of a crowd asks its callers to send on the beat. Waking
+// for each call is then most of its work. Fewer could be from a few callers that have begun to wait in turn.
+const pacedFrom = 150
+
 // takeTurns widens the spacing accordingly. It never makes a call wait that would find no company.
 func (d *Dispatcher) takeTurns() {
 	f := &d.flights
@@ -26,6 +30,9 @@ func (d *Dispatcher) takeTurns() {
 	case senders > presence.Crowd && rate*timing.Heartbeat.Seconds() >= 1:
 		f.spacing = timing.Heartbeat
 		f.phase = time.Duration(d.Number) * timing.Spacing % timing.Heartbeat // a third of them on each usual beat
+		if rate >= pacedFrom {
+			f.pace = timing.Spacing
+		}
 	case senders > many && rate*timing.WideSpacing.Seconds() >= 1:
 		f.spacing = timing.WideSpacing
 	}
