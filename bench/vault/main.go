@@ -16,7 +16,7 @@ import (
 
 var (
 	oncesigPath = flag.String("oncesig", "../../bin/oncesig", "the oncesig command")
-	vaultPath   = flag.String("vault", "vault", "the vault command")
+	vaultPath   = flag.String("vault", "vault", "the vault command, or nothing to time oncesig alone")
 	port        = flag.Int("port", 18200, "the first of 200 free loopback ports")
 	keyCount    = flag.Int("keys", 10000, "keys, which are picked by Zipf's law")
 	duration    = flag.Duration("duration", 10*time.Second, "of each row")
@@ -27,7 +27,11 @@ var (
 func main() {
 	flag.Parse()
 	fmt.Println("| Server | Offered | Signed a second | p50 | p99 | CPU a signature |\n|---|---|---|---|---|---|")
-	for _, start := range []func(dir string) (*server, error){startVault, startOncesig} {
+	starts := []func(dir string) (*server, error){startVault, startOncesig}
+	if *vaultPath == "" {
+		starts = starts[1:]
+	}
+	for _, start := range starts {
 		if err := measure(start); err != nil {
 			log.Fatal(err)
 		}

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -171,5 +173,14 @@ func TestOneOfAHundredCoordinatorsLeasesLittleAndSlowly(t *testing.T) {
 		w.require(blocks()*blockSize <= 2500, "it leased %d blocks of each member in two seconds", blocks())
 		w.run(4 * time.Second)
 		w.require(blocks() == lanes, "it leased %d blocks of each member for %d lanes", blocks(), lanes)
+	})
+}
+
+func TestABusyCrowdAsksItsCallersToSendOnTheBeat(t *testing.T) {
+	const coordinators = presence.Crowd + 2
+	withGateways(t, 1, coordinators, func(w *world) {
+		for _, c := range w.leap(coordinators, 400, 2*promise).homes {
+			w.require(c.coordinator.Spacing() == timing.Spacing, "%v asks for a spacing of %v", c.peer, c.coordinator.Spacing())
+		}
 	})
 }
