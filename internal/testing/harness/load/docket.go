@@ -19,8 +19,8 @@ import (
 
 const (
 	folioBytes = 1 << 20
-	// maxDeferred is how many folios are left for after the load: over two minutes of the peak.
-	maxDeferred = 2048
+	// maxDeferred is how many folios are left for after the load: five minutes of the peak, or all of speed/100k.json.
+	maxDeferred = 4096
 )
 
 // ended is a request that will get no more answers.
