@@ -38,3 +38,10 @@ All late calls of the last run were in two spells, in each of which all 28 parti
 A coordinator leaves its cell only after two seconds of refusals, and only for one whose parties' delay is under 8 ms. Under a high and even load there may be none. We tried leaving a cell that lacks parties after 0.4 s, for any whole cell that keeps up ([the patch](many-cells-leave-sooner.patch)).
 
 In one pair of runs with two cells and three parties frozen, both builds signed 28,000 of 36,000 a second, and the patched one moved eight times against once. Calls were refused before the fault too, so the cells had no room to share, and the trial says little. It showed no gain, and was not kept.
+
+## What one machine cannot show
+
+32 cores carry under 100,000 signatures a second, and all their parties share one disk. So two questions need separate machines:
+
+1. Does one cell of 8-core signers in three sites hold 300,000 a second for five minutes, with two million keys on disk? If not, what does it hold, and what runs out first?
+2. Do three such cells hold 500,000 a second in time while three machines of one cell lose power?
