@@ -1,5 +1,7 @@
 # JSON callers behind HAProxy
 
+**Stands.** `deploy/haproxy.cfg` has the plain checks and the 400 connections.
+
 ## The problem
 
 Callers without the SDK need something else to move them off a gateway that dies, freezes or is slow. The aim is 99% within 250 ms from one

@@ -1,5 +1,7 @@
 # Eight cells
 
+**Stands.** The code is in `internal/coordinator/router`.
+
 The aim was 300,000 signatures a second and 85% of linear, with a million keys. Eight cells passed 360,000/s at once. Finding their ceiling, and changing them under load, showed three faults.
 
 ## Standby cells filled the coordinator's memory

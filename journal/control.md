@@ -1,5 +1,7 @@
 # Showing that the checks can fail
 
+**Stands.** The code is in `internal/testing/harness/attack`.
+
 "No nonce was reused" is also what a broken checker says, and what an attack says that never came near a nonce. So each attack must rob a build that lacks one protection, must be seen to be refused by the real one, and each rule must have a test that notices its absence.
 
 ## Where the switches live

@@ -1,5 +1,7 @@
 # Counting the work of a round
 
+**Stands.** The code is in `internal/party/spend`.
+
 ## The problem
 
 The peak cost 2.37 V against a bar of 1.7, and 1,000 signatures a second cost 23 to 34 V against 23. We counted what one round of

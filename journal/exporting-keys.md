@@ -1,5 +1,7 @@
 # Operators deal an export, and running parties never do
 
+**Stands.** The code is in `internal/keys/export`.
+
 ## The problem
 
 A custodian would not move in without a way to leave. A succession hands over every key, and only to another oncesig cluster. Rule 35 described an export on paper: an order that is signed as a successor is, a dealing as in rule 22, and disabling "once every receiver has signed that its share checks".

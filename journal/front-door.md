@@ -1,5 +1,7 @@
 # One front door
 
+**Stands.** The code is in `internal/node/apiserver`.
+
 ## The problem
 
 The published figures put 10,000 sessions on one stream. As 10,000 TLS connections they collapsed a coordinator: 1,620
@@ -11,7 +13,7 @@ so the collector thrashed against a fixed 512 MiB.
 
 One rule, `admit.Pool`, now divides every resource: connections, undecoded input, calls under way, requests at the
 coordinator, and questions about keys. A client may hold seven times what it leaves free. The old rule, as much as it leaves
-free, would give a lone client half of 19,000 descriptors, which is short of the brief's 10,000 sessions. Strangers keep the
+free, would give a lone client half of 19,000 descriptors, which is short of the peak's 10,000 sessions. Strangers keep the
 old rule, and count as one, since anyone can make client keys. Floods end up with equal shares, and nothing is ever taken back.
 
 Connections needed more, because a new one has no caller yet. We first planned a small lobby for those. But honest clients

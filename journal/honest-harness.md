@@ -1,5 +1,7 @@
 # The harness explains its misses, puts callers at sites, and keeps out of the way
 
+**Stands.** The code is in `internal/testing/harness/trace`.
+
 When three machines lost power, 97 to 98% of calls were in time, and the simulator gave 99.8%. The harness could not say why, and had faults of its own. Its callers were at no distance from any coordinator. With 10,000 connections and faults it sent 60 to 180 ms late, while half the cores were idle.
 
 The figures are from 16 cores of a shared 32-core machine, where V was 92 to 118 µs. The other 16 were busy, so runs vary a lot. None is of the peak.
@@ -61,7 +63,7 @@ Callers are at no distance from every coordinator, unless their stream says whic
 sudo bin/oncesig-harness run workloads/network/machines-freeze.json --callers-at-sites
 ```
 
-Such callers reach the other sites through [real packets](../docs/harness.md#real-packets), with every API, so this needs root. The packets have the sites' delay and the network's loss. If the workload names no network, they are of 1,500 bytes and none is lost. A session starts at one of the nearest coordinators in `via`, and moves to one of the nearest that are up. An SDK is given them nearest first. A session allows a distant coordinator's requests and probes their round trip, on top of the 100 ms.
+Such callers reach the other sites through [real packets](../workloads/README.md#real-packets), with every API, so this needs root. The packets have the sites' delay and the network's loss. If the workload names no network, they are of 1,500 bytes and none is lost. A session starts at one of the nearest coordinators in `via`, and moves to one of the nearest that are up. An SDK is given them nearest first. A session allows a distant coordinator's requests and probes their round trip, on top of the 100 ms.
 
 Faults on links still act only between nodes. So a killed coordinator resets its callers' connections, where a machine without power would stay silent. A `pause` tests silence.
 

@@ -1,5 +1,7 @@
 # Importing keys
 
+**Stands.** The code is in `internal/keys/importing`.
+
 ## The problem
 
 A custodian with 60,000 keys, already split, had to move every customer's funds to a new address before it could use oncesig. The first draft of rule 35 said: the old holders deal as in a succession, sign with their shares, and the parties take the label as for a new key.

@@ -1,5 +1,7 @@
 # A job's state in PostgreSQL
 
+**Stands.** The code is in `client/sqlstore`. Gateways have [a store of their own](jobs-at-the-gateway.md).
+
 ## Problem
 
 With `synchronous_commit=off`, a crash made `SignJob` give a job a second signature. Behind PgBouncer in transaction mode, up to 44% of its
@@ -21,7 +23,7 @@ can mend `fsync=off` or an unlogged table, so those are refused. A failover to a
 
 The first migration failed for one racing worker in eight. At the serializable level, its look at the catalogue was older than its lock.
 
-The transaction later proved to need [a timeout](bug-dead-worker-locks-its-jobs.md), and [its own `BEGIN` and `COMMIT`](bug-pooler-keeps-cancelled-statement.md).
+The transaction later proved to need [a timeout](bugs/dead-worker-locks-its-jobs.md), and [its own `BEGIN` and `COMMIT`](bugs/pooler-keeps-cancelled-statement.md).
 
 ## The cancelled state
 

@@ -1,5 +1,7 @@
 # One judge of lateness
 
+**Stands.** The code is in `internal/coordinator/judge`.
+
 Eleven signals in 14 files said that a party was late. They are now in `coordinator/judge`, which gives a party one of four states and a lane one forecast. The move changed no threshold. The changes below came from reading the ten-seed cases that missed ([ten-seeds.md](ten-seeds.md)) batch by batch. All figures are simulated.
 
 | Change, in order | Case | Before | After |

@@ -1,5 +1,7 @@
 # Many coordinators
 
+**Stands.** The code is in `internal/coordinator/flight`.
+
 ## The problem
 
 A gateway beside each service means dozens of coordinators, most of them quiet. The aims were that 5,000 signatures a second over 30 cost the parties at most twice what they do over three, and that a hundred are ready in 20 s and carry the peak in time.

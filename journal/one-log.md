@@ -1,5 +1,7 @@
 # One log for the journal and the results of all stamps
 
+**Stands.** The code is in `internal/party/wal`.
+
 ## The problem
 
 Rule 30 has a party sync a signature before it acknowledges it. Each stamp had its own files, so a signer made about 500 syncs a second with seven coordinators, and more with more. Results and journal took 0.42 V a signature at the peak, and 5.6 V at 1,000 a second. A day with 100 coordinators left 1.3 million files, and a start took 24 s to list them.
@@ -18,7 +20,7 @@ These rivals were argued, not built.
 | Rows in the log, sorted by stamp and sealed again behind it | Full pages at any load. But each row is sealed twice, and a replay must work out which rows a file already has. |
 | **A log of bytes for named files, in front of the journal and of one file for all stamps** | Kept. A page is sealed once, for its final place. A replay writes the same bytes again, so it can be cut short any number of times. |
 
-[Stored formats](../docs/formats.md#the-log) has the layout. Nothing migrates: the journal's format is unchanged, and older files of results are read until they expire.
+[Stored formats](../docs/formats.md#a-partys-data-directory) has the layout. Nothing migrates: the journal's format is unchanged, and older files of results are read until they expire.
 
 Keys and messages do not pass through the log. They are three quarters of the bytes, and were never promised to outlast a power cut.
 
@@ -36,7 +38,7 @@ A claim starts one at once. Results wait for the end of the loop's turn, and tho
 
 That alone lets a fast disk sync for every message. So at full load commits are 6.7 ms apart on average, with a credit of three, of which the last is kept for claims. The spacing shrinks with the square of the load, so callers that wait for each answer meet none.
 
-On a slow disk up to eight commits overlap, which [smooths the answers](bug-second-sync-slows-slow-disks.md). They end in order, since a file can have no gap. We thought of having each carry all the bytes before it, so that any could end the others. That would suit the simulator, whose syncs are independent, and would multiply the load on a real disk that is short of bandwidth.
+On a slow disk up to eight commits overlap, which [smooths the answers](bugs/second-sync-slows-slow-disks.md). They end in order, since a file can have no gap. We thought of having each carry all the bytes before it, so that any could end the others. That would suit the simulator, whose syncs are independent, and would multiply the load on a real disk that is short of bandwidth.
 
 ## Measurements
 

@@ -1,5 +1,7 @@
 # One function gives every final answer about a request ID
 
+**Stands in part.** The one function is in `internal/coordinator/ballot`. Its waits of 30 s are gone, since [only proofs are final](only-proofs-are-final.md).
+
 ## The problem
 
 Signing, takeovers, lookups and cancels each asked in their own way whether a party that is away could still change the answer. Three pieces of code judged whether an attempt could still give a signature, and a refusal passed through seven special cases on its way out. The copies differed, and model testers found twelve ways to an answer that came too soon or never.

@@ -1,5 +1,7 @@
 # Members rebuild what nobody published
 
+**Stands.** The code is in `internal/party/requests`. Now that a signature is [stored before it is given](stored-before-given.md), it only spares a retry doubt.
+
 ## The problem
 
 A coordinator returned a signature and then stopped or froze before it had published it. The four shares stayed in their seats until the stamp closed, and after that a retry got `outcome_unknown`. Three restarts under load lost 180 of 9,980 signatures. Stopping all seven parties lost 5 of 30,089, because a party that was still in use after three seconds of draining simply ended.

@@ -1,5 +1,7 @@
 # Overload, retry storms and floods
 
+**Stands in part.** A likely repeat is still asked about first, but [of every party](tries.md). The door now [serves the newest first](bursts.md) in an overload.
+
 Plain overload worked from the start: offered 300,000/s, 2-core signers that begin to refuse at 70,000/s signed 83,700/s, because batches grow. The other two cases did not.
 
 ## A storm of retries
@@ -71,4 +73,4 @@ What still misses is the first half second of a flood, before the window has fou
 | `5b3bd8e` | 225,000/s | 140,000/s |
 | `0270032` | 215,000/s | 145,000/s |
 
-At `5b3bd8e` every overload workload answered every attempt within a second. At `0270032`, on other machines, three did not; see ["Two sets of machines"](failover-runs.md#two-sets-of-machines).
+At `5b3bd8e` every overload workload answered every attempt within a second. At `0270032`, on other machines, three did not; see ["Two sets of machines"](runs/failover-runs.md#two-sets-of-machines).

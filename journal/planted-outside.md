@@ -1,5 +1,7 @@
 # Bugs planted outside the core
 
+**Stands.** The code is in `internal/safety`.
+
 The claim was that no bug outside `internal/safety` can give a nonce two shares. Someone who had not written the core
 tried to disprove it, and did: seven of the first 38 bugs that struck gave reuse. The core now stops those seven, and
 `docs/protocol.md` names what it still believes. `make mutants MUTANTS=--outside` repeats the trial in a few minutes.
@@ -91,7 +93,7 @@ signing, since its digest no longer matches its peers'.
 
 ## What stays trusted
 
-- **The key store**, until the core came to [test each share's bond](bug-key-share-unchecked.md).
+- **The key store**, until the core came to [test each share's bond](bugs/key-share-unchecked.md).
 - **`protocol/ident`**, which computes the draw's quorum and judges a panel's shape.
 - **Who an incarnation is, t and n, and one step at a time.** These come from reading the code. The simulator has no TLS
   and no threads, so no bug was planted there. A wrong threshold or cluster at one party only stopped that party.

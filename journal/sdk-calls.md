@@ -1,5 +1,7 @@
 # The SDK's calls, with tries
 
+**Stands.** The code is in `internal/caller`.
+
 ## Problem
 
 On seven machines, one that was 150 ms slow made 14% of all calls late, because the SDK judged each coordinator by its own habit. Each

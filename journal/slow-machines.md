@@ -1,5 +1,7 @@
 # Tests that failed on a slow machine
 
+**Stands.** The gate never repeats a job that failed.
+
 ## The problem
 
 `TestLargeMessagesCostNoSignature` failed once in CI, with nodes built for the race detector. A lookup had got `retry` for a

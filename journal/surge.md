@@ -1,5 +1,7 @@
 # A surge on full links
 
+**Stands.** The code is in `internal/coordinator/pick`.
+
 ## The problem
 
 In the simulated case `flood-full-links`, twice the capacity arrives at once, and the parties' links are the limit. Every second but the first met the bar of 28,000 signatures, and the first had 21,000 to 27,000.

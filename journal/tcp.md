@@ -1,5 +1,7 @@
 # When UDP is shut or lossy
 
+**Stands.** The code is in `internal/host/transport` and `internal/host/datagram`. A link may now have [up to 64 pipes](two-kinds-of-loss.md#more-pipes).
+
 ## The problem
 
 A link left UDP only when nothing at all got through. At 30% loss of UDP alone it stayed, shrank its window to 16 KB, and signed a twentieth of what it did with UDP shut. Links also left UDP with nothing blocked: by the code, a reader of datagrams could wait for a step while the reader of TLS went on answering. And one TCP connection under CUBIC carries about 6 Mbit/s at 70 ms and 0.1% loss, where a busy link needs 20.

@@ -1,5 +1,7 @@
 # Judging the timing cases over ten seeds
 
+**Stands.** The gate runs ten seeds, on any number of cores.
+
 `TestControllersKeepTheirBars` ran only seed 1, and two bars had been eased until the tests passed. Three seeds of `jitter` already gave 96 to 100% against a bar of 99, so luck was helping to choose the code.
 
 Now every one of ten seeds must meet a case's bar, and the first bars are back: `flood-full-links` counts its first second again, and each of seven floods must get 22,000 a second (they get 19,509 to 57,129). A bar that is missed is listed in the test as a known miss, with the worst seed's figure as a floor. There are two new cases. In `one-machine-sends-late` a party and its coordinator send 150 ms late, and callers stay where they are. In `repeats-overtake` 2% of requests are sent to another coordinator within 30 ms.

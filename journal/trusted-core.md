@@ -1,5 +1,7 @@
 # A trusted core that distrusts its callers
 
+**Stands.** The code is in `internal/safety`. A clone together with a fault, which this page leaves open, [is now defended](clones-and-faults.md).
+
 ## The problem
 
 At `1aa62fc` the proof of "no nonce twice" ran through four packages and the daemon, and several of its steps were held only by a comment. Reading for what a slip elsewhere could do gave this list. Each would have reused a nonce with every seat behaving correctly.

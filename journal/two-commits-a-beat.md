@@ -1,5 +1,7 @@
 # Two commits in a beat, and checkpoints that trickle
 
+**Stands.** The code is in `internal/party/wal`.
+
 ## The problem
 
 [One log](one-log.md) brought a signer from 415 syncs a second to 160. It also raised the peak's median from 27 ms to 32, and its p99 from 44 to 52. These had different causes.
@@ -44,4 +46,4 @@ The coordinator allows the wait only while batches are 16 ms apart and nothing h
 
 ## What is left
 
-In [the last comparison](cpu-against-0.5.0.md#a-second-round) the p99 was 48 ms where `40d7f10b` had 44, and the median 30 where it had 27. **About half of the regression remains.** With two commits in a beat, every batch takes as long as the slowest.
+In [the last comparison](runs/cpu-against-0.5.0.md#a-second-round) the p99 was 48 ms where `40d7f10b` had 44, and the median 30 where it had 27. **About half of the regression remains.** With two commits in a beat, every batch takes as long as the slowest.
