@@ -219,6 +219,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With `lib/pq` behind PgBouncer, one cancelled `SignJob` made other processes' jobs fail](pooler-keeps-cancelled-statement.md)
 - [A file that a power cut had left blank raised `storage_damaged` a day later](power-cut-false-damage-later.md)
 - [A power cut could bring back the mark of a restore](power-cut-revives-restored-mark.md)
+- [A quick rolling restart closed request IDs before they were signed](quick-roll-closes-fresh-ids.md)
 - [A signature whose ID was raced by another message was not stored by every party](raced-result-has-few-copies.md)
 - [A damaged page of signatures raised no alarm, even when a request needed it](read-damage-no-alarm.md)
 - [One failed read at a party's start made it invent a successor](read-error-invents-successor.md)

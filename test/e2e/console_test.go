@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -119,6 +120,15 @@ func TestTheMonitorListenerServesProbesAndNoDrain(t *testing.T) {
 	c.Must(config.Save(n.Config, &cfg))
 	c.Restart(n)
 	c.AwaitReady(n)
+	c.Await(func() error {
+		if code, body := c.fetch("GET", "http://"+n.Admin+"/readyz"); code != http.StatusOK {
+			return errors.New(body)
+		}
+		return nil
+	})
+	if up := c.Status(n).UptimeSeconds; up < 1 {
+		t.Errorf("/readyz lets the next party restart after %.2f s, so a roll would close a stamp within a call's retries", up)
+	}
 	version := c.Status(n).Version
 	for call, want := range map[string]string{
 		"GET /readyz": "ready", "GET /livez": "alive", "GET /metrics": fmt.Sprintf("oncesig_build_info{version=%q} 1", version),

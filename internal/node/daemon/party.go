@@ -28,6 +28,9 @@ const (
 	partyMemory = config.PartyMemory
 	// stopWait bounds the drain at shutdown. A party then finishes what it has signed.
 	stopWait = 3 * time.Second
+	// restartGap paces an orchestrator that restarts each party once the last one answers /readyz. A restart ends
+	// a party's seats, and four end a stamp, so quicker ones would close a fresh request ID before its first retry.
+	restartGap = time.Second
 )
 
 // Hooks let a program that embeds a party stand between it and the world, as a
@@ -206,13 +209,11 @@ func (p *partyDaemon) statusOfKeys() <-chan status.Party {
 }
 
 func (p *partyDaemon) unready() string {
-	switch s := p.status(); {
-	case s.Draining:
-		return "draining"
-	case !s.Ready:
-		return cmp.Or(s.Reason, "not ready")
+	s := p.status()
+	if s.Unready() == "" && s.UptimeSeconds < restartGap.Seconds() {
+		return "it has only just started"
 	}
-	return ""
+	return s.Unready()
 }
 
 func (p *partyDaemon) drain() <-chan error {

@@ -178,8 +178,12 @@ func (l *Layout) Connect(timeout time.Duration, coordinators ...*Node) (*client.
 func AwaitReady(ctx context.Context, patience time.Duration, nodes ...*Node) error {
 	deadline := time.Now().Add(patience)
 	for _, n := range nodes {
+		ready := oncall.Admin(n.Admin).CoordinatorReady
+		if n.Peer.IsParty() {
+			ready = oncall.Admin(n.Admin).PartyReady
+		}
 		for {
-			err := oncall.Admin(n.Admin).Ready(ctx)
+			err := ready(ctx)
 			if err == nil {
 				break
 			}

@@ -4,6 +4,7 @@ package oncall
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"keelway.example/oncesig/internal/protocol/status"
 )
 
 // ErrNoAdmin means that a node's configuration opens no admin listener.
@@ -24,10 +27,26 @@ const (
 	drainWait = 30 * time.Second
 )
 
-// Ready returns nil if the node is ready, or else the reason.
-func (a Admin) Ready(ctx context.Context) error {
+// CoordinatorReady returns nil if a signature would succeed, or else the reason.
+func (a Admin) CoordinatorReady(ctx context.Context) error {
 	_, err := a.call(ctx, http.MethodGet, "/readyz", nil, askWait)
 	return err
+}
+
+// PartyReady returns nil if the party takes work, or else the reason. Its /readyz says so a little later, to pace restarts.
+func (a Admin) PartyReady(ctx context.Context) error {
+	text, err := a.Status(ctx)
+	if err != nil {
+		return err
+	}
+	var s status.Party
+	if err := json.Unmarshal(text, &s); err != nil {
+		return fmt.Errorf("%s gave no party's status: %w", a, err)
+	}
+	if !s.Ready || s.Draining {
+		return errors.New(s.Unready())
+	}
+	return nil
 }
 
 // Status returns a status.Party, or a coordinator's list of status.Coordinator, as JSON.

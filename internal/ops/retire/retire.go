@@ -119,7 +119,7 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	if old != nil {
 		add("the successor undoes no change to the old epoch", next.inForce.Upholds(old.inForce))
 	}
-	add("the handover has ended, and the new party is ready", oncall.Admin(next.cfg.Admin).Ready(ctx))
+	add("the handover has ended, and the new party is ready", oncall.Admin(next.cfg.Admin).PartyReady(ctx))
 	held, err := x.verify(ctx, next, x.Backup, "--backup")
 	add("the new backup is sound, and has all that the new party has", err)
 	if old != nil {

@@ -102,6 +102,14 @@ type Party struct {
 	Alarms         []Alarm `json:"alarms"`
 }
 
+// Unready says why the party takes no new work, or nothing if it does.
+func (p *Party) Unready() string {
+	if p.Draining {
+		return "draining"
+	}
+	return p.Reason
+}
+
 // Coordinator is a coordinator's account of its work in one cell.
 type Coordinator struct {
 	Cell     int    `json:"cell"`
