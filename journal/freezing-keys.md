@@ -32,6 +32,12 @@ Another model read the code, and found two ways in which a dishonest coordinator
 
 To have each freeze name the mark before it would need no signatures. But a freeze that was certified and then held back could still beat a later one of the same count.
 
+## Keys came before their freezes
+
+A party waited for a twin only if that twin was ahead when first heard, and only while their link lasted. A successor's cells meet before the freezes are carried, so its second cell could copy the handover's end first, and sign with a frozen key. So could a new cell whose source died between the keys and the freezes. A reading found this, and `TestKeysAreNotCopiedAheadOfTheirFreezes` shows it in the simulator, on six new disks.
+
+Keys now travel with the end of their sender's log, and are taken only once that much is synced. To wait before signing would not do, since a restart forgets what was waited for. A liar that withholds its log holds up only its own keys.
+
 ## Options
 
 Only the chosen ones were built.
@@ -64,4 +70,4 @@ One freeze through the SDK took 14 ms under that load, and at worst 34 ms of 900
 
 - The log is never compacted. A million freezes of one key each take about 400 MB, and an empty party would verify their signatures for some minutes on one core. That is computed, not measured.
 - A dishonest coordinator can pass a cap on keys about sevenfold, by having a different party store each unfinished run.
-- A backup's index counts its freezes, since a tester restored one that had lost their file, and a frozen key signed. A lost file of thaws alone is noticed only by comparing with a party, and leaves those keys frozen.
+- A backup's index counts its freezes, since a model tester restored one that had lost their file, and a frozen key signed. A lost file of thaws alone is noticed only by comparing with a party, and leaves those keys frozen.

@@ -10,6 +10,10 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A lookup by ID alone gets `message_needed` for a signature that exists](lookup-by-id-needs-four-copies.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](unsigned-id-ends-in-doubt.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
+- [A party that cannot write beside its secret takes a missing volume for a new disk](unnoted-volume-passes-for-new.md)
+- [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
+- [The start of a flood makes some calls of other clients late](flood-makes-others-late.md)
+- [Links without UDP stay late after their uplink has overflowed](thin-uplink-without-udp-stays-late.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
 
 ## Shown to have no fix
@@ -145,6 +149,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [An `Idempotency-Key` that ended in a quotation mark named another ID](idempotency-key-loses-quote.md)
 - [An interrupted restore left a party sure that it had every key](interrupted-restore-keeps-word.md)
 - [A dishonest coordinator's invalid result outlasted the shares of the real one](invalid-result-outlasts-shares.md)
+- [A client that the parties refused could bind job names](denied-client-binds-names.md)
 - [The job table's index depended on the C library's order of text](job-column-collation.md)
 - [`SignJob` gave a job two signatures after failover to a synchronous standby](job-commit-cancelled-before-standby.md)
 - [In a database that is not UTF8, two drivers gave one job two signatures](job-name-depends-on-driver.md)
@@ -167,6 +172,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A burst of lookups of large messages cut the coordinator off from its parties](large-lookups-break-links.md)
 - [Steady lookups of large messages filled a thin link with answers that came too late](large-lookups-collapse.md)
 - [Lookups of large messages made a coordinator behind 100 Mbit/s lose its parties](large-lookups-silence-parties.md)
+- [After a failure, the SDK could take a far coordinator for a near one](far-coordinator-seems-near.md)
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](large-message-bounces-between-coordinators.md)
 - [A party behind a thin link did not finish fetching large policies](large-policy-thin-link.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](late-hand-over-follows-doubt.md)
@@ -217,6 +223,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With `lib/pq` behind PgBouncer, one cancelled `SignJob` made other processes' jobs fail](pooler-keeps-cancelled-statement.md)
 - [A file that a power cut had left blank raised `storage_damaged` a day later](power-cut-false-damage-later.md)
 - [A power cut could bring back the mark of a restore](power-cut-revives-restored-mark.md)
+- [A quick rolling restart closed request IDs before they were signed](quick-roll-closes-fresh-ids.md)
 - [A signature whose ID was raced by another message was not stored by every party](raced-result-has-few-copies.md)
 - [A damaged page of signatures raised no alarm, even when a request needed it](read-damage-no-alarm.md)
 - [One failed read at a party's start made it invent a successor](read-error-invents-successor.md)

@@ -28,6 +28,9 @@ const (
 	partyMemory = config.PartyMemory
 	// stopWait bounds the drain at shutdown. A party then finishes what it has signed.
 	stopWait = 3 * time.Second
+	// restartGap paces an orchestrator that restarts each party once the last one answers /readyz. A restart ends
+	// a party's seats, and four end a stamp, so quicker ones would close a fresh request ID before its first retry.
+	restartGap = time.Second
 )
 
 // Hooks let a program that embeds a party stand between it and the world, as a
@@ -69,7 +72,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 	if err != nil {
 		return err
 	}
-	if err := CheckReserveFits(cfg); err != nil {
+	if err := cmp.Or(disk.CheckVolume(cfg.DataDir, cfg.VolumeNote()), CheckReserveFits(cfg)); err != nil {
 		return err
 	}
 	dir, err := disk.Open(cfg.DataDir)
@@ -77,6 +80,10 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 		return err
 	}
 	defer dir.Close()
+	// systemd and Kubernetes keep the secret's directory read-only, and wait for the volume themselves.
+	if err := dir.NoteVolume(cfg.VolumeNote()); err != nil {
+		log.Info("cannot remember the volume of data_dir, so whatever starts this party must wait for that mount", "err", err)
+	}
 	if err := moveFirstStart(cfg, setup.Manifest, dir); err != nil {
 		return err
 	}
@@ -202,13 +209,11 @@ func (p *partyDaemon) statusOfKeys() <-chan status.Party {
 }
 
 func (p *partyDaemon) unready() string {
-	switch s := p.status(); {
-	case s.Draining:
-		return "draining"
-	case !s.Ready:
-		return cmp.Or(s.Reason, "not ready")
+	s := p.status()
+	if s.Unready() == "" && s.UptimeSeconds < restartGap.Seconds() {
+		return "it has only just started"
 	}
-	return ""
+	return s.Unready()
 }
 
 func (p *partyDaemon) drain() <-chan error {

@@ -29,11 +29,11 @@ const (
 	// slowSync is a fair part of a request's 250 ms.
 	slowSync = 50 * time.Millisecond
 	// signatureBytes is what a result takes once its message is dropped.
-	signatureBytes = 96
+	signatureBytes = 108
 )
 
 func (e *exam) disk(cfg *config.Party) {
-	if err := cmp.Or(disk.CheckMounts(cfg.DataDir, "."), daemon.CheckReserveFits(cfg)); err != nil {
+	if err := cmp.Or(disk.CheckVolume(cfg.DataDir, cfg.VolumeNote()), disk.CheckMounts(cfg.DataDir, "."), daemon.CheckReserveFits(cfg)); err != nil {
 		e.fail("disk", err)
 		return
 	}
