@@ -3,6 +3,7 @@
 package gather
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -29,9 +30,13 @@ type Queue[Item, Result any] struct {
 	Backlog int
 	// Stall is how long all rounds may be stuck before new callers are turned away.
 	Stall time.Duration
+	// Patience, if set, is how long the oldest new work may have waited before an owner that has a Batch
+	// waiting may add no more. Where rounds are slow, a full Backlog would make everyone late.
+	Patience time.Duration
 
 	mu      sync.Mutex
-	waiting list.List // of *caller
+	resumed list.List // of *caller
+	fresh   list.List // of those that come after them
 	backlog map[string]int
 	items   int // that wait
 	running int
@@ -43,7 +48,9 @@ type Queue[Item, Result any] struct {
 type caller[Item, Result any] struct {
 	owner string
 	items []Item
-	place *list.Element // nil once it has left the queue
+	since time.Time
+	line  *list.List
+	place *list.Element // nil once it has left its line
 
 	done    chan struct{} // closed once the rest is set
 	results []Result
@@ -53,7 +60,16 @@ type caller[Item, Result any] struct {
 // Do returns the items' results, or an error by the time that ctx ends. The items
 // may be served even after an error, so the caller must not change them.
 func (q *Queue[Item, Result]) Do(ctx context.Context, owner string, items []Item) ([]Result, error) {
-	c := &caller[Item, Result]{owner: owner, items: items, done: make(chan struct{})}
+	return q.wait(ctx, &q.fresh, owner, items)
+}
+
+// Resume is Do for items that go on with earlier work, which would be wasted if they were late. They go first.
+func (q *Queue[Item, Result]) Resume(ctx context.Context, owner string, items []Item) ([]Result, error) {
+	return q.wait(ctx, &q.resumed, owner, items)
+}
+
+func (q *Queue[Item, Result]) wait(ctx context.Context, line *list.List, owner string, items []Item) ([]Result, error) {
+	c := &caller[Item, Result]{owner: owner, items: items, since: time.Now(), line: line, done: make(chan struct{})}
 	if err := q.join(c); err != nil {
 		return nil, err
 	}
@@ -75,20 +91,34 @@ func (q *Queue[Item, Result]) join(c *caller[Item, Result]) error {
 	if stalled || q.backlog[c.owner]+len(c.items) > q.Backlog {
 		return ErrBusy
 	}
+	if c.line == &q.fresh && q.backlog[c.owner] >= q.Batch && q.behind() {
+		return ErrBusy
+	}
 	if q.backlog == nil {
 		q.backlog = map[string]int{}
 	}
 	q.backlog[c.owner] += len(c.items)
 	q.items += len(c.items)
-	c.place = q.waiting.PushBack(c)
+	c.place = c.line.PushBack(c)
 	q.start()
 	return nil
+}
+
+// behind needs the lock.
+func (q *Queue[Item, Result]) behind() bool {
+	oldest := q.fresh.Front()
+	return q.Patience > 0 && oldest != nil && time.Since(oldest.Value.(*caller[Item, Result]).since) > q.Patience
+}
+
+// first is the next caller's place, or nil. It needs the lock.
+func (q *Queue[Item, Result]) first() *list.Element {
+	return cmp.Or(q.resumed.Front(), q.fresh.Front())
 }
 
 // remove needs the lock.
 func (q *Queue[Item, Result]) remove(c *caller[Item, Result]) {
 	if c.place != nil {
-		q.waiting.Remove(c.place)
+		c.line.Remove(c.place)
 		q.backlog[c.owner] -= len(c.items)
 		q.items -= len(c.items)
 		c.place = nil
@@ -97,7 +127,7 @@ func (q *Queue[Item, Result]) remove(c *caller[Item, Result]) {
 
 // start begins the rounds that are due. If callers are left, a timer or the end of a round calls it again. It needs the lock.
 func (q *Queue[Item, Result]) start() {
-	for q.waiting.Len() > 0 && q.running < q.Rounds {
+	for q.first() != nil && q.running < q.Rounds {
 		now := time.Now()
 		if q.items < q.Batch && now.Before(q.next) {
 			q.startAfter(q.next.Sub(now))
@@ -125,8 +155,8 @@ func (q *Queue[Item, Result]) startAfter(wait time.Duration) {
 }
 
 func (q *Queue[Item, Result]) take() (callers []*caller[Item, Result], items int) {
-	for q.waiting.Len() > 0 && items < q.Batch {
-		c := q.waiting.Front().Value.(*caller[Item, Result])
+	for q.first() != nil && items < q.Batch {
+		c := q.first().Value.(*caller[Item, Result])
 		q.remove(c)
 		callers = append(callers, c)
 		items += len(c.items)

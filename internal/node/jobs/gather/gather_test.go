@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,6 +82,40 @@ func TestAStuckQueueHoldsNobodyAndNothing(t *testing.T) {
 		time.Sleep(time.Hour)
 		if !slices.Equal(e.sizes(), []int{1, 2}) {
 			t.Errorf("it served rounds of %v", e.sizes())
+		}
+	})
+}
+
+// The queue serves 2,000 items a second, and each call needs two rounds for its ten.
+func TestAFloodLeavesTheQueueFinishingCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newEcho(50 * time.Millisecond)
+		e.Backlog = 1600
+		e.Patience = 300 * time.Millisecond
+		call := func(owner string, finished *atomic.Int32) {
+			ctx, cancel := context.WithTimeout(t.Context(), 900*time.Millisecond)
+			defer cancel()
+			_, err := e.Do(ctx, owner, make([]int, 10))
+			if err == nil {
+				_, err = e.Resume(ctx, owner, make([]int, 10))
+			}
+			if err == nil {
+				finished.Add(1)
+			}
+		}
+		var callers sync.WaitGroup
+		var greedy, modest atomic.Int32
+		for i := range 2000 {
+			callers.Go(func() { call("greedy", &greedy) })
+			if i%100 == 0 {
+				callers.Go(func() { call("modest", &modest) })
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+		callers.Wait()
+		time.Sleep(time.Second)
+		if greedy.Load() < 800 || modest.Load() < 20 {
+			t.Errorf("%d of the flood's calls ended, where 1,000 could, and %d of the other 20", greedy.Load(), modest.Load())
 		}
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -40,6 +41,8 @@ const (
 	// backlog is for each namespace: about a quarter of a second's writes at the peak.
 	backlog = 16 << 10
 	stall   = time.Second
+	// patience leaves a job the rest of its second to be signed, and stored again.
+	patience = 300 * time.Millisecond
 	// A transaction outlasts its callers, since interrupting it costs a connection and its work.
 	transactionLimit = 5 * time.Second
 	// logGap is the least time between two lines about failures.
@@ -99,7 +102,7 @@ type Store struct {
 // Open does no I/O, so that a gateway starts and serves request IDs while its database is down.
 func Open(cfg config.Jobs, log *slog.Logger) (*Store, error) {
 	s := &Store{id: cfg.ID, log: cmp.Or(log, slog.New(slog.DiscardHandler))}
-	s.queue = gather.Queue[Write, Row]{Serve: s.commit, Rounds: 1, Batch: rowsInTransaction, Gap: commitGap, Backlog: backlog, Stall: stall}
+	s.queue = gather.Queue[Write, Row]{Serve: s.commit, Rounds: 1, Batch: rowsInTransaction, Gap: commitGap, Backlog: backlog, Stall: stall, Patience: patience}
 	if cfg.File != "" {
 		s.db = &file{path: cfg.File, id: cfg.ID}
 		return s, nil
@@ -138,6 +141,9 @@ func (s *Store) Space(namespace string) string {
 func (s *Store) Swap(ctx context.Context, namespace string, writes []Write) ([]Row, error) {
 	for i := range writes {
 		writes[i].namespace = namespace
+	}
+	if slices.ContainsFunc(writes, func(w Write) bool { return w.Was != "" }) {
+		return s.queue.Resume(ctx, namespace, writes)
 	}
 	return s.queue.Do(ctx, namespace, writes)
 }
