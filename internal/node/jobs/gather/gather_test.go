@@ -119,3 +119,21 @@ func TestAFloodLeavesTheQueueFinishingCalls(t *testing.T) {
 		}
 	})
 }
+
+func TestResumedWorkGoesFirstAndIsNotTurnedAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newEcho(500 * time.Millisecond)
+		e.Patience = 300 * time.Millisecond
+		for _, items := range []int{1, 100} {
+			go func() { _, _ = e.Do(t.Context(), "", make([]int, items)) }()
+			synctest.Wait()
+		}
+		time.Sleep(400 * time.Millisecond)
+		_, newErr := e.Do(t.Context(), "", make([]int, 1))
+		_, resumedErr := e.Resume(t.Context(), "", make([]int, 101))
+		time.Sleep(time.Second)
+		if !errors.Is(newErr, ErrBusy) || resumedErr != nil || !slices.Equal(e.sizes(), []int{1, 101, 100}) {
+			t.Errorf("new work got %v, and resumed work %v, in rounds of %v", newErr, resumedErr, e.sizes())
+		}
+	})
+}
