@@ -11,6 +11,7 @@ type backend interface {
 	evaluate(s span, out []Eighth, coefficients [][]Eighth, x uint8) error
 	combine(s span, out []Eighth, encoded []Encoded, points [][]Eighth, scalars [][]Scalar) error
 	check(base *Scalar, scalars []Scalar, points []Eighth) (bool, error)
+	agree(shared [][32]byte, scalar *[32]byte, public [][32]byte) error
 	decompress(s span, out []Eighth, points []Encoded)
 	unpack(s span, src []byte, point func(int) *Eighth) // s counts groups
 }

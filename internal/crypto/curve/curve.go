@@ -4,7 +4,7 @@
 // Eighths it is given, and whatever it reports about one concerns the product
 // 8·Eighth, which always lies in the prime-order subgroup (rule 18).
 //
-// Of the operations on points only [BaseMult] and [BaseMultShort] may be given
+// Of the operations on points only [BaseMult], [BaseMultShort] and [Agree] may be given
 // secrets. All read no randomness and are safe for concurrent use. Slices that
 // must be of one length and are not cause a panic, and after an error the outputs
 // mean nothing.

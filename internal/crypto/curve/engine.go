@@ -66,6 +66,7 @@ type registers[E any, P element[E]] struct {
 	loaded, total point[E]
 	term, step    addend[E]
 	entries       [baseSets]addend[E]
+	ladder        ladder[E, P]
 	value         E
 	xs, ys        laneBytes
 	points        [maxLanes]Eighth

@@ -189,6 +189,10 @@ func pads(own *ecdh.PrivateKey, other *ecdh.PublicKey, context ident.Digest, dea
 		return nil, fmt.Errorf("share encryption: %w", err)
 	}
 	defer clear(shared)
-	key := (*seal.Key)(shared).Derive("dkg pads", context[:], []byte{byte(dealer), byte(recipient)}, ephemeral[:])
-	return expand(key, keys), nil
+	return padsFrom((*seal.Key)(shared), context, dealer, recipient, ephemeral, keys), nil
+}
+
+func padsFrom(shared *seal.Key, context ident.Digest, dealer, recipient ident.Party, ephemeral [32]byte, keys int) []curve.Scalar {
+	key := shared.Derive("dkg pads", context[:], []byte{byte(dealer), byte(recipient)}, ephemeral[:])
+	return expand(key, keys)
 }

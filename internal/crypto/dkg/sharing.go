@@ -2,11 +2,13 @@ package dkg
 
 import (
 	"crypto/ecdh"
+	"fmt"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/seal"
 )
 
 // Ciphertext is a share plus its pad, as a little-endian scalar. The sum of
@@ -76,11 +78,36 @@ func (m *Member) unpad(shares []curve.Scalar, positions []int, context ident.Dig
 	if err != nil {
 		return err
 	}
+	subtractPad(shares, positions, pad)
+	return nil
+}
+
+// unpadAll is unpad for every dealer of a transcript. Its agreements, which are most of what a small run costs, are made side by side.
+func (m *Member) unpadAll(shares []curve.Scalar, t *Transcript) error {
+	ephemerals := make([][32]byte, len(t.dealers))
+	for i, d := range t.dealers {
+		ephemerals[i] = d.ephemeral
+	}
+	shared := make([][32]byte, len(ephemerals))
+	defer clear(shared)
+	if err := curve.Agree(shared, m.decryption, ephemerals); err != nil {
+		return fmt.Errorf("share encryption: %w", err)
+	}
+	context := m.context(t.dealt())
+	positions := t.positions()
+	for i, dealer := range m.dealersOf(&t.Run) {
+		pad := padsFrom((*seal.Key)(&shared[i]), context, dealer, m.party, ephemerals[i], slices.Max(positions)+1)
+		subtractPad(shares, positions, pad)
+	}
+	return nil
+}
+
+// subtractPad erases the pad.
+func subtractPad(shares []curve.Scalar, positions []int, pad []curve.Scalar) {
 	for i := range shares {
 		shares[i].Subtract(&shares[i], &pad[positions[i]])
 	}
 	clear(pad)
-	return nil
 }
 
 // checkShares tests a random combination of the member's shares against the

@@ -164,17 +164,13 @@ func (m *Member) Open(t *Transcript) ([]Key, error) {
 	if t.Closes() {
 		return nil, nil
 	}
-	context := m.context(t.dealt())
 	shares := make([]curve.Scalar, len(t.Labels))
 	defer clear(shares)
 	if err := addTo(shares, t.Shares[m.party-1]); err != nil {
 		return nil, err
 	}
-	positions := t.positions()
-	for i, p := range m.dealersOf(&t.Run) {
-		if err := m.unpad(shares, positions, context, p, t.dealers[i].ephemeral); err != nil {
-			return nil, err
-		}
+	if err := m.unpadAll(shares, t); err != nil {
+		return nil, err
 	}
 	if err := m.checkShares(shares, t.Commitments, t.ID); err != nil {
 		return nil, err
