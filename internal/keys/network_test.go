@@ -3,6 +3,7 @@ package keys
 import (
 	"cmp"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -34,6 +35,10 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+var otherSeeds = flag.Uint64("other-seeds", 0, "the fewest seeds for each test that has no flag of its own")
+
+func seedCount(usual uint64) uint64 { return max(usual, *otherSeeds) }
+
 // node is a process of the test network.
 type node struct {
 	*hosttest.Host
@@ -50,6 +55,8 @@ type node struct {
 	stalled bool     // its disk never answers
 	stuck   []func() // the jobs that wait for it
 	unstuck []func() // the steps that would follow them
+
+	writesHang bool // its disk answers only reads
 }
 
 // stallable is a node's host, with a disk that may be stalled.
@@ -64,7 +71,25 @@ func (s stallable) Work(class host.Class, job, done func()) {
 		s.of.unstuck = append(s.of.unstuck, done)
 		return
 	}
+	if class == host.IO && s.of.writesHang {
+		s.readOnly(job, done)
+		return
+	}
 	s.Host.Work(class, job, done)
+}
+
+// readOnly never ends a job that changes the disk.
+func (s stallable) readOnly(job, done func()) {
+	wrote := false
+	s.Host.Work(host.IO, func() {
+		before := s.of.disk.Files()
+		job()
+		wrote = !slices.Equal(before, s.of.disk.Files())
+	}, func() {
+		if !wrote {
+			done()
+		}
+	})
 }
 
 type packet struct {
