@@ -69,7 +69,7 @@ func (n *Net) serve(dialer *End, party ident.Peer, rank int, accepted net.Conn) 
 	if err != nil {
 		return
 	}
-	p.watch(near, far, func(id datagram.ID) { n.forwarders.Store(id, f) })
+	p.watch(near, far, &n.misled, func(id datagram.ID) { n.forwarders.Store(id, f) })
 	var listening, both sync.WaitGroup
 	listening.Go(f.listen)
 	both.Go(func() { p.out.run(near, far) })
@@ -154,7 +154,8 @@ type socket struct {
 	session *transport.Session
 	shaking *handshake // until it is done
 
-	sending sync.Mutex // held for a whole send
+	sending   sync.Mutex // held for a whole send
+	forgeries forgeries
 
 	mu        sync.Mutex
 	gathering bool

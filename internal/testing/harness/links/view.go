@@ -16,13 +16,23 @@ type view struct {
 }
 
 // watch gives the pipes their views. Where nothing is held or lost, one point is enough.
-func (p *pair) watch(dialer, listener *socket, keyed func(datagram.ID)) {
+func (p *pair) watch(dialer, listener *socket, misled *misled, keyed func(datagram.ID)) {
 	o, leaving, arriving := p.out.cfg.Observer, datagram.NewObserver(), datagram.NewObserver()
 	set := func(pipe *pipe, side datagram.Side, source, sink *socket) {
 		from, to := source.session.Hello.Peer, sink.session.Hello.Peer
+		toSender := misled.latest(from, to)
+		toRecipient := misled.latest(to, from)
 		deliver := func(m []byte) {
-			if o.Delivered(from, to, m); pipe.cfg.Forge != nil {
-				source.tell(leaving, side.Other(), pipe.cfg.Forge(from, m))
+			if !pipe.cfg.Direct { // or this goroutine might be the one to hear a confirmation
+				toRecipient.Load().await()
+			}
+			o.Delivered(from, to, m)
+			if pipe.cfg.Forge == nil {
+				return
+			}
+			if lie := pipe.cfg.Forge(from, m); lie != nil {
+				toSender.Store(&source.forgeries)
+				source.tell(leaving, side.Other(), lie)
 			}
 		}
 		pipe.sent = &view{leaving, side, func(m []byte) {
@@ -36,13 +46,6 @@ func (p *pair) watch(dialer, listener *socket, keyed func(datagram.ID)) {
 	}
 	set(p.out, datagram.Dialer, dialer, listener)
 	set(p.back, datagram.Listener, listener, dialer)
-}
-
-// tell sends a message of the harness's own, if there is one, in the name of a side.
-func (s *socket) tell(session *datagram.Observer, from datagram.Side, message []byte) {
-	if message != nil {
-		s.send(session.Forge(from, message))
-	}
 }
 
 func (v *view) frame(payload []byte) {
