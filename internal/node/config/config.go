@@ -84,7 +84,7 @@ type Coordinator struct {
 	RateLimit int `toml:"rate_limit,omitempty"`
 	// Gateways are further such clients.
 	Gateways []Gateway `toml:"gateway,omitempty"`
-	Jobs     *Jobs     `toml:"jobs,omitempty"`
+	Jobs     *Jobs     `toml:"jobs,omitempty,inline"` // so that a line added to a saved file does not join this table
 }
 
 // Gateway is a client's secret file, and the file of the tokens that may use it.

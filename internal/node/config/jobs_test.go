@@ -1,6 +1,8 @@
 package config
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -19,6 +21,27 @@ func TestEachGatewayHasItsOwnNamespace(t *testing.T) {
 	all := c.AllGateways()
 	if all[0].Tenant != (Tenant{"ours", ""}) || all[1].Tenant != (Tenant{"theirs", "retail"}) || c.Jobs.File != "/node/jobs.db" {
 		t.Errorf("got %+v and %+v", all, c.Jobs)
+	}
+}
+
+func TestASettingCanBeAddedToTheEndOfASavedFile(t *testing.T) {
+	var c, again Coordinator
+	if err := parse([]byte(gateway+"namespace = 'ours'\n"+store), "/node", &c); err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "c.toml")
+	if err := Save(path, &c); err != nil {
+		t.Fatal(err)
+	}
+	saved, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := parse(append(saved, "rate_limit = 5\n"...), "/node", &again); err != nil {
+		t.Fatal(err)
+	}
+	if again.RateLimit != 5 || *again.Jobs != *c.Jobs {
+		t.Errorf("got a limit of %d, and %+v", again.RateLimit, again.Jobs)
 	}
 }
 
