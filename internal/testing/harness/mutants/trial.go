@@ -115,6 +115,9 @@ func (t *Trial) test(ctx context.Context, binary, setting string) (passed bool, 
 		return false, nil, err
 	}
 	defer os.RemoveAll(scratch)
+	if err := os.Chmod(scratch, os.ModeSticky|0o777); err != nil { // some tests run servers as other users
+		return false, nil, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// Only in this mode is a subtest's verdict printed before its parent ends.
