@@ -92,7 +92,7 @@ was losing a core to its host, put three sound gateways out in turn. The gateway
 ## The figures with 400 connections
 
 These are the requests signed within 250 ms in the worst sliding 10 s, one run each. 10,000 TLS connections sent 30,000 JSON calls a second through three HAProxies to four gateways, each on an 8-core machine of its own in one site.
-The parties and the network were [as on the performance page](../docs/performance-sites.md#method).
+The parties and the network were [as on the performance page](runs/measurements.md#the-method-for-040).
 
 | One gateway | From a second after the fault, with its return | The window that holds the fault |
 |---|---|---|

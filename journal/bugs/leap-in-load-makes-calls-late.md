@@ -18,6 +18,15 @@ At 80% of `coordinator-restarts.json` on 16 cores, the two restarts left 91.5 an
 
 With [the later changes](../failover-backlog.md#the-runs), one run at the peak left 99.5 and 97.9%. The trips do not rule the first row out: a far call whose batch is lost needs 206 ms, if the loss is seen as soon as the batch is due.
 
+Two more changes were tried, each by itself:
+
+| Change | Before | After | Outcome |
+|---|---|---|---|
+| In a surge, also hedge a batch that one member accuses another of holding up ([patch](../surge-hedges-accused.patch)). Eight seeds of the first row. | 96.3 to 98.8% in time, and 766 calls refused | 95.8 to 99.6%, and none refused | It ends the refusals but not the lateness. It is not applied, since it has yet to run against `flood-full-links`, which such hedges once broke. |
+| Bring all threads for a rush of new connections ([patch](../surge-threads-for-connections.patch)). The second restart, at half the peak on 16 cores of a busy machine. | 98.05, 98.02, 98.45% | 96.15, 31.1, 98.89% | No gain shows above the noise |
+
+In the second row, a restarted coordinator's sessions do not return. So the second restart moves over half of all sessions, mostly to coordinators that are idle. Its late calls lost 170 to 250 ms before they were sent again, which leaves no time for a far lane.
+
 The last four rows were not measured again, and only the first has a test.
 
 **Test**, expected to fail: `TestABatchThatIsLostAsTheLoadLeapsIsHedgedInTime` in `internal/testing/sim`.

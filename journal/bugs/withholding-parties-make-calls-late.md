@@ -19,6 +19,8 @@ Their bars rose from 50% to 80%. The promise needs 98.3%. Giving up after 42 ms,
 
 Giving up after 29 ms reached 93 to 97%, and [did harm on real processes](../three-failures.md#what-failed-or-was-not-built). By estimate, no patience is short enough while lanes are tried in turn. From the far site, three rounds and the storing take 240 ms. Each round also signs the whole backlog again, which adds about 130 ms at this case's load.
 
+The trips alone do not rule the case out. From the far site, a batch is due after 50 ms. A probe of all lanes at once would take 70, the backlog 70, and its storing 50. So only the calls of the first beat would have to be late.
+
 **Test**, expected to fail: those two cases of `TestControllersKeepTheirBars` in `internal/testing/sim`.
 
 State: open

@@ -2,9 +2,64 @@
 
 Every figure is one run. The runs that led to each change are in [staying-home.md](../staying-home.md), [failing-sooner.md](../failing-sooner.md), [full-results.md](../full-results.md) and [balancer.md](../balancer.md), and CPU is in [counting-the-work.md](../counting-the-work.md). Those of [0.3.0](#the-measurements-of-030) and [0.2.0](#the-measurements-of-020) follow.
 
+## The method for 0.4.0
+
+This release did not wait for a signature to be stored. Another page has [what that costs](../stored-before-given.md#the-cost).
+
+| | |
+|---|---|
+| Machines | Seven, each with a party and a coordinator, in sites of three, two and two. They are AMD EPYC on shared hosts, where V was 67 to 74 µs. Network tunnels take about one core of each machine, and the host at times takes nearly two more. |
+| Network | 1,500-byte packets, 0.1% loss, CUBIC. Round trips of 20, 50 and 70 ms. |
+| Load | Open loop, 30,000 requests a second from about 200 SDK clients, and a few hundred through JSON. 60,000 keys (Zipf), 32 to 900 bytes, 2% retries. |
+| Command | [The harness's many-machine mode](../../docs/harness.md#many-machines), with faults made from outside |
+| Checks | Every signature is verified, and no ID may get two. These runs did not record the parties' shares; the [independent check](promise-runs.md) looks for reused nonces. |
+
+"Worst window" is the share of requests signed within 250 ms in the worst sliding 10 s. A refusal is a miss. Each figure is one run, and bold marks a figure under the promised 99%.
+
+## The peak with 0.4.0
+
+With no fault, the median is 70 ms and the p99 115. With faults the median is up to 115 ms. The table gives the worst window of SDK calls: first tries, and then retries.
+
+| Fault | 8 cores | 4 cores |
+|---|---|---|
+| None, and retries overtake their first tries | 100%, 99.85% | 100%, 99.83% |
+| One machine is 150 ms slow | 99.80%, 99.58% | 99.84%, 99.50% |
+| One machine loses 15% of its packets | 99.71%, 99.70% | 99.66%, 99.03% |
+| Three machines lose power and return, twice | 99.59%, **98.69%** | **88.8%**, **84.4%** |
+| The same under BBR | 99.32%, **97.68%** | **96.6%**, **92.9%** |
+| Three machines freeze and thaw, twice | 99.38%, **98.85%** | **84.0%**, **81.6%** |
+| The same under BBR | 99.22%, 99.02% | **94.2%**, **91.5%** |
+| UDP is shut on three machines (first tries, fixed windows) | 99.79% | **89.4%** |
+| Three machines lose 30% of UDP (first tries) | **98.24%** | **74.9%** |
+
+Each run with power losses left 2 to 10 of 2.1 million requests unsigned. On four cores, the machines that are left run short of CPU for some seconds, and refuse calls with `retry`. For a gateway that fails behind a balancer, see [balancer.md](../../docs/balancer.md).
+
+## The capacity of 0.4.0
+
+A cell is one process of each party. Here the coordinators have machines of their own, and sessions share streams. Packets are large and none is lost, which is kinder than above. Each run starts from idle and lasts a minute.
+
+| Signers | Offered | Worst window |
+|---|---|---|
+| 4 cores | 140,000/s | 99.97% |
+| | 170,000/s | 99.67% |
+| 4 cores, three parties down | 110,000/s | 99.88% |
+| 8 cores | 220,000/s, for five minutes | 99.70% |
+| | 340,000/s | **96.96%** in the first window, then 99.67% or more |
+| | 390,000/s | **72%**; 333,000/s are signed |
+
+At 170,000 a second a signature costs the cluster 1.66 V, and the signers are idle a third of the time. By the roofline, 4-core signers could reach about 600,000 a second.
+
+When the load on 4-core signers rises to 450,000 a second, they peak at 254,000 and go on signing about 230,000. The worst later second has 216,000.
+
+The five-minute run filled 4 GiB of results and 1 GiB of journal at each party. A request ID could then be signed for 135 s, and a signature was kept for about 180 s. See [storage.md](../../docs/storage.md#size).
+
+Four cells with 1,000,000 keys, one of which had a third of the traffic, signed 527,000 of 540,000 a second. The worst window was **89.5%**, while a machine that sent the load was starved.
+
+Making 60,000 keys across these sites took 10 to 17 s.
+
 ## Failures at 844ab99
 
-[The manual](../../docs/performance-sites.md) has the method, and the SDK's worst windows. The 8-core and the 4-core set ran at the same time. Each cell below gives the 8-core figure first. After 844ab99 the product changed by one package move, and in how it refuses an ID that is both cancelled and in conflict.
+The 8-core and the 4-core set ran at the same time. Each cell below gives the 8-core figure first. After 844ab99 the product changed by one package move, and in how it refuses an ID that is both cancelled and in conflict.
 
 | Fault | JSON, worst window | Never signed | SDK calls over a second |
 |---|---|---|---|
