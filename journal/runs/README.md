@@ -6,6 +6,7 @@
 | [What the cheaper paths save together](cpu-against-0.5.0.md) | CPU and latency in turns with release 0.5.0 |
 | [Measurements](measurements.md) | The runs behind the manual's figures, with those that failed |
 | [The runs on one machine](one-machine-runs.md) | The runs behind the manual's page for one machine, with those that failed, and the figures that it held before |
+| [The runs across sites](sites-runs.md) | The runs behind the manual's page on sites, and the workloads that did not run |
 | [Failover runs](failover-runs.md) | The runs behind the decisions on failover |
 | [The independent check](independent-check.md), and [its runs](promise-runs.md) | What a checker that shares no code with the harness found, and where it was wrong itself |
 | [A review of the cryptography](crypto-review.md) | The faults that a language model found by reading. It is not an outside review. |
