@@ -3,6 +3,8 @@
 // A frozen process finds afterwards that its step, its disk and its links all
 // took long. So the caller's own lateness is the witness: if it overslept, the
 // whole process did, and what the parts report about that time is dropped.
+//
+// Each place is logged at most once in five seconds, with a count in "times".
 package holdup
 
 import (
