@@ -9,7 +9,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/testing/sim"
 )
 
@@ -42,7 +41,6 @@ func narrate(seed uint64, messages bool) (passed bool) {
 
 func survey(first uint64, count, workers int) (passed bool) {
 	debug.SetGCPercent(800) // a world is a few megabytes, and short-lived
-	curve.Memoize(1 << 15)  //nolint:forbidigo // no secret here is real
 	start, done := time.Now(), 0
 	summary := sim.RunRange(first, count, workers, func(r sim.Result) {
 		if r.Err != nil {
