@@ -50,12 +50,41 @@ A second reader, also a model, compared the gate with the old one. Tests went fr
 - **A break that does not compile now fails all the others,** since they share a build. The compiler's message names it. `make check` sees only that a break's text still applies.
 - A break in a function that calls `recover`, or in a declaration, cannot go behind the switch. Each of those few gets a build of its own.
 
+## Making it cheaper
+
+New features brought the gate to 1,061 jobs, 1,558 s and 38,200 CPU-s. Fifteen minutes of 32 cores are 28,800. The real-time jobs alone held about 31,000 core-seconds, so both queues had to shrink.
+
+| Job | CPU-s before | After | What changed |
+|---|---|---|---|
+| One seed of the timing cases | 831 | 430 | Arithmetic is reused, and the referee has one map for requests where it had four |
+| The simulator's other tests | 898 | 608 | The same |
+| `race internal/keys` | 2,106 | 898 | No calls of the detector in the vector kernels |
+| `race internal/testing/sim` | 864 | 379 | The same |
+| `breaks` | 2,390 | 1,623 | Reused arithmetic, and a test ends at its first failed subtest |
+
+Each is one run. The first column is from a whole gate, and the second from these jobs alone on 16 cores, which flatters it.
+
+- **`go:norace` had not kept the detector out of the kernels.** The atomic load that steers the compiler became a tracked atomic, and each constant a pointer check. Vector multiplication was 19 to 51% of three profiles. Other builds' kernels did not change.
+- **A race-built cluster now gets three cores.** Three tests under load took 108 s and 310 CPU-s on three, beside the old build's 116 s and 434 on four.
+- **`curve.Memoize` wraps the back ends,** so the code that signs needed no seam after all. Five processes compute each group commitment. Half of a case's nonces are made before its fault, and most cases of a seed share those. So each seed is a job. The traces of 16 storms and two timing cases were the same with and without it. A first memo found almost no nonces, since each case pushed out the last one's; entries that have been reused are now kept apart.
+- **Packing.** A queue starts the first job that fits, and the storms come last, on every core. Test binaries are listed side by side, and linked without debugging information. The second queue uses `SCHED_IDLE` in place of `nice`. These were not timed one by one.
+- **`make test`** took 359 s from an empty cache on four cores of a busy machine, and 562 s on two. Without `go test`'s own vet, which `make check` covers, it took 286 s on four of a quieter one. It needs 1.3 GB.
+
+The lists of jobs before and after differ only in the ten timing jobs, and in new tests. Planted faults failed the storms, a timing seed, `make check-packages` and `make succession`.
+
+| Tried | Gain |
+|---|---|
+| `GOGC=800` | 2 to 4% in two packages. Collection is 4% of a timing case. |
+| Huge pages for the heap | 2% of three timing cases |
+| `GODEBUG=asyncpreemptoff=1` | None |
+| The memo in the storms | None in 40 seeds, so they run without it, and show the plain back ends at work. Their profile is flat, but for 17% in making nonces. |
+
 ## Not taken
 
 | Option | Why not |
 |---|---|
 | GNU `parallel`, or `make -j` | Neither hands a job particular cores, and the jobs come from the lists of the test binaries |
-| Fake arithmetic in the timing cases, or one group commitment for a signature's five processes | Making nonces is 34% of a case and group commitments 21%, but either needs a seam in the code that signs |
+| Fake arithmetic in the timing cases | The referee could no longer check shares |
 | Leave our curve package out of the detector | It would miss a job that reads a batch's buffer while a step writes it |
 | Fewer seeds, or the race pass only before a release | The gate was to lose nothing |
 | Run a failed job again | It would hide the faults that [flaky tests](flaky-tests.md) have shown to be the product's |
@@ -72,3 +101,5 @@ A second reader, also a model, compared the gate with the old one. Tests went fr
 | The rest | `make check`, `make check-packages`, `make test`, `make demo`, the [operators' drills](../docs/testing.md#operators-drills), and whether generated code is current |
 
 A job that keeps real time gets cores, a network namespace and a temporary directory in memory, all its own. The demo, the install, `make succession` and the tests of `internal/host/disk` use the real disk. The other jobs run at the lowest priority on whatever is idle. A new package is taken to keep real time until `test/gate/gate.go` lists it as `timeless`.
+
+The campaign's `jobs among memory clones` judges times, and missed them on four shared cores. It needs 4.2, and passed on 16 quiet ones, so it is now among the timed jobs.
