@@ -9,6 +9,7 @@
 | [The runs across sites](sites-runs.md) | The runs behind the manual's page on sites, and the workloads that did not run |
 | [Failover runs](failover-runs.md) | The runs behind the decisions on failover |
 | [The independent check](independent-check.md), and [its runs](promise-runs.md) | What a checker that shares no code with the harness found, and where it was wrong itself |
+| [Checking the new features](checking-the-new-features.md) | A model's record of jobs, imports, freezes, cells, power cuts and keys on disk, with its misses |
 | [A review of the cryptography](crypto-review.md) | The faults that a language model found by reading. It is not an outside review. |
 | [Operating it](operating.md) | What went wrong when the manual was followed from start to end |
 | [Real power losses on seven machines](seven-machines-lose-power.md) | No signature was lost, and 97.4 to 99.0% were in time |
