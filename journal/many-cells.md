@@ -47,3 +47,5 @@ In one pair of runs with two cells and three parties frozen, both builds signed 
 
 1. Does one cell of 8-core signers in three sites hold 300,000 a second for five minutes, with two million keys on disk? If not, what does it hold, and what runs out first?
 2. Do three such cells hold 500,000 a second in time while three machines of one cell lose power?
+
+[The runs](runs/cells-on-separate-machines.md) carried both rates, and neither kept 99% in time in every window.

@@ -12,4 +12,5 @@
 | [Checking the new features](checking-the-new-features.md) | A model's record of jobs, imports, freezes, cells, power cuts and keys on disk, with its misses |
 | [A review of the cryptography](crypto-review.md) | The faults that a language model found by reading. It is not an outside review. |
 | [Operating it](operating.md) | What went wrong when the manual was followed from start to end |
-| [Real power losses on seven machines](seven-machines-lose-power.md) | No signature was lost, and 97.4 to 99.0% were in time |
+| [Real power losses on seven machines](seven-machines-lose-power.md) | No signature was seen to be lost. The worst 10 s had 97 to 99% in time, and under 30% on slower machines. |
+| [One and three cells on separate machines](cells-on-separate-machines.md) | 300,000 and 500,000 a second, with 95 to 97% in time in the worst 10 s |
