@@ -64,7 +64,7 @@ Making ten million keys by the protocol would have taken four hours of CPU. So a
 | The same, skewed | 469 | 656 | 1.40 | 288 |
 | 6,000 a second, uniform, by label, cold | 677 | 1,063 | 1.57 | 415 |
 
-Coordinators stayed under 170 MiB. Skewed keys cost as much more as uniform ones, so the reads are probably not the larger part. We suspect what each batch with any miss pays: a worker's wake-up, a further step and a timer. That was not profiled.
+Coordinators stayed under 170 MiB. Skewed keys cost as much more as uniform ones, so the reads are probably not the larger part. We suspect what each batch with any miss pays: a worker's wake-up, a further step and a timer. A [later profile](#cheaper-lookups-and-copies) showed that guess to be mostly wrong.
 
 | Ten million keys, on that same full machine | |
 |---|---|
@@ -79,6 +79,60 @@ Coordinators stayed under 170 MiB. Skewed keys cost as much more as uniform ones
 
 Listing one client's single key, beside 60,000 of another's, cost the parties 14 ms without `--group` and 22 ms with it. A listing now seeks to the groups in the client's policy.
 
+## Cheaper lookups and copies
+
+With two million keys at 15,000 signatures a second, a third of a party's CPU was in the search itself. A lookup took 18 us there, where the benchmark above had said 6: 5 to open the leaf, 4 to search the branches, 3.5 to read, and 3.5 more around the read, as in cleaning the file's path. All seven parties made one for each signature.
+
+| Change, each on top of the last | A lookup by ID, alone | By label | A signature, at 9,000 a second |
+|---|---|---|---|
+| None (`42124be8`) | | | 4.50, 4.64 and 4.84 V |
+| A party that only stores a result reads no key, if the client may use every group | 8.5 to 8.8 us | 7.8 to 8.3 | 4.29, 4.40 and 4.57 |
+| An open file is read with no look at its path or volume | 7.9 to 8.1 | 7.4 to 7.6 | not run |
+| A branch is searched by five bytes of each key | 7.1 | 6.5 | 4.32, 4.37 and 4.82 |
+| The same, with 60,000 keys | | | 3.72, 3.72 and 4.05 |
+
+These are three runs each on eight cores, with the index in RAM. The last two changes are lost in a whole run's noise.
+
+The first does nothing for a client of named groups, since only the key can say which group it is in. It would also leave a party that does not sign with an empty cache at a failover, so one publication in 16 still reads its keys.
+
+**Seven agreements on one ladder.** All of a transcript's X25519 agreements use the party's one private key, so they fit the vector lanes. They take 160 us with AVX-512 and 260 with AVX2, against 580 in `crypto/ecdh`. Our portable field takes 690, so that build keeps the library. Copying 200,000 single keys on eight cores, in RAM, fell from 40 s to 19, and from 216 s of CPU to 111, in one run each. Tests compare the ladder with the library, and each share is still checked against its commitments.
+
+## Ten million keys at the peak
+
+`42124be8` and `cf1e853e` took three turns on a quiet 32-core EPYC with AVX2, where V was 73 to 87 us. Other changes lie between them too. The keys were written offline as before, with labels of 13 bytes, and the clients may use every group. All seven parties' indexes, journals and results shared one virtual disk. Five parties' logs of keys were in RAM.
+
+Each load was 30,000 a second for 20 s, from a fresh start. "Cold" empties the kernel's cache first. "Again" is the next run, with what the cold one left there, which we did not measure. With 60,000 keys every run had 100% in 250 ms.
+
+| Load | Commit | In 250 ms | CPU for a signature | With 60,000 keys |
+|---|---|---|---|---|
+| Uniform, by ID, cold | `42124be8` | 27 to 29% | 1,200 to 1,265 us | 332 to 366 |
+| | `cf1e853e` | 43 to 49% | 782 to 867 | 320 to 334 |
+| The same, again | `42124be8` | 54 to 65% | 598 to 734 | |
+| | `cf1e853e` | 82 to 84% | 496 to 519 | |
+| Uniform, by label, cold | `cf1e853e` | 11 to 25% | 1,304 to 1,644 | 338 to 359 |
+| The same, again; one run | | 76% | 655 | |
+| Skewed, by ID, cold; one run | | 80% | 532 | 339 |
+| Skewed, by label, cold; one run | | 50% | 765 | 339 |
+| Uniform, by ID, cold, for 120 s; one run | | 54% in the first 30 s, then 100% | 421 | 321 |
+
+**Both aims are missed.** From a cold cache, many requests of the first half minute are late or go unsigned. By label some also had no answer within a second. No signature was wrong. After that the peak held, and the whole two minutes cost 1.31 times as much as with 60,000 keys, or 1.22 in V. The short runs' costs include the work on requests that were never signed.
+
+We suspect the disk, which had to make over 120,000 random reads a second beside seven journals' syncs. That was not profiled, nor tried with a disk for each party. Reading the 3 GB index straight through at a start might shorten the spell.
+
+| | `cf1e853e` | Aim |
+|---|---|---|
+| Ten million keys, from a kill to ready, also from a cold disk | 1.0 s | 3 |
+| From a wipe to whole | 45, 45 and 56 s, at a peak of 976 to 1,157 MiB | 60 |
+| Their backup; one run | 11 s, 191 MiB, 4,002 files | 512 MiB |
+| Its check; one run | 20 s, 223 MiB | 512 MiB |
+| A party's peak in the 120 s run, in which about three million keys signed | 956 MiB | 1,536 |
+| 200,000 single keys, from a wipe to whole | **15.4 to 16.0 s** | 10 |
+| Their backup; one run | 276 files | 1,000 |
+
+**The ladder saved no time here.** `42124be8` copied the single keys in 14.9 to 15.7 s. CPU fell from 175 to 192 s to 134 to 136, but only nine cores were busy, so something serial sets the pace on this machine. We have not found what.
+
+`TestKeysMigrateWholeThoughKilledAtAnyWrite` cuts the power before each write of a party's first start, on the recorded keys of every release. `TestABackupGainsPacksAndRestoresThoughBothStopHalfway` covers their backups.
+
 ## What we got wrong
 
 - **A reload was not a restart.** A party that finds its index damaged loads its keys again. We argued that this was safe because a restart is. But coordinators notice lost keys only across a restart. A model tester put old copies of `keys/` under four running parties, and got `unknown_key` for 30 of 30 confirmed keys. A reload now keeps the number of runs, the locks, the ballots and the marks, and the party is not whole until it has as many runs again.
@@ -89,7 +143,7 @@ Listing one client's single key, beside 60,000 of another's, cost the parties 14
 
 ## What still grows
 
-- A wiped party spends 1.1 ms on each run, and 63% of that is seven X25519 agreements. All seven use one private key, so a vector ladder could about halve the total. It was not built.
+- A wiped party spends 0.55 to 0.7 ms on each run: 30% on key agreements, 28% on the seven signatures, and 14% on checking its share.
 - Building the index from the logs keeps every run in RAM until the first checkpoint: 200,000 runs peaked at 450 MiB. Runs also wait there while fewer than four peers can confirm them, as when one restored party refills the rest. Neither matters for keys made in bulk.
 - A segment's top page and its slots in the cache stay in RAM, which is about 0.1 byte for each key.
 - After its first pass, the scrub needs a week for ten million keys.
