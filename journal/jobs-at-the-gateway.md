@@ -47,6 +47,14 @@ V was 71 to 87 µs. A job took 564 bytes at the end of a run, 67 of them in the 
 
 With random names and no cluster, on 8 cores, one gateway's store took 48,000 jobs a second on PostgreSQL before the change to base64, and 17,000 on a file.
 
+## An overloaded store
+
+Transit on `oncesig dev` keeps its jobs in a file, which takes about 10,000 a second. Offered 30,000, it signed 1,495 a second on 16 cores, and none on eight. The backlog was sized for PostgreSQL. A file took most of a second over it, and a job waits there twice.
+
+Now a job's later writes go first. And while the oldest first write has waited 300 ms, a namespace with a transaction's worth waiting may add no more. The same loads then signed 9,980 and 4,078 a second. Each figure is one run on a shared disk, and one at 15,000 on eight cores showed no gain. In a model of the queue, the order alone finished 156 calls where the queue had room for about 1,000, and both rules filled that room.
+
+A smaller backlog for files would have been simpler, but a slow PostgreSQL would fail in the same way.
+
 ## Faults
 
 In `memory-clones` at a twentieth of the peak, the same batches got two signatures for one of 59,433 request IDs, and for no job, on either store.

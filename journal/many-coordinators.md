@@ -77,3 +77,20 @@ The two delays hid each other. Over 30 triples the warning seemed to save nothin
 | They sign, of 30,000 a second | No run ended in 100 s | One did not end; 10,962; 27,327, with **70%** in time |
 
 When other work left 30 coordinators and their cell under four cores, both builds collapsed. Side by side, the new one signed 14 a second on 1.8 cores, and the old one 2,016 on 3.7. With the two misses above, that suggests that a starved cell now does worse while lanes are still unleased. It is not traced.
+
+## On a quieter host
+
+At `a8807348`, 5,000 a second over 30 cost the parties 2.01, 1.93 and 1.86 times what they did over three. `8f763da9` already had 1.84 to 1.99, and a median that was 5 ms lower. So most of this page gained nothing at 30. A signer then made 223 syncs a second, and 157 and 158 in two later runs. At the peak it made 152 and 155 over 30, and 161 and 162 over three.
+
+A hundred were ready in 5 s, and kept **67%** of the peak in time. In later runs they took 11 cores, the parties 8 and the harness over 4. Of two runs at 21,000 a second, one had every call in time and one missed.
+
+We expected the parties' steps to be full, but they were busy only half of the time. A profile showed each coordinator waking for every call, though it sends one batch in 48 ms.
+
+| Change | Its own effect | Kept |
+|---|---|---|
+| From 150 calls a second, one of a crowd asks its callers to send every 16 ms | With 52 at half the peak, coordinators went from 2.70 V to 2.19, and the median from 39 ms to 44, in one run each | Yes |
+| It ranks its lanes at every sweep only during a failover ([patch](many-coordinators-fewer-looks.patch)) | Sweeps were 24% of a starved coordinator's CPU. This saved a collapsed hundred about one core, and ended no collapse. | No, since it would delay hedges |
+
+The price of the first is that callers who begin to wait in turn may go unnoticed, if they still make 150 calls a second.
+
+**A hundred still miss the peak on one machine.** With the first change, four runs kept 86, 36, 12 and 3% in time. With both they kept 84, 59, 31 and 28%. The best of each began with seven or eight seconds at a median of about 50 ms, and then collapsed. The host withheld 250 to 320 s of CPU from each pair of runs, and we could not tell whether that was cause or effect. On 16 Intel cores, a hundred kept 99.98% of 16,500 a second in time. They have not been tried on machines of their own.

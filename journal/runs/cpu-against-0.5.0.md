@@ -84,6 +84,35 @@ On shared streams, runs of 10 s had no late call. Three full minutes kept **90.5
 
 ### Interfaces and messages
 
-[The manual](../../docs/performance.md#interfaces-and-messages) has the table. Labels cost only [at the door](../door-cpu.md#counting). At 64 KiB, hashing, sealing and copying the message are about 40% of the cost, and most of the rest is that each batch has one request.
+[Another page](earlier-figures.md#interfaces-and-messages) has the table. Labels cost only [at the door](../door-cpu.md#counting). At 64 KiB, hashing, sealing and copying the message are about 40% of the cost, and most of the rest is that each batch has one request.
 
 Derived keys are the widest gap among small messages. Deriving fewer than 32 in the step, without a job ([patch](cpu-against-0.5.0-few-children.patch)), cut a signer's syncs from 260 a second to 210. The cost was 583, 579 and 612 µs against 600, 596 and 595, and the p99 rose by 1 to 5 ms, so it is not applied.
+
+## A third round
+
+**Every bar for CPU is still missed.** Nothing on the peak's path was made cheaper. Fresh profiles at 30,000 and 40,000 a second had field multiplication and squaring at 38 to 39% of all samples, and SHA-256 at 4 to 5%. No function outside the cryptography had 3%.
+
+With AVX-512, `40d7f10b` and `7bb26ed0` took three turns of 10 s on 16 cores of a Xeon, on shared streams. They cost 265, 272 and 273 µs against 234, 241 and 246. That is 0.89, where the bar is 0.7. The p99 was 49, 54 and 52 ms against 50, 53 and 55. One run of `roofline` there gave 1.66 V, where the cluster took 2.60.
+
+With AVX2 we took three turns of 7 s. The host withheld 324, 463 and 124 s of CPU from the old commit, and 382, 261 and 3 from the new. So these ratios say little, and the second round's are the better ones. "Missed" means that over 1% were never signed.
+
+| Load | `40d7f10b`, µs | `0c255fc9` | Ratio | p99 before, ms | After |
+|---|---|---|---|---|---|
+| `--connections 1` | 287, 358, 326 | 307, 324, 264 | 0.94 | 52, 98, 65 | 82, 107, 51 |
+| Each session a connection | 445, 442, 425 | 410, 393, 323 | 0.89 | Missed, missed, 168 | Missed, 85, 53 |
+| `--api sdk` | 395, 413, 344 | 348, 321, 251 | 0.81 | 283, 377, 67 | 124, 99, 59 |
+| `--api json` | 436, 438, 408 | 389, 352, 312 | 0.81 | 455, 195, 141 | 283, 76, 59 |
+| 1,000 a second | 2,675, 2,690, 2,198 | 1,857, 1,689, 1,514 | 0.63 | 52, 38, 27 | 29, 26, 25 |
+
+The parties now write 4,600 bytes to disk for a signature at the peak, where they wrote 3,050.
+
+### The second half of 100,000 a second
+
+We had suspected the pools. But the harness had room to put off verifying fewer than the run's six million answers, and verified the rest on the cluster's cores. It now has twice the room.
+
+| One run each, on shared streams | First 30 s | Second | Withheld, s |
+|---|---|---|---|
+| Before | 79.1% in time | 74.1%. The median doubled at 39 s, and stayed so. | 335 |
+| After | The worst 10 s of both had 99.96% | The p99 of both was 120 ms | 1 |
+
+The hosts differ too much for this pair to prove the cause. The run that passed made only 0.36 nonces for each share, so its pools would have lasted about two minutes.
