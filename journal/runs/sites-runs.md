@@ -12,8 +12,15 @@ Each cell has the worst window's share in time, and then the seconds of CPU that
 | `lossy-machine` | 99.998% (50) | 99.98% (33) | d977eb91 |
 | `lost-sites` | **98.96%** (3) | 99.64% (3) | d977eb91 |
 | `heavy-loss` | 99.74% (3) | 99.55% (6) | d977eb91 |
+| `machines-freeze --callers-at-sites` | **Did not end** in 160 s (1,135) | **0%** (482) | 0eef1d27 |
+| `bursts`: its three bursts | **5.6, 40.9, 8.3%** (201) | 70.2, 92.5, 68.2% (20) | 0eef1d27 |
+| ... the other client during the second | **71.66%** | 99.58% | |
+| ... answers after 500 ms | **15,907** | **1,211** | |
+| `retry-storm`: after the storm | 99.41% (5) | 99.98% (3) | 0eef1d27 |
 
 - The first run of `slow-machine` was starved: the harness itself sent up to a second late.
+- So was `machines-freeze`, where three quarters of the late calls waited longest in the harness. It has no quiet run here.
+- In `retry-storm` the harness fell 10 s behind, so the storm was half as fierce as written, and twice as long.
 - `lost-sites` has one client and no SDK, so neither fix explains its gain, and it may miss again. It left 435 and 452 calls unsigned, which its callers did not send again.
 
 ## Cut short, with 6,000 keys
@@ -33,8 +40,8 @@ All the unsigned calls came through JSON. [Five is that fault's own mean](../fai
 
 ## Not run
 
-- In `network`: `far`, `freezes`, `loss`, `machines-freeze`, `overtaking-retries`, `power-losses`, `slow-disks`, `steady` and `udp-shut`.
-- In `sites`: `greedy-coordinator`, `lost-machine`, `network-faults`, the three of `overload`, `process-faults`, `retry-storm`, `rising`, `steady`, `three-down` and `too-few`.
+- In `network`: `far`, `freezes`, `loss`, `overtaking-retries`, `power-losses`, `slow-disks`, `steady` and `udp-shut`.
+- In `sites`: `greedy-coordinator`, `lost-machine`, `network-faults`, the three of `overload`, `process-faults`, `rising`, `steady`, `three-down` and `too-few`.
 - Those that need separate machines: `capacity`, `one-cell-300k`, `three-cells-500k`, `cells-changing` and `eight-cells`.
 
-[Shorter runs of an earlier build](../failover-backlog.md#the-runs) gave `power-losses` **98.99%**, `udp-shut` 99.18%, and `retry-storm` 99.36% at half its rate.
+[Shorter runs of an earlier build](../failover-backlog.md#the-runs) gave `power-losses` **98.99%** and `udp-shut` 99.18%.
