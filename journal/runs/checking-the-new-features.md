@@ -66,3 +66,28 @@ That record had 777,028 calls, at a8807348.
 | A lookup by ID gave the signature after `message_needed`, 4 of 16,301 | Not traced, since the calls were not kept. That run had 14 forks, which [can cause it](../bugs/message-needed-taken-back.md). The same run again had none in 591. | Unknown |
 
 The recorder now fails on the first and the last unless a fork is running. In the three later runs they had 391 and 10,445 cases, and no break.
+
+## The whole check, after the last fix
+
+At `487a6ba0`, the same recorder made 13 runs, with 158,171 IDs, 987,489 calls and 467 faults. Other tests shared the machine, whose load was five times its cores.
+
+| Promise | Cases | Breaks |
+|---|---|---|
+| Signatures are valid, fresh, one for an ID, and only as asked | 1,581,036 | 0 |
+| A returned signature is kept, and found again | 172,836 | **2** |
+| Final answers and cancels stay true | 339,299 | 0 |
+| Doubt has a cause, and ends | 374,091 | 0 |
+| Jobs, in the SDK and at gateways | 161,350 | 0 |
+| Imported keys | 9,396 | 0 |
+| Freezes | 13,413 | 0 |
+| Two cells | 3,534 | 0 |
+| The log, through kills and power cuts | 4,618 | 0 |
+| Keys on disk, new keys, labels and listings | 367,814 | 0 |
+| Seven disks replaced in turn | 7,567 | 0 |
+| Replies are well formed, with no false refusal and no crash | 1,675,050 | 0 |
+| Three decks of `test/promises`, which saw 112,592 shares | 829,722 | 0 |
+
+Both breaks were lookups by ID alone that were in doubt with all nodes in reach. One came after four parties had been killed, and one after two disks had been replaced. Sending the request again gave the signature. They fit [an open bug](../bugs/lookup-by-id-needs-four-copies.md).
+
+- **Times:** 11 of 516,545 answers and 2 of 1,024 pages took over a second. 12 of 56 windows had under 99% in time. `/readyz` failed 171 of 9,336 times, and 3 of 3,360 SDK calls were not served by another coordinator.
+- **What the manual allows:** 362 signatures were lost, all in the run that puts all seven disks back. 11 of 11,540 jobs had a second signature in the cluster, under another ID. One lookup gave a signature after `message_needed`, while a fork ran. A lookup by ID alone missed 20,613 of 97,811 signatures that were made near a fault.
