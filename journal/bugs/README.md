@@ -8,6 +8,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A caller whose memory is cloned in mid-call can get two signatures](cloned-caller-signs-twice.md)
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](lookup-by-id-needs-four-copies.md)
+- [An ID whose key no running party has gets `retry` that is not marked as doubt](id-of-hidden-key-gets-bare-retry.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](unsigned-id-ends-in-doubt.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
 - [A party that cannot write beside its secret takes a missing volume for a new disk](unnoted-volume-passes-for-new.md)
