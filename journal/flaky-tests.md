@@ -119,7 +119,7 @@ These still need a machine that does not stall, and the gate gives them cores of
 
 In the runs with freezes, three tests waited over a minute for the reserves to be whole. `TestTheBalancerHidesAFrozenAndADeadGateway` had its connection closed when the last gateway was out too, and
 `TestABalancerThatHasFallenBehindRefusesTheExcess` was told that the balancer had no gateway, after its checks had all taken over 100 ms. `TestRunThroughEveryFaultInPackets` served nothing for 8 s, while callers were told that the parties' disks were slow.
-None of these was changed.
+The first was [a fault of the configuration](bugs/balancer-closes-without-reply.md), and is fixed. None of these tests was changed.
 
 `TestAnOversizedBatchEndsOnlyItsStream` had [a second, far rarer cause](bugs/reset-overtakes-refusal.md), which is also fixed.
 

@@ -50,6 +50,7 @@ func startBalancer(t testing.TB, donor *httptest.Server, pair string, gateways [
 	b := &balancer{address: fmt.Sprint("127.0.0.1:", testcluster.Ports(t)), trust: donor.Client().Transport.(*http.Transport).TLSClientConfig}
 	b.trust.ClientSessionCache = tls.NewLRUClientSessionCache(1) // to open thousands of connections sooner
 	edits := []string{"bind :443", "bind " + b.address, "/etc/oncesig/ca.pem", pair, "/etc/oncesig/balancer.pem", pair}
+	edits = append(edits, "abns@oncesig", "abns@"+b.address) // other tests' balancers run beside it
 	for i, address := range gateways {
 		edits = append(edits, fmt.Sprintf("c%d.example.com:8443", i+1), address)
 	}
@@ -74,6 +75,28 @@ func (b *balancer) caller() *http.Client {
 	return &http.Client{Transport: &http.Transport{TLSClientConfig: b.trust}, Timeout: testcluster.Patience}
 }
 
+// post returns a call's status and body, or its error.
+func (b *balancer) post(caller *http.Client, path, body string) string {
+	response, err := caller.Post("https://"+b.address+path, "", strings.NewReader(body))
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	reply, _ := io.ReadAll(response.Body)
+	return fmt.Sprint(response.StatusCode, " ", string(reply))
+}
+
+// balanceOver starts a balancer whose three gateways are one stand-in.
+func balanceOver(t *testing.T, serve http.HandlerFunc) *balancer {
+	gateway, checks := httptest.NewUnstartedServer(serve), httptest.NewServer(serve)
+	gateway.Config.ErrorLog = log.New(io.Discard, "", 0)
+	gateway.StartTLS()
+	t.Cleanup(gateway.Close)
+	t.Cleanup(checks.Close)
+	address := gateway.Listener.Addr().String() + " port " + checks.URL[strings.LastIndexByte(checks.URL, ':')+1:]
+	return startBalancer(t, gateway, writePair(t, gateway), []string{address, address, address})
+}
+
 // The gateways are one stand-in, which answers when the test lets it. It holds calls that make keys,
 // since the balancer waits a minute for those.
 func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
@@ -82,7 +105,7 @@ func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
 	needHAProxy(t)
 	var tries, held atomic.Int32
 	var gate atomic.Pointer[chan struct{}]
-	serve := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	b := balanceOver(t, func(_ http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.URL.Path == "/v1/keys":
 			held.Add(1)
@@ -91,22 +114,7 @@ func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
 			<-r.Context().Done()
 		}
 	})
-	gateway, checks := httptest.NewUnstartedServer(serve), httptest.NewServer(serve)
-	gateway.Config.ErrorLog = log.New(io.Discard, "", 0)
-	gateway.StartTLS()
-	t.Cleanup(gateway.Close)
-	t.Cleanup(checks.Close)
-	address := gateway.Listener.Addr().String() + " port " + checks.URL[strings.LastIndexByte(checks.URL, ':')+1:]
-	b := startBalancer(t, gateway, writePair(t, gateway), []string{address, address, address})
-	post := func(caller *http.Client, path string) string {
-		response, err := caller.Post("https://"+b.address+path, "", nil)
-		if err != nil {
-			return err.Error()
-		}
-		defer response.Body.Close()
-		body, _ := io.ReadAll(response.Body)
-		return fmt.Sprint(response.StatusCode, " ", string(body))
-	}
+	post := func(caller *http.Client, path string) string { return b.post(caller, path, "") }
 	await := func(what string, done func() bool) {
 		for begun := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
 			if time.Since(begun) > testcluster.Patience {

@@ -1,0 +1,54 @@
+package interop_test
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/testing/testcluster"
+)
+
+// Left to itself, HAProxy closes a caller's used connection, with no reply, in each of these cases.
+func TestTheBalancerAnswersEveryCallThatItGivesUp(t *testing.T) {
+	t.Parallel()
+	needHAProxy(t)
+	for name, c := range map[string]struct {
+		path string
+		size int
+	}{
+		"the last gateways fail their checks while one holds the call": {"/hold", 100},
+		"a gateway dies at every try":                                  {"/die", 100},
+		"a gateway dies under a call too large to send again":          {"/die", 100_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var unready atomic.Bool
+			b := balanceOver(t, func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				switch {
+				case r.URL.Path == "/readyz" && unready.Load():
+					w.WriteHeader(http.StatusServiceUnavailable)
+				case r.URL.Path == "/hold":
+					unready.Store(true)
+					<-r.Context().Done()
+				case r.URL.Path == "/die":
+					panic(http.ErrAbortHandler)
+				}
+			})
+			caller := b.caller()
+			// These leave a used connection to the caller, and one to each gateway.
+			for served, begun := 0, time.Now(); served < 20; time.Sleep(10 * time.Millisecond) {
+				if got := b.post(caller, "/warm", ""); got == "200 " {
+					served++
+				} else if time.Since(begun) > testcluster.Patience {
+					t.Fatal(got)
+				}
+			}
+			if got := b.post(caller, c.path, strings.Repeat("x", c.size)); !strings.Contains(got, `{"code":"retry"`) {
+				t.Error("it got ", got)
+			}
+		})
+	}
+}
