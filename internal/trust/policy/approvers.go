@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -17,10 +18,10 @@ var (
 	ErrSkipsApprover    = errors.New("the client would sign with no approver")
 )
 
-// Revoked reports whether the entry only keeps a client's approvers, for the day that it gets a group again.
+// Revoked reports whether the entry only keeps a client's restrictions, for the day that it gets a group again.
 // The parties treat such a client as one that is not listed.
 func (c *Client) Revoked() bool {
-	return len(c.Use)+len(c.Create)+len(c.Read)+len(c.Own) == 0 && len(c.Approvers) > 0
+	return len(c.Use)+len(c.Create)+len(c.Read)+len(c.Own) == 0 && c.restricted()
 }
 
 // bannedSuffix ends the name of a client that was revoked as a whole, and not denied its groups one by one.
@@ -43,9 +44,7 @@ func (r Rules) ban(c *Client) {
 	if c.Banned() {
 		return
 	}
-	c.Use = nil
-	c.Create = nil
-	c.Tenancy = Tenancy{}
+	*c = c.restrictions()
 	taken := slices.ContainsFunc(r.Clients, func(other Client) bool { return other.Name == c.Name+bannedSuffix })
 	if taken || len(c.Name+bannedSuffix) > MaxName {
 		c.Name = c.Key.ID().String()
@@ -105,16 +104,9 @@ func (r Rules) guardedGroups() map[string]string {
 	return guarded
 }
 
-// DropApprovers undoes [Client.Guard] for one of the rules' clients. A revoked client goes with its last approver.
+// DropApprovers undoes [Client.Guard] for one of the rules' clients.
 func (r *Rules) DropApprovers(c *Client, groups []string) error {
-	revoked := c.Revoked()
-	if err := c.unguard(groups); err != nil {
-		return err
-	}
-	if revoked && len(c.Approvers) == 0 {
-		r.remove(c.Key)
-	}
-	return nil
+	return r.Restrict(c, func() error { return c.unguard(groups) })
 }
 
 // ApprovedBy names the clients that have this approver for some group.
@@ -133,7 +125,7 @@ func (c *Client) HasOwnApprover(group string) bool {
 	return found
 }
 
-// Copy gives the client another's groups, limits and approvers. It replaces none of the client's own approvers.
+// Copy gives the client another's groups, limits and approvers. It loosens none of the client's own restrictions.
 func (c *Client) Copy(model Client) error {
 	for _, a := range model.Approvers {
 		if err := c.CheckGuard([]string{a.Group}, a.Key); err != nil {
@@ -147,7 +139,9 @@ func (c *Client) Copy(model Client) error {
 	c.Create = append(c.Create, model.Create...)
 	c.Read = append(c.Read, model.Read...)
 	c.Own = append(c.Own, model.Own...)
-	c.MaxKeys = model.MaxKeys
-	c.MaxFreezes = model.MaxFreezes
+	for _, l := range limits {
+		*l.field(c) = cmp.Or(*l.field(c), *l.field(&model))
+		l.lower(c, l.value(&model))
+	}
 	return nil
 }

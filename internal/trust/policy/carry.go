@@ -47,11 +47,12 @@ func Carry(old ident.Cluster, like ident.Party, policies ...*Signed) (Rules, err
 			c.Use = agreed(c, all, old.Threshold, func(c Client) []string { return c.Use })
 			c.Create = agreed(c, all, old.Threshold, func(c Client) []string { return c.Create })
 			c.Read = slices.DeleteFunc(c.Read, c.Uses)
+			c.carryLimits(all, old.Threshold)
 			if err := c.carryApprovers(all, old.Threshold); err != nil {
 				return Rules{}, err
 			}
 			rules.Clients = append(rules.Clients, c)
-		} else if len(c.Approvers) > 0 {
+		} else if c.restricted() {
 			model.ban(&c)
 			rules.Clients = append(rules.Clients, c)
 		}
@@ -77,6 +78,21 @@ func agreed(own Client, all []Client, t int, list func(Client) []string) (kept [
 		}
 	}
 	return sortedSet(slices.DeleteFunc(named, func(group string) bool { return !stands(group) }), strings.Compare)
+}
+
+// carryLimits lowers each of the client's limits to what t of all allow.
+func (c *Client) carryLimits(all []Client, t int) {
+	for _, l := range limits {
+		if l.allowed(c) == 0 {
+			continue
+		}
+		var allowed []int
+		for i := range all {
+			allowed = append(allowed, l.allowed(&all[i]))
+		}
+		slices.Sort(allowed)
+		l.lower(c, allowed[len(allowed)-t])
+	}
 }
 
 // carryApprovers leaves each of the client's groups with an approver, or with none,
@@ -189,6 +205,11 @@ func (g *Gate) upheldFor(c *Client) error {
 	for _, group := range c.Own {
 		if revoked(func(old *Client) bool { return !old.owns(group) }) {
 			return fmt.Errorf("own group %q", group)
+		}
+	}
+	for _, l := range limits {
+		if revoked(func(old *Client) bool { return l.allowed(old) < l.allowed(c) }) {
+			return fmt.Errorf("have more %s than the old policies' limit (see `oncesig policy limit`)", l.counts)
 		}
 	}
 	return nil

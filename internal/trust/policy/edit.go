@@ -32,14 +32,14 @@ func (r *Rules) Find(nameOrID string) (*Client, error) {
 	return &r.Clients[i], nil
 }
 
-// Revoke removes the client with that name or ID. Its approvers stay, so that [Rules.Add] finds them.
+// Revoke removes the client with that name or ID. Its restrictions stay, so that [Rules.Add] finds them.
 func (r *Rules) Revoke(nameOrID string) error {
 	found, err := r.Find(nameOrID)
 	if err != nil {
 		return err
 	}
 	r.ban(found)
-	if len(found.Approvers) == 0 {
+	if !found.restricted() {
 		r.remove(found.Key)
 	}
 	return nil
@@ -49,36 +49,25 @@ func (r *Rules) remove(key secret.ClientKey) {
 	r.Clients = slices.DeleteFunc(r.Clients, func(c Client) bool { return c.Key == key })
 }
 
-// Add lists a client that has no groups yet, and returns its entry. It takes over the approvers of a revoked client with its key,
+// Add lists a client that has no groups yet, and returns its entry. It takes over the restrictions of a revoked client with its key,
 // or else of one with its name. That one then stays under its ID, since its own key may come back too.
 func (r *Rules) Add(name string, key secret.ClientKey) *Client {
-	added := Client{Name: name, Key: key}
+	var added Client
 	for i := range r.Clients {
 		c := &r.Clients[i]
 		if c.Revoked() && c.ListedAs() == name {
-			added.Approvers = slices.Clone(c.Approvers)
+			added = c.restrictions()
 			c.Name = c.Key.ID().String() + bannedSuffix
 		}
 	}
 	own := slices.IndexFunc(r.Clients, func(c Client) bool { return c.Revoked() && c.Key == key })
 	if own >= 0 {
-		added.Approvers = r.Clients[own].Approvers
+		added = r.Clients[own].restrictions()
 		r.Clients = slices.Delete(r.Clients, own, own+1)
 	}
+	added.Name, added.Key = name, key
 	r.Clients = append(r.Clients, added)
 	return &r.Clients[len(r.Clients)-1]
-}
-
-// Guards returns all that the rules forbid, and nothing that they allow.
-// That much is safe to take from a copy that may be an old one.
-func (r Rules) Guards() Rules {
-	guards := Rules{Disabled: r.Disabled, Quarantined: r.Quarantined}
-	for _, c := range r.Clients {
-		if len(c.Approvers) > 0 {
-			guards.Clients = append(guards.Clients, Client{Name: c.Name, Key: c.Key, Approvers: c.Approvers})
-		}
-	}
-	return guards
 }
 
 // Allow lets the client use the groups' keys and, with create, make keys there.
@@ -103,7 +92,7 @@ func (c *Client) AllowOwning(groups []string) {
 func (c *Client) AllowReading(groups []string) error {
 	for _, group := range groups {
 		group = strings.TrimSpace(group)
-		overlaps := func(used string) bool { return used == group || used == AnyGroup }
+		overlaps := func(used string) bool { return used == group || used == AnyGroup || group == AnyGroup }
 		if slices.ContainsFunc(slices.Concat(c.Use, c.Create), overlaps) {
 			return fmt.Errorf("client %q may already do more than read in group %.140q; deny it that group first", c.Name, group)
 		}

@@ -94,7 +94,7 @@ type clientFlags struct {
 func addClientFlags(cmd *cobra.Command) *clientFlags {
 	f := &clientFlags{grantFlags: addGrantFlags(cmd)}
 	cmd.Flags().StringArrayVar(&f.groups, "group", nil, "a `group` whose keys it may use, or '*' for all; may be repeated")
-	cmd.Flags().StringVar(&f.like, "like", "", "also give it the groups and approvers of this `CLIENT`, as when that one's secret is replaced")
+	cmd.Flags().StringVar(&f.like, "like", "", "also give it the groups, approvers and limits of this `CLIENT`, as when that one's secret is replaced")
 	return f
 }
 
@@ -113,7 +113,7 @@ func (f *clientFlags) add(rules *policy.Rules, name, card string) error {
 			return err
 		}
 		if found.Revoked() && len(f.groups) == 0 {
-			return fmt.Errorf("client %q has no groups left to copy, only approvers; also give --group", f.like)
+			return fmt.Errorf("client %q has no groups left to copy, only approvers or limits; also give --group", f.like)
 		}
 		model = *found
 	}

@@ -101,7 +101,7 @@ func newPolicyInitCmd() *cobra.Command {
 	version := cmd.Flags().Uint64("version", 1, "the version to start at")
 	lost := cmd.Flags().Bool("lost", false, "replace a lost policy: keep what the parties' copy forbids, and take a version above every earlier one")
 	link := addOperatorLink(cmd)
-	cmd.Flag("offline").Usage = "with --lost: do not ask the parties, and so drop the disabled keys, approvers and quarantines"
+	cmd.Flag("offline").Usage = "with --lost: do not ask the parties, and so drop the disabled keys, approvers, limits and quarantines"
 	cmd.MarkFlagsMutuallyExclusive("version", "lost")
 	return asOperator(cmd, func(m *manifest.Manifest, admin *secret.Admin, path string, _ []string) (err error) {
 		defer link.close()
@@ -123,7 +123,7 @@ func newPolicyInitCmd() *cobra.Command {
 		case *lost && !link.offline:
 			printPolicy(cmd.OutOrStdout(), first, nil)
 		case *version > 1:
-			fmt.Fprintln(cmd.ErrOrStderr(), "note: before you install it, disable the keys, name the approvers and quarantine the runs that the policy before it did")
+			fmt.Fprintln(cmd.ErrOrStderr(), "note: before you install it, disable the keys, name the approvers, set the limits and quarantine the runs that the policy before it did")
 		}
 		return nil
 	})
@@ -141,7 +141,7 @@ func lostGuards(link *operatorLink, m *manifest.Manifest, own ident.Party) (poli
 		state, err = oncall.Latest(link.cmd.Context(), c, oncall.Question{Epoch: m, Policies: true})
 	}
 	if err != nil {
-		return policy.Rules{}, fmt.Errorf("the parties must show the lost policy, so that its disabled keys, approvers and quarantines are kept: %w\n"+
+		return policy.Rules{}, fmt.Errorf("the parties must show the lost policy, so that its disabled keys, approvers, limits and quarantines are kept: %w\n"+
 			"If the cluster is out of reach, add --offline, and set those again yourself", err)
 	}
 	for _, last := range state.Policies {

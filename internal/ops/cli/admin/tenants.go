@@ -25,19 +25,21 @@ func newLimitCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if cmd.Flags().Changed("keys") {
-			client.MaxKeys, err = parseCap(*keys)
-			if err != nil {
-				return err
+		return rules.Restrict(client, func() error {
+			if cmd.Flags().Changed("keys") {
+				client.MaxKeys, err = parseCap(*keys)
+				if err != nil {
+					return err
+				}
 			}
-		}
-		if cmd.Flags().Changed("freezes") {
-			if *freezes == 0 {
-				return errors.New("--freezes cannot be 0; `policy deny-group --own-only` stops a client freezing")
+			if cmd.Flags().Changed("freezes") {
+				if *freezes == 0 {
+					return errors.New("--freezes cannot be 0; `policy deny-group --own-only` stops a client freezing")
+				}
+				client.MaxFreezes = *freezes
 			}
-			client.MaxFreezes = *freezes
-		}
-		return nil
+			return nil
+		})
 	})
 }
 
