@@ -53,6 +53,7 @@ func isComment(line string) bool {
 type gateways struct {
 	list    []*gateway
 	holders map[string]config.Gateway // of each token that works
+	changed bool                      // since the last round of the watchers
 	log     *slog.Logger
 	set     func([]apiserver.Bearer)
 }
@@ -158,18 +159,29 @@ func (gs *gateways) publish() {
 	gs.set(bearers)
 }
 
-// relist takes up what a gateway's file lists, which may also end another file's clash.
+// relist takes up what a gateway's file lists.
 func (gs *gateways) relist(g *gateway, tokens []string, unreadable error) error {
 	if unreadable == nil && !slices.Equal(tokens, g.tokens) {
 		gs.log.Info("reloaded tokens", "file", g.TokenFile, "count", len(tokens))
 	}
 	g.tokens, g.unreadable = tokens, unreadable
+	gs.changed = true
+	return unreadable
+}
+
+// settle puts the files' changes in force. Its cost grows with the clients, so it is done once for all that have changed.
+func (gs *gateways) settle() {
+	if !gs.changed {
+		return
+	}
+	gs.changed = false
 	gs.assign()
 	gs.publish()
-	for _, other := range gs.list {
-		other.watcher.refused.Store(other.fault() != nil)
+	for _, g := range gs.list {
+		if g.watcher.refused.Load() != (g.fault() != nil) { // a clash has begun or ended
+			g.watcher.report(gs.log, g.fault())
+		}
 	}
-	return g.fault()
 }
 
 func (gs *gateways) watchers() (all []*watcher) {
@@ -185,7 +197,7 @@ func (gs *gateways) watchers() (all []*watcher) {
 		all = append(all, g.watcher)
 		if g.Client != "" {
 			all = append(all, &watcher{path: g.Client, apply: func([]byte) error {
-				defer gs.publish()
+				gs.changed = true
 				return g.loadClient()
 			}})
 		}

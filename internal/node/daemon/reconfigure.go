@@ -13,7 +13,7 @@ var errNeedsRestart = errors.New("more has changed than the gateway's clients, a
 // watchConfig follows the clients that the configuration at path lists, and their files. It takes nothing
 // from a file in which more has changed, since a new namespace may be meant for a new job store.
 func (gs *gateways) watchConfig(path string, started config.Coordinator) *watcher {
-	w := &watcher{path: path}
+	w := &watcher{path: path, settle: gs.settle}
 	w.named.Store(new(gs.watchers()))
 	w.apply = func([]byte) error {
 		var cfg config.Coordinator

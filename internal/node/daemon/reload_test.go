@@ -33,7 +33,7 @@ func TestTokensFollowTheirFiles(t *testing.T) {
 	}
 	var bearers []apiserver.Bearer
 	gs.serve(func(now []apiserver.Bearer) { bearers = now })
-	own := gs.watchers()[0]
+	watchers := []*watcher{watchFiles(gs)}
 	for _, step := range []struct {
 		text string
 		want []string
@@ -45,15 +45,16 @@ func TestTokensFollowTheirFiles(t *testing.T) {
 		if err := os.WriteFile(cfg.TokenFile, []byte(step.text), 0o600); err != nil || step.text == "removed" && os.Remove(cfg.TokenFile) != nil {
 			t.Fatal(err)
 		}
-		_, err := own.check()
+		checkAll(quiet, watchers...)
+		refused := gs.list[0].watcher.refused.Load()
 		var got []string
 		for _, bearer := range bearers {
 			if got = append(got, bearer.Token); (bearer.Client != nil) != (bearer.Token == c) {
 				t.Errorf("after %q a token has the wrong client", step.text)
 			}
 		}
-		if !slices.Equal(got, append(step.want, c)) || (err != nil) != (step.want == nil) {
-			t.Errorf("after %q: %q, %v", step.text, got, err)
+		if !slices.Equal(got, append(step.want, c)) || refused != (step.want == nil) {
+			t.Errorf("after %q: %q, and refused is %t", step.text, got, refused)
 		}
 	}
 }
@@ -88,7 +89,7 @@ func TestATokenCanBeMovedBetweenFilesInAnyOrder(t *testing.T) {
 			working[b.Client != nil] += b.Token[:1]
 		}
 	})
-	watchers := gs.watchers()
+	watchers := []*watcher{watchFiles(gs)}
 	for _, step := range []struct {
 		first, second, want string
 		refused             bool
@@ -97,11 +98,7 @@ func TestATokenCanBeMovedBetweenFilesInAnyOrder(t *testing.T) {
 		{"am", "b", "am b", false}, // both at once
 	} {
 		write(step.first, step.second)
-		for _, w := range watchers {
-			if changed, err := w.check(); changed {
-				w.refused.Store(err != nil)
-			}
-		}
+		checkAll(quiet, watchers...)
 		if got := working[false] + " " + working[true]; got != step.want || anyRefused(watchers)() != step.refused {
 			t.Errorf("with %q and %q, the tokens %q work, and a file is refused: %t", step.first, step.second, got, anyRefused(watchers)())
 		}

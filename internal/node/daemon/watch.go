@@ -28,6 +28,8 @@ type watcher struct {
 	apply func(text []byte) error
 	gone  func()                     // if set, it is told when the file cannot be read
 	named atomic.Pointer[[]*watcher] // of the files that this one names, if any
+	// settle, if set, ends each round, so that the changes to many files are taken up as one.
+	settle func()
 
 	text    []byte // as last applied or refused; nil if it could not be read
 	scratch bytes.Buffer
@@ -49,14 +51,25 @@ func withNamed(watchers []*watcher) []*watcher {
 // place, or swapped through a symbolic link, on any file system.
 func watch(ctx context.Context, log *slog.Logger, watchers ...*watcher) {
 	for range loop.Beats(ctx, watchInterval) {
-		for _, w := range withNamed(watchers) {
-			if changed, err := w.check(); changed {
-				w.refused.Store(err != nil)
-				if err != nil {
-					log.Error("cannot reload; the previous version stays in force, unless it is a token", "file", w.path, "cause", err)
-				}
-			}
+		checkAll(log, watchers...)
+	}
+}
+
+func checkAll(log *slog.Logger, watchers ...*watcher) {
+	for _, w := range withNamed(watchers) {
+		if changed, err := w.check(); changed {
+			w.report(log, err)
 		}
+		if w.settle != nil {
+			w.settle()
+		}
+	}
+}
+
+func (w *watcher) report(log *slog.Logger, err error) {
+	w.refused.Store(err != nil)
+	if err != nil {
+		log.Error("cannot reload; the previous version stays in force, unless it is a token", "file", w.path, "cause", err)
 	}
 }
 

@@ -98,14 +98,19 @@ func newCallers(m *manifest.Manifest, own *secret.Coordinator, memory int64) *ca
 // SetBearers replaces every token. Calls must take turns.
 func (cs *callers) SetBearers(bearers []Bearer) {
 	meters := metersFor(bearers, cs.meters)
-	next, first := map[ident.Digest]*Caller{}, map[*secret.Client]*Caller{}
+	next := map[ident.Digest]*Caller{}
+	taggers := map[ident.Client]*approval.Tagger{} // each takes a key agreement with every party
+	for _, old := range cs.bearers {
+		taggers[old.Client] = old.Tagger
+	}
 	for _, b := range bearers {
 		who := new(Caller)
 		if b.Client != nil {
-			if first[b.Client] == nil { // a tagger takes a key agreement with each party, and a client may have thousands of tokens
-				first[b.Client], who.Client, who.Tagger = who, b.Client.ID(), approval.NewTagger(b.Client, cs.manifest)
+			who.Client = b.Client.ID()
+			if taggers[who.Client] == nil {
+				taggers[who.Client] = approval.NewTagger(b.Client, cs.manifest)
 			}
-			who.Client, who.Tagger = first[b.Client].Client, first[b.Client].Tagger
+			who.Tagger = taggers[who.Client]
 			who.Labels = labels{cs.labels, who.Client}
 			who.Tenant = b.Tenant
 			who.meter = meters[who.Client]

@@ -1,0 +1,55 @@
+package daemon
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/internal/node/apiserver"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/trust/secret"
+)
+
+// watchFiles is watchConfig for a configuration that never changes.
+func watchFiles(gs *gateways) *watcher {
+	w := gs.watchConfig(os.DevNull, config.Coordinator{})
+	w.text = []byte{}
+	return w
+}
+
+// Each setting of the tokens costs time for every client, and the next round waits for it.
+func TestARoundOfChangesSetsTheTokensOnce(t *testing.T) {
+	cfg := &config.Coordinator{}
+	for range 20 {
+		dir := t.TempDir()
+		g := config.Gateway{Client: filepath.Join(dir, "client"), TokenFile: filepath.Join(dir, "tokens")}
+		client, err := secret.NewClient(rand.Reader)
+		must(t, err)
+		must(t, client.Save(g.Client))
+		cfg.Gateways = append(cfg.Gateways, g)
+	}
+	write := func(word string) {
+		for i, g := range cfg.Gateways {
+			must(t, os.WriteFile(g.TokenFile, fmt.Appendf(nil, "%s-%016d", word, i), 0o600))
+		}
+	}
+	write("first")
+	gs, err := loadGateways(cfg, quiet)
+	must(t, err)
+	var sets [][]apiserver.Bearer
+	gs.serve(func(now []apiserver.Bearer) { sets = append(sets, now) })
+	w := watchFiles(gs)
+	for _, word := range []string{"first", "second"} {
+		sets = nil
+		write(word)
+		checkAll(quiet, w)
+		checkAll(quiet, w)
+		if len(sets) != 1 || len(sets[0]) != 20 || slices.ContainsFunc(sets[0], func(b apiserver.Bearer) bool { return !strings.HasPrefix(b.Token, word) }) {
+			t.Errorf("the %s tokens were set %d times, or wrongly", word, len(sets))
+		}
+	}
+}
