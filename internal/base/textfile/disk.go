@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // ErrExposed means that others than its owner may use a secret file.
@@ -14,6 +15,10 @@ var ErrExposed = errors.New("a secret must be private to its owner")
 
 // privateMode is that of a secret, and of any file that [os.CreateTemp] makes.
 const privateMode = 0o600
+
+// unfinished follows the name of a secret while it is written. A killed
+// writer leaves that copy behind, so it must not be hidden from whoever shreds the rest.
+const unfinished = ".unfinished-"
 
 // Load reads the file at path and parses it. Errors name the path.
 func Load[T any](f Format, path string, parse func(text []byte) (T, error)) (T, error) {
@@ -78,10 +83,26 @@ func (f Format) Replace(path string, text []byte) error {
 
 // CreateWith is [Format.Create] for a file of any kind and size, which fill writes.
 func CreateWith(path string, mode fs.FileMode, fill func(io.Writer) error) error {
+	return create(path, kind{mode: mode}, fill)
+}
+
+// CreateSecretWith is [CreateWith] for a secret.
+func CreateSecretWith(path string, fill func(io.Writer) error) error {
+	return create(path, secretKind, fill)
+}
+
+type kind struct {
+	mode   fs.FileMode
+	secret bool
+}
+
+var secretKind = kind{mode: privateMode, secret: true}
+
+func create(path string, k kind, fill func(io.Writer) error) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s: %w, and is never overwritten; choose another path", path, fs.ErrExist)
 	}
-	return write(path, mode, fill, link)
+	return write(path, k, fill, link)
 }
 
 // link gives a file a second name that must be new. Where the file system has no
@@ -98,36 +119,71 @@ func link(from, to string) error {
 }
 
 func (f Format) write(path string, text []byte, publish func(from, to string) error) error {
-	mode := fs.FileMode(0o644)
+	k := kind{mode: 0o644}
 	if f.Secret {
-		mode = privateMode
+		k = secretKind
 	}
-	return write(path, mode, func(w io.Writer) error {
+	return write(path, k, func(w io.Writer) error {
 		_, err := w.Write(text)
 		return err
 	}, publish)
 }
 
-func write(path string, mode fs.FileMode, fill func(io.Writer) error, publish func(from, to string) error) error {
+func write(path string, k kind, fill func(io.Writer) error, publish func(from, to string) error) error {
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer dir.Close()
-	temp, err := os.CreateTemp(dir.Name(), "."+filepath.Base(path)+".*")
+	pattern := "." + filepath.Base(path) + ".*"
+	if k.secret {
+		pattern = filepath.Base(path) + unfinished + "*"
+	}
+	temp, err := os.CreateTemp(dir.Name(), pattern)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer os.Remove(temp.Name())
 	err = fill(temp)
-	if err == nil && mode != privateMode {
-		err = temp.Chmod(mode)
+	if err == nil && k.mode != privateMode {
+		err = temp.Chmod(k.mode)
 	}
 	if err = errors.Join(err, temp.Sync(), temp.Close()); err == nil {
 		err = publish(temp.Name(), path)
+	}
+	if err == nil && k.secret {
+		err = removeUnfinished(dir, path)
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return dir.Sync()
+}
+
+// Finish does what a writer of a secret may have left undone, if it failed or was killed once the file had its name.
+func Finish(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return errors.Join(file.Sync(), removeUnfinished(dir, path), dir.Sync())
+}
+
+// removeUnfinished deletes what killed writers left of a file.
+func removeUnfinished(dir *os.File, path string) error {
+	names, err := dir.Readdirnames(0)
+	for _, name := range names {
+		if strings.HasPrefix(name, filepath.Base(path)+unfinished) {
+			if failed := os.Remove(filepath.Join(dir.Name(), name)); !errors.Is(failed, fs.ErrNotExist) {
+				err = errors.Join(err, failed)
+			}
+		}
+	}
+	return err
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/crypto/seal"
@@ -30,8 +31,10 @@ func (f *Folder) Receive(self *secret.Party, path string) error {
 		return err
 	}
 	err = sharefile.Create(path, shares)
-	repeated := errors.Is(err, fs.ErrExist) && holds(path, shares)
-	if err != nil && !repeated {
+	if errors.Is(err, fs.ErrExist) && holds(path, shares) {
+		err = textfile.Finish(path)
+	}
+	if err != nil {
 		return err
 	}
 	return f.addReceipt(receiver, self.Identity(), sharing)

@@ -60,7 +60,7 @@ func Write(w io.Writer, shares ...Share) error {
 
 // Create durably writes a new file that only its owner can read, whole or not at all.
 func Create(path string, shares []Share) error {
-	return textfile.CreateWith(path, 0o600, func(w io.Writer) error { return Write(w, shares...) })
+	return textfile.CreateSecretWith(path, func(w io.Writer) error { return Write(w, shares...) })
 }
 
 func (s *Share) line() line {
