@@ -45,7 +45,7 @@ func (c *cluster) exportAll(after ...string) (paths []string) {
 func (c *cluster) auditReport(exports ...string) (report verdict.Report) {
 	c.t.Helper()
 	out, failed := c.Run(slices.Concat([]string{"audit", "verify", "--json", "--manifest", c.ManifestPath()}, exports)...)
-	if err := json.NewDecoder(strings.NewReader(out)).Decode(&report); err != nil || (failed != nil) != (len(report.Findings) > 0) {
+	if err := json.NewDecoder(strings.NewReader(out)).Decode(&report); err != nil || (failed != nil) != (len(report.Findings) > 0 || verdict.Gaps(report.Unproven) != nil) {
 		c.t.Fatalf("audit verify: %v, %v\n%s", failed, err, out)
 	}
 	return report

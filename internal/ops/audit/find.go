@@ -2,7 +2,9 @@ package audit
 
 import (
 	"context"
+	"os"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -15,23 +17,44 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
-// Find searches exports, or directories of them, of the manifest's epoch and earlier ones. It reads each
-// once, and its memory grows only with what it finds. The notes say what the exports leave out.
+// Find searches exports, or directories of them, of the manifest's epoch and earlier ones. It reads most
+// just once, and its memory grows only with what it finds. The notes say what the exports leave out.
 func Find(ctx context.Context, m *manifest.Manifest, paths []string, q rows.Query) (*rows.Found, []verdict.Note, error) {
 	listed, err := files.Find(paths)
 	if err != nil {
 		return nil, nil, err
 	}
-	f := &finder{manifest: m, found: rows.NewFound(q), trails: trails{}}
-	readers, ctx := errgroup.WithContext(ctx)
-	readers.SetLimit(runtime.GOMAXPROCS(0))
-	for _, path := range listed.Exports {
-		readers.Go(func() error { return f.search(ctx, path) })
-	}
-	if err := readers.Wait(); err != nil {
+	f := &finder{manifest: m, found: rows.NewFound(q), trails: trails{}, read: map[string]searched{}}
+	if err := forEach(ctx, listed.Exports, f.search); err != nil {
 		return nil, nil, err
 	}
-	return f.found, f.missing(listed), nil
+	for _, t := range f.trails {
+		t.lay()
+	}
+	if err := forEach(ctx, listed.Exports, f.lookInside); err != nil {
+		return nil, nil, err
+	}
+	var cells []manifest.Cell
+	for epoch := range m.Epochs() {
+		cells = append(cells, epoch.Cells...)
+	}
+	asked := period{q.Since.UnixMilli(), always.until}
+	if !q.Until.IsZero() {
+		asked.until = q.Until.UnixMilli()
+	}
+	missing := newNotes()
+	missing.addSkipped(listed)
+	f.trails.addMissing(&missing, asked, absent(m, cells, f.trails))
+	return f.found, missing.list, nil
+}
+
+func forEach(ctx context.Context, paths []string, read func(context.Context, string) error) error {
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(runtime.GOMAXPROCS(0))
+	for _, path := range paths {
+		readers.Go(func() error { return read(ctx, path) })
+	}
+	return readers.Wait()
 }
 
 type finder struct {
@@ -40,6 +63,12 @@ type finder struct {
 
 	mu     sync.Mutex
 	trails trails
+	read   map[string]searched // by path
+}
+
+type searched struct {
+	member
+	spans []span
 }
 
 func (f *finder) search(ctx context.Context, path string) error {
@@ -56,32 +85,25 @@ func (f *finder) search(ctx context.Context, path string) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	t := f.trails.of(reader.header)
-	t.spans = append(t.spans, covered.spans...)
+	f.trails.add(reader.header, &covered)
+	f.read[path] = searched{member{reader.header.Cell, reader.header.Party}, covered.spans}
 	return nil
 }
 
-func (f *finder) missing(listed *files.Found) []verdict.Note {
-	missing := newNotes()
-	missing.addSkipped(listed)
-	for _, t := range f.trails {
-		t.lay()
-		t.meetWithoutReading()
+// lookInside reads an export again if another may begin or end in its middle. A pipe cannot be, and so joins nothing.
+func (f *finder) lookInside(ctx context.Context, path string) error {
+	x := f.read[path]
+	t := f.trails[x.member]
+	f.mu.Lock()
+	needed := slices.ContainsFunc(x.spans, t.seeksIn)
+	f.mu.Unlock()
+	if info, err := os.Stat(path); err != nil || !needed || !info.Mode().IsRegular() {
+		return err
 	}
-	f.trails.addGaps(&missing)
-	missing.addAbsent(f.manifest, func(who member) bool { return f.trails[who] != nil })
-	return missing.list
-}
-
-// meetWithoutReading stands in for a second reading. A span that follows the end of another must have its
-// hash. One that begins inside another is taken to follow it, and only Verify would tell if it does not.
-func (t *trail) meetWithoutReading() {
-	var reach uint64
-	for i, s := range t.spans {
-		delete(t.unmet, s.hash)
-		if i > 0 && s.first <= reach && s.first > t.spans[0].first {
-			delete(t.unmet, s.previous)
-		}
-		reach = max(reach, s.last)
-	}
+	return readFile(ctx, path, &parser{manifest: f.manifest, anyEpoch: true, visit: func(g *journal.Group, hash ident.Digest, _ int) error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		t.meet(g.Previous, hash)
+		return nil
+	}})
 }

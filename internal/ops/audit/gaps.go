@@ -11,22 +11,31 @@ const gapFormat = "groups %d to %d are in no export"
 
 // span is the groups from one number to another, of one chain.
 type span struct {
-	first, last uint64
-	previous    ident.Digest // the hash that the first follows
-	hash        ident.Digest // of the last
+	first, last           uint64
+	previous              ident.Digest // the hash that the first follows
+	hash                  ident.Digest // of the last
+	firstHash, beforeLast ident.Digest
 }
 
 // spanner gathers an export's groups into spans.
-type spanner struct{ spans []span }
+type spanner struct {
+	spans  []span
+	starts []int64 // the times at which a span or a run of the party begins
+	run    ident.Incarnation
+}
 
 func (s *spanner) add(g *journal.Group, hash ident.Digest) {
 	n := len(s.spans) - 1
-	if n >= 0 && s.spans[n].last+1 == g.Number && g.Previous == s.spans[n].hash {
+	follows := n >= 0 && s.spans[n].last+1 == g.Number && g.Previous == s.spans[n].hash
+	if !follows || g.Run != s.run {
+		s.starts, s.run = append(s.starts, int64(g.UnixMS)), g.Run
+	}
+	if follows {
 		s.spans[n].last++
-		s.spans[n].hash = hash
+		s.spans[n].beforeLast, s.spans[n].hash = g.Previous, hash
 		return
 	}
-	s.spans = append(s.spans, span{first: g.Number, last: g.Number, previous: g.Previous, hash: hash})
+	s.spans = append(s.spans, span{first: g.Number, last: g.Number, previous: g.Previous, hash: hash, firstHash: hash})
 }
 
 // gapFinder describes the holes after the first of some sorted spans. It goes by
@@ -56,14 +65,4 @@ func (f *gapFinder) next(s span, held bool) (detail string) {
 	f.first = s.first
 	f.reach = max(f.reach, s.last)
 	return detail
-}
-
-func gaps(spans []span, held func(ident.Digest) bool) (details []string) {
-	var f gapFinder
-	for _, s := range spans {
-		if detail := f.next(s, held(s.previous)); detail != "" {
-			details = append(details, detail)
-		}
-	}
-	return details
 }

@@ -2,7 +2,10 @@ package audit
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/audit/files"
 	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -36,13 +39,28 @@ func (n *notes) addf(kind verdict.Kind, who member, format string, args ...any) 
 	n.add(kind, who, func() string { return fmt.Sprintf(format, args...) })
 }
 
-func (n *notes) addAbsent(m *manifest.Manifest, given func(member) bool) {
-	for _, cell := range m.Cells {
-		for party := range m.Cluster().Everyone().All() {
-			if who := (member{cell.Number, party}); !given(who) {
-				n.addf(verdict.NoExport, who, "no export was given")
+// absent lists who supplied nothing, in those cells and in any other of which some member did.
+func absent[T any](m *manifest.Manifest, cells []manifest.Cell, given map[member]*T) (all []member) {
+	expected := map[ident.Cell]bool{}
+	for _, cell := range cells {
+		expected[cell.Number] = true
+	}
+	for who := range given {
+		expected[who.cell] = true
+	}
+	for _, cell := range slices.Sorted(maps.Keys(expected)) {
+		for party := range m.EpochOf(cell).Cluster().Everyone().All() {
+			if who := (member{cell, party}); given[who] == nil {
+				all = append(all, who)
 			}
 		}
+	}
+	return all
+}
+
+func (n *notes) addAbsent(absent []member) {
+	for _, who := range absent {
+		n.addf(verdict.NoExport, who, "no export was given")
 	}
 }
 

@@ -19,20 +19,21 @@ import (
 
 // Print writes exports, or directories of them, as lines without signatures. A group that
 // several exports hold is written once, and a share counts as released if any of them says so.
-// Nothing is written until all have been checked. It returns their gaps, and the files that it skipped.
+// Nothing is written until all have been checked. It returns what they leave out, and the files that it skipped.
 func Print(ctx context.Context, out io.Writer, m *manifest.Manifest, paths []string) ([]verdict.Note, error) {
 	found, err := files.Find(paths)
 	if err != nil {
 		return nil, err
 	}
-	p := &printer{manifest: m, trails: trails{}, piped: map[string][]byte{}}
+	p := &printer{manifest: m, trails: trails{}, overlaps: map[member]*overlap{}, piped: map[string][]byte{}}
 	for _, path := range found.Exports {
 		if err := p.survey(ctx, path); err != nil {
 			return nil, err
 		}
 	}
-	for _, t := range p.trails {
+	for who, t := range p.trails {
 		t.lay()
+		p.overlaps[who].find(t.spans)
 	}
 	for _, path := range found.Exports {
 		if err := p.print(ctx, out, path); err != nil {
@@ -41,7 +42,7 @@ func Print(ctx context.Context, out io.Writer, m *manifest.Manifest, paths []str
 	}
 	missing := newNotes()
 	missing.addSkipped(found)
-	p.trails.addGaps(&missing)
+	p.trails.addMissing(&missing, always, nil)
 	return missing.list, nil
 }
 
@@ -49,45 +50,24 @@ func Print(ctx context.Context, out io.Writer, m *manifest.Manifest, paths []str
 type printer struct {
 	manifest *manifest.Manifest
 	trails   trails
+	overlaps map[member]*overlap
 	piped    map[string][]byte // what cannot be read again
 }
 
-// trail is what one member's exports have to do with each other.
-type trail struct {
-	earliest header // of the export that was meant to begin first
-	spans    []span
-	unmet    map[ident.Digest]bool      // the hashes that spans follow, until printing meets them
-	awaited  map[ident.Digest]bool      // claims whose export lacks their release
-	later    map[ident.Digest]wire.Bits // releases that such claims may need
-	shared   []span                     // of groups that are in several exports, in order
-	printed  map[ident.Digest]bool      // the hashes of those
+// overlap is what one member's exports have to do with each other.
+type overlap struct {
+	awaited map[ident.Digest]bool      // claims whose export lacks their release
+	later   map[ident.Digest]wire.Bits // releases that such claims may need
+	shared  []span                     // of groups that are in several exports, in order
+	printed map[ident.Digest]bool      // the hashes of those
 }
 
-type trails map[member]*trail
-
-func (ts trails) addGaps(missing *notes) {
-	for _, who := range slices.SortedFunc(maps.Keys(ts), member.compare) {
-		t := ts[who]
-		if len(t.spans) > 0 && t.earliest.lostBefore(t.spans[0].first) {
-			missing.addf(verdict.Gap, who, gapFormat, t.earliest.After, t.spans[0].first-1)
-		}
-		for _, detail := range gaps(t.spans, func(hash ident.Digest) bool { return !t.unmet[hash] }) {
-			missing.addf(verdict.Gap, who, "%s", detail)
-		}
-	}
-}
-
-func (ts trails) of(h header) *trail {
+func (p *printer) overlapOf(h header) *overlap {
 	who := member{h.Cell, h.Party}
-	t := ts[who]
-	if t == nil {
-		t = &trail{earliest: h, unmet: map[ident.Digest]bool{}, awaited: map[ident.Digest]bool{}, later: map[ident.Digest]wire.Bits{}, printed: map[ident.Digest]bool{}}
-		ts[who] = t
+	if p.overlaps[who] == nil {
+		p.overlaps[who] = &overlap{awaited: map[ident.Digest]bool{}, later: map[ident.Digest]wire.Bits{}, printed: map[ident.Digest]bool{}}
 	}
-	if h.After < t.earliest.After {
-		t.earliest = h
-	}
-	return t
+	return p.overlaps[who]
 }
 
 func (p *printer) open(path string) (io.ReadCloser, error) {
@@ -118,7 +98,7 @@ func (p *printer) read(ctx context.Context, path string, with *parser) error {
 }
 
 func (p *printer) survey(ctx context.Context, path string) error {
-	var t *trail
+	var t *overlap
 	var covered spanner
 	open := map[ident.Digest]bool{}
 	visit := func(g *journal.Group, hash ident.Digest, _ int) error {
@@ -134,19 +114,19 @@ func (p *printer) survey(ctx context.Context, path string) error {
 		}
 		return nil
 	}
-	if err := p.read(ctx, path, &parser{manifest: p.manifest, visit: visit, started: func(h header) { t = p.trails.of(h) }}); err != nil {
+	reader := &parser{manifest: p.manifest, visit: visit, started: func(h header) { t = p.overlapOf(h) }}
+	if err := p.read(ctx, path, reader); err != nil {
 		return err
 	}
-	t.spans = append(t.spans, covered.spans...)
+	p.trails.add(reader.header, &covered)
 	maps.Copy(t.awaited, open)
 	return nil
 }
 
-// lay puts the spans side by side, to see where they overlap.
-func (t *trail) lay() {
-	slices.SortFunc(t.spans, func(a, b span) int { return cmp.Compare(a.first, b.first) })
+// find sees where sorted spans overlap.
+func (t *overlap) find(spans []span) {
 	var reach uint64
-	for i, s := range t.spans {
+	for i, s := range spans {
 		switch n := len(t.shared) - 1; {
 		case i == 0, s.first > reach:
 		case n >= 0 && s.first <= t.shared[n].last:
@@ -154,12 +134,12 @@ func (t *trail) lay() {
 		default:
 			t.shared = append(t.shared, span{first: s.first, last: min(s.last, reach)})
 		}
-		reach, t.unmet[s.previous] = max(reach, s.last), true
+		reach = max(reach, s.last)
 	}
 }
 
 // repeats reports whether the group has been printed, and notes that it now is.
-func (t *trail) repeats(number uint64, hash ident.Digest) bool {
+func (t *overlap) repeats(number uint64, hash ident.Digest) bool {
 	i, _ := slices.BinarySearchFunc(t.shared, number, func(s span, n uint64) int { return cmp.Compare(s.last, n) })
 	if i == len(t.shared) || number < t.shared[i].first {
 		return false
@@ -170,16 +150,17 @@ func (t *trail) repeats(number uint64, hash ident.Digest) bool {
 }
 
 func (p *printer) print(ctx context.Context, out io.Writer, path string) error {
-	var t *trail
+	var t *overlap
+	var covered *trail
 	w := newWriter(out)
 	reader := &parser{manifest: p.manifest}
 	reader.started = func(h header) {
-		t, h.Packed = p.trails.of(h), false
+		t, covered, h.Packed = p.overlapOf(h), p.trails[member{h.Cell, h.Party}], false
 		w.later = t.later
 		w.begin(h)
 	}
 	reader.visit = func(g *journal.Group, hash ident.Digest, _ int) error {
-		if delete(t.unmet, hash); !t.repeats(g.Number, hash) {
+		if covered.meet(g.Previous, hash); !t.repeats(g.Number, hash) {
 			w.add(g)
 		}
 		return w.err

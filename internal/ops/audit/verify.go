@@ -103,7 +103,7 @@ func (o Verifier) Verify(ctx context.Context, m *manifest.Manifest, paths []stri
 			return nil, err
 		}
 	}
-	v.unproven.addAbsent(m, func(who member) bool { return v.byMember[who] != nil })
+	v.unproven.addAbsent(absent(m, m.Cells, v.byMember))
 	report := &verdict.Report{Parties: []verdict.Coverage{}, Findings: v.findings.list, Unproven: v.unproven.list}
 	for _, h := range v.histories {
 		report.Parties = append(report.Parties, h.coverage)

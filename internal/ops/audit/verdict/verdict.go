@@ -2,6 +2,8 @@
 package verdict
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -29,6 +31,7 @@ const (
 const (
 	NoExport      Kind = "no-export"       // a party supplied nothing
 	Gap           Kind = "gap"             // a chain has a hole
+	Uncovered     Kind = "uncovered"       // two parties' exports leave out the same time
 	LateStart     Kind = "late-start"      // a party's exports begin after its journal did
 	SkippedFile   Kind = "skipped-file"    // a directory holds something that is no export
 	UnseenClaim   Kind = "unseen-claim"    // co-signers know of claims that a party's exports do not reach
@@ -46,6 +49,30 @@ type Note struct {
 	Detail string      `json:"detail"`
 	// More counts further notes of this kind and party that were left out.
 	More int `json:"more,omitempty"`
+}
+
+// Gaps is an error if the notes show that a chain has a hole.
+func Gaps(notes []Note) error {
+	if slices.ContainsFunc(notes, func(n Note) bool { return n.Kind == Gap }) {
+		return errors.New("the exports have a gap, so signatures may be missing from them")
+	}
+	return nil
+}
+
+// Missing is an error if what the exports leave out could be a signature. A claim is sure to be in only two journals (rule 10).
+func Missing(notes []Note) (err error) {
+	absent := map[ident.Cell]int{}
+	for _, n := range notes {
+		if n.Kind == NoExport {
+			absent[n.Cell]++
+		}
+		if absent[n.Cell] >= 2 {
+			err = errors.New("two or more of a cell's parties have no export here, so signatures may be missing from these lines")
+		} else if n.Kind == Uncovered {
+			err = errors.New("two parties' exports leave out the same time, so signatures of that time may be missing from these lines")
+		}
+	}
+	return cmp.Or(Gaps(notes), err)
 }
 
 // Coverage is what the exports show of one party.

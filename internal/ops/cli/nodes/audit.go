@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/series"
@@ -167,7 +166,7 @@ parses only the rest. Whoever can write there can hide a finding.
 
 --json writes the report as {"parties", "findings", "unproven"}.
 
-What is unproven accuses nobody:
+It exits with 1 for a finding or a gap. What is unproven accuses nobody:
 
   - no-export: A party of the manifest supplied nothing.
   - gap: A chain has a hole: an export is missing, the party deleted records first, or
@@ -214,7 +213,7 @@ docs/audit.md says what to do about each finding.`,
 			default:
 				return errors.New("the audit leaves things unproven")
 			}
-			return err
+			return cmp.Or(err, verdict.Gaps(report.Unproven))
 		},
 	}
 	cmd.Flags().StringVar(&manifestPath, "manifest", "", "the cluster's manifest `file`")
@@ -246,20 +245,9 @@ func newAuditPrintCmd() *cobra.Command {
 }
 
 // reportMissing prints what some exports leave out, and fails if that could be a signature.
-// A claim is sure to be in only two journals (rule 10).
-func reportMissing(w io.Writer, missing []verdict.Note) (err error) {
-	absent := map[ident.Cell]int{}
+func reportMissing(w io.Writer, missing []verdict.Note) error {
 	for _, note := range missing {
 		fmt.Fprintln(w, note)
-		if note.Kind == verdict.NoExport {
-			absent[note.Cell]++
-		}
-		if absent[note.Cell] >= 2 {
-			err = errors.New("two or more of a cell's parties have no export here, so signatures may be missing from these lines")
-		}
-		if note.Kind == verdict.Gap {
-			err = errors.New("the exports have a gap, so signatures may be missing from these lines")
-		}
 	}
-	return err
+	return verdict.Missing(missing)
 }

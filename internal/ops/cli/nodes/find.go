@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/rows"
+	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -48,8 +50,15 @@ Its state is possible if an export is missing, a party crashed, the attempt was 
 up, or only some signers admit to a share. "released" lists those that do. A request
 that every signer refused has no row.
 
-The command checks every file before it prints. If the exports have a gap, or lack two
-parties of a cell, it says so and exits with 1.`,
+The command checks every file before it prints. It says what the exports leave out, and
+exits with 1 if that could be a signature:
+
+  - gap: A party's chain of exports has a hole.
+  - no-export: Two parties of a cell supplied nothing. Every epoch's cells count, and
+    any removed cell of which one export is given.
+  - uncovered: Two parties of a cell leave out the same time, between --since and
+    --until. Their journals were lost after their last exports, or their exports begin
+    or end over an hour apart from the others'.`,
 		Example: `  oncesig audit find --manifest manifest.toml --in payment.bin exports
   oncesig audit find --manifest manifest.toml --key $ADDRESS --since 24h --format csv exports
   oncesig audit find --manifest manifest.toml --key $KEY --events exports`,
@@ -57,6 +66,7 @@ parties of a cell, it says so and exits with 1.`,
 	}
 	manifestPath := cmd.Flags().String("manifest", "", "the cluster's manifest `file`")
 	format := cmd.Flags().String("format", "table", "table, json or csv")
+	without := cmd.Flags().UintSlice("without-cell", nil, "expect no export of the cells with these `NUMBERS`, such as an old epoch's")
 	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
 	filters := addQueryFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
@@ -79,6 +89,9 @@ parties of a cell, it says so and exits with 1.`,
 		if err != nil {
 			return err
 		}
+		missing = slices.DeleteFunc(missing, func(n verdict.Note) bool {
+			return n.Kind == verdict.NoExport && slices.Contains(*without, uint(n.Cell))
+		})
 		table := found.Table()
 		if table.Len == 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), "nothing in these exports matches")

@@ -1,0 +1,101 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/ops/audit/verdict"
+)
+
+// trail is what one member's exports cover. Add them all, lay it, and then let it meet their groups.
+type trail struct {
+	earliest header // of the export that was meant to begin first
+	spans    []span
+	exported period                  // from its first export to its last
+	starts   []int64                 // of its spans, and of the party's runs in them
+	unmet    map[ident.Digest]uint64 // the groups that spans follow, by hash, until they are met
+	tips     map[ident.Digest]tip    // the groups on which exports end, until one that follows is met
+}
+
+type tip struct {
+	number   uint64
+	exported int64 // when it was last known to end the journal
+}
+
+type trails map[member]*trail
+
+func (ts trails) add(h header, covered *spanner) {
+	who := member{h.Cell, h.Party}
+	t, at := ts[who], h.Started.UnixMilli()
+	if t == nil {
+		t = &trail{earliest: h, exported: period{at, at}, unmet: map[ident.Digest]uint64{}, tips: map[ident.Digest]tip{}}
+		ts[who] = t
+	}
+	if h.After < t.earliest.After {
+		t.earliest = h
+	}
+	t.exported = period{min(t.exported.from, at), max(t.exported.until, at)}
+	t.spans = append(t.spans, covered.spans...)
+	t.starts = append(t.starts, covered.starts...)
+	var last span // stays zero for a journal that is empty
+	for _, last = range covered.spans {
+		if last.first > 0 {
+			t.unmet[last.previous] = last.first - 1
+		}
+	}
+	// The clock may have stepped back since a run began, which must not pass for a later one.
+	t.tips[last.hash] = tip{last.last, slices.Max(append([]int64{at, t.tips[last.hash].exported}, covered.starts...))}
+}
+
+// lay sorts the spans, and joins those that touch, as the exports of a series do.
+func (t *trail) lay() {
+	slices.SortFunc(t.spans, func(a, b span) int { return cmp.Compare(a.first, b.first) })
+	slices.Sort(t.starts)
+	for _, s := range t.spans {
+		t.meet(s.previous, s.hash)
+		if s.last > s.first {
+			t.meet(s.firstHash, s.beforeLast)
+		}
+	}
+}
+
+// meet notes that some export has a group that follows one hash, and a group that has the other.
+func (t *trail) meet(followed, held ident.Digest) {
+	delete(t.tips, followed)
+	delete(t.unmet, held)
+}
+
+// seeksIn reports whether a span may hold a group that the trail has yet to meet.
+func (t *trail) seeksIn(s span) bool {
+	inside := func(number uint64) bool { return s.first <= number && number < s.last }
+	return slices.ContainsFunc(slices.Collect(maps.Values(t.unmet)), inside) ||
+		slices.ContainsFunc(slices.Collect(maps.Values(t.tips)), func(x tip) bool { return inside(x.number) })
+}
+
+func (t *trail) gaps() (details []string) {
+	if len(t.spans) > 0 && t.earliest.lostBefore(t.spans[0].first) {
+		details = append(details, fmt.Sprintf(gapFormat, t.earliest.After, t.spans[0].first-1))
+	}
+	var f gapFinder
+	for _, s := range t.spans {
+		_, unmet := t.unmet[s.previous]
+		if detail := f.next(s, !unmet); detail != "" {
+			details = append(details, detail)
+		}
+	}
+	return details
+}
+
+// addMissing notes every gap, and each part of a period that two of a cell's parties leave out.
+func (ts trails) addMissing(missing *notes, asked period, absent []member) {
+	for _, who := range slices.SortedFunc(maps.Keys(ts), member.compare) {
+		for _, detail := range ts[who].gaps() {
+			missing.addf(verdict.Gap, who, "%s", detail)
+		}
+	}
+	missing.addAbsent(absent)
+	ts.addUncovered(missing, asked, absent)
+}

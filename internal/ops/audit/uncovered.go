@@ -1,0 +1,77 @@
+package audit
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/ops/audit/verdict"
+)
+
+// No hash shows what a journal held after its last export, or before its first. Only the hosts' times bound that.
+
+// period is in milliseconds since 1970.
+type period struct{ from, until int64 }
+
+var always = period{math.MinInt64, math.MaxInt64}
+
+func (p period) within(o period) period { return period{max(p.from, o.from), min(p.until, o.until)} }
+
+func (p period) String() string {
+	const layout = "2006-01-02T15:04:05.000Z"
+	return "from " + time.UnixMilli(p.from).UTC().Format(layout) + " until " + time.UnixMilli(p.until).UTC().Format(layout)
+}
+
+// lapse is a period of which a member's exports show nothing.
+type lapse struct {
+	member
+	period
+}
+
+// lapses is given the period in which the cell's exports were made.
+func (t *trail) lapses(cell period) (all []period) {
+	slack := staleAfter.Milliseconds()
+	if len(t.spans) > 0 && t.spans[0].first > 0 && t.starts[0]-cell.from > slack {
+		all = append(all, period{cell.from, t.starts[0]})
+	}
+	for _, x := range t.tips {
+		if i, _ := slices.BinarySearch(t.starts, x.exported+1); i < len(t.starts) {
+			all = append(all, period{x.exported, t.starts[i]}) // the journal was lost or rolled back
+		} else if cell.until-x.exported > slack {
+			all = append(all, period{x.exported, cell.until})
+		}
+	}
+	return all
+}
+
+// addUncovered looks for two lapses at once, since a claim is sure to be in only two journals (rule 10).
+func (ts trails) addUncovered(missing *notes, asked period, absent []member) {
+	cells := map[ident.Cell]period{}
+	for who, t := range ts {
+		p := cmp.Or(cells[who.cell], t.exported)
+		cells[who.cell] = period{min(p.from, t.exported.from), max(p.until, t.exported.until)}
+	}
+	var lapses []lapse
+	for who, t := range ts {
+		if len(t.gaps()) > 0 {
+			continue // that says more
+		}
+		for _, p := range t.lapses(cells[who.cell]) {
+			lapses = append(lapses, lapse{who, p})
+		}
+	}
+	slices.SortFunc(lapses, func(a, b lapse) int { return cmp.Or(a.compare(b.member), cmp.Compare(a.from, b.from)) })
+	given := len(lapses)
+	for _, who := range absent {
+		lapses = append(lapses, lapse{who, always})
+	}
+	for i, a := range lapses[:given] {
+		for _, b := range lapses[i+1:] {
+			if both := a.within(b.period).within(asked); a.cell == b.cell && a.party != b.party && both.from < both.until {
+				missing.addf(verdict.Uncovered, a.member, "neither its exports nor party %d's show what happened %v", b.party, both)
+			}
+		}
+	}
+}
