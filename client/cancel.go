@@ -50,7 +50,7 @@ func (c *Client) cancel(ctx context.Context, r Request, onDoubt func()) (Cancell
 		reply, err := api.Cancel(ctx, &pb.CancelRequest{
 			RequestId: call.RequestId, Key: call.Key, Path: call.Path, Message: call.Message, Tags: call.Tags,
 		}, line.Covering{Subject: credential.Cancel(call)})
-		if err != nil {
+		if err := (subject{requestID: call.RequestId, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
 		}
 		return reply, r.checkOutcome(reply, OutcomeUnknown)
@@ -85,7 +85,7 @@ func (c *Client) LookupMessage(ctx context.Context, r Request) ([]byte, error) {
 		reply, err := api.LookupMessage(ctx, &pb.LookupMessageRequest{
 			RequestId: call.RequestId, Key: call.Key, Path: call.Path, Message: call.Message, Tags: call.Tags,
 		}, line.Covering{Subject: credential.LookupMessage(call)})
-		if err != nil {
+		if err := (subject{requestID: call.RequestId, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
 		}
 		return reply, r.verify(reply.Signature)

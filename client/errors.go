@@ -38,6 +38,7 @@ const (
 	// Cancel says whether it has given one.
 	ErrCancelled = Code(service.Cancelled)
 	// ErrWrongJobSpace comes together with ErrRetry, when the last gateway tried has another job store or namespace.
+	// With no job space given, it says that the gateways differ.
 	ErrWrongJobSpace = Code(service.WrongJobSpace)
 )
 

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"google.golang.org/grpc"
+
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/caller/line"
@@ -15,15 +17,16 @@ import (
 // Each call verifies its signature, and moves between gateways. After ErrRetry, call it again.
 // It is safe for concurrent use.
 type GatewayJobs struct {
-	client *Client
-	space  atomic.Pointer[string]
+	client   *Client
+	space    atomic.Pointer[string]
+	learning chan struct{} // held by the call that asks the gateways for it
 }
 
 // GatewayJobs is for a client that has the token of gateways with a job store. It uses only those
-// whose database and namespace are the job space that is given. If that is empty, it is that of
-// the first gateway to answer, so make one GatewayJobs and share it.
+// whose database and namespace are the job space that is given. If that is empty, it sends no job
+// until every gateway has answered, and with the same one, so make one GatewayJobs and share it.
 func (c *Client) GatewayJobs(space string) *GatewayJobs {
-	g := &GatewayJobs{client: c}
+	g := &GatewayJobs{client: c, learning: make(chan struct{}, 1)}
 	if space != "" {
 		g.space.Store(&space)
 	}
@@ -42,8 +45,8 @@ func (g *GatewayJobs) Sign(ctx context.Context, j Job) ([]byte, error) {
 	}
 	call := r.named()
 	reply, err := inSpace(ctx, g, j.ID, func(ctx context.Context, api pb.SignerClient, space string) (*pb.SignResponse, error) {
-		reply, err := api.Sign(ctx, &pb.SignRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message}, withToken)
-		if err != nil {
+		reply, err := api.Sign(ctx, &pb.SignRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message}, withToken, asJob)
+		if err := (subject{job: j.ID, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
 		}
 		return reply, r.verify(reply.Signature)
@@ -60,8 +63,8 @@ func (g *GatewayJobs) Cancel(ctx context.Context, j Job) (Cancellation, error) {
 	}
 	call := r.named()
 	reply, err := inSpace(ctx, g, j.ID, func(ctx context.Context, api pb.SignerClient, space string) (*pb.CancelResponse, error) {
-		reply, err := api.Cancel(ctx, &pb.CancelRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message}, withToken)
-		if err != nil {
+		reply, err := api.Cancel(ctx, &pb.CancelRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message}, withToken, asJob)
+		if err := (subject{job: j.ID, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
 		}
 		return reply, r.checkOutcome(reply, Withdrawn)
@@ -78,8 +81,8 @@ func (g *GatewayJobs) Lookup(ctx context.Context, j Job) ([]byte, error) {
 	}
 	call := r.named()
 	reply, err := inSpace(ctx, g, j.ID, func(ctx context.Context, api pb.SignerClient, space string) (*pb.LookupResponse, error) {
-		reply, err := api.LookupMessage(ctx, &pb.LookupMessageRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message}, withToken)
-		if err != nil {
+		reply, err := api.LookupMessage(ctx, &pb.LookupMessageRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message}, withToken, asJob)
+		if err := (subject{job: j.ID, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
 		}
 		return reply, r.verify(reply.Signature)
@@ -91,7 +94,8 @@ func (g *GatewayJobs) Lookup(ctx context.Context, j Job) ([]byte, error) {
 // the result has none, and its signature is only the gateway's word.
 func (g *GatewayJobs) LookupUnverified(ctx context.Context, id string) (Result, error) {
 	reply, err := inSpace(ctx, g, id, func(ctx context.Context, api pb.SignerClient, space string) (*pb.LookupResponse, error) {
-		return api.LookupMessage(ctx, &pb.LookupMessageRequest{Job: &id, JobSpace: space}, withToken)
+		reply, err := api.LookupMessage(ctx, &pb.LookupMessageRequest{Job: &id, JobSpace: space}, withToken, asJob)
+		return reply, subject{job: id}.check(reply, err)
 	})
 	if err != nil {
 		return Result{}, err
@@ -112,11 +116,11 @@ func inSpace[Reply any](ctx context.Context, g *GatewayJobs, job string,
 	}
 	ctx, cancel := bound(ctx, g.client.cfg.Timeout)
 	defer cancel()
+	space, err := g.jobSpace(ctx)
+	if err != nil {
+		return nil, err
+	}
 	reply, err := unary(ctx, g.client, func(ctx context.Context, api pb.SignerClient) (*Reply, error) {
-		space, err := g.pin(ctx, api)
-		if err != nil {
-			return nil, err
-		}
 		reply, err := call(ctx, api, space)
 		if errors.Is(line.Explain("", err), ErrWrongJobSpace) {
 			return nil, fmt.Errorf("%w: it has another job store or namespace", ErrWrongJobSpace)
@@ -129,16 +133,16 @@ func inSpace[Reply any](ctx context.Context, g *GatewayJobs, job string,
 	return reply, nil
 }
 
-// pin returns the job space. If the first gateway has none, that is empty, and the gateway's refusal will say why.
-func (g *GatewayJobs) pin(ctx context.Context, api pb.SignerClient) (string, error) {
-	if g.space.Load() == nil {
-		reply, err := api.GetCoordinator(ctx, &pb.GetCoordinatorRequest{}, withToken)
-		if reply.GetJobSpace() == "" {
-			return "", err
-		}
-		g.space.CompareAndSwap(nil, reply.JobSpace)
-	}
-	return *g.space.Load(), nil
+// asJob keeps a gateway of a release without jobs from signing one. It drops the fields that it does not know, and
+// would sign under a new ID, but it refuses an Idempotency-Key with no stamp. One that reads the job ignores that header.
+var asJob = grpc.PerRPCCredentials(jobHeader{})
+
+type jobHeader struct{}
+
+func (jobHeader) RequireTransportSecurity() bool { return false }
+
+func (jobHeader) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"idempotency-key": "job"}, nil
 }
 
 // withToken has a call carry the client's token, which covers any call.

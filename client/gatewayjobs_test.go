@@ -2,14 +2,12 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 func TestJobsAtAGateway(t *testing.T) {
@@ -42,7 +40,8 @@ func TestJobsAtAGateway(t *testing.T) {
 
 func TestAClientPassesOverAGatewayWithOtherJobs(t *testing.T) {
 	cluster := apitest.NewCluster(t)
-	ours := apitest.NewJobStore().In("ours")
+	store := apitest.NewJobStore()
+	ours := store.In("ours")
 	first := cluster.Start(t, 1, ours)
 	foreign := cluster.Start(t, 2, apitest.NewJobStore().In("ours"))
 	thaw := foreign.Freeze() // so that it is not the first to answer
@@ -50,7 +49,7 @@ func TestAClientPassesOverAGatewayWithOtherJobs(t *testing.T) {
 	last := cluster.Start(t, 3, ours)
 	last.Kill()
 	c := connect(t, gateway, first, foreign, last)
-	jobs := c.GatewayJobs("")
+	jobs := c.GatewayJobs(store.Space("ours"))
 	job := client.Job{ID: "payout", Key: keyOf(cluster)}
 	signature := must[[]byte](t)(jobs.Sign(t.Context(), job))
 	first.Kill()
@@ -80,7 +79,8 @@ func TestAGatewaysFalseSignatureForAJobIsNotBelieved(t *testing.T) {
 
 func TestAWorkerThatStartsAtAForeignGatewayGetsOneSignature(t *testing.T) {
 	cluster := apitest.NewCluster(t)
-	ours := cluster.Start(t, 1, apitest.NewJobStore().In("ours"))
+	store := apitest.NewJobStore()
+	ours := cluster.Start(t, 1, store.In("ours"))
 	foreign := cluster.Start(t, 2, apitest.NewJobStore().In("ours"))
 	job := client.Job{ID: "payout", Key: keyOf(cluster)}
 	signature := must[[]byte](t)(connect(t, gateway, ours).GatewayJobs("").Sign(t.Context(), job))
@@ -90,9 +90,15 @@ func TestAWorkerThatStartsAtAForeignGatewayGetsOneSignature(t *testing.T) {
 	brief, stop := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer stop()
 	want(t, second(restarted.GatewayJobs("not the foreign one's").Sign(brief, job)), client.ErrRetry)
-	var fault error
-	if again, err := restarted.GatewayJobs("").Sign(t.Context(), job); err == nil && !slices.Equal(again, signature) {
-		fault = errors.New("the job has two signatures")
+	jobs := restarted.GatewayJobs("")
+	brief, stop = context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer stop()
+	want(t, second(jobs.Sign(brief, job)), client.ErrRetry)
+	cluster.StartAt(t, ours.Address, 1, store.In("ours"))
+	want(t, second(jobs.Sign(t.Context(), job)), client.ErrWrongJobSpace)
+	foreign.Kill()
+	cluster.StartAt(t, foreign.Address, 2, store.In("ours"))
+	if again, err := jobs.Sign(t.Context(), job); !slices.Equal(again, signature) || foreign.Calls.Load() != 0 {
+		t.Errorf("got %x and %v, and the foreign gateway made %d calls", again, err, foreign.Calls.Load())
 	}
-	known.Bug(t, "unpinned-worker-signs-in-another-store", fault)
 }

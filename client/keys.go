@@ -92,7 +92,7 @@ func (c *Client) create(ctx context.Context, turn int, r service.CreateKeys) ([]
 	if err != nil {
 		return nil, err
 	}
-	if !slices.EqualFunc(reply.Keys, r.Labels, func(k *pb.Key, label string) bool { return k.Label == label && !k.Disabled }) {
+	if !slices.EqualFunc(reply.Keys, r.Labels, func(k *pb.Key, label string) bool { return k.Group == r.Group && k.Label == label && !k.Disabled }) {
 		return nil, line.ErrOtherKeys
 	}
 	return keysOf(reply.Keys...)
@@ -125,6 +125,9 @@ func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest, digest f
 		reply, err := api.ListKeys(ctx, request, cover)
 		if err != nil {
 			return nil, err
+		}
+		if request.Group != nil && slices.ContainsFunc(reply.Keys, func(k *pb.Key) bool { return k.Group != *request.Group }) {
+			return nil, line.ErrOtherKeys
 		}
 		return reply, c.cfg.Identity.inner().Confirm(ctx, api, request.GetGroup(), reply.Keys...)
 	})
@@ -185,6 +188,9 @@ func (c *Client) GetKey(ctx context.Context, id KeyID) (Key, error) {
 		if err != nil {
 			return nil, err
 		}
+		if reply.Id != request.Id {
+			return nil, line.ErrOtherKeys
+		}
 		return reply, c.cfg.Identity.inner().Confirm(ctx, api, "", &pb.Key{Id: request.Id, Group: reply.Group, Label: reply.Label, Disabled: reply.Disabled})
 	})
 	if err != nil {
@@ -204,7 +210,11 @@ func (c *Client) GetDerivedKey(ctx context.Context, parent KeyID, path string) (
 	}
 	reply, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
 		tags, cover := c.cfg.Identity.inner().Approve(service.GetKey{ID: ident.Key(parent)}.Digest)
-		return api.GetKey(ctx, &pb.GetKeyRequest{Id: parent.String(), Path: &path, Tags: tags}, cover)
+		reply, err := api.GetKey(ctx, &pb.GetKeyRequest{Id: parent.String(), Path: &path, Tags: tags}, cover)
+		if err == nil && reply.Id != key.ID.String() {
+			return nil, line.ErrOtherKeys
+		}
+		return reply, err
 	})
 	key.Disabled = key.Disabled || reply.GetDisabled()
 	return key, err

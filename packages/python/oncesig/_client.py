@@ -1,13 +1,13 @@
 import base64
 import functools
 import json
-import threading
+import unicodedata
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal, Self, TypeVar
 from urllib.parse import urlencode
 
-from ._errors import Invalid, OncesigError, Retry, failure
+from ._errors import BadReply, Invalid, OncesigError, Retry, failure
 from ._gateways import Gateways, Try
 from ._keys import derive, key_bytes, verify
 from ._reply import Reply
@@ -51,11 +51,12 @@ class Key:
 
 
 class Client:
-    """Signs jobs through a cluster's gateways, and verifies every signature that it returns. Threads may share one.
+    """Signs jobs through a cluster's gateways, and verifies every signature that it returns.
 
-    `urls` is the gateways, as a list or with commas between. They must share one job store. Without `job_space`, the
-    client keeps to the one that they give at its first call. A call goes on trying for `timeout` seconds, and waits at
-    least `hedge_after` for one gateway before it asks the next too.
+    Threads and forked processes may share one. `urls` is the gateways, as a list or with commas between. They must
+    share one job store. Without `job_space`, no job is sent until every gateway has answered, and with the same one.
+    A call goes on trying for `timeout` seconds, and waits at least `hedge_after` for one gateway before it asks the
+    next too.
     """
 
     def __init__(
@@ -68,8 +69,9 @@ class Client:
         hedge_after: float = 0.12,
     ) -> None:
         self._gateways = Gateways(urls.split(",") if isinstance(urls, str) else urls, token, timeout, hedge_after)
+        if job_space is not None and not job_space:
+            raise failure("invalid", "job_space is empty; give that of GET /v1/coordinator", "job_space")
         self._space = job_space
-        self._lock = threading.Lock()
 
     def close(self) -> None:
         self._gateways.close()
@@ -95,27 +97,33 @@ class Client:
     def sign_batch(self, jobs: Sequence[Job]) -> list[bytes | OncesigError]:
         """Signs any number of jobs. It returns each one's signature or error, in order."""
         results: dict[int, bytes | OncesigError] = {}
+        taken: dict[int, Job] = {}
+        for i, job in enumerate(jobs):
+            try:
+                taken[i] = _take(job)
+            except Invalid as error:
+                results[i] = error
+        count = len(taken) + len(results)
         unfinished = failure("retry", "the job has no answer")
         try:
             space = self._job_space()
-            for batch in _batches(jobs, space):
+            for batch in _batches(taken, space):
                 try:
                     self._gateways.call("/v1/sign/batch", functools.partial(_unanswered, batch, space, results))
-                except Invalid as error:
+                except (Invalid, BadReply) as error:
                     # A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
                     for i in batch:
                         results.setdefault(i, error)
         except OncesigError as error:
             unfinished = error
-        return [results.get(i, unfinished) for i in range(len(jobs))]
+        return [results.get(i, unfinished) for i in range(count)]
 
     def create_keys(self, labels: list[str], *, group: str | None = None) -> list[Key]:
         """Returns a key for each label, and makes those that do not exist. Making one needs every party."""
         keys: list[Key] = []
+        labels = labels[:]
         for at in range(0, len(labels), _KEYS_IN_CALL):
-            body = _given(labels=labels[at : at + _KEYS_IN_CALL], group=group)
-            made = self._gateways.call("/v1/keys", functools.partial(Try[list[Key]], body, _keys_in), slow=60)
-            keys += made
+            keys += self._create(labels[at : at + _KEYS_IN_CALL], group)
         return keys
 
     def list_keys(self, *, group: str | None = None) -> Iterator[Key]:
@@ -123,16 +131,16 @@ class Client:
         cursor = None
         while cursor != "":
             page = self._get("/v1/keys", limit=_KEYS_IN_CALL, group=group, cursor=cursor)
-            yield from _keys_in(page)
+            yield from _keys_in(page, group)
             cursor = page.text("next")
 
     def find_key(self, label: str, *, group: str | None = None) -> Key:
         """Returns the key with a label, or raises UnknownKey."""
         # A label that is None must be refused, and not left out: that would list every key.
-        keys = _keys_in(self._get("/v1/keys", label=label or "", group=group))
+        keys = _keys_in(self._get("/v1/keys", label=label or "", group=group), group)
         if not keys:
             raise failure("unknown_key", f"no key has the label {label!r}", "label")
-        return keys[0]
+        return _labelled(keys, [label])[0]
 
     def derived_key(self, key: str, path: str) -> str:
         """Returns the public key, in hex, under which a key's jobs with this path verify."""
@@ -142,42 +150,57 @@ class Client:
             raise failure("bad_reply", "the gateway derived another key")
         return child
 
+    def _create(self, labels: list[str], group: str | None) -> list[Key]:
+        what = Try(_given(labels=labels, group=group), lambda reply: _labelled(_keys_in(reply, group), labels))
+        return self._gateways.call("/v1/keys", lambda: what, slow=60)
+
     def _get(self, url: str, **query: object) -> Reply:
         return self._gateways.call(f"{url}?{urlencode(_given(**query))}", lambda: Try(None, lambda reply: reply))
 
-    def _ask(self, path: str, job: Job, read: Callable[[Reply, Job], T]) -> T:
+    def _ask(self, path: str, given: Job, read: Callable[[Reply, Job], T]) -> T:
+        job = _take(given)
         body = _encode(job, self._job_space())
-        return self._gateways.call(path, lambda: Try(body, lambda reply: read(reply, job)))
+        return self._gateways.call(path, lambda: Try(body, lambda reply: read(reply, job), job.job))
 
     def _job_space(self) -> str:
         """Every job carries this, so that a gateway with another store refuses it."""
         if self._space is not None:
             return self._space
-        replies = self._gateways.poll("/v1/coordinator") or [self._get("/v1/coordinator")]
-        spaces = {reply.text("job_space") for reply in replies} - {""}
+        # A gateway that is silent may be the only one with the right store, so each must answer.
+        what = Try(None, lambda reply: reply.text("job_space"))
+        try:
+            spaces: set[str] = set(self._gateways.call_each("/v1/coordinator", lambda: what))
+        except Retry as error:
+            advice = "set job_space, or no job is sent until every gateway has answered"
+            raise failure("retry", f"{advice} ({error})") from None
         if len(spaces) > 1:
             raise failure("wrong_job_space", "the gateways do not all have the same job store and namespace", "urls")
-        if not spaces:
-            # No gateway takes this one, and its refusal will say whether the token or the store is missing.
-            return "none"
-        with self._lock:
-            self._space = self._space or spaces.pop()
-            return self._space
+        self._space = self._space or spaces.pop() or None
+        # No gateway takes "none", and its refusal will say whether the token or the store is missing.
+        return self._space or "none"
 
 
 def _given(**fields: object) -> dict[str, object]:
     return {name: value for name, value in fields.items() if value is not None}
 
 
+def _take(job: Job) -> Job:
+    """Returns a copy that the caller cannot change. A job whose signature could not be checked is not sent."""
+    if not isinstance(job.job, str):
+        raise failure("invalid", "a job's name must be a string", "job")
+    if not isinstance(job.path, str | None):
+        raise failure("invalid", "a path must be a string", "path")
+    return Job(job.job, key_bytes(job.key).hex(), bytes(memoryview(job.message)), job.path)
+
+
 def _encode(job: Job, space: str) -> dict[str, object]:
-    # A name that is None must be refused, and not left out: the gateway would then sign with no name.
-    return _given(job=job.job or "", key=job.key, path=job.path, message_hex=job.message.hex(), job_space=space)
+    return _given(job=job.job, key=job.key, path=job.path, message_hex=job.message.hex(), job_space=space)
 
 
-def _batches(jobs: Sequence[Job], space: str) -> Iterator[dict[int, Job]]:
+def _batches(jobs: dict[int, Job], space: str) -> Iterator[dict[int, Job]]:
     batch: dict[int, Job] = {}
     total = 0
-    for i, job in enumerate(jobs):
+    for i, job in jobs.items():
         size = len(json.dumps(_encode(job, space)))
         if len(batch) == _BATCH_JOBS or (batch and total + size > _BATCH_BYTES):
             yield batch
@@ -201,18 +224,27 @@ def _unanswered(batch: dict[int, Job], space: str, results: dict[int, bytes | On
         for i, answer in zip(sent, answers, strict=True):
             if i in results:
                 continue
-            refusal = answer.part("refusal").refusal()
-            if isinstance(refusal, Retry):
-                retry = refusal
+            try:
+                result = answer.part("refusal").refusal(batch[i].job) or _signature_in(answer, batch[i])
+            except OncesigError as error:
+                result = error
+            if isinstance(result, Retry):
+                retry = result
             else:
-                results[i] = refusal or _signature_in(answer, batch[i])
+                results[i] = result
         if retry:
             raise retry
 
     return Try({"requests": [_encode(batch[i], space) for i in sent]}, record)
 
 
+def _check_subject(reply: Reply, job: Job) -> None:
+    if (reply.text("job"), reply.text("key")) != (job.job, job.key):
+        raise failure("bad_reply", f"the reply is not about job {job.job!r} and its key")
+
+
 def _signature_in(reply: Reply, job: Job) -> bytes:
+    _check_subject(reply, job)
     try:
         signature = base64.b64decode(reply.text("signature"))
     except ValueError:
@@ -223,6 +255,7 @@ def _signature_in(reply: Reply, job: Job) -> bytes:
 
 
 def _cancellation_in(reply: Reply, job: Job) -> Cancellation:
+    _check_subject(reply, job)
     match reply.text("outcome"):
         case "signed":
             return Cancellation("signed", _signature_in(reply, job))
@@ -234,5 +267,20 @@ def _cancellation_in(reply: Reply, job: Job) -> Cancellation:
             raise failure("bad_reply", f"a cancel had the outcome {reply.text('outcome')!r}")
 
 
-def _keys_in(reply: Reply) -> list[Key]:
-    return [Key(k.text("id"), k.text("label"), k.text("group"), k.flag("disabled")) for k in reply.parts("keys")]
+def _keys_in(reply: Reply, group: str | None) -> list[Key]:
+    keys = [Key(k.text("id"), k.text("label"), k.text("group"), k.flag("disabled")) for k in reply.parts("keys")]
+    if group is not None and not all(_same_name(key.group, group) for key in keys):
+        raise failure("bad_reply", "the reply has another group's keys")
+    return keys
+
+
+def _labelled(keys: list[Key], labels: list[str]) -> list[Key]:
+    if len(keys) != len(labels) or not all(map(_same_name, (key.label for key in keys), labels)):
+        raise failure("bad_reply", "the reply has other labels' keys")
+    return keys
+
+
+def _same_name(stored: str, given: str) -> bool:
+    """A gateway normalizes a name, and breaks up a run of over 30 combining marks with U+034F."""
+    wanted = unicodedata.normalize("NFC", given if isinstance(given, str) else str(given))
+    return any(unicodedata.normalize("NFC", name) == wanted for name in (stored, stored.replace("\u034f", "")))

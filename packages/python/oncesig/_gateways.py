@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import os
 import re
 import threading
 import time
@@ -28,6 +29,8 @@ class Try(Generic[T]):
 
     body: object
     read: Callable[[Reply], T]
+    job: str = ""
+    """The one job that the call is about, which its refusal must name."""
 
 
 @dataclass(frozen=True)
@@ -45,8 +48,8 @@ class Gateways:
         # Otherwise the HTTP library would refuse the header, and quote it in its error.
         if not re.fullmatch("[!-~]+", token.strip()):
             raise failure("invalid", "the token is empty, or is not one word of ASCII", "token")
-        headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
-        self._http = urllib3.PoolManager(num_pools=len(self._urls), headers=headers, maxsize=256, retries=False)
+        self._headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
+        self._pools: dict[int, urllib3.PoolManager] = {}
         self._timeout = timeout
         self._hedge_after = hedge_after
         # Calls begin with the gateway that answered last, so a frozen one delays only those that were sent to it.
@@ -55,23 +58,32 @@ class Gateways:
         self._usual: dict[str, float] = {}
 
     def close(self) -> None:
-        self._http.clear()
+        self._pool().clear()
 
-    def poll(self, path: str) -> list[Reply]:
-        """Asks every gateway at once, and returns the replies that come in about the usual time."""
-        tries = [self._start(url + path, None, TRY_TIME) for url in self._urls]
-        done, _ = wait(tries, 2 * self._hedge_after)
-        return [one.result() for one in done if one.exception() is None]
+    def _pool(self) -> urllib3.PoolManager:
+        """Returns this process's connections. On those that it inherited, it would read other processes' replies."""
+        pool = self._pools.get(os.getpid())
+        if pool is None:
+            pool = urllib3.PoolManager(num_pools=len(self._urls), headers=self._headers, maxsize=256, retries=False)
+            self._pools = {os.getpid(): pool}
+        return pool
+
+    def call_each(self, path: str, prepare: Callable[[], Try[T]]) -> list[T]:
+        """Returns every gateway's answer."""
+        deadline = time.monotonic() + self._timeout
+        return [self._call_any([gateway], deadline, path, prepare, 0) for gateway in range(len(self._urls))]
 
     def call(self, path: str, prepare: Callable[[], Try[T]], slow: float = 0) -> T:
         """Returns the first answer. Slow tries are left running meanwhile, since every call is safe to repeat.
 
         For a call that may take longer than a signature, `slow` is how long one try may last.
         """
-        kind = "query" if "?" in path else path
-        deadline = time.monotonic() + max(self._timeout, slow)
-        pause = TRY_TIME if slow else max(self._hedge_after, 1.5 * self._usual.get(kind, 0))
         order = [(self._favourite + i) % len(self._urls) for i in range(len(self._urls))]
+        return self._call_any(order, time.monotonic() + max(self._timeout, slow), path, prepare, slow)
+
+    def _call_any(self, order: list[int], deadline: float, path: str, prepare: Callable[[], Try[T]], slow: float) -> T:
+        kind = "query" if "?" in path else path
+        pause = TRY_TIME if slow else max(self._hedge_after, 1.5 * self._usual.get(kind, 0))
         running: dict[Future[Reply], _Sent[T]] = {}
         causes: dict[int, str] = {}
         for gateway in itertools.cycle(order):
@@ -79,7 +91,7 @@ class Gateways:
             if now >= deadline:
                 break
             what = prepare()
-            newest = self._start(self._urls[gateway] + path, what.body, slow or TRY_TIME)
+            newest = self._start(self._urls[gateway] + path, what, slow or TRY_TIME)
             running[newest] = _Sent(gateway, now, what)
             last_of_round = gateway == order[-1]
             # A failure cuts the wait short, unless every gateway has now had its turn.
@@ -89,9 +101,13 @@ class Gateways:
                     break
                 sent = running.pop(ended)
                 try:
-                    return self._take(kind, sent, ended.result())
+                    result = self._take(kind, sent, ended.result())
                 except Retry as error:
                     causes[sent.gateway] = f"{self._urls[sent.gateway]}: {error}"
+                    continue
+                if len(order) > 1:
+                    self._favourite = sent.gateway
+                return result
             # Each round waits twice as long, or the tries would add to an overload.
             if last_of_round:
                 pause = max(pause, min(2 * pause, TRY_TIME))
@@ -100,16 +116,15 @@ class Gateways:
     def _take(self, kind: str, sent: _Sent[T], reply: Reply) -> T:
         took = time.monotonic() - sent.at
         result = sent.what.read(reply)
-        self._favourite = sent.gateway
         self._usual[kind] = 0.8 * self._usual.get(kind, 0) + 0.2 * took
         return result
 
-    def _start(self, url: str, body: object, within: float) -> Future[Reply]:
+    def _start(self, url: str, what: Try[T], within: float) -> Future[Reply]:
         future: Future[Reply] = Future()
 
         def run() -> None:
             try:
-                future.set_result(self._send(url, body, within))
+                future.set_result(self._send(url, what, within))
             except Exception as error:  # noqa: BLE001 - the caller's thread raises it
                 future.set_exception(error)
 
@@ -117,14 +132,14 @@ class Gateways:
         threading.Thread(target=run, daemon=True).start()
         return future
 
-    def _send(self, url: str, body: object, within: float) -> Reply:
-        method = "GET" if body is None else "POST"
-        data = None if body is None else json.dumps(body).encode()
+    def _send(self, url: str, what: Try[T], within: float) -> Reply:
+        method = "GET" if what.body is None else "POST"
+        data = None if what.body is None else json.dumps(what.body).encode()
         try:
             response = self._http.request(method, url, body=data, timeout=within, redirect=False)
         except urllib3.exceptions.HTTPError as error:
             raise failure("retry", f"{type(error).__name__}: {error}") from error
-        return _parse(response.status, response.data, url)
+        return _parse(response.status, response.data, url, what.job)
 
 
 def _first_to_end(tries: list[Future[Reply]], until: float) -> Future[Reply] | None:
@@ -136,14 +151,14 @@ def _first_to_end(tries: list[Future[Reply]], until: float) -> Future[Reply] | N
     return next(iter(done), None)
 
 
-def _parse(status: int, data: bytes, url: str) -> Reply:
+def _parse(status: int, data: bytes, url: str, job: str) -> Reply:
     refusal = None
     # If it is not from a gateway, only the status says anything.
     with contextlib.suppress(ValueError, OncesigError):
         reply = Reply(json.loads(data))
         if status == 200:
             return reply
-        refusal = reply.refusal()
+        refusal = reply.refusal(job)
     if refusal:
         raise refusal
     if status >= 500 or status in (408, 429):

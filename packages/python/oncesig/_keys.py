@@ -11,7 +11,7 @@ from ._errors import failure
 
 def key_bytes(key: str) -> bytes:
     """A key's ID is its Ed25519 public key."""
-    if not re.fullmatch("[0-9a-fA-F]{64}", key):
+    if not isinstance(key, str) or not re.fullmatch("[0-9a-fA-F]{64}", key):
         raise failure("invalid", "a key's ID is 64 hex digits; find_key gives it for a label", "key")
     return bytes.fromhex(key)
 

@@ -1,8 +1,11 @@
 from ._errors import OncesigError, failure
 
+# A gateway may give these before it has read which job a call is about.
+_ABOUT_ANY_CALL = ("retry", "invalid", "denied")
+
 
 class Reply:
-    """A JSON object from a gateway. A field that is absent reads as empty, and one of another type is an error."""
+    """A gateway's JSON object. An absent field reads as empty, unless it is a list. One of another type is an error."""
 
     def __init__(self, value: object) -> None:
         if not isinstance(value, dict):
@@ -22,11 +25,16 @@ class Reply:
         return Reply(self._fields.get(name) or {})
 
     def parts(self, name: str) -> list["Reply"]:
-        value = self._fields.get(name) or []
+        value = self._fields.get(name)
         if not isinstance(value, list):
             raise failure("bad_reply", f"{name} is not a list")
         return [Reply(item) for item in value]
 
-    def refusal(self) -> OncesigError | None:
-        code = self.text("code")
-        return failure(code, self.text("message"), self.text("field")) if code else None
+    def refusal(self, job: str) -> OncesigError | None:
+        """Reads the refusal, if this is one, of a call about a job, or about none. Another call's gives BadReply."""
+        code, named = self.text("code"), self.text("job")
+        if not code:
+            return None
+        if named != job and (named or code not in _ABOUT_ANY_CALL):
+            return failure("bad_reply", "the reply refuses another call")
+        return failure(code, self.text("message"), self.text("field"))

@@ -1,5 +1,7 @@
 import base64
+import copy
 import json
+import os
 import pickle
 import threading
 from dataclasses import replace
@@ -21,7 +23,8 @@ def signature_of(message):
 
 
 def signed(request):
-    return {"signature": base64.b64encode(signature_of(bytes.fromhex(request["message_hex"]))).decode()}
+    signature = base64.b64encode(signature_of(bytes.fromhex(request["message_hex"]))).decode()
+    return {"job": request["job"], "key": KEY, "signature": signature}
 
 
 def sign_all(call):
@@ -31,17 +34,21 @@ def sign_all(call):
 class Call(BaseHTTPRequestHandler):
     """A reply with a code is sent as a refusal, and a number as a bare status."""
 
+    protocol_version = "HTTP/1.1"
+
     def do_POST(self):
         self.raw = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.body = json.loads(self.raw or "{}")
         if self.path.startswith("/v1/coordinator"):
             reply = {"job_space": self.server.space}
         else:
-            self.server.got.append(self)
+            self.server.got.append(copy.copy(self))
             reply = self.server.answer(self)
         self.send_response_only(reply if isinstance(reply, int) else 400 if "code" in reply else 200)
+        text = b"<html>" if isinstance(reply, int) else json.dumps(reply).encode()
+        self.send_header("Content-Length", len(text))
         self.end_headers()
-        self.wfile.write(b"<html>" if isinstance(reply, int) else json.dumps(reply).encode())
+        self.wfile.write(text)
 
     do_GET = do_POST
 
@@ -111,13 +118,14 @@ def test_rounds_slow_down_until_the_time_is_up_and_the_error_names_the_cause(gat
 def test_a_final_refusal_has_its_own_class_and_is_not_sent_again(gateway, code, kind):
     second = gateway()
     with pytest.raises(kind) as raised:
-        client_of(gateway(lambda _: {"code": code, "field": "job"}), second).sign(JOB)
+        client_of(gateway(lambda _: {"code": code, "field": "job", "job": JOB.job}), second).sign(JOB)
     error = pickle.loads(pickle.dumps(raised.value))  # as a task queue passes it on
     assert (type(error), error.code, error.field, second.got) == (kind, code, "job", [])
 
 
-@pytest.mark.parametrize("other", [signed({"message_hex": "00"}), {"signature": "A"}, {}])
+@pytest.mark.parametrize("other", [signed({"job": JOB.job, "message_hex": "00"}), {"signature": "A"}, {}])
 def test_no_call_returns_a_signature_that_does_not_verify(gateway, other):
+    other = {"job": JOB.job, "key": KEY, **other}
     client = client_of(gateway(lambda _: {**other, "outcome": "signed", "results": [other]}))
     for call in (client.sign, client.lookup, client.cancel):
         with pytest.raises(oncesig.BadReply):
@@ -139,17 +147,19 @@ def test_no_job_goes_to_gateways_with_different_stores(gateway):
 
 def test_every_job_carries_a_job_space_and_a_name(gateway):
     ours, storeless = gateway(), gateway(space="")
-    client_of(ours).sign(replace(JOB, job=None))
+    pytest.raises(oncesig.Invalid, client_of(ours).sign, replace(JOB, job=None))
+    client_of(ours).sign(JOB)
     client_of(ours, job_space="pinned").sign_batch([JOB])
     client_of(storeless).sign(JOB)
     sent = [ours.got[0].body, ours.got[1].body["requests"][0], storeless.got[0].body]
-    assert sent[0]["job"] == ""
+    assert sent[0]["job"] == JOB.job
     assert [body["job_space"] for body in sent] == ["ours", "pinned", "none"]
 
 
 def test_a_batch_sends_again_only_what_got_retry(gateway):
     def by_name(request):
-        return signed(request) if request["job"] == "signed" else {"refusal": {"code": request["job"]}}
+        name = request["job"]
+        return signed(request) if name == "signed" else {"refusal": {"code": name, "job": name}}
 
     first, second = gateway(lambda call: {"results": [by_name(r) for r in call.body["requests"]]}), gateway()
     jobs = [oncesig.Job(name, KEY, name.encode()) for name in ("signed", "retry", "id_conflict")]
@@ -173,8 +183,45 @@ def test_a_job_that_is_too_large_costs_the_others_nothing(gateway):
     assert following == signature_of(JOB.message)
 
 
+def test_one_jobs_error_in_a_batch_is_never_anothers(gateway):
+    odd = {
+        "crossed": signed({"job": JOB.job, "message_hex": JOB.message.hex()}),
+        "refused": {"refusal": {"code": "cancelled", "job": JOB.job}},
+    }
+    mixed = gateway(lambda call: {"results": [odd.get(r["job"]) or signed(r) for r in call.body["requests"]]})
+    changes = [{"key": KEY + "\n"}, {"job": float("nan")}, {"path": "a"}, {"job": "crossed"}, {"job": "refused"}, {}]
+    *errors, last = client_of(mixed).sign_batch([replace(JOB, **change) for change in changes])
+    assert last == signature_of(JOB.message)
+    assert [error.code for error in errors] == ["invalid"] * 2 + ["bad_reply"] * 3
+    assert len(mixed.got[0].body["requests"]) == 4
+
+
+def test_a_call_copies_its_message(gateway):
+    message = bytearray(JOB.message)
+    first = gateway(lambda _: message.clear() or {"code": "retry"})
+    assert client_of(first, gateway()).sign_batch([replace(JOB, message=message)]) == [signature_of(JOB.message)]
+
+
+def test_a_forked_process_has_connections_of_its_own(gateway):
+    sound = gateway()
+    client = client_of(sound)
+    client.sign(JOB)
+    child = os.fork()
+    if child == 0:
+        try:
+            client.sign(JOB)
+            client.close()
+        finally:
+            os._exit(0)
+    os.waitpid(child, 0)
+    client.sign(JOB)
+    before, forked, after = (call.client_address for call in sound.got)
+    assert before == after != forked
+
+
 def test_keys_are_listed_page_by_page_with_the_query_encoded(gateway):
-    pages = gateway(lambda c: {"keys": [{"id": "b"}]} if "cursor" in c.path else {"keys": [{"id": "a"}], "next": "+/"})
+    a, b = ({"id": name, "group": "a b"} for name in "ab")
+    pages = gateway(lambda c: {"keys": [b]} if "cursor" in c.path else {"keys": [a], "next": "+/"})
     assert [key.id for key in client_of(pages).list_keys(group="a b")] == ["a", "b"]
     assert pages.got[1].path == "/v1/keys?limit=1000&group=a+b&cursor=%2B%2F"
 

@@ -1,5 +1,5 @@
 import { isUint8Array } from "node:util/types";
-import { failure, Invalid, OncesigError, Retry } from "./errors.js";
+import { BadReply, failure, Invalid, OncesigError, Retry } from "./errors.js";
 import { Gateways, until } from "./gateways.js";
 import { derive, keyBytes, verify } from "./keys.js";
 import type { Reply } from "./reply.js";
@@ -8,7 +8,7 @@ export interface Settings {
   /** The gateways, as a list or with commas between. They must share one job store. */
   urls: string | readonly string[];
   token: string;
-  /** The gateways' `job_space`. Without it, the client keeps to the one that they give at its first call. */
+  /** The gateways' `job_space`. Without it, no job is sent until every gateway has answered, and with the same one. */
   jobSpace?: string;
   /** How many milliseconds a call goes on trying: 30,000 by default. */
   timeout?: number;
@@ -47,7 +47,10 @@ export interface KeyOptions extends Options {
   group?: string;
 }
 
-type Results = Map<Job, Uint8Array | OncesigError>;
+/** A copy of a job as it was at its call, which the caller cannot change. */
+type Taken = Readonly<Job>;
+
+type Results = Map<Taken, Uint8Array | OncesigError>;
 
 // The API's limits, with room for the rest of a body.
 const batchJobs = 1024;
@@ -61,6 +64,7 @@ export class Client {
 
   constructor({ urls = [], token = "", jobSpace, timeout = 30_000, hedgeAfter = 120 }: Settings) {
     this.#gateways = new Gateways(typeof urls === "string" ? urls.split(",") : urls, token, timeout, hedgeAfter);
+    if (jobSpace !== undefined && !jobSpace) throw failure("invalid", "jobSpace is empty; give the job_space of GET /v1/coordinator", "job_space");
     this.#space = jobSpace === undefined ? undefined : Promise.resolve(jobSpace);
   }
 
@@ -81,18 +85,19 @@ export class Client {
 
   /** Signs any number of jobs. It returns each one's signature or error, in order. */
   async signBatch(jobs: readonly Job[], options: Options = {}): Promise<(Uint8Array | OncesigError)[]> {
+    const taken = jobs.map(take);
     const results: Results = new Map();
     let unfinished = failure("retry", "the job has no answer");
     try {
       const space = await this.#jobSpace(options);
-      for (const batch of [...batches(jobs, space)]) {
+      for (const batch of batches(taken, space)) {
         const prepare = () => {
           const open = batch.filter((job) => !results.has(job));
           return { body: { requests: open.map((job) => encode(job, space)) }, read: (reply: Reply) => record(reply, open, results) };
         };
         await this.#gateways.call({ path: "/v1/sign/batch", prepare, signal: options.signal }).catch((error: unknown) => {
           // A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
-          if (!(error instanceof Invalid)) throw error;
+          if (!(error instanceof Invalid || error instanceof BadReply)) throw error;
           for (const job of batch) results.set(job, results.get(job) ?? error);
         });
       }
@@ -100,15 +105,16 @@ export class Client {
       if (!(error instanceof OncesigError)) throw error;
       unfinished = error;
     }
-    return jobs.map((job) => results.get(job) ?? unfinished);
+    return taken.map((job) => (job instanceof OncesigError ? job : (results.get(job) ?? unfinished)));
   }
 
   /** Returns a key for each label, and makes those that do not exist. Making one needs every party. */
   async createKeys(labels: readonly string[], { group, signal }: KeyOptions = {}): Promise<Key[]> {
     const keys: Key[] = [];
-    for (let at = 0; at < labels.length; at += keysInCall) {
-      const body = { labels: labels.slice(at, at + keysInCall), group };
-      keys.push(...(await this.#gateways.call({ path: "/v1/keys", prepare: () => ({ body, read: keysIn }), slow: 60_000, signal })));
+    for (const left = [...labels.values()]; left.length > 0; ) {
+      const body = { labels: left.splice(0, keysInCall), group };
+      const read = (reply: Reply) => labelled(keysIn(reply, group), body.labels);
+      keys.push(...(await this.#gateways.call({ path: "/v1/keys", prepare: () => ({ body, read }), slow: 60_000, signal })));
     }
     return keys;
   }
@@ -118,7 +124,7 @@ export class Client {
     let cursor: string | undefined;
     do {
       const page = await this.#get("/v1/keys", { limit: String(keysInCall), group, cursor }, signal);
-      yield* keysIn(page);
+      yield* keysIn(page, group);
       cursor = page.text("next");
     } while (cursor);
   }
@@ -126,9 +132,9 @@ export class Client {
   /** Returns the key with a label, or throws `UnknownKey`. */
   async findKey(label: string, { group, signal }: KeyOptions = {}): Promise<Key> {
     // A label that is undefined must be refused, and not left out: that would list every key.
-    const [key] = keysIn(await this.#get("/v1/keys", { label: label ?? "", group }, signal));
-    if (!key) throw failure("unknown_key", `no key has the label ${JSON.stringify(label)}`, "label");
-    return key;
+    const keys = keysIn(await this.#get("/v1/keys", { label: label ?? "", group }, signal), group);
+    if (keys.length === 0) throw failure("unknown_key", `no key has the label ${JSON.stringify(label)}`, "label");
+    return labelled(keys, [label])[0];
   }
 
   /** Returns the public key, in hex, under which a key's jobs with this path verify. */
@@ -144,9 +150,11 @@ export class Client {
     return this.#gateways.call({ path: `${path}?${new URLSearchParams(given).toString()}`, prepare: () => ({ read: (reply) => reply }), signal });
   }
 
-  async #ask<Result>(path: string, job: Job, read: (reply: Reply, job: Job) => Result, options: Options): Promise<Result> {
-    const body = encode(job, await this.#jobSpace(options));
-    return this.#gateways.call({ path, prepare: () => ({ body, read: (reply) => read(reply, job) }), signal: options.signal });
+  async #ask<Result>(path: string, given: Job, read: (reply: Reply, job: Taken) => Result, { signal }: Options): Promise<Result> {
+    const job = take(given);
+    if (job instanceof OncesigError) throw job;
+    const body = encode(job, await this.#jobSpace({ signal }));
+    return this.#gateways.call({ path, job: job.job, prepare: () => ({ body, read: (reply) => read(reply, job) }), signal });
   }
 
   // Every job carries this, so that a gateway with another store refuses it.
@@ -158,11 +166,13 @@ export class Client {
     return until(this.#space, signal);
   }
 
+  // A gateway that is silent may be the only one with the right store, so each must answer.
   async #learnSpace(): Promise<string> {
-    const replies = await this.#gateways.poll("/v1/coordinator");
-    if (replies.length === 0) replies.push(await this.#get("/v1/coordinator", {}));
-    const [space, other] = new Set(replies.map((reply) => reply.text("job_space")).filter(Boolean));
-    if (other) throw failure("wrong_job_space", "the gateways do not all have the same job store and namespace", "urls");
+    const spaces = await this.#gateways.callEach({ path: "/v1/coordinator", prepare: () => ({ read: (reply) => reply.text("job_space") }) }).catch((error: unknown) => {
+      throw error instanceof Retry ? failure("retry", `set jobSpace, or no job is sent until every gateway has answered (${error.message})`) : error;
+    });
+    const [space, ...others] = new Set(spaces);
+    if (others.length > 0) throw failure("wrong_job_space", "the gateways do not all have the same job store and namespace", "urls");
     if (space) return space;
     // No gateway takes this one, and its refusal will say whether the token or the store is missing.
     this.#space = undefined;
@@ -170,16 +180,32 @@ export class Client {
   }
 }
 
-// A name that is undefined must be refused, and not left out: the gateway would then sign with no name.
-function encode({ job = "", key, path, message }: Job, space: string): object {
+// A job whose signature could not be checked is not sent.
+function take({ job, key, path, message }: Job): Taken | OncesigError {
   if (!isUint8Array(message)) throw new TypeError("a message must be a Uint8Array or a Buffer");
+  if (typeof job !== "string") return failure("invalid", "a job's name must be a string", "job");
+  if (path !== undefined && typeof path !== "string") return failure("invalid", "a path must be a string", "path");
+  return orError(() => ({ job, key: keyBytes(key).toString("hex"), path, message: new Uint8Array(message) }));
+}
+
+function orError<Result>(make: () => Result): Result | OncesigError {
+  try {
+    return make();
+  } catch (error) {
+    if (error instanceof OncesigError) return error;
+    throw error;
+  }
+}
+
+function encode({ job, key, path, message }: Taken, space: string): object {
   return { job, key, path, message_hex: Buffer.from(message).toString("hex"), job_space: space };
 }
 
-function* batches(jobs: readonly Job[], space: string): Generator<Job[]> {
-  let batch: Job[] = [];
+function* batches(jobs: (Taken | OncesigError)[], space: string): Generator<Taken[]> {
+  let batch: Taken[] = [];
   let bytes = 0;
   for (const job of jobs) {
+    if (job instanceof OncesigError) continue;
     const size = Buffer.byteLength(JSON.stringify(encode(job, space)));
     if (batch.length === batchJobs || (batch.length > 0 && bytes + size > batchBytes)) {
       yield batch;
@@ -193,34 +219,52 @@ function* batches(jobs: readonly Job[], space: string): Generator<Job[]> {
 }
 
 // Keeps a batch's final answers, and throws `Retry` if some job still has none.
-function record(reply: Reply, sent: Job[], results: Results) {
+function record(reply: Reply, sent: Taken[], results: Results) {
   const answers = reply.list("results");
   if (answers.length !== sent.length) throw failure("bad_reply", `${sent.length} jobs got ${answers.length} results`);
   let retry: Retry | undefined;
   for (const [i, job] of sent.entries()) {
     if (results.has(job)) continue;
-    const refusal = answers[i].object("refusal").refusal();
-    if (refusal instanceof Retry) retry = refusal;
-    else results.set(job, refusal ?? signatureIn(answers[i], job));
+    const result = orError(() => answers[i].object("refusal").refusal(job.job) ?? signatureIn(answers[i], job));
+    if (result instanceof Retry) retry = result;
+    else results.set(job, result);
   }
   if (retry) throw retry;
 }
 
-function signatureIn(reply: Reply, { job, key, path, message }: Job): Uint8Array {
+function checkSubject(reply: Reply, { job, key }: Taken) {
+  if (reply.text("job") !== job || reply.text("key") !== key) throw failure("bad_reply", `the reply is not about job ${JSON.stringify(job)} and its key`);
+}
+
+function signatureIn(reply: Reply, job: Taken): Uint8Array {
+  checkSubject(reply, job);
   const signature = new Uint8Array(Buffer.from(reply.text("signature"), "base64"));
-  if (!verify(path === undefined ? key : derive(key, path), message, signature)) {
-    throw failure("bad_reply", `the signature of job ${JSON.stringify(job)} does not verify`);
+  if (!verify(job.path === undefined ? job.key : derive(job.key, job.path), job.message, signature)) {
+    throw failure("bad_reply", `the signature of job ${JSON.stringify(job.job)} does not verify`);
   }
   return signature;
 }
 
-function cancellationIn(reply: Reply, job: Job): Cancellation {
+function cancellationIn(reply: Reply, job: Taken): Cancellation {
+  checkSubject(reply, job);
   const outcome = reply.text("outcome");
   if (outcome === "signed") return { outcome, signature: signatureIn(reply, job) };
   if (outcome === "never_signed" || outcome === "withdrawn") return { outcome };
   throw failure("bad_reply", `a cancel had the outcome ${JSON.stringify(outcome)}`);
 }
 
-function keysIn(reply: Reply): Key[] {
-  return reply.list("keys").map((key) => ({ id: key.text("id"), label: key.text("label"), group: key.text("group"), disabled: key.flag("disabled") }));
+function keysIn(reply: Reply, group?: string): Key[] {
+  const keys = reply.list("keys").map((key) => ({ id: key.text("id"), label: key.text("label"), group: key.text("group"), disabled: key.flag("disabled") }));
+  if (group !== undefined && !keys.every((key) => sameName(key.group, group))) throw failure("bad_reply", "the reply has another group's keys");
+  return keys;
+}
+
+function labelled(keys: Key[], labels: string[]): Key[] {
+  if (keys.length !== labels.length || !keys.every((key, i) => sameName(key.label, labels[i]))) throw failure("bad_reply", "the reply has other labels' keys");
+  return keys;
+}
+
+// A gateway normalizes a name, and breaks up a run of over 30 combining marks with U+034F.
+function sameName(stored: string, given: string): boolean {
+  return [stored, stored.replaceAll("\u034f", "")].some((name) => name.normalize() === String(given).normalize());
 }

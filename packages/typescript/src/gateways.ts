@@ -9,6 +9,8 @@ const tryTime = 2000;
 
 export interface Call<Result> {
   path: string;
+  /** The one job that the call is about, which its refusal must name. */
+  job?: string;
   /** Makes each try. If its `read` throws `Retry`, the call goes on. */
   prepare: () => { body?: object; read: (reply: Reply) => Result };
   /** For a call that may take longer than a signature, how long one try may last. */
@@ -48,12 +50,21 @@ export class Gateways {
   }
 
   /** Returns the first answer. Slow tries are left running meanwhile, since every call is safe to repeat. */
-  async call<Result>(call: Call<Result>): Promise<Result> {
+  call<Result>(call: Call<Result>): Promise<Result> {
+    return this.#callAny(this.#urls.map((_, i) => (this.#favourite + i) % this.#urls.length), call);
+  }
+
+  /** Returns every gateway's answer. */
+  callEach<Result>(call: Call<Result>): Promise<Result[]> {
+    return Promise.all(this.#urls.map((_, gateway) => this.#callAny([gateway], call)));
+  }
+
+  async #callAny<Result>(order: number[], call: Call<Result>): Promise<Result> {
     call.signal?.throwIfAborted();
     const ended = new AbortController();
     setMaxListeners(0, ended.signal); // one for each try that is running
     const answer = new Promise<Result>((resolve, reject) => {
-      this.#tryInTurn(call, ended.signal, resolve, reject).catch(reject);
+      this.#tryInTurn(order, call, ended.signal, resolve, reject).catch(reject);
     });
     try {
       return await until(answer, call.signal);
@@ -62,25 +73,18 @@ export class Gateways {
     }
   }
 
-  /** Asks every gateway at once, and returns the replies that come in about the usual time. */
-  async poll(path: string): Promise<Reply[]> {
-    const tries = await Promise.allSettled(this.#urls.map((url) => this.#send(url, path, undefined, 2 * this.#hedgeAfter)));
-    return tries.flatMap((one) => (one.status === "fulfilled" ? [one.value] : []));
-  }
-
-  async #tryInTurn<Result>(call: Call<Result>, ended: AbortSignal, resolve: (result: Result) => void, reject: (error: unknown) => void) {
+  async #tryInTurn<Result>(order: number[], call: Call<Result>, ended: AbortSignal, resolve: (result: Result) => void, reject: (error: unknown) => void) {
     const kind = call.path.includes("?") ? "query" : call.path;
     const deadline = performance.now() + Math.max(this.#timeout, call.slow ?? 0);
     const hedgeAfter = call.slow ? tryTime : Math.max(this.#hedgeAfter, 1.5 * (this.#usual.get(kind) ?? 0));
-    const first = this.#favourite;
     const causes = new Map<number, string>();
 
     const attempt = async (gateway: number) => {
       const sent = performance.now();
       try {
         const { body, read } = call.prepare();
-        const result = read(await this.#send(this.#urls[gateway], call.path, JSON.stringify(body), call.slow ?? tryTime, ended));
-        this.#favourite = gateway;
+        const result = read(await this.#send(this.#urls[gateway], call, JSON.stringify(body), ended));
+        if (order.length > 1) this.#favourite = gateway;
         this.#usual.set(kind, 0.8 * (this.#usual.get(kind) ?? 0) + 0.2 * (performance.now() - sent));
         resolve(result);
       } catch (error) {
@@ -90,23 +94,23 @@ export class Gateways {
     };
 
     for (let tries = 0; !ended.aborted && performance.now() < deadline; tries++) {
-      const tried = attempt((first + tries) % this.#urls.length);
+      const tried = attempt(order[tries % order.length]);
       // Each round waits twice as long, or the tries would add to an overload.
-      const round = Math.floor(tries / this.#urls.length);
+      const round = Math.floor(tries / order.length);
       const wait = Math.min(hedgeAfter * 2 ** round, Math.max(hedgeAfter, tryTime), deadline - performance.now());
       const waited = sleep(Math.max(wait, 0), undefined, { signal: ended }).catch(() => undefined);
       // A failure cuts the wait short, unless every gateway has now had its turn.
-      const lastOfRound = (tries + 1) % this.#urls.length === 0;
+      const lastOfRound = (tries + 1) % order.length === 0;
       await (lastOfRound ? waited : Promise.race([waited, tried.then(() => sleep(0))]));
     }
     reject(failure("retry", ["no gateway answered in time", ...causes.values()].join("; ")));
   }
 
-  async #send(url: string, path: string, body: string | undefined, within: number, ended?: AbortSignal): Promise<Reply> {
+  async #send(url: string, { path, job, slow: within = tryTime }: Call<unknown>, body: string | undefined, ended: AbortSignal): Promise<Reply> {
     const stop = new AbortController();
     const timer = setTimeout(() => stop.abort(new Error(`no reply in ${within} ms`)), within);
     const abort = () => stop.abort();
-    ended?.addEventListener("abort", abort);
+    ended.addEventListener("abort", abort);
     let response: Response;
     let text: string;
     try {
@@ -116,18 +120,18 @@ export class Gateways {
       throw failure("retry", String((error as Error).cause ?? error));
     } finally {
       clearTimeout(timer);
-      ended?.removeEventListener("abort", abort);
+      ended.removeEventListener("abort", abort);
     }
-    return parse(response.status, text, url);
+    return parse(response.status, text, url, job);
   }
 }
 
-function parse(status: number, text: string, url: string): Reply {
+function parse(status: number, text: string, url: string, job?: string): Reply {
   let refusal: OncesigError | undefined;
   try {
     const reply = new Reply(JSON.parse(text));
     if (status === 200) return reply;
-    refusal = reply.refusal();
+    refusal = reply.refusal(job);
   } catch {
     // It is not from a gateway, so only the status says anything.
   }

@@ -1,6 +1,9 @@
 import { failure, type OncesigError } from "./errors.js";
 
-/** A JSON object from a gateway. A field that is absent reads as empty, and one of another type is an error. */
+// A gateway may give these before it has read which job a call is about.
+const aboutAnyCall = new Set(["retry", "invalid", "denied"]);
+
+/** A JSON object from a gateway. A field that is absent reads as empty, unless it is a list. One of another type is an error. */
 export class Reply {
   readonly #fields: Record<string, unknown>;
 
@@ -24,13 +27,17 @@ export class Reply {
   }
 
   list(name: string): Reply[] {
-    const value = this.#fields[name] ?? [];
+    const value = this.#fields[name];
     if (!Array.isArray(value)) throw failure("bad_reply", `${name} is not a list`);
     return value.map((item) => new Reply(item));
   }
 
-  refusal(): OncesigError | undefined {
+  /** Reads the refusal, if this is one, of a call about a job, or about none. Another call's gives `BadReply`. */
+  refusal(job = ""): OncesigError | undefined {
     const code = this.text("code");
-    return code ? failure(code, this.text("message"), this.text("field")) : undefined;
+    if (!code) return undefined;
+    const named = this.text("job");
+    if (named !== job && (named || !aboutAnyCall.has(code))) return failure("bad_reply", "the reply refuses another call");
+    return failure(code, this.text("message"), this.text("field"));
   }
 }

@@ -39,14 +39,14 @@ test("rounds slow down until the time is up, and the error names the cause", asy
 test("a final refusal has its own class, and is not sent again", async (t) => {
   const classes = { id_conflict: "IdConflict", denied: "Denied", cancelled: "Cancelled", not_found: "NotFound", wrong_job_space: "WrongJobSpace", newer: "OncesigError" };
   for (const [code, name] of Object.entries(classes)) {
-    const [first, second] = [await gateway(t, () => ({ code, field: "job" })), await gateway(t)];
+    const [first, second] = [await gateway(t, () => ({ code, field: "job", job: job.job })), await gateway(t)];
     await assert.rejects(clientOf([first, second]).sign(job), (error) => error.constructor === oncesig[name] && error.code === code && error.field === "job");
     assert.equal(second.got.length, 0);
   }
 });
 
 test("no call returns a signature that does not verify", async (t) => {
-  const other = signed({ message_hex: "00" });
+  const other = signed({ ...job, message_hex: "00" });
   const client = clientOf([await gateway(t, () => ({ ...other, outcome: "signed", results: [other] }))]);
   for (const call of ["sign", "lookup", "cancel"]) await assert.rejects(client[call](job), oncesig.BadReply);
   assert.ok((await client.signBatch([job]))[0] instanceof oncesig.BadReply);
@@ -62,16 +62,17 @@ test("no job goes to gateways with different stores", async (t) => {
 
 test("every job carries a job space and a name", async (t) => {
   const [ours, storeless] = [await gateway(t), await gateway(t, signAll, "")];
-  await clientOf([ours]).sign({ ...job, job: undefined });
+  await assert.rejects(clientOf([ours]).sign({ ...job, job: undefined }), oncesig.Invalid);
+  await clientOf([ours]).sign(job);
   await clientOf([ours], { jobSpace: "pinned" }).signBatch([job]);
   await clientOf([storeless]).sign(job);
-  assert.equal(ours.got[0].body.job, "");
+  assert.equal(ours.got[0].body.job, job.job);
   assert.deepEqual([ours.got[0].body, ours.got[1].body.requests[0], storeless.got[0].body].map((body) => body.job_space), ["ours", "pinned", "none"]);
 });
 
 test("a batch sends again only what got retry", async (t) => {
   const jobs = ["signed", "retry", "id_conflict"].map((name) => ({ job: name, key, message: Buffer.from(name) }));
-  const first = await gateway(t, (body) => ({ results: body.requests.map((r) => (r.job === "signed" ? signed(r) : { refusal: { code: r.job } })) }));
+  const first = await gateway(t, (body) => ({ results: body.requests.map((r) => (r.job === "signed" ? signed(r) : { refusal: { code: r.job, job: r.job } })) }));
   const second = await gateway(t);
   const results = await clientOf([first, second]).signBatch(jobs);
   assert.deepEqual(results.slice(0, 2), [signatureOf(jobs[0].message), signatureOf(jobs[1].message)]);
@@ -93,6 +94,23 @@ test("a job that is too large costs the others nothing", async (t) => {
   assert.deepEqual(next, signatureOf(job.message));
 });
 
+test("one job's error in a batch is never another's", async (t) => {
+  const odd = { crossed: { ...signed({ ...job, message_hex: "" }) }, refused: { refusal: { code: "cancelled", job: job.job } } };
+  const mixed = await gateway(t, (body) => ({ results: body.requests.map((r) => odd[r.job] ?? signed(r)) }));
+  const jobs = [{ key: `${key}\n` }, { job: 1n }, { path: "signed by its parent" }, { job: "crossed", message: Buffer.of() }, { job: "refused" }, {}];
+  const results = await clientOf([mixed]).signBatch(jobs.map((change) => ({ ...job, ...change })));
+  assert.deepEqual(results.map((result) => result.code ?? result), ["invalid", "invalid", "bad_reply", "bad_reply", "bad_reply", signatureOf(job.message)]);
+  assert.equal(mixed.got[0].body.requests.length, 4);
+});
+
+test("a call copies its jobs before it returns", async (t) => {
+  const client = clientOf([await gateway(t)]);
+  const list = [{ ...job, message: Buffer.from(job.message) }];
+  const calls = [client.sign(list[0]), client.signBatch(list)];
+  list.pop().message.fill(0);
+  assert.deepEqual(await Promise.all(calls), [signatureOf(job.message), [signatureOf(job.message)]]);
+});
+
 test("a message of another type is never sent as other bytes", async (t) => {
   const sound = await gateway(t);
   await assert.rejects(clientOf([sound]).sign({ ...job, message: new DataView(new ArrayBuffer(4)) }), TypeError);
@@ -106,7 +124,7 @@ test("a signal ends the wait", async (t) => {
 });
 
 test("keys are listed page by page, with the query encoded", async (t) => {
-  const pages = await gateway(t, (_, request) => (request.url.includes("cursor") ? { keys: [{ id: "b" }] } : { keys: [{ id: "a" }], next: "+/" }));
+  const pages = await gateway(t, (_, request) => (request.url.includes("cursor") ? { keys: [{ id: "b", group: "a b" }] } : { keys: [{ id: "a", group: "a b" }], next: "+/" }));
   const ids = [];
   for await (const found of clientOf([pages]).listKeys({ group: "a b" })) ids.push(found.id);
   assert.deepEqual(ids, ["a", "b"]);

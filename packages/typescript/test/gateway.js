@@ -7,7 +7,7 @@ import { text } from "node:stream/consumers";
 const pair = generateKeyPairSync("ed25519");
 export const key = Buffer.from(pair.publicKey.export({ format: "jwk" }).x, "base64url").toString("hex");
 export const signatureOf = (message) => new Uint8Array(sign(null, message, pair.privateKey));
-export const signed = (request) => ({ signature: Buffer.from(signatureOf(Buffer.from(request.message_hex, "hex"))).toString("base64") });
+export const signed = (request) => ({ job: request.job, key: request.key, signature: Buffer.from(signatureOf(Buffer.from(request.message_hex, "hex"))).toString("base64") });
 export const signAll = (body) => (body.requests ? { results: body.requests.map(signed) } : signed(body));
 
 // A reply with a `code` is sent as a refusal, and a number as a bare status.

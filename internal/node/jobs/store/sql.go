@@ -15,9 +15,10 @@ import (
 
 const table = "oncesig_gateway_jobs"
 
-// schema keeps the store's identity as the name of the one row that has no namespace.
+// schema keeps the store's identity as the name of the one row that has no namespace. IF NOT EXISTS
+// alone looks only in the first schema of the search path, and would hide a store in a later one.
 const schema = `SELECT pg_advisory_xact_lock(hashtext('` + table + `'));
-CREATE TABLE IF NOT EXISTS ` + table + ` (
+DO $$ BEGIN IF to_regclass('` + table + `') IS NULL THEN CREATE TABLE IF NOT EXISTS ` + table + ` (
 	written             timestamptz NOT NULL DEFAULT now(),
 	namespace           bytea NOT NULL,
 	name                bytea NOT NULL,
@@ -28,7 +29,7 @@ CREATE TABLE IF NOT EXISTS ` + table + ` (
 	outcome             bytea NOT NULL,
 	earlier_request_ids bytea[],
 	PRIMARY KEY (namespace, name)
-);`
+); END IF; END $$;`
 
 const columns = "namespace, name, digest, key, path, request_id, outcome"
 
