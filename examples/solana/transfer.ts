@@ -11,7 +11,7 @@ const [key, to, lamports] = process.argv.slice(2);
 if (!lamports) throw new Error("usage: transfer KEY TO LAMPORTS");
 
 const { ONCESIG_URL = "", ONCESIG_TOKEN = "", SOLANA_URL = "" } = process.env;
-const signer = await createSolanaSigner(new Client({ urls: ONCESIG_URL, token: ONCESIG_TOKEN }), key);
+const signer = await createSolanaSigner(new Client({ urls: ONCESIG_URL, token: ONCESIG_TOKEN, jobSpace: process.env.ONCESIG_JOB_SPACE }), key);
 const rpc = kit.createSolanaRpc(SOLANA_URL);
 
 const lifetime = (await rpc.getLatestBlockhash().send()).value;

@@ -222,6 +222,16 @@ func TestAStoreKeepsItsIdentityAndServesNoOther(t *testing.T) {
 	})
 }
 
+func TestMakingAStoreAgainAsAnotherUserHidesNone(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	s := d.makeStore(postgresPort)
+	d.execute("CREATE ROLE gateway LOGIN", "CREATE SCHEMA AUTHORIZATION gateway", "GRANT SELECT, INSERT, UPDATE ON oncesig_gateway_jobs TO gateway")
+	if again := makeStore(t, config.Jobs{Postgres: s.cfg.Postgres + " user=gateway"}); again.cfg.ID != s.cfg.ID {
+		t.Error("it made a second store in front of the first")
+	}
+}
+
 func TestAFileThatIsLostOrDamagedIsNoFreshStart(t *testing.T) {
 	t.Parallel()
 	for what, spoil := range map[string]func(jobStore) error{

@@ -57,6 +57,8 @@ func TestBothPackagesInstallAndGiveTheSameSignatures(t *testing.T) {
 	cluster.Must(err)
 	s.wantValid(key, "pay 5", printed[1])
 
+	space := s.run("", "bash", "-c", `curl -sf -H "Authorization: Bearer $ONCESIG_TOKEN" "$0/v1/coordinator" | jq -j .job_space`, cluster.Coordinators[0].URL())
+	s.env = append(s.env, "ONCESIG_JOB_SPACE="+space)
 	cluster.Kill(cluster.Coordinators[0])
 	blocks := regexp.MustCompile("(?s)```ts\n(.*?)```.*?```python\n(.*?)```").FindStringSubmatch(string(s.read("../../docs/packages.md")))
 	s.write("manual.mjs", blocks[1])

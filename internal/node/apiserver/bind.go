@@ -185,6 +185,8 @@ func fieldOf(m protoreflect.Message, name string) (protoreflect.FieldDescriptor,
 
 func (b *binder) field(m protoreflect.Message, field protoreflect.FieldDescriptor) *refusal.Refusal {
 	switch {
+	case field.Name() == "job_space":
+		return b.jobSpace(m, field)
 	case b.PeekKind() == 'n':
 		if nullIsEmpty[field.Name()] {
 			m.Set(field, protoreflect.ValueOfString(""))
@@ -198,6 +200,19 @@ func (b *binder) field(m protoreflect.Message, field protoreflect.FieldDescripto
 		set(m, field, value)
 	}
 	return no
+}
+
+// jobSpace refuses an empty or null one, as from a variable that is not set. The schema cannot tell those from none.
+func (b *binder) jobSpace(m protoreflect.Message, field protoreflect.FieldDescriptor) *refusal.Refusal {
+	value, no := b.scalar(field)
+	if no != nil {
+		return no
+	}
+	if value.String() == "" {
+		return refusal.Invalid("job_space", "it is empty; give that of GET /v1/coordinator, or leave it out to use any job store")
+	}
+	m.Set(field, value)
+	return nil
 }
 
 // set is m.Set, which costs more than reading the value, with a short cut for the fields of nearly every request.

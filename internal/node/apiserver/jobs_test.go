@@ -82,6 +82,8 @@ func TestAMistakenJobSignsNothing(t *testing.T) {
 		`"job":"` + r.id("a") + `"`:                  "job",
 		`"job":"a","request_id":"` + r.id("a") + `"`: "job",
 		`"job_space":"` + r.jobSpace() + `"`:         "job",
+		`"job":"a","job_space":""`:                   "job_space",
+		`"job":"a","job_space":null`:                 "job_space",
 		`"job":"a","approval":"AAAA"`:                "approval",
 		`"job":"a","tags":"AAAA"`:                    "tags",
 		`"job":"a","path":""`:                        "path",

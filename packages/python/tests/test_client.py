@@ -76,7 +76,7 @@ def test_a_call_goes_on_at_once_after_a_failure_and_the_next_begins_where_it_end
     dead, busy, balancer, sound = gateway(), gateway(lambda _: {"code": "retry"}), gateway(lambda _: 502), gateway()
     dead.shutdown()
     dead.server_close()
-    client = client_of(dead, busy, balancer, sound)
+    client = client_of(dead, busy, balancer, sound, job_space="ours")
     assert client.sign(JOB) == client.sign(JOB) == signature_of(JOB.message)
     assert [len(g.got) for g in (busy, balancer, sound)] == [1, 1, 2]
 

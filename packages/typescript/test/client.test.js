@@ -15,7 +15,7 @@ const clientOf = (gateways, settings) => new oncesig.Client({ urls: gateways.map
 test("a call goes on at once after a failure, and the next begins where it ended", async (t) => {
   const [dead, busy, balancer, sound] = await Promise.all([gateway(t), gateway(t, () => ({ code: "retry" })), gateway(t, () => 502), gateway(t)]);
   dead.close();
-  const client = clientOf([dead, busy, balancer, sound]);
+  const client = clientOf([dead, busy, balancer, sound], { jobSpace: "ours" });
   assert.deepEqual(await client.sign(job), signatureOf(job.message));
   await client.sign(job);
   assert.deepEqual([busy, balancer, sound].map((g) => g.got.length), [1, 1, 2]);

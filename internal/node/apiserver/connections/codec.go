@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
@@ -55,10 +56,30 @@ func (codec) Unmarshal(data mem.BufferSlice, target any) error {
 	if batch, ok := d.into.(*Batch); ok && batch.read(whole.ReadOnlyData()) {
 		return nil
 	}
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(whole.ReadOnlyData(), d.into); err != nil {
+	// A stream's caller is told which features it may use. Any other must learn that a field would have no effect.
+	_, streamed := d.into.ProtoReflect().Interface().(*pb.CallBatch)
+	ours := d.into.ProtoReflect().Descriptor().ParentFile() == pb.File_oncesig_v1_signer_proto
+	if err := (proto.UnmarshalOptions{DiscardUnknown: streamed || !ours}).Unmarshal(whole.ReadOnlyData(), d.into); err != nil {
 		d.no = refusal.Invalid("body", "not the protobuf message that this call takes, or its text is not UTF-8")
+	} else if hasUnknownField(d.into.ProtoReflect()) {
+		d.no = refusal.Invalid("body", "it has a field that this release does not know; upgrade this coordinator")
 	}
 	return nil
+}
+
+// hasUnknownField relies on the schema's having messages within a request only in lists.
+func hasUnknownField(m protoreflect.Message) bool {
+	fields := m.Descriptor().Fields()
+	for i := range fields.Len() {
+		if field := fields.Get(i); field.IsList() && field.Message() != nil {
+			for list, j := m.Get(field).List(), 0; j < list.Len(); j++ {
+				if hasUnknownField(list.Get(j).Message()) {
+					return true
+				}
+			}
+		}
+	}
+	return len(m.GetUnknown()) > 0
 }
 
 // joined has the buffers in which a message of several frames is put together. gRPC's

@@ -1,8 +1,10 @@
 package callers
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +23,7 @@ type jobFlags struct{ name, space string }
 func addJobFlags(cmd *cobra.Command) *jobFlags {
 	f := &jobFlags{}
 	cmd.Flags().StringVar(&f.name, "job", "", "your own `NAME` for the signature, which a gateway keeps, in place of a request ID")
-	cmd.Flags().StringVar(&f.space, "job-space", "", "use only gateways with this job `SPACE`, in place of that of the first to answer")
+	cmd.Flags().StringVar(&f.space, "job-space", "", "use only gateways with this job `SPACE`, without which all must answer, and agree ($ONCESIG_JOB_SPACE)")
 	return f
 }
 
@@ -29,7 +31,9 @@ func (f *jobFlags) given() bool { return f.name != "" || f.space != "" }
 
 func (f *jobFlags) subject() subject { return subject{Job: pasted(f.name)} }
 
-func (f *jobFlags) at(c *client.Client) *client.GatewayJobs { return c.GatewayJobs(f.space) }
+func (f *jobFlags) at(c *client.Client) *client.GatewayJobs {
+	return c.GatewayJobs(cmp.Or(f.space, os.Getenv("ONCESIG_JOB_SPACE")))
+}
 
 func (f *jobFlags) of(r client.Request) client.Job {
 	job := client.Job{ID: pasted(f.name), Key: r.Key, Message: r.Message}
