@@ -1,13 +1,17 @@
-# A worker that lists another store's gateway can sign a job twice
+# A worker that listed another store's gateway could sign a job twice
 
-State: no fix
+**Found by** a model tester.
 
-## How it shows
+A worker was not told its `job_space`, and its list had a gateway of another database or namespace that took the same token. If the right gateway was silent at its first call, it signed its jobs again there.
 
-A worker is not told its `job_space`, and its list has a gateway of another database or namespace that takes the same token. If the right gateway is silent at its first call, it learns the wrong space, and signs its jobs again there. A model tester found it through all three SDKs.
+**Cause.** The packages learnt the space from the gateways that answered within 240 ms, and Go from the first. Silence was taken for agreement.
 
-## Why it stays
+**Fix.** A client with no job space sends no job until every gateway on its list has answered, and with the same one. Its `retry` says to set the space.
 
-To the worker this looks just like two sound gateways of which one is down. It could wait for every gateway on its list, but then no worker could start while one is down, which breaks the promise that any gateway will do. Even that would not help a worker that lists only the wrong one. Only the worker's owner knows which store is meant, so the manual says to set `job_space`.
+Requiring the setting would also stop a worker whose whole list is wrong, unless its setting came from the same wrong place. But it would break every program that follows the manual, and the first example would need set-up. Such a worker, or one behind a balancer that mixes stores, still needs the setting to be safe.
 
-`TestAWorkerThatStartsAtAForeignGatewayGetsOneSignature` is expected to fail. It also shows that a worker which is told its space signs nothing there.
+**Cost.** A worker or a command with no job space cannot start while one of its gateways is down.
+
+**Test.** `TestAWorkerThatStartsAtAForeignGatewayGetsOneSignature` in `client`, and `TestEveryClientTakesOnlyItsOwnAnswers` in `test/interop`.
+
+State: fixed

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/node/config"
@@ -98,6 +99,18 @@ func TestAMistakenJobSignsNothing(t *testing.T) {
 	}
 	if calls := r.Calls.Load(); calls != 0 {
 		t.Errorf("%d calls reached the parties", calls)
+	}
+}
+
+func TestNoFieldOfALaterReleaseIsDropped(t *testing.T) {
+	r := newRig(t)
+	ctx, api := r.dial()
+	request := &pb.SignRequest{Key: r.key.String(), Message: []byte("hi")}
+	request.ProtoReflect().SetUnknown([]byte("\x7a\x01a"))
+	_, alone := api.Sign(ctx, request)
+	_, listed := api.SignBatch(ctx, &pb.SignBatchRequest{Requests: []*pb.SignRequest{request}})
+	if got := fmt.Sprint(alone, listed); strings.Count(got, "upgrade this coordinator") != 2 {
+		t.Errorf("got %s", got)
 	}
 }
 

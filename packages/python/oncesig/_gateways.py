@@ -136,7 +136,7 @@ class Gateways:
         method = "GET" if what.body is None else "POST"
         data = None if what.body is None else json.dumps(what.body).encode()
         try:
-            response = self._http.request(method, url, body=data, timeout=within, redirect=False)
+            response = self._pool().request(method, url, body=data, timeout=within, redirect=False)
         except urllib3.exceptions.HTTPError as error:
             raise failure("retry", f"{type(error).__name__}: {error}") from error
         return _parse(response.status, response.data, url, what.job)
