@@ -12,7 +12,6 @@ import (
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
-	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/node/config"
