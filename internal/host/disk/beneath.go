@@ -20,12 +20,16 @@ func CheckVolume(root, note string) error {
 func (d *Dir) NoteVolume(note string) error {
 	t := readTable()
 	list := noteAt(note)
-	own := realName(note) // a note is of no use for a volume that it lies on
+	own := realName(note)
 	var mounts []mount
-	for dir := realName(d.root); !within(dir, own); dir = filepath.Dir(dir) {
-		if m, elsewhere := t.describe(list.base, dir); elsewhere {
+	for dir := realName(d.root); dir != "."; dir = filepath.Dir(dir) {
+		m, elsewhere := t.describe(list.base, dir)
+		if !elsewhere {
+			continue
+		}
+		d.mounts = append(d.mounts, &heldMount{mount: m, list: list, holds: "."})
+		if !within(dir, own) { // a note is of no use for a volume that it lies on
 			mounts = append(mounts, m)
-			d.mounts = append(d.mounts, &heldMount{mount: m, list: list, holds: "."})
 		}
 	}
 	return list.write(mounts)

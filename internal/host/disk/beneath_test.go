@@ -72,15 +72,20 @@ func TestAVolumeThatHoldsTheNoteTooNeedsNone(t *testing.T) {
 }
 
 func TestNothingIsWrittenOnceTheVolumeBeneathHasGone(t *testing.T) {
-	m := newMachine(t, "etc")
-	m.mount("disk", "/", "my data")
-	d := open(t, m.root)
-	must(t, d.NoteVolume(m.note()))
-	must(t, d.Replace("results/a", nil))
-	m.mounts = nil
-	must(t, errors.Join(os.Rename(m.root, m.root+"-volume"), os.Mkdir(m.root, 0o700)))
-	if err := d.Replace("journal/b", nil); !errors.Is(err, ErrUnmounted) {
-		t.Errorf("got %v", err)
+	for _, note := range []string{"etc/note", "my data/note"} {
+		m := newMachine(t, "etc")
+		m.mount("disk", "/", "my data")
+		d := open(t, m.root)
+		must(t, d.NoteVolume(filepath.Join(m.base, note)))
+		must(t, d.Replace("results/a", nil))
+		m.mounts = nil
+		must(t, errors.Join(os.Rename(m.root, m.root+"-volume"), os.Mkdir(m.root, 0o700)))
+		if err := d.Replace("journal/b", nil); !errors.Is(err, ErrUnmounted) {
+			t.Errorf("with the note at %s, a write gives %v", note, err)
+		}
+		if _, err := d.Volume("results"); !errors.Is(err, ErrUnmounted) {
+			t.Errorf("with the note at %s, a measurement gives %v", note, err)
+		}
 	}
 }
 

@@ -119,7 +119,8 @@ func TestNothingIsReadOrWrittenWhileAVolumeIsAway(t *testing.T) {
 	must(t, os.Remove(filepath.Join(point, "b")))
 	_, read := d.Read("results/a")
 	_, listed := d.List("results")
-	for i, err := range []error{during, read, listed, d.Replace("results/c", nil), d.Append("results/d", nil, true), d.Remove("results/a")} {
+	_, measured := d.Volume("results")
+	for i, err := range []error{during, read, listed, measured, d.Replace("results/c", nil), d.Append("results/d", nil, true), d.Remove("results/a")} {
 		if !errors.Is(err, ErrUnmounted) {
 			t.Errorf("call %d gives %v", i, err)
 		}

@@ -12,12 +12,12 @@ import (
 )
 
 // Volume implements host.Disk.
-func (d *Dir) Volume(dir string) (host.Volume, error) {
-	path, err := d.path(dir)
-	if err != nil {
-		return host.Volume{}, err
-	}
-	return VolumeOf(path)
+func (d *Dir) Volume(dir string) (v host.Volume, err error) {
+	err = d.onVolume(filepath.Clean(dir), func(path string) error {
+		v, err = VolumeOf(path)
+		return err
+	})
+	return v, err
 }
 
 // VolumeOf describes the file system that holds a directory, or would if it were made.
