@@ -40,11 +40,11 @@ func (p *Party) Drain(done func(error)) {
 		case ended:
 		case p.space.Failing() != "":
 			end(errors.New(p.space.Failing()))
-		case p.needed() || p.awaited():
+		case p.mustStay():
 			p.host.After(presence.Period, check)
 		default:
 			p.leave(func() bool { return ended }, func(err error) {
-				if err != nil || !p.needed() && !p.awaited() {
+				if err != nil || !p.mustStay() {
 					end(err)
 				}
 				check()
@@ -85,6 +85,8 @@ func (p *Party) leave(abandoned func() bool, done func(error)) {
 	p.host.After(drainQuiet, check)
 }
 
+func (p *Party) mustStay() bool { return p.needed() || p.awaited() || p.unsaved() != "" }
+
 // needed reports whether the party signs, and the others could not without it.
 func (p *Party) needed() bool { return p.notSigning() == "" && !p.dispensable() }
 
@@ -102,7 +104,7 @@ func (p *Party) undrained() error {
 	if waiting, away := p.rebuilding(p.host.Now()); waiting && away != 0 {
 		return fmt.Errorf("it holds shares of signatures that are not yet stored, and cannot rebuild them while parties %v are out of reach", away)
 	}
-	return errors.New(cmp.Or(p.space.Hung(), "its work is not yet done and on its disk"))
+	return errors.New(cmp.Or(p.space.Hung(), p.unsaved(), "its work is not yet done and on its disk"))
 }
 
 // awaitRetries waits for requests that were left unfinished by a given time. A takeover

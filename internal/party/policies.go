@@ -37,7 +37,10 @@ type policies struct {
 }
 
 // keeping is the state of one file that follows something in memory.
-type keeping struct{ busy, behind bool }
+type keeping struct {
+	busy, behind bool
+	err          error // of the last write
+}
 
 // snapshot is what a file should hold now. A job calls text, and a step calls synced once that is on disk.
 type snapshot struct {
@@ -54,7 +57,7 @@ func (p *Party) keep(k *keeping, name string, take func() snapshot) {
 	now, disk := take(), p.policies.disk
 	var err error
 	p.host.Work(host.IO, func() { err = disk.Replace(name, now.text()) }, func() {
-		if k.busy = false; err != nil {
+		if k.busy, k.err = false, err; err != nil {
 			p.host.Log().Warn("a copy of a signed file cannot be written", "file", name, "error", err)
 			p.host.After(5*time.Second, func() { p.keep(k, name, take) })
 			return

@@ -59,7 +59,7 @@ func (p *Party) Status() status.Party {
 	s.KeysMemoryBytes = p.keys.Memory()
 	s.KeysRoomBytes = p.cfg.Tuning.KeysMemory
 	s.KeyObstacles = p.keys.Obstacles()
-	s.LostTranscripts = p.keys.LostTranscripts()
+	s.LostTranscripts, s.Unstored = p.keys.LostTranscripts(), p.unstored()
 	s.ManifestRevision = p.policies.History().Latest().Revision
 	s.HandoverEnd, s.Succeeded = p.policies.ending, p.keys.Succeeded()
 	for peer := range p.copier.Uncopied().All() {

@@ -33,6 +33,8 @@ func TestASuccessorRecoversFromADamagedBackupAsTheManualSays(t *testing.T) {
 	one := next.Party(1).Config
 	damaged := c.file("damaged")
 	accepted := c.file("accepted")
+	sound := c.file("sound")
+	c.does("backup", "export", "--config", one, sound)
 	c.does("backup", "export", "--config", one, damaged)
 	for _, file := range c.bySize(damaged)[:2] {
 		c.Must(os.Truncate(file, 100))
@@ -52,10 +54,15 @@ func TestASuccessorRecoversFromADamagedBackupAsTheManualSays(t *testing.T) {
 	c.awaitMove(c.api)
 	c.awaitOutput(false, "succession run", 1, "keys", "create", "--group", "other", "--timeout", "1s", "spare")
 	c.refuses(short, "succession", "check", "--config", one, "--backup", accepted)
+	list := c.file("keys")
+	c.Must(os.WriteFile(list, []byte(spare[0].ID.String()), 0o600))
+	check := []string{"succession", "check", "--config", one, "--keys", list, "--backup"}
+	c.refuses("the party lacks 1 of the backup's transcripts", append(check, sound)...)
 
 	c.handOver(next)
 	c.awaitOutput(true, spare[0].ID.String(), 1, "keys", "create", "--group", "other", "spare", "fresh")
 	c.awaitOutput(true, "that is all", 1, "backup", "export", "--config", one, accepted)
+	c.awaitOutput(true, "may be retired", 1, append(check, accepted)...)
 
 	// Without any copy of the handover's end, the backup is not called whole even once its loss is accepted.
 	indexes, err := filepath.Glob(filepath.Join(accepted, "index*"))

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -41,6 +42,7 @@ type Disk struct {
 	used     int64
 	capacity int64
 	syncErr  error
+	readOnly string // a directory
 }
 
 var _ host.Disk = (*Disk)(nil)
@@ -96,6 +98,9 @@ func (d *Disk) ReadAt(name string, b []byte, offset int64) error {
 func (d *Disk) Replace(name string, data []byte) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if err := d.refusal(name); err != nil {
+		return err
+	}
 	if d.used+int64(len(data)) > d.capacity {
 		return fmt.Errorf("write %s: %w", name, ErrFull)
 	}
@@ -152,6 +157,9 @@ func (d *Disk) Patch(name string, offset int64, data []byte, check func(size int
 func (*Disk) Uncache(string, int64) {}
 
 func (d *Disk) append(name string, data []byte, sync bool) error {
+	if err := d.refusal(name); err != nil {
+		return err
+	}
 	f, exists := d.files[name]
 	fits := min(int64(len(data)), max(d.capacity-d.used, 0))
 	if len(f.data)+int(fits) > cap(f.data) {
@@ -241,7 +249,7 @@ func (d *Disk) Twin() *Disk {
 	twin := d.Snapshot()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	twin.capacity, twin.syncErr = d.capacity, d.syncErr
+	twin.capacity, twin.syncErr, twin.readOnly = d.capacity, d.syncErr, d.readOnly
 	return twin
 }
 
@@ -302,4 +310,18 @@ func (d *Disk) FailSyncs(err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.syncErr = err
+}
+
+// SetReadOnly refuses new data under a directory. An empty name ends the fault.
+func (d *Disk) SetReadOnly(dir string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.readOnly = dir
+}
+
+func (d *Disk) refusal(name string) error {
+	if strings.HasPrefix(name, d.readOnly+"/") {
+		return &fs.PathError{Op: "write", Path: name, Err: fs.ErrPermission}
+	}
+	return nil
 }

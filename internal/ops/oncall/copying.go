@@ -3,32 +3,40 @@ package oncall
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
-func copying(from []int, copied uint64) string {
-	return fmt.Sprintf("copying signatures from parties %v (%s so far)", from, humanize.Comma(int64(copied)))
+func soFar(p status.Party) string {
+	return fmt.Sprintf(" (%s so far)", humanize.Comma(int64(p.Storage.CopiedTotal)))
 }
 
-// stillCopying says why a party may lack signatures that only one other disk has (rule 30). That is no reason
-// to keep it running. Nor is it one to keep a party down whose signatures it waits for, if that costs no disk.
-func stillCopying(p status.Party, cell status.Cell, r Restart) string {
+// firstGap says why a party's disk may lack something that only one other has (rules 30 and 37). That is no reason to keep
+// that party running, unless what it has lost may be lost to all. Nor is it one to keep a party down that it waits for, if that costs no disk.
+func (r Restart) firstGap(p status.Party, cell status.Cell) string {
 	down := !serves(cell, r.Party)
-	from := slices.DeleteFunc(slices.Clone(p.Storage.CopyingFrom), func(peer int) bool {
-		return slices.Contains(r.Gone, peer) || peer == r.Party && down && r.DiskSettled
-	})
-	if p.Party == r.Party || len(from) == 0 {
-		return ""
+	for _, gap := range p.Gaps() {
+		awaited := slices.DeleteFunc(slices.Clone(gap.From), func(peer int) bool {
+			return slices.Contains(r.Gone, peer) || peer == r.Party && down && r.DiskSettled
+		})
+		if len(gap.From) > 0 && len(awaited) == 0 || p.Party == r.Party && (gap.State != status.Lost || !p.Ready) {
+			continue
+		}
+		gap.From = awaited
+		reason := plain(strings.TrimPrefix(gap.String(), "it "))
+		if gap.Of == status.Signatures && gap.State == status.Copying {
+			reason += soFar(p)
+		}
+		if down && slices.Contains(awaited, r.Party) {
+			reason += fmt.Sprintf(", and party %d's disk may have the only copy of some: "+
+				"start it on that disk (--disk kept), or say that the disk is beyond recovery (--disk lost)", r.Party)
+		}
+		return reason
 	}
-	reason := "is still " + copying(from, p.Storage.CopiedTotal)
-	if down && slices.Contains(from, r.Party) {
-		reason += fmt.Sprintf(", and party %d's disk may have the only copy of some: "+
-			"start it on that disk (--disk kept), or say that the disk is beyond recovery (--disk lost)", r.Party)
-	}
-	return reason
+	return ""
 }
 
 // serves reports whether a party's signatures can be copied before it is restarted.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -29,14 +30,9 @@ func KeysHeld(ctx context.Context, own Admin, self ident.Peer) (*status.Party, e
 			return nil, fmt.Errorf("only this party can ask the cluster which keys there are: %w", err)
 		case party.Party != int(self.Party) || party.Cell != int(self.Cell):
 			return nil, fmt.Errorf("something other than this party answers at %s", own)
-		case party.KeysInStep:
-			return party, nil
-		case time.Now().After(deadline) && party.Reason != "":
-			return party, fmt.Errorf("the party is not ready: %s", party.Reason)
-		case time.Now().After(deadline) && party.KeysUnheard != "":
-			return party, fmt.Errorf("parties %s have not been heard in full since this one started, and may have keys that the others have lost", party.KeysUnheard)
-		case time.Now().After(deadline):
-			return party, errors.New("the party is still copying keys from the others, or cannot reach enough of its own cell, or its twin in one of the two lowest cells")
+		}
+		if err := ReadyForBackup(party); err == nil || time.Now().After(deadline) {
+			return party, err
 		}
 		select {
 		case <-ctx.Done():
@@ -44,4 +40,21 @@ func KeysHeld(ctx context.Context, own Admin, self ident.Peer) (*status.Party, e
 		case <-time.After(100 * time.Millisecond):
 		}
 	}
+}
+
+// ReadyForBackup fails unless a party's answer at /keys shows its disk to have all that belongs in a backup.
+// The transcripts that it has lost are left out, since a backup is compared with the list of those.
+func ReadyForBackup(party *status.Party) error {
+	i := slices.IndexFunc(party.Unstored, func(gap status.Gap) bool { return gap.Of != status.Signatures && gap.Of != status.AuditRecords })
+	switch {
+	case party.KeysInStep && i < 0:
+		return nil
+	case party.Reason != "":
+		return fmt.Errorf("the party is not ready: %s", party.Reason)
+	case party.KeysUnheard != "":
+		return fmt.Errorf("parties %s have not been heard in full since this one started, and may have keys that the others have lost", party.KeysUnheard)
+	case i >= 0:
+		return fmt.Errorf("the party's disk is not complete: %v", party.Unstored[i])
+	}
+	return errors.New("the party is still copying keys from the others, or cannot reach enough of its own cell, or its twin in one of the two lowest cells")
 }

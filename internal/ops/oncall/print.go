@@ -121,7 +121,7 @@ func state(p status.Party) string {
 	case p.Draining:
 		return "draining"
 	case p.Ready && len(p.Storage.CopyingFrom) > 0:
-		return "ready, and " + copying(p.Storage.CopyingFrom, p.Storage.CopiedTotal)
+		return fmt.Sprintf("ready, and copying signatures from parties %v%s", p.Storage.CopyingFrom, soFar(p))
 	case p.Ready:
 		return "ready"
 	}

@@ -17,7 +17,7 @@ type Restart struct {
 }
 
 // Obstacles lists why restarting a party now could fail requests or lose a reserve, or replacing
-// its disk could lose signatures.
+// its disk could lose anything that is stored.
 //
 // A reserve needs all but one of its witnesses, so it survives one restart at a
 // time, and only once it has moved to a panel that includes the last to restart.
@@ -56,7 +56,7 @@ func Obstacles(c *status.Cluster, r Restart) (reasons []string) {
 			case len(answers) > 1:
 				note("party %d is forked", number)
 			default:
-				reason := cmp.Or(obstacle(answers[0], cell, party, gone), stillCopying(answers[0], cell, r))
+				reason := cmp.Or(obstacle(answers[0], cell, party, gone), r.firstGap(answers[0], cell))
 				if reason != "" {
 					note("party %d %s", number, reason)
 				}
@@ -68,9 +68,6 @@ func Obstacles(c *status.Cluster, r Restart) (reasons []string) {
 
 func obstacle(p status.Party, cell status.Cell, restarting int, gone []int) string {
 	switch {
-	case p.LostTranscripts > 0 && (p.Party != restarting || p.Ready):
-		return fmt.Sprintf("has lost %d key transcripts, so a party that comes back on a new disk may get no shares of their keys "+
-			"(docs/runbook.md#transcripts_lost)", p.LostTranscripts)
 	case p.Party == restarting && (p.Draining || !p.Ready):
 		return "" // it has nothing more to give
 	case p.Draining:

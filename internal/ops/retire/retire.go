@@ -108,7 +108,7 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	var left *backup.KeyList
 	var leftErr error
 	if old != nil {
-		left, leftErr = x.verify(ctx, old, x.OldBackup, "--old-backup")
+		left, leftErr = x.verify(ctx, old, x.OldBackup, "--old-backup", old.covered)
 		add("the old backup is sound, and has all that the old party has", leftErr)
 		add("the old party's audit record is exported", old.exported(ctx, x.OldAudit))
 		add("the old party's results have expired", old.quiet(x.OldKeep, now))
@@ -119,9 +119,14 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	if old != nil {
 		add("the successor undoes no change to the old epoch", next.inForce.Upholds(old.inForce))
 	}
-	add("the handover has ended, and the new party is ready", oncall.Admin(next.cfg.Admin).PartyReady(ctx))
-	held, err := x.verify(ctx, next, x.Backup, "--backup")
-	add("the new backup is sound, and has all that the new party has", err)
+	unready := oncall.Admin(next.cfg.Admin).PartyReady(ctx)
+	add("the handover has ended, and the new party is ready", unready)
+	compare := next.covered
+	if unready == nil { // the lists are compared with the backup, so the party must have all of that
+		compare = oncall.AskHolding(ctx, next.Operator, &next.cfg).Compare
+	}
+	held, err := x.verify(ctx, next, x.Backup, "--backup", compare)
+	add("the new backup is sound, and has just what the new party has", err)
 	if old != nil {
 		add(fmt.Sprintf("it has the %d keys of the old backup", left.Len()), cmp.Or(leftErr, inherits(held, left)))
 	}
@@ -141,7 +146,7 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 }
 
 // verify returns the keys of a backup, or as many as it could read.
-func (x Evidence) verify(ctx context.Context, s *side, dir, flag string) (*backup.KeyList, error) {
+func (x Evidence) verify(ctx context.Context, s *side, dir, flag string, compare func(context.Context, *backup.Report) error) (*backup.KeyList, error) {
 	if dir == "" {
 		return new(backup.KeyList), fmt.Errorf("give %s", flag)
 	}
@@ -151,6 +156,12 @@ func (x Evidence) verify(ctx context.Context, s *side, dir, flag string) (*backu
 	if err != nil {
 		return new(backup.KeyList), err
 	}
+	held, readErr := report.Held(ctx)
+	return held, cmp.Or(errors.Join(report.Problems...), readErr, report.Err(), report.Short(), compare(ctx, report))
+}
+
+// covered fails unless a backup has all that is in the data directory of a party, which need not be running.
+func (s *side) covered(_ context.Context, report *backup.Report) error {
 	own, err := s.Survey(os.DirFS(s.cfg.DataDir))
 	difference, compareErr := report.Compare(own)
 	if difference.Lacking > 0 {
@@ -158,8 +169,7 @@ func (x Evidence) verify(ctx context.Context, s *side, dir, flag string) (*backu
 	} else if err == nil && own.Len() == 0 { // its volume may only be unmounted
 		err = fmt.Errorf("%w: %s", backup.ErrNoKeys, s.cfg.DataDir)
 	}
-	held, readErr := report.Held(ctx)
-	return held, cmp.Or(errors.Join(report.Problems...), compareErr, readErr, err, report.Err(), report.Short())
+	return cmp.Or(compareErr, err)
 }
 
 // shortfall counts the keys that a successor does not have as it should.

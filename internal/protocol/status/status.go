@@ -92,6 +92,8 @@ type Party struct {
 	JournalLength uint64  `json:"journal_length"`
 	DiskBytes     int64   `json:"disk_bytes"`
 	Storage       Storage `json:"storage"`
+	// Unstored is those of its [Party.Gaps] that no other field shows.
+	Unstored []Gap `json:"unstored,omitempty"`
 
 	SpendsTotal    uint64  `json:"spends_total"`
 	SharesTotal    uint64  `json:"shares_total"`

@@ -228,6 +228,7 @@ func (s *storm) failDisk(p *process) {
 func (d *disk) mend() {
 	d.SetCapacity(memdisk.Unlimited)
 	d.FailSyncs(nil)
+	d.SetReadOnly("")
 }
 
 func (s *storm) makeKey(*process) {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/node/config"
@@ -22,7 +21,6 @@ import (
 	"keelway.example/oncesig/internal/ops/retire"
 	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/protocol/service"
-	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -120,9 +118,9 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		history := storedHistory(o, cfg.DataDir)
 		o.Manifest, o.Successor = history.Latest(), history.Successor()
 		o.Progress = command.Progress(cmd.ErrOrStderr())
-		var before holding
+		var before *oncall.Holding
 		if !offline { // first, so that keys made meanwhile do not count against the backup
-			before = askHolding(cmd.Context(), o, &cfg)
+			before = oncall.AskHolding(cmd.Context(), o, &cfg)
 		}
 		report, err := act(cmd, o, cfg.DataDir, args[0])
 		if errors.Is(err, backup.ErrNoBackup) {
@@ -137,10 +135,17 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err := judgeBackup(cmd, verb, offline, report); err != nil || offline {
 			return err
 		}
-		if o.Successor != nil && !report.Succeeded() {
-			return errors.New("the backup does not say that this epoch has a successor, so a party that is restored from it would make keys again; export again")
+		if err := before.Compare(cmd.Context(), report); errors.Is(err, oncall.ErrUncompared) {
+			return fmt.Errorf("%w; mend that, or pass --offline to accept it as it is", err)
+		} else if err != nil {
+			return err
 		}
-		return compareBackup(cmd, report, before, func() holding { return askHolding(cmd.Context(), o, &cfg) })
+		holder := "the cluster holds"
+		if before.Party.Succeeded {
+			holder = "this epoch holds; it has a successor, whose keys need a backup of their own"
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "that is all %d keys that %s\n", before.Party.Keys, holder)
+		return nil
 	}
 	return cmd
 }
@@ -152,57 +157,6 @@ func storedHistory(o backup.Operator, dataDir string) manifest.History {
 		history, _ = history.With(m)
 	}
 	return history
-}
-
-// holding is what a party had, and why it is not known to have been in step with the others.
-type holding struct {
-	*status.Party
-	backup.Holding
-	err error
-}
-
-func askHolding(ctx context.Context, o backup.Operator, cfg *config.Party) (h holding) {
-	h.Party, h.err = oncall.KeysHeld(ctx, oncall.Admin(cfg.Admin), ident.Peer{Cell: o.Cell, Party: o.Secret.Number})
-	// A damaged log matters only if it hides something.
-	var unread error
-	if h.Holding, unread = o.Survey(os.DirFS(cfg.DataDir)); h.err == nil && h.Len() < h.KeyTranscripts {
-		h.err = errors.Join(fmt.Errorf("%s shows only %d of the party's %d transcripts", cfg.DataDir, h.Len(), h.KeyTranscripts), unread)
-	}
-	return h
-}
-
-// compareBackup fails unless a backup and the cluster have the same keys. A backup outlives
-// every disk, so it is also what notices that all the parties have lost some.
-func compareBackup(cmd *cobra.Command, r *backup.Report, held holding, askAgain func() holding) error {
-	difference, err := r.Compare(held.Holding)
-	if err != nil {
-		return err
-	}
-	if held.err == nil && difference.Lacking+difference.Behind > 0 {
-		return fmt.Errorf("the backup lacks keys, or word that they are confirmed: the cluster holds %d in %d transcripts; export again, "+
-			"after restarting the party if its files were damaged", held.Keys, held.KeyTranscripts)
-	}
-	if held.err == nil && difference.Beyond > 0 { // they may have been made meanwhile
-		held = askAgain()
-		difference, err = r.Compare(held.Holding)
-	}
-	switch beyond := difference.Beyond; {
-	case err != nil:
-		return err
-	case held.err != nil && held.Party != nil && beyond > 0:
-		return fmt.Errorf("the party lacks %d of the backup's transcripts, so unless another has them the cluster has lost keys; keep this backup; %w", beyond, held.err)
-	case held.err != nil:
-		return fmt.Errorf("the backup may lack keys: %w; mend that, or pass --offline to accept it as it is", held.err)
-	case beyond > 0:
-		return fmt.Errorf("the cluster has lost keys: no party that is up has %d of the backup's transcripts; "+
-			"make no key, keep this backup, and run `oncesig backup restore`", beyond)
-	}
-	holder := "the cluster holds"
-	if held.Succeeded {
-		holder = "this epoch holds; it has a successor, whose keys need a backup of their own"
-	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "that is all %d keys that %s\n", held.Keys, holder)
-	return nil
 }
 
 func printBackupKeys(ctx context.Context, out io.Writer, r *backup.Report) error {

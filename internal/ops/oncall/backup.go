@@ -1,0 +1,70 @@
+package oncall
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/keys/backup"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/protocol/status"
+)
+
+// Holding is what a party had at some time, which a backup should have too.
+type Holding struct {
+	Party *status.Party // nil if it did not answer
+
+	operator backup.Operator
+	cfg      *config.Party
+	stored   backup.Holding
+	err      error // why it is not known to have been in step with the others
+}
+
+// AskHolding asks an operator's running party, and reads its data directory.
+func AskHolding(ctx context.Context, o backup.Operator, cfg *config.Party) *Holding {
+	h := &Holding{operator: o, cfg: cfg}
+	h.Party, h.err = KeysHeld(ctx, Admin(cfg.Admin), ident.Peer{Cell: o.Cell, Party: o.Secret.Number})
+	// A damaged log matters only if it hides something.
+	var unread error
+	if h.stored, unread = o.Survey(os.DirFS(cfg.DataDir)); h.err == nil && h.stored.Len() < h.Party.KeyTranscripts {
+		h.err = errors.Join(fmt.Errorf("%s shows only %d of the party's %d transcripts", cfg.DataDir, h.stored.Len(), h.Party.KeyTranscripts), unread)
+	}
+	return h
+}
+
+// Compare fails unless a backup and the cluster have the same keys. A backup outlives
+// every disk, so it is also what notices that all the parties have lost some.
+func (h *Holding) Compare(ctx context.Context, r *backup.Report) error {
+	if h.operator.Successor != nil && !r.Succeeded() {
+		return errors.New("the backup does not say that this epoch has a successor, so a party that is restored from it would make keys again; export again")
+	}
+	difference, err := r.Compare(h.stored)
+	if err != nil {
+		return err
+	}
+	if h.err == nil && difference.Lacking+difference.Behind > 0 {
+		return fmt.Errorf("the backup lacks keys, or word that they are confirmed: the cluster holds %d in %d transcripts; export again, "+
+			"after restarting the party if its files were damaged", h.Party.Keys, h.Party.KeyTranscripts)
+	}
+	if h.err == nil && difference.Beyond > 0 { // they may have been made meanwhile
+		*h = *AskHolding(ctx, h.operator, h.cfg)
+		difference, err = r.Compare(h.stored)
+	}
+	switch beyond := difference.Beyond; {
+	case err != nil:
+		return err
+	case h.err != nil && h.Party != nil && beyond > 0:
+		return fmt.Errorf("the party lacks %d of the backup's transcripts, so unless another has them the cluster has lost keys; keep this backup; %w", beyond, h.err)
+	case h.err != nil:
+		return fmt.Errorf("%w: %w", ErrUncompared, h.err)
+	case beyond > 0:
+		return fmt.Errorf("the cluster has lost keys: no party that is up has %d of the backup's transcripts; "+
+			"make no key, keep this backup, and run `oncesig backup restore`", beyond)
+	}
+	return nil
+}
+
+// ErrUncompared means that the party could not say what a backup should have.
+var ErrUncompared = errors.New("the backup may lack keys or freezes")

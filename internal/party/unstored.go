@@ -1,0 +1,43 @@
+package party
+
+import (
+	"slices"
+
+	"keelway.example/oncesig/internal/protocol/status"
+)
+
+// unstored asks, of each kind of data, why the disk may not have all of it (rule 37).
+func (p *Party) unstored() []status.Gap {
+	return slices.Concat(
+		p.keys.Unstored(),
+		p.policies.unstored(),
+		refused(status.Signatures, p.results.Err()),
+		refused(status.AuditRecords, p.journal.Err()),
+	)
+}
+
+func refused(of status.Data, err error) []status.Gap {
+	if err == nil {
+		return nil
+	}
+	return status.Unwritten(of, err)
+}
+
+// unsaved says what a stop would lose from the party's RAM, or nothing.
+func (p *Party) unsaved() string {
+	for _, gap := range p.unstored() {
+		if gap.State == status.Unsaved {
+			return gap.Cause
+		}
+	}
+	return ""
+}
+
+func (ps *policies) unstored() []status.Gap {
+	for _, k := range append(ps.copies[:], ps.manifests) {
+		if k.busy || k.err != nil {
+			return status.Unwritten(status.Policies, k.err)
+		}
+	}
+	return nil
+}
