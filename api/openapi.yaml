@@ -365,7 +365,7 @@ paths:
           description: Success.
         default:
           $ref: '#/components/responses/Refusal'
-      summary: Undoes Freeze. It is safe to repeat.
+      summary: Ends the freezes that the marks name, and no later one. It is safe to repeat. If a target was frozen again since its mark, the call gets id_conflict.
   /v1/vouchers:
     post:
       operationId: VouchKeys
@@ -532,6 +532,12 @@ components:
     FreezeResponse:
       description: How firmly a freeze or thaw holds.
       properties:
+        marks:
+          description: For each target, in order, the 12 bytes that name the freeze. A thaw needs them.
+          items:
+            format: byte
+            type: string
+          type: array
         receipts:
           description: For a request with tags, the parties' signatures that they have it on disk.
           items:
@@ -543,20 +549,25 @@ components:
       required:
         - withstands
         - receipts
+        - marks
       type: object
     FreezeState:
       description: Whether one target is frozen.
       properties:
         frozen:
-          description: This is about the target alone. A path is also stopped while its key is frozen.
+          description: Whether a freeze stops it signing. A request with tags is told only of the target's own, so it must name a path's key too.
+          type: boolean
+        inherited:
+          description: Whether it is a path that is frozen only because its key is.
           type: boolean
         mark:
-          description: The 12 bytes that name its latest freeze; zeros if it has had none.
+          description: The 12 bytes that name its own latest freeze; zeros if it has had none.
           format: byte
           type: string
       required:
         - frozen
         - mark
+        - inherited
       type: object
     FreezeTarget:
       description: A key with all its children or, with a path, one child.
@@ -568,15 +579,11 @@ components:
           description: The key's label, for the bearer of a gateway's token.
           type: string
         mark:
-          description: The 12 bytes that name the new freeze, or the one to thaw. The bearer of a token may omit all.
+          description: The target's latest mark, as Freeze or GetFreezes gave it. A thaw needs it. A freeze need not have it; one that does gets id_conflict if a later freeze has been thawed. With tags, a freeze gives its new mark instead.
           format: byte
           type: string
         path:
           type: string
-      required:
-        - key
-        - label
-        - mark
       type: object
     GetFreezesResponse:
       description: The state of each target, in the same order.

@@ -15,7 +15,7 @@ type Code = line.Code
 const (
 	// ErrRetry means that the request may or may not have been signed. Send the same ID again.
 	ErrRetry = Code(service.Retry)
-	// ErrConflict means that the ID is bound to another key or message.
+	// ErrConflict means that the ID is bound to another key or message, or that a later freeze overtook a thaw.
 	ErrConflict = Code(service.Conflict)
 	// ErrOutcomeUnknown means that every party has forgotten the ID, so nobody can tell
 	// any more whether it was signed. Send the same message under a new ID.

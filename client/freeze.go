@@ -31,38 +31,66 @@ const freezesAtOnce = 4
 func (c *Client) Freeze(ctx context.Context, group string, targets ...Target) (withstands int, _ error) {
 	var nonce freeze.Nonce
 	rand.Read(nonce[:])
-	return c.changeFreezes(ctx, group, targets, func(q freeze.Query, now freeze.States) freeze.Change { return q.Freezing(now, nonce) })
-}
-
-// Thaw undoes Freeze. Thawing a key does not thaw the paths that were frozen by themselves.
-func (c *Client) Thaw(ctx context.Context, group string, targets ...Target) (withstands int, _ error) {
-	return c.changeFreezes(ctx, group, targets, freeze.Query.Thawing)
-}
-
-// Frozen reports whether each target is itself frozen. With an [Identity] that takes a threshold
-// of parties' signatures, and with a token it is the gateway's word.
-func (c *Client) Frozen(ctx context.Context, group string, targets ...Target) ([]bool, error) {
-	var frozen sync.Map
-	err := eachQuery(group, targets, func(q freeze.Query) error {
-		now, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*freeze.States, error) {
-			now, err := c.freezeStates(ctx, api, q)
-			return &now, err
+	return eachChange(group, targets, func(q freeze.Query) (*pb.FreezeResponse, error) {
+		return unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
+			return c.tryFreeze(ctx, api, q, nonce)
 		})
-		for i := 0; i < len(q.Targets) && err == nil; i++ {
-			if (*now)[i].Frozen() {
-				frozen.Store(q.Targets[i], nil)
-			}
-		}
-		return err
 	})
+}
+
+// Thaw first asks which freezes the targets have, and then ends those and no later one. If a target is frozen again
+// meanwhile, it stays so, and the error is [ErrConflict]. Thawing a key does not thaw the paths that were frozen by themselves.
+func (c *Client) Thaw(ctx context.Context, group string, targets ...Target) (withstands int, _ error) {
+	seen, err := c.statesOf(ctx, group, targets)
+	if err != nil {
+		return 0, err
+	}
+	return eachChange(group, targets, func(q freeze.Query) (*pb.FreezeResponse, error) {
+		states := make(freeze.States, len(q.Targets))
+		for i, t := range q.Targets {
+			states[i] = seen[t]
+		}
+		return unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
+			return c.sendChange(ctx, api, q.Thawing(states))
+		})
+	})
+}
+
+// Frozen reports whether a freeze stops each target: its own or, for a path, its key's. With an
+// [Identity] that takes a threshold of parties' signatures, and with a token it is the gateway's word.
+func (c *Client) Frozen(ctx context.Context, group string, targets ...Target) ([]bool, error) {
+	asked := slices.Clone(targets)
+	for _, t := range targets {
+		if t.Path != "" {
+			asked = append(asked, Target{Key: t.Key})
+		}
+	}
+	seen, err := c.statesOf(ctx, group, asked)
 	if err != nil {
 		return nil, err
 	}
 	answers := make([]bool, len(targets))
 	for i, t := range targets {
-		_, answers[i] = frozen.Load(t.inner())
+		answers[i] = seen[t.inner()].Frozen() || seen[Target{Key: t.Key}.inner()].Frozen()
 	}
 	return answers, nil
+}
+
+func (c *Client) statesOf(ctx context.Context, group string, targets []Target) (map[freeze.Target]freeze.State, error) {
+	var mu sync.Mutex
+	seen := map[freeze.Target]freeze.State{}
+	return seen, eachQuery(group, targets, func(q freeze.Query) error {
+		now, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*freeze.States, error) {
+			now, err := c.freezeStates(ctx, api, q)
+			return &now, err
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		for i := 0; i < len(q.Targets) && err == nil; i++ {
+			seen[q.Targets[i]] = (*now)[i]
+		}
+		return err
+	})
 }
 
 func (t Target) inner() freeze.Target {
@@ -94,16 +122,11 @@ func eachQuery(group string, targets []Target, do func(freeze.Query) error) erro
 	return calls.Wait()
 }
 
-// planner makes a change from the targets' states.
-type planner func(freeze.Query, freeze.States) freeze.Change
-
-func (c *Client) changeFreezes(ctx context.Context, group string, targets []Target, plan planner) (int, error) {
+func eachChange(group string, targets []Target, change func(freeze.Query) (*pb.FreezeResponse, error)) (int, error) {
 	var mu sync.Mutex
 	withstands := ident.MaxParties
 	err := eachQuery(group, targets, func(q freeze.Query) error {
-		reply, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
-			return c.tryChange(ctx, api, q, plan)
-		})
+		reply, err := change(q)
 		mu.Lock()
 		defer mu.Unlock()
 		withstands = min(withstands, int(reply.GetWithstands()))
@@ -115,12 +138,19 @@ func (c *Client) changeFreezes(ctx context.Context, group string, targets []Targ
 	return withstands, nil
 }
 
-func (c *Client) tryChange(ctx context.Context, api pb.SignerClient, q freeze.Query, plan planner) (*pb.FreezeResponse, error) {
+func (c *Client) tryFreeze(ctx context.Context, api pb.SignerClient, q freeze.Query, nonce freeze.Nonce) (*pb.FreezeResponse, error) {
 	now, err := c.freezeStates(ctx, api, q)
 	if err != nil {
 		return nil, err
 	}
-	change := plan(q, now)
+	reply, err := c.sendChange(ctx, api, q.Freezing(now, nonce))
+	if errors.Is(line.Explain("", err), ErrConflict) {
+		return nil, errors.New("the keys were thawed meanwhile") // this try is not late, so another follows
+	}
+	return reply, err
+}
+
+func (c *Client) sendChange(ctx context.Context, api pb.SignerClient, change freeze.Change) (*pb.FreezeResponse, error) {
 	request, cover := c.freezeRequest(change.Query, change.Digest)
 	for i := range change.Marks {
 		request.Keys[i].Mark = change.Marks[i][:]
@@ -158,7 +188,7 @@ func (c *Client) freezeStates(ctx context.Context, api pb.SignerClient, q freeze
 	for _, s := range reply.States {
 		if len(s.Mark) == len(freeze.Mark{}) {
 			mark := freeze.Mark(s.Mark)
-			now = append(now, freeze.State{Mark: mark, Thawed: !s.Frozen && mark != freeze.Mark{}})
+			now = append(now, freeze.State{Mark: mark, Thawed: (!s.Frozen || s.Inherited) && mark != freeze.Mark{}})
 		}
 	}
 	if len(now) != len(q.Targets) {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -53,4 +54,30 @@ func TestAnOwnerBuildsOnlyOnMarksThatFourPartiesHaveHeld(t *testing.T) {
 			})
 		}
 	}
+}
+
+// overtaking loses the first change that it is sent, and meanwhile another owner freezes the key again.
+type overtaking struct{ showing }
+
+func (o *overtaking) Change(ctx context.Context, ch freeze.Change, a service.Approval) (service.Changed, error) {
+	later := freeze.Mark{3: 2}
+	switch {
+	case o.state.Mark != later:
+		o.state.Mark = later
+		return service.Changed{}, &service.Refusal{Code: service.Retry}
+	case ch.Marks[0] != later:
+		return service.Changed{}, &service.Refusal{Code: service.Conflict}
+	}
+	return o.showing.Change(ctx, ch, a)
+}
+
+func TestAThawThatTriesAgainEndsNoLaterFreeze(t *testing.T) {
+	apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		o := &overtaking{showing{cluster: cluster, state: freeze.State{Mark: freeze.Mark{3: 1}}, signers: 4}}
+		co := cluster.Start(t, 1, apitest.Shared, func(cfg *apiserver.Config) { cfg.Freezer = o })
+		c := connect(t, client.Access{Identity: cluster.Identity(t, cluster.Client)}, co)
+		if _, err := c.Thaw(t.Context(), "g", client.Target{}); !errors.Is(err, client.ErrConflict) || o.tagged.Load() {
+			t.Errorf("the later freeze was thawed: %v; %v", o.tagged.Load(), err)
+		}
+	})
 }

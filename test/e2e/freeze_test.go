@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -197,19 +198,55 @@ func TestAFreezeComesBackFromABackup(t *testing.T) {
 	c.Must(err)
 }
 
+// postJSON sends JSON with the token, and fails the test unless the reply has the wanted text.
+func (c *cluster) postJSON(path, body, want string) []byte {
+	c.t.Helper()
+	request, _ := http.NewRequest(http.MethodPost, c.Coordinators[0].URL()+path, strings.NewReader(body))
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	response, err := web.Do(request)
+	c.Must(err)
+	defer response.Body.Close()
+	got, _ := io.ReadAll(response.Body)
+	if !strings.Contains(string(got), want) {
+		c.t.Errorf("%s %s: want %q, got %s", path, body, want, got)
+	}
+	return got
+}
+
+func firstKeyAt(mark string) string {
+	return fmt.Sprintf(`{"keys": [{"label": "key-1", "mark": %q}]}`, mark)
+}
+
+// freezeByJSON returns the body that thaws the first key again.
+func (c *cluster) freezeByJSON(body string) (thaw string) {
+	c.t.Helper()
+	var reply struct{ Marks [1]string }
+	c.Must(json.Unmarshal(c.postJSON("/v1/freeze", body, `"withstands":`), &reply))
+	return firstKeyAt(reply.Marks[0])
+}
+
+func TestALateThawOrFreezeUndoesNoLaterChange(t *testing.T) {
+	c := start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}}).own()
+	freeze := firstKeyAt("AAAAAAAAAAAAAAAA")
+	thaw := c.freezeByJSON(freeze)
+	c.tries(c.api, 0, c.Keys[0], "", true)
+	c.postJSON("/v1/thaw", thaw, `"withstands":`)
+	c.postJSON("/v1/freeze", freeze, `"id_conflict"`)
+	c.tries(c.api, 0, c.Keys[0], "", false)
+
+	heldBack := c.freezeByJSON(thaw)
+	last := c.freezeByJSON(heldBack)
+	c.postJSON("/v1/thaw", thaw, `"id_conflict"`)
+	c.postJSON("/v1/thaw", heldBack, `"id_conflict"`)
+	c.postJSON("/v1/thaw", firstKeyAt(""), `"invalid"`)
+	c.tries(c.api, 0, c.Keys[0], "", true)
+	c.postJSON("/v1/thaw", last, `"withstands":`)
+	c.tries(c.api, 0, c.Keys[0], "", false)
+}
+
 func TestAnOwnerFreezesByJSONAndByTheCommandLine(t *testing.T) {
 	c := start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}})
-	send := func(path, body, want string) {
-		t.Helper()
-		request, _ := http.NewRequest(http.MethodPost, c.Coordinators[0].URL()+path, strings.NewReader(body))
-		request.Header.Set("Authorization", "Bearer "+c.Token)
-		response, err := web.Do(request)
-		c.Must(err)
-		defer response.Body.Close()
-		if got, _ := io.ReadAll(response.Body); !strings.Contains(string(got), want) {
-			t.Errorf("%s %s: want %q, got %s", path, body, want, got)
-		}
-	}
+	send := c.postJSON
 	const one = `{"keys": [{"label": "key-1"}]}`
 	send("/v1/freeze", one, `"denied"`)
 	c.own()
@@ -220,19 +257,23 @@ func TestAnOwnerFreezesByJSONAndByTheCommandLine(t *testing.T) {
 	child, err := key.Derive("x")
 	c.Must(err)
 
-	send("/v1/freeze", one, `"withstands":`)
+	thaw := c.freezeByJSON(one)
+	send("/v1/frozen", `{"keys": [{"label": "key-1", "path": "x"}]}`, `"frozen":true`)
+	if got, err := c.api.Frozen(t.Context(), "", client.Target{Key: key, Path: "x"}, client.Target{Key: c.Keys[1].ID, Path: "x"}); !slices.Equal(got, []bool{true, false}) {
+		t.Errorf("the children of a frozen key and of another: %v, %v", got, err)
+	}
 	send("/v1/frozen", one, `"frozen":true`)
 	send("/v1/freeze", `{"keys": []}`, "1 to 1000")
 	send("/v1/freeze", `{"keys": [{"label": "key-9"}]}`, `"unknown_key"`)
 	send("/v1/freeze", `{"keys": [{"label": "key-2", "path": ""}]}`, `"invalid"`)
 	send("/v1/freeze", fmt.Sprintf(`{"keys": [{"key": "%v"}]}`, child), "by its parent and path")
-	send("/v1/thaw", fmt.Sprintf(`{"keys": [{"key": "%v"}], "group": "other"}`, key), `"unknown_key"`)
+	send("/v1/thaw", fmt.Sprintf(`{"keys": [{"key": "%v", "mark": "AAAAAAAAAAAAAAAA"}], "group": "other"}`, key), `"unknown_key"`)
 	send("/v1/thaw", fmt.Sprintf(`{"keys": [{"key": "%v"}, {"label": "key-1"}]}`, key), "listed twice")
 	c.tries(c.api, 0, c.Keys[0], "", true)
 	send("/v1/lookup", fmt.Sprintf(`{"key": "%v", "request_id": %q, "message": "cGF5"}`, key, signed), `"signature":"`)
 	send("/v1/cancel", fmt.Sprintf(`{"key": "%v", "request_id": %q, "message": "cGF5"}`, key, unsent), "never_signed")
-	send("/v1/thaw", one, `"withstands":`)
-	send("/v1/thaw", one, `"withstands":`)
+	send("/v1/thaw", thaw, `"withstands":`)
+	send("/v1/thaw", thaw, `"withstands":`)
 	c.tries(c.api, 0, c.Keys[0], "", false)
 
 	c.awaitOutput(true, "1 frozen", 1, "keys", "freeze", "key-1", "--path", "x")

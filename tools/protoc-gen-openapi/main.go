@@ -129,7 +129,7 @@ func (used schemas) refer(message *protogen.Message) object {
 	for _, field := range message.Fields {
 		properties[string(field.Desc.Name())] = used.field(field)
 		// A reply has all its fields but the optional ones. Elsewhere the comment says so.
-		if !strings.HasSuffix(name, "Request") && name != "Refusal" && !field.Desc.HasPresence() || strings.Contains(text(field.Comments), "Required") {
+		if !strings.HasSuffix(name, "Request") && name != "FreezeTarget" && name != "Refusal" && !field.Desc.HasPresence() || strings.Contains(text(field.Comments), "Required") {
 			required = append(required, field.Desc.Name())
 		}
 	}

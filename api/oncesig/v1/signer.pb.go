@@ -2464,7 +2464,8 @@ type FreezeTarget struct {
 	// The key's label, for the bearer of a gateway's token.
 	Label string  `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
 	Path  *string `protobuf:"bytes,3,opt,name=path,proto3,oneof" json:"path,omitempty"`
-	// The 12 bytes that name the new freeze, or the one to thaw. The bearer of a token may omit all.
+	// The target's latest mark, as Freeze or GetFreezes gave it. A thaw needs it. A freeze need not have it; one that
+	// does gets id_conflict if a later freeze has been thawed. With tags, a freeze gives its new mark instead.
 	Mark          []byte `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2598,7 +2599,9 @@ type FreezeResponse struct {
 	// How many parties of any cell could be rolled back without undoing it.
 	Withstands uint32 `protobuf:"varint,1,opt,name=withstands,proto3" json:"withstands,omitempty"`
 	// For a request with tags, the parties' signatures that they have it on disk.
-	Receipts      []*Voucher `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Receipts []*Voucher `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// For each target, in order, the 12 bytes that name the freeze. A thaw needs them.
+	Marks         [][]byte `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2643,6 +2646,13 @@ func (x *FreezeResponse) GetWithstands() uint32 {
 func (x *FreezeResponse) GetReceipts() []*Voucher {
 	if x != nil {
 		return x.Receipts
+	}
+	return nil
+}
+
+func (x *FreezeResponse) GetMarks() [][]byte {
+	if x != nil {
+		return x.Marks
 	}
 	return nil
 }
@@ -2704,10 +2714,12 @@ func (x *GetFreezesResponse) GetVouchers() []*Voucher {
 // Whether one target is frozen.
 type FreezeState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// This is about the target alone. A path is also stopped while its key is frozen.
+	// Whether a freeze stops it signing. A request with tags is told only of the target's own, so it must name a path's key too.
 	Frozen bool `protobuf:"varint,1,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	// The 12 bytes that name its latest freeze; zeros if it has had none.
-	Mark          []byte `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The 12 bytes that name its own latest freeze; zeros if it has had none.
+	Mark []byte `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Whether it is a path that is frozen only because its key is.
+	Inherited     bool `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2754,6 +2766,13 @@ func (x *FreezeState) GetMark() []byte {
 		return x.Mark
 	}
 	return nil
+}
+
+func (x *FreezeState) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
 }
 
 // A request for the cluster's state.
@@ -3439,18 +3458,20 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\v2\x18.oncesig.v1.FreezeTargetR\x04keys\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\tH\x00R\x05group\x88\x01\x01\x12\x12\n" +
 	"\x04tags\x18\x03 \x01(\fR\x04tagsB\b\n" +
-	"\x06_group\"a\n" +
+	"\x06_group\"w\n" +
 	"\x0eFreezeResponse\x12\x1e\n" +
 	"\n" +
 	"withstands\x18\x01 \x01(\rR\n" +
 	"withstands\x12/\n" +
-	"\breceipts\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\breceipts\"v\n" +
+	"\breceipts\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\breceipts\x12\x14\n" +
+	"\x05marks\x18\x03 \x03(\fR\x05marks\"v\n" +
 	"\x12GetFreezesResponse\x12/\n" +
 	"\x06states\x18\x01 \x03(\v2\x17.oncesig.v1.FreezeStateR\x06states\x12/\n" +
-	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"9\n" +
+	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"W\n" +
 	"\vFreezeState\x12\x16\n" +
 	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12\x12\n" +
-	"\x04mark\x18\x02 \x01(\fR\x04mark\"\x12\n" +
+	"\x04mark\x18\x02 \x01(\fR\x04mark\x12\x1c\n" +
+	"\tinherited\x18\x03 \x01(\bR\tinherited\"\x12\n" +
 	"\x10GetStatusRequest\"\x17\n" +
 	"\x15GetCoordinatorRequest\"o\n" +
 	"\vCoordinator\x12\x18\n" +

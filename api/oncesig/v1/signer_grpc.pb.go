@@ -84,7 +84,8 @@ type SignerClient interface {
 	// Stops keys or derived paths signing, in every cell, for an owner of their group.
 	// After a retry they may be frozen in some cells. It is safe to repeat.
 	Freeze(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*FreezeResponse, error)
-	// Undoes Freeze. It is safe to repeat.
+	// Ends the freezes that the marks name, and no later one. It is safe to repeat.
+	// If a target was frozen again since its mark, the call gets id_conflict.
 	Thaw(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*FreezeResponse, error)
 	// Says which of some keys or derived paths are frozen.
 	GetFreezes(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*GetFreezesResponse, error)
@@ -342,7 +343,8 @@ type SignerServer interface {
 	// Stops keys or derived paths signing, in every cell, for an owner of their group.
 	// After a retry they may be frozen in some cells. It is safe to repeat.
 	Freeze(context.Context, *FreezeRequest) (*FreezeResponse, error)
-	// Undoes Freeze. It is safe to repeat.
+	// Ends the freezes that the marks name, and no later one. It is safe to repeat.
+	// If a target was frozen again since its mark, the call gets id_conflict.
 	Thaw(context.Context, *FreezeRequest) (*FreezeResponse, error)
 	// Says which of some keys or derived paths are frozen.
 	GetFreezes(context.Context, *FreezeRequest) (*GetFreezesResponse, error)

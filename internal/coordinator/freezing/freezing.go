@@ -163,7 +163,9 @@ func (d *Desk) finish(ticket wire.Ticket) {
 	p.done(d.refusal(p))
 }
 
-var finalCodes = map[wire.FreezeVerdict]service.Code{wire.FreezeDenied: service.Denied, wire.FreezeNoKey: service.UnknownKey}
+var finalCodes = map[wire.FreezeVerdict]service.Code{
+	wire.FreezeDenied: service.Denied, wire.FreezeNoKey: service.UnknownKey, wire.FreezeOvertaken: service.Conflict,
+}
 
 // refusal is final only if t parties agree, since fewer might all be lying.
 func (d *Desk) refusal(p *poll) *service.Refusal {

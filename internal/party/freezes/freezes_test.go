@@ -245,13 +245,33 @@ func TestOnlyTheNextChangeIsCertified(t *testing.T) {
 	skipping.Marks[0][0] = 0xff
 	future := c.freezing(1)
 	future.Thaw = true
-	padded := first.Change
-	padded.Thaw = true
-	for _, ch := range []freeze.Change{skipping, future, padded, first.Change} {
+	for _, ch := range []freeze.Change{skipping, future, first.Change} {
 		c.expect(c.ask(n, ch), wire.FreezeLater, "meanwhile")
 	}
 	c.expect(c.store(n, first), wire.FreezeLater, "meanwhile")
 	c.make(c.thawing(2, 3))
+}
+
+func TestAFreezeThatFreezesNothingIsNeitherCertifiedNorAcknowledged(t *testing.T) {
+	c := newCell(t)
+	empty := freeze.Change{Query: paths("a", 1), Marks: make([]freeze.Mark, 1)}
+	c.expect(c.ask(c.nodes[0], empty), wire.FreezeLater, "marks")
+	c.expect(c.store(c.nodes[0], &freeze.Record{Change: empty, Epoch: c.Manifest.Cluster().ID}), wire.FreezeLater, "marks")
+}
+
+func TestAThawThatALaterFreezeOvertookIsRefusedForGood(t *testing.T) {
+	c := newCell(t)
+	n := c.nodes[0]
+	c.make(c.freezing(1, 2))
+	late := c.certify(c.thawing(1, 2))
+	c.make(c.freezing(2))
+	c.expect(c.ask(n, late.Change), wire.FreezeOvertaken, "frozen again")
+	c.expect(c.store(n, late), wire.FreezeLater, "meanwhile")
+	if !n.stops(2) {
+		t.Fatal("the later freeze has ended")
+	}
+	c.make(c.thawing(1, 2))
+	c.make(late.Change)
 }
 
 func TestAnUnfinishedFreezeBlocksNoLaterOne(t *testing.T) {

@@ -23,7 +23,8 @@ const (
 var (
 	errMalformed = errors.New("the request is malformed")
 	errBehind    = errors.New("it is catching up with its peers")
-	errMoved     = errors.New("the keys were frozen or thawed meanwhile")
+	errMoved     = errors.New("the keys were frozen or thawed meanwhile, or the marks are not theirs")
+	errOvertaken = errors.New("a key was frozen again after the freeze that this thaw names; to end the later one too, thaw afresh, with its mark")
 	errSucceeded = errors.New("its epoch has a successor; freezing goes on once the handover has ended and this coordinator has the new manifest")
 )
 
@@ -177,6 +178,8 @@ func (k *Keeper) promise(id ident.Digest, ch *freeze.Change, owner *policy.Clien
 	switch {
 	case k.cfg.Succeeded():
 		return wire.FreezeLater, errSucceeded
+	case overtaken(ch, now):
+		return wire.FreezeOvertaken, errOvertaken
 	case !follows(ch, now):
 		return wire.FreezeLater, errMoved
 	case ch.Thaw || k.promised[id] || !k.Table.Lacks(ch):
@@ -201,18 +204,34 @@ func (k *Keeper) keepPromise(id ident.Digest, ch *freeze.Change) {
 	}
 }
 
-// follows reports whether a change is the next for each target, or a repeat. Thaws are not
-// bounded, so one that is to be stored may carry no target that is not frozen.
+// overtaken reports whether a change is a thaw that leaves a later freeze in force.
+func overtaken(ch *freeze.Change, now freeze.States) bool {
+	for i, held := range now {
+		if ch.Thaw && held.Frozen() && held.Mark.After(ch.Marks[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// follows reports whether a change is the next for each target, or a repeat.
 func follows(ch *freeze.Change, now freeze.States) bool {
 	for i, held := range now {
-		if ch.Thaw && (ch.Marks[i] != held.Mark || held.Frozen() != now[0].Frozen()) {
-			return false
-		}
-		if !ch.Thaw && !ch.Marks[i].Follows(held.Mark) && ch.State(i) != held {
+		next := ch.Thaw && ch.Marks[i] == held.Mark || !ch.Thaw && ch.Marks[i].Follows(held.Mark)
+		if !next && !obeys(ch, i, held) {
 			return false
 		}
 	}
 	return true
+}
+
+// obeys reports whether a change's ith target is as the change would have it. For a freeze it is
+// not enough that it is frozen under a higher mark, since a thaw of that may be held back.
+func obeys(ch *freeze.Change, i int, held freeze.State) bool {
+	if ch.Thaw {
+		return !held.Frozen() && !ch.Marks[i].After(held.Mark)
+	}
+	return held.Frozen() && held.Mark == ch.Marks[i]
 }
 
 func eventOf(id ident.Digest, client ident.Client, ch *freeze.Change) event.Event {
@@ -237,7 +256,7 @@ func (k *Keeper) store(m *wire.FreezeCall, reply replier) {
 			reply(wire.FreezeReply{})
 		case k.cfg.Succeeded() && r.Epoch == k.cfg.Cluster.ID: // it may have signed the estate without this one
 			reply.refuse(wire.FreezeLater, errSucceeded)
-		case !r.Thaw && !k.isLatest(&r.Change):
+		case !k.obeysAll(&r.Change):
 			reply.refuse(wire.FreezeLater, errMoved)
 		default:
 			reply(wire.FreezeReply{Signature: freeze.Synced.Sign(k.cfg.Secret.Identity(), r.ID())})
@@ -245,11 +264,9 @@ func (k *Keeper) store(m *wire.FreezeCall, reply replier) {
 	})
 }
 
-// isLatest reports whether every target is as a change leaves it. It is not enough
-// that one is frozen under a higher mark, since a thaw of that may be held back.
-func (k *Keeper) isLatest(ch *freeze.Change) bool {
+func (k *Keeper) obeysAll(ch *freeze.Change) bool {
 	for i, held := range k.Table.States(&ch.Query) {
-		if held != ch.State(i) {
+		if !obeys(ch, i, held) {
 			return false
 		}
 	}

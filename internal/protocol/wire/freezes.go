@@ -79,6 +79,7 @@ const (
 	FreezeLater
 	FreezeDenied
 	FreezeNoKey
+	FreezeOvertaken // a thaw, by a later freeze
 )
 
 // FreezeReply answers a FreezeCall.

@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
-	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -36,6 +35,12 @@ func (m Mark) count() uint32 { return binary.BigEndian.Uint32(m[:]) }
 // Follows reports whether m has the count after another's. No freeze may skip one, or a thief could use them all up.
 func (m Mark) Follows(earlier Mark) bool { return uint64(m.count()) == uint64(earlier.count())+1 }
 
+// After reports whether m wins over another mark of its target.
+func (m Mark) After(other Mark) bool { return bytes.Compare(m[:], other[:]) > 0 }
+
+// Outdates reports whether m is another mark than one that a caller has seen or planned, and has at least its count.
+func (m Mark) Outdates(other Mark) bool { return m != other && m.count() >= other.count() }
+
 // State is a target's latest freeze, and whether a thaw has ended it.
 type State struct {
 	Mark   Mark
@@ -47,7 +52,7 @@ func (s State) Frozen() bool { return s.Mark != Mark{} && !s.Thawed }
 
 func (s State) beats(other State) bool {
 	if s.Mark != other.Mark {
-		return bytes.Compare(s.Mark[:], other.Mark[:]) > 0
+		return s.Mark.After(other.Mark)
 	}
 	return s.Thawed && other.Frozen()
 }
@@ -132,15 +137,11 @@ func (q Query) Freezing(now States, nonce Nonce) Change {
 	return ch
 }
 
-// Thawing ends the freezes that hold. If none does, it repeats their thaws, which some cell may lack.
-func (q Query) Thawing(now States) Change {
-	ch := Change{Query: Query{Group: q.Group}, Thaw: true}
-	some := slices.ContainsFunc(now, State.Frozen)
-	for i, s := range now {
-		if s.Frozen() == some {
-			ch.Targets = append(ch.Targets, q.Targets[i])
-			ch.Marks = append(ch.Marks, s.Mark)
-		}
+// Thawing ends the freezes that the states name, and no later one. It repeats the thaws among them, which some cell may lack.
+func (q Query) Thawing(seen States) Change {
+	ch := Change{Query: q, Thaw: true}
+	for _, s := range seen {
+		ch.Marks = append(ch.Marks, s.Mark)
 	}
 	return ch
 }

@@ -3,6 +3,7 @@ package handlers
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
@@ -29,11 +30,38 @@ func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreez
 		return nil, err
 	}
 	shown, err := askKeys(ctx, a, q, r.Tags, a.freezer.States)
-	reply := &pb.GetFreezesResponse{Vouchers: vouchersFor(r, &shown.By)}
-	for _, s := range shown.States {
-		reply.States = append(reply.States, &pb.FreezeState{Frozen: s.Frozen(), Mark: s.Mark[:]})
+	if err != nil {
+		return nil, err
 	}
-	return reply, err
+	frozenKeys := map[ident.Key]bool{}
+	if parents := parentsOf(q); len(r.Tags) == 0 && len(parents.Targets) > 0 {
+		theirs, err := askKeys(ctx, a, parents, nil, a.freezer.States)
+		if err != nil {
+			return nil, err
+		}
+		for i, s := range theirs.States {
+			frozenKeys[parents.Targets[i].Key] = s.Frozen()
+		}
+	}
+	reply := &pb.GetFreezesResponse{Vouchers: vouchersFor(r, &shown.By)}
+	for i, s := range shown.States {
+		inherited := !s.Frozen() && frozenKeys[q.Targets[i].Key]
+		reply.States = append(reply.States, &pb.FreezeState{Frozen: s.Frozen() || inherited, Mark: s.Mark[:], Inherited: inherited})
+	}
+	return reply, nil
+}
+
+// parentsOf names the keys of a query's paths.
+func parentsOf(q freeze.Query) freeze.Query {
+	parents := freeze.Query{Group: q.Group}
+	seen := map[ident.Key]bool{}
+	for _, t := range q.Targets {
+		if t.Path != "" && !seen[t.Key] {
+			seen[t.Key] = true
+			parents.Targets = append(parents.Targets, freeze.Target{Key: t.Key})
+		}
+	}
+	return parents
 }
 
 func (a *API) changeFreezes(ctx context.Context, r *pb.FreezeRequest, thaw bool) (*pb.FreezeResponse, error) {
@@ -49,7 +77,11 @@ func (a *API) changeFreezes(ctx context.Context, r *pb.FreezeRequest, thaw bool)
 	if err != nil {
 		return nil, err
 	}
-	return &pb.FreezeResponse{Withstands: uint32(done.Withstands), Receipts: vouchersFor(r, &done.Synced)}, nil
+	reply := &pb.FreezeResponse{Withstands: uint32(done.Withstands), Receipts: vouchersFor(r, &done.Synced)}
+	for _, mark := range change.Marks {
+		reply.Marks = append(reply.Marks, mark[:])
+	}
+	return reply, nil
 }
 
 // vouchersFor gives none to a bearer, which trusts its gateway.
@@ -63,29 +95,35 @@ func vouchersFor(r *pb.FreezeRequest, all *freeze.Signatures) (vouchers []*pb.Vo
 	return vouchers
 }
 
-// changeOf takes the request's marks, or chooses them for a bearer that gave none.
-func (a *API) changeOf(ctx context.Context, r *pb.FreezeRequest, q freeze.Query, thaw bool) (freeze.Change, error) {
-	change := freeze.Change{Query: q, Thaw: thaw}
-	unmarked := len(r.Tags) == 0
-	for _, target := range r.Keys {
-		unmarked = unmarked && len(target.Mark) == 0
-		if len(target.Mark) == len(freeze.Mark{}) {
-			change.Marks = append(change.Marks, freeze.Mark(target.Mark))
+// changeOf takes the request's marks, but chooses those of a bearer's freeze. It never chooses a
+// thaw's: the call may have been sent, and given up, before the freeze that now holds.
+func (a *API) changeOf(ctx context.Context, r *pb.FreezeRequest, q freeze.Query, thaw bool) (none freeze.Change, _ error) {
+	choose := !thaw && len(r.Tags) == 0
+	marks := make([]freeze.Mark, len(r.Keys))
+	for i, target := range r.Keys {
+		if len(target.Mark) != len(freeze.Mark{}) && (!choose || len(target.Mark) > 0) {
+			return none, refusal.Invalid("keys", "key %d needs the mark of its freeze, the %d bytes that /v1/freeze and /v1/frozen give", i, len(freeze.Mark{}))
+		}
+		copy(marks[i][:], target.Mark)
+		if !thaw && !choose && marks[i] == (freeze.Mark{}) {
+			return none, refusal.Invalid("keys", "key %d: with tags, a freeze needs a new mark, and zeros name none", i)
 		}
 	}
-	if len(change.Marks) == len(q.Targets) {
-		return change, nil
-	}
-	if !unmarked {
-		return change, refusal.Invalid("keys", "each needs a mark of %d bytes, unless the bearer of a token omits all", len(freeze.Mark{}))
+	if !choose {
+		return freeze.Change{Query: q, Thaw: thaw, Marks: marks}, nil
 	}
 	now, err := askKeys(ctx, a, q, nil, a.freezer.States)
-	if thaw {
-		return q.Thawing(now.States), err
+	if err != nil {
+		return none, err
+	}
+	for i, s := range now.States {
+		if len(r.Keys[i].Mark) > 0 && s.Thawed && s.Mark.Outdates(marks[i]) {
+			return none, refusal.New(service.Conflict, fmt.Sprintf("key %d has been frozen and thawed since that mark, so nothing was frozen; leave the marks out to freeze in any case", i))
+		}
 	}
 	var nonce freeze.Nonce
 	rand.Read(nonce[:])
-	return q.Freezing(now.States, nonce), err
+	return q.Freezing(now.States, nonce), nil
 }
 
 func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest) (freeze.Query, error) {

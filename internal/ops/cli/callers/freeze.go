@@ -20,7 +20,9 @@ func init() {
 	command.Register("keys", func() *cobra.Command {
 		return newFreezeSwitch("freeze", "Stop keys of a group that you own signing, with all their derived keys", "frozen", (*client.Client).Freeze)
 	})
-	command.Register("keys", func() *cobra.Command { return newFreezeSwitch("thaw", "Undo freeze", "thawed", (*client.Client).Thaw) })
+	command.Register("keys", func() *cobra.Command {
+		return newFreezeSwitch("thaw", "End the freezes that keys have now, and no later one", "thawed", (*client.Client).Thaw)
+	})
 	command.Register("keys", newKeysFrozenCmd)
 }
 
