@@ -690,6 +690,9 @@ components:
         next:
           description: The cursor of the next page; empty on the last.
           type: string
+        unknown_label:
+          description: The label that was asked for, if no key has it.
+          type: string
       required:
         - keys
         - next

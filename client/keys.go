@@ -126,7 +126,8 @@ func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest, digest f
 		if err != nil {
 			return nil, err
 		}
-		if request.Group != nil && slices.ContainsFunc(reply.Keys, func(k *pb.Key) bool { return k.Group != *request.Group }) {
+		if reply.UnknownLabel != nil && *reply.UnknownLabel != request.GetLabel() ||
+			request.Group != nil && slices.ContainsFunc(reply.Keys, func(k *pb.Key) bool { return k.Group != *request.Group }) {
 			return nil, line.ErrOtherKeys
 		}
 		return reply, c.cfg.Identity.inner().Confirm(ctx, api, request.GetGroup(), reply.Keys...)

@@ -6,7 +6,7 @@ A program made one `Client`, called it, and then used it in a `multiprocessing.P
 
 **Cause.** The children inherited the pool's sockets, and read each other's replies. No client compared a reply with its request.
 
-**Fix.** Each process has its own pool. In Go, TypeScript and Python, a reply must also name the job or request ID and the key, or the labels and the group, that were asked for. So must a refusal of a job or an ID, but for `retry`, `denied` and `invalid`, which a gateway may give before it has read the request.
+**Fix.** Each process has its own pool. In Go, TypeScript and Python, a reply must also name the job or request ID and the key, or the labels and the group, that were asked for. So must a refusal of a job or an ID, but for `retry`, `denied` and `invalid`, which a gateway may give before it has read the request. A search that finds no key now names its label too; 0.6.0's gateways name none, and are believed.
 
 **Cost.** None.
 

@@ -145,6 +145,7 @@ func (r trial) anothersReply() {
 		{"lookup", "name-none"},
 		{"cancel", "name-void"},
 		{"findKey", "name-paid"},
+		{"findKey", "name-none"},
 		{"createKeys", "name-paid"},
 	} {
 		r.want(disbelieved, question{call: crossed[0], name: "name-mine", urls: r.rewriting(r.ours, "name-mine", crossed[1])})

@@ -2180,7 +2180,9 @@ type ListKeysResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []*Key                 `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The cursor of the next page; empty on the last.
-	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The label that was asked for, if no key has it.
+	UnknownLabel  *string `protobuf:"bytes,3,opt,name=unknown_label,json=unknownLabel,proto3,oneof" json:"unknown_label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2225,6 +2227,13 @@ func (x *ListKeysResponse) GetKeys() []*Key {
 func (x *ListKeysResponse) GetNext() string {
 	if x != nil {
 		return x.Next
+	}
+	return ""
+}
+
+func (x *ListKeysResponse) GetUnknownLabel() string {
+	if x != nil && x.UnknownLabel != nil {
+		return *x.UnknownLabel
 	}
 	return ""
 }
@@ -3428,10 +3437,12 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x05label\x18\x04 \x01(\tH\x01R\x05label\x88\x01\x01\x12\x12\n" +
 	"\x04tags\x18\x05 \x01(\fR\x04tagsB\b\n" +
 	"\x06_groupB\b\n" +
-	"\x06_label\"K\n" +
+	"\x06_label\"\x87\x01\n" +
 	"\x10ListKeysResponse\x12#\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0f.oncesig.v1.KeyR\x04keys\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"U\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\x12(\n" +
+	"\runknown_label\x18\x03 \x01(\tH\x00R\funknownLabel\x88\x01\x01B\x10\n" +
+	"\x0e_unknown_label\"U\n" +
 	"\rGetKeyRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12\x17\n" +
@@ -3670,6 +3681,7 @@ func file_oncesig_v1_signer_proto_init() {
 	file_oncesig_v1_signer_proto_msgTypes[19].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[20].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[24].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[25].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[26].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[27].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[30].OneofWrappers = []any{}

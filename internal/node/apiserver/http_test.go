@@ -278,7 +278,7 @@ func TestKeys(t *testing.T) {
 	if got := r.get("/v1/keys?label=" + url.QueryEscape("a & é")); len(got.Keys) != 1 || got.Keys[0] != made.Keys[1] {
 		t.Errorf("by label: %s", got.body)
 	}
-	if got := r.get("/v1/keys?label=none"); string(got.body) != `{"keys":[],"next":""}`+"\n" {
+	if got := r.get("/v1/keys?label=none"); string(got.body) != `{"keys":[],"next":"","unknown_label":"none"}`+"\n" {
 		t.Errorf("absent label: %s", got.body)
 	}
 	if got := r.get("/v1/keys/" + r.key.String()); got.Label != "first" {

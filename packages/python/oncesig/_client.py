@@ -137,8 +137,9 @@ class Client:
     def find_key(self, label: str, *, group: str | None = None) -> Key:
         """Returns the key with a label, or raises UnknownKey."""
         # A label that is None must be refused, and not left out: that would list every key.
-        keys = _keys_in(self._get("/v1/keys", label=label or "", group=group), group)
-        if not keys:
+        reply = self._get("/v1/keys", label=label or "", group=group)
+        keys = _keys_in(reply, group)
+        if not keys and reply.text("unknown_label") in ("", str(label)):
             raise failure("unknown_key", f"no key has the label {label!r}", "label")
         return _labelled(keys, [label])[0]
 

@@ -132,8 +132,9 @@ export class Client {
   /** Returns the key with a label, or throws `UnknownKey`. */
   async findKey(label: string, { group, signal }: KeyOptions = {}): Promise<Key> {
     // A label that is undefined must be refused, and not left out: that would list every key.
-    const keys = keysIn(await this.#get("/v1/keys", { label: label ?? "", group }, signal), group);
-    if (keys.length === 0) throw failure("unknown_key", `no key has the label ${JSON.stringify(label)}`, "label");
+    const reply = await this.#get("/v1/keys", { label: label ?? "", group }, signal);
+    const keys = keysIn(reply, group);
+    if (keys.length === 0 && ["", String(label)].includes(reply.text("unknown_label"))) throw failure("unknown_key", `no key has the label ${JSON.stringify(label)}`, "label");
     return labelled(keys, [label])[0];
   }
 

@@ -95,7 +95,7 @@ func (a *API) findKey(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysR
 	}
 	no := refusal.Of(err)
 	if no.Has(service.UnknownKey) {
-		return &pb.ListKeysResponse{}, nil
+		return &pb.ListKeysResponse{UnknownLabel: r.Label}, nil
 	}
 	return nil, hintAtGroup(no, request.Group)
 }
