@@ -211,7 +211,7 @@ func TestAPartyStoresOneTranscriptForAnImportedKey(t *testing.T) {
 	given.all(wire.TypeDeal, wire.TypeCheck)
 	check := given.message(wire.TypeCheck, 3).(*wire.Check)
 	run := &dkg.Run{
-		Serial: uint64(given.ticket), Client: n.tagger.Client(), Revision: n.Manifest.Revision,
+		Serial: policy.ImportSerial(n.Manifest.Roster().ImportID(given.request.Import.Lots)), Client: n.tagger.Client(), Revision: n.Manifest.Revision,
 		Group: "g", Labels: []string{"a"}, Imported: given.request.Import.Keys,
 	}
 	broken := n.party(3).member
@@ -317,5 +317,103 @@ func TestAStrandedImportTakesNoKeyFromAnEarlierOneThatWasConfirmed(t *testing.T)
 			}
 		}
 		n.checkNamed(0, keys)
+	}
+}
+
+// failImport leaves an import stored at all parties but the first, or with lost set to Certify, at all.
+func (n *network) failImport(r service.CreateKeys, lost wire.Type) {
+	n.t.Helper()
+	n.meddle = func(p *packet) bool { return p.m.Type() != lost || lost == wire.TypeStore && p.to.peer.Party != 1 }
+	if o := call(n, n.coordinator(1).create, r); o.refusal == nil || n.party(2).store.Unfinished() != 1 {
+		n.t.Fatalf("the import did not fail half way: %v", o)
+	}
+	n.meddle = nil
+	n.pass(2 * time.Second)
+}
+
+func (n *network) withdrawImports() {
+	for p := range n.Manifest.Cluster().Everyone().All() {
+		if err := n.Amend(p, func(rules *policy.Rules) { rules.Imports = nil }); err != nil {
+			n.t.Fatal(err)
+		}
+	}
+}
+
+func (n *network) checkNoKeyComes() {
+	n.t.Helper()
+	n.pass(time.Minute)
+	for _, x := range n.parties() {
+		n.checkHeld(x, nil)
+	}
+}
+
+func TestOnlyARepeatOfAFailedImportFinishesIt(t *testing.T) {
+	t.Parallel()
+	for seed := range seedCount(4) {
+		n := newNetwork(t, 2, 3, seed)
+		r := n.allowed("g", "a=A", "b=B")
+		n.failImport(r, []wire.Type{wire.TypeStore, wire.TypeCertify}[seed%2])
+		if seed/2%2 == 1 {
+			n.restart(n.party(2))
+		}
+		n.checkDenied(wanting("a"), "unfinished import")
+		r.Import.DryRun = true
+		n.checkDenied(r, "dry run")
+		r.Import.DryRun = false
+		n.checkNoKeyComes()
+
+		n.withdrawImports()
+		n.checkDenied(wanting("a"), "unfinished import")
+		n.checkDenied(n.allowed("g", "a=A"), "unfinished import")
+		n.checkNoKeyComes()
+
+		n.checkSettled(n.imports(n.coordinator(1), n.allowed("g", "a=A", "b=B", "c=C")))
+	}
+}
+
+func TestNoCoordinatorCanFinishAWithdrawnImport(t *testing.T) {
+	t.Parallel()
+	for _, last := range []wire.Type{wire.TypeStore, wire.TypeCertify} {
+		n := newNetwork(t, 2, 3, 1)
+		p := n.newPuppet()
+		p.request = n.allowed("g", "a=A")
+		p.all(wire.TypeDeal, wire.TypeCheck)
+		own := p.message(wire.TypeStore, 1).(*wire.Store)
+		late := []wire.Message{own}
+		if last == wire.TypeCertify {
+			p.all(wire.TypeStore)
+			late = []wire.Message{p.message(wire.TypeCertify, 1)}
+		} else {
+			adopted := *own
+			adopted.Witness, adopted.Stored = 2, p.send(2, own).Endorsement
+			adopted.Checked.Transcript = n.party(2).store.MakingLocks()[0].Transcript.Bytes
+			late = append(late, &adopted)
+		}
+		n.withdrawImports()
+		for _, m := range late {
+			if r := p.send(1, m); r.Verdict == wire.KeyDone {
+				t.Errorf("party 1 takes a %T after the withdrawal", m)
+			}
+		}
+		n.checkNoKeyComes()
+	}
+}
+
+func TestAHandoverFinishesAnImportUnlessItIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	for _, withdrawn := range []bool{false, true} {
+		n := newNetwork(t, 2, 3, 1)
+		n.create("made")
+		r := n.allowed("g", "a=A")
+		n.failImport(r, wire.TypeCertify)
+		n.restart(n.party(1))
+		if n.pass(time.Second); withdrawn {
+			n.withdrawImports()
+		}
+		next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+		n.handOver(next)
+		if o := call(n, n.retire(next).Get, service.GetKey{ID: r.Import.Keys[0]}); (o.code() == service.UnknownKey) != withdrawn {
+			t.Errorf("withdrawn is %v, and the successor says %v, %v", withdrawn, o.value, o.refusal)
+		}
 	}
 }

@@ -390,7 +390,7 @@ func (d *Desk) proceed(c *creation) {
 		d.dealt(c)
 	case slices.ContainsFunc(c.replies, func(m *wire.RunReply) bool { return m.ID != first.ID }):
 		d.finish(c, refuse(service.Retry, "the keys are not confirmed: the parties disagree on the transcript"))
-	case c.step == wire.TypeCheck && c.request.Import != nil && c.request.Import.DryRun:
+	case c.step == wire.TypeCheck && c.dryRun():
 		d.end(c)[0].answer(service.Created{}, nil)
 		d.dispatch()
 	case c.step == wire.TypeCheck:
@@ -411,6 +411,8 @@ func (d *Desk) proceed(c *creation) {
 	}
 }
 
+func (c *creation) dryRun() bool { return c.request.Import != nil && c.request.Import.DryRun }
+
 // agreed reports whether all parties have answered a Deal with the same key, or none, for every label.
 func (c *creation) agreed() bool {
 	ids := c.replies[0].Keys
@@ -430,7 +432,12 @@ func (c *creation) alone() (replies []*wire.RunReply) {
 
 func (d *Desk) dealt(c *creation) {
 	for i, m := range c.replies {
-		if len(m.Unfinished.Transcript) > 0 {
+		switch {
+		case len(m.Unfinished.Transcript) == 0:
+		case c.dryRun():
+			d.finish(c, refuse(service.Denied, "an earlier call for one of these labels or keys is unfinished, and a dry run leaves it so; repeat that call to finish it"))
+			return
+		default:
 			d.broadcast(c, &wire.Store{Ticket: c.ticket, Checked: m.Unfinished, Witness: ident.Party(i + 1), Stored: m.Endorsement})
 			return
 		}

@@ -99,7 +99,7 @@ func (m *Member) Format(f fmt.State, _ rune) { _, _ = fmt.Fprintf(f, "party %d",
 
 // Run says which keys are being made, and for whom.
 type Run struct {
-	Serial uint64 // chosen at random by the coordinator
+	Serial uint64 // chosen at random by the coordinator; in an import, the start of the import's ID
 	Client ident.Client
 	Group  string
 	Labels []string

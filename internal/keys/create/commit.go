@@ -70,6 +70,12 @@ func (k *Maker) commit(l *store.Lock, s *session, reply Responder) {
 
 func (k *Maker) lock(v *store.View, l *store.Lock, reply Responder) {
 	t := l.Transcript
+	held := k.store.LockOf(t.ID)
+	if held != nil {
+		l = held
+	} else if t.Imports() {
+		l.Import = k.importOf(t)
+	}
 	switch closed := k.Closed(t.Group, t.Labels); {
 	case closed != nil:
 		reply.Refuse(wire.KeyClosed, closed)
@@ -77,8 +83,10 @@ func (k *Maker) lock(v *store.View, l *store.Lock, reply Responder) {
 	case v.Run(t.ID) != nil:
 		reply(wire.RunReply{ID: t.ID, Endorsement: k.member.Endorse(dkg.Stored, t.ID)})
 		return
-	case k.store.LockOf(t.ID) != nil:
-		l = k.store.LockOf(t.ID)
+	case Withdrawn(k.Gate(), l): // or the party is starting; the next Deal tells which
+		reply.Refuse(wire.KeyLater, errWithdrawn)
+		return
+	case held != nil:
 	case !k.Copier.Makes() || t.Revision > k.Copier.Revision(): // this party cannot tell whether the labels are free
 		reply.Refuse(wire.KeyLater, errors.New("the parties have different revisions of the manifest; install the same one everywhere"))
 		return
@@ -113,6 +121,10 @@ func Endorse(st *store.Store, member *dkg.Member, l *store.Lock, reply Responder
 
 // Certify turns a lock into keys. Once they are on disk it answers, with the Deal that follows if there is one.
 func (k *Maker) Certify(from ident.Peer, m *wire.Certify, reply Responder) {
+	if l := k.store.LockOf(m.ID); l != nil && Withdrawn(k.Gate(), l) {
+		reply.Refuse(wire.KeyLater, errWithdrawn)
+		return
+	}
 	k.store.Certify(m.ID, m.Stored, func(err error) {
 		switch {
 		case errors.Is(err, store.ErrNoLock), errors.Is(err, store.ErrUnread):

@@ -94,12 +94,7 @@ func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Dea
 	}
 	k.endSessions(func(s *session) bool { return s.coordinator == from && (s.call == m.Call || s.ticket == m.Ticket) })
 	if l := k.unfinished(v, &request); l != nil {
-		Endorse(k.store, k.member, l, func(r wire.RunReply) {
-			if r.Verdict == wire.KeyDone {
-				r.Unfinished = dkg.Record{Endorsements: l.Checked, Transcript: l.Transcript.Bytes}
-			}
-			reply(r)
-		})
+		k.handBack(l, &request, reply)
 		return
 	}
 	answer, free, verdict, err := k.survey(v, &request)
@@ -134,7 +129,7 @@ func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Dea
 		return
 	}
 	if request.Import != nil {
-		s.lot = request.Lot()
+		s.lot, s.run.Serial = request.Lot(), k.serialOf(request.Import)
 		k.giveToken(s, answer, reply)
 		return
 	}
@@ -144,6 +139,27 @@ func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Dea
 	}
 	answer.ID, answer.Endorsement = s.transcript.ID, k.member.Endorse(dkg.Checked, s.transcript.ID)
 	reply(answer)
+}
+
+// handBack answers a Deal with a lock that is in its way, for the coordinator to finish.
+func (k *Maker) handBack(l *store.Lock, request *service.CreateKeys, reply Responder) {
+	switch t := l.Transcript; {
+	case !t.Imports():
+	case request.Import != nil && covers(request.Lot(), t):
+		l.Import = k.serialOf(request.Import)
+	case k.store.Expects(t.ID):
+		reply.Refuse(wire.KeyLater, errors.New("another call is importing one of the labels or keys"))
+		return
+	default:
+		reply.Refuse(wire.KeyDenied, heldByImport(t, request))
+		return
+	}
+	Endorse(k.store, k.member, l, func(r wire.RunReply) {
+		if r.Verdict == wire.KeyDone {
+			r.Unfinished = dkg.Record{Endorsements: l.Checked, Transcript: l.Transcript.Bytes}
+		}
+		reply(r)
+	})
 }
 
 // unfinished returns a lock that must be finished before the request can be answered, or nil.

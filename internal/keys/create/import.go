@@ -1,6 +1,7 @@
 package create
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 // A run that imports keys takes the steps of one that makes them (rule 35). It holds its
@@ -29,6 +31,56 @@ func (k *Maker) mayImport(request *service.CreateKeys) error {
 		return fmt.Errorf("its policy does not allow this import; each operator must run `oncesig policy allow-import %s %x`", request.Group, id[:])
 	}
 	return nil
+}
+
+// covers reports whether a lot has each of a transcript's keys, under the same name.
+func covers(lot *dkg.Lot, t *dkg.Transcript) bool {
+	keys := make(map[string]ident.Key, len(lot.Labels))
+	for i, label := range lot.Labels {
+		keys[label] = lot.Keys[i]
+	}
+	for i, key := range t.Imported {
+		if keys[t.Labels[i]] != key {
+			return false
+		}
+	}
+	return lot.Group == t.Group
+}
+
+// heldByImport names only what the request does, since the import may be another tenant's.
+func heldByImport(t *dkg.Transcript, request *service.CreateKeys) error {
+	what := "one of the keys"
+	held := slices.Sorted(slices.Values(t.Labels))
+	for _, label := range request.Labels {
+		if _, found := slices.BinarySearch(held, label); found && t.Group == request.Group {
+			what = "the label " + label
+			break
+		}
+	}
+	return fmt.Errorf("%s is already held by an unfinished import, which only a repeat of that import finishes (docs/moving-keys.md#if-it-fails-half-way)", what)
+}
+
+func (k *Maker) serialOf(x *service.Import) uint64 {
+	return policy.ImportSerial(k.member.ImportID(x.Lots))
+}
+
+// importOf returns the serial of an import under way that has all of a transcript's keys, or zero.
+func (k *Maker) importOf(t *dkg.Transcript) uint64 {
+	for _, s := range k.rivals(&t.Run) {
+		if s.lot != nil && covers(s.lot, t) {
+			return s.run.Serial
+		}
+	}
+	return 0
+}
+
+var errWithdrawn = errors.New("its policy does not allow that import now")
+
+// Withdrawn reports whether a lock imports keys that a policy, which may be nil, does not allow.
+// It guards every step after the Deal, so that nobody can finish such a run (rule 38).
+func Withdrawn(gate *policy.Gate, l *store.Lock) bool {
+	t := l.Transcript
+	return t.Imports() && (gate == nil || !gate.StillAllows(t.Group, cmp.Or(l.Import, t.Serial)))
 }
 
 // lacking returns the keys of an import that the party does not hold, given the key that each label has.

@@ -38,6 +38,7 @@ type Lock struct {
 	Checked    []dkg.Endorsement
 	Keys       []dkg.Key // nil if they must be decrypted again
 	Audited    bool      // this process has put it on the audit record
+	Import     uint64    // if not zero, the serial of the last import that has asked for all its keys
 
 	onDisk     bool          // this process has synced it
 	waiters    []func(error) // for the write that is under way

@@ -188,7 +188,7 @@ func (p *Party) uncertified(done func(wire.HandoverReply)) {
 		for _, label := range t.Labels {
 			answer.HeldBack = append(answer.HeldBack, dkg.HashLabel(t.Group, label))
 		}
-		if len(answer.Uncertified) < wire.MaxFetch {
+		if len(answer.Uncertified) < wire.MaxFetch && !create.Withdrawn(p.Gate(), l) {
 			waiting++
 			create.Endorse(p.Store, p.Member, l, func(r wire.RunReply) {
 				if r.Verdict == wire.KeyDone && len(answer.Uncertified) < wire.MaxFetch {

@@ -3,6 +3,7 @@ package policy
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
@@ -38,4 +39,13 @@ func (g *Gate) MayImport(group string, id ident.Digest) bool {
 	}
 	_, found := slices.BinarySearchFunc(own.rules.Imports, Import{Group: group, ID: id}, compareImports)
 	return found
+}
+
+// ImportSerial is as much of an import's ID as its transcripts hold.
+func ImportSerial(id ident.Digest) uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+// StillAllows reports whether the party's operator has not withdrawn an import that [Gate.MayImport] once passed.
+func (g *Gate) StillAllows(group string, serial uint64) bool {
+	own := g.Own()
+	return own != nil && slices.ContainsFunc(own.rules.Imports, func(x Import) bool { return x.Group == group && ImportSerial(x.ID) == serial })
 }
