@@ -13,6 +13,8 @@
 package freezes
 
 import (
+	"time"
+
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
@@ -59,14 +61,14 @@ type Keeper struct {
 	intake
 	fetching
 	serving
+	pacing
 }
 
 // Open reads the party's freezes. It blocks. What is damaged comes back from its peers.
 func Open(cfg Config) *Keeper {
 	k := &Keeper{cfg: cfg, log: newLog(cfg.Disk, cfg.Box)}
 	k.charged = map[ident.Peer]int{}
-	k.promised = map[ident.Digest]bool{}
-	k.promisedBy = map[string]int{}
+	k.paidUntil = map[account]time.Duration{}
 	k.level = map[ident.Peer]bool{}
 	saved := k.loadCursors()
 	damaged, err := k.log.load(func(ch *freeze.Change) {
@@ -95,7 +97,7 @@ func (k *Keeper) Tick() {
 }
 
 // Memory is the most that the freezes take.
-func (k *Keeper) Memory() int64 { return int64(k.Table.Len()+k.promisedInAll) * freeze.TargetMemory }
+func (k *Keeper) Memory() int64 { return k.Table.Memory() }
 
 // Receive reports whether the message is for the keeper alone.
 func (k *Keeper) Receive(from ident.Peer, message wire.Message) bool {

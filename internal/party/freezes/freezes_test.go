@@ -332,13 +332,49 @@ func TestFreezesAreBoundedAndThawsAreNot(t *testing.T) {
 	c.certify(heldBack)
 	c.expect(c.ask(n, c.freezing(5, 6)), wire.FreezeDenied, "more than 5 freezes")
 	c.make(heldBack)
-	c.make(c.freezing(1))
+	c.make(c.freezing(7))
 	c.make(c.thawing(1, 2))
-	c.expect(c.ask(n, c.freezing(1)), wire.FreezeDenied, "more than 5 freezes")
+	c.expect(c.ask(n, c.freezing(8)), wire.FreezeDenied, "more than 5 freezes")
 	c.grant(policy.Tenancy{Own: []string{"a"}})
-	n.cfg.Memory = 5 * freeze.TargetMemory
+	n.cfg.Memory = 6 * freeze.TargetMemory
 	c.expect(c.ask(n, c.freezing(5, 6)), wire.FreezeDenied, "no room")
 	c.make(c.freezing(5))
+}
+
+func TestARepeatedOrFailedFreezeCountsOnce(t *testing.T) {
+	for _, fails := range []bool{false, true} {
+		c := newCell(t)
+		for range 10 {
+			if fails {
+				c.expect(c.ask(c.nodes[0], c.freezing(1, 2, 3, 4)), wire.FreezeDone, "")
+			} else {
+				c.make(c.freezing(1, 2, 3, 4))
+			}
+		}
+		c.make(c.freezing(1, 2, 3, 4, 5))
+		c.expect(c.ask(c.nodes[0], c.freezing(6)), wire.FreezeDenied, "more than 5 freezes")
+		c.make(c.thawing(1))
+		c.make(c.freezing(1))
+	}
+}
+
+func TestEndlessRepeatsArePacedAndHoldUpNoOtherChange(t *testing.T) {
+	c := newCell(t)
+	n := c.nodes[0]
+	names := make([]any, freeze.MaxItems)
+	for i := range names {
+		names[i] = -i
+	}
+	repeat := c.thawing(names...)
+	for range 2 * policy.DefaultMaxFreezes / freeze.MaxItems {
+		c.expect(c.ask(n, repeat), wire.FreezeDone, "")
+	}
+	c.expect(c.ask(n, repeat), wire.FreezeLater, "ten seconds")
+	c.make(c.freezing(1))
+	c.make(c.thawing(1))
+	c.make(c.freezing(1))
+	n.host.Advance(10 * time.Second)
+	c.expect(c.ask(n, repeat), wire.FreezeDone, "")
 }
 
 func TestOnlyWhatIsSyncedIsAcknowledged(t *testing.T) {

@@ -75,7 +75,6 @@ type round struct {
 
 	// The records that the table lacks.
 	taken   map[ident.Digest]bool
-	ids     []ident.Digest
 	changes []freeze.Change
 	encoded [][]byte
 }
@@ -105,7 +104,6 @@ func (r *round) checkOne(table *freeze.Table, encoded []byte) error {
 		return errUncertified
 	}
 	r.taken[id] = true
-	r.ids = append(r.ids, id)
 	r.changes = append(r.changes, record.Change)
 	r.encoded = append(r.encoded, encoded)
 	return nil
@@ -131,9 +129,6 @@ func (k *Keeper) write(r *round) {
 			return
 		}
 		k.log = written
-		for i, id := range r.ids {
-			k.keepPromise(id, &r.changes[i])
-		}
 		k.endRound(r, nil)
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"keelway.example/oncesig/internal/protocol/event"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/freeze"
-	"keelway.example/oncesig/internal/trust/policy"
 )
 
 // What unanswered calls may hold, in bytes (rule 33).
@@ -31,12 +30,6 @@ var (
 type serving struct {
 	charged      map[ident.Peer]int // by identity
 	chargedInAll int
-
-	// promised has the freezes that the party has certified and not yet been given.
-	// They count against the bounds, or an owner could gather certificates first.
-	promised      map[ident.Digest]bool
-	promisedBy    map[string]int // group
-	promisedInAll int
 
 	carried [ident.MaxParties + 1]carriage // by party of a successor
 }
@@ -156,7 +149,7 @@ func (k *Keeper) certify(m *wire.FreezeCall, reply replier) {
 		return
 	}
 	k.holding(&ch.Query, reply, func() {
-		if verdict, err := k.promise(id, &ch, gate.Own().Client(m.Client)); err != nil {
+		if verdict, err := k.promise(&ch, m.Client, gate.Own().Client(m.Client).FreezeLimit()); err != nil {
 			reply.refuse(verdict, err)
 			return
 		}
@@ -172,9 +165,12 @@ func (k *Keeper) certify(m *wire.FreezeCall, reply replier) {
 }
 
 // promise is an error unless a change follows from the table, and keeps within the owner's bound and the party's.
-func (k *Keeper) promise(id ident.Digest, ch *freeze.Change, owner *policy.Client) (wire.FreezeVerdict, error) {
+func (k *Keeper) promise(ch *freeze.Change, owner ident.Client, limit int) (wire.FreezeVerdict, error) {
 	now := k.Table.States(&ch.Query)
-	count := len(ch.Targets)
+	var added int
+	if !ch.Thaw {
+		added = k.Table.Uncounted(&ch.Query)
+	}
 	switch {
 	case k.cfg.Succeeded():
 		return wire.FreezeLater, errSucceeded
@@ -182,26 +178,18 @@ func (k *Keeper) promise(id ident.Digest, ch *freeze.Change, owner *policy.Clien
 		return wire.FreezeOvertaken, errOvertaken
 	case !follows(ch, now):
 		return wire.FreezeLater, errMoved
-	case ch.Thaw || k.promised[id] || !k.Table.Lacks(ch):
-		return wire.FreezeDone, nil
-	case k.Table.Freezes(ch.Group)+k.promisedBy[ch.Group]+count > owner.FreezeLimit():
-		return wire.FreezeDenied, fmt.Errorf("group %q would have had more than %d freezes; the operators can raise that with `oncesig policy limit`",
-			ch.Group, owner.FreezeLimit())
-	case k.Memory()+int64(count)*freeze.TargetMemory > k.cfg.Memory:
+	case added > 0 && k.Table.Counted(ch.Group)+added > limit:
+		return wire.FreezeDenied, fmt.Errorf("group %q would have had more than %d freezes of different keys and paths, thawed and unfinished ones included; "+
+			"the operators can raise that with `oncesig policy limit`", ch.Group, limit)
+	case added > 0 && k.Memory()+int64(added)*freeze.TargetMemory > k.cfg.Memory:
 		return wire.FreezeDenied, errors.New("the parties have no room for more freezes; their operators must raise `memory`")
+	case !k.afford(account{owner, effectOf(ch, now)}, len(ch.Targets)-added, limit, k.cfg.Host.Now()):
+		return wire.FreezeLater, errTooOften
 	}
-	k.promised[id] = true
-	k.promisedBy[ch.Group] += count
-	k.promisedInAll += count
+	if added > 0 {
+		k.Table.Reserve(&ch.Query)
+	}
 	return wire.FreezeDone, nil
-}
-
-func (k *Keeper) keepPromise(id ident.Digest, ch *freeze.Change) {
-	if k.promised[id] {
-		delete(k.promised, id)
-		k.promisedBy[ch.Group] -= len(ch.Targets)
-		k.promisedInAll -= len(ch.Targets)
-	}
 }
 
 // overtaken reports whether a change is a thaw that leaves a later freeze in force.

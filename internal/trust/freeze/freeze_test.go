@@ -59,8 +59,8 @@ func TestOnlyAThawThatNamesAFreezeEndsIt(t *testing.T) {
 	table.Apply(new(q.Thawing(table.States(&q))))
 	table.Apply(&first)
 	table.Apply(&second)
-	if table.States(&q)[0].Frozen() || table.Freezes("a") != 2 {
-		t.Errorf("after replays: %+v, and %d freezes", table.States(&q), table.Freezes("a"))
+	if table.States(&q)[0].Frozen() || table.Weight() != 2 {
+		t.Errorf("after replays: %+v, and %d freezes", table.States(&q), table.Weight())
 	}
 }
 

@@ -33,9 +33,13 @@ func subjectOf(group string, t Target) subject {
 type Table struct {
 	weight atomic.Uint64
 
-	mu      sync.RWMutex
-	states  map[subject]State // with no pointers, so the collector never reads it
-	freezes map[string]int    // by group
+	mu     sync.RWMutex
+	states map[subject]State // with no pointers, so the collector never reads it
+	groups map[string]bool   // that have any
+	// reserved has the targets whose first freeze the party has certified, and not yet been given.
+	// They count against the bounds, or an owner could gather certificates first.
+	reserved map[subject]struct{}
+	counted  map[string]int // targets of both kinds, by group
 }
 
 // Stops reports whether a key of the group is frozen, or its child at the path, if there is one.
@@ -45,7 +49,7 @@ func (t *Table) Stops(group string, key ident.Key, path string) bool {
 	}
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	if t.freezes[group] == 0 {
+	if !t.groups[group] {
 		return false
 	}
 	return t.states[subjectOf(group, Target{Key: key})].Frozen() || path != "" && t.states[subjectOf(group, Target{key, path})].Frozen()
@@ -87,31 +91,81 @@ func (t *Table) merge(group string, s subject, next State) {
 	if !next.beats(held) {
 		return
 	}
+	t.count(group, s)
+	delete(t.reserved, s)
+	t.states[s] = next
+	t.groups[group] = true
+	t.weight.Add(uint64(next.Mark.count() - held.Mark.count()))
+}
+
+func (t *Table) isCounted(s subject) bool {
+	_, held := t.states[s]
+	_, reserved := t.reserved[s]
+	return held || reserved
+}
+
+// count reports whether a target is new, and if so adds it to its group's count.
+func (t *Table) count(group string, s subject) bool {
 	if t.states == nil {
 		t.states = map[subject]State{}
-		t.freezes = map[string]int{}
+		t.groups = map[string]bool{}
+		t.reserved = map[subject]struct{}{}
+		t.counted = map[string]int{}
 	}
-	more := next.Mark.count() - held.Mark.count()
-	t.states[s] = next
-	t.freezes[group] += int(more)
-	t.weight.Add(uint64(more))
+	if t.isCounted(s) {
+		return false
+	}
+	t.counted[group]++
+	return true
 }
 
-// Freezes counts all that a group has ever had.
-func (t *Table) Freezes(group string) int {
+// Reserve makes some targets count before they are frozen.
+func (t *Table) Reserve(q *Query) {
+	for _, target := range q.Targets {
+		s := subjectOf(q.Group, target)
+		t.mu.Lock()
+		if t.count(q.Group, s) {
+			t.reserved[s] = struct{}{}
+		}
+		t.mu.Unlock()
+	}
+}
+
+// Uncounted is how many of some targets were never frozen or reserved.
+func (t *Table) Uncounted(q *Query) (count int) {
+	for _, target := range q.Targets {
+		s := subjectOf(q.Group, target)
+		t.mu.RLock()
+		if !t.isCounted(s) {
+			count++
+		}
+		t.mu.RUnlock()
+	}
+	return count
+}
+
+// Counted is how many of a group's targets were ever frozen or reserved. Each counts once.
+func (t *Table) Counted(group string) int {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.freezes[group]
+	return t.counted[group]
 }
 
-// Weight is the sum of [Table.Freezes] over all groups.
+// Weight counts all the freezes that the targets have had.
 func (t *Table) Weight() uint64 { return t.weight.Load() }
 
-// Len is the number of targets.
+// Len is the number of targets that were ever frozen.
 func (t *Table) Len() int {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return len(t.states)
+}
+
+// Memory is the most that the table takes.
+func (t *Table) Memory() int64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return int64(len(t.states)+len(t.reserved)) * TargetMemory
 }
 
 // Digest is equal for equal tables. It is slow, and must not overlap [Table.Apply]: a lock that it held would stall signing.

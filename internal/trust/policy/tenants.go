@@ -8,7 +8,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 )
 
-// DefaultMaxFreezes is how many freezes a group may have had, unless its owner's entry says otherwise.
+// DefaultMaxFreezes is how many keys and paths a group may have had frozen, unless its owner's entry says otherwise.
 // Each stays in every party's memory and on its disk, and an owner has any number of paths to freeze.
 const DefaultMaxFreezes = 100_000
 
@@ -36,7 +36,7 @@ func (t *Tenancy) tenancyFields(c *codec.Codec, name func(*string, *codec.Codec)
 	codec.Uint(c, &t.MaxFreezes)
 }
 
-// FreezeLimit is how many freezes each of the client's groups may have had.
+// FreezeLimit is how many keys and paths each of the client's groups may have had frozen.
 func (t *Tenancy) FreezeLimit() int { return cmp.Or(t.MaxFreezes, DefaultMaxFreezes) }
 
 func (c *Client) reads(group string) bool { return c.Uses(group) || c != nil && covers(c.Read, group) }

@@ -18,7 +18,7 @@ func init() { command.Register("policy", newLimitCmd) }
 func newLimitCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "limit CLIENT", Short: "Cap a client's keys or freezes", Args: positional(1)}
 	keys := cmd.Flags().String("keys", "", "it may make keys until there are `N` in all the groups where it may; \"none\" for no cap")
-	freezes := cmd.Flags().Int("freezes", 0, fmt.Sprint("each group that it owns may have `N` freezes, thawed ones included; at first ", policy.DefaultMaxFreezes))
+	freezes := cmd.Flags().Int("freezes", 0, fmt.Sprint("each group that it owns may have `N` frozen keys and paths, thawed ones included; at first ", policy.DefaultMaxFreezes))
 	cmd.MarkFlagsOneRequired("keys", "freezes")
 	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error {
 		client, err := rules.Find(args[0])
