@@ -114,7 +114,8 @@ func (r trial) rewriting(gateway *apitest.Coordinator, sent, got string) []strin
 		}
 		defer far.Close()
 		go func() { _, _ = io.Copy(near, far) }()
-		for buffer, n := make([]byte, 64<<10), 0; err == nil; {
+		for buffer := make([]byte, 64<<10); err == nil; {
+			var n int
 			n, err = near.Read(buffer)
 			_, _ = far.Write(bytes.ReplaceAll(buffer[:n], []byte(sent), []byte(got)))
 		}
