@@ -15,7 +15,7 @@ type Code = line.Code
 const (
 	// ErrRetry means that the request may or may not have been signed. Send the same ID again.
 	ErrRetry = Code(service.Retry)
-	// ErrConflict means that the ID is bound to another key or message.
+	// ErrConflict means that the ID is bound to another key or message, or that a later freeze overtook a thaw.
 	ErrConflict = Code(service.Conflict)
 	// ErrOutcomeUnknown means that every party has forgotten the ID, so nobody can tell
 	// any more whether it was signed. Send the same message under a new ID.
@@ -38,6 +38,7 @@ const (
 	// Cancel says whether it has given one.
 	ErrCancelled = Code(service.Cancelled)
 	// ErrWrongJobSpace comes together with ErrRetry, when the last gateway tried has another job store or namespace.
+	// With no job space given, it says that the gateways differ.
 	ErrWrongJobSpace = Code(service.WrongJobSpace)
 )
 

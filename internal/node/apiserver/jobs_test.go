@@ -82,6 +82,8 @@ func TestAMistakenJobSignsNothing(t *testing.T) {
 		`"job":"` + r.id("a") + `"`:                  "job",
 		`"job":"a","request_id":"` + r.id("a") + `"`: "job",
 		`"job_space":"` + r.jobSpace() + `"`:         "job",
+		`"job":"a","job_space":""`:                   "job_space",
+		`"job":"a","job_space":null`:                 "job_space",
 		`"job":"a","approval":"AAAA"`:                "approval",
 		`"job":"a","tags":"AAAA"`:                    "tags",
 		`"job":"a","path":""`:                        "path",
@@ -96,6 +98,18 @@ func TestAMistakenJobSignsNothing(t *testing.T) {
 	}
 	if calls := r.Calls.Load(); calls != 0 {
 		t.Errorf("%d calls reached the parties", calls)
+	}
+}
+
+func TestNoFieldOfALaterReleaseIsDropped(t *testing.T) {
+	r := newRig(t)
+	ctx, api := r.dial()
+	request := &pb.SignRequest{Key: r.key.String(), Message: []byte("hi")}
+	request.ProtoReflect().SetUnknown([]byte("\x7a\x01a"))
+	_, alone := api.Sign(ctx, request)
+	_, listed := api.SignBatch(ctx, &pb.SignBatchRequest{Requests: []*pb.SignRequest{request}})
+	if got := fmt.Sprint(alone, listed); strings.Count(got, "upgrade this coordinator") != 2 {
+		t.Errorf("got %s", got)
 	}
 }
 

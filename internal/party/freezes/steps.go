@@ -11,7 +11,6 @@ import (
 	"keelway.example/oncesig/internal/protocol/event"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/freeze"
-	"keelway.example/oncesig/internal/trust/policy"
 )
 
 // What unanswered calls may hold, in bytes (rule 33).
@@ -23,19 +22,14 @@ const (
 var (
 	errMalformed = errors.New("the request is malformed")
 	errBehind    = errors.New("it is catching up with its peers")
-	errMoved     = errors.New("the keys were frozen or thawed meanwhile")
+	errMoved     = errors.New("the keys were frozen or thawed meanwhile, or the marks are not theirs")
+	errOvertaken = errors.New("a key was frozen again after the freeze that this thaw names; to end the later one too, thaw afresh, with its mark")
 	errSucceeded = errors.New("its epoch has a successor; freezing goes on once the handover has ended and this coordinator has the new manifest")
 )
 
 type serving struct {
 	charged      map[ident.Peer]int // by identity
 	chargedInAll int
-
-	// promised has the freezes that the party has certified and not yet been given.
-	// They count against the bounds, or an owner could gather certificates first.
-	promised      map[ident.Digest]bool
-	promisedBy    map[string]int // group
-	promisedInAll int
 
 	carried [ident.MaxParties + 1]carriage // by party of a successor
 }
@@ -155,7 +149,7 @@ func (k *Keeper) certify(m *wire.FreezeCall, reply replier) {
 		return
 	}
 	k.holding(&ch.Query, reply, func() {
-		if verdict, err := k.promise(id, &ch, gate.Own().Client(m.Client)); err != nil {
+		if verdict, err := k.promise(&ch, m.Client, gate.Own().Client(m.Client).FreezeLimit()); err != nil {
 			reply.refuse(verdict, err)
 			return
 		}
@@ -171,48 +165,61 @@ func (k *Keeper) certify(m *wire.FreezeCall, reply replier) {
 }
 
 // promise is an error unless a change follows from the table, and keeps within the owner's bound and the party's.
-func (k *Keeper) promise(id ident.Digest, ch *freeze.Change, owner *policy.Client) (wire.FreezeVerdict, error) {
+func (k *Keeper) promise(ch *freeze.Change, owner ident.Client, limit int) (wire.FreezeVerdict, error) {
 	now := k.Table.States(&ch.Query)
-	count := len(ch.Targets)
+	var added int
+	if !ch.Thaw {
+		added = k.Table.Uncounted(&ch.Query)
+	}
 	switch {
 	case k.cfg.Succeeded():
 		return wire.FreezeLater, errSucceeded
+	case overtaken(ch, now):
+		return wire.FreezeOvertaken, errOvertaken
 	case !follows(ch, now):
 		return wire.FreezeLater, errMoved
-	case ch.Thaw || k.promised[id] || !k.Table.Lacks(ch):
-		return wire.FreezeDone, nil
-	case k.Table.Freezes(ch.Group)+k.promisedBy[ch.Group]+count > owner.FreezeLimit():
-		return wire.FreezeDenied, fmt.Errorf("group %q would have had more than %d freezes; the operators can raise that with `oncesig policy limit`",
-			ch.Group, owner.FreezeLimit())
-	case k.Memory()+int64(count)*freeze.TargetMemory > k.cfg.Memory:
+	case added > 0 && k.Table.Counted(ch.Group)+added > limit:
+		return wire.FreezeDenied, fmt.Errorf("group %q would have had more than %d freezes of different keys and paths, thawed and unfinished ones included; "+
+			"the operators can raise that with `oncesig policy limit`", ch.Group, limit)
+	case added > 0 && k.Memory()+int64(added)*freeze.TargetMemory > k.cfg.Memory:
 		return wire.FreezeDenied, errors.New("the parties have no room for more freezes; their operators must raise `memory`")
+	case !k.afford(account{owner, effectOf(ch, now)}, len(ch.Targets)-added, limit, k.cfg.Host.Now()):
+		return wire.FreezeLater, errTooOften
 	}
-	k.promised[id] = true
-	k.promisedBy[ch.Group] += count
-	k.promisedInAll += count
+	if added > 0 {
+		k.Table.Reserve(&ch.Query)
+	}
 	return wire.FreezeDone, nil
 }
 
-func (k *Keeper) keepPromise(id ident.Digest, ch *freeze.Change) {
-	if k.promised[id] {
-		delete(k.promised, id)
-		k.promisedBy[ch.Group] -= len(ch.Targets)
-		k.promisedInAll -= len(ch.Targets)
+// overtaken reports whether a change is a thaw that leaves a later freeze in force.
+func overtaken(ch *freeze.Change, now freeze.States) bool {
+	for i, held := range now {
+		if ch.Thaw && held.Frozen() && held.Mark.After(ch.Marks[i]) {
+			return true
+		}
 	}
+	return false
 }
 
-// follows reports whether a change is the next for each target, or a repeat. Thaws are not
-// bounded, so one that is to be stored may carry no target that is not frozen.
+// follows reports whether a change is the next for each target, or a repeat.
 func follows(ch *freeze.Change, now freeze.States) bool {
 	for i, held := range now {
-		if ch.Thaw && (ch.Marks[i] != held.Mark || held.Frozen() != now[0].Frozen()) {
-			return false
-		}
-		if !ch.Thaw && !ch.Marks[i].Follows(held.Mark) && ch.State(i) != held {
+		next := ch.Thaw && ch.Marks[i] == held.Mark || !ch.Thaw && ch.Marks[i].Follows(held.Mark)
+		if !next && !obeys(ch, i, held) {
 			return false
 		}
 	}
 	return true
+}
+
+// obeys reports whether a change's ith target is as the change would have it. For a freeze it is
+// not enough that it is frozen under a higher mark, since a thaw of that may be held back.
+func obeys(ch *freeze.Change, i int, held freeze.State) bool {
+	if ch.Thaw {
+		return !held.Frozen() && !ch.Marks[i].After(held.Mark)
+	}
+	return held.Frozen() && held.Mark == ch.Marks[i]
 }
 
 func eventOf(id ident.Digest, client ident.Client, ch *freeze.Change) event.Event {
@@ -237,7 +244,7 @@ func (k *Keeper) store(m *wire.FreezeCall, reply replier) {
 			reply(wire.FreezeReply{})
 		case k.cfg.Succeeded() && r.Epoch == k.cfg.Cluster.ID: // it may have signed the estate without this one
 			reply.refuse(wire.FreezeLater, errSucceeded)
-		case !r.Thaw && !k.isLatest(&r.Change):
+		case !k.obeysAll(&r.Change):
 			reply.refuse(wire.FreezeLater, errMoved)
 		default:
 			reply(wire.FreezeReply{Signature: freeze.Synced.Sign(k.cfg.Secret.Identity(), r.ID())})
@@ -245,11 +252,9 @@ func (k *Keeper) store(m *wire.FreezeCall, reply replier) {
 	})
 }
 
-// isLatest reports whether every target is as a change leaves it. It is not enough
-// that one is frozen under a higher mark, since a thaw of that may be held back.
-func (k *Keeper) isLatest(ch *freeze.Change) bool {
+func (k *Keeper) obeysAll(ch *freeze.Change) bool {
 	for i, held := range k.Table.States(&ch.Query) {
-		if held != ch.State(i) {
+		if !obeys(ch, i, held) {
 			return false
 		}
 	}
