@@ -28,7 +28,7 @@ func (s *spanner) add(g *journal.Group, hash ident.Digest) {
 	n := len(s.spans) - 1
 	follows := n >= 0 && s.spans[n].last+1 == g.Number && g.Previous == s.spans[n].hash
 	if !follows || g.Run != s.run {
-		s.starts, s.run = append(s.starts, int64(g.UnixMS)), g.Run
+		s.starts, s.run = append(s.starts, g.UnixMS), g.Run
 	}
 	if follows {
 		s.spans[n].last++
