@@ -15,7 +15,8 @@ func (p *Party) openFreezes(d host.Disk, box *seal.Box) {
 	p.freezes = freezes.Open(freezes.Config{
 		Host: p.host, Disk: d, Box: box, Self: p.self, Cluster: p.cluster, Secret: p.cfg.Secret, Memory: p.cfg.Tuning.FreezesMemory,
 		Gate: p.trustedGate, Succeeded: p.keys.Succeeded, Stranger: p.keys.Stranger, Audit: p.journal.Record, Announce: p.policies.SetFreezes,
-		Latest: func() *manifest.Manifest { return cmp.Or(p.policies.History().Successor(), p.Manifest()) },
+		Damaged: p.space.Report,
+		Latest:  func() *manifest.Manifest { return cmp.Or(p.policies.History().Successor(), p.Manifest()) },
 	})
 }
 

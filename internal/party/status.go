@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/party/freezes"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -56,6 +57,7 @@ func (p *Party) Status() status.Party {
 	}
 	s.Ready, s.Pool = s.Reason == "", s.LaneNonces+s.Reserve.Nonces
 	s.KeysInStep, s.KeyTranscripts = p.keys.InStep() && p.hearsKeyCells(), p.keys.Transcripts()
+	s.Freezes = p.freezes.Table.Weight()
 	s.KeysMemoryBytes = p.keys.Memory()
 	s.KeysRoomBytes = p.cfg.Tuning.KeysMemory
 	s.KeyObstacles = p.keys.Obstacles()
@@ -71,13 +73,18 @@ func (p *Party) Status() status.Party {
 	return s
 }
 
-// StatusOfKeys passes done the party's status, in which KeysInStep rests on word from the others that is newer than the call.
+// StatusOfKeys passes done the party's status, in which what it says of keys and freezes rests on word from the others that is newer than the call.
 func (p *Party) StatusOfKeys(done func(status.Party)) {
-	p.keys.Refresh(func(inStep bool) {
-		s := p.Status()
-		if s.KeysInStep = s.KeysInStep && inStep; s.KeysInStep && p.keys.Unheard() != 0 {
-			s.KeysInStep, s.KeysUnheard = false, p.keys.Unheard().String()
-		}
-		done(s)
+	p.freezes.Refresh(func(level bool) {
+		p.keys.Refresh(func(inStep bool) {
+			s := p.Status()
+			if s.KeysInStep = s.KeysInStep && inStep; s.KeysInStep && p.keys.Unheard() != 0 {
+				s.KeysInStep, s.KeysUnheard = false, p.keys.Unheard().String()
+			}
+			if !level {
+				s.Unstored = append(s.Unstored, freezes.Behind()...)
+			}
+			done(s)
+		})
 	})
 }

@@ -10,6 +10,7 @@ import (
 func (p *Party) unstored() []status.Gap {
 	return slices.Concat(
 		p.keys.Unstored(),
+		p.freezes.Unstored(),
 		p.policies.unstored(),
 		refused(status.Signatures, p.results.Err()),
 		refused(status.AuditRecords, p.journal.Err()),

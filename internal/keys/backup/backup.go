@@ -7,6 +7,7 @@
 //   - transcripts/: A file for each of the first 31 runs of key generation. Later ones go into packs,
 //     each with about 2 MiB at most, and no more than a sixteenth of the runs.
 //   - contents/: For each pack, a copy of its table of contents
+//   - freezes- and a hash: Records of freezes and thaws
 //   - index: The list of files and of confirmed runs, signed by the party that exported last
 //   - index- and 26 capitals and digits: A copy of that, which the next export replaces
 //
@@ -22,6 +23,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/spill"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -43,8 +45,9 @@ type Operator struct {
 	// Successor is a later epoch that the party has been shown, or nil. A backup keeps
 	// it, since a restored party that had forgotten it would make keys again.
 	Successor *manifest.Manifest
-	// StoredFreezes, if not nil, visits the party's records of freezes, for Export.
+	// StoredFreezes, if not nil, visits the party's records of freezes. Restore needs AddFreezes if the backup has others.
 	StoredFreezes func(visit func(record []byte) error) error
+	AddFreezes    func(d host.Disk, records [][]byte) error
 
 	// Progress, if not nil, is told how far each stage has come. It must be quick, and safe for concurrent use.
 	Progress func(doing string, done, total int)
@@ -96,6 +99,7 @@ type Report struct {
 	files  []*file
 	copies spill.Sorter // for each run in each file: its ID, its place and its number of keys
 	census *census
+	frozen *freezes
 	contest
 	ending    *ending
 	inherited int // keys

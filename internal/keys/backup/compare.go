@@ -1,5 +1,7 @@
 package backup
 
+import "cmp"
+
 // Difference counts the transcripts in which a backup and a party differ.
 type Difference struct {
 	// Lacking is those that the party has or has had, and of which the backup has no sound copy.
@@ -8,6 +10,8 @@ type Difference struct {
 	Behind int
 	// Beyond is the backup's sound ones that the party lacks, and whose keys a client may know.
 	Beyond int
+	// FreezesLacking and FreezesBeyond count the targets whose latest freeze or thaw only the party has, and only the backup.
+	FreezesLacking, FreezesBeyond int
 }
 
 // Compare sets a backup against a party's data directory.
@@ -24,5 +28,8 @@ func (r *Report) Compare(h Holding) (d Difference, _ error) {
 		}
 		return nil
 	})
-	return d, err
+	if h.frozen != nil {
+		d.FreezesLacking, d.FreezesBeyond = h.frozen.Beyond(&r.frozen.Table), r.frozen.Beyond(&h.frozen.Table)
+	}
+	return d, cmp.Or(err, h.frozenErr)
 }

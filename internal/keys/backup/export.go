@@ -38,8 +38,7 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	if err != nil {
 		return nil, err
 	}
-	frozen := Freezes{Operator: o}
-	if err := frozen.export(e.to, e.inv); err != nil { // first, so that an interrupted export leaves no key thawed
+	if err := e.frozen.export(e.to, e.inv); err != nil { // first, so that an interrupted export leaves no key thawed
 		return nil, err
 	}
 	if err := e.update(ctx, own); err != nil {
@@ -58,7 +57,7 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	if err := e.takeCensus(ctx); err != nil {
 		return nil, err
 	}
-	e.Problems = append(e.Problems, frozen.Problems...)
+	e.Problems = append(e.Problems, e.frozen.problems(e.inv)...)
 	// The index goes last, so that an interrupted export leaves a sound backup.
 	e.inv.inherited = e.inherited
 	if err := o.replaceIndex(e.to, e.inv, o.newIndex(e.inv, e.files, now)); err != nil {

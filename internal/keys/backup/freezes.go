@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -23,13 +26,34 @@ func freezesFile(hash ident.Digest) string { return fmt.Sprintf("freezes-%x", ha
 
 const freezesPerFile = 4 << 20 // bytes
 
-// Freezes is the records that have been met so far, in a backup or on a party's disk.
-type Freezes struct {
+// freezes is the records that have been met so far, in a backup or on a party's disk.
+type freezes struct {
 	Operator
 	freeze.Table
-	Problems []error
 
-	sound []ident.Digest // the files that were read or written
+	sound   []ident.Digest   // the files that were read or written
+	unsound map[string]error // by name
+}
+
+func (o Operator) newFreezes() *freezes { return &freezes{Operator: o, unsound: map[string]error{}} }
+
+// ownFreezes reads the party's records. It has checked and sealed each, so their certificates are not checked again.
+func (o Operator) ownFreezes() (*freezes, error) {
+	f := o.newFreezes()
+	return f, o.eachFreeze(func(encoded []byte) error {
+		r, err := f.news(encoded)
+		if r != nil {
+			f.Apply(&r.Change)
+		}
+		return err
+	})
+}
+
+func (o Operator) eachFreeze(visit func(record []byte) error) error {
+	if o.StoredFreezes == nil {
+		return nil
+	}
+	return o.StoredFreezes(visit)
 }
 
 type recordList [][]byte
@@ -38,55 +62,54 @@ func (l *recordList) fields(c *codec.Codec) {
 	codec.List(c, (*[][]byte)(l), freezesPerFile, func(r *[]byte, c *codec.Codec) { c.Bytes(r, freeze.MaxBytes) })
 }
 
-// Take merges a record, and reports whether that changed anything. A later epoch's records belong in its own backup.
-func (f *Freezes) Take(encoded []byte) (news bool, _ error) {
-	var r freeze.Record
+// news returns a record if it would change the table. A later epoch's records belong in its own backup.
+func (f *freezes) news(encoded []byte) (*freeze.Record, error) {
+	r := new(freeze.Record)
 	if codec.Decode(encoded, r.Fields) != nil {
-		return false, ErrDamaged
+		return nil, ErrDamaged
 	}
 	if f.Manifest.Find(r.Epoch) == nil || !f.Lacks(&r.Change) {
-		return false, nil
+		return nil, nil
+	}
+	return r, nil
+}
+
+// take merges a record, and reports whether that changed anything.
+func (f *freezes) take(encoded []byte) (news bool, _ error) {
+	r, err := f.news(encoded)
+	if r == nil {
+		return false, err
 	}
 	if !r.Valid(f.Manifest) {
-		return false, ErrDamaged
+		return false, errors.New("a record of freezes lacks its certificate") // not ErrDamaged, since its file's other records count
 	}
 	f.Apply(&r.Change)
 	return true, nil
 }
 
-// Read merges a backup's records, and passes visit those of each file that were news.
-// It is a problem if the index lists a file that is gone, or has counted more freezes.
-func (f *Freezes) Read(backup fs.FS, visit func(records [][]byte) error) error {
-	inv := f.takeInventory(backup) // first, since an export writes it last
-	err := f.merge(backup, visit)
-	f.expect(inv)
-	for _, hash := range inv.freezeFiles { // since no count shows a lost thaw
-		if _, err := sizeOf(backup, freezesFile(hash), maxPack); errors.Is(err, fs.ErrNotExist) {
-			f.Problems = append(f.Problems, err)
-		}
+// problems names the files that are unsound, or listed and gone, and says if the index has counted more freezes.
+func (f *freezes) problems(inv *inventory) (problems []error) {
+	for _, name := range slices.Sorted(maps.Keys(f.unsound)) {
+		problems = append(problems, f.unsound[name])
 	}
-	return err
-}
-
-func (f *Freezes) expect(inv *inventory) {
 	if f.Weight() < inv.freezes {
-		f.Problems = append(f.Problems, fmt.Errorf("the backup has lost %d of its %d freezes; export again, or after a restore repeat them",
+		problems = append(problems, fmt.Errorf("the backup has lost %d of its %d freezes; export again, or after a restore repeat them",
 			inv.freezes-f.Weight(), inv.freezes))
 	}
+	return problems
 }
 
-func (f *Freezes) merge(backup fs.FS, visit func(records [][]byte) error) error {
-	entries, err := fs.ReadDir(backup, ".")
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrNoBackup, err)
+// merge takes a backup's records, and passes visit, if that is not nil, those of each file that were news.
+func (f *freezes) merge(backup fs.FS, inv *inventory, visit func(records [][]byte) error) error {
+	names := slices.Clone(inv.freezesFound)
+	for _, hash := range inv.freezeFiles { // since no count shows a lost thaw
+		names = append(names, freezesFile(hash))
 	}
-	for _, entry := range entries {
-		if !freezesName.MatchString(entry.Name()) {
-			continue
-		}
-		news, err := f.readOne(backup, entry.Name())
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		news, err := f.readOne(backup, name)
 		if err != nil {
-			f.Problems = append(f.Problems, fmt.Errorf("%w; export again, and then delete that file", err))
+			f.unsound[name] = err
 		}
 		if len(news) == 0 || visit == nil {
 			continue
@@ -98,7 +121,7 @@ func (f *Freezes) merge(backup fs.FS, visit func(records [][]byte) error) error 
 	return nil
 }
 
-func (f *Freezes) readOne(backup fs.FS, name string) (news [][]byte, _ error) {
+func (f *freezes) readOne(backup fs.FS, name string) (news [][]byte, _ error) {
 	plain, _, err := f.readFile(backup, name)
 	if err != nil {
 		return nil, err
@@ -108,7 +131,7 @@ func (f *Freezes) readOne(backup fs.FS, name string) (news [][]byte, _ error) {
 		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)
 	}
 	for _, r := range records {
-		fresh, err := f.Take(r)
+		fresh, err := f.take(r)
 		if err != nil {
 			return news, fmt.Errorf("%s: %w", name, err)
 		}
@@ -121,27 +144,37 @@ func (f *Freezes) readOne(backup fs.FS, name string) (news [][]byte, _ error) {
 }
 
 // export adds the party's records that the backup lacks, and notes what the next index is to say of them.
-func (f *Freezes) export(to directory, inv *inventory) error {
-	if err := f.merge(os.DirFS(to.path), nil); err != nil {
+func (f *freezes) export(to directory, inv *inventory) error {
+	if err := f.merge(os.DirFS(to.path), inv, nil); err != nil {
 		return err
 	}
 	if err := f.addStored(to); err != nil {
 		return err
 	}
-	f.expect(inv)
+	f.removeSuperseded(to, inv)
 	inv.freezes = max(inv.freezes, f.Weight())
 	inv.freezeFiles = f.sound
 	return nil
 }
 
-func (f *Freezes) addStored(to directory) error {
-	if f.StoredFreezes == nil {
-		return nil
+// removeSuperseded deletes the damaged files, once others have as many freezes as the index has counted.
+func (f *freezes) removeSuperseded(to directory, inv *inventory) {
+	maps.DeleteFunc(f.unsound, func(_ string, why error) bool { return errors.Is(why, fs.ErrNotExist) })
+	if inv.sound == 0 || f.Weight() < inv.freezes {
+		return
 	}
+	for name, why := range f.unsound {
+		if (errors.Is(why, ErrDamaged) || isForeign(why) && len(inv.foreign) == 0) && os.Remove(filepath.Join(to.path, name)) == nil {
+			delete(f.unsound, name)
+		}
+	}
+}
+
+func (f *freezes) addStored(to directory) error {
 	var lacking recordList
 	size := 0
-	err := f.StoredFreezes(func(record []byte) error {
-		if news, err := f.Take(record); !news {
+	err := f.eachFreeze(func(record []byte) error {
+		if news, err := f.take(record); !news {
 			return err
 		}
 		lacking = append(lacking, bytes.Clone(record))
@@ -158,7 +191,7 @@ func (f *Freezes) addStored(to directory) error {
 	return f.flush(to, &lacking)
 }
 
-func (f *Freezes) flush(to directory, records *recordList) error {
+func (f *freezes) flush(to directory, records *recordList) error {
 	if len(*records) == 0 {
 		return nil
 	}
@@ -166,5 +199,6 @@ func (f *Freezes) flush(to directory, records *recordList) error {
 	*records = nil
 	hash := sha256.Sum256(plain)
 	f.sound = append(f.sound, hash)
+	delete(f.unsound, freezesFile(hash))
 	return f.writeFile(to, freezesFile(hash), plain)
 }

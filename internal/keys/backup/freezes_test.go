@@ -7,11 +7,13 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/trust/freeze"
 )
 
-// exportWith exports from a party that has stored some changes.
-func (s *site) exportWith(changes ...freeze.Change) *Report {
+// storing is an operator whose party has stored some changes.
+func (s *site) storing(changes ...freeze.Change) Operator {
 	o := s.operator(1)
 	o.StoredFreezes = func(visit func([]byte) error) error {
 		for _, change := range changes {
@@ -23,13 +25,48 @@ func (s *site) exportWith(changes ...freeze.Change) *Report {
 		}
 		return nil
 	}
-	return must(o.Export(s.t.Context(), os.DirFS(s.data), s.dir, noon))
+	return o
 }
 
-func (s *site) freezes() *Freezes {
-	f := &Freezes{Operator: s.operator(5)}
-	s.check(f.Read(os.DirFS(s.dir), nil))
-	return f
+func (s *site) exportWith(changes ...freeze.Change) *Report {
+	return must(s.storing(changes...).Export(s.t.Context(), os.DirFS(s.data), s.dir, noon))
+}
+
+func freezing(key byte) freeze.Change {
+	q := freeze.Query{Group: "g", Targets: []freeze.Target{{Key: ident.Key{key}}}}
+	return q.Freezing(make(freeze.States, 1), freeze.Nonce{1})
+}
+
+func TestAnExportMendsOrRemovesADamagedFileOfFreezes(t *testing.T) {
+	for _, later := range [][]freeze.Change{{freezing(1)}, {freezing(1), freezing(2)}} { // the file gets its old name, or another
+		s := newSite(t, 1)
+		s.makeKeys("a")
+		s.exportWith(freezing(1))
+		name := must(fs.Glob(os.DirFS(s.dir), "freezes-*"))[0]
+		s.write(name, append(s.read(name), 0))
+		d := memdisk.New(nil)
+		restored := must(s.operator(2).Restore(t.Context(), os.DirFS(s.dir), d, nil))
+		if _, unmarked := d.Read(string(store.RestoreUnfinished)); restored.Err() == nil || unmarked != nil {
+			t.Errorf("a restore gives %v, and its mark %v", restored.Err(), unmarked)
+		}
+		if s.export().Err() == nil || len(s.read(name)) == 0 {
+			t.Error("a party that lacks the freeze hides the damage")
+		}
+		s.check(s.exportWith(later...).Err())
+		if r := s.verify(); r.Err() != nil || !r.frozen.Stops("g", ident.Key{1}, "") {
+			t.Errorf("an export has not mended it: %v", r.Problems)
+		}
+	}
+}
+
+func TestFreezesAreComparedBothWays(t *testing.T) {
+	s := newSite(t, 1)
+	s.makeKeys("a")
+	s.exportWith(freezing(1), freezing(2))
+	own := must(s.storing(freezing(2), freezing(3), freezing(4)).Survey(os.DirFS(s.data)))
+	if got := s.compare(own); got != (Difference{FreezesLacking: 2, FreezesBeyond: 1}) {
+		t.Errorf("got %+v", got)
+	}
 }
 
 func TestALostFileOfFreezesOrThawsIsNoticedAndMended(t *testing.T) {
@@ -38,7 +75,7 @@ func TestALostFileOfFreezesOrThawsIsNoticedAndMended(t *testing.T) {
 	q := freeze.Query{Group: "g", Targets: []freeze.Target{{Key: ident.Key{1}}}}
 	frozen := q.Freezing(make(freeze.States, 1), freeze.Nonce{1})
 	s.check(s.exportWith(frozen).Err())
-	thawed := q.Thawing(s.freezes().States(&q))
+	thawed := q.Thawing(s.verify().frozen.States(&q))
 	s.check(s.exportWith(frozen, thawed).Err())
 	files := must(fs.Glob(os.DirFS(s.dir), "freezes-*"))
 	if len(files) != 2 {
@@ -46,11 +83,11 @@ func TestALostFileOfFreezesOrThawsIsNoticedAndMended(t *testing.T) {
 	}
 	for _, name := range files {
 		s.remove(name)
-		if len(s.freezes().Problems) == 0 {
+		if len(s.verify().Problems) == 0 {
 			t.Errorf("the loss of %s goes unnoticed", name)
 		}
 		s.check(s.exportWith(frozen, thawed).Err())
-		if f := s.freezes(); len(f.Problems) > 0 || f.Weight() != 1 || f.Stops("g", ident.Key{1}, "") {
+		if f := s.verify(); len(f.Problems) > 0 || f.frozen.Weight() != 1 || f.frozen.Stops("g", ident.Key{1}, "") {
 			t.Fatalf("an export has not mended it: %v", f.Problems)
 		}
 	}
@@ -58,7 +95,7 @@ func TestALostFileOfFreezesOrThawsIsNoticedAndMended(t *testing.T) {
 	for _, name := range must(fs.Glob(os.DirFS(s.dir), "freezes-*")) {
 		s.remove(name)
 	}
-	if s.export().Err() == nil || len(s.freezes().Problems) == 0 {
+	if s.export().Err() == nil || len(s.verify().Problems) == 0 {
 		t.Error("a party that lacks the freeze hides its loss")
 	}
 }

@@ -59,25 +59,29 @@ type file struct {
 
 // inventory is all that the index, its copies and the names of the transcripts' files say.
 type inventory struct {
-	index       *index // nil if it is not sound
-	indexErr    error
-	sound       int                // of the index and its copies
-	foreign     []error            // of those that are another cluster's or a newer release's, or look so
-	files       map[fileName]*file // all that are listed, or are there
-	successor   []byte             // as the latest index that names one has it
-	ending      []byte             // likewise
-	scrubbed    ident.Digest       // likewise
-	freezeFiles []ident.Digest     // as the latest index has them
-	inherited   int                // the most that any index has counted
-	freezes     uint64             // likewise
-	copies      []string           // those that an export may remove
-	problems    []error
+	index        *index // nil if it is not sound
+	indexErr     error
+	sound        int                // of the index and its copies
+	foreign      []error            // of those that are another cluster's or a newer release's, or look so
+	files        map[fileName]*file // all that are listed, or are there
+	successor    []byte             // as the latest index that names one has it
+	ending       []byte             // likewise
+	scrubbed     ident.Digest       // likewise
+	freezeFiles  []ident.Digest     // as the latest index has them
+	freezesFound []string           // the files of freezes that are there
+	inherited    int                // the most that any index has counted
+	freezes      uint64             // likewise
+	copies       []string           // those that an export may remove
+	problems     []error
 }
 
 func (o Operator) takeInventory(backup fs.FS) *inventory {
 	inv := &inventory{files: map[fileName]*file{}}
 	var sound []*index
 	for _, name := range inv.list(backup, ".") {
+		if freezesName.MatchString(name) {
+			inv.freezesFound = append(inv.freezesFound, name)
+		}
 		if !copyName.MatchString(name) {
 			continue
 		}

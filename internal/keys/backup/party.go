@@ -10,10 +10,13 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 )
 
-// Holding is the transcripts that a party's data directory has, or has had. The zero value has none.
+// Holding is the transcripts that a party's data directory has or has had, and its freezes. The zero value has none.
 type Holding struct {
 	runs   *spill.Sorter
 	reader *store.Reader
+
+	frozen    *freezes // from a Survey
+	frozenErr error
 }
 
 // owned is one of them.
@@ -30,6 +33,9 @@ func (h Holding) Len() int {
 	}
 	return h.runs.Len()
 }
+
+// Freezes counts those that a Survey found, thawed ones too.
+func (h Holding) Freezes() uint64 { return h.frozen.Weight() }
 
 func (h Holding) add(own owned) {
 	var record [idBytes + 2]byte
@@ -53,7 +59,9 @@ func takeOwned(c *spill.Cursor) *owned {
 // Survey reads a party's data directory. After an error, it has what the other files show.
 func (o Operator) Survey(data fs.FS) (Holding, error) {
 	reader, err := store.OpenReader(data, o.Secret, o.Cell)
-	return holdingOf(reader, func(store.Kept) bool { return true }), err
+	h := holdingOf(reader, func(store.Kept) bool { return true })
+	h.frozen, h.frozenErr = o.ownFreezes()
+	return h, err
 }
 
 // standingsOf returns the runs that a party has recorded as confirmed or presumed.

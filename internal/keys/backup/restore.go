@@ -16,7 +16,7 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 )
 
-// Restore is Verify, and also writes to the disk of a stopped party each sound transcript that it lacks,
+// Restore is Verify, and also writes to the disk of a stopped party each freeze and sound transcript that it lacks,
 // with the standing that the backup gives it. If the backup is whole and leaves no label in doubt, it is
 // the operator's word that the party has every key (rule 32). One with problems withdraws that word,
 // until a restore succeeds. It may be interrupted and repeated.
@@ -29,6 +29,9 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 	}
 	files := o.files(d)
 	c := o.newCheck(backup)
+	if err := c.restoreFreezes(d); err != nil { // first, so that no key comes back thawed
+		return nil, err
+	}
 	copies, err := c.plan()
 	if err != nil {
 		return nil, err
@@ -63,6 +66,14 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 		return report, err
 	}
 	return report, files.FinishRestore()
+}
+
+func (c *check) restoreFreezes(d host.Disk) (err error) {
+	o := c.in.operator
+	if c.frozen, err = o.ownFreezes(); err != nil {
+		return err
+	}
+	return c.frozen.merge(c.in.backup, c.inv, func(records [][]byte) error { return o.AddFreezes(d, records) })
 }
 
 // plan is the copies of runs that a backup should have, by its names and contents alone.

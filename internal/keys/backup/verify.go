@@ -15,6 +15,9 @@ import (
 // transcript, and that the party's own shares in it are right.
 func (o Operator) Verify(ctx context.Context, backup fs.FS) (*Report, error) {
 	c := o.newCheck(backup)
+	if err := c.frozen.merge(backup, c.inv, nil); err != nil {
+		return nil, err
+	}
 	c.proofs = o.openProofs()
 	err := c.readAll(ctx, nil)
 	c.proofs.close(err == nil)
@@ -33,10 +36,10 @@ type check struct {
 
 func (o Operator) newCheck(backup fs.FS) *check {
 	inv := o.takeInventory(backup)
-	return &check{Report: &Report{in: o.inspector(backup), files: inv.ordered(), census: newCensus()}, inv: inv}
+	return &check{Report: &Report{in: o.inspector(backup), files: inv.ordered(), census: newCensus(), frozen: o.newFreezes()}, inv: inv}
 }
 
-// readAll reads every file. take, if not nil, gets each sound copy of a run, on several goroutines.
+// readAll reads every transcript, once the freezes have been read. take, if not nil, gets each sound copy of a run, on several goroutines.
 func (c *check) readAll(ctx context.Context, take func(*run) error) error {
 	if len(c.files) == 0 {
 		return fmt.Errorf("%w: %w", ErrNoBackup, cmp.Or(errors.Join(c.inv.problems...), errors.New("its index lists nothing")))
@@ -63,6 +66,7 @@ func (c *check) readAll(ctx context.Context, take func(*run) error) error {
 		return err
 	}
 	c.gatherProblems()
+	c.Problems = append(c.Problems, c.frozen.problems(c.inv)...)
 	if err := c.countInherited(); err != nil {
 		return err
 	}

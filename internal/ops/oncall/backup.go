@@ -7,10 +7,32 @@ import (
 	"os"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/party"
+	"keelway.example/oncesig/internal/party/freezes"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
+
+// LoadOperator readies a party's operator to work on backups. To the host's manifest it
+// adds the revisions and later epochs in the party's data directory, as the next start will.
+func LoadOperator(cfg *config.Party) (o backup.Operator, history manifest.History, err error) {
+	if o, err = backup.Load(cfg.Manifest, cfg.Secret, cfg.Cell); err != nil {
+		return o, history, err
+	}
+	history = manifest.NewHistory(o.Manifest)
+	for _, m := range party.StoredManifests(os.DirFS(cfg.DataDir), o.Secret, o.Cell) {
+		history, _ = history.With(m)
+	}
+	o.Manifest, o.Successor = history.Latest(), history.Successor()
+	box := seal.NewBox(o.Secret.Sealing(), o.Secret.Number, o.Cell)
+	o.StoredFreezes = func(visit func([]byte) error) error { return freezes.Stored(cfg.DataDir, box, visit) }
+	o.AddFreezes = func(d host.Disk, records [][]byte) error { return freezes.Add(d, box, records) }
+	return o, history, nil
+}
 
 // Holding is what a party had at some time, which a backup should have too.
 type Holding struct {
@@ -31,10 +53,13 @@ func AskHolding(ctx context.Context, o backup.Operator, cfg *config.Party) *Hold
 	if h.stored, unread = o.Survey(os.DirFS(cfg.DataDir)); h.err == nil && h.stored.Len() < h.Party.KeyTranscripts {
 		h.err = errors.Join(fmt.Errorf("%s shows only %d of the party's %d transcripts", cfg.DataDir, h.stored.Len(), h.Party.KeyTranscripts), unread)
 	}
+	if h.err == nil && h.stored.Freezes() < h.Party.Freezes {
+		h.err = fmt.Errorf("%s shows only %d of the party's %d freezes (docs/runbook.md#storage_damaged)", cfg.DataDir, h.stored.Freezes(), h.Party.Freezes)
+	}
 	return h
 }
 
-// Compare fails unless a backup and the cluster have the same keys. A backup outlives
+// Compare fails unless a backup and the cluster have the same keys and freezes. A backup outlives
 // every disk, so it is also what notices that all the parties have lost some.
 func (h *Holding) Compare(ctx context.Context, r *backup.Report) error {
 	if h.operator.Successor != nil && !r.Succeeded() {
@@ -48,7 +73,10 @@ func (h *Holding) Compare(ctx context.Context, r *backup.Report) error {
 		return fmt.Errorf("the backup lacks keys, or word that they are confirmed: the cluster holds %d in %d transcripts; export again, "+
 			"after restarting the party if its files were damaged", h.Party.Keys, h.Party.KeyTranscripts)
 	}
-	if h.err == nil && difference.Beyond > 0 { // they may have been made meanwhile
+	if h.err == nil && difference.FreezesLacking > 0 {
+		return fmt.Errorf("the backup lacks %d of the party's freezes and thaws; export again", difference.FreezesLacking)
+	}
+	if h.err == nil && difference.Beyond+difference.FreezesBeyond > 0 { // they may have been made meanwhile
 		*h = *AskHolding(ctx, h.operator, h.cfg)
 		difference, err = r.Compare(h.stored)
 	}
@@ -62,6 +90,8 @@ func (h *Holding) Compare(ctx context.Context, r *backup.Report) error {
 	case beyond > 0:
 		return fmt.Errorf("the cluster has lost keys: no party that is up has %d of the backup's transcripts; "+
 			"make no key, keep this backup, and run `oncesig backup restore`", beyond)
+	case difference.FreezesBeyond > 0:
+		return fmt.Errorf("the cluster has lost %d of the backup's freezes and thaws; keep this backup, and run `oncesig backup restore`", difference.FreezesBeyond)
 	}
 	return nil
 }

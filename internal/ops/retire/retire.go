@@ -66,12 +66,9 @@ func load(path string) (s *side, err error) {
 	if err := config.Load(path, &s.cfg); err != nil {
 		return nil, err
 	}
-	if s.Operator, err = backup.Load(s.cfg.Manifest, s.cfg.Secret, s.cfg.Cell); err != nil {
+	var history manifest.History
+	if s.Operator, history, err = oncall.LoadOperator(&s.cfg); err != nil {
 		return nil, err
-	}
-	history := manifest.NewHistory(s.Manifest)
-	for _, m := range party.StoredManifests(os.DirFS(s.cfg.DataDir), s.Secret, s.Cell) {
-		history, _ = history.With(m)
 	}
 	s.inForce = history.InForce()
 	return s, nil
@@ -166,6 +163,8 @@ func (s *side) covered(_ context.Context, report *backup.Report) error {
 	difference, compareErr := report.Compare(own)
 	if difference.Lacking > 0 {
 		err = fmt.Errorf("it lacks %d transcripts; run `oncesig backup export`", difference.Lacking)
+	} else if difference.FreezesLacking > 0 {
+		err = fmt.Errorf("it lacks %d freezes and thaws; run `oncesig backup export`", difference.FreezesLacking)
 	} else if err == nil && own.Len() == 0 { // its volume may only be unmounted
 		err = fmt.Errorf("%w: %s", backup.ErrNoKeys, s.cfg.DataDir)
 	}

@@ -38,7 +38,11 @@ func (k *Keeper) After(from ident.Peer, head ident.Edition, then func()) {
 		then()
 		return
 	}
-	s := k.follow(from)
+	k.await(k.follow(from), then)
+}
+
+// await is After, for all that a source has when it is next asked.
+func (k *Keeper) await(s *source, then func()) {
 	if s.held.len() < maxHeld {
 		s.held.unasked = append(s.held.unasked, then)
 		k.fetch(s)

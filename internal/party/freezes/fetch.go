@@ -181,7 +181,7 @@ func (k *Keeper) loadCursors() (saved savedCursors) {
 }
 
 func (k *Keeper) saveCursors() {
-	if !k.unsaved || k.saving || k.cfg.Host.Now() < k.saveAfter {
+	if !k.unsaved || k.saving || k.remains != nil || k.cfg.Host.Now() < k.saveAfter {
 		return
 	}
 	k.unsaved = false

@@ -45,6 +45,8 @@ type Config struct {
 	Audit func(done func(error), happened ...event.Event)
 	// Announce tells the peers where the log ends, and the table's weight.
 	Announce func(head ident.Edition, weight uint64)
+	// Damaged raises the alarm for a file.
+	Damaged func(name string)
 }
 
 // Keeper is a party's freezes. Its methods are steps.
@@ -58,6 +60,7 @@ type Keeper struct {
 
 	intake
 	fetching
+	checking
 	serving
 }
 
@@ -92,6 +95,7 @@ func (k *Keeper) Tick() {
 		k.fetch(s)
 	}
 	k.saveCursors()
+	k.check()
 }
 
 // Memory is the most that the freezes take.

@@ -80,6 +80,7 @@ func (c *cell) start(number ident.Cell, p ident.Party, d *memdisk.Disk) *node {
 		Succeeded: func() bool { return c.successor != nil },
 		Stranger:  func(_ string, _ []ident.Key, done func(*ident.Key, bool)) { done(nil, true) },
 		Audit:     func(done func(error), _ ...event.Event) { done(n.auditErr) },
+		Damaged:   func(string) {},
 		Announce:  func(head ident.Edition, weight uint64) { n.listing = wire.Listing{Freezes: head, FreezeWeight: weight} },
 	})
 	return n

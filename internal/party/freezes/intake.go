@@ -49,11 +49,14 @@ func (k *Keeper) sumUp(done func(ident.Digest)) {
 func (k *Keeper) work() {
 	switch {
 	case k.busy:
+	case k.damaged:
+		k.reload()
 	case len(k.waiting) > 0:
 		k.busy = true
 		r := &round{arrivals: k.waiting, latest: k.cfg.Latest(), taken: map[ident.Digest]bool{}}
 		k.waiting = nil
-		k.cfg.Host.Work(host.Refill, func() { r.check(&k.Table) }, func() { k.write(r) })
+		logged := k.logged()
+		k.cfg.Host.Work(host.Refill, func() { r.check(logged) }, func() { k.write(r) })
 	case len(k.summing) > 0:
 		k.busy = true
 		var sum ident.Digest
@@ -117,20 +120,26 @@ func (k *Keeper) write(r *round) {
 		return
 	}
 	k.sum = nil
-	written := k.log
+	written, logged := k.log, k.logged()
 	var err error
+	var whole bool
 	k.cfg.Host.Work(host.IO, func() {
 		err = written.append(r.encoded)
 		for i := 0; i < len(r.changes) && err == nil; i++ {
-			k.Table.Apply(&r.changes[i])
+			if k.Table.Apply(&r.changes[i]); logged != &k.Table {
+				logged.Apply(&r.changes[i])
+			}
 		}
+		whole = k.coveredBy(logged)
 	}, func() {
-		if err != nil {
+		if k.writeErr = err; err != nil {
 			k.cfg.Host.Log().Error("freezes cannot be written", "err", err)
 			k.endRound(r, fmt.Errorf("it cannot write to its disk: %w", err))
 			return
 		}
-		k.log = written
+		if k.log = written; whole {
+			k.remains = nil
+		}
 		for i, id := range r.ids {
 			k.keepPromise(id, &r.changes[i])
 		}

@@ -63,7 +63,7 @@ func (w *watch) run(d host.Disk, stores [2][]probe) {
 func (k *Keeper) judge(stores [2][]probe) {
 	for _, name := range append(k.watch.anchors.lost, k.Journal.Damaged(), k.Results.Damaged()) {
 		if name != "" {
-			k.report(name)
+			k.Report(name)
 		}
 	}
 	k.watch.anchors.lost = nil
@@ -71,7 +71,7 @@ func (k *Keeper) judge(stores [2][]probe) {
 		wiped := k.watch.looks == 1 && allBlank(probes)
 		for _, p := range probes {
 			if p.found != pages.Intact && (p.Own || wiped || p.found == pages.Altered) && p.Kept() {
-				k.report(p.Name)
+				k.Report(p.Name)
 				p.Abandon()
 			}
 		}
@@ -94,8 +94,8 @@ func allBlank(probes []probe) bool {
 // maxReported bounds the memory of a party whose every file is damaged.
 const maxReported = 1 << 14
 
-// report raises the alarm once for each file, so that it ends though the file stays.
-func (k *Keeper) report(name string) {
+// Report raises the alarm once for each file, so that it ends though the file stays.
+func (k *Keeper) Report(name string) {
 	if k.watch.reported[name] {
 		return
 	}

@@ -22,9 +22,10 @@ type GapState string
 
 // The states of a gap.
 const (
-	Unsaved GapState = "unsaved" // in the party's RAM
-	Copying GapState = "copying" // perhaps with its peers
-	Lost    GapState = "lost"    // the disk once had it, and no peer has given it back yet
+	Unsaved    GapState = "unsaved"    // in the party's RAM
+	Copying    GapState = "copying"    // perhaps with its peers
+	Unreadable GapState = "unreadable" // perhaps on the disk, which fails to read it
+	Lost       GapState = "lost"       // the disk once had it, and no peer has given it back yet
 )
 
 // Gap is why a party's disk may not have all of one kind of data.
@@ -62,4 +63,9 @@ func Unwritten(of Data, err error) []Gap {
 		cause = fmt.Sprintf("it cannot store its %s (docs/runbook.md#disk_failing): %v", of, err)
 	}
 	return []Gap{{Of: of, State: Unsaved, Cause: cause}}
+}
+
+// Unread is the gap of a party whose disk fails to read some data.
+func Unread(of Data, err error) []Gap {
+	return []Gap{{Of: of, State: Unreadable, Cause: fmt.Sprintf("it cannot read its %s (docs/runbook.md#disk_failing): %v", of, err)}}
 }

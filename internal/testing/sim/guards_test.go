@@ -2,13 +2,19 @@ package sim
 
 import (
 	"fmt"
+	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/freeze"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 // A guard says why it refuses, or nothing.
@@ -60,7 +66,64 @@ func onlyInRAM(dir string) harm {
 	}
 }
 
+// withheld loses the messages of some types on their way to party 1.
+func withheld(w *world, kinds ...wire.Type) (cure func()) {
+	w.filter = func(pc parcel) bool { return pc.to.owner.peer.Party != 1 || !slices.Contains(kinds, pc.kind) }
+	return func() { w.filter = nil }
+}
+
+func beingCopied(by wire.Type) harm {
+	return func(w *world) func() {
+		w.replace(1, w.newDisk(nil, 0))
+		return withheld(w, by)
+	}
+}
+
+func missing(d *disk, f host.File)  { _ = d.Remove(f.Name) }
+func damaged(d *disk, f host.File)  { d.Corrupt(f.Name, uint64(f.Size-1)*8) }
+func cutShort(d *disk, f host.File) { d.Truncate(f.Name, f.Size-1) }
+
+// spoiled changes the files that match a pattern, under the running party, and keeps it from mending them.
+func spoiled(pattern string, change func(*disk, host.File), mendedBy wire.Type) harm {
+	return func(w *world) func() {
+		p := w.first(1)
+		for _, f := range p.disk.Files() {
+			if matches, _ := path.Match(pattern, f.Name); matches {
+				w.damage(p, f, func(d *disk) { change(d, f) })
+			}
+		}
+		return withheld(w, mendedBy)
+	}
+}
+
+// missedFreeze has the other parties take a freeze that party 1, which stays ready, cannot get.
+func missedFreeze(w *world) func() {
+	cure := withheld(w, wire.TypeFreezeCall, wire.TypeFreezeReply)
+	w.mustFreeze("missed")
+	return cure
+}
+
+func unwritableFreeze(w *world) func() {
+	d := w.first(1).disk
+	d.SetReadOnly("policies")
+	w.mustFreeze("unwritten")
+	return d.mend
+}
+
+func unwritablePolicy(w *world) func() {
+	d := w.first(1).disk
+	d.SetReadOnly("policies")
+	w.revoke(func(r *policy.Rules) { r.Clients[0].MaxFreezes = 5 }, set(7))
+	return d.mend
+}
+
+func (w *world) mustFreeze(path string) {
+	_, no := w.freeze(w.coordinators()[0], freeze.Target{Key: w.confirmed[0], Path: path})
+	w.require(no == nil, "the freeze is refused: %v", no)
+}
+
 func TestEveryGuardNamesEveryGapUntilItIsMended(t *testing.T) {
+	const transcripts, freezes = "keys/transcripts/*", "policies/freezes.log"
 	guards := map[string]guard{"restart": restartGuard, "backup": backupGuard, "drain": drainGuard}
 	for _, c := range []struct {
 		of     status.Data
@@ -70,7 +133,14 @@ func TestEveryGuardNamesEveryGapUntilItIsMended(t *testing.T) {
 		guards string
 	}{
 		{status.Keys, "only in RAM", onlyInRAM("keys"), "cannot store its keys", "restart backup drain"},
-		{status.Policies, "only in RAM", onlyInRAM("policies"), "cannot store its policies", "restart backup drain"},
+		{status.Keys, "being copied", beingCopied(wire.TypeFetched), "catching up on keys", "restart backup"},
+		{status.Keys, "missing", spoiled(transcripts, missing, wire.TypeFetched), "key transcripts", "restart"},
+		{status.Freezes, "unwritten", unwritableFreeze, "cannot store its freezes", "restart backup drain"},
+		{status.Freezes, "missed", missedFreeze, "still copying freezes", "backup"},
+		{status.Freezes, "missing", spoiled(freezes, missing, wire.TypeFreezeReply), "has lost freezes", "restart backup"},
+		{status.Freezes, "damaged", spoiled(freezes, damaged, wire.TypeFreezeReply), "has lost freezes", "restart backup"},
+		{status.Freezes, "cut short", spoiled(freezes, cutShort, wire.TypeFreezeReply), "has lost freezes", "restart backup"},
+		{status.Policies, "only in RAM", unwritablePolicy, "cannot store its policies", "restart backup drain"},
 		{status.Signatures, "only in RAM", onlyInRAM("results"), "its results cannot be stored", "restart drain"},
 		{status.AuditRecords, "only in RAM", onlyInRAM("journal"), "its journal cannot be written", "restart drain"},
 	} {
@@ -79,6 +149,10 @@ func TestEveryGuardNamesEveryGapUntilItIsMended(t *testing.T) {
 				scenario(t, func(w *world) {
 					c1, _ := w.open()
 					w.mustSign(c1, w.fresh(c1))
+					w.revoke(func(r *policy.Rules) { r.Clients[0].Own = []string{policy.AnyGroup} }, set(1, 2, 3, 4, 5, 6))
+					w.settle()
+					w.mustFreeze("first")
+					w.run(2 * time.Second)
 					cure := c.harm(w)
 					w.run(8 * time.Second)
 					said := guards[name](w, c1)

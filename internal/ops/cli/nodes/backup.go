@@ -19,9 +19,7 @@ import (
 	"keelway.example/oncesig/internal/ops/doctor"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/ops/retire"
-	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/protocol/service"
-	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 func init() { command.Register("", newBackupCmd) }
@@ -48,7 +46,6 @@ func newBackupCmd() *cobra.Command {
 
 func exportBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error) {
 	o.Thorough, _ = cmd.Flags().GetBool("full")
-	o.StoredFreezes = freezesOf(o, dataDir, dir).stored
 	report, err := o.Export(cmd.Context(), os.DirFS(dataDir), dir, time.Now())
 	if errors.Is(err, backup.ErrNoKeys) {
 		err = fmt.Errorf("%w: %s", err, dataDir)
@@ -56,15 +53,9 @@ func exportBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*
 	return report, err
 }
 
-func verifyBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error) {
+func verifyBackup(cmd *cobra.Command, o backup.Operator, _, dir string) (*backup.Report, error) {
 	o.Checkpoint = o.CheckpointFor(dir)
-	offline, _ := cmd.Flags().GetBool("offline")
-	frozen := freezesOf(o, dataDir, dir)
-	// First, so that few freezes that are made meanwhile count against the backup.
-	if err := frozen.verify(offline || cmd.Name() == "list"); err != nil {
-		return nil, err
-	}
-	return frozen.report(o.Verify(cmd.Context(), os.DirFS(dir)))
+	return o.Verify(cmd.Context(), os.DirFS(dir))
 }
 
 func restoreBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (*backup.Report, error) {
@@ -87,12 +78,7 @@ func restoreBackup(cmd *cobra.Command, o backup.Operator, dataDir, dir string) (
 		return nil, err
 	}
 	defer d.Close()
-	frozen := freezesOf(o, dataDir, dir)
-	// First, so that no key comes back thawed.
-	if err := frozen.restore(d); err != nil {
-		return nil, err
-	}
-	return frozen.report(o.Restore(cmd.Context(), os.DirFS(dir), d, known))
+	return o.Restore(cmd.Context(), os.DirFS(dir), d, known)
 }
 
 func newBackupAction(verb, short string, act backupAction) *cobra.Command {
@@ -111,12 +97,10 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err := disk.CheckVolume(cfg.DataDir, cfg.VolumeNote()); err != nil && (verb == "export" || verb == "restore") {
 			return err
 		}
-		o, err := backup.Load(cfg.Manifest, cfg.Secret, cfg.Cell)
+		o, _, err := oncall.LoadOperator(&cfg)
 		if err != nil {
 			return err
 		}
-		history := storedHistory(o, cfg.DataDir)
-		o.Manifest, o.Successor = history.Latest(), history.Successor()
 		o.Progress = command.Progress(cmd.ErrOrStderr())
 		var before *oncall.Holding
 		if !offline { // first, so that keys made meanwhile do not count against the backup
@@ -148,15 +132,6 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		return nil
 	}
 	return cmd
-}
-
-// storedHistory adds to the host's manifest the revisions and later epochs in a party's data directory, as its next start will.
-func storedHistory(o backup.Operator, dataDir string) manifest.History {
-	history := manifest.NewHistory(o.Manifest)
-	for _, m := range party.StoredManifests(os.DirFS(dataDir), o.Secret, o.Cell) {
-		history, _ = history.With(m)
-	}
-	return history
 }
 
 func printBackupKeys(ctx context.Context, out io.Writer, r *backup.Report) error {

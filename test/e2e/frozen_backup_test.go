@@ -1,0 +1,21 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestTheRetirementCheckMissesAFileOfFreezes(t *testing.T) {
+	c := start(t, twoOfThree(1)).own()
+	c.Kill(c.Party(3)) // so that party 1 must have each freeze
+	c.freezeSome(c.api)
+	config, backup := c.Party(1).Config, c.file("backup")
+	c.does("backup", "export", "--offline", "--config", config, backup)
+	check := []string{"succession", "check", "--old-config", config, "--old-backup", backup}
+	c.refuses("ok       the old backup", check...) // for want of the audit
+	files, err := filepath.Glob(filepath.Join(backup, "freezes-*"))
+	c.Must(err)
+	c.Must(os.Remove(files[0]))
+	c.refuses("MISSING  the old backup", check...)
+}
