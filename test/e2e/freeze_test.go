@@ -198,15 +198,20 @@ func TestAFreezeComesBackFromABackup(t *testing.T) {
 	c.Must(err)
 }
 
-// postJSON sends JSON with the token, and fails the test unless the reply has the wanted text.
-func (c *cluster) postJSON(path, body, want string) []byte {
+// postJSON sends JSON with the token, and fails the test unless the reply has the wanted text. A job is sent again after a retry.
+func (c *cluster) postJSON(path, body, want string) (got []byte) {
 	c.t.Helper()
-	request, _ := http.NewRequest(http.MethodPost, c.Coordinators[0].URL()+path, strings.NewReader(body))
-	request.Header.Set("Authorization", "Bearer "+c.Token)
-	response, err := web.Do(request)
-	c.Must(err)
-	defer response.Body.Close()
-	got, _ := io.ReadAll(response.Body)
+	c.Await(func() error {
+		request, _ := http.NewRequest(http.MethodPost, c.Coordinators[0].URL()+path, strings.NewReader(body))
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+		response, err := web.Do(request)
+		c.Must(err)
+		defer response.Body.Close()
+		if got, _ = io.ReadAll(response.Body); response.StatusCode == http.StatusServiceUnavailable && strings.Contains(body, `"job"`) {
+			return errors.New(string(got))
+		}
+		return nil
+	})
 	if !strings.Contains(string(got), want) {
 		c.t.Errorf("%s %s: want %q, got %s", path, body, want, got)
 	}
@@ -242,6 +247,32 @@ func TestALateThawOrFreezeUndoesNoLaterChange(t *testing.T) {
 	c.tries(c.api, 0, c.Keys[0], "", true)
 	c.postJSON("/v1/thaw", last, `"withstands":`)
 	c.tries(c.api, 0, c.Keys[0], "", false)
+}
+
+func TestAFrozenKeyAnswersNoRepeatedJob(t *testing.T) {
+	c := start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3, Jobs: true}}).own()
+	jobs := []string{
+		`{"job": "key", "label": "key-1", "message": "cGF5"}`,
+		`{"job": "its child", "label": "key-1", "path": "x", "message": "cGF5"}`,
+		`{"job": "path", "label": "key-2", "path": "x", "message": "cGF5"}`,
+	}
+	each := func(route, want string) {
+		t.Helper()
+		for _, job := range jobs {
+			c.postJSON(route, job, want)
+		}
+		c.postJSON(route, `{"job": "never frozen", "label": "key-2", "message": "cGF5"}`, `"signature":"`)
+	}
+	each("/v1/sign", `"signature":"`)
+	targets := []client.Target{{Key: c.Keys[0].ID}, {Key: c.Keys[1].ID, Path: "x"}}
+	_, err := c.api.Freeze(t.Context(), "", targets...)
+	c.Must(err)
+	each("/v1/sign", "has frozen this key")
+	each("/v1/lookup", `"signature":"`)
+	each("/v1/cancel", `"signed"`)
+	_, err = c.api.Thaw(t.Context(), "", targets...)
+	c.Must(err)
+	each("/v1/sign", `"signature":"`)
 }
 
 func TestAnOwnerFreezesByJSONAndByTheCommandLine(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keelway.example/oncesig/internal/node/jobs/gather"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -23,8 +24,30 @@ const (
 
 // mayRead returns a refusal for each key whose signatures the client may not see now, and nil for the others.
 func (g *Gateway) mayRead(ctx context.Context, keys []service.GetKey) []*service.Refusal {
+	return g.consult(ctx, &g.readers, keys)
+}
+
+// maySign also refuses what is frozen (rule 36).
+func (g *Gateway) maySign(ctx context.Context, keys []service.GetKey) []*service.Refusal {
+	return g.consult(ctx, &g.signers, keys)
+}
+
+// questions gathers keys to ask the parties about.
+type questions = gather.Queue[service.GetKey, *service.Refusal]
+
+// finder asks about up to service.MaxReadable of them.
+type finder func(context.Context, service.FindKeys) ([]service.Finding, error)
+
+func newQuestions(find finder) questions {
+	return questions{
+		Serve:  func(keys []service.GetKey) ([]*service.Refusal, error) { return askAbout(keys, find) },
+		Rounds: questionsAtOnce, Batch: service.MaxReadable, Gap: questionGap, Backlog: readersBacklog, Stall: answerWithin,
+	}
+}
+
+func (g *Gateway) consult(ctx context.Context, queue *questions, keys []service.GetKey) []*service.Refusal {
 	asked := time.Now()
-	refusals, err := g.readers.Do(ctx, "", keys)
+	refusals, err := queue.Do(ctx, "", keys)
 	if err != nil {
 		refusals = slices.Repeat([]*service.Refusal{unanswered(err)}, len(keys))
 	}
@@ -49,7 +72,7 @@ func unanswered(err error) *service.Refusal {
 	return &service.Refusal{Code: service.Retry, Message: "the parties have not yet said whether this client may see the job"}
 }
 
-func (g *Gateway) askWhoMayRead(keys []service.GetKey) ([]*service.Refusal, error) {
+func askAbout(keys []service.GetKey, find finder) ([]*service.Refusal, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), answerWithin)
 	defer cancel()
 	var distinct []service.GetKey
@@ -61,17 +84,17 @@ func (g *Gateway) askWhoMayRead(keys []service.GetKey) ([]*service.Refusal, erro
 		}
 	}
 	findings := make([]service.Finding, len(distinct))
-	var questions errgroup.Group
+	var asking errgroup.Group
 	// With no key, one question still shows whether the client is listed.
 	for start := 0; start < max(len(distinct), 1); start += service.MaxReadable {
 		some := distinct[start:min(start+service.MaxReadable, len(distinct))]
-		questions.Go(func() error {
-			answers, err := g.parties.FindAll(ctx, service.FindKeys{Readable: some})
+		asking.Go(func() error {
+			answers, err := find(ctx, service.FindKeys{Readable: some})
 			copy(findings[start:], answers)
 			return err
 		})
 	}
-	if err := questions.Wait(); err != nil {
+	if err := asking.Wait(); err != nil {
 		return nil, err
 	}
 	refusals := make([]*service.Refusal, len(keys))

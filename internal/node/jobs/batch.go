@@ -213,7 +213,11 @@ func (b *batch) release(ctx context.Context, held []heldResult) {
 	for i, h := range held {
 		keys[i] = h.task.signer()
 	}
-	for i, no := range b.mayRead(ctx, keys) {
+	may := b.mayRead
+	if b.goal == job.ToSign {
+		may = b.maySign
+	}
+	for i, no := range may(ctx, keys) {
 		if no != nil {
 			held[i].result = Result{Refusal: no}
 		}
@@ -264,7 +268,7 @@ func (b *batch) ask() {
 func (b *batch) hear(t *task, call *service.Call) {
 	switch no := call.Refusal; {
 	case no == nil:
-		t.allowed = true
+		t.allowed = t.allowed || call.Op == service.Sign // a cancel goes past a freeze
 		t.Heard(job.HasSignature, call.Signature[:])
 	case no.Code == service.NeverSigned:
 		t.Heard(job.HasNone, nil)

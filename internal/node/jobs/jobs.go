@@ -19,6 +19,7 @@ import (
 	"keelway.example/oncesig/internal/node/jobs/gather"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/freeze"
 )
 
 // answerWithin keeps the promise that a coordinator answers in a second.
@@ -32,6 +33,8 @@ type Parties interface {
 	Submit(calls []*service.Call)
 	// FindAll asks the parties a fresh question.
 	FindAll(ctx context.Context, r service.FindKeys) ([]service.Finding, error)
+	// Freezes does too.
+	Freezes(ctx context.Context, q freeze.Query) (freeze.States, error)
 }
 
 // Store is [store.Store].
@@ -70,15 +73,15 @@ type Gateway struct {
 	space     string
 	parties   Parties
 	standing  standing
-	readers   gather.Queue[service.GetKey, *service.Refusal]
+	readers   questions
+	signers   questions
 }
 
 // New returns a gateway, which holds nothing that needs closing.
 func New(s Store, namespace string, parties Parties) *Gateway {
 	g := &Gateway{store: s, namespace: namespace, space: s.Space(namespace), parties: parties}
-	g.readers = gather.Queue[service.GetKey, *service.Refusal]{
-		Serve: g.askWhoMayRead, Rounds: questionsAtOnce, Batch: service.MaxReadable, Gap: questionGap, Backlog: readersBacklog, Stall: answerWithin,
-	}
+	g.readers = newQuestions(parties.FindAll)
+	g.signers = newQuestions(g.findUnfrozen)
 	return g
 }
 

@@ -38,3 +38,6 @@ func CheckTargets(q *freeze.Query) *Refusal {
 	}
 	return checkGroup(q.Group)
 }
+
+// WhyFrozen is the message with which a request to sign is denied for a freeze.
+const WhyFrozen = "the group's owner has frozen this key"

@@ -70,7 +70,7 @@ func (c *Cluster) StartAt(t testing.TB, address string, number int, edits ...fun
 	}
 	co.Address = listener.Addr().String()
 	cfg := apiserver.Config{
-		Manifest: c.Manifest, Signer: co, Keys: c, Secret: c.Coordinators[number-1],
+		Manifest: c.Manifest, Signer: co, Keys: c, Freezer: noFreezes{}, Secret: c.Coordinators[number-1],
 		Client: c.Client, Token: Token,
 	}
 	for _, edit := range edits {

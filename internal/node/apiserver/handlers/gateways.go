@@ -8,6 +8,7 @@ import (
 	"keelway.example/oncesig/internal/node/jobs"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/freeze"
 )
 
 // gatewayKey is what the tokens that share a jobs.Gateway have in common.
@@ -49,8 +50,17 @@ func (o *onBehalf) Submit(calls []*service.Call) {
 }
 
 func (o *onBehalf) FindAll(ctx context.Context, r service.FindKeys) ([]service.Finding, error) {
+	return o.api.keys.FindAll(ctx, r, o.approve(r))
+}
+
+func (o *onBehalf) Freezes(ctx context.Context, q freeze.Query) (freeze.States, error) {
+	shown, err := o.api.freezer.States(ctx, q, o.approve(q))
+	return shown.States, err
+}
+
+func (o *onBehalf) approve(r keyRequest) service.Approval {
 	epoch := o.api.manifest.Load().Manifest
 	consent := service.Approval{Epoch: epoch.FirstCell, Client: o.client}
 	o.tagger.For(epoch).Tags(r.Digest(epoch.Cluster().ID), &consent.Tags)
-	return o.api.keys.FindAll(ctx, r, consent)
+	return consent
 }
