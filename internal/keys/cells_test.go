@@ -371,9 +371,8 @@ func TestACellThatStalledAsksBeforeItCallsAKeyUnknown(t *testing.T) {
 		if n.pass(0); find.value != keys[0] || get.value != keys[0] || !slices.Equal(list.value.Keys, keys) {
 			t.Fatalf("got %v, %v and %v", find, get, list)
 		}
-		x := n.cell(2)[0]
-		first := x.Unknown(ident.Key{1})
-		if n.pass(0); first || !x.Unknown(ident.Key{1}) || call(n, desk.Get, service.GetKey{}).code() != service.UnknownKey {
+		first, search := n.cell(2)[0].Unknown(ident.Key{1}), desk.Search(ident.Key{1})
+		if n.pass(0); first || !search.Absent || call(n, desk.Get, service.GetKey{}).code() != service.UnknownKey {
 			t.Fatal("a key that does not exist is not called unknown after one round trip")
 		}
 	}

@@ -36,6 +36,9 @@ const (
 // Share is a party's part in one key.
 type Share = store.Share
 
+// Loaded is what a read has shown of one key.
+type Loaded = store.Loaded
+
 // Config says which party a Holder is. Its functions are called in steps.
 type Config struct {
 	Manifest *manifest.Manifest
@@ -232,9 +235,9 @@ func (k *Holder) PassOver(done func(error)) {
 func (k *Holder) Find(key ident.Key) *Share { return k.forJobs.Load().store.Cached(key) }
 
 // Load is [store.Store.Load], for keys that Find lacks. It is a step.
-func (k *Holder) Load(keys []ident.Key, done func(shares []*Share, looked bool)) {
+func (k *Holder) Load(keys []ident.Key, done func([]Loaded)) {
 	if k.store.Broken() {
-		done(make([]*Share, len(keys)), false)
+		done(make([]Loaded, len(keys)))
 		return
 	}
 	k.store.Load(keys, done)
@@ -263,9 +266,20 @@ func (k *Holder) Hindrance() string {
 	return "it is catching up on keys"
 }
 
-// Unknown reports whether a key does not exist. If it takes word from other parties to tell,
-// it reports false and asks them, so that it can say so when the request comes again. It is a step.
-func (k *Holder) Unknown(key ident.Key) bool { return !k.store.Broken() && k.copier.Unknown(key) }
+// Missing is the verdict on a request whose key was not found. Nothing else may make that final, since the key may only have been
+// unread (rule 31). If it takes word from other parties to tell, it is [wire.Unsure], and the coordinator asks for that. It is a step.
+func (k *Holder) Missing(key ident.Key) wire.Verdict {
+	if k.store.Broken() || !k.store.Lacks(key) {
+		return wire.Unsure
+	}
+	switch k.copier.Missed(); {
+	case k.copier.Certain():
+		return wire.UnknownKey
+	case k.Succeeded() && k.InStep():
+		return wire.Outlived
+	}
+	return wire.Unsure
+}
 
 // InStep reports whether the party has on disk every key that any linked party lists, and t-1 peers at least. It is a step.
 func (k *Holder) InStep() bool { return k.copier.InStep() }

@@ -417,3 +417,23 @@ func TestAHandoverFinishesAnImportUnlessItIsWithdrawn(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyThatWasAskedForBeforeItsImportIsNotUnknownAfterIt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.addCell(2)
+	n.pass(time.Second)
+	r, third := n.allowed("g", "a=A"), n.startDesk(2, 3).desk
+	key := r.Import.Keys[0]
+	unknown := func() bool {
+		return slices.ContainsFunc(n.cell(2), func(x *node) bool { return x.Missing(key) == wire.UnknownKey }) || n.searchFails(third, key)
+	}
+	if !unknown() {
+		t.Fatal("the key is not unknown before its import")
+	}
+	n.meddle = func(p *packet) bool { return p.to.peer.Cell != 2 || p.from.peer.Cell == 2 }
+	if n.imports(n.coordinator(1), r); unknown() {
+		t.Error("the key is unknown after its import")
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys/index"
@@ -172,4 +173,21 @@ func TestRunningPartiesWhoseDisksArePutBackForgetNoKeyOrLock(t *testing.T) {
 	}
 	keys = append(keys, n.create("c")...)
 	n.checkNamed(0, keys)
+}
+
+func TestAnOldEpochDisownsNoKeyThatItHasYetToRead(t *testing.T) {
+	t.Parallel()
+	n := newLimitedNetwork(t, 2, 3, 1, tiny)
+	key, later := n.indexed("a", 6)[0].ID, ident.Key{1}
+	n.handOver(n.succeed(n.Cluster, 2, 3, partySet(1, 2, 3)))
+	x := n.restart(n.party(1))
+	n.until("a later key is disowned", func() bool { return x.Missing(later) == wire.Outlived })
+
+	x.stalled = true
+	var loaded []Loaded
+	x.Load([]ident.Key{key}, func(l []Loaded) { loaded = l })
+	n.until("the read is given up", func() bool { return loaded != nil })
+	if verdict := x.Missing(key); !loaded[0].Unread() || verdict != wire.Unsure {
+		t.Errorf("unread is %v, and the verdict %d", loaded[0].Unread(), verdict)
+	}
 }

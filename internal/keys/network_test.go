@@ -56,6 +56,7 @@ type node struct {
 	stuck   []func() // the jobs that wait for it
 	unstuck []func() // the steps that would follow them
 
+	searched   map[ident.Key]bool
 	writesHang bool // its disk answers only reads
 }
 
@@ -185,7 +186,7 @@ func (n *network) addCell(cell ident.Cell) {
 
 func (n *network) newNode(peer ident.Peer) *node {
 	binary.BigEndian.PutUint64(peer.Incarnation[:], n.rng.Uint64())
-	return &node{Host: hosttest.New(n.rng.Uint64()), peer: peer}
+	return &node{Host: hosttest.New(n.rng.Uint64()), peer: peer, searched: map[ident.Key]bool{}}
 }
 
 func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *node {
@@ -401,6 +402,30 @@ func (x *node) create(r service.CreateKeys, a service.Approval, done func([]serv
 
 func (x *node) recall(r service.CreateKeys, a service.Approval, done func([]service.KeyInfo, *service.Refusal)) {
 	x.desk.Recall(r, a, func(made service.Created, refusal *service.Refusal) { done(made.Keys, refusal) })
+}
+
+// Unknown reports whether the party calls a key unknown: unasked, or in answer to the search that an earlier call began.
+func (x *node) Unknown(key ident.Key) bool {
+	absent, asked := x.searched[key]
+	if absent || x.Missing(key) == wire.UnknownKey {
+		return true
+	}
+	if !asked && !x.store.Broken() {
+		x.searched[key] = false
+		x.lookUp(byKey(key), [2]ident.Cell{}, func(a wire.KeyAnswer) {
+			if delete(x.searched, key); a.Verdict == wire.KeyDone {
+				x.searched[key] = true
+			}
+		}, func(l look) wire.KeyAnswer { return l.noKey(key) })
+	}
+	return false
+}
+
+// searchFails reports whether a request that came to a desk now would be told that its key is unknown.
+func (n *network) searchFails(d *desk.Desk, key ident.Key) bool {
+	s := d.Search(key)
+	n.until("the end of a search", func() bool { return s.Ended })
+	return s.Absent
 }
 
 func wanting(labels ...string) service.CreateKeys {

@@ -24,6 +24,8 @@ type Desk struct {
 	Clients admit.Roll
 	// Alive is the parties whose heartbeats come. Unless it is set, that is all that are linked.
 	Alive func() ident.PartySet
+	// AskLowest, if set, passes done, in a step, whether the two lowest cells both lack a key. It must not block.
+	AskLowest func(key ident.Key, done func(absent bool))
 
 	host     host.Host
 	manifest *manifest.Manifest // for the parties' cards, which no revision changes
@@ -39,6 +41,7 @@ type Desk struct {
 
 	ordering, asking admit.Pool // of labels and of questions under way
 	holdings
+	searches
 }
 
 // New returns the desk for one cell.
@@ -47,7 +50,7 @@ func New(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
 		host: h, manifest: m, cluster: m.Cluster(), cell: cell, polls: map[wire.Ticket]*poll{},
 		Clients: admit.Roll{}, ordering: admit.Pool{Size: maxQueuedLabels}, asking: admit.Pool{Size: maxPolls},
 	}
-	d.Alive = d.linked
+	d.Alive, d.unasked = d.linked, map[ident.Key]*Search{}
 	return d
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -17,14 +16,8 @@ import (
 // coordinator can then put their words together. A key is absent if t parties of each say so after the question (rule 31).
 // The first cell's word is not enough: it may have been removed, or have gone back to older disks.
 
-const (
-	// askAgainWithin counts from the start of the call, so that a refusal is no later than any other.
-	askAgainWithin = time.Second
-
-	absentFor    = 10 * time.Second
-	maxAbsent    = 4096
-	checksAtOnce = 4
-)
+// askAgainWithin counts from the start of the call, so that a refusal is no later than any other.
+const askAgainWithin = time.Second
 
 // lowest is the two lowest cells, of which there must be a second.
 func (v *view) lowest() [2]ident.Cell { return [2]ident.Cell{v.maker.number, v.second.number} }
@@ -137,43 +130,20 @@ func reaches(page service.KeyPage, key service.KeyInfo) bool {
 	return wire.KeyEntry(key).Compare(wire.KeyEntry(page.Keys[len(page.Keys)-1])) <= 0
 }
 
-// absences is the keys that the two lowest cells have lately shown not to exist, for requests to sign.
-// No client can know a key's ID before the key exists, so that word stays true.
-type absences struct {
-	mu       sync.Mutex
-	until    map[ident.Key]time.Time
-	checking map[ident.Key]bool
-}
-
-// absent reports whether a key is known not to exist. If not, it finds out for when the request is judged again.
-// It is called in a cell's step, and does not wait.
-func (r *Router) absent(key ident.Key) bool {
-	v, x := r.view.Load(), &r.absences
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if time.Now().Before(x.until[key]) {
-		return true
-	}
-	if v.bothReady() && !x.checking[key] && len(x.checking) < checksAtOnce {
-		x.checking[key] = true
-		go x.check(v, key)
-	}
-	return false
-}
-
-func (x *absences) check(v *view, key ident.Key) {
-	ctx, cancel := context.WithTimeout(context.Background(), 2*askAgainWithin)
-	defer cancel()
-	a := service.Approval{Unproven: true, Lowest: v.lowest()}
-	absent := v.maker.keys.NoKey(ctx, key, a) && v.second.keys.NoKey(ctx, key, a)
-
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	delete(x.checking, key)
-	if len(x.until) >= maxAbsent {
-		clear(x.until)
-	}
-	if absent {
-		x.until[key] = time.Now().Add(absentFor)
+// askLowest returns the AskLowest of a cell's desk, which bounds how many are under way.
+func (r *Router) askLowest(c *cell) func(ident.Key, func(bool)) {
+	return func(key ident.Key, done func(absent bool)) {
+		v := r.view.Load()
+		if !v.bothReady() {
+			done(false)
+			return
+		}
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), 2*askAgainWithin)
+			defer cancel()
+			a := service.Approval{Unproven: true, Lowest: v.lowest()}
+			absent := v.maker.keys.NoKey(ctx, key, a) && v.second.keys.NoKey(ctx, key, a)
+			c.Step(func() { done(absent) })
+		}()
 	}
 }

@@ -112,7 +112,7 @@ func (r *Router) startCell(number ident.Cell, standby bool) *cell {
 	rand.Read(self.Incarnation[:])
 	c := &cell{Station: r.cfg.Open(self, r.manifest), number: number, standby: standby}
 	c.Step(func() {
-		c.machine = coordinator.New(c.Station, coordinator.Config{Manifest: r.manifest, Self: self, Standby: standby, Absent: r.absent})
+		c.machine = coordinator.New(c.Station, coordinator.Config{Manifest: r.manifest, Self: self, Standby: standby, AskLowest: r.askLowest(c)})
 	})
 	c.keys = desk.NewService(c.Step, c.machine.Desk)
 	c.Start(c.machine)

@@ -63,7 +63,6 @@ type Router struct {
 
 	view     atomic.Pointer[view]
 	stopping atomic.Bool
-	absences absences
 
 	mu       sync.Mutex // held to make a new view
 	manifest *manifest.Manifest
@@ -74,8 +73,6 @@ type Router struct {
 // New returns a router with no cell.
 func New(cfg Config) *Router {
 	r := &Router{cfg: cfg, started: time.Now()}
-	r.absences.until = map[ident.Key]time.Time{}
-	r.absences.checking = map[ident.Key]bool{}
 	r.view.Store(&view{})
 	return r
 }

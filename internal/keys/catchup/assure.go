@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -16,12 +15,9 @@ import (
 // Inside, it comes from its peers, and is needed only while they may have finished a run before it.
 
 const (
-	peerWait    = 300 * time.Millisecond
-	twinWait    = 2 * peerWait // since the twin may have to ask its peers
-	maxWaiting  = 4096
-	maxAbsent   = 4096
-	absentFor   = 10 * time.Second
-	stillAsking = -1
+	peerWait   = 300 * time.Millisecond
+	twinWait   = 2 * peerWait // since the twin may have to ask its peers
+	maxWaiting = 4096
 )
 
 // round is one question to the sources that can settle it, for all who asked before it began.
@@ -35,8 +31,7 @@ type round struct {
 
 type asking struct {
 	round   *round
-	waiters []func(wire.Assurance)      // for the next round
-	absent  map[ident.Key]time.Duration // until when each key is known not to exist
+	waiters []func(wire.Assurance) // for the next round
 }
 
 // assure is [Copier.Assure], but takes it that the second cell has not begun to make keys.
@@ -56,32 +51,6 @@ func (c *Copier) assure(done func(wire.Assurance)) {
 
 func (c *Copier) anyUnconfirmed(test func(*store.Run) bool) bool {
 	return slices.ContainsFunc(c.store.Unsettled(), func(r *store.Run) bool { return r.Standing() == store.Unconfirmed && test(r) })
-}
-
-// Unknown reports whether a key that the party lacks does not exist. If it takes a read, or word from others,
-// to tell, it reports false and asks them, so that it can say so when the request comes again.
-// No client can know a key's ID before the key exists, so that word stays true.
-func (c *Copier) Unknown(key ident.Key) bool {
-	if c.store.Cached(key) != nil {
-		return false
-	}
-	lacks := c.store.Lacks(key)
-	now := c.host.Now()
-	if c.Missed(); c.Certain() || now < c.absent[key] {
-		return lacks
-	}
-	if len(c.absent) >= maxAbsent {
-		maps.DeleteFunc(c.absent, func(_ ident.Key, until time.Duration) bool { return until != stillAsking })
-	}
-	if c.absent[key] != stillAsking && len(c.absent) < maxAbsent {
-		c.absent[key] = stillAsking
-		c.Assure(func(a wire.Assurance) {
-			if delete(c.absent, key); a == wire.Certain {
-				c.absent[key] = c.host.Now() + absentFor
-			}
-		})
-	}
-	return false
 }
 
 // answer serves a page of the catalog. A twin that wants an echo is also told how far it can rely on that.

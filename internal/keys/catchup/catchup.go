@@ -152,7 +152,7 @@ func New(h host.Host, cfg Config) *Copier {
 		lacking: cfg.Lacking, succeeded: cfg.Succeeded, late: cfg.Late,
 		met: map[ident.Peer]acquaintance{}, coming: map[ident.Digest]bool{}, serving: map[ident.Peer]int{}, lastWhole: map[ident.Cell]uint64{},
 		newcomer: cfg.Store.Count() == 0, filled: cfg.Store.Count() > 0 || cfg.Store.Rebuilding() || cfg.Manifest.Predecessor != nil,
-		founder: cfg.Store.Marked(store.FirstStart), asking: asking{absent: map[ident.Key]time.Duration{}},
+		founder: cfg.Store.Marked(store.FirstStart),
 	}
 	c.edition = cfg.Edition
 	c.refreshes = wire.Ticket(cfg.Edition) << 32 // so that no answer to an earlier edition's passes for fresh

@@ -41,7 +41,7 @@ func BenchmarkStore(b *testing.B) {
 		{"by label", func(i int) { must(x.named(names[i])) }},
 		{"absent", func(i int) { must(x.named(Name{"other", names[i].Label})) }},
 		{"batch of 128", func(i int) {
-			st.Load(ids[i*128%len(ids):][:128], func([]*Share, bool) {})
+			st.Load(ids[i*128%len(ids):][:128], func([]Loaded) {})
 			st.h.Advance(LoadWait)
 		}},
 		{"in RAM", func(i int) { st.Cached(ids[i%60000]) }},

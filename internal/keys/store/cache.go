@@ -102,28 +102,35 @@ func (st *Store) Lacks(id ident.Key) bool {
 	if len(st.segments) == 0 || st.cache.absent[id] {
 		return true
 	}
-	st.Load([]ident.Key{id}, func([]*Share, bool) {})
+	st.Load([]ident.Key{id}, func([]Loaded) {})
 	return false
 }
 
-// Load passes done the party's share of each key, or nil. Unless looked is set, a nil may be for a read that failed or
-// took too long. It calls done before it returns if there is no index, and otherwise within LoadWait.
-func (st *Store) Load(ids []ident.Key, done func(shares []*Share, looked bool)) {
-	shares := make([]*Share, len(ids))
+// Loaded is what a read has shown of one key. Its zero value shows nothing: the read failed, or took too long.
+type Loaded struct {
+	Share  *Share
+	Absent bool // the party looked, and has no share
+}
+
+// Unread reports whether the party may or may not have the key.
+func (l Loaded) Unread() bool { return l == Loaded{} }
+
+// Load passes done what the party has of each key. It does so before it returns if there is no index, and otherwise within LoadWait.
+func (st *Store) Load(ids []ident.Key, done func([]Loaded)) {
+	loaded := slices.Repeat([]Loaded{{Absent: len(st.segments) == 0}}, len(ids))
 	jobs := 1
-	looked := true
 	finish := func() {
 		if done == nil {
 			return
 		}
 		for i, id := range ids {
 			if s := st.find(id); s != nil { // of two sharings, the table has the one to use
-				shares[i] = s
+				loaded[i] = Loaded{Share: s}
 			}
 		}
 		once := done
 		done = nil
-		once(shares, looked && jobs == 0)
+		once(loaded)
 	}
 	ended := func() {
 		jobs--
@@ -135,10 +142,9 @@ func (st *Store) Load(ids []ident.Key, done func(shares []*Share, looked bool)) 
 	each = max(each, len(ids)/LookupsAtOnce)
 	for first := 0; first < len(ids) && len(st.segments) > 0; first += each {
 		jobs++
-		st.loadSome(ids[first:min(first+each, len(ids))], func(found []*Share, err error) {
-			looked = looked && err == nil
-			if done != nil {
-				copy(shares[first:], found)
+		st.loadSome(ids[first:min(first+each, len(ids))], func(found []*Share) {
+			for i := 0; i < len(found) && done != nil; i++ {
+				loaded[first+i] = Loaded{Share: found[i], Absent: found[i] == nil}
 			}
 			ended()
 		})
@@ -150,7 +156,7 @@ func (st *Store) Load(ids []ident.Key, done func(shares []*Share, looked bool)) 
 }
 
 // loadSome passes done a share or nil for each key that comes before any error.
-func (st *Store) loadSome(ids []ident.Key, done func([]*Share, error)) {
+func (st *Store) loadSome(ids []ident.Key, done func([]*Share)) {
 	found := make([]*Share, 0, len(ids))
 	var took time.Duration
 	st.search(&st.lookups, func(x searcher) error {
@@ -164,7 +170,7 @@ func (st *Store) loadSome(ids []ident.Key, done func([]*Share, error)) {
 			found = append(found, s)
 		}
 		return nil
-	}, func(err error) {
+	}, func(error) {
 		c := &st.cache
 		c.readTime += (took/time.Duration(len(ids)) - c.readTime) / 8
 		if len(c.absent) > maxAbsent {
@@ -177,7 +183,7 @@ func (st *Store) loadSome(ids []ident.Key, done func([]*Share, error)) {
 				c.absent[ids[i]] = true
 			}
 		}
-		done(found, err)
+		done(found)
 	})
 }
 

@@ -133,8 +133,8 @@ func TestAFailedReadIsNeverTakenForAbsence(t *testing.T) {
 			answers++
 		}
 	})
-	st.Load([]ident.Key{fakeID(0)}, func(_ []*Share, looked bool) {
-		if !looked {
+	st.Load([]ident.Key{fakeID(0)}, func(l []Loaded) {
+		if l[0].Unread() {
 			answers++
 		}
 	})
@@ -151,7 +151,7 @@ func TestAHungReadHoldsUpOthersOnlyBriefly(t *testing.T) {
 	st.add(fakeRun(0, 1))
 	var answers []bool
 	resume := st.h.hold(func() {
-		st.Load([]ident.Key{fakeID(0)}, func(_ []*Share, looked bool) { answers = append(answers, looked) })
+		st.Load([]ident.Key{fakeID(0)}, func(l []Loaded) { answers = append(answers, !l[0].Unread()) })
 	})
 	st.h.Advance(LoadWait)
 	resume()

@@ -29,11 +29,12 @@ type Gate interface {
 	DisablesAny() bool
 }
 
-// Keys is the party's key shares, as in [keys.Holder]. It is used in jobs, but for Load.
+// Keys is the party's key shares, as in [keys.Holder]. It is used in jobs, but for Load and Missing.
 type Keys interface {
 	Expect(n int, signing bool, id func(int) *ident.Key)
 	Find(key ident.Key) *keys.Share // in RAM
-	Load(ids []ident.Key, done func(shares []*keys.Share, looked bool))
+	Load(ids []ident.Key, done func([]keys.Loaded))
+	Missing(key ident.Key) wire.Verdict
 	Group(share *keys.Share) string
 }
 
@@ -44,10 +45,6 @@ type Config struct {
 	// Secret must outlive restarts: it keys the fingerprints under which results are stored.
 	Secret seal.Key
 	Keys   Keys
-	// Unknown reports whether a key that the party lacks does not exist. It is a step.
-	Unknown func(ident.Key) bool
-	// Outlived, unless nil, reports whether only a successor could have such a key. It is a step.
-	Outlived func() bool
 	// Frozen, unless nil, reports whether an owner has stopped a key or its child signing (rule 36). It is called in jobs.
 	Frozen func(group string, key ident.Key, path string) bool
 	// Gate and Explain, which logs a refusal, are called in jobs.
@@ -232,12 +229,12 @@ func (k *Checked) Load(done func()) {
 			ids = append(ids, r.Key)
 		}
 	}
-	k.checker.Keys.Load(ids, func(shares []*keys.Share, _ bool) {
+	k.checker.Keys.Load(ids, func(loaded []keys.Loaded) {
 		k.loaded = make([]*keys.Share, len(k.Rows))
 		for j, i := range rows {
-			k.loaded[i] = shares[j]
+			k.loaded[i] = loaded[j].Share
 			r := k.request(i)
-			r.Share = shares[j]
+			r.Share = loaded[j].Share
 			if row := &k.Rows[i]; row.Verdict == wire.Unsure {
 				row.Verdict, row.Allowed = k.checker.judgeKey(k.gate, &r, &row.Digest)
 			}
@@ -253,7 +250,7 @@ func (c *Checker) warm(ids []ident.Key) {
 	}
 	c.spared++
 	if c.spared%warmEvery == 0 {
-		c.Keys.Load(ids, func([]*keys.Share, bool) {})
+		c.Keys.Load(ids, func([]keys.Loaded) {})
 	}
 }
 
@@ -265,21 +262,10 @@ func (k *Checked) Confirm() {
 	}
 	for i := 0; k.missing && i < len(k.Rows); i++ {
 		if row := &k.Rows[i]; row.Verdict == wire.Unsure {
-			row.Verdict = k.checker.missing(k.request(i).Key)
+			row.Verdict = k.checker.Keys.Missing(k.request(i).Key)
 		}
 	}
 	k.missing = false
-}
-
-func (c *Checker) missing(key ident.Key) wire.Verdict {
-	switch {
-	case c.Keys.Find(key) != nil:
-	case c.Unknown(key):
-		return wire.UnknownKey
-	case c.Outlived != nil && c.Outlived():
-		return wire.Outlived
-	}
-	return wire.Unsure
 }
 
 func (c *Checker) judge(gate Gate, r *Request, digest *ident.Digest) (wire.Verdict, bool) {
@@ -341,7 +327,7 @@ func (c *Checker) judgeKey(gate Gate, r *Request, digest *ident.Digest) (wire.Ve
 // Fetch is a step. It brings some keys into RAM, for MayRead, and calls done. It does so before it returns if they are there.
 func (c *Checker) Fetch(ids []ident.Key, done func()) {
 	ids = slices.DeleteFunc(ids, func(id ident.Key) bool { return c.Keys.Find(id) != nil })
-	c.Keys.Load(ids, func([]*keys.Share, bool) { done() })
+	c.Keys.Load(ids, func([]keys.Loaded) { done() })
 }
 
 // MayRead is the rest of a Lookup's check, once its result has named the key. It is a step.
@@ -359,7 +345,7 @@ func (c *Checker) mayUse(deed Deed, s wire.Subject, key ident.Key, path string) 
 	s.Path = path
 	verdict, ok := c.judgeKey(c.Gate(), &Request{Subject: &s, Deed: deed}, nil)
 	if verdict == wire.Unsure {
-		verdict = c.missing(s.Key)
+		verdict = c.Keys.Missing(s.Key)
 	}
 	return verdict, ok
 }

@@ -93,9 +93,9 @@ func TestACheckUnderAnOldPolicyIsMadeAgain(t *testing.T) {
 }
 
 func TestAKeyIsUnknownOnlyOnTheHoldersWord(t *testing.T) {
-	_, c := checktest.New()
-	for unknown, want := range map[bool]wire.Verdict{true: wire.UnknownKey, false: wire.Unsure} {
-		c.Unknown = func(ident.Key) bool { return unknown }
+	p, c := checktest.New()
+	for _, want := range []wire.Verdict{wire.Unsure, wire.Outlived, wire.UnknownKey} {
+		p.Lacking = want
 		checked := one(c, check.Request{Subject: &wire.Subject{Key: checktest.Missing}, Tag: new(ident.Tag)})
 		if checked.Confirm(); checked.Rows[0].Allowed || checked.Rows[0].Verdict != want {
 			t.Errorf("a missing key has the row %+v, not the verdict %d", checked.Rows[0], want)

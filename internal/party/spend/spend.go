@@ -127,13 +127,13 @@ func (ss *Spends) Spend(from ident.Peer, m *wire.Spend) {
 			examined()
 			return
 		}
-		ss.Checker.Keys.Load(missing, func(shares []*keys.Share, looked bool) {
-			if !looked || s.stage == over { // the claim covers every key, so no member can go on without one that the others have
+		ss.Checker.Keys.Load(missing, func(loaded []keys.Loaded) {
+			if slices.ContainsFunc(loaded, keys.Loaded.Unread) || s.stage == over { // the claim covers every key, so no member can go on without one that the others have
 				fault = wire.FaultBusy
 				examined()
 				return
 			}
-			w.addKeys(shares)
+			w.addKeys(loaded)
 			ss.compute(offload, examine, examined)
 		})
 	})
@@ -229,11 +229,11 @@ func (w *work) findKeys(from check.Keys) (missing []ident.Key) {
 }
 
 // addKeys takes what the disk has of those.
-func (w *work) addKeys(shares []*keys.Share) {
+func (w *work) addKeys(loaded []keys.Loaded) {
 	for i := range w.keys {
 		if w.keys[i] == nil {
-			w.keys[i] = shares[0]
-			shares = shares[1:]
+			w.keys[i] = loaded[0].Share
+			loaded = loaded[1:]
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/party/check"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -53,17 +54,18 @@ var (
 type Party struct {
 	Gate  check.Gate
 	Share keys.Share
+	// Lacking is its verdict on Missing.
+	Lacking wire.Verdict
 	// Loading has a function for each read of Cold, which ends that read.
 	Loading []func(looked bool)
 }
 
 // New returns a party and its checker. The test may replace the gate.
 func New() (*Party, *check.Checker) {
-	p := &Party{Gate: &Gate{Stranger}}
+	p := &Party{Gate: &Gate{Stranger}, Lacking: wire.UnknownKey}
 	p.Share.Bond = frost.NewBond(&p.Share.Secret, p.Share.Public)
 	return p, check.New(check.Config{
 		Secret: seal.Key{2}, Keys: p, Gate: func() check.Gate { return p.Gate },
-		Unknown: func(key ident.Key) bool { return key != Cold },
 		Explain: func(policy.Cause, ident.Client, ident.Key, ident.RequestID) {},
 	})
 }
@@ -80,18 +82,26 @@ func (p *Party) Find(key ident.Key) *keys.Share {
 }
 
 // Load implements check.Keys.
-func (p *Party) Load(ids []ident.Key, done func([]*keys.Share, bool)) {
-	shares := make([]*keys.Share, len(ids))
+func (p *Party) Load(ids []ident.Key, done func([]keys.Loaded)) {
+	loaded := slices.Repeat([]keys.Loaded{{Absent: true}}, len(ids))
 	if i := slices.Index(ids, Cold); i >= 0 {
 		p.Loading = append(p.Loading, func(looked bool) {
-			if looked {
-				shares[i] = &p.Share
+			if loaded[i].Absent = false; looked {
+				loaded[i].Share = &p.Share
 			}
-			done(shares, looked)
+			done(loaded)
 		})
 		return
 	}
-	done(shares, true)
+	done(loaded)
+}
+
+// Missing implements check.Keys.
+func (p *Party) Missing(key ident.Key) wire.Verdict {
+	if key != Missing {
+		return wire.Unsure
+	}
+	return p.Lacking
 }
 
 // Group implements check.Keys.
