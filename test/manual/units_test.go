@@ -46,3 +46,24 @@ func TestACoordinatorSharesNoUserWithAParty(t *testing.T) {
 		t.Errorf("the guide does not give %s its secret: %v", user, err)
 	}
 }
+
+// A KMS's client needs the network, and Vault's fails if it may not search its user's home.
+func TestTheUnitsThatReadASecretCanUnsealIt(t *testing.T) {
+	t.Chdir("../..")
+	page, err := os.ReadFile("docs/sealed-secret.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, dropIn, _ := strings.Cut(string(page), "[Service]\n")
+	dropIn, _, _ = strings.Cut(dropIn, "```")
+	for _, unit := range []string{"oncesig-party", "oncesig-audit-export"} {
+		settings := map[string]string{}
+		for line := range strings.Lines(prose(t, "deploy/"+unit+".service") + dropIn) {
+			name, value, _ := strings.Cut(strings.TrimSpace(line), "=")
+			settings[name] = value
+		}
+		if settings["ProtectHome"] != "tmpfs" || settings["PrivateNetwork"] == "yes" {
+			t.Errorf("%s has ProtectHome=%s and PrivateNetwork=%s", unit, settings["ProtectHome"], settings["PrivateNetwork"])
+		}
+	}
+}
