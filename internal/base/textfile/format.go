@@ -72,7 +72,25 @@ func (f Format) Encode(body Body) []byte {
 	if err := toml.NewEncoder(text).Encode(body); err != nil {
 		panic(err) // bodies hold only strings, numbers and lists
 	}
-	return text.Bytes()
+	return escapeNoBreak(text.Bytes())
+}
+
+const noBreak = "\u00a0"
+
+var commentOrString = regexp.MustCompile(`#.*|"(?:[^"\\]|\\.)*"|'[^']*'`)
+
+// escapeNoBreak writes each value's no-break spaces so that Decode keeps them.
+func escapeNoBreak(text []byte) []byte {
+	if !bytes.Contains(text, []byte(noBreak)) {
+		return text // and makes no copy of a secret
+	}
+	return commentOrString.ReplaceAllFunc(text, func(found []byte) []byte {
+		value := string(found)
+		if value[0] == '\'' && strings.Contains(value, noBreak) {
+			value = `"` + strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(value[1:len(value)-1]) + `"`
+		}
+		return []byte(strings.ReplaceAll(value, noBreak, `\u00A0`))
+	})
 }
 
 // Decode fills body from a file's text. Unknown fields are refused, so that a
@@ -85,8 +103,8 @@ func (f Format) Decode(text []byte, body Body) error {
 	if bytes.IndexByte(text, 0) >= 0 {
 		return fmt.Errorf("%w: it is binary or UTF-16, and a %s is UTF-8 text", ErrSyntax, f.Name)
 	}
-	// Mail and chat programs put in no-break spaces, which no value may hold.
-	text = bytes.ReplaceAll(bytes.TrimPrefix(text, []byte("\ufeff")), []byte("\u00a0"), []byte(" "))
+	// Mail and chat programs put in no-break spaces. Those of a value are written as escapes.
+	text = bytes.ReplaceAll(bytes.TrimPrefix(text, []byte("\ufeff")), []byte(noBreak), []byte(" "))
 	defer clear(text) // it is a copy, perhaps of a secret
 	if len(bytes.TrimSpace(text)) == 0 {
 		return fmt.Errorf("%w: it is empty, and should be a %s", ErrSyntax, f.Name)

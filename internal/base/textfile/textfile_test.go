@@ -57,6 +57,19 @@ func TestAFileSurvivesEditorsAndMail(t *testing.T) {
 	}
 }
 
+func FuzzAValueIsReadAsItWasWritten(f *testing.F) {
+	for _, value := range []string{"Ann\u00a0Lee", "it's\u00a0#1", `"a\` + "\u00a0", "\u00a0\n'"} {
+		f.Add(value)
+	}
+	f.Fuzz(func(t *testing.T, value string) {
+		written, read := noteFile{Key: textfile.Hex(strings.ToValidUTF8(value, ""))}, noteFile{}
+		text := note.Encode(&written)
+		if err := note.Decode(text, &read); len(text) <= note.MaxBytes && (err != nil || read.Key != written.Key) {
+			t.Errorf("%q became %q, %v", written.Key, read.Key, err)
+		}
+	})
+}
+
 func TestARefusalNamesTheCause(t *testing.T) {
 	for text, want := range map[string]string{
 		"":             "it is empty",
