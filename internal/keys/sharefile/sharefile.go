@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 
@@ -82,12 +83,14 @@ func (s *Share) line() line {
 
 // Read returns the shares of a file that has at most limit of them. It skips blank lines.
 func Read(r io.Reader, limit int) ([]Share, error) {
-	lines := bufio.NewScanner(r)
-	lines.Buffer(make([]byte, maxLine), maxLine)
+	lines := textfile.Lines(r, maxLine)
 	var shares []Share
 	number := 0
 	for lines.Scan() {
 		number++
+		if len(lines.Bytes()) >= maxLine {
+			return nil, fmt.Errorf("line %d has more than %d bytes; give each key a line of its own", number, maxLine-1)
+		}
 		text := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte("\ufeff")))
 		if len(text) == 0 {
 			continue
@@ -101,16 +104,19 @@ func Read(r io.Reader, limit int) ([]Share, error) {
 		}
 		shares = append(shares, share)
 	}
-	if errors.Is(lines.Err(), bufio.ErrTooLong) {
-		return nil, fmt.Errorf("line %d has more than %d bytes; give each key a line of its own", number+1, maxLine)
-	}
 	return shares, lines.Err()
 }
 
 func parse(text []byte) (Share, error) {
+	if !utf8.Valid(text) || bytes.IndexByte(text, 0) >= 0 {
+		return Share{}, errors.New("it is not UTF-8 text; save the file as UTF-8")
+	}
 	var l line
 	if err := json.Unmarshal(text, &l, json.RejectUnknownMembers(true)); err != nil {
 		return Share{}, explain(err)
+	}
+	if l.Threshold == 0 {
+		return Share{}, errors.New("min_signers is missing; a trusted dealer's SecretShare must first be turned into a KeyPackage")
 	}
 	if l.Threshold < 2 {
 		return Share{}, errors.New("min_signers must be 2 or more, since otherwise a share is the whole private key")

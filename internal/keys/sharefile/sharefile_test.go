@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 var (
@@ -29,12 +31,23 @@ func TestWritingGivesBackWhatWasRead(t *testing.T) {
 	}
 }
 
+func TestAnyLineEndsAndUTF16AreRead(t *testing.T) {
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(sample + sample)
+	for _, text := range []string{wide, strings.ReplaceAll(sample+sample, "\n", "\r")} {
+		if shares, err := Read(strings.NewReader(text), 2); err != nil || len(shares) != 2 || shares[1].Label != "é" {
+			t.Errorf("%.20q gives %d shares, %v", text, len(shares), err)
+		}
+	}
+}
+
 func TestRefusalsNameTheCauseAndNoSecret(t *testing.T) {
 	for _, c := range []struct{ from, to, want string }{
 		{`"min_signers":2`, `"min_signers":1`, "whole private key"},
 		{`"min_signers":2`, `"min_signers":3`, "lists 2 holders"},
 		{`"min_signers":2`, `"min_signers":"` + secret + `"`, `"min_signers" has the wrong type`},
 		{`"group"`, `"private_key"`, `no field "private_key"`},
+		{`"min_signers":2`, `"min_signers":null`, "min_signers is missing"},
+		{"é", "\xe9", "UTF-8"},
 		{`"group"`, `"label"`, "no field twice"},
 		{one, strings.Repeat("0", 64), "identifier is zero"},
 		{secret, secret[:62] + "ff", "signing_share must be a little-endian"},

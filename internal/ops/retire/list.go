@@ -1,8 +1,6 @@
 package retire
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
@@ -12,10 +10,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/protocol/service"
 )
@@ -39,8 +35,7 @@ const maxLine = 32 << 10
 
 // parseList passes over nothing that could be a key, since a check of fewer keys than the list has would succeed.
 func parseList(text io.Reader, add func(service.KeyInfo)) error {
-	lines := bufio.NewScanner(transform.NewReader(text, unicode.BOMOverride(transform.Nop)))
-	lines.Split(splitLines)
+	lines := textfile.Lines(text, maxLine)
 	keys := 0
 	for number := 1; lines.Scan(); number++ {
 		cells, err := splitCells(lines.Text())
@@ -64,21 +59,6 @@ func parseList(text io.Reader, add func(service.KeyInfo)) error {
 		return cmp.Or(lines.Err(), errors.New("it lists no key"))
 	}
 	return lines.Err()
-}
-
-// splitLines ends a line at CR, LF or both, or where it has grown too long.
-func splitLines(data []byte, atEnd bool) (advance int, line []byte, _ error) {
-	end := bytes.IndexAny(data, "\r\n")
-	waiting := !atEnd && len(data) < maxLine
-	switch {
-	case len(data) == 0 || waiting && (end < 0 || end == len(data)-1):
-		return 0, nil, nil
-	case end < 0:
-		return len(data), data, nil
-	case bytes.HasPrefix(data[end:], []byte("\r\n")):
-		return end + 2, data[:end], nil
-	}
-	return end + 1, data[:end], nil
 }
 
 // splitCells drops the empty cells at a line's end. A label may have quotation

@@ -1,8 +1,6 @@
 package callers
 
 import (
-	"bufio"
-	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -14,11 +12,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
-	textunicode "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/ops/cli/command"
 )
 
@@ -62,16 +59,17 @@ func readLabelsFile(cmd *cobra.Command, path string) ([]string, error) {
 // readLabels takes one label a line, without blank lines and outer spaces. A key
 // is for ever, so it refuses what looks like a table instead of guessing.
 func readLabels(r io.Reader) ([]string, error) {
+	const maxLine = 64 << 10
 	var labels []string
 	firstAt := map[string]int{}
-	lines := bufio.NewScanner(transform.NewReader(r, textunicode.BOMOverride(transform.Nop)))
-	lines.Split(scanAnyLines)
-	n := 1
-	for ; lines.Scan(); n++ {
+	lines := textfile.Lines(r, maxLine)
+	for n := 1; lines.Scan(); n++ {
 		line := strings.TrimSpace(lines.Text())
 		cell, alone := onlyCell(line)
 		label := pb.Label(strings.TrimSpace(cell))
 		switch err := client.CheckLabel("", label); {
+		case len(lines.Bytes()) >= maxLine:
+			return nil, fmt.Errorf("line %d: a label has at most %d bytes", n, client.MaxName)
 		case label == "":
 			continue
 		case decoration.MatchString(line) || len(labels) == 0 && heading.MatchString(line):
@@ -92,8 +90,6 @@ func readLabels(r io.Reader) ([]string, error) {
 		firstAt[label], labels = n, append(labels, label)
 	}
 	switch err := lines.Err(); {
-	case errors.Is(err, bufio.ErrTooLong):
-		return nil, fmt.Errorf("line %d: a label has at most %d bytes", n, client.MaxName)
 	case err != nil:
 		return nil, err
 	case len(labels) == 0:
@@ -117,12 +113,4 @@ func onlyCell(line string) (cell string, alone bool) {
 		return cells[0], true
 	}
 	return line, false
-}
-
-// scanAnyLines is bufio.ScanLines, but a lone CR ends a line too.
-func scanAnyLines(data []byte, atEOF bool) (int, []byte, error) {
-	if i := bytes.IndexAny(data, "\r\n"); i >= 0 && data[i] == '\r' && i+1 < len(data) && data[i+1] != '\n' {
-		return i + 1, data[:i], nil
-	}
-	return bufio.ScanLines(data, atEOF)
 }
