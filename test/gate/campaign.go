@@ -33,7 +33,7 @@ func campaignStages(b *builds) ([][]*job, error) {
 		jobRaceJob(b.release),
 		stormsJob(fmt.Sprint("storms from seed ", firstSeed), firstSeed, freshSeeds),
 	}
-	return [][]*job{slices.Concat(shared, safety, fuzzJobs(b.release)), timedJobs()}, nil
+	return [][]*job{slices.Concat(shared, safety, fuzzJobs(b.release)), openBugJobs("campaign", 8), timedJobs()}, nil
 }
 
 // safetyJobs run each safety workload on the real build and on broken ones.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -80,7 +81,7 @@ func gateStages(b *builds) ([][]*job, error) {
 			}
 		}
 	}
-	return [][]*job{slices.Concat(staticJobs(), drillJobs(), breaks, long, short, timing, []*job{stormsJob("storms", 1, stormSeeds)})}, nil
+	return [][]*job{slices.Concat(staticJobs(), drillJobs(), breaks, long, short, openBugJobs("gate", 3), timing, []*job{stormsJob("storms", 1, stormSeeds)})}, nil
 }
 
 // stormsJob belongs last, since it can keep every core busy until its end.
@@ -132,6 +133,16 @@ func drillJobs() []*job {
 	)
 	for _, a := range attack.All {
 		jobs = append(jobs, drill("control "+a.Name, 2, "bin/oncesig-harness control "+a.Name))
+	}
+	return jobs
+}
+
+// openBugJobs run the scripted cases of open bugs, and pass if the bugs show.
+func openBugJobs(folder string, cores int) (jobs []*job) {
+	scripts, _ := filepath.Glob("test/open/testdata/" + folder + "/*.mjs")
+	for _, script := range scripts {
+		name := "open bug " + strings.TrimSuffix(filepath.Base(script), ".mjs")
+		jobs = append(jobs, &job{name: name, cores: cores, realTime: true, commands: [][]string{{"test/open/run", script}}})
 	}
 	return jobs
 }

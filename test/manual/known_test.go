@@ -14,9 +14,13 @@ var (
 	bugState        = regexp.MustCompile(`(?m)^State: (fixed|open|no bug|no fix)$`)
 )
 
-// expectedFailures is the bugs that some test is marked with.
+// expectedFailures is the bugs that some test is marked with, or that have a scripted case.
 func expectedFailures(t *testing.T) map[string]bool {
 	names := map[string]bool{}
+	scripts, _ := filepath.Glob("test/open/testdata/*/*.mjs")
+	for _, script := range scripts {
+		names[strings.TrimSuffix(filepath.Base(script), ".mjs")] = true
+	}
 	for _, root := range []string{"client", "internal", "test"} {
 		err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(path, "_test.go") {
