@@ -23,9 +23,15 @@ type Dealer struct {
 	Manifest *manifest.Manifest
 	Secret   *secret.Party
 	// Transcripts yields each that the party has, or why it cannot be read.
-	Transcripts iter.Seq2[*dkg.Record, error]
+	Transcripts iter.Seq2[Stored, error]
 	// Announce returns once the party has raised its alarm and synced its audit record.
 	Announce func(own *Consent) error
+}
+
+// Stored is a transcript, with what the party's disk says of its run.
+type Stored struct {
+	*dkg.Record
+	store.Kept
 }
 
 const dealingMagic = "oncesig export dealing v1\n"
@@ -89,13 +95,18 @@ type search struct {
 	member   *dkg.Member
 	position map[ident.Key]int
 	held     []dkg.Held
-	source   []ident.Digest // the transcript of each
-	misnamed map[int]error
+	chosen   []choice
 }
 
-func (o *Order) gather(held []dkg.Held, member *dkg.Member, transcripts iter.Seq2[*dkg.Record, error]) error {
-	s := search{Order: o, member: member, position: map[ident.Key]int{}, held: held, source: make([]ident.Digest, len(held))}
-	s.misnamed = map[int]error{}
+// choice is the sharing of a key that the party uses, among those read so far.
+type choice struct {
+	store.Sharing
+	store.Name
+	imported bool
+}
+
+func (o *Order) gather(held []dkg.Held, member *dkg.Member, transcripts iter.Seq2[Stored, error]) error {
+	s := search{Order: o, member: member, position: map[ident.Key]int{}, held: held, chosen: make([]choice, len(held))}
 	for i, k := range o.Keys {
 		s.position[k.ID] = i
 	}
@@ -109,26 +120,28 @@ func (o *Order) gather(held []dkg.Held, member *dkg.Member, transcripts iter.Seq
 			damage = err
 			continue
 		}
-		if err := s.take(t, rec.Endorsements); err != nil {
+		if err := s.take(t, rec); err != nil {
 			return err
 		}
 	}
 	for i, k := range o.Keys {
-		switch {
-		case held[i].Commitments != nil:
-		case s.misnamed[i] != nil:
-			return s.misnamed[i]
-		case damage != nil:
-			return fmt.Errorf("key %v is in no transcript that can be read: %w", k.ID, damage)
-		default:
+		switch c := s.chosen[i]; {
+		case damage != nil && !c.Labelled: // it may hide a sharing with a label, and another group
+			return fmt.Errorf("key %v has a label in no transcript that can be read: %w", k.ID, damage)
+		case held[i].Commitments == nil:
 			return fmt.Errorf("the party has no key %v; if that is a derived key, it can leave only with its parent", k.ID)
+		case k.Group != c.Group || c.Labelled && k.Label != c.Label:
+			return fmt.Errorf("the order calls key %v %q of group %q, but it is %q of group %q; tell the other operators",
+				k.ID, k.Label, k.Group, c.Label, c.Group)
+		case c.imported && c.Standing != store.Confirmed:
+			return fmt.Errorf("the party has confirmed no import of key %v that it can read, so the key may have another group; let it catch up with its peers", k.ID)
 		}
 	}
 	return nil
 }
 
-// take keeps the wanted shares of one transcript. Of two sharings of a key, every dealer takes the lowest.
-func (s *search) take(t *dkg.Transcript, certificate []dkg.Endorsement) error {
+// take keeps the wanted shares of one transcript. Of two sharings of a key, it takes the one that the running party does.
+func (s *search) take(t *dkg.Transcript, rec Stored) error {
 	if t.Closes() {
 		return nil
 	}
@@ -137,17 +150,18 @@ func (s *search) take(t *dkg.Transcript, certificate []dkg.Endorsement) error {
 		return err
 	}
 	labels := t.FinalLabels()
+	sharing := store.Sharing{Standing: store.Unconfirmed, Rank: rec.Rank, Revision: t.Revision, Run: t.ID}
+	if rec.Confirmed {
+		sharing.Standing = store.Confirmed
+	}
 	var columns []int
 	for column, id := range ids {
 		i, wanted := s.position[ident.Key(id)]
-		if !wanted || s.held[i].Commitments != nil && bytes.Compare(s.source[i][:], t.ID[:]) < 0 {
+		sharing.Labelled = labels[column] != ""
+		if !wanted || s.held[i].Commitments != nil && s.chosen[i].Sharing.Compare(sharing) < 0 {
 			continue
 		}
-		if k := s.Keys[i]; k.Group != t.Group || labels[column] != "" && k.Label != labels[column] {
-			s.misnamed[i] = fmt.Errorf("the order calls key %v %q of group %q, but it is %q of group %q; tell the other operators",
-				k.ID, k.Label, k.Group, labels[column], t.Group)
-			continue
-		}
+		s.chosen[i] = choice{sharing, store.Name{Group: t.Group, Label: labels[column]}, t.Imports()}
 		columns = append(columns, column)
 	}
 	if len(columns) == 0 {
@@ -155,12 +169,11 @@ func (s *search) take(t *dkg.Transcript, certificate []dkg.Endorsement) error {
 	}
 	keys, err := s.member.Open(t)
 	defer clear(keys)
-	if err := cmp.Or(err, s.member.Unanimous(dkg.Stored, t.ID, certificate)); err != nil {
+	if err := cmp.Or(err, s.member.Unanimous(dkg.Stored, t.ID, rec.Endorsements)); err != nil {
 		return fmt.Errorf("transcript %s: %w", store.Short(t.ID), err)
 	}
 	for _, column := range columns {
 		i := s.position[keys[column].ID]
-		s.source[i] = t.ID
 		s.held[i] = dkg.Held{Share: keys[column].Secret}
 		for _, row := range t.Commitments {
 			s.held[i].Commitments = append(s.held[i].Commitments, row[column])

@@ -39,6 +39,7 @@ type site struct {
 	*fixture.Cluster
 	t         testing.TB
 	records   []*dkg.Record
+	stranded  []*dkg.Record // those of them that are not confirmed
 	keys      []Key
 	treasury  Key
 	receivers []*secret.Party
@@ -126,9 +127,9 @@ func (s *site) signAll(f *Folder) {
 func (s *site) dealer(p ident.Party) Dealer {
 	return Dealer{
 		Manifest: s.Manifest, Secret: s.Parties[p-1],
-		Transcripts: func(yield func(*dkg.Record, error) bool) {
+		Transcripts: func(yield func(Stored, error) bool) {
 			for _, rec := range s.records {
-				if !yield(rec, nil) {
+				if !yield(Stored{rec, store.Kept{Confirmed: !slices.Contains(s.stranded, rec)}}, nil) {
 					return
 				}
 			}
@@ -382,4 +383,39 @@ func FuzzFiles(f *testing.F) {
 			t.Error("an order changed as it was written")
 		}
 	})
+}
+
+// importKey brings in the same key under any name.
+func (s *site) importKey(group string, revision uint64) Key {
+	key := Key{ID: ident.Key(public(curve.ScalarOf(2))), Group: group, Label: "old"}
+	lot := &dkg.Lot{Group: group, Labels: []string{key.Label}, Keys: []ident.Key{key.ID}, Holders: []string{"ann", "bob"}}
+	var dealings [][]byte
+	for i := range lot.Holders {
+		h := s.Manifest.Roster().Holder(lot, i, []curve.Scalar{curve.ScalarOf(1)})
+		dealings = append(dealings, h.Publish(must(h.Deal([32]byte{byte(i)}))))
+	}
+	run := &dkg.Run{Group: group, Labels: lot.Labels, Imported: lot.Keys, Revision: revision}
+	t, _, err := store.NewMember(s.Manifest, s.Parties[0]).CheckLot(run, lot, dealings, make([][]byte, len(s.Parties)))
+	s.check(err)
+	rec := &dkg.Record{Transcript: t.Bytes}
+	for _, p := range s.Parties {
+		rec.Endorsements = append(rec.Endorsements, store.NewMember(s.Manifest, p).Endorse(dkg.Stored, t.ID))
+	}
+	s.records = append(s.records, rec)
+	return key
+}
+
+func TestNoKeyLeavesUnderTheNameOfAStrandedImport(t *testing.T) {
+	for _, revision := range []uint64{1, 3} {
+		s := newSite(t)
+		stranded := s.importKey("trial", revision)
+		s.stranded = slices.Clone(s.records[len(s.records)-1:])
+		s.dealsNothing(s.signed(stranded), s.dealer(2), "confirmed no import")
+		confirmed := s.importKey("retail", 2)
+		for range 2 {
+			slices.Reverse(s.records)
+			s.dealsNothing(s.signed(stranded), s.dealer(2), `it is "old" of group "retail"`)
+		}
+		must(s.receive(s.dealt(confirmed), 1))
+	}
 }

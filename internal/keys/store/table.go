@@ -152,15 +152,34 @@ func (t *Table) probeLabel(name Name) (*slot, *Share) {
 	return t.byLabel.probe(maphash.Comparable(t.seed, name), func(s *Share) bool { return s.Name() == name })
 }
 
-// preference puts first the sharing of a key that is used, and gives the key its group and label.
-// A handover that is repeated leaves two. So does an import that was stranded in a lost cell.
-func preference(a, b *Share) int {
-	x := a.run
-	y := b.run
-	labelled := cmp.Compare(min(len(b.label), 1), min(len(a.label), 1))
-	later := cmp.Compare(y.Revision, x.Revision)
-	return cmp.Or(cmp.Compare(y.Standing(), x.Standing()), labelled, cmp.Compare(x.Rank(), y.Rank()), later, bytes.Compare(x.ID[:], y.ID[:]))
+// Sharing is what chooses between two sharings of one key. A handover that is repeated
+// leaves two. So does an import that was stranded in a lost cell.
+type Sharing struct {
+	Standing Standing
+	Labelled bool
+	Rank     Rank
+	Revision uint64
+	Run      ident.Digest
 }
+
+// Compare puts first the sharing that is used, and gives the key its group and label.
+func (x Sharing) Compare(y Sharing) int {
+	labelled := 0
+	switch {
+	case x.Labelled && !y.Labelled:
+		labelled = -1
+	case y.Labelled && !x.Labelled:
+		labelled = 1
+	}
+	later := cmp.Compare(y.Revision, x.Revision)
+	return cmp.Or(cmp.Compare(y.Standing, x.Standing), labelled, cmp.Compare(x.Rank, y.Rank), later, bytes.Compare(x.Run[:], y.Run[:]))
+}
+
+func (s *Share) sharing() Sharing {
+	return Sharing{Standing: s.run.Standing(), Labelled: s.label != "", Rank: s.run.Rank(), Revision: s.run.Revision, Run: s.run.ID}
+}
+
+func preference(a, b *Share) int { return a.sharing().Compare(b.sharing()) }
 
 // add holds the shares of one run, never overwriting any (rules 20 and 23). It returns how many of their keys it lacked.
 func (t *Table) add(r *Run, shares []Share) (lacked int) {

@@ -15,7 +15,6 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/base/textfile"
-	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/keys/export"
 	"keelway.example/oncesig/internal/keys/store"
@@ -225,19 +224,19 @@ func newExportDealCmd() *cobra.Command {
 	return cmd
 }
 
-func storedTranscripts(cfg *config.Party, self *secret.Party) iter.Seq2[*dkg.Record, error] {
-	return func(yield func(*dkg.Record, error) bool) {
+func storedTranscripts(cfg *config.Party, self *secret.Party) iter.Seq2[export.Stored, error] {
+	return func(yield func(export.Stored, error) bool) {
 		reader, err := store.OpenReader(os.DirFS(cfg.DataDir), self, cfg.Cell)
-		if err != nil && !yield(nil, err) {
+		if err != nil && !yield(export.Stored{}, err) {
 			return
 		}
 		for run := range reader.Runs {
-			if !yield(reader.Read(run.ID)) {
+			if rec, err := reader.Read(run.ID); !yield(export.Stored{Record: rec, Kept: run}, err) {
 				return
 			}
 		}
 		if reader.Err() != nil {
-			yield(nil, reader.Err())
+			yield(export.Stored{}, reader.Err())
 		}
 	}
 }
