@@ -158,7 +158,7 @@ func (s *search) take(t *dkg.Transcript, rec Stored) error {
 	for column, id := range ids {
 		i, wanted := s.position[ident.Key(id)]
 		sharing.Labelled = labels[column] != ""
-		if !wanted || s.held[i].Commitments != nil && s.chosen[i].Sharing.Compare(sharing) < 0 {
+		if !wanted || s.held[i].Commitments != nil && s.chosen[i].Compare(sharing) < 0 {
 			continue
 		}
 		s.chosen[i] = choice{sharing, store.Name{Group: t.Group, Label: labels[column]}, t.Imports()}
