@@ -259,6 +259,18 @@ func TestAReplacedTokenStopsAtOnce(t *testing.T) {
 	r.wantSignature(r.sign(r.id("x"), nil), nil)
 }
 
+func TestAStreamIsToldToRetryWhenItsTokenGetsOtherSettings(t *testing.T) {
+	r := newRig(t)
+	stream := r.open()
+	r.send(stream, r.batch(1))
+	r.next(stream)
+	r.Server.SetBearers([]apiserver.Bearer{{Token: apitest.Token, Client: r.cluster.Client, Tenant: apiserver.Tenant{DefaultGroup: "other"}}})
+	if _, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("its open stream got %v", err)
+	}
+	r.wantSignature(r.sign(r.id("x"), nil), nil)
+}
+
 // Coordinator 2 has been sent a client's calls, and tries their credentials at coordinator 1.
 func TestACredentialIsUselessToWhoeverReceivesIt(t *testing.T) {
 	r := newRig(t, apitest.Shared)

@@ -12,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/credential"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -51,7 +52,7 @@ type Caller struct {
 	// Accepted means that it has a share of its own. For a client key, that takes a
 	// call which the parties have served.
 	Accepted atomic.Bool
-	Revoked  atomic.Bool // its token has been replaced
+	lapsed   atomic.Pointer[refusal.Refusal] // its token has been removed, or is now another caller's
 }
 
 // nobody makes the calls that need no Authorization header.
@@ -123,10 +124,13 @@ func (cs *callers) SetBearers(bearers []Bearer) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	for sum, old := range cs.bearers {
-		if now := next[sum]; now != nil && now.Client == old.Client && now.Tenant == old.Tenant {
+		switch now := next[sum]; {
+		case now == nil:
+			old.lapsed.Store(refusal.Unauthenticated("the bearer token has been removed"))
+		case now.Client != old.Client || now.Tenant != old.Tenant:
+			old.lapsed.Store(refusal.New(service.Retry, "the gateway's settings for this token have just changed"))
+		default:
 			next[sum] = old
-		} else {
-			old.Revoked.Store(true)
 		}
 	}
 	cs.bearers = next

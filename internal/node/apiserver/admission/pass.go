@@ -82,13 +82,8 @@ func (p *Pass) Count(no *refusal.Refusal, n int) *refusal.Refusal {
 	return no
 }
 
-// Lapsed refuses a call whose token has been removed since its headers came.
-func (p *Pass) Lapsed() *refusal.Refusal {
-	if p.Revoked.Load() {
-		return refusal.Unauthenticated(wrongToken)
-	}
-	return nil
-}
+// Lapsed refuses a call whose token has been removed or reassigned since its headers came.
+func (p *Pass) Lapsed() *refusal.Refusal { return p.lapsed.Load() }
 
 // Post has f called in a turn of a JSON call's connection.
 func (p *Pass) Post(f func()) { p.conn.Link.Post(f) }

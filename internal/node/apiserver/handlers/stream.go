@@ -176,9 +176,8 @@ func (s *stream) step() {
 	case s.cut.Load():
 		s.end(s.arrival.Refusal())
 		return
-	case s.last != nil:
-	case s.pass.Revoked.Load():
-		s.last = errRevoked()
+	case s.last == nil && s.pass.Lapsed() != nil:
+		s.last = s.pass.Lapsed()
 	}
 	taken := s.last == nil && s.greeting == nil && s.read()
 	sent, err := s.write()
@@ -348,10 +347,6 @@ func (s *stream) vouch(batch *pb.CallBatch) (proven bool, _ *refusal.Refusal) {
 }
 
 func isPing(batch *pb.CallBatch) bool { return len(batch.Calls) == 0 && !batch.Concludes() }
-
-func errRevoked() *refusal.Refusal {
-	return refusal.Unauthenticated("the bearer token has been replaced")
-}
 
 // lookupWeight stands in for the message that a lookup may bring back.
 const lookupWeight = 16 << 10
