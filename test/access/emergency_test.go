@@ -239,3 +239,25 @@ func TestALostPolicyKeepsWhatItForbade(t *testing.T) {
 	c.says(true, "withstands: 3")(c.await(4, "--key", key.Label, "--hosts", "3", "--wait", "1m"))
 	c.says(true, "withstands: 3")(c.await(4, "--card", c.card(worker), "--approver", c.card(risk), "--hosts", "3", "--wait", "1m"))
 }
+
+func TestALostPolicyIsNotReplacedByOneThatThePartiesWouldIgnore(t *testing.T) {
+	c := start(t, dev.Plan{})
+	replace := func(flags ...string) (string, error) {
+		c.Must(os.RemoveAll(c.PolicyPath(1)))
+		return c.operator(1, append([]string{"init", "--lost"}, flags...)...)
+	}
+	c.says(true, "signed version 90000000000000")(replace("--version", "90000000000000"))
+	c.Await(func() error {
+		if got := c.Status(c.Parties[0]).PolicyVersion; got != 90000000000000 {
+			return fmt.Errorf("party 1 obeys policy %d", got)
+		}
+		return nil
+	})
+	c.Await(func() error { // until a party that answers has it
+		if out, err := replace(); err == nil || !strings.Contains(out+err.Error(), "give a higher --version") {
+			return errors.New(out)
+		}
+		return nil
+	})
+	c.says(true, "signed version 90000000000001")(replace("--version", "90000000000001"))
+}

@@ -7,8 +7,8 @@ import (
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
-// Owners lists the parties that some node takes an incarnation to be a run of.
-func Owners(c *status.Cluster, incarnation string) (parties []int) {
+// Owners lists the parties of an epoch that some node takes an incarnation to be a run of.
+func Owners(c *status.Cluster, epoch int, incarnation string) (parties []int) {
 	search := func(links []status.Link, alarms []status.Alarm) {
 		for _, l := range links {
 			if l.Incarnation == incarnation {
@@ -21,8 +21,11 @@ func Owners(c *status.Cluster, incarnation string) (parties []int) {
 			}
 		}
 	}
-	for _, epoch := range c.Epochs() {
-		for _, cell := range epoch.Cells {
+	for _, e := range c.Epochs() {
+		if e.Epoch != epoch {
+			continue
+		}
+		for _, cell := range e.Cells {
 			search(cell.Coordinator.Links, cell.Coordinator.Alarms)
 			for _, p := range cell.Parties {
 				search(p.Links, p.Alarms)

@@ -11,6 +11,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -140,6 +141,10 @@ func newQuarantineCmd() *cobra.Command {
 }
 
 func checkOwnRun(link *operatorLink, own ident.Party, run policy.Run) error {
+	m, err := manifest.Load(link.cmd.Flag("manifest").Value.String())
+	if err != nil {
+		return err
+	}
 	c, err := link.open()
 	if err != nil {
 		return unchecked(err)
@@ -148,13 +153,13 @@ func checkOwnRun(link *operatorLink, own ident.Party, run policy.Run) error {
 	if err != nil {
 		return unchecked(err)
 	}
-	switch owners := oncall.Owners(cluster, run.String()); {
+	switch owners := oncall.Owners(cluster, m.Epoch(), run.String()); {
 	case slices.Contains(owners, int(own)):
 		return nil
 	case len(owners) > 0:
 		return fmt.Errorf("it is a run of party %d, and only that party's operator can quarantine it; this is party %d's policy", owners[0], own)
 	}
-	return fmt.Errorf("no node has seen that run of party %d; check its digits against `oncesig status`, or add --offline", own)
+	return fmt.Errorf("no node has seen that run of party %d in epoch %d, whose policy this is; check its digits and epoch against `oncesig status`, or add --offline", own, m.Epoch())
 }
 
 // setListed puts what args name on the list, or takes it off.

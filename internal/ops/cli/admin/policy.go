@@ -99,16 +99,15 @@ func positional(count int) cobra.PositionalArgs {
 func newPolicyInitCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "init", Short: "Sign a first policy, which allows nothing", Args: cobra.NoArgs}
 	version := cmd.Flags().Uint64("version", 1, "the version to start at")
-	lost := cmd.Flags().Bool("lost", false, "replace a lost policy: keep what the parties' copy forbids, and take a version above every earlier one")
+	lost := cmd.Flags().Bool("lost", false, "replace a lost policy: keep what the parties' copy forbids, and take the time as its version, unless --version is higher")
 	link := addOperatorLink(cmd)
 	cmd.Flag("offline").Usage = "with --lost: do not ask the parties, and so drop the disabled keys, approvers, limits and quarantines"
-	cmd.MarkFlagsMutuallyExclusive("version", "lost")
 	return asOperator(cmd, func(m *manifest.Manifest, admin *secret.Admin, path string, _ []string) (err error) {
 		defer link.close()
 		var rules policy.Rules
 		if *lost { // the version never comes from the cluster, where a liar could name the highest that there is (rule 27)
-			*version = uint64(time.Now().UnixMilli())
-			if rules, err = lostGuards(link, m, admin.Party); err != nil {
+			*version = max(*version, uint64(time.Now().UnixMilli()))
+			if rules, err = lostGuards(link, m, admin.Party, *version); err != nil {
 				return err
 			}
 		}
@@ -131,7 +130,7 @@ func newPolicyInitCmd() *cobra.Command {
 
 // lostGuards asks the parties what an operator's last policy forbade. An empty policy
 // would switch its disabled keys back on, and let its clients sign with no approver.
-func lostGuards(link *operatorLink, m *manifest.Manifest, own ident.Party) (policy.Rules, error) {
+func lostGuards(link *operatorLink, m *manifest.Manifest, own ident.Party, version uint64) (policy.Rules, error) {
 	if link.offline {
 		return policy.Rules{}, nil
 	}
@@ -145,7 +144,11 @@ func lostGuards(link *operatorLink, m *manifest.Manifest, own ident.Party) (poli
 			"If the cluster is out of reach, add --offline, and set those again yourself", err)
 	}
 	for _, last := range state.Policies {
-		if last.Party() == own {
+		switch {
+		case last.Party() != own:
+		case last.Version() >= version:
+			return policy.Rules{}, fmt.Errorf("the parties have version %d, and would ignore %d; if you signed that one, give a higher --version", last.Version(), version)
+		default:
 			return last.Rules().Guards(), last.Unreadable()
 		}
 	}
