@@ -90,8 +90,10 @@ func (p *Party) mustStay() bool { return p.needed() || p.awaited() || p.unsaved(
 // needed reports whether the party signs, and the others could not without it.
 func (p *Party) needed() bool { return p.notSigning() == "" && !p.dispensable() }
 
-// awaited reports whether peers are copying from the party. One that serves them nothing cannot wait for them.
-func (p *Party) awaited() bool { return p.copiers() != 0 && p.sharesRows() }
+// awaited reports whether peers are copying from the party. One that cannot serve them everything cannot wait for them.
+func (p *Party) awaited() bool {
+	return p.copiers() != 0 && p.sharesRows() && p.results.Unreadable() == nil
+}
 
 // undrained says what holds a drain up.
 func (p *Party) undrained() error {

@@ -12,9 +12,16 @@ func (p *Party) unstored() []status.Gap {
 		p.keys.Unstored(),
 		p.freezes.Unstored(),
 		p.policies.unstored(),
-		refused(status.Signatures, p.results.Err()),
+		p.unstoredSignatures(),
 		refused(status.AuditRecords, p.journal.Err()),
 	)
+}
+
+func (p *Party) unstoredSignatures() []status.Gap {
+	if err := p.results.Unreadable(); err != nil {
+		return status.Unread(status.Signatures, err)
+	}
+	return refused(status.Signatures, p.results.Err())
 }
 
 func refused(of status.Data, err error) []status.Gap {

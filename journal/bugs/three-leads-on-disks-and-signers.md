@@ -4,7 +4,7 @@
 
 | Lead | Why it is no bug |
 |---|---|
-| Damage deep in an older file raises no alarm until it is read | Records are sealed, so damage never gives a wrong signature, and other parties have copies. [A read that meets it](read-damage-no-alarm.md) raises the alarm, and an export reads the whole journal. The manual promises no scan. |
+| Damage deep in an older file raises no alarm until it is read | For results it was one, and [is fixed](silent-damage-uses-up-copies.md). The journal has no copy to be mended from, and each export reads what is new in it. |
 | A user's disk quota is not in a party's budget | A write that it refuses [raises `disk_failing`](results-unwritable-no-alarm.md), and the party acknowledges nothing. `results_quota` and `journal_quota` keep a party under it. |
 | The SDK's `Signer` passes `outcome_unknown` up | The remedy is the same message under a new ID, and each call of its `Sign` makes a new ID. |
 

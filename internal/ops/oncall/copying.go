@@ -41,7 +41,9 @@ func (r Restart) firstGap(p status.Party, cell status.Cell) string {
 
 // serves reports whether a party's signatures can be copied before it is restarted.
 func serves(cell status.Cell, party int) bool {
-	return slices.ContainsFunc(incarnations(cell, party), func(p status.Party) bool { return p.Ready })
+	return slices.ContainsFunc(incarnations(cell, party), func(p status.Party) bool {
+		return p.Ready && !slices.ContainsFunc(p.Gaps(), func(gap status.Gap) bool { return gap.State == status.Unreadable })
+	})
 }
 
 // lastUncopyable says why signatures in an older format, which no new disk gets, could be left with fewer than

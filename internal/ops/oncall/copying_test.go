@@ -2,6 +2,7 @@ package oncall_test
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 
 	"keelway.example/oncesig/internal/ops/oncall"
@@ -74,5 +75,17 @@ func TestAPartyThatIsDownMayStartIfThatCostsNoDisk(t *testing.T) {
 	cell.Parties[0].Storage.CopyingFrom = []int{2, 3}
 	if got := strings.Join(oncall.Obstacles(cluster, start), "; "); !strings.Contains(got, "from parties [2]") {
 		t.Errorf("with another source: got %q", got)
+	}
+}
+
+func TestADiskThatCannotBeReadMayBeGivenUpWhileItsPartyRuns(t *testing.T) {
+	cluster := healthy()
+	cluster.Cells[0].Parties[0].Storage.CopyingFrom = []int{3}
+	cluster.Cells[0].Parties[2].Unstored = status.Unread(status.Signatures, syscall.EIO)
+	if got := strings.Join(oncall.Obstacles(cluster, oncall.Restart{Party: 3}), "; "); !strings.Contains(got, "--disk lost") {
+		t.Errorf("got %q", got)
+	}
+	if got := oncall.Obstacles(cluster, oncall.Restart{Party: 3, DiskSettled: true}); len(got) > 0 {
+		t.Errorf("once it is given up: got %q", got)
 	}
 }

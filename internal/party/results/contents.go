@@ -13,7 +13,7 @@ import (
 // From version 3 on, these pages follow the buckets of a part's index:
 //
 //	for each section, a list:  stamp | the distance of each of its pages from the one before
-//	the contents:              size of the log | size of the buckets | for each section: stamp, tally, place of its list
+//	the contents:              size of the log's sound pages | size of the buckets | for each section: stamp, tally, place of its list
 //	the trailer:               offset of the contents (8)
 
 const (

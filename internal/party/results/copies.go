@@ -209,8 +209,8 @@ func (s *Store) fetchCopies(r *pages.Reader, pr *probe, name Name, offsets []uin
 	id := pr.part.partID
 	c.More = len(offsets) > maxCopyPages
 	for _, offset := range offsets[:min(len(offsets), maxCopyPages)] {
-		data, readErr := r.Read(s.disk, id.file(s.box, logKind), pr.size, int64(offset), page.MaxBytes)
-		if failure(readErr) != nil {
+		data, readErr := r.Read(s.logs, id.file(s.box, logKind), pr.size, int64(offset), page.MaxBytes)
+		if pages.Failure(readErr) != nil {
 			err = readErr
 		} else if readErr != nil {
 			pr.damaged = true

@@ -25,6 +25,10 @@ type counts struct {
 	suspects []*part // to be scanned once nothing writes them
 	losses   int
 
+	// The disk fails to read these parts. They count as empty, and the indexer keeps trying.
+	unreadable []*part
+	readErr    error
+
 	// Until the counters have been through the indexes, a Get would not know where to look.
 	starting bool
 	parked   []func()
@@ -32,6 +36,14 @@ type counts struct {
 
 // Counted reports whether the store knows what rows it has, so that its summaries are true.
 func (s *Store) Counted() bool { return s.unlisted == nil && s.unknown == 0 }
+
+// Unreadable is an error while the disk fails to read some signatures, which the store's summaries then leave out.
+func (s *Store) Unreadable() error {
+	if len(s.unreadable) == 0 {
+		return nil
+	}
+	return s.readErr
+}
 
 // Losses counts the times that the store has found rows gone which it had counted.
 func (s *Store) Losses() int { return s.losses }
@@ -81,13 +93,43 @@ func (s *Store) counted(p *part, c *contents) {
 		section.pages = o.pages
 	}
 	p.buckets = c.buckets
+	p.flawed = c.logSize != p.good
 	s.known(p)
+}
+
+// cannotRead lets the copying go on without a part whose scan has failed. A Get still looks there.
+func (s *Store) cannotRead(p *part, err error) {
+	s.readErr = err
+	if p.version == version {
+		opaque := p.shelved != nil || slices.Contains(s.opaque, p)
+		s.counted(p, &contents{buckets: p.buckets})
+		if p.relisted = true; opaque {
+			s.opaque = append(s.opaque, p)
+		}
+		s.unreadable = append(s.unreadable, p)
+	}
+}
+
+// maxMisreads is how often in a row a log may fail to be read before it is scanned.
+const maxMisreads = 3
+
+// noteRead takes the outcome of a read of a log that will be repeated if it has failed.
+func (s *Store) noteRead(p *part, err error) {
+	if p.misreads++; err == nil {
+		p.misreads = 0
+	} else if p.misreads == maxMisreads {
+		p.misreads = 0
+		s.suspect(p)
+	}
 }
 
 // known notes that there is nothing more to learn of a part.
 func (s *Store) known(p *part) {
 	if slices.Contains(s.opaque, p) {
 		s.opaque = without(s.opaque, p)
+	}
+	if slices.Contains(s.unreadable, p) {
+		s.unreadable = without(s.unreadable, p)
 	}
 	if p.uncounted {
 		p.uncounted = false
@@ -167,19 +209,25 @@ func (s *Store) endCounts(job []count) {
 	}
 }
 
-// damaged takes note of a part in which a read has met damage. Whatever did that may have
-// reached the other parts, so the start of each is read too.
+// damaged takes note of a part in which a read has met damage. Whatever did that may have reached the other parts.
 func (s *Store) damaged(p *part) {
-	if !p.suspected && s.counters == 0 {
+	news := !p.suspected
+	if s.suspect(p); news {
+		s.Doubt()
+	}
+}
+
+// Doubt has the start of each log read, and those scanned that are not as they should be.
+func (s *Store) Doubt() {
+	if s.counters == 0 {
 		s.toCount = slices.DeleteFunc(s.allParts(), func(o *part) bool {
-			return o == p || o.version != version || o.suspected || o.size[indexKind] == 0
+			return o.version != version || o.suspected || o.size[indexKind] == 0 || o.size[logKind] == 0
 		})
 		s.startCounts()
 	}
-	s.suspect(p)
 }
 
-// suspect has a part scanned, once in a run, and nothing more added to it.
+// suspect has a part scanned, and nothing more added to it.
 func (s *Store) suspect(p *part) {
 	p.failed = true
 	if p.version == version && !p.suspected && !p.evicted() {

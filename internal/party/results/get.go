@@ -2,9 +2,6 @@ package results
 
 import (
 	"bytes"
-	"errors"
-	"io"
-	"io/fs"
 	"slices"
 	"sort"
 	"sync"
@@ -359,10 +356,10 @@ func (pr *probe) list() map[uint32][]uint32 {
 // fetch reads a record from one page of a log, with whatever is left of its details.
 func (s *Store) fetch(r *pages.Reader, pr *probe, q *Query, offset uint32) (*Record, error) {
 	id := pr.part.partID
-	data, err := r.Read(s.disk, pr.files[logKind], pr.size, int64(offset), page.MaxBytes)
+	data, err := r.Read(s.logs, pr.files[logKind], pr.size, int64(offset), page.MaxBytes)
 	if err != nil {
-		pr.damaged = pr.damaged || failure(err) == nil
-		return nil, failure(err)
+		pr.damaged = pr.damaged || pages.Failure(err) == nil
+		return nil, pages.Failure(err)
 	}
 	stamp, data := id.open(data)
 	if stamp != q.Stamp {
@@ -387,21 +384,10 @@ func (s *Store) fetch(r *pages.Reader, pr *probe, q *Query, offset uint32) (*Rec
 			record.SetMessage(data)
 		}
 	}
-	if err = failure(err); err != nil {
+	if err = pages.Failure(err); err != nil {
 		return nil, err
 	}
 	return record, nil
-}
-
-// failure is nil for an error which shows that what was sought is gone for good. Any
-// other says nothing of it, and a later read may do better.
-func failure(err error) error {
-	for _, gone := range []error{pages.ErrDamaged, fs.ErrNotExist, io.EOF, io.ErrUnexpectedEOF} {
-		if errors.Is(err, gone) {
-			return nil
-		}
-	}
-	return err
 }
 
 func (s *Store) distrustIndex(p *part, err error) {

@@ -140,6 +140,12 @@ func (s *Store) List(peer ident.Party, m *wire.ListStamps, done func(*wire.Stamp
 		room -= taken
 	}
 	list.More = len(rest) > 0 && list.Next < rest[len(rest)-1].place
+	if m.All && len(s.unreadable) > 0 { // the peer gets the rest, and must not take it for all
+		if list.More = true; len(rest) == 0 {
+			done(nil)
+			return
+		}
+	}
 	s.readOutlines(parts, func(p *part, c *contents) {
 		for i := stretches[p][0]; i < min(stretches[p][1], len(c.sections)); i++ {
 			stamps = append(stamps, c.sections[i].stamp)
@@ -253,6 +259,11 @@ func (s *Store) readRows(stamp ident.PanelID, from wire.Position, most int, visi
 		if r.badIndex && !p.evicted() && r.list == c.list {
 			s.reindex(p, r.Err)
 		}
+		if r.damaged && !p.evicted() {
+			s.gone = p.path(logKind)
+			s.damaged(p)
+		}
+		s.noteRead(p, pages.Failure(r.Err))
 		r.More = r.More || len(sections) > 1
 		done(r.Stretch)
 	})
@@ -270,7 +281,7 @@ type sectionRead struct {
 	visit func(wire.Row)
 
 	Stretch
-	badIndex bool
+	badIndex, damaged bool
 }
 
 // run passes over damaged pages.
@@ -281,13 +292,16 @@ func (r *sectionRead) run(s *Store) {
 		r.pages = new(pageList)
 		r.pages.offsets, r.Err = s.readList(reader, r.id, r.stamp, r.list)
 		if r.Err != nil {
-			r.badIndex = failure(r.Err) == nil
+			r.badIndex = pages.Failure(r.Err) == nil
 			return
 		}
 	}
 	first, _ := slices.BinarySearch(r.pages.offsets, r.from)
 	r.Next = wire.Position{File: r.id.number + 1}
-	err := reader.Visit(s.disk, r.id.file(s.box, logKind), r.size, r.pages.offsets[first:], page.MaxBytes, func(offset int64, data []byte) bool {
+	unvisited := r.pages.offsets[first:]
+	err := reader.Visit(s.logs, r.id.file(s.box, logKind), r.size, unvisited, page.MaxBytes, func(offset int64, data []byte) bool {
+		r.damaged = r.damaged || int64(unvisited[0]) != offset
+		unvisited = unvisited[1:]
 		if r.Rows >= r.most {
 			r.Next = wire.Position{File: r.id.number, Offset: uint64(offset)}
 			r.More = true
@@ -300,5 +314,6 @@ func (r *sectionRead) run(s *Store) {
 		}
 		return true
 	})
-	r.Err = failure(err)
+	r.Err = pages.Failure(err)
+	r.damaged = r.damaged || r.Err == nil && !r.More && len(unvisited) > 0
 }

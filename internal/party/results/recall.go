@@ -33,7 +33,7 @@ func (s *Store) locate(stamps []ident.PanelID, done func(map[ident.PanelID][]*pa
 			found = append(found, positions)
 		}
 	}, func() {
-		if changes == s.changes && err != nil && failure(err) == nil {
+		if changes == s.changes && err != nil && pages.Failure(err) == nil {
 			s.distrustShelf(stacks[len(found)-1], err)
 		}
 		if changes != s.changes {

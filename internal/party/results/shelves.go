@@ -167,7 +167,7 @@ func (s *Store) closedParts() (parts []*part, sections int) {
 		if !p.finished() || sections >= 2*s.mostSections {
 			break
 		}
-		if p.shared() && p.pins == 0 && len(p.sections) > 0 && p.size[indexKind] > 0 && !p.uncounted {
+		if p.shared() && p.pins == 0 && len(p.sections) > 0 && p.size[indexKind] > 0 && !p.uncounted && !p.flawed {
 			parts = append(parts, p)
 			sections += len(p.sections)
 		}
@@ -196,7 +196,7 @@ func (s *Store) startShelving() {
 	changes := s.changes
 	s.host.Work(host.IO, func() { w.run(s) }, func() {
 		s.shelving = false
-		if w.unread != nil && failure(w.unread) == nil {
+		if w.unread != nil && pages.Failure(w.unread) == nil {
 			s.distrustShelf(w.old, w.unread)
 		}
 		if w.unread != nil || w.unwritten != nil || changes != s.changes {

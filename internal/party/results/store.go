@@ -11,9 +11,9 @@
 // Signatures that came from other parties go to parts of their own (copies.go), and
 // the store can tell those parties what it has (listing.go).
 //
-// All methods are steps. Six kinds of job do the I/O: the log's commits (write.go,
-// paging.go), the indexer (upkeep.go), the sweeper (sweep.go) and the shelver, one of each at a time,
-// counters (counts.go), and reads (get.go, listing.go, recall.go).
+// All methods are steps. Seven kinds of job do the I/O: the log's commits (write.go,
+// paging.go), the indexer (upkeep.go), the sweeper (sweep.go), the scrubber (scrub.go) and the shelver,
+// one of each at a time, counters (counts.go), and reads (get.go, listing.go, recall.go).
 //
 // The files, in a party's data directory:
 //
@@ -43,6 +43,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/party/results/index"
 	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/party/results/recent"
@@ -76,7 +77,9 @@ type part struct {
 	failed    bool // its files may not hold what was written, so nothing is added to them
 	uncounted bool // its tallies are not known
 	relisted  bool // its stamps were listed as one, and are to be announced if they come back to memory
-	suspected bool // it has been read again, or will be, to see what is left of it
+	suspected bool // it is about to be read again, to see what is left of it
+	flawed    bool // its index leaves some of its log out
+	misreads  int8 // in a row, of its log
 	dirty     bool // its details are not synced, and it is listed in Store.dirty
 
 	entries []index.Entry // what the writer learned, kept until the index is written
@@ -117,6 +120,7 @@ type pageList struct {
 type Store struct {
 	host      host.Host
 	disk      host.Disk
+	logs      pages.Source // the disk, for files that may have been cut short
 	box       *seal.Box
 	retention time.Duration
 	ageAtZero time.Duration // of the host's clock
@@ -140,6 +144,7 @@ type Store struct {
 	health
 	listing
 	room
+	scrubber
 	shelves
 	writer
 	upkeep
@@ -153,6 +158,8 @@ func Open(h host.Host, log *wal.Log, box *seal.Box, k Keys, quotaBytes int64, re
 		host: h, disk: log.Disk(), box: box, retention: min(retention, MaxRetention), room: room{quota: quotaBytes, limit: quotaBytes},
 		tables: map[ident.PanelID]*Table{},
 	}
+	s.logs = pages.Padded{Source: s.disk}
+	s.scrubAt = h.Now() + scrubPause
 	s.keys = newKeys(k)
 	s.pager.store = s
 	s.holdings = map[ident.PanelID]*holding{}

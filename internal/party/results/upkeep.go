@@ -1,9 +1,6 @@
 package results
 
 import (
-	"errors"
-	"io"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -76,6 +73,7 @@ func (s *Store) tick() {
 	s.startSweep()
 	s.startIndex()
 	s.startShelving()
+	s.scrub()
 	if !s.empty() || len(s.doomed) > 0 {
 		s.wake()
 	}
@@ -127,24 +125,21 @@ func (s *Store) startIndex() {
 	}
 	s.indexerBusy = true
 	p.jobs++
-	size := p.good
 	evicted := p.evicted()
-	log := s.host.Log()
 	entries := p.entries
 	c := contentsOf(p)
 	var built pages.Image
 	var err error
 	var partial bool
+	var left *[indexKind]int64 // of its files, if they were looked at
+	sizes := [indexKind]int64{detailsKind: p.size[detailsKind], largeKind: p.size[largeKind], logKind: p.good}
 	s.host.Work(host.IO, func() {
 		if evicted {
 			return
 		}
 		if entries == nil {
-			var skipped int64
-			entries, c.sections, skipped, err = s.scan(p.partID, size)
-			if skipped > 0 {
-				log.Warn("stored results have a torn write or damage; the rest are served", "file", p.path(logKind), "bytes", skipped)
-			}
+			left = &sizes
+			entries, err = s.rescan(p.partID, left, c)
 		}
 		// What could be read is served even if the scan was cut short.
 		partial = err != nil
@@ -154,18 +149,54 @@ func (s *Store) startIndex() {
 		}
 	}, func() {
 		p.buckets = min(c.buckets, int64(len(built)))
-		if !partial && !p.evicted() {
+		switch {
+		case p.evicted():
+		case partial:
+			s.cannotRead(p, err)
+		default:
+			if left != nil {
+				s.measured(p, left, c.logSize)
+			}
 			s.counted(p, c)
 		}
 		s.endIndex(p, built, partial, err)
 	})
 }
 
+// rescan runs in the indexer's job. It cuts the sizes of a part's files down to what is left of them, and fills in the contents.
+// Those count only the sound pages, so the index will not pass for that of a sound log which is put back.
+func (s *Store) rescan(id partID, sizes *[indexKind]int64, c *contents) (entries []index.Entry, err error) {
+	for k := range indexKind {
+		length, err := pages.Length(s.disk, id.path(k), sizes[k])
+		if err == nil {
+			sizes[k] = length
+		} else if k == logKind {
+			return nil, err
+		}
+	}
+	entries, c.sections, c.logSize, err = s.scan(id, sizes[logKind])
+	return entries, err
+}
+
+// measured takes what is left of a part's files, so that what is gone takes no room from the copies that replace it.
+func (s *Store) measured(p *part, left *[indexKind]int64, sound int64) {
+	if sound < p.good {
+		s.host.Log().Warn("stored results have a torn write or damage; the rest are served", "file", p.path(logKind), "bytes", p.good-sound)
+	}
+	s.resize(p, logKind, left[logKind])
+	for k := range logKind {
+		if left[k] == 0 && p.size[k] > 0 {
+			s.drop(p, k)
+		}
+	}
+}
+
 // scan runs in the indexer's job.
-func (s *Store) scan(id partID, size int64) (entries []index.Entry, sections []*outline, skipped int64, err error) {
+func (s *Store) scan(id partID, size int64) (entries []index.Entry, sections []*outline, sound int64, err error) {
 	var reader pages.Reader
 	byStamp := map[ident.PanelID]*outline{}
-	skipped, err = reader.Scan(s.disk, id.file(s.box, logKind), size, 0, func(offset int64, data []byte) error {
+	_, err = reader.Scan(s.logs, id.file(s.box, logKind), size, 0, func(offset int64, data []byte) error {
+		sound += int64(len(data) + pages.Overhead)
 		stamp, data := id.open(data)
 		if id.version == 1 {
 			for name := range page.RecordsV1(data) {
@@ -191,15 +222,11 @@ func (s *Store) scan(id partID, size int64) (entries []index.Entry, sections []*
 		}
 		return nil
 	})
-	missing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 	// A release that had no log may have been killed before it synced. If this fails, so do the writers.
 	if id.version < version && len(entries) > 0 {
 		_ = s.disk.Append(id.path(logKind), nil, true)
 	}
-	if missing {
-		return entries, sections, size, nil // the file has shrunk, and trying again will not help
-	}
-	return entries, sections, skipped, err
+	return entries, sections, sound, pages.Failure(err)
 }
 
 func (s *Store) endIndex(p *part, built pages.Image, partial bool, err error) {
@@ -214,6 +241,7 @@ func (s *Store) endIndex(p *part, built pages.Image, partial bool, err error) {
 		p.indexing, s.unindexed = true, slices.Insert(s.unindexed, 0, p)
 	default:
 		p.entries = nil
+		p.suspected = slices.Contains(s.suspects, p)
 		for _, c := range p.sections {
 			c.pages = nil
 		}

@@ -5,10 +5,12 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
+	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
@@ -45,9 +47,7 @@ func (k *Keeper) nextProbes() (stores [2][]probe) {
 
 // run is a job. A file that the disk cannot read just now counts as intact.
 func (w *watch) run(d host.Disk, stores [2][]probe) {
-	if (w.looks-1)%looksPerProbe == 0 || !w.anchors.placed {
-		w.anchors.place(d)
-	}
+	w.anchors.place(d)
 	for _, probes := range stores {
 		for i := range probes {
 			p := &probes[i]
@@ -65,6 +65,9 @@ func (k *Keeper) judge(stores [2][]probe) {
 		if name != "" {
 			k.Report(name)
 		}
+	}
+	if slices.Contains(k.watch.anchors.lost, results.Dir+"/") {
+		k.Results.Doubt()
 	}
 	k.watch.anchors.lost = nil
 	for _, probes := range stores {

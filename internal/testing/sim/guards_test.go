@@ -123,7 +123,7 @@ func (w *world) mustFreeze(path string) {
 }
 
 func TestEveryGuardNamesEveryGapUntilItIsMended(t *testing.T) {
-	const transcripts, freezes = "keys/transcripts/*", "policies/freezes.log"
+	const transcripts, freezes, results = "keys/transcripts/*", "policies/freezes.log", "results/*.log"
 	guards := map[string]guard{"restart": restartGuard, "backup": backupGuard, "drain": drainGuard}
 	for _, c := range []struct {
 		of     status.Data
@@ -142,6 +142,10 @@ func TestEveryGuardNamesEveryGapUntilItIsMended(t *testing.T) {
 		{status.Freezes, "cut short", spoiled(freezes, cutShort, wire.TypeFreezeReply), "has lost freezes", "restart backup"},
 		{status.Policies, "only in RAM", unwritablePolicy, "cannot store its policies", "restart backup drain"},
 		{status.Signatures, "only in RAM", onlyInRAM("results"), "its results cannot be stored", "restart drain"},
+		{status.Signatures, "being copied", beingCopied(wire.TypeCopy), "still copying signatures", "restart"},
+		{status.Signatures, "missing", spoiled(results, missing, wire.TypeCopy), "still copying signatures", "restart"},
+		{status.Signatures, "damaged", spoiled(results, damaged, wire.TypeCopy), "still copying signatures", "restart"},
+		{status.Signatures, "cut short", spoiled(results, cutShort, wire.TypeCopy), "still copying signatures", "restart"},
 		{status.AuditRecords, "only in RAM", onlyInRAM("journal"), "its journal cannot be written", "restart drain"},
 	} {
 		for name := range strings.FieldsSeq(c.guards) {
