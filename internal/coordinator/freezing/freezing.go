@@ -11,6 +11,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -21,23 +22,40 @@ import (
 
 const (
 	// patience is how long a poll waits for parties that are linked and silent.
-	patience = time.Second
+	patience = 900 * time.Millisecond
+	// Once its call is hurryAfter old, a poll waits only for parties that are alive, as it finds them every watchEvery.
+	hurryAfter, watchEvery = 600 * time.Millisecond, 50 * time.Millisecond
 	// grace is how much longer a change that is done waits, since each further party makes it withstand one more host.
 	grace = 250 * time.Millisecond
 )
 
 // Desk puts each step to all the linked parties of a cell. Its methods are steps, and each calls done once.
 type Desk struct {
+	// Clients are those with a share of their own.
+	Clients admit.Roll
+	// Alive is the parties whose heartbeats come. Unless it is set, that is all.
+	Alive func() ident.PartySet
+
 	host    host.Host
 	epoch   *manifest.Manifest
 	cell    ident.Cell
 	parties func() []ident.Peer
 	polls   map[wire.Ticket]*poll
+	room    admit.Pool // for what they cost the parties
 }
 
 // New returns a desk with no call under way.
 func New(h host.Host, epoch *manifest.Manifest, cell ident.Cell, parties func() []ident.Peer) *Desk {
-	return &Desk{host: h, epoch: epoch, cell: cell, parties: parties, polls: map[wire.Ticket]*poll{}}
+	return &Desk{
+		Clients: admit.Roll{}, Alive: epoch.Cluster().Everyone,
+		host: h, epoch: epoch, cell: cell, parties: parties, polls: map[wire.Ticket]*poll{}, room: admit.Pool{Size: wire.FreezeQuota},
+	}
+}
+
+// Call is the client's call that a step belongs to.
+type Call struct {
+	service.Approval
+	Age time.Duration // that its earlier steps took, in any cell
 }
 
 type poll struct {
@@ -46,6 +64,9 @@ type poll struct {
 	grace time.Duration
 	done  func(*service.Refusal)
 
+	share    ident.Client
+	cost     int
+	client   ident.Client
 	awaited  []ident.Peer
 	heard    ident.PartySet
 	refusals [ident.MaxParties + 1]*wire.FreezeReply
@@ -53,10 +74,10 @@ type poll struct {
 }
 
 // Read passes done the states on which t parties agree.
-func (d *Desk) Read(q *freeze.Query, a *service.Approval, done func(service.Shown, *service.Refusal)) {
+func (d *Desk) Read(q *freeze.Query, call *Call, done func(service.Shown, *service.Refusal)) {
 	said := map[ident.Digest]service.Shown{}
 	var last service.Shown
-	d.start(wire.FreezeCall{Step: wire.FreezeRead, Request: codec.Append(nil, q.Fields)}, a, &poll{
+	d.start(wire.FreezeCall{Step: wire.FreezeRead, Request: codec.Append(nil, q.Fields)}, call, &poll{
 		hear: func(p ident.Party, m *wire.FreezeReply) bool {
 			digest := m.States.Digest(d.epoch.Cluster().ID, q)
 			last = service.Shown{States: m.States, By: said[digest].By}
@@ -69,19 +90,19 @@ func (d *Desk) Read(q *freeze.Query, a *service.Approval, done func(service.Show
 }
 
 // Certify passes done the change with t parties' signatures.
-func (d *Desk) Certify(ch *freeze.Change, a *service.Approval, done func(*freeze.Record, *service.Refusal)) {
+func (d *Desk) Certify(ch *freeze.Change, call *Call, done func(*freeze.Record, *service.Refusal)) {
 	r := &freeze.Record{Change: *ch, Epoch: d.epoch.Cluster().ID}
-	d.start(wire.FreezeCall{Step: wire.FreezeCertify, Request: codec.Append(nil, ch.Fields)}, a, &poll{
+	d.start(wire.FreezeCall{Step: wire.FreezeCertify, Request: codec.Append(nil, ch.Fields)}, call, &poll{
 		hear: d.collect(freeze.Certified, r.ID(), &r.Certificate, d.epoch.Threshold),
 		done: func(no *service.Refusal) { done(r, no) },
 	})
 }
 
 // Store gives every party the record, and succeeds once every lane has one that has synced it.
-func (d *Desk) Store(r *freeze.Record, done func(service.Changed, *service.Refusal)) {
+func (d *Desk) Store(r *freeze.Record, call *Call, done func(service.Changed, *service.Refusal)) {
 	var result service.Changed
 	cluster := d.epoch.Cluster()
-	d.start(wire.FreezeCall{Step: wire.FreezeStore, Records: [][]byte{codec.Append(nil, r.Fields)}}, new(service.Approval), &poll{
+	d.start(wire.FreezeCall{Step: wire.FreezeStore, Records: [][]byte{codec.Append(nil, r.Fields)}}, call, &poll{
 		hear:  d.collect(freeze.Synced, r.ID(), &result.Synced, policy.Revokers(cluster)),
 		grace: grace,
 		done: func(no *service.Refusal) {
@@ -100,13 +121,21 @@ func (d *Desk) collect(s freeze.Statement, id ident.Digest, into *freeze.Signatu
 	}
 }
 
-func (d *Desk) start(m wire.FreezeCall, a *service.Approval, p *poll) {
+func (d *Desk) start(m wire.FreezeCall, call *Call, p *poll) {
+	p.client, p.share, p.cost = call.Client, d.Clients.Share(call.Client), m.Cost()
+	if call.Unproven && m.Step != wire.FreezeStore { // a certificate is proof
+		p.share = admit.Strangers
+	}
+	if !d.room.Take(p.share, p.cost) {
+		p.done(&service.Refusal{Code: service.Retry, Message: "too many calls about freezes are in flight"})
+		return
+	}
 	m.Ticket = host.NewTicket(d.host)
-	m.Client = a.Client
+	m.Client = call.Client
 	p.awaited = d.parties()
 	d.polls[m.Ticket] = p
 	for _, peer := range p.awaited {
-		m.Tag = a.Tags[peer.Party-1]
+		m.Tag = call.Tags[peer.Party-1]
 		d.host.Send(peer, &m)
 	}
 	if len(p.awaited) == 0 {
@@ -114,6 +143,18 @@ func (d *Desk) start(m wire.FreezeCall, a *service.Approval, p *poll) {
 		return
 	}
 	d.finishAfter(patience, m.Ticket)
+	d.watchAfter(max(hurryAfter-call.Age, watchEvery), m.Ticket)
+}
+
+// watchAfter ends a poll once no party that it awaits is alive. A flat deadline for the call would let no change succeed on slow links.
+func (d *Desk) watchAfter(wait time.Duration, ticket wire.Ticket) {
+	d.host.After(wait, func() {
+		if p := d.polls[ticket]; p != nil && slices.ContainsFunc(p.awaited, func(peer ident.Peer) bool { return d.Alive().Has(peer.Party) }) {
+			d.watchAfter(watchEvery, ticket)
+			return
+		}
+		d.finish(ticket)
+	})
 }
 
 // Receive takes a party's reply.
@@ -156,7 +197,9 @@ func (d *Desk) finish(ticket wire.Ticket) {
 		return
 	}
 	delete(d.polls, ticket)
+	d.room.Give(p.share, p.cost)
 	if p.enough {
+		d.Clients.Accept(p.client)
 		p.done(nil)
 		return
 	}

@@ -2,6 +2,7 @@ package freezing
 
 import (
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/hosttest"
@@ -13,8 +14,7 @@ import (
 
 var cluster = fixture.Seeded(1)
 
-// play starts a step, and has parties 1 and up give the replies, each twice. The rest are silent.
-func play(step func(*Desk), replies ...wire.FreezeReply) {
+func newDesk() (*Desk, *hosttest.Host) {
 	h := hosttest.New(1)
 	d := New(h, cluster.Manifest, 0, func() (all []ident.Peer) {
 		for p := range cluster.Manifest.Cluster().Everyone().All() {
@@ -22,6 +22,12 @@ func play(step func(*Desk), replies ...wire.FreezeReply) {
 		}
 		return all
 	})
+	return d, h
+}
+
+// play starts a step, and has parties 1 and up give the replies, each twice. The rest are silent.
+func play(step func(*Desk), replies ...wire.FreezeReply) {
+	d, h := newDesk()
 	step(d)
 	for _, sent := range h.Outbox[:2*len(replies)] {
 		reply := replies[sent.To.Party-1]
@@ -40,7 +46,7 @@ func TestAChangeIsDoneOnFourPartiesGoodSignatures(t *testing.T) {
 		}
 		calls := 0
 		play(func(d *Desk) {
-			d.Store(r, func(result service.Changed, no *service.Refusal) {
+			d.Store(r, new(Call), func(result service.Changed, no *service.Refusal) {
 				calls++
 				if (no == nil) != (signers >= 4) || result.Withstands != signers-4 {
 					t.Errorf("with %d signers it withstands %d: %v", signers, result.Withstands, no)
@@ -68,7 +74,7 @@ func TestThreeLiarsDecideNothing(t *testing.T) {
 		var got freeze.States
 		var no *service.Refusal
 		read := func(d *Desk) {
-			d.Read(q, new(service.Approval), func(shown service.Shown, why *service.Refusal) {
+			d.Read(q, new(Call), func(shown service.Shown, why *service.Refusal) {
 				got = shown.States
 				no = why
 			})
@@ -81,5 +87,54 @@ func TestThreeLiarsDecideNothing(t *testing.T) {
 		if no != nil || !got[0].Frozen() {
 			t.Errorf("three against four: %v, %v", got, no)
 		}
+	}
+}
+
+func TestAFloodOfQuestionsFillsNoLinkAndShutsOutNoOtherClient(t *testing.T) {
+	d, h := newDesk()
+	flooder, other := ident.Client{2}, ident.Client{3}
+	d.Clients.Accept(flooder)
+	d.Clients.Accept(other)
+	ask := func(client ident.Client, targets int) (sent bool) {
+		before := len(h.Outbox)
+		d.Read(&freeze.Query{Targets: make([]freeze.Target, targets)}, &Call{Approval: service.Approval{Client: client}}, func(service.Shown, *service.Refusal) {})
+		return len(h.Outbox) > before
+	}
+	for i := range byte(200) {
+		ask(flooder, freeze.MaxItems)
+		ask(ident.Client{4, i}, freeze.MaxItems)
+	}
+	cost := 0
+	for _, sent := range h.Outbox {
+		if sent.To == (ident.Peer{Party: 1}) {
+			cost += sent.Message.(*wire.FreezeCall).Cost()
+		}
+	}
+	if served := ask(other, 10); cost > wire.FreezeQuota || !served {
+		t.Errorf("a party was sent calls that cost %d; another client is served: %v", cost, served)
+	}
+	if h.Advance(patience); !ask(flooder, freeze.MaxItems) {
+		t.Error("the client is still refused once its calls have ended")
+	}
+}
+
+func TestWithThePartiesOfFourCellsPausedACallIsRefusedWithinASecond(t *testing.T) {
+	d, h := newDesk()
+	began := h.Now()
+	waited := func() time.Duration {
+		from, answered := h.Now(), false
+		d.Read(new(freeze.Query), &Call{Age: from - began}, func(service.Shown, *service.Refusal) { answered = true })
+		for !answered {
+			h.Advance(time.Millisecond)
+		}
+		return h.Now() - from
+	}
+	d.Alive = func() ident.PartySet { return 0 }
+	if all := waited() + waited() + waited() + waited(); all >= time.Second {
+		t.Errorf("it took %v", all)
+	}
+	d.Alive = cluster.Manifest.Cluster().Everyone
+	if one := waited(); one < patience {
+		t.Errorf("parties that are only slow had %v", one)
 	}
 }

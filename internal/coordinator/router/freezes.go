@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/freezing"
@@ -15,6 +16,12 @@ import (
 type outcome[T any] struct {
 	value T
 	no    *service.Refusal
+}
+
+// timed gives a call that begins now, with the age that it then has.
+func timed(a service.Approval) func() *freezing.Call {
+	began := time.Now()
+	return func() *freezing.Call { return &freezing.Call{Approval: a, Age: time.Since(began)} }
 }
 
 // inAnyCell tries one cell after another until one gives more than a retry. It starts with
@@ -48,17 +55,18 @@ func inAnyCell[T any](ctx context.Context, v *view, step func(*freezing.Desk, fu
 
 // States implements service.Freezer.
 func (e *Epochs) States(ctx context.Context, q freeze.Query, a service.Approval) (service.Shown, error) {
+	call := timed(a)
 	return inAnyCell(ctx, e.chain.Load().of(a.Epoch).view.Load(), func(d *freezing.Desk, done func(service.Shown, *service.Refusal)) {
-		d.Read(&q, &a, done)
+		d.Read(&q, call(), done)
 	})
 }
 
 // Change implements service.Freezer. It takes the word of every cell of every epoch that can sign (rule 31).
 func (e *Epochs) Change(ctx context.Context, ch freeze.Change, a service.Approval) (service.Changed, error) {
-	chain := e.chain.Load()
+	call, chain := timed(a), e.chain.Load()
 	own := chain.of(a.Epoch)
 	record, err := inAnyCell(ctx, own.view.Load(), func(d *freezing.Desk, done func(*freeze.Record, *service.Refusal)) {
-		d.Certify(&ch, &a, done)
+		d.Certify(&ch, call(), done)
 	})
 	if err != nil {
 		return service.Changed{}, err
@@ -67,7 +75,7 @@ func (e *Epochs) Change(ctx context.Context, ch freeze.Change, a service.Approva
 	for _, x := range chain.epochs {
 		cells = append(cells, x.view.Load().all...)
 	}
-	got, err := gather(ctx, cells, func(c *cell, answer func(outcome[service.Changed])) { c.storeFreeze(record, cells, answer) })
+	got, err := gather(ctx, cells, func(c *cell, answer func(outcome[service.Changed])) { c.storeFreeze(record, call(), cells, answer) })
 	if err != nil {
 		return service.Changed{}, err
 	}
@@ -90,9 +98,9 @@ func (e *Epochs) Change(ctx context.Context, ch freeze.Change, a service.Approva
 }
 
 // storeFreeze is a step. It goes by the parties' manifest, which may list more cells than this coordinator serves.
-func (c *cell) storeFreeze(record *freeze.Record, served []*cell, answer func(outcome[service.Changed])) {
+func (c *cell) storeFreeze(record *freeze.Record, call *freezing.Call, served []*cell, answer func(outcome[service.Changed])) {
 	relay := c.machine.Relay()
-	c.machine.Freezing().Store(record, func(result service.Changed, no *service.Refusal) {
+	c.machine.Freezing().Store(record, call, func(result service.Changed, no *service.Refusal) {
 		m := relay.History().InForce()
 		if m.Cell(c.number) == nil && len(relay.Parties()) < m.Threshold { // it was removed, and cannot sign
 			result = service.Changed{Withstands: ident.MaxParties}

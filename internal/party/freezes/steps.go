@@ -13,11 +13,8 @@ import (
 	"keelway.example/oncesig/internal/trust/freeze"
 )
 
-// What unanswered calls may hold, in bytes (rule 33).
-const (
-	quotaOfOne, quotaOfAll = 3 << 20, 24 << 20
-	callCost, fetchCost    = 4 << 10, 2 << 20
-)
+// quotaOfAll is the most that all unanswered calls may cost.
+const quotaOfAll = 8 * wire.FreezeQuota
 
 var (
 	errMalformed = errors.New("the request is malformed")
@@ -48,19 +45,8 @@ func (reply replier) refuse(v wire.FreezeVerdict, why error) {
 	reply(wire.FreezeReply{Verdict: v, Detail: strings.ToValidUTF8(detail[:min(len(detail), wire.MaxDetail)], "")})
 }
 
-func costOf(m *wire.FreezeCall) int {
-	cost := callCost + 2*len(m.Request)
-	for _, r := range m.Records {
-		cost += 2 * len(r)
-	}
-	if m.Step == wire.FreezeFetch {
-		cost += fetchCost
-	}
-	return cost
-}
-
 func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
-	cost := costOf(m)
+	cost := m.Cost()
 	k.charged[from.Identity()] += cost
 	k.chargedInAll += cost
 	reply := replier(func(r wire.FreezeReply) {
@@ -70,7 +56,7 @@ func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
 		k.cfg.Host.Send(from, &r)
 	})
 	switch {
-	case k.charged[from.Identity()] > quotaOfOne || !from.IsParty() && k.chargedInAll > quotaOfAll:
+	case k.charged[from.Identity()] > wire.FreezeQuota || !from.IsParty() && k.chargedInAll > quotaOfAll:
 		reply.refuse(wire.FreezeLater, errors.New("it is overloaded"))
 	case m.Step == wire.FreezeFetch && from.IsParty():
 		k.give(m, reply)

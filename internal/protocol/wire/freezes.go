@@ -66,6 +66,21 @@ func (m *FreezeCall) Fields(c *codec.Codec) {
 	c.Fixed(m.Signature[:])
 }
 
+// FreezeQuota is the most that one node's unanswered calls may cost at a party (rule 33).
+const FreezeQuota = 3 << 20
+
+// Cost is the bytes that a party holds until it has answered the call.
+func (m *FreezeCall) Cost() int {
+	cost := 4<<10 + 2*len(m.Request)
+	for _, r := range m.Records {
+		cost += 2 * len(r)
+	}
+	if m.Step == FreezeFetch {
+		cost += 2 << 20
+	}
+	return cost
+}
+
 func freezeRecords(c *codec.Codec, records *[][]byte) {
 	codec.List(c, records, MaxFreezeRecords, func(r *[]byte, c *codec.Codec) { c.Bytes(r, freeze.MaxBytes) })
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/freezing"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/approval"
@@ -22,7 +23,7 @@ func (w *world) appointOwner() {
 func (w *world) freeze(via *process, target freeze.Target) (result service.Changed, no *service.Refusal) {
 	q := freeze.Query{Group: service.DefaultGroup, Targets: []freeze.Target{target}}
 	change := q.Freezing(make(freeze.States, 1), freeze.Nonce{1})
-	consent := service.Approval{Client: w.fixture.Client.ID()}
+	consent := freezing.Call{Approval: service.Approval{Client: w.fixture.Client.ID()}}
 	approval.NewTagger(w.fixture.Client, w.fixture.Manifest).Tags(change.Digest(w.cluster.ID), &consent.Tags)
 	answered := false
 	done := func(got service.Changed, why *service.Refusal) {
@@ -36,7 +37,7 @@ func (w *world) freeze(via *process, target freeze.Target) (result service.Chang
 				done(service.Changed{}, why)
 				return
 			}
-			p.coordinator.Freezing().Store(r, done)
+			p.coordinator.Freezing().Store(r, &consent, done)
 		})
 	})
 	w.require(w.runUntil(time.Second, func() bool { return answered }), "the freeze has no answer")
