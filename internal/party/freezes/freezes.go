@@ -47,6 +47,8 @@ type Config struct {
 	Audit func(done func(error), happened ...event.Event)
 	// Announce tells the peers where the log ends, and the table's weight.
 	Announce func(head ident.Edition, weight uint64)
+	// Damaged raises the alarm for a file.
+	Damaged func(name string)
 }
 
 // Keeper is a party's freezes. Its methods are steps.
@@ -60,6 +62,7 @@ type Keeper struct {
 
 	intake
 	fetching
+	checking
 	serving
 	pacing
 }
@@ -94,6 +97,7 @@ func (k *Keeper) Tick() {
 		k.fetch(s)
 	}
 	k.saveCursors()
+	k.check()
 }
 
 // Memory is the most that the freezes take.
