@@ -15,9 +15,22 @@ func (p *Party) openFreezes(d host.Disk, box *seal.Box) {
 	p.freezes = freezes.Open(freezes.Config{
 		Host: p.host, Disk: d, Box: box, Self: p.self, Cluster: p.cluster, Secret: p.cfg.Secret, Memory: p.cfg.Tuning.FreezesMemory,
 		Gate: p.trustedGate, Succeeded: p.keys.Succeeded, Stranger: p.keys.Stranger, Audit: p.journal.Record, Announce: p.policies.SetFreezes,
-		Damaged: p.space.Report,
-		Latest:  func() *manifest.Manifest { return cmp.Or(p.policies.History().Successor(), p.Manifest()) },
+		Damaged: p.space.Report, Linked: p.policies.Parties,
+		Revision:   func() *manifest.Manifest { return p.policies.History().Latest() },
+		LastListed: func() uint64 { return p.lastListed(d, box) },
+		Latest:     func() *manifest.Manifest { return cmp.Or(p.policies.History().Successor(), p.Manifest()) },
 	})
+}
+
+// lastListed takes an empty disk for up to date, since that gets no key before the key's freezes.
+func (p *Party) lastListed(d host.Disk, box *seal.Box) (revision uint64) {
+	sealed, _ := d.Read(manifestsFile) // nothing does not open
+	for _, m := range storedManifests(sealed, box, func(ident.Edition) bool { return false }) {
+		if m.Cell(p.self.Cell) != nil {
+			revision = max(revision, m.Revision)
+		}
+	}
+	return cmp.Or(revision, p.cfg.Manifest.Revision)
 }
 
 // keysHost sends keys with word of the freezes that must come before them (rule 36).

@@ -25,7 +25,7 @@ func (p *Party) unready() string {
 	case !p.keys.Usable():
 		return p.keys.Hindrance()
 	case !p.freezes.CaughtUp():
-		return "it is catching up on frozen keys"
+		return p.freezes.Hindrance().Error()
 	}
 	return ""
 }

@@ -102,7 +102,7 @@ func (c *cell) storeFreeze(record *freeze.Record, call *freezing.Call, served []
 	relay := c.machine.Relay()
 	c.machine.Freezing().Store(record, call, func(result service.Changed, no *service.Refusal) {
 		m := relay.History().InForce()
-		if m.Cell(c.number) == nil && len(relay.Parties()) < m.Threshold { // it was removed, and cannot sign
+		if m.Cell(c.number) == nil && len(relay.Parties()) < m.Threshold { // it was removed, so its twins answer for it
 			result = service.Changed{Withstands: ident.MaxParties}
 			no = nil
 		}

@@ -85,9 +85,19 @@ func (c *Courier) takeSum(from ident.Peer, m *wire.FreezeReply) {
 		return
 	}
 	f.sums = append(f.sums, tableSum{from, m.Digest})
+	c.showSum(from, m)
+}
+
+func (c *Courier) showSum(from ident.Peer, m *wire.FreezeReply) {
 	for _, party := range c.links {
 		if from.Cell == c.next.cell && party.Cell == c.old.cell {
 			c.host.Send(party, &wire.FreezeCall{Step: wire.FreezeCarried, Party: from.Party, Digest: m.Digest, Signature: m.Signature})
 		}
 	}
+}
+
+// LinkDown implements host.Machine. It takes back what a new party has signed for, since that may return without its disk.
+func (c *Courier) LinkDown(peer ident.Peer) {
+	c.calls.LinkDown(peer)
+	c.showSum(peer, new(wire.FreezeReply))
 }

@@ -1,6 +1,7 @@
 package freezes
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,7 +37,9 @@ type source struct {
 	ident.Peer
 	head, cursor ident.Edition
 	listed       bool
-	ahead        bool // it is a twin that had more when it first listed its log
+	ahead        bool   // it is a twin that had more when it first listed its log
+	level        bool   // its whole log was had over this link
+	vouched      uint64 // the revision under which it has since said that it missed nothing
 	held         held
 
 	ticket      wire.Ticket // of the page that is asked for
@@ -53,11 +56,15 @@ type cursor struct {
 // CaughtUp reports whether the party may sign. It must have all that t-1 peers have listed
 // since it started. In a new cell those have nothing, so it also waits for a twin that is ahead.
 func (k *Keeper) CaughtUp() bool {
-	return k.levelPeers >= k.cfg.Cluster.Threshold-1 && !slices.ContainsFunc(k.sources, func(s *source) bool { return s.ahead })
+	return k.levelPeers >= k.cfg.Cluster.Threshold-1 && !slices.ContainsFunc(k.sources, func(s *source) bool { return s.ahead }) && k.passedOver() == nil
 }
+
+// Hindrance says why the party has not caught up.
+func (k *Keeper) Hindrance() error { return cmp.Or(k.passedOver(), errBehind) }
 
 // LinkDown forgets a peer.
 func (k *Keeper) LinkDown(peer ident.Peer) {
+	delete(k.carried, peer)
 	k.sources = slices.DeleteFunc(k.sources, func(s *source) bool { return s.Peer == peer })
 }
 
@@ -106,7 +113,7 @@ func (k *Keeper) takeListing(from ident.Peer, m *wire.Listing) {
 }
 
 func (k *Keeper) noteLevel(s *source) {
-	s.ahead = false
+	s.ahead, s.level = false, true
 	if !k.level[s.Identity()] && s.Cell == k.cfg.Self.Cell && s.Party != k.cfg.Self.Party {
 		k.levelPeers++
 	}

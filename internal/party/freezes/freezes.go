@@ -1,6 +1,6 @@
 // Package freezes is a party's side of freezing keys (rule 36). It certifies owners' changes
 // (steps.go), takes certified records in (intake.go), keeps them in a log (log.go), and
-// fetches those that its peers and twins have (fetch.go).
+// fetches those that its peers and twins have (fetch.go), even if its cell was removed (cells.go).
 //
 // The table that signing reads has just what the log has synced.
 //
@@ -10,6 +10,8 @@
 //     or damaged: fetched from a peer or a backup.
 //   - policies/freezes.cursors (version 1): how far it has copied each peer's log of those. If lost or
 //     damaged: they are read again.
+//   - policies/freezes.listed (version 1): the revision up to which no freeze passed its cell over. If lost or
+//     damaged: the last stored revision that lists the cell.
 package freezes
 
 import (
@@ -38,6 +40,12 @@ type Config struct {
 
 	// Gate is nil while the party's policies may be old ones.
 	Gate func() *policy.Gate
+	// Revision is the latest of the party's own epoch.
+	Revision func() *manifest.Manifest
+	// LastListed is the number of the last revision that listed the party's cell before this start, as far as its disk shows.
+	LastListed func() uint64
+	// Linked is the peers and twins.
+	Linked func() []ident.Peer
 	// Latest is the furthest epoch that the party has a manifest of, and Succeeded whether it was ever shown a successor.
 	Latest    func() *manifest.Manifest
 	Succeeded func() bool
@@ -65,6 +73,7 @@ type Keeper struct {
 	checking
 	serving
 	pacing
+	membership
 }
 
 // Open reads the party's freezes. It blocks. What is damaged comes back from its peers.
@@ -73,6 +82,9 @@ func Open(cfg Config) *Keeper {
 	k.charged = map[ident.Peer]int{}
 	k.paidUntil = map[account]time.Duration{}
 	k.level = map[ident.Peer]bool{}
+	k.carried = map[ident.Peer]carriages{}
+	k.calls = map[wire.Ticket]call{}
+	k.loadListed()
 	saved := k.loadCursors()
 	damaged, err := k.log.load(func(ch *freeze.Change) {
 		k.Table.Apply(ch)
@@ -87,12 +99,17 @@ func Open(cfg Config) *Keeper {
 	return k
 }
 
-// Tick should be called many times a second.
-func (k *Keeper) Tick() {
+func (k *Keeper) announce() {
 	if k.announced != k.log.head {
 		k.announced = k.log.head
 		k.cfg.Announce(k.announced, k.Table.Weight())
 	}
+}
+
+// Tick should be called many times a second.
+func (k *Keeper) Tick() {
+	k.announce()
+	k.followRevisions()
 	for _, s := range k.sources {
 		k.fetch(s)
 	}
@@ -111,6 +128,7 @@ func (k *Keeper) Receive(from ident.Peer, message wire.Message) bool {
 		return true
 	case *wire.FreezeReply:
 		k.takePage(from, m)
+		k.endCall(from, m)
 		return true
 	case *wire.Listing:
 		k.takeListing(from, m)

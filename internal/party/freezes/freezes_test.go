@@ -33,6 +33,7 @@ type cell struct {
 	tagger    *approval.Tagger
 	nodes     []*node
 	successor *manifest.Manifest
+	revision  *manifest.Manifest // or nil for the first
 	starts    byte
 	nonce     freeze.Nonce
 	lost      func(wire.Message) bool
@@ -74,14 +75,17 @@ func (c *cell) start(number ident.Cell, p ident.Party, d *memdisk.Disk) *node {
 	own := c.Parties[p-1]
 	n.Keeper = Open(Config{
 		Host: n.host, Disk: n.disk, Box: seal.NewBox(own.Sealing(), p, number), Secret: own, Cluster: c.Manifest.Cluster(), Memory: 1 << 20,
-		Self:      ident.Peer{Cell: number, Party: p, Incarnation: ident.Incarnation{c.starts}},
-		Gate:      func() *policy.Gate { return c.Gate(p) },
-		Latest:    func() *manifest.Manifest { return cmp.Or(c.successor, c.Manifest) },
-		Succeeded: func() bool { return c.successor != nil },
-		Stranger:  func(_ string, _ []ident.Key, done func(*ident.Key, bool)) { done(nil, true) },
-		Audit:     func(done func(error), _ ...event.Event) { done(n.auditErr) },
-		Damaged:   func(string) {},
-		Announce:  func(head ident.Edition, weight uint64) { n.listing = wire.Listing{Freezes: head, FreezeWeight: weight} },
+		Self:       ident.Peer{Cell: number, Party: p, Incarnation: ident.Incarnation{c.starts}},
+		Gate:       func() *policy.Gate { return c.Gate(p) },
+		Latest:     func() *manifest.Manifest { return cmp.Or(c.successor, c.Manifest) },
+		Succeeded:  func() bool { return c.successor != nil },
+		Stranger:   func(_ string, _ []ident.Key, done func(*ident.Key, bool)) { done(nil, true) },
+		Audit:      func(done func(error), _ ...event.Event) { done(n.auditErr) },
+		Damaged:    func(string) {},
+		Revision:   func() *manifest.Manifest { return cmp.Or(c.revision, c.Manifest) },
+		LastListed: func() uint64 { return cmp.Or(c.revision, c.Manifest).Revision },
+		Linked:     func() []ident.Peer { return c.twinsOf(n) },
+		Announce:   func(head ident.Edition, weight uint64) { n.listing = wire.Listing{Freezes: head, FreezeWeight: weight} },
 	})
 	return n
 }
@@ -415,6 +419,7 @@ func TestARolledBackPartySignsNothingUntilItHasAllThatThreePeersList(t *testing.
 
 func TestANewCellWaitsForItsTwins(t *testing.T) {
 	c := newCell(t)
+	c.revise(1)
 	c.make(c.freezing(1))
 	for p := range ident.Party(4) {
 		c.nodes = append(c.nodes, c.start(1, p+1, nil))
@@ -438,6 +443,7 @@ func TestANewCellWaitsForItsTwins(t *testing.T) {
 // A successor's cells have met before the freezes are carried to the first, and the end of the handover follows those at once.
 func TestKeysFromATwinWaitForTheFreezesThatItHad(t *testing.T) {
 	c := newCell(t)
+	c.revise(1)
 	twin := c.nodes[0]
 	n := c.start(1, 1, nil)
 	c.nodes = append(c.nodes, n)
@@ -573,6 +579,13 @@ func TestAnOldPartyLetsNoFreezeFallBetweenTwoEpochs(t *testing.T) {
 	}
 	if !show(3, 3, sum) {
 		t.Error("they never count as carried")
+	}
+	c.call(n, wire.FreezeCall{Step: wire.FreezeCarried, Party: 2})
+	if n.Carried(next.Manifest.Cluster()) || !show(2, 2, sum) {
+		t.Error("a new party must sign again once its courier has lost it")
+	}
+	if n.LinkDown(coordinator); show(1, 1, sum) || show(2, 2, sum) || !show(3, 3, sum) {
+		t.Error("every new party must sign again for another courier")
 	}
 	c.expect(c.store(n, late), wire.FreezeLater, "successor")
 	if !n.stops(2) || n.Carried(next.Manifest.Cluster()) {

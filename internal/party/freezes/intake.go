@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -26,6 +27,7 @@ type intake struct {
 // arrival is records from anyone.
 type arrival struct {
 	records [][]byte
+	durable bool // the party will say that its disk has them
 	done    func(error)
 	err     error
 }
@@ -33,6 +35,12 @@ type arrival struct {
 // take calls done with nil once the disk and the table have all that the records say.
 func (k *Keeper) take(records [][]byte, done func(error)) {
 	k.waiting = append(k.waiting, &arrival{records: records, done: done})
+	k.work()
+}
+
+// keep is take, and also syncs what the log had at the start. Catching up does not wait for that, or a failing disk would hold it up.
+func (k *Keeper) keep(records [][]byte, done func(error)) {
+	k.waiting = append(k.waiting, &arrival{records: records, durable: true, done: done})
 	k.work()
 }
 
@@ -82,6 +90,10 @@ type round struct {
 	encoded [][]byte
 }
 
+func (r *round) durable() bool {
+	return slices.ContainsFunc(r.arrivals, func(a *arrival) bool { return a.durable })
+}
+
 // check verifies only the records that would change something, since every peer sends each.
 func (r *round) check(table *freeze.Table) {
 	for _, a := range r.arrivals {
@@ -113,7 +125,7 @@ func (r *round) checkOne(table *freeze.Table, encoded []byte) error {
 }
 
 func (k *Keeper) write(r *round) {
-	if len(r.encoded) == 0 {
+	if len(r.encoded) == 0 && (!k.log.unsynced || !r.durable()) {
 		k.endRound(r, nil)
 		return
 	}
@@ -138,6 +150,7 @@ func (k *Keeper) write(r *round) {
 		if k.log = written; whole {
 			k.remains = nil
 		}
+		k.announce() // before any acknowledgement, so that no later listing lacks the change
 		k.endRound(r, nil)
 	})
 }

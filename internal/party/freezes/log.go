@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"path"
+	"sort"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -18,6 +19,7 @@ const (
 	logName = "policies/freezes.log"
 	// pageBytes is about the most that one fetch gives.
 	pageBytes = 256 << 10
+	postBytes = 32 << 10 // between two posts
 )
 
 // log is a file with one record to a sealed page. A job works on a copy of it.
@@ -26,6 +28,15 @@ type log struct {
 	file pages.File
 	size int64 // up to the end of the last sound page
 	end
+	posts []post // by offset
+	// unsynced means that the records were only read. The process that wrote them may have died before its sync.
+	unsynced bool
+}
+
+// post has the hash of the place before a record, so that a reader need not hash the log from its start.
+type post struct {
+	offset int64
+	before ident.Digest
 }
 
 // end says how far a log goes.
@@ -34,9 +45,10 @@ type end struct {
 	records int           // that are sound
 }
 
-// placeOf has the record's hash, so that no place is mistaken for one in another log, as after a rollback.
-func placeOf(offset int64, record []byte) ident.Edition {
-	return ident.Edition{Version: uint64(offset) + 1, Digest: sha256.Sum256(record)}
+// placeOf hashes a record and all before it. After a restore or a rollback, the same record may have the same offset behind others.
+func placeOf(before ident.Digest, offset int64, record []byte) ident.Edition {
+	own := sha256.Sum256(record)
+	return ident.Edition{Version: uint64(offset) + 1, Digest: sha256.Sum256(append(before[:], own[:]...))}
 }
 
 func newLog(d host.Disk, box *seal.Box) log {
@@ -55,7 +67,11 @@ func (l *log) fileSize() (int64, error) {
 }
 
 func (l *log) advance(offset int64, record []byte) {
-	l.head = placeOf(offset, record)
+	// A gap may hold pages of a failed write, which readers will meet.
+	if len(l.posts) == 0 || offset != l.size || offset-l.posts[len(l.posts)-1].offset >= postBytes {
+		l.posts = append(l.posts, post{offset, l.head.Digest})
+	}
+	l.head = placeOf(l.head.Digest, offset, record)
 	l.records++
 	l.size = offset + int64(len(record)+pages.Overhead)
 }
@@ -71,6 +87,7 @@ func (l *log) load(visit func(*freeze.Change)) (damaged int64, _ error) {
 			return err
 		}
 		l.advance(offset, encoded)
+		l.unsynced = true
 		visit(&r.Change)
 		return nil
 	})
@@ -88,34 +105,59 @@ func (l *log) append(records [][]byte) error {
 		data = l.file.Append(data, offset, r)
 		l.advance(offset, r)
 	}
+	l.unsynced = false
 	return l.disk.Append(logName, data, true)
 }
 
-var errPageFull = errors.New("the page is full")
+var (
+	errPageFull = errors.New("the page is full")
+	errNoPlace  = errors.New("the log has no such place")
+)
+
+// scan visits each sound record, with its place, from the last post that is not beyond an offset.
+func (l *log) scan(offset int64, visit func(ident.Edition, []byte) error) error {
+	next := sort.Search(len(l.posts), func(i int) bool { return l.posts[i].offset > offset })
+	var from post
+	if next > 0 {
+		from = l.posts[next-1]
+	}
+	before := from.before
+	_, err := new(pages.Reader).Scan(l.disk, l.file, l.size, from.offset, func(offset int64, record []byte) error {
+		for ; next < len(l.posts) && l.posts[next].offset <= offset; next++ {
+			before = l.posts[next].before
+		}
+		place := placeOf(before, offset, record)
+		before = place.Digest
+		return visit(place, record)
+	})
+	return err
+}
 
 // read gives the records after a place, or the first ones if this log has no such place.
 func (l *log) read(after ident.Edition) (page wire.FreezeReply, _ error) {
-	var reader pages.Reader
-	var from int64
-	offset := int64(after.Version) - 1
-	if last, err := reader.Read(l.disk, l.file, l.size, offset, 0); err == nil && placeOf(offset, last) == after {
-		from = offset + int64(len(last)+pages.Overhead)
-	}
-	var lastAt int64
+	found := after == ident.Edition{}
 	bytes := 0
-	_, err := reader.Scan(l.disk, l.file, l.size, from, func(offset int64, record []byte) error {
-		if bytes >= pageBytes || len(page.Records) == wire.MaxFreezeRecords {
+	err := l.scan(int64(after.Version)-1, func(place ident.Edition, record []byte) error {
+		switch {
+		case !found && place.Version > after.Version:
+			return errNoPlace
+		case !found:
+			found = place == after
+		case bytes >= pageBytes || len(page.Records) == wire.MaxFreezeRecords:
 			return errPageFull
+		default:
+			bytes += len(record)
+			page.Records = append(page.Records, append([]byte(nil), record...))
+			page.Last = place
 		}
-		bytes += len(record)
-		page.Records = append(page.Records, append([]byte(nil), record...))
-		lastAt = offset
 		return nil
 	})
-	page.More = errors.Is(err, errPageFull)
-	if page.More {
-		page.Last = placeOf(lastAt, page.Records[len(page.Records)-1])
+	switch {
+	case errors.Is(err, errPageFull):
+		page.More = true
 		return page, nil
+	case errors.Is(err, errNoPlace), err == nil && !found:
+		return l.read(ident.Edition{})
 	}
 	page.Last = l.head
 	return page, err

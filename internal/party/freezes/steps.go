@@ -18,7 +18,8 @@ const quotaOfAll = 8 * wire.FreezeQuota
 
 var (
 	errMalformed = errors.New("the request is malformed")
-	errBehind    = errors.New("it is catching up with its peers")
+	errBehind    = errors.New("it is catching up on frozen keys")
+	errNoGate    = errors.New("it is catching up with its peers")
 	errMoved     = errors.New("the keys were frozen or thawed meanwhile, or the marks are not theirs")
 	errOvertaken = errors.New("a key was frozen again after the freeze that this thaw names; to end the later one too, thaw afresh, with its mark")
 	errSucceeded = errors.New("its epoch has a successor; freezing goes on once the handover has ended and this coordinator has the new manifest")
@@ -28,8 +29,11 @@ type serving struct {
 	charged      map[ident.Peer]int // by identity
 	chargedInAll int
 
-	carried [ident.MaxParties + 1]carriage // by party of a successor
+	carried map[ident.Peer]carriages // by the courier that showed them
 }
+
+// carriages are by party of a successor.
+type carriages [ident.MaxParties + 1]carriage
 
 // carriage is a table that a successor's party has signed for.
 type carriage struct {
@@ -43,6 +47,17 @@ type replier func(wire.FreezeReply)
 func (reply replier) refuse(v wire.FreezeVerdict, why error) {
 	detail := why.Error()
 	reply(wire.FreezeReply{Verdict: v, Detail: strings.ToValidUTF8(detail[:min(len(detail), wire.MaxDetail)], "")})
+}
+
+// with gives an answer once something has succeeded, or else says to ask again.
+func (reply replier) with(answer wire.FreezeReply) func(error) {
+	return func(err error) {
+		if err != nil {
+			reply.refuse(wire.FreezeLater, err)
+			return
+		}
+		reply(answer)
+	}
 }
 
 func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
@@ -60,18 +75,22 @@ func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
 		reply.refuse(wire.FreezeLater, errors.New("it is overloaded"))
 	case m.Step == wire.FreezeFetch && from.IsParty():
 		k.give(m, reply)
+	case m.Step == wire.FreezeStore && from.IsParty():
+		k.take(m.Records, reply.with(wire.FreezeReply{}))
 	case k.cfg.Gate() == nil:
-		reply.refuse(wire.FreezeLater, errBehind)
+		reply.refuse(wire.FreezeLater, errNoGate)
 	case m.Step == wire.FreezeStore:
 		k.store(m, reply)
 	case !k.CaughtUp():
-		reply.refuse(wire.FreezeLater, errBehind)
+		reply.refuse(wire.FreezeLater, k.Hindrance())
+	case m.Step == wire.FreezeVouch:
+		k.vouch(m.After.Version, reply)
 	case m.Step == wire.FreezeRead:
 		k.read(m, reply)
 	case m.Step == wire.FreezeCertify:
 		k.certify(m, reply)
 	default:
-		k.serveCourier(m, reply)
+		k.serveCourier(from, m, reply)
 	}
 }
 
@@ -139,13 +158,7 @@ func (k *Keeper) certify(m *wire.FreezeCall, reply replier) {
 			reply.refuse(verdict, err)
 			return
 		}
-		sign := func(err error) {
-			if err != nil {
-				reply.refuse(wire.FreezeLater, err)
-				return
-			}
-			reply(wire.FreezeReply{Signature: freeze.Certified.Sign(k.cfg.Secret.Identity(), id)})
-		}
+		sign := reply.with(wire.FreezeReply{Signature: freeze.Certified.Sign(k.cfg.Secret.Identity(), id)})
 		k.cfg.Audit(sign, eventOf(id, m.Client, &ch))
 	})
 }
@@ -221,7 +234,7 @@ func eventOf(id ident.Digest, client ident.Client, ch *freeze.Change) event.Even
 
 // store takes records in. It signs only for one that came alone.
 func (k *Keeper) store(m *wire.FreezeCall, reply replier) {
-	k.take(m.Records, func(err error) {
+	k.keep(m.Records, func(err error) {
 		var r freeze.Record
 		switch {
 		case err != nil:
@@ -233,7 +246,7 @@ func (k *Keeper) store(m *wire.FreezeCall, reply replier) {
 		case !k.obeysAll(&r.Change):
 			reply.refuse(wire.FreezeLater, errMoved)
 		default:
-			reply(wire.FreezeReply{Signature: freeze.Synced.Sign(k.cfg.Secret.Identity(), r.ID())})
+			k.passOn(m.Records, reply.with(wire.FreezeReply{Signature: freeze.Synced.Sign(k.cfg.Secret.Identity(), r.ID())}))
 		}
 	})
 }

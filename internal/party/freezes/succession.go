@@ -12,7 +12,7 @@ import (
 // t old parties have endorsed its estate, and one of those has each freeze that was done.
 // So they endorse it only once every new party has signed for the same table as theirs.
 
-func (k *Keeper) serveCourier(m *wire.FreezeCall, reply replier) {
+func (k *Keeper) serveCourier(from ident.Peer, m *wire.FreezeCall, reply replier) {
 	latest := k.cfg.Latest()
 	switch {
 	case latest.Predecessor == nil || latest.Retired:
@@ -20,15 +20,30 @@ func (k *Keeper) serveCourier(m *wire.FreezeCall, reply replier) {
 	case m.Step == wire.FreezeFetch:
 		k.give(m, reply)
 	case m.Step == wire.FreezeSum:
-		k.sumUp(func(sum ident.Digest) {
-			reply(wire.FreezeReply{Digest: sum, Signature: freeze.Holds.Sign(k.cfg.Secret.Identity(), sum)})
-		})
-	case m.Step == wire.FreezeCarried && freeze.Holds.By(latest, m.Party, m.Digest, m.Signature):
-		k.carried[m.Party] = carriage{latest.Cluster().ID, m.Digest}
+		k.signSum(reply)
+	case m.Step == wire.FreezeCarried && latest.Party(m.Party) != nil:
+		shown := k.carried[from]
+		shown[m.Party] = carriage{} // without a signature, the courier takes back what it showed
+		if freeze.Holds.By(latest, m.Party, m.Digest, m.Signature) {
+			shown[m.Party] = carriage{latest.Cluster().ID, m.Digest}
+		}
+		k.carried[from] = shown
 		reply(wire.FreezeReply{})
 	default:
 		reply.refuse(wire.FreezeDenied, errMalformed)
 	}
+}
+
+func (k *Keeper) signSum(reply replier) {
+	k.keep(nil, func(err error) {
+		if err != nil {
+			reply.refuse(wire.FreezeLater, err)
+			return
+		}
+		k.sumUp(func(sum ident.Digest) {
+			reply(wire.FreezeReply{Digest: sum, Signature: freeze.Holds.Sign(k.cfg.Secret.Identity(), sum)})
+		})
+	})
 }
 
 // Carried reports whether every party of a successor has all that this one has.
@@ -39,8 +54,17 @@ func (k *Keeper) Carried(successor ident.Cluster) bool {
 	if k.Table.Weight() == 0 {
 		return true
 	}
+	for _, shown := range k.carried {
+		if k.matches(&shown, successor) {
+			return true
+		}
+	}
+	return false
+}
+
+func (k *Keeper) matches(shown *carriages, successor ident.Cluster) bool {
 	for p := range successor.Everyone().All() {
-		if k.sum == nil || k.carried[p] != (carriage{successor.ID, *k.sum}) {
+		if k.sum == nil || shown[p] != (carriage{successor.ID, *k.sum}) {
 			return false
 		}
 	}

@@ -31,6 +31,7 @@ const (
 	FreezeFetch                     // After; Records, Last and More
 	FreezeSum                       // nothing; Digest and Signature
 	FreezeCarried                   // the Party of a successor, with its sum's Digest and Signature; nothing
+	FreezeVouch                     // a revision, in After; nothing, if no freeze has passed the party's cell over up to that one
 )
 
 // FreezeCall asks a party to take one step.

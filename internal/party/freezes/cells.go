@@ -1,0 +1,189 @@
+package freezes
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// A freeze succeeds without a cell that the manifest does not list, or a lost cell would block it for good.
+// So a party of a removed cell signs only while it is linked to a listed twin, which hands it each change before
+// acknowledging that. And one whose cell may have been unlisted first copies the log of one that missed nothing.
+
+const (
+	listedName, listedKind = "policies/freezes.listed", "freezes listed v1"
+
+	callWait   = 2 * time.Second
+	vouchEvery = 250 * time.Millisecond
+)
+
+var (
+	errRemoved  = errors.New("its cell was removed, and it hears no listed cell that could tell it of frozen keys")
+	errRelisted = errors.New("keys may have been frozen while its cell was not listed; start a cell that stayed (docs/runbook.md#party-not-ready)")
+)
+
+type membership struct {
+	listed, listedOnDisk uint64 // the revision up to which no freeze has passed the party over
+	savingListed         bool
+	vouchAt              time.Duration
+	calls                map[wire.Ticket]call
+}
+
+// call awaits another party's answer.
+type call struct {
+	to   ident.Peer
+	done func(error)
+}
+
+// passedOver is an error if a freeze may succeed, or have succeeded, without the party's cell.
+func (k *Keeper) passedOver() error {
+	m := k.cfg.Revision()
+	switch {
+	case k.stayed(m):
+		return nil
+	case m.Cell(k.cfg.Self.Cell) != nil:
+		return errRelisted
+	case !slices.ContainsFunc(k.sources, func(s *source) bool { return s.level && m.Cell(s.Cell) != nil }):
+		return errRemoved
+	}
+	return nil
+}
+
+// stayed reports whether every revision after k.listed, up to m, is known to list the party's cell.
+func (k *Keeper) stayed(m *manifest.Manifest) bool {
+	since, _ := m.KeyCell(k.cfg.Self.Cell)
+	return m.Cell(k.cfg.Self.Cell) != nil && cmp.Or(since, m.Revision) <= k.listed+1
+}
+
+// vouchedFor reports whether the party has the log of a twin that missed nothing up to a revision, or those of t-1 such peers.
+func (k *Keeper) vouchedFor(revision uint64) bool {
+	var peers ident.PartySet
+	for _, s := range k.sources {
+		switch {
+		case s.vouched < revision:
+		case s.Cell != k.cfg.Self.Cell:
+			return true
+		default:
+			peers = peers.With(s.Party)
+		}
+	}
+	return peers.Without(k.cfg.Self.Party).Len() >= k.cfg.Cluster.Threshold-1
+}
+
+func (k *Keeper) followRevisions() {
+	switch m := k.cfg.Revision(); {
+	case m.Cell(k.cfg.Self.Cell) == nil:
+	case m.Original(k.cfg.Self.Cell): // which the manifest shows by itself
+		k.listed = max(k.listed, m.Revision)
+		return
+	case k.stayed(m) || k.vouchedFor(m.Revision):
+		k.listed = max(k.listed, m.Revision)
+	case k.cfg.Host.Now() >= k.vouchAt:
+		k.vouchAt = k.cfg.Host.Now() + vouchEvery
+		for _, s := range k.sources {
+			k.askToVouch(s, m.Revision)
+		}
+	}
+	k.saveListed()
+}
+
+func (k *Keeper) askToVouch(s *source, revision uint64) {
+	k.callParty(s.Peer, wire.FreezeCall{Step: wire.FreezeVouch, After: ident.Edition{Version: revision}}, func(err error) {
+		if err == nil && s.vouched < revision {
+			k.await(s, func() { s.vouched = max(s.vouched, revision) })
+		}
+	})
+}
+
+func (k *Keeper) vouch(revision uint64, reply replier) {
+	if m := k.cfg.Revision(); m.Revision < revision || !k.stayed(m) {
+		reply.refuse(wire.FreezeLater, errors.New("it does not know its cell to be listed in that revision"))
+		return
+	}
+	reply(wire.FreezeReply{})
+}
+
+// passOn calls done with nil once every linked twin in a removed cell has the records.
+func (k *Keeper) passOn(records [][]byte, done func(error)) {
+	waiting := 1
+	var failure error
+	hear := func(err error) {
+		failure = cmp.Or(failure, err)
+		if waiting--; waiting == 0 {
+			done(failure)
+		}
+	}
+	for _, twin := range k.cfg.Linked() {
+		if twin.Cell == k.cfg.Self.Cell || k.cfg.Revision().Cell(twin.Cell) != nil {
+			continue
+		}
+		waiting++
+		k.callParty(twin, wire.FreezeCall{Step: wire.FreezeStore, Records: records}, func(err error) {
+			if err != nil {
+				err = fmt.Errorf("its twin in the removed cell %d still runs, and lacks the change; stop it if this lasts: %w", twin.Cell, err)
+			}
+			hear(err)
+		})
+	}
+	hear(nil)
+}
+
+func (k *Keeper) callParty(to ident.Peer, m wire.FreezeCall, done func(error)) {
+	ticket := host.NewTicket(k.cfg.Host)
+	m.Ticket = ticket
+	k.calls[ticket] = call{to, done}
+	k.cfg.Host.Send(to, &m)
+	k.cfg.Host.After(callWait, func() {
+		k.endCall(to, &wire.FreezeReply{Ticket: ticket, Verdict: wire.FreezeLater, Detail: "it has not answered"})
+	})
+}
+
+func (k *Keeper) endCall(from ident.Peer, m *wire.FreezeReply) {
+	c, open := k.calls[m.Ticket]
+	if !open || c.to != from {
+		return
+	}
+	delete(k.calls, m.Ticket)
+	if m.Verdict != wire.FreezeDone {
+		c.done(errors.New(m.Detail))
+		return
+	}
+	c.done(nil)
+}
+
+func (k *Keeper) loadListed() {
+	sealed, _ := k.cfg.Disk.Read(listedName) // nothing does not open
+	if plain, err := k.cfg.Box.Open(nil, listedKind, nil, sealed); err == nil && len(plain) == 8 {
+		k.listed = binary.BigEndian.Uint64(plain)
+		k.listedOnDisk = k.listed
+		return
+	}
+	k.listed = k.cfg.LastListed()
+}
+
+func (k *Keeper) saveListed() {
+	if k.listed == k.listedOnDisk || k.savingListed {
+		return
+	}
+	k.savingListed = true
+	revision := k.listed
+	var err error
+	k.cfg.Host.Work(host.IO, func() {
+		err = k.cfg.Disk.Replace(listedName, k.cfg.Box.Seal(nil, listedKind, nil, binary.BigEndian.AppendUint64(nil, revision)))
+	}, func() {
+		if err != nil {
+			k.cfg.Host.Log().Warn("a note on freezes cannot be written", "file", listedName, "err", err)
+			k.cfg.Host.After(longestWait, func() { k.savingListed = false })
+			return
+		}
+		k.savingListed, k.listedOnDisk = false, revision
+	})
+}

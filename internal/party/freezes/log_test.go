@@ -1,0 +1,36 @@
+package freezes
+
+import (
+	"testing"
+
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/freeze"
+)
+
+func TestALogThatIsWrittenAgainInAnotherOrderIsReadAgain(t *testing.T) {
+	c := newCell(t)
+	first, second := c.make(c.freezing(1)), c.make(c.freezing(2))
+	c.gossip()
+	newest := c.certify(c.freezing(3))
+	restored := c.restart(0, nil)
+	for _, r := range []*freeze.Record{newest, second, first} {
+		c.expect(c.store(restored, r), wire.FreezeDone, "")
+	}
+	if c.gossip(); !c.nodes[6].stops(3) {
+		t.Error("a peer skipped the freeze that came before its place in the log")
+	}
+}
+
+func TestAFreezeThatWasReadAtTheStartIsSyncedBeforeItIsAcknowledged(t *testing.T) {
+	c := newCell(t)
+	n, r := c.nodes[6], c.certify(c.freezing(1))
+	if err := n.disk.Append(logName, n.log.file.Append(nil, 0, codec.Append(nil, r.Fields)), false); err != nil {
+		t.Fatal(err)
+	}
+	c.expect(c.store(c.restart(6, n.disk), r), wire.FreezeDone, "")
+	n.disk.LoseUnsynced(func(int) int { return 0 })
+	if !c.restart(6, n.disk).stops(1) {
+		t.Error("a power cut lost the freeze")
+	}
+}
