@@ -17,6 +17,46 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Links without UDP stay late after their uplink has overflowed](thin-uplink-without-udp-stays-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
+- [A gateway whose home cell is cut off from the other cells never signs with a new key](cut-off-third-cell-never-signs-new-key.md)
+- [One flipped bit in the file of jobs kills the gateway, request IDs and all](damaged-job-file-kills-gateway.md)
+- [One flipped bit in a name makes the file store forget other jobs](damaged-name-in-job-file-signs-again.md)
+- [A relative `passfile` is not sought beside the configuration, and is silently skipped](database-files-not-beside-configuration.md)
+- [A running party whose `keys/index/` is deleted loads every key into RAM](deleted-index-outgrows-memory.md)
+- [After a synchronous standby is promoted, a gateway at the old primary calls signed jobs `not_found`](deposed-primary-calls-signed-job-not-found.md)
+- [`doctor` hangs, printing nothing, while a paused gateway holds the file of jobs](doctor-hangs-on-a-locked-job-store.md)
+- [A gateway whose client is revoked passes `/readyz` and `doctor`](doctor-passes-revoked-gateway.md)
+- [`doctor` says ok for a job store that takes no write](doctor-passes-store-that-cannot-be-written.md)
+- [One failed create stops a capped client making keys, for good](failed-create-blocks-capped-client.md)
+- [While one party's disk is full, failed creates fill the others' memory, for good](failed-creates-outgrow-memory.md)
+- [After one failed write, the file store says `never_signed`, and later signs the job](file-store-trusts-failed-sync.md)
+- [After a further successor, no freeze or thaw succeeds until the retirement](freezes-fail-after-further-successor.md)
+- [Freezes that other parties certify take a smaller party past its memory](freezes-pass-a-partys-memory.md)
+- [A cell whose storage hangs keeps its coordinators, which sign nothing and say that they are ready](hung-cell-keeps-its-traffic.md)
+- [An import that passes a cap is accepted by the dry run, and then stops halfway](import-check-ignores-cap.md)
+- [A job's cancel gets `retry` for as long as its ID's cell is down, though another cell is up](job-cancel-never-ends-while-its-cell-is-down.md)
+- [After the database's password changes, jobs stop at its next restart, and `doctor` says ok](jobs-keep-old-database-password.md)
+- [When the database's first host loses power, gateways never reach the promoted standby](jobs-never-reach-second-database-host.md)
+- [If the successor cannot sign yet, the old epoch serves request IDs but no job](jobs-stop-while-the-old-epoch-signs.md)
+- [A batch by label that is larger than the rate limit is never signed](labelled-batch-never-fits-rate-limit.md)
+- [`manifest sign` lets the only cell that has the keys on disk be removed](last-cell-with-keys-on-disk-removed.md)
+- [Making keys fills every party's volume at once, and nothing is signed](making-keys-stops-all-signing.md)
+- [Under a rate limit, `keys create` of some thousand keys never ends, however often it is repeated](many-keys-never-fit-rate-limit.md)
+- [An old epoch's ID, sent with a successor's key, gets `outcome_unknown`, and a cancel of it stops nothing](old-id-with-successors-key-called-unknown.md)
+- [One old disk hides a returned key](one-old-disk-hides-new-key.md)
+- [With the job space set, one foreign gateway on the list fails every job, though a right one is listed](pinned-jobs-fail-at-a-foreign-gateway.md)
+- [Pruning a large file store makes jobs late, and they stay slow afterwards](prune-makes-file-store-slow.md)
+- [The Python package cannot reach a gateway that was set up by the manual](python-package-trusts-no-own-certificate.md)
+- [Refilling from one peer takes quadratic time, and nothing signs meanwhile](refill-from-one-peer-grinds.md)
+- [Across a cut, IDs that a relisted cell has just signed get `outcome_unknown`](relisted-cell-id-called-unknown.md)
+- [A cell that comes back on its old disks takes the traffic before it has the keys](relisted-cell-takes-traffic-without-keys.md)
+- [Coordinators that are all replaced during a succession go on signing in the old epoch, unseen](removed-coordinator-signs-in-old-epoch.md)
+- [Any operator's policy change restarts every operator's wait to retire, and `succession check` says that the party signed](revocation-restarts-wait-to-retire.md)
+- [The Go SDK's jobs keep going to a gateway that has lost its database, and take a second each](sdk-jobs-stay-at-gateway-without-database.md)
+- [A slow job store refuses every job, while the log is silent and `doctor` says ok](slow-job-store-is-not-reported.md)
+- [A slow job store makes the supplied balancer refuse most calls with request IDs](slow-job-store-makes-balancer-refuse-all.md)
+- [A coordinator takes its own stalls for overload, and refuses calls](stalling-coordinator-refuses-calls.md)
+- [The TypeScript client's hedges swamp it: a burst of jobs ends in `Retry`](typescript-client-collapses-in-a-burst.md)
+- [Vault's `sys/health` says unsealed while the job store is down and Transit can sign nothing](vault-health-ignores-the-job-store.md)
 
 ## Shown to have no fix
 
@@ -41,7 +81,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The peak is missed when machines get too little CPU](starved-machines-miss-the-peak.md)
 - [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](stolen-admin-key-or-old-manifest.md)
 - [A retry through Vault's Transit API gets a second signature, at a gateway with no job store](transit-retry-signs-again.md)
-- [A worker that lists another store's gateway can sign a job twice](unpinned-worker-signs-in-another-store.md)
 - [An upgrade across wire versions leaves unsigned IDs in doubt](upgrade-leaves-ids-in-doubt.md)
 
 ## Seen once and never traced
@@ -66,11 +105,15 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ## Fixed
 
+- [A party that started before its volume was mounted lost signatures](../missed-mounts.md)
 - [A lookup of a call that its caller had abandoned waited about 3 s](abandoned-lookup-waits.md)
+- [A party whose volume was away for seconds deleted its records when it returned](absent-volume-deletes-records.md)
 - [After all seven parties started on empty directories, a label got a second key](all-disks-lost-label-moves.md)
 - [One operator's policy with many approvers stopped all seven parties for seconds, and again at each later change](approver-list-stalls-all-parties.md)
+- [A burst of calls about freezes cut a coordinator off from its parties](asking-about-freezes-breaks-links.md)
 - [One `audit export` as root stopped the timer's exports for good](audit-export-by-root-stops-timer.md)
 - [`audit export` signed an empty export while the journal's volume was away](audit-export-without-journal-volume.md)
+- [After disks were replaced, `audit find` left signatures out and exited with 0](audit-find-silent-after-new-disks.md)
 - [After a party's disk was replaced, the audit missed holes in its exports](audit-gap-hidden-after-new-disk.md)
 - [`audit verify` missed a request ID that two derived keys had signed](audit-misses-two-paths.md)
 - [A party that had stopped exporting passed `audit verify --strict` with status 3](audit-window-passes-silent-party.md)
@@ -78,6 +121,9 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`policy await` confirmed a revocation while another epoch could still sign](await-ignores-other-epoch.md)
 - [`policy await` left the old epoch out once a retirement was signed](await-trusts-undelivered-retirement.md)
 - [One export as root left a backup whose restore was not whole](backup-export-by-root-spoils-restore.md)
+- [`backup export` succeeded at a party that lacked the freezes](backup-passes-before-freezes-arrive.md)
+- [Export and verify passed over a damaged log of freezes](backup-passes-without-freezes.md)
+- [The balancer closed a caller's connection with no reply](balancer-closes-without-reply.md)
 - [Behind the shipped HAProxy, a read of one key hung for a minute when a gateway froze](balancer-holds-key-reads-a-minute.md)
 - [After one slow call, the shipped HAProxy refused most of every burst for good](balancer-refuses-bursts-for-good.md)
 - [The shipped HAProxy answered a stalled request with an HTML page](balancer-timeout-is-html.md)
@@ -104,6 +150,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A coordinator ran as the same user as a party on its host](coordinator-shares-partys-user.md)
 - [`--count 0100` made 64 keys](count-read-as-octal.md)
 - [Killing all nodes lost signatures that callers had been given](crash-forgets-signatures.md)
+- [The printed cure for a damaged file of freezes deleted the mended file](cure-deletes-mended-freezes.md)
 - [A cursor that was not UTF-8 gave `ErrRetry`](cursor-not-utf8-retried.md)
 - [A first cell that was cut off from its own removal called new keys unknown](cut-off-cell-calls-key-unknown.md)
 - [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](cut-off-party-serves-revoked-client.md)
@@ -111,31 +158,48 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [When a worker's machine died, some of its jobs were locked for two hours](dead-worker-locks-its-jobs.md)
 - [`--safe-to-restart` said safe for a minute after transcripts were deleted](deleted-transcripts-pass-for-safe.md)
 - [When another program took the margin, a party deleted records far below its promised floor](deletes-below-floor.md)
+- [A client that the parties refused could bind job names](denied-client-binds-names.md)
 - [`outcome_unknown` is said while the parties that hold the signature deny the request](denying-holder-counts-as-empty.md)
 - [`doctor` passed on another party's data directory](doctor-passes-foreign-directory.md)
 - [`party drain` passed while the party held the only way to rebuild some signatures](drain-passes-with-orphans.md)
+- [A gRPC reply that was dropped unread came out as `INTERNAL`](dropped-reply-is-internal.md)
 - [A new party that lost its disk early left a successor that listed and made no key](early-lost-disk-strands-successor.md)
+- [Results that were truncated raised no alarm](emptied-results-no-alarm.md)
 - [The command line read `--group ""` as the group `default`](empty-group-is-default.md)
+- [An empty `jobSpace` turned the packages' check of the job store off](empty-job-space-signs-twice.md)
 - [The example workers gave two jobs one request ID](example-workers-share-an-id.md)
 - [The example workers used a stored value whose directory might not be synced](example-workers-trust-unsynced-link.md)
 - [Two exports at once left an index that lacked the newest key](export-at-once-forgets-index-entry.md)
 - [An export from a party that had not started since its restore left out the successor](export-drops-restored-successor.md)
 - [After a clash, an export to the usual directory forgot which key had the label](export-keeps-stale-rank.md)
 - [`backup export` passed in a first cell that was cut off, while the cluster had keys that the backup lacked](export-passes-in-cut-off-cell.md)
+- [One label with a no-break space stopped a whole export](export-refused-for-no-break-space.md)
+- [An export dealt a key under the group of a stranded import](export-takes-key-under-stranded-name.md)
 - [`backup export` said "that is all" on the word of parties that were all rolled back](export-trusts-rolled-back-quorum.md)
 - [`backup export` said "that is all" without a key, if its party had just been cut off or paused](export-vouches-on-stale-word.md)
+- [Freezes that never happened used up the limit](failed-freezes-count-against-limit.md)
 - [Peers that had copied a stale restore undid a failed one](failed-restore-regains-word-from-peers.md)
 - [A caller 300 ms from the cluster got almost no signature if it listed two coordinators](far-caller-never-signs.md)
+- [After a failure, the SDK could take a far coordinator for a near one](far-coordinator-seems-near.md)
 - [Seven distant coordinators that were all flooded shared a cell unevenly](far-floods-share-unevenly.md)
 - [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](far-party-blocks-final-answer.md)
 - [A party over 400 ms away never got a seat, though the manual allows 700 ms](far-party-never-seated.md)
+- [After a disk was replaced, `audit find` saw no gap](find-misses-gap-after-new-disks.md)
+- [`audit find` exited with 0 without the parties of an earlier epoch or a removed cell](find-passes-without-old-parties.md)
 - [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](fips-only-blames-manifest.md)
 - [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](first-cell-not-zero-never-refills.md)
 - [A coordinator that signed IDs of another's stamps stopped signing once `names_memory` was full](foreign-stamps-bar-coordinator.md)
 - [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](fork-passes-for-ended-signer.md)
 - [A forked party lets an ID be signed after its cancel said `outcome_unknown`](fork-signs-after-cancel.md)
+- [After a fork, the Python client called signed jobs `never_signed`, and gave other labels' keys](forked-python-client-takes-anothers-answer.md)
+- [With too few parties, a freeze was refused after more than a second](freeze-refused-after-over-a-second.md)
+- [A freeze with the key's present mark succeeded, and froze nothing](freeze-succeeds-and-key-signs.md)
+- [A frozen key still answered a repeated job or Transit call](frozen-key-answers-repeated-job.md)
 - [A full coordinator closed gRPC connections without a word, and so cut calls off](full-coordinator-cuts-calls-off.md)
+- [A coordinator's uplink with a short queue could stay full after it had been too thin](full-uplink-never-recovers.md)
 - [After a rescue, a signed ID got `outcome_unknown` at a coordinator that was a moment behind](further-successor-id-outcome-unknown.md)
+- [Changing a gateway's client or default group denied calls with a valid token](gateway-change-denies-sdk-calls.md)
+- [The guard let a disk go that others waited to copy from](guard-lets-last-copy-go.md)
 - [A hand-over of another ID's signature, during a signing, gives one ID two signatures](hand-over-race-gives-two-signatures.md)
 - [A hand-over gives a `never_signed` ID a signature that was made under another ID](hand-over-takes-another-ids-signature.md)
 - [`succession run` succeeded for a successor that could list and make no key](handover-ends-in-blank-successor.md)
@@ -149,12 +213,15 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [While its disk hung, a party grew far past `memory`](hung-disk-outgrows-memory.md)
 - [A hung `keys/` stopped all making of keys, and raised no alarm](hung-keys-volume-no-alarm.md)
 - [An `Idempotency-Key` that ended in a quotation mark named another ID](idempotency-key-loses-quote.md)
+- [`keys import --dry-run` imported keys after a failed import](import-dry-run-stores-keys.md)
+- [An imported key got `unknown_key` after its import had succeeded](imported-key-called-unknown.md)
 - [An interrupted restore left a party sure that it had every key](interrupted-restore-keeps-word.md)
 - [A dishonest coordinator's invalid result outlasted the shares of the real one](invalid-result-outlasts-shares.md)
-- [A client that the parties refused could bind job names](denied-client-binds-names.md)
 - [The job table's index depended on the C library's order of text](job-column-collation.md)
 - [`SignJob` gave a job two signatures after failover to a synchronous standby](job-commit-cancelled-before-standby.md)
 - [In a database that is not UTF8, two drivers gave one job two signatures](job-name-depends-on-driver.md)
+- [A 0.5.0 gateway signed the Go SDK's jobs anew at every try](job-signed-anew-by-older-gateway.md)
+- [`jobs init` could hide a store behind a new, empty one](jobs-init-hides-the-store.md)
 - [A party went on syncing into a journal file that had been deleted or replaced](journal-deleted-while-running.md)
 - [A party behind a thin link never finishes copying the keys](key-catch-up-livelock.md)
 - [A few listings at once stalled all signing at the coordinator](key-listings-stall-signing.md)
@@ -174,11 +241,12 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A burst of lookups of large messages cut the coordinator off from its parties](large-lookups-break-links.md)
 - [Steady lookups of large messages filled a thin link with answers that came too late](large-lookups-collapse.md)
 - [Lookups of large messages made a coordinator behind 100 Mbit/s lose its parties](large-lookups-silence-parties.md)
-- [After a failure, the SDK could take a far coordinator for a near one](far-coordinator-seems-near.md)
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](large-message-bounces-between-coordinators.md)
 - [A party behind a thin link did not finish fetching large policies](large-policy-thin-link.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](late-hand-over-follows-doubt.md)
+- [A journal that was mounted late was overwritten](late-mount-overwrites-journal.md)
 - [With too few parties, a listing was refused only after 5 s, and a batch by label after 1.8 s](late-refusals-about-keys.md)
+- [A thaw that had timed out arrived late, and undid a later freeze](late-thaw-undoes-later-freeze.md)
 - [With two cells that were both added later, one restored party was not enough](later-cells-need-four-restores.md)
 - [A lying party can have a stranded key confirmed, after cells have died while making keys](liar-confirms-stranded-key.md)
 - [One lying party could give a label to a key that was never confirmed](liar-revives-void-key.md)
@@ -194,13 +262,18 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One client's lookups stopped all signing at a coordinator](lookup-flood-shuts-others-out.md)
 - [A lookup of an ID in doubt gets `retry` until its stamp closes](lookup-in-doubt-never-ends.md)
 - [A lookup by ID that races the signature gets `message_needed`](lookup-races-publication.md)
-- [`message_needed` is taken back when a late publication reaches open seats](message-needed-taken-back.md)
 - [Lookups of old results could take every thread for disk work, ahead of the journal](lookups-take-every-disk-thread.md)
+- [Calls were late when links began to lose many packets](lossy-udp-makes-calls-late.md)
+- [A few lost batches made over one call in a hundred late](lost-batches-make-calls-late.md)
+- [Lost files of results kept their room, so the party dropped its copies](lost-files-keep-their-room.md)
 - [An ID whose key only an absent party had got a plain `retry` for ever](lost-key-retries-without-doubt.md)
+- [`policy init --lost` dropped an operator's caps](lost-policy-lifts-cap.md)
 - [The manual's cure for a lost policy switched a disabled key back on, and lifted the second approver](lost-policy-lifts-guards.md)
+- [`policy init --lost` could take a version below the one in force](lost-policy-takes-lower-version.md)
 - [With the transcripts lost at all seven parties, nothing said so](lost-transcripts-no-alarm.md)
 - [A returned signature was lost when its stamp closed while one of its signers was out of reach](lost-without-any-restart.md)
 - [A lookup was told that a message is no longer kept, while a signer had it](message-dropped-while-a-member-has-it.md)
+- [`message_needed` is taken back when a late publication reaches open seats](message-needed-taken-back.md)
 - [Operators who differed on two groups stopped a client's listings](mixed-policies-block-sdk-listing.md)
 - [Moving a token between two clients' files shut the second client out for good](moved-token-kills-file.md)
 - [A cancel says `never_signed`, and its repeat says `outcome_unknown`](never-signed-turns-unknown.md)
@@ -213,11 +286,10 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [During a handover from two cells, a listing left out keys that the one before it had returned](old-listing-omits-late-key.md)
 - [After a handover, the old epoch's second cell could go on to make keys](old-second-cell-never-closes.md)
 - [A coordinator could hide that a stored key is disabled, by repeating old vouchers](old-vouchers-hide-a-disabled-key.md)
+- [After one short cut, `/readyz` failed for five seconds while calls were quick](one-cut-keeps-gateway-out.md)
 - [An oversized batch on a stream sometimes got gRPC's own error](oversized-batch-gets-no-code.md)
 - [After restarts, a later cell's own stranded key stops its listings](own-stranded-key-stops-listing.md)
 - [An ID that was padded with spaces got a second signature](padded-id-signs-twice.md)
-- [A coordinator's uplink with a short queue could stay full after it had been too thin](full-uplink-never-recovers.md)
-- [Calls were late when links began to lose many packets](lossy-udp-makes-calls-late.md)
 - [After a thin spell, parity kept a coordinator's uplink full](parity-keeps-uplink-full.md)
 - [After a coordinator's pause, a paused seat passed for one that had ended](paused-seat-passes-for-ended.md)
 - [With `lib/pq`, a worker that was paused still locked a job](paused-worker-locks-job.md)
@@ -225,23 +297,31 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With `lib/pq` behind PgBouncer, one cancelled `SignJob` made other processes' jobs fail](pooler-keeps-cancelled-statement.md)
 - [A file that a power cut had left blank raised `storage_damaged` a day later](power-cut-false-damage-later.md)
 - [A power cut could bring back the mark of a restore](power-cut-revives-restored-mark.md)
+- [During a succession, `policy quarantine` took a run of the other epoch](quarantine-accepts-other-epochs-run.md)
 - [A quick rolling restart closed request IDs before they were signed](quick-roll-closes-fresh-ids.md)
 - [A signature whose ID was raced by another message was not stored by every party](raced-result-has-few-copies.md)
 - [A damaged page of signatures raised no alarm, even when a request needed it](read-damage-no-alarm.md)
 - [One failed read at a party's start made it invent a successor](read-error-invents-successor.md)
 - [An empty first cell whose second cell was removed gave confirmed labels new keys](rebuilt-first-cell-makes-second-key.md)
 - [A first cell that was rebuilt listed without a key that a create had returned](rebuilt-first-cell-omits-key.md)
+- [A repeated `keys export receive` signed a receipt for shares that were not on disk](receipt-for-unsynced-shares.md)
 - [A party with the least `memory` outgrew it on a sound disk](recent-ring-outgrows-memory.md)
 - [Refusals that reached no cell were not counted, so no alert fired for them](refusals-not-counted-no-page.md)
+- [The gate's build of a release failed now and then](release-lacks-a-module.md)
+- [A cell that was listed again signed with keys frozen in its absence](relisted-cell-signs-with-frozen-key.md)
 - [A first cell that ran without its volumes moved labels once they were mounted](remounted-cell-moves-labels.md)
 - [A removed cell would not start on the latest manifest](removed-cell-cannot-start.md)
 - [A removed cell went on giving stamps while no listed cell could sign](removed-cell-gives-stamps.md)
 - [A removed cell passed an empty one for whole, and a label got a second key](removed-cell-refills-with-stale-keys.md)
+- [A freeze succeeded without a removed cell that other coordinators still served](removed-cell-signs-after-freeze.md)
 - [A removed cell's stranded key kept an old backup from bringing the cluster back](removed-cell-stops-old-restore.md)
 - [A coordinator that was removed during a succession came back, and signed](removed-coordinator-returns-in-successor.md)
 - [A gateway that the successor had removed signed again in the old epoch](removed-gateway-signs-in-old-epoch.md)
+- [A removed token went on signing after a change to a gateway's tables](removed-token-outlives-new-tenant.md)
 - [A removed token signed new messages for up to ten seconds, on calls whose headers had come earlier](removed-token-still-signs.md)
 - [A repeated flag was silently dropped, so `policy await` confirmed a revocation that was not made](repeated-flag-revokes-less.md)
+- [Repeating one freeze while a cell was down used up the group's freezes](repeated-freeze-uses-up-limit.md)
+- [Replies about a derived key named neither its path nor the key that verifies](replies-hide-derived-key.md)
 - [A party filled its own volume with its reserve, and then signed nothing](reserve-fills-volume.md)
 - [Holders whose links to a coordinator were reset passed for ended](reset-holders-pass-for-ended.md)
 - [A stream that was refused in mid-upload could be reset before it was told why](reset-overtakes-refusal.md)
@@ -258,11 +338,15 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With two cells, a cell that was restored alone found no label](restore-one-cell-of-two.md)
 - [A restore that was interrupted and run again left labels and listings at `retry` for good](restore-run-twice-leaves-keys-unconfirmed.md)
 - [A restore did nothing for a party whose host had an old manifest](restore-uses-stale-manifest.md)
+- [A file of results that was put back was never served again](restored-file-of-results-stays-hidden.md)
+- [Parties on old disks could skip a restored party's freezes for good](restored-freeze-never-spreads.md)
 - [An old epoch that was restored forgot its successor, and a label got two keys](restored-old-epoch-forgets-successor.md)
 - [A party that could not write its results signed on, and said that all was well](results-unwritable-no-alarm.md)
+- [`succession check` called a backup sound that had lost its freezes](retire-check-ignores-freezes.md)
 - [`succession check` allowed the retirement although the successor's second cell had never run](retire-check-ignores-new-second-cell.md)
 - [`succession check` allowed the retirement while the old epoch's second cell was signing](retire-check-ignores-other-cells.md)
 - [With a void key in the old epoch, `succession check` could never pass](retire-check-never-passes-with-void-keys.md)
+- [`succession check` passed although no new party had a listed key](retire-check-passes-without-a-key.md)
 - [An unsigned ID got `retry` for as long as parties came and went](retry-never-ends-while-parties-come-and-go.md)
 - [A revocation in the old epoch, after the new policies were made, was not carried over](revocation-not-carried-over.md)
 - [After four operators denied a group, one party being down stopped the client's listings and turned `denied` into `retry`](revoked-group-blocks-listing.md)
@@ -272,55 +356,57 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Two client processes that stored rival successors at once could hide one](rivals-stored-at-once.md)
 - [A coordinator that ran through a rollback called a key unknown, unless it had heard all four parties](rollback-doubt-needs-all-four-heard.md)
 - [Three parties that returned set off a rush of refill, which made calls late](rush-of-refill-after-restarts.md)
-- [A few lost batches made over one call in a hundred late](lost-batches-make-calls-late.md)
 - [During a succession, `--safe-to-restart` passed for an old party that was one of the last four](safe-to-restart-ignores-old-epoch.md)
+- [The guards let the last disk with the keys go](safe-to-restart-with-keys-in-ram.md)
 - [SDK calls ran far past their deadline in a program that called faster than its cores could serve](sdk-calls-overrun-deadline.md)
 - [With the first name server silent, the SDK never connected](sdk-first-name-server-dead.md)
 - [After a stall of two seconds, an SDK client's thin uplink stayed jammed](sdk-long-stall-never-recovers.md)
 - [After its round trip grew, a quiet SDK client left every coordinator just before the answer came](sdk-stops-signing-after-reroute.md)
 - [After a second's outage, an SDK client whose uplink was two thirds full never signed again](sdk-uplink-never-recovers.md)
+- [A party that was sealed with Vault never started under the supplied unit](sealed-party-cannot-start-under-systemd.md)
+- [With a secret sealed by a KMS, every export of the audit's timer failed](sealed-secret-stops-audit-timer.md)
 - [Ordinary policy commands did without a client's approver, and did not say so](second-approver-replaces-first.md)
-- [A setting in two letter cases took its last value](setting-twice-in-other-case.md)
-- [`sqlstore` read digits in a standby's name as the number of standbys](standby-name-read-as-count.md)
-- [After one short cut, `/readyz` failed for five seconds while calls were quick](one-cut-keeps-gateway-out.md)
-- [A gRPC reply that was dropped unread came out as `INTERNAL`](dropped-reply-is-internal.md)
-- [Replies about a derived key named neither its path nor the key that verifies](replies-hide-derived-key.md)
 - [Starting the Solana approver a second time erased approvals from the running one's ledger](second-approver-start-erases-ledger.md)
 - [An empty second cell of a cluster's first revision gave confirmed labels new keys](second-cell-of-first-revision-passes-for-whole.md)
 - [A second `party drain` said that the party could be stopped, without looking](second-drain-checks-nothing.md)
+- [With three slow disks among the last four parties, the second sync made signing uneven](second-sync-slows-slow-disks.md)
+- [A setting in two letter cases took its last value](setting-twice-in-other-case.md)
+- [`keys deal` refused ordinary share files without naming the cause](share-file-refusals-miss-the-cause.md)
 - [Operators who signed one draft at once lost signatures](shared-draft-loses-signatures.md)
 - [`short_retention` stayed on after `results_quota` was raised](short-retention-outlasts-its-cure.md)
+- [A file of results that lost one byte hid up to a megabyte of signatures](shortened-file-hides-sound-pages.md)
+- [One odd job made `signBatch` call the later jobs `Invalid`, though they were signed](signbatch-calls-signed-jobs-invalid.md)
 - [A request for an ID that was signed and then cancelled got `cancelled`](signed-id-called-cancelled.md)
 - [With `lib/pq`, `SignJob` ignored its deadline while PostgreSQL was silent](signjob-hangs-on-silent-database.md)
+- [Damage deep in a file of results went unnoticed until a caller needed it](silent-damage-uses-up-copies.md)
 - [An export that the quota outran was reported as `rolled-back`](slow-export-looks-rolled-back.md)
+- [During a succession, a slow read of a key gave a signed ID `outcome_unknown`](slow-key-read-gives-outcome-unknown.md)
 - [The Solana approver could not start on a ledger of over 512 MB](solana-ledger-too-large-to-load.md)
 - [The Solana worker paid a finished job again once the node had pruned its history](solana-pays-again-after-pruning.md)
 - [The Solana worker paid twice when one status came from a node that was behind](solana-pays-twice-behind-a-lagging-node.md)
 - [A signature that only one party had was given, if no other could take a copy](sole-copy-is-given.md)
 - [Repeats of large requests could crowd the link to a signature's only holder](sole-copy-repeats-crowd-a-link.md)
-- [With three slow disks among the last four parties, the second sync made signing uneven](second-sync-slows-slow-disks.md)
-- [The guard let a disk go that others waited to copy from](guard-lets-last-copy-go.md)
-- [Results that were truncated raised no alarm](emptied-results-no-alarm.md)
-- [A party that started before its volume was mounted lost signatures](../missed-mounts.md)
-- [A journal that was mounted late was overwritten](late-mount-overwrites-journal.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](stale-address-hides-party.md)
 - [A `first-start` mark that kept coming back was taken without a word](stale-first-start-mark-unreported.md)
 - [Calls stayed late for a moment after one of the last four parties woke](stall-of-last-four-lingers.md)
 - [One party in a crash loop made the other six drop signatures that had just been returned](stamp-quota-loses-signatures.md)
+- [`sqlstore` read digits in a standby's name as the number of standbys](standby-name-read-as-count.md)
 - [A HAProxy that was short of CPU collapsed, and did not recover](starved-balancer-never-recovers.md)
 - [A drained party that was needed again could be stopped with shares in hand](starved-drain-leaves-doubt.md)
 - [The `label_clash` alarm showed a label and its group to anyone who could reach a coordinator](status-shows-label-to-stranger.md)
 - [`status` did not say that no key could be made, or which links were broken](status-silent-on-keys-and-links.md)
 - [A coordinator that was stopped as it started could end with an error](stop-at-start-ends-in-error.md)
+- [An interrupted `keys export receive` left shares in a hidden file](stopped-receive-leaves-hidden-shares.md)
+- [A stream can call a signature stored before it brings it](stored-comes-before-answer.md)
 - [A stream was told `stored` for signatures that only one party had](stored-for-refused-key.md)
 - [`SignJob` could not return a job's stored signature while the cluster was down](stored-job-needs-stamp.md)
-- [One create that was cut short stopped all listing, with all seven parties up](stranded-key-stops-listing-seven-up.md)
 - [One create that was cut short stopped all listing while a party was down](stranded-key-stops-listing.md)
-- [A stream can call a signature stored before it brings it](stored-comes-before-answer.md)
+- [One create that was cut short stopped all listing, with all seven parties up](stranded-key-stops-listing-seven-up.md)
 - [A stranger could write 5 MB a second into a coordinator's log](stranger-fills-log.md)
 - [A stranger's bad hand-overs held up every client's real ones](stranger-hand-overs-block-failover.md)
 - [A stranger's long request IDs stalled a coordinator](stranger-long-id-stalls-coordinator.md)
 - [One call by a stranger took a core of a coordinator for minutes](stranger-successor-burns-cores.md)
+- [A handover ended although the new policies lifted a cap](succession-lifts-cap-on-keys.md)
 - [A successor's backup was useless without one file that holds no key](successor-backup-lacks-ending.md)
 - [The old epoch called a key unknown that its successor had confirmed](successor-key-called-unknown.md)
 - [For a signed ID with a stray first character, the refusal suggested a new ID](suggested-id-signs-twice.md)
@@ -331,6 +417,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One client's bulk `transit/verify` stopped all signing at its gateway](transit-verify-starves-signing.md)
 - [Two revisions that each list a lower cell can stop all making and listing of keys](two-lower-cells-in-two-revisions.md)
 - [One revision that listed two lower cells stopped all making and listing of keys](two-lower-cells-stop-keys.md)
+- [The TypeScript client signed what a buffer held later](typescript-signs-reused-buffer.md)
 - [The TypeScript worker could not sign a message whose base64 reads as hex](typescript-worker-refused-as-hex.md)
 - [After a succession, the TypeScript worker could not finish a job that was begun before it](typescript-worker-stuck-after-succession.md)
 - [`--unfinished` was accepted after the handover had ended](unfinished-accepted-after-handover.md)
@@ -342,7 +429,9 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A party crashed when it could not list its results](unlisted-results-crash-party.md)
 - [After a failed listing, the next restart deleted that run's signatures](unlisted-results-expire-at-once.md)
 - [One failed listing of results/ at a start was never repeated](unlisted-results-for-good.md)
+- [A worker that listed another store's gateway could sign a job twice](unpinned-worker-signs-in-another-store.md)
 - [gRPC replies that were left unread were in no account and had no deadline](unread-replies-pass-memory.md)
+- [One unreadable file stopped all copying at a party](unreadable-file-stops-copying.md)
 - [`outcome_unknown` is said while the parties that hold the signature are up but not ready](unready-holder-not-awaited.md)
 - [During an upgrade from 0.3.0, the SDK could be told that signatures were stored when they were not](upgrade-sample-confirms-batch.md)
 - [Vault's `LIST transit/keys` got 503 for ever on an idle gateway with 60,000 keys](vault-list-never-fits.md)
@@ -350,5 +439,6 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`oncesig verify --key ID` said `valid` for a signature by another key](verify-trusts-hex-label.md)
 - [Many large calls for vouchers made signing late at other coordinators](vouchers-stall-signing.md)
 - [A successor that had lost its disks asked for a second handover, which gave its labels second keys](wiped-successor-told-to-hand-over-again.md)
+- [`keys create` brought in an import that all seven operators had withdrawn](withdrawn-import-gives-label-old-key.md)
 - [A lookup with the wrong message gets only `retry`](wrong-message-lookup-never-ends.md)
 - [A coordinator that had just started handed out a stamp with only four seats](young-coordinator-narrow-stamp.md)
