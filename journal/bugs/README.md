@@ -155,6 +155,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A first cell that was cut off from its own removal called new keys unknown](cut-off-cell-calls-key-unknown.md)
 - [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](cut-off-party-serves-revoked-client.md)
 - [The runbook's cure for `storage_damaged` dropped audit records, and made the party look rolled back](damaged-journal-cure-forks-the-audit.md)
+- [Damage to the end of a journal could raise `disk_failing` for a sound disk](damaged-journal-raises-disk-failing.md)
 - [When a worker's machine died, some of its jobs were locked for two hours](dead-worker-locks-its-jobs.md)
 - [`--safe-to-restart` said safe for a minute after transcripts were deleted](deleted-transcripts-pass-for-safe.md)
 - [When another program took the margin, a party deleted records far below its promised floor](deletes-below-floor.md)
