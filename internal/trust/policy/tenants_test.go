@@ -45,7 +45,8 @@ func TestASuccessorKeepsOnlyTheOwnersAndReadersOfFourPolicies(t *testing.T) {
 	if id := c.Client.ID(); gate.Owns(id, "c") || !gate.Owns(id, "b") || gate.MayLookUp(id, ident.Key{}, ident.Key{}, "c") == policy.Allowed {
 		t.Error("a party does not go by four policies")
 	}
-	for i, rights := range []policy.Tenancy{agreed, {Read: []string{"c"}}, {Own: []string{"c"}, MaxFreezes: 8}} {
+	for i, rights := range []policy.Tenancy{agreed, {Read: []string{"c"}}, {Own: []string{"c"}}} {
+		rights.MaxKeys, rights.MaxFreezes = agreed.MaxKeys, agreed.MaxFreezes
 		carried.Clients[0].Tenancy = rights
 		shown, err := policy.Sign(next.Manifest, next.Admins[0], 1, carried)
 		if err != nil || (gate.Upheld(shown) == nil) != (i == 0) {
