@@ -3,8 +3,9 @@
 //
 // It sets its own isolation level and synchronous_commit, and works behind a pooler in
 // session or transaction mode. It refuses a database that a crash could make forget a
-// commit, and sees for itself that the synchronous standbys have each one. It cannot know
-// which server a failover will choose: promote only a synchronous standby.
+// commit, and sees for itself that the synchronous standbys have each one. Promote only one
+// of those. If there were none, it refuses a promoted standby, and it always refuses a restored dump,
+// until you call [Store.AcceptLoss]. The row with an empty job is for that, so leave it in the table.
 //
 // A job whose ID is not ASCII needs a database and connections in UTF8, or a database in SQL_ASCII. A
 // call ends at its deadline even if the server is silent, but with lib/pq also set connect_timeout, or
@@ -30,7 +31,7 @@ import (
 // Schema makes the table, or brings that of an earlier release up to date. Run it once, or add
 // it to your migrations. Delete a row only when its job can never be taken up again.
 // Jobs are compared as bytes, so that the index is sound on a standby with another C library.
-const Schema = `DO $$ BEGIN
+const Schema = `DO $$ DECLARE marked regclass; BEGIN
 	PERFORM pg_advisory_xact_lock(hashtext('oncesig_jobs'));
 	IF to_regclass('oncesig_jobs') IS NULL THEN
 		CREATE TABLE IF NOT EXISTS oncesig_jobs (
@@ -43,6 +44,13 @@ const Schema = `DO $$ BEGIN
 	IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'oncesig_jobs'::regclass AND attname = 'earlier_request_ids') THEN
 		ALTER TABLE oncesig_jobs ADD IF NOT EXISTS earlier_request_ids text[] NOT NULL DEFAULT '{}';
 	END IF;
+	marked := to_regclass('oncesig_jobs');
+	IF NOT EXISTS (SELECT FROM oncesig_jobs WHERE job = '') THEN
+		BEGIN
+			INSERT INTO oncesig_jobs (job, digest, request_id, signature) VALUES ('', '', ` + durable.PresentMark + `, '') ON CONFLICT DO NOTHING;
+		EXCEPTION WHEN serialization_failure THEN NULL; /* another worker has just done so */
+		END;
+	END IF;
 END $$`
 
 // swap is one message, so the row is never locked while the server waits for a worker that may be
@@ -50,7 +58,7 @@ END $$`
 // The second transaction keeps a pooler from changing servers, and its
 // timeout frees the server of a worker that dies. Outside UTF8, drivers spell a name that is not ASCII
 // in different ways, so such a job is not begun.
-const swap = durable.Begin + `
+const swap = durable.Begin + `%[7]s
 INSERT INTO oncesig_jobs AS j (job, digest, request_id, signature) SELECT %[1]s, %[3]s, %[4]s, %[5]s
 WHERE %[6]t OR getdatabaseencoding() = 'SQL_ASCII' OR getdatabaseencoding() = 'UTF8' AND pg_client_encoding() = 'UTF8'
 	OR EXISTS (SELECT FROM oncesig_jobs WHERE job = %[1]s)
@@ -61,6 +69,13 @@ ON CONFLICT (job) DO UPDATE SET
 		THEN j.earlier_request_ids || j.request_id ELSE j.earlier_request_ids END;
 COMMIT;
 BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '5s'; SAVEPOINT reading`
+
+// guard keeps a durable.Mark in the row with an empty job.
+var guard = `INSERT INTO oncesig_jobs (job, digest, request_id, signature) SELECT '', '', '', ''
+WHERE NOT EXISTS (SELECT FROM oncesig_jobs WHERE job = '') ON CONFLICT DO NOTHING;` +
+	durable.Mark{Table: "oncesig_jobs", Column: "request_id", Type: "text", Row: "job = ''"}.Guard("false",
+		"oncesig_jobs was restored, or its standby promoted, and it may lack the latest jobs; go back to the server that has them, "+
+			"or stop whatever could send the lost jobs again, and call sqlstore's AcceptLoss")
 
 // A message of several statements takes no parameters, so its values are written in hex.
 // Text is then decoded as a parameter would be.
@@ -99,11 +114,19 @@ func (s *Store) Swap(ctx context.Context, job string, was client.RequestID, next
 	return s.swap(ctx, job, was, next)
 }
 
+// AcceptLoss has a store go on after a failover or a restore. A job that it has lost will be signed again if it is sent again.
+func (s *Store) AcceptLoss(ctx context.Context) error {
+	_, err := inSession(ctx, s.db, func(ctx context.Context, conn *sql.Conn) (sql.Result, error) {
+		return conn.ExecContext(ctx, durable.Begin+`UPDATE oncesig_jobs SET request_id = '' WHERE job = '';`+guard+commit)
+	})
+	return err
+}
+
 // swap sends its own BEGIN and COMMIT. A sql.Tx whose context ends would roll back
 // first and close its statement afterwards, when a pooler has given the server to another.
 func (s *Store) swap(ctx context.Context, job string, was client.RequestID, next client.JobState) (client.JobState, error) {
 	message := fmt.Sprintf(swap, textLiteral(job), textLiteral(was), bytesLiteral(next.Digest[:]), textLiteral(next.RequestID),
-		bytesLiteral(next.Signature), utf8.RuneCountInString(job) == len(job))
+		bytesLiteral(next.Signature), utf8.RuneCountInString(job) == len(job), guard)
 	return inSession(ctx, s.db, func(ctx context.Context, conn *sql.Conn) (state client.JobState, err error) {
 		if _, err = conn.ExecContext(ctx, message); err != nil {
 			return state, err

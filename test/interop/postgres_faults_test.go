@@ -17,7 +17,6 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/client/sqlstore"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -291,22 +290,6 @@ func TestJobsAreComparedAsBytes(t *testing.T) {
 	if collation != "C" {
 		t.Errorf("the collation is %q: %v", collation, err)
 	}
-}
-
-func TestAJobOutlivesAFailoverToAnAsynchronousStandby(t *testing.T) {
-	t.Parallel()
-	d := startPostgres(t)
-	primary := d.open("postgres", postgresPort)
-	d.copyForStandby(postgresPort) // it is cut off from here on
-	d.must(d.startSwap(t.Context(), primary, "job")())
-	d.crash()
-	d.must(os.Remove(d.dir + "/standby/standby.signal"))
-	d.launch(d.bin+"/postgres", "-h", "", "-k", d.dir, "-p", "2", "-D", "standby")
-	id, err := d.swap(d.open("postgres", 2), "job", "", "second")
-	if d.must(err); id != "first" {
-		err = fmt.Errorf("the job has the new request ID %q, so it would be signed again", id)
-	}
-	known.Bug(t, "job-lost-by-asynchronous-failover", err)
 }
 
 func (d *database) copyForStandby(port int) {

@@ -172,10 +172,12 @@ func mismatched(err error) Result {
 // storeFailed keeps the database's own words for the log, since they name its host and user.
 func storeFailed(err error) *service.Refusal {
 	why := "the gateway's log says why"
-	switch {
-	case errors.Is(err, store.ErrForeign):
-		why = store.ErrForeign.Error()
-	case errors.Is(err, gather.ErrBusy), errors.Is(err, context.DeadlineExceeded):
+	for _, known := range []error{store.ErrForeign, store.ErrLost, store.ErrDamaged} {
+		if errors.Is(err, known) {
+			why = known.Error()
+		}
+	}
+	if errors.Is(err, gather.ErrBusy) || errors.Is(err, context.DeadlineExceeded) {
 		why = "it is too slow"
 	}
 	return &service.Refusal{Code: service.Retry, Message: "the job store cannot be used now: " + why}

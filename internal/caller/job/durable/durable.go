@@ -1,7 +1,10 @@
 // Package durable is the SQL by which a store of jobs makes sure that PostgreSQL keeps its commits.
 package durable
 
-import "errors"
+import (
+	"errors"
+	"strings"
+)
 
 // Begin opens a transaction that commits synchronously; only remote_apply is stronger than its
 // setting. At a stricter level, workers that race for a job would fail instead of waiting.
@@ -20,6 +23,44 @@ var (
 	ErrNoFsync  = errors.New("PostgreSQL has fsync off, so after a power cut a job could be signed again")
 	ErrUnlogged = errors.New("the table of jobs is unlogged or temporary, so after a crash a job could be signed again")
 )
+
+// Mark is where a table of jobs notes which servers are sure to have all its commits. With synchronous
+// standbys, that is any with the same database and table. Otherwise it is the one server, with its port and timeline.
+// A promotion starts another timeline, and a restored dump has another table or database.
+type Mark struct {
+	Table, Column, Type string
+	Row                 string // an SQL condition
+}
+
+const (
+	replicated = `concat_ws(' ', (pg_control_system()).system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()), marked::oid)`
+	alone      = `concat_ws(' ', ` + replicated + `, left(pg_walfile_name(pg_current_wal_lsn()), 8), current_setting('port'))`
+	// PresentMark is an SQL expression, for the table whose regclass is in the variable marked.
+	PresentMark = `CASE current_setting('synchronous_standby_names') WHEN '' THEN ` + alone + ` ELSE ` + replicated + ` END`
+)
+
+// Lost is the SQLSTATE with which a guard fails.
+const Lost = "OS001"
+
+// Guard is a statement that fails with a message unless this is such a server, or if the row meets
+// the condition doubt. It keeps the mark up to date, and sets an empty one.
+func (m Mark) Guard(doubt, message string) string {
+	return `DO $$ DECLARE
+	marked regclass := '` + m.Table + `';
+	stored ` + m.Type + `;
+	present ` + m.Type + `;
+	doubted boolean;
+BEGIN
+	SELECT ` + m.Column + `, ` + doubt + ` INTO stored, doubted FROM ` + m.Table + ` WHERE ` + m.Row + `;
+	IF NOT FOUND OR pg_is_in_recovery() THEN RETURN; END IF;
+	present := ` + PresentMark + `;
+	IF stored = present AND NOT doubted THEN RETURN; END IF;
+	IF doubted OR stored NOT IN ('', ` + replicated + `::` + m.Type + `, ` + alone + `::` + m.Type + `) THEN
+		RAISE USING ERRCODE = '` + Lost + `', MESSAGE = '` + strings.ReplaceAll(message, "'", "''") + `';
+	END IF;
+	UPDATE ` + m.Table + ` SET ` + m.Column + ` = present WHERE ` + m.Row + ` AND ` + m.Column + ` = stored;
+END $$;`
+}
 
 // AwaitStandbys fails unless the synchronous standbys have all that was committed before it.
 // A commit whose wait for standbys is cancelled reports success, with only a warning that database/sql

@@ -2,45 +2,63 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/bbolt"
 	"golang.org/x/sys/unix"
 
 	"keelway.example/oncesig/internal/base/codec"
-	"keelway.example/oncesig/internal/host/disk"
 )
 
-// file is a bbolt database that the gateways of one machine share. bbolt lets only one
-// process have it open, so each transaction opens it anew.
+// file is a chain that the gateways of one machine share. They take turns under a lock, and each
+// transaction opens it anew, so that none goes on with a file that has been replaced or deleted.
 //
-// Its one bucket maps <namespace> 0 <name> to a record. No namespace is empty, so no job has identityKey.
+// It maps <namespace> 0 <name> to a record. No namespace is empty, so headKey comes before every job.
 type file struct {
 	path, id string
-	// damaged is the file as it was when bbolt last panicked. That may leak a mapping, so it is not opened again until it changes.
-	damaged atomic.Pointer[fileVersion]
+	locking  atomic.Bool // it is waiting for another process
+
+	turn      chan struct{} // held for a transaction, and guards the rest
+	seen      head          // as of this process's latest commit
+	unmoved   error         // why a file of the earlier format was not migrated
+	unmovedAt time.Time
 }
 
-type fileVersion struct{ size, modified int64 }
+func newFile(path, id string) *file { return &file{path: path, id: id, turn: make(chan struct{}, 1)} }
 
-var errDamagedFile = errors.New("the file of jobs is damaged")
-
-var (
-	bucketName  = []byte("jobs 1")
-	identityKey = []byte("\x00identity")
+const (
+	// longestField bounds what a damaged record can make a reader allocate.
+	longestField = 256
+	// pruneGap lets a gateway that waits for the lock wake up and take it.
+	pruneGap = 2 * time.Millisecond
 )
 
-// longestField bounds what a damaged record can make a reader allocate.
-const longestField = 256
+var headKey = []byte("\x00identity")
+
+// head is about the whole store.
+type head struct {
+	id       string
+	accepted uint64 // when its owner last accepted a loss, in Unix nanoseconds
+	changes  uint64 // how many transactions have changed a job since then
+	doubted  bool   // a gateway has seen it go back
+}
+
+func (h *head) fields(c *codec.Codec) {
+	c.String(&h.id, longestField)
+	codec.Uint(c, &h.accepted)
+	codec.Uint(c, &h.changes)
+	c.Bool(&h.doubted)
+}
+
+func (h *head) precedes(other *head) bool {
+	return h.accepted < other.accepted || h.accepted == other.accepted && h.changes < other.changes
+}
 
 type record struct {
 	Row
@@ -56,165 +74,205 @@ func (r *record) fields(c *codec.Codec) {
 	c.Bytes(&r.End, longestField)
 }
 
-// readRecord copies the value, which lasts only as long as its transaction.
-func readRecord(key, value []byte) (r record, _ error) {
-	size := max(len(value)-crc32.Size, 0)
-	if !bytes.Equal(value[size:], checksum(key, value[:size])) {
-		return r, errDamagedRow
-	}
-	if codec.Decode(bytes.Clone(value[:size]), r.fields) != nil || r.ID == "" {
-		return r, errDamagedRow
+func readRecord(body []byte) (r record, _ error) {
+	if codec.Decode(body, r.fields) != nil || r.ID == "" {
+		return r, ErrDamaged
 	}
 	return r, nil
 }
 
 func keyOf(namespace, name string) []byte { return []byte(namespace + "\x00" + name) }
 
-func (f *file) create(_ context.Context, id string) (string, error) {
-	err := f.transact(os.O_CREATE, func(tx *bbolt.Tx) (bool, error) {
-		jobs, err := tx.CreateBucketIfNotExists(bucketName)
-		if err != nil {
-			return false, err
-		}
-		if has := jobs.Get(identityKey); has != nil {
-			id = string(has)
-			return false, nil
-		}
-		return true, jobs.Put(identityKey, []byte(id))
-	})
-	if err != nil {
-		return "", err
+// offer stores a record if it replaces the job's present one, which has no ID if there is none. It returns the job's row.
+func (t *chain) offer(key []byte, next record, replaces func(*record) bool) (_ Row, changed bool, _ error) {
+	var r record
+	at, err := t.find(key)
+	if err == nil && bytes.Equal(at.key, key) {
+		r, err = readRecord(at.body)
 	}
-	return id, disk.SyncDir(filepath.Dir(f.path))
+	if err != nil || !replaces(&r) {
+		return r.Row, false, err
+	}
+	return next.Row, true, t.set(at, key, codec.Append(nil, next.fields))
 }
 
-func (f *file) swap(_ context.Context, writes []Write) ([]Row, error) {
-	rows := make([]Row, len(writes))
-	err := f.withJobs(func(jobs *bbolt.Bucket) (changed bool, _ error) {
-		now := uint64(time.Now().UnixMilli())
+func (f *file) create(ctx context.Context, id string) (string, error) {
+	return inTurn(ctx, f, os.O_CREATE, func(locked *os.File, size int64) (string, error) {
+		switch {
+		case size == 0:
+			return id, rebuild(locked, head{id: id}, func(adder) error { return nil })
+		case isLegacy(locked):
+			return legacyIdentity(locked)
+		}
+		return identityOf(f.path)
+	})
+}
+
+// identityOf commits nothing.
+func identityOf(path string) (string, error) {
+	h, err := inChain(path, func(t *chain) (head, error) {
+		h, err := t.head()
+		return h, cmp.Or(err, errEnough)
+	})
+	if errors.Is(err, errEnough) {
+		return h.id, nil
+	}
+	return "", err
+}
+
+var errEnough = errors.New("there is no need to read on")
+
+func (f *file) check(ctx context.Context) error {
+	_, err := inTurn(ctx, f, 0, func(locked *os.File, _ int64) ([]Row, error) {
+		if isLegacy(locked) { // which gateways of the earlier release may be using
+			return nil, f.checkLegacyIdentity(locked)
+		}
+		return withJobs(f, locked, func(*chain, *head) ([]Row, error) { return nil, nil })
+	})
+	return err
+}
+
+func (f *file) swap(ctx context.Context, writes []Write) ([]Row, error) {
+	return transact(ctx, f, func(t *chain, h *head) ([]Row, error) {
+		rows := make([]Row, len(writes))
+		now, before := uint64(time.Now().UnixMilli()), h.changes
 		for i := range writes {
 			w := &writes[i]
-			key := keyOf(w.namespace, w.Name)
-			r, err := findRecord(jobs, key)
-			if err == nil && w.replaces(&r.Row) {
-				r = record{w.Next, now}
-				value := codec.Append(nil, r.fields)
-				err = jobs.Put(key, append(value, checksum(key, value)...))
-				changed = true
-			}
+			row, changed, err := t.offer(keyOf(w.namespace, w.Name), record{w.Next, now}, func(r *record) bool { return w.replaces(&r.Row) })
 			if err != nil {
-				return false, err
+				return nil, err
 			}
-			rows[i] = r.Row
+			if rows[i] = row; changed {
+				h.changes = before + 1
+			}
 		}
-		return changed, nil
+		return rows, nil
 	})
-	return rows, err
 }
 
-func (f *file) prune(_ context.Context, namespace, after string, age time.Duration) (last string, deleted int, _ error) {
+func (f *file) prune(ctx context.Context, namespace, after string, age time.Duration) (string, int, error) {
+	type progress struct {
+		last    string
+		deleted int
+	}
+	time.Sleep(pruneGap)
 	cutoff := time.Now().Add(-age).UnixMilli()
 	prefix := keyOf(namespace, "")
-	err := f.withJobs(func(jobs *bbolt.Bucket) (bool, error) {
-		for range rowsInTransaction {
-			// A cursor may skip a key after a deletion, so each step seeks anew.
-			key, value := jobs.Cursor().Seek(keyOf(namespace, after+"\x00"))
-			if !bytes.HasPrefix(key, prefix) {
-				break
-			}
-			after = string(key[len(prefix):])
-			last = after
-			r, err := readRecord(key, value)
-			if err == nil && int64(r.written) <= cutoff {
-				err = jobs.Delete(key)
-				deleted++
-			}
-			if err != nil {
-				return false, err
+	p, err := transact(ctx, f, func(t *chain, _ *head) (p progress, _ error) {
+		kept, err := t.find(keyOf(namespace, after))
+		for n := 0; err == nil && n < rowsInTransaction && bytes.HasPrefix(kept.next, prefix); n++ {
+			p.last = string(kept.next[len(prefix):])
+			next, findErr := t.find(kept.next)
+			r, readErr := readRecord(next.body)
+			switch {
+			case findErr != nil || readErr != nil:
+				return p, cmp.Or(findErr, readErr)
+			case int64(r.written) > cutoff:
+				kept = next
+			default:
+				err = t.remove(&kept, next)
+				p.deleted++
 			}
 		}
-		return deleted > 0, nil
+		return p, err
 	})
-	return last, deleted, err
+	return p.last, p.deleted, err
 }
 
 func (f *file) close() {}
 
-func (f *file) withJobs(do func(*bbolt.Bucket) (changed bool, _ error)) error {
-	err := f.transact(0, func(tx *bbolt.Tx) (bool, error) {
-		jobs := tx.Bucket(bucketName)
-		if jobs == nil || string(jobs.Get(identityKey)) != f.id {
-			return false, ErrForeign
-		}
-		return do(jobs)
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", ErrForeign, err)
-	}
-	return err
+func transact[T any](ctx context.Context, f *file, do func(*chain, *head) (T, error)) (T, error) {
+	return inTurn(ctx, f, 0, func(locked *os.File, _ int64) (T, error) { return withJobs(f, locked, do) })
 }
 
-// transact returns once all that do has read or written is on disk.
-func (f *file) transact(flags int, do func(*bbolt.Tx) (changed bool, _ error)) error {
+// withJobs commits what do has done to the chain and its head, if the store is ours and has not gone back.
+func withJobs[T any](f *file, locked *os.File, do func(*chain, *head) (T, error)) (none T, _ error) {
+	if isLegacy(locked) {
+		return none, cmp.Or(f.migrate(locked), errReplaced)
+	}
+	var h head
+	result, err := inChain(f.path, func(t *chain) (result T, err error) {
+		if h, err = t.head(); err != nil {
+			return none, err
+		}
+		if h.id != f.id {
+			return none, ErrForeign
+		}
+		if h.doubted = h.doubted || h.precedes(&f.seen); !h.doubted {
+			if result, err = do(t, &h); err != nil {
+				return none, err
+			}
+		}
+		return result, t.setHead(h)
+	})
+	switch {
+	case err != nil:
+		return none, err
+	case h.doubted:
+		return none, ErrLost
+	}
+	f.seen = h
+	return result, nil
+}
+
+// errReplaced means that the path now names another file than the one that is locked.
+var errReplaced = errors.New("the file of jobs has been replaced")
+
+// inTurn runs do with the file locked. It returns by the time that ctx ends. Neither the lock nor
+// the disk can be interrupted, so it may leave do running, and later calls then wait for that.
+func inTurn[T any](ctx context.Context, f *file, flags int, do func(locked *os.File, size int64) (T, error)) (none T, _ error) {
+	var result T
+	done := make(chan error, 1)
+	select {
+	case f.turn <- struct{}{}:
+		go func() {
+			err := errReplaced
+			for errors.Is(err, errReplaced) {
+				err = f.whileLocked(ctx, flags, func(locked *os.File, size int64) (err error) {
+					result, err = do(locked, size)
+					return err
+				})
+			}
+			<-f.turn
+			done <- err
+		}()
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+	}
+	if f.locking.Load() {
+		return none, fmt.Errorf("another process holds the lock on %s; `lslocks` names it, and if it is paused, resume or end it: %w", f.path, ctx.Err())
+	}
+	return none, fmt.Errorf("%s is being migrated, or its disk is slow: %w", f.path, ctx.Err())
+}
+
+func (f *file) whileLocked(ctx context.Context, flags int, do func(locked *os.File, size int64) error) error {
 	locked, err := os.OpenFile(f.path, os.O_RDWR|flags, 0o600)
+	if flags == 0 && errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrForeign, err)
+	}
 	if err != nil {
 		return err
 	}
 	defer locked.Close()
-	// bbolt would poll for the lock every 50 ms. This waits in the kernel, and shares the lock with bbolt's descriptor.
-	if err := unix.Flock(int(locked.Fd()), unix.LOCK_EX); err != nil {
-		return err
-	}
-	defer func() { _ = unix.Flock(int(locked.Fd()), unix.LOCK_UN) }() // bbolt has done so, unless it panicked
-	info, err := locked.Stat()
+	f.locking.Store(true)
+	err = unix.Flock(int(locked.Fd()), unix.LOCK_EX)
+	f.locking.Store(false)
 	if err != nil {
 		return err
 	}
-	version := fileVersion{info.Size(), info.ModTime().UnixNano()}
-	if damaged := f.damaged.Load(); damaged != nil && *damaged == version {
-		return errDamagedFile
-	}
-	err = f.transactIn(locked, do)
-	if errors.Is(err, errDamagedFile) {
-		f.damaged.Store(&version)
-	}
-	return err
-}
-
-func (f *file) transactIn(locked *os.File, do func(*bbolt.Tx) (changed bool, _ error)) (err error) {
-	// A damaged file makes bbolt panic or fault, which must not end the calls that need no store.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	var shared *os.File
-	defer func() {
-		if recover() != nil {
-			_ = shared.Close() // it may be closed already
-			err = errDamagedFile
-		}
-	}()
-	db, err := bbolt.Open(f.path, 0, &bbolt.Options{OpenFile: func(string, int, os.FileMode) (*os.File, error) {
-		fd, err := unix.FcntlInt(locked.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-		shared = os.NewFile(uintptr(fd), f.path)
-		return shared, err
-	}})
-	if err != nil {
-		return fmt.Errorf("%s: %w", f.path, err)
-	}
-	defer db.Close()
-	if err := checkMetaPages(locked, db.Info().PageSize); err != nil {
+	held, err := locked.Stat()
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
-	tx, err := db.Begin(true)
-	if err != nil {
-		return err
+	if named, err := os.Stat(f.path); err != nil || !os.SameFile(held, named) {
+		return errReplaced
 	}
-	defer func() { _ = tx.Rollback() }() // it fails only after a commit
-	changed, err := do(tx)
-	switch {
-	case err != nil:
-		return err
-	case changed:
-		return tx.Commit()
+	if flags == 0 && held.Size() == 0 {
+		return ErrForeign
 	}
-	// A gateway that was killed within its commit may have left rows that can be read, and are not yet synced.
-	return db.Sync()
+	return do(locked, held.Size())
 }

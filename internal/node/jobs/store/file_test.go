@@ -2,12 +2,19 @@ package store
 
 import (
 	"bytes"
+	"compress/gzip"
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
-	"slices"
+	"reflect"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/caller/job"
@@ -15,12 +22,8 @@ import (
 
 var recordOfVersion1 = []byte("\x07" + strings.Repeat("d", 32) + strings.Repeat("k", 32) + "\x04path\x02id\x03end")
 
-func readSound(fields []byte) (record, error) {
-	return readRecord(nil, slices.Concat(fields, checksum(nil, fields)))
-}
-
 func TestARecordOfVersion1StillOpens(t *testing.T) {
-	r, err := readSound(recordOfVersion1)
+	r, err := readRecord(recordOfVersion1)
 	if err != nil || r.written != 7 || r.Digest[31] != 'd' || r.Key[0] != 'k' || r.Path != "path" || r.ID != "id" || string(r.End) != "end" {
 		t.Errorf("got %+v and %v", r, err)
 	}
@@ -30,49 +33,253 @@ func FuzzARecord(f *testing.F) {
 	f.Add(recordOfVersion1)
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, value []byte) {
-		r, err := readSound(value)
+		r, err := readRecord(value)
 		if err == nil && (r.ID == "" || !bytes.Equal(codec.Append(nil, r.fields), value)) {
 			t.Errorf("%x was read as %+v", value, r)
 		}
 	})
 }
 
-func TestAFlippedBitHidesAndChangesNoJob(t *testing.T) {
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
+// rig is a file whose jobs are as in testdata, which release 0.6.0 wrote and pruned.
+type rig struct {
+	*testing.T
+	*file
+}
+
+func newRig(t *testing.T) rig {
+	// These tests sync thousands of times.
+	dir, err := os.MkdirTemp("/dev/shm", "jobs") //nolint:usetesting // it must be in RAM
+	if err != nil {
+		dir = t.TempDir()
 	}
-	f := &file{path: filepath.Join(t.TempDir(), "jobs.db"), id: "ours"}
-	_, err := f.create(t.Context(), f.id)
-	must(err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	r := rig{t, newFile(filepath.Join(dir, "jobs #1?%+.db"), "ours")}
+	_, err = r.create(t.Context(), r.id)
+	r.must(err)
+	return r
+}
+
+func newLegacyRig(t *testing.T, jobs int) rig {
+	r := newRig(t)
+	packed, err := os.ReadFile(fmt.Sprintf("testdata/0.6.0-%d.db.gz", jobs))
+	r.must(err)
+	unpacking, err := gzip.NewReader(bytes.NewReader(packed))
+	r.must(err)
+	whole, err := io.ReadAll(unpacking)
+	r.must(err)
+	r.restore(whole)
+	r.id, err = r.create(t.Context(), "another")
+	r.must(errors.Join(err, r.check(t.Context())))
+	if !bytes.Equal(r.bytes(), whole) {
+		t.Fatal("making or checking the store changed it")
+	}
+	return r
+}
+
+func (r rig) must(err error) {
+	if r.Helper(); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r rig) bytes() []byte {
+	whole, err := os.ReadFile(r.path)
+	r.must(err)
+	return whole
+}
+
+// restore replaces the file, as if no gateway were running.
+func (r rig) restore(whole []byte) {
+	r.must(os.WriteFile(r.path, whole, 0o600))
+	r.seen, r.unmoved = head{}, nil
+}
+
+func payout(n int) Write {
+	w := Write{namespace: "n", Name: fmt.Sprint("payout-", n), Next: Row{State: job.State{Digest: [32]byte{1}, ID: fmt.Sprint("id-", n)}, Key: [32]byte{2}, Path: "é"}}
+	if n%5 > 0 {
+		w.Next.End = fmt.Appendf(nil, "%064d", n)
+	}
+	return w
+}
+
+func (r rig) add(from, to int) {
 	var writes []Write
-	for n := range 40 { // which fill several leaves
-		writes = append(writes, Write{namespace: "n", Name: fmt.Sprint("payout-", 10+n), Next: Row{State: job.State{ID: "stored-id"}}})
+	for n := from; n < to; n++ {
+		writes = append(writes, payout(n))
 	}
-	_, err = f.swap(t.Context(), writes)
-	must(err)
-	whole, err := os.ReadFile(f.path)
-	must(err)
-	places := []int{40, os.Getpagesize() + 40, bytes.Index(whole, []byte("stored-id"))}
-	for at := range whole {
-		if bytes.HasSuffix(whole[:at], []byte("payout-")) {
-			places = append(places, at)
+	_, err := r.swap(r.Context(), writes)
+	r.must(err)
+}
+
+// readable counts the jobs that are as they were written, and fails unless the others give an error.
+func (r rig) readable(jobs, atOnce int) (count int) {
+	r.Helper()
+	for first := 0; first < jobs; first += atOnce {
+		reads := make([]Write, atOnce)
+		for i := range reads {
+			reads[i] = Write{namespace: "n", Name: payout(first + i).Name}
 		}
-	}
-	for _, at := range places {
-		for _, bit := range []byte{0x20, 0x40} { // which move a name down, and up
-			damaged := bytes.Clone(whole)
-			damaged[at] ^= bit
-			must(os.WriteFile(f.path, damaged, 0o600))
-			f.damaged.Store(nil)
-			for _, w := range writes {
-				rows, err := f.swap(t.Context(), []Write{{namespace: "n", Name: w.Name}})
-				if err == nil && rows[0].ID != w.Next.ID {
-					t.Fatalf("with byte %d changed, %s has the ID %q", at, w.Name, rows[0].ID)
-				}
+		rows, _ := r.swap(r.Context(), reads)
+		for i, row := range rows {
+			if row.End = append([]byte(nil), row.End...); !reflect.DeepEqual(row, payout(first+i).Next) {
+				r.Fatalf("job %d is now %+v", first+i, row)
 			}
 		}
+		count += len(rows)
+	}
+	return count
+}
+
+// flipBits damages each byte at the start of a page, where its header and its pointers are, and some of the rest.
+func (r rig) flipBits(then func(at int)) {
+	whole := r.bytes()
+	for at := range len(bytes.TrimRight(whole, "\x00")) {
+		if at < 128 || at%pageSize < 32 || at%pageSize >= pageSize-12 || at%211 == 0 || at/128 == pageSize/128 {
+			damaged := bytes.Clone(whole)
+			damaged[at] ^= 1 << ((at + at/pageSize) % 8)
+			r.restore(damaged)
+			then(at)
+		}
+	}
+}
+
+func TestAFlippedBitHidesAndChangesNoJob(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.add(0, 60)
+	_, _, err := r.prune(t.Context(), "n", "", -time.Hour) // which leaves free pages
+	r.must(err)
+	r.add(0, 40)
+	refused := 0
+	r.flipBits(func(int) {
+		_, _ = r.swap(t.Context(), []Write{payout(100), payout(250), payout(999)})
+		if r.readable(40, 20) < 40 {
+			refused++
+		}
+	})
+	if refused < 200 {
+		t.Errorf("only %d flips were noticed", refused)
+	}
+}
+
+func TestACommitThatWasCutShortAndLostItsJournalHidesNoJob(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.add(0, 60)
+	before := r.bytes()
+	r.add(100, 160)
+	after := r.bytes()
+	for at := 0; at < len(before); at += pageSize {
+		torn := bytes.Clone(after)
+		copy(torn[at:at+pageSize], before[at:])
+		r.restore(torn)
+		r.readable(60, 1)
+	}
+}
+
+func TestEvenAReadWritesTheJournalAgain(t *testing.T) {
+	r := newRig(t)
+	r.add(0, 1)
+	r.must(os.Remove(r.path + "-journal"))
+	r.readable(1, 1)
+	if info, err := os.Stat(r.path + "-journal"); err != nil || info.Mode() != 0o600 {
+		t.Errorf("got %+v and %v", info, err)
+	}
+}
+
+func TestAcceptingALossKeepsEveryJobThatCanBeRead(t *testing.T) {
+	t.Parallel()
+	current := newRig(t)
+	current.add(0, 100)
+	for _, r := range []rig{current, newLegacyRig(t, 100)} {
+		whole := r.bytes()
+		if err := newFile(r.path, "another").acceptLoss(t.Context()); !errors.Is(err, ErrForeign) || !bytes.Equal(whole, r.bytes()) {
+			t.Fatalf("another's store gave %v", err)
+		}
+		r.restore(bytes.ReplaceAll(whole, []byte("id-99"), []byte("id-9X")))
+		if _, err := r.swap(t.Context(), []Write{payout(99)}); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("the damaged job gave %v", err)
+		}
+		r.must(r.acceptLoss(t.Context()))
+		r.add(99, 101)
+		if got := r.readable(101, 101); got != 101 {
+			t.Errorf("%d jobs can be read", got)
+		}
+	}
+	for at, whole := 0, current.bytes(); at < len(whole); at += pageSize {
+		damaged := bytes.Clone(whole)
+		damaged[at] ^= 1
+		current.restore(damaged)
+		current.must(current.acceptLoss(t.Context()))
+		if got := current.readable(101, 101); got != 101 {
+			t.Errorf("with byte %d damaged, %d jobs can be read", at, got)
+		}
+	}
+}
+
+func TestAFileOfVersion1IsMigratedWhole(t *testing.T) {
+	for _, jobs := range []int{0, 2, 100} {
+		for _, killed := range []bool{false, true} {
+			r := newLegacyRig(t, jobs)
+			waiting, err := os.OpenFile(r.path, os.O_RDWR, 0) // as a gateway of that release has it
+			r.must(errors.Join(err, os.Chmod(r.path, 0o660)))
+			if killed {
+				r.must(errors.Join(os.WriteFile(r.path+"-new", []byte("half"), 0o600), retireLegacy(waiting)))
+			}
+			r.add(jobs, jobs+1)
+			info, err := os.Stat(r.path)
+			r.must(err)
+			old, err := io.ReadAll(waiting)
+			r.must(err)
+			if usable := native.Uint32(old[legacyHeader:]) == legacyMagic; usable || r.readable(jobs+1, 1) != jobs+1 || info.Mode() != 0o660 {
+				t.Errorf("with %d jobs, the mode is %v, and the old file can be used: %v", jobs, info.Mode(), usable)
+			}
+			r.must(waiting.Close())
+		}
+	}
+}
+
+func TestADamagedFileOfVersion1IsNotMigratedInPart(t *testing.T) {
+	t.Parallel()
+	r := newLegacyRig(t, 100)
+	r.flipBits(func(int) { r.readable(100, 100) })
+}
+
+func TestAWaitForTheLockEndsAndSaysWhy(t *testing.T) {
+	r := newRig(t)
+	paused, err := os.Open(r.path)
+	r.must(errors.Join(err, unix.Flock(int(paused.Fd()), unix.LOCK_EX)))
+	for range 2 {
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() {
+			defer cancel()
+			for !r.locking.Load() {
+				time.Sleep(time.Millisecond)
+			}
+		}()
+		if err := r.check(ctx); !strings.Contains(fmt.Sprint(err), "another process holds the lock") {
+			t.Errorf("got %v", err)
+		}
+	}
+	r.must(paused.Close())
+	r.must(r.check(t.Context()))
+}
+
+func TestAJobWritesNoMoreAfterPruning(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.add(0, 20_000)
+	_, err := (&Store{db: r.file}).Prune(t.Context(), "n", -time.Hour)
+	r.must(err)
+	before := r.bytes()
+	r.add(0, 1)
+	after, changed := r.bytes(), 0
+	for at := 0; at < len(before); at += pageSize {
+		if !bytes.Equal(before[at:at+pageSize], after[at:at+pageSize]) {
+			changed++
+		}
+	}
+	if changed > 2 || len(after) != len(before) || bytes.Count(after, []byte("payout-")) > 2 {
+		t.Errorf("it wrote %d pages, or pruned jobs are left in the file", changed)
 	}
 }

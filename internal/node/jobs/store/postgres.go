@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"keelway.example/oncesig/internal/caller/job/durable"
 )
 
 // connections is how many transactions a gateway runs at once.
@@ -28,6 +30,7 @@ type postgres struct {
 	mu     sync.Mutex
 	idle   []*pgconn.PgConn
 	closed bool
+	seen   progress
 }
 
 // selected is the rows that one statement gave.
@@ -49,8 +52,40 @@ WHERE NOT EXISTS (SELECT`+identity+`); SELECT encode(name, 'escape')`+identity+`
 		return "", err
 	}
 	id = string(results[len(results)-1][0][0])
-	_, err = p.run(ctx, newQuery(id))
+	_, err = p.run(ctx, newQuery(id, progress{}))
 	return id, err
+}
+
+func (p *postgres) check(ctx context.Context) error {
+	_, err := p.swap(ctx, []Write{{namespace: "any"}})
+	return err
+}
+
+func (p *postgres) acceptLoss(ctx context.Context) error {
+	if err := p.check(ctx); !errors.Is(err, ErrLost) && err != nil {
+		return err
+	}
+	mark := markOf(p.id)
+	_, err := p.send(ctx, begin+`UPDATE `+table+` SET path = '', written = now() WHERE `+mark.Row+`;`+mark.Guard("false", "")+end)
+	return err
+}
+
+// furthest returns the latest of this process's commits.
+func (p *postgres) furthest() progress {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.seen
+}
+
+func (p *postgres) noteCommit(row [][]byte) error {
+	accepted, acceptedErr := strconv.ParseInt(string(row[0]), 10, 64)
+	transaction, err := strconv.ParseInt(string(row[1]), 10, 64)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if made := (progress{accepted, transaction}); slices.Compare(made[:], p.seen[:]) > 0 {
+		p.seen = made
+	}
+	return errors.Join(acceptedErr, err)
 }
 
 // swap needs another round only for a job that has several writes, of which the first changed nothing.
@@ -117,7 +152,7 @@ func (p *postgres) swapDistinct(ctx context.Context, writes []*Write) (map[*Writ
 // write returns the writes that changed nothing.
 func (p *postgres) write(ctx context.Context, inserts, updates []*Write) (lost []*Write, _ error) {
 	// Inserts go first. They may wait for another's update, but hold no row that an update waits for.
-	q := newQuery(p.id)
+	q := newQuery(p.id, p.furthest())
 	var statements [][]*Write
 	if len(inserts) > 0 {
 		q.insert(inserts)
@@ -130,6 +165,7 @@ func (p *postgres) write(ctx context.Context, inserts, updates []*Write) (lost [
 	if len(statements) == 0 {
 		return nil, nil
 	}
+	q.add(`SELECT `, acceptedAt, `, txid_current_if_assigned() FROM `, table, ` WHERE `, markOf(p.id).Row, `;`)
 	results, err := p.run(ctx, q)
 	if err != nil {
 		return nil, err
@@ -143,14 +179,17 @@ func (p *postgres) write(ctx context.Context, inserts, updates []*Write) (lost [
 			lost = append(lost, writes[place-1])
 		}
 	}
-	return lost, nil
+	if len(lost) == len(inserts)+len(updates) { // a crash may forget a transaction that changed nothing
+		return lost, nil
+	}
+	return lost, p.noteCommit(results[len(statements)][0])
 }
 
 func (p *postgres) read(ctx context.Context, writes []*Write) (map[*Write]Row, error) {
 	if len(writes) == 0 {
 		return nil, nil
 	}
-	q := newQuery(p.id)
+	q := newQuery(p.id, p.furthest())
 	q.read(writes)
 	results, err := p.run(ctx, q)
 	if err != nil {
@@ -167,7 +206,7 @@ func (p *postgres) read(ctx context.Context, writes []*Write) (map[*Write]Row, e
 }
 
 func (p *postgres) prune(ctx context.Context, namespace, after string, age time.Duration) (string, int, error) {
-	q := newQuery(p.id)
+	q := newQuery(p.id, p.furthest())
 	fmt.Fprintf(q, `WITH page AS (SELECT name FROM %[1]s WHERE namespace = %[2]s AND name > %[3]s AND %[4]s ORDER BY name LIMIT %[5]d),
 gone AS (DELETE FROM %[1]s WHERE namespace = %[2]s AND name = ANY (ARRAY(TABLE page)) AND written <= now() - make_interval(secs => %[6]f) RETURNING 1)
 SELECT (SELECT encode(name, 'hex') FROM page ORDER BY name DESC LIMIT 1), count(*) FROM gone;`,
@@ -185,8 +224,14 @@ SELECT (SELECT encode(name, 'hex') FROM page ORDER BY name DESC LIMIT 1), count(
 func (p *postgres) run(ctx context.Context, q *query) ([]selected, error) {
 	q.add(end)
 	results, err := p.send(ctx, q.String())
-	if refused, ok := errors.AsType[*pgconn.PgError](err); ok && refused.Code == undefinedTable {
-		return nil, ErrForeign
+	if refused, ok := errors.AsType[*pgconn.PgError](err); ok {
+		switch refused.Code {
+		case undefinedTable:
+			return nil, ErrForeign
+		case durable.Lost: // which only this process may have the means to see, and only for a while
+			_, err := p.send(ctx, begin+`UPDATE `+table+` SET path = 'lost' WHERE `+markOf(p.id).Row+` AND `+p.furthest().undone()+`; COMMIT`)
+			return nil, errors.Join(ErrLost, err)
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -5,8 +5,11 @@
 //
 // In PostgreSQL, oncesig_gateway_jobs has a row for each namespace and name. Text is kept as bytes.
 // earlier_request_ids has what request_id held before. The one row with no namespace has the store's
-// identity as its name. A file has the same, but for the earlier IDs, and each record ends in a CRC-32
-// of its key and itself. The name of the table or the bucket gives the version.
+// identity as its name, and a durable.Mark as its path. The name of the table gives the version.
+//
+// A file has the same, but for the earlier IDs. It is SQLite's, with user_version 2, a checksum on each page
+// and a journal beside it. Its one table has a key and a value for each job; chain.go and file.go have their
+// layouts. The first job or prune migrates a file of version 1, which was bbolt's.
 //
 // A job has the SHA-256 of its key, its path's length, its path and its message; its key and path; its
 // request ID; and an outcome, which is empty, a signature, or cancelled: and a word. The ID has ! for
@@ -52,6 +55,15 @@ const (
 // ErrForeign means that the database does not hold the store that the configuration names.
 var ErrForeign = errors.New("the database is empty, or is not the one that jobs.id names")
 
+const acceptLoss = "stop whatever could send the lost jobs again, and run `oncesig jobs accept-loss`"
+
+var (
+	// ErrLost means that the store may lack jobs that it has taken.
+	ErrLost = errors.New("the store was restored, or its standby promoted, and it may lack the latest jobs; go back to the one that has them, or " + acceptLoss)
+	// ErrDamaged means that some part of a file of jobs cannot be believed.
+	ErrDamaged = errors.New("the file of jobs is damaged; keep a copy, " + acceptLoss)
+)
+
 // Row is what is kept for one job. That of an unknown job has no ID.
 type Row struct {
 	job.State
@@ -78,6 +90,9 @@ func (w *Write) replaces(row *Row) bool {
 type database interface {
 	// create makes the store with this identity unless there is one, and returns the identity that it has.
 	create(ctx context.Context, id string) (string, error)
+	// check returns the error that a swap would, and changes no job.
+	check(ctx context.Context) error
+	acceptLoss(ctx context.Context) error
 	// swap makes each write atomically, and returns each job's row as it was at some time after that. All
 	// that it returns is durable, whoever wrote it. After an error, any of the writes may have been made.
 	swap(ctx context.Context, writes []Write) ([]Row, error)
@@ -104,7 +119,7 @@ func Open(cfg config.Jobs, log *slog.Logger) (*Store, error) {
 	s := &Store{id: cfg.ID, log: cmp.Or(log, slog.New(slog.DiscardHandler))}
 	s.queue = gather.Queue[Write, Row]{Serve: s.commit, Rounds: 1, Batch: rowsInTransaction, Gap: commitGap, Backlog: backlog, Stall: stall, Patience: patience}
 	if cfg.File != "" {
-		s.db = &file{path: cfg.File, id: cfg.ID}
+		s.db = newFile(cfg.File, cfg.ID)
 		return s, nil
 	}
 	db, err := newPostgres(cfg.Postgres, cfg.ID)
@@ -157,8 +172,17 @@ func Check(ctx context.Context, cfg config.Jobs) error {
 	defer s.Close()
 	ctx, cancel := context.WithTimeout(ctx, transactionLimit)
 	defer cancel()
-	_, err = s.db.swap(ctx, []Write{{namespace: "any"}})
-	return err
+	return s.db.check(ctx)
+}
+
+// AcceptLoss has a store that gives ErrLost or ErrDamaged go on with the jobs that it still has.
+func AcceptLoss(ctx context.Context, cfg config.Jobs) error {
+	s, err := Open(cfg, nil)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	return s.db.acceptLoss(ctx)
 }
 
 func (s *Store) commit(writes []Write) ([]Row, error) {

@@ -13,10 +13,32 @@ import (
 
 func init() {
 	command.Register("", func() *cobra.Command {
-		return command.Group("jobs", "Make and prune the store in which gateways keep jobs")
+		return command.Group("jobs", "Make, prune and recover the store in which gateways keep jobs")
 	})
 	command.Register("jobs", newJobsInitCmd)
 	command.Register("jobs", newJobsPruneCmd)
+	command.Register("jobs", newJobsAcceptLossCmd)
+}
+
+var errNoJobs = errors.New("the configuration has no [jobs] table")
+
+func newJobsAcceptLossCmd() *cobra.Command {
+	var cfg config.Coordinator
+	return command.WithConfig(&cfg, &cobra.Command{
+		Use:   "accept-loss --config FILE",
+		Short: "Go on with a job store that may have lost jobs",
+		Long: `Go on with a job store that was restored, promoted or damaged, and may have lost jobs.
+A file is rebuilt from the jobs that can still be read, so keep a copy of it first.
+
+A job that was lost is signed again if anyone sends it again. So first stop whatever
+could send one. Gateways may run meanwhile.`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cfg.Jobs == nil {
+				return errNoJobs
+			}
+			return store.AcceptLoss(cmd.Context(), *cfg.Jobs)
+		},
+	})
 }
 
 func newJobsInitCmd() *cobra.Command {
@@ -68,7 +90,7 @@ beyond which none of your queues or backups can. Gateways may run meanwhile.`,
 		case age.Duration <= 0:
 			return errors.New("--older-than must be above zero")
 		case cfg.Jobs == nil:
-			return errors.New("the configuration has no [jobs] table")
+			return errNoJobs
 		}
 		s, err := store.Open(*cfg.Jobs, nil)
 		if err != nil {
