@@ -16,7 +16,7 @@ A new user's first call, with a UUID as its request ID, got 400. To sign once, a
 | Where the store's identity is | In a row among the jobs, which every transaction looks for | A table of its own, or a check on connecting. Either would pass after `TRUNCATE`. |
 | Who makes the identity | `jobs init`, always at random | Taking it from the configuration. A deploy script would then turn an empty database into the old one. |
 | A revoked client | Any answer from the store alone waits for a fresh question to the parties, which callers share | Caching their word for a second would outlast `policy await`. Looking the request ID up proves nothing after a rollback. |
-| The embedded store | bbolt, opened for each transaction under a file lock | SQLite in pure Go shares a file by itself, but is a far larger thing to build and to trust. Not built. |
+| The embedded store | bbolt, opened for each transaction under a file lock | SQLite in pure Go shares a file by itself, but is a far larger thing to build and to trust. It has since [taken bbolt's place](job-file.md). |
 | How SQL is sent | One message for a transaction, with its values in hex | Parameters in a pipeline. They would save up to a fifth of the server's CPU, which goes to parsing. But a gateway that stopped between the statement and the commit would keep its rows locked. |
 | An approver | Refused with a job | An approval covers one request ID, so the gateway would have to call the approver for each. |
 

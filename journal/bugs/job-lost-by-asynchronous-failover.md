@@ -1,15 +1,17 @@
-# `SignJob` can sign a job twice after a failover to an asynchronous standby
+# A job could be signed twice after a failover to an asynchronous standby
 
 **Found by** a model, reading the journal.
 
-The promoted server lacks the job's last commits, so the next worker finds no row.
+The promoted server lacked the job's last commits, so the next worker or gateway found no row.
 
-**Why there is no fix.** That worker has the job's ID, key and message, an empty row and a healthy cluster. So has the first worker of a new job, which must sign. Only the cluster could tell them apart,
-and it remembers a name only under its stamp, which was in the lost row. Remembering bare names would not survive parties that are rolled back, which is why stamps exist.
+**Cause.** A store could not tell a server that has all its commits from a copy that may not.
 
-Nor can the first worker hold back. An asynchronous standby that is cut off, which is the one that loses commits, is not listed on the primary, and looks like no standby at all. Making the primary
-wait for a standby is `synchronous_standby_names`, and with that set [the store checks each commit](job-commit-cancelled-before-standby.md).
+**Fix.** The table has a mark, which every transaction checks first: the cluster, database and table, and unless there are synchronous standbys, the server's timeline and port. A promotion starts another timeline, and a restored dump has another table. The store then refuses every job until its owner runs `jobs accept-loss`, or calls `sqlstore`'s `AcceptLoss`. A gateway also remembers its own last commit, and marks a store that has gone back behind it.
 
-**Test.** `TestAJobOutlivesAFailoverToAnAsynchronousStandby` in `test/interop` shows it, and is expected to fail.
+Two stricter fixes lost. Refusing every server that could have a standby would refuse a stock PostgreSQL, and everyone would waive it. Stopping after every promotion would end the automatic failover of those who have synchronous standbys. So [some restores still pass](restored-job-store-signs-again.md).
 
-State: no fix
+**Cost.** Without synchronous standbys, a planned switchover or a change of port stops jobs too, until the loss is accepted. So does `pg_upgrade`. Each transaction has one more statement, and `oncesig_jobs` one more row. A table of 0.6.0 is guarded from its first use by this release.
+
+**Test.** `TestADatabaseThatMayHaveLostJobsWaitsForItsOwner` and `TestAGatewayThatSeesItsStoreGoBackStopsThemAll` in `test/interop`.
+
+State: fixed

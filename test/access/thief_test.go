@@ -43,7 +43,7 @@ func operator(l *dev.Layout, p ident.Party, args ...string) []string {
 
 // startGuarded has the fewest operators that bind name the approver, by the manual's commands.
 func startGuarded(t *testing.T) *guarded {
-	g, second := &guarded{cluster: start(t, dev.Plan{}), home: t.TempDir()}, fixture.Seeded(201).Client
+	g, second := &guarded{cluster: start(t, dev.Plan{Jobs: true}), home: t.TempDir()}, fixture.Seeded(201).Client
 	g.Must(errors.Join(second.Save(g.file("secret")), second.Public().Save(g.file("card")),
 		g.operators.Client.Public().Save(g.file("worker.card")), g.operators.Manifest.Save(g.file("manifest"))))
 	for p := ident.Party(4); p <= 7; p++ {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -18,7 +19,7 @@ import (
 
 func TestAGatewayCarriesApprovalsAndCancels(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}})
 	key, m := cluster.Keys[0], cluster.Cluster.Manifest
 	v := newTransitServer(newShell(t, cluster), cluster.Coordinators[0].URL(), cluster.Token)
 	risk, err := secret.NewClient(rand.Reader)

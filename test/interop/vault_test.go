@@ -16,7 +16,6 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/ops/dev"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -104,7 +103,7 @@ func byCommand(v transitServer) string {
 
 func TestVaultsClientsGetVaultsShapes(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}})
 	s := newShell(t, cluster)
 	s.needPackages(".")
 	theirs, ours := realVault(s, cluster), newTransitServer(s, cluster.Coordinators[0].URL(), cluster.Token)
@@ -165,7 +164,7 @@ var warnings = regexp.MustCompile(`"warnings":\["Endpoint replaced[^"]*"\]`)
 // Each program checks the server and its token, and prints the signature of "hi" that it got and verified.
 func TestVaultsClientsCheckAndSignInTheirOwnWays(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}})
 	key := cluster.Keys[0]
 	s := newShell(t, cluster)
 	s.needProgram("vault")
@@ -188,7 +187,7 @@ const debianPython = "/usr/bin/python3"
 
 func TestTransitSignsBatchesAndRefusesByName(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}})
 	key := cluster.Keys[0]
 	v, sign := newTransitServer(newShell(t, cluster), cluster.Coordinators[0].URL(), cluster.Token), "transit/sign/"+key.Label
 	var batch struct {
@@ -246,24 +245,6 @@ func TestTransitSignsBatchesAndRefusesByName(t *testing.T) {
 			t.Errorf("%s: got %d %.200s", name, status, reply)
 		}
 	}
-}
-
-func TestATransitRetryGetsTheSameSignature(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
-	key := cluster.Keys[0]
-	v := newTransitServer(newShell(t, cluster), cluster.Coordinators[0].URL(), cluster.Token)
-	var tries [2]struct{ Data struct{ Signature string } }
-	for i := range tries {
-		_, reply := v.call("POST", "transit/sign/"+key.Label, `{"input":"YQ=="}`)
-		cluster.Must(json.Unmarshal([]byte(reply), &tries[i]))
-		v.wantValid(key.ID, "a", strings.TrimPrefix(tries[i].Data.Signature, "vault:v1:"))
-	}
-	var fault error
-	if tries[0] != tries[1] {
-		fault = fmt.Errorf("one call got %v and %v", tries[0], tries[1])
-	}
-	known.Bug(t, "transit-retry-signs-again", fault)
 }
 
 func TestWithAStoreEveryGatewayGivesTransitOneSignature(t *testing.T) {

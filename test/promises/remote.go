@@ -32,7 +32,7 @@ func (r *remote) flags() {
 	list := func(name, usage string, into *[]string) {
 		flag.Func(name, usage, func(s string) error { *into = strings.Split(s, ","); return nil })
 	}
-	list("urls", "run no cluster, but record calls to this `list` of gateways, c1 first", &r.urls)
+	list("urls", "run no cluster, but record calls to this `list` of gateways with a job store, c1 first", &r.urls)
 	flag.Func("near", "with -urls: the coordinators at this site, a `list` such as c1,c2 (default all)", func(s string) (err error) {
 		r.near, err = parseNodes(s)
 		return err

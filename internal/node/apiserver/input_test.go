@@ -26,7 +26,7 @@ import (
 )
 
 func TestAnEmptyValueIsNotLeftOut(t *testing.T) {
-	r := newRig(t)
+	r := newRig(t, apitest.NewJobStore().In("ours"))
 	r.wantSignature(r.do("POST", "/v1/sign", `{"label":"first","message":""}`), nil) // so that the label is known
 	for _, empty := range []string{`""`, "null"} {
 		r.wantRefusal(r.do("POST", "/v1/keys", `{"labels":["ada"],"group":`+empty+`}`), 400, service.Invalid, "group")

@@ -120,6 +120,12 @@ func TestAGatewayWithNoStoreSaysWhatToSet(t *testing.T) {
 		r.wantRefusal(got, 400, service.Invalid, "job")
 		r.wantIn(got, "oncesig jobs init", "[jobs]")
 	}
+	for _, body := range []string{`{"input":""}`, `{"batch_input":[{"input":""}]}`} {
+		got := r.do("POST", "/v1/transit/sign/first", body)
+		if r.wantIn(got, "oncesig jobs init", "[jobs]"); got.status != 400 || r.Calls.Load() > 0 {
+			t.Errorf("Transit gave the status %d, after %d calls", got.status, r.Calls.Load())
+		}
+	}
 	if space := r.jobSpace(); space != "" {
 		t.Errorf("it has the job space %q", space)
 	}

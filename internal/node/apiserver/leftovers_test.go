@@ -224,7 +224,7 @@ func TestUnreadJSONRepliesStayOnTheirCallersAccount(t *testing.T) {
 }
 
 func TestARemovedTokenSignsNoBodyThatComesLater(t *testing.T) {
-	r := newRig(t)
+	r := newRig(t, apitest.NewJobStore().In("ours"))
 	bodies := map[string]string{"/v1/sign": r.signBody(r.id("x"), nil), "/v1/transit/sign/first": `{"input":"aGk="}`}
 	waiting := map[string]raw{}
 	for path, body := range bodies {

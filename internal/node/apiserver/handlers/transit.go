@@ -88,30 +88,14 @@ func (a forTransit) List(ctx context.Context, cursor string) (names []string, ne
 	return names, page.Next, nil
 }
 
+// Sign gives one key and message the same signature every time, as Vault does. That takes
+// a job store, and Vault's libraries retry by themselves, so it signs nothing without one.
 func (a forTransit) Sign(ctx context.Context, key ident.Key, messages [][]byte) ([]transit.Signed, error) {
 	p := admission.PassOf(ctx)
-	if g := a.gatewayOf(p.Caller); g != nil {
-		return a.signOnce(p, g, key, messages)
+	g := a.gatewayOf(p.Caller)
+	if g == nil {
+		return nil, noJobStore(p).Cause()
 	}
-	batch, id := &pb.SignBatchRequest{Requests: make([]*pb.SignRequest, len(messages))}, key.String()
-	for i, message := range messages {
-		batch.Requests[i] = &pb.SignRequest{Key: id, Message: message}
-	}
-	reply, err := a.SignBatch(ctx, batch)
-	if err != nil {
-		return nil, refusal.Of(err).Cause()
-	}
-	signed := make([]transit.Signed, len(messages))
-	for i, r := range reply.Results {
-		if signed[i] = (transit.Signed{RequestID: r.RequestId, Signature: r.Signature}); r.Refusal != nil {
-			signed[i].Err = (&refusal.Refusal{Body: r.Refusal}).Cause()
-		}
-	}
-	return signed, nil
-}
-
-// signOnce gives one key and message the same signature every time, as Vault does.
-func (a forTransit) signOnce(p *admission.Pass, g *jobs.Gateway, key ident.Key, messages [][]byte) ([]transit.Signed, error) {
 	if no := p.Charge(len(messages)); no != nil {
 		return nil, no.Cause()
 	}
