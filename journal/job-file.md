@@ -15,11 +15,12 @@ Model testers made the bbolt file [forget jobs](bugs/damaged-name-in-job-file-si
 
 ## Wrong guesses
 
-That the library's checksums would be enough. Its source showed these gaps:
+That the library's checksums would be enough. It has these gaps:
 
 | Gap | What covers it |
 |---|---|
 | One byte of the header turns the checksums off. | Each transaction checks that byte. |
+| A new file's pages get no sum until its header is written. Small tests passed, and a migration of 200,000 jobs on real processes did not. | The empty table is committed first. |
 | A sum covers no page number or version, so a stale page passes. A lost journal leaves such pages. | Each entry names the next key, so absence has to be shown. |
 | A page that is rolled back from the journal gets a new sum, damage and all. | Each entry has its own checksum. |
 | A commit whose last sync failed can be read, while the journal on disk would undo it. | Every transaction writes. |

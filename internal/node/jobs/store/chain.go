@@ -37,9 +37,9 @@ const (
 	// readable while its journal on disk would still undo it, and only writing that again makes it durable.
 	journaled = `PRAGMA journal_mode = PERSIST; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
 BEGIN IMMEDIATE; PRAGMA user_version = 2`
-	// unjournaled begins a new file, which its maker syncs.
+	// unjournaled begins a new file, which its maker syncs. No page gets a checksum until a first commit has written the header.
 	unjournaled = `PRAGMA page_size = 4096; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
-BEGIN IMMEDIATE; PRAGMA user_version = 2; CREATE TABLE jobs (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID`
+CREATE TABLE jobs (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID; PRAGMA user_version = 2; BEGIN IMMEDIATE`
 )
 
 // inChain returns once all that do has read or written is on disk.

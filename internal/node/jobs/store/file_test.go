@@ -269,6 +269,7 @@ func TestAJobWritesNoMoreAfterPruning(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	r.add(0, 20_000)
+	r.must(r.acceptLoss(t.Context())) // a new file of this size does not fit in SQLite's cache
 	_, err := (&Store{db: r.file}).Prune(t.Context(), "n", -time.Hour)
 	r.must(err)
 	before := r.bytes()
