@@ -31,6 +31,7 @@ const (
 	FreezeFetch                     // After; Records, Last and More
 	FreezeSum                       // nothing; Digest and Signature
 	FreezeCarried                   // the Party of a successor, with its sum's Digest and Signature; nothing
+	FreezeVouch                     // a revision, in After; nothing, if no freeze has passed the party's cell over up to that one
 )
 
 // FreezeCall asks a party to take one step.
@@ -64,6 +65,21 @@ func (m *FreezeCall) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Party)
 	c.Fixed(m.Digest[:])
 	c.Fixed(m.Signature[:])
+}
+
+// FreezeQuota is the most that one node's unanswered calls may cost at a party (rule 33).
+const FreezeQuota = 3 << 20
+
+// Cost is the bytes that a party holds until it has answered the call.
+func (m *FreezeCall) Cost() int {
+	cost := 4<<10 + 2*len(m.Request)
+	for _, r := range m.Records {
+		cost += 2 * len(r)
+	}
+	if m.Step == FreezeFetch {
+		cost += 2 << 20
+	}
+	return cost
 }
 
 func freezeRecords(c *codec.Codec, records *[][]byte) {
