@@ -1,5 +1,7 @@
 # The file of jobs is SQLite's, with a chain of its own
 
+**Stands.**
+
 ## The problem
 
 Model testers made the bbolt file [forget jobs](bugs/damaged-name-in-job-file-signs-again.md), [undo a cancel](bugs/file-store-trusts-failed-sync.md), [kill its gateway](bugs/damaged-job-file-kills-gateway.md) and [slow down for good](bugs/prune-makes-file-store-slow.md). bbolt checks no page, and reads all its free pages whenever it is opened.
