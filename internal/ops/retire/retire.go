@@ -16,13 +16,13 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/party"
-	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -269,13 +269,13 @@ func (s *side) exported(ctx context.Context, path string) error {
 	return err
 }
 
-// quiet goes by the last write to the journal or the results.
+// quiet goes by the last write to the results. The journal also grows with each operator's change of policy.
 func (s *side) quiet(keep *time.Duration, now time.Time) error {
 	if keep == nil {
 		keep = new(cmp.Or(s.cfg.Retention.Duration, party.DefaultTuning(config.DefaultPool).Retention))
 	}
 	var last write
-	if err := cmp.Or(s.seek(&last, journal.Dir, 0), s.seek(&last, results.Dir, 0)); err != nil {
+	if err := cmp.Or(disk.CheckVolume(s.cfg.DataDir, s.cfg.VolumeNote()), disk.CheckMounts(s.cfg.DataDir, results.Dir), s.seek(&last, results.Dir, 0)); err != nil {
 		return fmt.Errorf("when it last signed cannot be told: %w", err)
 	}
 	if until := last.at.Add(*keep); until.After(now) {
@@ -322,5 +322,5 @@ func (s *side) seek(last *write, name string, depth int) error {
 
 // upkeep reports whether a party writes that file while it signs nothing.
 func upkeep(name string) bool {
-	return name == journal.MarkName || filepath.Base(name) == space.Anchor || filepath.Ext(name) == ".age" || filepath.Ext(name) == ".idx"
+	return filepath.Base(name) == space.Anchor || filepath.Ext(name) == ".age" || filepath.Ext(name) == ".idx"
 }

@@ -6,9 +6,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -45,7 +47,7 @@ func TestARecentSignatureIsSeenThroughLinks(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for _, link := range []string{"journal", "results", "results/1.log"} {
+	for _, link := range []string{"results", "results/1.log"} {
 		s, volume, keep := new(side), t.TempDir(), time.Hour
 		s.cfg.DataDir = t.TempDir()
 		file, target := filepath.Join(volume, "1.log"), volume
@@ -84,5 +86,22 @@ func TestAnOldKeyMayHaveLostItsLabelButNotGainedAnother(t *testing.T) {
 	}
 	if inherits(listOf(), listOf(old...)) == nil {
 		t.Error("a key that is absent passes")
+	}
+}
+
+func TestAWriteToTheJournalIsNoSignature(t *testing.T) {
+	s := new(side)
+	s.cfg.DataDir = t.TempDir()
+	if err := os.CopyFS(s.cfg.DataDir, fstest.MapFS{"journal/1.log": {}}); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.quiet(new(time.Hour), time.Now()); err != nil {
+		t.Error(err)
+	}
+	if err := os.CopyFS(s.cfg.DataDir, fstest.MapFS{disk.MountsName: {Data: []byte(`[{"dir":"results","path":"/","mount_point":true}]`)}}); err != nil {
+		t.Fatal(err)
+	}
+	if err := s.quiet(new(time.Hour), time.Now()); !errors.Is(err, disk.ErrUnmounted) {
+		t.Errorf("without the volume of results: %v", err)
 	}
 }
