@@ -40,6 +40,6 @@ The first start raises `rolled_back` only if another node remembers the journal,
 | Have peers notice that a journal is another one | It is an alarm after the loss, and only if a peer stayed up. |
 | **Keep the same kind of list beside the secret** | Kept. It names no device, so a wiped or new volume passes. `doctor`, `backup export` and `backup restore` read it too. |
 
-**What is left.** A party cannot know of a volume that it has never started with, and [may be unable to write the note](bugs/unnoted-volume-passes-for-new.md).
+**What is left.** A party cannot know of a volume that it has never started with. One that [cannot write the note](bugs/unnoted-volume-passes-for-new.md) does not start.
 
 **Tests.** `TestSignaturesOutlastStartsWithoutTheirDataDirectory` in `test/e2e`, and `TestAStartNeedsTheVolumeBeneathItsDataDirectory` in `internal/host/disk`.

@@ -37,6 +37,9 @@ spec:
         - name: party
           image: oncesig
           args: [party, --config, /etc/oncesig/party.toml]
+          env:
+            # No pod starts without its volumes.
+            - {name: ONCESIG_MOUNTS_AWAITED, value: "1"}
           ports:
             - {name: peers-tcp, containerPort: 7400, protocol: TCP}
             - {name: peers-udp, containerPort: 7400, protocol: UDP}

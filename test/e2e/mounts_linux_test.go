@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/testing/testcluster"
@@ -16,6 +17,30 @@ import (
 func TestSignaturesOutlastStartsWithoutTheirVolume(t *testing.T) { missMounts(t, results.Dir) }
 
 func TestSignaturesOutlastStartsWithoutTheirDataDirectory(t *testing.T) { missMounts(t, ".") }
+
+func TestAPartyThatCannotRememberItsVolumeDoesNotStart(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	n, notes := c.Party(1), c.file("notes") // which does not exist, since root may write in any that does
+	c.Stop(n)
+	err := syscall.Mount(t.TempDir(), n.DataDir, "", syscall.MS_BIND, "")
+	if errors.Is(err, syscall.EPERM) {
+		t.Skip("mounting takes root")
+	}
+	c.Must(err)
+	t.Cleanup(func() { _ = syscall.Unmount(n.DataDir, syscall.MNT_DETACH) })
+	var cfg config.Party
+	c.Must(config.Load(n.Config, &cfg))
+	cfg.VolumeNoteAt = filepath.Join(notes, "note")
+	c.Must(config.Save(n.Config, &cfg))
+	c.refusesToStart(n, "set volume_note")
+
+	c.Must(os.Mkdir(notes, 0o700))
+	c.Start(n)
+	c.AwaitReady(n)
+	c.Kill(n)
+	c.Must(syscall.Unmount(n.DataDir, syscall.MNT_DETACH))
+	c.refusesToStart(n, "its volume is not mounted")
+}
 
 // missMounts kills every party with a signature in its log, and starts it before the volume of a directory is mounted.
 func missMounts(t *testing.T, dir string) {

@@ -1,8 +1,12 @@
 package disk
 
 import (
+	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
+
+	"github.com/prometheus/procfs"
 )
 
 // A data directory cannot remember the volumes beneath it, since its list would be away with them.
@@ -32,7 +36,17 @@ func (d *Dir) NoteVolume(note string) error {
 			mounts = append(mounts, m)
 		}
 	}
+	if len(mounts) > 0 && t.inRAM(own) && !t.inRAM(realName(d.root)) {
+		return fmt.Errorf("%s would not outlast a reboot", note)
+	}
 	return list.write(mounts)
+}
+
+func (t table) inRAM(name string) bool {
+	device := t.place("/" + name).device
+	return slices.ContainsFunc(t, func(m *procfs.MountInfo) bool {
+		return m.MajorMinorVer == device && (m.FSType == "tmpfs" || m.FSType == "ramfs")
+	})
 }
 
 func noteAt(file string) mountList { return mountList{base: "/", file: file} }

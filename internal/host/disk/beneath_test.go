@@ -5,8 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 func (m *machine) note() string { return filepath.Join(m.base, "etc", "note") }
@@ -89,16 +87,12 @@ func TestNothingIsWrittenOnceTheVolumeBeneathHasGone(t *testing.T) {
 	}
 }
 
-func TestAVolumeIsMissedEvenIfNoNoteCanBeWritten(t *testing.T) {
-	m := newMachine(t) // with no directory for the note, since root may write in any
+func TestANoteInRAMWillNotDo(t *testing.T) {
+	m := newMachine(t, "etc")
+	m.mount("ram", "/", "etc")
+	m.mounts[0].FSType = "tmpfs"
 	m.mount("disk", "/", "my data")
 	if open(t, m.root).NoteVolume(m.note()) == nil {
-		t.Fatal("the note was written")
+		t.Error("after a reboot, the bare mount point would pass for a new disk")
 	}
-	m.mounts = nil
-	var fault error
-	if CheckVolume(m.root, m.note()) == nil {
-		fault = errors.New("the bare mount point passes for a new disk")
-	}
-	known.Bug(t, "unnoted-volume-passes-for-new", fault)
 }

@@ -2,6 +2,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -47,6 +48,8 @@ type Party struct {
 	Cell    ident.Cell `toml:"cell,omitempty"`
 	Policy  string     `toml:"policy"`
 	DataDir string     `toml:"data_dir"`
+	// VolumeNoteAt takes the place of the default [Party.VolumeNote].
+	VolumeNoteAt string `toml:"volume_note,omitempty"`
 	// Listen defaults to this party's address in the manifest.
 	Listen string `toml:"listen,omitempty"`
 
@@ -64,7 +67,9 @@ type Party struct {
 }
 
 // VolumeNote is the file that remembers which volume the data directory lies on. Cells may share a secret.
-func (p *Party) VolumeNote() string { return fmt.Sprintf("%s.cell%d.mounts.v1.json", p.Secret, p.Cell) }
+func (p *Party) VolumeNote() string {
+	return cmp.Or(p.VolumeNoteAt, fmt.Sprintf("%s.cell%d.mounts.v1.json", p.Secret, p.Cell))
+}
 
 // Coordinator configures `oncesig coordinator`.
 type Coordinator struct {
@@ -123,7 +128,9 @@ type File interface {
 
 func (n *Node) paths() []*string { return []*string{&n.Manifest, &n.Secret} }
 
-func (p *Party) paths() []*string { return append(p.Node.paths(), &p.Policy, &p.DataDir) }
+func (p *Party) paths() []*string {
+	return append(p.Node.paths(), &p.Policy, &p.DataDir, &p.VolumeNoteAt)
+}
 
 func (c *Coordinator) paths() []*string {
 	paths := append(c.Node.paths(), &c.TLSCert, &c.TLSKey, &c.Client, &c.TokenFile)

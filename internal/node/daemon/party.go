@@ -80,9 +80,8 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 		return err
 	}
 	defer dir.Close()
-	// systemd and Kubernetes keep the secret's directory read-only, and wait for the volume themselves.
-	if err := dir.NoteVolume(cfg.VolumeNote()); err != nil {
-		log.Info("cannot remember the volume of data_dir, so whatever starts this party must wait for that mount", "err", err)
+	if err := noteVolume(dir, cfg); err != nil {
+		return err
 	}
 	if err := moveFirstStart(cfg, setup.Manifest, dir); err != nil {
 		return err
