@@ -1,14 +1,17 @@
 package party
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/peers/relay"
 	"keelway.example/oncesig/internal/protocol/status"
@@ -40,6 +43,7 @@ type policies struct {
 type keeping struct {
 	busy, behind bool
 	err          error // of the last write
+	written      *space.Copy
 }
 
 // snapshot is what a file should hold now. A job calls text, and a step calls synced once that is on disk.
@@ -55,17 +59,41 @@ func (p *Party) keep(k *keeping, name string, take func() snapshot) {
 	}
 	k.busy = true
 	now, disk := take(), p.policies.disk
+	written := &space.Copy{Name: name}
+	written.Mend = func() bool {
+		current := k.written == written
+		if current {
+			p.keep(k, name, take)
+		}
+		return current
+	}
+	k.written = nil
 	var err error
-	p.host.Work(host.IO, func() { err = disk.Replace(name, now.text()) }, func() {
+	p.host.Work(host.IO, func() {
+		text := now.text()
+		written.Sum, err = sha256.Sum256(text), disk.Replace(name, text)
+	}, func() {
 		if k.busy, k.err = false, err; err != nil {
 			p.host.Log().Warn("a copy of a signed file cannot be written", "file", name, "error", err)
 			p.host.After(5*time.Second, func() { p.keep(k, name, take) })
 			return
 		}
+		k.written = written
 		if now.synced(); k.behind {
 			p.keep(k, name, take)
 		}
 	})
+}
+
+func (ps *policies) kept() []keeping { return append(ps.copies[:], ps.manifests) }
+
+func (ps *policies) written() (copies []*space.Copy) {
+	for _, k := range ps.kept() {
+		if k.written != nil {
+			copies = append(copies, k.written)
+		}
+	}
+	return copies
 }
 
 func policyFile(p ident.Party) string { return fmt.Sprintf("policies/%d", p) }
@@ -158,6 +186,9 @@ func (p *Party) adoptPolicy(signed *policy.Signed) {
 func (p *Party) Acknowledge(fresh policy.Challenge) []byte {
 	held := p.policies.synced
 	held.Succeeded, held.Awaiting, held.Blank = p.keys.Succeeded(), p.keys.Unended(), p.keys.Blank()
+	held.Blank = held.Blank || slices.ContainsFunc(p.unstored(), func(gap status.Gap) bool {
+		return gap.State == status.Unsaved && (gap.Of == status.Keys || gap.Of == status.Freezes)
+	})
 	return held.Acknowledge(p.cfg.Secret, p.self.Cell, fresh)
 }
 

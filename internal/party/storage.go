@@ -22,7 +22,8 @@ func (p *Party) openStores(jobs *space.Jobs, d *space.Faults, box *seal.Box) {
 	p.space = space.Keep(space.Config{
 		Host: jobs, Disk: d, Journal: p.journal, Results: p.results, JournalQuota: t.JournalQuota, Retention: t.Retention,
 		ReserveDir: reserve.Dir, ReserveBytes: func() int64 { return p.reserve.Bytes() },
-		Raise: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
+		Copies: p.policies.written,
+		Raise:  func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 	})
 }
 

@@ -42,7 +42,7 @@ func (p *Party) unsaved() string {
 }
 
 func (ps *policies) unstored() []status.Gap {
-	for _, k := range append(ps.copies[:], ps.manifests) {
+	for _, k := range ps.kept() {
 		if k.busy || k.err != nil {
 			return status.Unwritten(status.Policies, k.err)
 		}

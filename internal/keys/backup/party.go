@@ -12,6 +12,9 @@ import (
 
 // Holding is the transcripts that a party's data directory has or has had, and its freezes. The zero value has none.
 type Holding struct {
+	// Confirmed counts the transcripts that it does not call unconfirmed.
+	Confirmed uint64
+
 	runs   *spill.Sorter
 	reader *store.Reader
 
@@ -74,6 +77,9 @@ func holdingOf(party *store.Reader, wanted func(store.Kept) bool) Holding {
 	for k := range party.Runs {
 		if wanted(k) {
 			h.add(owned{id: k.ID, standing: standingOf(k), lost: k.Lost})
+		}
+		if standingOf(k) != unconfirmed {
+			h.Confirmed++
 		}
 	}
 	return h

@@ -206,7 +206,7 @@ func (st *Store) Notice(done func()) {
 				st.lose(r, fs.ErrNotExist)
 			}
 		}
-		if logLost && len(st.segments) > 0 {
+		if logLost {
 			st.doubtful = true
 			st.rescrub()
 		}

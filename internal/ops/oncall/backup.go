@@ -1,6 +1,7 @@
 package oncall
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,14 +49,23 @@ type Holding struct {
 func AskHolding(ctx context.Context, o backup.Operator, cfg *config.Party) *Holding {
 	h := &Holding{operator: o, cfg: cfg}
 	h.Party, h.err = KeysHeld(ctx, Admin(cfg.Admin), ident.Peer{Cell: o.Cell, Party: o.Secret.Number})
-	// A damaged log matters only if it hides something.
 	var unread error
-	if h.stored, unread = o.Survey(os.DirFS(cfg.DataDir)); h.err == nil && h.stored.Len() < h.Party.KeyTranscripts {
-		h.err = errors.Join(fmt.Errorf("%s shows only %d of the party's %d transcripts", cfg.DataDir, h.stored.Len(), h.Party.KeyTranscripts), unread)
+	h.stored, unread = o.Survey(os.DirFS(cfg.DataDir))
+	if h.err != nil {
+		return h
 	}
-	if h.err == nil && h.stored.Freezes() < h.Party.Freezes {
-		h.err = fmt.Errorf("%s shows only %d of the party's %d freezes (docs/runbook.md#storage_damaged)", cfg.DataDir, h.stored.Freezes(), h.Party.Freezes)
+	// A damaged log matters only if it hides something.
+	shows := func(shown, held uint64, what string) error {
+		if shown >= held {
+			return nil
+		}
+		return errors.Join(fmt.Errorf("%s shows only %d of the party's %d %s; if its files are damaged, restart it", cfg.DataDir, shown, held, what), unread)
 	}
+	h.err = cmp.Or(
+		shows(uint64(h.stored.Len()), uint64(h.Party.KeyTranscripts), "transcripts"),
+		shows(h.stored.Confirmed, h.Party.ConfirmedTranscripts, "confirmations of keys"),
+		shows(h.stored.Freezes(), h.Party.Freezes, "freezes"),
+	)
 	return h
 }
 

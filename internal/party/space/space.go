@@ -85,6 +85,7 @@ type Config struct {
 	ReserveDir   string
 	JournalQuota int64
 	Retention    time.Duration
+	Copies       func() []*Copy // may be nil
 	Raise        func(kind status.AlarmKind, detail string)
 }
 
@@ -114,13 +115,14 @@ func (k *Keeper) look() {
 	var forJournal, forResults, forReserve host.Volume
 	var journalErr, resultsErr, reserveErr error
 	var mark []byte
-	probes := k.nextProbes()
+	probes, copies := k.nextProbes(), k.nextCopies()
 	k.Host.Work(host.IO, func() {
 		forJournal, journalErr = k.Disk.Volume(journal.Dir)
 		forResults, resultsErr = k.Disk.Volume(results.Dir)
 		forReserve, reserveErr = k.Disk.Volume(k.ReserveDir)
 		mark, _ = k.Disk.Read(journal.MarkName) // without one, nothing counts as exported
 		k.watch.run(k.Disk, probes)
+		copies = changed(k.Disk, copies)
 	}, func() {
 		// A disk that cannot say keeps its last division.
 		if cmp.Or(journalErr, resultsErr, reserveErr) == nil {
@@ -132,6 +134,7 @@ func (k *Keeper) look() {
 			k.reserveRoom = k.ReserveBytes() + Spare(forReserve, used)
 		}
 		k.judge(probes)
+		k.mend(copies)
 		k.Host.After(period, k.look)
 	})
 }

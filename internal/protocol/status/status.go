@@ -49,20 +49,21 @@ type Reserve struct {
 
 // Party is one party's account of itself. Totals count from its start.
 type Party struct {
-	Party           int     `json:"party"`
-	Cell            int     `json:"cell"`
-	Incarnation     string  `json:"incarnation"`
-	Version         string  `json:"version"`
-	UptimeSeconds   float64 `json:"uptime_seconds"`
-	Ready           bool    `json:"ready"`
-	Reason          string  `json:"reason,omitempty"` // why it is not ready
-	Draining        bool    `json:"draining"`
-	Keys            int     `json:"keys"`
-	KeyTranscripts  int     `json:"key_transcripts"`
-	LostTranscripts int     `json:"lost_transcripts"` // that its disk has lost, and it has yet to get back
-	KeysInStep      bool    `json:"keys_in_step"`     // it has every key that its peers, and its twins in the two lowest cells, list
-	PolicyVersion   uint64  `json:"policy_version"`
-	Freezes         uint64  `json:"freezes"` // that it holds, thawed ones too
+	Party                int     `json:"party"`
+	Cell                 int     `json:"cell"`
+	Incarnation          string  `json:"incarnation"`
+	Version              string  `json:"version"`
+	UptimeSeconds        float64 `json:"uptime_seconds"`
+	Ready                bool    `json:"ready"`
+	Reason               string  `json:"reason,omitempty"` // why it is not ready
+	Draining             bool    `json:"draining"`
+	Keys                 int     `json:"keys"`
+	KeyTranscripts       int     `json:"key_transcripts"`
+	ConfirmedTranscripts uint64  `json:"confirmed_transcripts"` // as its disk has recorded
+	LostTranscripts      int     `json:"lost_transcripts"`      // that its disk has lost, and it has yet to get back
+	KeysInStep           bool    `json:"keys_in_step"`          // it has every key that its peers, and its twins in the two lowest cells, list
+	PolicyVersion        uint64  `json:"policy_version"`
+	Freezes              uint64  `json:"freezes"` // that it holds, thawed ones too
 	// KeysMemoryBytes is the RAM that its keys take. It makes no more once that reaches KeysRoomBytes.
 	KeysMemoryBytes int64        `json:"keys_memory_bytes"`
 	KeysRoomBytes   int64        `json:"keys_room_bytes"`

@@ -19,3 +19,19 @@ func TestTheRetirementCheckMissesAFileOfFreezes(t *testing.T) {
 	c.Must(os.Remove(files[0]))
 	c.refuses("MISSING  the old backup", check...)
 }
+
+func TestAnExportMissesTheWordThatKeysAreConfirmed(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	c.does("keys", "create", "later")
+	export := []string{"backup", "export", "--config", c.Party(1).Config}
+	c.awaitOutput(true, "that is all 4 keys", 1, append(export, c.file("before"))...)
+	files, err := filepath.Glob(filepath.Join(c.Party(1).DataDir, "keys", "confirmed", "*"))
+	c.Must(err)
+	for _, file := range files {
+		c.Must(os.Truncate(file, 10))
+	}
+	export = append(export, c.file("after"))
+	c.refuses("confirmations of keys", export...)
+	c.Restart(c.Party(1))
+	c.awaitOutput(true, "that is all 4 keys", 1, export...)
+}
