@@ -21,20 +21,22 @@ type route struct {
 }
 
 type settings struct {
-	Manifest     string  `toml:"manifest"`
-	Secret       string  `toml:"secret"`
-	Admin        string  `toml:"admin,omitempty"`
-	Listen       string  `toml:"listen,omitempty"`
-	Policy       string  `toml:"policy,omitempty"`
-	DataDir      string  `toml:"data_dir,omitempty"`
-	Cell         int     `toml:"cell,omitempty"`
-	StampLife    string  `toml:"stamp_life,omitempty"`
-	Pool         int     `toml:"pool,omitempty"`
-	JournalQuota string  `toml:"journal_quota,omitempty"`
-	ResultsQuota string  `toml:"results_quota,omitempty"`
-	Client       string  `toml:"client,omitempty"`
-	TokenFile    string  `toml:"token_file,omitempty"`
-	Routes       []route `toml:"route"`
+	Manifest     string            `toml:"manifest"`
+	Secret       string            `toml:"secret"`
+	Admin        string            `toml:"admin,omitempty"`
+	Listen       string            `toml:"listen,omitempty"`
+	Policy       string            `toml:"policy,omitempty"`
+	DataDir      string            `toml:"data_dir,omitempty"`
+	Cell         int               `toml:"cell,omitempty"`
+	StampLife    string            `toml:"stamp_life,omitempty"`
+	Pool         int               `toml:"pool,omitempty"`
+	JournalQuota string            `toml:"journal_quota,omitempty"`
+	ResultsQuota string            `toml:"results_quota,omitempty"`
+	Client       string            `toml:"client,omitempty"`
+	TokenFile    string            `toml:"token_file,omitempty"`
+	Namespace    string            `toml:"namespace,omitempty"`
+	Jobs         map[string]string `toml:"jobs,omitempty"`
+	Routes       []route           `toml:"route"`
 }
 
 func (p *process) settings() (s settings) {
