@@ -59,7 +59,7 @@ func merge(d *memdisk.Disk, set, of Set) (Set, error) {
 
 func TestSegmentsAnswerAsAMapDoes(t *testing.T) {
 	const bound = 3000
-	for seed := range uint64(4) {
+	for seed, segments := range map[uint64]int{0: 6, 1: 6, 2: 6, 3: 6, 1924: 7} {
 		d := memdisk.New(nil)
 		dir := newDir(d, 20<<10<<(2*seed))
 		dice := rand.New(rand.NewPCG(seed, 0))
@@ -69,6 +69,11 @@ func TestSegmentsAnswerAsAMapDoes(t *testing.T) {
 			set = append(set, write(dir, d, dice, 1+dice.IntN(800), bound, model))
 			if ripe := set.Ripe(1 << 30); ripe != nil {
 				set = must(merge(d, set, ripe))
+			}
+		}
+		for i := range len(set) - 3 { // this keeps their number logarithmic
+			if newer := set[i+1:].Bytes(); newer > 2*set[i].Size {
+				t.Errorf("seed %d: segment %d has %d bytes, and the newer ones %d", seed, i, set[i].Size, newer)
 			}
 		}
 		for n := range bound {
@@ -89,7 +94,7 @@ func TestSegmentsAnswerAsAMapDoes(t *testing.T) {
 			}
 			must(0, sc.Next())
 		}
-		if key, _ := sc.Row(); key != nil || len(set) > 6 || dir.Cache.Used() > dir.Cache.Limit {
+		if key, _ := sc.Row(); key != nil || len(set) > segments || dir.Cache.Used() > dir.Cache.Limit {
 			t.Errorf("seed %d: a scan ends with %q, of %d segments with %d bytes cached", seed, key, len(set), dir.Cache.Used())
 		}
 	}
