@@ -2,12 +2,14 @@ package space
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
@@ -44,11 +46,14 @@ func (k *Keeper) Hung() string {
 func (k *Keeper) raise() {
 	k.Host.turn++
 	failing := k.Failing()
-	if why := cmp.Or(failing, k.Hung(), k.Disk.take()); why != "" {
-		k.Raise(status.DiskFailing, why)
-	}
 	if why := k.Full(); why != failing {
 		k.Raise(status.StorageFull, why)
+	}
+	if errors.Is(k.Journal.Err(), wal.ErrDisplaced) { // that is damage, and the journal is moving to a new file
+		failing = ""
+	}
+	if why := cmp.Or(failing, k.Hung(), k.Disk.take()); why != "" {
+		k.Raise(status.DiskFailing, why)
 	}
 	k.raiseRetention()
 	if kept, lost := k.Journal.Unexported(); kept > k.journalRoom/2 {

@@ -204,3 +204,31 @@ func TestTheEmptyAnchorsOfAnOldReleaseRaiseNoAlarm(t *testing.T) {
 		t.Errorf("the alarms are %v", alarms)
 	}
 }
+
+// The party stopped in a checkpoint, and what that had written was then damaged.
+func TestAJournalThatMovesPastDamageIsNoFailingDisk(t *testing.T) {
+	v := newVolume(t, 1<<30)
+	p := v.start(time.Hour)
+	v.run(5, false)
+	v.host.Advance(5 * time.Second)
+	p.Journal.Flush(func(error) {})
+	v.host.Run()
+	p.sign()
+	v.host.Run()
+	_ = p.Append(journal.Segment{}.Name(), bytes.Repeat([]byte{0xff}, 8), true)
+	v.host, v.parties = hosttest.New(1), nil
+	p = v.startOn(p.Snapshot(), time.Hour)
+	p.Journal.Flush(func(error) {})
+	for p.Journal.Err() == nil {
+		if !v.host.Step() {
+			t.Fatal("the journal met no damage")
+		}
+	}
+	p.hanging.hung = true
+	v.host.Advance(2 * time.Second)
+	p.hanging.release()
+	v.host.Advance(2 * time.Second)
+	if p.Full() != "" || p.alarms[status.DiskFailing] != "" || p.alarms[status.StorageDamaged] == "" {
+		t.Errorf("it says %q, with the alarms %v", p.Full(), p.alarms)
+	}
+}

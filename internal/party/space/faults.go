@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/wal"
 )
 
 // Faults is a disk that remembers its last failure, whoever met it. It is safe in jobs.
@@ -15,9 +16,9 @@ type Faults struct {
 	last atomic.Pointer[error]
 }
 
-// note passes over a file that is missing or short, which is damage, or is expected.
+// note passes over a file that is missing, short or overwritten, which is damage, or is expected.
 func (f *Faults) note(err error) error {
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, wal.ErrDisplaced) {
 		f.last.Store(new(err))
 	}
 	return err
