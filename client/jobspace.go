@@ -13,9 +13,6 @@ import (
 	"keelway.example/oncesig/internal/caller/line"
 )
 
-// noJobSpace is taken by no gateway, and its refusal says what is missing.
-const noJobSpace = "none"
-
 // jobSpace returns the one that was given, or else learns it. A gateway that
 // is silent may be the only one with the right store, so each must answer.
 func (g *GatewayJobs) jobSpace(ctx context.Context) (string, error) {
@@ -45,7 +42,7 @@ func (g *GatewayJobs) jobSpace(ctx context.Context) (string, error) {
 	case slices.Min(spaces) != slices.Max(spaces):
 		return "", line.Retry("the gateways", fmt.Errorf("%w: they do not all have the same job store and namespace", ErrWrongJobSpace))
 	case spaces[0] == "":
-		return noJobSpace, nil
+		return "", invalid("job", errors.New("the gateways have no job store; run `oncesig jobs init`, and set [jobs] and namespace in their configuration"))
 	}
 	g.space.Store(&spaces[0])
 	return spaces[0], nil

@@ -160,7 +160,7 @@ func (r trial) earlierRelease() {
 	emptyLabels := strings.Repeat("\x3a\x00", len(fields)/2)
 	urls := append(r.rewriting(old, string(fields), emptyLabels), r.ours.URL)
 	r.want(disbelieved+"|no job store", question{call: "sign", name: "payout", space: []string{r.space}, urls: urls[:1]})
-	r.want(succeeds+"|no job store", question{call: "sign", name: "payout", space: []string{r.space}, urls: urls})
+	r.want(succeeds, question{call: "sign", name: "payout", space: []string{r.space}, urls: urls})
 	if old.Signs.Load() > 0 {
 		r.Error("a gateway without jobs signed one")
 	}
@@ -177,6 +177,7 @@ func (r trial) wronglyListedGateway() {
 	r.want("until every gateway has answered", sign(nil, foreign, down))
 	r.want("is empty|until every gateway has answered", sign([]string{""}, foreign, down))
 	r.want(succeeds, sign([]string{r.space}, down, r.ours))
+	r.want(succeeds, sign([]string{r.space}, foreign, r.ours))
 	if foreign.Calls.Load() > 0 {
 		r.Error("the job reached the parties through another store")
 	}

@@ -323,6 +323,9 @@ func TestAGatewayShowsNothingThatTheStandbyLacks(t *testing.T) {
 			}
 		})
 	}
+	refused(store.Write{Name: "signed where the standby was promoted"})
+	d.await(admin, "coalesce((SELECT bool_or(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_type = 'client backend'), false)")
+	calls.Wait()
 	refused(offer("a", "1", "1", "signature"))
 	d.await(admin, "coalesce((SELECT bool_or(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_type = 'client backend'), false)"+
 		" OR EXISTS (SELECT FROM oncesig_gateway_jobs WHERE outcome <> '')")

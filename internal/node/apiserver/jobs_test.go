@@ -115,11 +115,11 @@ func TestNoFieldOfALaterReleaseIsDropped(t *testing.T) {
 
 func TestAGatewayWithNoStoreSaysWhatToSet(t *testing.T) {
 	r := newRig(t)
-	for _, fields := range []string{`"job":"a"`, `"job":"a","job_space":"some"`} {
-		got := r.do("POST", "/v1/sign", r.hi(fields))
-		r.wantRefusal(got, 400, service.Invalid, "job")
-		r.wantIn(got, "oncesig jobs init", "[jobs]")
-	}
+	alone, spaced := r.do("POST", "/v1/sign", r.hi(`"job":"a"`)), r.do("POST", "/v1/sign", r.hi(`"job":"a","job_space":"some"`))
+	r.wantRefusal(alone, 400, service.Invalid, "job")
+	r.wantRefusal(spaced, 409, service.WrongJobSpace, "")
+	r.wantIn(alone, "oncesig jobs init", "[jobs]")
+	r.wantIn(spaced, "oncesig jobs init", "[jobs]")
 	for _, body := range []string{`{"input":""}`, `{"batch_input":[{"input":""}]}`} {
 		got := r.do("POST", "/v1/transit/sign/first", body)
 		if r.wantIn(got, "oncesig jobs init", "[jobs]"); got.status != 400 || r.Calls.Load() > 0 {

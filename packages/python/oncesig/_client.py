@@ -1,15 +1,14 @@
 import base64
 import functools
 import json
-import unicodedata
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal, Self, TypeVar
 from urllib.parse import urlencode
 
-from ._errors import BadReply, Invalid, OncesigError, Retry, failure
+from ._errors import BadReply, Invalid, OncesigError, Retry, WrongJobSpace, failure
 from ._gateways import Gateways, Try
-from ._keys import derive, key_bytes, verify
+from ._keys import derive, key_bytes, normalize, verify
 from ._reply import Reply
 
 T = TypeVar("T")
@@ -144,11 +143,14 @@ class Client:
         return _labelled(keys, [label])[0]
 
     def derived_key(self, key: str, path: str) -> str:
-        """Returns the public key, in hex, under which a key's jobs with this path verify."""
+        """Returns the public key, in hex, under which a key's jobs with this path verify. A disabled one is Denied."""
         # The gateway refuses a path that versions of Unicode normalize differently.
-        child = self._get(f"/v1/keys/{key_bytes(key).hex()}", path=path).text("id")
+        reply = self._get(f"/v1/keys/{key_bytes(key).hex()}", path=path)
+        child = reply.text("id")
         if child != derive(key, path):
             raise failure("bad_reply", "the gateway derived another key")
+        if reply.flag("disabled"):
+            raise failure("denied", "this key is disabled, so hand its address to nobody")
         return child
 
     def _create(self, labels: list[str], group: str | None) -> list[Key]:
@@ -214,7 +216,7 @@ def _batches(jobs: dict[int, Job], space: str) -> Iterator[dict[int, Job]]:
 
 
 def _unanswered(batch: dict[int, Job], space: str, results: dict[int, bytes | OncesigError]) -> Try[None]:
-    """Makes a try for the jobs that have no final answer. Reading it raises Retry if some still have none."""
+    """Makes a try for the jobs that have no final answer. Reading it raises if some still have none."""
     sent = [i for i in batch if i not in results]
 
     def record(reply: Reply) -> None:
@@ -229,7 +231,7 @@ def _unanswered(batch: dict[int, Job], space: str, results: dict[int, bytes | On
                 result = answer.part("refusal").refusal(batch[i].job) or _signature_in(answer, batch[i])
             except OncesigError as error:
                 result = error
-            if isinstance(result, Retry):
+            if isinstance(result, Retry | WrongJobSpace):
                 retry = result
             else:
                 results[i] = result
@@ -283,5 +285,5 @@ def _labelled(keys: list[Key], labels: list[str]) -> list[Key]:
 
 def _same_name(stored: str, given: str) -> bool:
     """A gateway normalizes a name, and breaks up a run of over 30 combining marks with U+034F."""
-    wanted = unicodedata.normalize("NFC", given if isinstance(given, str) else str(given))
-    return any(unicodedata.normalize("NFC", name) == wanted for name in (stored, stored.replace("\u034f", "")))
+    wanted = normalize(given if isinstance(given, str) else str(given))
+    return any(normalize(name) == wanted for name in (stored, stored.replace("\u034f", "")))

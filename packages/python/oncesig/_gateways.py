@@ -14,7 +14,7 @@ from typing import Generic, TypeVar
 
 import urllib3
 
-from ._errors import OncesigError, Retry, failure
+from ._errors import OncesigError, Retry, WrongJobSpace, failure
 from ._reply import Reply
 
 T = TypeVar("T")
@@ -25,7 +25,7 @@ TRY_TIME = 2.0
 
 @dataclass
 class Try(Generic[T]):
-    """What to send, and how to read the reply. If `read` raises Retry, the call goes on."""
+    """What to send, and how to read the reply. If `read` raises Retry or WrongJobSpace, the call goes on."""
 
     body: object
     read: Callable[[Reply], T]
@@ -86,6 +86,7 @@ class Gateways:
         pause = TRY_TIME if slow else max(self._hedge_after, 1.5 * self._usual.get(kind, 0))
         running: dict[Future[Reply], _Sent[T]] = {}
         causes: dict[int, str] = {}
+        foreign: set[int] = set()
         for gateway in itertools.cycle(order):
             now = time.monotonic()
             if now >= deadline:
@@ -102,7 +103,11 @@ class Gateways:
                 sent = running.pop(ended)
                 try:
                     result = self._take(kind, sent, ended.result())
-                except Retry as error:
+                except (Retry, WrongJobSpace) as error:
+                    if isinstance(error, WrongJobSpace):
+                        foreign.add(sent.gateway)
+                    if len(foreign) == len(order):
+                        raise
                     causes[sent.gateway] = f"{self._urls[sent.gateway]}: {error}"
                     continue
                 if len(order) > 1:

@@ -8,6 +8,22 @@ from nacl.signing import VerifyKey
 
 from ._errors import failure
 
+# Python 3.11 lacks the marks that are new in Unicode 15.0. Each has here an older one
+# of its combining class which, like it, is part of no other character.
+_STAND_INS = {
+    **dict.fromkeys("\U00011f41\U00011f42", "\u094d"),
+    **dict.fromkeys("\U00010efd\U00010efe\U00010eff\U0001e4ee", "\u0316"),
+    **dict.fromkeys("\U0001e08f\U0001e4ef", "\u0305"),
+    **dict.fromkeys("\U0001e4ec\U0001e4ed", "\u0315"),
+}
+
+
+def normalize(text: str) -> str:
+    """Returns the NFC of Unicode 15.0, which keeps the marks of one class in their order."""
+    originals = {mark: [c for c in text if _STAND_INS.get(c, c) == mark] for mark in set(_STAND_INS.values())}
+    normal = unicodedata.normalize("NFC", "".join(_STAND_INS.get(c, c) for c in text))
+    return "".join(originals[c].pop(0) if c in originals else c for c in normal)
+
 
 def key_bytes(key: str) -> bytes:
     """A key's ID is its Ed25519 public key."""
@@ -19,7 +35,7 @@ def key_bytes(key: str) -> bytes:
 def derive(parent: str, path: str) -> str:
     """Follows docs/derived-keys.md."""
     point = key_bytes(parent)
-    text = unicodedata.normalize("NFC", path).encode()
+    text = normalize(path).encode()
     digest = hashlib.sha512(b"oncesig child key v1" + point + bytes([len(text)]) + text).digest()
     tweak = bindings.crypto_core_ed25519_scalar_reduce(digest)
     return bindings.crypto_core_ed25519_add(point, bindings.crypto_scalarmult_ed25519_base_noclamp(tweak)).hex()

@@ -11,7 +11,7 @@ import pytest
 from nacl.signing import SigningKey
 
 import oncesig
-from oncesig._keys import derive
+from oncesig._keys import derive, normalize
 
 SECRET = SigningKey(bytes(32))
 KEY = bytes(SECRET.verify_key).hex()
@@ -111,7 +111,6 @@ def test_rounds_slow_down_until_the_time_is_up_and_the_error_names_the_cause(gat
         ("denied", oncesig.Denied),
         ("cancelled", oncesig.Cancelled),
         ("not_found", oncesig.NotFound),
-        ("wrong_job_space", oncesig.WrongJobSpace),
         ("newer", oncesig.OncesigError),
     ],
 )
@@ -131,6 +130,19 @@ def test_no_call_returns_a_signature_that_does_not_verify(gateway, other):
         with pytest.raises(oncesig.BadReply):
             call(JOB)
     assert isinstance(client.sign_batch([JOB])[0], oncesig.BadReply)
+
+
+def test_a_gateway_with_another_store_is_passed_over_unless_all_have_one(gateway):
+    refusal = {"code": "wrong_job_space", "job": JOB.job}
+    foreign = gateway(lambda call: {"results": [{"refusal": refusal}]} if "requests" in call.body else refusal)
+    assert client_of(foreign, gateway()).sign_batch([JOB]) == [signature_of(JOB.message)]
+    assert isinstance(client_of(foreign, foreign).sign_batch([JOB])[0], oncesig.WrongJobSpace)
+    pytest.raises(oncesig.WrongJobSpace, client_of(foreign, foreign).sign, JOB)
+
+
+def test_marks_that_are_new_in_unicode_15_are_put_in_order():
+    assert normalize("\u0628\u0653\U00010efd") == "\u0628\U00010efd\u0653"
+    assert normalize("e\U0001e4ec\u0316\U00010eff\u0301") == "\xe9\u0316\U00010eff\U0001e4ec"
 
 
 def test_a_parents_signature_does_not_pass_for_its_childs(gateway):
@@ -244,3 +256,5 @@ def test_derived_keys_match_the_specification_whatever_a_gateway_says(gateway):
     assert derive(parent, "Zoe\u0308") == "58b06a03cdbdf9b24799e3a772e64ee30968db0d9843bea771545e294be4954e"
     with pytest.raises(oncesig.BadReply):
         client_of(gateway(lambda _: {"id": KEY})).derived_key(parent, "a")
+    with pytest.raises(oncesig.Denied):
+        client_of(gateway(lambda _: {"id": derive(parent, "a"), "disabled": True})).derived_key(parent, "a")

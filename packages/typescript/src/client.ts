@@ -1,5 +1,5 @@
 import { isUint8Array } from "node:util/types";
-import { BadReply, failure, Invalid, OncesigError, Retry } from "./errors.js";
+import { BadReply, failure, Invalid, OncesigError, Retry, WrongJobSpace } from "./errors.js";
 import { Gateways, until } from "./gateways.js";
 import { derive, keyBytes, verify } from "./keys.js";
 import type { Reply } from "./reply.js";
@@ -138,11 +138,13 @@ export class Client {
     return labelled(keys, [label])[0];
   }
 
-  /** Returns the public key, in hex, under which a key's jobs with this path verify. */
+  /** Returns the public key, in hex, under which a key's jobs with this path verify. A disabled one gives `Denied`. */
   async derivedKey(key: string, path: string, { signal }: Options = {}): Promise<string> {
     // The gateway refuses a path that versions of Unicode normalize differently.
-    const child = (await this.#get(`/v1/keys/${keyBytes(key).toString("hex")}`, { path }, signal)).text("id");
+    const reply = await this.#get(`/v1/keys/${keyBytes(key).toString("hex")}`, { path }, signal);
+    const child = reply.text("id");
     if (child !== derive(key, path)) throw failure("bad_reply", "the gateway derived another key");
+    if (reply.flag("disabled")) throw failure("denied", "this key is disabled, so hand its address to nobody");
     return child;
   }
 
@@ -219,7 +221,7 @@ function* batches(jobs: (Taken | OncesigError)[], space: string): Generator<Take
   if (batch.length > 0) yield batch;
 }
 
-// Keeps a batch's final answers, and throws `Retry` if some job still has none.
+// Keeps a batch's final answers, and throws the refusal of a job that still has none.
 function record(reply: Reply, sent: Taken[], results: Results) {
   const answers = reply.list("results");
   if (answers.length !== sent.length) throw failure("bad_reply", `${sent.length} jobs got ${answers.length} results`);
@@ -227,7 +229,7 @@ function record(reply: Reply, sent: Taken[], results: Results) {
   for (const [i, job] of sent.entries()) {
     if (results.has(job)) continue;
     const result = orError(() => answers[i].object("refusal").refusal(job.job) ?? signatureIn(answers[i], job));
-    if (result instanceof Retry) retry = result;
+    if (result instanceof Retry || result instanceof WrongJobSpace) retry = result;
     else results.set(job, result);
   }
   if (retry) throw retry;

@@ -1,7 +1,7 @@
 // Sends each call to one gateway after another, as docs/request-ids.md says. Times are in milliseconds.
 import { addAbortListener, setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
-import { failure, type OncesigError, Retry } from "./errors.js";
+import { failure, type OncesigError, Retry, WrongJobSpace } from "./errors.js";
 import { Reply } from "./reply.js";
 
 // A gateway answers within a second, if only with `retry`.
@@ -11,7 +11,7 @@ export interface Call<Result> {
   path: string;
   /** The one job that the call is about, which its refusal must name. */
   job?: string;
-  /** Makes each try. If its `read` throws `Retry`, the call goes on. */
+  /** Makes each try. If its `read` throws `Retry` or `WrongJobSpace`, the call goes on. */
   prepare: () => { body?: object; read: (reply: Reply) => Result };
   /** For a call that may take longer than a signature, how long one try may last. */
   slow?: number;
@@ -78,6 +78,7 @@ export class Gateways {
     const deadline = performance.now() + Math.max(this.#timeout, call.slow ?? 0);
     const hedgeAfter = call.slow ? tryTime : Math.max(this.#hedgeAfter, 1.5 * (this.#usual.get(kind) ?? 0));
     const causes = new Map<number, string>();
+    const foreign = new Set<number>();
 
     const attempt = async (gateway: number) => {
       const sent = performance.now();
@@ -88,7 +89,8 @@ export class Gateways {
         this.#usual.set(kind, 0.8 * (this.#usual.get(kind) ?? 0) + 0.2 * (performance.now() - sent));
         resolve(result);
       } catch (error) {
-        if (error instanceof Retry) causes.set(gateway, `${this.#urls[gateway]}: ${error.message}`);
+        const anotherMayServe = error instanceof WrongJobSpace && foreign.add(gateway).size < order.length;
+        if (error instanceof Retry || anotherMayServe) causes.set(gateway, `${this.#urls[gateway]}: ${error.message}`);
         else reject(error);
       }
     };

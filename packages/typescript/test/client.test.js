@@ -37,12 +37,20 @@ test("rounds slow down until the time is up, and the error names the cause", asy
 });
 
 test("a final refusal has its own class, and is not sent again", async (t) => {
-  const classes = { id_conflict: "IdConflict", denied: "Denied", cancelled: "Cancelled", not_found: "NotFound", wrong_job_space: "WrongJobSpace", newer: "OncesigError" };
+  const classes = { id_conflict: "IdConflict", denied: "Denied", cancelled: "Cancelled", not_found: "NotFound", newer: "OncesigError" };
   for (const [code, name] of Object.entries(classes)) {
     const [first, second] = [await gateway(t, () => ({ code, field: "job", job: job.job })), await gateway(t)];
     await assert.rejects(clientOf([first, second]).sign(job), (error) => error.constructor === oncesig[name] && error.code === code && error.field === "job");
     assert.equal(second.got.length, 0);
   }
+});
+
+test("a gateway with another store is passed over, unless all have one", async (t) => {
+  const refusal = { code: "wrong_job_space", job: job.job };
+  const [foreign, ours] = [await gateway(t, (body) => (body.requests ? { results: [{ refusal }] } : refusal)), await gateway(t)];
+  assert.deepEqual(await clientOf([foreign, ours]).signBatch([job]), [signatureOf(job.message)]);
+  assert.ok((await clientOf([foreign, foreign]).signBatch([job]))[0] instanceof oncesig.WrongJobSpace);
+  await assert.rejects(clientOf([foreign, foreign]).sign(job), oncesig.WrongJobSpace);
 });
 
 test("no call returns a signature that does not verify", async (t) => {
@@ -146,6 +154,7 @@ test("derived keys match the specification, whatever a gateway says", async (t) 
   assert.equal(derive(parent, "a"), "5bff0d9a7f03219219c9e49b3183ce4de97c0d56db66f1d8d634857780f177f1");
   assert.equal(derive(parent, "Zoe\u0308"), "58b06a03cdbdf9b24799e3a772e64ee30968db0d9843bea771545e294be4954e");
   await assert.rejects(clientOf([await gateway(t, () => ({ id: key }))]).derivedKey(parent, "a"), oncesig.BadReply);
+  await assert.rejects(clientOf([await gateway(t, () => ({ id: derive(parent, "a"), disabled: true }))]).derivedKey(parent, "a"), oncesig.Denied);
 });
 
 test("the Solana signer signs what the library compiles, under a name that never changes", async (t) => {

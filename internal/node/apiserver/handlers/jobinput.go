@@ -69,6 +69,8 @@ func jobName(p *admission.Pass, g *jobs.Gateway, r *pb.SignRequest, header *stri
 	}
 	_, notID := ident.ParseRequestID(name)
 	switch {
+	case g == nil && r.JobSpace != "" && p.Tagger != nil: // another gateway may have it
+		return name, refusal.New(service.WrongJobSpace, noJobStore(p).Body.Message)
 	case g == nil:
 		return name, noJobStore(p)
 	case r.JobSpace != "" && r.JobSpace != g.Space():

@@ -191,6 +191,10 @@ func (p *postgres) read(ctx context.Context, writes []*Write) (map[*Write]Row, e
 	}
 	q := newQuery(p.id, p.furthest())
 	q.read(writes)
+	// A primary whose standby has been promoted lacks the latest jobs, and finds out only by a commit that must wait for it.
+	if slices.ContainsFunc(writes, func(w *Write) bool { return w.Next.ID == "" }) {
+		q.add(`SELECT FROM `, table, ` WHERE `, markOf(p.id).Row, ` AND current_setting('synchronous_standby_names') <> '' FOR KEY SHARE;`)
+	}
 	results, err := p.run(ctx, q)
 	if err != nil {
 		return nil, err
