@@ -15,11 +15,18 @@ func (p *Party) openFreezes(d host.Disk, box *seal.Box) {
 	p.freezes = freezes.Open(freezes.Config{
 		Host: p.host, Disk: d, Box: box, Self: p.self, Cluster: p.cluster, Secret: p.cfg.Secret, Memory: p.cfg.Tuning.FreezesMemory,
 		Gate: p.trustedGate, Succeeded: p.keys.Succeeded, Stranger: p.keys.Stranger, Audit: p.journal.Record, Announce: p.policies.SetFreezes,
-		Damaged: p.space.Report, Linked: p.policies.Parties,
+		Damaged: p.space.Report, Linked: p.policies.Parties, SyncedRevision: p.syncedRevision,
 		Revision:   func() *manifest.Manifest { return p.policies.History().Latest() },
 		LastListed: func() uint64 { return p.lastListed(d, box) },
 		Latest:     func() *manifest.Manifest { return cmp.Or(p.policies.History().Successor(), p.Manifest()) },
 	})
+}
+
+func (p *Party) syncedRevision() (latest uint64) {
+	for _, edition := range p.policies.synced.Manifests {
+		latest = max(latest, edition.Version)
+	}
+	return latest
 }
 
 // lastListed takes an empty disk for up to date, since that gets no key before the key's freezes.
@@ -41,6 +48,9 @@ type keysHost struct {
 
 func (h keysHost) Send(to ident.Peer, m wire.Message) {
 	if fetched, ok := m.(*wire.Fetched); ok {
+		if h.party.freezes.Relisted() {
+			return // they are asked for again
+		}
 		fetched.Freezes = h.party.freezes.Head()
 	}
 	h.Host.Send(to, m)

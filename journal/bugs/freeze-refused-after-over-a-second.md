@@ -6,7 +6,7 @@
 
 **Cause.** Each poll waited a whole second, and the cells were tried in turn.
 
-**Fix.** A poll waits 0.9 s. Once its question or change is 0.6 s old, it waits only for parties that send heartbeats, so each further cell adds 50 ms.
+**Fix.** A poll waits 0.9 s. Once the client's call is 0.6 s old, it waits only for parties that send heartbeats, so each further cell adds 50 ms.
 
 A flat second for the call was turned down, [as for listings](late-refusals-about-keys.md). A freeze takes up to four round trips and two syncs, so on slow links or disks it could then never succeed. A call to parties that are alive but slow can therefore still take over a second, and the manual says so.
 

@@ -261,7 +261,7 @@ func (d *Desk) VerificationShares(key ident.Key, done func(byParty []curve.Eight
 }
 
 // NoCell passes done whether t parties say that a cell is in neither their manifest nor a successor's.
-// If so, it signs nothing: it gets its keys from t of them, who must know of it first.
+// A cell that is added or listed again signs only once t parties of some other cell know of it.
 func (d *Desk) NoCell(cell ident.Cell, done func(bool)) {
 	request := codec.Append(nil, func(c *codec.Codec) { codec.Uint(c, &cell) })
 	d.ask(wire.QueryNoCell, request, service.Approval{Unproven: true}, func(_ []*wire.KeyAnswer, same bool, _ *service.Refusal) { done(same) })

@@ -16,8 +16,8 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
-// Epochs implements service.Signer with a [Router] for each epoch that is not
-// retired. They share nothing (rule 23): an ID goes to the epoch of its stamp's
+// Epochs implements service.Signer with a [Router] for each epoch that is neither retired nor
+// passed over. They share nothing (rule 23): an ID goes to the epoch of its stamp's
 // cell, and new IDs to the newest epoch, once that has been able to sign or if it was there from the start.
 type Epochs struct {
 	cfg   Config
@@ -52,7 +52,7 @@ func (e *Epochs) Adopt(m *manifest.Manifest) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	old, next := e.chain.Load(), new(chain)
-	for _, living := range m.Living() {
+	for _, living := range m.Signing() {
 		i := slices.IndexFunc(old.epochs, func(x *epoch) bool { return x.id == living.Cluster().ID })
 		if i < 0 && !e.listedIn(living, m) {
 			next.foreign = append(next.foreign, living)
@@ -196,6 +196,9 @@ func (e *Epochs) Status(ctx context.Context) (*status.Cluster, error) {
 	i := slices.Index(c.epochs, c.stamping)
 	cluster := all[i]
 	cluster.Others, cluster.Survivors = slices.Delete(all, i, i+1), e.Survivors()
+	for _, m := range c.foreign {
+		cluster.Unseen = append(cluster.Unseen, m.Epoch())
+	}
 	return cluster, nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -90,5 +91,27 @@ func TestACoordinatorThatStartsOnASuccessorGivesNoOldStamp(t *testing.T) {
 	e, _ := idleEpochs(next)
 	if e.tendOnce(time.Now()); e.chain.Load().stamping.firstCell != next.FirstCell {
 		t.Error("new IDs go to the old epoch")
+	}
+}
+
+func TestAnEpochThatWasPassedOverIsNotServed(t *testing.T) {
+	unfinished := successorOf(t, fixture.Seeded(1))
+	cards, err := unfinished.Succeed(rand.NewChaCha8([32]byte{3}), 2, 3, unfinished.Manifest.Cluster().Everyone())
+	if err != nil {
+		t.Fatal(err)
+	}
+	contents := cards.Manifest.Contents
+	contents.Unfinished = true
+	further, err := unfinished.Manifest.Succeed(contents)
+	if err != nil {
+		t.Fatal(err)
+	}
+	e, _ := idleEpochs(further)
+	var served []int
+	for _, cell := range e.Local() {
+		served = append(served, cell.Cell)
+	}
+	if !slices.Equal(served, []int{0, 200}) {
+		t.Errorf("freezes and guards wait for cells %v", served)
 	}
 }

@@ -18,9 +18,9 @@ type outcome[T any] struct {
 	no    *service.Refusal
 }
 
-// timed gives a call that begins now, with the age that it then has.
-func timed(a service.Approval) func() *freezing.Call {
-	began := time.Now()
+// timed gives a call, with the age that it has at each step.
+func timed(ctx context.Context, a service.Approval) func() *freezing.Call {
+	began := service.Began(ctx)
 	return func() *freezing.Call { return &freezing.Call{Approval: a, Age: time.Since(began)} }
 }
 
@@ -55,7 +55,7 @@ func inAnyCell[T any](ctx context.Context, v *view, step func(*freezing.Desk, fu
 
 // States implements service.Freezer.
 func (e *Epochs) States(ctx context.Context, q freeze.Query, a service.Approval) (service.Shown, error) {
-	call := timed(a)
+	call := timed(ctx, a)
 	return inAnyCell(ctx, e.chain.Load().of(a.Epoch).view.Load(), func(d *freezing.Desk, done func(service.Shown, *service.Refusal)) {
 		d.Read(&q, call(), done)
 	})
@@ -63,7 +63,7 @@ func (e *Epochs) States(ctx context.Context, q freeze.Query, a service.Approval)
 
 // Change implements service.Freezer. It takes the word of every cell of every epoch that can sign (rule 31).
 func (e *Epochs) Change(ctx context.Context, ch freeze.Change, a service.Approval) (service.Changed, error) {
-	call, chain := timed(a), e.chain.Load()
+	call, chain := timed(ctx, a), e.chain.Load()
 	own := chain.of(a.Epoch)
 	record, err := inAnyCell(ctx, own.view.Load(), func(d *freezing.Desk, done func(*freeze.Record, *service.Refusal)) {
 		d.Certify(&ch, call(), done)

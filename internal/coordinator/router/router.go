@@ -114,18 +114,28 @@ func (r *Router) refuseUnlisted(v *view, number ident.Cell, calls []*service.Cal
 		return
 	}
 	calls = slices.Clone(calls) // which is its caller's again once Submit returns
-	asked := v.maker
-	if !asked.machine.Ready() {
-		asked = cmp.Or(v.serving(), asked)
-	}
-	asked.Step(func() {
-		asked.machine.Desk().NoCell(number, func(gone bool) {
-			if gone && time.Since(r.started) < retirement {
-				calls = r.doubtCancels(number, calls)
-			}
-			answer(gone)
-		})
+	v.noCell(number, func(gone bool) {
+		if gone && time.Since(r.started) < retirement {
+			calls = r.doubtCancels(number, calls)
+		}
+		answer(gone)
 	})
+}
+
+// noCell passes done whether every listed cell says that another is not listed. Any one of them could have let it begin to sign.
+func (v *view) noCell(number ident.Cell, done func(gone bool)) {
+	var agreeing atomic.Int64
+	var once sync.Once
+	for _, listed := range v.manifest.Cells {
+		c := v.find(listed.Number)
+		c.Step(func() {
+			c.machine.Desk().NoCell(number, func(gone bool) {
+				if !gone || agreeing.Add(1) == int64(len(v.manifest.Cells)) {
+					once.Do(func() { done(gone) })
+				}
+			})
+		})
+	}
 }
 
 // doubtCancels refuses the cancels among calls about a removed cell, and returns the others. Coordinators that

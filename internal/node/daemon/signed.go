@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/console"
@@ -25,6 +26,12 @@ func ownEpoch(file *manifest.Manifest, self *secret.Party) (*manifest.Manifest, 
 			"with the certificate of the handover's end, and the old parties' signatures", secret.ErrCluster)
 	}
 	return own, self.Check(own)
+}
+
+// knowsSuccessor reports whether a file is a revision of a successor that the party was shown before, so that taking it begins no handover.
+func knowsSuccessor(cfg *config.Party, setup party.Config, file *manifest.Manifest) bool {
+	stored := party.StoredManifests(os.DirFS(cfg.DataDir), setup.Secret, cfg.Cell)
+	return file.Follows(setup.Manifest) == nil && slices.ContainsFunc(stored, func(m *manifest.Manifest) bool { return m.Cluster() == file.Cluster() })
 }
 
 // ownCell is where the party's cell listens. One that was removed is where the party last saw it listed,
@@ -121,6 +128,10 @@ func (p *partyDaemon) watchers(cfg *config.Party, setup party.Config) []*watcher
 			return err
 		}
 		own, err := ownEpoch(file, setup.Secret)
+		if err != nil && knowsSuccessor(cfg, setup, file) { // no coordinator may be left to show it
+			p.Step(func() { p.party.SetManifest(file) })
+			return fmt.Errorf("%w; the party has taken what it removes, so put this epoch's manifest back", err)
+		}
 		if err != nil {
 			return err
 		}

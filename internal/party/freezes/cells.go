@@ -63,7 +63,8 @@ func (k *Keeper) stayed(m *manifest.Manifest) bool {
 	return m.Cell(k.cfg.Self.Cell) != nil && cmp.Or(since, m.Revision) <= k.listed+1
 }
 
-// vouchedFor reports whether the party has the log of a twin that missed nothing up to a revision, or those of t-1 such peers.
+// vouchedFor reports whether the party has the log of a twin that missed nothing up to a revision, or those of t such peers.
+// So before a lane signs, t twins know that its cell is listed, and theirs no longer calls its request IDs unknown.
 func (k *Keeper) vouchedFor(revision uint64) bool {
 	var peers ident.PartySet
 	for _, s := range k.sources {
@@ -75,7 +76,24 @@ func (k *Keeper) vouchedFor(revision uint64) bool {
 			peers = peers.With(s.Party)
 		}
 	}
-	return peers.Without(k.cfg.Self.Party).Len() >= k.cfg.Cluster.Threshold-1
+	if k.alone() { // any t parties must be able to sign, and there is no twin to wait for
+		peers = peers.With(k.cfg.Self.Party)
+	}
+	return peers.Len() >= k.cfg.Cluster.Threshold
+}
+
+func (k *Keeper) alone() bool { return len(k.cfg.Revision().Cells) == 1 }
+
+// Relisted reports whether the party may have keys without their freezes, and so must hand none on.
+func (k *Keeper) Relisted() bool { return errors.Is(k.passedOver(), errRelisted) }
+
+func (k *Keeper) hadATwinsLog() bool {
+	for party := range k.level {
+		if party.Cell != k.cfg.Self.Cell {
+			return true
+		}
+	}
+	return false
 }
 
 func (k *Keeper) followRevisions() {
@@ -103,12 +121,15 @@ func (k *Keeper) askToVouch(s *source, revision uint64) {
 	})
 }
 
-func (k *Keeper) vouch(revision uint64, reply replier) {
-	if m := k.cfg.Revision(); m.Revision < revision || !k.stayed(m) {
+func (k *Keeper) vouch(to ident.Peer, revision uint64, reply replier) {
+	switch {
+	case k.cfg.SyncedRevision() < revision || !k.stayed(k.cfg.Revision()):
 		reply.refuse(wire.FreezeLater, errors.New("it does not know its cell to be listed in that revision"))
-		return
+	case to.Cell == k.cfg.Self.Cell && !k.alone() && !k.hadATwinsLog(): // an empty disk has no record of an absence
+		reply.refuse(wire.FreezeLater, errors.New("it has not heard from another cell"))
+	default:
+		reply(wire.FreezeReply{})
 	}
-	reply(wire.FreezeReply{})
 }
 
 // passOn calls done with nil once every linked twin in a removed cell has the records.

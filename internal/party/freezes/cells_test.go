@@ -86,6 +86,21 @@ func TestACellThatWasUnlistedWaitsForOneThatStayed(t *testing.T) {
 	}
 }
 
+func TestPartiesOnEmptyDisksDoNotVouchForTheirCell(t *testing.T) {
+	c := newCell(t)
+	c.revise(1)
+	c.nodes = []*node{c.start(1, 7, nil)}
+	c.gossip()
+	c.revise()
+	c.revise(1)
+	c.nodes = append(c.nodes, c.startFour(1)...)
+	for range 3 {
+		if c.gossip(); !c.nodes[0].Relisted() {
+			t.Fatal("the party on an old disk passes for up to date")
+		}
+	}
+}
+
 func TestARemovedCellHasEachFreezeOrSignsNothing(t *testing.T) {
 	c := newCell(t)
 	c.revise(1)

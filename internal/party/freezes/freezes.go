@@ -40,8 +40,9 @@ type Config struct {
 
 	// Gate is nil while the party's policies may be old ones.
 	Gate func() *policy.Gate
-	// Revision is the latest of the party's own epoch.
-	Revision func() *manifest.Manifest
+	// Revision is the latest of the party's own epoch, and SyncedRevision the number of the latest on its disk.
+	Revision       func() *manifest.Manifest
+	SyncedRevision func() uint64
 	// LastListed is the number of the last revision that listed the party's cell before this start, as far as its disk shows.
 	LastListed func() uint64
 	// Linked is the peers and twins.

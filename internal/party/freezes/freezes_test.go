@@ -75,17 +75,18 @@ func (c *cell) start(number ident.Cell, p ident.Party, d *memdisk.Disk) *node {
 	own := c.Parties[p-1]
 	n.Keeper = Open(Config{
 		Host: n.host, Disk: n.disk, Box: seal.NewBox(own.Sealing(), p, number), Secret: own, Cluster: c.Manifest.Cluster(), Memory: 1 << 20,
-		Self:       ident.Peer{Cell: number, Party: p, Incarnation: ident.Incarnation{c.starts}},
-		Gate:       func() *policy.Gate { return c.Gate(p) },
-		Latest:     func() *manifest.Manifest { return cmp.Or(c.successor, c.Manifest) },
-		Succeeded:  func() bool { return c.successor != nil },
-		Stranger:   func(_ string, _ []ident.Key, done func(*ident.Key, bool)) { done(nil, true) },
-		Audit:      func(done func(error), _ ...event.Event) { done(n.auditErr) },
-		Damaged:    func(string) {},
-		Revision:   func() *manifest.Manifest { return cmp.Or(c.revision, c.Manifest) },
-		LastListed: func() uint64 { return cmp.Or(c.revision, c.Manifest).Revision },
-		Linked:     func() []ident.Peer { return c.twinsOf(n) },
-		Announce:   func(head ident.Edition, weight uint64) { n.listing = wire.Listing{Freezes: head, FreezeWeight: weight} },
+		Self:           ident.Peer{Cell: number, Party: p, Incarnation: ident.Incarnation{c.starts}},
+		Gate:           func() *policy.Gate { return c.Gate(p) },
+		Latest:         func() *manifest.Manifest { return cmp.Or(c.successor, c.Manifest) },
+		Succeeded:      func() bool { return c.successor != nil },
+		Stranger:       func(_ string, _ []ident.Key, done func(*ident.Key, bool)) { done(nil, true) },
+		Audit:          func(done func(error), _ ...event.Event) { done(n.auditErr) },
+		Damaged:        func(string) {},
+		Revision:       func() *manifest.Manifest { return cmp.Or(c.revision, c.Manifest) },
+		LastListed:     func() uint64 { return cmp.Or(c.revision, c.Manifest).Revision },
+		SyncedRevision: func() uint64 { return cmp.Or(c.revision, c.Manifest).Revision },
+		Linked:         func() []ident.Peer { return c.twinsOf(n) },
+		Announce:       func(head ident.Edition, weight uint64) { n.listing = wire.Listing{Freezes: head, FreezeWeight: weight} },
 	})
 	return n
 }

@@ -84,7 +84,7 @@ func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
 	case !k.CaughtUp():
 		reply.refuse(wire.FreezeLater, k.Hindrance())
 	case m.Step == wire.FreezeVouch:
-		k.vouch(m.After.Version, reply)
+		k.vouch(from, m.After.Version, reply)
 	case m.Step == wire.FreezeRead:
 		k.read(m, reply)
 	case m.Step == wire.FreezeCertify:

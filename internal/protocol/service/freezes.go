@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"time"
 
 	"keelway.example/oncesig/internal/trust/freeze"
 )
@@ -12,6 +13,21 @@ type Freezer interface {
 	States(ctx context.Context, q freeze.Query, a Approval) (Shown, error)
 	// Change returns once enough parties of every cell obey the change. After Retry, it may hold in some cells.
 	Change(ctx context.Context, ch freeze.Change, a Approval) (Changed, error)
+}
+
+type beganKey struct{}
+
+// Begin marks the start of a client's call, whose questions and changes then share the time in which it should be refused.
+func Begin(ctx context.Context) context.Context {
+	return context.WithValue(ctx, beganKey{}, time.Now())
+}
+
+// Began is the time of Begin, or else the present.
+func Began(ctx context.Context) time.Time {
+	if began, ok := ctx.Value(beganKey{}).(time.Time); ok {
+		return began
+	}
+	return time.Now()
 }
 
 // Shown is states that t parties have signed for.

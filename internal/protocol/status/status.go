@@ -159,6 +159,8 @@ type Cluster struct {
 	Survivors []Survivor `json:"survivors,omitempty"`
 	// Others is the other epochs that are not retired, during a succession.
 	Others []*Cluster `json:"other_epochs,omitempty"`
+	// Unseen is the epochs that are not retired, and do not list the coordinator.
+	Unseen []int `json:"unseen_epochs,omitempty"`
 }
 
 // Epochs is c and its Others.

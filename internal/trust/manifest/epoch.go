@@ -71,6 +71,18 @@ func (m *Manifest) Living() (epochs []*Manifest) {
 	return epochs
 }
 
+// Signing is Living, less the epochs that were passed over. Their handovers never ended, so they never sign.
+func (m *Manifest) Signing() (epochs []*Manifest) {
+	passedOver := false
+	for _, e := range m.Living() {
+		if !passedOver {
+			epochs = append(epochs, e)
+		}
+		passedOver = e.Unfinished
+	}
+	return epochs
+}
+
 // Epoch counts from 1.
 func (m *Manifest) Epoch() int {
 	if m.Predecessor == nil {

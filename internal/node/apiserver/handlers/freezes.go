@@ -25,6 +25,7 @@ func (a *API) Thaw(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse
 
 // GetFreezes implements pb.SignerServer.
 func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreezesResponse, error) {
+	ctx = service.Begin(ctx)
 	q, err := a.targetsOf(ctx, r)
 	if err != nil {
 		return nil, err
@@ -65,6 +66,7 @@ func parentsOf(q freeze.Query) freeze.Query {
 }
 
 func (a *API) changeFreezes(ctx context.Context, r *pb.FreezeRequest, thaw bool) (*pb.FreezeResponse, error) {
+	ctx = service.Begin(ctx)
 	q, err := a.targetsOf(ctx, r)
 	if err != nil {
 		return nil, err

@@ -112,6 +112,12 @@ func (l *operatorLink) vetHandOver(draft *manifest.Manifest) error {
 
 // vetRevision refuses a draft that was built on an old manifest, has a rival, or may retire the last epoch that has every key.
 func (l *operatorLink) vetRevision(draft *manifest.Manifest) error {
+	for _, earlier := range draft.Signing()[1:] {
+		if !slices.ContainsFunc(draft.Coordinators, earlier.Lists) {
+			fmt.Fprintf(l.cmd.ErrOrStderr(), "note: this leaves no coordinator that epoch %d lists, so its parties serve the removed ones until you "+
+				"install this revision on them too (docs/succession.md#changing-cells-or-coordinators-meanwhile)\n", earlier.Epoch())
+		}
+	}
 	if l.offline || !l.where.Located() {
 		if err := l.signer.own.vet(draft, nil); err != nil || l.offline {
 			return err

@@ -1,0 +1,87 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+)
+
+func TestACellThatIsListedAgainWaitsForOneThatStayed(t *testing.T) {
+	c := start(t, twoOfThree(2)).own()
+	stayed, away, both := slices.Clone(c.Parties[:3]), slices.Clone(c.Parties[3:]), c.Cluster.Cluster.Manifest.Cells
+	c.tries(c.Client(c.Coordinators[1]), 1, c.Keys[0], "", false)
+	c.Stop(away...)
+	c.Must(c.RemoveCell(1))
+	_, err := c.api.Freeze(t.Context(), "", client.Target{Key: c.Keys[0].ID})
+	c.Must(err)
+	c.Kill(stayed...)
+	c.Must(c.Cluster.Cluster.Revise(func(m *manifest.Contents) { m.Cells = both }))
+	c.Must(c.Cluster.Cluster.Manifest.Save(c.ManifestPath()))
+	c.Parties = slices.Concat(stayed, away)
+	c.Start(away...)
+	for _, p := range away {
+		c.Await(func() error {
+			s := c.Status(p)
+			if s.Ready {
+				t.Fatalf("%s would sign, and the other cell does not know it to be listed", p.Name)
+			}
+			if !strings.Contains(s.Reason, "while its cell was not listed") {
+				return errors.New(s.Reason)
+			}
+			return nil
+		})
+	}
+	c.Start(stayed...)
+	c.AwaitReady(c.Parties...)
+	c.tries(c.Client(c.Coordinators[1]), 1, c.Keys[0], "", true)
+	c.tries(c.Client(c.Coordinators[1]), 1, c.Keys[1], "", false)
+}
+
+func TestAnIDOfAnUnlistedCellIsUnknownOnlyOnEveryListedCellsWord(t *testing.T) {
+	c := start(t, twoOfThree(3))
+	id, via := c.idIn(1, c.Client(c.Coordinators[1])), c.Coordinators[0]
+	third := slices.Clone(c.Parties[6:])
+	c.Kill(c.Parties[3:6]...)
+	c.Must(c.RemoveCell(1))
+	c.Restart(via)
+	c.AwaitReady(via)
+	awaitUnknown := func() {
+		c.Await(func() error {
+			if got := c.post(via, id, "pay"); got.Code != client.ErrOutcomeUnknown {
+				return fmt.Errorf("the ID gets %+v", got)
+			}
+			return nil
+		})
+	}
+	awaitUnknown()
+	c.Kill(third...)
+	if got := c.post(via, id, "pay"); got.Code != client.ErrRetry {
+		t.Errorf("the cell that is out of reach may know of a later revision, and the ID gets %+v", got)
+	}
+	c.Start(third...)
+	awaitUnknown()
+}
+
+func TestAnOldPartyTakesASuccessorsRemovalsFromItsFile(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next := c.successor(twoOfThree(1))
+	c.handOver(next)
+	c.Must(next.Cluster.Cluster.Revise(func(m *manifest.Contents) { m.Coordinators = fixture.Seeded(2).Manifest.Coordinators }))
+	var cfg config.Party
+	c.Must(config.Load(c.Party(1).Config, &cfg))
+	c.Must(next.Cluster.Cluster.Manifest.Save(cfg.Manifest))
+	c.Await(func() error {
+		if slices.ContainsFunc(c.statusAt(c.Client(c.Coordinators[1])).Cells, func(cell status.Cell) bool { return len(cell.Parties) > 0 }) {
+			return errors.New("old parties still answer the removed coordinator")
+		}
+		return nil
+	})
+}
