@@ -15,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/freeze"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 // A backup has the records of freezes too, or a restore would thaw every key (rule 36).
@@ -31,8 +32,9 @@ type freezes struct {
 	Operator
 	freeze.Table
 
-	sound   []ident.Digest   // the files that were read or written
-	unsound map[string]error // by name
+	later   []*manifest.Manifest // successors, whose records the party obeys too
+	sound   []ident.Digest       // the files that were read or written
+	unsound map[string]error     // by name
 }
 
 func (o Operator) newFreezes() *freezes { return &freezes{Operator: o, unsound: map[string]error{}} }
@@ -62,16 +64,29 @@ func (l *recordList) fields(c *codec.Codec) {
 	codec.List(c, (*[][]byte)(l), freezesPerFile, func(r *[]byte, c *codec.Codec) { c.Bytes(r, freeze.MaxBytes) })
 }
 
-// news returns a record if it would change the table. A later epoch's records belong in its own backup.
+// news returns a record if it would change the table.
 func (f *freezes) news(encoded []byte) (*freeze.Record, error) {
 	r := new(freeze.Record)
 	if codec.Decode(encoded, r.Fields) != nil {
 		return nil, ErrDamaged
 	}
-	if f.Manifest.Find(r.Epoch) == nil || !f.Lacks(&r.Change) {
+	if !f.Lacks(&r.Change) {
 		return nil, nil
 	}
 	return r, nil
+}
+
+// errUncertified is not ErrDamaged, since the other records of its file count.
+var errUncertified = errors.New("a record of freezes lacks the certificate of an epoch that the backup names; export from a party that knows of the successor")
+
+// noteSuccessors takes the party's successor, and the index's if that is signed as a party would demand.
+func (f *freezes) noteSuccessors(inv *inventory) {
+	f.later = []*manifest.Manifest{f.Successor}
+	if named, err := manifest.Parse(inv.successor); err == nil {
+		history, _ := manifest.NewHistory(f.Manifest).With(named)
+		f.later = append(f.later, history.Successor())
+	}
+	f.later = slices.DeleteFunc(f.later, func(m *manifest.Manifest) bool { return m == nil })
 }
 
 // take merges a record, and reports whether that changed anything.
@@ -80,8 +95,8 @@ func (f *freezes) take(encoded []byte) (news bool, _ error) {
 	if r == nil {
 		return false, err
 	}
-	if !r.Valid(f.Manifest) {
-		return false, errors.New("a record of freezes lacks its certificate") // not ErrDamaged, since its file's other records count
+	if !r.Valid(f.Manifest) && !slices.ContainsFunc(f.later, r.Valid) {
+		return false, errUncertified
 	}
 	f.Apply(&r.Change)
 	return true, nil
@@ -101,6 +116,7 @@ func (f *freezes) problems(inv *inventory) (problems []error) {
 
 // merge takes a backup's records, and passes visit, if that is not nil, those of each file that were news.
 func (f *freezes) merge(backup fs.FS, inv *inventory, visit func(records [][]byte) error) error {
+	f.noteSuccessors(inv)
 	names := slices.Clone(inv.freezesFound)
 	for _, hash := range inv.freezeFiles { // since no count shows a lost thaw
 		names = append(names, freezesFile(hash))
@@ -174,7 +190,9 @@ func (f *freezes) addStored(to directory) error {
 	var lacking recordList
 	size := 0
 	err := f.eachFreeze(func(record []byte) error {
-		if news, err := f.take(record); !news {
+		if news, err := f.take(record); errors.Is(err, errUncertified) {
+			return nil // the rest are still exported, and a comparison misses this one
+		} else if !news {
 			return err
 		}
 		lacking = append(lacking, bytes.Clone(record))

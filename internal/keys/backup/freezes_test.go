@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"crypto/rand"
 	"io/fs"
 	"os"
 	"testing"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/trust/freeze"
@@ -97,5 +99,23 @@ func TestALostFileOfFreezesOrThawsIsNoticedAndMended(t *testing.T) {
 	}
 	if s.export().Err() == nil || len(s.verify().Problems) == 0 {
 		t.Error("a party that lacks the freeze hides its loss")
+	}
+}
+
+func TestASuccessorsFreezesAreInTheOldBackup(t *testing.T) {
+	s := newSite(t, 1)
+	s.makeKeys("a")
+	next := &site{Cluster: must(s.Succeed(rand.Reader, 4, 7, s.Manifest.Cluster().Everyone())), t: t}
+	o := s.operator(1)
+	o.Successor, o.StoredFreezes = next.Manifest, next.storing(freezing(1)).StoredFreezes
+	s.check(must(o.Export(t.Context(), os.DirFS(s.data), s.dir, noon)).Err())
+
+	blank, restored := s.operator(2), 0
+	blank.AddFreezes = func(_ host.Disk, records [][]byte) error {
+		restored += len(records)
+		return nil
+	}
+	if r := must(blank.Restore(t.Context(), os.DirFS(s.dir), memdisk.New(nil), nil)); r.Err() != nil || restored != 1 {
+		t.Errorf("%d freezes are restored, with %v", restored, r.Problems)
 	}
 }
