@@ -63,6 +63,9 @@ func (p *Party) Status() status.Party {
 	s.KeyObstacles = p.keys.Obstacles()
 	s.LostTranscripts, s.Unstored = p.keys.LostTranscripts(), p.unstored()
 	s.ManifestRevision = p.policies.History().Latest().Revision
+	for _, cell := range p.Manifest().Cells {
+		s.Cells = append(s.Cells, int(cell.Number))
+	}
 	s.HandoverEnd, s.Succeeded = p.policies.ending, p.keys.Succeeded()
 	for peer := range p.copier.Uncopied().All() {
 		s.Storage.CopyingFrom = append(s.Storage.CopyingFrom, int(peer))

@@ -28,6 +28,9 @@ func Obstacles(c *status.Cluster, r Restart) (reasons []string) {
 	if left := c.Parties - len(gone) - 1; left < c.Threshold {
 		reasons = append(reasons, fmt.Sprintf("only %d parties would be left to sign, and it takes %d", left, c.Threshold))
 	}
+	for _, number := range unseenCells(c) {
+		reasons = append(reasons, fmt.Sprintf("cell %d is in the parties' manifest, and not in this coordinator's; install the latest there", number))
+	}
 	for _, cell := range c.Cells {
 		if cell.Removed {
 			continue
@@ -64,6 +67,34 @@ func Obstacles(c *status.Cluster, r Restart) (reasons []string) {
 		}
 	}
 	return reasons
+}
+
+func partiesOf(c *status.Cluster) (parties []status.Party) {
+	for _, cell := range c.Cells {
+		parties = append(parties, cell.Parties...)
+	}
+	return parties
+}
+
+// unseenCells goes by the latest manifest that any party has.
+func unseenCells(c *status.Cluster) []int {
+	parties := partiesOf(c)
+	if len(parties) == 0 {
+		return nil
+	}
+	latest := slices.MaxFunc(parties, func(a, b status.Party) int { return cmp.Compare(a.ManifestRevision, b.ManifestRevision) })
+	return slices.DeleteFunc(slices.Clone(latest.Cells), func(number int) bool {
+		return slices.ContainsFunc(c.Cells, func(cell status.Cell) bool { return cell.Coordinator.Cell == number && !cell.Removed })
+	})
+}
+
+// UnseenEpochs lists the living epochs that a coordinator's status leaves out: those that do not list it, and a successor that it lacks.
+func UnseenEpochs(c *status.Cluster) []int {
+	last := slices.MaxFunc(c.Epochs(), func(a, b *status.Cluster) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	if slices.ContainsFunc(partiesOf(last), func(p status.Party) bool { return p.Succeeded }) {
+		return append(slices.Clone(c.Unseen), last.Epoch+1)
+	}
+	return c.Unseen
 }
 
 func obstacle(p status.Party, cell status.Cell, restarting int, gone []int) string {

@@ -72,6 +72,8 @@ type Party struct {
 	KeysUnheard string `json:"keys_unheard,omitempty"`
 	// ManifestRevision is the latest that it has, from its host or from a peer.
 	ManifestRevision uint64 `json:"manifest_revision"`
+	// Cells is those that its manifest lists.
+	Cells []int `json:"cells,omitempty"`
 	// Succeeded means that its epoch has a successor, and makes no more keys.
 	Succeeded bool `json:"succeeded,omitempty"`
 	// HandoverEnd is, in a successor, the certificate that the handover to it has ended.

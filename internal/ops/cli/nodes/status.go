@@ -108,6 +108,9 @@ func (r restart) obstacles(cluster *status.Cluster) (reasons []string, _ error) 
 	case len(epochs) > 1 && (r.party != 0 || len(r.gone) > 0):
 		return nil, errors.New("a succession is under way, so say with --epoch which parties --party and --gone mean")
 	}
+	if unseen := oncall.UnseenEpochs(cluster); r.epoch == 0 && len(unseen) > 0 {
+		reasons = append(reasons, fmt.Sprintf("this coordinator cannot judge epochs %v; name your party's epoch with --epoch, and ask a coordinator that serves it", unseen))
+	}
 	for _, c := range epochs {
 		if r.party < 0 || r.party > c.Parties {
 			return nil, fmt.Errorf("--party is 1 to %d", c.Parties)
