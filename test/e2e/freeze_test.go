@@ -198,16 +198,26 @@ func TestAFreezeComesBackFromABackup(t *testing.T) {
 	c.Must(err)
 }
 
-// postJSON sends JSON with the token, and fails the test unless the reply has the wanted text. A job is sent again after a retry.
+// postOnce sends JSON with the token, and fails the test unless the reply has the wanted text.
+func (c *cluster) postOnce(path, body, want string) []byte {
+	c.t.Helper()
+	request, _ := http.NewRequest(http.MethodPost, c.Coordinators[0].URL()+path, strings.NewReader(body))
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	response, err := web.Do(request)
+	c.Must(err)
+	defer response.Body.Close()
+	got, _ := io.ReadAll(response.Body)
+	if !strings.Contains(string(got), want) {
+		c.t.Errorf("%s %s: want %q, got %s", path, body, want, got)
+	}
+	return got
+}
+
+// postJSON is postOnce for the first reply that is not a retry.
 func (c *cluster) postJSON(path, body, want string) (got []byte) {
 	c.t.Helper()
 	c.Await(func() error {
-		request, _ := http.NewRequest(http.MethodPost, c.Coordinators[0].URL()+path, strings.NewReader(body))
-		request.Header.Set("Authorization", "Bearer "+c.Token)
-		response, err := web.Do(request)
-		c.Must(err)
-		defer response.Body.Close()
-		if got, _ = io.ReadAll(response.Body); response.StatusCode == http.StatusServiceUnavailable && strings.Contains(body, `"job"`) {
+		if got = c.postOnce(path, body, ""); strings.Contains(string(got), `"retry"`) {
 			return errors.New(string(got))
 		}
 		return nil
@@ -277,7 +287,7 @@ func TestAFrozenKeyAnswersNoRepeatedJob(t *testing.T) {
 
 func TestAnOwnerFreezesByJSONAndByTheCommandLine(t *testing.T) {
 	c := start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}})
-	send := c.postJSON
+	send := c.postOnce
 	const one = `{"keys": [{"label": "key-1"}]}`
 	send("/v1/freeze", one, `"denied"`)
 	c.own()
@@ -288,6 +298,7 @@ func TestAnOwnerFreezesByJSONAndByTheCommandLine(t *testing.T) {
 	child, err := key.Derive("x")
 	c.Must(err)
 
+	send("/v1/freeze", one, `"withstands":`)
 	thaw := c.freezeByJSON(one)
 	send("/v1/frozen", `{"keys": [{"label": "key-1", "path": "x"}]}`, `"frozen":true`)
 	if got, err := c.api.Frozen(t.Context(), "", client.Target{Key: key, Path: "x"}, client.Target{Key: c.Keys[1].ID, Path: "x"}); !slices.Equal(got, []bool{true, false}) {

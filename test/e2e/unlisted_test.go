@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +11,7 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
@@ -84,4 +87,42 @@ func TestAnOldPartyTakesASuccessorsRemovalsFromItsFile(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestWhatARemovedCellDidAloneEndsNoLaterFreeze(t *testing.T) {
+	c := start(t, twoOfThree(2)).own()
+	stays, removed := slices.Clone(c.Parties[:3]), slices.Clone(c.Parties[3:])
+	c.tries(c.Client(c.Coordinators[1]), 1, c.Keys[0], "", false)
+	c.Kill(stays...)
+	const one = `{"keys": [{"key": "%v", "mark": %q}]}`
+	unmarked := fmt.Sprintf(one, c.Keys[0].ID, "")
+	var shown struct{ States [1]struct{ Mark []byte } }
+	c.Await(func() error {
+		c.postOnce("/v1/freeze", unmarked, `"retry"`)
+		c.Must(json.Unmarshal(c.postOnce("/v1/frozen", unmarked, ""), &shown))
+		if mark := shown.States[0].Mark; len(mark) == 0 || mark[3] < 2 {
+			return errors.New("the cell has not frozen the key twice")
+		}
+		return nil
+	})
+	c.postOnce("/v1/thaw", fmt.Sprintf(one, c.Keys[0].ID, base64.StdEncoding.EncodeToString(shown.States[0].Mark)), `"retry"`)
+
+	c.Kill(removed...)
+	c.Must(c.RemoveCell(1))
+	c.Start(stays...)
+	c.AwaitReady(stays...)
+	c.Restart(c.Coordinators...)
+	c.AwaitReady(c.Coordinators...)
+	api := c.Client(c.Coordinators[0])
+	_, err := api.Freeze(t.Context(), "", client.Target{Key: c.Keys[0].ID})
+	c.Must(err)
+	c.Parties = slices.Concat(stays, removed)
+	c.Start(removed...)
+	c.Await(func() error {
+		if slices.ContainsFunc(stays, func(p *dev.Node) bool { return c.Status(p).Freezes < 2 }) {
+			return errors.New("the removed cell's records have not spread")
+		}
+		return nil
+	})
+	c.tries(api, 0, c.Keys[0], "", true)
 }

@@ -24,11 +24,16 @@ func timed(ctx context.Context, a service.Approval) func() *freezing.Call {
 	return func() *freezing.Call { return &freezing.Call{Approval: a, Age: time.Since(began)} }
 }
 
-// inAnyCell tries one cell after another until one gives more than a retry. It starts with
+// listed leaves out the removed cells that are still served. Changes succeed without them, so they may lack any.
+func (v *view) listed() []*cell {
+	return slices.DeleteFunc(slices.Clone(v.all), func(c *cell) bool { return v.manifest.Cell(c.number) == nil })
+}
+
+// inAnyCell tries one listed cell after another until one gives more than a retry. It starts with
 // those that can sign, and of those with the lowest, which has new keys first.
 func inAnyCell[T any](ctx context.Context, v *view, step func(*freezing.Desk, func(T, *service.Refusal))) (none T, _ error) {
 	var ready, others []*cell
-	for _, c := range v.all {
+	for _, c := range v.listed() {
 		if c.machine.Ready() {
 			ready = append(ready, c)
 		} else {
@@ -61,13 +66,39 @@ func (e *Epochs) States(ctx context.Context, q freeze.Query, a service.Approval)
 	})
 }
 
+// certify takes any cell for a freeze, but every cell for a thaw, since each must first have the freeze that it ends. A cell
+// that is cut off could otherwise thaw a higher mark than the others will give a freeze once it is removed.
+func certify(ctx context.Context, v *view, ch *freeze.Change, call func() *freezing.Call) (*freeze.Record, error) {
+	if !ch.Thaw {
+		return inAnyCell(ctx, v, func(d *freezing.Desk, done func(*freeze.Record, *service.Refusal)) { d.Certify(ch, call(), done) })
+	}
+	cells := v.listed()
+	got, err := gather(ctx, cells, func(c *cell, answer func(outcome[*freeze.Record])) {
+		c.machine.Freezing().Certify(ch, call(), func(r *freeze.Record, no *service.Refusal) {
+			answer(outcome[*freeze.Record]{r, cmp.Or(no, c.unasked(cells))})
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	var retry *service.Refusal
+	for _, one := range got {
+		if one.no != nil && one.no.Code != service.Retry {
+			return nil, one.no
+		}
+		retry = cmp.Or(retry, one.no)
+	}
+	if retry != nil {
+		return nil, retry
+	}
+	return got[0].value, nil
+}
+
 // Change implements service.Freezer. It takes the word of every cell of every epoch that can sign (rule 31).
 func (e *Epochs) Change(ctx context.Context, ch freeze.Change, a service.Approval) (service.Changed, error) {
 	call, chain := timed(ctx, a), e.chain.Load()
 	own := chain.of(a.Epoch)
-	record, err := inAnyCell(ctx, own.view.Load(), func(d *freezing.Desk, done func(*freeze.Record, *service.Refusal)) {
-		d.Certify(&ch, call(), done)
-	})
+	record, err := certify(ctx, own.view.Load(), &ch, call)
 	if err != nil {
 		return service.Changed{}, err
 	}
@@ -97,7 +128,7 @@ func (e *Epochs) Change(ctx context.Context, ch freeze.Change, a service.Approva
 	return total, nil
 }
 
-// storeFreeze is a step. It goes by the parties' manifest, which may list more cells than this coordinator serves.
+// storeFreeze is a step.
 func (c *cell) storeFreeze(record *freeze.Record, call *freezing.Call, served []*cell, answer func(outcome[service.Changed])) {
 	relay := c.machine.Relay()
 	c.machine.Freezing().Store(record, call, func(result service.Changed, no *service.Refusal) {
@@ -106,11 +137,16 @@ func (c *cell) storeFreeze(record *freeze.Record, call *freezing.Call, served []
 			result = service.Changed{Withstands: ident.MaxParties}
 			no = nil
 		}
-		for _, listed := range m.Cells {
-			if !slices.ContainsFunc(served, func(other *cell) bool { return other.number == listed.Number }) {
-				no = &service.Refusal{Code: service.Retry, Message: fmt.Sprintf("this coordinator's manifest lacks cell %d", listed.Number)}
-			}
-		}
-		answer(outcome[service.Changed]{result, no})
+		answer(outcome[service.Changed]{result, cmp.Or(c.unasked(served), no)})
 	})
+}
+
+// unasked is a step. It refuses if the parties' manifest lists a cell beyond some, as it may if this coordinator's is behind.
+func (c *cell) unasked(asked []*cell) *service.Refusal {
+	for _, listed := range c.machine.Relay().History().Latest().Cells {
+		if !slices.ContainsFunc(asked, func(other *cell) bool { return other.number == listed.Number }) {
+			return &service.Refusal{Code: service.Retry, Message: fmt.Sprintf("this coordinator's manifest lacks cell %d", listed.Number)}
+		}
+	}
+	return nil
 }

@@ -85,6 +85,8 @@ func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
 		reply.refuse(wire.FreezeLater, k.Hindrance())
 	case m.Step == wire.FreezeVouch:
 		k.vouch(from, m.After.Version, reply)
+	case (m.Step == wire.FreezeRead || m.Step == wire.FreezeCertify) && k.cfg.Revision().Cell(k.cfg.Self.Cell) == nil:
+		reply.refuse(wire.FreezeLater, errors.New("its cell was removed; give this coordinator the latest manifest"))
 	case m.Step == wire.FreezeRead:
 		k.read(m, reply)
 	case m.Step == wire.FreezeCertify:
