@@ -125,7 +125,7 @@ func TestTheLastKeyOfACellThatRanWithoutItsVolumesKeepsItsLabel(t *testing.T) {
 	}
 }
 
-func TestADeadCellsLastKeyIsFoundAndListedByTParties(t *testing.T) {
+func TestADeadCellsLastKeyIsFoundByTParties(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 4, 7, 1)
 	n.addCell(1)
@@ -137,7 +137,7 @@ func TestADeadCellsLastKeyIsFoundAndListedByTParties(t *testing.T) {
 	n.meddle = nil
 	n.settle(1)
 	n.revive(four)
-	n.checkNamed(1, keys)
+	n.checkListedOnceAllAreUp(1, keys, "{5,6,7}")
 }
 
 func TestACellThatCannotConfirmTheLastKeyOfADeadOneListsNothingWithoutIt(t *testing.T) {

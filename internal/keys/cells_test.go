@@ -188,11 +188,7 @@ func (n *network) checkNamed(cell ident.Cell, keys []service.KeyInfo) {
 	n.t.Helper()
 	desk := n.startDesk(cell, 4)
 	defer n.kill(desk)
-	for _, key := range keys {
-		if o := call(n, desk.desk.Find, service.FindKey{Group: "g", Label: key.Label}); o.value != key {
-			n.t.Fatalf("in cell %d, label %s gives %v, %v, and not %v", cell, key.Label, o.value, o.refusal, key.ID)
-		}
-	}
+	n.checkFound(desk, keys)
 	if o := call(n, desk.desk.List, service.ListKeys{}); !slices.Equal(o.value.Keys, keys) {
 		n.t.Fatalf("cell %d lists %v, %v", cell, o.value, o.refusal)
 	}
@@ -436,7 +432,7 @@ func TestConfirmedKeysAreFoundAfterARestartWithTheSecondCellDown(t *testing.T) {
 		}
 	}
 	n.pass(time.Second)
-	n.checkNamed(0, keys)
+	n.checkListedOnceAllAreUp(0, keys, "cell 1")
 }
 
 // Two parties confirm the earlier of two stranded keys. The third has not yet, when the later one reaches it.

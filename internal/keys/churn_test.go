@@ -27,15 +27,15 @@ const churnCells = 4
 // make and look up keys through every cell. Revisions reach parties late or never. No disk is lost.
 type churn struct {
 	*network
-	careful    bool        // whether operators wait for a cell to have the keys before they remove another
-	liars      ident.Party // operators up to this one say that there are no keys
-	shortLists bool        // whether a liar may keep a key out of a listing
-	machines   map[ident.Peer]*machine
-	desks      [churnCells]*node
-	labels     int
-	confirmed  map[string]ident.Key // all that a client has been told
-	history    []string
-	reached    *churnMarks
+	careful bool        // whether operators wait for a cell to have the keys before they remove another
+	liars   ident.Party // operators up to this one say that there are no keys
+
+	machines  map[ident.Peer]*machine
+	desks     [churnCells]*node
+	labels    int
+	confirmed map[string]ident.Key // all that a client has been told
+	history   []string
+	reached   *churnMarks
 }
 
 // machine is what a party keeps while it is down.
@@ -203,7 +203,7 @@ func (c *churn) ask(via ident.Cell) {
 	desk.List(list, c.approve(list), func(page service.KeyPage, refusal *service.Refusal) {
 		c.told(via, page.Keys...)
 		for label, id := range owed {
-			if refusal == nil && page.Next == "" && !c.shortLists && !slices.Contains(page.Keys, service.KeyInfo{ID: id, Group: "g", Label: label}) {
+			if refusal == nil && page.Next == "" && !slices.Contains(page.Keys, service.KeyInfo{ID: id, Group: "g", Label: label}) {
 				c.failf("cell %d leaves %s out of a listing", via, label)
 			}
 		}

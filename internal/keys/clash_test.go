@@ -194,6 +194,8 @@ func TestKeysThatClashedAreRestoredWithTheSecondCellDown(t *testing.T) {
 	dir := n.export(n.party(1), false)
 	n.killAll(n.cell(1))
 	n.loseAll(dir, n.party(1).peer)
+	n.checkUnlisted(0, lost[1:], "cell 1")
+	n.settle(0)
 	if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); !slices.Contains(o.value.Keys, lost[1]) {
 		t.Errorf("listing gives %v, %v", o.value, o.refusal)
 	}

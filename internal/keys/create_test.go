@@ -253,7 +253,7 @@ func TestALabelThatExistsNeedsOnlyTheThreshold(t *testing.T) {
 				t.Errorf("with a new label: got %v, %v", o.value, o.refusal)
 			}
 			want := service.UnknownKey
-			if len(n.Manifest.Cells) > 1 { // which may have taken over, and made it
+			if len(n.Manifest.Cells) > 1 || len(n.parties()) == 4 { // the absent may have it
 				want = service.Retry
 			}
 			if o := call(n, n.coordinator(1).desk.Get, service.GetKey{}); o.code() != want {

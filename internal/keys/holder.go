@@ -275,7 +275,7 @@ func (k *Holder) Missing(key ident.Key) wire.Verdict {
 	switch k.copier.Missed(); {
 	case k.copier.Certain():
 		return wire.UnknownKey
-	case k.Succeeded() && k.InStep():
+	case k.Succeeded() && k.InStep() && k.copier.Informed() && !k.store.LocksAny(byKey(key)):
 		return wire.Outlived
 	}
 	return wire.Unsure

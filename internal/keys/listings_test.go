@@ -78,15 +78,19 @@ func TestAKeyThatALaterCellStrandedItselfStopsNoListing(t *testing.T) {
 	n.settle(1, 2)
 	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched }
 	call(n, n.startDesk(1, 3).create, wanting("b"))
-	n.killAll(slices.Concat(n.cell(2), n.cell(1)[2:]))
+	n.checkNamed(1, keys)
+	third := n.cell(1)[2:]
+	n.killAll(slices.Concat(n.cell(2), third))
 	n.meddle = nil
 	for range 3 {
 		n.settle(1, 2)
-		n.checkNamed(1, keys)
+		n.checkUnlisted(1, keys, "cell 2")
 		two := n.cell(1)
 		n.killAll(two)
 		n.revive(two)
-		n.checkNamed(1, keys)
+		n.checkUnlisted(1, keys, "{3}")
+		n.revive(third)
+		n.kill(n.cell(1)[2])
 	}
 	n.settle(1)
 	n.checkNamed(1, append(keys, n.cell(1)[0].keyOf("b")))

@@ -10,8 +10,16 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// shownWithout gives a client a key of which the parties up to some number have only a lock. All are then down.
+// shownWithout is certifiedAbove, after which all the parties are down.
 func (n *network) shownWithout(last ident.Party) (key service.KeyInfo, down []*node) {
+	key, down = n.certifiedAbove(last), n.parties()
+	n.killAll(down)
+	n.meddle = nil
+	return key, down
+}
+
+// certifiedAbove gives a client a key of which the parties up to some number have only a lock.
+func (n *network) certifiedAbove(last ident.Party) service.KeyInfo {
 	late := n.newPuppet()
 	late.all(wire.TypeDeal, wire.TypeCheck, wire.TypeStore)
 	n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched || p.to.peer.Party > last }
@@ -23,10 +31,7 @@ func (n *network) shownWithout(last ident.Party) (key service.KeyInfo, down []*n
 	if o.refusal != nil || n.party(last).Find(o.value.ID) != nil {
 		n.t.Fatalf("the key is not shown, or party %d has it: %v", last, o.refusal)
 	}
-	down = n.parties()
-	n.killAll(down)
-	n.meddle = nil
-	return o.value, down
+	return o.value
 }
 
 // checkNotHidden demands that every way of looking for a key gives it, or else retry.

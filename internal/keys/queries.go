@@ -8,6 +8,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/catchup"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -137,12 +138,27 @@ func (k *Holder) look(q store.Query, sure bool, answer answerer, read func(look)
 // lookUp answers at once if it can. Otherwise it looks again once the party has made sure
 // that it has every key, or has failed to. Labels that it has found wait less long for the others.
 func (k *Holder) lookUp(q store.Query, lowest [2]ident.Cell, answer answerer, read func(look) wire.KeyAnswer) {
+	question := catchup.Question{Lowest: lowest, Unfinished: func() bool { return k.store.LocksAny(q) }}
 	k.look(q, false, func(first wire.KeyAnswer) {
-		k.makeSure(first, lowest, answer, func(sure bool) { k.look(q, sure, answer, read) })
+		k.makeSure(first, question, answer, func(sure bool) {
+			if !sure {
+				answer = k.doubting(question, answer)
+			}
+			k.look(q, sure, answer, read)
+		})
 	}, read)
 }
 
-func (k *Holder) makeSure(first wire.KeyAnswer, lowest [2]ident.Cell, answer answerer, lookAgain func(sure bool)) {
+// doubting adds to an answer why the party is unsure.
+func (k *Holder) doubting(q catchup.Question, answer answerer) answerer {
+	why, unheard := k.copier.Doubt(q)
+	return func(a wire.KeyAnswer) {
+		a.Doubt, a.Unheard = why, unheard
+		answer(a)
+	}
+}
+
+func (k *Holder) makeSure(first wire.KeyAnswer, q catchup.Question, answer answerer, lookAgain func(sure bool)) {
 	if first.Verdict != wire.KeyLater && !slices.Contains(first.Each, wire.KeyLater) {
 		answer(first)
 		return
@@ -157,7 +173,7 @@ func (k *Holder) makeSure(first wire.KeyAnswer, lowest [2]ident.Cell, answer ans
 	if slices.Contains(first.Each, wire.KeyDone) {
 		k.host.After(foundWait, func() { once(false) })
 	}
-	k.copier.AssureFor(lowest, func(a wire.Assurance) {
+	k.copier.AssureFor(q, func(a wire.Assurance) {
 		if a != wire.Certain {
 			k.copier.Missed()
 		}
@@ -323,9 +339,11 @@ func (k *Holder) list(gate *policy.Gate, client ident.Client, r service.ListKeys
 		answer(wire.KeyAnswer{Verdict: wire.KeyFailed})
 		return
 	}
-	k.copier.AssureFor(lowest, func(a wire.Assurance) {
+	listed := func(group string) bool { return (r.Group == "" || r.Group == group) && gate.MaySee(client, group) }
+	q := catchup.Question{Lowest: lowest, Unfinished: func() bool { return k.store.UnfinishedIn(listed) }}
+	k.copier.AssureFor(q, func(a wire.Assurance) {
 		if a < wire.Listable {
-			answer(wire.KeyAnswer{Verdict: wire.KeyLater})
+			k.doubting(q, answer)(wire.KeyAnswer{Verdict: wire.KeyLater})
 			return
 		}
 		k.page(gate, client, r, after, answer)

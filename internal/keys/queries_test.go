@@ -132,6 +132,7 @@ func TestAPeerThatKeepsReconnectingDoesNotStopListings(t *testing.T) {
 	n.meddle = func(p *packet) bool { return p.from.peer.Party != 7 }
 	for _, x := range n.parties() {
 		n.restart(x)
+		n.pass(0) // so it hears from one that has heard from all
 	}
 	for i := range 10 {
 		n.restart(n.party(7))

@@ -225,7 +225,7 @@ func TestARestoreThatIsCutShortAnywhereCanBeRepeated(t *testing.T) {
 			n.startParty(0, 1, n.restore(peer, dir, d))
 			n.startParty(0, 2, memdisk.New(nil))
 			n.pass(time.Second)
-			n.checkNamed(0, keys)
+			n.checkListedOnceAllAreUp(0, keys, "{3}")
 		}
 	})
 }
@@ -239,7 +239,7 @@ func TestOneRestoredPartyServesWithTheSecondCellDown(t *testing.T) {
 	n.killAll(slices.Concat(n.cell(1), n.cell(0)[4:]))
 	n.wipeAll(n.cell(0))
 	n.restoreOn(n.party(1), dir, memdisk.New(nil))
-	n.checkNamed(0, keys)
+	n.checkListedOnceAllAreUp(0, keys, "{5,6,7}")
 }
 
 func TestOneRestoredPartyOfAnyCellRefillsThemAll(t *testing.T) {

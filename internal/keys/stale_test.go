@@ -1,7 +1,6 @@
 package keys
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // removedBehindACut cuts cell 1 off from cells 0 and 2, which go on. It alone hears that it now makes keys, and makes one.
@@ -58,11 +56,11 @@ func TestACellThatIsCutOffFromItsRemovalCallsNoKeyUnknown(t *testing.T) {
 func TestACellThatIsCutOffFromItsRemovalListsEveryKey(t *testing.T) {
 	t.Parallel()
 	n, key := removedBehindACut(t)
-	var fault error
-	if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); o.refusal == nil && !slices.Contains(o.value.Keys, key) {
-		fault = errors.New("its listing leaves out a key that the other cell has made")
+	for _, x := range []*node{n.coordinator(1), n.startDesk(2, 4)} {
+		if o := call(n, x.desk.List, service.ListKeys{}); o.refusal == nil && !slices.Contains(o.value.Keys, key) {
+			t.Errorf("cell %d leaves out a key that the other cell has made", x.peer.Cell)
+		}
 	}
-	known.Bug(t, "cut-off-cell-lists-too-few", fault)
 }
 
 // rollBackTwo makes a key, and then puts two of three parties back to before it while the third is away.
@@ -153,9 +151,11 @@ func TestACoordinatorSeesTheRollbackOfAPartyThatItNeverHeard(t *testing.T) {
 		t.Errorf("it hides the key in %d ways", denials)
 	}
 	n.revive(keepers[:1])
+	n.checkUnlisted(0, []service.KeyInfo{late}, "{6,7}")
+	n.revive(keepers[1:])
 	n.beat()
 	if o := call(n, x.desk.List, service.ListKeys{}); !slices.Contains(o.value.Keys, late) {
-		t.Errorf("with a party back that has the key, listing gives %v, %v", o.value, o.refusal)
+		t.Errorf("with every party back, listing gives %v, %v", o.value, o.refusal)
 	}
 }
 
@@ -174,11 +174,9 @@ func TestACoordinatorThatStartsAfterARollbackHidesNoKey(t *testing.T) {
 	t.Parallel()
 	n, _, late, _ := rollBackTwo(t)
 	x := n.restart(n.coordinator(1))
-	var fault error
 	if n.beat(); n.denials(x, late) > 0 {
-		fault = errors.New("it hides a key that the absent party has")
+		t.Error("it hides a key that the absent party has")
 	}
-	known.Bug(t, "rolled-back-quorum-calls-key-unknown", fault)
 }
 
 func TestALiarCannotGiveALabelToAVoidKey(t *testing.T) {
@@ -271,7 +269,7 @@ func TestALiarCannotHaveTwoStrandedKeysConfirmedInTurn(t *testing.T) {
 	}
 }
 
-// Party 1 calls runs confirmed at random, and signs any ballot. It can shorten a listing, which the next test shows.
+// Party 1 calls runs confirmed at random, and signs any ballot.
 func TestALabelKeepsItsKeyWhileCellsComeAndGoAndAPeerLies(t *testing.T) {
 	t.Parallel()
 	seeds := []uint64{109, 323, 355} // which once showed a short listing or a second key
@@ -282,7 +280,6 @@ func TestALabelKeepsItsKeyWhileCellsComeAndGoAndAPeerLies(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := newChurn(t, seed, new(churnMarks))
-			c.shortLists = true
 			usual := c.meddle
 			c.meddle = func(p *packet) bool {
 				if m, ok := p.m.(*wire.Catalog); ok && m.State != nil && p.from.peer.Party == 1 && p.to.peer.Party != 1 {
@@ -301,7 +298,7 @@ func TestALiarCannotHideAKeyAfterAFailover(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.addCell(1)
-	n.create("base")
+	base := n.create("base")[0]
 	n.pass(time.Second)
 	others := []*node{n.cell(1)[0], n.cell(1)[2]}
 	n.killAll(others)
@@ -309,15 +306,23 @@ func TestALiarCannotHideAKeyAfterAFailover(t *testing.T) {
 		if a, ok := p.m.(*wire.RunReply); ok && p.from == n.party(1) && a.Verdict == wire.KeyAlone {
 			a.Verdict = wire.KeyDone
 		}
+		if m, ok := p.m.(*wire.Catalog); ok && m.State != nil && p.from.peer.Party == 1 {
+			m.State.Informed = true
+		}
+		if a, ok := p.m.(*wire.KeyAnswer); ok && p.from.peer.Party == 1 && a.Verdict == wire.KeyLater {
+			a.Verdict, a.Keys = wire.KeyDone, []wire.KeyEntry{wire.KeyEntry(base)}
+		}
 		return true
 	}
-	key := n.create("a")[0]
+	key, keeper := n.create("a")[0], n.cell(1)
 	n.killAll(n.parties())
 	n.settle(1)
 	n.revive(others)
-	var fault error
 	if listed, err := n.listIn(1); err == nil && !slices.Contains(listed, key) {
-		fault = errors.New("a listing leaves out a key that was returned")
+		t.Error("a listing leaves out a key that was returned")
 	}
-	known.Bug(t, "liar-hides-key-after-failover", fault)
+	n.revive(keeper)
+	if listed, err := n.listIn(1); !slices.Contains(listed, key) {
+		t.Errorf("with every party back, the listing is %v, %v", listed, err)
+	}
 }

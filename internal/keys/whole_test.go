@@ -182,7 +182,17 @@ func TestAKeyThatEnoughPeersConfirmNeedsNoTwin(t *testing.T) {
 	keys := n.create("a")
 	n.pass(time.Second)
 	n.killAll(n.cell(0)[:3])
-	n.checkNamed(0, keys)
+	n.checkUnlisted(0, keys, "cell 1")
+	for cell := range ident.Cell(2) { // as a router would ask next
+		desk := n.startDesk(cell, 4).desk
+		o := call(n, func(r service.ListKeys, a service.Approval, done func(service.KeyPage, *service.Refusal)) {
+			a.Lowest = firstTwo
+			desk.List(r, a, done)
+		}, service.ListKeys{})
+		if !slices.Equal(o.value.Keys, keys) {
+			t.Errorf("cell %d lists %v, %v", cell, o.value, o.refusal)
+		}
+	}
 }
 
 func TestAStrandedKeyStopsNoListingAfterRestarts(t *testing.T) {
@@ -191,7 +201,7 @@ func TestAStrandedKeyStopsNoListingAfterRestarts(t *testing.T) {
 		n := newNetwork(t, 2, 3, 1)
 		n.addCell(1)
 		keys := n.create("a")
-		first := n.cell(0)
+		first, second := n.cell(0), n.cell(1)
 		n.strand(0, "b")
 		if n.killAll(n.cell(1)); removed {
 			n.settle(0)
@@ -199,9 +209,15 @@ func TestAStrandedKeyStopsNoListingAfterRestarts(t *testing.T) {
 			keys = append(keys, first[0].keyOf("b")) // which nothing holds back any more
 		}
 		n.revive(first)
-		n.checkNamed(0, keys)
-		want := map[bool]service.Code{true: service.UnknownKey, false: service.Retry}[removed] // the second cell might have it
-		if o := call(n, n.coordinator(1).desk.Find, service.FindKey{Group: "g", Label: "c"}); o.code() != want {
+		if removed {
+			n.checkListedOnceAllAreUp(0, keys, "{3}")
+		} else {
+			n.checkUnlisted(0, keys, "cell 1")
+			n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeFetched } // so it stays stranded
+			n.revive(second)
+			n.checkNamed(0, keys)
+		}
+		if o := call(n, n.coordinator(1).desk.Find, service.FindKey{Group: "g", Label: "c"}); o.code() != service.UnknownKey {
 			t.Errorf("a label that was never made gives %v", o.refusal)
 		}
 	}
@@ -285,7 +301,7 @@ func TestARestoreNeedsNoTwinButTheRestoredPartys(t *testing.T) {
 		n.wipeAll(n.parties())
 		n.restoreOn(n.cell(restored)[0], dir, memdisk.New(nil))
 		n.pass(catchup.RemindEvery)
-		n.checkNamed(1, keys)
+		n.checkListedOnceAllAreUp(1, keys, "{5,6,7}")
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 type Search struct {
 	Ended  bool
 	Absent bool // the key did not exist at some time after [Desk.Search] returned
+	// Doubt, if not nil, is why only parties that are away can tell.
+	Doubt *service.Refusal
 
 	key      ident.Key
 	wantedAt time.Duration
@@ -70,7 +72,10 @@ func (d *Desk) beginSearch(s *Search) {
 			d.host.After(0, d.beginSearches)
 		}
 	}
-	d.NoKey(s.key, service.Approval{Unproven: true}, func(absent bool, _ *service.Refusal) { one(absent) })
+	d.NoKey(s.key, service.Approval{Unproven: true}, func(absent bool, doubt *service.Refusal) {
+		s.Doubt = doubt
+		one(absent)
+	})
 	if d.AskLowest == nil {
 		one(false)
 		return

@@ -71,9 +71,14 @@ func (d *Desk) Doubt() *service.Refusal {
 func (d *Desk) DoubtAboutID() *service.Refusal {
 	refusal := d.Doubt()
 	if refusal != nil && d.away() != 0 {
-		refusal.InDoubt = true
-		refusal.Unheard = d.away()
+		return inDoubt(refusal, d.away())
 	}
+	return refusal
+}
+
+func inDoubt(refusal *service.Refusal, unheard ident.PartySet) *service.Refusal {
+	refusal.InDoubt = true
+	refusal.Unheard = unheard
 	return refusal
 }
 

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -32,6 +33,7 @@ var ownShare = ident.Client{1}
 type poll struct {
 	waiting ident.PartySet
 	denials int
+	doubts  [ident.MaxParties + 1]*wire.KeyAnswer // those that give a reason, by party
 	answers []*wire.KeyAnswer
 	// sound, if set, judges each voucher in a job, and an answer with a bad one is ignored.
 	sound    func(service.Voucher) bool
@@ -98,6 +100,9 @@ func (d *Desk) answer(from ident.Party, m *wire.KeyAnswer) {
 		return
 	}
 	p.waiting = p.waiting.Without(from)
+	if m.Doubt != "" {
+		p.doubts[from] = m
+	}
 	switch {
 	case m.Verdict == wire.KeyDenied:
 		p.denials++
@@ -155,10 +160,32 @@ func (d *Desk) close(ticket wire.Ticket) {
 	case p.denials > d.cluster.Parties-d.cluster.Threshold:
 		p.done(nil, false, denied())
 	case len(p.answers) < d.cluster.Threshold:
-		p.done(nil, false, refuse(service.Retry, "fewer than %d parties can answer yet; some may be down or catching up", d.cluster.Threshold))
+		p.done(nil, false, p.explain(refuse(service.Retry, "fewer than %d parties can answer yet; some may be down or catching up", d.cluster.Threshold)))
 	default:
 		p.done(p.answers, false, nil)
 	}
+}
+
+// explain adds to a refusal the reason that most parties give for being unsure, if any does.
+func (p *poll) explain(refusal *service.Refusal) *service.Refusal {
+	best, votes := 0, map[string]int{}
+	for party, m := range p.doubts {
+		if m == nil {
+			continue
+		}
+		if votes[m.Doubt]++; best == 0 || votes[m.Doubt] > votes[p.doubts[best].Doubt] {
+			best = party
+		}
+	}
+	if best != 0 {
+		refusal.Message += fmt.Sprintf("; party %d says %q", best, p.doubts[best].Doubt)
+	}
+	return refusal
+}
+
+// awaits reports whether a party is unsure for want of word from any of some others.
+func (p *poll) awaits(others ident.PartySet) bool {
+	return slices.ContainsFunc(p.doubts[:], func(m *wire.KeyAnswer) bool { return m != nil && m.Unheard&others != 0 })
 }
 
 // Find looks up the key with a label.
@@ -188,21 +215,24 @@ func (d *Desk) FindAll(r service.FindKeys, a service.Approval, done func([]servi
 		done(nil, refusal)
 		return
 	}
-	d.ask(wire.QueryFindAll, codec.Append(nil, r.Fields), a, func(answers []*wire.KeyAnswer, _ bool, refusal *service.Refusal) {
+	p := new(poll)
+	p = d.ask(wire.QueryFindAll, codec.Append(nil, r.Fields), a, func(answers []*wire.KeyAnswer, _ bool, refusal *service.Refusal) {
 		if refusal != nil {
 			done(nil, refusal)
 			return
 		}
 		answers = slices.DeleteFunc(answers, func(a *wire.KeyAnswer) bool { return len(a.Keys) != r.Len() || len(a.Each) != r.Len() })
 		found := make([]service.Finding, r.Len())
+		undecided := p.explain(refuse(service.Retry, "the parties cannot tell yet, or do not agree, which key that is"))
 		for i := range found {
-			found[i] = d.tally(answers, r, i)
+			found[i] = cmp.Or(d.tally(answers, r, i), service.Finding{Refusal: undecided})
 		}
 		done(found, nil)
 	})
 }
 
 // tally judges the i-th name of the answers by itself, so that a key which is being made holds up no other.
+// It returns zero if they do not decide.
 func (d *Desk) tally(answers []*wire.KeyAnswer, r service.FindKeys, i int) service.Finding {
 	for _, one := range answers {
 		agree := 0
@@ -223,7 +253,7 @@ func (d *Desk) tally(answers []*wire.KeyAnswer, r service.FindKeys, i int) servi
 			return service.Finding{Refusal: cmp.Or(d.Doubt(), unknown(r.Readable[i-len(r.Names)]))}
 		}
 	}
-	return service.Finding{Refusal: refuse(service.Retry, "the parties cannot tell yet, or do not agree, which key that is")}
+	return service.Finding{}
 }
 
 // Get looks up the key with an ID.
@@ -267,9 +297,21 @@ func (d *Desk) NoCell(cell ident.Cell, done func(bool)) {
 	d.ask(wire.QueryNoCell, request, service.Approval{Unproven: true}, func(_ []*wire.KeyAnswer, same bool, _ *service.Refusal) { done(same) })
 }
 
-// NoKey passes done whether t parties are sure that there is no key with an ID.
+// NoKey passes done whether t parties are sure that there is no key with an ID. If they
+// wait for a party that is away, it also passes the refusal for a request that brings the key.
 func (d *Desk) NoKey(key ident.Key, a service.Approval, done func(bool, *service.Refusal)) {
-	d.ask(wire.QueryNoKey, key[:], a, func(_ []*wire.KeyAnswer, same bool, _ *service.Refusal) { done(same && d.Doubt() == nil, nil) })
+	p := new(poll)
+	p = d.ask(wire.QueryNoKey, key[:], a, func(_ []*wire.KeyAnswer, same bool, _ *service.Refusal) {
+		away := d.cluster.Everyone() &^ d.Alive()
+		switch {
+		case same:
+			done(d.Doubt() == nil, d.DoubtAboutID())
+		case p.awaits(away):
+			done(false, inDoubt(p.explain(refuse(service.Retry, "the parties in reach lack this key, and cannot tell whether it exists")), away))
+		default:
+			done(false, nil)
+		}
+	})
 }
 
 // Vouch gathers t parties' signatures on some keys.

@@ -14,7 +14,7 @@ func (c *Copier) Usable() bool { return c.usable.Load() }
 // Certain reports whether a key that the party lacks does not exist, without its asking anyone.
 // That is never so outside the cell that makes keys, or once the epoch has a successor.
 func (c *Copier) Certain() bool {
-	return c.assurance == wire.Certain && c.Makes() && c.store.Unfinished() == 0 && !c.succeeded() && c.unchallenged()
+	return c.assurance == wire.Certain && c.Makes() && c.Informed() && c.store.Unfinished() == 0 && !c.succeeded() && c.unchallenged()
 }
 
 // unchallenged reports whether the party's twin in the second cell, if there is one, still leaves the making of
@@ -25,20 +25,34 @@ func (c *Copier) unchallenged() bool {
 
 // Assure passes done how sure the party can be that it holds, as confirmed, every key that was
 // confirmed before the call. It may do so before it returns. A timeout only ever lowers the answer.
-func (c *Copier) Assure(done func(wire.Assurance)) { c.AssureFor([2]ident.Cell{}, done) }
+func (c *Copier) Assure(done func(wire.Assurance)) {
+	c.AssureFor(Question{Unfinished: func() bool { return c.store.UnfinishedIn(func(string) bool { return true }) }}, done)
+}
 
-// AssureFor is Assure for one who asks both of two cells. If those are the two lowest, the party speaks only for its own.
-func (c *Copier) AssureFor(lowest [2]ident.Cell, done func(wire.Assurance)) {
+// Question narrows what a party must be sure of.
+type Question struct {
+	// Lowest is two cells that both get the question. If those are the two lowest, the party speaks only for its own.
+	Lowest [2]ident.Cell
+	// Unfinished reports whether a run that is unfinished here would change the answer. If so, every peer is asked.
+	Unfinished func() bool
+}
+
+func (c *Copier) areLowest(two [2]ident.Cell) bool {
 	cells := c.manifest.Cells
-	both := len(cells) > 1 && lowest == [2]ident.Cell{cells[0].Number, cells[1].Number}
+	return len(cells) > 1 && two == [2]ident.Cell{cells[0].Number, cells[1].Number}
+}
+
+// AssureFor is Assure for one question.
+func (c *Copier) AssureFor(q Question, done func(wire.Assurance)) {
+	both := c.areLowest(q.Lowest)
 	// Each confirmed key was on the disks of t parties of the second cell, so one of any t has it.
-	if both && c.self.Cell == lowest[1] && c.Whole() && !c.store.Rebuilding() {
+	if both && c.self.Cell == q.Lowest[1] && c.Whole() && c.Informed() && !c.store.Rebuilding() {
 		done(wire.Certain)
 		return
 	}
-	c.assure(func(a wire.Assurance) {
-		if c.Makes() && !both && !c.unchallenged() {
-			a = min(a, wire.Listable)
+	c.assure(func(a wire.Assurance, silent ident.PartySet) {
+		if c.Makes() && (!both && !c.unchallenged() || silent != 0 && q.Unfinished()) {
+			a = wire.Unassured
 		}
 		done(a)
 	})
@@ -125,9 +139,13 @@ func (c *Copier) assess() {
 		}
 		settled, met := c.settled(s), c.met[s.peer.Identity()]
 		met.settled, met.complete = met.settled || settled, c.has(s, s.total)
+		if met.complete {
+			met.completeAt = max(met.completeAt, s.state.Revision)
+		}
 		c.met[s.peer.Identity()] = met
 		withAll, settledAll, c.filled = withAll && met.complete, settledAll && settled, c.filled || settled && s.state.Filled
 	}
+	c.reviewInformed()
 	settledPeers, completePeers, everyone := c.census()
 	c.fetched = settledAll && settledPeers > 0
 	// The peers of a cell that was wiped have nothing either, so its twins are waited for.

@@ -20,29 +20,35 @@ const (
 	maxWaiting = 4096
 )
 
+// waiter takes an assurance, and the peers that were needed for a round and did not answer it.
+type waiter func(a wire.Assurance, silent ident.PartySet)
+
 // round is one question to the sources that can settle it, for all who asked before it began.
 type round struct {
 	echo    wire.Ticket
 	asked   []*source
 	answers map[*source]*wire.Catalog
-	waiters []func(wire.Assurance)
+	waiters []waiter
 	overdue bool
 }
 
 type asking struct {
 	round   *round
-	waiters []func(wire.Assurance) // for the next round
+	waiters []waiter       // for the next round
+	silent  ident.PartySet // in the last
 }
 
 // assure is [Copier.Assure], but takes it that the second cell has not begun to make keys.
-func (c *Copier) assure(done func(wire.Assurance)) {
+func (c *Copier) assure(done waiter) {
 	switch {
 	case c.succeeded():
-		done(wire.Unassured)
+		done(wire.Unassured, 0)
+	case c.Makes() && !c.Informed():
+		done(wire.Unassured, 0)
 	case c.Makes() && (c.assurance == wire.Unassured || c.store.Unfinished() == 0 && !c.anyUnconfirmed(func(*store.Run) bool { return true })):
-		done(c.assurance)
+		done(c.assurance, 0)
 	case len(c.waiters) >= maxWaiting || c.awaiting():
-		done(wire.Unassured)
+		done(wire.Unassured, 0)
 	default:
 		c.waiters = append(c.waiters, done)
 		c.reviewRound()
@@ -82,13 +88,15 @@ func (c *Copier) reviewRound() {
 			c.beginRound()
 		}
 		r := c.round
-		assurance, final := c.judge(r)
+		heard, word, answered := c.tallyRound(r)
+		assurance, final := c.judge(r, heard, word, answered)
 		if !final && !r.overdue {
 			return
 		}
-		c.round = nil
+		silent := c.peers() &^ heard
+		c.round, c.silent = nil, silent
 		for _, done := range r.waiters {
-			done(assurance)
+			done(assurance, silent)
 		}
 	}
 }
@@ -112,10 +120,9 @@ func (c *Copier) beginRound() {
 	})
 }
 
-// judge says what a round has shown so far, and whether waiting could add to that.
-func (c *Copier) judge(r *round) (_ wire.Assurance, final bool) {
-	var heard ident.PartySet
-	word, final := wire.Certain, true
+// tallyRound returns the parties whose answers to a round this one has caught up with, the least that any is sure of, and whether no other can answer.
+func (c *Copier) tallyRound(r *round) (heard ident.PartySet, word wire.Assurance, final bool) {
+	word, final = wire.Certain, true
 	for _, s := range r.asked {
 		switch m := r.answers[s]; {
 		case m != nil && c.has(s, m.Total) && m.State.Judged == m.Total && !c.lacksConfirmed(s, m.Total):
@@ -124,10 +131,15 @@ func (c *Copier) judge(r *round) (_ wire.Assurance, final bool) {
 			final = false
 		}
 	}
+	return heard, word, final
+}
+
+// judge says what a round has shown so far, and whether waiting could add to that.
+func (c *Copier) judge(r *round, heard ident.PartySet, word wire.Assurance, final bool) (wire.Assurance, bool) {
 	switch {
 	case !c.Makes() && heard != 0 && slices.ContainsFunc(r.asked, c.isTwin):
 		return word, true
-	case !c.Makes() || heard.Len() < c.cluster.Threshold-1:
+	case !c.Makes() || !c.Informed() || heard.Len() < c.cluster.Threshold-1:
 		return wire.Unassured, final
 	case c.anyUnconfirmed(c.mayBeKnown):
 		return wire.Unassured, false

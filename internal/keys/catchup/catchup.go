@@ -6,9 +6,9 @@
 // settled that key. If the making cell has changed twice since, or the label has a second unfinished
 // key, that takes all seven parties of both cells.
 //
-// A party signs only once it has all that three peers can give it. Before it calls a key unknown, it
-// must have all that every linked party lists. A party that cannot write confirms no new key, but
-// signs with fetched ones.
+// A party signs only once it has all that three peers can give it. Before it calls a key unknown, it must have all
+// that every linked party lists, and have had word from every peer since it started.
+// A party that cannot write confirms no new key, but signs with fetched ones.
 //
 // A run's ballot says when all seven parties last signed for it: a revision of the manifest, and a
 // round under that revision. Its certificate is round 0 of the revision that it was made under.
@@ -86,6 +86,7 @@ type Copier struct {
 	remindAfter time.Duration
 	missedAfter time.Duration
 	makingSince uint64                // the revision from which its cell has made keys throughout, if it makes them
+	informedAt  uint64                // it has had word from all its peers under this revision or a later one; zero if not
 	lastWhole   map[ident.Cell]uint64 // the last revision under which this process saw each twin whole
 
 	filled    bool // it is not of a new cell that has yet to copy the keys
@@ -135,14 +136,15 @@ type news struct {
 	version, revision, wholeAt uint64
 	rebuilding, filled, ready  bool
 	restored, refilled, whole  bool
-	full, waiting              bool
+	full, waiting, informed    bool
 }
 
 // acquaintance is how far the party has caught up with any incarnation of a peer.
 type acquaintance struct {
-	settled   bool          // it had all that the peer could deliver
-	complete  bool          // it had all that the peer listed, when last in touch
-	hopeUntil time.Duration // the end of the last wait for a new link to it
+	settled    bool          // it had all that the peer could deliver
+	complete   bool          // it had all that the peer listed, when last in touch
+	completeAt uint64        // the peer's latest revision under which that has been so
+	hopeUntil  time.Duration // the end of the last wait for a new link to it
 }
 
 // New returns the Copier of a store that has just been opened.
@@ -285,7 +287,7 @@ func (c *Copier) Receive(from ident.Peer, m wire.Message) {
 
 func (c *Copier) news() news {
 	return news{c.store.Version(), c.manifest.Revision, c.offeredWhole(),
-		c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled, c.Whole(), c.full(), c.waiting}
+		c.store.Rebuilding(), c.filled, c.ready(), c.offeredRestore(), c.refilled, c.Whole(), c.full(), c.waiting, c.Informed()}
 }
 
 // catalog is a page of the party's catalog, with its present state.
@@ -296,7 +298,7 @@ func (c *Copier) catalog(l store.Listing) *wire.Catalog {
 		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Full: c.full(), Revision: c.manifest.Revision,
 		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(), Whole: c.Whole(),
 		Founder: c.founder, Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: c.store.Total(),
-		Stable: c.store.Bookmark(), Locked: c.store.Locked(), Waiting: c.waiting,
+		Stable: c.store.Bookmark(), Locked: c.store.Locked(), Waiting: c.waiting, Informed: c.Informed(),
 	}}
 	for _, lot := range l.Lots {
 		m.Entries = append(m.Entries, lot.CatalogEntry)
@@ -414,7 +416,7 @@ func (s *source) query(echo wire.Ticket) *wire.CatalogQuery {
 
 func (c *Copier) expectsNews(s *source) bool {
 	_, keyCell := c.manifest.KeyCell(c.self.Cell)
-	return !c.filled || keyCell && !c.Whole() || s.state != nil && s.state.Rebuilding ||
+	return !c.filled || keyCell && !c.Whole() || s.state != nil && (s.state.Rebuilding || !c.isTwin(s) && !c.Informed()) ||
 		c.isTwin(s) && s.state != nil && s.state.Revision < c.manifest.Revision && c.manifest.Cell(s.peer.Cell) != nil ||
 		slices.ContainsFunc(c.store.Unsettled(), func(r *store.Run) bool { return r.Standing() == store.Unconfirmed })
 }

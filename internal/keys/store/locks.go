@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/transcripts"
@@ -40,6 +41,7 @@ type Lock struct {
 	Audited    bool      // this process has put it on the audit record
 	Import     uint64    // if not zero, the serial of the last import that has asked for all its keys
 
+	ids        []ident.Key   // of its keys, in order, once they have been needed
 	onDisk     bool          // this process has synced it
 	waiters    []func(error) // for the write that is under way
 	fetchAfter time.Duration
@@ -122,6 +124,42 @@ func (st *Store) Unfinished() int { return len(st.locks) }
 
 // Locked reports whether any lock holds labels.
 func (st *Store) Locked() bool { return len(st.locked) > 0 }
+
+// UnfinishedIn reports whether a lock or an unconfirmed run has labels in a group that passes a test.
+func (st *Store) UnfinishedIn(group func(string) bool) bool {
+	for _, l := range st.locks {
+		if l.Transcript.Makes() && group(l.Transcript.Group) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(st.Unsettled(), func(r *Run) bool { return r.Standing() == Unconfirmed && group(r.Group) })
+}
+
+// LocksAny reports whether a lock has one of a query's labels or keys.
+func (st *Store) LocksAny(q Query) bool {
+	for _, l := range st.locks {
+		if l.Transcript.Makes() && slices.ContainsFunc(q.Keys, l.has) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(q.Names, func(name Name) bool { return st.locked[name] != nil })
+}
+
+func (l *Lock) has(key ident.Key) bool {
+	compare := func(a, b ident.Key) int { return bytes.Compare(a[:], b[:]) }
+	if l.ids == nil {
+		encoded := make([]curve.Encoded, len(l.Transcript.Labels))
+		if curve.Encode(encoded, l.Transcript.Commitments[0]) != nil {
+			return true // it cannot tell
+		}
+		for _, id := range encoded {
+			l.ids = append(l.ids, ident.Key(id))
+		}
+		slices.SortFunc(l.ids, compare)
+	}
+	_, found := slices.BinarySearchFunc(l.ids, key, compare)
+	return found
+}
 
 // MakingLocks returns the locks that hold labels, in the order of their IDs.
 func (st *Store) MakingLocks() []*Lock {

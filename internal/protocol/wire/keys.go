@@ -137,6 +137,9 @@ type KeyAnswer struct {
 	Shares  []curve.Eighth // verification shares, by party
 	Voucher []byte         // the party's signature; empty if one of the keys is not as described
 	KeyRuns uint64         // as in a Beat
+	// Doubt, if not empty, is why the party cannot say that a key is absent. Unheard is the peers that it waits for.
+	Doubt   string
+	Unheard ident.PartySet
 }
 
 // Type implements Message.
@@ -155,6 +158,8 @@ func (m *KeyAnswer) Fields(c *codec.Codec) {
 	codec.List(c, &m.Shares, ident.MaxParties, func(p *curve.Eighth, c *codec.Codec) { c.Fixed(p[:]) })
 	c.Bytes(&m.Voucher, len(dkg.Endorsement{}))
 	codec.Uint(c, &m.KeyRuns)
+	c.String(&m.Doubt, MaxDetail)
+	codec.Uint(c, &m.Unheard)
 }
 
 // CatalogQuery asks a party for a page of its catalog.
@@ -233,6 +238,7 @@ type KeyState struct {
 	WholeAt  uint64     // the last revision under which its cell had every key; zero if none
 	Whole    bool       // by its own manifest, even while it is catching up and WholeAt is zero
 	Ready    bool       // it is whole, and has all that its twin in the second cell lists
+	Informed bool       // it has had word from all its peers since it started, if only through others
 
 	// How a cell that is not whole may become so (rule 32).
 	Founder  bool // it started with the mark of a new epoch
@@ -273,6 +279,7 @@ func (s *KeyState) fields(c *codec.Codec) {
 	codec.Uint(c, &s.WholeAt)
 	c.Bool(&s.Whole)
 	c.Bool(&s.Ready)
+	c.Bool(&s.Informed)
 	c.Bool(&s.Founder)
 	c.Bool(&s.Restored)
 	c.Bool(&s.Refilled)
