@@ -78,6 +78,20 @@ func rollBackTwo(t *testing.T) (n *network, old, late service.KeyInfo, keeper *n
 	return n, old, late, keeper
 }
 
+// informFalsely has the parties told that a peer has heard from all, as a fork from before a key would say.
+func (n *network) informFalsely() {
+	n.meddle = func(p *packet) bool {
+		if m, ok := p.m.(*wire.Catalog); ok && m.State != nil {
+			m.State.Informed = true
+		}
+		return true
+	}
+	n.until("they believe it", func() bool {
+		return !slices.ContainsFunc(n.parties(), func(x *node) bool { return !x.copier.Informed() })
+	})
+	n.meddle = nil
+}
+
 // beat lets a second pass, and tells the desks what the parties' heartbeats would.
 func (n *network) beat() {
 	n.pass(time.Second)
@@ -111,6 +125,7 @@ func (n *network) denials(x *node, key service.KeyInfo) (count int) {
 func TestACoordinatorThatSawARollbackHidesNoKey(t *testing.T) {
 	t.Parallel()
 	n, old, late, keeper := rollBackTwo(t)
+	n.informFalsely()
 	x := n.coordinator(2) // which took no part in making it
 	if denials := n.denials(x, late); denials > 0 {
 		t.Errorf("it hides the key in %d ways", denials)
@@ -146,16 +161,15 @@ func TestACoordinatorSeesTheRollbackOfAPartyThatItNeverHeard(t *testing.T) {
 	for i, d := range disks {
 		n.startParty(0, ident.Party(i+1), d)
 	}
+	n.informFalsely()
 	n.beat()
 	if denials := n.denials(x, late); denials > 0 {
 		t.Errorf("it hides the key in %d ways", denials)
 	}
 	n.revive(keepers[:1])
-	n.checkUnlisted(0, []service.KeyInfo{late}, "{6,7}")
-	n.revive(keepers[1:])
 	n.beat()
 	if o := call(n, x.desk.List, service.ListKeys{}); !slices.Contains(o.value.Keys, late) {
-		t.Errorf("with every party back, listing gives %v, %v", o.value, o.refusal)
+		t.Errorf("with a party back that has the key, listing gives %v, %v", o.value, o.refusal)
 	}
 }
 

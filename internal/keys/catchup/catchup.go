@@ -2,8 +2,8 @@
 // twins, which are the same party in other cells. It works out how sure the party can be
 // of having every key, and which keys clients may be told of (rules 20 and 29).
 //
-// If a cell is lost while it makes a key, listings get retry until four parties of the next cell have
-// settled that key. If the making cell has changed twice since, or the label has a second unfinished
+// If a cell is lost while it makes a key, looking for it gets retry until four parties of the next cell have
+// settled it. If the making cell has changed twice since, or the label has a second unfinished
 // key, that takes all seven parties of both cells.
 //
 // A party signs only once it has all that three peers can give it. Before it calls a key unknown, it must have all

@@ -132,7 +132,7 @@ func TestAnOldPolicyMakesNoKey(t *testing.T) {
 	})
 }
 
-func TestAKeyIsUnknownOnlyWhileEveryPartyInReachHasLostIt(t *testing.T) {
+func TestAKeyIsNotUnknownThoughEveryPartyInReachHasLostIt(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()
 		var early [5]*disk
@@ -158,7 +158,7 @@ func TestAKeyIsUnknownOnlyWhileEveryPartyInReachHasLostIt(t *testing.T) {
 		w.mustRefuse(c1, late(), service.Retry)
 		c1 = w.restart(c1) // so that nothing in reach has seen the key
 		w.settle()
-		w.mustRefuse(c1, late(), service.UnknownKey)
+		w.mustRefuse(c1, late(), service.Retry)
 		w.create(c1, "late") // confirm fails the run if the label gets another key
 		w.settle()
 		w.revive(keeper)
@@ -183,5 +183,33 @@ func TestAPartyLooksForLostTranscriptsBeforeItGivesItsStatus(t *testing.T) {
 		c1.step(func(p *process) { p.coordinator.Status(func(s status.Cell) { told = s.Parties }) })
 		w.runUntil(recovery, func() bool { return told != nil })
 		w.require(len(told) == 7 && !slices.ContainsFunc(told, func(p status.Party) bool { return p.LostTranscripts == 0 }), "some party has missed none")
+	})
+}
+
+// Such forks have heard from every peer since they started, so only the coordinator can tell.
+func TestForksFromBeforeAKeyDoNotGetItCalledUnknown(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		originals := w.parties()
+		var forks []*process
+		for p := range w.cluster.Everyone().All() {
+			forks = append(forks, w.fork(p, w.snapshot(p), 2))
+		}
+		for _, p := range append(w.coordinators(), originals...) {
+			p.side = 1
+		}
+		w.settle()
+		known := len(w.confirmed)
+		w.create(c1, "late")
+		w.require(w.runUntil(recovery, func() bool { return len(w.confirmed) > known }), "no key was made")
+		for _, p := range append(originals, forks[4:]...) {
+			w.kill(p)
+		}
+		c1.side = 2
+		w.run(recovery)
+		r := w.fresh(c1)
+		r.key = w.labels["late"]
+		c := w.ask(c1, r)
+		w.require(c.inDoubt() && c.Refusal.Unheard == set(5, 6, 7), "the request got %v", c.Refusal)
 	})
 }
