@@ -215,7 +215,7 @@ func TestALabelKeepsItsKeyThroughLostDisksRestoresAndSuccessions(t *testing.T) {
 	var reached churnMarks
 	var counts disasterMarks
 	// These once showed a fault, or show a planted one that few others do.
-	seeds := slices.DeleteFunc([]uint64{147, 185, 384, 390, 477, 496, 1708}, func(seed uint64) bool { return seed < *disasterSeeds })
+	seeds := slices.DeleteFunc([]uint64{47, 113, 129, 147, 161, 185, 197, 225, 384, 390, 477, 496, 1708}, func(seed uint64) bool { return seed < *disasterSeeds })
 	for seed := range *disasterSeeds {
 		seeds = append(seeds, seed)
 	}

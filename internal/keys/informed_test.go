@@ -21,6 +21,16 @@ func (n *network) checkFound(via *node, keys []service.KeyInfo) {
 	}
 }
 
+// listAsOneOfTwo lists keys as a router does that asks both of the two lowest cells, so that a silent twin is no reason to refuse.
+func (n *network) listAsOneOfTwo(x *node) func(service.ListKeys, service.Approval, func(service.KeyPage, *service.Refusal)) {
+	return func(r service.ListKeys, a service.Approval, done func(service.KeyPage, *service.Refusal)) {
+		if cells := n.epochOf(x.peer.Cell).Manifest.Cells; len(cells) > 1 {
+			a.Lowest = [2]ident.Cell{cells[0].Number, cells[1].Number}
+		}
+		x.desk.List(r, a, done)
+	}
+}
+
 // checkAwaits demands that a call gets retry within a second, and is told what is missing.
 func checkAwaits[R request, T any](n *network, method func(R, service.Approval, func(T, *service.Refusal)), r R, missing string) {
 	n.t.Helper()

@@ -17,7 +17,7 @@ import (
 func (n *network) listIn(cell ident.Cell) ([]service.KeyInfo, error) {
 	desk := n.startDesk(cell, 4)
 	defer n.kill(desk)
-	o := call(n, desk.desk.List, service.ListKeys{})
+	o := call(n, n.listAsOneOfTwo(desk), service.ListKeys{})
 	if o.refusal != nil {
 		return nil, fmt.Errorf("listing gives %w", o.refusal)
 	}

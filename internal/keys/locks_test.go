@@ -41,7 +41,7 @@ func (n *network) checkNotHidden(key service.KeyInfo) {
 	defer n.kill(desk)
 	find := begin(n, desk.desk.Find, service.FindKey{Group: "g", Label: key.Label})
 	get := begin(n, desk.desk.Get, service.GetKey{ID: key.ID})
-	list := begin(n, desk.desk.List, service.ListKeys{})
+	list := begin(n, n.listAsOneOfTwo(desk), service.ListKeys{})
 	n.until("the answers", func() bool { return find.done && get.done && list.done })
 	for _, o := range []*outcome[service.KeyInfo]{find, get} {
 		if o.value != key && o.code() != service.Retry {

@@ -107,7 +107,7 @@ func (n *network) checkRefuses(cell ident.Cell, key service.KeyInfo, advice stri
 	if o := call(n, desk.create, wanting(key.Label)); o.code() != service.Retry || !strings.Contains(o.refusal.Message, advice) {
 		n.t.Fatalf("creating %v gave %v, %v", key, o.value, o.refusal)
 	}
-	find, get, list := call(n, desk.desk.Find, service.FindKey{Group: "g", Label: key.Label}), call(n, desk.desk.Get, service.GetKey{ID: key.ID}), call(n, desk.desk.List, service.ListKeys{})
+	find, get, list := call(n, desk.desk.Find, service.FindKey{Group: "g", Label: key.Label}), call(n, desk.desk.Get, service.GetKey{ID: key.ID}), call(n, n.listAsOneOfTwo(desk), service.ListKeys{})
 	if find.code() != service.Retry || get.code() != service.Retry || list.code() != service.Retry {
 		n.t.Fatalf("finding gave %v, getting %v and listing %v", find, get, list)
 	}

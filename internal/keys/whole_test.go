@@ -183,12 +183,8 @@ func TestAKeyThatEnoughPeersConfirmNeedsNoTwin(t *testing.T) {
 	n.pass(time.Second)
 	n.killAll(n.cell(0)[:3])
 	n.checkUnlisted(0, keys, "cell 1")
-	for cell := range ident.Cell(2) { // as a router would ask next
-		desk := n.startDesk(cell, 4).desk
-		o := call(n, func(r service.ListKeys, a service.Approval, done func(service.KeyPage, *service.Refusal)) {
-			a.Lowest = firstTwo
-			desk.List(r, a, done)
-		}, service.ListKeys{})
+	for cell := range ident.Cell(2) {
+		o := call(n, n.listAsOneOfTwo(n.startDesk(cell, 4)), service.ListKeys{})
 		if !slices.Equal(o.value.Keys, keys) {
 			t.Errorf("cell %d lists %v, %v", cell, o.value, o.refusal)
 		}
@@ -257,7 +253,7 @@ func TestAKeyWhoseStandingWasLostIsLeftOutOfNoListing(t *testing.T) {
 		x.disk = without(x.disk, confirmedDir)
 	}
 	n.revive(first)
-	if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); o.code() != service.Retry {
+	if o := call(n, n.listAsOneOfTwo(n.coordinator(1)), service.ListKeys{}); o.code() != service.Retry {
 		t.Errorf("listing gave %v", o.value)
 	}
 }
