@@ -149,3 +149,19 @@ func TestAnOldEpochDisownsNoKeyThatAnUnheardPartyMayHave(t *testing.T) {
 	n.revive(old[2:])
 	n.until("the key is disowned", func() bool { return n.party(1).Missing(ident.Key{1}) == wire.Outlived })
 }
+
+func TestARequestForANewKeyIsInDoubtInACellThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	n.addCell(1)
+	n.create("a")
+	first, desk := n.cell(0), n.startDesk(1, 3).desk
+	n.killAll(first)
+	s := desk.Search(ident.Key{1})
+	if n.pass(0); s.Absent || s.Doubt == nil || !s.Doubt.InDoubt || !strings.Contains(s.Doubt.Message, "cell 0") {
+		t.Fatalf("the search is %+v", s)
+	}
+	if n.revive(first); !n.searchFails(desk, ident.Key{1}) {
+		t.Error("the doubt outlasts the cut")
+	}
+}

@@ -69,6 +69,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 		b.Uncopied = p.copier.Uncopied()
 		return b
 	}
+	b.Hung = p.spends.Hung()
 	b.Awaited, b.Felt, b.KeyRuns = p.spends.Awaited(to.Peer), p.links.Felt(), p.keys.RecordedRuns()
 	b.Senders = uint16(p.links.Senders())
 	b.Reach = p.reach()

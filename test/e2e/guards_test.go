@@ -292,7 +292,8 @@ func TestOldOperatorsSeeTheirEpochUntilItIsRetired(t *testing.T) {
 func TestAnOldIDWithASuccessorsKeyIsToldToTakeANewOne(t *testing.T) {
 	c := start(t, twoOfThree(1)).separate()
 	next, moved, behind := c.successor(twoOfThree(1)), c.Coordinators[0], c.Coordinators[1]
-	id := c.newID(c.api)
+	id, paid := c.newID(c.api), c.newID(c.api)
+	c.signsAlike(paid, c.Keys[0], c.api)
 	c.handOver(next)
 	c.MoveTo(next.Cluster, moved)
 	next.awaitMove(c.Client(moved))
@@ -311,6 +312,16 @@ func TestAnOldIDWithASuccessorsKeyIsToldToTakeANewOne(t *testing.T) {
 			return r.err()
 		})
 	}
+	c.Await(func() error {
+		r := post(moved.URL(), c.Token, made[0].ID, paid, "with a new key")
+		if r.Code == "retry" {
+			return r.err()
+		}
+		if r.Code != "id_conflict" {
+			t.Errorf("a signed ID gets %s", r.Code)
+		}
+		return nil
+	})
 }
 
 func TestARemovedCellStartsOnTheLatestManifest(t *testing.T) {

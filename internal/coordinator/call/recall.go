@@ -17,6 +17,9 @@ func (t *Table) Unsigned(r *Request, members []ident.Peer, verdicts []wire.Verdi
 	ask := false
 	for i, verdict := range verdicts {
 		p := members[i].Party
+		if verdict == wire.Outlived { // only a question makes the party look at the ID
+			verdict = wire.Unsure
+		}
 		switch r.hear(p, verdict); verdict {
 		case wire.Withheld, wire.Released:
 			continue

@@ -39,12 +39,25 @@ func (d *Desk) NoteRuns(from ident.Peer, runs uint64) {
 	}
 }
 
+// Runs is how many confirmed runs t of the linked parties have.
+func (d *Desk) Runs() uint64 {
+	var counts [ident.MaxParties + 1]uint64
+	for p := range d.linked().All() {
+		counts[p] = d.latest[p]
+	}
+	return d.attested(counts)
+}
+
+// attested is the most that t parties' counts reach.
+func (d *Desk) attested(counts [ident.MaxParties + 1]uint64) uint64 {
+	slices.Sort(counts[:])
+	return counts[len(counts)-d.cluster.Threshold]
+}
+
 // forgetful is the linked parties that have fewer runs than they had, or than t parties had, for the desk may not have
 // heard each at its most. Fewer than t can merely lag behind t others.
 func (d *Desk) forgetful() (parties ident.PartySet) {
-	sorted := d.most
-	slices.Sort(sorted[:])
-	attested := sorted[len(sorted)-d.cluster.Threshold]
+	attested := d.attested(d.most)
 	for p := range d.linked().All() {
 		if d.latest[p] < max(d.most[p], attested) {
 			parties = parties.With(p)

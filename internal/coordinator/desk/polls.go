@@ -183,9 +183,18 @@ func (p *poll) explain(refusal *service.Refusal) *service.Refusal {
 	return refusal
 }
 
-// awaits reports whether a party is unsure for want of word from any of some others.
-func (p *poll) awaits(others ident.PartySet) bool {
-	return slices.ContainsFunc(p.doubts[:], func(m *wire.KeyAnswer) bool { return m != nil && m.Unheard&others != 0 })
+// awaits reports whether a party is unsure for want of word from any of some others, or a quorum for want of their twins'.
+func (p *poll) awaits(others ident.PartySet, quorum int) bool {
+	for party, m := range p.doubts {
+		switch {
+		case m == nil:
+		case m.Unheard&others != 0:
+			return true
+		case m.Unheard.Has(ident.Party(party)):
+			quorum--
+		}
+	}
+	return quorum <= 0
 }
 
 // Find looks up the key with a label.
@@ -306,7 +315,7 @@ func (d *Desk) NoKey(key ident.Key, a service.Approval, done func(bool, *service
 		switch {
 		case same:
 			done(d.Doubt() == nil, d.DoubtAboutID())
-		case p.awaits(away):
+		case p.awaits(away, d.cluster.Threshold):
 			done(false, inDoubt(p.explain(refuse(service.Retry, "the parties in reach lack this key, and cannot tell whether it exists")), away))
 		default:
 			done(false, nil)

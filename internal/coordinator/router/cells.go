@@ -45,7 +45,11 @@ type cell struct {
 	// Guarded by the router's lock.
 	ready, settled, retired, busy time.Time
 	standby                       bool
+	copying
 }
+
+// able reports whether the cell can sign now, with the keys that it has.
+func (c *cell) able() bool { return c.machine.Ready() && !c.machine.Hung() }
 
 // view is the cells at one moment. It never changes.
 type view struct {
@@ -69,7 +73,7 @@ func (v *view) find(number ident.Cell) *cell {
 // serving is the best cell that can sign now, or nil.
 func (v *view) serving() *cell {
 	for _, c := range v.stamps {
-		if c.machine.Ready() {
+		if c.able() {
 			return c
 		}
 	}
@@ -138,7 +142,7 @@ func (r *Router) home() int {
 	return slices.IndexFunc(r.manifest.Cells, func(c manifest.Cell) bool { return c.Number == r.homeCell })
 }
 
-// publish ranks the cells: home, then the others, then those still settling. Each
+// publish ranks the cells: home, then the others, then those still settling, then those that lack keys. Each
 // coordinator of one home starts the others elsewhere, to share out its load.
 // A retired cell gives no stamps, since its IDs would be forgotten with it.
 func (r *Router) publish(all []*cell, now time.Time) {
@@ -153,18 +157,23 @@ func (r *Router) publish(all []*cell, now time.Time) {
 	for i := range others {
 		v.stamps = append(v.stamps, v.find(others[(i+int(r.cfg.Number-1)/len(listed))%len(others)].Number))
 	}
-	var unsettled []*cell
+	var unsettled, behind []*cell
 	v.stamps = slices.DeleteFunc(v.stamps, func(c *cell) bool {
-		if now.Before(c.settled) {
+		switch {
+		case c.behind(now):
+			behind = append(behind, c)
+		case now.Before(c.settled):
 			unsettled = append(unsettled, c)
+		default:
+			return false
 		}
-		return now.Before(c.settled)
+		return true
 	})
 	v.usual = slices.Clone(v.stamps)
 	if i := slices.Index(v.stamps, v.find(r.detour.to)); r.detour.on && i > 0 {
 		v.stamps = slices.Concat(v.usual[i:i+1], v.usual[:i], v.usual[i+1:])
 	}
-	v.stamps = append(v.stamps, unsettled...)
+	v.stamps = slices.Concat(v.stamps, unsettled, behind)
 	r.view.Store(v)
 }
 
@@ -178,7 +187,7 @@ func (r *Router) tendOnce(now time.Time) {
 		if total += calls; calls >= busyCalls {
 			c.busy = now
 		}
-		if c.machine.Ready() {
+		if c.able() {
 			c.ready = now
 		} else if now.Sub(c.ready) > outage {
 			c.settled = now.Add(warming)
@@ -189,6 +198,7 @@ func (r *Router) tendOnce(now time.Time) {
 			kept = append(kept, c)
 		}
 	}
+	r.compareKeys(kept, now)
 	r.steer(total)
 	r.publish(kept, now)
 	for _, c := range gone {

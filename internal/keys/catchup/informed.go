@@ -59,6 +59,9 @@ func (c *Copier) Doubt(q Question) (why string, unheard ident.PartySet) {
 	case c.succeeded():
 	case !c.Makes() && (!both || c.self.Cell != q.Lowest[1]):
 		why = fmt.Sprintf("only cell %d, which makes keys, can tell; mend that, or remove the cell", c.Maker())
+		if !c.twinIn(c.Maker(), func(*source) bool { return true }) {
+			unheard = unheard.With(c.self.Party)
+		}
 	case !c.Informed():
 		unheard = c.unmet()
 		why = fmt.Sprintf("it has not caught up with parties %v, which may have keys that it lacks%s", unheard, cure)

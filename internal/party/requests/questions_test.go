@@ -112,3 +112,18 @@ func TestAHungDiskHoldsUpNoOtherQuestion(t *testing.T) {
 	}
 	c.expectResult("once the disk is back, a recall", c.ask(wire.Recall), valid)
 }
+
+func TestASuccessorsKeyConflictsWithTheOneThatAnIDIsBoundTo(t *testing.T) {
+	c := newClerk(t)
+	c.party.Lacking = wire.Outlived
+	all := func(what string, want wire.Verdict) {
+		for _, purpose := range []wire.Purpose{wire.Recall, wire.Takeover, wire.Match, wire.Cancel} {
+			c.expect(what, c.ask(purpose, func(q *wire.Question) { q.Key = checktest.Missing }).Verdict, want)
+		}
+	}
+	all("an unused ID", wire.Outlived)
+	c.expect("its spend", c.release(c.bid(0, 1)), wire.Released)
+	all("an ID with a share", wire.Conflict)
+	c.publish(valid)
+	all("a signed ID", wire.Conflict)
+}

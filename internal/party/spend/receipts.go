@@ -34,7 +34,12 @@ func (ss *Spends) record(s *spend, entry *journal.Entry) {
 		return
 	}
 	s.recordedAt = ss.Host.Now()
+	if ss.unsynced++; ss.unsynced == 1 {
+		ss.syncedAt = s.recordedAt
+	}
 	ss.Journal.Append(entry, func(length uint64, err error) {
+		ss.unsynced--
+		ss.syncedAt = ss.Host.Now()
 		if err != nil {
 			ss.abort(s, wire.FaultJournal)
 		}

@@ -68,6 +68,8 @@ type Spends struct {
 
 	diskDelay presence.Fading // until its receipts leave
 	syncDelay presence.Fading
+	unsynced  int           // claims
+	syncedAt  time.Duration // the last of them, or when there was last none to sync
 	workDelay presence.Fading
 }
 
@@ -138,6 +140,12 @@ func (ss *Spends) DiskDelay() time.Duration {
 	unsynced := ss.waiting(func(s *spend) bool { return s.receipted && s.lengths[s.lane.Self] == 0 })
 	return max(time.Duration(ss.syncDelay.Value(ss.Host.Now())), unsynced)
 }
+
+// hungAfter is several times as long as any request waits.
+const hungAfter = 3 * time.Second
+
+// Hung reports whether the journal has claims to sync, and has long synced none.
+func (ss *Spends) Hung() bool { return ss.unsynced > 0 && ss.Host.Now()-ss.syncedAt > hungAfter }
 
 // waiting is the age of the oldest spend that is stuck in some stage.
 func (ss *Spends) waiting(stuck func(*spend) bool) time.Duration {

@@ -137,7 +137,8 @@ type KeyAnswer struct {
 	Shares  []curve.Eighth // verification shares, by party
 	Voucher []byte         // the party's signature; empty if one of the keys is not as described
 	KeyRuns uint64         // as in a Beat
-	// Doubt, if not empty, is why the party cannot say that a key is absent. Unheard is the peers that it waits for.
+	// Doubt, if not empty, is why the party cannot say that a key is absent. Unheard is the peers that it waits for,
+	// with its own number for a twin that is out of reach.
 	Doubt   string
 	Unheard ident.PartySet
 }

@@ -26,6 +26,7 @@ type Beat struct {
 
 	// The rest is from parties only.
 	Leaving       bool // it asks to be used only as a last resort
+	Hung          bool // its journal syncs nothing; to coordinators only
 	JournalStart  uint64
 	JournalLength uint64
 	KeyRuns       uint64         // the confirmed runs that it has recorded; to coordinators only
@@ -65,6 +66,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	c.Bool(&m.Ready)
 	c.Bool(&m.Resting)
 	c.Bool(&m.Leaving)
+	c.Bool(&m.Hung)
 	codec.Uint(c, &m.JournalStart)
 	codec.Uint(c, &m.JournalLength)
 	codec.Uint(c, &m.KeyRuns)

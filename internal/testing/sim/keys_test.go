@@ -202,14 +202,17 @@ func TestForksFromBeforeAKeyDoNotGetItCalledUnknown(t *testing.T) {
 		known := len(w.confirmed)
 		w.create(c1, "late")
 		w.require(w.runUntil(recovery, func() bool { return len(w.confirmed) > known }), "no key was made")
+		r := w.fresh(c1)
+		r.key = w.labels["late"]
+		w.mustSign(c1, r)
 		for _, p := range append(originals, forks[4:]...) {
 			w.kill(p)
 		}
 		c1.side = 2
 		w.run(recovery)
-		r := w.fresh(c1)
-		r.key = w.labels["late"]
-		c := w.ask(c1, r)
-		w.require(c.inDoubt() && c.Refusal.Unheard == set(5, 6, 7), "the request got %v", c.Refusal)
+		for _, r.op = range []service.Op{service.Sign, service.Match, service.Cancel, service.Lookup} {
+			c := w.ask(c1, r)
+			w.require(c.inDoubt() && c.Refusal.Unheard == set(5, 6, 7), "a call of kind %d got %v", r.op, c.Refusal)
+		}
 	})
 }

@@ -1,0 +1,34 @@
+package coordinator
+
+import (
+	"sync/atomic"
+
+	"keelway.example/oncesig/internal/coordinator/ballot"
+)
+
+// fitness is what can keep a cell from signing although it has lanes.
+type fitness struct {
+	hung    atomic.Bool
+	keyRuns atomic.Uint64
+}
+
+// Hung reports whether too few of the cell's disks answer for any signature to be stored. Any goroutine may call it.
+func (c *Coordinator) Hung() bool { return c.hung.Load() }
+
+// KeyRuns is how many runs of keys t of the cell's parties have. Any goroutine may call it.
+func (c *Coordinator) KeyRuns() uint64 { return c.keyRuns.Load() }
+
+func (c *Coordinator) reviewFitness() {
+	hung, sound := 0, 0
+	for _, l := range c.links.All() {
+		switch {
+		case !l.Alive(c.host.Now()):
+		case l.Beat.Hung:
+			hung++
+		case l.Beat.Ready:
+			sound++
+		}
+	}
+	c.hung.Store(hung > 0 && sound < ballot.Copies)
+	c.keyRuns.Store(c.desk.Runs())
+}

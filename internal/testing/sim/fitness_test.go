@@ -1,0 +1,29 @@
+package sim
+
+import "testing"
+
+func TestACellIsHungOnlyWhileTooFewDisksAnswer(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		hangs := func() bool {
+			for range 20 {
+				w.ask(c1, w.fresh(c1))
+				if w.run(500 * ms); c1.coordinator.Hung() {
+					return true
+				}
+			}
+			return false
+		}
+		w.hangDisks(1, 2, 3)
+		w.require(!hangs() && c1.coordinator.KeyRuns() > 0, "four sound parties are taken for unfit")
+		w.hangDisks(4, 5, 6, 7)
+		w.require(hangs(), "seven hung disks go unnoticed")
+		w.run(recovery)
+		w.require(c1.coordinator.Hung(), "they are forgotten once no request comes")
+		for _, p := range w.parties() {
+			w.restart(p)
+		}
+		w.settle()
+		w.require(!c1.coordinator.Hung(), "the cell stays hung")
+	})
+}
