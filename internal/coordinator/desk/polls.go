@@ -318,7 +318,7 @@ func (d *Desk) NoKey(key ident.Key, a service.Approval, done func(bool, *service
 		case p.awaits(away, d.cluster.Threshold):
 			done(false, inDoubt(p.explain(refuse(service.Retry, "the parties in reach lack this key, and cannot tell whether it exists")), away))
 		default:
-			done(false, nil)
+			done(false, d.DoubtAboutID())
 		}
 	})
 }
