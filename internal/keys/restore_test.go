@@ -107,7 +107,7 @@ func (n *network) checkRefuses(cell ident.Cell, key service.KeyInfo, advice stri
 	if o := call(n, desk.create, wanting(key.Label)); o.code() != service.Retry || !strings.Contains(o.refusal.Message, advice) {
 		n.t.Fatalf("creating %v gave %v, %v", key, o.value, o.refusal)
 	}
-	find, get, list := call(n, desk.desk.Find, service.FindKey{Group: "g", Label: key.Label}), call(n, desk.desk.Get, service.GetKey{ID: key.ID}), call(n, desk.desk.List, service.ListKeys{})
+	find, get, list := call(n, desk.desk.Find, service.FindKey{Group: "g", Label: key.Label}), call(n, desk.desk.Get, service.GetKey{ID: key.ID}), call(n, n.listAsOneOfTwo(desk), service.ListKeys{})
 	if find.code() != service.Retry || get.code() != service.Retry || list.code() != service.Retry {
 		n.t.Fatalf("finding gave %v, getting %v and listing %v", find, get, list)
 	}
@@ -225,7 +225,7 @@ func TestARestoreThatIsCutShortAnywhereCanBeRepeated(t *testing.T) {
 			n.startParty(0, 1, n.restore(peer, dir, d))
 			n.startParty(0, 2, memdisk.New(nil))
 			n.pass(time.Second)
-			n.checkNamed(0, keys)
+			n.checkListedOnceAllAreUp(0, keys, "{3}")
 		}
 	})
 }
@@ -239,7 +239,7 @@ func TestOneRestoredPartyServesWithTheSecondCellDown(t *testing.T) {
 	n.killAll(slices.Concat(n.cell(1), n.cell(0)[4:]))
 	n.wipeAll(n.cell(0))
 	n.restoreOn(n.party(1), dir, memdisk.New(nil))
-	n.checkNamed(0, keys)
+	n.checkListedOnceAllAreUp(0, keys, "{5,6,7}")
 }
 
 func TestOneRestoredPartyOfAnyCellRefillsThemAll(t *testing.T) {
