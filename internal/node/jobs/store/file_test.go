@@ -181,8 +181,9 @@ func TestEvenAReadWritesTheJournalAgain(t *testing.T) {
 	r := newRig(t)
 	r.add(0, 1)
 	r.must(os.Remove(r.path + "-journal"))
+	before := r.bytes()
 	r.readable(1, 1)
-	if info, err := os.Stat(r.path + "-journal"); err != nil || info.Mode() != 0o600 {
+	if info, err := os.Stat(r.path + "-journal"); err != nil || info.Mode() != 0o600 || bytes.Equal(r.bytes(), before) {
 		t.Errorf("got %+v and %v", info, err)
 	}
 }
@@ -242,7 +243,11 @@ func TestAFileOfVersion1IsMigratedWhole(t *testing.T) {
 func TestADamagedFileOfVersion1IsNotMigratedInPart(t *testing.T) {
 	t.Parallel()
 	r := newLegacyRig(t, 100)
-	r.flipBits(func(int) { r.readable(100, 100) })
+	r.flipBits(func(at int) {
+		if r.readable(100, 100) > 0 && bytes.Contains(r.bytes(), []byte("pruned")) {
+			t.Fatalf("with byte %d damaged, the last commit was undone", at)
+		}
+	})
 }
 
 func TestAWaitForTheLockEndsAndSaysWhy(t *testing.T) {

@@ -165,7 +165,7 @@ func (p *postgres) write(ctx context.Context, inserts, updates []*Write) (lost [
 	if len(statements) == 0 {
 		return nil, nil
 	}
-	q.add(`SELECT `, acceptedAt, `, txid_current_if_assigned() FROM `, table, ` WHERE `, markOf(p.id).Row, `;`)
+	q.add(`SELECT (SELECT `, acceptedAt, ` FROM `, table, ` WHERE `, markOf(p.id).Row, `), txid_current_if_assigned();`)
 	results, err := p.run(ctx, q)
 	if err != nil {
 		return nil, err
