@@ -6,7 +6,7 @@ The last sync of a cancel's commit failed. The next cancel gave `never_signed`, 
 
 **Cause.** Linux keeps such a page in its cache, and marks it clean. A transaction that changed nothing synced nothing.
 
-**Fix.** Every transaction writes, and so replaces and syncs the journal that could undo the one before. SQLite alone has the same fault.
+**Fix.** Every transaction writes, and so replaces and syncs the journal that could undo the one before. By its design, SQLite alone would have the same fault.
 
 **Cost.** A lookup costs as many syncs as a write.
 
