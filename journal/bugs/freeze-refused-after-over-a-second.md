@@ -12,6 +12,6 @@ A flat second for the call was turned down, [as for listings](late-refusals-abou
 
 **Cost.** A party has 0.9 s for each step, where it had 1 s.
 
-**Test.** `TestWithThePartiesOfFourCellsPausedACallIsRefusedWithinASecond` in `internal/coordinator/freezing`.
+**Test.** `TestWithThePartiesOfFourCellsPausedACallIsRefusedWithinASecond` in `internal/coordinator/freezing`. An adapted copy of the script waits until the paused parties have stopped, since on busy cores they answered once more.
 
 State: fixed
