@@ -46,6 +46,7 @@ func TestASuccessorKeepsOnlyTheOwnersAndReadersOfFourPolicies(t *testing.T) {
 		t.Error("a party does not go by four policies")
 	}
 	for i, rights := range []policy.Tenancy{agreed, {Read: []string{"c"}}, {Own: []string{"c"}}} {
+		rights.MaxKeys, rights.MaxFreezes = agreed.MaxKeys, agreed.MaxFreezes
 		carried.Clients[0].Tenancy = rights
 		shown, err := policy.Sign(next.Manifest, next.Admins[0], 1, carried)
 		if err != nil || (gate.Upheld(shown) == nil) != (i == 0) {
