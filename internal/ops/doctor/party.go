@@ -90,9 +90,12 @@ func (e *exam) runningParty(text []byte, number ident.Party, signed *policy.Sign
 		e.add(Fail, "process", "something other than this party answers at the admin address", "give each node its own admin address")
 		return
 	}
-	if s.Ready {
+	switch {
+	case s.Draining:
+		e.add(Fail, "process", "it has been drained, and takes no new work", "restart it")
+	case s.Ready:
 		e.add(OK, "process", fmt.Sprintf("incarnation %s is ready, keys: %d, nonces: %d", s.Incarnation, s.Keys, s.Pool), "")
-	} else {
+	default:
 		e.add(Fail, "process", "it runs but is not ready: "+s.Reason, "mend any failed link below, then see docs/runbook.md")
 	}
 	if signed != nil && s.PolicyVersion != signed.Version() {
