@@ -57,12 +57,15 @@ func (p *Party) Status() status.Party {
 	}
 	s.Ready, s.Pool = s.Reason == "", s.LaneNonces+s.Reserve.Nonces
 	s.KeysInStep, s.KeyTranscripts = p.keys.InStep() && p.hearsKeyCells(), p.keys.Transcripts()
-	s.Freezes = p.freezes.Table.Weight()
+	s.ConfirmedTranscripts, s.Freezes = p.keys.RecordedRuns(), p.freezes.Table.Weight()
 	s.KeysMemoryBytes = p.keys.Memory()
 	s.KeysRoomBytes = p.cfg.Tuning.KeysMemory
 	s.KeyObstacles = p.keys.Obstacles()
 	s.LostTranscripts, s.Unstored = p.keys.LostTranscripts(), p.unstored()
 	s.ManifestRevision = p.policies.History().Latest().Revision
+	for _, cell := range p.Manifest().Cells {
+		s.Cells = append(s.Cells, int(cell.Number))
+	}
 	s.HandoverEnd, s.Succeeded = p.policies.ending, p.keys.Succeeded()
 	for peer := range p.copier.Uncopied().All() {
 		s.Storage.CopyingFrom = append(s.Storage.CopyingFrom, int(peer))

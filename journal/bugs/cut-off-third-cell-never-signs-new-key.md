@@ -1,13 +1,15 @@
-# A gateway whose home cell is cut off from the other cells never signs with a new key
+# A gateway whose home cell was cut off from the others never signed with a new key
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes.
 
-**Steps.** Three cells. Drop the traffic between cell 2's parties and their twins. Coordinators reach all 21 parties. Make a key (it needs only cells 0 and 1). Sign with it at the gateway whose home is cell 2, with new IDs and with one job.
+**How it showed.** The third cell lost its links to the other two, and a key was made. For as long as the cut lasted, that cell's gateway gave calls and jobs for the key a bare `retry`, though it reached all 21 parties.
 
-**Result.** For all 40 s, every call got a bare `retry`, "a party is catching up on keys", with no `in_doubt`, from the very gateway that had just returned the key. Old keys sign there, and `/readyz` is 200. Coordinator 1 signs with the new key at once. An ID with cell 2's stamp goes to cell 2 from any coordinator, so a caller that keeps its ID, as it must, is stuck until the cut heals.
+**Cause.** The cell still had lanes, so the coordinator gave out its stamps. Nothing told a caller or a job to give up such an ID.
 
-**Cause.** `Usable` (internal/keys/catchup/assess.go) needs only three peers, so the cell stays ready with no twin in reach. `view.serving` (coordinator/router/cells.go) goes on giving its stamps. `errCatchingUp` (call/refusals.go) is never doubt, and `stranded` (node/jobs/batch.go) replaces a job's ID only if it is of another cell than the current stamp.
+**Fix.** A coordinator compares how many runs of keys four parties of each cell have. A cell that has lacked some for 1.5 s ranks last for new IDs, until it keeps up again. A request for a key that four parties lack, while their twins in the first cell are out of reach, is in doubt.
 
-**Test.** `cut-off-third-cell-never-signs-new-key.mjs`, for `test/open/run`.
+**Cost.** A cell that lags takes no new IDs, even for old keys, while another can sign. The others carry its load.
 
-State: open
+**Test.** `TestACellIsBehindOnlyWhileItIsSlowToCopyKeys` and `TestACellThatLacksKeysRanksLast` in `internal/coordinator/router`, and `TestARequestForANewKeyIsInDoubtInACellThatIsCutOff` in `internal/keys`.
+
+State: fixed

@@ -1,13 +1,15 @@
-# One flipped bit in the file of jobs kills the gateway, request IDs and all
+# One flipped bit in the file of jobs killed the gateway
 
 **Found by** a model tester.
 
-**Steps.** Finish 300 jobs. Flip one bit of a child's number in the branch page, so that the page names itself. Send the jobs again, with request IDs beside them.
+An inner page named itself as its child. The gateway grew to 1 GiB and died, with its request IDs.
 
-**Result.** The gateway grew to about 1 GiB, and died within 4 to 7 s with status 2. Its traceback repeats `Cursor.search`.
+**Cause.** bbolt recursed without end, and nothing recovers from a stack overflow.
 
-**Cause.** Bbolt's `Cursor.search` recurses without end, from damage.go. A stack overflow is fatal, so the `recover` at file.go cannot catch it.
+**Fix.** The file is [now SQLite's](../job-file.md), which checks a page before it uses it. The reader that migrates an old file meets each page only once. `jobs accept-loss` rebuilds a damaged file from the jobs that can be read.
 
-**Test.** `damaged-job-file-kills-gateway.mjs`, for `test/open/run`.
+**Cost.** As for [a damaged name](damaged-name-in-job-file-signs-again.md).
 
-State: open
+**Test.** The same tests, which flip bits in every page's header and pointers, and `TestAcceptingALossKeepsEveryJobThatCanBeRead` in `node/jobs/store`. The tester's script now makes SQLite's inner page name itself.
+
+State: fixed

@@ -1,13 +1,15 @@
-# One flipped bit in a name makes the file store forget other jobs
+# One flipped bit in a name made the file store forget other jobs
 
 **Found by** a model tester.
 
-**Steps.** Finish 300 jobs. Flip one bit in the first character of a name, in the copy that bbolt keeps in a branch page. Send 20 new jobs, and then 50 of the old ones.
+A name was damaged where an inner page repeats it. After some new jobs, 2 of 50 finished ones got a second signature.
 
-**Result.** With the second name tried, 2 of 50 got a new signature.
+**Cause.** bbolt checks no page. A commit was misled by the name, and left an entry that pointed at a freed page.
 
-**Cause.** A branch page's names have no checksum, and `findRecord` checks only the leaves beside its search (internal/node/jobs/store/damage.go). A write to a sound leaf then commits (file.go), and bbolt's search for that leaf's entry in the branch is misled. It adds a second entry, and leaves the old one pointing at a freed page. Once that page is reused, a search can end between two sound entries, in order.
+**Fix.** The file is [now SQLite's](../job-file.md), with a checksum on each page. Each entry also names the next, so a name is absent only if a sound entry says so.
 
-**Test.** `damaged-name-in-job-file-signs-again.mjs`, for `test/open/run`.
+**Cost.** A new format, to which 0.6.0's files migrate, and five syncs for a transaction in place of two.
 
-State: open
+**Test.** `TestAFlippedBitHidesAndChangesNoJob`, `TestACommitThatWasCutShortAndLostItsJournalHidesNoJob` and `TestADamagedFileOfVersion1IsNotMigratedInPart` in `node/jobs/store`. The tester's script read bbolt's layout. It now flips the same names in SQLite's inner page, and restarts the gateway for each copy, since one that sees its store go back refuses everything.
+
+State: fixed

@@ -1,13 +1,15 @@
-# After a synchronous standby is promoted, a gateway at the old primary calls signed jobs `not_found`
+# After a standby was promoted, a gateway at the old primary called signed jobs `not_found`
 
 **Found by** a model tester.
 
-**Steps.** Gateway 1 uses the primary, and gateway 2 its synchronous standby, as at two sites. In a quiet spell, the link between the databases falls silent. Promote the standby, and sign `payout-7` through gateway 2. Look it up at gateway 1, with key and message.
+The link to a synchronous standby fell silent, and it was promoted. A job was signed there. Ten of ten lookups at the old primary said that there was no such job.
 
-**Result.** `not_found` ("there is no such job") in 10 of 10 lookups, from 2 to 12 s after the signature was returned. Both packages and the SDK take that as final. By the code, it lasts until something is written at the old primary, or `wal_sender_timeout` (60 s) passes.
+**Cause.** A lookup wrote nothing, so the standby's last report passed for its present word.
 
-**Cause.** `AwaitStandbys` (internal/caller/job/durable/durable.go) compares the standby's *last reported* `flush_lsn` with the local one. A lookup writes nothing, so that stale report passes, and proves nothing about who is primary now.
+**Fix.** With synchronous standbys, a lookup takes a shared lock on the store's identity. That is logged, so its commit waits for them.
 
-**Test.** `deposed-primary-calls-signed-job-not-found.mjs`, for `test/open/run`.
+**Cost.** Such a lookup takes as long as a write, and gets `retry` while the standbys are silent.
 
-State: open
+**Test.** `TestAGatewayShowsNothingThatTheStandbyLacks` in `test/interop`.
+
+State: fixed

@@ -1,13 +1,15 @@
-# After one failed write, the file store says `never_signed`, and later signs the job
+# After one failed write, the file store said `never_signed`, and later signed the job
 
 **Found by** a model tester.
 
-**Steps.** Keep the file store on ext4. Have the disk fail one write, that of bbolt's meta page in a cancel's commit. The cancel gets `retry`; send it again. Drop the file from the page cache before the next commit, as memory pressure or a reboot does. Sign the job.
+The last sync of a cancel's commit failed. The next cancel gave `never_signed`, and once the cache was dropped, the job was signed.
 
-**Result.** `retry`, then `never_signed`, then a signature. A further cancel says `signed`.
+**Cause.** Linux keeps such a page in its cache, and marks it clean. A transaction that changed nothing synced nothing.
 
-**Cause.** After a failed sync, Linux keeps the new page in its cache, marks it clean, and reports the error once. The next transaction reads the row, changes nothing, and trusts `db.Sync()`, which writes nothing (internal/node/jobs/store/file.go).
+**Fix.** Every transaction writes, and so replaces and syncs the journal that could undo the one before. By its design, SQLite alone would have the same fault.
 
-**Test.** `file-store-trusts-failed-sync.mjs`, for `test/open/run`.
+**Cost.** A lookup costs as many syncs as a write.
 
-State: open
+**Test.** `TestEvenAReadWritesTheJournalAgain` in `node/jobs/store`. The tester's script fails a real write. It now waits for the journal's header, where it waited for bbolt's meta page, and drops the journal from the cache too.
+
+State: fixed

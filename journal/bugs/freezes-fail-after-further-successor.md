@@ -1,13 +1,15 @@
-# After a further successor, no freeze or thaw succeeds until the retirement
+# After a further successor, no freeze or thaw succeeded until the retirement
 
-**Found by** a model tester.
+**Found by** two model testers.
 
-**Steps.** Follow "If a new party is lost before the handover ends": draft a further successor with `--unfinished`, stop the unfinished epoch's parties "for good", hand over, install the manifest. Freeze or thaw a key.
+**How it showed.** A successor was passed over with `--unfinished`, and its parties were stopped, as the manual says. After the next handover, every freeze got `retry` for want of them, and `status --safe-to-restart` never passed.
 
-**Result.** Every call: `retry`, "the change may hold in only some cells: too few parties of cell 100 agree: parties {1,...,7} have not answered". All 14 parties of the two real epochs are up, and keys are made. The owner never gets a confirmation. By the code, each repeat also uses up the group's limit (known: `repeated-freeze-uses-up-limit`). `policy await` rightly skips the unfinished epoch, and passes.
+**Cause.** A coordinator served every epoch that was not retired, and so one that can never sign.
 
-**Cause.** `Manifest.Living` (internal/trust/manifest/epoch.go) includes an epoch that was passed over, so `Epochs.Adopt` (coordinator/router/epochs.go) serves its cells, and `Change` (router/freezes.go) wants four parties of each. `storeFreeze` excuses only a removed cell.
+**Fix.** It does not serve an epoch that was passed over. It still shows that epoch's parties their retirement.
 
-**Test.** `freezes-fail-after-further-successor.mjs`, for `test/open/run`.
+**Cost.** `status` no longer lists that epoch's parties, if any still run.
 
-State: open
+**Test.** `TestAnEpochThatWasPassedOverIsNotServed` in `internal/coordinator/router`. The tester's script was adapted to send each thaw its mark.
+
+State: fixed

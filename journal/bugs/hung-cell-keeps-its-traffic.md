@@ -1,13 +1,15 @@
-# A cell whose storage hangs keeps its coordinators, which sign nothing and say that they are ready
+# A cell whose storage hung kept its coordinators, which said that they were ready
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes.
 
-**Steps.** Two cells. Put cell 0's data directories on one volume, and freeze it (a stalled SAN or zone of cloud volumes). Sign at coordinator 1 with new IDs, and with one job.
+**How it showed.** All seven data directories of a cell were on one frozen volume. For a minute its coordinator refused every call beside a sound cell, and its `/readyz` gave 200.
 
-**Result.** From 15 to 60 s: 64 of 64 new IDs and 64 of 64 tries of the job got `retry`, "the disk is slow at parties 1, 2, 3 and 6". Every stamp was cell 0's, and `/readyz` gave 200 every time. The parties' own `/readyz` said 503, "its disk has not answered for 1m0s". Coordinator 2 signed all 64 in cell 1, so the cores were not starved.
+**Cause.** A coordinator counted a cell as able to sign if any lane had nonces.
 
-**Cause.** A beat's `Ready` is `notSigning() == ""` (internal/party/watch.go), which leaves out `Hung`. `Dispatcher.Review` (coordinator/flight/flight.go) sets `ready` if any lane is usable, however long its forecast is. `view.serving` (router/cells.go) takes the first ready cell. The detour needs a queue that is shedding, which light load never builds. `stranded` (node/jobs/batch.go) keeps an ID of the stamp's own cell.
+**Fix.** A party's heartbeat says when its journal has had claims to sync for 3 s, and has synced none. With fewer than two other parties ready, no signature can be stored. The coordinator then gives out another cell's stamps, and is not ready if it has none.
 
-**Test.** `hung-cell-keeps-its-traffic.mjs`, for `test/open/run`.
+**Cost.** One byte in a heartbeat. An idle cell is found out only by requests, and those of the first 3 s get `retry`.
 
-State: open
+**Test.** `TestACellIsHungOnlyWhileTooFewDisksAnswer` in `internal/testing/sim`.
+
+State: fixed

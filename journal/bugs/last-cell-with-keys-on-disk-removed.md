@@ -1,13 +1,13 @@
-# `manifest sign` lets the only cell that has the keys on disk be removed
+# The only cell that had the keys on disk could be removed
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes. A new cell with read-only `keys/` volumes showed every key, and `manifest sign` let the old one go. After a restart, no party had a key.
 
-**Steps.** One cell with 100 keys. Add cell 1, whose `keys/` volumes are read-only. Wait, as the manual says, until `status` shows 100 keys in every cell. Remove cell 0, online, and stop it. Stop cell 1, mend the mounts, and start it.
+**Cause.** A party signed that it had every key once it had copied them, if only to its RAM.
 
-**Result.** All four signatures were given. After the restart the only cell has 0 keys at every party. (`disk_failing` was raised meanwhile, but the guard does not look at it.)
+**Fix.** It does not while keys or freezes wait for its disk. That word now rests on the same list of gaps as the other guards.
 
-**Cause.** `hasKeys` (internal/ops/cli/admin/cells.go) counts parties that are not `Blank`. `Holder.Blank` (keys/holder.go) uses `Whole`, which reads the `wholeAt` that `SetWhole` set in RAM. Only `recordedWholeAt` waits for the disk (keys/store/confirmed.go).
+**Cost.** While keys are being made, the command may have to ask again.
 
-**Test.** `last-cell-with-keys-on-disk-removed.mjs`, for `test/open/run`.
+**Test.** `TestEveryGuardNamesEveryGapUntilItIsMended` in `internal/testing/sim`.
 
-State: open
+State: fixed

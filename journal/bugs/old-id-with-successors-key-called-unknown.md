@@ -1,13 +1,15 @@
-# An old epoch's ID, sent with a successor's key, gets `outcome_unknown`, and a cancel of it stops nothing
+# An old epoch's ID with a successor's key got `outcome_unknown`, though it was signed or could be
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes.
 
-**Steps.** Take a stamp, and sign ID 1. Hold a succession to the end of step 5, and make a key in the successor. Send ID 1 with that key. Cancel ID 2 with that key, and then send ID 2 with the old key.
+**How it showed.** After a handover, a signed ID was sent with a key that the successor had made. It got `outcome_unknown`, and not `id_conflict`. A cancel with that key gave an outcome too, and its ID was then signed with an older key.
 
-**Result.** ID 1, which is signed: `outcome_unknown`, "send the same message under a new ID". The cancel: 200, `outcome_unknown`; ID 2 was then signed for the first time.
+**Cause.** A party said that the key was a later epoch's before it looked at the ID, and the coordinator made that final for every call.
 
-**Cause.** A party says `Outlived` (internal/party/check/check.go, `missing`) before it looks at the seat or the results (party/requests/questions.go, `find`), and marks nothing. `objection` (coordinator/call/refusals.go) makes that final for the whole ID.
+**Fix.** Such a party now looks at its seat and its results first, and reports a conflict or a closed seat as for any key. The same word in a spend's reply only makes the coordinator ask. A cancel with such a key marks nothing, since no party can judge the client's right to it. So it is in doubt until the stamp closes.
 
-**Test.** `old-id-with-successors-key-called-unknown.mjs`, for `test/open/run`.
+**Cost.** One more round trip for an old ID with a new key. Cancelling one at once takes a key of the old epoch.
 
-State: open
+**Test.** `TestASuccessorsKeyConflictsWithTheOneThatAnIDIsBoundTo` in `internal/party/requests`, `TestACancelThatMarkedNoSeatHasNoOutcome` in `internal/coordinator/call`, and `TestAnOldIDWithASuccessorsKeyIsToldToTakeANewOne` in `test/e2e`. The script that found it now faults a later signature only if the cancel gave an outcome.
+
+State: fixed

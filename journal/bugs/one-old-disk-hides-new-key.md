@@ -1,15 +1,15 @@
-# One old disk hides a returned key
+# One old disk hid a key that had been returned
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes.
 
-**Steps.** 1. Parties 1–3 crash during a create, after storing the run and before its certificate.
-2. Parties 4–7 finish it. The key is returned, and signs.
-3. Parties 5–7 go down, 1–3 return, and the coordinator restarts. Party 4 alone starts on an older disk.
+**How it showed.** Three parties stored a run and missed its certificate. The other four finished it, and the key signed. With three of those down and the fourth on an older disk, 40 of 40 calls said `unknown_key` or left the key out.
 
-**Result.** Signing and reading by ID give `unknown_key`; the listing and the search by label omit it: 40 of 40 calls. Parties 1–3 have that very key in `keys/pending`.
+**Cause.** A party with a lock asked its peers, but was sure once three of them listed no certificate.
 
-**Cause.** A party with a lock is `Certain` once three peers list no certificate (internal/keys/catchup/assure.go), so one forgetful peer decides. `describe` (internal/keys/queries.go) ignores locks. The fix in journal/bugs/lock-passes-for-every-key.md (catchup/whole.go) guards only empty disks.
+**Fix.** A party must have [heard from every peer since it started](rolled-back-quorum-calls-key-unknown.md). That is not enough if the three were only cut off. So a party whose lock has the label or key that is asked for also needs fresh word from all six peers. So does a listing of a group with a lock or an unconfirmed run.
 
-**Test.** `one-old-disk-hides-new-key.mjs`, for `test/open/run`.
+**Cost.** If a party dies while keys are being made, their group cannot be listed until it is back, on its own disk or an empty one. Other labels, keys and groups are not held up.
 
-State: open
+**Test.** `TestOneOldDiskHidesNoKeyThatTheOthersHaveStored` and `TestALockHoldsUpOnlyTheQuestionsThatItBearsOn` in `internal/keys`.
+
+State: fixed

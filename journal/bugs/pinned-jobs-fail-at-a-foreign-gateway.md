@@ -1,18 +1,15 @@
-# With the job space set, one foreign gateway on the list fails every job, though a right one is listed
+# With the job space set, one foreign gateway on the list failed every job
 
 **Found by** a model tester.
 
-**Steps.** List two gateways, and set the second one's job space. The first has no `[jobs]` yet, as during a roll-out, or has another namespace. Sign three jobs with each client.
+The first gateway had no store, or another namespace, and the second was right. With no store, every client said `invalid`. With another namespace, the packages said `WrongJobSpace`.
 
-**Result.** | The first gateway has | Command (the Go SDK) | TypeScript | Python |
-|---|---|---|---|
-| no store | `invalid` | `Invalid` | `Invalid` |
-| another namespace | signed | `WrongJobSpace` | `WrongJobSpace` |
+**Cause.** A gateway with no store blamed the job, and the packages moved on only after `retry`.
 
-Every call fails, and the right gateway is never asked. `invalid` with `field: job` is final, and blames a sound job. The first row breaks the SDK's promise. The packages' page promises only that wrong gateways sign nothing, so the second row is weaker.
+**Fix.** Such a gateway gives `wrong_job_space` to a call that names a space. The packages raise that only once every gateway has said it.
 
-**Cause.** `jobName` tests for a missing store before it compares `job_space` (internal/node/apiserver/handlers/jobinput.go), and `inSpace` moves on only after `wrong_job_space` (client/gatewayjobs.go). The packages move on only after `Retry`, and change their first gateway only on a success (gateways.ts, _gateways.py).
+**Cost.** None. A gateway of an earlier release that has no store still gives the packages `Invalid`.
 
-**Test.** `pinned-jobs-fail-at-a-foreign-gateway.mjs`, for `test/open/run`.
+**Test.** `TestEveryClientTakesOnlyItsOwnAnswers` in `test/interop`, and "a gateway with another store is passed over" in both packages.
 
-State: open
+State: fixed

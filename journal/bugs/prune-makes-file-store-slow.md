@@ -1,13 +1,15 @@
-# Pruning a large file store makes jobs late, and they stay slow afterwards
+# Pruning a large file store made jobs late, and they stayed slow
 
 **Found by** a model tester.
 
-**Steps.** Take a file store with three million jobs (1.6 GB): 90 days at 23 a minute. Keep it in RAM. Prune it while two callers sign jobs.
+While three million jobs were pruned, the median job rose from 12 to 650 ms. It was still 262 ms afterwards.
 
-**Result.** The median passed 250 ms within about a minute, and reached 650 ms. Then 17 of 232 calls got `retry`. The prune had not ended after 200 s. With it stopped, the idle gateway's median was still 262 ms.
+**Cause.** Each transaction read, sorted and wrote bbolt's whole list of free pages.
 
-**Cause.** Each transaction opens bbolt anew (internal/node/jobs/store/file.go). That reads, sorts and indexes the whole list of free pages, and each commit writes it again. Pruning lengthens it, so the prune is quadratic too. The file never shrinks.
+**Fix.** The file is [now SQLite's](../job-file.md), which touches only the head of that list. A prune also rests between its transactions. The same case gives 9 ms before, 20 to 22 during, and 10 after.
 
-**Test.** `prune-makes-file-store-slow.mjs`, for `test/open/run`.
+**Cost.** The file still does not shrink, though new jobs reuse its room.
 
-State: open
+**Test.** `TestAJobWritesNoMoreAfterPruning` in `node/jobs/store`.
+
+State: fixed

@@ -1,13 +1,17 @@
-# Across a cut, IDs that a relisted cell has just signed get `outcome_unknown`
+# Across a cut, IDs that a relisted cell had just signed got `outcome_unknown`
 
 **Found by** a model tester.
 
-**Steps.** Two cells. Remove cell 1. Later sign a revision that lists it again. The site with cell 0 and coordinator 1 is cut off before it installs that (an unreachable site is also the natural reason to bring a standby cell back). Install it at the other site, start cell 1 on its old disks, and sign there. Retry the IDs at coordinator 1.
+**How it showed.** A removed cell was listed again, and started on its old disks, while the other cell and a coordinator were cut off and lacked that revision. Twenty IDs that it signed got `outcome_unknown` at that coordinator.
 
-**Result.** 20 of 20: 410 `outcome_unknown`, "the request ID belongs to cell 1, which is not in the cluster; send the same message under a new ID".
+**Cause.** Four parties' word that a cell is unlisted was final, since a new cell needs its keys from them. A cell with old disks needs none. With three cells, they could also come from a cell that was not asked.
 
-**Cause.** `refuseUnlisted` (internal/coordinator/router/router.go) makes final what four parties of cell 0 say of their own manifest. `Desk.NoCell` (desk/polls.go) argues that an unlisted cell "gets its keys from t of them, who must know of it first". A cell with old disks needs no keys from them. By reading, the same holds for a brand-new cell that is filled by `backup restore`.
+**Fix.** A relisted cell [waits for its twins](relisted-cell-signs-with-frozen-key.md), which vouch only once they have synced the revision. So four of them know before a lane signs. The coordinator now asks every listed cell.
 
-**Test.** `relisted-cell-id-called-unknown.mjs`, for `test/open/run`.
+**Cost.** A standby cell cannot be brought back while every other is out of reach, short of the runbook's steps for cells that are lost. A removed cell's IDs get `retry` while any listed cell is down.
 
-State: open
+**Left.** A brand-new cell that is filled by `backup restore` waits for nobody. To make it wait would also stop a cluster that has lost every other cell.
+
+**Test.** `TestACellThatIsListedAgainWaitsForOneThatStayed` and `TestAnIDOfAnUnlistedCellIsUnknownOnlyOnEveryListedCellsWord` in `test/e2e`. The tester's script demanded that the cell sign during the cut. Its adapted copy lets it refuse, and then demands that it sign once the cut heals.
+
+State: fixed

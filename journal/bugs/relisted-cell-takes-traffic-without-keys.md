@@ -1,13 +1,15 @@
-# A cell that comes back on its old disks takes the traffic before it has the keys
+# A cell that came back on its old disks took the traffic before it had the keys
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes.
 
-**Steps.** Two cells. Remove cell 1. Make 400,000 keys. List it again and start it on its old disks. Sign with the newest key at coordinator 2, under fresh IDs.
+**How it showed.** A cell was removed, 400,000 keys were made, and it was listed again. Its coordinator gave out its stamps with under half of them copied, and refused the newest key for nine seconds.
 
-**Result.** After 6 s coordinator 2 gave out cell 1's stamps, when no party there had over 154,001 of 400,002 keys. Until 14.7 s every call got `retry`, "a party is catching up on keys", with cell 0 sound.
+**Cause.** Only a party with no keys at all waits for its twins before it signs.
 
-**Cause.** `assess` (internal/keys/catchup/assess.go) waits for twins only if `newcomer`, and `filled` is true, whenever the party starts with any key (`Store.Count() > 0`, catchup.go). Three equally stale peers then make it usable. By reading, the same goes for a third cell after a long outage, and for a new cell that restarts during its first copying.
+**Fix.** A coordinator [ranks a cell last while it lacks keys](cut-off-third-cell-never-signs-new-key.md). The parties still sign with what they have, so any four suffice if the other cells fail.
 
-**Test.** `relisted-cell-takes-traffic-without-keys.mjs`, for `test/open/run`.
+**Cost.** As on that page.
 
-State: open
+**Test.** `TestACellIsBehindOnlyWhileItIsSlowToCopyKeys` and `TestACellThatLacksKeysRanksLast` in `internal/coordinator/router`.
+
+State: fixed

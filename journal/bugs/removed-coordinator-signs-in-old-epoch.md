@@ -1,13 +1,17 @@
-# Coordinators that are all replaced during a succession go on signing in the old epoch, unseen
+# Coordinators that were all replaced during a succession went on signing in the old epoch
 
 **Found by** a model tester.
 
-**Steps.** After the handover, replace the secrets of both coordinators in one revision of the successor (by the code, the same with the set-up guide's only coordinator). Install it on every new party and honest coordinator, and restart with the new secret. Start a removed coordinator with its old secret and the old manifest.
+**How it showed.** After a handover, one revision of the successor replaced both coordinators, and was installed everywhere. A removed one still signed through the old epoch, which `status` did not show.
 
-**Result.** It signs, through the old epoch. `status` at the honest coordinator shows no old epoch at all, and ends with "No alarms." The operators have no documented way to tell the old parties: `manifest sign` refuses the old epoch's revision (short of `--offline`), and an old party refuses the successor's file.
+**Cause.** Old parties heard of a successor's revisions only from a coordinator that both epochs list, and none was left. They refused the revision from their own manifest's file.
 
-**Cause.** Old parties learn of a successor's revision only from a coordinator that the old epoch lists (`Epochs.Adopt`, `x.show`, internal/coordinator/router/epochs.go). A removed coordinator refuses the revision that removes it (`watchManifest`'s check), and a new one takes the old epoch for `foreign` and never dials it. `ownEpoch` (internal/node/daemon/signed.go) refuses the file at an old party's host. By the code, the retirement does not reach them either (`post` skips unlisted epochs), so `old_party_answers` is never printed, and `policy await` passes.
+**Fix.** A running old party takes the removals from such a file, stores them and tells its peers, if it knows that successor already. It still reports that the file is not its own. `manifest sign` says when that step is needed, and `status` names each epoch that it cannot see.
 
-**Test.** `removed-coordinator-signs-in-old-epoch.mjs`, for `test/open/run`.
+Refusing such a revision was turned down: it would keep the operators from removing their only coordinator when it is stolen.
 
-State: open
+**Cost.** In this case the operators must install the revision on the old parties, and then put their own back. No freeze succeeds until the retirement, since the old epoch cannot confirm it.
+
+**Test.** `TestAnOldPartyTakesASuccessorsRemovalsFromItsFile` in `test/e2e`.
+
+State: fixed

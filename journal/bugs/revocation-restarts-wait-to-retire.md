@@ -1,13 +1,13 @@
-# Any operator's policy change restarts every operator's wait to retire, and `succession check` says that the party signed
+# Any change of policy restarted the wait to retire
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes. After one operator disabled a key, `succession check` told the others that their old parties had just signed.
 
-**Steps.** Hand over, and wait until operator 1's `succession check` passes. Operator 5 runs `policy disable-key` in both epochs, and installs it. Operator 1 runs the block again.
+**Cause.** The check went by the last write to `journal/` or `results/`, and every party journals every policy.
 
-**Result.** `MISSING the old party's results have expired: it last signed at <the time of the policy change>, by journal/0000000000000000.log, so wait until <a whole KEEP later>; every coordinator must have the successor's manifest`. So a cluster whose operators revoke or disable something once a day never passes with `KEEP=24h`, and they are sent looking for a coordinator that still signs in the old epoch.
+**Fix.** It goes by `results/` alone, and fails if that volume is not mounted.
 
-**Cause.** `side.quiet` (internal/ops/retire/retire.go) goes by the latest modification time under `journal/` and `results/`. Since this release every party journals every operator's policy versions (`recordPolicy`, internal/party/events.go), and exports too.
+**Cost.** None.
 
-**Test.** `revocation-restarts-wait-to-retire.mjs`, for `test/open/run`.
+**Test.** `TestAWriteToTheJournalIsNoSignature` in `internal/ops/retire`. It replaces the row for `journal` in `TestARecentSignatureIsSeenThroughLinks`.
 
-State: open
+State: fixed
