@@ -151,6 +151,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Verify one signature at a time in the SDK](public-api.md#why-the-sdk-verifies-one-signature-at-a-time) | Verify in batches | Argued: a batch can accept a signature that `crypto/ed25519` refuses | No. See the next row. |
 | [Verify in batches, with hints from the coordinator](sdk-calls.md#the-callers-cpu) | One at a time | 26 to 39 µs a signature, against 85 | Yes |
 | [Keep a job's state in one transaction](job-store.md) | One statement outside a transaction | Behind PgBouncer, up to 44% of those failed | Yes |
+| [Keep the file of jobs in SQLite, with a chain of checksums](job-file.md) | More checks around bbolt, or a tree of our own | One flipped bit made bbolt forget jobs or crash | Yes |
 | [An empty value is refused](api-input.md) | It means the default | A worker with an unset variable signed anew on each try | Yes |
 | [A balancer's checks use no TLS](balancer.md) | Checks under TLS | With 9,500 connections, none of 160,000 calls was signed | Yes |
 | [400 connections from the balancer to each gateway](balancer.md#the-collapse-was-the-configurations) | 2,000 | At 10,000 calls a second, none was in time after a fault; now 99.97% or more | Yes |

@@ -131,3 +131,6 @@ Callers got only `retry`. One at a time on those cores, as in CI, they passed in
 
 `TestALinkLeavesLossyUDP` and `TestRunThroughEveryFaultInPackets` are unchanged too. [They fail with 20 busy loops on two cores](transport.md#lossy-udp-on-a-starved-machine).
 At a load average of about 500 on 32 cores, `TestRunThroughEveryFault` also served nothing in its 10 s, and `TestStoredSignaturesAreServed` met the error that a party logs when its steps are stuck.
+
+`deck nodes` once broke `refusal-true`: ten new IDs were in doubt just over 3 s after three parties had restarted. The likely path is that no lane among their stamps' seats could be used yet. Every node's log showed that it was often given no CPU for 100 to 250 ms.
+Other work was on those cores at idle priority, which Linux honours only within one login session while `sched_autogroup_enabled` is set. So the gate needs its cores to itself. The checker is unchanged.

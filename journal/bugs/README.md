@@ -8,55 +8,48 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A caller whose memory is cloned in mid-call can get two signatures](cloned-caller-signs-twice.md)
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](lookup-by-id-needs-four-copies.md)
-- [An ID whose key no running party has gets `retry` that is not marked as doubt](id-of-hidden-key-gets-bare-retry.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](unsigned-id-ends-in-doubt.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
-- [A party that cannot write beside its secret takes a missing volume for a new disk](unnoted-volume-passes-for-new.md)
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
 - [The start of a flood makes some calls of other clients late](flood-makes-others-late.md)
 - [Links without UDP stay late after their uplink has overflowed](thin-uplink-without-udp-stays-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
-- [A gateway whose home cell is cut off from the other cells never signs with a new key](cut-off-third-cell-never-signs-new-key.md)
-- [One flipped bit in the file of jobs kills the gateway, request IDs and all](damaged-job-file-kills-gateway.md)
-- [One flipped bit in a name makes the file store forget other jobs](damaged-name-in-job-file-signs-again.md)
 - [A relative `passfile` is not sought beside the configuration, and is silently skipped](database-files-not-beside-configuration.md)
 - [A running party whose `keys/index/` is deleted loads every key into RAM](deleted-index-outgrows-memory.md)
-- [After a synchronous standby is promoted, a gateway at the old primary calls signed jobs `not_found`](deposed-primary-calls-signed-job-not-found.md)
-- [`doctor` hangs, printing nothing, while a paused gateway holds the file of jobs](doctor-hangs-on-a-locked-job-store.md)
 - [A gateway whose client is revoked passes `/readyz` and `doctor`](doctor-passes-revoked-gateway.md)
 - [`doctor` says ok for a job store that takes no write](doctor-passes-store-that-cannot-be-written.md)
 - [One failed create stops a capped client making keys, for good](failed-create-blocks-capped-client.md)
 - [While one party's disk is full, failed creates fill the others' memory, for good](failed-creates-outgrow-memory.md)
-- [After one failed write, the file store says `never_signed`, and later signs the job](file-store-trusts-failed-sync.md)
-- [After a further successor, no freeze or thaw succeeds until the retirement](freezes-fail-after-further-successor.md)
 - [Freezes that other parties certify take a smaller party past its memory](freezes-pass-a-partys-memory.md)
-- [A cell whose storage hangs keeps its coordinators, which sign nothing and say that they are ready](hung-cell-keeps-its-traffic.md)
 - [An import that passes a cap is accepted by the dry run, and then stops halfway](import-check-ignores-cap.md)
 - [A job's cancel gets `retry` for as long as its ID's cell is down, though another cell is up](job-cancel-never-ends-while-its-cell-is-down.md)
 - [After the database's password changes, jobs stop at its next restart, and `doctor` says ok](jobs-keep-old-database-password.md)
 - [When the database's first host loses power, gateways never reach the promoted standby](jobs-never-reach-second-database-host.md)
 - [If the successor cannot sign yet, the old epoch serves request IDs but no job](jobs-stop-while-the-old-epoch-signs.md)
 - [A batch by label that is larger than the rate limit is never signed](labelled-batch-never-fits-rate-limit.md)
-- [`manifest sign` lets the only cell that has the keys on disk be removed](last-cell-with-keys-on-disk-removed.md)
 - [Making keys fills every party's volume at once, and nothing is signed](making-keys-stops-all-signing.md)
 - [Under a rate limit, `keys create` of some thousand keys never ends, however often it is repeated](many-keys-never-fit-rate-limit.md)
-- [An old epoch's ID, sent with a successor's key, gets `outcome_unknown`, and a cancel of it stops nothing](old-id-with-successors-key-called-unknown.md)
-- [One old disk hides a returned key](one-old-disk-hides-new-key.md)
-- [With the job space set, one foreign gateway on the list fails every job, though a right one is listed](pinned-jobs-fail-at-a-foreign-gateway.md)
-- [Pruning a large file store makes jobs late, and they stay slow afterwards](prune-makes-file-store-slow.md)
 - [The Python package cannot reach a gateway that was set up by the manual](python-package-trusts-no-own-certificate.md)
 - [Refilling from one peer takes quadratic time, and nothing signs meanwhile](refill-from-one-peer-grinds.md)
-- [Across a cut, IDs that a relisted cell has just signed get `outcome_unknown`](relisted-cell-id-called-unknown.md)
-- [A cell that comes back on its old disks takes the traffic before it has the keys](relisted-cell-takes-traffic-without-keys.md)
-- [Coordinators that are all replaced during a succession go on signing in the old epoch, unseen](removed-coordinator-signs-in-old-epoch.md)
-- [Any operator's policy change restarts every operator's wait to retire, and `succession check` says that the party signed](revocation-restarts-wait-to-retire.md)
 - [The Go SDK's jobs keep going to a gateway that has lost its database, and take a second each](sdk-jobs-stay-at-gateway-without-database.md)
 - [A slow job store refuses every job, while the log is silent and `doctor` says ok](slow-job-store-is-not-reported.md)
 - [A slow job store makes the supplied balancer refuse most calls with request IDs](slow-job-store-makes-balancer-refuse-all.md)
 - [A coordinator takes its own stalls for overload, and refuses calls](stalling-coordinator-refuses-calls.md)
 - [The TypeScript client's hedges swamp it: a burst of jobs ends in `Retry`](typescript-client-collapses-in-a-burst.md)
 - [Vault's `sys/health` says unsealed while the job store is down and Transit can sign nothing](vault-health-ignores-the-job-store.md)
+- [After one flipped bit in a 0.6.0 file, `jobs accept-loss` silently drops a quarter of its intact jobs, or can never run](accept-loss-drops-intact-old-jobs.md)
+- [A reload of the balancer with `-sf` now resets callers' new connections](balancer-reload-resets-connections.md)
+- [Files of results that are damaged in place keep their room, so copies are dropped and the guard passes](damaged-files-keep-their-room.md)
+- [A dump that is restored with `--data-only` passes, even under a running gateway, and jobs are signed again](data-only-dump-signs-again.md)
+- [A running party whose `freezes.log` is deleted or replaced never stores a freeze again](deleted-freeze-log-is-never-mended.md)
+- [After four disks are restored from snapshots, `audit find` omits a signature and exits with 0](find-silent-after-restored-snapshots.md)
+- [The file store's new journal shuts out a gateway that runs as another user](job-journal-locks-out-other-user.md)
+- [One tenant's bulk of jobs makes another tenant's jobs late or refused, for as long as it lasts](one-tenants-jobs-hold-up-anothers.md)
+- [With a new party lost for good, `succession check` never passes once the operator's party has restarted](retire-check-never-passes-without-lost-party.md)
+- [On a thin uplink, 32 large calls make the Go SDK fill the link with repeats, and sign almost none](sdk-never-signs-over-a-thin-uplink.md)
+- [Under overload, the Go SDK sends each gateway job 15 times](sdk-repeats-every-refused-job.md)
+- [The failover of the bug's own test still signs a job twice, if the standby has the primary's port](standby-at-same-port-signs-again.md)
 
 ## Shown to have no fix
 
@@ -64,24 +57,20 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A memory clone on each side of a split gives one request ID two signatures](clone-and-split-sign-twice.md)
 - [A memory clone's TLS connections repeat encryption nonces](clone-repeats-tls-nonces.md)
 - [A coordinator can forward a client's streams to another](coordinator-forwards-streams.md)
-- [A first cell that is cut off from its own removal leaves later keys out of listings](cut-off-cell-lists-too-few.md)
 - [A party that dies of a fatal runtime error leaves only exit status 2](fatal-error-says-nothing.md)
 - [A flood of approved requests shortens other callers' stamps and retention](flood-shortens-retention.md)
 - [Four old parties that lie or have lost a key can end a handover without it](handover-ends-without-some-keys.md)
-- [`SignJob` can sign a job twice after a failover to an asynchronous standby](job-lost-by-asynchronous-failover.md)
 - [Making keys can stop until an operator acts](key-creation-stops-for-good.md)
 - [Two keys that 0.2.0 made for one label both count as confirmed](label-had-two-keys-before-upgrade.md)
-- [A lying party can hide a key from a listing, just after a failover](liar-hides-key-after-failover.md)
 - [A broken signer can deny a signature while the other signers are out of reach](lying-signer-denies-signature.md)
 - [Under TLS, most callers beyond the room for connections are not told why they cannot connect](no-room-no-refusal-under-tls.md)
 - [A restore that is out of date passes for the latest, if nothing newer is left](old-restore-passes-for-latest.md)
 - [A host in a restart loop costs the other parties nonces and CPU](restart-loop-burns-nonces.md)
 - [A rollback of all seven parties raises no alarm if the coordinators restart too](rollback-of-all-goes-unseen.md)
-- [Four parties that are rolled back to before a key call it unknown](rolled-back-quorum-calls-key-unknown.md)
 - [The peak is missed when machines get too little CPU](starved-machines-miss-the-peak.md)
 - [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](stolen-admin-key-or-old-manifest.md)
-- [A retry through Vault's Transit API gets a second signature, at a gateway with no job store](transit-retry-signs-again.md)
 - [An upgrade across wire versions leaves unsigned IDs in doubt](upgrade-leaves-ids-in-doubt.md)
+- [A job store whose files are put back can sign its latest jobs again](restored-job-store-signs-again.md)
 
 ## Seen once and never traced
 
@@ -102,6 +91,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A call on a raw stream can go unanswered at a coordinator's planned stop](stream-call-crosses-stop.md)
 - [Three leads about disks and `Signer` that break no promise](three-leads-on-disks-and-signers.md)
 - [Three leads about keys that were no bugs](three-leads-on-keys.md)
+- [One seed left the index of keys with seven segments](index-has-seven-segments.md)
 
 ## Fixed
 
@@ -153,14 +143,21 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [The printed cure for a damaged file of freezes deleted the mended file](cure-deletes-mended-freezes.md)
 - [A cursor that was not UTF-8 gave `ErrRetry`](cursor-not-utf8-retried.md)
 - [A first cell that was cut off from its own removal called new keys unknown](cut-off-cell-calls-key-unknown.md)
+- [A first cell that was cut off from its own removal left later keys out of listings](cut-off-cell-lists-too-few.md)
 - [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](cut-off-party-serves-revoked-client.md)
+- [A gateway whose home cell was cut off from the others never signed with a new key](cut-off-third-cell-never-signs-new-key.md)
+- [One flipped bit in the file of jobs killed the gateway](damaged-job-file-kills-gateway.md)
 - [The runbook's cure for `storage_damaged` dropped audit records, and made the party look rolled back](damaged-journal-cure-forks-the-audit.md)
 - [Damage to the end of a journal could raise `disk_failing` for a sound disk](damaged-journal-raises-disk-failing.md)
+- [One flipped bit in a name made the file store forget other jobs](damaged-name-in-job-file-signs-again.md)
 - [When a worker's machine died, some of its jobs were locked for two hours](dead-worker-locks-its-jobs.md)
 - [`--safe-to-restart` said safe for a minute after transcripts were deleted](deleted-transcripts-pass-for-safe.md)
 - [When another program took the margin, a party deleted records far below its promised floor](deletes-below-floor.md)
 - [A client that the parties refused could bind job names](denied-client-binds-names.md)
 - [`outcome_unknown` is said while the parties that hold the signature deny the request](denying-holder-counts-as-empty.md)
+- [After a standby was promoted, a gateway at the old primary called signed jobs `not_found`](deposed-primary-calls-signed-job-not-found.md)
+- [`doctor` called a drained party ready](doctor-calls-drained-party-ready.md)
+- [`doctor` hung while a paused gateway held the file of jobs](doctor-hangs-on-a-locked-job-store.md)
 - [`doctor` passed on another party's data directory](doctor-passes-foreign-directory.md)
 - [`party drain` passed while the party held the only way to rebuild some signatures](drain-passes-with-orphans.md)
 - [A gRPC reply that was dropped unread came out as `INTERNAL`](dropped-reply-is-internal.md)
@@ -185,6 +182,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Seven distant coordinators that were all flooded shared a cell unevenly](far-floods-share-unevenly.md)
 - [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](far-party-blocks-final-answer.md)
 - [A party over 400 ms away never got a seat, though the manual allows 700 ms](far-party-never-seated.md)
+- [After one failed write, the file store said `never_signed`, and later signed the job](file-store-trusts-failed-sync.md)
 - [After a disk was replaced, `audit find` saw no gap](find-misses-gap-after-new-disks.md)
 - [`audit find` exited with 0 without the parties of an earlier epoch or a removed cell](find-passes-without-old-parties.md)
 - [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](fips-only-blames-manifest.md)
@@ -195,6 +193,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After a fork, the Python client called signed jobs `never_signed`, and gave other labels' keys](forked-python-client-takes-anothers-answer.md)
 - [With too few parties, a freeze was refused after more than a second](freeze-refused-after-over-a-second.md)
 - [A freeze with the key's present mark succeeded, and froze nothing](freeze-succeeds-and-key-signs.md)
+- [After a further successor, no freeze or thaw succeeded until the retirement](freezes-fail-after-further-successor.md)
 - [A frozen key still answered a repeated job or Transit call](frozen-key-answers-repeated-job.md)
 - [A full coordinator closed gRPC connections without a word, and so cut calls off](full-coordinator-cuts-calls-off.md)
 - [A coordinator's uplink with a short queue could stay full after it had been too thin](full-uplink-never-recovers.md)
@@ -210,9 +209,11 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A gRPC health watch over HTTP/1.1 was never ended, so the coordinator's memory grew without bound](health-watch-leaks.md)
 - [One address's flood of TLS hellos delayed everyone's new connections](hello-flood-delays-others.md)
 - [Some hex messages of 16 characters or more were signed as base64](hex-message-signed-as-base64.md)
+- [A cell whose storage hung kept its coordinators, which said that they were ready](hung-cell-keeps-its-traffic.md)
 - [A hung disk raised no alarm while it hung](hung-disk-no-alarm.md)
 - [While its disk hung, a party grew far past `memory`](hung-disk-outgrows-memory.md)
 - [A hung `keys/` stopped all making of keys, and raised no alarm](hung-keys-volume-no-alarm.md)
+- [An ID whose key no running party had got `retry` that was not marked as doubt](id-of-hidden-key-gets-bare-retry.md)
 - [An `Idempotency-Key` that ended in a quotation mark named another ID](idempotency-key-loses-quote.md)
 - [`keys import --dry-run` imported keys after a failed import](import-dry-run-stores-keys.md)
 - [An imported key got `unknown_key` after its import had succeeded](imported-key-called-unknown.md)
@@ -220,6 +221,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A dishonest coordinator's invalid result outlasted the shares of the real one](invalid-result-outlasts-shares.md)
 - [The job table's index depended on the C library's order of text](job-column-collation.md)
 - [`SignJob` gave a job two signatures after failover to a synchronous standby](job-commit-cancelled-before-standby.md)
+- [A job could be signed twice after a failover to an asynchronous standby](job-lost-by-asynchronous-failover.md)
 - [In a database that is not UTF8, two drivers gave one job two signatures](job-name-depends-on-driver.md)
 - [A 0.5.0 gateway signed the Go SDK's jobs anew at every try](job-signed-anew-by-older-gateway.md)
 - [`jobs init` could hide a store behind a new, empty one](jobs-init-hides-the-store.md)
@@ -244,12 +246,14 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Lookups of large messages made a coordinator behind 100 Mbit/s lose its parties](large-lookups-silence-parties.md)
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](large-message-bounces-between-coordinators.md)
 - [A party behind a thin link did not finish fetching large policies](large-policy-thin-link.md)
+- [The only cell that had the keys on disk could be removed](last-cell-with-keys-on-disk-removed.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](late-hand-over-follows-doubt.md)
 - [A journal that was mounted late was overwritten](late-mount-overwrites-journal.md)
 - [With too few parties, a listing was refused only after 5 s, and a batch by label after 1.8 s](late-refusals-about-keys.md)
 - [A thaw that had timed out arrived late, and undid a later freeze](late-thaw-undoes-later-freeze.md)
 - [With two cells that were both added later, one restored party was not enough](later-cells-need-four-restores.md)
 - [A lying party can have a stranded key confirmed, after cells have died while making keys](liar-confirms-stranded-key.md)
+- [A lying party could hide a key from a listing, just after a failover](liar-hides-key-after-failover.md)
 - [One lying party could give a label to a key that was never confirmed](liar-revives-void-key.md)
 - [One lying party can have a request refused as `cancelled`, though nobody cancelled it](liar-says-cancelled.md)
 - [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](listing-abandoned-on-ordinary-link.md)
@@ -281,23 +285,30 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A coordinator that lacked a new cell said `outcome_unknown` of its signed IDs](new-cell-id-outcome-unknown.md)
 - [A coordinator that only the successor lists answered old IDs with `outcome_unknown`](new-coordinator-old-ids-outcome-unknown.md)
 - [With `--offline`, operators whose copies were stale could sign a rival revision](offline-signers-sign-rivals.md)
+- [The old epoch's backup left out freezes made since the handover](old-backup-drops-successors-freezes.md)
 - [A coordinator's restart lost an old cell that was added after the successor's draft](old-cell-forgotten-on-restart.md)
 - [After step 5 of a succession, the revocation commands failed for the old epoch, which still signs](old-epoch-revocation-cannot-be-awaited.md)
+- [An old epoch's ID with a successor's key got `outcome_unknown`, though it was signed or could be](old-id-with-successors-key-called-unknown.md)
 - [Retrying a batch of old IDs froze the coordinator for up to 24 s](old-ids-hang-coordinator.md)
 - [During a handover from two cells, a listing left out keys that the one before it had returned](old-listing-omits-late-key.md)
 - [After a handover, the old epoch's second cell could go on to make keys](old-second-cell-never-closes.md)
 - [A coordinator could hide that a stored key is disabled, by repeating old vouchers](old-vouchers-hide-a-disabled-key.md)
 - [After one short cut, `/readyz` failed for five seconds while calls were quick](one-cut-keeps-gateway-out.md)
+- [One old disk hid a key that had been returned](one-old-disk-hides-new-key.md)
 - [An oversized batch on a stream sometimes got gRPC's own error](oversized-batch-gets-no-code.md)
 - [After restarts, a later cell's own stranded key stops its listings](own-stranded-key-stops-listing.md)
+- [Both packages gave out a disabled child's address](packages-give-disabled-childs-address.md)
 - [An ID that was padded with spaces got a second signature](padded-id-signs-twice.md)
 - [After a thin spell, parity kept a coordinator's uplink full](parity-keeps-uplink-full.md)
 - [After a coordinator's pause, a paused seat passed for one that had ended](paused-seat-passes-for-ended.md)
 - [With `lib/pq`, a worker that was paused still locked a job](paused-worker-locks-job.md)
+- [With the job space set, one foreign gateway on the list failed every job](pinned-jobs-fail-at-a-foreign-gateway.md)
 - [A planned stop lost returned signatures while a fellow signer was frozen](planned-stop-loses-orphans.md)
 - [With `lib/pq` behind PgBouncer, one cancelled `SignJob` made other processes' jobs fail](pooler-keeps-cancelled-statement.md)
 - [A file that a power cut had left blank raised `storage_damaged` a day later](power-cut-false-damage-later.md)
 - [A power cut could bring back the mark of a restore](power-cut-revives-restored-mark.md)
+- [Pruning a large file store made jobs late, and they stayed slow](prune-makes-file-store-slow.md)
+- [On Python 3.11, a path with a Unicode 15 mark gave `BadReply` for a sound signature](python-derives-another-child.md)
 - [During a succession, `policy quarantine` took a run of the other epoch](quarantine-accepts-other-epochs-run.md)
 - [A quick rolling restart closed request IDs before they were signed](quick-roll-closes-fresh-ids.md)
 - [A signature whose ID was raced by another message was not stored by every party](raced-result-has-few-copies.md)
@@ -309,14 +320,18 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A party with the least `memory` outgrew it on a sound disk](recent-ring-outgrows-memory.md)
 - [Refusals that reached no cell were not counted, so no alert fired for them](refusals-not-counted-no-page.md)
 - [The gate's build of a release failed now and then](release-lacks-a-module.md)
+- [Across a cut, IDs that a relisted cell had just signed got `outcome_unknown`](relisted-cell-id-called-unknown.md)
 - [A cell that was listed again signed with keys frozen in its absence](relisted-cell-signs-with-frozen-key.md)
+- [A cell that came back on its old disks took the traffic before it had the keys](relisted-cell-takes-traffic-without-keys.md)
 - [A first cell that ran without its volumes moved labels once they were mounted](remounted-cell-moves-labels.md)
 - [A removed cell would not start on the latest manifest](removed-cell-cannot-start.md)
 - [A removed cell went on giving stamps while no listed cell could sign](removed-cell-gives-stamps.md)
 - [A removed cell passed an empty one for whole, and a label got a second key](removed-cell-refills-with-stale-keys.md)
 - [A freeze succeeded without a removed cell that other coordinators still served](removed-cell-signs-after-freeze.md)
 - [A removed cell's stranded key kept an old backup from bringing the cluster back](removed-cell-stops-old-restore.md)
+- [A removed cell that came back into reach undid a later freeze in every cell](removed-cell-thaws-later-freeze.md)
 - [A coordinator that was removed during a succession came back, and signed](removed-coordinator-returns-in-successor.md)
+- [Coordinators that were all replaced during a succession went on signing in the old epoch](removed-coordinator-signs-in-old-epoch.md)
 - [A gateway that the successor had removed signed again in the old epoch](removed-gateway-signs-in-old-epoch.md)
 - [A removed token went on signing after a change to a gateway's tables](removed-token-outlives-new-tenant.md)
 - [A removed token signed new messages for up to ten seconds, on calls whose headers had come earlier](removed-token-still-signs.md)
@@ -350,14 +365,17 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`succession check` passed although no new party had a listed key](retire-check-passes-without-a-key.md)
 - [An unsigned ID got `retry` for as long as parties came and went](retry-never-ends-while-parties-come-and-go.md)
 - [A revocation in the old epoch, after the new policies were made, was not carried over](revocation-not-carried-over.md)
+- [Any change of policy restarted the wait to retire](revocation-restarts-wait-to-retire.md)
 - [After four operators denied a group, one party being down stopped the client's listings and turned `denied` into `retry`](revoked-group-blocks-listing.md)
 - [Two `manifest sign` commands at once each signed a rival revision](rival-revisions-at-once.md)
 - [Two rival revisions gave a label a second key](rival-revisions-second-key.md)
 - [Given the cluster's URL, operators signed two revisions of one number](rival-revisions-with-url.md)
 - [Two client processes that stored rival successors at once could hide one](rivals-stored-at-once.md)
 - [A coordinator that ran through a rollback called a key unknown, unless it had heard all four parties](rollback-doubt-needs-all-four-heard.md)
+- [Four parties that were rolled back to before a key called it unknown](rolled-back-quorum-calls-key-unknown.md)
 - [Three parties that returned set off a rush of refill, which made calls late](rush-of-refill-after-restarts.md)
 - [During a succession, `--safe-to-restart` passed for an old party that was one of the last four](safe-to-restart-ignores-old-epoch.md)
+- [`--safe-to-restart` passed over an epoch that its coordinator does not serve](safe-to-restart-skips-unserved-epoch.md)
 - [The guards let the last disk with the keys go](safe-to-restart-with-keys-in-ram.md)
 - [SDK calls ran far past their deadline in a program that called faster than its cores could serve](sdk-calls-overrun-deadline.md)
 - [With the first name server silent, the SDK never connected](sdk-first-name-server-dead.md)
@@ -411,10 +429,13 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A successor's backup was useless without one file that holds no key](successor-backup-lacks-ending.md)
 - [The old epoch called a key unknown that its successor had confirmed](successor-key-called-unknown.md)
 - [For a signed ID with a stray first character, the refusal suggested a new ID](suggested-id-signs-twice.md)
+- [A removed cell answered for freezes that it never got](thaw-succeeds-and-key-stays-frozen.md)
 - [Behind a thin link, a restarted coordinator fetches commitments for ever](thin-link-never-recovers.md)
+- [Three more gaps that the guards passed over](three-gaps-that-guards-missed.md)
 - [The gateway's token was printed by fmt and slog for a `Client`, and by slog's JSON for settings that hold an `Access`](token-printed-by-fmt-and-slog.md)
 - [Transit decoded a long list before it counted it, and the gateway outgrew `memory`](transit-long-list-passes-memory.md)
 - [Transit took `INPUT` for `input`, and signed its value](transit-reads-names-in-any-case.md)
+- [A retry through Vault's Transit API got a second signature, at a gateway with no job store](transit-retry-signs-again.md)
 - [One client's bulk `transit/verify` stopped all signing at its gateway](transit-verify-starves-signing.md)
 - [Two revisions that each list a lower cell can stop all making and listing of keys](two-lower-cells-in-two-revisions.md)
 - [One revision that listed two lower cells stopped all making and listing of keys](two-lower-cells-stop-keys.md)
@@ -430,6 +451,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A party crashed when it could not list its results](unlisted-results-crash-party.md)
 - [After a failed listing, the next restart deleted that run's signatures](unlisted-results-expire-at-once.md)
 - [One failed listing of results/ at a start was never repeated](unlisted-results-for-good.md)
+- [A party that could not write beside its secret took a missing volume for a new disk](unnoted-volume-passes-for-new.md)
 - [A worker that listed another store's gateway could sign a job twice](unpinned-worker-signs-in-another-store.md)
 - [gRPC replies that were left unread were in no account and had no deadline](unread-replies-pass-memory.md)
 - [One unreadable file stopped all copying at a party](unreadable-file-stops-copying.md)
