@@ -254,7 +254,8 @@ func TestALiarCannotTakeALabelFromAKeyThatIsBeingMade(t *testing.T) {
 		if p.m.Type() == wire.TypeCertify {
 			certificates = append(certificates, *p)
 		}
-		return p.m.Type() != wire.TypeCertify
+		finishes := p.m.Type() == wire.TypeStore && p.from.peer.IsParty()
+		return p.m.Type() != wire.TypeCertify && !finishes
 	}
 	call(n, desk.create, wanting("b"))
 	lying = true

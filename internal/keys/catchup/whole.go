@@ -154,17 +154,20 @@ func (c *Copier) lockMayHideKey(peer *source, copied ident.PartySet) bool {
 // MayStore reports whether the party has every certificate that could stand in the way of a run.
 func (c *Copier) MayStore() bool { return c.Whole() || c.waiting && c.store.Missing() == 0 }
 
-// LocksAwaited reports whether a party of this cell waits for locks to be finished, and all are linked, as that takes.
+// LocksAwaited reports whether a party of this cell waits for locks to be finished.
 func (c *Copier) LocksAwaited() bool {
-	awaited := c.waiting
+	return c.waiting || slices.ContainsFunc(c.sources, func(s *source) bool { return !c.isTwin(s) && s.state != nil && s.state.Waiting })
+}
+
+// AllLinked reports whether every peer is linked, and has been heard.
+func (c *Copier) AllLinked() bool {
 	var linked ident.PartySet
 	for _, s := range c.sources {
 		if !c.isTwin(s) && s.state != nil {
 			linked = linked.With(s.peer.Party)
-			awaited = awaited || s.state.Waiting
 		}
 	}
-	return awaited && linked.Len() == c.cluster.Parties-1
+	return linked == c.peers()
 }
 
 // twinRemembers reports whether the party has a whole twin in the second cell, where another cell has made keys.

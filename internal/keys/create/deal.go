@@ -72,6 +72,16 @@ func (k *Maker) Deal(from ident.Peer, m *wire.Deal, reply Responder) {
 		reply.Refuse(wire.KeyFailed, errors.New("the request is malformed"))
 		return
 	}
+	if l := k.store.Unwritten(); l != nil { // the others would store each run that it dealt for, and none could finish
+		k.store.Sync(l, func(err error) {
+			if err != nil {
+				reply.Refuse(wire.KeyClosed, err)
+				return
+			}
+			k.Deal(from, m, reply)
+		})
+		return
+	}
 	var query store.Query
 	if !m.Ahead {
 		query.Names = store.NamesOf(request.Group, request.Labels)

@@ -1,6 +1,7 @@
 package create
 
 import (
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -10,11 +11,16 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// A stored run is usually finished when its call is repeated. But its certificate may have been lost with other parties' disks,
-// and a client that has its key repeats nothing. So while a party waits for locks, each holder of one takes the coordinator's part.
+// A stored run is usually finished when its call is repeated. But a client may give its labels up, and one that has its key repeats
+// nothing if the certificate is lost with other parties' disks. So each holder of an old lock takes the coordinator's part (rule 38).
+// Finishing can move no label, as giving a run up could. An import is left for its client, so that operators can still call it off.
 
-// finishAgain is longer than a fresh lock keeps a party from fetching the certificate.
-const finishAgain = 2 * time.Second
+const (
+	// finishAgain is longer than a fresh lock keeps a party from fetching the certificate.
+	finishAgain = 2 * time.Second
+	// FinishAfter is how long a run is left to its coordinator, unless a party waits for it.
+	FinishAfter = 5 * time.Second
+)
 
 // finishing is one try at a lock's certificate.
 type finishing struct {
@@ -30,10 +36,16 @@ type finishing struct {
 func (k *Maker) finishLocks() {
 	now := k.host.Now()
 	underWay := now < k.finishing.until && k.store.LockOf(k.finishing.id) != nil
-	if underWay || !k.store.Locked() || !k.Copier.LocksAwaited() {
+	if underWay || !k.store.Locked() || !k.Copier.AllLinked() {
 		return
 	}
-	locks := k.store.MakingLocks()
+	awaited, makes := k.Copier.LocksAwaited(), k.Copier.Makes()
+	locks := slices.DeleteFunc(k.store.MakingLocks(), func(l *store.Lock) bool {
+		return !awaited && (!makes || l.Transcript.Imports() || l.Age(now) < FinishAfter)
+	})
+	if len(locks) == 0 {
+		return
+	}
 	l := locks[k.finishing.number%len(locks)]
 	ticket := host.NewTicket(k.host)
 	k.finishing = finishing{
@@ -57,6 +69,31 @@ func (k *Maker) finishLocks() {
 			}
 		}
 	})
+}
+
+// reviewImports lays to rest the locks of imports that are withdrawn, so that they hold up no answer while a party is away.
+func (k *Maker) reviewImports() {
+	gate := k.Gate()
+	if gate == nil || k.store.Unfinished() == 0 {
+		return
+	}
+	var withdrawn []*store.Lock
+	for _, l := range k.store.MakingLocks() {
+		switch {
+		case !Withdrawn(gate, l):
+			l.Dormant = false
+		case !l.Dormant:
+			withdrawn = append(withdrawn, l)
+		}
+	}
+	if now := k.host.Now(); len(withdrawn) > 0 && now >= k.reviewAfter && k.Copier.AllLinked() {
+		k.reviewAfter = now + finishAgain
+		k.Copier.Assure(func(a wire.Assurance) {
+			for _, l := range withdrawn {
+				l.Dormant = a == wire.Certain && !k.store.Expects(l.Transcript.ID)
+			}
+		})
+	}
 }
 
 // Stored takes a peer's answer to a Store that this party sent. A false one spoils only that try.

@@ -56,11 +56,25 @@ func (k *Maker) withinLimit(v *store.View, count keyCount, run *dkg.Run) (wire.K
 		return wire.KeyDenied, fmt.Errorf("its policy lets this client's groups have %d keys; they have %d, and this would make %d more",
 			client.MaxKeys, held, len(run.Labels))
 	}
+	if stuck := k.importsLeftFor(client); held+stuck+len(run.Labels) > client.MaxKeys {
+		return wire.KeyDenied, fmt.Errorf("its policy lets this client's groups have %d keys; they have %d, unfinished imports hold %d, and this would make %d more "+
+			"(docs/moving-keys.md#if-it-fails-half-way)", client.MaxKeys, held, stuck, len(run.Labels))
+	}
 	meanwhile := k.store.Count() - count.inAll
 	if held+meanwhile+k.underWayFor(client, k.rivals(run))+len(run.Labels) > client.MaxKeys {
 		return wire.KeyLater, errors.New("other calls are making the last keys that this client's groups may have")
 	}
 	return wire.KeyDone, nil
+}
+
+// importsLeftFor counts the keys of failed imports into a client's groups, which no waiting ends.
+func (k *Maker) importsLeftFor(client *policy.Client) (count int) {
+	for _, l := range k.store.MakingLocks() {
+		if client.Creates(l.Transcript.Group) && l.Age(k.host.Now()) >= FinishAfter {
+			count += len(l.Transcript.Imported)
+		}
+	}
+	return count
 }
 
 // underWayFor counts the keys that may yet be added to a client's groups, but for those of sessions that are about to be replaced.

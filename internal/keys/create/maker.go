@@ -77,7 +77,8 @@ type Maker struct {
 	spares   []*spares // oldest first
 	dealing  map[store.Name]*session
 
-	finishing finishing
+	finishing   finishing
+	reviewAfter time.Duration // the next look at withdrawn imports
 }
 
 // New returns a Maker with no run under way.
@@ -108,11 +109,12 @@ func (r Responder) Having(then func(*store.View)) func(*store.View, error) {
 // Open counts the runs that the party has dealt for, and the sets of spare keys that it holds.
 func (k *Maker) Open() (runs, spares int) { return len(k.sessions), len(k.spares) }
 
-// Tick forgets what has expired, and finishes what is waited for.
+// Tick forgets what has expired, and ends the runs that have failed.
 func (k *Maker) Tick() {
 	now := k.host.Now()
 	k.endSessions(func(s *session) bool { return s.expired(now) })
 	k.endSpares(func(s *spares) bool { return s.expired(now) })
+	k.reviewImports()
 	k.finishLocks()
 }
 

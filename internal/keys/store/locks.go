@@ -39,12 +39,17 @@ type Lock struct {
 	Checked    []dkg.Endorsement
 	Keys       []dkg.Key // nil if they must be decrypted again
 	Audited    bool      // this process has put it on the audit record
-	Import     uint64    // if not zero, the serial of the last import that has asked for all its keys
+	// Dormant says that its import is withdrawn, and that every peer has since shown that it has no certificate.
+	// It still holds its labels, but stands for no key that a client could know.
+	Dormant bool
+	Import  uint64 // if not zero, the serial of the last import that has asked for all its keys
 
 	ids        []ident.Key   // of its keys, in order, once they have been needed
 	onDisk     bool          // this process has synced it
 	waiters    []func(error) // for the write that is under way
+	failed     bool          // the last write did
 	fetchAfter time.Duration
+	since      time.Duration // zero if the start
 }
 
 type locking struct {
@@ -122,27 +127,41 @@ func (st *Store) LockOn(name Name) *Lock { return st.locked[name] }
 // Unfinished is the number of locks.
 func (st *Store) Unfinished() int { return len(st.locks) }
 
-// Locked reports whether any lock holds labels.
-func (st *Store) Locked() bool { return len(st.locked) > 0 }
+// Locked reports whether any lock may stand for keys that other parties have finished.
+func (st *Store) Locked() bool { return st.anyLive(func(*Lock) bool { return true }) }
 
-// UnfinishedIn reports whether a lock or an unconfirmed run has labels in a group that passes a test.
-func (st *Store) UnfinishedIn(group func(string) bool) bool {
+func (st *Store) anyLive(test func(*Lock) bool) bool {
 	for _, l := range st.locks {
-		if l.Transcript.Makes() && group(l.Transcript.Group) {
+		if l.Transcript.Makes() && !l.Dormant && test(l) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(st.Unsettled(), func(r *Run) bool { return r.Standing() == Unconfirmed && group(r.Group) })
+	return false
+}
+
+// Age is how long ago this process first wrote the lock, or else started.
+func (l *Lock) Age(now time.Duration) time.Duration { return now - l.since }
+
+// Unwritten returns a lock that holds labels and that the disk has failed to take, or nil.
+func (st *Store) Unwritten() *Lock {
+	for _, l := range st.MakingLocks() {
+		if l.failed {
+			return l
+		}
+	}
+	return nil
+}
+
+// UnfinishedIn reports whether a lock or an unconfirmed run has labels in a group that passes a test.
+func (st *Store) UnfinishedIn(group func(string) bool) bool {
+	return st.anyLive(func(l *Lock) bool { return group(l.Transcript.Group) }) ||
+		slices.ContainsFunc(st.Unsettled(), func(r *Run) bool { return r.Standing() == Unconfirmed && group(r.Group) })
 }
 
 // LocksAny reports whether a lock has one of a query's labels or keys.
 func (st *Store) LocksAny(q Query) bool {
-	for _, l := range st.locks {
-		if l.Transcript.Makes() && slices.ContainsFunc(q.Keys, l.has) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(q.Names, func(name Name) bool { return st.locked[name] != nil })
+	return st.anyLive(func(l *Lock) bool { return slices.ContainsFunc(q.Keys, l.has) }) ||
+		slices.ContainsFunc(q.Names, func(name Name) bool { return st.locked[name] != nil })
 }
 
 func (l *Lock) has(key ident.Key) bool {
@@ -260,9 +279,13 @@ func (st *Store) release(r *Run) {
 
 // Sync calls done once a lock is on disk, or has failed to get there.
 func (st *Store) Sync(l *Lock, done func(error)) {
+	l.Dormant = false
 	if l.fetchAfter = st.host.Now() + certifyWait; l.onDisk {
 		done(nil)
 		return
+	}
+	if l.since == 0 {
+		l.since = st.host.Now()
 	}
 	if len(l.waiters) == 0 {
 		st.unwritten = append(st.unwritten, l)
@@ -294,6 +317,7 @@ func (st *Store) writeLocks() {
 		for _, l := range group {
 			waiters := l.waiters
 			l.onDisk, l.waiters = err == nil, nil
+			l.failed = err != nil
 			for _, waiter := range waiters {
 				waiter(err)
 			}

@@ -8,6 +8,8 @@ const (
 	runMemory   = 800 // with its entries in the maps of runs and of transcripts
 	// runWeight is what a run counts for toward a checkpoint. It is more, since each link to a party lists and tracks every recent run.
 	runWeight = 3 << 10
+	// lockCopies is how many times its transcript's bytes a lock takes, with the decoded points and the shares.
+	lockCopies = 3
 	// cachedMemory is for a share in the cache, with a group and a label of usual length.
 	cachedMemory = 320
 )
@@ -34,8 +36,16 @@ func sharesMemory(shares []Share) int64 {
 	return int64(bytes)
 }
 
-// Pinned is about how much RAM the runs and shares outside the caches take, and no less.
-func (st *Store) Pinned() int64 { return st.memory + int64(len(st.resident))*runMemory }
+// Pinned is about how much RAM the locks, and the runs and shares outside the caches, take, and no less.
+func (st *Store) Pinned() int64 {
+	pinned := st.memory + int64(len(st.resident))*runMemory
+	for _, l := range st.locks {
+		if l.Transcript.Makes() && !st.Expects(l.Transcript.ID) { // runs under way have bounds of their own
+			pinned += runMemory + lockCopies*int64(len(l.Transcript.Bytes))
+		}
+	}
+	return pinned
+}
 
 // Memory is Pinned with the caches.
 func (st *Store) Memory() int64 {
