@@ -28,6 +28,7 @@ func TestARunThatFailedIsFinishedUnaskedAndNoMoreFailMeanwhile(t *testing.T) {
 		n.pass(2 * time.Second)
 		sound, before := n.party(2), n.party(2).store.Pinned()
 		n.party(1).disk.FailSyncs(errors.New("the disk is full"))
+		n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeAbandon } // which here could overtake the Store
 		for i := range 5 {
 			if o := n.tryCreate(fmt.Sprint("b", i)); o.code() != service.Retry || !strings.Contains(o.refusal.Message, "disk is full") {
 				t.Fatalf("got %v, %v", o.value, o.refusal)
@@ -45,7 +46,7 @@ func TestARunThatFailedIsFinishedUnaskedAndNoMoreFailMeanwhile(t *testing.T) {
 		keys := must(n.listIn(0))
 		n.checkSettled(keys)
 		n.checkShares(keys[1].ID)
-		n.pass(create.SessionGrace) // for runs whose Abandon overtook their Deal
+		n.pass(create.SessionGrace) // for runs that were never abandoned
 		n.capKeys(3)
 		n.create("c")
 	}
