@@ -10,6 +10,6 @@
 
 **Cost.** No listing while the second cell is down, even in [a cell that was restored alone](restore-one-cell-of-two.md). Keys are still found by label and ID, and sign.
 
-**Test.** `TestACellThatIsCutOffFromItsRemovalListsEveryKey` and `TestConfirmedKeysAreFoundAfterARestartWithTheSecondCellDown` in `internal/keys`.
+**Test.** `TestACellThatIsCutOffFromItsRemovalListsEveryKey` and `TestConfirmedKeysAreFoundAfterARestartWithTheSecondCellDown` in `internal/keys`. Older tests and two testers' scripts demanded a listing while the second cell was down. They now demand a refusal that names it, and the listing once it is back or removed.
 
 State: fixed

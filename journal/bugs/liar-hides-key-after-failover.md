@@ -10,6 +10,6 @@
 
 **Cost.** After a failover those calls get `retry` until each party of the cell has been up once. In that cell, a party that restarts while three are down waits for one of them.
 
-**Test.** `TestALiarCannotHideAKeyAfterAFailover` in `internal/keys`. The seeded histories with a liar no longer excuse a short listing.
+**Test.** `TestALiarCannotHideAKeyAfterAFailover` in `internal/keys`. The seeded histories with a liar no longer excuse a short listing. An older test and script demanded a listing with a party down throughout. They now demand a refusal that names it, and the listing once it has started on an empty disk.
 
 State: fixed
