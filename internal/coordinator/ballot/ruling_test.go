@@ -16,6 +16,7 @@ import (
 //	v  vacant                    c  cancelled                 x  no seat, and no result
 //	h  held, with no share       C  cancelled, with its share S  has had a result
 //	k  held, with its share      r  knows another message     R  and has released a share for it
+//	X  says x, and was given no seat
 //
 //	o  in reach, and has not looked    e  silent                    f  its copy says x, and it is in reach
 //	O  the same, with no seat          E  the same, with no seat    p  says x, and may yet join the stamp
@@ -48,14 +49,14 @@ var findingOf = map[byte]*wire.Finding{
 	'v': {Verdict: wire.Vacant}, 'h': {Verdict: wire.Held}, 'c': {Verdict: wire.Cancelled}, 'x': {Verdict: wire.Closed}, 'S': {Verdict: wire.Settled},
 	'k': {Verdict: wire.Held, Kept: wire.Kept{Attempt: attempts['a']}, Age: time.Minute},
 	'C': {Verdict: wire.Cancelled, Kept: wire.Kept{Attempt: attempts['a']}, Age: time.Minute},
-	'f': {Verdict: wire.Closed}, 'p': {Verdict: wire.Closed, Provisional: true},
+	'X': {Verdict: wire.Closed}, 'f': {Verdict: wire.Closed}, 'p': {Verdict: wire.Closed, Provisional: true},
 	'r': {Verdict: wire.Conflict, Unsigned: true}, 'R': {Verdict: wire.Conflict},
 }
 
 func (v view) asCase(op service.Op) *Case {
 	c := &Case{
 		Op: op, Cluster: seven, Findings: new(Findings),
-		Seats: seven.Everyone() &^ v.with("OE"), Owing: v.with("oO"), Forked: v.with("f"),
+		Seats: seven.Everyone() &^ v.with("OEX"), Owing: v.with("oO"), Forked: v.with("f"),
 	}
 	for i := range len(v) {
 		c.Findings[i+1] = findingOf[v[i]]
@@ -142,6 +143,14 @@ func TestEveryFinalAnswerIsTrue(t *testing.T) {
 			return "a party may yet store it, or have it"
 		case (stopped || answer == NotFound) && made:
 			return "it may have been signed"
+		case (stopped || answer == NotFound) && v.count("kCoefp") > 0:
+			return "one honest seat and three liars may have signed it"
+		case (stopped || answer == NotFound) && v.count("x") > 0 && v.count(unheard) > 0:
+			return "a party may have a copy of what three liars signed with a seat that has ended"
+		case stopped && v.count("vhr") > 0:
+			return "one honest seat and three liars may yet sign under it"
+		case answer == Conflict && v.count("oefp") > 0:
+			return "a liar may have caused it, while an honest seat has the signature"
 		case stopped && (v.count("kC") > 0 || !v.lane("c")):
 			return "it may be signed yet, or was once"
 		case stopped && (answer == NeverSigned) != (op == service.Cancel):
@@ -168,7 +177,7 @@ func TestNoFinalAnswerIsTakenBack(t *testing.T) {
 		for p := range v.with(unheard).All() {
 			states := heard
 			if v.with("OE").Has(p) {
-				states = "x"
+				states = "X"
 			}
 			for _, state := range states {
 				later := v[:p-1] + view(state) + v[p:]
@@ -213,7 +222,8 @@ func TestNothingThatCanBeSignedOrProvedIsCalledInDoubt(t *testing.T) {
 			return "every party is closed"
 		case op == service.Sign && blank && v.lane("vh"):
 			return "it can be signed"
-		case blank && v.lane("c"), blank && v.lane("vhcr") && op != service.Sign && op != service.Cancel:
+		case v.count("oefp") > 0, v.count("x") > 0 && v.count(unheard) > 0: // the only honest witness may be unheard
+		case blank && v.lane("c") && v.count("vhr") == 0, blank && v.lane("vhcr") && op != service.Sign && op != service.Cancel:
 			return "it has no signature"
 		}
 		return ""
@@ -230,7 +240,7 @@ func TestWhatASeatSaysOfItsHolderPutsAnAnswerOff(t *testing.T) {
 		want   Answer
 	}{
 		{"a lost attempt", service.Lookup, "kkkxvvv", func(*wire.Finding) {}, InDoubt},
-		{"an unfinished attempt", service.Lookup, "hkkkvvv", func(*wire.Finding) {}, NotFound},
+		{"a member may be denying its share", service.Lookup, "hkkkvvv", func(*wire.Finding) {}, InDoubt},
 		{"a party in reach may outweigh the one that denies its share", service.Lookup, "hkkkvvo", func(*wire.Finding) {}, InDoubt},
 		{"its last member may yet release", service.Lookup, "hkkkvvv", func(f *wire.Finding) { f.Flying = true }, UnderWay},
 		{"a caller may hand it over", service.Cancel, "CCCxccc", func(*wire.Finding) {}, InDoubt},

@@ -208,13 +208,14 @@ func cancelAmiss(t *testing.T, other func(*world, request) request) {
 		w.filter = nil
 		w.divide(set(1, 2, 3))
 		w.run(32 * time.Second)
-		w.mustHaveGot(w.insistOn(c2, cancelOf(other(w, r))), service.NeverSigned)
+		w.mustDoubt(c2, cancelOf(other(w, r)), set(1, 2, 3))
 		w.heal(w.cluster.Everyone())
 		w.sever(c1, 5, 6, 7)
 		w.run(3 * time.Second)
 		w.require(!w.insistOn(c1, r).signed(), "the first message was signed")
 		w.cuts = nil
 		w.run(3 * time.Second)
+		w.mustHaveGot(w.insistOn(c2, cancelOf(other(w, r))), service.NeverSigned)
 		w.mustHaveGot(w.insistOn(c1, r), service.Cancelled)
 	})
 }
@@ -418,9 +419,9 @@ func TestALookupOfAnAttemptThatNeverFinishedEnds(t *testing.T) {
 		w.stallOneMember(c1, r)
 		w.kill(c1)
 		w.run(3 * time.Second)
-		w.mustRefuse(c2, lookupOf(r), service.NotFound)
+		w.mustDoubt(c2, lookupOf(r), 0)
 		w.filter = nil
-		w.mustSign(c2, r)
+		w.require(w.mustSign(c2, r) == w.mustSign(c2, lookupOf(r)), "the lookup got another signature")
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // A cancel comes when three members have released shares, and the fourth has yet to.
-func TestALookupOfAnAttemptThatACancelStoppedIsFinal(t *testing.T) {
+func TestALookupOfAnAttemptThatACancelStoppedIsInDoubt(t *testing.T) {
 	for name, number := range map[string]uint32{"the first try": 1, "a second try on the same lane": 2} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(w *world) {
@@ -28,8 +28,8 @@ func TestALookupOfAnAttemptThatACancelStoppedIsFinal(t *testing.T) {
 				w.run(20 * ms)
 				w.mustDoubt(c2, cancelOf(r), set(5, 6, 7))
 				release()
-				w.mustRefuse(c2, lookupOf(r), service.NotFound)
-				w.mustRefuse(c2, matchOf(r), service.NotFound)
+				w.mustDoubt(c2, lookupOf(r), set(5, 6, 7))
+				w.mustDoubt(c2, matchOf(r), set(5, 6, 7))
 			})
 		})
 	}
@@ -68,7 +68,7 @@ func TestALookupOfACancelledIDWaitsWhileAResultMayAppear(t *testing.T) {
 	})
 }
 
-// Two seats have cancelled the ID under another message, and two under its own.
+// Two seats have cancelled the ID under another message, and the rest under its own.
 func TestCancelsOfDifferentMessagesAddUp(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
@@ -84,6 +84,8 @@ func TestCancelsOfDifferentMessagesAddUp(t *testing.T) {
 		rival.message += " again"
 		cancelAt(rival, set(1, 2))
 		cancelAt(r, set(3, 4))
+		w.mustDoubt(c2, r, 0) // the other three could sign with a liar
+		cancelAt(r, set(5, 6, 7))
 		w.mustRefuse(c2, r, service.Cancelled)
 		w.mustRefuse(c2, cancelOf(r), service.NeverSigned)
 		w.mustRefuse(c2, cancelOf(rival), service.NeverSigned)

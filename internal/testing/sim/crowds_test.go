@@ -92,7 +92,7 @@ func TestRepeatsOfASoleCopySendNoMoreAtOnceThanLookupsFetch(t *testing.T) {
 
 // One member has released its share, and is away for the first cancel. The second hears it before the others.
 // One liar among the four cancelled seats would look the same, so that share cannot be ignored.
-func TestARepeatedCancelGivesNoOtherOutcomeThanNeverSigned(t *testing.T) {
+func TestOneShareLeavesEveryCancelInDoubt(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
 		r, spends := w.fresh(c1), tap[*wire.Spend](w)
 		w.filter = func(pc parcel) bool { return !isReceiptOf(pc, c1, *spends) || pc.to.owner.peer == (*spends)[0].to }
@@ -103,11 +103,11 @@ func TestARepeatedCancelGivesNoOtherOutcomeThanNeverSigned(t *testing.T) {
 		member := (*spends)[0].to.Party
 		w.sever(c2, member)
 		w.run(5 * time.Second)
-		w.mustRefuse(c2, cancelOf(r), service.NeverSigned)
+		w.mustDoubt(c2, cancelOf(r), set(member))
 		w.cuts = nil
 		w.run(3 * time.Second)
 		w.after(5*ms, w.hold(func(pc parcel) bool { return pc.kind == wire.TypeFindings && pc.from().peer.Party != member }))
 		w.mustDoubt(c2, cancelOf(r), 0)
-		w.mustRefuse(c2, matchOf(r), service.NotFound)
+		w.mustDoubt(c2, matchOf(r), 0)
 	})
 }

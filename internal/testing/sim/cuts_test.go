@@ -195,6 +195,9 @@ func TestOneOfAStampsFourSeatsKnowsAnotherMessage(t *testing.T) {
 		w.mustRefuse(c2, rival, service.Retry)
 		w.filter = nil
 		w.mustDoubt(c1, r, set(5, 6, 7))
+		w.mustDoubt(c1, cancelOf(r), set(5, 6, 7))
+		w.heal(w.cluster.Everyone())
+		w.run(4 * time.Second)
 		w.mustRefuse(c1, cancelOf(r), service.NeverSigned)
 	})
 }

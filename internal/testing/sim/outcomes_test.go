@@ -41,6 +41,11 @@ func TestARefusedRequestEndsClearlyAfterRestarts(t *testing.T) {
 					switch down := w.cluster.Everyone() & (1<<(c.restarted+c.down+1) - 1<<(c.restarted+1)); {
 					case c.seats-c.restarted-c.down >= w.cluster.Threshold:
 						w.mustSign(asked, toSign)
+						if down != 0 {
+							w.mustDoubt(asked, cancelOf(toCancel), down)
+							w.heal(w.cluster.Everyone())
+							w.run(4 * time.Second)
+						}
 						w.mustRefuse(asked, cancelOf(toCancel), service.NeverSigned)
 					case c.restarted == c.seats:
 						w.mustRefuse(asked, toSign, service.OutcomeUnknown)

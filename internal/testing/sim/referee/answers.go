@@ -3,6 +3,7 @@ package referee
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -79,6 +80,9 @@ type attempt struct {
 
 // share notes a release. The last of an attempt makes a signature, whether or not anyone is given it.
 func (r *Referee) share(h *history, s release, name string) {
+	if h.unsigned != nil && !r.Threat.Broken.Has(s.Party) && r.Threat.Broken.Len() < r.cluster.Threshold {
+		r.fault(ErrTakenBack, "party %d released a share for %q after %s", s.Party, name, h.unsigned.Code)
+	}
 	h.signers = append(h.signers, s)
 	var members ident.PartySet
 	for _, signer := range h.signers {
@@ -99,6 +103,7 @@ type Asked struct {
 	answered bool
 	// wasSigned means that a client held the ID's signature before this call.
 	wasSigned bool
+	released  []release // before this call
 	before    holders
 	told      told
 }
@@ -132,7 +137,7 @@ func (r *Referee) Cancel(call *service.Call) {
 // Ask notes that a coordinator is being given a call.
 func (r *Referee) Ask(call *service.Call) *Asked {
 	h := r.historyOf(call.ID)
-	return &Asked{call: call, wasSigned: h.signed, before: h.holders, told: h.told}
+	return &Asked{call: call, wasSigned: h.signed, released: h.signers, before: h.holders, told: h.told}
 }
 
 // Overdue notes that an undisturbed coordinator has had the call for longer than Patience.
@@ -198,6 +203,7 @@ func (r *Referee) refused(a *Asked) {
 	r.noteFinal(a, h)
 	var untrue bool
 	sound, kept := r.Threat.Broken == 0, !h.spoilt && r.whole(a.before) != 0
+	witnessed := a.wasSigned && kept || r.keepsShare(h, a.released)
 	switch call.Refusal.Code {
 	case service.Retry:
 	case service.OutcomeUnknown:
@@ -224,13 +230,13 @@ func (r *Referee) refused(a *Asked) {
 	case service.MessageDropped:
 		// Only the members of the lane keep the message, and no disk here is short of room.
 		untrue = call.Op != service.Lookup || sound && !h.spoilt && (!h.made || !r.forgotten(h))
-	// A broken signer can deny its share in these three.
+	// Broken signers can deny their shares in these three, once no sound party knows better.
 	case service.Cancelled:
-		untrue = call.Op != service.Sign || !h.cancelled || sound && (h.made || h.complete)
+		untrue = call.Op != service.Sign || !h.cancelled || witnessed || sound && (h.made || h.complete)
 	case service.NotFound:
-		untrue = !reads || sound && a.wasSigned
+		untrue = !reads || witnessed || sound && a.wasSigned
 	case service.NeverSigned:
-		untrue = call.Op != service.Cancel || sound && (h.made || h.complete)
+		untrue = call.Op != service.Cancel || witnessed || sound && (h.made || h.complete)
 	case service.UnknownKey:
 		// Nobody can tell a key that never was from one that every party in reach has lost, or hides.
 		keyless := r.Threat.Tampered | r.Threat.Broken
@@ -241,6 +247,14 @@ func (r *Referee) refused(a *Asked) {
 	if untrue {
 		r.fault(ErrFalseRefusal, "%q: %v", call.ID.Name, call.Refusal)
 	}
+}
+
+// keepsShare reports whether a sound process that made one of the releases still has its seat.
+func (r *Referee) keepsShare(h *history, released []release) bool {
+	return slices.ContainsFunc(released, func(s release) bool {
+		_, ended := r.ended[s.Peer]
+		return !ended && !(r.Threat.Broken | h.closed).Has(s.Party)
+	})
 }
 
 // forgotten reports whether every process that released a share for an ID ended before it had to have written the result.

@@ -16,11 +16,13 @@ import (
 type seating struct {
 	joining map[spendKey]ident.PanelID
 	seats   map[ident.PanelID][]ident.Peer
+	named   map[ident.PanelID]ident.PartySet // whether or not they joined
 }
 
 func (s *seating) noteJoin(from ident.Peer, to capture.Process, m *wire.Join) {
 	if m.Panel.Kind == ident.KindStamp {
 		s.joining[spendKey{to, from, m.Ticket}] = m.Panel.ID()
+		s.named[m.Panel.ID()] = m.Panel.Parties()
 	}
 }
 
@@ -60,13 +62,14 @@ func (r *Referee) Owed(call *service.Call, calm Calm) Debt {
 	}
 	open := seats &^ calm.Aged
 	enough := open.Len() >= r.cluster.Threshold
+	heard := open == r.named[call.ID.Stamp.Panel] || up == r.cluster.Everyone()
 	own := h.made && h.request == requestOf(call)
 	switch {
 	case call.Op != service.Lookup && own && r.whole(h.holders)&up != 0:
 		return Signature
 	case call.Op == service.Sign && enough && len(h.requests) == 1 && !h.cancelled && !h.lostAnAttempt(open):
 		return Signature
-	case call.Op != service.Sign && enough && len(h.signers) == 0:
+	case call.Op != service.Sign && enough && heard && len(h.signers) == 0:
 		return FinalAnswer
 	case seats == 0 && up == r.cluster.Everyone():
 		return FinalAnswer

@@ -104,7 +104,7 @@ func New(cluster ident.Cluster, cfg capture.Config) *Referee {
 		lanes: map[curve.Eighth]ident.PanelID{}, spends: map[spendKey]*wire.Spend{},
 		history: map[name]*history{}, ended: map[ident.Peer]time.Duration{}, Now: func() time.Duration { return 0 },
 		custody: custody{map[spendKey][]*history{}, map[spendKey][]*history{}, map[spendKey][]*history{}},
-		seating: seating{map[spendKey]ident.PanelID{}, map[ident.PanelID][]ident.Peer{}},
+		seating: seating{map[spendKey]ident.PanelID{}, map[ident.PanelID][]ident.Peer{}, map[ident.PanelID]ident.PartySet{}},
 	}
 }
 
