@@ -1,13 +1,28 @@
-# A broken signer can deny a signature while the other signers are out of reach
+# A broken signer could deny a signature while the other signers were out of reach
 
-**Found by** reading, as a lead. The simulator then showed it.
+**Found by** a model's reading, as a lead. The simulator then showed it.
 
-**How it shows.** Parties 1 to 4 sign an ID and store it, while the other three are cut off. Then 1 to 3 are out of reach, and 4 lies that it knows nothing. A cancel gives `never_signed`, and a lookup `not_found`. A liar can no longer cause `outcome_unknown` while an honest holder is away, since [that takes all seven](../only-proofs-are-final.md). With an honest holder in reach, the call gets its signature.
+**How it showed.** Parties 1 to 4 sign an ID and store it, while the other three are cut off. Then 1 to 3 are out of reach, and 4 lies that it knows nothing. A cancel gave `never_signed`, which tells a caller to sign a changed message. A lookup gave `not_found`.
 
-**Cause.** Four seats may share only one with a lane, so that one's word decides.
+**Cause.** Four seats may share only one with a lane, so that one's word decided.
 
-**Why there is no fix.** The replies are the same as for an ID that was never sent, with three parties down. A lane and any four seats may share just one party, so each seat more that an answer takes outvotes one liar more, and three take all seven. No cancel could then prove `never_signed` while any party was down, and no job could change its message after a site was lost. Waiting for the silent three would only put the wrong answer off. The [threat model](../../docs/threat-model.md#what-is-not) states the case.
+This page once said that there was no fix, since the replies are the same as for an ID that was never sent, with three parties down. That holds only if a cancel must be final then. Doubt is true in both cases, and only signing is promised with any four.
 
-**Test**, expected to fail: `TestOneSignerCannotDenyASignature` in `internal/testing/sim`. `TestOneLiarCannotCallAnOutcomeUnknownWhileAHolderIsAway` covers the part that is mended.
+**Fix,** all in `ballot.Case.Rule`. Each row is a way in which liars' word could decide.
 
-State: no fix
+| Before | Now |
+|---|---|
+| Four blank seats gave `never_signed`, `cancelled` or `not_found` | Every seat must be heard. If one is no longer open, all seven parties must, since any may have a copy. |
+| Four cancelled seats would do, though the other three could sign with a liar | Every open seat must have cancelled the name |
+| A lookup gave `not_found` over kept shares, if one member showed none | Any share leaves it in doubt. Two liars could have claimed to store that signature. |
+| One party gave `id_conflict` if no lane was left without it | Every seat must be heard too |
+
+**Cost.** While a seat is away, cancels and lookups of its stamps' unsigned IDs get `retry` with `in_doubt`, at once, and with the party's number. So a job that is cancelled then ends as `withdrawn` at a gateway, and as `outcome_unknown` in `CancelJob`, where it ended as `never_signed`. A party that is lost for good has no seat in the stamps that are handed out 30 s later. A lookup of an attempt that never finished is in doubt until the request is sent again or its stamp closes. Signing is untouched.
+
+**What is left.** A seat that has ended counts as heard once its party says that it has no result. So a liar can still deny a signature that no honest party has any more: every honest signer has restarted, and none stored it or kept its disk. Closing that too would take every seat to be *open*, so that one restart would leave every unsigned ID of the last ten minutes in doubt for good. The [threat model](../../docs/threat-model.md#what-is-not) states the case.
+
+**Test.** `TestSignersCannotDenyASignature`, with one liar and with three, `TestOneLiarCannotCallASignedIDAConflict` and `TestNoIDIsCalledUnsignedUntilEverySeatIsHeard` in `internal/testing/sim`, and `TestEveryFinalAnswerIsTrue` in `internal/coordinator/ballot`. The simulator's referee used to excuse these answers once any party had lied. It now fails them while a sound party keeps a share or the signature, and fails any share that a sound party releases after them.
+
+The script for [a cancel's repeat](never-signed-turns-unknown.md) waited for `never_signed` while a signer was paused. It now takes doubt there too.
+
+State: fixed

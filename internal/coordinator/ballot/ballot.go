@@ -8,7 +8,7 @@
 //     seconds.
 //   - A second process of that party is in reach, and was not asked.
 //
-// An ID is in doubt for as long as the parties that could sign it, or may have its signature, are
+// An ID is in doubt for as long as the parties that could sign it, or may have a share of it, are
 // away. In these cases it stays so with all seven in reach, until its stamp has closed everywhere or
 // its caller gives it up.
 //
@@ -20,8 +20,9 @@
 //   - Two messages have each bound some seats, or a cancel has marked some, and no lane is left. A
 //     cancel gives never_signed.
 //   - A cancel stopped an attempt after some members had released shares. Only the others' word shows
-//     that it is dead, and they may be lying. A cancel is in doubt too. One that had not heard those
-//     members may have said never_signed, which stays true.
+//     that it is dead, and they may be lying. A cancel and a lookup are in doubt too.
+//   - Some members of an attempt released shares, and nobody has sent the request since. Only a lookup is
+//     in doubt, since the others may be denying theirs.
 //
 // The owner of a call ID is the caller's process, or the coordinator if the caller brought none. A
 // takeover by another caller has the same effect as the owner's death, since it shuts out the owner's
