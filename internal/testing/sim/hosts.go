@@ -216,5 +216,12 @@ func (w *world) damage(p *process, file host.File, change func(*disk)) {
 	if strings.HasPrefix(file.Name, keysDir) {
 		p.disk.keys, p.disk.damaged = 0, true
 	}
+	if holdsMessages(file) {
+		w.referee.Threat.Illegible = w.referee.Threat.Illegible.With(p.peer.Party)
+	}
 	p.step(func(p *process) { change(p.disk) })
+}
+
+func holdsMessages(file host.File) bool {
+	return strings.HasSuffix(file.Name, ".msg") || strings.HasSuffix(file.Name, ".big")
 }

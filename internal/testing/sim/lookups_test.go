@@ -129,6 +129,29 @@ func TestALookupOfALargeMessageThatIsGoneEnds(t *testing.T) {
 	}
 }
 
+// Only signers keep a message. Their files of messages are damaged in turn, while they run.
+func TestAMessageIsDroppedOnceItsLastCopyIsDamaged(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		r, spends := w.fresh(c1), tap[*wire.Spend](w)
+		signature := w.mustSign(c1, r)
+		w.run(3 * time.Second)
+		for _, spend := range *spends {
+			w.require(w.mustSign(c1, r) == signature, "the repeat got another signature")
+			if c := w.ask(c1, lookupOf(r)); !c.signed() {
+				w.mustHaveGot(c, service.MessageNeeded)
+			}
+			signer := w.first(spend.to.Party)
+			for _, f := range signer.disk.Files() {
+				if holdsMessages(f) {
+					w.damage(signer, f, func(d *disk) { d.Truncate(f.Name, 0) })
+				}
+			}
+		}
+		w.mustRefuse(c1, lookupOf(r), service.MessageDropped)
+		w.require(w.mustSign(c1, matchOf(r)) == signature, "the lookup got another signature")
+	})
+}
+
 // Each message takes 20 ms of a link that all share, as one of 64 KiB does at 26 Mbit/s.
 func TestLookupsOfLargeMessagesThatOverloadALinkAreStillFound(t *testing.T) {
 	scenario(t, func(w *world) {

@@ -257,9 +257,13 @@ func (r *Referee) keepsShare(h *history, released []release) bool {
 	})
 }
 
-// forgotten reports whether every process that released a share for an ID ended before it had to have written the result.
+// forgotten reports whether every process that released a share for an ID ended before it had to have written the result,
+// or has had its messages damaged.
 func (r *Referee) forgotten(h *history) bool {
 	for _, signer := range h.signers {
+		if r.Threat.Illegible.Has(signer.Party) {
+			continue
+		}
 		if end, ended := r.ended[signer.Peer]; !ended || end-signer.at > unwritten {
 			return false
 		}

@@ -38,6 +38,8 @@ type Threat struct {
 	// Tampered parties have had their disk restored, forked, wiped or damaged,
 	// or their clock set back.
 	Tampered ident.PartySet
+	// Illegible parties are those of them that have had a file of signed messages damaged.
+	Illegible ident.PartySet
 	// Lost parties were out of some party's reach during the call that is being judged, or shortly before.
 	Lost ident.PartySet
 	// Reached parties have been in reach of that call's coordinator throughout the
