@@ -21,7 +21,7 @@ This page once said that there was no fix, since the replies are the same as for
 
 **What is left.** A seat that has ended counts as heard once its party says that it has no result. So a liar can still deny a signature that no honest party has any more: every honest signer has restarted, and none stored it or kept its disk. Closing that too would take every seat to be *open*, so that one restart would leave every unsigned ID of the last ten minutes in doubt for good. The [threat model](../../docs/threat-model.md#what-is-not) states the case.
 
-**Test.** `TestSignersCannotDenyASignature`, with one liar and with three, `TestOneLiarCannotCallASignedIDAConflict` and `TestNoIDIsCalledUnsignedUntilEverySeatIsHeard` in `internal/testing/sim`, and `TestEveryFinalAnswerIsTrue` in `internal/coordinator/ballot`. The simulator's referee used to excuse these answers once any party had lied. It now fails them while a sound party keeps a share or the signature, and fails any share that a sound party releases after them.
+**Test.** `TestSignersCannotDenyASignature`, with one liar and with three, `TestOneLiarCannotCallASignedIDAConflict` and `TestNoIDIsCalledUnsignedUntilEverySeatIsHeard` in `internal/testing/sim`, and `TestEveryFinalAnswerIsTrue` in `internal/coordinator/ballot`. `TestCancelJobEndsWhileThreeSeatsAreDown` in `test/e2e` and `TestAnUnsignedJobIsWithdrawnWhileThreeOfItsSeatsAreDown` in `test/interop` show that jobs end. The simulator's referee used to excuse these answers once any party had lied. It now fails them while a sound party keeps a share or the signature, and fails any share that a sound party releases after them.
 
 The script for [a cancel's repeat](never-signed-turns-unknown.md) waited for `never_signed` while a signer was paused. It now takes doubt there too.
 

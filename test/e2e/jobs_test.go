@@ -31,6 +31,29 @@ func (s *oneJob) Swap(_ context.Context, _ string, was client.RequestID, next cl
 	return s.state, nil
 }
 
+// Four seats are enough to sign an ID, but not to prove that it has no signature.
+func TestCancelJobEndsWhileThreeSeatsAreDown(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	c.AwaitSeated(c.Parties...)
+	worker, err := client.New(client.Config{
+		Coordinators: []string{c.Coordinators[0].URL()}, Access: client.Access{Token: c.Token},
+		Timeout: testcluster.Patience, Patience: 100 * time.Millisecond,
+	})
+	c.Must(err)
+	defer worker.Close()
+
+	var store oneJob
+	errDied := errors.New("the worker died")
+	job := client.Job{ID: "payout", Key: c.Keys[0].ID, Approve: func(context.Context, client.Request) ([]byte, error) { return nil, errDied }}
+	if _, err := worker.SignJob(t.Context(), &store, job); !errors.Is(err, errDied) {
+		t.Fatal(err)
+	}
+	c.Kill(c.Parties[4:]...)
+	if end, err := worker.CancelJob(t.Context(), &store, job); end.Outcome != client.OutcomeUnknown {
+		t.Fatalf("the cancel gave %+v, %v", end, err)
+	}
+}
+
 // Three parties restart, which ends their seats, and three others go away. The four that are up
 // can then neither sign the jobs' first IDs nor prove anything about them, however long they wait.
 func TestJobsEndWithAnyFourPartiesUp(t *testing.T) {

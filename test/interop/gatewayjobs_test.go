@@ -115,6 +115,30 @@ func TestAJobOutlastsARollbackOfEveryParty(t *testing.T) {
 	}
 }
 
+func TestAnUnsignedJobIsWithdrawnWhileThreeOfItsSeatsAreDown(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	c := d.startGateways(t, postgresPort)
+	c.AwaitSeated(c.Parties...)
+	// Each job is left with an ID that has seven seats, and was never sent.
+	d.execute("ALTER TABLE oncesig_gateway_jobs ADD CONSTRAINT unsigned CHECK (outcome = '') NOT VALID")
+	for _, name := range []string{"early", "late", "wanted"} {
+		c.refused(name, "the gateway's log says why")
+	}
+	d.execute("ALTER TABLE oncesig_gateway_jobs DROP CONSTRAINT unsigned")
+	d.execute("UPDATE oncesig_gateway_jobs SET request_id = request_id || 'x'")
+
+	jobs := c.Client().GatewayJobs("")
+	if end, err := jobs.Cancel(t.Context(), c.job("early")); end.Outcome != client.NeverSigned {
+		t.Errorf("with every party up, the cancel gave %+v: %v", end, err)
+	}
+	c.Kill(c.Parties[4:]...)
+	if end, err := jobs.Cancel(t.Context(), c.job("late")); end.Outcome != client.Withdrawn {
+		t.Errorf("with three down, the cancel gave %+v: %v", end, err)
+	}
+	c.sign(0, "wanted")
+}
+
 func TestACommitWhoseReplyIsLostGivesNoSecondSignature(t *testing.T) {
 	t.Parallel()
 	d := startPostgres(t)
