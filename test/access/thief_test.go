@@ -2,6 +2,7 @@ package access
 
 import (
 	"bytes"
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
@@ -139,6 +141,15 @@ func TestAStolenWorkerSignsOnlyWhatItsApproverApproved(t *testing.T) {
 	g.Await(func() error {
 		_, err := gateway.SignRequest(t.Context(), g.approved(g.approver, g.request(gateway)))
 		return err
+	})
+	// Only under a stamp that was made without the three can a lookup prove that there is no trace.
+	g.Await(func() error {
+		brief, stop := context.WithTimeout(t.Context(), time.Second)
+		defer stop()
+		if _, err := gateway.Lookup(brief, g.request(gateway).ID); !errors.Is(err, client.ErrNotFound) {
+			return fmt.Errorf("a lookup of a new ID: %w", err)
+		}
+		return nil
 	})
 	g.rob(gateway, direct)
 }
