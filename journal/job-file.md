@@ -32,7 +32,7 @@ That the library's checksums would be enough. It has these gaps:
 
 The first job builds a new file beside the old one, spoils the old one's magic number, and renames the new one over it. A gateway of 0.6.0 that was waiting for the old file's lock thus finds it unusable. After a kill, all of it is done again.
 
-A reader of our own takes the old file, since bbolt can die on one. Every page must be in the tree or free, and not both. A damaged file is migrated only by `jobs accept-loss`.
+A reader of our own takes the old file, since bbolt can die on one. Every page must be in the tree or free, and not both. A damaged file is migrated only by `jobs accept-loss`, which looks for sound records at every byte. A million jobs took about 11 s to migrate, in one run.
 
 ## The cost
 

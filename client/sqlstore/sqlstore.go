@@ -5,7 +5,8 @@
 // session or transaction mode. It refuses a database that a crash could make forget a
 // commit, and sees for itself that the synchronous standbys have each one. Promote only one
 // of those. If there were none, it refuses a promoted standby, and it always refuses a restored dump,
-// until you call [Store.AcceptLoss]. The row with an empty job is for that, so leave it in the table.
+// until you call [Store.AcceptLoss]. The row with an empty job is for that, so neither change nor delete it.
+// docs/jobs.md lists the restores that it cannot notice.
 //
 // A job whose ID is not ASCII needs a database and connections in UTF8, or a database in SQL_ASCII. A
 // call ends at its deadline even if the server is silent, but with lib/pq also set connect_timeout, or
@@ -31,7 +32,7 @@ import (
 // Schema makes the table, or brings that of an earlier release up to date. Run it once, or add
 // it to your migrations. Delete a row only when its job can never be taken up again.
 // Jobs are compared as bytes, so that the index is sound on a standby with another C library.
-const Schema = `DO $$ DECLARE marked regclass; BEGIN
+const Schema = `DO $$ BEGIN
 	PERFORM pg_advisory_xact_lock(hashtext('oncesig_jobs'));
 	IF to_regclass('oncesig_jobs') IS NULL THEN
 		CREATE TABLE IF NOT EXISTS oncesig_jobs (
@@ -44,10 +45,10 @@ const Schema = `DO $$ DECLARE marked regclass; BEGIN
 	IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'oncesig_jobs'::regclass AND attname = 'earlier_request_ids') THEN
 		ALTER TABLE oncesig_jobs ADD IF NOT EXISTS earlier_request_ids text[] NOT NULL DEFAULT '{}';
 	END IF;
-	marked := to_regclass('oncesig_jobs');
 	IF NOT EXISTS (SELECT FROM oncesig_jobs WHERE job = '') THEN
 		BEGIN
-			INSERT INTO oncesig_jobs (job, digest, request_id, signature) VALUES ('', '', ` + durable.PresentMark + `, '') ON CONFLICT DO NOTHING;
+			INSERT INTO oncesig_jobs (job, digest, request_id, signature) VALUES ('', '', '', '') ON CONFLICT DO NOTHING;
+			UPDATE oncesig_jobs SET request_id = ` + durable.PresentMark + ` WHERE job = '' AND request_id = '';
 		EXCEPTION WHEN serialization_failure THEN NULL; /* another worker has just done so */
 		END;
 	END IF;

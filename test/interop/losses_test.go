@@ -7,8 +7,10 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/client/sqlstore"
+	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/testing/known"
+	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 func (d *database) tool(name string, args ...string) {
@@ -35,28 +37,28 @@ func TestADatabaseThatMayHaveLostJobsWaitsForItsOwner(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		copy, goBack func(*database)
-		port         int
 	}{
 		"an asynchronous standby": {func(d *database) { d.copyForStandby(postgresPort) }, func(d *database) {
 			d.takeOver()
 			d.execute("SELECT pg_promote()")
-		}, postgresPort},
-		"a standby at another port that is not promoted": {(*database).copyFiles, func(d *database) {
-			d.crash()
-			d.launch(d.bin+"/postgres", "-h", "", "-k", d.dir, "-p", "2", "-D", "standby")
-		}, 2},
-		"a dump": {func(d *database) { d.tool("pg_dump", "--clean", "-f", "dump") }, func(d *database) { d.tool("psql", "-f", "dump") }, postgresPort},
+		}},
+		"a dump of the rows alone": {func(d *database) { d.tool("pg_dump", "--data-only", "-f", "dump") }, func(d *database) {
+			d.execute("TRUNCATE oncesig_jobs, oncesig_gateway_jobs")
+			d.tool("psql", "-f", "dump")
+		}},
+		"a dump": {func(d *database) { d.tool("pg_dump", "--clean", "-f", "dump") }, func(d *database) { d.tool("psql", "-f", "dump") }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := startPostgres(t)
 			s, db := d.makeStore(postgresPort), d.open("postgres", postgresPort)
 			s.want("1:", "ours", offer("kept", "", "1", ""))
+			d.execute("VACUUM FULL FREEZE oncesig_jobs, oncesig_gateway_jobs")
 			c.copy(d)
 			s.want("1:", "ours", offer("new", "", "1", ""))
 			d.must(d.startSwap(t.Context(), db, "job")())
 			c.goBack(d)
 
-			db, s.cfg.Postgres = d.open("postgres", c.port), d.address(c.port)
+			db = d.open("postgres", postgresPort)
 			s = openStore(t, s.cfg)
 			s.refuses("the gateways' store", "jobs accept-loss")
 			if id, err := d.swap(db, "job", "", "second"); !strings.Contains(fmt.Sprint(err), "AcceptLoss") {
@@ -69,6 +71,35 @@ func TestADatabaseThatMayHaveLostJobsWaitsForItsOwner(t *testing.T) {
 			d.must(d.startSwap(t.Context(), db, "later")())
 		})
 	}
+}
+
+func TestOnlyAServerThatRecoversAtANewAddressIsDoubted(t *testing.T) {
+	t.Parallel()
+	port := testcluster.Ports(t)
+	d := startPostgres(t, fmt.Sprint("port=", port), "listen_addresses=127.0.0.1")
+	cfg := d.makeStore(port).cfg
+	at := func(host string) jobStore {
+		d.open("postgres", port, "SELECT")
+		return openStore(t, config.Jobs{ID: cfg.ID, Postgres: cfg.Postgres + " host=" + host})
+	}
+	start := func(data, host string) jobStore {
+		d.crash()
+		d.crash = d.launch(d.bin+"/postgres", "-h", host, "-k", d.dir, "-p", fmt.Sprint(port), "-D", data)
+		return at(host)
+	}
+	at("127.0.0.1").want("1:", "ours", offer("kept", "", "1", ""))
+	start("data", "127.0.0.1").want("1:", "ours", offer("kept", "", "2", ""))
+	d.must(d.command(d.bin+"/pg_ctl", "stop", "-D", "data").Run())
+	s := start("data", "127.0.0.2")
+	s.want("1:", "ours", offer("kept", "", "2", ""))
+
+	d.copyForStandby(port)
+	d.must(os.Remove(d.dir + "/standby/standby.signal"))
+	s.want("1:", "ours", offer("new", "", "1", ""))
+	s = start("standby", "127.0.0.3")
+	s.refuses("a standby that was not promoted", "jobs accept-loss")
+	d.must(store.AcceptLoss(t.Context(), s.cfg))
+	s.want("1:", "ours", offer("kept", "", "2", ""))
 }
 
 // inEachRestoredStore gives a gateway's store a job, and then puts back the files that it had before.

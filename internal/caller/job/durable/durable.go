@@ -24,41 +24,52 @@ var (
 	ErrUnlogged = errors.New("the table of jobs is unlogged or temporary, so after a crash a job could be signed again")
 )
 
-// Mark is where a table of jobs notes which servers are sure to have all its commits. With synchronous
-// standbys, that is any with the same database and table. Otherwise it is the one server, with its port and timeline.
-// A promotion starts another timeline, and a restored dump has another table or database.
+// Mark is where a table of jobs notes which servers are sure to have all its commits. It has three parts, with | between:
+//
+//   - The line of descent. A restored dump writes the row in another transaction. Unless there
+//     are synchronous standbys, it includes the timeline, which a promotion changes.
+//   - When the server started.
+//   - The addresses at which it has been reached. Without synchronous standbys, a server
+//     that has come up through recovery at another may be a standby or a snapshot.
 type Mark struct {
 	Table, Column, Type string
 	Row                 string // an SQL condition
 }
 
+// These are SQL expressions on the mark's row.
 const (
-	replicated = `concat_ws(' ', (pg_control_system()).system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()), marked::oid)`
-	alone      = `concat_ws(' ', ` + replicated + `, left(pg_walfile_name(pg_current_wal_lsn()), 8), current_setting('port'))`
-	// PresentMark is an SQL expression, for the table whose regclass is in the variable marked.
-	PresentMark = `CASE current_setting('synchronous_standby_names') WHEN '' THEN ` + alone + ` ELSE ` + replicated + ` END`
+	replicated = `concat_ws(' ', (pg_control_system()).system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()), xmin)`
+	alone      = `concat_ws(' ', ` + replicated + `, left(pg_walfile_name(pg_current_wal_lsn()), 8))`
+	descent    = `CASE current_setting('synchronous_standby_names') WHEN '' THEN ` + alone + ` ELSE ` + replicated + ` END`
+	started    = `(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint::text`
+	address    = `concat('<', inet_server_addr(), ' ', current_setting('port'), '>')`
+	// PresentMark is for a row that this transaction has already written.
+	PresentMark = `concat_ws('|', ` + descent + `, ` + started + `, ` + address + `)`
 )
 
 // Lost is the SQLSTATE with which a guard fails.
 const Lost = "OS001"
 
-// Guard is a statement that fails with a message unless this is such a server, or if the row meets
-// the condition doubt. It keeps the mark up to date, and sets an empty one.
+// Guard is a statement that fails with a message unless this is such a server, or if the row meets the condition
+// doubt. It leaves the refusal to Settings if that has one. It keeps the mark up to date, and sets an empty one.
 func (m Mark) Guard(doubt, message string) string {
 	return `DO $$ DECLARE
-	marked regclass := '` + m.Table + `';
-	stored ` + m.Type + `;
-	present ` + m.Type + `;
-	doubted boolean;
+	mark record;
 BEGIN
-	SELECT ` + m.Column + `, ` + doubt + ` INTO stored, doubted FROM ` + m.Table + ` WHERE ` + m.Row + `;
-	IF NOT FOUND OR pg_is_in_recovery() THEN RETURN; END IF;
-	present := ` + PresentMark + `;
-	IF stored = present AND NOT doubted THEN RETURN; END IF;
-	IF doubted OR stored NOT IN ('', ` + replicated + `::` + m.Type + `, ` + alone + `::` + m.Type + `) THEN
+	IF pg_is_in_recovery() THEN RETURN; END IF;
+	SELECT ` + m.Column + ` AS stored, ` + doubt + ` AS doubted, parts[3] AS addresses,
+		parts[1] = ` + replicated + ` AS replicated, parts[1] = ` + alone + ` AS alone, parts[1] = ` + descent + ` AS present,
+		parts[2] = ` + started + ` AS same_run, strpos(parts[3], ` + address + `) > 0 AS known
+	INTO mark FROM ` + m.Table + `, string_to_array(encode(` + m.Column + `::bytea, 'escape') || '||', '|') AS parts WHERE ` + m.Row + `;
+	IF NOT FOUND OR mark.present AND mark.same_run AND mark.known AND NOT mark.doubted THEN RETURN; END IF;
+	IF mark.doubted OR NOT (mark.stored = '' OR mark.replicated OR mark.alone AND (mark.same_run OR mark.known OR pg_last_wal_replay_lsn() IS NULL)) THEN
+		IF (` + Settings(m.Table) + `) <> (true, true) THEN RETURN; END IF;
 		RAISE USING ERRCODE = '` + Lost + `', MESSAGE = '` + strings.ReplaceAll(message, "'", "''") + `';
 	END IF;
-	UPDATE ` + m.Table + ` SET ` + m.Column + ` = present WHERE ` + m.Row + ` AND ` + m.Column + ` = stored;
+	UPDATE ` + m.Table + ` SET ` + m.Column + ` = '' WHERE ` + m.Row + ` AND ` + m.Column + ` = mark.stored;
+	IF NOT FOUND THEN RETURN; END IF;
+	UPDATE ` + m.Table + ` SET ` + m.Column + ` = concat(` + PresentMark + `,
+		CASE WHEN mark.same_run OR mark.known THEN replace(mark.addresses, ` + address + `, '') END)::` + m.Type + ` WHERE ` + m.Row + `;
 END $$;`
 }
 

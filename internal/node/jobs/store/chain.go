@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/url"
-	"path/filepath"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
+	"golang.org/x/sys/unix"
 
 	"keelway.example/oncesig/internal/base/codec"
 )
@@ -58,7 +58,7 @@ func inChain[T any](path string, do func(*chain) (T, error)) (result T, _ error)
 }
 
 func needsDirectory(path string, err error) error {
-	return fmt.Errorf("a gateway must be able to make and replace files in %s: %w", filepath.Dir(path), err)
+	return fmt.Errorf("a gateway must be able to write %s-journal, and to make and replace files beside it: %w", path, err)
 }
 
 func runChain(path, begin string, do func(*chain) error) (err error) {
@@ -96,11 +96,20 @@ func (t *chain) begin(statements string) (err error) {
 	if reserved, err := t.conn.FileControl("", sqlite3.FCNTL_RESERVE_BYTES); reserved != pageChecksum {
 		return cmp.Or(err, ErrDamaged)
 	}
+	shareJournal(t.conn.Filename("").String())
 	var errs [3]error
 	t.floor, _, errs[0] = t.conn.Prepare("SELECT key, value FROM jobs WHERE key <= ? ORDER BY key DESC LIMIT 1")
 	t.replace, _, errs[1] = t.conn.Prepare("REPLACE INTO jobs VALUES (?, ?)")
 	t.delete, _, errs[2] = t.conn.Prepare("DELETE FROM jobs WHERE key = ?")
 	return cmp.Or(errs[:]...)
+}
+
+// shareJournal gives the journal the file's group. The library does so only if it may set the owner too.
+func shareJournal(path string) {
+	var file unix.Stat_t
+	if unix.Stat(path, &file) == nil {
+		_ = unix.Lchown(path+"-journal", -1, int(file.Gid)) // whoever made it has done so
+	}
 }
 
 // close rolls back what was not committed. If that fails, the next transaction does it.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -207,14 +208,38 @@ func TestAcceptingALossKeepsEveryJobThatCanBeRead(t *testing.T) {
 			t.Errorf("%d jobs can be read", got)
 		}
 	}
-	for at, whole := 0, current.bytes(); at < len(whole); at += pageSize {
-		damaged := bytes.Clone(whole)
-		damaged[at] ^= 1
-		current.restore(damaged)
-		current.must(current.acceptLoss(t.Context()))
-		if got := current.readable(101, 101); got != 101 {
-			t.Errorf("with byte %d damaged, %d jobs can be read", at, got)
+	for _, r := range []rig{current, newLegacyRig(t, 100)} {
+		for at, whole := 0, r.bytes(); at < len(whole); at += pageSize {
+			damaged := bytes.Clone(whole)
+			damaged[at] ^= 1
+			r.restore(damaged)
+			r.must(r.acceptLoss(t.Context()))
+			if got := r.readable(100, 100); got != 100 {
+				t.Errorf("with byte %d damaged, %d jobs can be read", at, got)
+			}
 		}
+	}
+}
+
+func TestTheJournalHasTheFilesGroupWhoeverMakesIt(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can act as another user")
+	}
+	const owner, member, group = 65001, 65002, 65003
+	r := newRig(t)
+	dir := filepath.Dir(r.path)
+	// The directory gives a new file another group, as the member's own would be.
+	r.must(errors.Join(os.Chown(r.path, owner, group), os.Chmod(r.path, 0o660), os.Chmod(dir, 0o777|os.ModeSetgid)))
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread() // for good, so that the thread ends with this goroutine
+		_, _ = unix.Setfsgid(group), unix.Setfsuid(member)
+		_, err := inChain(r.path, (*chain).head)
+		done <- err
+	}()
+	var journal unix.Stat_t
+	if r.must(errors.Join(<-done, unix.Stat(r.path+"-journal", &journal))); journal.Gid != group {
+		t.Errorf("it has the group %d", journal.Gid)
 	}
 }
 

@@ -41,7 +41,7 @@ func retireLegacy(file *os.File) error {
 }
 
 func legacyIdentity(file *os.File) (id string, _ error) {
-	err := readLegacy(file, false, func(key, body []byte) error {
+	err := readLegacy(file, func(key, body []byte) error {
 		if !bytes.Equal(key, headKey) {
 			return ErrDamaged
 		}
@@ -80,35 +80,29 @@ func latestLegacyMeta(file *os.File) (_ legacyMeta, bothSound bool) {
 
 type legacyReader struct {
 	legacyMeta
-	file    *os.File
-	lenient bool
-	met     []bool // for each page
-	unmet   uint64
+	file  *os.File
+	met   []bool // for each page
+	unmet uint64
 }
 
-// readLegacy adds the identity and then each job. Unless it is lenient, which passes over damage, success means that it has added all.
-func readLegacy(file *os.File, lenient bool, add adder) error {
+// readLegacy adds the identity and then each job. Success means that it has added all.
+func readLegacy(file *os.File, add adder) error {
 	meta, bothSound := latestLegacyMeta(file)
-	if meta.pages == 0 || !lenient && !bothSound {
+	if !bothSound {
 		return ErrDamaged
 	}
-	r := &legacyReader{legacyMeta: meta, file: file, lenient: lenient, met: make([]bool, meta.pages), unmet: meta.pages - 2}
-	if err := r.tolerate(r.meetFreePages()); err != nil {
+	r := &legacyReader{legacyMeta: meta, file: file, met: make([]bool, meta.pages), unmet: meta.pages - 2}
+	if err := r.meetFreePages(); err != nil {
 		return err
 	}
 	var last []byte
 	job := func(key, value []byte) error {
-		size := len(value)
-		if !bytes.Equal(key, headKey) {
-			if size = max(size-crc32.Size, 0); !bytes.Equal(value[size:], checksum(key, value[:size])) {
-				return ErrDamaged
-			}
-		}
-		if !lenient && bytes.Compare(key, last) <= 0 {
+		body, sound := legacyBody(key, value)
+		if !sound || bytes.Compare(key, last) <= 0 {
 			return ErrDamaged
 		}
 		last = key
-		return add(key, value[:size])
+		return add(key, body)
 	}
 	err := r.walk(meta.root, func(_, bucket []byte) error {
 		switch {
@@ -120,16 +114,39 @@ func readLegacy(file *os.File, lenient bool, add adder) error {
 		return r.walkPage(bucket[legacyHeader:], job) // a small bucket holds its one page
 	})
 	if err == nil && r.unmet > 0 {
-		return r.tolerate(ErrDamaged)
+		return ErrDamaged
 	}
 	return err
 }
 
-func (r *legacyReader) tolerate(err error) error {
-	if r.lenient && errors.Is(err, ErrDamaged) {
-		return nil
+// legacyBody checks and drops the checksum, which all but the identity have.
+func legacyBody(key, value []byte) (_ []byte, sound bool) {
+	if bytes.Equal(key, headKey) {
+		return value, true
 	}
-	return err
+	size := max(len(value)-crc32.Size, 0)
+	return value[:size], size > 0 && bytes.Equal(value[size:], checksum(key, value[:size]))
+}
+
+// leafEntry follows the leaf's element with which some bytes begin.
+func leafEntry(element []byte) (key, value []byte, within bool) {
+	start := int(native.Uint32(element[4:]))
+	middle := start + int(native.Uint32(element[8:]))
+	end := middle + int(native.Uint32(element[12:]))
+	if end > len(element) {
+		return nil, nil, false
+	}
+	return element[start:middle], element[middle:end], true
+}
+
+// legacyEntryAt is a finder. Free pages are not wiped, so it also finds jobs' earlier records, and some that were pruned.
+func legacyEntryAt(window []byte, at int) (key, body []byte, sound bool) {
+	if at+legacyElement > len(window) {
+		return nil, nil, false
+	}
+	key, value, _ := leafEntry(window[at:])
+	body, sound = legacyBody(key, value)
+	return key, body, sound
 }
 
 // meet reports whether a page exists, and has no other use.
@@ -192,19 +209,17 @@ func (r *legacyReader) walkPage(page []byte, visit adder) error {
 		return ErrDamaged
 	}
 	// A leaf's first key follows its last element, which checks their count.
-	if kind == legacyLeaf && int(native.Uint32(elements[4:])) != count*legacyElement && !r.lenient {
+	if kind == legacyLeaf && int(native.Uint32(elements[4:])) != count*legacyElement {
 		return ErrDamaged
 	}
 	for i := range count {
 		element, err := elements[i*legacyElement:], ErrDamaged
-		key := int(native.Uint32(element[4:]))
-		value := key + int(native.Uint32(element[8:]))
-		if end := value + int(native.Uint32(element[12:])); kind == legacyBranch {
+		if kind == legacyBranch {
 			err = r.walk(native.Uint64(element[8:]), visit)
-		} else if end <= len(element) {
-			err = visit(element[key:value], element[value:end])
+		} else if key, value, within := leafEntry(element); within {
+			err = visit(key, value)
 		}
-		if err := r.tolerate(err); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -61,7 +61,7 @@ func removeJournal(path string) error {
 	return nil
 }
 
-// load keeps, of several records for a job, the one that has got furthest.
+// load keeps, of several records for a job, the one that has got furthest. If the name was pruned and used again, that is the later.
 func (t *chain) load(h head, fill func(adder) error) error {
 	if err := t.put(entry{key: headKey, body: codec.Append(nil, h.fields)}); err != nil {
 		return err
@@ -70,6 +70,9 @@ func (t *chain) load(h head, fill func(adder) error) error {
 		next, err := readRecord(body)
 		if err == nil {
 			_, _, err = t.offer(key, next, func(r *record) bool {
+				if next.Digest != r.Digest {
+					return next.written >= r.written
+				}
 				return cmp.Or(min(len(next.End), 1)-min(len(r.End), 1), cmp.Compare(next.written, r.written)) >= 0
 			})
 		}
@@ -83,7 +86,7 @@ func (f *file) migrate(locked *os.File) error {
 		return err
 	}
 	if f.unmoved == nil || time.Since(f.unmovedAt) > transactionLimit {
-		f.unmoved = rebuild(locked, head{id: f.id}, func(add adder) error { return readLegacy(locked, false, skipHead(add)) })
+		f.unmoved = rebuild(locked, head{id: f.id}, func(add adder) error { return readLegacy(locked, skipHead(add)) })
 		f.unmovedAt = time.Now()
 	}
 	if f.unmoved != nil {
@@ -112,22 +115,27 @@ func (f *file) checkLegacyIdentity(locked *os.File) error {
 // acceptLoss rebuilds the file from the jobs that can still be read. If its identity cannot, there must be some.
 func (f *file) acceptLoss(ctx context.Context) error {
 	_, err := inTurn(ctx, f, 0, func(locked *os.File, _ int64) (none struct{}, _ error) {
-		read, identity := salvage, headIdentity
+		find, identity := entryAt, headIdentity
 		if isLegacy(locked) {
-			read = func(locked *os.File, add adder) error { return readLegacy(locked, true, add) }
+			find = legacyEntryAt
 			identity = func(body []byte) string { return string(body) }
 		} else {
 			_, _ = identityOf(f.path) // which rolls back a commit that was cut short, if the file allows
 		}
 		return none, rebuild(locked, head{id: f.id, accepted: uint64(time.Now().UnixNano())}, func(add adder) error {
-			verdict := ErrForeign
-			err := read(locked, func(key, body []byte) error {
-				if verdict = nil; bytes.Equal(key, headKey) && identity(body) != f.id {
-					return ErrForeign
+			var ours, others, jobs bool
+			err := salvage(locked, find, func(key, body []byte) error {
+				if bytes.Equal(key, headKey) {
+					ours, others = ours || identity(body) == f.id, others || identity(body) != f.id
+					return nil
 				}
-				return skipHead(add)(key, body)
+				jobs = true
+				return add(key, body)
 			})
-			return cmp.Or(err, verdict)
+			if err == nil && !ours && (others || !jobs) {
+				return ErrForeign
+			}
+			return err
 		})
 	})
 	return err
@@ -139,26 +147,35 @@ func headIdentity(body []byte) string {
 	return h.id
 }
 
-// salvage adds every sound entry that is anywhere in a file. No entry spans two pages.
-func salvage(file *os.File, add adder) error {
-	page := make([]byte, pageSize)
-	for offset := int64(0); ; offset += pageSize {
-		n, readErr := file.ReadAt(page, offset)
-		for at := range n {
-			if !bytes.HasPrefix(page[at:n], []byte(entryMark)) {
-				continue
-			}
-			if e, sound := readEntry(page[:at], page[at:n]); sound {
-				if err := add(e.key, e.body); err != nil {
+// finder reads the entry, if any, to which some place in a part of a file leads.
+type finder func(window []byte, at int) (key, body []byte, sound bool)
+
+func entryAt(window []byte, at int) (key, body []byte, sound bool) {
+	if !bytes.HasPrefix(window[at:], []byte(entryMark)) {
+		return nil, nil, false
+	}
+	e, sound := readEntry(window[:at], window[at:])
+	return e.key, e.body, sound
+}
+
+// salvage adds every sound entry that is anywhere in a file, and believes nothing else in it.
+func salvage(file *os.File, find finder, add adder) error {
+	step := max(pageSize, os.Getpagesize()) // which is that of bbolt, whose leaves may overflow
+	window := make([]byte, 2*step)
+	for offset := int64(0); ; offset += int64(step) {
+		n, readErr := file.ReadAt(window, offset)
+		for at := range min(n, step) {
+			if key, body, sound := find(window[:n], at); sound {
+				if err := add(key, body); err != nil {
 					return err
 				}
 			}
 		}
-		if errors.Is(readErr, io.EOF) {
-			return nil
-		}
-		if readErr != nil {
+		if readErr != nil && !errors.Is(readErr, io.EOF) {
 			return readErr
+		}
+		if n <= step {
+			return nil
 		}
 	}
 }
