@@ -19,14 +19,17 @@ func (d *database) tool(name string, args ...string) {
 	}
 }
 
-// takeOver puts the copy in the server's place, at its address.
-func (d *database) takeOver() {
+// startFrom replaces the server. It turns fsync on only after recovery, which would sync a thousand files.
+func (d *database) startFrom(data, host string, port int) {
 	d.crash()
-	d.must(os.Rename(d.dir+"/data", d.dir+"/lost"))
-	d.must(os.Rename(d.dir+"/standby", d.dir+"/data"))
-	d.start()
-	d.admin()
+	d.must(os.WriteFile(d.dir+"/"+data+"/postgresql.auto.conf", []byte("fsync = off\n"), 0o600))
+	d.crash = d.launch(d.bin+"/postgres", "-h", host, "-k", d.dir, "-p", fmt.Sprint(port), "-D", data)
+	d.open("postgres", port, "ALTER SYSTEM RESET fsync")
+	d.await(d.open("postgres", port, "SELECT pg_reload_conf()"), "current_setting('fsync') = 'on'")
 }
+
+// takeOver puts the copy in the server's place, at its address.
+func (d *database) takeOver() { d.startFrom("standby", "", postgresPort) }
 
 func (d *database) copyFiles() {
 	d.copyForStandby(postgresPort)
@@ -83,8 +86,7 @@ func TestOnlyAServerThatRecoversAtANewAddressIsDoubted(t *testing.T) {
 		return openStore(t, config.Jobs{ID: cfg.ID, Postgres: cfg.Postgres + " host=" + host})
 	}
 	start := func(data, host string) jobStore {
-		d.crash()
-		d.crash = d.launch(d.bin+"/postgres", "-h", host, "-k", d.dir, "-p", fmt.Sprint(port), "-D", data)
+		d.startFrom(data, host, port)
 		return at(host)
 	}
 	at("127.0.0.1").want("1:", "ours", offer("kept", "", "1", ""))

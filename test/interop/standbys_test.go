@@ -11,7 +11,7 @@ func withStandby(t *testing.T) (*database, *sql.DB) {
 	d := startPostgres(t)
 	db := d.open("postgres", postgresPort)
 	d.copyForStandby(postgresPort)
-	d.launch(d.bin+"/postgres", "-h", "", "-k", d.dir, "-p", "2", "-D", "standby")
+	d.launch(d.bin+"/postgres", "-h", "", "-k", d.dir, "-p", "2", "-D", "standby", "-F") // or it first syncs a thousand files
 	d.await(db, "EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming')")
 	return d, db
 }
