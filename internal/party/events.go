@@ -35,3 +35,6 @@ func policyEvents(signed *policy.Signed, verb string, entries []policy.Entry) []
 	}
 	return events
 }
+
+// recordRollback tells auditors what a peer's own journal cannot: one that goes back to after its last export still makes a whole chain.
+func (p *Party) recordRollback(peer ident.Peer) { p.journal.Record(nil, event.RollbackOf(peer)) }

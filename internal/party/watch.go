@@ -116,7 +116,9 @@ func (p *Party) takeBeat(link *presence.Link, b *wire.Beat) {
 			r = p.meet(link)
 		}
 		p.comparePolicies(link, r, !known)
-		r.Judge(b, p.alarms)
+		if r.Judge(b, p.alarms) {
+			p.recordRollback(link.Peer)
+		}
 		p.noteLength(link.Peer, b.JournalLength)
 		p.checkFork(link, r)
 	}

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -88,4 +89,29 @@ func TestAnAuditFindsWhoSignedAndWhatBefellAKey(t *testing.T) {
 	if after := c.auditReport(c.export(c.Party(1))).Parties[0].Groups; after != before {
 		t.Errorf("the journal went from %d groups to %d", before, after)
 	}
+}
+
+func TestASearchFailsAfterTwoDisksGoBackToAfterTheirLastExports(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	exports, restored := c.exportAll(), c.Parties[:2]
+	old := []testcluster.Snapshot{c.Snapshot(restored[0]), c.Snapshot(restored[1])}
+	c.signsWith(1, 2, 3, 4)
+	c.Await(func() error {
+		if c.Status(restored[0]).JournalLength == 0 || c.Status(restored[1]).JournalLength == 0 {
+			return errors.New("the claim is not synced")
+		}
+		return nil
+	})
+	c.signsWith(1, 2, 5, 6) // which have then had a beat with that length
+	for i, n := range restored {
+		c.Restore(n, old[i])
+	}
+	c.Start(restored...)
+	c.Await(func() error {
+		out, err := c.Run(slices.Concat([]string{"audit", "find", "--manifest", c.ManifestPath()}, exports, c.exportAll())...)
+		if err == nil || !strings.Contains(out, "uncovered: cell 0 party 1: neither its exports nor party 2's") {
+			return fmt.Errorf("it says %s", out)
+		}
+		return nil
+	})
 }

@@ -19,12 +19,24 @@ type span struct {
 
 // spanner gathers an export's groups into spans.
 type spanner struct {
-	spans  []span
-	starts []int64 // the times at which a span or a run of the party begins
-	run    ident.Incarnation
+	spans     []span
+	starts    []int64 // the times at which a span or a run of the party begins
+	run       ident.Incarnation
+	rollbacks []rollback
+}
+
+// rollback is a party's word that a peer had lost the end of its journal by some time.
+type rollback struct {
+	party ident.Party
+	at    int64
 }
 
 func (s *spanner) add(g *journal.Group, hash ident.Digest) {
+	for i := range g.Events {
+		if party, is := g.Events[i].RolledBack(); is {
+			s.rollbacks = append(s.rollbacks, rollback{party, g.UnixMS})
+		}
+	}
 	n := len(s.spans) - 1
 	follows := n >= 0 && s.spans[n].last+1 == g.Number && g.Previous == s.spans[n].hash
 	if !follows || g.Run != s.run {

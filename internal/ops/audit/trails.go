@@ -12,12 +12,13 @@ import (
 
 // trail is what one member's exports cover. Add them all, lay it, and then let it meet their groups.
 type trail struct {
-	earliest header // of the export that was meant to begin first
-	spans    []span
-	exported period                  // from its first export to its last
-	starts   []int64                 // of its spans, and of the party's runs in them
-	unmet    map[ident.Digest]uint64 // the groups that spans follow, by hash, until they are met
-	tips     map[ident.Digest]tip    // the groups on which exports end, until one that follows is met
+	earliest  header // of the export that was meant to begin first
+	spans     []span
+	exported  []int64                 // the times of its exports
+	rollbacks []rollback              // of its peers
+	starts    []int64                 // of its spans, and of the party's runs in them
+	unmet     map[ident.Digest]uint64 // the groups that spans follow, by hash, until they are met
+	tips      map[ident.Digest]tip    // the groups on which exports end, until one that follows is met
 }
 
 type tip struct {
@@ -31,13 +32,14 @@ func (ts trails) add(h header, covered *spanner) {
 	who := member{h.Cell, h.Party}
 	t, at := ts[who], h.Started.UnixMilli()
 	if t == nil {
-		t = &trail{earliest: h, exported: period{at, at}, unmet: map[ident.Digest]uint64{}, tips: map[ident.Digest]tip{}}
+		t = &trail{earliest: h, unmet: map[ident.Digest]uint64{}, tips: map[ident.Digest]tip{}}
 		ts[who] = t
 	}
 	if h.After < t.earliest.After {
 		t.earliest = h
 	}
-	t.exported = period{min(t.exported.from, at), max(t.exported.until, at)}
+	t.exported = append(t.exported, at)
+	t.rollbacks = append(t.rollbacks, covered.rollbacks...)
 	t.spans = append(t.spans, covered.spans...)
 	t.starts = append(t.starts, covered.starts...)
 	var last span // stays zero for a journal that is empty
@@ -54,6 +56,7 @@ func (ts trails) add(h header, covered *spanner) {
 func (t *trail) lay() {
 	slices.SortFunc(t.spans, func(a, b span) int { return cmp.Compare(a.first, b.first) })
 	slices.Sort(t.starts)
+	slices.Sort(t.exported)
 	for _, s := range t.spans {
 		t.meet(s.previous, s.hash)
 		if s.last > s.first {

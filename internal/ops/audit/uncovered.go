@@ -30,8 +30,8 @@ type lapse struct {
 	period
 }
 
-// lapses is given the period in which the cell's exports were made.
-func (t *trail) lapses(cell period) (all []period) {
+// lapses is given the period in which the cell's exports were made, and the times at which peers found it rolled back.
+func (t *trail) lapses(cell period, rolledBack []int64) (all []period) {
 	slack := staleAfter.Milliseconds()
 	if len(t.spans) > 0 && t.spans[0].first > 0 && t.starts[0]-cell.from > slack {
 		all = append(all, period{cell.from, t.starts[0]})
@@ -43,22 +43,36 @@ func (t *trail) lapses(cell period) (all []period) {
 			all = append(all, period{x.exported, cell.until})
 		}
 	}
-	return all
+	for _, at := range rolledBack {
+		lost := period{until: at}
+		if i, _ := slices.BinarySearch(t.exported, at); i > 0 {
+			lost.from = t.exported[i-1]
+		}
+		all = append(all, lost)
+	}
+	// Of several with one start, the longest has the rest.
+	slices.SortFunc(all, func(a, b period) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(b.until, a.until)) })
+	return slices.CompactFunc(all, func(a, b period) bool { return a.from == b.from })
 }
 
 // addUncovered looks for two lapses at once, since a claim is sure to be in only two journals (rule 10).
 func (ts trails) addUncovered(missing *notes, asked period, absent []member) {
-	cells := map[ident.Cell]period{}
+	cells, rolledBack := map[ident.Cell]period{}, map[member][]int64{}
 	for who, t := range ts {
-		p := cmp.Or(cells[who.cell], t.exported)
-		cells[who.cell] = period{min(p.from, t.exported.from), max(p.until, t.exported.until)}
+		own := period{t.exported[0], t.exported[len(t.exported)-1]}
+		p := cmp.Or(cells[who.cell], own)
+		cells[who.cell] = period{min(p.from, own.from), max(p.until, own.until)}
+		for _, r := range t.rollbacks {
+			peer := member{who.cell, r.party}
+			rolledBack[peer] = append(rolledBack[peer], r.at)
+		}
 	}
 	var lapses []lapse
 	for who, t := range ts {
 		if len(t.gaps()) > 0 {
 			continue // that says more
 		}
-		for _, p := range t.lapses(cells[who.cell]) {
+		for _, p := range t.lapses(cells[who.cell], rolledBack[who]) {
 			lapses = append(lapses, lapse{who, p})
 		}
 	}

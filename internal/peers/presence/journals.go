@@ -48,19 +48,21 @@ func (j *Journals) Meet(peer ident.Peer, now time.Duration) Life {
 }
 
 // Judge compares an incarnation's journal, once, with what the last one showed.
-func (l *Life) Judge(b *wire.Beat, alarms *Alarms) {
+func (l *Life) Judge(b *wire.Beat, alarms *Alarms) (rolledBack bool) {
 	l.Proven = l.Proven || b.Echo > l.Since
 	start, h := b.JournalStart, &l.before
 	if l.judged || !l.Proven || start == Unread {
-		return
+		return false
 	}
 	l.judged = true
 	// The older side of a fork, when it is met again, has itself passed the length.
 	forkedAlready := b.JournalLength >= h.length && b.Sent > AbsenceGrace
-	if start < h.length && h.speaker != l.Peer.Incarnation && !forkedAlready {
+	rolledBack = start < h.length && h.speaker != l.Peer.Incarnation && !forkedAlready
+	if rolledBack {
 		alarms.Raise(status.RolledBack, l.Peer.Party, fmt.Sprintf("incarnation %s started with %d journal entries, but %s had shown %d",
 			l.Peer.Incarnation, start, h.speaker, h.length))
 	}
+	return rolledBack
 }
 
 // Note takes a synced length that an incarnation has shown, and reports whether its journal was seen to grow.

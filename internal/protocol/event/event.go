@@ -2,6 +2,7 @@
 package event
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -21,6 +22,7 @@ const (
 	Thaw     Kind = "thaw"
 	Policy   Kind = "policy"
 	Handover Kind = "handover"
+	Rollback Kind = "rollback"
 )
 
 // Limits of one event, as it is stored.
@@ -37,6 +39,18 @@ type Event struct {
 	Group  string
 	Keys   []Key
 	Text   string
+}
+
+// RollbackOf says that a run of a party began with a shorter journal than the party had shown.
+func RollbackOf(peer ident.Peer) Event {
+	e := Event{Kind: Rollback, ID: ident.Digest{byte(peer.Party)}, Text: fmt.Sprintf("party %d came back with a shorter journal", peer.Party)}
+	copy(e.ID[1:], peer.Incarnation[:])
+	return e
+}
+
+// RolledBack is the party that a [Rollback] names.
+func (e *Event) RolledBack() (p ident.Party, is bool) {
+	return ident.Party(e.ID[0]), e.Kind == Rollback
 }
 
 // Key is a key that an event concerns, or with a path its child.

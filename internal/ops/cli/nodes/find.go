@@ -37,6 +37,7 @@ With --events there is a row for each key, and "parties" says who recorded it:
   - export: each dealer, before it deals
   - freeze, thaw: each party that certifies an owner's call, which may then still fail
   - handover: each old party, before it deals to a successor
+  - rollback: each party that finds a peer's journal shorter than it was
   - policy: every party, when it learns of a version. That operator's own party adds
     each entry that the version has or drops.
 
@@ -66,7 +67,7 @@ exits with 1 if that could be a signature:
 	}
 	manifestPath := cmd.Flags().String("manifest", "", "the cluster's manifest `file`")
 	format := cmd.Flags().String("format", "table", "table, json or csv")
-	without := cmd.Flags().UintSlice("without-cell", nil, "expect no export of the cells with these `NUMBERS`, such as an old epoch's")
+	without := cmd.Flags().UintSlice("without-cell", nil, "do not ask what is missing in the cells with these `NUMBERS`, such as an old epoch's")
 	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
 	filters := addQueryFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
@@ -90,7 +91,7 @@ exits with 1 if that could be a signature:
 			return err
 		}
 		missing = slices.DeleteFunc(missing, func(n verdict.Note) bool {
-			return n.Kind == verdict.NoExport && slices.Contains(*without, uint(n.Cell))
+			return n.Party != 0 && slices.Contains(*without, uint(n.Cell))
 		})
 		table := found.Table()
 		if table.Len == 0 {
