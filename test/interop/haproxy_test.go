@@ -25,6 +25,7 @@ import (
 type balancer struct {
 	address string
 	trust   *tls.Config
+	config  string
 }
 
 func needHAProxy(t testing.TB) {
@@ -47,15 +48,16 @@ func writePair(t testing.TB, donor *httptest.Server) string {
 }
 
 func startBalancer(t testing.TB, donor *httptest.Server, pair string, gateways []string) *balancer {
-	b := &balancer{address: fmt.Sprint("127.0.0.1:", testcluster.Ports(t)), trust: donor.Client().Transport.(*http.Transport).TLSClientConfig}
+	port := testcluster.Ports(t)
+	b := &balancer{address: fmt.Sprint("127.0.0.1:", port), trust: donor.Client().Transport.(*http.Transport).TLSClientConfig}
 	b.trust.ClientSessionCache = tls.NewLRUClientSessionCache(1) // to open thousands of connections sooner
 	edits := []string{"bind :443", "bind " + b.address, "/etc/oncesig/ca.pem", pair, "/etc/oncesig/balancer.pem", pair}
-	edits = append(edits, "abns@oncesig", "abns@"+b.address) // other tests' balancers run beside it
+	edits = append(edits, ":1021", fmt.Sprint(":", port+1), ":1022", fmt.Sprint(":", port+2))
 	for i, address := range gateways {
 		edits = append(edits, fmt.Sprintf("c%d.example.com:8443", i+1), address)
 	}
 	haproxy := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", filepath.Join(t.TempDir(), "haproxy.cfg"))
-	haproxy.Stderr = t.Output()
+	haproxy.Stderr, b.config = t.Output(), haproxy.Args[3]
 	shipped, err := os.ReadFile("../../deploy/haproxy.cfg")
 	if err == nil {
 		err = os.WriteFile(haproxy.Args[3], []byte("global\n nbthread 4\n"+strings.NewReplacer(edits...).Replace(string(shipped))), 0o600)
