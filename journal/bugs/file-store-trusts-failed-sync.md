@@ -10,6 +10,6 @@ The last sync of a cancel's commit failed. The next cancel gave `never_signed`, 
 
 **Cost.** A lookup costs as many syncs as a write.
 
-**Test.** `TestEvenAReadWritesTheJournalAgain` in `node/jobs/store`. The tester's script fails a real write. It now waits for the journal's header, where it waited for bbolt's meta page, and drops the journal from the cache too.
+**Test.** `TestEvenAReadWritesTheJournalAgain` in `node/jobs/store`. The tester's script fails a real write. It now waits for the journal's header, where it waited for bbolt's meta page, drops the journal from the cache too, and restarts the gateway around that. A first adaptation lacked the restart, and another model found that it held without the fix.
 
 State: fixed

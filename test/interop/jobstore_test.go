@@ -232,6 +232,24 @@ func TestMakingAStoreAgainAsAnotherUserHidesNone(t *testing.T) {
 	}
 }
 
+func TestACheckFailsForADatabaseThatTakesNoWrite(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	cfg := d.makeStore(postgresPort).cfg
+	cfg.Postgres += " user=gateway"
+	d.execute("CREATE ROLE gateway LOGIN")
+	for _, spoil := range []string{
+		"REVOKE INSERT ON oncesig_gateway_jobs FROM gateway", "REVOKE UPDATE ON oncesig_gateway_jobs FROM gateway",
+		"ALTER ROLE gateway SET default_transaction_read_only = on",
+	} {
+		d.execute("GRANT SELECT, INSERT, UPDATE ON oncesig_gateway_jobs TO gateway")
+		d.must(store.Check(t.Context(), cfg))
+		if d.execute(spoil); store.Check(t.Context(), cfg) == nil {
+			t.Errorf("it passed after %s", spoil)
+		}
+	}
+}
+
 func TestAFileThatIsLostOrDamagedIsNoFreshStart(t *testing.T) {
 	t.Parallel()
 	for what, spoil := range map[string]func(jobStore) error{

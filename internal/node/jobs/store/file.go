@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -125,11 +126,24 @@ var errEnough = errors.New("there is no need to read on")
 func (f *file) check(ctx context.Context) error {
 	_, err := inTurn(ctx, f, 0, func(locked *os.File, _ int64) ([]Row, error) {
 		if isLegacy(locked) { // which gateways of the earlier release may be using
-			return nil, f.checkLegacyIdentity(locked)
+			return nil, cmp.Or(f.checkLegacyIdentity(locked), readLegacy(locked, func(_, _ []byte) error { return ctx.Err() }), checkRoom(f.path))
 		}
-		return withJobs(f, locked, func(*chain, *head) ([]Row, error) { return nil, nil })
+		return withJobs(f, locked, func(*chain, *head) ([]Row, error) { return nil, checkRoom(f.path) })
 	})
 	return err
+}
+
+// checkRoom sees that a file can be made beside the store's, and filled with a few pages. It needs the lock.
+func checkRoom(path string) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	_ = os.Remove(path + "-new") // if that fails, so does making it
+	if err := cmp.Or(os.WriteFile(path+"-new", make([]byte, 16*pageSize), 0o600), os.Remove(path+"-new")); err != nil {
+		return needsDirectory(path, err)
+	}
+	return nil
 }
 
 func (f *file) swap(ctx context.Context, writes []Write) ([]Row, error) {

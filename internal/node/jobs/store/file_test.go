@@ -275,6 +275,20 @@ func TestADamagedFileOfVersion1IsNotMigratedInPart(t *testing.T) {
 	})
 }
 
+func TestACheckFailsForAFileThatCouldTakeNoJob(t *testing.T) {
+	damaged := newLegacyRig(t, 100)
+	damaged.restore(bytes.ReplaceAll(damaged.bytes(), []byte("id-99"), []byte("id-9X")))
+	if err := damaged.check(t.Context()); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a file that cannot be migrated gave %v", err)
+	}
+	for _, r := range []rig{newRig(t), newLegacyRig(t, 2)} {
+		r.must(os.MkdirAll(r.path+"-new/in the way", 0o700)) // which stops root too
+		if r.check(t.Context()) == nil {
+			t.Error("it passed, though no file can be made beside it")
+		}
+	}
+}
+
 func TestAWaitForTheLockEndsAndSaysWhy(t *testing.T) {
 	r := newRig(t)
 	paused, err := os.Open(r.path)

@@ -56,8 +56,13 @@ WHERE NOT EXISTS (SELECT`+identity+`); SELECT encode(name, 'escape')`+identity+`
 	return id, err
 }
 
+// check runs a job's own statements, on no row.
 func (p *postgres) check(ctx context.Context) error {
-	_, err := p.swap(ctx, []Write{{namespace: "any"}})
+	q := newQuery(p.id, p.furthest())
+	q.isOurs = "false"
+	q.insert([]*Write{{}})
+	q.update([]*Write{{}})
+	_, err := p.run(ctx, q)
 	return err
 }
 

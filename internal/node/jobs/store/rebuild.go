@@ -172,7 +172,7 @@ func salvage(file *os.File, find finder, add adder) error {
 			}
 		}
 		if readErr != nil && !errors.Is(readErr, io.EOF) {
-			return readErr
+			return fmt.Errorf("%w; if that lasts, put a copy from `dd conv=noerror,sync` in its place", readErr)
 		}
 		if n <= step {
 			return nil
