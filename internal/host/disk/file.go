@@ -97,7 +97,16 @@ func (f *file) readOpen(b []byte, offset int64) bool {
 	return err == nil
 }
 
+// append fails once if the name has left its file. The next call writes to whatever has the name then.
 func (f *file) append(data []byte, sync bool) error {
+	err := f.appendOpen(data, sync)
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.relink(func() error { return err })
+	}
+	return err
+}
+
+func (f *file) appendOpen(data []byte, sync bool) error {
 	f.name.RLock()
 	defer f.name.RUnlock()
 	fd, err := f.open(&f.writer, os.O_WRONLY|os.O_APPEND|os.O_CREATE)
