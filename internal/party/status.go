@@ -67,9 +67,7 @@ func (p *Party) Status() status.Party {
 		s.Cells = append(s.Cells, int(cell.Number))
 	}
 	s.HandoverEnd, s.Succeeded = p.policies.ending, p.keys.Succeeded()
-	for peer := range p.copier.Uncopied().All() {
-		s.Storage.CopyingFrom = append(s.Storage.CopyingFrom, int(peer))
-	}
+	s.Storage.CopyingFrom = numbers(p.copier.Uncopied())
 	s.Storage.CopiedTotal = p.copier.Copied
 	s.Stamps, s.Names = p.book.Size()
 	s.StampLifeSeconds = p.book.Lifetime().Seconds()
@@ -83,6 +81,7 @@ func (p *Party) StatusOfKeys(done func(status.Party)) {
 			s := p.Status()
 			if s.KeysInStep = s.KeysInStep && inStep; s.KeysInStep && p.keys.Unheard() != 0 {
 				s.KeysInStep, s.KeysUnheard = false, p.keys.Unheard().String()
+				s.Unstored = append(s.Unstored, status.Gap{Of: status.Keys, State: status.Copying, From: numbers(p.keys.Unheard()), Cause: "it has yet to copy keys"})
 			}
 			if !level {
 				s.Unstored = append(s.Unstored, freezes.Behind()...)
@@ -90,4 +89,11 @@ func (p *Party) StatusOfKeys(done func(status.Party)) {
 			done(s)
 		})
 	})
+}
+
+func numbers(parties ident.PartySet) (list []int) {
+	for party := range parties.All() {
+		list = append(list, int(party))
+	}
+	return list
 }

@@ -21,7 +21,11 @@ func (p *Party) unstoredSignatures() []status.Gap {
 	if err := p.results.Unreadable(); err != nil {
 		return status.Unread(status.Signatures, err)
 	}
-	return refused(status.Signatures, p.results.Err())
+	gaps := refused(status.Signatures, p.results.Err())
+	if peers := p.results.LeftOut(); peers != 0 {
+		gaps = append(gaps, status.Gap{Of: status.Signatures, State: status.LeftOut, From: numbers(peers), Cause: "it has had no room (docs/runbook.md#short_retention) for signatures"})
+	}
+	return gaps
 }
 
 func refused(of status.Data, err error) []status.Gap {

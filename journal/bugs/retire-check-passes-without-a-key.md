@@ -6,7 +6,7 @@
 
 **Fix.** It uses the comparison of `backup verify` (`oncall.Holding`), which looks both ways and needs the running party's fresh word that its disk is complete.
 
-**Cost.** The check needs what `backup verify` does: every new party must have been heard since this one started.
+**Cost.** The check needs what `backup verify` does: every new party must have been heard since this one started, or be [named as gone](retire-check-never-passes-without-lost-party.md).
 
 **Test.** `TestASuccessorRecoversFromADamagedBackupAsTheManualSays` in `test/e2e`.
 

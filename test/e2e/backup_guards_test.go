@@ -35,3 +35,18 @@ func TestAnExportMissesTheWordThatKeysAreConfirmed(t *testing.T) {
 	c.Restart(c.Party(1))
 	c.awaitOutput(true, "that is all 4 keys", 1, export...)
 }
+
+func TestTheRetirementCheckDoesWithoutAPartyThatIsGone(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next, keys, backup := c.successor(twoOfThree(1)), c.file("keys"), c.file("backup")
+	c.Must(os.WriteFile(keys, []byte(c.Keys[0].ID.String()), 0o600))
+	c.handOver(next)
+	one := next.Party(1)
+	c.awaitOutput(true, "that is all", 1, "backup", "export", "--config", one.Config, backup)
+	next.Kill(next.Party(3))
+	next.Restart(one)
+	next.AwaitReady(one)
+	check := []string{"succession", "check", "--config", one.Config, "--backup", backup, "--keys", keys, "--gone"}
+	c.awaitOutput(false, "lost for good with --gone", 1, append(check, "2")...)
+	c.awaitOutput(true, "may be retired", 1, append(check, "3")...)
+}

@@ -109,6 +109,9 @@ func TestASuccessorsFreezesAreInTheOldBackup(t *testing.T) {
 	o := s.operator(1)
 	o.Successor, o.StoredFreezes = next.Manifest, next.storing(freezing(1)).StoredFreezes
 	s.check(must(o.Export(t.Context(), os.DirFS(s.data), s.dir, noon)).Err())
+	if must(o.Survey(os.DirFS(s.data))).Freezes() != 1 {
+		t.Error("the data directory seems to lack a freeze that its party holds")
+	}
 
 	blank, restored := s.operator(2), 0
 	blank.AddFreezes = func(_ host.Disk, records [][]byte) error {

@@ -41,14 +41,15 @@ type Holding struct {
 
 	operator backup.Operator
 	cfg      *config.Party
+	gone     []int // parties, for good
 	stored   backup.Holding
 	err      error // why it is not known to have been in step with the others
 }
 
 // AskHolding asks an operator's running party, and reads its data directory.
-func AskHolding(ctx context.Context, o backup.Operator, cfg *config.Party) *Holding {
-	h := &Holding{operator: o, cfg: cfg}
-	h.Party, h.err = KeysHeld(ctx, Admin(cfg.Admin), ident.Peer{Cell: o.Cell, Party: o.Secret.Number})
+func AskHolding(ctx context.Context, o backup.Operator, cfg *config.Party, gone ...int) *Holding {
+	h := &Holding{operator: o, cfg: cfg, gone: gone}
+	h.Party, h.err = KeysHeld(ctx, Admin(cfg.Admin), ident.Peer{Cell: o.Cell, Party: o.Secret.Number}, gone...)
 	var unread error
 	h.stored, unread = o.Survey(os.DirFS(cfg.DataDir))
 	if h.err != nil {
@@ -87,7 +88,7 @@ func (h *Holding) Compare(ctx context.Context, r *backup.Report) error {
 		return fmt.Errorf("the backup lacks %d of the party's freezes and thaws; export again", difference.FreezesLacking)
 	}
 	if h.err == nil && difference.Beyond+difference.FreezesBeyond > 0 { // they may have been made meanwhile
-		*h = *AskHolding(ctx, h.operator, h.cfg)
+		*h = *AskHolding(ctx, h.operator, h.cfg, h.gone...)
 		difference, err = r.Compare(h.stored)
 	}
 	switch beyond := difference.Beyond; {

@@ -18,19 +18,20 @@ func soFar(p status.Party) string {
 // that party running, unless what it has lost may be lost to all. Nor is it one to keep a party down that it waits for, if that costs no disk.
 func (r Restart) firstGap(p status.Party, cell status.Cell) string {
 	down := !serves(cell, r.Party)
+	settled := down && r.DiskSettled
 	for _, gap := range p.Gaps() {
-		awaited := slices.DeleteFunc(slices.Clone(gap.From), func(peer int) bool {
-			return slices.Contains(r.Gone, peer) || peer == r.Party && down && r.DiskSettled
+		gap, left := gap.Except(func(peer int) bool {
+			return slices.Contains(r.Gone, peer) || settled && (peer == r.Party || slices.ContainsFunc(incarnations(cell, peer), unreadable))
 		})
-		if len(gap.From) > 0 && len(awaited) == 0 || p.Party == r.Party && (gap.State != status.Lost || !p.Ready) {
+		harmless := gap.State == status.LeftOut && r.DiskSettled || gap.State == status.Unreadable && settled
+		if !left || harmless || p.Party == r.Party && (gap.State != status.Lost || !p.Ready) {
 			continue
 		}
-		gap.From = awaited
 		reason := plain(strings.TrimPrefix(gap.String(), "it "))
 		if gap.Of == status.Signatures && gap.State == status.Copying {
 			reason += soFar(p)
 		}
-		if down && slices.Contains(awaited, r.Party) {
+		if down && slices.Contains(gap.From, r.Party) {
 			reason += fmt.Sprintf(", and party %d's disk may have the only copy of some: "+
 				"start it on that disk (--disk kept), or say that the disk is beyond recovery (--disk lost)", r.Party)
 		}
@@ -41,9 +42,11 @@ func (r Restart) firstGap(p status.Party, cell status.Cell) string {
 
 // serves reports whether a party's signatures can be copied before it is restarted.
 func serves(cell status.Cell, party int) bool {
-	return slices.ContainsFunc(incarnations(cell, party), func(p status.Party) bool {
-		return p.Ready && !slices.ContainsFunc(p.Gaps(), func(gap status.Gap) bool { return gap.State == status.Unreadable })
-	})
+	return slices.ContainsFunc(incarnations(cell, party), func(p status.Party) bool { return p.Ready && !unreadable(p) })
+}
+
+func unreadable(p status.Party) bool {
+	return slices.ContainsFunc(p.Gaps(), func(gap status.Gap) bool { return gap.State == status.Unreadable })
 }
 
 // lastUncopyable says why signatures in an older format, which no new disk gets, could be left with fewer than

@@ -85,7 +85,19 @@ func TestADiskThatCannotBeReadMayBeGivenUpWhileItsPartyRuns(t *testing.T) {
 	if got := strings.Join(oncall.Obstacles(cluster, oncall.Restart{Party: 3}), "; "); !strings.Contains(got, "--disk lost") {
 		t.Errorf("got %q", got)
 	}
+	cluster.Cells[0].Parties[0].Storage.CopyingFrom = []int{2, 3}
+	cluster.Cells[0].Parties[1].Unstored = status.Unread(status.Signatures, syscall.EIO) // and neither waits for the other
 	if got := oncall.Obstacles(cluster, oncall.Restart{Party: 3, DiskSettled: true}); len(got) > 0 {
 		t.Errorf("once it is given up: got %q", got)
+	}
+}
+
+func TestCopiesThatWereLeftOutKeepDisksButNoProcess(t *testing.T) {
+	cluster := healthy()
+	cluster.Cells[0].Parties[0].Unstored = []status.Gap{{Of: status.Signatures, State: status.LeftOut, From: []int{3}, Cause: "it has no room"}}
+	for _, kept := range []bool{false, true} {
+		if got := oncall.Obstacles(cluster, oncall.Restart{Party: 2, DiskSettled: kept}); (len(got) == 0) != kept {
+			t.Errorf("with the disk kept: %v, got %q", kept, got)
+		}
 	}
 }

@@ -18,7 +18,7 @@ const inStepWait = 10 * time.Second
 // KeysHeld returns the status of a party once that has every key that the other parties hold.
 // If the party answers and does not get that far, its status comes with the error.
 // Nothing else can tell which keys there are: a cluster that is stopped has them still.
-func KeysHeld(ctx context.Context, own Admin, self ident.Peer) (*status.Party, error) {
+func KeysHeld(ctx context.Context, own Admin, self ident.Peer, gone ...int) (*status.Party, error) {
 	for deadline := time.Now().Add(inStepWait); ; {
 		text, err := own.call(ctx, http.MethodGet, "/keys", nil, 2*askWait)
 		party := new(status.Party)
@@ -31,7 +31,7 @@ func KeysHeld(ctx context.Context, own Admin, self ident.Peer) (*status.Party, e
 		case party.Party != int(self.Party) || party.Cell != int(self.Cell):
 			return nil, fmt.Errorf("something other than this party answers at %s", own)
 		}
-		if err := ReadyForBackup(party); err == nil || time.Now().After(deadline) {
+		if err := ReadyForBackup(party, gone...); err == nil || time.Now().After(deadline) {
 			return party, err
 		}
 		select {
@@ -44,10 +44,14 @@ func KeysHeld(ctx context.Context, own Admin, self ident.Peer) (*status.Party, e
 
 // ReadyForBackup fails unless a party's answer at /keys shows its disk to have all that belongs in a backup.
 // The transcripts that it has lost are left out, since a backup is compared with the list of those.
-func ReadyForBackup(party *status.Party) error {
-	i := slices.IndexFunc(party.Unstored, func(gap status.Gap) bool { return gap.Of != status.Signatures && gap.Of != status.AuditRecords })
+// It waits for no party that is gone for good.
+func ReadyForBackup(party *status.Party, gone ...int) error {
+	i := slices.IndexFunc(party.Unstored, func(gap status.Gap) bool {
+		_, left := gap.Except(func(peer int) bool { return slices.Contains(gone, peer) })
+		return left && gap.Of != status.Signatures && gap.Of != status.AuditRecords
+	})
 	switch {
-	case party.KeysInStep && i < 0:
+	case i < 0 && (party.KeysInStep || party.KeysUnheard != "" && len(gone) > 0):
 		return nil
 	case party.Reason != "":
 		return fmt.Errorf("the party is not ready: %s", party.Reason)

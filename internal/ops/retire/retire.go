@@ -33,6 +33,7 @@ import (
 type Evidence struct {
 	Config, Backup string
 	Lists          []string
+	Gone           []int // new parties, for good
 
 	OldConfig, OldBackup, OldAudit string
 	OldKeep                        *time.Duration // nil for the old party's retention
@@ -120,9 +121,12 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	add("the handover has ended, and the new party is ready", unready)
 	compare := next.covered
 	if unready == nil { // the lists are compared with the backup, so the party must have all of that
-		compare = oncall.AskHolding(ctx, next.Operator, &next.cfg).Compare
+		compare = oncall.AskHolding(ctx, next.Operator, &next.cfg, x.Gone...).Compare
 	}
 	held, err := x.verify(ctx, next, x.Backup, "--backup", compare)
+	if errors.Is(err, oncall.ErrUncompared) {
+		err = fmt.Errorf("%w; name any new party that is lost for good with --gone", err)
+	}
 	add("the new backup is sound, and has just what the new party has", err)
 	if old != nil {
 		add(fmt.Sprintf("it has the %d keys of the old backup", left.Len()), cmp.Or(leftErr, inherits(held, left)))

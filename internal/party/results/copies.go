@@ -30,8 +30,9 @@ type copies struct {
 
 // source is what one peer has sent.
 type source struct {
-	parts []*part // oldest first
-	bytes int64
+	parts   []*part // oldest first
+	bytes   int64
+	leftOut time.Duration // when the newest that there was no room for would expire
 }
 
 func (s *Store) addCopies(p *part) {
@@ -100,15 +101,33 @@ func (s *Store) Wants(age time.Duration) bool { return age < s.retention }
 
 // Takes reports whether the store has room for more copies from a peer. If not, it notes that signatures of their age are missing.
 func (s *Store) Takes(from ident.Party, age time.Duration) bool {
+	if !s.hasRoom() {
+		s.clearRuins()
+	}
 	largest, total := s.largestSource()
 	own := &s.sources[from]
-	free := s.bytes[logKind]+s.bytes[indexKind] < s.limit-min(s.limit/detailsShare, s.detailBytes())
+	free := s.hasRoom()
 	fair := total < s.limit/copiesShare || own.bytes < largest.bytes/2
 	if (free || fair) && int64(len(own.parts)) < max(int64(s.retention/partLife)*partsPerLife, leastParts) {
 		return true
 	}
 	s.signaturesCut = max(s.signaturesCut, s.age()+s.retention-age)
+	own.leftOut = max(own.leftOut, s.age()+s.retention-age)
 	return false
+}
+
+func (s *Store) hasRoom() bool {
+	return s.bytes[logKind]+s.bytes[indexKind] < s.limit-min(s.limit/detailsShare, s.detailBytes())
+}
+
+// LeftOut is the peers with signatures that this run has had no room for, and that have yet to expire.
+func (s *Store) LeftOut() (peers ident.PartySet) {
+	for i := range s.sources {
+		if s.sources[i].leftOut > max(s.age(), 0) {
+			peers = peers.With(ident.Party(i))
+		}
+	}
+	return peers
 }
 
 // Outlasts reports whether signatures of this age should be kept for longer than the store's copies under the stamp will be.

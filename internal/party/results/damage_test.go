@@ -1,6 +1,7 @@
 package results_test
 
 import (
+	"path"
 	"testing"
 	"time"
 
@@ -109,5 +110,30 @@ func TestAnUnreadableLogHoldsUpNoOther(t *testing.T) {
 	d.suffix = ""
 	if r.host.Advance(10 * time.Second); r.store.Unreadable() != nil || r.list(question)[stamp(1)] != storedRows {
 		t.Errorf("the disk reads again, and the peer is not given the rest: %v", r.store.Unreadable())
+	}
+}
+
+func TestARuinedLogGivesWayToCopies(t *testing.T) {
+	for _, ruined := range []bool{false, true} {
+		r, name, content := stored(t)
+		if ruined {
+			_ = r.disk.Replace(name, make([]byte, len(content)))
+		}
+		r.meetDamage()
+		r.store.Receive(stamp(2), 2, 0).Put(make([]wire.Row, 100), func(bool) {})
+		r.host.Advance(time.Minute)
+		var signatures int64
+		for _, f := range r.disk.Files() {
+			if ext := path.Ext(f.Name); ext == ".log" || ext == ".idx" {
+				signatures += f.Size
+			}
+		}
+		r.store.SetRoom(signatures)
+		if r.store.Takes(2, 0) != ruined || r.store.LeftOut().Has(2) == ruined {
+			t.Errorf("with the log ruined: %v, it leaves out copies from %v", ruined, r.store.LeftOut())
+		}
+		if r.host.Advance(retention); r.store.LeftOut() != 0 {
+			t.Error("it misses copies that have expired")
+		}
 	}
 }

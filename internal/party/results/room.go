@@ -23,6 +23,8 @@ type room struct {
 	cramped      bool
 	pinned       int64 // of the logs and indexes of parts with an open stamp
 
+	ruins []*part // that were found ruined
+
 	// detailed lists the parts that have had each kind of details, oldest first.
 	detailed [logKind][]*part
 	// When the newest signature, and details, that went before their time would have expired.
@@ -148,6 +150,9 @@ func (s *Store) evict() {
 	for p := s.oldestClosed(); p != nil && p.expires <= s.age(); p = s.oldestClosed() {
 		s.remove(p)
 	}
+	if s.Bytes() > s.limit {
+		s.clearRuins()
+	}
 	for s.Bytes() > s.limit {
 		p := s.spareCopies()
 		if p == nil {
@@ -161,6 +166,16 @@ func (s *Store) evict() {
 		}
 	}
 	s.startSweep()
+}
+
+// clearRuins gives up the closed parts that serve nothing. They stay while there is room, for their operator to look at.
+func (s *Store) clearRuins() {
+	s.ruins = slices.DeleteFunc(s.ruins, func(p *part) bool {
+		if p.ruined && p.pins == 0 && !p.evicted() {
+			s.remove(p)
+		}
+		return !p.ruined || p.evicted()
+	})
 }
 
 func (s *Store) oldestClosed() *part {

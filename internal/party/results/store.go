@@ -79,6 +79,7 @@ type part struct {
 	relisted  bool // its stamps were listed as one, and are to be announced if they come back to memory
 	suspected bool // it is about to be read again, to see what is left of it
 	flawed    bool // its index leaves some of its log out
+	ruined    bool // its log has no sound page
 	misreads  int8 // in a row, of its log
 	dirty     bool // its details are not synced, and it is listed in Store.dirty
 

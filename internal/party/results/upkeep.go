@@ -184,6 +184,9 @@ func (s *Store) measured(p *part, left *[indexKind]int64, sound int64) {
 		s.host.Log().Warn("stored results have a torn write or damage; the rest are served", "file", p.path(logKind), "bytes", p.good-sound)
 	}
 	s.resize(p, logKind, left[logKind])
+	if p.ruined = sound == 0; p.ruined {
+		s.ruins = append(s.ruins, p)
+	}
 	for k := range logKind {
 		if left[k] == 0 && p.size[k] > 0 {
 			s.drop(p, k)

@@ -24,6 +24,7 @@ type GapState string
 const (
 	Unsaved    GapState = "unsaved"    // in the party's RAM
 	Copying    GapState = "copying"    // perhaps with its peers
+	LeftOut    GapState = "left_out"   // with its peers, since it has no room
 	Unreadable GapState = "unreadable" // perhaps on the disk, which fails to read it
 	Lost       GapState = "lost"       // the disk once had it, and no peer has given it back yet
 )
@@ -41,6 +42,15 @@ func (g Gap) String() string {
 		return fmt.Sprintf("%s from parties %v", g.Cause, g.From)
 	}
 	return g.Cause
+}
+
+// Except is the gap without some of the peers that it waits for. It reports whether any gap is left.
+func (g Gap) Except(excused func(peer int) bool) (_ Gap, left bool) {
+	if len(g.From) == 0 {
+		return g, true
+	}
+	g.From = slices.DeleteFunc(slices.Clone(g.From), excused)
+	return g, len(g.From) > 0
 }
 
 // Gaps lists all that the party's disk may lack. Every guard goes by it.

@@ -227,6 +227,7 @@ successor has both and one has the label, and it names the other.`,
 	flags.StringVar(&x.Config, "config", "", "the new party's TOML `file`")
 	flags.StringVar(&x.Backup, "backup", "", "an off-host backup `directory` of the successor")
 	flags.StringArrayVar(&x.Lists, "keys", nil, "a `file` of keys as 'keys list' or 'backup list' prints them; may be repeated")
+	flags.IntSliceVar(&x.Gone, "gone", nil, "new `parties` that are lost for good, and whose word on the keys is not awaited")
 	flags.StringVar(&x.OldConfig, "old-config", "", "the old party's TOML `file`")
 	flags.StringVar(&x.OldBackup, "old-backup", "", "an off-host backup `directory` of the old epoch")
 	flags.StringVar(&x.OldAudit, "old-audit", "", "the old party's latest audit export `file`")
