@@ -124,6 +124,10 @@ func TestALockHoldsUpOnlyTheQuestionsThatItBearsOn(t *testing.T) {
 	n.create("other")
 	n.storedOnly("a")
 	n.kill(n.party(7))
+	for _, x := range n.parties() {
+		n.restart(x)
+		n.pass(time.Second)
+	}
 	desk := n.coordinator(1).desk
 	checkAwaits(n, desk.Find, service.FindKey{Group: "g", Label: "a"}, "{7}")
 	checkAwaits(n, desk.List, service.ListKeys{Group: "g"}, "{7}")
@@ -145,6 +149,10 @@ func TestAnOldEpochDisownsNoKeyThatAnUnheardPartyMayHave(t *testing.T) {
 		if n.pass(time.Second); n.party(1).Missing(ident.Key{1}) != wire.Unsure {
 			t.Fatal("party 1 is sure without party 3")
 		}
+	}
+	s := n.startDesk(0, 4).desk.Search(ident.Key{1})
+	if n.pass(0); s.Doubt == nil || !s.Doubt.InDoubt || s.Doubt.Unheard != partySet(3) {
+		t.Errorf("the search is %+v", s)
 	}
 	n.revive(old[2:])
 	n.until("the key is disowned", func() bool { return n.party(1).Missing(ident.Key{1}) == wire.Outlived })

@@ -298,7 +298,7 @@ func (c *Copier) catalog(l store.Listing) *wire.Catalog {
 		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Full: c.full(), Revision: c.manifest.Revision,
 		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(), Whole: c.Whole(),
 		Founder: c.founder, Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: c.store.Total(),
-		Stable: c.store.Bookmark(), Locked: c.store.Locked(), Waiting: c.waiting, Informed: c.Informed(),
+		Stable: c.store.Bookmark(), Locked: c.store.Locked(), Locks: c.store.LocksDigest(), Waiting: c.waiting, Informed: c.Informed(),
 	}}
 	for _, lot := range l.Lots {
 		m.Entries = append(m.Entries, lot.CatalogEntry)

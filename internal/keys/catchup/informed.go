@@ -38,10 +38,11 @@ func (c *Copier) reviewInformed() {
 	if c.Informed() {
 		return
 	}
-	// A peer with a lock may have missed a certificate since. After a failover,
-	// liars could hide a key with no help from an old disk, so one word will not do.
+	// A peer with a lock may have missed a certificate since, unless the same lock makes this party as wary.
+	// After a failover, liars could hide a key with no help from an old disk, so one word will not do.
+	locks := c.store.LocksDigest()
 	informers := c.peersThat(func(s *source) bool {
-		return s.state.Informed && !s.state.Locked && s.state.Revision >= c.informedSince()
+		return s.state.Informed && (!s.state.Locked || s.state.Locks == locks) && s.state.Revision >= c.informedSince()
 	})
 	needed := 1
 	if c.Makes() && !c.original() {
@@ -56,8 +57,8 @@ func (c *Copier) reviewInformed() {
 func (c *Copier) Doubt(q Question) (why string, unheard ident.PartySet) {
 	const cure = "; start them, on empty disks if theirs are lost (docs/keys.md#when-a-key-is-called-unknown)"
 	switch both := c.areLowest(q.Lowest); {
-	case c.succeeded():
-	case !c.Makes() && (!both || c.self.Cell != q.Lowest[1]):
+	case c.succeeded() && c.Informed():
+	case !c.succeeded() && !c.Makes() && (!both || c.self.Cell != q.Lowest[1]):
 		why = fmt.Sprintf("only cell %d, which makes keys, can tell; mend that, or remove the cell", c.Maker())
 		if !c.twinIn(c.Maker(), func(*source) bool { return true }) {
 			unheard = unheard.With(c.self.Party)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"maps"
 	"slices"
@@ -129,6 +130,16 @@ func (st *Store) Unfinished() int { return len(st.locks) }
 
 // Locked reports whether any lock may stand for keys that other parties have finished.
 func (st *Store) Locked() bool { return st.anyLive(func(*Lock) bool { return true }) }
+
+// LocksDigest is a hash of those locks' IDs, or zero if there are none.
+func (st *Store) LocksDigest() (digest ident.Digest) {
+	for _, l := range st.MakingLocks() {
+		if !l.Dormant {
+			digest = sha256.Sum256(slices.Concat(digest[:], l.Transcript.ID[:]))
+		}
+	}
+	return digest
+}
 
 func (st *Store) anyLive(test func(*Lock) bool) bool {
 	for _, l := range st.locks {

@@ -248,6 +248,8 @@ type KeyState struct {
 	Locked   bool // it has stored a run that it does not list, for want of the certificate
 	Waiting  bool // it would be whole but for such a run
 
+	Locks ident.Digest // hash of those runs' IDs; zero unless Locked
+
 	// Every run at a position below Judged is confirmed, but for those in Unconfirmed.
 	Judged      int
 	Unconfirmed []UnconfirmedRun
@@ -284,7 +286,9 @@ func (s *KeyState) fields(c *codec.Codec) {
 	c.Bool(&s.Founder)
 	c.Bool(&s.Restored)
 	c.Bool(&s.Refilled)
-	c.Bool(&s.Locked)
+	if c.Bool(&s.Locked); s.Locked {
+		c.Fixed(s.Locks[:])
+	}
 	c.Bool(&s.Waiting)
 	codec.Uint(c, &s.Judged)
 	codec.List(c, &s.Unconfirmed, MaxCatalogPage, func(u *UnconfirmedRun, c *codec.Codec) {
