@@ -126,7 +126,7 @@ func TestAnUnsignedJobIsWithdrawnWhileThreeOfItsSeatsAreDown(t *testing.T) {
 		c.refused(name, "the gateway's log says why")
 	}
 	d.execute("ALTER TABLE oncesig_gateway_jobs DROP CONSTRAINT unsigned")
-	d.execute("UPDATE oncesig_gateway_jobs SET request_id = request_id || 'x'")
+	d.execute("UPDATE oncesig_gateway_jobs SET request_id = request_id || 'x' WHERE request_id <> ''")
 
 	jobs := c.Client().GatewayJobs("")
 	if end, err := jobs.Cancel(t.Context(), c.job("early")); end.Outcome != client.NeverSigned {
