@@ -15,4 +15,6 @@ A Transit call has a key and a message, and no ID. Vault's libraries retry by th
 
 **Test.** `TestAGatewayWithNoStoreSaysWhatToSet` in `node/apiserver`.
 
+The independent checker's gateways now have a store. Its rule `fresh-r` then broke five times in 176,993, since it took two Transit calls for one key and the empty message for two requests. It now takes them for a repeat, whose whole signature must be the same.
+
 State: fixed

@@ -67,7 +67,9 @@ func freshCommitments(h *history, v *verdict) {
 		if c.signed() && len(c.Signature) == ed25519.SignatureSize {
 			r := string(c.Signature[:32])
 			o := owner[r]
-			v.require(o == nil || o.ID == c.ID && bytes.Equal(o.Signature, c.Signature), "%v has the R of %v", c, o)
+			// Transit's calls for one key and message are one job.
+			repeat := o != nil && (o.ID == c.ID || o.Form.isTransit() && c.Form.isTransit() && o.subject() == c.subject())
+			v.require(o == nil || repeat && bytes.Equal(o.Signature, c.Signature), "%v has the R of %v", c, o)
 			owner[r] = c
 		}
 	}

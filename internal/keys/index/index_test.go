@@ -61,7 +61,7 @@ func TestSegmentsAnswerAsAMapDoes(t *testing.T) {
 	const bound = 3000
 	for seed, segments := range map[uint64]int{0: 6, 1: 6, 2: 6, 3: 6, 1924: 7} {
 		d := memdisk.New(nil)
-		dir := newDir(d, 20<<10<<(2*seed))
+		dir := newDir(d, 20<<10<<(seed%4*2))
 		dice := rand.New(rand.NewPCG(seed, 0))
 		model := map[string]string{}
 		var set Set
