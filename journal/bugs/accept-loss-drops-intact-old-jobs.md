@@ -1,13 +1,15 @@
-# After one flipped bit in a 0.6.0 file, `jobs accept-loss` silently drops a quarter of its intact jobs, or can never run
+# `jobs accept-loss` dropped intact jobs of a damaged 0.6.0 file
 
 **Found by** a model tester.
 
-**Steps.** With 4d75b8c5, sign 5,000 jobs into a file. Flip one bit in a child pointer of its root page. Upgrade, run `jobs accept-loss`, and send the jobs again. `HEADER=1` flips a bit of the root page's own number instead.
+One bit flipped in a pointer of the root page, and 1,250 of 5,000 sound jobs were left out. With a bit of that page's header, the command refused for good.
 
-**Result.** The command exits with 0, prints nothing, and replaces the only file. 1,250 jobs then get a second signature. With `HEADER=1`, every job says to run `accept-loss`, and that says "the database is empty, or is not the one that jobs.id names". The only way on is a new, empty store.
+**Cause.** It followed the old file's tree, and passed over all below a bad page.
 
-**Cause.** The lenient `readLegacy` (internal/node/jobs/store/legacy.go) still follows only the tree, so a bad pointer or inner page drops all below it. It sees that pages are unmet, and tolerates that. `salvage` scans every page of the new format.
+**Fix.** It looks for sound records at every byte of the file, as it does in the new format.
 
-**Test.** `accept-loss-drops-intact-old-jobs.mjs`, for `test/open/run`.
+**Cost.** Some pruned jobs of such a file come back, until the next prune.
 
-State: open
+**Test.** `TestAcceptingALossKeepsEveryJobThatCanBeRead` in `node/jobs/store`.
+
+State: fixed

@@ -1,13 +1,13 @@
-# Files of results that are damaged in place keep their room, so copies are dropped and the guard passes
+# Files of results that were damaged in place kept their room, and the guard passed
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes. Each party's logs were zeroed in turn, under a quota. Every check passed, and 14,250 of 30,000 signatures were lost.
 
-**Steps.** As lost-files-keep-their-room (30,000 signatures take three quarters of the quota), but zero each party's `results/*.log` in place. Wait for `storage_damaged` and for the guard before the next party.
+**Cause.** [An earlier fix](lost-files-keep-their-room.md) freed only the room of bytes that were gone. And copies that were left out for want of room counted as copied.
 
-**Result.** Every check passes, and 14,250 of 30,000 get `outcome_unknown`.
+**Fix.** A log with no sound page goes first when room is short. Copies that are left out are a gap until they would have expired, which also covers partial damage and a new disk that is too small.
 
-**Cause.** `Store.measured` (internal/party/results/upkeep.go) resizes a log to its length, so one with no sound page keeps all its room, and real copies give way before it. Copies that are left out for lack of room count as copied, and are no `status.Gap`.
+**Cost.** Until then, or until that party has more room and restarts, the others' checks need `--disk kept`. A copy that was stored can still give way to newer signatures, with `short_retention`.
 
-**Test.** `damaged-files-keep-their-room.mjs`, for `test/open/run`.
+**Test.** `TestARuinedLogGivesWayToCopies` in `internal/party/results`, and `TestCopiesThatWereLeftOutKeepDisksButNoProcess` in `internal/ops/oncall`.
 
-State: open
+State: fixed

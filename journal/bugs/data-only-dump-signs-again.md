@@ -1,13 +1,15 @@
-# A dump that is restored with `--data-only` passes, even under a running gateway, and jobs are signed again
+# A dump that was restored with `--data-only` passed for the store
 
 **Found by** a model tester.
 
-**Steps.** `pg_dump -Fc`. Sign one job, and cancel another. `TRUNCATE oncesig_gateway_jobs`, by mistake or to make room. `pg_restore --data-only`, as is usual when the table still exists or migrations own the schema. Send both jobs to the same gateway, which has run throughout.
+The table was emptied and refilled from an earlier dump. A running gateway signed a lost job again, and one that was `never_signed`.
 
-**Result.** Another signature for the first, and a signature for the one that was `never_signed`.
+**Cause.** The store's mark had the table's OID, which such a restore keeps.
 
-**Cause.** The mark has the table's OID (`replicated`, internal/caller/job/durable/durable.go), which this restore keeps. The gateway's own witness compares only transaction numbers (`undone`, node/jobs/store/sql.go), and those have gone forward. By the code, `sqlstore` is the same.
+**Fix.** It has the transaction that wrote its row instead, which must match the row's `xmin`.
 
-**Test.** `data-only-dump-signs-again.mjs`, for `test/open/run`.
+**Cost.** Whatever writes the rows anew, such as `pg_repack` or some forms of `ALTER TABLE`, stops jobs until `jobs accept-loss`.
 
-State: open
+**Test.** `TestADatabaseThatMayHaveLostJobsWaitsForItsOwner` in `test/interop`.
+
+State: fixed

@@ -1,15 +1,15 @@
-# `doctor` says ok for a job store that takes no write
+# `doctor` said ok for a job store that took no write
 
 **Found by** a model tester.
 
-**Steps.** Grant the gateway's user only `SELECT`. Sign a job, and run `doctor`.
+The gateway's user had only `SELECT`, or its transactions were read-only, or the file's disk was full. Every job got `retry`, and `doctor` passed.
 
-**Result.** Every job gets `retry`. `doctor` exits 0: "ok jobs the store is the one that jobs.id names, and keeps its commits". It says the same with `default_transaction_read_only = on`, and for a file store on a full disk, where 10,000 of 10,000 new jobs were refused.
+**Cause.** The check only read.
 
-Also, with exactly the three documented rights, the manual's `jobs prune --config gateway.toml` fails with "permission denied". No page says that it needs `DELETE`.
+**Fix.** In PostgreSQL it runs a job's own statements, on no row. For a file it commits, and writes 64 KiB beside it. It reads all of a file that has yet to be migrated.
 
-**Cause.** `Check` only reads (internal/node/jobs/store/store.go).
+**Cost.** That read holds the file's lock, for five seconds at most. The check does not see whether there is room for a whole migration.
 
-**Test.** `doctor-passes-store-that-cannot-be-written.mjs`, for `test/open/run`.
+**Test.** `TestACheckFailsForADatabaseThatTakesNoWrite` in `test/interop`, and `TestACheckFailsForAFileThatCouldTakeNoJob` in `node/jobs/store`.
 
-State: open
+State: fixed

@@ -1,13 +1,17 @@
-# One failed create stops a capped client making keys, for good
+# One failed create stopped a capped client making keys, for good
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes.
 
-**Steps.** Cap a client at 1,000 keys; it has 3. Fill one party's `keys/` volume, and create 997 labels, which gets `retry`. Free the volume. Create one other label.
+**How it showed.** A call for nearly all of a client's cap failed on one party's full disk. Once that was mended, every call for another label was told to retry, since other calls were making the last keys.
 
-**Result.** `retry` after 8 s in 6 of 6 calls, before and after restarting every node: "other calls are making the last keys that this client's groups may have". No call is under way, 3 keys are listed, and `status` says "No alarms". Nothing names the labels that hold the room.
+**Cause.** The failed run left locks, which count against the cap. A lock ended only if its own labels were asked for again.
 
-**Cause.** The failed run leaves a lock at each party that stored it. `internal/keys/create/limit.go` counts locks as under way, but a lock ends only if its own labels are asked for again. `create/finish.go` finishes locks only for a wiped party. Every abandoned failure thus takes part of the cap.
+**Fix.** Once all seven are linked, the parties finish any run that they have held for five seconds, with the messages that a coordinator would send. So its keys exist, and a call past the cap is `denied`. A failed import is not finished unasked, since operators may [call it off](withdrawn-import-gives-label-old-key.md). A call that lacks room because of one is `denied` with that reason.
 
-**Test.** `failed-create-blocks-capped-client.mjs`, for `test/open/run`.
+Voiding a run was not built. A party's word that it never stored one is worth nothing after a rollback, and a coordinator may hold the certificate. So freeing its labels safely takes a signed record that outranks a certificate, in every cell, backup and handover.
 
-State: open
+**Cost.** A create that got `retry` may make its keys later, though its caller has given up. A withdrawn import keeps its labels and its part of the cap until operators clear it. While a run cannot be finished, each party sends its peers one transcript every two seconds.
+
+**Test.** `TestARunThatFailedIsFinishedUnaskedAndNoMoreFailMeanwhile` and `TestAWithdrawnImportHoldsUpNoAnswerWhileAPartyIsAway` in `internal/keys`.
+
+State: fixed

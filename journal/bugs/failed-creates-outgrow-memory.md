@@ -1,13 +1,15 @@
-# While one party's disk is full, failed creates fill the others' memory, for good
+# While one party's disk was full, failed creates filled the others' memory
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes.
 
-**Steps.** Set `memory = "64 MiB"`. Fill party 1's `keys/` volume. Make 110 calls for 1,000 new labels each; all get `retry`. Free the volume, and restart party 4.
+**How it showed.** After 110 failed calls for 1,000 labels each, a party with four keys took 101 MiB of its 64, and 84 after a restart.
 
-**Result.** With 4 keys it takes 101 MiB, and 84 after the restart. After 145 calls, the sound parties took 134 to 152. It reports 2 KiB for keys, and no alarm. Growth has no bound, so under a cgroup all seven would be killed, and load it again at each start.
+**Cause.** A party that could not write still dealt, so the other six stored every run. Their locks stayed in RAM, uncounted, until their labels were asked for again.
 
-**Cause.** A party that cannot write still deals (`internal/keys/create/deal.go`), so the other six store each run. Those locks stay in RAM until their labels are asked for again. `Pinned` leaves them out (`store/memory.go`), so `full` never refuses, and `loadLocks` reads all (`store/locks.go`).
+**Fix.** A party whose disk has failed to take a lock writes it again before it deals, and refuses if that fails. Locks count towards the keys' memory after a second, so they raise its alarm and stop new runs at its limit. Parties [finish old runs unasked](failed-create-blocks-capped-client.md).
 
-**Test.** `failed-creates-outgrow-memory.mjs`, for `test/open/run`.
+**Cost.** None while the disks work.
 
-State: open
+**Test.** `TestARunThatFailedIsFinishedUnaskedAndNoMoreFailMeanwhile` in `internal/keys`.
+
+State: fixed

@@ -1,13 +1,13 @@
-# After four disks are restored from snapshots, `audit find` omits a signature and exits with 0
+# After four disks were restored from snapshots, `audit find` left a signature out and exited with 0
 
-**Found by** a model tester.
+**Found by** a model tester. It was trying to break [an earlier fix](audit-find-silent-after-new-disks.md).
 
-**Steps.** All export. Snapshot the disks. Sign a payout. Restore its four signers from the snapshots, one at a time; the other three stay up. All export again. Search every export for the payout.
+**Cause.** A snapshot that is newer than the last export continues the chain, so the party's own exports look as they would after a crash.
 
-**Result.** "nothing in these exports matches", status 0. `audit verify` says "No findings, and every chain is whole", while the parties have four `rolled_back` alarms. Empty disks with no earlier export give the same (run once, with all seven).
+**Fix.** A party that raises `rolled_back` also records that in its journal. The time since the peer's last export is then a lapse.
 
-**Cause.** `trail.lapses` (internal/ops/audit/uncovered.go) sees a loss only if an export's tip is left behind. A snapshot that is newer than the last export continues the chain. The peers know of the rollback, but the search makes no use of that.
+**Cost.** If every party that noticed is rolled back too, [nothing is left to show it](rollback-of-all-goes-unseen.md). A broken party can make a search fail by a false record.
 
-**Test.** `find-silent-after-restored-snapshots.mjs`, for `test/open/run`.
+**Test.** `TestASearchFailsAfterTwoDisksGoBackToAfterTheirLastExports` in `test/e2e`.
 
-State: open
+State: fixed

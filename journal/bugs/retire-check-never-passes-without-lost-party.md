@@ -1,13 +1,13 @@
-# With a new party lost for good, `succession check` never passes once the operator's party has restarted
+# With a new party lost for good, `succession check` never passed after a restart
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes. The manual says to finish without such a party.
 
-**Steps.** Hand over. New party 7 is lost for good. Restart new party 1 (any reboot during the day's wait). Export its backup with `--offline`, as export says to. Run `succession check`.
+**Cause.** [An earlier fix](retire-check-passes-without-a-key.md) made the check need every new party's word since this one started.
 
-**Result.** "MISSING the new backup is sound ...: parties {7} have not been heard in full since this one started", and "do not retire the old epoch". The check has neither `--gone` nor `--offline`. No key can be made until the next succession, so the operators must ignore the check.
+**Fix.** `--gone N` excuses a party. The backup and the data directory are still compared both ways.
 
-**Cause.** `retire.checkHere` now uses `oncall.AskHolding(...).Compare`, which gives `ErrUncompared` while `KeysUnheard` is set, or `freezes.Unstored` lists an unheard peer. The journal's page names this cost, but the manual's path was not changed.
+**Cost.** A flag.
 
-**Test.** `retire-check-never-passes-without-lost-party.mjs`, for `test/open/run`.
+**Test.** `TestTheRetirementCheckDoesWithoutAPartyThatIsGone` in `test/e2e`.
 
-State: open
+State: fixed

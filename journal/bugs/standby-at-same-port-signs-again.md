@@ -1,13 +1,15 @@
-# The failover of the bug's own test still signs a job twice, if the standby has the primary's port
+# A standby that took over without being promoted signed lost jobs again
 
 **Found by** a model tester.
 
-**Steps.** A primary and an asynchronous standby listen on one port at two addresses, as two machines on 5432 do. Stop the standby. Sign one job, and cancel another. Kill the primary. Start the standby without `standby.signal`, exactly as the deleted `TestAJobOutlivesAFailoverToAnAsynchronousStandby` did. Put its address in the gateway's configuration, and restart that, as the change requires.
+It was started without `standby.signal`, at another address and the primary's port.
 
-**Result.** Another signature, and the cancelled job is signed.
+**Cause.** That starts no timeline. The mark told the servers apart only by their ports, which differed only in our own test.
 
-**Cause.** Such a takeover starts no timeline. `alone` (internal/caller/job/durable/durable.go) then tells the servers apart only by `current_setting('port')`. That differs only because the test's two servers share a host. So the case "a standby at another port that is not promoted" in losses_test.go passes for a reason that real deployments lack. `restored-job-store-signs-again` names only a snapshot put back in the store's place. By the code, `sqlstore` is the same.
+**Fix.** The mark lists the addresses at which the server has been reached. One that has come up through recovery at another is refused. A clean restart at a new address goes on, and so does a crash at a known one. A row in an unlogged table would have stopped jobs after every crash. [Some copies still pass](restored-job-store-signs-again.md).
 
-**Test.** `standby-at-same-port-signs-again.mjs`, for `test/open/run`.
+**Cost.** Without synchronous standbys, a server that crashes and comes back at a new address, as a container may, stops jobs until `jobs accept-loss`.
 
-State: open
+**Test.** `TestOnlyAServerThatRecoversAtANewAddressIsDoubted` in `test/interop`.
+
+State: fixed
