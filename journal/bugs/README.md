@@ -18,9 +18,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A relative `passfile` is not sought beside the configuration, and is silently skipped](database-files-not-beside-configuration.md)
 - [A running party whose `keys/index/` is deleted loads every key into RAM](deleted-index-outgrows-memory.md)
 - [A gateway whose client is revoked passes `/readyz` and `doctor`](doctor-passes-revoked-gateway.md)
-- [`doctor` says ok for a job store that takes no write](doctor-passes-store-that-cannot-be-written.md)
-- [One failed create stops a capped client making keys, for good](failed-create-blocks-capped-client.md)
-- [While one party's disk is full, failed creates fill the others' memory, for good](failed-creates-outgrow-memory.md)
 - [Freezes that other parties certify take a smaller party past its memory](freezes-pass-a-partys-memory.md)
 - [An import that passes a cap is accepted by the dry run, and then stops halfway](import-check-ignores-cap.md)
 - [A job's cancel gets `retry` for as long as its ID's cell is down, though another cell is up](job-cancel-never-ends-while-its-cell-is-down.md)
@@ -38,18 +35,22 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A coordinator takes its own stalls for overload, and refuses calls](stalling-coordinator-refuses-calls.md)
 - [The TypeScript client's hedges swamp it: a burst of jobs ends in `Retry`](typescript-client-collapses-in-a-burst.md)
 - [Vault's `sys/health` says unsealed while the job store is down and Transit can sign nothing](vault-health-ignores-the-job-store.md)
-- [After one flipped bit in a 0.6.0 file, `jobs accept-loss` silently drops a quarter of its intact jobs, or can never run](accept-loss-drops-intact-old-jobs.md)
-- [A reload of the balancer with `-sf` now resets callers' new connections](balancer-reload-resets-connections.md)
-- [Files of results that are damaged in place keep their room, so copies are dropped and the guard passes](damaged-files-keep-their-room.md)
-- [A dump that is restored with `--data-only` passes, even under a running gateway, and jobs are signed again](data-only-dump-signs-again.md)
-- [A running party whose `freezes.log` is deleted or replaced never stores a freeze again](deleted-freeze-log-is-never-mended.md)
-- [After four disks are restored from snapshots, `audit find` omits a signature and exits with 0](find-silent-after-restored-snapshots.md)
-- [The file store's new journal shuts out a gateway that runs as another user](job-journal-locks-out-other-user.md)
 - [One tenant's bulk of jobs makes another tenant's jobs late or refused, for as long as it lasts](one-tenants-jobs-hold-up-anothers.md)
-- [With a new party lost for good, `succession check` never passes once the operator's party has restarted](retire-check-never-passes-without-lost-party.md)
 - [On a thin uplink, 32 large calls make the Go SDK fill the link with repeats, and sign almost none](sdk-never-signs-over-a-thin-uplink.md)
 - [Under overload, the Go SDK sends each gateway job 15 times](sdk-repeats-every-refused-job.md)
-- [The failover of the bug's own test still signs a job twice, if the standby has the primary's port](standby-at-same-port-signs-again.md)
+- [A cold snapshot that starts at a new address signs lost jobs again](cold-snapshot-at-new-address-signs-again.md)
+- [`doctor` says ok for a PostgreSQL whose table's volume is full](doctor-passes-full-database.md)
+- [A dump that was taken before the upgrade passes for the store](dump-from-before-upgrade-signs-again.md)
+- [An export between a restore and the party's start makes `audit find` silent again](export-before-start-hides-rollback.md)
+- [One party 650 ms away leaves every cancel and lookup of an unsigned ID in doubt, for good](far-seat-leaves-every-cancel-in-doubt.md)
+- [The file store's journal still shuts out an owner that is not in the file's group](job-journal-locks-out-owner-outside-group.md)
+- [A lookup waits for a dead party that has no seat, for good, if another party is over 300 ms away](lookup-waits-for-party-without-seat.md)
+- [After one seat missed a cancel, the ID never gets `cancelled`, and its sender is told to sign it under a new ID](missed-cancel-tells-caller-to-sign-anew.md)
+- [One operator's policy ends `never_signed`, `not_found` and `cancelled` for good, with all seven parties up](one-operators-policy-ends-never-signed.md)
+- [A standby that a gateway has refused passes once PostgreSQL is restarted, and signs lost jobs again](refused-standby-passes-after-restart.md)
+- [A job store whose files are put back can sign its latest jobs again](restored-job-store-signs-again.md)
+- [Four connected parties of a third cell sign nothing, if one was down during two revisions](skipped-revision-stops-four-parties.md)
+- [A `volume_note` on the data volume itself is accepted, and guards nothing](volume-note-on-its-own-volume.md)
 
 ## Shown to have no fix
 
@@ -62,7 +63,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Four old parties that lie or have lost a key can end a handover without it](handover-ends-without-some-keys.md)
 - [Making keys can stop until an operator acts](key-creation-stops-for-good.md)
 - [Two keys that 0.2.0 made for one label both count as confirmed](label-had-two-keys-before-upgrade.md)
-- [A broken signer can deny a signature while the other signers are out of reach](lying-signer-denies-signature.md)
 - [Under TLS, most callers beyond the room for connections are not told why they cannot connect](no-room-no-refusal-under-tls.md)
 - [A restore that is out of date passes for the latest, if nothing newer is left](old-restore-passes-for-latest.md)
 - [A host in a restart loop costs the other parties nonces and CPU](restart-loop-burns-nonces.md)
@@ -70,7 +70,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The peak is missed when machines get too little CPU](starved-machines-miss-the-peak.md)
 - [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](stolen-admin-key-or-old-manifest.md)
 - [An upgrade across wire versions leaves unsigned IDs in doubt](upgrade-leaves-ids-in-doubt.md)
-- [A job store whose files are put back can sign its latest jobs again](restored-job-store-signs-again.md)
 
 ## Seen once and never traced
 
@@ -92,12 +91,14 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Three leads about disks and `Signer` that break no promise](three-leads-on-disks-and-signers.md)
 - [Three leads about keys that were no bugs](three-leads-on-keys.md)
 - [One seed left the index of keys with seven segments](index-has-seven-segments.md)
+- [The simulator called `message_dropped` untrue after a host had damaged the message](damaged-message-called-dropped.md)
 
 ## Fixed
 
 - [A party that started before its volume was mounted lost signatures](../missed-mounts.md)
 - [A lookup of a call that its caller had abandoned waited about 3 s](abandoned-lookup-waits.md)
 - [A party whose volume was away for seconds deleted its records when it returned](absent-volume-deletes-records.md)
+- [`jobs accept-loss` dropped intact jobs of a damaged 0.6.0 file](accept-loss-drops-intact-old-jobs.md)
 - [After all seven parties started on empty directories, a label got a second key](all-disks-lost-label-moves.md)
 - [One operator's policy with many approvers stopped all seven parties for seconds, and again at each later change](approver-list-stalls-all-parties.md)
 - [A burst of calls about freezes cut a coordinator off from its parties](asking-about-freezes-breaks-links.md)
@@ -116,6 +117,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [The balancer closed a caller's connection with no reply](balancer-closes-without-reply.md)
 - [Behind the shipped HAProxy, a read of one key hung for a minute when a gateway froze](balancer-holds-key-reads-a-minute.md)
 - [After one slow call, the shipped HAProxy refused most of every burst for good](balancer-refuses-bursts-for-good.md)
+- [A reload of the balancer with `-sf` reset callers' new connections](balancer-reload-resets-connections.md)
 - [The shipped HAProxy answered a stalled request with an HTML page](balancer-timeout-is-html.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](busy-machine-one-thread.md)
 - [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](cancel-gives-up-on-paused-seat.md)
@@ -146,11 +148,14 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A first cell that was cut off from its own removal left later keys out of listings](cut-off-cell-lists-too-few.md)
 - [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](cut-off-party-serves-revoked-client.md)
 - [A gateway whose home cell was cut off from the others never signed with a new key](cut-off-third-cell-never-signs-new-key.md)
+- [Files of results that were damaged in place kept their room, and the guard passed](damaged-files-keep-their-room.md)
 - [One flipped bit in the file of jobs killed the gateway](damaged-job-file-kills-gateway.md)
 - [The runbook's cure for `storage_damaged` dropped audit records, and made the party look rolled back](damaged-journal-cure-forks-the-audit.md)
 - [Damage to the end of a journal could raise `disk_failing` for a sound disk](damaged-journal-raises-disk-failing.md)
 - [One flipped bit in a name made the file store forget other jobs](damaged-name-in-job-file-signs-again.md)
+- [A dump that was restored with `--data-only` passed for the store](data-only-dump-signs-again.md)
 - [When a worker's machine died, some of its jobs were locked for two hours](dead-worker-locks-its-jobs.md)
+- [A party whose log of freezes was deleted or replaced never stored a freeze again](deleted-freeze-log-is-never-mended.md)
 - [`--safe-to-restart` said safe for a minute after transcripts were deleted](deleted-transcripts-pass-for-safe.md)
 - [When another program took the margin, a party deleted records far below its promised floor](deletes-below-floor.md)
 - [A client that the parties refused could bind job names](denied-client-binds-names.md)
@@ -159,6 +164,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`doctor` called a drained party ready](doctor-calls-drained-party-ready.md)
 - [`doctor` hung while a paused gateway held the file of jobs](doctor-hangs-on-a-locked-job-store.md)
 - [`doctor` passed on another party's data directory](doctor-passes-foreign-directory.md)
+- [`doctor` said ok for a job store that took no write](doctor-passes-store-that-cannot-be-written.md)
 - [`party drain` passed while the party held the only way to rebuild some signatures](drain-passes-with-orphans.md)
 - [A gRPC reply that was dropped unread came out as `INTERNAL`](dropped-reply-is-internal.md)
 - [A new party that lost its disk early left a successor that listed and made no key](early-lost-disk-strands-successor.md)
@@ -175,6 +181,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [An export dealt a key under the group of a stranded import](export-takes-key-under-stranded-name.md)
 - [`backup export` said "that is all" on the word of parties that were all rolled back](export-trusts-rolled-back-quorum.md)
 - [`backup export` said "that is all" without a key, if its party had just been cut off or paused](export-vouches-on-stale-word.md)
+- [One failed create stopped a capped client making keys, for good](failed-create-blocks-capped-client.md)
+- [While one party's disk was full, failed creates filled the others' memory](failed-creates-outgrow-memory.md)
 - [Freezes that never happened used up the limit](failed-freezes-count-against-limit.md)
 - [Peers that had copied a stale restore undid a failed one](failed-restore-regains-word-from-peers.md)
 - [A caller 300 ms from the cluster got almost no signature if it listed two coordinators](far-caller-never-signs.md)
@@ -185,6 +193,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After one failed write, the file store said `never_signed`, and later signed the job](file-store-trusts-failed-sync.md)
 - [After a disk was replaced, `audit find` saw no gap](find-misses-gap-after-new-disks.md)
 - [`audit find` exited with 0 without the parties of an earlier epoch or a removed cell](find-passes-without-old-parties.md)
+- [After four disks were restored from snapshots, `audit find` left a signature out and exited with 0](find-silent-after-restored-snapshots.md)
 - [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](fips-only-blames-manifest.md)
 - [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](first-cell-not-zero-never-refills.md)
 - [A coordinator that signed IDs of another's stamps stopped signing once `names_memory` was full](foreign-stamps-bar-coordinator.md)
@@ -221,6 +230,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A dishonest coordinator's invalid result outlasted the shares of the real one](invalid-result-outlasts-shares.md)
 - [The job table's index depended on the C library's order of text](job-column-collation.md)
 - [`SignJob` gave a job two signatures after failover to a synchronous standby](job-commit-cancelled-before-standby.md)
+- [The file store's journal shut out a gateway that ran as another user](job-journal-locks-out-other-user.md)
 - [A job could be signed twice after a failover to an asynchronous standby](job-lost-by-asynchronous-failover.md)
 - [In a database that is not UTF8, two drivers gave one job two signatures](job-name-depends-on-driver.md)
 - [A 0.5.0 gateway signed the Go SDK's jobs anew at every try](job-signed-anew-by-older-gateway.md)
@@ -277,6 +287,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`policy init --lost` could take a version below the one in force](lost-policy-takes-lower-version.md)
 - [With the transcripts lost at all seven parties, nothing said so](lost-transcripts-no-alarm.md)
 - [A returned signature was lost when its stamp closed while one of its signers was out of reach](lost-without-any-restart.md)
+- [A broken signer could deny a signature while the other signers were out of reach](lying-signer-denies-signature.md)
 - [A lookup was told that a message is no longer kept, while a signer had it](message-dropped-while-a-member-has-it.md)
 - [`message_needed` is taken back when a late publication reaches open seats](message-needed-taken-back.md)
 - [Operators who differed on two groups stopped a client's listings](mixed-policies-block-sdk-listing.md)
@@ -288,6 +299,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [The old epoch's backup left out freezes made since the handover](old-backup-drops-successors-freezes.md)
 - [A coordinator's restart lost an old cell that was added after the successor's draft](old-cell-forgotten-on-restart.md)
 - [After step 5 of a succession, the revocation commands failed for the old epoch, which still signs](old-epoch-revocation-cannot-be-awaited.md)
+- [After a freeze in the successor, the old party's export failed for good](old-export-fails-after-later-freeze.md)
+- [After a succession that replaced a lost party, an old ID with a new key got a bare `retry`](old-id-gets-bare-retry-after-lost-party.md)
 - [An old epoch's ID with a successor's key got `outcome_unknown`, though it was signed or could be](old-id-with-successors-key-called-unknown.md)
 - [Retrying a batch of old IDs froze the coordinator for up to 24 s](old-ids-hang-coordinator.md)
 - [During a handover from two cells, a listing left out keys that the one before it had returned](old-listing-omits-late-key.md)
@@ -362,6 +375,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`succession check` allowed the retirement although the successor's second cell had never run](retire-check-ignores-new-second-cell.md)
 - [`succession check` allowed the retirement while the old epoch's second cell was signing](retire-check-ignores-other-cells.md)
 - [With a void key in the old epoch, `succession check` could never pass](retire-check-never-passes-with-void-keys.md)
+- [With a new party lost for good, `succession check` never passed after a restart](retire-check-never-passes-without-lost-party.md)
 - [`succession check` passed although no new party had a listed key](retire-check-passes-without-a-key.md)
 - [An unsigned ID got `retry` for as long as parties came and went](retry-never-ends-while-parties-come-and-go.md)
 - [A revocation in the old epoch, after the new policies were made, was not carried over](revocation-not-carried-over.md)
@@ -373,6 +387,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Two client processes that stored rival successors at once could hide one](rivals-stored-at-once.md)
 - [A coordinator that ran through a rollback called a key unknown, unless it had heard all four parties](rollback-doubt-needs-all-four-heard.md)
 - [Four parties that were rolled back to before a key called it unknown](rolled-back-quorum-calls-key-unknown.md)
+- [Restarts in turn beside an unfinished run stopped every group's listings](rolling-restart-stops-all-listings.md)
 - [Three parties that returned set off a rush of refill, which made calls late](rush-of-refill-after-restarts.md)
 - [During a succession, `--safe-to-restart` passed for an old party that was one of the last four](safe-to-restart-ignores-old-epoch.md)
 - [`--safe-to-restart` passed over an epoch that its coordinator does not serve](safe-to-restart-skips-unserved-epoch.md)
@@ -409,6 +424,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A `first-start` mark that kept coming back was taken without a word](stale-first-start-mark-unreported.md)
 - [Calls stayed late for a moment after one of the last four parties woke](stall-of-last-four-lingers.md)
 - [One party in a crash loop made the other six drop signatures that had just been returned](stamp-quota-loses-signatures.md)
+- [A standby that took over without being promoted signed lost jobs again](standby-at-same-port-signs-again.md)
 - [`sqlstore` read digits in a standby's name as the number of standbys](standby-name-read-as-count.md)
 - [A HAProxy that was short of CPU collapsed, and did not recover](starved-balancer-never-recovers.md)
 - [A drained party that was needed again could be stopped with shares in hand](starved-drain-leaves-doubt.md)

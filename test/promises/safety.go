@@ -62,15 +62,19 @@ func lookupsNeverSign(h *history, v *verdict) {
 }
 
 func freshCommitments(h *history, v *verdict) {
-	owner := map[string]*call{}
+	type use struct{ r, id string }
+	first, used := map[string]*call{}, map[use]bool{}
 	for _, c := range h.Calls {
 		if c.signed() && len(c.Signature) == ed25519.SignatureSize {
 			r := string(c.Signature[:32])
-			o := owner[r]
+			if first[r] == nil {
+				first[r] = c
+			}
+			o := first[r]
 			// Transit's calls for one key and message are one job.
-			repeat := o != nil && (o.ID == c.ID || o.Form.isTransit() && c.Form.isTransit() && o.subject() == c.subject())
-			v.require(o == nil || repeat && bytes.Equal(o.Signature, c.Signature), "%v has the R of %v", c, o)
-			owner[r] = c
+			repeat := used[use{r, c.ID}] || o.Form.isTransit() && c.Form.isTransit() && o.subject() == c.subject()
+			v.require(o == c || repeat && bytes.Equal(o.Signature, c.Signature), "%v has the R of %v", c, o)
+			used[use{r, c.ID}] = true
 		}
 	}
 }

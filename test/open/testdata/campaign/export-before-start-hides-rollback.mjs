@@ -1,6 +1,5 @@
-// docs/audit.md: `audit find` "exits with 1 if a signature may be missing ... two parties of a cell show nothing of the same time". All export, and their
-// hosts then take snapshots. A payout is signed. Its four signers are restored from the snapshots, one at a time; three parties keep their disks.
-// A search of every export should give the row, or fail. CONTROL=1 restarts the four on the disks that they have.
+// docs/audit.md: a rollback to after the last export shows "if a peer that noticed it has kept its own journal". As find-silent-after-restored-snapshots, but each restored party's
+// regular export runs before the party starts, as the supplied timer may. A search should give the row, or fail. CONTROL=1 leaves those exports out.
 const must = (...args) => { const r = cli(args); if (r.code) throw new Error(`${args.slice(0, 2).join(" ")}: ${r.out}`); return r; };
 await start("--coordinators", "1", "--pool", "5000");
 const all = c.parties.map((p) => `${dir}/exports/${p.name}`), status = async (p) => (await fetch(p.admin + "/status")).json();
@@ -13,8 +12,9 @@ const signers = [];
 for (const p of c.parties) if ((await status(p)).shares_total > p.shares) signers.push(p);
 for (const p of signers) {
   must("status", "--dev", home, "--safe-to-restart", "--wait", "1m"); await halt(p);
-  if (!process.env.CONTROL) { fs.rmSync(p.data_dir, { recursive: true }); fs.renameSync(`${p.data_dir}.snapshot`, p.data_dir); }
-  revive(p); if (!(await ready(p, 30))) throw new Error("a party does not come back");
+  fs.rmSync(p.data_dir, { recursive: true }); fs.renameSync(`${p.data_dir}.snapshot`, p.data_dir);
+  if (!process.env.CONTROL) must("audit", "export", "--config", p.config, "--dir", all[c.parties.indexOf(p)], "--regular");
+  revive(p); if (!(await ready(p, 30))) throw new Error("a party does not come back"); await sleep(1500);
 }
 await pay("later"); exportAll();
 const r = cli(["audit", "find", "--manifest", c.manifest, "--message", "pay meanwhile", ...all]), v = cli(["audit", "verify", "--manifest", c.manifest, ...all]);
