@@ -1,4 +1,4 @@
-// docs/jobs.md: after "a restored dump", jobs get `retry` "Always". The store is made by the earlier release (OLD), and dumped before the upgrade. The new release signs jobs.
+// docs/jobs.md: after "a restored dump", jobs get `retry` "Always". The store is as 0.6.0 makes it, and is dumped before the upgrade. The new release signs jobs.
 // The dump is restored while the gateway is stopped. CONTROL=1 takes the dump just after the upgrade.
 const pgBin = sh("ls -d /usr/lib/postgresql/*/bin | tail -1"), pgPort = PORT + 38, asUser = process.getuid() ? [] : ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"];
 fs.chmodSync(dir, 0o755); fs.mkdirSync(`${dir}/pg`); fs.chmodSync(`${dir}/pg`, 0o777);
@@ -17,7 +17,8 @@ async function judge(server, before = "") {
   finish(fault ? 1 : 0, `${fault ? "FAULT" : "held"}: ${before}the signed job got ${again.code ? `${again.code} (${again.message})` : again.signature === first ? "the same signature" : "ANOTHER SIGNATURE"}; the job that was ${cancel.outcome} got ${cancelled.code ?? "A SIGNATURE"}`);
 }
 let server = await postgres("d", "127.0.0.1");
-if (spawnSync(process.env.OLD ?? "/work/notes/oncesig-4d75b8c5", ["jobs", "init", "--postgres", address]).status !== 0) throw new Error("the earlier release made no store");
+if (spawnSync(BIN, ["jobs", "init", "--postgres", address]).status !== 0) throw new Error("no store was made");
+sql("UPDATE oncesig_gateway_jobs SET path = ''"); // as 0.6.0 leaves it
 const dump = () => sh(`${pgBin}/pg_dump -Fc -f dump '${address}'`);
 dump();
 await start("--coordinators", "1", "--pool", "3000", "--postgres", address);
