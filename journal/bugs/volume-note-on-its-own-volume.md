@@ -1,13 +1,13 @@
-# A `volume_note` on the data volume itself is accepted, and guards nothing
+# A `volume_note` on the data volume was accepted, and guarded nothing
 
-**Found by** a model tester.
+**Found by** a model tester. It was trying to break [the fix that brought that setting](unnoted-volume-passes-for-new.md). The party later started on the bare mount point.
 
-**Steps.** Mount a volume at `data_dir`, and set `volume_note` to a file in it. Start and stop the party. Unmount, and start it.
+**Cause.** A volume that the note lies on was left out of it. That is right only if the secret is on that volume too.
 
-**Result.** Neither the log nor `doctor` warns. The party becomes ready on the bare mount point, and writes there what the mount will hide.
+**Fix.** Otherwise the party does not start.
 
-**Cause.** `NoteVolume` (internal/host/disk/beneath.go) silently leaves out a volume that the note lies on. That was right while the note lay beside the secret, which was then away too.
+**Cost.** None.
 
-**Test.** `volume-note-on-its-own-volume.mjs`, for `test/open/run`.
+**Test.** `TestAPartyThatCannotRememberItsVolumeDoesNotStart` in `test/e2e`.
 
-State: open
+State: fixed

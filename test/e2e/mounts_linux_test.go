@@ -30,6 +30,9 @@ func TestAPartyThatCannotRememberItsVolumeDoesNotStart(t *testing.T) {
 	t.Cleanup(func() { _ = syscall.Unmount(n.DataDir, syscall.MNT_DETACH) })
 	var cfg config.Party
 	c.Must(config.Load(n.Config, &cfg))
+	cfg.VolumeNoteAt = filepath.Join(n.DataDir, "note")
+	c.Must(config.Save(n.Config, &cfg))
+	c.refusesToStart(n, "lies on that volume")
 	cfg.VolumeNoteAt = filepath.Join(notes, "note")
 	c.Must(config.Save(n.Config, &cfg))
 	c.refusesToStart(n, "set volume_note")

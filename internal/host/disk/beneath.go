@@ -42,6 +42,11 @@ func (d *Dir) NoteVolume(note string) error {
 	return list.write(mounts)
 }
 
+// GoesWith reports whether a file lies on a volume that [Dir.NoteVolume] has found beneath the directory.
+func (d *Dir) GoesWith(file string) bool {
+	return slices.ContainsFunc(d.mounts, func(m *heldMount) bool { return m.holds == "." && within(m.Dir, realName(file)) })
+}
+
 func (t table) inRAM(name string) bool {
 	device := t.place("/" + name).device
 	return slices.ContainsFunc(t, func(m *procfs.MountInfo) bool {
