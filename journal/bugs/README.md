@@ -41,7 +41,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A cold snapshot that starts at a new address signs lost jobs again](cold-snapshot-at-new-address-signs-again.md)
 - [`doctor` says ok for a PostgreSQL whose table's volume is full](doctor-passes-full-database.md)
 - [A dump that was taken before the upgrade passes for the store](dump-from-before-upgrade-signs-again.md)
-- [An export between a restore and the party's start makes `audit find` silent again](export-before-start-hides-rollback.md)
 - [One party 650 ms away leaves every cancel and lookup of an unsigned ID in doubt, for good](far-seat-leaves-every-cancel-in-doubt.md)
 - [The file store's journal still shuts out an owner that is not in the file's group](job-journal-locks-out-owner-outside-group.md)
 - [A lookup waits for a dead party that has no seat, for good, if another party is over 300 ms away](lookup-waits-for-party-without-seat.md)
@@ -50,7 +49,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A standby that a gateway has refused passes once PostgreSQL is restarted, and signs lost jobs again](refused-standby-passes-after-restart.md)
 - [A job store whose files are put back can sign its latest jobs again](restored-job-store-signs-again.md)
 - [Four connected parties of a third cell sign nothing, if one was down during two revisions](skipped-revision-stops-four-parties.md)
-- [A `volume_note` on the data volume itself is accepted, and guards nothing](volume-note-on-its-own-volume.md)
 
 ## Shown to have no fix
 
@@ -174,6 +172,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [The example workers gave two jobs one request ID](example-workers-share-an-id.md)
 - [The example workers used a stored value whose directory might not be synced](example-workers-trust-unsynced-link.md)
 - [Two exports at once left an index that lacked the newest key](export-at-once-forgets-index-entry.md)
+- [An export between a restore and the party's start made `audit find` silent again](export-before-start-hides-rollback.md)
 - [An export from a party that had not started since its restore left out the successor](export-drops-restored-successor.md)
 - [After a clash, an export to the usual directory forgot which key had the label](export-keeps-stale-rank.md)
 - [`backup export` passed in a first cell that was cut off, while the cluster had keys that the backup lacked](export-passes-in-cut-off-cell.md)
@@ -476,6 +475,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Vault's `LIST transit/keys` got 503 for ever on an idle gateway with 60,000 keys](vault-list-never-fits.md)
 - [`backup verify` passed against a cluster that had lost its keys](verify-passes-though-keys-are-lost.md)
 - [`oncesig verify --key ID` said `valid` for a signature by another key](verify-trusts-hex-label.md)
+- [A `volume_note` on the data volume was accepted, and guarded nothing](volume-note-on-its-own-volume.md)
 - [Many large calls for vouchers made signing late at other coordinators](vouchers-stall-signing.md)
 - [A successor that had lost its disks asked for a second handover, which gave its labels second keys](wiped-successor-told-to-hand-over-again.md)
 - [`keys create` brought in an import that all seven operators had withdrawn](withdrawn-import-gives-label-old-key.md)

@@ -1,13 +1,13 @@
-# An export between a restore and the party's start makes `audit find` silent again
+# An export between a restore and the party's start made `audit find` silent again
 
-**Found by** a model tester.
+**Found by** a model tester. It was trying to break [an earlier fix](find-silent-after-restored-snapshots.md).
 
-**Steps.** As in find-silent-after-restored-snapshots, but each of the four restored parties runs its regular export before it starts. The supplied timer does so every five minutes, whether or not the party runs.
+**Cause.** The lapse began at the last export before a peer noticed, which may be of the disk that was already restored.
 
-**Result.** No row, status 0, with four `rolled_back` alarms.
+**Fix.** It begins at the party's last surviving record. An export counts only if the journal went on without it, as when a disk is replaced by the manual.
 
-**Cause.** `trail.lapses` (internal/ops/audit/uncovered.go) begins the lapse at the last export before the peer *noticed*. That export is of the disk that was already restored, so each lapse is a second long, and none overlap.
+**Cost.** None.
 
-**Test.** `export-before-start-hides-rollback.mjs`, for `test/open/run`.
+**Test.** `TestASearchFailsAfterTwoDisksGoBackToAfterTheirLastExports` in `test/e2e`.
 
-State: open
+State: fixed

@@ -103,10 +103,12 @@ func TestASearchFailsAfterTwoDisksGoBackToAfterTheirLastExports(t *testing.T) {
 		return nil
 	})
 	c.signsWith(1, 2, 5, 6) // which have then had a beat with that length
-	for i, n := range restored {
-		c.Restore(n, old[i])
-	}
-	c.Start(restored...)
+	c.Restore(restored[0], old[0])
+	c.Start(restored[0])
+	c.AwaitReady(restored[0])
+	c.Restore(restored[1], old[1])
+	exports = append(exports, c.exportAll()...) // as the timer may, before the party has started
+	c.Start(restored[1])
 	c.Await(func() error {
 		out, err := c.Run(slices.Concat([]string{"audit", "find", "--manifest", c.ManifestPath()}, exports, c.exportAll())...)
 		if err == nil || !strings.Contains(out, "uncovered: cell 0 party 1: neither its exports nor party 2's") {

@@ -20,28 +20,34 @@ type span struct {
 // spanner gathers an export's groups into spans.
 type spanner struct {
 	spans     []span
-	starts    []int64 // the times at which a span or a run of the party begins
-	run       ident.Incarnation
+	starts    []int64  // the times at which a span or a run of the party begins
+	ends      []runEnd // of the same stretches
 	rollbacks []rollback
 }
 
 // rollback is a party's word that a peer had lost the end of its journal by some time.
 type rollback struct {
-	party ident.Party
-	at    int64
+	ident.Peer
+	at int64
+}
+
+type runEnd struct {
+	run ident.Incarnation
+	at  int64
 }
 
 func (s *spanner) add(g *journal.Group, hash ident.Digest) {
 	for i := range g.Events {
-		if party, is := g.Events[i].RolledBack(); is {
-			s.rollbacks = append(s.rollbacks, rollback{party, g.UnixMS})
+		if peer, is := g.Events[i].RolledBack(); is {
+			s.rollbacks = append(s.rollbacks, rollback{peer, g.UnixMS})
 		}
 	}
 	n := len(s.spans) - 1
 	follows := n >= 0 && s.spans[n].last+1 == g.Number && g.Previous == s.spans[n].hash
-	if !follows || g.Run != s.run {
-		s.starts, s.run = append(s.starts, g.UnixMS), g.Run
+	if !follows || g.Run != s.ends[len(s.ends)-1].run {
+		s.starts, s.ends = append(s.starts, g.UnixMS), append(s.ends, runEnd{run: g.Run})
 	}
+	s.ends[len(s.ends)-1].at = g.UnixMS
 	if follows {
 		s.spans[n].last++
 		s.spans[n].beforeLast, s.spans[n].hash = g.Previous, hash

@@ -17,6 +17,7 @@ type trail struct {
 	exported  []int64                 // the times of its exports
 	rollbacks []rollback              // of its peers
 	starts    []int64                 // of its spans, and of the party's runs in them
+	ends      []runEnd                // likewise
 	unmet     map[ident.Digest]uint64 // the groups that spans follow, by hash, until they are met
 	tips      map[ident.Digest]tip    // the groups on which exports end, until one that follows is met
 }
@@ -42,6 +43,7 @@ func (ts trails) add(h header, covered *spanner) {
 	t.rollbacks = append(t.rollbacks, covered.rollbacks...)
 	t.spans = append(t.spans, covered.spans...)
 	t.starts = append(t.starts, covered.starts...)
+	t.ends = append(t.ends, covered.ends...)
 	var last span // stays zero for a journal that is empty
 	for _, last = range covered.spans {
 		if last.first > 0 {

@@ -30,8 +30,8 @@ type lapse struct {
 	period
 }
 
-// lapses is given the period in which the cell's exports were made, and the times at which peers found it rolled back.
-func (t *trail) lapses(cell period, rolledBack []int64) (all []period) {
+// lapses is given the period in which the cell's exports were made, and its peers' word that it was rolled back.
+func (t *trail) lapses(cell period, rolledBack []rollback) (all []period) {
 	slack := staleAfter.Milliseconds()
 	if len(t.spans) > 0 && t.spans[0].first > 0 && t.starts[0]-cell.from > slack {
 		all = append(all, period{cell.from, t.starts[0]})
@@ -43,28 +43,40 @@ func (t *trail) lapses(cell period, rolledBack []int64) (all []period) {
 			all = append(all, period{x.exported, cell.until})
 		}
 	}
-	for _, at := range rolledBack {
-		lost := period{until: at}
-		if i, _ := slices.BinarySearch(t.exported, at); i > 0 {
-			lost.from = t.exported[i-1]
-		}
-		all = append(all, lost)
+	for _, r := range rolledBack {
+		all = append(all, period{t.knownUntil(r), r.at})
 	}
 	// Of several with one start, the longest has the rest.
 	slices.SortFunc(all, func(a, b period) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(b.until, a.until)) })
 	return slices.CompactFunc(all, func(a, b period) bool { return a.from == b.from })
 }
 
+// knownUntil is how far the journal that a rollback ended is shown. An export counts only
+// if the journal went on without it, since any other may be of a disk that was already restored.
+func (t *trail) knownUntil(r rollback) (known int64) {
+	for _, end := range t.ends {
+		if end.run != r.Incarnation && end.at < r.at {
+			known = max(known, end.at)
+		}
+	}
+	for _, x := range t.tips {
+		if x.exported < r.at && len(t.starts) > 0 && x.exported < t.starts[len(t.starts)-1] {
+			known = max(known, x.exported)
+		}
+	}
+	return known
+}
+
 // addUncovered looks for two lapses at once, since a claim is sure to be in only two journals (rule 10).
 func (ts trails) addUncovered(missing *notes, asked period, absent []member) {
-	cells, rolledBack := map[ident.Cell]period{}, map[member][]int64{}
+	cells, rolledBack := map[ident.Cell]period{}, map[member][]rollback{}
 	for who, t := range ts {
 		own := period{t.exported[0], t.exported[len(t.exported)-1]}
 		p := cmp.Or(cells[who.cell], own)
 		cells[who.cell] = period{min(p.from, own.from), max(p.until, own.until)}
 		for _, r := range t.rollbacks {
-			peer := member{who.cell, r.party}
-			rolledBack[peer] = append(rolledBack[peer], r.at)
+			peer := member{who.cell, r.Party}
+			rolledBack[peer] = append(rolledBack[peer], r)
 		}
 	}
 	var lapses []lapse

@@ -48,9 +48,11 @@ func RollbackOf(peer ident.Peer) Event {
 	return e
 }
 
-// RolledBack is the party that a [Rollback] names.
-func (e *Event) RolledBack() (p ident.Party, is bool) {
-	return ident.Party(e.ID[0]), e.Kind == Rollback
+// RolledBack is the run that a [Rollback] names.
+func (e *Event) RolledBack() (peer ident.Peer, is bool) {
+	peer.Party = ident.Party(e.ID[0])
+	copy(peer.Incarnation[:], e.ID[1:])
+	return peer, e.Kind == Rollback
 }
 
 // Key is a key that an event concerns, or with a path its child.
