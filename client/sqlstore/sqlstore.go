@@ -71,10 +71,12 @@ ON CONFLICT (job) DO UPDATE SET
 COMMIT;
 BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '5s'; SAVEPOINT reading`
 
-// guard keeps a durable.Mark in the row with an empty job.
+var mark = durable.Mark{Table: "oncesig_jobs", Column: "request_id", Type: "text", Row: "job = ''"}
+
+// guard keeps the mark in the row with an empty job.
 var guard = `INSERT INTO oncesig_jobs (job, digest, request_id, signature) SELECT '', '', '', ''
 WHERE NOT EXISTS (SELECT FROM oncesig_jobs WHERE job = '') ON CONFLICT DO NOTHING;` +
-	durable.Mark{Table: "oncesig_jobs", Column: "request_id", Type: "text", Row: "job = ''"}.Guard("false",
+	mark.Guard("false",
 		"oncesig_jobs was restored, or its standby promoted, and it may lack the latest jobs; go back to the server that has them, "+
 			"or stop whatever could send the lost jobs again, and call sqlstore's AcceptLoss")
 
@@ -105,7 +107,13 @@ func New(db *sql.DB) *Store { return &Store{db} }
 func (s *Store) Swap(ctx context.Context, job string, was client.RequestID, next client.JobState) (client.JobState, error) {
 	state, err := s.swap(ctx, job, was, next)
 	var coded interface{ SQLState() string }
-	if !errors.As(err, &coded) || coded.SQLState() != undefinedColumn {
+	if errors.As(err, &coded) && coded.SQLState() == durable.Lost {
+		_, failed := inSession(ctx, s.db, func(ctx context.Context, conn *sql.Conn) (sql.Result, error) {
+			return conn.ExecContext(ctx, durable.Begin+mark.Remember("false"))
+		})
+		return state, errors.Join(err, failed)
+	}
+	if coded == nil || coded.SQLState() != undefinedColumn {
 		return state, err
 	}
 	migrate := func(ctx context.Context, conn *sql.Conn) (sql.Result, error) { return conn.ExecContext(ctx, Schema) }

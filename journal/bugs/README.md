@@ -46,7 +46,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A lookup waits for a dead party that has no seat, for good, if another party is over 300 ms away](lookup-waits-for-party-without-seat.md)
 - [After one seat missed a cancel, the ID never gets `cancelled`, and its sender is told to sign it under a new ID](missed-cancel-tells-caller-to-sign-anew.md)
 - [One operator's policy ends `never_signed`, `not_found` and `cancelled` for good, with all seven parties up](one-operators-policy-ends-never-signed.md)
-- [A standby that a gateway has refused passes once PostgreSQL is restarted, and signs lost jobs again](refused-standby-passes-after-restart.md)
 - [A job store whose files are put back can sign its latest jobs again](restored-job-store-signs-again.md)
 - [Four connected parties of a third cell sign nothing, if one was down during two revisions](skipped-revision-stops-four-parties.md)
 
@@ -331,6 +330,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A repeated `keys export receive` signed a receipt for shares that were not on disk](receipt-for-unsynced-shares.md)
 - [A party with the least `memory` outgrew it on a sound disk](recent-ring-outgrows-memory.md)
 - [Refusals that reached no cell were not counted, so no alert fired for them](refusals-not-counted-no-page.md)
+- [A standby that a gateway had refused passed once PostgreSQL was restarted](refused-standby-passes-after-restart.md)
 - [The gate's build of a release failed now and then](release-lacks-a-module.md)
 - [Across a cut, IDs that a relisted cell had just signed got `outcome_unknown`](relisted-cell-id-called-unknown.md)
 - [A cell that was listed again signed with keys frozen in its absence](relisted-cell-signs-with-frozen-key.md)

@@ -1,13 +1,13 @@
-# A standby that a gateway has refused passes once PostgreSQL is restarted, and signs lost jobs again
+# A standby that a gateway had refused passed once PostgreSQL was restarted
 
-**Found by** a model tester.
+**Found by** a model tester. It was trying to break [an earlier fix](standby-at-same-port-signs-again.md). After the restart a signed job got a second signature, and a cancelled one was signed.
 
-**Steps.** A lagging asynchronous standby starts at another address without `standby.signal`. The gateway is restarted with that address, and refuses a job, naming `accept-loss`. Restart PostgreSQL cleanly. Send the jobs again.
+**Cause.** The evidence was that the server had come up through recovery, which a clean restart clears. The refusal was stored nowhere.
 
-**Result.** Another signature for the signed job, and a signature for the `never_signed` one.
+**Fix.** A gateway or `sqlstore` that is refused spoils the mark, so the refusal lasts until the loss is accepted.
 
-**Cause.** The refusal is stored nowhere. `Guard` (internal/caller/job/durable) rests on `pg_last_wal_replay_lsn()`, which a clean restart clears. `postgres.run` writes `path = 'lost'` only if `p.furthest().undone()`, which is never so for a gateway that has just started. By reading, `sqlstore` never stores it either.
+**Cost.** A crashed server that was reached at a new address needs that too, even if it then returns to its old one.
 
-**Test.** `refused-standby-passes-after-restart.mjs`, for `test/open/run`.
+**Test.** `TestOnlyAServerThatRecoversAtANewAddressIsDoubted` in `test/interop`, for a gateway. No test restarts the server under `sqlstore`.
 
-State: open
+State: fixed

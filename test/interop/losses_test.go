@@ -100,6 +100,9 @@ func TestOnlyAServerThatRecoversAtANewAddressIsDoubted(t *testing.T) {
 	s.want("1:", "ours", offer("new", "", "1", ""))
 	s = start("standby", "127.0.0.3")
 	s.refuses("a standby that was not promoted", "jobs accept-loss")
+	d.must(d.command(d.bin+"/pg_ctl", "stop", "-D", "standby").Run())
+	s = start("standby", "127.0.0.3")
+	s.refuses("that standby after a clean restart", "jobs accept-loss")
 	d.must(store.AcceptLoss(t.Context(), s.cfg))
 	s.want("1:", "ours", offer("kept", "", "2", ""))
 }

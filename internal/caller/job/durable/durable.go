@@ -53,6 +53,16 @@ const Lost = "OS001"
 // Guard is a statement that fails with a message unless this is such a server, or if the row meets the condition
 // doubt. It leaves the refusal to Settings if that has one. It keeps the mark up to date, and sets an empty one.
 func (m Mark) Guard(doubt, message string) string {
+	return m.judge(doubt, `RAISE USING ERRCODE = '`+Lost+`', MESSAGE = '`+strings.ReplaceAll(message, "'", "''")+`';`)
+}
+
+// Remember ends a new transaction, to be sent when a guard has failed. It spoils the mark, since the evidence may not
+// outlast a restart of the server or of this process. It judges anew, since it may reach another server.
+func (m Mark) Remember(doubt string) string {
+	return m.judge(doubt, `UPDATE `+m.Table+` SET `+m.Column+` = 'lost' WHERE `+m.Row+` AND `+m.Column+` = mark.stored AND mark.stored <> 'lost'; RETURN;`) + `COMMIT`
+}
+
+func (m Mark) judge(doubt, ifLost string) string {
 	return `DO $$ DECLARE
 	mark record;
 BEGIN
@@ -64,7 +74,7 @@ BEGIN
 	IF NOT FOUND OR mark.present AND mark.same_run AND mark.known AND NOT mark.doubted THEN RETURN; END IF;
 	IF mark.doubted OR NOT (mark.stored = '' OR mark.replicated OR mark.alone AND (mark.same_run OR mark.known OR pg_last_wal_replay_lsn() IS NULL)) THEN
 		IF (` + Settings(m.Table) + `) <> (true, true) THEN RETURN; END IF;
-		RAISE USING ERRCODE = '` + Lost + `', MESSAGE = '` + strings.ReplaceAll(message, "'", "''") + `';
+		` + ifLost + `
 	END IF;
 	UPDATE ` + m.Table + ` SET ` + m.Column + ` = '' WHERE ` + m.Row + ` AND ` + m.Column + ` = mark.stored;
 	IF NOT FOUND THEN RETURN; END IF;

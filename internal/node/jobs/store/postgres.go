@@ -237,8 +237,8 @@ func (p *postgres) run(ctx context.Context, q *query) ([]selected, error) {
 		switch refused.Code {
 		case undefinedTable:
 			return nil, ErrForeign
-		case durable.Lost: // which only this process may have the means to see, and only for a while
-			_, err := p.send(ctx, begin+`UPDATE `+table+` SET path = 'lost' WHERE `+markOf(p.id).Row+` AND `+p.furthest().undone()+`; COMMIT`)
+		case durable.Lost:
+			_, err := p.send(ctx, begin+markOf(p.id).Remember(p.furthest().undone()))
 			return nil, errors.Join(ErrLost, err)
 		}
 	}
