@@ -59,8 +59,8 @@ func (k *Keeper) passedOver() error {
 
 // stayed reports whether every revision after k.listed, up to m, is known to list the party's cell.
 func (k *Keeper) stayed(m *manifest.Manifest) bool {
-	since, _ := m.KeyCell(k.cfg.Self.Cell)
-	return m.Cell(k.cfg.Self.Cell) != nil && cmp.Or(since, m.Revision) <= k.listed+1
+	since, is := m.ListedSince(k.cfg.Self.Cell)
+	return is && since <= k.listed+1
 }
 
 // vouchedFor reports whether the party has the log of a twin that missed nothing up to a revision, or those of t such peers.

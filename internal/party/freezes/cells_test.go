@@ -51,7 +51,7 @@ func (c *cell) startFour(number ident.Cell, before ...*node) (four []*node) {
 }
 
 func TestACellThatWasUnlistedWaitsForOneThatStayed(t *testing.T) {
-	for _, cells := range [][]ident.Cell{{1}, {1, 2}} { // the manifest dates only the two lowest
+	for _, cells := range [][]ident.Cell{{1}, {1, 2}} { // the second cell, and a third
 		c := newCell(t)
 		stayed, number := c.nodes, cells[len(cells)-1]
 		c.revise(cells...)
@@ -129,5 +129,20 @@ func TestARemovedCellHasEachFreezeOrSignsNothing(t *testing.T) {
 	c.nodes = all
 	if c.gossip(); !n.CaughtUp() || !n.stops(2) {
 		t.Error("it has not caught up")
+	}
+}
+
+func TestFourPartiesThatSkippedRevisionsNeedNoOtherCell(t *testing.T) {
+	for _, last := range [][]ident.Cell{{1, 2}, {2}} { // cell 2 stays third, or becomes second
+		c := newCell(t)
+		c.revise(1, 2)
+		c.nodes = c.startFour(2)
+		c.gossip()
+		c.revise(1, 2)
+		c.revise(last...)
+		c.nodes = c.startFour(2, c.nodes...)
+		if c.gossip(); !c.nodes[0].CaughtUp() {
+			t.Errorf("with cells 0 and %v: %v", last, c.nodes[0].Hindrance())
+		}
 	}
 }

@@ -49,6 +49,7 @@ type cellText struct {
 	Number    ident.Cell `toml:"number"`
 	Addresses []string   `toml:"addresses,multiline"`
 	Since     uint64     `toml:"keys_since,omitempty"`
+	Listed    uint64     `toml:"listed_since,omitempty"`
 }
 
 type partyText struct {

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
@@ -56,13 +57,47 @@ func (m *Manifest) backdates(earlier *Manifest) bool {
 	})
 }
 
-// appendKeyCells adds nothing to the digest of a manifest that dates no cell.
-func (m *Manifest) appendKeyCells(out *codec.Codec) {
+// ListedSince is the revision since which a cell is known to have been listed without a break, if it is listed.
+func (m *Manifest) ListedSince(number ident.Cell) (since uint64, is bool) {
+	cell := m.Cell(number)
+	if cell == nil {
+		return 0, false
+	}
+	keysSince, _ := m.KeyCell(number)
+	return cmp.Or(cell.Listed, keysSince, m.Revision), true
+}
+
+// dateListings sets Listed once Since is set. It leaves out what ListedSince can infer.
+func (m *Manifest) dateListings(before *Manifest) {
 	for i := range m.Cells {
-		if cell := &m.Cells[i]; cell.Since != 0 {
-			out.Fixed([]byte("keys since"))
-			codec.Uint(out, &cell.Number)
-			codec.Uint(out, &cell.Since)
+		cell := &m.Cells[i]
+		cell.Listed = 0
+		inferred, _ := m.ListedSince(cell.Number)
+		if since, was := before.ListedSince(cell.Number); was && since < inferred {
+			cell.Listed = since
 		}
+	}
+}
+
+// backdatesListing reports whether m would hide an absence of a cell, in which it may have missed freezes.
+func (m *Manifest) backdatesListing(earlier *Manifest) bool {
+	return slices.ContainsFunc(m.Cells, func(c Cell) bool {
+		before, was := earlier.ListedSince(c.Number)
+		return c.Listed != 0 && c.Listed <= earlier.Revision && (!was || c.Listed < before)
+	})
+}
+
+// appendDates adds nothing to the digest of a manifest that dates no cell.
+func (m *Manifest) appendDates(out *codec.Codec) {
+	for _, cell := range m.Cells {
+		date := func(name string, revision uint64) {
+			if revision != 0 {
+				out.Fixed([]byte(name))
+				codec.Uint(out, &cell.Number)
+				codec.Uint(out, &revision)
+			}
+		}
+		date("keys since", cell.Since)
+		date("listed since", cell.Listed)
 	}
 }

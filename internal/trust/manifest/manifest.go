@@ -46,6 +46,7 @@ type Cell struct {
 	Number    ident.Cell
 	Addresses []string // host:port of party p at index p-1
 	Since     uint64   // set by Revise; see [Manifest.KeyCell]
+	Listed    uint64   // set by Revise; see [Manifest.ListedSince]
 }
 
 // Contents is what the operators sign. In a [Manifest] each list is in rising
@@ -142,6 +143,7 @@ func (m *Manifest) Revise(edit func(*Contents)) (*Manifest, error) {
 	}
 	next.consents, next.takers = m.consents, m.takers
 	next.dateKeyCells(m)
+	next.dateListings(m)
 	return next, nil
 }
 
@@ -175,6 +177,8 @@ func (m *Manifest) Revises(earlier *Manifest) error {
 		why = "neither of its lowest two cells has every key yet; add one cell, wait until status shows its keys, and then add the next"
 	case m.backdates(earlier):
 		why = fmt.Sprintf("it says that a cell has had every key for longer than revision %d shows", earlier.Revision)
+	case m.backdatesListing(earlier):
+		why = fmt.Sprintf("it says that a cell has been listed for longer than revision %d shows", earlier.Revision)
 	default:
 		return nil
 	}
@@ -223,7 +227,7 @@ func (m *Manifest) Digest() ident.Digest {
 			out.Fixed(earlier[:])
 			out.Bool(&m.Retired)
 		}
-		m.appendKeyCells(out)
+		m.appendDates(out)
 		if len(m.Removed) > 0 || m.Ending != "" { // revisions that have neither keep their digests
 			out.Fixed([]byte("removed"))
 			codec.List(out, &m.Removed, len(m.Removed), func(card *ident.Digest, out *codec.Codec) { out.Fixed(card[:]) })
