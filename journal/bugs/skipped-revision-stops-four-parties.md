@@ -1,13 +1,17 @@
-# Four connected parties of a third cell sign nothing, if one was down during two revisions
+# Four parties of a third cell signed nothing after one had skipped a revision
 
 **Found by** a model tester.
 
-**Steps.** Three cells. None is ever removed, and no key is frozen. Stop party 1 of cell 2. Install two revisions that each add a coordinator. Kill cells 0 and 1, and parties 5 to 7 of cell 2. Start party 1 on its own disk.
+**How it showed.** Of three cells, none was ever removed. A party of the third was down during two revisions, and came back when only three of its peers were up. Every request got `retry`.
 
-**Result.** `retry`, "too few parties are ready to sign", for all of 20 s. Party 1's /readyz: "keys may have been frozen while its cell was not listed; start a cell that stayed".
+**Cause.** The [fix for a cell that is listed again](relisted-cell-signs-with-frozen-key.md). The manifest dated only the two lowest cells, so the party could not tell that its own had stayed, and waited for a twin or four other peers. So did a party whose cell had become one of the two lowest meanwhile.
 
-**Cause.** Internal/party/freezes/cells.go. The manifest dates only the two lowest cells, so `stayed` is false after a skipped revision. `vouchedFor` then wants a twin or four *other* peers, which makes five parties. By reading, an old disk from two revisions back does the same; and if four or more parties skipped, even all seven cannot sign without a twin.
+**Fix.** A revision says since when each cell has been listed without a break: `listed_since`, left out where the rest of the manifest shows it. The operators sign it, and `manifest sign` refuses a date that an earlier revision contradicts. So a party needs no witness. Counting the party among its own witnesses would have mended only the case in which one had skipped.
 
-**Test.** `skipped-revision-stops-four-parties.mjs`, for `test/open/run`.
+**Cost.** Programs of 0.6.0 refuse a manifest that has the field.
 
-State: open
+One case cannot be told from a relisting. Let R be the last revision that 0.6.0 or an earlier release drafted. A party last saw revision R-2 or an older one, and R does not date its cell back to the revision after that: it is a third or later cell, became one of the two lowest later, or was added by a release that kept no dates. Nothing signed then says that the cell stayed, so the party still waits for a twin or four other peers. Having every party hold the current revision before the upgrade avoids it, unless an older disk is put back.
+
+**Test.** `TestFourPartiesThatSkippedRevisionsNeedNoOtherCell` in `internal/party/freezes`, and `TestEveryCellIsDatedFromItsLastListing` in `internal/trust/manifest`.
+
+State: fixed
