@@ -47,7 +47,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After one seat missed a cancel, the ID never gets `cancelled`, and its sender is told to sign it under a new ID](missed-cancel-tells-caller-to-sign-anew.md)
 - [One operator's policy ends `never_signed`, `not_found` and `cancelled` for good, with all seven parties up](one-operators-policy-ends-never-signed.md)
 - [A job store whose files are put back can sign its latest jobs again](restored-job-store-signs-again.md)
-- [Four connected parties of a third cell sign nothing, if one was down during two revisions](skipped-revision-stops-four-parties.md)
 
 ## Shown to have no fix
 
@@ -412,6 +411,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A request for an ID that was signed and then cancelled got `cancelled`](signed-id-called-cancelled.md)
 - [With `lib/pq`, `SignJob` ignored its deadline while PostgreSQL was silent](signjob-hangs-on-silent-database.md)
 - [Damage deep in a file of results went unnoticed until a caller needed it](silent-damage-uses-up-copies.md)
+- [Four parties of a third cell signed nothing after one had skipped a revision](skipped-revision-stops-four-parties.md)
 - [An export that the quota outran was reported as `rolled-back`](slow-export-looks-rolled-back.md)
 - [During a succession, a slow read of a key gave a signed ID `outcome_unknown`](slow-key-read-gives-outcome-unknown.md)
 - [The Solana approver could not start on a ledger of over 512 MB](solana-ledger-too-large-to-load.md)
