@@ -75,6 +75,7 @@ type Request struct {
 	early      bool // it came before its coordinator had met the parties
 	foreign    bool // another coordinator opened its stamp
 	contested  bool // it has met another ballot
+	awaitsFar  bool // its answer takes the word of a distant party
 	asked      bool // it has had its first question
 	askedAgain bool // after replies that may have been stale
 	disputes   bool // a party has stored an invalid result for it
@@ -121,7 +122,7 @@ func (r *Request) Age(now time.Duration) time.Duration { return now - r.arrivedA
 // Deadline is the age at which it is refused (rule 15).
 func (r *Request) Deadline() time.Duration {
 	switch {
-	case r.contested:
+	case r.contested || r.awaitsFar:
 		return timing.ContestedDeadline
 	case r.signed():
 		return timing.SignedDeadline

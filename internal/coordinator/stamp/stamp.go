@@ -128,6 +128,14 @@ func (b *Book) Of(id ident.PanelID) *Stamp {
 	return s
 }
 
+// Seats is the parties that were given seats in a stamp, or every party if that is not known.
+func (b *Book) Seats(id ident.PanelID) ident.PartySet {
+	if s := b.find(id); s != nil && s.Described() {
+		return s.Parties()
+	}
+	return b.Cluster.Everyone()
+}
+
 // makeRoom forgets the older half of the stamps that nobody has described. Any client can make those up,
 // and must not shut out the stamps of other coordinators (rule 33).
 func (b *Book) makeRoom() bool {

@@ -131,3 +131,26 @@ func TestOneLiarCannotCallAnOutcomeUnknownWhileAHolderIsAway(t *testing.T) {
 		w.mustDoubtEveryCall(c1, r, set(7))
 	})
 }
+
+func TestALookupAwaitsNoPartyWithoutASeat(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		w.kill(w.first(7))
+		for far := w.first(6); far.lag < 175*ms; w.run(300 * ms) {
+			far.lag += 25 * ms
+		}
+		w.run(31 * time.Second) // so that the stamp for new IDs has no seat at party 7
+		w.mustRefuse(c1, lookupOf(w.fresh(c1)), service.NotFound)
+	})
+}
+
+func TestAFarSeatIsHeard(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		r := w.fresh(c1)
+		for far := w.first(7); far.lag < 325*ms; w.run(300 * ms) {
+			far.lag += 25 * ms
+		}
+		w.run(3 * time.Second)
+		w.mustRefuse(c1, lookupOf(r), service.NotFound)
+		w.mustRefuse(c1, cancelOf(r), service.NeverSigned)
+	})
+}
