@@ -1,13 +1,15 @@
-# One party 650 ms away leaves every cancel and lookup of an unsigned ID in doubt, for good
+# One party 650 ms away left every cancel and lookup of an unsigned ID in doubt
 
-**Found by** a model tester.
+**Found by** a model tester, trying to break [the fix for a lying signer](lying-signer-denies-signature.md).
 
-**Steps.** All seven parties are up. A relay puts party 7 650 ms from the coordinator. For 35 s, look up, cancel twice and send IDs of the newest stamp that nobody had sent.
+**How it showed.** All seven parties are up, and one is 650 ms from the coordinator. Cancels and lookups of unsent IDs were in doubt about it, however often they were repeated.
 
-**Result.** All get `retry`, `in_doubt`, unheard {7}, repeats included. Signing works, and the link is alive.
+**Cause.** A party up to 700 ms away is seated, and those answers take every seat's word. But their deadline was 600 ms.
 
-**Cause.** `panels.Opener.wait` seats a party up to `LongestTrip` (700 ms) away in every stamp. Its word is now needed, but `Request.Deadline` is 600 ms for a cancel or lookup, and a repeat begins anew.
+**Fix.** A call whose answer awaits a punctual party over 300 ms away has the deadline of a contested one, a little over 700 ms. What an answer takes is unchanged.
 
-**Test.** `far-seat-leaves-every-cancel-in-doubt.mjs`, for `test/open/run`.
+**Cost.** If that party does not reply, the refusal comes up to 150 ms later, still within a second.
 
-State: open
+**Test.** `TestAFarSeatIsHeard` in `internal/testing/sim`.
+
+State: fixed

@@ -1,13 +1,15 @@
-# A lookup waits for a dead party that has no seat, for good, if another party is over 300 ms away
+# A lookup waited for a dead party that had no seat, if another party was over 300 ms away
 
-**Found by** a model tester.
+**Found by** a model tester, trying to break [the fix for a lying signer](lying-signer-denies-signature.md).
 
-**Steps.** Kill party 7. Restart the coordinator with party 6 behind a relay of 320 ms. For 35 s, look up IDs of the newest stamp, which has no seat at party 7.
+**How it showed.** Party 7 is down, and party 6 is 320 ms away. Every lookup of an unsent ID was in doubt about party 7, though its stamp had no seat there. A cancel of the same ID gave `never_signed`.
 
-**Result.** Every lookup gets `retry`, `in_doubt`, unheard {7}. A cancel of the very same ID gives `never_signed`.
+**Cause.** A lookup took every party for a seat until its second round of questions, and with a distant party there was no time for one.
 
-**Cause.** A lookup begins with `r.Stamp == nil`, so `caseOf` (call/answers.go) takes all seven for seats. Only `worthAskingAgain` attaches the stamp, and it gives up once `age > Deadline/2`, which the first round's wait for party 6 always passes. It does so even for the coordinator's own current stamp. By reading, every such lookup at a short distance costs a second round.
+**Fix.** The ruling uses the seats of any stamp that the coordinator knows. It asks for an unknown stamp's seats however late it is, so that a repeat gains.
 
-**Test.** `lookup-waits-for-party-without-seat.mjs`, for `test/open/run`.
+**Cost.** None. At such a distance, lookups in a stamp that the coordinator has not met are still in doubt until a party has described it.
 
-State: open
+**Test.** `TestALookupAwaitsNoPartyWithoutASeat` in `internal/testing/sim`.
+
+State: fixed
