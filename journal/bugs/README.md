@@ -41,12 +41,11 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A cold snapshot that starts at a new address signs lost jobs again](cold-snapshot-at-new-address-signs-again.md)
 - [`doctor` says ok for a PostgreSQL whose table's volume is full](doctor-passes-full-database.md)
 - [A dump that was taken before the upgrade passes for the store](dump-from-before-upgrade-signs-again.md)
-- [One party 650 ms away leaves every cancel and lookup of an unsigned ID in doubt, for good](far-seat-leaves-every-cancel-in-doubt.md)
 - [The file store's journal still shuts out an owner that is not in the file's group](job-journal-locks-out-owner-outside-group.md)
-- [A lookup waits for a dead party that has no seat, for good, if another party is over 300 ms away](lookup-waits-for-party-without-seat.md)
 - [After one seat missed a cancel, the ID never gets `cancelled`, and its sender is told to sign it under a new ID](missed-cancel-tells-caller-to-sign-anew.md)
 - [One operator's policy ends `never_signed`, `not_found` and `cancelled` for good, with all seven parties up](one-operators-policy-ends-never-signed.md)
 - [A job store whose files are put back can sign its latest jobs again](restored-job-store-signs-again.md)
+- [After a crash of PostgreSQL, `doctor` at another of its addresses stops all jobs](doctor-spoils-sound-job-store.md)
 
 ## Shown to have no fix
 
@@ -187,6 +186,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Seven distant coordinators that were all flooded shared a cell unevenly](far-floods-share-unevenly.md)
 - [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](far-party-blocks-final-answer.md)
 - [A party over 400 ms away never got a seat, though the manual allows 700 ms](far-party-never-seated.md)
+- [One party 650 ms away left every cancel and lookup of an unsigned ID in doubt](far-seat-leaves-every-cancel-in-doubt.md)
 - [After one failed write, the file store said `never_signed`, and later signed the job](file-store-trusts-failed-sync.md)
 - [After a disk was replaced, `audit find` saw no gap](find-misses-gap-after-new-disks.md)
 - [`audit find` exited with 0 without the parties of an earlier epoch or a removed cell](find-passes-without-old-parties.md)
@@ -274,6 +274,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One client's lookups stopped all signing at a coordinator](lookup-flood-shuts-others-out.md)
 - [A lookup of an ID in doubt gets `retry` until its stamp closes](lookup-in-doubt-never-ends.md)
 - [A lookup by ID that races the signature gets `message_needed`](lookup-races-publication.md)
+- [A lookup waited for a dead party that had no seat, if another party was over 300 ms away](lookup-waits-for-party-without-seat.md)
 - [Lookups of old results could take every thread for disk work, ahead of the journal](lookups-take-every-disk-thread.md)
 - [Calls were late when links began to lose many packets](lossy-udp-makes-calls-late.md)
 - [A few lost batches made over one call in a hundred late](lost-batches-make-calls-late.md)
@@ -293,6 +294,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A coordinator that lacked a new cell said `outcome_unknown` of its signed IDs](new-cell-id-outcome-unknown.md)
 - [A coordinator that only the successor lists answered old IDs with `outcome_unknown`](new-coordinator-old-ids-outcome-unknown.md)
 - [With `--offline`, operators whose copies were stale could sign a rival revision](offline-signers-sign-rivals.md)
+- [A restored party that first started with no network made `audit find` silent](offline-start-hides-rollback.md)
 - [The old epoch's backup left out freezes made since the handover](old-backup-drops-successors-freezes.md)
 - [A coordinator's restart lost an old cell that was added after the successor's draft](old-cell-forgotten-on-restart.md)
 - [After step 5 of a succession, the revocation commands failed for the old epoch, which still signs](old-epoch-revocation-cannot-be-awaited.md)
@@ -475,6 +477,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Vault's `LIST transit/keys` got 503 for ever on an idle gateway with 60,000 keys](vault-list-never-fits.md)
 - [`backup verify` passed against a cluster that had lost its keys](verify-passes-though-keys-are-lost.md)
 - [`oncesig verify --key ID` said `valid` for a signature by another key](verify-trusts-hex-label.md)
+- [A `volume_note` on the data volume passed if the secret lay on an enclosing one](volume-note-on-inner-volume.md)
 - [A `volume_note` on the data volume was accepted, and guarded nothing](volume-note-on-its-own-volume.md)
 - [Many large calls for vouchers made signing late at other coordinators](vouchers-stall-signing.md)
 - [A successor that had lost its disks asked for a second handover, which gave its labels second keys](wiped-successor-told-to-hand-over-again.md)

@@ -42,9 +42,11 @@ func (d *Dir) NoteVolume(note string) error {
 	return list.write(mounts)
 }
 
-// GoesWith reports whether a file lies on a volume that [Dir.NoteVolume] has found beneath the directory.
-func (d *Dir) GoesWith(file string) bool {
-	return slices.ContainsFunc(d.mounts, func(m *heldMount) bool { return m.holds == "." && within(m.Dir, realName(file)) })
+// Parts reports whether a volume that [Dir.NoteVolume] has found beneath the directory would take one file away, and leave the other.
+func (d *Dir) Parts(goes, stays string) bool {
+	return slices.ContainsFunc(d.mounts, func(m *heldMount) bool {
+		return m.holds == "." && within(m.Dir, realName(goes)) && !within(m.Dir, realName(stays))
+	})
 }
 
 func (t table) inRAM(name string) bool {

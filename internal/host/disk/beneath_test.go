@@ -96,3 +96,18 @@ func TestANoteInRAMWillNotDo(t *testing.T) {
 		t.Error("after a reboot, the bare mount point would pass for a new disk")
 	}
 }
+
+func TestAnInnerVolumePartsItsFilesFromThoseOfTheOuter(t *testing.T) {
+	m := newMachine(t, "outer", "outer/inner", "etc")
+	m.mount("one", "/", "outer")
+	m.mount("two", "/", "outer/inner")
+	m.root = filepath.Join(m.base, "outer/inner")
+	d, err := Open(m.root)
+	must(t, err)
+	defer d.Close()
+	must(t, d.NoteVolume(m.note()))
+	note := filepath.Join(m.root, "note")
+	if !d.Parts(note, filepath.Join(m.base, "outer/secret")) || d.Parts(note, filepath.Join(m.root, "secret")) {
+		t.Error("it does not go by the inner volume")
+	}
+}

@@ -14,7 +14,7 @@ const mountsAwaited = "ONCESIG_MOUNTS_AWAITED"
 // noteVolume fails if a later start could take the bare mount point for a new disk.
 func noteVolume(dir *disk.Dir, cfg *config.Party) error {
 	err := dir.NoteVolume(cfg.VolumeNote())
-	if err == nil && dir.GoesWith(cfg.VolumeNote()) && !dir.GoesWith(cfg.Secret) { // without its secret, it cannot start anyway
+	if err == nil && dir.Parts(cfg.VolumeNote(), cfg.Secret) { // without its secret, it cannot start anyway
 		err = fmt.Errorf("%s lies on that volume", cfg.VolumeNote())
 	}
 	if err == nil || os.Getenv(mountsAwaited) == "1" {

@@ -64,7 +64,11 @@ func (t *trail) knownUntil(r rollback) (known int64) {
 			known = max(known, x.exported)
 		}
 	}
-	return known
+	// Nor does a record since the last export count, which an unnoticed run may have added.
+	if i, _ := slices.BinarySearch(t.exported, r.at); i > 0 {
+		return min(known, t.exported[i-1])
+	}
+	return 0
 }
 
 // addUncovered looks for two lapses at once, since a claim is sure to be in only two journals (rule 10).

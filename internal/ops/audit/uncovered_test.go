@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/rows"
 	"keelway.example/oncesig/internal/ops/audit/verdict"
+	"keelway.example/oncesig/internal/protocol/event"
 )
 
 // kept is a world on virtual time, whose parties each keep a series of exports.
@@ -148,6 +149,21 @@ func TestTwoPartiesWhoseExportsBeginLongAfterTheOthersFailASearch(t *testing.T) 
 		lost := slices.Concat(k.paths[:2], k.round(everyParty...)[:2])
 		k.round(everyParty...)
 		k.paths = slices.DeleteFunc(k.paths, func(path string) bool { return slices.Contains(lost, path) })
+		k.misses("uncovered:1 fails")
+	})
+}
+
+func TestARunThatNoPeerMetDoesNotHideARollback(t *testing.T) {
+	keeping(t, func(k *kept) {
+		for _, p := range everyParty[:2] {
+			k.start(p, k.parties[p].dir)
+			k.pay(1)
+			k.start(p, k.parties[p].dir)
+			k.pay(0)
+			k.parties[7].journal.Record(func(error) {}, event.RollbackOf(ident.Peer{Party: p, Incarnation: ident.Incarnation{k.runs}}))
+			k.parties[7].host.Advance(time.Second)
+		}
+		k.round(everyParty...)
 		k.misses("uncovered:1 fails")
 	})
 }
