@@ -6,7 +6,7 @@
 // commit, and sees for itself that the synchronous standbys have each one. Promote only one
 // of those. If there were none, it refuses a promoted standby, and it always refuses a restored dump,
 // until you call [Store.AcceptLoss]. The row with an empty job is for that, so neither change nor delete it.
-// docs/jobs.md lists the restores that it cannot notice.
+// It keeps no note as a gateway does, so it notices only the restores for which docs/jobs.md needs none.
 //
 // A job whose ID is not ASCII needs a database and connections in UTF8, or a database in SQL_ASCII. A
 // call ends at its deadline even if the server is silent, but with lib/pq also set connect_timeout, or

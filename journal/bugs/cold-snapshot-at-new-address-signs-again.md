@@ -1,13 +1,13 @@
-# A cold snapshot that starts at a new address signs lost jobs again
+# A cold snapshot that started at a new address signed lost jobs again
 
 **Found by** a model tester.
 
-**Steps.** Stop PostgreSQL cleanly, copy its directory, start it. Sign one job, cancel another. Kill the server. Start the copy, once, at another address, and restart the gateway with that.
+A copy of a cleanly stopped PostgreSQL took over, and the gateway was restarted with its address. A signed job got another signature, and a `never_signed` one got a signature.
 
-**Result.** Another signature, and a signature for the `never_signed` job.
+**Cause.** Such a copy needs no recovery, so the guard took it for a server that had moved.
 
-**Cause.** A cleanly stopped copy needs no recovery, so `Guard` takes it for the server that has moved.
+**Fix.** [Each gateway notes the store's last commit](restored-job-store-signs-again.md), which has the cost.
 
-**Test.** `cold-snapshot-at-new-address-signs-again.mjs`, for `test/open/run`.
+**Test.** `TestAStoreWhoseFilesAreRestoredWithNoGatewayRunningTakesNoLostJob` in `test/interop`, whose copy the mark cannot tell either.
 
-State: open
+State: fixed

@@ -1,13 +1,15 @@
-# A relative `passfile` is not sought beside the configuration, and is silently skipped
+# A relative `passfile` was not sought beside the configuration, and was silently skipped
 
 **Found by** a model tester.
 
-**Steps.** Put `pgpass` beside the gateway's configuration, like its secret and tokens, and write `passfile=pgpass` in `jobs.postgres`. Start the gateway from `/`, as systemd does.
+Every job got `retry`, and the log blamed the password.
 
-**Result.** Every job gets `retry`. The log says "password authentication failed", and does not name the file. `doctor`, run in the configuration's directory, exits 0.
+**Cause.** The library opens the address's files from the working directory, and ignores a `passfile` that it cannot read.
 
-**Cause.** Only `jobs.file` is resolved (internal/node/config/config.go). pgconn opens `passfile`, `sslrootcert`, `sslcert` and `sslkey` from the working directory, and ignores a passfile that it cannot read (internal/node/jobs/store/postgres.go). So one that root alone may read is skipped in the same way.
+**Fix.** `passfile`, `servicefile`, `sslcert`, `sslkey` and `sslrootcert` start at the configuration's directory. A connection that fails names each that cannot be read.
 
-**Test.** `database-files-not-beside-configuration.mjs`, for `test/open/run`.
+**Cost.** A path that relied on the working directory must be changed.
 
-State: open
+**Test.** `TestTheDatabasesFilesAreSoughtBesideTheConfiguration` in `internal/node/config`, and `TestEachConnectionReadsThePasswordAnew` in `test/interop`.
+
+State: fixed

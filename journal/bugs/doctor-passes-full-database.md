@@ -1,13 +1,15 @@
-# `doctor` says ok for a PostgreSQL whose table's volume is full
+# `doctor` said ok for a PostgreSQL whose table's volume was full
 
 **Found by** a model tester.
 
-**Steps.** Keep the table on a volume other than the WAL's, and fill it. Send jobs until ten in a row are refused. Run `doctor` on the gateway.
+Every new job got `retry` meanwhile.
 
-**Result.** "ok jobs the store is the one that jobs.id names, and keeps its commits", while the log says "No space left on device".
+**Cause.** The check ran a job's statements on no row, so needed no room.
 
-**Cause.** `postgres.check` runs its statements on no row, so needs no room.
+**Fix.** It writes 256 jobs and rolls them back. So does a gateway's probe, after a failure.
 
-**Test.** `doctor-passes-full-database.mjs`, for `test/open/run`.
+**Cost.** Each such check leaves dead rows for the next vacuum.
 
-State: open
+**Test.** `TestACheckFailsForADatabaseWithNoRoom` in `test/interop`.
+
+State: fixed

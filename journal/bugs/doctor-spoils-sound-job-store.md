@@ -1,13 +1,15 @@
-# After a crash of PostgreSQL, `doctor` at another of its addresses stops all jobs
+# After a crash of PostgreSQL, `doctor` at another of its addresses stopped all jobs
 
 **Found by** a model tester.
 
-**Steps.** PostgreSQL listens on two addresses, and the gateway uses the first. It crashes and recovers. Before the next job, run `doctor` with a configuration that names the second.
+The gateway, whose address had not changed, gave `retry` and named `accept-loss`.
 
-**Result.** The unchanged gateway gives `retry`, naming `accept-loss`.
+**Cause.** A command that doubted the server spoiled the store's mark, as a gateway does.
 
-**Cause.** `postgres.check` goes through `run`, which now sends `Remember`.
+**Fix.** Only a gateway does that.
 
-**Test.** `doctor-spoils-sound-job-store.mjs`, for `test/open/run`.
+**Cost.** A standby that only `doctor` has refused is not remembered.
 
-State: open
+**Test.** `TestOnlyAServerThatRecoversAtANewAddressIsDoubted` in `test/interop`.
+
+State: fixed

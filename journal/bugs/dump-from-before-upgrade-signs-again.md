@@ -1,13 +1,13 @@
-# A dump that was taken before the upgrade passes for the store
+# A dump that was taken before the upgrade passed for the store
 
 **Found by** a model tester.
 
-**Steps.** `jobs init` with 4d75b8c5, and `pg_dump`. Run the new release: sign one job and cancel another. Stop the gateway, `pg_restore --clean`, and start it.
+A dump of 0.6.0's store was restored while the gateway was stopped. A signed job got another signature, and a `never_signed` one got a signature.
 
-**Result.** Another signature, and a signature for the `never_signed` job.
+**Cause.** That release's row has an empty mark, which the guard must adopt at an upgrade.
 
-**Cause.** The old release's identity row has an empty mark, and `Guard` adopts any empty mark (`mark.stored = ''`). By reading, `sqlstore` does the same with a table that has no mark's row.
+**Fix.** [Each gateway notes the store's last commit](restored-job-store-signs-again.md), which has the cost.
 
-**Test.** `dump-from-before-upgrade-signs-again.mjs`, for `test/open/run`.
+**Test.** `TestADumpFromBeforeTheUpgradeTakesNoLostJob` in `test/interop`.
 
-State: open
+State: fixed

@@ -1,13 +1,15 @@
-# The file store's journal still shuts out an owner that is not in the file's group
+# The file store's journal shut out an owner that was not in the file's group
 
 **Found by** a model tester.
 
-**Steps.** `chown a:b` the directory (770) and the file (660), where b is the second gateway's own group. The second gateway signs a job. Send one to the first.
+The file belonged to one gateway's user and the other's group. Once the second had made the journal, the first signed no job. The reverse held too, and a migration took the store itself away.
 
-**Result.** The owner signs no job in 10 s. The journal is `b:b 660`, and stays.
+**Cause.** Only root can give a new file another's owner, and only a member its group.
 
-**Cause.** The journal persists, and belongs to its maker. `shareJournal` helps only if all users are in the file's group. By reading, a migration by b takes the store itself from a in the same way.
+**Fix.** The journal and a rebuilt file get an access list that names the store's owner and group, and all whom its own list names.
 
-**Test.** `job-journal-locks-out-owner-outside-group.mjs`, for `test/open/run`.
+**Cost.** None. On a file system without access lists, all users must be in the file's group.
 
-State: open
+**Test.** `TestAnOwnerOutsideTheFilesGroupSharesItWithAMember` in `internal/node/jobs/store`.
+
+State: fixed

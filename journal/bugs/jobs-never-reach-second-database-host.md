@@ -1,13 +1,15 @@
-# When the database's first host loses power, gateways never reach the promoted standby
+# When the database's first host lost power, gateways never reached the promoted standby
 
 **Found by** a model tester.
 
-**Steps.** List a primary and its synchronous standby in `jobs.postgres`, as PostgreSQL's manual does: `host=A,B target_session_attrs=read-write connect_timeout=10`. Make A drop all packets. Promote B.
+With `host=A,B` and A silent, every job got `retry`.
 
-**Result.** 36 of 36 calls in 45 s got `retry`. The log blames B too, with "dial error: timeout". It is the same with no `connect_timeout`. With `connect_timeout=2`, which no page mentions, jobs are signed after 4 s.
+**Cause.** The library tries hosts in order, and A took all of a transaction's five seconds, every time. Without `target_session_attrs`, a gateway likewise stayed at an A that had come back as a standby.
 
-**Cause.** Connecting uses the transaction's context, which ends after 5 s (internal/node/jobs/store/postgres.go, store.go). pgconn tries hosts in order, so A takes all of that, every time. A name with two addresses goes the same way.
+**Fix.** Each address first gets two seconds. Those that have failed are passed over until the others fail too. A standby counts as a failure.
 
-**Test.** `jobs-never-reach-second-database-host.mjs`, for `test/open/run`.
+**Cost.** One more query for each new connection.
 
-State: open
+**Test.** `TestAGatewayPassesOverSilentHostsAndStandbys` in `test/interop`.
+
+State: fixed

@@ -1,15 +1,22 @@
-# A job store whose files are put back can sign its latest jobs again
+# A job store whose files were put back signed its latest jobs again
 
 **Found by** a model, while fixing [the asynchronous failover](job-lost-by-asynchronous-failover.md).
 
-A snapshot of PostgreSQL's disk, or an earlier copy of the file, takes the store's place at its address. The jobs since then are new again.
+A snapshot of PostgreSQL's disk, or an earlier copy of the file, took the store's place while no gateway ran. The jobs since then were new again.
 
-**Why it is open.** The store is byte for byte one that lost power at that moment, and such a store must go on. Only a witness elsewhere can tell. A running gateway is one: it stops the store if that is short of its own last commit. But gateways keep nothing across a restart, other users of the server may take it past that commit first, and `sqlstore` has no such witness.
+**Cause.** Such a store is byte for byte one that lost power at that moment. Only a witness elsewhere can tell, and gateways kept nothing across a restart. A running one compared transaction IDs, which other users of the server could take past its own.
 
-A copy at another address passes too if a pooler on its machine hides that, or if it is restarted cleanly before any gateway reaches it. With `synchronous_standby_names` set, the same holds for any copy of the disk, for a recovery to a point in time, and for promoting a standby that was not synchronous. The copy cannot know what its primary did later.
+**Fix.** Each gateway syncs the store's last commit to a note of its own before it uses a row, even one that it only read. In PostgreSQL it counts its own commits, in a row that nobody else advances. An idle gateway commits once a second, so its note is fresh and it finds a loss unasked. After the server starts, jobs wait for a gateway with a note, and up to two seconds for the others. [A restore with no such witness](job-store-restored-with-no-witness.md) still passes.
 
-A fix left to try is a file in which each gateway notes its last commit. Gateways would then need durable state.
+| Option | Verdict, by argument |
+|---|---|
+| Note the transaction ID or the place in the log | Any other writer takes a restored server past it. |
+| One count for all gateways | They would take turns to commit. The file, where they do anyway, has that. |
+| Keep a gateway's count in a column | During a long dump, each transaction would walk all the row's versions. So it is in the key. |
+| Let the note replace the mark's timeline, addresses and `xmin` | Those still catch a loss when the gateway died with the primary, and are all that `sqlstore` has. They stay, with their false alarms. |
 
-**Test.** `TestAStoreWhoseFilesAreRestoredWithNoGatewayRunningTakesNoLostJob` in `test/interop` shows it, and is expected to fail.
+**Cost.** A gateway needs a file that it may write, or its jobs get `retry`. Each transaction has one more sync. In PostgreSQL a read commits too, and one gateway's commits take turns. After a restart of the server, jobs wait up to two seconds.
 
-State: open
+**Test.** In `test/interop`: `TestAStoreWhoseFilesAreRestoredWithNoGatewayRunningTakesNoLostJob`, `TestAnIdleGatewayStopsAStoreThatHasGoneBack`, `TestAServerThatHasStartedAnewWaitsForTheGatewaysThatKnewIt` and `TestAGatewayGivesNoRowThatItCannotNote`.
+
+State: fixed

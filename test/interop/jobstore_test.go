@@ -50,6 +50,7 @@ type jobStore struct {
 func makeStore(t testing.TB, cfg config.Jobs) jobStore {
 	t.Helper()
 	var err error
+	cfg.Note = filepath.Join(t.TempDir(), "note")
 	cfg.ID, err = store.Create(t.Context(), cfg)
 	if err != nil {
 		t.Fatal(err)
@@ -64,6 +65,12 @@ func openStore(t testing.TB, cfg config.Jobs) jobStore {
 	}
 	t.Cleanup(s.Close)
 	return jobStore{t, s, cfg}
+}
+
+// another is a new gateway, which has no note yet.
+func (s jobStore) another() jobStore {
+	s.cfg.Note = filepath.Join(s.TempDir(), "note")
+	return openStore(s.TB, s.cfg)
 }
 
 func (d *database) makeStore(port int) jobStore {
@@ -143,7 +150,7 @@ func TestGatewaysThatRaceInAnyOrderAgree(t *testing.T) {
 		var racing sync.WaitGroup
 		ends := make([][]string, 6)
 		for i := range ends {
-			s := openStore(t, first.cfg)
+			s := first.another()
 			racing.Go(func() { ends[i] = s.race(fmt.Sprint("gateway", i), jobs, i%2 == 0) })
 		}
 		racing.Wait()
@@ -188,16 +195,16 @@ func TestPruningForgetsOnlyOneNamespacesOldJobs(t *testing.T) {
 			age  time.Duration
 			want int
 		}{{time.Hour, 0}, {0, jobs}, {0, 0}} {
-			if got, err := s.Prune(t.Context(), "ours", c.age); got != c.want || err != nil {
+			if got, err := store.Prune(t.Context(), s.cfg, "ours", c.age); got != c.want || err != nil {
 				t.Errorf("pruning at the age %v forgot %d: %v", c.age, got, err)
 			}
 		}
-		if _, err := s.Prune(t.Context(), "", 0); err == nil {
+		if _, err := store.Prune(t.Context(), s.cfg, "", 0); err == nil {
 			t.Error("the store's identity was pruned")
 		}
 		foreign := s.cfg
 		foreign.ID = "another"
-		if _, err := openStore(t, foreign).Prune(t.Context(), "ours2", 0); !errors.Is(err, store.ErrForeign) {
+		if _, err := store.Prune(t.Context(), foreign, "ours2", 0); !errors.Is(err, store.ErrForeign) {
 			t.Errorf("pruning another's store gave %v", err)
 		}
 		s.want(":", "ours", store.Write{Name: "0"})

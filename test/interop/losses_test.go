@@ -1,10 +1,12 @@
 package interop_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/client/sqlstore"
 	"keelway.example/oncesig/internal/node/config"
@@ -62,7 +64,7 @@ func TestADatabaseThatMayHaveLostJobsWaitsForItsOwner(t *testing.T) {
 			c.goBack(d)
 
 			db = d.open("postgres", postgresPort)
-			s = openStore(t, s.cfg)
+			s = s.another()
 			s.refuses("the gateways' store", "jobs accept-loss")
 			if id, err := d.swap(db, "job", "", "second"); !strings.Contains(fmt.Sprint(err), "AcceptLoss") {
 				t.Errorf("a worker's job got the ID %q and %v", id, err)
@@ -83,14 +85,16 @@ func TestOnlyAServerThatRecoversAtANewAddressIsDoubted(t *testing.T) {
 	cfg := d.makeStore(port).cfg
 	at := func(host string) jobStore {
 		d.open("postgres", port, "SELECT")
-		return openStore(t, config.Jobs{ID: cfg.ID, Postgres: cfg.Postgres + " host=" + host})
+		return openStore(t, config.Jobs{ID: cfg.ID, Note: cfg.Note, Postgres: cfg.Postgres + " host=" + host})
 	}
 	start := func(data, host string) jobStore {
 		d.startFrom(data, host, port)
 		return at(host)
 	}
 	at("127.0.0.1").want("1:", "ours", offer("kept", "", "1", ""))
-	start("data", "127.0.0.1").want("1:", "ours", offer("kept", "", "2", ""))
+	start("data", "127.0.0.1,127.0.0.9")
+	_ = store.Check(t.Context(), at("127.0.0.9").cfg) // as doctor does, which must stop nobody
+	at("127.0.0.1").want("1:", "ours", offer("kept", "", "2", ""))
 	d.must(d.command(d.bin+"/pg_ctl", "stop", "-D", "data").Run())
 	s := start("data", "127.0.0.2")
 	s.want("1:", "ours", offer("kept", "", "2", ""))
@@ -131,7 +135,7 @@ func inEachRestoredStore(t *testing.T, test func(*testing.T, jobStore)) {
 func TestAGatewayThatSeesItsStoreGoBackStopsThemAll(t *testing.T) {
 	inEachRestoredStore(t, func(t *testing.T, s jobStore) {
 		s.refuses("the gateway that ran throughout", "jobs accept-loss")
-		openStore(t, s.cfg).refuses("one that starts later", "jobs accept-loss")
+		s.another().refuses("one that starts later", "jobs accept-loss")
 		if err := store.AcceptLoss(t.Context(), s.cfg); err != nil {
 			t.Fatal(err)
 		}
@@ -141,10 +145,107 @@ func TestAGatewayThatSeesItsStoreGoBackStopsThemAll(t *testing.T) {
 
 func TestAStoreWhoseFilesAreRestoredWithNoGatewayRunningTakesNoLostJob(t *testing.T) {
 	inEachRestoredStore(t, func(t *testing.T, s jobStore) {
-		var fault error
-		if got, err := openStore(t, s.cfg).try("ours", offer("new", "", "2", "")); err == nil {
-			fault = fmt.Errorf("the job has begun again as %q", got)
+		if err := store.Check(t.Context(), s.cfg); !errors.Is(err, store.ErrLost) {
+			t.Errorf("the check gave %v", err)
 		}
-		known.Bug(t, "restored-job-store-signs-again", fault)
+		s = openStore(t, s.cfg)
+		s.refuses("a gateway that has been restarted", "jobs accept-loss")
+		if err := store.AcceptLoss(t.Context(), s.cfg); err != nil {
+			t.Fatal(err)
+		}
+		s.want("2:", "ours", offer("later", "", "2", ""))
+		openStore(t, s.cfg).want("2:", "ours", offer("later", "", "3", ""))
 	})
+}
+
+func TestADumpFromBeforeTheUpgradeTakesNoLostJob(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	writer := d.makeStore(postgresPort)
+	d.execute("UPDATE oncesig_gateway_jobs SET path = ''") // as 0.6.0 leaves it
+	d.tool("pg_dump", "--clean", "-f", "dump")
+	writer.want("1:", "ours", offer("new", "", "1", ""))
+	reader := writer.another()
+	reader.want("1:", "ours", store.Write{Name: "new"})
+	d.tool("psql", "-f", "dump")
+	openStore(t, reader.cfg).refuses("a gateway that has only read the job", "jobs accept-loss")
+}
+
+// soon is want, once the store answers.
+func (s jobStore) soon(want string, w store.Write) {
+	s.Helper()
+	for end := time.Now().Add(testcluster.Patience); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		if _, err := s.try("ours", w); err == nil {
+			break
+		}
+	}
+	s.want(want, "ours", w)
+}
+
+func TestAServerThatHasStartedAnewWaitsForTheGatewaysThatKnewIt(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	first := d.makeStore(postgresPort)
+	second, kept := first.another(), offer("kept", "", "1", "")
+	first.want("1:", "ours", kept)
+	second.want("1:", "ours", kept)
+
+	d.startFrom("data", "", postgresPort)
+	first.another().refuses("a gateway with no note", store.ErrUnwitnessed.Error())
+	if got, err := first.try("ours", kept); err == nil {
+		t.Errorf("it gave %q before the other gateway could object", got)
+	}
+	second.want("1:", "ours", kept)
+	first.want("1:", "ours", kept)
+	first.another().want("1:", "ours", kept)
+
+	d.startFrom("data", "", postgresPort)
+	first.soon("1:", kept) // though the others never come
+
+	d.startFrom("data", "", postgresPort)
+	d.must(store.AcceptLoss(t.Context(), first.cfg))
+	first.another().want("1:", "ours", kept)
+}
+
+func TestAnIdleGatewayStopsAStoreThatHasGoneBack(t *testing.T) {
+	inEachRestoredStore(t, func(t *testing.T, s jobStore) {
+		s = openStore(t, s.cfg)
+		s.watch()
+		s.awaitHealth(store.ErrLost)
+		s.another().refuses("a gateway that saw nothing", store.ErrLost.Error())
+	})
+}
+
+func TestAGatewayGivesNoRowThatItCannotNote(t *testing.T) {
+	t.Parallel()
+	cfg, files := makeFileStore(t).cfg, shell{T: t}
+	dir := t.TempDir() + "/later"
+	cfg.Note = dir + "/note"
+	s := openStore(t, cfg)
+	s.refuses("with nowhere to write", "jobs.note")
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	s.want("1:", "ours", offer("a", "", "1", ""))
+	note := string(files.read(cfg.Note))
+	files.write(cfg.Note, strings.Replace(note, "2\n", "1\n", 3))
+	s = openStore(t, cfg)
+	s.refuses("with a damaged note", "damaged")
+	files.write(cfg.Note, note)
+	s.want("1:", "ours", offer("a", "", "2", ""))
+}
+
+func TestAStoreThatIsRestoredWithEveryNoteTakesNoLostJob(t *testing.T) {
+	t.Parallel()
+	s, files := makeFileStore(t), shell{T: t}
+	s.want("1:", "ours", offer("kept", "", "1", ""))
+	jobs, note := files.read(s.cfg.File), files.read(s.cfg.Note)
+	s.want("1:", "ours", offer("new", "", "1", ""))
+	files.write(s.cfg.File, string(jobs))
+	files.write(s.cfg.Note, string(note))
+	var fault error
+	if got, err := openStore(t, s.cfg).try("ours", offer("new", "", "2", "")); err == nil {
+		fault = fmt.Errorf("the job has begun again as %q", got)
+	}
+	known.Bug(t, "job-store-restored-with-no-witness", fault)
 }

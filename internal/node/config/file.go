@@ -72,6 +72,9 @@ func parse(data []byte, dir string, into File) error {
 			*p = filepath.Join(dir, *p)
 		}
 	}
+	if c, ok := into.(*Coordinator); ok && c.Jobs != nil {
+		c.Jobs.place(dir, c.Secret)
+	}
 	return nil
 }
 

@@ -3,7 +3,12 @@ package config
 import (
 	"errors"
 	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 
 	"keelway.example/oncesig/internal/protocol/service"
 )
@@ -15,6 +20,69 @@ type Jobs struct {
 	// Postgres is a connection URL, or a list of keyword=value. File is an embedded store instead.
 	Postgres string `toml:"postgres,omitempty"`
 	File     string `toml:"file,omitempty"`
+	// Note is the file in which this gateway remembers the store's last commit.
+	Note string `toml:"note,omitempty"`
+}
+
+// place puts the note beside the secret unless it has a place, and starts relative paths at dir.
+func (j *Jobs) place(dir, secret string) {
+	inDir := func(_, path string) string {
+		if filepath.IsAbs(path) {
+			return path
+		}
+		return filepath.Join(dir, path)
+	}
+	j.Postgres = withFiles(j.Postgres, inDir)
+	if j.Note == "" {
+		j.Note = secret + ".jobs.note"
+	} else {
+		j.Note = inDir("note", j.Note)
+	}
+}
+
+// CheckFiles names the files in the address of PostgreSQL that cannot be read.
+func (j *Jobs) CheckFiles() (all error) {
+	withFiles(j.Postgres, func(keyword, path string) string {
+		if _, err := os.ReadFile(path); err != nil {
+			all = errors.Join(all, fmt.Errorf("%s: %w", keyword, err))
+		}
+		return path
+	})
+	return all
+}
+
+var (
+	fileKeywords = []string{"passfile", "servicefile", "sslcert", "sslkey", "sslrootcert"}
+	inURL        = regexp.MustCompile(`[?&](\w+)=([^&]*)`)
+	inList       = regexp.MustCompile(`(?s)([^\s=]+)\s*=\s*(?:'((?:\\.|[^'\\])*)'|((?:\\.|[^\s\\])*))`)
+	escaped      = regexp.MustCompile(`\\(['\\])`)
+)
+
+// withFiles replaces each path in an address of PostgreSQL.
+func withFiles(address string, replace func(keyword, path string) string) string {
+	isURL := strings.HasPrefix(address, "postgres://") || strings.HasPrefix(address, "postgresql://")
+	form := inList
+	if isURL {
+		form = inURL
+	}
+	return form.ReplaceAllStringFunc(address, func(setting string) string {
+		parts := form.FindStringSubmatch(setting)
+		keyword, path := parts[1], escaped.ReplaceAllString(strings.Join(parts[2:], ""), "$1")
+		if isURL {
+			path, _ = url.PathUnescape(parts[2]) // the library refuses what this cannot read
+		}
+		if !slices.Contains(fileKeywords, keyword) || path == "" || keyword == "sslrootcert" && path == "system" {
+			return setting
+		}
+		switch next := replace(keyword, path); {
+		case next == path:
+			return setting
+		case isURL:
+			return setting[:1] + keyword + "=" + strings.ReplaceAll(url.QueryEscape(next), "+", "%20")
+		default:
+			return keyword + "='" + strings.NewReplacer(`\`, `\\`, `'`, `\'`).Replace(next) + "'"
+		}
+	})
 }
 
 // Tenant is what a gateway's tokens stand for, besides its client.

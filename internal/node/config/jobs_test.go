@@ -3,6 +3,7 @@ package config
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -59,6 +60,20 @@ func TestMistakesAboutJobsAreNamed(t *testing.T) {
 	} {
 		if err := parse([]byte(text), "/node", &Coordinator{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, got %v, for:\n%s", want, err, text)
+		}
+	}
+}
+
+func TestTheDatabasesFilesAreSoughtBesideTheConfiguration(t *testing.T) {
+	for address, want := range map[string]string{
+		`host=db passfile=pgpass sslkey = 'it\'s a key'`:             `host=db passfile='/a b/pgpass' sslkey='/a b/it\'s a key'`,
+		`password='x passfile=y' sslrootcert=system sslcert=/c`:      `password='x passfile=y' sslrootcert=system sslcert=/c`,
+		`postgres://a,b/db?sslrootcert=my%20ca&user=u&passfile=%2Fp`: `postgres://a,b/db?sslrootcert=%2Fa%20b%2Fmy%20ca&user=u&passfile=%2Fp`,
+	} {
+		var c Coordinator
+		err := parse([]byte(gateway+"namespace = 'n'\n[jobs]\nid = 'x'\npostgres = "+strconv.Quote(address)), "/a b", &c)
+		if err != nil || c.Jobs.Postgres != want || c.Jobs.Note != c.Secret+".jobs.note" {
+			t.Errorf("want %s, got %+v and %v", want, c.Jobs, err)
 		}
 	}
 }

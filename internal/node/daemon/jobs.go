@@ -20,10 +20,6 @@ func openJobs(ctx context.Context, cfg *config.Jobs, api *apiserver.Config, log 
 		return nil, fmt.Errorf("jobs.postgres: %w", err)
 	}
 	api.Jobs = s
-	go func() {
-		if err := store.Check(ctx, *cfg); err != nil && ctx.Err() == nil {
-			log.Error("the job store cannot be used yet, so jobs get retry", "cause", err)
-		}
-	}()
+	go s.Watch(ctx)
 	return s.Close, nil
 }

@@ -48,6 +48,9 @@ func (l *Layout) checkJobs(ctx context.Context) error {
 		return nil
 	}
 	err := store.Check(ctx, *l.Jobs)
+	if errors.Is(err, store.ErrSlow) { // which may pass, and the gateways log it
+		return nil
+	}
 	if errors.Is(err, store.ErrForeign) {
 		return fmt.Errorf("this cluster has kept its jobs in another store; to forget them, delete %s", l.jobsIDPath())
 	}

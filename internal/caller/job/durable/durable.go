@@ -41,10 +41,11 @@ const (
 	replicated = `concat_ws(' ', (pg_control_system()).system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()), xmin)`
 	alone      = `concat_ws(' ', ` + replicated + `, left(pg_walfile_name(pg_current_wal_lsn()), 8))`
 	descent    = `CASE current_setting('synchronous_standby_names') WHEN '' THEN ` + alone + ` ELSE ` + replicated + ` END`
-	started    = `(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint::text`
-	address    = `concat('<', inet_server_addr(), ' ', current_setting('port'), '>')`
+	// Started tells one run of a server from every other.
+	Started = `(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint::text`
+	address = `concat('<', inet_server_addr(), ' ', current_setting('port'), '>')`
 	// PresentMark is for a row that this transaction has already written.
-	PresentMark = `concat_ws('|', ` + descent + `, ` + started + `, ` + address + `)`
+	PresentMark = `concat_ws('|', ` + descent + `, ` + Started + `, ` + address + `)`
 )
 
 // Lost is the SQLSTATE with which a guard fails.
@@ -69,7 +70,7 @@ BEGIN
 	IF pg_is_in_recovery() THEN RETURN; END IF;
 	SELECT ` + m.Column + ` AS stored, ` + doubt + ` AS doubted, parts[3] AS addresses,
 		parts[1] = ` + replicated + ` AS replicated, parts[1] = ` + alone + ` AS alone, parts[1] = ` + descent + ` AS present,
-		parts[2] = ` + started + ` AS same_run, strpos(parts[3], ` + address + `) > 0 AS known
+		parts[2] = ` + Started + ` AS same_run, strpos(parts[3], ` + address + `) > 0 AS known
 	INTO mark FROM ` + m.Table + `, string_to_array(encode(` + m.Column + `::bytea, 'escape') || '||', '|') AS parts WHERE ` + m.Row + `;
 	IF NOT FOUND OR mark.present AND mark.same_run AND mark.known AND NOT mark.doubted THEN RETURN; END IF;
 	IF mark.doubted OR NOT (mark.stored = '' OR mark.replicated OR mark.alone AND (mark.same_run OR mark.known OR pg_last_wal_replay_lsn() IS NULL)) THEN

@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
-	"golang.org/x/sys/unix"
 
 	"keelway.example/oncesig/internal/base/codec"
 )
@@ -96,20 +95,13 @@ func (t *chain) begin(statements string) (err error) {
 	if reserved, err := t.conn.FileControl("", sqlite3.FCNTL_RESERVE_BYTES); reserved != pageChecksum {
 		return cmp.Or(err, ErrDamaged)
 	}
-	shareJournal(t.conn.Filename("").String())
+	path := t.conn.Filename("").String()
+	shareLike(path+"-journal", path)
 	var errs [3]error
 	t.floor, _, errs[0] = t.conn.Prepare("SELECT key, value FROM jobs WHERE key <= ? ORDER BY key DESC LIMIT 1")
 	t.replace, _, errs[1] = t.conn.Prepare("REPLACE INTO jobs VALUES (?, ?)")
 	t.delete, _, errs[2] = t.conn.Prepare("DELETE FROM jobs WHERE key = ?")
 	return cmp.Or(errs[:]...)
-}
-
-// shareJournal gives the journal the file's group. The library does so only if it may set the owner too.
-func shareJournal(path string) {
-	var file unix.Stat_t
-	if unix.Stat(path, &file) == nil {
-		_ = unix.Lchown(path+"-journal", -1, int(file.Gid)) // whoever made it has done so
-	}
 }
 
 // close rolls back what was not committed. If that fails, the next transaction does it.

@@ -23,15 +23,17 @@ import (
 // It maps <namespace> 0 <name> to a record. No namespace is empty, so headKey comes before every job.
 type file struct {
 	path, id string
+	witness  *witness
 	locking  atomic.Bool // it is waiting for another process
 
 	turn      chan struct{} // held for a transaction, and guards the rest
-	seen      head          // as of this process's latest commit
 	unmoved   error         // why a file of the earlier format was not migrated
 	unmovedAt time.Time
 }
 
-func newFile(path, id string) *file { return &file{path: path, id: id, turn: make(chan struct{}, 1)} }
+func newFile(path string, w *witness) *file {
+	return &file{path: path, id: w.store, witness: w, turn: make(chan struct{}, 1)}
+}
 
 const (
 	// longestField bounds what a damaged record can make a reader allocate.
@@ -45,20 +47,15 @@ var headKey = []byte("\x00identity")
 // head is about the whole store.
 type head struct {
 	id       string
-	accepted uint64 // when its owner last accepted a loss, in Unix nanoseconds
-	changes  uint64 // how many transactions have changed a job since then
-	doubted  bool   // a gateway has seen it go back
+	progress      // which counts the transactions that have changed a job
+	doubted  bool // a gateway has seen it go back
 }
 
 func (h *head) fields(c *codec.Codec) {
 	c.String(&h.id, longestField)
 	codec.Uint(c, &h.accepted)
-	codec.Uint(c, &h.changes)
+	codec.Uint(c, &h.commits)
 	c.Bool(&h.doubted)
-}
-
-func (h *head) precedes(other *head) bool {
-	return h.accepted < other.accepted || h.accepted == other.accepted && h.changes < other.changes
 }
 
 type record struct {
@@ -123,12 +120,17 @@ func identityOf(path string) (string, error) {
 
 var errEnough = errors.New("there is no need to read on")
 
-func (f *file) check(ctx context.Context) error {
-	_, err := inTurn(ctx, f, 0, func(locked *os.File, _ int64) ([]Row, error) {
-		if isLegacy(locked) { // which gateways of the earlier release may be using
-			return nil, cmp.Or(f.checkLegacyIdentity(locked), readLegacy(locked, func(_, _ []byte) error { return ctx.Err() }), checkRoom(f.path))
+func (f *file) check(ctx context.Context, thorough bool) error {
+	_, err := inTurn(ctx, f, 0, func(locked *os.File, _ int64) (_ []Row, err error) {
+		if !isLegacy(locked) { // which gateways of the earlier release may be using
+			_, err = withJobs(f, locked, func(*chain, *head) ([]Row, error) { return nil, nil })
+		} else if err = f.checkLegacyIdentity(locked); err == nil && thorough {
+			err = readLegacy(locked, func(_, _ []byte) error { return ctx.Err() })
 		}
-		return withJobs(f, locked, func(*chain, *head) ([]Row, error) { return nil, checkRoom(f.path) })
+		if err == nil && thorough {
+			err = checkRoom(f.path)
+		}
+		return nil, err
 	})
 	return err
 }
@@ -149,7 +151,7 @@ func checkRoom(path string) error {
 func (f *file) swap(ctx context.Context, writes []Write) ([]Row, error) {
 	return transact(ctx, f, func(t *chain, h *head) ([]Row, error) {
 		rows := make([]Row, len(writes))
-		now, before := uint64(time.Now().UnixMilli()), h.changes
+		now, before := uint64(time.Now().UnixMilli()), h.commits
 		for i := range writes {
 			w := &writes[i]
 			row, changed, err := t.offer(keyOf(w.namespace, w.Name), record{w.Next, now}, func(r *record) bool { return w.replaces(&r.Row) })
@@ -157,7 +159,7 @@ func (f *file) swap(ctx context.Context, writes []Write) ([]Row, error) {
 				return nil, err
 			}
 			if rows[i] = row; changed {
-				h.changes = before + 1
+				h.commits = before + 1
 			}
 		}
 		return rows, nil
@@ -212,7 +214,8 @@ func withJobs[T any](f *file, locked *os.File, do func(*chain, *head) (T, error)
 		if h.id != f.id {
 			return none, ErrForeign
 		}
-		if h.doubted = h.doubted || h.precedes(&f.seen); !h.doubted {
+		_, seen := f.witness.furthest()
+		if h.doubted = h.doubted || h.precedes(seen); !h.doubted {
 			if result, err = do(t, &h); err != nil {
 				return none, err
 			}
@@ -225,7 +228,7 @@ func withJobs[T any](f *file, locked *os.File, do func(*chain, *head) (T, error)
 	case h.doubted:
 		return none, ErrLost
 	}
-	f.seen = h
+	f.witness.see(h.progress)
 	return result, nil
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/caller/job"
+	"keelway.example/oncesig/internal/node/config"
 )
 
 var recordOfVersion1 = []byte("\x07" + strings.Repeat("d", 32) + strings.Repeat("k", 32) + "\x04path\x02id\x03end")
@@ -54,7 +55,7 @@ func newRig(t *testing.T) rig {
 		dir = t.TempDir()
 	}
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	r := rig{t, newFile(filepath.Join(dir, "jobs #1?%+.db"), "ours")}
+	r := rig{t, newFile(filepath.Join(dir, "jobs #1?%+.db"), &witness{store: "ours"})}
 	_, err = r.create(t.Context(), r.id)
 	r.must(err)
 	return r
@@ -70,7 +71,7 @@ func newLegacyRig(t *testing.T, jobs int) rig {
 	r.must(err)
 	r.restore(whole)
 	r.id, err = r.create(t.Context(), "another")
-	r.must(errors.Join(err, r.check(t.Context())))
+	r.must(errors.Join(err, r.check(t.Context(), true)))
 	if !bytes.Equal(r.bytes(), whole) {
 		t.Fatal("making or checking the store changed it")
 	}
@@ -92,7 +93,7 @@ func (r rig) bytes() []byte {
 // restore replaces the file, as if no gateway were running.
 func (r rig) restore(whole []byte) {
 	r.must(os.WriteFile(r.path, whole, 0o600))
-	r.seen, r.unmoved = head{}, nil
+	r.witness.seen, r.unmoved = progress{}, nil
 }
 
 func payout(n int) Write {
@@ -195,7 +196,7 @@ func TestAcceptingALossKeepsEveryJobThatCanBeRead(t *testing.T) {
 	current.add(0, 100)
 	for _, r := range []rig{current, newLegacyRig(t, 100)} {
 		whole := r.bytes()
-		if err := newFile(r.path, "another").acceptLoss(t.Context()); !errors.Is(err, ErrForeign) || !bytes.Equal(whole, r.bytes()) {
+		if err := newFile(r.path, &witness{store: "another"}).acceptLoss(t.Context()); !errors.Is(err, ErrForeign) || !bytes.Equal(whole, r.bytes()) {
 			t.Fatalf("another's store gave %v", err)
 		}
 		r.restore(bytes.ReplaceAll(whole, []byte("id-99"), []byte("id-9X")))
@@ -243,6 +244,42 @@ func TestTheJournalHasTheFilesGroupWhoeverMakesIt(t *testing.T) {
 	}
 }
 
+func TestAnOwnerOutsideTheFilesGroupSharesItWithAMember(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can act as another user")
+	}
+	const owner, member, stranger = 65001, 65002, 65003
+	for _, users := range [][]int{{owner, member, stranger}, {member, owner, stranger}} {
+		for _, r := range []rig{newRig(t), newLegacyRig(t, 2)} {
+			if _, err := unix.Getxattr(r.path, accessList, nil); errors.Is(err, unix.ENOTSUP) {
+				t.Skip("this file system has no access lists")
+			}
+			r.must(errors.Join(os.Chown(r.path, owner, member), os.Chmod(r.path, 0o660), os.Chmod(filepath.Dir(r.path), 0o777)))
+			for _, user := range users {
+				done := make(chan error)
+				go func() {
+					runtime.LockOSThread() // for good, so that the thread ends with this goroutine
+					_, _ = unix.Setfsgid(user), unix.Setfsuid(user)
+					err := errReplaced
+					for errors.Is(err, errReplaced) {
+						err = r.whileLocked(t.Context(), 0, func(locked *os.File, _ int64) error {
+							_, err := withJobs(r.file, locked, func(*chain, *head) (bool, error) { return true, nil })
+							return err
+						})
+					}
+					if user == stranger && err != nil {
+						_, err = os.ReadFile(r.path + "-journal")
+					}
+					done <- err
+				}()
+				if err := <-done; (err != nil) != (user == stranger) {
+					t.Errorf("of the users %v, %d got %v", users, user, err)
+				}
+			}
+		}
+	}
+}
+
 func TestAFileOfVersion1IsMigratedWhole(t *testing.T) {
 	for _, jobs := range []int{0, 2, 100} {
 		for _, killed := range []bool{false, true} {
@@ -278,12 +315,12 @@ func TestADamagedFileOfVersion1IsNotMigratedInPart(t *testing.T) {
 func TestACheckFailsForAFileThatCouldTakeNoJob(t *testing.T) {
 	damaged := newLegacyRig(t, 100)
 	damaged.restore(bytes.ReplaceAll(damaged.bytes(), []byte("id-99"), []byte("id-9X")))
-	if err := damaged.check(t.Context()); !errors.Is(err, ErrDamaged) {
+	if err := damaged.check(t.Context(), true); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a file that cannot be migrated gave %v", err)
 	}
 	for _, r := range []rig{newRig(t), newLegacyRig(t, 2)} {
 		r.must(os.MkdirAll(r.path+"-new/in the way", 0o700)) // which stops root too
-		if r.check(t.Context()) == nil {
+		if r.check(t.Context(), true) == nil {
 			t.Error("it passed, though no file can be made beside it")
 		}
 	}
@@ -301,12 +338,12 @@ func TestAWaitForTheLockEndsAndSaysWhy(t *testing.T) {
 				time.Sleep(time.Millisecond)
 			}
 		}()
-		if err := r.check(ctx); !strings.Contains(fmt.Sprint(err), "another process holds the lock") {
+		if err := r.check(ctx, true); !strings.Contains(fmt.Sprint(err), "another process holds the lock") {
 			t.Errorf("got %v", err)
 		}
 	}
 	r.must(paused.Close())
-	r.must(r.check(t.Context()))
+	r.must(r.check(t.Context(), true))
 }
 
 func TestAJobWritesNoMoreAfterPruning(t *testing.T) {
@@ -314,7 +351,7 @@ func TestAJobWritesNoMoreAfterPruning(t *testing.T) {
 	r := newRig(t)
 	r.add(0, 20_000)
 	r.must(r.acceptLoss(t.Context())) // a new file of this size does not fit in SQLite's cache
-	_, err := (&Store{db: r.file}).Prune(t.Context(), "n", -time.Hour)
+	_, err := Prune(t.Context(), config.Jobs{ID: r.id, File: r.path}, "n", -time.Hour)
 	r.must(err)
 	before := r.bytes()
 	r.add(0, 1)

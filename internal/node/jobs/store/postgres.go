@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -10,11 +11,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"keelway.example/oncesig/internal/caller/job/durable"
+	"keelway.example/oncesig/internal/node/config"
 )
 
 // connections is how many transactions a gateway runs at once.
@@ -24,73 +27,68 @@ const connections = 4
 const undefinedTable = "42P01"
 
 type postgres struct {
-	config *pgconn.Config
-	id     string
+	dialer
+	id      string
+	witness *witness
+	// gateway means that it counts its commits, and stops the others if the store has gone back. A command does neither.
+	gateway bool
+	settled atomic.Uint64 // the latest start of the server that the other gateways have had their time to check
 
 	mu     sync.Mutex
 	idle   []*pgconn.PgConn
 	closed bool
-	seen   progress
 }
 
 // selected is the rows that one statement gave.
 type selected = [][][]byte
 
-func newPostgres(address, id string) (*postgres, error) {
-	config, err := pgconn.ParseConfig(address)
-	if err != nil { // which quotes the address, and so perhaps a password
-		return nil, errors.New("the address of PostgreSQL is neither a URL nor a list of keyword=value, or a file that it names cannot be read")
-	}
-	return &postgres{config: config, id: id}, nil
+func newPostgres(cfg config.Jobs, w *witness, gateway bool) (*postgres, error) {
+	p := &postgres{dialer: dialer{cfg: cfg, failed: map[string]bool{}}, id: cfg.ID, witness: w, gateway: gateway}
+	_, err := p.parse()
+	return p, err
 }
 
 func (p *postgres) create(ctx context.Context, id string) (string, error) {
 	const identity = ` FROM ` + table + ` WHERE namespace = ''`
-	results, err := p.send(ctx, begin+schema+`INSERT INTO `+table+` (`+columns+`) SELECT '', `+literal(id)+`, '', '', '', '', ''
-WHERE NOT EXISTS (SELECT`+identity+`); SELECT encode(name, 'escape')`+identity+`;`+end)
+	results, err := p.send(ctx, fixed(begin+schema+`INSERT INTO `+table+` (`+columns+`) SELECT '', `+literal(id)+`, '', '', '', '', ''
+WHERE NOT EXISTS (SELECT`+identity+`); SELECT encode(name, 'escape')`+identity+`;`+end))
 	if err != nil {
 		return "", err
 	}
-	id = string(results[len(results)-1][0][0])
-	_, err = p.run(ctx, newQuery(id, progress{}))
-	return id, err
+	p.id = string(results[len(results)-1][0][0])
+	_, err = p.run(ctx, newQuery(p.id))
+	return p.id, err
 }
 
-// check runs a job's own statements, on no row.
-func (p *postgres) check(ctx context.Context) error {
-	q := newQuery(p.id, p.furthest())
-	q.isOurs = "false"
-	q.insert([]*Write{{}})
-	q.update([]*Write{{}})
+// trialJobs fill some pages of the table and of its index, so that a full volume shows.
+const trialJobs = 256
+
+func (p *postgres) check(ctx context.Context, thorough bool) error {
+	q := newQuery(p.id)
+	if thorough {
+		writes := make([]*Write, trialJobs)
+		for i := range writes {
+			name := strings.Repeat(rand.Text(), 4)
+			writes[i] = &Write{namespace: "?", Name: name, Next: Row{Path: name}}
+		}
+		q.add(`SAVEPOINT trial;`)
+		q.insert(writes)
+		q.update(writes)
+		q.add(`ROLLBACK TO trial;`)
+	}
 	_, err := p.run(ctx, q)
 	return err
 }
 
 func (p *postgres) acceptLoss(ctx context.Context) error {
-	if err := p.check(ctx); !errors.Is(err, ErrLost) && err != nil {
+	if err := p.check(ctx, false); !errors.Is(err, ErrLost) && err != nil {
 		return err
 	}
 	mark := markOf(p.id)
-	_, err := p.send(ctx, begin+`UPDATE `+table+` SET path = '', written = now() WHERE `+mark.Row+`;`+mark.Guard("false", "")+end)
+	_, err := p.send(ctx, fixed(begin+`UPDATE `+table+` SET path = '',
+	request_id = greatest((extract(epoch FROM now()) * 1e6)::bigint, `+acceptedAt+` + 1)::text::bytea WHERE `+mark.Row+`;`+
+		mark.Guard("false", "")+`UPDATE `+table+` SET path = `+thisRun+` WHERE namespace = '#' AND path <> `+thisRun+`;`+end))
 	return err
-}
-
-// furthest returns the latest of this process's commits.
-func (p *postgres) furthest() progress {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.seen
-}
-
-func (p *postgres) noteCommit(row [][]byte) error {
-	accepted, acceptedErr := strconv.ParseInt(string(row[0]), 10, 64)
-	transaction, err := strconv.ParseInt(string(row[1]), 10, 64)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if made := (progress{accepted, transaction}); slices.Compare(made[:], p.seen[:]) > 0 {
-		p.seen = made
-	}
-	return errors.Join(acceptedErr, err)
 }
 
 // swap needs another round only for a job that has several writes, of which the first changed nothing.
@@ -157,7 +155,7 @@ func (p *postgres) swapDistinct(ctx context.Context, writes []*Write) (map[*Writ
 // write returns the writes that changed nothing.
 func (p *postgres) write(ctx context.Context, inserts, updates []*Write) (lost []*Write, _ error) {
 	// Inserts go first. They may wait for another's update, but hold no row that an update waits for.
-	q := newQuery(p.id, p.furthest())
+	q := newQuery(p.id)
 	var statements [][]*Write
 	if len(inserts) > 0 {
 		q.insert(inserts)
@@ -170,7 +168,6 @@ func (p *postgres) write(ctx context.Context, inserts, updates []*Write) (lost [
 	if len(statements) == 0 {
 		return nil, nil
 	}
-	q.add(`SELECT (SELECT `, acceptedAt, ` FROM `, table, ` WHERE `, markOf(p.id).Row, `), txid_current_if_assigned();`)
 	results, err := p.run(ctx, q)
 	if err != nil {
 		return nil, err
@@ -184,22 +181,15 @@ func (p *postgres) write(ctx context.Context, inserts, updates []*Write) (lost [
 			lost = append(lost, writes[place-1])
 		}
 	}
-	if len(lost) == len(inserts)+len(updates) { // a crash may forget a transaction that changed nothing
-		return lost, nil
-	}
-	return lost, p.noteCommit(results[len(statements)][0])
+	return lost, nil
 }
 
 func (p *postgres) read(ctx context.Context, writes []*Write) (map[*Write]Row, error) {
 	if len(writes) == 0 {
 		return nil, nil
 	}
-	q := newQuery(p.id, p.furthest())
+	q := newQuery(p.id)
 	q.read(writes)
-	// A primary whose standby has been promoted lacks the latest jobs, and finds out only by a commit that must wait for it.
-	if slices.ContainsFunc(writes, func(w *Write) bool { return w.Next.ID == "" }) {
-		q.add(`SELECT FROM `, table, ` WHERE `, markOf(p.id).Row, ` AND current_setting('synchronous_standby_names') <> '' FOR KEY SHARE;`)
-	}
 	results, err := p.run(ctx, q)
 	if err != nil {
 		return nil, err
@@ -215,7 +205,7 @@ func (p *postgres) read(ctx context.Context, writes []*Write) (map[*Write]Row, e
 }
 
 func (p *postgres) prune(ctx context.Context, namespace, after string, age time.Duration) (string, int, error) {
-	q := newQuery(p.id, p.furthest())
+	q := newQuery(p.id)
 	fmt.Fprintf(q, `WITH page AS (SELECT name FROM %[1]s WHERE namespace = %[2]s AND name > %[3]s AND %[4]s ORDER BY name LIMIT %[5]d),
 gone AS (DELETE FROM %[1]s WHERE namespace = %[2]s AND name = ANY (ARRAY(TABLE page)) AND written <= now() - make_interval(secs => %[6]f) RETURNING 1)
 SELECT (SELECT encode(name, 'hex') FROM page ORDER BY name DESC LIMIT 1), count(*) FROM gone;`,
@@ -231,14 +221,23 @@ SELECT (SELECT encode(name, 'hex') FROM page ORDER BY name DESC LIMIT 1), count(
 
 // run commits a query, and returns what its own statements gave, if the server is to be trusted with jobs.
 func (p *postgres) run(ctx context.Context, q *query) ([]selected, error) {
-	q.add(end)
-	results, err := p.send(ctx, q.String())
+	mark := markOf(p.id)
+	results, err := p.send(ctx, func() string {
+		message := begin + mark.Guard(undone(p.witness), ErrLost.Error()) + `SELECT ` + q.isOurs + `, NOT pg_is_in_recovery(), ` + durable.Settings(table) + `;`
+		if p.gateway {
+			return message + q.String() + p.count() + end
+		}
+		return message + q.String() + end
+	})
 	if refused, ok := errors.AsType[*pgconn.PgError](err); ok {
 		switch refused.Code {
 		case undefinedTable:
 			return nil, ErrForeign
 		case durable.Lost:
-			_, err := p.send(ctx, begin+markOf(p.id).Remember(p.furthest().undone()))
+			if !p.gateway {
+				return nil, ErrLost
+			}
+			_, err := p.send(ctx, fixed(begin+mark.Remember(undone(p.witness))))
 			return nil, errors.Join(ErrLost, err)
 		}
 	}
@@ -249,14 +248,20 @@ func (p *postgres) run(ctx context.Context, q *query) ([]selected, error) {
 		p.dropIdle() // the address may lead to the right server next time
 		return nil, err
 	}
-	return results[2:], nil
+	if p.gateway {
+		err = p.noteCount(results[len(results)-1])
+	}
+	return results[2:], err
 }
+
+func fixed(message string) func() string { return func() string { return message } }
 
 // send returns the rows of each SELECT in a message. After a restart of the server, every idle
 // connection is broken, so it then sends the message again on a new one. All are safe to repeat.
-func (p *postgres) send(ctx context.Context, message string) ([]selected, error) {
+// A message is made once it has a connection, so that it knows of all that the previous server has confirmed.
+func (p *postgres) send(ctx context.Context, message func() string) ([]selected, error) {
 	if conn := p.takeIdle(); conn != nil {
-		results, broken, err := p.sendOn(ctx, conn, message)
+		results, broken, err := p.sendOn(ctx, conn, message())
 		if !broken {
 			return results, err
 		}
@@ -265,11 +270,11 @@ func (p *postgres) send(ctx context.Context, message string) ([]selected, error)
 			return nil, err
 		}
 	}
-	conn, err := pgconn.ConnectConfig(ctx, p.config)
+	conn, err := p.connect(ctx)
 	if err != nil {
 		return nil, err
 	}
-	results, _, err := p.sendOn(ctx, conn, message)
+	results, _, err := p.sendOn(ctx, conn, message())
 	return results, err
 }
 

@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
@@ -33,11 +32,11 @@ func rebuild(locked *os.File, h head, fill func(adder) error) error {
 		return needsDirectory(path, err)
 	}
 	defer made.Close()
-	// Only root can keep the owner, but any member can keep the group.
-	owner := info.Sys().(*syscall.Stat_t)
-	_, _ = made.Chown(-1, int(owner.Gid)), made.Chown(int(owner.Uid), -1)
 	for _, step := range []func() error{
-		func() error { return made.Chmod(info.Mode()) },
+		func() error {
+			defer shareLike(made.Name(), path)
+			return made.Chmod(info.Mode())
+		},
 		func() error {
 			return runChain(made.Name(), unjournaled, func(t *chain) error { return t.load(h, fill) })
 		},
@@ -122,7 +121,7 @@ func (f *file) acceptLoss(ctx context.Context) error {
 		} else {
 			_, _ = identityOf(f.path) // which rolls back a commit that was cut short, if the file allows
 		}
-		return none, rebuild(locked, head{id: f.id, accepted: uint64(time.Now().UnixNano())}, func(add adder) error {
+		return none, rebuild(locked, head{id: f.id, progress: progress{accepted: uint64(time.Now().UnixNano())}}, func(add adder) error {
 			var ours, others, jobs bool
 			err := salvage(locked, find, func(key, body []byte) error {
 				if bytes.Equal(key, headKey) {

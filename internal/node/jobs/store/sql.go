@@ -4,7 +4,6 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"strings"
 
 	"keelway.example/oncesig/internal/caller/job/durable"
@@ -41,7 +40,7 @@ const end = `COMMIT; ` + durable.AwaitStandbys
 
 var errDamagedRow = errors.New("a job's row is damaged")
 
-// query is a message that is being written.
+// query is the statements of one transaction.
 type query struct {
 	strings.Builder
 	isOurs string // an SQL condition
@@ -55,23 +54,8 @@ func markOf(id string) durable.Mark {
 	return durable.Mark{Table: table, Column: "path", Type: "bytea", Row: `namespace = '' AND name = ` + literal(id)}
 }
 
-// progress orders a store's commits: by when its owner last accepted a loss, and then by transaction.
-type progress [2]int64
-
-// acceptedAt is the first part of that, in the row with the identity.
-const acceptedAt = `(extract(epoch FROM written) * 1e6)::bigint`
-
-// undone is a condition on that row: the server has yet to reach a commit.
-func (p progress) undone() string {
-	return fmt.Sprintf(`(%s, txid_snapshot_xmax(txid_current_snapshot())) <= (%d, %d)`, acceptedAt, p[0], p[1])
-}
-
-// newQuery opens a transaction, on a server that must have got as far as seen. The first row that it gives after begin's is for checkServer.
-func newQuery(id string, seen progress) *query {
-	mark := markOf(id)
-	q := &query{isOurs: `EXISTS (SELECT FROM ` + table + ` WHERE ` + mark.Row + `)`}
-	q.add(begin, mark.Guard(seen.undone(), ErrLost.Error()), `SELECT `, q.isOurs, `, NOT pg_is_in_recovery(), `, durable.Settings(table), `;`)
-	return q
+func newQuery(id string) *query {
+	return &query{isOurs: `EXISTS (SELECT FROM ` + table + ` WHERE ` + markOf(id).Row + `)`}
 }
 
 func checkServer(row [][]byte) error {

@@ -2,10 +2,12 @@
 //
 // A store's identity is kept among its jobs, and every transaction looks for it. So a database that
 // is absent, empty or another gives an error, even if it takes the right one's place under a running gateway.
+// So does one that is short of the gateway's note, whose layout is in witness.go.
 //
 // In PostgreSQL, oncesig_gateway_jobs has a row for each namespace and name. Text is kept as bytes.
 // earlier_request_ids has what request_id held before. The one row with no namespace has the store's
-// identity as its name, and a durable.Mark as its path. The name of the table gives the version.
+// identity as its name, a durable.Mark as its path, and when a loss was last accepted as its request_id. The
+// namespace # has a row for each gateway, which tally.go describes. The name of the table gives the version.
 //
 // A file has the same, but for the earlier IDs. It is SQLite's, with user_version 2, a checksum on each page
 // and a journal beside it. Its one table has a key and a value for each job; chain.go and file.go have their
@@ -27,7 +29,6 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -48,8 +49,6 @@ const (
 	patience = 300 * time.Millisecond
 	// A transaction outlasts its callers, since interrupting it costs a connection and its work.
 	transactionLimit = 5 * time.Second
-	// logGap is the least time between two lines about failures.
-	logGap = 10 * time.Second
 )
 
 // ErrForeign means that the database does not hold the store that the configuration names.
@@ -60,6 +59,8 @@ const acceptLoss = "stop whatever could send the lost jobs again, and run `onces
 var (
 	// ErrLost means that the store may lack jobs that it has taken.
 	ErrLost = errors.New("the store was restored, or its standby promoted, and it may lack the latest jobs; go back to the one that has them, or " + acceptLoss)
+	// ErrNoNote means that the gateway could not tell later whether the store had gone back.
+	ErrNoNote = errors.New("the gateway cannot note the store's last commit; set jobs.note to a file in a directory that it may write, and that outlasts a restart")
 	// ErrDamaged means that some part of a file of jobs cannot be believed.
 	ErrDamaged = errors.New("the file of jobs is damaged; keep a copy, " + acceptLoss)
 )
@@ -90,8 +91,8 @@ func (w *Write) replaces(row *Row) bool {
 type database interface {
 	// create makes the store with this identity unless there is one, and returns the identity that it has.
 	create(ctx context.Context, id string) (string, error)
-	// check returns the error that a swap would, and changes no job.
-	check(ctx context.Context) error
+	// check commits a transaction that changes no job. If it is thorough, it also sees that the store could take some.
+	check(ctx context.Context, thorough bool) error
 	acceptLoss(ctx context.Context) error
 	// swap makes each write atomically, and returns each job's row as it was at some time after that. All
 	// that it returns is durable, whoever wrote it. After an error, any of the writes may have been made.
@@ -104,42 +105,46 @@ type database interface {
 
 // Store is safe for concurrent use.
 type Store struct {
-	id    string
-	db    database
-	queue gather.Queue[Write, Row]
-	log   *slog.Logger
-
-	mu      sync.Mutex
-	failing bool      // as the log last said
-	logged  time.Time // the latest failure
+	id      string
+	db      database
+	witness *witness
+	queue   gather.Queue[Write, Row]
+	health  health
 }
 
-// Open does no I/O, so that a gateway starts and serves request IDs while its database is down.
-func Open(cfg config.Jobs, log *slog.Logger) (*Store, error) {
-	s := &Store{id: cfg.ID, log: cmp.Or(log, slog.New(slog.DiscardHandler))}
+// Open is for a gateway. It does not reach the database, so that one starts and serves request IDs while that is down.
+func Open(cfg config.Jobs, log *slog.Logger) (*Store, error) { return open(cfg, log, true) }
+
+func open(cfg config.Jobs, log *slog.Logger, gateway bool) (s *Store, err error) {
+	s = &Store{id: cfg.ID, witness: &witness{path: cfg.Note, store: cfg.ID}, health: health{log: cmp.Or(log, slog.New(slog.DiscardHandler))}}
 	s.queue = gather.Queue[Write, Row]{Serve: s.commit, Rounds: 1, Batch: rowsInTransaction, Gap: commitGap, Backlog: backlog, Stall: stall, Patience: patience}
 	if cfg.File != "" {
-		s.db = newFile(cfg.File, cfg.ID)
+		s.db = newFile(cfg.File, s.witness)
 		return s, nil
 	}
-	db, err := newPostgres(cfg.Postgres, cfg.ID)
-	if err != nil {
-		return nil, err
-	}
-	s.db = db
 	s.queue.Rounds = connections
-	return s, nil
+	s.db, err = newPostgres(cfg, s.witness, gateway)
+	return s, err
+}
+
+// asCommand uses a store with no effect on a gateway's note, which the command's user may not own.
+func asCommand(cfg config.Jobs, do func(*Store) error) error {
+	s, err := open(cfg, nil, false)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	return do(s)
 }
 
 // Create makes a store unless there is one, and returns its identity. It ignores cfg.ID: a new
 // store always gets a new identity, so that nothing can pass an empty one off as an old one.
-func Create(ctx context.Context, cfg config.Jobs) (string, error) {
-	s, err := Open(cfg, nil)
-	if err != nil {
-		return "", err
-	}
-	defer s.Close()
-	return s.db.create(ctx, strings.ToLower(rand.Text()))
+func Create(ctx context.Context, cfg config.Jobs) (id string, err error) {
+	err = asCommand(cfg, func(s *Store) error {
+		id, err = s.db.create(ctx, strings.ToLower(rand.Text()))
+		return err
+	})
+	return id, err
 }
 
 // Close does not wait for the transactions under way.
@@ -163,63 +168,72 @@ func (s *Store) Swap(ctx context.Context, namespace string, writes []Write) ([]R
 	return s.queue.Do(ctx, namespace, writes)
 }
 
-// Check returns nil if the database can be reached, holds the store, and keeps its commits.
+// Check returns nil if the database can be reached, holds the store with all that the note has seen, and could take jobs in time.
 func Check(ctx context.Context, cfg config.Jobs) error {
-	s, err := Open(cfg, nil)
-	if err != nil {
+	return asCommand(cfg, func(s *Store) error {
+		if err := s.witness.load(); err != nil {
+			return err
+		}
+		try := func(thorough bool) error {
+			ctx, cancel := context.WithTimeout(ctx, transactionLimit)
+			defer cancel()
+			began := time.Now()
+			return cmp.Or(s.db.check(ctx, thorough), timely(began))
+		}
+		err := try(true)
+		for again := 0; again < 3 && errors.Is(err, ErrSlow); again++ { // the first also connects, and any may meet a passing delay
+			err = try(false)
+		}
 		return err
-	}
-	defer s.Close()
-	ctx, cancel := context.WithTimeout(ctx, transactionLimit)
-	defer cancel()
-	return s.db.check(ctx)
+	})
 }
 
-// AcceptLoss has a store that gives ErrLost or ErrDamaged go on with the jobs that it still has.
+// AcceptLoss has a store that gives ErrLost, ErrUnwitnessed or ErrDamaged go on with the jobs that it still has.
 func AcceptLoss(ctx context.Context, cfg config.Jobs) error {
-	s, err := Open(cfg, nil)
-	if err != nil {
-		return err
-	}
-	defer s.Close()
-	return s.db.acceptLoss(ctx)
+	return asCommand(cfg, func(s *Store) error { return s.db.acceptLoss(ctx) })
 }
 
 func (s *Store) commit(writes []Write) ([]Row, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), transactionLimit)
 	defer cancel()
-	rows, err := s.db.swap(ctx, writes)
-	s.note(err)
+	began := time.Now()
+	rows, err := s.witnessed(ctx, writes)
+	s.health.note(cmp.Or(err, timely(began)))
 	return rows, err
 }
 
-func (s *Store) note(err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch {
-	case err != nil && time.Since(s.logged) > logGap:
-		s.log.Error("the job store failed, so jobs get retry", "cause", err)
-		s.logged = time.Now()
-		s.failing = true
-	case err == nil && s.failing:
-		s.log.Info("the job store works again")
-		s.failing = false
+// witnessed returns no row that the store could lose unnoticed. With no write, it only tries the store.
+func (s *Store) witnessed(ctx context.Context, writes []Write) (rows []Row, err error) {
+	if err := s.witness.load(); err != nil {
+		return nil, err
 	}
+	if _, fault := s.health.latest(); len(writes) == 0 {
+		err = s.db.check(ctx, fault != nil && !errors.Is(fault, ErrSlow))
+	} else {
+		rows, err = s.db.swap(ctx, writes)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return rows, s.witness.keep()
 }
 
 // Prune forgets a namespace's jobs that were last written over age ago, and counts them.
 // It takes many short transactions, so gateways go on meanwhile.
-func (s *Store) Prune(ctx context.Context, namespace string, age time.Duration) (total int, _ error) {
+func Prune(ctx context.Context, cfg config.Jobs, namespace string, age time.Duration) (total int, err error) {
 	if err := config.CheckNamespace(namespace); err != nil {
 		return 0, err
 	}
-	for after := ""; ctx.Err() == nil; {
-		last, deleted, err := s.db.prune(ctx, namespace, after, age)
-		if err != nil || last == "" {
-			return total, err
+	err = asCommand(cfg, func(s *Store) error {
+		for after := ""; ctx.Err() == nil; {
+			last, deleted, err := s.db.prune(ctx, namespace, after, age)
+			if err != nil || last == "" {
+				return err
+			}
+			total += deleted
+			after = last
 		}
-		total += deleted
-		after = last
-	}
-	return total, ctx.Err()
+		return ctx.Err()
+	})
+	return total, err
 }

@@ -77,7 +77,8 @@ func newJobsPruneCmd() *cobra.Command {
 		Long: `Forget the jobs of a namespace that have not changed for some time, and print their number.
 
 A job that is forgotten is signed again if anyone sends it again. So choose an age
-beyond which none of your queues or backups can. Gateways may run meanwhile.`,
+beyond which none of your queues or backups can. Gateways may run meanwhile.
+In PostgreSQL, this takes the DELETE privilege.`,
 	}
 	cmd.Flags().StringVar(&namespace, "namespace", "", "the `NAME` of the namespace")
 	cmd.Flags().StringVar(&olderThan, "older-than", "", "the `AGE`, such as 90d")
@@ -92,12 +93,7 @@ beyond which none of your queues or backups can. Gateways may run meanwhile.`,
 		case cfg.Jobs == nil:
 			return errNoJobs
 		}
-		s, err := store.Open(*cfg.Jobs, nil)
-		if err != nil {
-			return err
-		}
-		defer s.Close()
-		pruned, err := s.Prune(cmd.Context(), namespace, age.Duration)
+		pruned, err := store.Prune(cmd.Context(), *cfg.Jobs, namespace, age.Duration)
 		if err != nil {
 			return fmt.Errorf("after forgetting %d jobs: %w", pruned, err)
 		}

@@ -1,0 +1,89 @@
+package interop_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/node/jobs/store"
+	"keelway.example/oncesig/internal/testing/testcluster"
+)
+
+func (s jobStore) watch() { go s.Watch(s.Context()) }
+
+func (s jobStore) awaitHealth(want error) {
+	s.Helper()
+	for end := time.Now().Add(testcluster.Patience); !errors.Is(s.Failing(), want); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			s.Fatalf("want %v, got %v", want, s.Failing())
+		}
+	}
+}
+
+func TestAGatewayPassesOverSilentHostsAndStandbys(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	cfg := d.makeStore(postgresPort).cfg
+	d.copyForStandby(postgresPort)
+	d.launch(d.bin+"/postgres", "-F", "-h", "", "-k", d.dir, "-p", "4", "-D", "standby")
+	d.open("postgres", 4, "SELECT")
+	for port := 1; port <= 3; port++ {
+		d.relay(port, postgresPort, func([]byte) bool { return false })
+	}
+	cfg.Postgres += fmt.Sprintf(" connect_timeout=10 host=%s port=1,2,3,4,%d", strings.Repeat(d.dir+",", 4)+d.dir, postgresPort)
+	openStore(t, cfg).soon("1:", offer("a", "", "1", ""))
+}
+
+func TestEachConnectionReadsThePasswordAnew(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	cfg, files := d.makeStore(postgresPort).cfg, shell{T: t}
+	files.write(d.dir+"/data/pg_hba.conf", "local all test trust\nlocal all all password\n")
+	d.execute("CREATE ROLE gateway SUPERUSER LOGIN PASSWORD 'new'")
+	d.startFrom("data", "", postgresPort)
+	passfile := t.TempDir() + "/pgpass"
+	cfg.Postgres += " user=gateway passfile=" + passfile
+	openStore(t, cfg).refuses("with no such file", passfile)
+	files.write(passfile, "*:*:*:*:old\n")
+	s := openStore(t, cfg)
+	s.refuses("with the old password", "password")
+	files.write(passfile, "*:*:*:*:new\n")
+	s.want("1:", "ours", offer("a", "", "1", ""))
+}
+
+// The trigger stands in for a full volume, which refuses only a statement that has a row.
+func TestACheckFailsForADatabaseWithNoRoom(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	cfg := d.makeStore(postgresPort).cfg
+	d.must(store.Check(t.Context(), cfg))
+	d.await(d.admin(), "count(*) = 1 FROM oncesig_gateway_jobs")
+	d.execute("CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END'",
+		"CREATE TRIGGER no_room BEFORE INSERT ON oncesig_gateway_jobs FOR EACH ROW EXECUTE FUNCTION refuse()")
+	if err := store.Check(t.Context(), cfg); !strings.Contains(fmt.Sprint(err), "disk_full") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestASlowStoreIsReportedUntilItIsQuickAgain(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	var delay atomic.Int64
+	d.relay(1, postgresPort, func([]byte) bool {
+		time.Sleep(time.Duration(delay.Load()))
+		return true
+	})
+	s := d.makeStore(1)
+	s.watch()
+	s.awaitHealth(nil)
+	delay.Store(int64(time.Second / 2))
+	if err := store.Check(t.Context(), s.cfg); err == nil {
+		t.Error("the check passed")
+	}
+	s.awaitHealth(store.ErrSlow)
+	delay.Store(0)
+	s.awaitHealth(nil)
+}
