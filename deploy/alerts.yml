@@ -87,6 +87,13 @@ groups:
           summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} has lost key transcripts, and no other party has given them back"
           runbook: docs/runbook.md#transcripts_lost
 
+      - alert: OncesigKeysDiskLow
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="keys_disk_low"}) < 60
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} has no disk space for more keys"
+          runbook: docs/runbook.md#keys_disk_low
+
       - alert: OncesigKeysMemoryLow
         expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="keys_memory_low"}) < 60
         labels: {severity: ticket}

@@ -46,6 +46,7 @@ type Config struct {
 	Self     ident.Peer
 	Gate     func() *policy.Gate // the current policy, or nil while it may be an old one
 	Memory   int64               // that its keys may take before it makes no more; zero sets no bound
+	Room     func() int64        // on the disk, likewise; nil sets no bound
 	Limits   store.Limits        // zero for those that suit Memory
 	// Alarm, if not nil, reports that a condition holds now.
 	Alarm func(kind status.AlarmKind, detail string)
@@ -134,7 +135,7 @@ func (k *Holder) use(st *store.Store) {
 	})
 	k.copier = catchup.New(h, catchup.Config{
 		Self: cfg.Self, Manifest: k.revision, Store: k.store, Edition: k.edition, Busy: k.busy, Awaiting: k.Awaiting,
-		Full: func() bool { return k.full() != nil }, Lacking: k.succession.Lacking, Succeeded: k.Succeeded, Late: k.succession.Late,
+		Full: func() bool { return cmp.Or(k.full(), k.diskFull()) != nil }, Lacking: k.succession.Lacking, Succeeded: k.Succeeded, Late: k.succession.Late,
 	})
 	k.succession.Copier = k.copier
 	k.maker = create.New(h, create.Config{
@@ -178,7 +179,7 @@ func (k *Holder) clashed(labels []store.Name) {
 
 // watchLosses raises an alarm for transcripts that stay lost. Nothing else would show it while the shares sign.
 func (k *Holder) watchLosses() {
-	lost, now := k.store.Lost(), k.host.Now()
+	lost, now := k.store.FoundLost(), k.host.Now()
 	if lost == 0 || lost < k.lost {
 		k.mendedAt = now
 	}
@@ -401,7 +402,7 @@ func (k *Holder) takeStep(from ident.Peer, ticket wire.Ticket, m wire.Message, s
 		reply.Ticket, reply.Step, reply.KeyRuns = ticket, m.Type(), k.RecordedRuns()
 		k.respond(from, &reply)
 	})
-	k.copier.Advance()
+	k.copier.Progressed()
 }
 
 // admit counts a request against its sender's quota (rule 15). If it returns
@@ -430,5 +431,5 @@ func (k *Holder) tick() {
 	k.succession.Tick()
 	k.copier.Tick()
 	k.watchLosses()
-	k.watchMemory()
+	k.watchRoom()
 }

@@ -30,15 +30,27 @@ func (k *Holder) full() error {
 	return fmt.Errorf("%s, so it makes no more; raise its memory (docs/runbook.md#%s)", k.memoryUse(), status.KeysMemoryLow)
 }
 
+// diskFull is the same for the disk. Every party stores every key and none is ever deleted,
+// so keys would otherwise fill all the volumes together, and stop signing for good.
+func (k *Holder) diskFull() error {
+	if k.cfg.Room == nil || k.store.BytesWith(k.maker.Dealt()) < k.cfg.Room() {
+		return nil
+	}
+	return fmt.Errorf("more keys would take the disk space that signing needs, so it makes none; give it a larger volume (docs/runbook.md#%s)", status.KeysDiskLow)
+}
+
 // noRoom is an error if the party or a twin is full. Every cell must copy each new key, and only this one can refuse to make it.
 func (k *Holder) noRoom() error {
 	if cell, full := k.copier.FullTwin(); full {
-		return fmt.Errorf("its twin in cell %d has no memory for more keys; raise that party's memory (docs/runbook.md#%s)", cell, status.KeysMemoryLow)
+		return fmt.Errorf("its twin in cell %d has no memory or disk space for more keys; see that party's alarm, %s or %s", cell, status.KeysMemoryLow, status.KeysDiskLow)
 	}
-	return k.full()
+	return cmp.Or(k.full(), k.diskFull())
 }
 
-func (k *Holder) watchMemory() {
+func (k *Holder) watchRoom() {
+	if err := k.diskFull(); err != nil {
+		k.alarm(status.KeysDiskLow, err.Error())
+	}
 	if err := k.full(); err != nil {
 		k.alarm(status.KeysMemoryLow, err.Error())
 	} else if k.cfg.Memory > 0 && k.store.Pinned() >= k.cfg.Memory/100*memoryAlarmPercent {

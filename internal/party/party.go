@@ -93,7 +93,7 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 	p.keys = keys.Open(keysHost{h, p}, d, keys.Config{
 		Manifest: cfg.Manifest, Secret: cfg.Secret, Self: p.self, Gate: p.trustedGate, BeforeDealing: p.beforeDealing,
 		Record: func(e event.Event) { p.journal.Record(nil, e) },
-		Memory: t.KeysMemory, Limits: t.KeyLimits,
+		Memory: t.KeysMemory, Limits: t.KeyLimits, Room: p.space.KeysRoom,
 		Shown: p.SetManifest, TwinKnows: func(cell ident.Cell) bool { return p.policies.Succeeded(cell, p.self.Party) },
 		Alarm: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 

@@ -41,6 +41,8 @@ const (
 	hopeEvery    = time.Minute // a peer that has never caught the party up is waited for this often
 	manyRuns     = 4 * wire.MaxFetch
 	advanceEvery = 25 * time.Millisecond
+	// restPerRun is some ten times what Advance spends on each unsettled run, and on each listing of one.
+	restPerRun = 5 * time.Microsecond
 )
 
 // Config is what a Copier needs.
@@ -85,6 +87,8 @@ type Copier struct {
 	refreshes   wire.Ticket                  // the echo of the last
 	remindAfter time.Duration
 	missedAfter time.Duration
+	advancedAt  time.Duration
+	unsettled   int                   // runs, at that time
 	makingSince uint64                // the revision from which its cell has made keys throughout, if it makes them
 	informedAt  uint64                // it has had word from all its peers under this revision or a later one; zero if not
 	lastWhole   map[ident.Cell]uint64 // the last revision under which this process saw each twin whole
@@ -193,7 +197,7 @@ func (c *Copier) Tick() {
 		c.check(s)
 	}
 	c.reviewBookmarks()
-	c.Advance()
+	c.heard()
 }
 
 // Missed notes that a request named a key which the party lacks.
@@ -297,7 +301,7 @@ func (c *Copier) catalog(l store.Listing) *wire.Catalog {
 	m := &wire.Catalog{Edition: c.edition, Total: c.store.Total(), From: l.From, State: &wire.KeyState{
 		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Full: c.full(), Revision: c.manifest.Revision,
 		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(), Whole: c.Whole(),
-		Founder: c.founder, Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: c.store.Total(),
+		Founder: c.founding(), Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: c.store.Total(),
 		Stable: c.store.Bookmark(), Locked: c.store.Locked(), Locks: c.store.LocksDigest(), Waiting: c.waiting, Informed: c.Informed(),
 	}}
 	for _, lot := range l.Lots {
@@ -336,20 +340,77 @@ func (c *Copier) readCatalog(from ident.Peer, m *wire.Catalog) {
 		c.readStandings(s, m.State)
 		c.readEcho(s, m)
 	}
-	c.Advance()
+	c.heard()
+}
+
+// heard is Advance after news that may make the party less sure. That can wait only if it is sure of nothing.
+func (c *Copier) heard() {
+	if c.assurance != wire.Unassured || !c.crowded() {
+		c.Advance()
+		return
+	}
+	for _, s := range c.sources {
+		if met := c.met[s.peer.Identity()]; s.state != nil {
+			met.complete = met.complete && c.has(s, s.total)
+			c.met[s.peer.Identity()] = met
+			c.fetched = c.fetched && c.settled(s)
+		}
+	}
+	c.Progressed()
+}
+
+// crowded reports whether Advance has thousands of runs to go through.
+func (c *Copier) crowded() bool {
+	return c.unsettled > manyRuns || slices.ContainsFunc(c.sources, func(s *source) bool { return len(s.listings) > manyRuns })
+}
+
+// rested reports whether another Advance is due. Copies stay unsettled until t peers confirm them or the last has
+// come, so the pause grows with their number, or else the time to copy them would grow with its square.
+func (c *Copier) rested() bool {
+	runs := c.unsettled
+	for _, s := range c.sources {
+		runs += len(s.listings)
+	}
+	return c.host.Now()-c.advancedAt >= time.Duration(runs)*restPerRun
 }
 
 // Progressed is Advance after a job. While thousands of runs are being copied, one pass over them serves for many jobs.
 func (c *Copier) Progressed() {
 	switch {
-	case !slices.ContainsFunc(c.sources, func(s *source) bool { return len(s.listings) > manyRuns }):
+	case !c.crowded():
 		c.Advance()
 	case !c.advancing:
 		c.advancing = true
 		c.host.After(advanceEvery, func() {
-			c.advancing = false
-			c.Advance()
+			if c.advancing = false; c.rested() || c.store.Broken() {
+				c.Advance()
+			} else {
+				c.keepFetching()
+			}
 		})
+	}
+}
+
+// keepFetching is the part of Advance whose cost has a bound.
+func (c *Copier) keepFetching() {
+	now := c.host.Now()
+	for _, s := range c.sources {
+		c.pursue(s, now)
+	}
+	c.fetchMore(now)
+	for _, s := range c.sources {
+		c.ask(s, now)
+	}
+}
+
+// fetchMore asks peers in this cell first, as they are likely nearer than twins.
+func (c *Copier) fetchMore(now time.Duration) {
+	for _, twins := range []bool{false, true} {
+		for _, s := range c.sources {
+			if c.isTwin(s) == twins {
+				c.startFetches(s, now)
+			}
+		}
 	}
 }
 
@@ -368,14 +429,7 @@ func (c *Copier) Advance() {
 			s.passed = s.state.Stable
 		}
 	}
-	// Peers in this cell go first, as they are likely nearer than twins.
-	for _, twins := range []bool{false, true} {
-		for _, s := range c.sources {
-			if c.isTwin(s) == twins {
-				c.startFetches(s, now)
-			}
-		}
-	}
+	c.fetchMore(now)
 	c.followClaims()
 	c.reviewWhole()
 	c.assess()
@@ -385,6 +439,7 @@ func (c *Copier) Advance() {
 		c.ask(s, now)
 		c.tell(s, now)
 	}
+	c.advancedAt, c.unsettled = now, len(c.store.Unsettled())
 	c.reviewRound()
 }
 

@@ -83,7 +83,7 @@ func (c *Copier) check(s *source) {
 		c.readStandings(s, s.state)
 		if returned {
 			c.check(s)
-			c.Advance()
+			c.heard()
 		}
 	})
 	returned = true

@@ -24,9 +24,9 @@ func (c *Copier) Whole() bool {
 // of its parties then stored each key, so any one that is whole has them all, if only as locks.
 func (c *Copier) original() bool { return c.manifest.Original(c.self.Cell) }
 
-// openWhole takes a disk with keys and no log of standings for whole where no key can have passed it by.
+// openWhole takes the disk of a release that kept no log of standings for whole.
 func (c *Copier) openWhole() {
-	if _, is := c.manifest.KeyCell(c.self.Cell); is && c.store.Older() || c.original() && c.store.Unlogged() {
+	if _, is := c.manifest.KeyCell(c.self.Cell); is && c.store.Older() {
 		c.store.SetWhole(c.manifest.Revision)
 	}
 	c.reviewWhole()
@@ -103,7 +103,11 @@ func (c *Copier) peersThat(test func(*source) bool) (peers ident.PartySet) {
 	return peers
 }
 
-// unfounded is the parties that are not known to have started with the mark of a new epoch, or to be whole.
+// founding reports whether the party has every key if all its peers say the same. It has either the mark of a new epoch, or
+// keys with no log of standings where none can have passed it by. Such a disk may have been half refilled, so it is no evidence alone.
+func (c *Copier) founding() bool { return c.founder || c.original() && c.store.Unlogged() }
+
+// unfounded is the parties that are not known to be founding, or whole.
 func (c *Copier) unfounded() ident.PartySet {
 	marked := c.peersThat(func(s *source) bool { return s.state.Founder || s.state.WholeAt > 0 })
 	return c.cluster.Everyone().Without(c.self.Party) &^ marked
@@ -111,7 +115,7 @@ func (c *Copier) unfounded() ident.PartySet {
 
 // founded takes every party's mark, so that one that was left lying about passes no empty cell for new.
 func (c *Copier) founded() bool {
-	return c.founder && c.Makes() && c.store.WholeAt() == 0 && c.unfounded() == 0
+	return c.founding() && c.Makes() && c.store.WholeAt() == 0 && c.unfounded() == 0
 }
 
 // copiedAll reports whether the party has all that was listed by sources that have every key between them.

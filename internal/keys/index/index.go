@@ -31,8 +31,21 @@ const (
 	branchLeaves = 128
 )
 
+// errUnwritten wraps every failure to make a segment, which says nothing of those that exist.
+var errUnwritten = errors.New("cannot write a segment")
+
+func unwritten(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errUnwritten, err)
+}
+
 // Damaged reports whether an error shows that a segment is of no more use, and not only that one read failed.
 func Damaged(err error) bool {
+	if errors.Is(err, errUnwritten) {
+		return false
+	}
 	for _, kind := range []error{pages.ErrDamaged, fs.ErrNotExist, io.EOF, io.ErrUnexpectedEOF, syscall.EIO} {
 		if errors.Is(err, kind) {
 			return true

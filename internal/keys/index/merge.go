@@ -49,13 +49,14 @@ func (m *Merge) Step(disk host.Disk) (*Segment, error) {
 		key, value := m.scanner.Row()
 		if key == nil {
 			m.scanner.Close()
-			return m.writer.finish()
+			merged, err := m.writer.finish()
+			return merged, unwritten(err)
 		}
 		m.writer.add(key, value)
 		err = m.scanner.Next()
 	}
 	if err == nil {
-		err = m.writer.write(false)
+		err = unwritten(m.writer.write(false))
 	}
 	if err != nil {
 		m.scanner.Close()
@@ -68,7 +69,7 @@ func (m *Merge) begin(disk host.Disk) error {
 	d := m.Of[0].dir
 	volume, err := disk.Volume(d.Path)
 	if err != nil {
-		return err
+		return unwritten(err)
 	}
 	if volume.Free < 2*m.Of.Bytes() { // it only saves time, so it must not take the room that signing needs
 		return fmt.Errorf("%s: %w", d.Path, syscall.ENOSPC)
@@ -84,7 +85,7 @@ func (m *Merge) begin(disk host.Disk) error {
 		return err
 	}
 	m.writer, err = d.create(disk, d.name(inputs), rows)
-	return err
+	return unwritten(err)
 }
 
 // Apply returns a set with the merge's result in place of its segments.

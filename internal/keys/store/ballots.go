@@ -36,6 +36,8 @@ type balloting struct {
 
 	unwrittenBallots []ballotRecord // and not being written
 	writingBallots   bool
+	ballotsLost      bool // the next write must repeat them all
+	rewritingBallots bool // the present one does
 }
 
 func (st *Store) loadBallots() {
@@ -104,10 +106,17 @@ func (st *Store) Raise(b wire.SignedBallot) {
 
 // writeBallots writes all that wait as one group, unless one is being written.
 func (st *Store) writeBallots() {
-	if st.writingBallots || len(st.unwrittenBallots) == 0 {
+	if st.writingBallots || len(st.unwrittenBallots) == 0 && !st.ballotsLost {
 		return
 	}
-	group := st.unwrittenBallots
+	group, again := st.unwrittenBallots, st.ballotsLost
+	if again {
+		group = append(group, ballotRecord{tenure: st.tenure})
+		for _, id := range sortedIDs(st.raised) {
+			group = append(group, ballotRecord{raised: st.raised[id]})
+		}
+	}
+	st.ballotsLost, st.rewritingBallots = false, again
 	st.unwrittenBallots = nil
 	st.writingBallots = true
 	var data []byte
@@ -116,9 +125,12 @@ func (st *Store) writeBallots() {
 		for _, x := range group {
 			data = append(data, st.Files.ballots.frame(ident.Digest{}, codec.Append(nil, x.fields))...)
 		}
+		if again {
+			st.Files.ballots.endSegment()
+		}
 		err = st.Files.ballots.append(st.Files.disk, data, true)
 	}, func() {
-		st.writingBallots = false
+		st.writingBallots, st.rewritingBallots = false, false
 		for _, x := range group {
 			if r := st.byID[x.raised.Run]; r != nil {
 				r.raising = false
@@ -128,6 +140,7 @@ func (st *Store) writeBallots() {
 			}
 		}
 		st.writeBallots()
+		st.ballotsLost = st.ballotsLost || again && err != nil // for the next tick
 		if err == nil {
 			st.diskBytes += int64(len(data))
 			st.events.Changed()

@@ -202,16 +202,7 @@ func (st *Store) cover(p *plan, logs sizes) {
 	for _, name := range slices.Sorted(maps.Keys(logs)) {
 		x.logs = append(x.logs, logSize{name, logs[name]})
 	}
-	x.standings.WholeAt = st.recordedWholeAt
-	for _, r := range st.resident {
-		if r.logged && !p.leaving[r.ID] {
-			x.standings.Add(r.ID, r.Rank())
-		}
-	}
-	for _, id := range sortedIDs(st.recorded) {
-		x.standings.Add(id, st.recorded[id])
-	}
-	x.standings.Presumed = slices.DeleteFunc(sortedIDs(st.presumed), func(id ident.Digest) bool { return p.leaving[id] })
+	x.standings = st.loggedBeside(p.leaving)
 	x.begun = st.begun
 	x.doubtful = st.doubtful
 	x.readings = st.events.Readings(p.leaving)

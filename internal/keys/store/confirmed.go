@@ -1,9 +1,11 @@
 package store
 
 import (
+	"maps"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // confirmations is the store's knowledge of which runs are confirmed, and of whether it has them all.
@@ -13,7 +15,8 @@ type confirmations struct {
 	presumed  map[ident.Digest]bool
 	had       int // runs, before this process loaded its keys again
 	wholeAt   uint64
-	older     bool // the directory was last used by a release that kept no such log
+	older     bool // there was no such log at the start
+	unlogged  bool // and there were keys
 	forgetful bool // the log was absent or damaged at the start
 	marks     map[Mark]bool
 
@@ -23,6 +26,7 @@ type confirmations struct {
 	recordedWholeAt uint64
 	begun           bool // the log has a record
 	recording       bool
+	standingsLost   bool     // the next record must repeat all that the log has said
 	ticked          bool     // Open is over, so a migration is recorded whole
 	waiters         []func() // for the next record
 }
@@ -46,11 +50,12 @@ func (st *Store) migrate(r *Run) {
 }
 
 // Unlogged reports whether the party started with keys, and with no log of their standings.
-func (st *Store) Unlogged() bool { return st.older && (st.Total() > 0 || st.Rebuilding()) }
+func (st *Store) Unlogged() bool { return st.unlogged }
 
 // Older reports whether the party started on the keys of a release that did not record whether it had them all.
+// Half a copy of such keys looks the same but for its mark, and so does one of inherited keys.
 func (st *Store) Older() bool {
-	return st.Unlogged() && !st.revised
+	return st.Unlogged() && !st.revised && !st.Marked(Refilling)
 }
 
 // Missing is the number of runs that the party once confirmed, or that this process once held, and that it has neither as keys nor as locks.
@@ -140,8 +145,10 @@ func (st *Store) SetWhole(revision uint64) {
 	}
 }
 
-// Recorded reports whether the log has all that is confirmed.
-func (st *Store) Recorded() bool { return !st.recording && len(st.unrecorded) == 0 }
+// Recorded reports whether the logs have all that is confirmed, and every ballot.
+func (st *Store) Recorded() bool {
+	return !st.recording && len(st.unrecorded) == 0 && !st.standingsLost && !st.ballotsLost && !st.rewritingBallots
+}
 
 // RecordedRuns is the number of runs that the log confirms.
 func (st *Store) RecordedRuns() uint64 { return st.recordedRuns }
@@ -182,21 +189,39 @@ func (st *Store) record() {
 	}
 	if st.recordedWholeAt > 0 {
 		st.Unmark(FirstStart)
+		st.Unmark(Refilling)
 	}
-	if st.recording || !st.mayRecord() || st.begun && len(st.unrecorded) == 0 && wholeAt == st.recordedWholeAt {
+	// An empty record would only hide from the next start that the log was lost.
+	due := !st.begun && !st.unlogged || st.standingsLost || len(st.unrecorded) > 0 || wholeAt != st.recordedWholeAt
+	if st.recording || !st.mayRecord() || !due {
 		return
 	}
 	runs, waiters := st.unrecorded, st.waiters
 	st.recording, st.unrecorded, st.waiters = true, nil, nil
 	st.beingRecorded = runs
-	x := Standings{WholeAt: wholeAt}
+	var x Standings
+	var repeat *repetition
+	if st.standingsLost {
+		x, repeat = st.loggedBeside(nil), st.newRepetition()
+	}
+	x.WholeAt, x.withdrawn, st.standingsLost = wholeAt, repeat != nil && wholeAt == 0, false
 	for _, r := range runs {
 		x.Add(r.ID, r.Rank())
 	}
 	var bytes int
 	var err error
-	st.UseDisk(func() { bytes, err = st.Files.record(x) }, func() {
+	st.UseDisk(func() {
+		if repeat != nil {
+			err = repeat.write(st.Files)
+		}
+		if err == nil {
+			bytes, err = st.Files.record(x)
+		}
+	}, func() {
 		st.beingRecorded = nil
+		if repeat != nil {
+			st.repeated(repeat, err)
+		}
 		if st.recording = false; err != nil {
 			st.unrecorded = append(runs, st.unrecorded...)
 		} else {
@@ -216,4 +241,72 @@ func (st *Store) record() {
 			done()
 		}
 	})
+}
+
+// loggedBeside is what the log says, but for the runs that are leaving RAM or have left it.
+func (st *Store) loggedBeside(leaving map[ident.Digest]bool) Standings {
+	x := Standings{WholeAt: st.recordedWholeAt}
+	for _, r := range st.resident {
+		if r.logged && !leaving[r.ID] {
+			x.Add(r.ID, r.Rank())
+		}
+	}
+	for _, id := range sortedIDs(st.recorded) {
+		x.Add(id, st.recorded[id])
+	}
+	x.Presumed = slices.DeleteFunc(sortedIDs(st.presumed), func(id ident.Digest) bool { return leaving[id] })
+	return x
+}
+
+func (st *Store) recordAgain() {
+	st.host.Log().Warn("the log of confirmed keys is damaged, and will be written again")
+	st.standingsLost = true
+	st.record()
+}
+
+// repetition confirms again, in the log, the runs that have left RAM.
+type repetition struct {
+	index    searcher
+	release  func()
+	indexed  int
+	resident map[int]*Run
+
+	bytes  int
+	unread error
+}
+
+func (st *Store) newRepetition() *repetition {
+	x, release := st.pin()
+	return &repetition{index: x, release: release, indexed: st.root.Position, resident: maps.Clone(st.byPosition)}
+}
+
+// write blocks.
+func (p *repetition) write(files *Files) error {
+	files.confirmed.endSegment()
+	for from := 0; from < p.indexed; from += wire.MaxCatalogPage {
+		lots := make([]wire.Lot, min(p.indexed-from, wire.MaxCatalogPage))
+		if p.unread = p.index.lots(from, lots); p.unread != nil {
+			return p.unread
+		}
+		var x Standings
+		for i, lot := range lots {
+			if p.resident[from+i] == nil {
+				x.Add(lot.ID, 0)
+			}
+		}
+		bytes, err := files.record(x)
+		if err != nil {
+			return err
+		}
+		p.bytes += bytes
+	}
+	return nil
+}
+
+func (st *Store) repeated(p *repetition, err error) {
+	_ = st.unread(p.unread)
+	st.diskBytes += int64(p.bytes)
+	st.standingsLost = st.standingsLost || err != nil
+	st.due = st.due || err == nil && p.indexed > 0 // or the next start would miss what the root covers
+	p.release()
 }

@@ -36,6 +36,9 @@ const (
 // Logs are the directories in which the store notices what it cannot read, and gets that back from peers.
 var Logs = []string{transcriptDir, pendingDir, shareDir, confirmedDir, ballotDir, indexDir}
 
+// Growing are those of them that take nearly all the room.
+var Growing = []string{transcriptDir, shareDir, indexDir}
+
 // Files is a party's keys on disk. Its methods block.
 type Files struct {
 	disk   *ledger

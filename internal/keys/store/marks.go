@@ -16,6 +16,8 @@ const (
 	RestoreUnfinished Mark = "keys/restore-unfinished"
 	// Rebuilt is the party's own note that it has copied unconfirmed runs which a disk that it lost may have confirmed.
 	Rebuilt Mark = "keys/rebuilt"
+	// Refilling is its own note that its runs with no revision are copies, and not all that an older release had.
+	Refilling Mark = "keys/refilling"
 	// PassedOver says that the operator has signed for a further successor, in place of the party's unfinished epoch.
 	PassedOver Mark = "keys/passed-over"
 )
@@ -27,7 +29,7 @@ const SuccessorFile = "keys/succession/successor"
 func (m Mark) Put(d host.Disk) error { return d.Replace(string(m), nil) }
 
 func (st *Store) loadMarks() {
-	for _, m := range []Mark{FirstStart, Restored, RestoreUnfinished, Rebuilt, PassedOver} {
+	for _, m := range []Mark{FirstStart, Restored, RestoreUnfinished, Rebuilt, Refilling, PassedOver} {
 		_, err := st.Files.disk.Read(string(m))
 		st.marks[m] = err == nil
 	}

@@ -49,6 +49,7 @@ type opening struct {
 	former *Former // or nil
 	logs   *uncovered
 	spills bool  // whether it writes segments, to stay within its memory
+	failed int64 // the weight of the last one, if that could not be written
 	err    error // the first in reading the index
 }
 
@@ -99,6 +100,7 @@ func load(h host.Host, files *Files, limits Limits, events Events, former *Forme
 		return nil, o.err
 	}
 	st.diskBytes += o.logs.skipped
+	st.unlogged = st.older && (st.Total() > 0 || st.Rebuilding())
 	st.recorded = maps.Collect(maps.All(st.recorded)) // which had room for every run that was read
 	st.recordedRuns = uint64(len(st.recorded) + st.Total())
 	for _, r := range st.resident {
@@ -118,6 +120,7 @@ func (o *opening) recollect() {
 	o.forgetful = true
 	o.marks = maps.Clone(o.former.marks)
 	for _, b := range o.former.raised {
+		o.ballotsLost = o.ballotsLost || b.Ballot != o.raised[b.Run].Ballot
 		o.applyBallot(ballotRecord{raised: b})
 	}
 }
@@ -208,7 +211,7 @@ func (o *opening) loadShares() {
 			return
 		}
 		o.setLost(o.hold(s, p), true)
-		if o.spills && o.weight >= 2*o.limits.Recent {
+		if o.spills && o.weight >= 2*o.limits.Recent+o.failed+o.failed/4 {
 			o.spill()
 		}
 	})
@@ -227,10 +230,13 @@ func (o *opening) spill() {
 	p := o.plan(len(o.recent))
 	p.root.readings = o.root.readings
 	if err := p.write(o.Files, o.searcher()); err != nil {
-		o.host.Log().Error("cannot write the index of keys; keeping them in memory", "err", err)
-		o.spills = false
+		if o.failed == 0 {
+			o.host.Log().Error("cannot write the index of keys; keeping them in memory and trying again", "err", err)
+		}
+		o.failed = o.weight
 		return
 	}
+	o.failed = 0
 	o.join(p, func() { o.evict(p) })
 	m := &index.Merge{Of: o.segments.Ripe(o.limits.Segment)}
 	if len(m.Of) < spillsPerMerge {

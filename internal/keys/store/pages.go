@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"strings"
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/index"
@@ -114,6 +115,9 @@ func (p *pager) page(r PageRequest) (a wire.KeyAnswer, err error) {
 func (p *pager) seek(to wire.KeyEntry) error {
 	i, _ := slices.BinarySearchFunc(p.inTable, to, func(s *Share, to wire.KeyEntry) int { return s.Entry().Compare(to) })
 	p.inTable = p.inTable[i:]
+	if group, past := strings.CutSuffix(to.Group, "\x00"); past { // in the index, that byte ends a group
+		to.Group = group + "\x01"
+	}
 	return p.scanner.Seek(appendName(nil, Name{to.Group, to.Label}))
 }
 

@@ -36,17 +36,22 @@ type scrubber struct {
 	noticeAfter time.Duration
 }
 
-// Lost is the number of transcripts that the disk once had and now lacks, void ones aside, as far as they have been found.
-// The party may sign on with their shares, but could not give them to a new disk.
+// Lost is FoundLost, but not zero while there may be more to find.
 func (st *Store) Lost() int {
+	if st.doubtful {
+		return max(st.FoundLost(), 1)
+	}
+	return st.FoundLost()
+}
+
+// FoundLost is the number of transcripts that the disk once had and now lacks, void ones aside, as far as they have been found.
+// The party may sign on with their shares, but could not give them to a new disk.
+func (st *Store) FoundLost() int {
 	lost := st.Missing()
 	for r := range st.lost {
 		if r.Standing() != Void {
 			lost++
 		}
-	}
-	if st.doubtful {
-		return max(lost, 1)
 	}
 	return lost
 }
@@ -179,7 +184,8 @@ func (st *Store) rescrub() {
 	st.scrubAfter = 0
 }
 
-// Notice counts as lost the transcripts whose files have gone, unless it has just looked, and then calls done.
+// Notice counts as lost the transcripts whose files have gone, and writes again what the other logs
+// have lost, unless it has just looked. It then calls done.
 func (st *Store) Notice(done func()) {
 	if st.Total() == 0 || st.host.Now() < st.noticeAfter {
 		done()
@@ -190,10 +196,14 @@ func (st *Store) Notice(done func()) {
 	x, release := st.pin()
 	var files int
 	var gone []ident.Digest
-	var logLost, segmentLost bool
+	var unlocked []ident.Digest
+	var logLost, segmentLost, standingsLost, ballotsLost bool
 	st.UseDisk(func() {
 		files, gone = st.Files.certified.Notice()
 		logLost = d.shrunk(transcriptDir, d.snapshot())
+		standingsLost = cmp.Or(d.shrunk(confirmedDir, d.snapshot()), st.Files.confirmed.spoiled(d))
+		ballotsLost = st.Files.ballots.spoiled(d)
+		_, unlocked = st.Files.pending.Notice()
 		segments := sizes{}
 		for _, s := range x.Set {
 			segments[st.Files.index.File(s.Name)] = s.Size
@@ -212,6 +222,20 @@ func (st *Store) Notice(done func()) {
 		}
 		if segmentLost {
 			_ = st.unread(fs.ErrNotExist)
+		}
+		if standingsLost {
+			st.recordAgain()
+		}
+		if ballotsLost {
+			st.host.Log().Warn("the log of ballots is damaged, and will be written again")
+			st.ballotsLost = true
+			st.writeBallots()
+		}
+		for _, id := range unlocked {
+			if l := st.locks[id]; l != nil && l.onDisk {
+				l.onDisk = false
+				st.Sync(l, func(error) {})
+			}
 		}
 		done()
 		release()

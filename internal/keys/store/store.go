@@ -20,6 +20,9 @@
 //   - keys/rebuilt (no version): nothing; it says that a party on a new disk has copied keys that are
 //     not yet confirmed, and is deleted once they are. If lost or damaged: a listing may leave those
 //     keys out until all seven are up.
+//   - keys/refilling (no version): nothing; it says that a party on a new disk has copied keys that
+//     record no revision, and is deleted once it has every key. If lost or damaged: with keys/confirmed
+//     lost too, those keys pass for all.
 //   - keys/confirmed/* (version 1 to 4): which runs are confirmed, and the last revision under which
 //     the cell had every key. If lost or damaged: confirmed again; with no such directory, keys that
 //     record no revision count as confirmed.
@@ -57,6 +60,7 @@ const (
 	// SaveRetry is the pause after a write that failed.
 	SaveRetry  = time.Second
 	minBacklog = 1 << 20 // bytes that may wait for the disk, whatever the limits
+	keyBytes   = 2 << 10 // on the disk, with its pending transcript
 )
 
 // Events are what a Store tells its owner. Each is called in a step.
@@ -110,6 +114,7 @@ func (st *Store) Tick() {
 	st.ticked = true
 	st.save()
 	st.record()
+	st.writeBallots()
 	st.sweepLocks()
 	st.scrub()
 	st.rebuild()
@@ -153,6 +158,14 @@ func (st *Store) Kept(r *Run) bool { return r.unsaved == nil || st.saveErr != ni
 
 // Bytes is about how much of the disk the keys take.
 func (st *Store) Bytes() int64 { return st.diskBytes + st.segments.Bytes() + int64(st.rootBytes) }
+
+// BytesWith is about what they will take once all that the party has stored, and so many more keys, are saved and indexed.
+func (st *Store) BytesWith(keys int) int64 {
+	for _, l := range st.locks {
+		keys += len(l.Transcript.Labels)
+	}
+	return st.Bytes() + int64(st.unsavedBytes) + st.weight/4*5 + int64(keys)*keyBytes
+}
 
 // Version rises whenever a run comes, is saved or changes its standing.
 func (st *Store) Version() uint64 { return st.version }
@@ -248,6 +261,9 @@ func (st *Store) install(got *Recovered, p precedents) *Run {
 		st.unsaved = append(st.unsaved, r)
 		st.unsavedBytes += w.size()
 		st.save()
+	}
+	if fresh && r.Revision == 0 && st.wholeAt == 0 && !st.unlogged && !st.Marked(Refilling) {
+		st.Mark(Refilling, func(err error) { st.marks[Refilling] = err == nil })
 	}
 	if fresh {
 		st.events.Installed(r)

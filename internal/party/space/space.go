@@ -13,8 +13,8 @@
 //
 // A whole new data directory raises only rolled_back, and only while some node remembers the old one.
 //
-// Parties that share a volume settle on equal parts, and the reserve of nonces stops growing where it
-// would take the margin.
+// Parties that share a volume settle on equal parts, and the reserve of nonces and the keys stop growing
+// before they would take the margin.
 //
 // Half of the room is guaranteed to journal records that were never exported. export_overdue is raised
 // when they fill half of that.
@@ -22,6 +22,7 @@ package space
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/host"
@@ -70,7 +71,7 @@ func (h *holding) budget(v host.Volume, used int64) int64 {
 	return max(fair, min(h.most, v.Size/8, 1<<30))
 }
 
-// Spare is what the reserve may add to its volume, which leaves the margin and the
+// Spare is what the reserve and the keys may add to a volume, which leaves the margin and the
 // records' floor. They now take used bytes of the volume.
 func Spare(v host.Volume, used int64) int64 { return v.Free - margin(v) - max(floor(v)-used, 0) }
 
@@ -83,6 +84,9 @@ type Config struct {
 	// ReserveBytes is the size of the reserve, which is kept in ReserveDir.
 	ReserveBytes func() int64
 	ReserveDir   string
+	// KeysBytes is the size of the keys, which are kept in KeysDirs. It may be nil if there are none.
+	KeysBytes    func() int64
+	KeysDirs     []string
 	JournalQuota int64
 	Retention    time.Duration
 	Copies       func() []*Copy // may be nil
@@ -97,6 +101,7 @@ type Keeper struct {
 	cramped     bool
 	lacks       string // what of, when it is
 	reserveRoom int64
+	keysRoom    int64
 	kept        time.Duration                      // the retention at the last turn
 	held        struct{ journal, results holding } // the first counts both, on one volume
 	watch       watch
@@ -104,7 +109,7 @@ type Keeper struct {
 
 // Keep starts a Keeper.
 func Keep(cfg Config) *Keeper {
-	k := &Keeper{Config: cfg, journalRoom: cfg.JournalQuota}
+	k := &Keeper{Config: cfg, journalRoom: cfg.JournalQuota, keysRoom: NoQuota}
 	k.kept, _ = k.Results.Retention()
 	k.look()
 	host.Every(k.Host, period, k.raise)
@@ -114,12 +119,18 @@ func Keep(cfg Config) *Keeper {
 func (k *Keeper) look() {
 	var forJournal, forResults, forReserve host.Volume
 	var journalErr, resultsErr, reserveErr error
+	var forKeys []host.Volume
 	var mark []byte
 	probes, copies := k.nextProbes(), k.nextCopies()
 	k.Host.Work(host.IO, func() {
 		forJournal, journalErr = k.Disk.Volume(journal.Dir)
 		forResults, resultsErr = k.Disk.Volume(results.Dir)
 		forReserve, reserveErr = k.Disk.Volume(k.ReserveDir)
+		for _, dir := range k.KeysDirs {
+			if v, err := k.Disk.Volume(dir); err == nil {
+				forKeys = append(forKeys, v)
+			}
+		}
 		mark, _ = k.Disk.Read(journal.MarkName) // without one, nothing counts as exported
 		k.watch.run(k.Disk, probes)
 		copies = changed(k.Disk, copies)
@@ -127,16 +138,31 @@ func (k *Keeper) look() {
 		// A disk that cannot say keeps its last division.
 		if cmp.Or(journalErr, resultsErr, reserveErr) == nil {
 			k.divide(forJournal, forResults, journal.ParseMark(mark))
-			used := k.Journal.Bytes() + k.Results.Bytes()
-			if forReserve.ID != forJournal.ID && forReserve.ID != forResults.ID {
-				used = floor(forReserve)
-			}
-			k.reserveRoom = k.ReserveBytes() + Spare(forReserve, used)
+			k.shareSpare(forReserve, forKeys, forJournal.ID, forResults.ID)
 		}
 		k.judge(probes)
 		k.mend(copies)
 		k.Host.After(period, k.look)
 	})
+}
+
+// shareSpare sets the room of the reserve and of the keys. The reserve stops first, since nonces can be made as they are needed.
+func (k *Keeper) shareSpare(forReserve host.Volume, forKeys []host.Volume, withRecords ...uint64) {
+	spare := func(v host.Volume) int64 {
+		if slices.Contains(withRecords, v.ID) {
+			return Spare(v, k.Journal.Bytes()+k.Results.Bytes())
+		}
+		return Spare(v, floor(v))
+	}
+	var lead int64
+	k.keysRoom = NoQuota
+	for _, v := range forKeys {
+		k.keysRoom = min(k.keysRoom, k.KeysBytes()+spare(v))
+		if v.ID == forReserve.ID {
+			lead = margin(v)
+		}
+	}
+	k.reserveRoom = k.ReserveBytes() + spare(forReserve) - lead
 }
 
 // divide gives records that were not exported up to half of a shared volume,
@@ -174,6 +200,9 @@ func fewFiles(v host.Volume) bool { return v.FreeFiles < min(v.Files/40, lastFil
 
 // ReserveRoom is the size that the reserve may grow to.
 func (k *Keeper) ReserveRoom() int64 { return k.reserveRoom }
+
+// KeysRoom is the size that the keys may grow to.
+func (k *Keeper) KeysRoom() int64 { return k.keysRoom }
 
 // Status is the state of the party's storage.
 func (k *Keeper) Status() status.Storage {

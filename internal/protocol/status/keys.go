@@ -6,6 +6,7 @@ const (
 	HandoverStalled AlarmKind = "handover_stalled" // a successor has long been given none of the keys that it awaits
 	TranscriptsLost AlarmKind = "transcripts_lost" // a party has lost key transcripts, and no other has given them back
 
+	KeysDiskLow     AlarmKind = "keys_disk_low"     // more keys would take the disk space that signing needs
 	KeysMemoryLow   AlarmKind = "keys_memory_low"   // a party's keys take most or all of the memory that it has for them
 	StaleFirstStart AlarmKind = "stale_first_start" // a party that has keys started with the mark of a new epoch
 )
