@@ -6,8 +6,12 @@
 
 **Result.** It goes from 42 MiB to 107; with only the files deleted it keeps within its limit. It logs "cannot write the index of keys; keeping them in memory … no such file or directory", and raises `keys_memory_low`. The excess grows with the keys, so the default memory would be passed at a few million. A cgroup would kill the party.
 
-**Cause.** `inDir` still takes the directory to exist, and makes it again only for the write after one that fails (`internal/host/disk/disk.go`). `spill` gives up for the whole rebuild after one failed write (`internal/keys/store/open.go`).
+**Cause.** The first write to a deleted directory fails, and `spill` gave up for the whole rebuild after one failed write.
 
-**Test.** `deleted-index-outgrows-memory.mjs`, for `test/open/run`.
+**Fix.** It tries again once another segment's worth of runs has been read. The disk does not repeat the write itself, since that error is how other writers learn that their file has gone.
 
-State: open
+**Cost.** None.
+
+**Test.** `TestOneFailedWriteKeepsNoRebuiltIndexInRAM` in `internal/keys/store`.
+
+State: fixed

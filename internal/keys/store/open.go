@@ -281,6 +281,9 @@ func (o *opening) loadTranscripts() {
 		case r == nil:
 			o.toRebuild = append(o.toRebuild, id)
 			o.rebuilds[id] = true
+			if o.older && !o.revised { // the log of shares is not there to say
+				o.revised, _ = o.Files.revisedBy(o.Files.Read(id))
+			}
 		case r.filed != dir.Place(id): // it was lost, and has come back since the checkpoint
 			o.admit(r)
 		default:

@@ -5,6 +5,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/keys/transcripts"
 )
 
@@ -227,7 +228,10 @@ func (fs *Files) revised(k Kept, held *Reader) (revised, known bool) {
 	if k.shared {
 		return k.revised, true
 	}
-	rec, err := held.Read(k.ID)
+	return fs.revisedBy(held.Read(k.ID))
+}
+
+func (fs *Files) revisedBy(rec *dkg.Record, err error) (revised, known bool) {
 	if err != nil {
 		return false, false
 	}
