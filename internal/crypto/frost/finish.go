@@ -46,6 +46,12 @@ type Candidate struct {
 // accepts it. The entropy must be unknown to whoever supplied the candidates.
 func Finish(cands []Candidate, entropy [32]byte) (sigs []Signature, valid []bool) {
 	sigs, valid = make([]Signature, len(cands)), make([]bool, len(cands))
+	verify(cands, entropy, func(i int, v Verified) { sigs[i], valid[i] = v.Signature, true })
+	return sigs, valid
+}
+
+// verify calls accept for each valid candidate.
+func verify(cands []Candidate, entropy [32]byte, accept func(int, Verified)) {
 	work := getScratch()
 	defer work.release()
 	points := resize(&work.points, 2*len(cands))
@@ -69,10 +75,8 @@ func Finish(cands []Candidate, entropy [32]byte) (sigs []Signature, valid []bool
 		}
 	}
 	batch.verify(entropy, func(e *equation) {
-		valid[e.owner] = true
-		sigs[e.owner] = join(&encoded[2*e.owner], &e.sum)
+		accept(e.owner, Verified{Valid: true, Signature: join(&encoded[2*e.owner], &e.sum), Key: signers[e.owner].Key, R: *e.r})
 	})
-	return sigs, valid
 }
 
 // encodeOrIdentity encodes points, with the identity in place of invalid ones.

@@ -12,22 +12,17 @@ type Order struct {
 }
 
 // Forecast is a coordinator's own working of all that is public in a batch. It gives
-// the fingerprints that the batch carries, and later verifies the signatures, so that
-// no group commitment, challenge or child is computed twice. It does not change once made.
+// the fingerprints that the batch carries, and later each signature's group commitment.
+// It keeps the orders, and does not change once made.
 type Forecast struct {
 	round  *Round
-	orders []foreseen
-}
-
-// foreseen is what a forecast keeps of an order.
-type foreseen struct {
-	key, signer curve.Encoded // they differ if a child signs
-	place       int           // in the round, counting from 1; zero if no signer would sign
+	orders []Order
+	places []int // of each order in the round, counting from 1; zero if no signer would sign
 }
 
 // Forecast works out a batch. An order that no signer would sign spoils no other.
 func (b Binding) Forecast(signers []uint8, orders []Order) *Forecast {
-	f := &Forecast{orders: make([]foreseen, len(orders))}
+	f := &Forecast{orders: orders, places: make([]int, len(orders))}
 	reqs := make([]Request, 0, len(orders))
 	for i, signer := range SignersOf(orders) {
 		if signer.Key.IsIdentity() {
@@ -35,13 +30,13 @@ func (b Binding) Forecast(signers []uint8, orders []Order) *Forecast {
 		}
 		o := &orders[i]
 		reqs = append(reqs, Request{Key: signer.Key, Tweak: signer.Tweak, Message: o.Message, MessageHash: o.MessageHash, Commitments: o.Commitments})
-		f.orders[i] = foreseen{key: o.Key, signer: signer.Key, place: len(reqs)}
+		f.places[i] = len(reqs)
 	}
 	var err error
 	f.round, err = b.Prepare(signers, reqs)
 	if err != nil { // the signers or the commitments are bad, and each signer will find that too
 		f.round = new(Round)
-		clear(f.orders)
+		clear(f.places)
 	}
 	return f
 }
@@ -81,8 +76,8 @@ func SignersOf(orders []Order) []Child {
 func (f *Forecast) Fingerprints() []Fingerprint {
 	byPlace := f.round.Fingerprints(0, len(f.round.challenges))
 	prints := make([]Fingerprint, len(f.orders))
-	for i := range f.orders {
-		if place := f.orders[i].place; place != 0 {
+	for i, place := range f.places {
+		if place != 0 {
 			prints[i] = byPlace[place-1]
 		}
 	}
@@ -104,33 +99,18 @@ type Verified struct {
 	R         curve.Eighth
 }
 
-// Finish adds up each reply's shares, and verifies the signatures as a batch.
-// The entropy must be unknown to the signers.
+// Finish adds up each reply's shares, and verifies the signatures as a batch. It trusts nothing that
+// was worked out earlier, since memory may have failed meanwhile. The entropy must be unknown to the signers.
 func (f *Forecast) Finish(replies []Reply, entropy [32]byte) []Verified {
-	work := getScratch()
-	defer work.release()
-	points := resize(&work.points, len(replies))
+	cands := make([]Candidate, len(replies)) // a zero one is invalid
 	for j := range replies {
-		points[j] = replies[j].KeyPoint
-	}
-	keys := encodeOrIdentity(points)
-	batch := newEquations(work)
-	for j := range replies {
-		o := &f.orders[replies[j].Order]
-		z, canonical := sum(replies[j].Shares)
-		if o.place == 0 || !canonical || keys[j] != o.key || keys[j].IsIdentity() {
-			continue
+		r := &replies[j]
+		o, place := &f.orders[r.Order], f.places[r.Order]
+		if z, canonical := Sum(r.Shares); canonical && place != 0 {
+			cands[j] = Candidate{Key: o.Key, Path: o.Path, Message: o.Message, KeyPoint: r.KeyPoint, R: f.round.groupPoint[place-1], Z: z}
 		}
-		i := o.place - 1
-		batch.add(equation{
-			owner: j, key: &o.key, keyPoint: &replies[j].KeyPoint, r: &f.round.groupPoint[i],
-			c: f.round.challenges[i], z: z, sum: Share(z.Bytes()),
-		}, f.round.tweak(i))
 	}
 	verified := make([]Verified, len(replies))
-	batch.verify(entropy, func(e *equation) {
-		o := &f.orders[replies[e.owner].Order]
-		verified[e.owner] = Verified{Valid: true, Signature: join(&f.round.group[o.place-1], &e.sum), Key: o.signer, R: *e.r}
-	})
+	verify(cands, entropy, func(j int, v Verified) { verified[j] = v })
 	return verified
 }

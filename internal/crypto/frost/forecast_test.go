@@ -2,6 +2,7 @@ package frost
 
 import (
 	"crypto/ed25519"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -105,4 +106,52 @@ func TestNoOtherKeysPointIsTaken(t *testing.T) {
 	if _, valid := Finish(x.candidates(), [32]byte{}); valid[0] || !valid[1] {
 		t.Errorf("Finish gave %v", valid)
 	}
+}
+
+// A forecast waits in memory for as long as the signers take.
+func TestNoDamageToAForecastGivesAnInvalidSignature(t *testing.T) {
+	x := newBatch(FROST3, lane, 2)
+	orders := x.orders()
+	x.underChild(orders, 1, "child")
+	replies := x.replies()
+	f := FROST3.Forecast(lane, orders)
+	damaged := 0
+	for _, b := range firstBytes(reflect.ValueOf(f)) {
+		damaged++
+		*b ^= 1
+		verified := f.Finish(replies, [32]byte{})
+		*b ^= 1
+		for i, v := range verified {
+			if req := x.reqs[i]; v.Valid && (v.Key != req.Key || !ed25519.Verify(req.Key[:], req.Message, v.Signature[:])) {
+				t.Errorf("with field %d damaged, order %d gave %x under %x", damaged, i, v.Signature, v.Key)
+			}
+		}
+	}
+	if damaged < 2*len(orders) {
+		t.Errorf("only %d fields were damaged", damaged)
+	}
+}
+
+// firstBytes lists the first byte of every array of bytes that a value leads to.
+func firstBytes(v reflect.Value) (all []*byte) {
+	var walk func(reflect.Value)
+	walk = func(v reflect.Value) {
+		switch kind := v.Kind(); {
+		case kind == reflect.Pointer:
+			walk(v.Elem())
+		case kind == reflect.Struct:
+			for i := range v.NumField() {
+				walk(v.Field(i))
+			}
+		case kind != reflect.Slice && kind != reflect.Array || v.Len() == 0:
+		case v.Type().Elem().Kind() == reflect.Uint8:
+			all = append(all, (*byte)(v.Index(0).Addr().UnsafePointer()))
+		default:
+			for i := range v.Len() {
+				walk(v.Index(i))
+			}
+		}
+	}
+	walk(v)
+	return all
 }
