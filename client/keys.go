@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,6 +32,7 @@ const createsAtOnce = 16
 // copy of that key is lost (docs/keys.md).
 // A label whose key is disabled gets ErrDenied.
 // A new key needs every party, and labels that all exist need four.
+// A list of over 1,000 waits out a gateway's rate limit, for as long as ctx allows.
 // progress, if not nil, is told each time some more are done.
 func (c *Client) CreateKeys(ctx context.Context, group string, labels []string, progress func(more int)) ([]Key, error) {
 	group, labels = pb.Group(group), pb.Labels(labels)
@@ -43,7 +46,12 @@ func (c *Client) CreateKeys(ctx context.Context, group string, labels []string, 
 	for start := 0; start < len(labels); start += service.MaxLabels {
 		some := labels[start:min(start+service.MaxLabels, len(labels))]
 		calls.Go(func() error {
-			made, err := c.create(ctx, start/service.MaxLabels, service.CreateKeys{Group: group, Labels: some})
+			turn, r := start/service.MaxLabels, service.CreateKeys{Group: group, Labels: some}
+			made, err := c.create(ctx, turn, r)
+			// The list's other calls use up a rate limit, and would do so again if it were begun anew.
+			for len(some) < len(labels) && overRateLimit(err) && !expired(ctx) {
+				made, err = c.create(ctx, turn, r)
+			}
 			copy(keys[start:], made)
 			if err == nil && progress != nil {
 				reporting.Lock()
@@ -57,6 +65,11 @@ func (c *Client) CreateKeys(ctx context.Context, group string, labels []string, 
 		return nil, err
 	}
 	return keys, nil
+}
+
+func overRateLimit(err error) bool {
+	refusal, ok := errors.AsType[*Refusal](err)
+	return ok && refusal.Code == ErrRetry && strings.HasPrefix(refusal.Message, pb.OverRateLimit)
 }
 
 // CheckLabels returns ErrInvalid if CreateKeys would, which checks the whole list first.

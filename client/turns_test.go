@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -73,5 +74,29 @@ func TestAllKeysComeOverALinkThatIsTooSlowForLargePages(t *testing.T) {
 		if got != keys {
 			t.Errorf("got %d keys", got)
 		}
+	})
+}
+
+// limited is a gateway whose client has a rate limit.
+func limited(t *testing.T, cluster *apitest.Cluster, number, rate int, store *apitest.JobStore) *apitest.Coordinator {
+	t.Helper()
+	co := cluster.Start(t, number, store.In("ours"))
+	co.Server.SetBearers([]apiserver.Bearer{{Token: apitest.Token, Client: cluster.Client, Tenant: apiserver.Tenant{Namespace: "ours"}, RateLimit: rate}})
+	return co
+}
+
+func TestALongListOfLabelsWaitsOutARateLimit(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		c := configure(t, client.Config{Access: gateway}, limited(t, cluster, 1, 200, apitest.NewJobStore()))
+		labels := make([]string, 2*service.MaxLabels+1)
+		for i := range labels {
+			labels[i] = fmt.Sprint(i)
+		}
+		if keys, err := c.CreateKeys(t.Context(), "", labels, nil); err != nil || len(keys) != len(labels) {
+			t.Errorf("got %d keys and %v", len(keys), err)
+		}
+		brief, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		want(t, second(c.CreateKeys(brief, "", labels, nil)), client.ErrRetry)
 	})
 }

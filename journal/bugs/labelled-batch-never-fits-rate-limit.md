@@ -1,13 +1,15 @@
-# A batch by label that is larger than the rate limit is never signed
+# A batch by label that was larger than the rate limit was never signed
 
 **Found by** a model tester.
 
-**Steps.** Give a client the page's own `rate_limit = 500`. With nothing else under way, send one batch of 600 jobs that name three keys by `label`, which this gateway has not yet looked up. Repeat it every 2 s.
+With `rate_limit = 500`, a batch of 600 jobs that named their keys by label got `retry` at each of 15 tries.
 
-**Result.** HTTP 200, and `retry` ("over its limit") for every request: 0 of 600 after 15 tries. Waiting longer cannot help.
+**Cause.** The gateway charged the batch, and then charged its own search for the labels, which the batch's debt refused. A freeze by label was charged three times.
 
-**Cause.** `SignRows` charges the whole batch (internal/node/apiserver/handlers/sign.go), which leaves over a second owed. The gateway's own search for the labels then goes through `askKeys` (finder.go), which charges the client again (keys.go) and is refused. So the cache is never filled. A freeze by label is likewise charged three times, though a call about keys "is one request".
+**Fix.** A call is charged once, where it comes in. What the gateway asks on its behalf is not.
 
-**Test.** `labelled-batch-never-fits-rate-limit.mjs`, for `test/open/run`.
+**Cost.** None.
 
-State: open
+**Test.** `TestACallIsChargedOnceHoweverItNamesItsKeys`. `TestEveryMethodIsAdmittedAndCharged` walks the API's methods, so a new one cannot skip either step.
+
+State: fixed

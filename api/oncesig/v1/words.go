@@ -16,6 +16,9 @@ const (
 	OutcomeWithdrawn   = "withdrawn" // of a job at a gateway
 )
 
+// OverRateLimit begins the message of a `retry` that a client's rate limit causes. gRPC has no other sign of that.
+const OverRateLimit = "this client is over its limit"
+
 // Concludes reports whether a batch says what became of earlier tries.
 func (b *CallBatch) Concludes() bool {
 	return len(b.Taken)+len(b.Abandoned)+len(b.HandOvers) > 0

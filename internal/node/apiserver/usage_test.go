@@ -100,3 +100,29 @@ func TestARateLimitCoversEveryCallThatReachesTheParties(t *testing.T) {
 		}
 	})
 }
+
+func TestACallIsChargedOnceHoweverItNamesItsKeys(t *testing.T) {
+	byLabel := `{"label":"first","message":""}`
+	for name, c := range map[string]struct {
+		path, body string
+		charge     uint64
+	}{
+		"a batch":                 {"sign/batch", `{"requests":[` + strings.Repeat(byLabel+",", 4) + byLabel + `]}`, 5},
+		"a job":                   {"sign", `{"job":"j","label":"first","message":""}`, 1},
+		"a freeze":                {"freeze", `{"keys":[{"label":"first"}]}`, 1},
+		"a child's freezes":       {"frozen", `{"keys":[{"label":"first","path":"a"}]}`, 1},
+		"Transit":                 {"transit/sign/first", `{"input":""}`, 1},
+		"Transit without the key": {"transit/sign/none", `{"input":""}`, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+				r := rigOf(t, cluster, apitest.NewJobStore().In("ours"))
+				r.limit(1, "ours")
+				got := r.do("POST", "/v1/"+c.path, c.body)
+				if usage := r.usage(); usage.Requests != c.charge || usage.Limited != 0 {
+					t.Errorf("the usage is %+v, and the reply %.200s", usage, got.body)
+				}
+			})
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -81,7 +82,7 @@ func (c *Caller) Charge(requests int) *refusal.Refusal {
 		c.meter.requests.Add(uint64(requests))
 	default:
 		c.meter.limited.Add(uint64(max(requests, 1)))
-		why := fmt.Sprintf("this client is over its limit of %d requests a second at this gateway", c.meter.limit.Load())
+		why := fmt.Sprintf("%s of %d requests a second at this gateway", pb.OverRateLimit, c.meter.limit.Load())
 		return refusal.New(service.Retry, why).WithHTTP(http.StatusTooManyRequests)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package handlers
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -30,13 +31,13 @@ func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreez
 	if err != nil {
 		return nil, err
 	}
-	shown, err := askKeys(ctx, a, q, r.Tags, a.freezer.States)
+	shown, err := askPaid(ctx, a, q, r.Tags, a.freezer.States)
 	if err != nil {
 		return nil, err
 	}
 	frozenKeys := map[ident.Key]bool{}
 	if parents := parentsOf(q); len(r.Tags) == 0 && len(parents.Targets) > 0 {
-		theirs, err := askKeys(ctx, a, parents, nil, a.freezer.States)
+		theirs, err := askPaid(ctx, a, parents, nil, a.freezer.States)
 		if err != nil {
 			return nil, err
 		}
@@ -75,7 +76,7 @@ func (a *API) changeFreezes(ctx context.Context, r *pb.FreezeRequest, thaw bool)
 	if err != nil {
 		return nil, err
 	}
-	done, err := askKeys(ctx, a, change, r.Tags, a.freezer.Change)
+	done, err := askPaid(ctx, a, change, r.Tags, a.freezer.Change)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +115,7 @@ func (a *API) changeOf(ctx context.Context, r *pb.FreezeRequest, q freeze.Query,
 	if !choose {
 		return freeze.Change{Query: q, Thaw: thaw, Marks: marks}, nil
 	}
-	now, err := askKeys(ctx, a, q, nil, a.freezer.States)
+	now, err := askPaid(ctx, a, q, nil, a.freezer.States)
 	if err != nil {
 		return none, err
 	}
@@ -128,6 +129,7 @@ func (a *API) changeOf(ctx context.Context, r *pb.FreezeRequest, q freeze.Query,
 	return q.Freezing(now.States, nonce), nil
 }
 
+// targetsOf reads a call about freezes, and charges for it.
 func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest) (freeze.Query, error) {
 	p := admission.PassOf(ctx)
 	q := freeze.Query{Group: groupOf(p.Caller, r.Group)}
@@ -137,7 +139,7 @@ func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest) (freeze.Query,
 	if len(r.Keys) == 0 || len(r.Keys) > freeze.MaxItems {
 		return q, refusal.Invalid("keys", "one call takes 1 to %d, and this one has %d", freeze.MaxItems, len(r.Keys))
 	}
-	if no := p.Work(len(r.Keys) * itemCost); no != nil {
+	if no := cmp.Or(p.Charge(1), p.Work(len(r.Keys)*itemCost)); no != nil {
 		return q, no
 	}
 	for i, given := range r.Keys {
@@ -177,7 +179,7 @@ func (a *API) findTargets(ctx context.Context, r *pb.FreezeRequest, q *freeze.Qu
 	if len(places) == 0 {
 		return nil
 	}
-	findings, err := askKeys(ctx, a, search, nil, a.keys.FindAll)
+	findings, err := askPaid(ctx, a, search, nil, a.keys.FindAll)
 	for i, found := range findings {
 		if found.Refusal != nil {
 			return refusal.Of(found.Refusal)

@@ -24,16 +24,24 @@ func requestsIn(r keyRequest) int {
 	return 1
 }
 
-// askKeys approves the request and makes the call.
+// askKeys charges a caller for its call about keys, and makes it.
 func askKeys[Request keyRequest, Reply any](ctx context.Context, a *API, r Request, tags []byte,
+	call func(context.Context, Request, service.Approval) (Reply, error),
+) (none Reply, _ error) {
+	if no := admission.PassOf(ctx).Charge(requestsIn(r)); no != nil {
+		return none, no
+	}
+	return askPaid(ctx, a, r, tags, call)
+}
+
+// askPaid approves a request and puts it to the parties, for a call that has been charged.
+// To charge it again could refuse it for its own debt, at every try.
+func askPaid[Request keyRequest, Reply any](ctx context.Context, a *API, r Request, tags []byte,
 	call func(context.Context, Request, service.Approval) (Reply, error),
 ) (Reply, error) {
 	var none Reply
 	p := admission.PassOf(ctx)
 	if no := p.Covers(func() credential.Subject { return credential.KeyCall(r.Digest(a.origin), tags) }); no != nil {
-		return none, no
-	}
-	if no := p.Charge(requestsIn(r)); no != nil {
 		return none, no
 	}
 	epoch := a.manifest.Load().keysOf(p.Client)

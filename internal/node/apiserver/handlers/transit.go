@@ -64,6 +64,7 @@ func (a forTransit) Find(ctx context.Context, name string) (ident.Key, error) {
 	}
 	key, no := a.startSearch(p, time.Now(), &pb.SignRequest{Label: name}).key(p, nil, name)
 	if no != nil {
+		_ = p.Charge(1) // it is refused in any case
 		return key, no.Cause()
 	}
 	return key, nil
