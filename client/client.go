@@ -92,6 +92,7 @@ type Client struct {
 	lobby   chan struct{} // the new calls that wait for mu
 	redials spacer
 	dones   sync.Pool // of channels, for calls
+	jobs    jobRoute
 
 	mu        sync.Mutex // taken by lock
 	machine   *caller.Machine

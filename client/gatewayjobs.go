@@ -104,7 +104,7 @@ func (g *GatewayJobs) LookupUnverified(ctx context.Context, id string) (Result, 
 	return Result{Key: key, Path: reply.Path, Signature: reply.Signature}, err
 }
 
-// inSpace is unary for a call about a job. A gateway with another job space counts as one that is down.
+// inSpace makes a call about a job. A gateway with another job space counts as one that is down.
 func inSpace[Reply any](ctx context.Context, g *GatewayJobs, job string,
 	call func(_ context.Context, _ pb.SignerClient, space string) (*Reply, error),
 ) (*Reply, error) {
@@ -120,7 +120,7 @@ func inSpace[Reply any](ctx context.Context, g *GatewayJobs, job string,
 	if err != nil {
 		return nil, err
 	}
-	reply, err := unary(ctx, g.client, func(ctx context.Context, api pb.SignerClient) (*Reply, error) {
+	reply, err := routeJob(ctx, g.client, func(ctx context.Context, api pb.SignerClient) (*Reply, error) {
 		reply, err := call(ctx, api, space)
 		if errors.Is(line.Explain("", err), ErrWrongJobSpace) {
 			return nil, fmt.Errorf("%w: it has another job store or namespace", ErrWrongJobSpace)

@@ -127,9 +127,7 @@ func unaryInTurn[Reply any](ctx context.Context, c *Client, turn int, perTry tim
 				return last
 			}
 		}
-		c.lock()
-		defer c.unlock()
-		if err := c.trouble(); last == nil || !errors.Is(err, ErrRetry) {
+		if err := c.troubleNow(); last == nil || !errors.Is(err, ErrRetry) {
 			return err
 		}
 		return last
@@ -151,6 +149,12 @@ func unaryInTurn[Reply any](ctx context.Context, c *Client, turn int, perTry tim
 		err = round()
 	}
 	return reply, err
+}
+
+func (c *Client) troubleNow() error {
+	c.lock()
+	defer c.unlock()
+	return c.trouble()
 }
 
 // errAbandoned says less than any refusal, so it replaces none.

@@ -1,13 +1,15 @@
-# The Go SDK's jobs keep going to a gateway that has lost its database, and take a second each
+# The Go SDK's jobs kept going to a gateway that had lost its database
 
 **Found by** a model tester.
 
-**Steps.** Two gateways share PostgreSQL. Silence the first one's link to it. With both listed, sign two jobs a second through `GatewayJobs`, for 25 s.
+With a sound gateway on the list, 25 of 50 jobs took over 250 ms.
 
-**Result.** 25 of 50 took over 250 ms, with a median of 970 ms. At the second gateway alone, none did. At 100 jobs a second, 265 and 791 of 1,000 were late in two runs.
+**Cause.** A job was never hedged, and began at the gateway with the best grade for request IDs.
 
-**Cause.** A job is a unary call, which is never hedged (client/unary.go). Its order comes from the stream's grades (line 76), and the gateway stays `Sound`, since it signs request IDs. So each call waits there for up to 950 ms (internal/node/jobs/jobs.go), gets `retry`, and only then moves.
+**Fix.** A job begins at the gateway that answered the last one, and goes to the next too after 120 ms, or half as long again as jobs have lately taken.
 
-**Test.** `sdk-jobs-stay-at-gateway-without-database.mjs`, for `test/open/run`.
+**Cost.** A slow job may be sent twice. The store keeps one signature.
 
-State: open
+**Test.** `TestJobsLeaveAGatewayThatHasLostItsDatabase`.
+
+State: fixed

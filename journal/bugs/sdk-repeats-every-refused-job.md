@@ -1,13 +1,15 @@
-# Under overload, the Go SDK sends each gateway job 15 times
+# Under overload, the Go SDK sent each gateway job 15 times
 
 **Found by** a model tester.
 
-**Steps.** Two gateways each have `rate_limit = 100`. A Go program offers them 400 calls of `GatewayJobs.Sign` a second, for 10 s. Read the gateways' counters.
+4,000 jobs at twice the rate limit were sent 58,845 times.
 
-**Result.** 4,000 jobs were sent 58,845 times. The control's 4,000 request IDs were sent 6,158 times, and about as many were taken.
+**Cause.** The budget for repeats covered only streams.
 
-**Cause.** Jobs are unary calls. `unaryInTurn` (client/unary.go) sends each to every gateway in every round, 10 to 250 ms apart, after any `retry`. The budget and the bound on tries under way are in `internal/caller`, and cover only streams. The path is that of `sdk-jobs-stay-at-gateway-without-database`, whose suggested hedging would add to this.
+**Fix.** A job's later tries are paid for on the same terms (`caller.Purse`). The same jobs are now sent 5,603 times.
 
-**Test.** `sdk-repeats-every-refused-job.mjs`, for `test/open/run`.
+**Cost.** When many jobs are refused, most end with `ErrRetry` after one try.
 
-State: open
+**Test.** `TestRefusedJobsAreSeldomRepeated`. `TestABurstOfJobsOutlastsItsGateway` shows that the budget still covers a failover.
+
+State: fixed

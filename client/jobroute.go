@@ -1,0 +1,106 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/caller"
+	"keelway.example/oncesig/internal/caller/line"
+)
+
+// hedgeAfter is the least wait for one gateway before a job goes to the next too.
+const hedgeAfter = 120 * time.Millisecond
+
+// jobRoute chooses the gateways for jobs. Their grades do not suffice, since one that has lost its database still signs request IDs.
+type jobRoute struct {
+	favourite atomic.Pointer[int] // the gateway that answered last
+	usual     atomic.Int64        // how long answers have lately taken
+	purse     caller.Purse
+}
+
+// jobTry is how a try ended.
+type jobTry[Reply any] struct {
+	link  int
+	took  time.Duration
+	paid  bool
+	reply *Reply
+	err   error
+}
+
+// next returns the best gateway that is not among some, or -1.
+func (r *jobRoute) next(links, but []int) int {
+	links = slices.DeleteFunc(links, func(link int) bool { return slices.Contains(but, link) })
+	if favourite := r.favourite.Load(); favourite != nil && slices.Contains(links, *favourite) {
+		return *favourite
+	}
+	return append(links, -1)[0]
+}
+
+func (r *jobRoute) answered(link int, took time.Duration, paid bool) {
+	r.favourite.Store(&link)
+	r.usual.Store((4*r.usual.Load() + int64(took)) / 5)
+	if paid {
+		r.purse.Refund(time.Now())
+	}
+}
+
+// routeJob returns the first answer to a call about a job, or gives up when ctx ends. A slow try is left running meanwhile.
+func routeJob[Reply any](ctx context.Context, c *Client, call func(context.Context, pb.SignerClient) (*Reply, error)) (*Reply, error) {
+	r := &c.jobs
+	defer r.purse.Begin(time.Now())()
+	var tries sync.WaitGroup
+	defer tries.Wait() // they read the caller's message
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ends := make(chan jobTry[Reply], len(c.cfg.Coordinators))
+	var running, tried []int // the latter in this round
+	var last error
+	for backoff, begun := minBackoff, false; ctx.Err() == nil; {
+		links, change := c.order(0)
+		wait := backoff
+		if link := r.next(links, tried); link >= 0 && (!begun || r.purse.Pay(time.Now())) {
+			end := jobTry[Reply]{link: link, paid: begun}
+			tries.Go(func() { ends <- end.run(ctx, c, call) })
+			running, tried, begun = append(running, link), append(tried, link), true
+			wait, change = max(hedgeAfter, time.Duration(r.usual.Load())*3/2), nil
+		} else if err := c.troubleNow(); !errors.Is(err, ErrRetry) {
+			return nil, err
+		} else if backoff = min(2*backoff, maxBackoff); link < 0 {
+			tried = slices.Clone(running)
+		}
+		select {
+		case end := <-ends:
+			if !errors.Is(end.err, ErrRetry) {
+				r.answered(end.link, end.took, end.paid)
+				return end.reply, end.err
+			}
+			running = slices.DeleteFunc(running, func(link int) bool { return link == end.link })
+			if last == nil || !expired(ctx) && !errors.Is(end.err, errAbandoned) {
+				last = end.err
+			}
+		case <-change:
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+	if last == nil && len(running) > 0 {
+		last = (<-ends).err
+	}
+	return nil, line.GaveUp(ctx.Err(), cmp.Or(last, c.troubleNow()))
+}
+
+func (t jobTry[Reply]) run(ctx context.Context, c *Client, call func(context.Context, pb.SignerClient) (*Reply, error)) jobTry[Reply] {
+	sent := time.Now()
+	t.err = c.try(ctx, t.link, readTry, func(ctx context.Context, api pb.SignerClient) (err error) {
+		t.reply, err = call(ctx, api)
+		return err
+	})
+	t.took = time.Since(sent)
+	return t
+}
