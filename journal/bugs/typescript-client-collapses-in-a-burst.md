@@ -1,13 +1,15 @@
-# The TypeScript client's hedges swamp it: a burst of jobs ends in `Retry`
+# The TypeScript client's hedges swamped it: a burst of jobs ended in `Retry`
 
 **Found by** a model tester.
 
-**Steps.** On three cores, with two gateways and no fault, `Promise.all` 8,000 calls of `client.sign`.
+Of 8,000 jobs sent at once, 2 or 3 were signed.
 
-**Result.** 2 or 3 were signed, and 7,997 or more got `Retry` after 35 s. Of 5,000, 34 were signed. Bursts of 500 to 3,000 ended, but took four to five times as long as plain `fetch`.
+**Cause.** Nothing bounded the tries under way. Node fell over 2 s behind, so every try ran out of time and was sent again.
 
-**Cause.** Nothing bounds the tries under way. Each call hedges from 120 ms, and each try opens a connection (packages/typescript/src/gateways.ts). Node then falls over 2 s behind, so every try is aborted and sent again (line 107). Only a success lengthens the wait (line 84).
+**Fix.** A gateway has at most 256 tries at once, and the wait before a hedge begins when a try is sent. The same burst is signed in 10 s on three cores. Python needed no change: 4,000 threads signed all 8,000 in 17 s.
 
-**Test.** `typescript-client-collapses-in-a-burst.mjs`, for `test/open/run`.
+**Cost.** The package depends on `p-limit`. At 100 ms a call, one client signs at most about 2,500 single jobs a second at a gateway; `signBatch` has no such bound.
 
-State: open
+**Test.** "a burst of calls has a bounded number of tries at a gateway" in `packages/typescript`.
+
+State: fixed

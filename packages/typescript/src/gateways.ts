@@ -1,11 +1,16 @@
 // Sends each call to one gateway after another, as docs/request-ids.md says. Times are in milliseconds.
 import { addAbortListener, setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
+import pLimit, { type LimitFunction } from "p-limit";
 import { failure, type OncesigError, Retry, WrongJobSpace } from "./errors.js";
 import { Reply } from "./reply.js";
 
 // A gateway answers within a second, if only with `retry`.
 const tryTime = 2000;
+// Each try takes a connection. With many more, Node would fall so far behind that every try ran out of time.
+const triesAtGateway = 256;
+// Node fires a longer one at once.
+const longestTimer = 2 ** 31 - 1;
 
 export interface Call<Result> {
   path: string;
@@ -29,6 +34,7 @@ export function until<Result>(promise: Promise<Result>, signal?: AbortSignal): P
 
 export class Gateways {
   readonly #urls: string[];
+  readonly #turns: LimitFunction[];
   readonly #headers: Record<string, string>;
   readonly #timeout: number;
   readonly #hedgeAfter: number;
@@ -45,6 +51,7 @@ export class Gateways {
     // Otherwise fetch would refuse the header, and quote it in its error.
     if (!/^[!-~]+$/.test(token.trim())) throw failure("invalid", "the token is empty, or is not one word of ASCII", "token");
     this.#headers = { Authorization: `Bearer ${token.trim()}`, "Content-Type": "application/json" };
+    this.#turns = this.#urls.map(() => pLimit(triesAtGateway));
     this.#timeout = timeout;
     this.#hedgeAfter = hedgeAfter;
   }
@@ -75,10 +82,10 @@ export class Gateways {
 
   async #tryInTurn<Result>(order: number[], call: Call<Result>, ended: AbortSignal, resolve: (result: Result) => void, reject: (error: unknown) => void) {
     const kind = call.path.includes("?") ? "query" : call.path;
-    const deadline = performance.now() + Math.max(this.#timeout, call.slow ?? 0);
-    const hedgeAfter = call.slow ? tryTime : Math.max(this.#hedgeAfter, 1.5 * (this.#usual.get(kind) ?? 0));
     const causes = new Map<number, string>();
     const foreign = new Set<number>();
+    const giveUp = () => reject(failure("retry", ["no gateway answered in time", ...causes.values()].join("; ")));
+    sleep(Math.min(Math.max(this.#timeout, call.slow ?? 0), longestTimer), undefined, { signal: ended }).then(giveUp, () => undefined);
 
     const attempt = async (gateway: number) => {
       const sent = performance.now();
@@ -95,17 +102,25 @@ export class Gateways {
       }
     };
 
-    for (let tries = 0; !ended.aborted && performance.now() < deadline; tries++) {
-      const tried = attempt(order[tries % order.length]);
+    for (let tries = 0; !ended.aborted; tries++) {
+      const gateway = order[tries % order.length];
+      let tried = Promise.resolve();
+      // The time that a try waits for its turn says nothing of its gateway.
+      await new Promise<void>((sent) => {
+        tried = this.#turns[gateway](async () => {
+          sent();
+          if (!ended.aborted) await attempt(gateway);
+        });
+      });
+      const hedgeAfter = call.slow ? tryTime : Math.max(this.#hedgeAfter, 1.5 * (this.#usual.get(kind) ?? 0));
       // Each round waits twice as long, or the tries would add to an overload.
       const round = Math.floor(tries / order.length);
-      const wait = Math.min(hedgeAfter * 2 ** round, Math.max(hedgeAfter, tryTime), deadline - performance.now());
-      const waited = sleep(Math.max(wait, 0), undefined, { signal: ended }).catch(() => undefined);
+      const wait = Math.min(hedgeAfter * 2 ** round, Math.max(hedgeAfter, tryTime));
+      const waited = sleep(Math.min(wait, longestTimer), undefined, { signal: ended }).catch(() => undefined);
       // A failure cuts the wait short, unless every gateway has now had its turn.
       const lastOfRound = (tries + 1) % order.length === 0;
       await (lastOfRound ? waited : Promise.race([waited, tried.then(() => sleep(0))]));
     }
-    reject(failure("retry", ["no gateway answered in time", ...causes.values()].join("; ")));
   }
 
   async #send(url: string, { path, job, slow: within = tryTime }: Call<unknown>, body: string | undefined, ended: AbortSignal): Promise<Reply> {

@@ -28,6 +28,31 @@ test("a slow try is left running while the next gateway is asked", async (t) => 
   assert.deepEqual(await clientOf([slow, frozen], { hedgeAfter: 120 }).sign(job), signatureOf(job.message));
 });
 
+test("a burst of calls has a bounded number of tries at a gateway", async (t) => {
+  const full = new EventTarget();
+  const opened = once(full, "open");
+  let [underway, most] = [0, 0];
+  const fetching = globalThis.fetch;
+  t.mock.method(globalThis, "fetch", (...args) => {
+    most = Math.max(most, ++underway);
+    return fetching(...args).finally(() => underway--);
+  });
+  const slow = await gateway(t, async (body) => {
+    if (slow.got.length === 200) full.dispatchEvent(new Event("open"));
+    await opened;
+    return signed(body);
+  });
+  const client = clientOf([slow], { jobSpace: "ours", timeout: 600_000 });
+  await Promise.all(Array.from({ length: 400 }, (_, i) => client.sign({ ...job, job: `job-${i}` })));
+  assert.equal(most, 256);
+});
+
+test("a call that waits for its turn still ends at its timeout", async (t) => {
+  t.mock.method(globalThis, "fetch", never);
+  const client = clientOf([await gateway(t)], { jobSpace: "ours", timeout: 50 });
+  await Promise.all(Array.from({ length: 300 }, () => assert.rejects(client.sign(job), oncesig.Retry)));
+});
+
 test("rounds slow down until the time is up, and the error names the cause", async (t) => {
   const busy = await gateway(t, () => ({ code: "retry", message: "the database is down" }));
   await assert.rejects(clientOf([busy], { hedgeAfter: 20, timeout: 1200, jobSpace: "ours" }).sign(job), (error) => {
