@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import re
+import ssl
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -64,7 +65,16 @@ class Gateways:
         """Returns this process's connections. On those that it inherited, it would read other processes' replies."""
         pool = self._pools.get(os.getpid())
         if pool is None:
-            pool = urllib3.PoolManager(num_pools=len(self._urls), headers=self._headers, maxsize=256, retries=False)
+            # Left to itself, Debian's urllib3 ignores SSL_CERT_FILE and SSL_CERT_DIR.
+            trusted = ssl.get_default_verify_paths()
+            pool = urllib3.PoolManager(
+                num_pools=len(self._urls),
+                headers=self._headers,
+                maxsize=256,
+                retries=False,
+                ca_certs=trusted.cafile,
+                ca_cert_dir=trusted.capath,
+            )
             self._pools = {os.getpid(): pool}
         return pool
 

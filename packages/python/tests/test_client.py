@@ -3,6 +3,8 @@ import copy
 import json
 import os
 import pickle
+import ssl
+import subprocess
 import threading
 from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -57,8 +59,10 @@ class Call(BaseHTTPRequestHandler):
 def gateway(request):
     """Starts stand-ins for gateways, which sign with one local key."""
 
-    def start(answer=sign_all, space="ours"):
+    def start(answer=sign_all, space="ours", tls=None):
         server = ThreadingHTTPServer(("127.0.0.1", 0), Call)
+        if tls:
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
         vars(server).update(answer=answer, space=space, got=[], url=f"http://127.0.0.1:{server.server_port}")
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         request.addfinalizer(server.shutdown)
@@ -79,6 +83,24 @@ def test_a_call_goes_on_at_once_after_a_failure_and_the_next_begins_where_it_end
     client = client_of(dead, busy, balancer, sound, job_space="ours")
     assert client.sign(JOB) == client.sign(JOB) == signature_of(JOB.message)
     assert [len(g.got) for g in (busy, balancer, sound)] == [1, 1, 2]
+
+
+def test_a_certificate_is_trusted_only_if_the_environment_names_it(gateway, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    make = "req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -keyout key -out crt"
+    subprocess.run(["openssl", *make.split()], check=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain("crt", "key")
+    url = gateway(tls=tls).url.replace("http:", "https:")
+
+    def refused(url):
+        with pytest.raises(oncesig.Retry, match="SSLError"):
+            oncesig.Client(url, "t", job_space="ours", timeout=2).sign(JOB)
+
+    refused(url)
+    monkeypatch.setenv("SSL_CERT_FILE", "crt")
+    assert oncesig.Client(url, "t").sign(JOB) == signature_of(JOB.message)
+    refused(url.replace("127.0.0.1", "localhost"))
 
 
 def test_a_slow_try_is_left_running_while_the_next_gateway_is_asked(gateway):
