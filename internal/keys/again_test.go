@@ -129,8 +129,8 @@ func TestDeletingTheMarkOfAFailedRestoreMakesNoPartyWholeByItself(t *testing.T) 
 	check := func(how string, d *memdisk.Disk) {
 		must(0, d.Erase(string(store.RestoreUnfinished)))
 		x := n.startParty(0, 1, d)
-		if n.kill(x); x.copier.Whole() {
-			t.Errorf("after a restore %s, the party passes for whole", how)
+		if n.kill(x); x.copier.Whole() || x.store.Unlogged() {
+			t.Errorf("after a restore %s, the party passes for whole, or would beside peers like it", how)
 		}
 	}
 	check("that lacks a listed key", n.restore(peer, dir, n.restore(peer, dir, memdisk.New(nil)), later))
