@@ -159,7 +159,9 @@ func TestRunningPartiesWhoseDisksArePutBackForgetNoKeyOrLock(t *testing.T) {
 	for _, x := range n.parties() {
 		x.putBack(old[x])
 	}
+	n.party(2).disk.SetReadOnly(pendingDir) // so that only its memory has the lock
 	n.pass(2 * time.Second)
+	n.party(2).disk.SetReadOnly("")
 	n.checkRefuses(0, keys[4], "has lost 3 transcripts")
 	for _, x := range n.parties() {
 		if x.edition != 1 || x.store.LockOf(locked) == nil {
