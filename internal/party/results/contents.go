@@ -12,6 +12,7 @@ import (
 
 // From version 3 on, these pages follow the buckets of a part's index:
 //
+//	the census:                for each of the largest clients: tag, rows. There is none if no row has a tag.
 //	for each section, a list:  stamp | the distance of each of its pages from the one before
 //	the contents:              size of the log's sound pages | size of the buckets | for each section: stamp, tally, place of its list
 //	the trailer:               offset of the contents (8)
@@ -26,6 +27,7 @@ const (
 type contents struct {
 	logSize, buckets int64
 	sections         []*outline
+	census           census // unless they were read from an index
 }
 
 // outline is a section as jobs know it.
@@ -37,7 +39,7 @@ type outline struct {
 }
 
 func contentsOf(p *part) *contents {
-	c := &contents{logSize: p.good}
+	c := &contents{logSize: p.good, census: p.census}
 	for _, section := range p.sections {
 		if section.pages != nil {
 			c.sections = append(c.sections, &outline{stamp: section.holding.stamp, tally: section.tally, pages: section.pages})
@@ -82,6 +84,9 @@ func (c *contents) appendTo(index pages.Image, box *seal.Box, id partID) pages.I
 	c.buckets = int64(len(index))
 	if id.version < version {
 		return index
+	}
+	if c.census != nil && !c.census.onlyOf(map[page.Tag]bool{{}: true}) {
+		index = id.indexPages(box, "census").Append(index, c.buckets, codec.Append(nil, c.census.fields))
 	}
 	lists := id.indexPages(box, "list")
 	for _, o := range c.sections {

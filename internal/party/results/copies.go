@@ -192,6 +192,8 @@ type Copies struct {
 	Found []Copy
 	// More says that there were too many to read them all, which takes a liar.
 	More bool
+	// Only, if set, has them all read, and picks those that count. It is called in jobs.
+	Only func(wire.Row) bool
 }
 
 // add takes those of a part. Get goes from the newest part to the oldest.
@@ -224,10 +226,13 @@ func OldCopyOf(stamp ident.PanelID, name Name) Query {
 }
 
 // fetchCopies runs in a job. It reads a name's rows from the first of the given pages of a part.
-func (s *Store) fetchCopies(r *pages.Reader, pr *probe, name Name, offsets []uint32) (c Copies, err error) {
+func (s *Store) fetchCopies(r *pages.Reader, pr *probe, q *Query, offsets []uint32) (c Copies, err error) {
 	id := pr.part.partID
-	c.More = len(offsets) > maxCopyPages
-	for _, offset := range offsets[:min(len(offsets), maxCopyPages)] {
+	only := q.Copies.Only
+	if c.More = only == nil && len(offsets) > maxCopyPages; c.More {
+		offsets = offsets[:maxCopyPages]
+	}
+	for _, offset := range offsets {
 		data, readErr := r.Read(s.logs, id.file(s.box, logKind), pr.size, int64(offset), page.MaxBytes)
 		if pages.Failure(readErr) != nil {
 			err = readErr
@@ -236,7 +241,7 @@ func (s *Store) fetchCopies(r *pages.Reader, pr *probe, name Name, offsets []uin
 		}
 		_, data = id.open(data)
 		for i, key := range page.V3.Keys(data) {
-			if key == name.Key() {
+			if key == q.Name.Key() && (only == nil || only(page.V3.Row(data, i))) {
 				c.Found = append(c.Found, Copy{page.V3.Row(data, i), id.source})
 			}
 		}

@@ -92,6 +92,9 @@ func (s *Store) counted(p *part, c *contents) {
 		section.list = o.list
 		section.pages = o.pages
 	}
+	if p.shared() && c.census != nil {
+		s.setCensus(p, c.census)
+	}
 	p.buckets = c.buckets
 	p.flawed = c.logSize != p.good
 	s.known(p)
@@ -100,6 +103,9 @@ func (s *Store) counted(p *part, c *contents) {
 // cannotRead lets the copying go on without a part whose scan has failed. A Get still looks there.
 func (s *Store) cannotRead(p *part, err error) {
 	s.readErr = err
+	if p.shared() && p.census == nil {
+		s.setCensus(p, anonymous(p))
+	}
 	if p.version == version {
 		opaque := p.shelved != nil || slices.Contains(s.opaque, p)
 		s.counted(p, &contents{buckets: p.buckets})

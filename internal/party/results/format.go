@@ -40,6 +40,7 @@ type partID struct {
 	number  uint64
 	stamp   ident.PanelID // unless it is shared
 	version int
+	edition uint64 // of a shared part: how often it has been thinned
 
 	// A part of copies has the party that they came from, and how old they were when it was begun, in milliseconds.
 	source ident.Party
@@ -52,6 +53,8 @@ func (id partID) shared() bool { return id.version == version && id.source == 0 
 func (id partID) path(k kind) string {
 	form := ""
 	switch {
+	case id.shared() && id.edition > 0:
+		return fmt.Sprintf("%s/%012x.v%d-0-%x%s", Dir, id.number, id.version, id.edition, suffixes[k])
 	case id.shared():
 		return fmt.Sprintf("%s/%012x.v%d%s", Dir, id.number, id.version, suffixes[k])
 	case id.source != 0:
@@ -74,7 +77,10 @@ func parsePartID(file string) (id partID, k kind, ok bool) {
 	copy(id.stamp[:], raw)
 	id.version = 1
 	if form != "" {
-		_, _ = fmt.Sscanf(form, "%d-%x-%x", &id.version, &id.source, &id.older) // only copies have all three
+		_, _ = fmt.Sscanf(form, "%d-%x-%x", &id.version, &id.source, &id.older) // a first edition has only the version
+	}
+	if id.shared() {
+		id.edition, id.older = id.older, 0
 	}
 	known := id.version <= version && id.version >= 1 && (id.source == 0 || id.version == version && k >= logKind)
 	return id, k, known && id.source <= ident.MaxParties && id.older < 1<<numberBits && id.path(k) == Dir+"/"+file

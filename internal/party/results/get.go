@@ -316,7 +316,7 @@ func (s *Store) search(r *pages.Reader, pr *probe, foundIn map[*Query]uint64) {
 		}
 		slices.Sort(offsets)
 		if q.Copies != nil {
-			one.copies, one.err = s.fetchCopies(r, pr, q.Name, slices.Compact(offsets))
+			one.copies, one.err = s.fetchCopies(r, pr, q, slices.Compact(offsets))
 			continue
 		}
 		for _, offset := range slices.Backward(offsets) {
@@ -414,7 +414,7 @@ func (pr *probe) answer() {
 			one.result.Skipped = one.result.Skipped && pr.part.size[largeKind] > 0 // or it has been dropped
 			g.found[one.query], g.from[one.query] = one.result, pr.part.number
 		}
-		if one.err != nil || (pr.partial || pr.badIndex != nil) && !pr.part.evicted() {
+		if pr.part.replaced || one.err != nil || (pr.partial || pr.badIndex != nil) && !pr.part.evicted() {
 			g.queries[one.query].Unread = true
 		}
 	}

@@ -221,6 +221,9 @@ type Stretch struct {
 	Err  error // the disk may do better next time
 }
 
+// offsetBits of a position are an offset in a log. The rest are its edition, since another must be read from its start.
+const offsetBits = 32
+
 // Overrun is the most rows that Read visits beyond those asked for.
 const Overrun = page.Rows
 
@@ -245,8 +248,8 @@ func (s *Store) readRows(stamp ident.PanelID, from wire.Position, most int, visi
 	c := slices.MinFunc(sections, func(a, b *section) int { return cmp.Compare(a.part.number, b.part.number) })
 	p := c.part
 	r := &sectionRead{id: p.partID, size: p.good, stamp: stamp, list: c.list, pages: c.pages, most: most, visit: visit}
-	if p.number == from.File {
-		r.from = uint32(min(from.Offset, maxLogBytes))
+	if p.number == from.File && p.edition == from.Offset>>offsetBits {
+		r.from = uint32(from.Offset)
 	}
 	// Peers fetch stamps in about the order of the sections, and those have their pages side by side.
 	lastToBeRead := c.last || p.finished() && p.shelved == nil && c == p.sections[len(p.sections)-1]
@@ -264,6 +267,9 @@ func (s *Store) readRows(stamp ident.PanelID, from wire.Position, most int, visi
 			s.damaged(p)
 		}
 		s.noteRead(p, pages.Failure(r.Err))
+		if p.replaced {
+			r.Err = errReshelved
+		}
 		r.More = r.More || len(sections) > 1
 		done(r.Stretch)
 	})
@@ -303,7 +309,7 @@ func (r *sectionRead) run(s *Store) {
 		r.damaged = r.damaged || int64(unvisited[0]) != offset
 		unvisited = unvisited[1:]
 		if r.Rows >= r.most {
-			r.Next = wire.Position{File: r.id.number, Offset: uint64(offset)}
+			r.Next = wire.Position{File: r.id.number, Offset: r.id.edition<<offsetBits | uint64(offset)}
 			r.More = true
 			return false
 		}

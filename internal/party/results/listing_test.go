@@ -69,3 +69,14 @@ func TestStampsThatShareFilesAreServedApart(t *testing.T) {
 		check("with the end of the index damaged")
 	}
 }
+
+func TestALookupThatWaitsForTheIndexOfManyStampsFindsItsResult(t *testing.T) {
+	const stamps = 100
+	r := newRig(t, 1<<40)
+	for s := range stamps {
+		put(r.store.Begin(stamp(s)), s, 0, 20)
+	}
+	r.host.Advance(2 * time.Second)
+	r.restart(2)
+	r.expectSignatures("just after a kill", 0, 0, 20, 20)
+}

@@ -20,6 +20,7 @@ type draft struct {
 	size     [kinds]int64
 	entries  []index.Entry
 	sections map[*section]*sectionDraft
+	rowsOf   map[page.Tag]int64
 }
 
 type sectionDraft struct {
@@ -28,7 +29,7 @@ type sectionDraft struct {
 }
 
 func newDraft(box *seal.Box, id partID) *draft {
-	d := &draft{id: id, sections: map[*section]*sectionDraft{}}
+	d := &draft{id: id, sections: map[*section]*sectionDraft{}, rowsOf: map[page.Tag]int64{}}
 	for k := range indexKind {
 		d.files[k] = id.file(box, k)
 	}
@@ -183,6 +184,12 @@ func (p *pager) endPage() {
 	head := page.Head{Details: p.seal(detailsKind, p.encoded), Undo: p.undo}
 	head.Put(p.page[len(p.portion.table.stamp):])
 	d := p.growth.draft
+	tags := make([]page.Tag, 0, page.Rows)
+	for i := range p.details {
+		tags = append(tags, p.records[i].Client)
+		d.rowsOf[tags[i]]++
+	}
+	p.page = page.AppendTags(p.page, tags)
 	d.size[logKind] = p.record.Add(d.files[logKind], d.size[logKind], p.page)
 	clear(p.details)
 	p.page = p.page[:0]

@@ -64,10 +64,16 @@ func (t *Table) light() bool {
 	return !t.heavy
 }
 
+// mostModest is how much the smaller clients' closed parts may keep from open stamps.
+func (s *Store) mostModest() int64 { return s.limit - s.limit/4 }
+
+// openRoom is the room for the signatures of open stamps.
+func (s *Store) openRoom() int64 { return s.limit - min(s.modest, s.mostModest()) }
+
 // Crowding returns the open tables that should close, so that the rest hold on to no more than three quarters
-// of the room. It is given them newest first, and chooses the oldest, and the light ones last.
+// of their room. It is given them newest first, and chooses the oldest, and the light ones last.
 func (s *Store) Crowding(open iter.Seq[*Table]) map[*Table]bool {
-	room := s.limit - s.limit/4
+	room := s.openRoom() - s.openRoom()/4
 	if s.pinned <= room {
 		return nil
 	}
@@ -121,7 +127,7 @@ func (s *Store) pin(p *part, change int) {
 // would cost signatures of open stamps. It leaves a margin for work under way.
 func (s *Store) Full() string {
 	switch {
-	case s.pinned > s.limit-s.limit/8:
+	case s.pinned > s.openRoom()-s.openRoom()/8:
 		return "the signatures of open stamps fill its room for results"
 	case s.behind():
 		return "too many results wait for its disk"
@@ -145,7 +151,7 @@ func (s *Store) resize(p *part, k kind, size int64) {
 }
 
 // evict gives up what has expired, and then what does not fit: details first, then
-// copies, and never a signature of an open stamp.
+// copies, then the largest clients' signatures, and never a signature of an open stamp.
 func (s *Store) evict() {
 	for p := s.oldestClosed(); p != nil && p.expires <= s.age(); p = s.oldestClosed() {
 		s.remove(p)
@@ -154,18 +160,48 @@ func (s *Store) evict() {
 		s.clearRuins()
 	}
 	for s.Bytes() > s.limit {
-		p := s.spareCopies()
-		if p == nil {
-			p = s.oldestClosed()
-		}
-		if p != nil && s.detailBytes() <= s.limit/detailsShare {
-			s.signaturesCut = max(s.signaturesCut, s.due(p))
-			s.remove(p)
-		} else if !s.dropOldestDetails() {
+		if !s.makeRoom() {
 			break
 		}
 	}
 	s.startSweep()
+}
+
+// makeRoom gives up one thing. It reports false if it cannot, or must wait for a job.
+func (s *Store) makeRoom() bool {
+	if s.detailBytes() > s.limit/detailsShare {
+		return s.dropOldestDetails()
+	}
+	if p := s.spareCopies(); p != nil {
+		s.giveUp(p)
+		return true
+	}
+	if s.sorting || s.host.Now() < s.thinAfter || !s.knowsClients() {
+		return false
+	}
+	largest := s.largestClients()
+	switch i := slices.IndexFunc(s.parts, func(p *part) bool { return p.pins == 0 && p.census.yields(largest) }); {
+	case i >= 0 && s.parts[i].census.onlyOf(largest):
+		s.giveUp(s.parts[i])
+	case i >= 0:
+		s.thin(s.parts[i], largest)
+		return false
+	case s.dropOldestDetails():
+	case s.Bytes()-s.pinned > s.mostModest() && s.oldestClosed() != nil:
+		s.giveUp(s.oldestClosed())
+	default:
+		return false
+	}
+	return true
+}
+
+// giveUp removes a part before its time.
+func (s *Store) giveUp(p *part) {
+	s.signaturesCut = max(s.signaturesCut, s.due(p))
+	if p.source != 0 {
+		s.sources[p.source].leftOut = max(s.sources[p.source].leftOut, s.due(p))
+	}
+	s.remove(p)
 }
 
 // clearRuins gives up the closed parts that serve nothing. They stay while there is room, for their operator to look at.

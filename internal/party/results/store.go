@@ -5,21 +5,24 @@
 // log (package wal). Keys and messages go to files beside it. Those files are a part, and
 // the pages of one stamp in a part are a section. While a stamp is open, its Table maps each
 // name to its page. When a part is finished it gets an index on disk, which serves it after the
-// table has closed or the process has restarted. Room is made by deleting files (room.go).
+// table has closed or the process has restarted. Room is made by deleting files (room.go),
+// at the cost of the largest clients (clients.go, thinning.go).
 // The sections of old parts are not kept in memory (shelves.go).
 //
 // Signatures that came from other parties go to parts of their own (copies.go), and
 // the store can tell those parties what it has (listing.go).
 //
-// All methods are steps. Seven kinds of job do the I/O: the log's commits (write.go,
-// paging.go), the indexer (upkeep.go), the sweeper (sweep.go), the scrubber (scrub.go) and the shelver,
-// one of each at a time, counters (counts.go), and reads (get.go, listing.go, recall.go).
+// All methods are steps. Eight kinds of job do the I/O: the log's commits (write.go,
+// paging.go), the indexer (upkeep.go), the sweeper (sweep.go), the scrubber (scrub.go), the thinner
+// and the shelver, one of each at a time, counters (counts.go), and reads (get.go, listing.go, recall.go).
 //
 // The files, in a party's data directory:
 //
 //   - results/*.v3.log (version 3): half a minute of signatures of all stamps, in pages of one stamp
 //     and up to 25, each with the handle by which other parties find it. If lost or damaged: copied
 //     from the peers.
+//   - results/*.v3-0-N.log (version 3): what is left of one of those, after the largest clients'
+//     signatures were taken out N times. If lost or damaged: the same.
 //   - results/*.v3-P-AGE.log (version 3): one stamp's copies from party P, which were AGE milliseconds
 //     old, in hex. If lost or damaged: the same.
 //   - results/*.msg, *.big (their logs' version): their keys and messages; messages over 2 KiB. If
@@ -72,8 +75,10 @@ type part struct {
 	good     int64         // of the signatures' file, even once that is dropped
 	expires  time.Duration // by the store's age
 	pins     int           // its stamps that are open
+	census   census
 
 	dropped   [kinds]bool
+	replaced  bool // by its next edition, so a read that finds nothing here proves nothing
 	failed    bool // its files may not hold what was written, so nothing is added to them
 	uncounted bool // its tallies are not known
 	relisted  bool // its stamps were listed as one, and are to be announced if they come back to memory
@@ -140,6 +145,7 @@ type Store struct {
 	readers int    // jobs under way
 	unread  []read // that wait for one
 
+	clients
 	copies
 	counts
 	health
@@ -147,6 +153,7 @@ type Store struct {
 	room
 	scrubber
 	shelves
+	thinner
 	writer
 	upkeep
 }
@@ -164,6 +171,7 @@ func Open(h host.Host, log *wal.Log, box *seal.Box, k Keys, quotaBytes int64, re
 	s.keys = newKeys(k)
 	s.pager.store = s
 	s.holdings = map[ident.PanelID]*holding{}
+	s.rowsOf = map[page.Tag]int64{}
 	s.mostSections = closedSections
 	s.backlog.limit = MaxBacklog
 	s.log = log.Join(wal.Owner{Dir: Dir, Take: s.take, Changed: s.review, Overwritten: s.overwritten})
@@ -212,6 +220,7 @@ func (s *Store) load(files []host.File, err error) {
 	}
 	s.openedAt = time.Duration(s.next) * time.Millisecond
 	s.ageAtZero = s.openedAt - s.host.Now()
+	s.dropOldEditions()
 	for _, p := range s.allParts() {
 		p.good = p.size[logKind]
 		if p.version < version {
@@ -220,6 +229,9 @@ func (s *Store) load(files []host.File, err error) {
 		if p.good == 0 {
 			s.remove(p)
 			continue
+		}
+		if p.version < version {
+			s.setCensus(p, anonymous(p))
 		}
 		s.wantIndex(p)
 		s.wantCount(p)

@@ -68,6 +68,7 @@ func (s *Store) tick() {
 	s.filling.Note(s.age())
 	s.expireCopies()
 	s.recount()
+	s.weighClients()
 	s.evict()
 	s.noteAge()
 	s.startSweep()
@@ -86,6 +87,9 @@ func (s *Store) finish(p *part) {
 	}
 	p.full = true
 	if p.writes == 0 {
+		if p.source == 0 && !p.evicted() {
+			s.setCensus(p, newCensus(p.draft.rowsOf))
+		}
 		p.draft = nil
 		s.wantIndex(p)
 		s.startIndex()
@@ -174,8 +178,7 @@ func (s *Store) rescan(id partID, sizes *[indexKind]int64, c *contents) (entries
 			return nil, err
 		}
 	}
-	entries, c.sections, c.logSize, err = s.scan(id, sizes[logKind])
-	return entries, err
+	return s.scan(s.logs, id, sizes[logKind], c)
 }
 
 // measured takes what is left of a part's files, so that what is gone takes no room from the copies that replace it.
@@ -194,12 +197,14 @@ func (s *Store) measured(p *part, left *[indexKind]int64, sound int64) {
 	}
 }
 
-// scan runs in the indexer's job.
-func (s *Store) scan(id partID, size int64) (entries []index.Entry, sections []*outline, sound int64, err error) {
+// scan runs in a job. It fills in the contents of a log.
+func (s *Store) scan(from pages.Source, id partID, size int64, c *contents) (entries []index.Entry, err error) {
+	*c = contents{}
+	rowsOf := map[page.Tag]int64{}
 	var reader pages.Reader
 	byStamp := map[ident.PanelID]*outline{}
-	_, err = reader.Scan(s.logs, id.file(s.box, logKind), size, 0, func(offset int64, data []byte) error {
-		sound += int64(len(data) + pages.Overhead)
+	_, err = reader.Scan(from, id.file(s.box, logKind), size, 0, func(offset int64, data []byte) error {
+		c.logSize += int64(len(data) + pages.Overhead)
 		stamp, data := id.open(data)
 		if id.version == 1 {
 			for name := range page.RecordsV1(data) {
@@ -217,19 +222,21 @@ func (s *Store) scan(id partID, size int64) (entries []index.Entry, sections []*
 		if o == nil {
 			o = &outline{stamp: stamp, pages: new(pageList)}
 			byStamp[stamp] = o
-			sections = append(sections, o)
+			c.sections = append(c.sections, o)
 		}
 		o.pages.offsets = append(o.pages.offsets, uint32(offset))
 		for i := range page.V3.Keys(data) {
 			o.tally.add(&s.keys, page.V3.Row(data, i))
+			rowsOf[page.TagAt(data, i)]++
 		}
 		return nil
 	})
+	c.census = newCensus(rowsOf)
 	// A release that had no log may have been killed before it synced. If this fails, so do the writers.
 	if id.version < version && len(entries) > 0 {
 		_ = s.disk.Append(id.path(logKind), nil, true)
 	}
-	return entries, sections, sound, pages.Failure(err)
+	return entries, pages.Failure(err)
 }
 
 func (s *Store) endIndex(p *part, built pages.Image, partial bool, err error) {
@@ -254,7 +261,7 @@ func (s *Store) endIndex(p *part, built pages.Image, partial bool, err error) {
 	waiting := p.waiting
 	p.waiting = nil
 	for _, pr := range waiting {
-		pr.index, pr.indexSize, pr.size, pr.last, pr.partial = built, int64(len(built)), p.good, true, partial
+		pr.index, pr.indexSize, pr.size, pr.last, pr.partial = built, p.buckets, p.good, true, partial
 	}
 	s.read(waiting)
 	s.evict()

@@ -15,10 +15,10 @@ import (
 // Sizes of a page.
 const (
 	// A page of the log is its stamp (from version 3 on), a Head, and then up to Rows rows, each
-	// key of the name (8) | fingerprint | signature | handle.
+	// key of the name (8) | fingerprint | signature | handle, and then their tags (clients.go).
 	Rows      = 25
 	HeadBytes = 12
-	MaxBytes  = len(ident.PanelID{}) + HeadBytes + Rows*int(V3) + pages.Overhead
+	MaxBytes  = len(ident.PanelID{}) + HeadBytes + Rows*(int(V3)+len(Tag{})) + pages.Overhead
 
 	// LargeMessage is the length past which a message counts as large.
 	LargeMessage = 2 << 10

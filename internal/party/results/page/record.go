@@ -28,6 +28,7 @@ type Record struct {
 	Name    Name
 	Request Fingerprint
 	Handle  wire.Handle
+	Client  Tag // is not given back
 	// Result comes back with a MessageHash only if it has its message.
 	Result wire.Result
 	// Undo is the caller's own, of up to MaxUndo bytes.

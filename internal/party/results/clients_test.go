@@ -1,0 +1,124 @@
+package results_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/results/page"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+const modestRows, floodRows = 20, 1000 // under each stamp
+
+// mixed stores a modest client's records, which are the first by number, in the same pages as a flood.
+func (r *rig) mixed(s int) *results.Table {
+	var recs []results.Record
+	for i := range floodRows {
+		if every := floodRows / modestRows; i%every == 0 {
+			recs = append(recs, record(s, i/every))
+			recs[len(recs)-1].Client = page.Tag{1}
+		}
+		recs = append(recs, record(s, modestRows+i))
+		recs[len(recs)-1].Client = page.Tag{2}
+	}
+	table := r.store.Begin(stamp(s))
+	table.Put(recs)
+	r.host.Advance(time.Second)
+	return table
+}
+
+func (r *rig) flood(from, to int) {
+	for s := from; s < to; s++ {
+		r.mixed(s).Close()
+	}
+	r.host.Advance(time.Second)
+}
+
+func (r *rig) keepsTheModest(when string, stamps int) {
+	r.Helper()
+	for s := range stamps {
+		r.expectSignatures(when, s, 0, modestRows, modestRows)
+	}
+	if r.store.Bytes() > r.quota || r.store.Full() != "" || r.store.Damaged() != "" {
+		r.Fatalf("%s: %d bytes, full: %q, damaged: %q", when, r.store.Bytes(), r.store.Full(), r.store.Damaged())
+	}
+}
+
+func TestAFloodCostsNoOtherClientASignature(t *testing.T) {
+	for _, sections := range []int{3, 1000} { // with shelves and without
+		r := newRig(t, 1<<20)
+		for run := range 3 {
+			r.store.LimitClosed(sections)
+			r.flood(25*run, 25*(run+1))
+			r.keepsTheModest("after a flood", 25*(run+1))
+			r.expectSignatures("its oldest", 25*run, modestRows, floodRows, 0)
+			r.expectSignatures("its newest", 25*run+24, 0, floodRows, floodRows)
+			r.restart(uint64(run + 2))
+		}
+		r.host.Advance(retention + time.Minute)
+		if r.store.Bytes() > 0 {
+			t.Errorf("%d bytes outlast the retention", r.store.Bytes())
+		}
+	}
+}
+
+func TestAFloodsOpenStampsLeaveOthersTheirRoom(t *testing.T) {
+	r := newRig(t, 1<<20)
+	r.fill(100, 3000) // three tenths of the room, with no client's tag, as in an earlier release
+	var open []*results.Table
+	for s := 0; r.store.Full() == ""; s++ {
+		open = slices.Insert(open, 0, r.mixed(s))
+	}
+	if r.store.Bytes() > r.quota {
+		t.Fatalf("it has taken work up to %d bytes", r.store.Bytes())
+	}
+	for table := range r.store.Crowding(slices.Values(open)) {
+		table.Close()
+	}
+	r.flood(len(open), 20)
+	r.keepsTheModest("once stamps have closed", 20)
+	r.expectSignatures("the earlier client", 100, 0, 3000, 3000)
+}
+
+func TestAPeersReadGoesOnInAThinnedFile(t *testing.T) {
+	r := newRig(t, 1<<20)
+	r.flood(0, 1)
+	seen := map[wire.Row]bool{}
+	last := results.Stretch{More: true}
+	for turn := 0; last.More; turn++ {
+		r.store.Read(stamp(0), last.Next, 50, func(row wire.Row) { seen[row] = true }, func(s results.Stretch) { last = s })
+		if r.host.Run(); turn == 0 {
+			r.flood(1, 20)
+		}
+	}
+	for i := range modestRows {
+		if !seen[wire.Row{Signature: record(0, i).Result.Signature}] {
+			t.Errorf("row %d was passed over: %v", i, last.Err)
+		}
+	}
+}
+
+func TestACrashBetweenTwoEditionsLosesNothing(t *testing.T) {
+	r := newRig(t, 1<<20)
+	r.flood(0, 5)
+	r.host.Advance(time.Minute)
+	files, _ := r.disk.List(results.Dir)
+	old := map[string][]byte{}
+	for _, f := range files {
+		old[results.Dir+"/"+f.Name], _ = r.disk.Read(results.Dir + "/" + f.Name)
+	}
+	r.flood(5, 20)
+	var err error
+	for name, data := range old {
+		err = errors.Join(err, r.disk.Replace(name, data))
+	}
+	r.quota *= 2
+	r.restart(2)
+	r.keepsTheModest("after the crash", 20)
+	if rows := r.store.Describe(2, stamp(0)).Rows; rows != modestRows || err != nil {
+		t.Errorf("the first stamp has %d rows: %v", rows, err)
+	}
+}

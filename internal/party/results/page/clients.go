@@ -1,0 +1,55 @@
+package page
+
+import "keelway.example/oncesig/internal/base/ident"
+
+// After its rows, a page has the tags of their clients, of which the last stands for all further rows.
+// Together they are shorter than a row, so they pass for none.
+
+// Tag stands for a client. It is zero if that is not known, as in the pages of releases up to 0.6.0.
+type Tag [3]byte
+
+// TagOf is the start of a client's ID, which is a hash.
+func TagOf(c ident.Client) Tag { return Tag(c[:]) }
+
+// AppendTags ends a page with the tags of its rows.
+func AppendTags(page []byte, tags []Tag) []byte {
+	for len(tags) > 1 && tags[len(tags)-1] == tags[len(tags)-2] {
+		tags = tags[:len(tags)-1]
+	}
+	if len(tags) == 1 && tags[0] == (Tag{}) {
+		return page
+	}
+	for _, t := range tags {
+		page = append(page, t[:]...)
+	}
+	return page
+}
+
+// TagAt is the tag of the row at a position that [V3] has yielded.
+func TagAt(page []byte, position int) (t Tag) {
+	tags := page[len(page)-(len(page)-HeadBytes)%int(V3):]
+	if len(tags) >= len(t) {
+		t = Tag(tags[min(position*len(t), len(tags)-len(t)):])
+	}
+	return t
+}
+
+// AppendWithout adds to dst what is left of a page without its details and some clients' rows. If no row is, it returns nil.
+func AppendWithout(dst, page []byte, clients map[Tag]bool) []byte {
+	start := len(dst)
+	dst = append(dst, make([]byte, HeadBytes)...)
+	var head Head
+	tags := make([]Tag, 0, Rows)
+	for i := range V3.Keys(page) {
+		if tag := TagAt(page, i); !clients[tag] {
+			head.Undo |= ReadHead(page).Undo >> i & 1 << len(tags)
+			tags = append(tags, tag)
+			dst = append(dst, page[HeadBytes+i*int(V3):][:V3]...)
+		}
+	}
+	if len(tags) == 0 {
+		return nil
+	}
+	head.Put(dst[start:])
+	return AppendTags(dst, tags)
+}
