@@ -384,3 +384,16 @@ func TestSummariesDifferFromPeerToPeer(t *testing.T) {
 		sums = append(sums, own.Sum)
 	}
 }
+
+func TestCopiesThatGoForWantOfRoomCountAsLeftOut(t *testing.T) {
+	c := newCell(t, func(c *cell) { c.quota = 1 << 20 })
+	c.sign(set(1), 0, 0, 4000)
+	c.restart(2)
+	c.awaitAll(time.Minute)
+	c.expect(2, 0, 0, 4000)
+	c.sign(set(2), 1, 0, 8000)
+	c.run(2 * time.Second)
+	if n := c.nodes[2]; n.has(0, 0, 4000) == 4000 || !n.Store.LeftOut().Has(1) {
+		t.Errorf("it has %d copies, and has left out those of %v", n.has(0, 0, 4000), n.Store.LeftOut())
+	}
+}

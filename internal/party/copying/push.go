@@ -21,7 +21,12 @@ const (
 // pushed is what one peer has sent unasked.
 type pushed struct {
 	rows    map[wire.Row]bool
-	intakes map[ident.PanelID]results.Intake
+	intakes []*intake // oldest first
+}
+
+type intake struct {
+	results.Intake
+	stamp ident.PanelID
 }
 
 func (c *Copier) takePushed(from ident.Peer, m *wire.Copy) {
@@ -31,34 +36,38 @@ func (c *Copier) takePushed(from ident.Peer, m *wire.Copy) {
 	}
 	if p.rows == nil {
 		p.rows = map[wire.Row]bool{}
-		p.intakes = map[ident.PanelID]results.Intake{}
 	}
 	row := m.Rows[0]
 	p.rows[row] = true
 	queries := []results.Query{c.Store.CopiesOf(m.Stamp, row.Handle)}
 	c.Store.Get(queries, func([]*results.Record) {
 		has := slices.ContainsFunc(queries[0].Copies.Found, func(o results.Copy) bool { return o.Row == row })
-		if has || queries[0].Unread || !c.openIntake(from.Party, m.Stamp) {
+		if has || queries[0].Unread || !c.Store.Takes(from.Party, 0) {
 			delete(p.rows, row)
 			return
 		}
-		p.intakes[m.Stamp].Put(m.Rows, func(bool) { delete(p.rows, row) })
+		c.intakeOf(from.Party, m.Stamp).Put(m.Rows, func(bool) { delete(p.rows, row) })
 	})
 }
 
-// openIntake reports whether the store takes a peer's rows under a stamp. They are kept for a whole retention period.
-func (c *Copier) openIntake(from ident.Party, stamp ident.PanelID) bool {
+// intakeOf takes a peer's rows under a stamp. They are kept for a whole retention period, since they are only now given.
+func (c *Copier) intakeOf(from ident.Party, stamp ident.PanelID) *intake {
 	p := &c.pushed[from]
-	_, open := p.intakes[stamp]
-	if !open && len(p.intakes) == maxPushedStamps || !c.Store.Takes(from, 0) {
-		return false
+	if i := slices.IndexFunc(p.intakes, func(in *intake) bool { return in.stamp == stamp }); i >= 0 {
+		return p.intakes[i]
 	}
-	if !open {
-		p.intakes[stamp] = c.Store.Receive(stamp, from, 0)
-		c.Host.After(intakeLife, func() {
-			p.intakes[stamp].Close()
-			delete(p.intakes, stamp)
-		})
+	if len(p.intakes) == maxPushedStamps {
+		p.close(p.intakes[0])
 	}
-	return true
+	in := &intake{c.Store.Receive(stamp, from, 0), stamp}
+	p.intakes = append(p.intakes, in)
+	c.Host.After(intakeLife, func() { p.close(in) })
+	return in
+}
+
+func (p *pushed) close(in *intake) {
+	if i := slices.Index(p.intakes, in); i >= 0 {
+		p.intakes = slices.Delete(p.intakes, i, i+1)
+		in.Close()
+	}
 }

@@ -77,6 +77,7 @@ type Book struct {
 	reads     reads
 	rivals    map[uint16]int // results being verified, by the coordinator that raised the doubt
 	orphans   orphans
+	buried    buried
 }
 
 type stamp struct {

@@ -5,10 +5,12 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
+	"sync"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -58,6 +60,9 @@ func (b *Book) reply(in *inquiry, findings []wire.Finding) {
 		var ready []wire.Finding
 		for j, f := range later {
 			c := gather(in, f, queries[2*j].Copies, old[2*j+1])
+			if signature, ok := b.buried.found[in.Rows[f.Index].Digest]; ok && c.more {
+				c.matching = slices.Insert(c.matching, 0, signature)
+			}
 			c.unread = queries[2*j].Unread || queries[2*j+1].Unread
 			if in.Questions[f.Index].Disputes && len(c.matching) > 0 {
 				b.verifyCopies(in, f, c)
@@ -120,20 +125,54 @@ func (b *Book) verifyCopies(in *inquiry, f wire.Finding, c candidates) {
 		return
 	}
 	b.rivals[asker]++
+	signingKey := sync.OnceValues(func() (ident.Key, error) { return service.SigningKey(q.Key, q.Path) })
+	verifies := func(s frost.Signature) bool {
+		signer, err := signingKey()
+		return err == nil && ed25519.Verify(signer[:], q.Message, s[:])
+	}
 	var valid []frost.Signature
 	b.Host.Work(host.Background, func() {
-		signer, err := service.SigningKey(q.Key, q.Path)
-		i := slices.IndexFunc(c.matching, func(s frost.Signature) bool {
-			return err == nil && ed25519.Verify(signer[:], q.Message, s[:])
-		})
-		if i >= 0 {
+		if i := slices.IndexFunc(c.matching, verifies); i >= 0 {
 			valid = c.matching[i : i+1]
 		}
 	}, func() {
 		b.rivals[asker]--
 		c.matching = valid
+		if valid == nil && c.more {
+			b.unbury(q.Stamp, in.Rows[f.Index], verifies)
+		}
 		in.Confirm()
 		b.send(in, []wire.Finding{c.amend(in, f)})
+	})
+}
+
+// maxUnburied bounds the signatures that are remembered.
+const maxUnburied = 1024
+
+// buried is the search among copies that are too many for one question. An honest peer
+// passes a liar's on with its own, so those may come before the true one from every source.
+type buried struct {
+	searching bool
+	found     map[ident.Digest]frost.Signature // by request
+}
+
+// unbury verifies all of a request's copies, for its next question. The party does so for one at a time.
+func (b *Book) unbury(stamp ident.PanelID, row check.Row, verifies func(frost.Signature) bool) {
+	if b.buried.searching {
+		return
+	}
+	b.buried.searching = true
+	q := b.Store.CopiesOf(stamp, row.Handle)
+	q.Copies.Only = func(r wire.Row) bool { return r.Handle == row.Handle && verifies(r.Signature) }
+	b.Store.Get([]results.Query{q}, func([]*results.Record) {
+		b.buried.searching = false
+		if len(q.Copies.Found) == 0 {
+			return
+		}
+		if b.buried.found == nil || len(b.buried.found) == maxUnburied {
+			b.buried.found = map[ident.Digest]frost.Signature{}
+		}
+		b.buried.found[row.Digest] = q.Copies.Found[0].Signature
 	})
 }
 

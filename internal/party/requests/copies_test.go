@@ -125,3 +125,11 @@ func TestAPartyThatIsCopyingDoesNotSayThatItHasNoResult(t *testing.T) {
 		}
 	}
 }
+
+func TestALiarsCopiesThatAnHonestPeerPassedOnBuryNothing(t *testing.T) {
+	c := newClerk(t)
+	c.closeStamp()
+	c.takeCopies(2, append(c.junk(1000), c.row(valid))...)
+	c.ask(wire.Recall, disputing)
+	c.expectResult("a retry", c.ask(wire.Recall), valid)
+}
