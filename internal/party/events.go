@@ -37,4 +37,7 @@ func policyEvents(signed *policy.Signed, verb string, entries []policy.Entry) []
 }
 
 // recordRollback tells auditors what a peer's own journal cannot: one that goes back to after its last export still makes a whole chain.
-func (p *Party) recordRollback(peer ident.Peer) { p.journal.Record(nil, event.RollbackOf(peer)) }
+func (p *Party) recordRollback(peer ident.Peer) {
+	shower, length, met := p.watch.known[peer].Before()
+	p.journal.Record(nil, event.RollbackOf(peer, shower, length, p.host.Now()-met))
+}

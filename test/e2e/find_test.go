@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -16,7 +17,8 @@ func (c *cluster) find(exports []string, columns string, flags ...string) (found
 	c.t.Helper()
 	out, err := c.Run(slices.Concat([]string{"audit", "find", "--format", "csv", "--manifest", c.ManifestPath()}, flags, exports)...)
 	c.Must(err)
-	table, err := csv.NewReader(strings.NewReader(strings.TrimPrefix(out, "nothing in these exports matches\n"))).ReadAll()
+	remarks := regexp.MustCompile(`^(nothing in these exports matches\n)?cell 0's exports may lack what happened after \S+\n`)
+	table, err := csv.NewReader(strings.NewReader(remarks.ReplaceAllString(out, ""))).ReadAll()
 	c.Must(err)
 	for _, row := range table[1:] {
 		var cells []string

@@ -23,11 +23,9 @@ func linkKey(who member, g *group) []byte {
 // chain is how far one member's groups have been followed.
 type chain struct {
 	*history
-	last *group
-	// The hashes of the groups with the last one's number, and with the number before.
-	level, before map[ident.Digest]bool
-	gaps          gapFinder
-	disputedUpTo  uint64
+	last         *group
+	level        map[ident.Digest]bool // the hashes of the groups with the last one's number
+	disputedUpTo uint64
 }
 
 // checkChains merges each member's exports, which may overlap, and passes on their claims.
@@ -47,8 +45,11 @@ func (v *verifier) checkChains(ctx context.Context) error {
 		}
 		if c.history != unordered[0] {
 			c = chain{history: unordered[0]}
-			v.checkStart(c.history, g.number)
+			if g.number > 0 && !v.trails[c.member].lostStart() {
+				v.unproven.addf(verdict.LateStart, c.member, "its exports begin at group %d", g.number)
+			}
 		}
+		v.trails[c.member].meet(g.previous, g.hash)
 		if !c.level[g.hash] {
 			v.follow(&c, g)
 			c.count(g)
@@ -59,21 +60,18 @@ func (v *verifier) checkChains(ctx context.Context) error {
 	for _, h := range unordered {
 		v.checkOrder(h)
 	}
+	v.trails.addMissing(&v.unproven, &scope{asked: always, running: v.manifest.Cells})
 	return err
 }
 
-// follow looks for groups that no export has before g, and for one that cannot be in a chain with it.
+// follow looks for a group that cannot be in a chain with g.
 func (v *verifier) follow(c *chain, g *group) {
 	last := c.last
 	c.last = g
 	if last == nil || g.number > last.number {
-		c.before = c.level
 		c.level = map[ident.Digest]bool{}
 	}
 	c.level[g.hash] = true
-	if detail := c.gaps.next(span{first: g.number, last: g.number, previous: g.previous}, c.before[g.previous]); detail != "" {
-		v.unproven.addf(verdict.Gap, c.member, "%s", detail)
-	}
 	if last == nil || g.number > last.number+1 || g.number > last.number && g.previous == last.hash && g.start == last.start+uint64(len(last.claims)) {
 		return
 	}
@@ -134,19 +132,6 @@ func (p places) with(s stretch) places {
 	}
 	return slices.Replace(p, first, end, s)
 }
-
-// checkStart tells a window that begins where it was asked to from one that lost its beginning.
-func (v *verifier) checkStart(h *history, first uint64) {
-	earliest := slices.MinFunc(h.exports, func(a, b *export) int { return cmp.Compare(a.header.After, b.header.After) })
-	if earliest.header.lostBefore(first) {
-		v.unproven.addf(verdict.Gap, h.member, gapFormat, earliest.header.After, first-1)
-	} else if first > 0 {
-		v.unproven.addf(verdict.LateStart, h.member, "its exports begin at group %d", first)
-	}
-}
-
-// lostBefore reports whether an export that begins at a group was meant to begin earlier.
-func (h *header) lostBefore(first uint64) bool { return h.After > 0 && h.After < first }
 
 // checkOrder looks for a journal that shrank, which leaves no branch until the
 // party signs again.

@@ -133,7 +133,7 @@ func (v *verifier) checkReceipts(all *records) {
 					theirs.place(0), h.party, c.place(0))
 			case theirs != nil || !c.provesReceipts() || position >= len(c.release.Lengths) || c.release.Lengths[position] == 0:
 				continue
-			case other.places.has(c.release.Lengths[position]):
+			case other.disowns(c, c.release.Lengths[position]):
 				v.findings.addf(verdict.DisownedClaim, other.member,
 					"party %d has its receipt for a claim (%s) as number %d of its journal, which shows another there, so it was rolled back or forked",
 					h.party, c.place(0), c.release.Lengths[position])
@@ -144,6 +144,12 @@ func (v *verifier) checkReceipts(all *records) {
 			noted[other.member] = true
 		}
 	}
+}
+
+// disowns reports whether the exports show another claim in the place of a co-signer's. A disk
+// that has been replaced says nothing of the places that the new one has yet to export.
+func (h *history) disowns(c *claim, place uint64) bool {
+	return h.places.has(place) && (place <= h.latest.length || int64(c.unixMS) < h.latest.at)
 }
 
 // staleAfter is many turns of the timer that exports.

@@ -47,6 +47,8 @@ type Exported struct {
 	// Restarted means that the journal no longer holds the cursor's group, so
 	// all that it does hold was exported.
 	Restarted bool
+	// Outrun means that the party deleted records which neither this export nor the last has.
+	Outrun bool
 
 	// Reached is the place of its last group, and Followed says that it was made after an earlier export.
 	Reached  journal.Mark
@@ -116,6 +118,8 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 	if err := x.pin(segments); err != nil {
 		return Exported{}, err
 	}
+	x.exported, x.after = lastExported(src, o.After), head.After
+	x.trimmed = len(segments) > 0 && segments[0].Number > x.exported
 	x.out.begin(head)
 	segments = slices.DeleteFunc(segments, func(s journal.Segment) bool { return s.Number < from.Segment })
 	for i, s := range segments {
@@ -138,6 +142,15 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 	return x.Exported, json.NewEncoder(w).Encode(line{Signature: signature})
 }
 
+// lastExported is the segment in which the cursor's export ended, or else the last regular one.
+func lastExported(src Source, after *Cursor) uint64 {
+	if after != nil {
+		return after.end.Segment
+	}
+	text, _ := os.ReadFile(filepath.Join(src.DataDir, journal.MarkName)) // without one, nothing was exported
+	return journal.ParseMark(text).Segment
+}
+
 type exporter struct {
 	Source
 	Exported
@@ -149,6 +162,9 @@ type exporter struct {
 	pinned map[uint64]*os.File
 	// pending has the latest groups, which the party's log holds for the journal's files.
 	pending wal.Pending
+
+	exported, after uint64 // the segment in which the last export ended, and the groups that it had
+	trimmed         bool   // that segment is gone
 }
 
 // logFiles is a wal.Source for a data directory.
@@ -294,7 +310,9 @@ func (x *exporter) holds(last end) bool {
 func (x *exporter) readSegment(ctx context.Context, s journal.Segment, offset int64) error {
 	f, err := x.open(s)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil // the quota took it meanwhile, which leaves a gap
+		x.trimmed = x.trimmed || s.Number >= x.exported // the quota took it meanwhile
+		x.Outrun = x.Outrun || x.trimmed && x.end.Groups > 0
+		return nil
 	}
 	if err != nil {
 		return err
@@ -307,6 +325,9 @@ func (x *exporter) readSegment(ctx context.Context, s journal.Segment, offset in
 		g, err := journal.DecodeGroup(bytes.Clone(page))
 		if err != nil {
 			return fmt.Errorf("%s was written by a newer release: %w", s.Name(), err)
+		}
+		if x.end.Groups == 0 {
+			x.Outrun = x.trimmed && g.Number > x.after
 		}
 		// After a failed write, a segment may begin with the groups that end the one before.
 		head := hex32(journal.Hash(page))

@@ -38,13 +38,18 @@ func Find(ctx context.Context, m *manifest.Manifest, paths []string, q rows.Quer
 	for epoch := range m.Epochs() {
 		cells = append(cells, epoch.Cells...)
 	}
-	asked := period{q.Since.UnixMilli(), always.until}
+	asked := always
+	if !q.Since.IsZero() {
+		asked.from = q.Since.UnixMilli()
+	}
 	if !q.Until.IsZero() {
 		asked.until = q.Until.UnixMilli()
 	}
 	missing := newNotes()
 	missing.addSkipped(listed)
-	f.trails.addMissing(&missing, asked, absent(m, cells, f.trails))
+	expected := slices.DeleteFunc(absent(m, cells, f.trails), func(who member) bool { return slices.Contains(q.Ended, who.cell) })
+	f.trails.addMissing(&missing, &scope{asked: asked, absent: expected, running: m.Cells, ended: q.Ended})
+	f.found.Ends = f.trails.ends()
 	return f.found, missing.list, nil
 }
 

@@ -5,9 +5,29 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/protocol/event"
 )
 
 const gapFormat = "groups %d to %d are in no export"
+
+// link is a group's place in its chain, and all else that tells what exports leave out.
+type link struct {
+	number, start  uint64
+	unixMS         uint64
+	hash, previous ident.Digest
+	run            ident.Incarnation
+	rollbacks      []ident.Digest // the IDs of such events
+}
+
+func linkOf(g *journal.Group, hash ident.Digest) link {
+	l := link{number: g.Number, start: g.Start, unixMS: uint64(g.UnixMS), hash: hash, previous: g.Previous, run: g.Run}
+	for i := range g.Events {
+		if g.Events[i].Kind == event.Rollback {
+			l.rollbacks = append(l.rollbacks, g.Events[i].ID)
+		}
+	}
+	return l
+}
 
 // span is the groups from one number to another, of one chain.
 type span struct {
@@ -15,6 +35,7 @@ type span struct {
 	previous              ident.Digest // the hash that the first follows
 	hash                  ident.Digest // of the last
 	firstHash, beforeLast ident.Digest
+	begun                 int64
 }
 
 // spanner gathers an export's groups into spans.
@@ -27,33 +48,41 @@ type spanner struct {
 
 // rollback is a party's word that a peer had lost the end of its journal by some time.
 type rollback struct {
-	ident.Peer
+	event.Loss
 	at int64
 }
 
 type runEnd struct {
-	run ident.Incarnation
-	at  int64
+	run           ident.Incarnation
+	at, claimedAt int64 // of its last group, and the last with a claim
+	length        uint64
 }
 
 func (s *spanner) add(g *journal.Group, hash ident.Digest) {
-	for i := range g.Events {
-		if peer, is := g.Events[i].RolledBack(); is {
-			s.rollbacks = append(s.rollbacks, rollback{peer, g.UnixMS})
-		}
+	s.addLink(linkOf(g, hash), len(g.Entries))
+}
+
+func (s *spanner) addLink(g link, claims int) {
+	at, hash := int64(g.unixMS), g.hash
+	for _, id := range g.rollbacks {
+		s.rollbacks = append(s.rollbacks, rollback{event.LossIn(id), at})
 	}
 	n := len(s.spans) - 1
-	follows := n >= 0 && s.spans[n].last+1 == g.Number && g.Previous == s.spans[n].hash
-	if !follows || g.Run != s.ends[len(s.ends)-1].run {
-		s.starts, s.ends = append(s.starts, g.UnixMS), append(s.ends, runEnd{run: g.Run})
+	follows := n >= 0 && s.spans[n].last+1 == g.number && g.previous == s.spans[n].hash
+	if !follows || g.run != s.ends[len(s.ends)-1].run {
+		s.starts, s.ends = append(s.starts, at), append(s.ends, runEnd{run: g.run})
 	}
-	s.ends[len(s.ends)-1].at = g.UnixMS
+	end := &s.ends[len(s.ends)-1]
+	end.at, end.length = at, g.start+uint64(claims)
+	if claims > 0 {
+		end.claimedAt = at
+	}
 	if follows {
 		s.spans[n].last++
-		s.spans[n].beforeLast, s.spans[n].hash = g.Previous, hash
+		s.spans[n].beforeLast, s.spans[n].hash = g.previous, hash
 		return
 	}
-	s.spans = append(s.spans, span{first: g.Number, last: g.Number, previous: g.Previous, hash: hash, firstHash: hash})
+	s.spans = append(s.spans, span{first: g.number, last: g.number, previous: g.previous, hash: hash, firstHash: hash, begun: at})
 }
 
 // gapFinder describes the holes after the first of some sorted spans. It goes by

@@ -26,6 +26,7 @@ type export struct {
 	path    string
 	summary string // its path
 	invalid error
+	covered spanner
 }
 
 func (x *export) member() member { return member{x.header.Cell, x.header.Party} }
@@ -136,7 +137,8 @@ func (v *verifier) listGroups(x *export) error {
 		return err
 	}
 	defer file.Close()
-	if x.Cursor, err = readSummary(file, func(*group, int64) {}); err != nil {
+	x.covered = spanner{}
+	if x.Cursor, err = readSummary(file, func(g *group, _ int64) { x.covered.addLink(g.link, len(g.claims)) }); err != nil {
 		return err
 	}
 	_, err = readSummary(io.NewSectionReader(file, 0, math.MaxInt64), func(g *group, offset int64) {

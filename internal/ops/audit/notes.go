@@ -40,7 +40,7 @@ func (n *notes) addf(kind verdict.Kind, who member, format string, args ...any) 
 }
 
 // absent lists who supplied nothing, in those cells and in any other of which some member did.
-func absent[T any](m *manifest.Manifest, cells []manifest.Cell, given map[member]*T) (all []member) {
+func absent(m *manifest.Manifest, cells []manifest.Cell, given trails) (all []member) {
 	expected := map[ident.Cell]bool{}
 	for _, cell := range cells {
 		expected[cell.Number] = true

@@ -42,7 +42,7 @@ func Print(ctx context.Context, out io.Writer, m *manifest.Manifest, paths []str
 	}
 	missing := newNotes()
 	missing.addSkipped(found)
-	p.trails.addMissing(&missing, always, nil)
+	p.trails.addMissing(&missing, &scope{asked: always, running: m.Cells})
 	return missing.list, nil
 }
 

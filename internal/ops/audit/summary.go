@@ -24,7 +24,7 @@ import (
 //	length (4) | CRC-32 of the length and the content (4) | content
 
 // summaryFormat is in each one's name. Raise it with any change here, or in what makes an export valid.
-const summaryFormat = 1
+const summaryFormat = 2
 
 const (
 	frameHead = 8
@@ -36,14 +36,11 @@ var errSummary = errors.New("the summary of an export is damaged")
 
 // group is one link of a chain.
 type group struct {
-	number, start  uint64
-	unixMS         uint64
-	successor      ident.ClusterID // zero unless it records a handover
-	exports        []string        // of keys
-	hash, previous ident.Digest
-	run            ident.Incarnation
-	claims         []claim
-	releases       []journal.Release
+	link
+	successor ident.ClusterID // zero unless it records a handover
+	exports   []string        // of keys
+	claims    []claim
+	releases  []journal.Release
 
 	from *export
 }
@@ -106,10 +103,7 @@ func summarizeClaim(e *journal.Entry) claim {
 }
 
 func summarizeGroup(g *journal.Group, hash ident.Digest, line int) *group {
-	kept := &group{
-		number: g.Number, start: g.Start, unixMS: uint64(g.UnixMS), successor: g.Successor, exports: exportsIn(g),
-		hash: hash, previous: g.Previous, run: g.Run, releases: g.Releases,
-	}
+	kept := &group{link: linkOf(g, hash), successor: g.Successor, exports: exportsIn(g), releases: g.Releases}
 	for _, e := range g.Entries {
 		c := summarizeClaim(e)
 		if line != 0 {
@@ -130,6 +124,7 @@ func (g *group) fields(to *codec.Codec) {
 	to.Fixed(g.hash[:])
 	to.Fixed(g.previous[:])
 	to.Fixed(g.run[:])
+	codec.List(to, &g.rollbacks, unlimited, func(id *ident.Digest, to *codec.Codec) { to.Fixed(id[:]) })
 	codec.List(to, &g.claims, unlimited, (*claim).fields)
 	codec.List(to, &g.releases, unlimited, releaseFields)
 }

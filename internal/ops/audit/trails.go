@@ -80,27 +80,33 @@ func (t *trail) seeksIn(s span) bool {
 		slices.ContainsFunc(slices.Collect(maps.Values(t.tips)), func(x tip) bool { return inside(x.number) })
 }
 
-func (t *trail) gaps() (details []string) {
-	if len(t.spans) > 0 && t.earliest.lostBefore(t.spans[0].first) {
+// lostStart tells exports that were meant to begin earlier from a window that begins where it was asked to.
+func (t *trail) lostStart() bool { return len(t.spans) > 0 && t.earliest.After < t.spans[0].first }
+
+// gaps leaves out those that had ended before a time.
+func (t *trail) gaps(since int64) (details []string) {
+	if t.lostStart() && t.spans[0].begun >= since {
 		details = append(details, fmt.Sprintf(gapFormat, t.earliest.After, t.spans[0].first-1))
 	}
 	var f gapFinder
 	for _, s := range t.spans {
 		_, unmet := t.unmet[s.previous]
-		if detail := f.next(s, !unmet); detail != "" {
+		if detail := f.next(s, !unmet); detail != "" && s.begun >= since {
 			details = append(details, detail)
 		}
 	}
 	return details
 }
 
-// addMissing notes every gap, and each part of a period that two of a cell's parties leave out.
-func (ts trails) addMissing(missing *notes, asked period, absent []member) {
+// addMissing is the one judgement of what exports leave out. It notes every gap, and each part of a period that two of a cell's parties leave out.
+func (ts trails) addMissing(missing *notes, s *scope) {
+	whole := maps.Clone(ts)
 	for _, who := range slices.SortedFunc(maps.Keys(ts), member.compare) {
-		for _, detail := range ts[who].gaps() {
+		for _, detail := range ts[who].gaps(s.asked.from) {
+			delete(whole, who) // its gap says more than its lapses would
 			missing.addf(verdict.Gap, who, "%s", detail)
 		}
 	}
-	missing.addAbsent(absent)
-	ts.addUncovered(missing, asked, absent)
+	missing.addAbsent(s.absent)
+	ts.addUncovered(missing, s, whole)
 }

@@ -13,7 +13,9 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/rows"
+	"keelway.example/oncesig/internal/ops/audit/series"
 	"keelway.example/oncesig/internal/ops/audit/verdict"
+	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/event"
 )
 
@@ -82,6 +84,22 @@ func (k *kept) misses(want string) {
 	if notes, err := audit.Print(k.Context(), io.Discard, cluster.Manifest, k.paths); err != nil || kinds(notes) != want {
 		k.Errorf("print: want %q, got %v, %v", want, notes, err)
 	}
+	notes := must(audit.Verify(k.Context(), cluster.Manifest, k.paths)).Unproven
+	if got := kinds(slices.DeleteFunc(notes, func(n verdict.Note) bool { return n.Kind != verdict.Gap && n.Kind != verdict.Uncovered })); got != want {
+		k.Errorf("verify: want %q, got %q", want, got)
+	}
+}
+
+// startNoticed restarts a party, which party 7 then finds to be short of a length.
+func (k *kept) startNoticed(p ident.Party, shown uint64, met time.Time) {
+	k.start(p, k.parties[p].dir)
+	k.pay(0)
+	k.record(7, event.RollbackOf(ident.Peer{Party: p, Incarnation: ident.Incarnation{k.runs}}, ident.Incarnation{}, shown, time.Since(met)))
+}
+
+func (k *kept) record(p ident.Party, e event.Event) {
+	k.parties[p].journal.Record(func(error) {}, e)
+	k.parties[p].host.Advance(time.Second)
 }
 
 func TestAGapShowsAmongNumbersThatAnOlderDiskUsed(t *testing.T) {
@@ -155,17 +173,80 @@ func TestTwoPartiesWhoseExportsBeginLongAfterTheOthersFailASearch(t *testing.T) 
 
 func TestARunThatNoPeerMetDoesNotHideARollback(t *testing.T) {
 	keeping(t, func(k *kept) {
+		met := time.Now()
 		for _, p := range everyParty[:2] {
 			k.start(p, k.parties[p].dir)
 			k.pay(1)
-			k.start(p, k.parties[p].dir)
-			k.pay(0)
-			k.parties[7].journal.Record(func(error) {}, event.RollbackOf(ident.Peer{Party: p, Incarnation: ident.Incarnation{k.runs}}))
-			k.parties[7].host.Advance(time.Second)
+			k.startNoticed(p, k.parties[p].journal.Length()+1, met)
 		}
 		k.round(everyParty...)
 		k.misses("uncovered:1 fails")
 	})
+}
+
+func TestARollbackLeavesOutJustWhatNoExportHas(t *testing.T) {
+	for exportsAtItsStop, want := range map[bool]string{false: "uncovered:1 fails", true: ""} {
+		keeping(t, func(k *kept) {
+			old := []string{k.snapshot(1), k.snapshot(2)}
+			k.pay(1)
+			paid := time.Now()
+			for _, p := range everyParty[:2] {
+				shown := k.parties[p].journal.Length()
+				if exportsAtItsStop {
+					k.round(p)
+				}
+				k.start(p, old[p-1]) // no peer meets this run, and it is exported
+				k.pay(0)
+				k.record(p, event.Event{Kind: event.Policy})
+				k.round(p)
+				k.startNoticed(p, shown, paid)
+				k.record(p, event.Event{Kind: event.Policy})
+			}
+			k.round(everyParty...)
+			k.misses(want)
+			k.finds(want, rows.Query{Until: paid})
+		})
+	}
+}
+
+func TestASearchUpToATimeFailsIfTwoPartiesExportsEndJustBeforeIt(t *testing.T) {
+	keeping(t, func(k *kept) {
+		ended := time.Now()
+		k.pay(1)
+		k.round(everyParty[2:]...)
+		k.finds("uncovered:1 fails", rows.Query{Until: time.Now()})
+		k.finds("", rows.Query{Until: ended})
+		if found, _, err := audit.Find(k.Context(), cluster.Manifest, k.paths, rows.Query{}); !must(found, err).Ends[0].Equal(ended) {
+			k.Errorf("they are said to end at %v, not %v", found.Ends, ended)
+		}
+	})
+}
+
+func TestRecordsThatWereDeletedUnexportedFailTheExportAndEverySearchOfTheirTime(t *testing.T) {
+	for _, first := range []bool{true, false} {
+		keeping(t, func(k *kept) {
+			var o audit.Options
+			if first {
+				k.paths, k.last = nil, map[ident.Party]string{}
+			} else {
+				o.After = must(series.LoadCursor(k.last[1], cluster.Manifest))
+			}
+			outrun := func() bool { return must(audit.Export(k.Context(), io.Discard, k.source(1), o)).Outrun }
+			k.pay(1)
+			k.start(1, k.parties[1].dir)
+			k.pay(1)
+			before := outrun()
+			must(0, k.parties[1].disk.Remove(journal.Segment{}.Name()))
+			k.round(everyParty...)
+			after := outrun()
+			o.After = must(series.LoadCursor(k.last[1], cluster.Manifest))
+			if before || !after || outrun() {
+				k.Errorf("outrun before the loss: %v, after it: %v, and the next time: %v", before, after, outrun())
+			}
+			k.misses("gap:1 fails")
+			k.finds("", rows.Query{Since: time.Now()})
+		})
+	}
 }
 
 func TestASearchExpectsThePartiesOfEarlierEpochs(t *testing.T) {
@@ -177,4 +258,34 @@ func TestASearchExpectsThePartiesOfEarlierEpochs(t *testing.T) {
 	if got := kinds(notes); got != "no-export:1 no-export:2 no-export:3 no-export:4 fails" {
 		t.Errorf("got %q", got)
 	}
+}
+
+func TestAnOldDiskDisownsNoClaimThatTheNewOneHasYetToExport(t *testing.T) {
+	keeping(t, func(k *kept) {
+		k.start(1, k.TempDir())
+		k.pay(1)
+		k.round(1)
+		k.pay(1)
+		k.round(everyParty[1:]...)
+		report := must(audit.Verify(k.Context(), cluster.Manifest, k.paths))
+		if count(report.Findings, verdict.DisownedClaim) != 0 || count(report.Unproven, verdict.UnseenClaim) != 1 {
+			k.Errorf("it reports %v and %v", report.Findings, report.Unproven)
+		}
+	})
+}
+
+func TestASearchBeyondAllOfACellsExportsFailsUnlessTheCellHadEnded(t *testing.T) {
+	keeping(t, func(k *kept) {
+		ended := []ident.Cell{0}
+		k.pay(1)
+		k.finds("", rows.Query{Until: time.Now(), Ended: ended})
+		if _, notes, err := audit.Find(k.Context(), cluster.Manifest, k.paths, rows.Query{Until: time.Now()}); verdict.Missing(must(notes, err)) == nil {
+			k.Error("the search succeeds")
+		}
+		first := k.paths
+		k.round(1)
+		k.pay(1)
+		k.paths = slices.Concat(first, k.round(everyParty...))
+		k.finds("gap:1 fails", rows.Query{Ended: ended})
+	})
 }

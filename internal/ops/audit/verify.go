@@ -40,6 +40,7 @@ type history struct {
 	coverage verdict.Coverage
 	reach    uint64 // the journal's greatest length in them
 	places   places // at which they show a claim
+	latest   runEnd // of its newest branch
 	longPast func(*claim) bool
 
 	unseen int  // claims that only co-signers show
@@ -65,6 +66,7 @@ type verifier struct {
 	exports            []*export
 	histories          []*history // in order of member
 	byMember           map[member]*history
+	trails             trails
 	findings, unproven notes
 }
 
@@ -83,7 +85,7 @@ func (o Verifier) Verify(ctx context.Context, m *manifest.Manifest, paths []stri
 	if o.Progress == nil {
 		o.Progress = func(string, int, int) {}
 	}
-	v := &verifier{Verifier: o, manifest: m, byMember: map[member]*history{}, findings: newNotes(), unproven: newNotes()}
+	v := &verifier{Verifier: o, manifest: m, byMember: map[member]*history{}, trails: trails{}, findings: newNotes(), unproven: newNotes()}
 	leave, err := v.takeDir()
 	if err != nil {
 		return nil, err
@@ -103,7 +105,7 @@ func (o Verifier) Verify(ctx context.Context, m *manifest.Manifest, paths []stri
 			return nil, err
 		}
 	}
-	v.unproven.addAbsent(absent(m, m.Cells, v.byMember))
+	v.unproven.addAbsent(absent(m, m.Cells, v.trails))
 	report := &verdict.Report{Parties: []verdict.Coverage{}, Findings: v.findings.list, Unproven: v.unproven.list}
 	for _, h := range v.histories {
 		report.Parties = append(report.Parties, h.coverage)
@@ -130,6 +132,7 @@ func (v *verifier) gatherHistories() {
 			continue
 		}
 		who := x.member()
+		v.trails.add(x.header, &x.covered)
 		if v.byMember[who] == nil {
 			v.byMember[who] = &history{member: who}
 		}
@@ -139,5 +142,9 @@ func (v *verifier) gatherHistories() {
 	for _, h := range v.histories {
 		h.coverage = verdict.Coverage{Cell: h.cell, Party: h.party, Exports: len(h.exports)}
 		h.longPast = longPast(h.exports)
+		v.trails[h.member].lay()
+		if ends := v.trails[h.member].ends; len(ends) > 0 {
+			h.latest = slices.MaxFunc(ends, func(a, b runEnd) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.length, b.length)) })
+		}
 	}
 }

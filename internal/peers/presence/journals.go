@@ -27,6 +27,7 @@ type Journals struct {
 type shown struct {
 	speaker ident.Incarnation // the last heard from
 	length  uint64            // the longest that it has shown
+	met     time.Duration
 }
 
 // Life is what is known of one incarnation's journal.
@@ -45,6 +46,11 @@ type Life struct {
 // Meet takes note of a new incarnation.
 func (j *Journals) Meet(peer ident.Peer, now time.Duration) Life {
 	return Life{Peer: peer, Since: now, before: j.parties[peer.Party]}
+}
+
+// Before is the incarnation that was last heard before this one, the length that it had shown, and when it was met.
+func (l *Life) Before() (_ ident.Incarnation, length uint64, met time.Duration) {
+	return l.before.speaker, l.before.length, l.before.met
 }
 
 // Judge compares an incarnation's journal, once, with what the last one showed.
@@ -72,7 +78,7 @@ func (j *Journals) Note(l *Life, length uint64) (grew bool) {
 	}
 	h := &j.parties[l.Peer.Party]
 	if h.speaker != l.Peer.Incarnation {
-		h.speaker, h.length = l.Peer.Incarnation, 0
+		*h = shown{speaker: l.Peer.Incarnation, met: l.Since}
 	}
 	grew = h.length != 0 && length > h.length
 	h.length = max(h.length, length)

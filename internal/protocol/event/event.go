@@ -2,9 +2,11 @@
 package event
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -41,18 +43,49 @@ type Event struct {
 	Text   string
 }
 
-// RollbackOf says that a run of a party began with a shorter journal than the party had shown.
-func RollbackOf(peer ident.Peer) Event {
-	e := Event{Kind: Rollback, ID: ident.Digest{byte(peer.Party)}, Text: fmt.Sprintf("party %d came back with a shorter journal", peer.Party)}
-	copy(e.ID[1:], peer.Incarnation[:])
+// Loss is what a [Rollback] says: a run of a party began without claims that an earlier one had shown.
+type Loss struct {
+	Party            ident.Party
+	Length           uint64        // that was shown
+	Age              time.Duration // of the earlier run, since it was met
+	returner, shower runPrefix
+}
+
+type runPrefix [8]byte
+
+// The ID of a Rollback is: party (1) | age in milliseconds (7) | the start of each run's incarnation | length (8).
+const returnerAt, showerAt, lengthAt = 8, 16, 24
+
+// RollbackOf records a [Loss].
+func RollbackOf(peer ident.Peer, shower ident.Incarnation, length uint64, age time.Duration) Event {
+	e := Event{Kind: Rollback, Text: fmt.Sprintf("party %d came back with a shorter journal", peer.Party)}
+	binary.BigEndian.PutUint64(e.ID[:], uint64(age.Milliseconds()))
+	e.ID[0] = byte(peer.Party)
+	copy(e.ID[returnerAt:showerAt], peer.Incarnation[:])
+	copy(e.ID[showerAt:lengthAt], shower[:])
+	binary.BigEndian.PutUint64(e.ID[lengthAt:], length)
 	return e
 }
 
-// RolledBack is the run that a [Rollback] names.
-func (e *Event) RolledBack() (peer ident.Peer, is bool) {
-	peer.Party = ident.Party(e.ID[0])
-	copy(peer.Incarnation[:], e.ID[1:])
-	return peer, e.Kind == Rollback
+// LossIn reads the ID of a [Rollback].
+func LossIn(id ident.Digest) Loss {
+	age := time.Duration(binary.BigEndian.Uint64(id[:])<<8>>8) * time.Millisecond
+	return Loss{ident.Party(id[0]), binary.BigEndian.Uint64(id[lengthAt:]), age, runPrefix(id[returnerAt:]), runPrefix(id[showerAt:])}
+}
+
+// Of reports whether this is the run that began without the claims.
+func (l Loss) Of(run ident.Incarnation) bool { return l.returner == runPrefix(run[:]) }
+
+// ShownBy reports whether this is the run that had shown them.
+func (l Loss) ShownBy(run ident.Incarnation) bool { return l.shower == runPrefix(run[:]) }
+
+// CommonID leaves out what differs among the parties that record one event.
+func (e *Event) CommonID() ident.Digest {
+	id := e.ID
+	if e.Kind == Rollback {
+		clear(id[showerAt:])
+	}
+	return id
 }
 
 // Key is a key that an event concerns, or with a path its child.

@@ -50,7 +50,7 @@ func (s *Scan) addEvent(e *event.Event, at time.Time) {
 		}
 	}
 	for _, i := range append(s.matching(signers), aliased...) {
-		s.addHappening(happening{kind: e.Kind, id: e.ID, client: e.Client, signer: signers[i], group: e.Group, label: keys[i].Label, text: e.Text}, at)
+		s.addHappening(happening{kind: e.Kind, id: e.CommonID(), client: e.Client, signer: signers[i], group: e.Group, label: keys[i].Label, text: e.Text}, at)
 	}
 }
 

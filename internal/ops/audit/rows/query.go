@@ -16,6 +16,8 @@ const skew = 2 * time.Second
 // Query says what to find. A row must match every field that is not zero.
 type Query struct {
 	Events bool // in place of signatures
+	// Ended is the cells that did nothing in the time asked for, but for what any exports of theirs cover.
+	Ended []ident.Cell
 
 	Key          *ident.Key // a key with all its children, or one child
 	Path         string

@@ -51,10 +51,13 @@ type Note struct {
 	More int `json:"more,omitempty"`
 }
 
-// Gaps is an error if the notes show that a chain has a hole.
+// Gaps is an error if the notes show a hole in the exports of the parties that gave any.
 func Gaps(notes []Note) error {
 	if slices.ContainsFunc(notes, func(n Note) bool { return n.Kind == Gap }) {
 		return errors.New("the exports have a gap, so signatures may be missing from them")
+	}
+	if slices.ContainsFunc(notes, func(n Note) bool { return n.Kind == Uncovered }) {
+		return errors.New("two parties' exports leave out the same time, so signatures of that time may be missing from them")
 	}
 	return nil
 }
@@ -68,8 +71,6 @@ func Missing(notes []Note) (err error) {
 		}
 		if absent[n.Cell] >= 2 {
 			err = errors.New("two or more of a cell's parties have no export here, so signatures may be missing from these lines")
-		} else if n.Kind == Uncovered {
-			err = errors.New("two parties' exports leave out the same time, so signatures of that time may be missing from these lines")
 		}
 	}
 	return cmp.Or(Gaps(notes), err)

@@ -67,6 +67,9 @@ func newAuditExportCmd() *cobra.Command {
 			if seriesDir != "" {
 				fmt.Fprintln(cmd.OutOrStdout(), next.Path)
 			}
+			if sum.Outrun {
+				return errors.New("the export was written, but has a gap: the party had deleted older records, as it does when they outgrow their room; export more often, or give the journal more room (docs/runbook.md#export_overdue)")
+			}
 			return nil
 		},
 	}
@@ -136,7 +139,7 @@ func auditExportTo(ctx context.Context, path string, stdout io.Writer, src audit
 
 func describeExport(w io.Writer, sum audit.Exported) {
 	fmt.Fprintf(w, "exported %d claims: %d shares released, %d unrecorded\n", sum.Claims, sum.Released, sum.Unrecorded)
-	if sum.Restarted {
+	if sum.Restarted && !sum.Outrun {
 		fmt.Fprintln(w, "the journal no longer holds the end of the earlier export, so all of it was exported; run `oncesig audit verify` on both")
 	}
 	if sum.SkippedBytes > 0 {
@@ -166,11 +169,15 @@ parses only the rest. Whoever can write there can hide a finding.
 
 --json writes the report as {"parties", "findings", "unproven"}.
 
-It exits with 1 for a finding or a gap. What is unproven accuses nobody:
+It exits with 1 for a finding, a gap or an uncovered time. What is unproven accuses
+nobody:
 
   - no-export: A party of the manifest supplied nothing.
   - gap: A chain has a hole: an export is missing, the party deleted records first, or
     the disk was damaged.
+  - uncovered: Two parties of a cell leave out the same time. Their journals were lost
+    after their last exports, or their exports begin or end over an hour apart from the
+    others'.
   - late-start: A party's exports begin after its journal did. That is normal in every
     window but the first.
   - skipped-file: A directory holds something that is no export, such as an archive or

@@ -6,6 +6,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +18,6 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/rows"
-	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -54,12 +55,14 @@ that every signer refused has no row.
 The command checks every file before it prints. It says what the exports leave out, and
 exits with 1 if that could be a signature:
 
-  - gap: A party's chain of exports has a hole.
+  - gap: A party's chain of exports has a hole that ends after --since.
   - no-export: Two parties of a cell supplied nothing. Every epoch's cells count, and
     any removed cell of which one export is given.
   - uncovered: Two parties of a cell leave out the same time, between --since and
     --until. Their journals were lost after their last exports, or their exports begin
-    or end over an hour apart from the others'.`,
+    too late or end too soon. Without those flags, that is over an hour from the others'.
+
+It also says up to what time each cell's exports go.`,
 		Example: `  oncesig audit find --manifest manifest.toml --in payment.bin exports
   oncesig audit find --manifest manifest.toml --key $ADDRESS --since 24h --format csv exports
   oncesig audit find --manifest manifest.toml --key $KEY --events exports`,
@@ -67,7 +70,7 @@ exits with 1 if that could be a signature:
 	}
 	manifestPath := cmd.Flags().String("manifest", "", "the cluster's manifest `file`")
 	format := cmd.Flags().String("format", "table", "table, json or csv")
-	without := cmd.Flags().UintSlice("without-cell", nil, "do not ask what is missing in the cells with these `NUMBERS`, such as an old epoch's")
+	without := cmd.Flags().UintSlice("without-cell", nil, "expect no further exports of the cells with these `NUMBERS`, such as an old epoch's")
 	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
 	filters := addQueryFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
@@ -78,6 +81,9 @@ exits with 1 if that could be a signature:
 		query, err := filters.read(cmd)
 		if err != nil {
 			return err
+		}
+		for _, cell := range *without {
+			query.Ended = append(query.Ended, ident.Cell(min(cell, math.MaxUint16)))
 		}
 		m, err := manifest.Load(*manifestPath)
 		if err != nil {
@@ -90,12 +96,12 @@ exits with 1 if that could be a signature:
 		if err != nil {
 			return err
 		}
-		missing = slices.DeleteFunc(missing, func(n verdict.Note) bool {
-			return n.Party != 0 && slices.Contains(*without, uint(n.Cell))
-		})
 		table := found.Table()
 		if table.Len == 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), "nothing in these exports matches")
+		}
+		for _, cell := range slices.Sorted(maps.Keys(found.Ends)) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "cell %d's exports may lack what happened after %s\n", cell, found.Ends[cell].Format(time.RFC3339Nano))
 		}
 		return cmp.Or(write(table, cmd.OutOrStdout()), reportMissing(cmd.ErrOrStderr(), missing))
 	}
