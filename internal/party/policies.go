@@ -28,7 +28,8 @@ type policies struct {
 	refusals
 	disk    host.Disk
 	box     *seal.Box
-	given   uint64 // the version of its own that the host last gave
+	given   uint64                              // the version of its own that the host last gave, or that has followed while the party ran
+	learned [ident.MaxParties + 1]time.Duration // when each of the next came
 	applied [ident.MaxParties + 1]*policy.Signed
 	gate    atomic.Pointer[policy.Gate]
 
@@ -157,6 +158,9 @@ func (p *Party) adoptPolicy(signed *policy.Signed) {
 	ps, party := &p.policies, signed.Party()
 	gate := ps.gate.Load()
 	if party == p.self.Party {
+		if last := ps.applied[party]; last != nil && ps.given == last.Version() && p.caughtUp() {
+			ps.given = signed.Version()
+		}
 		gate = policy.NewGate(signed, p.cfg.Secret)
 		p.host.Log().Info("policy in force", "version", signed.Version())
 	}
@@ -171,6 +175,7 @@ func (p *Party) adoptPolicy(signed *policy.Signed) {
 	}
 	if signed != ps.applied[party] {
 		p.recordPolicy(signed, ps.applied[party])
+		ps.learned[party] = p.host.Now()
 	}
 	ps.applied[party] = signed
 	p.keep(&ps.copies[party], policyFile(party), func() snapshot {
@@ -196,7 +201,9 @@ func (p *Party) Acknowledge(fresh policy.Challenge) []byte {
 func (p *Party) comparePolicies(link *presence.Link, r *incarnation, first bool) {
 	ps, peer := &p.policies, link.Peer
 	r.policy = link.Beat.Policy
-	if given := link.Beat.GivenPolicy; first && given < ps.Version(peer.Party) {
+	// A version that came after the peer had started may have overtaken its beat.
+	predates := ps.learned[peer.Party] <= max(p.host.Now()-link.Beat.Sent, 0)
+	if given := link.Beat.GivenPolicy; first && predates && given < ps.Version(peer.Party) {
 		p.raiseStale(peer.Party, given, ps.Version(peer.Party))
 	}
 }

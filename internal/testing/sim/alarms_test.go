@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+// episodes counts a party's alarms of one kind about party 1.
+func episodes(p *process, kind status.AlarmKind) (n int) {
+	for _, a := range p.party.Status().Alarms {
+		if a.Kind == kind && a.Party == 1 {
+			n += int(a.Count)
+		}
+	}
+	return n
+}
+
+func TestAPolicyThatWasRelayedToARunningPartyRaisesNoAlarm(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.open()
+		amended := *w.fixture
+		amended.Policies = slices.Clone(amended.Policies)
+		w.require(amended.Amend(1, func(*policy.Rules) {}) == nil, "the policy cannot be amended")
+		twin := w.fork(1, w.snapshot(1), 0) // stands for its process in another cell, whose host has the new file
+		twin.step(func(p *process) { p.party.SetPolicy(amended.Policies[0]) })
+		w.run(3000 * ms)
+		w.require(w.synced(w.first(2)).Policies[1].Version == amended.Policies[0].Version(), "the policy was not relayed")
+		w.kill(twin)
+		witness := w.restart(w.first(2))
+		w.run(3000 * ms)
+		w.require(episodes(witness, status.StalePolicy) == 0, "a party that started with the latest policy is accused")
+		w.restart(w.first(1))
+		w.run(3000 * ms)
+		w.require(episodes(witness, status.StalePolicy) == 1, "one that started with an old policy is not")
+	})
+}
