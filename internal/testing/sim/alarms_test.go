@@ -12,7 +12,7 @@ import (
 func episodes(p *process, kind status.AlarmKind) (n int) {
 	for _, a := range p.party.Status().Alarms {
 		if a.Kind == kind && a.Party == 1 {
-			n += int(a.Count)
+			n += a.Count
 		}
 	}
 	return n
