@@ -5,7 +5,7 @@
 // session or transaction mode. It refuses a database that a crash could make forget a
 // commit, and sees for itself that the synchronous standbys have each one. Promote only one
 // of those. If there were none, it refuses a promoted standby, and it always refuses a restored dump,
-// until you call [Store.AcceptLoss]. The row with an empty job is for that, so neither change nor delete it.
+// until you call [Store.AcceptLoss]. The rows whose job is over 100 bytes long are for that, so neither change nor delete them.
 // It keeps no note as a gateway does, so it notices only the restores for which docs/jobs.md needs none.
 //
 // A job whose ID is not ASCII needs a database and connections in UTF8, or a database in SQL_ASCII. A
@@ -45,10 +45,10 @@ const Schema = `DO $$ BEGIN
 	IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'oncesig_jobs'::regclass AND attname = 'earlier_request_ids') THEN
 		ALTER TABLE oncesig_jobs ADD IF NOT EXISTS earlier_request_ids text[] NOT NULL DEFAULT '{}';
 	END IF;
-	IF NOT EXISTS (SELECT FROM oncesig_jobs WHERE job = '') THEN
+	IF NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + `) THEN
 		BEGIN
-			INSERT INTO oncesig_jobs (job, digest, request_id, signature) VALUES ('', '', '', '') ON CONFLICT DO NOTHING;
-			UPDATE oncesig_jobs SET request_id = ` + durable.PresentMark + ` WHERE job = '' AND request_id = '';
+			` + addMark + `
+			UPDATE oncesig_jobs SET request_id = ` + durable.PresentMark + ` WHERE ` + isMark + ` AND request_id = '';
 		EXCEPTION WHEN serialization_failure THEN NULL; /* another worker has just done so */
 		END;
 	END IF;
@@ -71,12 +71,21 @@ ON CONFLICT (job) DO UPDATE SET
 COMMIT;
 BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '5s'; SAVEPOINT reading`
 
-var mark = durable.Mark{Table: "oncesig_jobs", Column: "request_id", Type: "text", Row: "job = ''"}
+// The mark's name is longer than any job's, and ends with where it was made. If a dump's mark had the same name
+// as that of the table into which it is restored, PostgreSQL would load none of the dump's jobs.
+const (
+	markPrefix = `rpad('oncesigmark', 101, '0')`
+	isMark     = `job BETWEEN ` + markPrefix + ` AND ` + markPrefix + ` || 'z' AND request_id <> 'replaced'`
+	addMark    = `INSERT INTO oncesig_jobs (job, digest, request_id, signature)
+SELECT concat(` + markPrefix + `, abs((pg_control_system()).system_identifier), pg_relation_filepath('oncesig_jobs')), '', '', ''
+WHERE NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + `) ON CONFLICT DO NOTHING;`
+)
 
-// guard keeps the mark in the row with an empty job.
-var guard = `INSERT INTO oncesig_jobs (job, digest, request_id, signature) SELECT '', '', '', ''
-WHERE NOT EXISTS (SELECT FROM oncesig_jobs WHERE job = '') ON CONFLICT DO NOTHING;` +
-	mark.Guard("false",
+var mark = durable.Mark{Table: "oncesig_jobs", Column: "request_id", Type: "text", Row: isMark}
+
+// guard also refuses a table that has a dump's mark beside its own.
+var guard = addMark +
+	mark.Guard(`(SELECT count(*) > 1 FROM oncesig_jobs WHERE `+isMark+`)`,
 		"oncesig_jobs was restored, or its standby promoted, and it may lack the latest jobs; go back to the server that has them, "+
 			"or stop whatever could send the lost jobs again, and call sqlstore's AcceptLoss")
 
@@ -126,7 +135,8 @@ func (s *Store) Swap(ctx context.Context, job string, was client.RequestID, next
 // AcceptLoss has a store go on after a failover or a restore. A job that it has lost will be signed again if it is sent again.
 func (s *Store) AcceptLoss(ctx context.Context) error {
 	_, err := inSession(ctx, s.db, func(ctx context.Context, conn *sql.Conn) (sql.Result, error) {
-		return conn.ExecContext(ctx, durable.Begin+`UPDATE oncesig_jobs SET request_id = '' WHERE job = '';`+guard+commit)
+		return conn.ExecContext(ctx, durable.Begin+`UPDATE oncesig_jobs SET request_id =
+	CASE job WHEN (SELECT max(job) FROM oncesig_jobs WHERE `+isMark+`) THEN '' ELSE 'replaced' END WHERE `+isMark+`;`+guard+commit)
 	})
 	return err
 }

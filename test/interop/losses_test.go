@@ -171,6 +171,25 @@ func TestADumpFromBeforeTheUpgradeTakesNoLostJob(t *testing.T) {
 	openStore(t, reader.cfg).refuses("a gateway that has only read the job", "jobs accept-loss")
 }
 
+func TestADumpLoadsIntoATableThatHasJustBeenMade(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	db := d.open("postgres", postgresPort)
+	d.must(d.startSwap(t.Context(), db, "job")())
+	for _, empty := range []string{"DROP TABLE oncesig_jobs", "TRUNCATE oncesig_jobs"} {
+		d.tool("pg_dump", "--data-only", "-f", "dump")
+		d.execute(empty, sqlstore.Schema)
+		d.tool("psql", "-f", "dump")
+		if id, err := d.swap(db, "job", "", "second"); !strings.Contains(fmt.Sprint(err), "AcceptLoss") {
+			t.Errorf("after %s, the job got the ID %q and %v", empty, id, err)
+		}
+		d.must(sqlstore.New(db).AcceptLoss(t.Context()))
+		if id, err := d.swap(db, "job", "", "second"); id != "first" {
+			t.Errorf("once that was accepted, it got %q and %v", id, err)
+		}
+	}
+}
+
 // soon is want, once the store answers.
 func (s jobStore) soon(want string, w store.Write) {
 	s.Helper()
