@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,9 +32,13 @@ const freezesAtOnce = 4
 func (c *Client) Freeze(ctx context.Context, group string, targets ...Target) (withstands int, _ error) {
 	var nonce freeze.Nonce
 	rand.Read(nonce[:])
+	var at time.Time // a gateway goes by its own clock, and takes the marks only to see whether a try is late
+	if c.cfg.Identity != nil {
+		at = time.Now()
+	}
 	return eachChange(group, targets, func(q freeze.Query) (*pb.FreezeResponse, error) {
 		return unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
-			return c.tryFreeze(ctx, api, q, nonce)
+			return c.tryFreeze(ctx, api, q, nonce, at)
 		})
 	})
 }
@@ -138,12 +143,12 @@ func eachChange(group string, targets []Target, change func(freeze.Query) (*pb.F
 	return withstands, nil
 }
 
-func (c *Client) tryFreeze(ctx context.Context, api pb.SignerClient, q freeze.Query, nonce freeze.Nonce) (*pb.FreezeResponse, error) {
+func (c *Client) tryFreeze(ctx context.Context, api pb.SignerClient, q freeze.Query, nonce freeze.Nonce, at time.Time) (*pb.FreezeResponse, error) {
 	now, err := c.freezeStates(ctx, api, q)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.sendChange(ctx, api, q.Freezing(now, nonce))
+	reply, err := c.sendChange(ctx, api, q.Freezing(now, nonce, at))
 	if errors.Is(line.Explain("", err), ErrConflict) {
 		return nil, errors.New("the keys were thawed meanwhile") // this try is not late, so another follows
 	}

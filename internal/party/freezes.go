@@ -15,7 +15,7 @@ func (p *Party) openFreezes(d host.Disk, box *seal.Box) {
 	p.freezes = freezes.Open(freezes.Config{
 		Host: p.host, Disk: d, Box: box, Self: p.self, Cluster: p.cluster, Secret: p.cfg.Secret, Memory: p.cfg.Tuning.FreezesMemory,
 		Gate: p.trustedGate, Succeeded: p.keys.Succeeded, Stranger: p.keys.Stranger, Audit: p.journal.Record, Announce: p.policies.SetFreezes,
-		Damaged: p.space.Report, Linked: p.policies.Parties, SyncedRevision: p.syncedRevision,
+		Damaged: p.space.Report, Linked: p.policies.Parties, SyncedRevision: p.syncedRevision, Unfilled: p.unfilled,
 		Revision:   func() *manifest.Manifest { return p.policies.History().Latest() },
 		LastListed: func() uint64 { return p.lastListed(d, box) },
 		Latest:     func() *manifest.Manifest { return cmp.Or(p.policies.History().Successor(), p.Manifest()) },
@@ -27,6 +27,11 @@ func (p *Party) syncedRevision() (latest uint64) {
 		latest = max(latest, edition.Version)
 	}
 	return latest
+}
+
+func (p *Party) unfilled() bool {
+	_, keyCell := p.policies.History().Latest().KeyCell(p.self.Cell)
+	return p.keys.Count() == 0 && (p.keys.Blank() || !keyCell)
 }
 
 // lastListed takes an empty disk for up to date, since that gets no key before the key's freezes.
@@ -48,16 +53,19 @@ type keysHost struct {
 
 func (h keysHost) Send(to ident.Peer, m wire.Message) {
 	if fetched, ok := m.(*wire.Fetched); ok {
-		if h.party.freezes.Relisted() {
+		if h.party.freezes.PassedOver() {
 			return // they are asked for again
 		}
-		fetched.Freezes = h.party.freezes.Head()
+		fetched.Freezes, fetched.Behind = h.party.freezes.Head(), h.party.freezes.Behind()
 	}
 	h.Host.Send(to, m)
 }
 
 func (p *Party) receiveAboutKeys(from ident.Peer, m wire.Message) {
 	if fetched, ok := m.(*wire.Fetched); ok && from.IsParty() {
+		if fetched.Behind && from.Cell != p.self.Cell && p.unfilled() {
+			return // the sender's freezes would stand for its whole cell's
+		}
 		p.freezes.After(from, fetched.Freezes, func() { p.keys.Receive(from, m) })
 		return
 	}

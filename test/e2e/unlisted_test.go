@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/config"
@@ -43,6 +44,28 @@ func TestACellThatIsListedAgainWaitsForOneThatStayed(t *testing.T) {
 		})
 	}
 	c.Start(stayed...)
+	c.AwaitReady(c.Parties...)
+	c.tries(c.Client(c.Coordinators[1]), 1, c.Keys[0], "", true)
+	c.tries(c.Client(c.Coordinators[1]), 1, c.Keys[1], "", false)
+}
+
+func TestANewCellTakesNoKeysFromALonePartyThatMissedAFreeze(t *testing.T) {
+	c := start(t, twoOfThree(1)).own()
+	informed, stale := slices.Clone(c.Parties[:2]), c.Party(3)
+	c.Kill(stale)
+	_, err := c.api.Freeze(t.Context(), "", client.Target{Key: c.Keys[0].ID})
+	c.Must(err)
+	c.Kill(informed...)
+	added, err := c.AddCell(1)
+	c.Must(err)
+	c.Start(append(added, stale)...)
+	for range 30 { // nothing shows that keys were turned away
+		time.Sleep(100 * time.Millisecond)
+		if s := c.Status(added[2]); s.Keys > 0 {
+			t.Fatal("the new cell has keys without their freeze")
+		}
+	}
+	c.Start(informed...)
 	c.AwaitReady(c.Parties...)
 	c.tries(c.Client(c.Coordinators[1]), 1, c.Keys[0], "", true)
 	c.tries(c.Client(c.Coordinators[1]), 1, c.Keys[1], "", false)
@@ -119,8 +142,8 @@ func TestWhatARemovedCellDidAloneEndsNoLaterFreeze(t *testing.T) {
 	c.Parties = slices.Concat(stays, removed)
 	c.Start(removed...)
 	c.Await(func() error {
-		if slices.ContainsFunc(stays, func(p *dev.Node) bool { return c.Status(p).Freezes < 2 }) {
-			return errors.New("the removed cell's records have not spread")
+		if slices.ContainsFunc(c.Parties, func(p *dev.Node) bool { return c.Status(p).FreezeWeight != c.Status(stays[0]).FreezeWeight }) {
+			return errors.New("the two cells' records have not met")
 		}
 		return nil
 	})

@@ -108,8 +108,7 @@ func (f *freezes) problems(inv *inventory) (problems []error) {
 		problems = append(problems, f.unsound[name])
 	}
 	if f.Weight() < inv.freezes {
-		problems = append(problems, fmt.Errorf("the backup has lost %d of its %d freezes; export again, or after a restore repeat them",
-			inv.freezes-f.Weight(), inv.freezes))
+		problems = append(problems, errors.New("the backup has lost some of its freezes; export again, or after a restore repeat them"))
 	}
 	return problems
 }

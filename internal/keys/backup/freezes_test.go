@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -36,7 +37,7 @@ func (s *site) exportWith(changes ...freeze.Change) *Report {
 
 func freezing(key byte) freeze.Change {
 	q := freeze.Query{Group: "g", Targets: []freeze.Target{{Key: ident.Key{key}}}}
-	return q.Freezing(make(freeze.States, 1), freeze.Nonce{1})
+	return q.Freezing(make(freeze.States, 1), freeze.Nonce{1}, time.Time{})
 }
 
 func TestAnExportMendsOrRemovesADamagedFileOfFreezes(t *testing.T) {
@@ -75,7 +76,7 @@ func TestALostFileOfFreezesOrThawsIsNoticedAndMended(t *testing.T) {
 	s := newSite(t, 1)
 	s.makeKeys("a")
 	q := freeze.Query{Group: "g", Targets: []freeze.Target{{Key: ident.Key{1}}}}
-	frozen := q.Freezing(make(freeze.States, 1), freeze.Nonce{1})
+	frozen := q.Freezing(make(freeze.States, 1), freeze.Nonce{1}, time.Time{})
 	s.check(s.exportWith(frozen).Err())
 	thawed := q.Thawing(s.verify().frozen.States(&q))
 	s.check(s.exportWith(frozen, thawed).Err())

@@ -60,12 +60,12 @@ func AskHolding(ctx context.Context, o backup.Operator, cfg *config.Party, gone 
 		if shown >= held {
 			return nil
 		}
-		return errors.Join(fmt.Errorf("%s shows only %d of the party's %d %s; if its files are damaged, restart it", cfg.DataDir, shown, held, what), unread)
+		return errors.Join(fmt.Errorf("%s shows only some of the party's %s; if its files are damaged, restart it", cfg.DataDir, what), unread)
 	}
 	h.err = cmp.Or(
 		shows(uint64(h.stored.Len()), uint64(h.Party.KeyTranscripts), "transcripts"),
 		shows(h.stored.Confirmed, h.Party.ConfirmedTranscripts, "confirmations of keys"),
-		shows(h.stored.Freezes(), h.Party.Freezes, "freezes"),
+		shows(h.stored.Freezes(), h.Party.FreezeWeight, "freezes"),
 	)
 	return h
 }

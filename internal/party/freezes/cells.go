@@ -51,7 +51,7 @@ func (k *Keeper) passedOver() error {
 		return nil
 	case m.Cell(k.cfg.Self.Cell) != nil:
 		return errRelisted
-	case !slices.ContainsFunc(k.sources, func(s *source) bool { return s.level && m.Cell(s.Cell) != nil }):
+	case !slices.ContainsFunc(k.sources, func(s *source) bool { return s.informs && m.Cell(s.Cell) != nil }):
 		return errRemoved
 	}
 	return nil
@@ -84,8 +84,8 @@ func (k *Keeper) vouchedFor(revision uint64) bool {
 
 func (k *Keeper) alone() bool { return len(k.cfg.Revision().Cells) == 1 }
 
-// Relisted reports whether the party may have keys without their freezes, and so must hand none on.
-func (k *Keeper) Relisted() bool { return errors.Is(k.passedOver(), errRelisted) }
+// PassedOver reports whether the party may have keys without their freezes, and so must hand none on.
+func (k *Keeper) PassedOver() bool { return k.passedOver() != nil }
 
 func (k *Keeper) hadATwinsLog() bool {
 	for party := range k.level {
@@ -97,28 +97,39 @@ func (k *Keeper) hadATwinsLog() bool {
 }
 
 func (k *Keeper) followRevisions() {
-	switch m := k.cfg.Revision(); {
+	m := k.cfg.Revision()
+	for _, s := range k.sources {
+		s.informs = s.informs || s.level && m.Cell(s.Cell) != nil && k.stayed(m)
+	}
+	switch {
 	case m.Cell(k.cfg.Self.Cell) == nil:
+		k.askToVouch(m.Revision, func(s *source) bool { return !s.informs && m.Cell(s.Cell) != nil })
 	case m.Original(k.cfg.Self.Cell): // which the manifest shows by itself
 		k.listed = max(k.listed, m.Revision)
 		return
 	case k.stayed(m) || k.vouchedFor(m.Revision):
 		k.listed = max(k.listed, m.Revision)
-	case k.cfg.Host.Now() >= k.vouchAt:
-		k.vouchAt = k.cfg.Host.Now() + vouchEvery
-		for _, s := range k.sources {
-			k.askToVouch(s, m.Revision)
-		}
+	default:
+		k.askToVouch(m.Revision, func(*source) bool { return true })
 	}
 	k.saveListed()
 }
 
-func (k *Keeper) askToVouch(s *source, revision uint64) {
-	k.callParty(s.Peer, wire.FreezeCall{Step: wire.FreezeVouch, After: ident.Edition{Version: revision}}, func(err error) {
-		if err == nil && s.vouched < revision {
-			k.await(s, func() { s.vouched = max(s.vouched, revision) })
+func (k *Keeper) askToVouch(revision uint64, whom func(*source) bool) {
+	if k.cfg.Host.Now() < k.vouchAt {
+		return
+	}
+	k.vouchAt = k.cfg.Host.Now() + vouchEvery
+	for _, s := range k.sources {
+		if !whom(s) {
+			continue
 		}
-	})
+		k.callParty(s.Peer, wire.FreezeCall{Step: wire.FreezeVouch, After: ident.Edition{Version: revision}}, func(err error) {
+			if err == nil && s.vouched < revision {
+				k.await(s, func() { s.vouched, s.informs = max(s.vouched, revision), true })
+			}
+		})
+	}
 }
 
 func (k *Keeper) vouch(to ident.Peer, revision uint64, reply replier) {
@@ -127,6 +138,8 @@ func (k *Keeper) vouch(to ident.Peer, revision uint64, reply replier) {
 		reply.refuse(wire.FreezeLater, errors.New("it does not know its cell to be listed in that revision"))
 	case to.Cell == k.cfg.Self.Cell && !k.alone() && !k.hadATwinsLog(): // an empty disk has no record of an absence
 		reply.refuse(wire.FreezeLater, errors.New("it has not heard from another cell"))
+	case to.Cell != k.cfg.Self.Cell && !k.alone() && k.cfg.Unfilled():
+		reply.refuse(wire.FreezeLater, errors.New("it has yet to copy the keys, and their freezes"))
 	default:
 		reply(wire.FreezeReply{})
 	}

@@ -95,7 +95,7 @@ func TestPartiesOnEmptyDisksDoNotVouchForTheirCell(t *testing.T) {
 	c.revise(1)
 	c.nodes = append(c.nodes, c.startFour(1)...)
 	for range 3 {
-		if c.gossip(); !c.nodes[0].Relisted() {
+		if c.gossip(); !c.nodes[0].PassedOver() {
 			t.Fatal("the party on an old disk passes for up to date")
 		}
 	}
@@ -129,6 +129,35 @@ func TestARemovedCellHasEachFreezeOrSignsNothing(t *testing.T) {
 	c.nodes = all
 	if c.gossip(); !n.CaughtUp() || !n.stops(2) {
 		t.Error("it has not caught up")
+	}
+}
+
+func TestANewCellDoesNotVouchForOneThatMissedAFreeze(t *testing.T) {
+	for name, listed := range map[string][]ident.Cell{"removed": {2}, "listed again": {1, 2}} {
+		c := newCell(t)
+		stayed := c.nodes
+		c.revise(1)
+		c.nodes = c.startFour(1)
+		c.gossip()
+		away := c.nodes
+		c.nodes = stayed
+		c.revise()
+		c.make(c.freezing(1))
+		c.revise(listed...)
+		away, c.nodes = c.startFour(1, away...), c.startFour(2)
+		for _, n := range c.nodes {
+			n.unfilled = true
+		}
+		c.nodes = append(c.nodes, away...)
+		c.gossip()
+		if c.gossip(); away[0].CaughtUp() || !away[0].PassedOver() {
+			t.Errorf("a cell that was %s signs, or hands on keys, without the freeze", name)
+		}
+		c.nodes = append(c.nodes, stayed...)
+		c.gossip()
+		if c.gossip(); !away[0].CaughtUp() || !away[0].stops(1) {
+			t.Errorf("a cell that was %s has not caught up: %v", name, away[0].Hindrance())
+		}
 	}
 }
 

@@ -40,6 +40,7 @@ type source struct {
 	ahead        bool   // it is a twin that had more when it first listed its log
 	level        bool   // its whole log was had over this link
 	vouched      uint64 // the revision under which it has since said that it missed nothing
+	informs      bool   // it has vouched, or was level while both cells were listed
 	held         held
 
 	ticket      wire.Ticket // of the page that is asked for

@@ -45,6 +45,8 @@ type Config struct {
 	SyncedRevision func() uint64
 	// LastListed is the number of the last revision that listed the party's cell before this start, as far as its disk shows.
 	LastListed func() uint64
+	// Unfilled reports whether the party has no key, though another cell may.
+	Unfilled func() bool
 	// Linked is the peers and twins.
 	Linked func() []ident.Peer
 	// Latest is the furthest epoch that the party has a manifest of, and Succeeded whether it was ever shown a successor.

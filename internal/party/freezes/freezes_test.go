@@ -45,6 +45,7 @@ type node struct {
 	host     *hosttest.Host
 	disk     *memdisk.Disk
 	listing  wire.Listing
+	unfilled bool
 	auditErr error
 	replies  []*wire.FreezeReply
 }
@@ -85,6 +86,7 @@ func (c *cell) start(number ident.Cell, p ident.Party, d *memdisk.Disk) *node {
 		Revision:       func() *manifest.Manifest { return cmp.Or(c.revision, c.Manifest) },
 		LastListed:     func() uint64 { return cmp.Or(c.revision, c.Manifest).Revision },
 		SyncedRevision: func() uint64 { return cmp.Or(c.revision, c.Manifest).Revision },
+		Unfilled:       func() bool { return n.unfilled },
 		Linked:         func() []ident.Peer { return c.twinsOf(n) },
 		Announce:       func(head ident.Edition, weight uint64) { n.listing = wire.Listing{Freezes: head, FreezeWeight: weight} },
 	})
@@ -211,7 +213,7 @@ func paths(group string, names ...any) freeze.Query {
 func (c *cell) freezing(names ...any) freeze.Change {
 	q := paths("a", names...)
 	c.nonce[0]++
-	return q.Freezing(c.nodes[0].Table.States(&q), c.nonce)
+	return q.Freezing(c.nodes[0].Table.States(&q), c.nonce, time.Time{})
 }
 
 func (c *cell) thawing(names ...any) freeze.Change {
@@ -308,7 +310,7 @@ func TestAFreezeThatAHeldBackThawWouldEndIsNotAcknowledged(t *testing.T) {
 	c.make(c.freezing(1))
 	c.make(c.freezing(1))
 	heldBack := c.certify(c.thawing(1))
-	misled := paths("a", 1).Freezing(make(freeze.States, 1), freeze.Nonce{9})
+	misled := paths("a", 1).Freezing(make(freeze.States, 1), freeze.Nonce{9}, time.Time{})
 	reply := c.store(n, &freeze.Record{Change: misled, Epoch: heldBack.Epoch})
 	c.expect(c.store(n, heldBack), wire.FreezeDone, "")
 	if n.stops(1) {

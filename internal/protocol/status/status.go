@@ -63,7 +63,7 @@ type Party struct {
 	LostTranscripts      int     `json:"lost_transcripts"`      // that its disk has lost, and it has yet to get back
 	KeysInStep           bool    `json:"keys_in_step"`          // it has every key that its peers, and its twins in the two lowest cells, list
 	PolicyVersion        uint64  `json:"policy_version"`
-	Freezes              uint64  `json:"freezes"` // that it holds, thawed ones too
+	FreezeWeight         uint64  `json:"freeze_weight"` // grows with each freeze that it holds
 	// KeysMemoryBytes is the RAM that its keys take. It makes no more once that reaches KeysRoomBytes.
 	KeysMemoryBytes int64        `json:"keys_memory_bytes"`
 	KeysRoomBytes   int64        `json:"keys_room_bytes"`

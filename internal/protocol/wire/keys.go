@@ -344,6 +344,7 @@ type Fetched struct {
 	Ticket  Ticket
 	Records []dkg.Record
 	Freezes ident.Edition // where the sender's log of freezes ends
+	Behind  bool          // that log may lack a freeze that has succeeded
 }
 
 // Type implements Message.
@@ -354,4 +355,5 @@ func (m *Fetched) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	codec.List(c, &m.Records, MaxFetch, (*dkg.Record).Fields)
 	m.Freezes.Fields(c)
+	c.Bool(&m.Behind)
 }

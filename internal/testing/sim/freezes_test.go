@@ -22,7 +22,7 @@ func (w *world) appointOwner() {
 // freeze freezes a target for the first time, and demands an answer within a second.
 func (w *world) freeze(via *process, target freeze.Target) (result service.Changed, no *service.Refusal) {
 	q := freeze.Query{Group: service.DefaultGroup, Targets: []freeze.Target{target}}
-	change := q.Freezing(make(freeze.States, 1), freeze.Nonce{1})
+	change := q.Freezing(make(freeze.States, 1), freeze.Nonce{1}, time.Time{})
 	consent := freezing.Call{Approval: service.Approval{Client: w.fixture.Client.ID()}}
 	approval.NewTagger(w.fixture.Client, w.fixture.Manifest).Tags(change.Digest(w.cluster.ID), &consent.Tags)
 	answered := false

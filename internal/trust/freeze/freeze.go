@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
+	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -23,17 +24,38 @@ const (
 	MaxBytes = 192 << 10 // as a record
 )
 
-// Mark names one freeze of a target: how many it has had, in four big-endian bytes, and then
-// a [Nonce]. Zero is that of a target that was never frozen.
+// Mark names one freeze of a target. It is a count, in four big-endian bytes, and then eight
+// bytes of the owner's choice. Zero is that of a target that was never frozen.
 type Mark [12]byte
 
 // Nonce is random bytes of the owner's, so that nobody can get it to thaw a freeze that is yet to come.
-type Nonce [8]byte
+type Nonce [7]byte
+
+// A count may leap as far as lastLeap, and then goes up by one, or a thief could use them all up.
+// Owners count the seconds since countFrom, which last until 2088.
+const (
+	lastLeap  = 1 << 31
+	countFrom = 1577836800 // the start of 2020, in Unix time
+)
 
 func (m Mark) count() uint32 { return binary.BigEndian.Uint32(m[:]) }
 
-// Follows reports whether m has the count after another's. No freeze may skip one, or a thief could use them all up.
-func (m Mark) Follows(earlier Mark) bool { return uint64(m.count()) == uint64(earlier.count())+1 }
+// Follows reports whether m may be the next mark after another.
+func (m Mark) Follows(earlier Mark) bool {
+	return m.count() > earlier.count() && (m.count() <= lastLeap || m.count()-1 == earlier.count())
+}
+
+// next counts by the owner's clock where that is ahead. After a restore, the parties may
+// have forgotten higher marks than m, whose thaws an old disk or backup could bring back.
+func (m Mark) next(nonce Nonce, at time.Time) (next Mark) {
+	binary.BigEndian.PutUint32(next[:], m.count()+1)
+	if seconds := at.Unix() - countFrom; seconds > int64(m.count()) && seconds <= lastLeap {
+		binary.BigEndian.PutUint32(next[:], uint32(seconds))
+		next[4] = byte(at.Nanosecond() / (1e9 / 256))
+	}
+	copy(next[5:], nonce[:])
+	return next
+}
 
 // After reports whether m wins over another mark of its target.
 func (m Mark) After(other Mark) bool { return bytes.Compare(m[:], other[:]) > 0 }
@@ -123,14 +145,13 @@ func (ch Change) Digest(cluster ident.ClusterID) ident.Digest {
 func (ch *Change) State(i int) State { return State{Mark: ch.Marks[i], Thawed: ch.Thaw} }
 
 // Freezing gives even a frozen target a new mark, so that no thaw that is being held back
-// can end the freeze. A call that tries again with its nonce gets the same change.
-func (q Query) Freezing(now States, nonce Nonce) Change {
+// can end the freeze. A call that tries again with its nonce and time gets the same change.
+func (q Query) Freezing(now States, nonce Nonce, at time.Time) Change {
 	ch := Change{Query: q}
 	for _, s := range now {
 		mark := s.Mark
-		if !s.Frozen() || Nonce(mark[4:]) != nonce {
-			binary.BigEndian.PutUint32(mark[:], mark.count()+1)
-			copy(mark[4:], nonce[:])
+		if !s.Frozen() || Nonce(mark[5:]) != nonce {
+			mark = mark.next(nonce, at)
 		}
 		ch.Marks = append(ch.Marks, mark)
 	}

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -21,7 +22,7 @@ func query(group string, key byte, path string) freeze.Query {
 }
 
 func freezeIn(t *freeze.Table, q freeze.Query, nonce byte) freeze.Change {
-	ch := q.Freezing(t.States(&q), freeze.Nonce{nonce})
+	ch := q.Freezing(t.States(&q), freeze.Nonce{nonce}, time.Time{})
 	t.Apply(&ch)
 	return ch
 }
@@ -64,6 +65,52 @@ func TestOnlyAThawThatNamesAFreezeEndsIt(t *testing.T) {
 	}
 }
 
+func TestAFreezeBeatsEarlierChangesThatItsOwnerWasNotShown(t *testing.T) {
+	q, at := query("a", 1, ""), time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	change := func(table *freeze.Table, nonce byte, thaw bool) freeze.Change {
+		at = at.Add(100 * time.Millisecond)
+		held := table.States(&q)
+		ch := q.Freezing(held, freeze.Nonce{nonce}, at)
+		if !ch.Marks[0].Follows(held[0].Mark) {
+			t.Errorf("%x does not follow %x", ch.Marks[0], held[0].Mark)
+		}
+		ch.Thaw = thaw
+		table.Apply(&ch)
+		return ch
+	}
+	var lost, restored freeze.Table
+	change(&lost, 0xfe, true)
+	oldThaw := change(&lost, 0xff, true)
+	at = at.Add(time.Minute)
+	change(&restored, 0, false)
+	if restored.Apply(&oldThaw); !restored.States(&q)[0].Frozen() {
+		t.Error("a thaw from before a restore ended a later freeze")
+	}
+
+	var cutOff, rest freeze.Table
+	stranded := change(&cutOff, 0xff, false)
+	change(&rest, 0, true)
+	if rest.Apply(&stranded); rest.States(&q)[0].Frozen() {
+		t.Error("a stranded try came back after its repeat was thawed")
+	}
+}
+
+func TestNoClockUsesUpTheMarks(t *testing.T) {
+	q := query("a", 1, "")
+	var table freeze.Table
+	for i, year := range []int{1970, 2500, 2150, 2088, 2027, 2089, 1970} {
+		held := table.States(&q)
+		ch := q.Freezing(held, freeze.Nonce{byte(i + 1)}, time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC))
+		if table.Apply(&ch); !ch.Marks[0].Follows(held[0].Mark) {
+			t.Errorf("in %d, %x does not follow %x", year, ch.Marks[0], held[0].Mark)
+		}
+	}
+	last := freeze.Mark{0x80}
+	if !last.Follows(freeze.Mark{}) || !(freeze.Mark{0x80, 3: 1}).Follows(last) || (freeze.Mark{0x80, 3: 2}).Follows(last) {
+		t.Error("past the last leap, only the next count may follow")
+	}
+}
+
 func TestChangesMergeAlikeInAnyOrder(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 2))
 	var sides [2]freeze.Table
@@ -71,7 +118,7 @@ func TestChangesMergeAlikeInAnyOrder(t *testing.T) {
 	for range 200 {
 		side := &sides[dice.IntN(2)]
 		q := query("a", byte(dice.IntN(10)), "")
-		ch := q.Freezing(side.States(&q), freeze.Nonce{byte(dice.Uint32())})
+		ch := q.Freezing(side.States(&q), freeze.Nonce{byte(dice.Uint32())}, time.Time{})
 		if dice.IntN(2) == 0 {
 			ch = q.Thawing(side.States(&q))
 		}

@@ -151,7 +151,7 @@ func (t *Table) Counted(group string) int {
 	return t.counted[group]
 }
 
-// Weight counts all the freezes that the targets have had.
+// Weight is the sum of the marks' counts, so it grows with every freeze.
 func (t *Table) Weight() uint64 { return t.weight.Load() }
 
 // Len is the number of targets that were ever frozen.

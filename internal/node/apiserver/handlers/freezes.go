@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
@@ -126,7 +127,7 @@ func (a *API) changeOf(ctx context.Context, r *pb.FreezeRequest, q freeze.Query,
 	}
 	var nonce freeze.Nonce
 	rand.Read(nonce[:])
-	return q.Freezing(now.States, nonce), nil
+	return q.Freezing(now.States, nonce, time.Now()), nil
 }
 
 // targetsOf reads a call about freezes, and charges for it.
