@@ -373,16 +373,19 @@ func TestEndlessRepeatsArePacedAndHoldUpNoOtherChange(t *testing.T) {
 	for i := range names {
 		names[i] = -i
 	}
-	repeat := c.thawing(names...)
-	for range 2 * policy.DefaultMaxFreezes / freeze.MaxItems {
-		c.expect(c.ask(n, repeat), wire.FreezeDone, "")
+	repeat := func() freeze.Change { // each is audited, since it differs from the rest
+		names[0] = names[0].(int) + 10
+		return c.thawing(names...)
 	}
-	c.expect(c.ask(n, repeat), wire.FreezeLater, "ten seconds")
+	for range 2 * policy.DefaultMaxFreezes / freeze.MaxItems {
+		c.expect(c.ask(n, repeat()), wire.FreezeDone, "")
+	}
+	c.expect(c.ask(n, repeat()), wire.FreezeLater, "ten seconds")
 	c.make(c.freezing(1))
 	c.make(c.thawing(1))
 	c.make(c.freezing(1))
 	n.host.Advance(10 * time.Second)
-	c.expect(c.ask(n, repeat), wire.FreezeDone, "")
+	c.expect(c.ask(n, repeat()), wire.FreezeDone, "")
 }
 
 func TestOnlyWhatIsSyncedIsAcknowledged(t *testing.T) {

@@ -156,17 +156,27 @@ func (k *Keeper) certify(m *wire.FreezeCall, reply replier) {
 		return
 	}
 	k.holding(&ch.Query, reply, func() {
-		if verdict, err := k.promise(&ch, m.Client, gate.Own().Client(m.Client).FreezeLimit()); err != nil {
+		asked := request{m.Client, id}
+		if verdict, err := k.promise(&ch, asked, gate.Own().Client(m.Client).FreezeLimit()); err != nil {
 			reply.refuse(verdict, err)
 			return
 		}
 		sign := reply.with(wire.FreezeReply{Signature: freeze.Certified.Sign(k.cfg.Secret.Identity(), id)})
-		k.cfg.Audit(sign, eventOf(id, m.Client, &ch))
+		if k.audited[asked] {
+			sign(nil)
+			return
+		}
+		k.cfg.Audit(func(err error) {
+			if err == nil {
+				k.noteAudited(asked)
+			}
+			sign(err)
+		}, eventOf(id, m.Client, &ch))
 	})
 }
 
 // promise is an error unless a change follows from the table, and keeps within the owner's bound and the party's.
-func (k *Keeper) promise(ch *freeze.Change, owner ident.Client, limit int) (wire.FreezeVerdict, error) {
+func (k *Keeper) promise(ch *freeze.Change, asked request, limit int) (wire.FreezeVerdict, error) {
 	now := k.Table.States(&ch.Query)
 	var added int
 	if !ch.Thaw {
@@ -184,7 +194,7 @@ func (k *Keeper) promise(ch *freeze.Change, owner ident.Client, limit int) (wire
 			"the operators can raise that with `oncesig policy limit`", ch.Group, limit)
 	case added > 0 && k.Memory()+int64(added)*freeze.TargetMemory > k.cfg.Memory:
 		return wire.FreezeDenied, errors.New("the parties have no room for more freezes; their operators must raise `memory`")
-	case !k.afford(account{owner, effectOf(ch, now)}, len(ch.Targets)-added, limit, k.cfg.Host.Now()):
+	case !k.audited[asked] && !k.afford(account{asked.owner, effectOf(ch, now)}, len(ch.Targets)-added, limit, k.cfg.Host.Now()):
 		return wire.FreezeLater, errTooOften
 	}
 	if added > 0 {
