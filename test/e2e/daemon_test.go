@@ -9,8 +9,10 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -94,4 +96,18 @@ func TestWebPagesCannotDrainAParty(t *testing.T) {
 			t.Errorf("got %s", response.Status)
 		}
 	}
+}
+
+func TestAnotherUserCannotDrainAParty(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can call as another user")
+	}
+	c := start(t, twoOfThree(1))
+	n := c.Party(1)
+	stranger := exec.CommandContext(t.Context(), "curl", "-sS", "--noproxy", "*", "-X", "POST", "http://"+n.Admin+"/drain")
+	stranger.Dir, stranger.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65534, Gid: 65534}}
+	if out, err := stranger.CombinedOutput(); !strings.Contains(string(out), "own user") || c.Status(n).Draining {
+		t.Fatalf("got %q and %v", out, err)
+	}
+	c.does("party", "drain", "--config", n.Config)
 }

@@ -50,7 +50,8 @@ check_units() {
 	holds "the party takes it up" logged 'reloaded the policy'
 
 	holds "a restart is safe" as 1 '. ./status.env && oncesig status --safe-to-restart --wait 5m --timeout 1m'
-	holds "the operator drains the party" as 1 'oncesig party drain --config "$ETC/party.toml"'
+	holds "another user cannot drain the party" fails as 1 'oncesig party drain --config "$ETC/party.toml"'
+	holds "its own user drains it" as_node party drain --config /etc/oncesig/party.toml
 	holds "it restarts" systemctl restart oncesig-party
 	holds "it stopped by itself" logged 'party stopped"'
 	holds "the cluster signs" signs

@@ -103,7 +103,7 @@ func (a admin[Status]) routes() *http.ServeMux {
 		mux.Handle("POST /export/{consent}", a.export)
 	}
 	if a.drain != nil {
-		mux.HandleFunc("POST /drain", func(w http.ResponseWriter, r *http.Request) {
+		mux.HandleFunc("POST /drain", ownerOnly(func(w http.ResponseWriter, r *http.Request) {
 			select {
 			case err := <-a.drain():
 				if err != nil {
@@ -113,7 +113,7 @@ func (a admin[Status]) routes() *http.ServeMux {
 				fmt.Fprintln(w, "drained")
 			case <-r.Context().Done():
 			}
-		})
+		}))
 	}
 	return mux
 }
