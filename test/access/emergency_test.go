@@ -137,6 +137,18 @@ func TestAnAdminKeyLooksKeysUpAndDoesNothingElse(t *testing.T) {
 	c.denied("a new key", err)
 }
 
+func TestADeniedGroupCanBeAwaitedWhileNoKeysCanBeListed(t *testing.T) {
+	c := start(t, dev.Plan{})
+	card := filepath.Join(t.TempDir(), "guest.card")
+	c.Must(fixture.Seeded(200).Client.Public().Save(card))
+	c.Kill(c.Parties...)
+	c.Start(c.Parties[:6]...)
+	c.AwaitReady(c.Parties[:6]...)
+	c.AwaitReady(c.Coordinators...)
+	c.says(false, "add --spelling-checked")(c.await(4, "--card", card, "--group", "default", "--timeout", "2s"))
+	c.says(true, "withstands")(c.await(4, "--card", card, "--group", "default", "--timeout", "2s", "--spelling-checked"))
+}
+
 func TestAwaitCountsTheWeakestCell(t *testing.T) {
 	c := start(t, dev.Plan{Cells: 2})
 	card := filepath.Join(t.TempDir(), "guest.card")

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -23,6 +24,7 @@ type awaitFlags struct {
 	card, key, approver string
 	hosts               int
 	wait                time.Duration
+	spelt               bool
 }
 
 func newAwaitCmd() *cobra.Command {
@@ -44,6 +46,7 @@ could not undo that. Any policy files that are given must stop it too, and are w
 	cmd.Flags().StringVar(&f.approver, "approver", "", "with --card: it is stopped only without the approval of the client with this card `FILE`")
 	cmd.Flags().IntVar(&f.hosts, "hosts", 1, "fail unless it withstands this many hostile hosts")
 	cmd.Flags().DurationVar(&f.wait, "wait", 10*time.Second, "how long to wait for the last acknowledgement")
+	cmd.Flags().BoolVar(&f.spelt, "spelling-checked", false, "take --group as it is, if the parties cannot list its keys")
 	cobra.CheckErr(cmd.Flags().MarkHidden("offline"))
 	cmd.MarkFlagsOneRequired("card", "key")
 	cmd.MarkFlagsMutuallyExclusive("card", "key")
@@ -186,10 +189,15 @@ func (f *awaitFlags) checkGroup(m *manifest.Manifest, group string) error {
 		return err
 	}
 	page, err := c.ListKeys(f.cmd.Context(), group, "", 1)
-	if err == nil && len(page.Keys) == 0 {
-		err = fmt.Errorf("no key is in group %q; check its spelling", group)
+	switch {
+	case err == nil && len(page.Keys) == 0:
+		return fmt.Errorf("no key is in group %q; check its spelling", group)
+	case !errors.Is(err, client.ErrRetry):
+		return err
+	case !f.spelt:
+		return fmt.Errorf("the parties cannot show that group %q exists, and a misspelt one would pass; check it, and add --spelling-checked (%w)", group, err)
 	}
-	return err
+	return nil
 }
 
 func (f *awaitFlags) gather(ctx context.Context, q oncall.Question, stops func(*policy.Signed) bool, given []*policy.Signed,
