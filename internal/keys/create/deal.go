@@ -129,7 +129,7 @@ func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Dea
 		return
 	}
 	run := dkg.Run{Serial: uint64(m.Ticket), Client: m.Client, Group: request.Group, Labels: free, Revision: answer.Revision, Imported: imported}
-	if verdict, err := k.withinLimit(v, count, &run); err != nil {
+	if verdict, err := k.withinLimit(v, count, &run, int(m.Beside)); err != nil {
 		reply.Refuse(verdict, err)
 		return
 	}
