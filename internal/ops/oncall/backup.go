@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/party"
@@ -33,6 +34,11 @@ func LoadOperator(cfg *config.Party) (o backup.Operator, history manifest.Histor
 	o.StoredFreezes = func(visit func([]byte) error) error { return freezes.Stored(cfg.DataDir, box, visit) }
 	o.AddFreezes = func(d host.Disk, records [][]byte) error { return freezes.Add(d, box, records) }
 	return o, history, nil
+}
+
+// CheckFreezes fails if a data directory may have lost freezes. It is for a party whose word cannot be had.
+func CheckFreezes(o backup.Operator, dataDir string) error {
+	return cmp.Or(disk.CheckMounts(dataDir, freezes.Dir), freezes.Intact(dataDir, seal.NewBox(o.Secret.Sealing(), o.Secret.Number, o.Cell)))
 }
 
 // Holding is what a party had at some time, which a backup should have too.

@@ -172,7 +172,7 @@ func (s *side) covered(_ context.Context, report *backup.Report) error {
 	} else if err == nil && own.Len() == 0 { // its volume may only be unmounted
 		err = fmt.Errorf("%w: %s", backup.ErrNoKeys, s.cfg.DataDir)
 	}
-	return cmp.Or(compareErr, err)
+	return cmp.Or(compareErr, err, oncall.CheckFreezes(s.Operator, s.cfg.DataDir))
 }
 
 // shortfall counts the keys that a successor does not have as it should.

@@ -2,19 +2,22 @@ package freezes
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 const (
-	cursorsName, cursorsKind = "policies/freezes.cursors", "freeze cursors v1"
-	maxCursors               = 1 << 12
-	saveEvery                = time.Second
+	cursorsName    = "policies/freezes.cursors"
+	cursorsVersion = 2 // adds fileSize
+	maxCursors     = 1 << 12
+	saveEvery      = time.Second
 
 	// A peer has firstWait to give a page, and twice as long after each that it has not.
 	firstWait, longestWait = time.Second, 16 * time.Second
@@ -165,12 +168,18 @@ func (k *Keeper) takePage(from ident.Peer, page *wire.FreezeReply) {
 // only if its own log still has every record that it had when they were saved.
 type savedCursors struct {
 	end
-	cursors []cursor
+	fileSize int64 // with any torn write after that end
+	cursors  []cursor
 }
 
-func (s *savedCursors) fields(c *codec.Codec) {
+func (s *savedCursors) fields(c *codec.Codec) { s.fieldsOf(cursorsVersion, c) }
+
+func (s *savedCursors) fieldsOf(version int, c *codec.Codec) {
 	s.head.Fields(c)
 	codec.Uint(c, &s.records)
+	if version > 1 {
+		codec.Uint(c, &s.fileSize)
+	}
 	codec.List(c, &s.cursors, maxCursors, func(at *cursor, c *codec.Codec) {
 		codec.Uint(c, &at.party.Cell)
 		codec.Uint(c, &at.party.Party)
@@ -178,25 +187,34 @@ func (s *savedCursors) fields(c *codec.Codec) {
 	})
 }
 
-func (k *Keeper) loadCursors() (saved savedCursors) {
+func cursorsKind(version int) string { return fmt.Sprint("freeze cursors v", version) }
+
+func (k *Keeper) loadCursors() savedCursors {
 	sealed, _ := k.cfg.Disk.Read(cursorsName) // nothing does not open
-	plain, err := k.cfg.Box.Open(nil, cursorsKind, nil, sealed)
-	if err != nil || codec.Decode(plain, saved.fields) != nil {
-		return savedCursors{}
+	return openCursors(k.cfg.Box, sealed)
+}
+
+func openCursors(box *seal.Box, sealed []byte) (saved savedCursors) {
+	for version := 1; version <= cursorsVersion; version++ {
+		plain, err := box.Open(nil, cursorsKind(version), nil, sealed)
+		if err == nil && codec.Decode(plain, func(c *codec.Codec) { saved.fieldsOf(version, c) }) == nil {
+			return saved
+		}
 	}
-	return saved
+	return savedCursors{}
 }
 
 func (k *Keeper) saveCursors() {
-	if !k.unsaved || k.saving || k.remains != nil || k.cfg.Host.Now() < k.saveAfter {
+	if !k.unsaved || k.saving || k.remains != nil || !k.CaughtUp() || k.cfg.Host.Now() < k.saveAfter {
 		return
 	}
 	k.unsaved = false
 	k.saving = true
-	saved := savedCursors{end: k.log.end, cursors: k.cursors}
-	sealed := k.cfg.Box.Seal(nil, cursorsKind, nil, codec.Append(nil, saved.fields))
+	saved, synced := savedCursors{end: k.log.end, cursors: slices.Clone(k.cursors)}, k.log
 	k.cfg.Host.Work(host.IO, func() {
-		_ = k.cfg.Disk.Replace(cursorsName, sealed) // they only save work
+		saved.fileSize, _ = synced.fileSize() // zero excuses nothing
+		sealed := k.cfg.Box.Seal(nil, cursorsKind(cursorsVersion), nil, codec.Append(nil, saved.fields))
+		_ = k.cfg.Disk.Replace(cursorsName, sealed) // the last ones still hold
 	}, func() {
 		k.saving = false
 		k.saveAfter = k.cfg.Host.Now() + saveEvery

@@ -8,8 +8,8 @@
 //
 //   - policies/freezes.log (version 1): each freeze and thaw, with four parties' signatures. If lost
 //     or damaged: fetched from a peer or a backup.
-//   - policies/freezes.cursors (version 1): how far it has copied each peer's log of those. If lost or
-//     damaged: they are read again.
+//   - policies/freezes.cursors (version 1 or 2): how far it has copied each peer's log of those, and where its own
+//     then ended. If lost or damaged: they are read again.
 //   - policies/freezes.listed (version 1): the revision up to which no freeze passed its cell over. If lost or
 //     damaged: the last stored revision that lists the cell.
 package freezes
@@ -93,6 +93,7 @@ func Open(cfg Config) *Keeper {
 			k.cursors = saved.cursors
 		}
 	})
+	k.unsaved = damaged > 0 || k.log.end != saved.end
 	if damaged > 0 || err != nil {
 		cfg.Host.Log().Warn("part of the log of freezes is unreadable; peers will be asked for it", "bytes", damaged, "err", err)
 	}

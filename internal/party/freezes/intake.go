@@ -150,6 +150,7 @@ func (k *Keeper) write(r *round) {
 		if k.log = written; whole {
 			k.remains = nil
 		}
+		k.unsaved = true
 		k.announce() // before any acknowledgement, so that no later listing lacks the change
 		k.endRound(r, nil)
 	})

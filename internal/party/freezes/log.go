@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	logName = "policies/freezes.log"
+	// Dir holds the log.
+	Dir     = "policies"
+	logName = Dir + "/freezes.log"
 	// pageBytes is about the most that one fetch gives.
 	pageBytes = 256 << 10
 	postBytes = 32 << 10 // between two posts

@@ -2,6 +2,7 @@ package freezes
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,20 +16,47 @@ import (
 
 // Stored visits each sound record in a data directory, which is valid only until the next. The party may be running.
 func Stored(dataDir string, box *seal.Box, visit func(record []byte) error) error {
+	_, err := scanStored(dataDir, box, func(_ int64, record []byte) error { return visit(record) })
+	return err
+}
+
+// Intact fails if [Stored] may miss a record that the party once had. A torn write looks like
+// damage, so only the cursors, which the party saves once it has caught up, can excuse any.
+func Intact(dataDir string, box *seal.Box) error {
+	sealed, err := os.ReadFile(filepath.Join(dataDir, cursorsName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	saved, l := openCursors(box, sealed), newLog(nil, box)
+	gap := false
+	size, err := scanStored(dataDir, box, func(offset int64, record []byte) error {
+		gap = gap || offset != l.size
+		l.advance(offset, record)
+		gap = gap && l.end != saved.end
+		return nil
+	})
+	if err == nil && (gap || size != l.size && (l.end != saved.end || size != saved.fileSize) || l.records < saved.records) {
+		return fmt.Errorf("%s is damaged or cut short, so freezes may be missing; run the party with its peers until it is ready, "+
+			"or else use another party's copy too, or repeat the freezes", filepath.Join(dataDir, logName))
+	}
+	return err
+}
+
+func scanStored(dataDir string, box *seal.Box, visit func(offset int64, record []byte) error) (size int64, _ error) {
 	f, err := os.Open(filepath.Join(dataDir, logName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return 0, nil
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer f.Close()
 	info, err := f.Stat()
 	if err != nil {
-		return err
+		return 0, err
 	}
-	_, err = new(pages.Reader).Scan(openFile{f}, newLog(nil, box).file, info.Size(), 0, func(_ int64, record []byte) error { return visit(record) })
-	return err
+	_, err = new(pages.Reader).Scan(openFile{f}, newLog(nil, box).file, info.Size(), 0, visit)
+	return info.Size(), err
 }
 
 type openFile struct{ file *os.File }

@@ -116,7 +116,11 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err := printBackupReport(cmd, verb, report); err != nil {
 			return err
 		}
-		if err := judgeBackup(cmd, verb, offline, report); err != nil || offline {
+		err = judgeBackup(cmd, verb, offline, report)
+		if offline && verb == "export" {
+			err = errors.Join(err, oncall.CheckFreezes(o, cfg.DataDir))
+		}
+		if err != nil || offline {
 			return err
 		}
 		if err := before.Compare(cmd.Context(), report); errors.Is(err, oncall.ErrUncompared) {

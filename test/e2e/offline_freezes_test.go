@@ -1,0 +1,19 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestAnOfflineExportNamesADamagedLogOfFreezes(t *testing.T) {
+	c := start(t, twoOfThree(1)).own()
+	c.Kill(c.Party(3)) // so that party 1 must have each freeze
+	c.freezeSome(c.api)
+	c.Kill(c.Party(1))
+	export := []string{"backup", "export", "--offline", "--config", c.Party(1).Config, c.file("backup")}
+	_, err := c.Run(export...)
+	c.Must(err)
+	c.Must(os.Truncate(filepath.Join(c.Party(1).DataDir, "policies", "freezes.log"), 100))
+	c.refuses("freezes may be missing", export...)
+}
