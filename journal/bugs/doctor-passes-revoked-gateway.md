@@ -1,15 +1,15 @@
-# A gateway whose client is revoked passes `/readyz` and `doctor`
+# A gateway whose client was revoked passed `doctor`
 
 **Found by** a model tester.
 
-**Steps.** Replace a client's secret as `docs/access.md` says: `add-client --like`, move the callers, revoke the old one. Overlook one of two gateways.
+It was overlooked when a client's secret was replaced, and denied every job.
 
-**Result.** It denied 20 of 20 jobs. `/readyz` gave 200, so a balancer keeps it, and the packages take `denied` as final. `doctor` exited with 0 and said "ok client it approves requests as client ...". A call by label is told to check its group.
+**Cause.** `doctor` only read the client's file.
 
-No page says how a gateway takes a new secret. Replacing the file works within a second, but nothing logs that (`internal/node/daemon/gateways.go`, `loadClient`), so the owner cannot confirm it before the revocation.
+**Fix.** It has the running gateway ask the parties about each client that it holds, and say how its own use of the job store goes. A gateway logs each new secret that it takes up. `/readyz` stays 200: it has no token, so cannot tell whose call is meant, and the gateway still serves other clients, such as SDKs with their own secrets.
 
-**Cause.** `internal/ops/doctor/coordinator.go` only reads the file.
+**Cost.** The check needs the gateway's `admin` address.
 
-**Test.** `doctor-passes-revoked-gateway.mjs`, for `test/open/run`.
+**Test.** `TestDoctorAsksTheRunningGatewayWhatWouldStopItsCallers` in `test/access`.
 
-State: open
+State: fixed

@@ -1,13 +1,15 @@
-# A job's cancel gets `retry` for as long as its ID's cell is down, though another cell is up
+# A job's cancel got `retry` for as long as its ID's cell was down
 
 **Found by** a model tester.
 
-**Steps.** Run two cells. Cell 1 loses power with twenty jobs under way. With all of cell 0 up, sign ten of them and cancel ten, at both gateways, for 40 s.
+Another cell was up. The cancel had closed the job, so it could not be signed either.
 
-**Result.** 10 of 10 were signed, and 0 of 10 cancels ended: "retry: too few parties are reachable". The first cancel has closed each job, so signing is no way out. A worker that must cancel before it rebuilds waits until the cell returns or is removed.
+**Cause.** Only signing gave up on another cell's ID.
 
-**Cause.** `stranded` gives up on another cell only for `job.ToSign` (internal/node/jobs/batch.go).
+**Fix.** A cancel does too, once that cell has given the gateway nothing but `retry` for two seconds. The job is then `withdrawn`, which needs no word from the parties.
 
-**Test.** `job-cancel-never-ends-while-its-cell-is-down.mjs`, for `test/open/run`.
+**Cost.** It might have been `never_signed`, had it waited for the cell.
 
-State: open
+**Test.** `TestACancelEndsWithoutACellThatStaysDown` in `internal/node/jobs`.
+
+State: fixed

@@ -1,13 +1,15 @@
-# If the successor cannot sign yet, the old epoch serves request IDs but no job
+# If the successor could not sign yet, the old epoch served request IDs but no job
 
 **Found by** a model tester.
 
-**Steps.** Hold a succession until `succession run` ends. Four new parties go down. Install the successor's manifest on the gateway, which rightly keeps new IDs in the old epoch. All seven old parties are up.
+Four new parties were down when the gateway got their manifest. Every job and Transit call got `retry`.
 
-**Result.** 20 of 20 request IDs were signed. All 20 new jobs, 20 repeats and 20 Transit calls were refused: "retry: fewer than 4 parties can be reached".
+**Cause.** A job's stamp came from the old epoch, but the questions about its client, label and freezes went to the newest.
 
-**Cause.** A job's stamp comes from the epoch that can sign. But the question of whether its client may use the key always goes to the newest (internal/node/apiserver/handlers/gateways.go). Every repeat needs that answer, and so does a new job after an idle second.
+**Fix.** They go first to the epoch that gets new IDs. If that refuses, the successor decides, and while it cannot, a key that the old epoch lacks gets `retry`.
 
-**Test.** `jobs-stop-while-the-old-epoch-signs.mjs`, for `test/open/run`.
+**Cost.** A refusal takes two questions during that time.
 
-State: open
+**Test.** `TestJobsGoOnInTheOldEpochWhileItsSuccessorIsDown` in `internal/node/apiserver`.
+
+State: fixed

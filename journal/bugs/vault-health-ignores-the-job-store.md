@@ -1,13 +1,15 @@
-# Vault's `sys/health` says unsealed while the job store is down and Transit can sign nothing
+# Vault's `sys/health` said unsealed while the job store was down
 
 **Found by** a model tester.
 
-**Steps.** Stop a gateway's PostgreSQL. For 12 s, call `transit/sign` and `sys/health` in turn.
+Transit could sign nothing, and a balancer kept sending it calls.
 
-**Result.** Of the last 20, every signature was refused, and every health check gave 200 and `"sealed": false`.
+**Cause.** The probe looked only at the parties.
 
-**Cause.** `TransitState` looks only at the parties (internal/node/apiserver/handlers/transit.go).
+**Fix.** It says sealed if the gateway has no store, or has had no timely commit for three seconds. An idle gateway commits once a second, so that ends without any caller.
 
-**Test.** `vault-health-ignores-the-job-store.mjs`, for `test/open/run`.
+**Cost.** None.
 
-State: open
+**Test.** `TestVaultIsSealedWhileTheJobStoreFails` in `internal/node/apiserver`, and `TestASlowStoreIsReportedUntilItIsQuickAgain` in `test/interop`.
+
+State: fixed

@@ -2,11 +2,13 @@ package access
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"regexp"
 	"syscall"
 	"testing"
 
+	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
@@ -25,6 +27,23 @@ func (c *cluster) diagnoses(path string, healthy bool, patterns ...string) {
 		}
 		return nil
 	})
+}
+
+func TestDoctorAsksTheRunningGatewayWhatWouldStopItsCallers(t *testing.T) {
+	plan, notes := withGuests(t, t.TempDir(), "guests"), t.TempDir()+"/notes"
+	addGuests := plan.Coordinator
+	plan.Coordinator = func(n *dev.Node, cfg *config.Coordinator) {
+		addGuests(n, cfg)
+		cfg.Jobs.Note = notes + "/" + n.Name
+	}
+	c := start(t, plan)
+	gateway := c.Coordinators[0].Config
+	c.guest(client.DefaultGroup)
+	c.diagnoses(gateway, false, `^FAIL +jobs +the running gateway .*set jobs.note`)
+	c.Must(os.Mkdir(notes, 0o700))
+	c.diagnoses(gateway, true, `^ok +jobs`)
+	c.amend(c.Parties[:4], c.revokeGuest)
+	c.diagnoses(gateway, false, `^FAIL +client +the parties refuse`)
 }
 
 func TestDoctorNamesEachKindOfBrokenLink(t *testing.T) {

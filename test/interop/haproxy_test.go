@@ -130,6 +130,7 @@ func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
 
 	// rush returns how many of a crowd of calls were refused, while all the others were under way.
 	callers := make([]*http.Client, crowd)
+	body, meanwhile := "", func() {}
 	rush := func() int32 {
 		var refused atomic.Int32
 		var calls sync.WaitGroup
@@ -141,7 +142,7 @@ func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
 				callers[i] = b.caller()
 			}
 			calls.Go(func() {
-				if got := post(callers[i], "/v1/keys"); got == `503 {"code":"retry","message":"the balancer is behind"}` {
+				if got := b.post(callers[i], "/v1/keys", body); got == `503 {"code":"retry","message":"the balancer is behind"}` {
 					refused.Add(1)
 				} else if got != "200 " {
 					t.Error("a call got ", got)
@@ -149,6 +150,7 @@ func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
 			})
 		}
 		await("every call was held or refused", func() bool { return held.Load()+refused.Load() >= crowd })
+		meanwhile()
 		close(open)
 		calls.Wait()
 		return refused.Load()
@@ -159,5 +161,16 @@ func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
 	await("a call was answered late", func() bool { return post(first, "/late") == "200 " })
 	if refused := rush(); refused == 0 || refused > crowd-leastServed {
 		t.Errorf("after a late call, %d of %d were refused", refused, crowd)
+	}
+
+	body = `{"job":"waits for a slow store"}`
+	meanwhile = func() {
+		if got := b.post(first, "/v1/sign", `{"request_id":"needs none"}`); got != "200 " {
+			t.Errorf("while jobs filled their room, a request ID got %s", got)
+		}
+	}
+	await("a call was answered late", func() bool { return post(first, "/late") == "200 " })
+	if rush() == 0 {
+		t.Error("the jobs had no bound")
 	}
 }

@@ -208,7 +208,7 @@ func TestHalfSentInputDoesNotEndItsCallersStream(t *testing.T) {
 }
 
 func TestVaultsHealthSaysSealedWhileNothingCanBeSigned(t *testing.T) {
-	r := newRig(t)
+	r := newRig(t, apitest.NewJobStore().In("ours"))
 	r.auth = ""
 	for _, sealed := range []bool{false, true} {
 		r.Unready.Store(sealed)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -249,4 +250,26 @@ func TestTransitUsesTheGatewaysGroupAndRepeatsItself(t *testing.T) {
 	if len(signatures) != 4 || r.Signs.Load() != 4 {
 		t.Errorf("%d signings gave %v", r.Signs.Load(), signatures)
 	}
+}
+
+type failingStore struct {
+	*apitest.JobStore
+	failing atomic.Bool
+}
+
+func (s *failingStore) Failing() error {
+	if s.failing.Load() {
+		return store.ErrSlow
+	}
+	return nil
+}
+
+func TestVaultIsSealedWhileTheJobStoreFails(t *testing.T) {
+	s := &failingStore{JobStore: apitest.NewJobStore()}
+	r := newRig(t, s.In("ours"), func(cfg *apiserver.Config) { cfg.Jobs = s })
+	for _, failing := range []bool{false, true, false} {
+		s.failing.Store(failing)
+		r.wantIn(r.get("/v1/sys/health"), fmt.Sprint(`"sealed":`, failing))
+	}
+	r.wantIn(newRig(t).get("/v1/sys/health"), `"sealed":true`)
 }

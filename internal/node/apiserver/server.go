@@ -99,6 +99,11 @@ func (s *Server) SetBearers(bearers []admission.Bearer) {
 	s.api.Review()
 }
 
+// CheckClient asks the parties whether their policies list a client.
+func (s *Server) CheckClient(ctx context.Context, client *secret.Client) error {
+	return s.api.CheckClient(ctx, client)
+}
+
 // Usage is the totals of each client that has a token.
 func (s *Server) Usage() map[ident.Client]service.Usage { return s.control.Usage() }
 

@@ -26,6 +26,7 @@ type admin[Status any] struct {
 	drain   func() <-chan error  // nil for a coordinator
 	keys    func() <-chan Status // likewise; it asks the other parties first
 	export  http.HandlerFunc     // likewise nil
+	checks  http.HandlerFunc     // nil for a party
 }
 
 // serve listens on the addresses that cfg has, until stop is called.
@@ -98,6 +99,9 @@ func (a admin[Status]) routes() *http.ServeMux {
 			case <-r.Context().Done():
 			}
 		})
+	}
+	if a.checks != nil {
+		mux.Handle("GET /checks", a.checks)
 	}
 	if a.export != nil {
 		mux.Handle("POST /export/{consent}", a.export)

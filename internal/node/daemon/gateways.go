@@ -8,8 +8,10 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"unicode"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -56,6 +58,7 @@ type gateways struct {
 	changed bool                      // since the last round of the watchers
 	log     *slog.Logger
 	set     func([]apiserver.Bearer)
+	clients atomic.Pointer[map[ident.Client]*secret.Client] // as last published
 }
 
 type gateway struct {
@@ -157,6 +160,7 @@ func (gs *gateways) publish() {
 		}
 	}
 	gs.set(bearers)
+	gs.noteClients(bearers)
 }
 
 // relist takes up what a gateway's file lists.

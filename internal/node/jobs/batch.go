@@ -259,6 +259,7 @@ func (b *batch) ask() {
 	for i, t := range tasks {
 		if !t.ended {
 			b.standing.note(asked, calls[i].Refusal)
+			b.noteCell(&calls[i])
 			b.hear(t, &calls[i])
 		}
 	}
@@ -282,8 +283,24 @@ func (b *batch) hear(t *task, call *service.Call) {
 	}
 }
 
+func (b *batch) noteCell(call *service.Call) {
+	cell := call.ID.Stamp.Cell
+	if no := call.Refusal; no != nil && no.Code == service.Retry {
+		b.unserved.LoadOrStore(cell, time.Now())
+	} else {
+		b.unserved.Delete(cell)
+	}
+}
+
 // stranded reports whether a job has waited long enough for a cell that this gateway does not use, and that may be down.
+// A cancel that gives up can no longer be never_signed, so one retry is not enough for that, however old the ID.
 func (b *batch) stranded(t *task, call *service.Call) bool {
-	stamp, open := b.parties.Stamp()
-	return b.goal == job.ToSign && open && stamp.Cell != call.ID.Stamp.Cell && t.Age(time.Now()) > otherCellPatience
+	if stamp, open := b.parties.Stamp(); !open || stamp.Cell == call.ID.Stamp.Cell {
+		return false
+	}
+	if b.goal == job.ToSign {
+		return t.Age(time.Now()) > otherCellPatience
+	}
+	since, unserved := b.unserved.Load(call.ID.Stamp.Cell)
+	return unserved && time.Since(since.(time.Time)) > otherCellPatience
 }

@@ -12,6 +12,7 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"sync"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -41,6 +42,7 @@ type Parties interface {
 type Store interface {
 	Swap(ctx context.Context, namespace string, writes []store.Write) ([]store.Row, error)
 	Space(namespace string) string
+	Failing() error
 }
 
 // Request is a job's name, and what it signs.
@@ -73,6 +75,7 @@ type Gateway struct {
 	space     string
 	parties   Parties
 	standing  standing
+	unserved  sync.Map // of each ident.Cell whose latest answer was retry, to the time.Time of the first such
 	readers   questions
 	signers   questions
 }

@@ -71,6 +71,8 @@ func (w *world) travel() {
 
 func (w *world) Space(string) string { return "" }
 
+func (w *world) Failing() error { return nil }
+
 func (w *world) Swap(_ context.Context, _ string, writes []store.Write) (rows []store.Row, err error) {
 	w.travel()
 	defer w.travel()
@@ -314,6 +316,24 @@ func TestAJobLeavesACellThatIsDown(t *testing.T) {
 		w.cell = 1
 		w.want("signed", sign(g))
 	})
+}
+
+func TestACancelEndsWithoutACellThatStaysDown(t *testing.T) {
+	for outcome, returns := range map[string]bool{"withdrawn": false, "never_signed": true} {
+		inWorld(t, func(w *world, g *jobs.Gateway) {
+			w.begin(g)
+			w.refuse(service.Refusal{Code: service.UnknownKey}, always) // which shows that the cell is up
+			w.want("unknown_key", sign(g))
+			time.Sleep(time.Minute)
+			w.refuse(service.Refusal{Code: service.Retry}, always)
+			w.cell = 1
+			w.want("retry", cancel(g))
+			if time.Sleep(3 * time.Second); returns {
+				w.refuses = nil
+			}
+			w.want(outcome, cancel(g))
+		})
+	}
 }
 
 func TestALookupWritesAndSignsNothing(t *testing.T) {

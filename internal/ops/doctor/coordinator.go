@@ -55,6 +55,7 @@ func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
 	default:
 		e.silentNode(cfg.Admin, cfg.Listen)
 	}
+	e.runningGateway(ctx, cfg.Admin)
 	var cells []status.Coordinator
 	if text, err := e.askAdmin(ctx, cfg.Admin, "/status"); err == nil && json.Unmarshal(text, &cells) == nil {
 		for _, c := range cells {
@@ -66,6 +67,24 @@ func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
 		selves = append(selves, ident.Peer{Cell: cell.Number, Coordinator: self.Number})
 	}
 	e.links(ctx, m, self, cfg.Routes, selves...)
+}
+
+// runningGateway asks the process, whose user, connections and secrets may not be doctor's.
+func (e *exam) runningGateway(ctx context.Context, admin string) {
+	var checks daemon.GatewayChecks
+	if text, err := e.askAdmin(ctx, admin, "/checks"); err != nil || json.Unmarshal(text, &checks) != nil {
+		return
+	}
+	if checks.Jobs != "" {
+		e.add(Fail, "jobs", "the running gateway cannot use the store: "+checks.Jobs, "")
+	}
+	for _, client := range checks.Denied {
+		e.add(Fail, "client", "the parties refuse client "+client+": their policies have revoked it, or do not list it",
+			"give the gateway that client's new secret, or have the operators run `oncesig policy add-client`")
+	}
+	if len(checks.Unheard) > 0 {
+		e.add(Warn, "client", fmt.Sprintf("the parties have not said whether their policies list %d of its clients", len(checks.Unheard)), "mend any failed link, and run this again")
+	}
 }
 
 func (e *exam) gateway(cfg config.Gateway) {

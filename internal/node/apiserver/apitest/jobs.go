@@ -30,6 +30,9 @@ func (s *JobStore) In(namespace string) func(*apiserver.Config) {
 // Space implements jobs.Store.
 func (s *JobStore) Space(namespace string) string { return s.id + namespace }
 
+// Failing implements jobs.Store.
+func (s *JobStore) Failing() error { return nil }
+
 // Swap implements jobs.Store.
 func (s *JobStore) Swap(_ context.Context, namespace string, writes []store.Write) (rows []store.Row, _ error) {
 	s.mu.Lock()

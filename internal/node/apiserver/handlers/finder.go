@@ -70,7 +70,7 @@ func (a *API) askNext(s *asking) {
 	a.crew.Go(func() {
 		ctx, cancel := context.WithTimeout(q.pass.Into(context.Background()), 2*labelWait) // the desk answers sooner, unless it has stopped
 		defer cancel()
-		q.found, q.err = askPaid(ctx, a, q.wanted, nil, a.keys.FindAll)
+		q.found, q.err = askPaid(ctx, a, q.wanted, nil, (&onBehalf{a, q.pass.Client, q.pass.Tagger}).findToSign)
 		var keys []service.KeyInfo
 		for _, one := range q.found {
 			if one.Refusal == nil {

@@ -2,6 +2,7 @@ package handlers
 
 import (
 	"context"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
@@ -9,6 +10,8 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/freeze"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // gatewayKey is what the tokens that share a jobs.Gateway have in common.
@@ -50,17 +53,59 @@ func (o *onBehalf) Submit(calls []*service.Call) {
 }
 
 func (o *onBehalf) FindAll(ctx context.Context, r service.FindKeys) ([]service.Finding, error) {
-	return o.api.keys.FindAll(ctx, r, o.approve(r))
+	return o.findToSign(ctx, r, o.approve(r, o.api.manifest.Load().Manifest))
 }
 
+// findToSign first asks an earlier epoch that still gets the new IDs, since its successor may be unable to answer.
+// Only the successor can call a key unknown, since it may have made some.
+func (o *onBehalf) findToSign(ctx context.Context, r service.FindKeys, newest service.Approval) ([]service.Finding, error) {
+	epoch := o.stillSigning()
+	if epoch == nil {
+		return o.api.keys.FindAll(ctx, r, newest)
+	}
+	found, oldErr := o.api.keys.FindAll(ctx, r, o.approve(r, epoch))
+	if oldErr == nil && !slices.ContainsFunc(found, func(f service.Finding) bool { return f.Refusal != nil }) {
+		return found, nil
+	}
+	if latest, err := o.api.keys.FindAll(ctx, r, newest); err == nil || oldErr != nil {
+		return latest, err
+	}
+	for i, f := range found {
+		if f.Refusal != nil && f.Refusal.Code == service.UnknownKey {
+			found[i].Refusal = &service.Refusal{Code: service.Retry, Message: "only the successor could have this key, and too few of its parties answer"}
+		}
+	}
+	return found, nil
+}
+
+// Freezes may ask either epoch, since a change succeeds only once every epoch that can sign has it.
 func (o *onBehalf) Freezes(ctx context.Context, q freeze.Query) (freeze.States, error) {
-	shown, err := o.api.freezer.States(ctx, q, o.approve(q))
+	if epoch := o.stillSigning(); epoch != nil {
+		if shown, err := o.api.freezer.States(ctx, q, o.approve(q, epoch)); err == nil {
+			return shown.States, nil
+		}
+	}
+	shown, err := o.api.freezer.States(ctx, q, o.approve(q, o.api.manifest.Load().Manifest))
 	return shown.States, err
 }
 
-func (o *onBehalf) approve(r keyRequest) service.Approval {
-	epoch := o.api.manifest.Load().Manifest
+// stillSigning is the epoch that gets new IDs, or nil if that is the newest.
+func (o *onBehalf) stillSigning() *manifest.Manifest {
+	m := o.api.manifest.Load()
+	if stamp, open := o.Stamp(); open && stamp.Cell < m.FirstCell {
+		return m.EpochOf(stamp.Cell)
+	}
+	return nil
+}
+
+func (o *onBehalf) approve(r keyRequest, epoch *manifest.Manifest) service.Approval {
 	consent := service.Approval{Epoch: epoch.FirstCell, Client: o.client}
 	o.tagger.For(epoch).Tags(r.Digest(epoch.Cluster().ID), &consent.Tags)
 	return consent
+}
+
+// CheckClient asks the parties whether their policies list a client.
+func (a *API) CheckClient(ctx context.Context, client *secret.Client) error {
+	_, err := (&onBehalf{a, client.ID(), approval.NewTagger(client, a.manifest.Load().Manifest)}).FindAll(ctx, service.FindKeys{})
+	return err
 }

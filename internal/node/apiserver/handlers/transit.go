@@ -20,7 +20,8 @@ func (a *API) Transit() transit.Cluster { return forTransit{a, time.Now()} }
 // TransitState is how the coordinator is, in the terms of package transit.
 func (a *API) TransitState() transit.State {
 	m := a.manifest.Load()
-	return transit.State{CanSign: a.news().ready, Cluster: a.identity.Cluster, Threshold: m.Threshold, Parties: len(m.Parties)}
+	canSign := a.news().ready && a.jobStore != nil && a.jobStore.Failing() == nil
+	return transit.State{CanSign: canSign, Cluster: a.identity.Cluster, Threshold: m.Threshold, Parties: len(m.Parties)}
 }
 
 // A listed name costs its place in a list that grows, and is then spelled in JSON and in the reply.

@@ -1,5 +1,5 @@
 // Package gather is group commit: it serves the items of many callers in one round.
-// An idle queue starts a round at once, and batches grow with load.
+// An idle queue starts a round at once, and batches grow with load. Owners fill each round in turn.
 package gather
 
 import (
@@ -21,7 +21,7 @@ const busyRound = 64
 type Queue[Item, Result any] struct {
 	// Serve returns a result for each item, in order. It begins after each of them was added.
 	Serve func([]Item) ([]Result, error)
-	// Rounds is how many run at once, and Batch the items at which one takes no further caller.
+	// Rounds is how many run at once, and Batch the most items in one, unless a single caller has more.
 	Rounds, Batch int
 	// Gap is the longest that a busy queue lets items gather, since each round has a fixed cost. A
 	// round is followed by a part of it for each of its items, so a few callers hardly wait.
@@ -30,23 +30,30 @@ type Queue[Item, Result any] struct {
 	Backlog int
 	// Stall is how long all rounds may be stuck before new callers are turned away.
 	Stall time.Duration
-	// Patience, if set, is how long the oldest new work may have waited before an owner that has a Batch
-	// waiting may add no more. Where rounds are slow, a full Backlog would make everyone late.
+	// Patience, if set, is how long an owner's oldest new work may have waited before it may add no more, once
+	// it has a Batch waiting. Where rounds are slow, a full Backlog would make all its calls late.
 	Patience time.Duration
 
 	mu      sync.Mutex
-	resumed list.List // of *caller
-	fresh   list.List // of those that come after them
-	backlog map[string]int
-	items   int // that wait
+	owners  map[string]*owner // that have a caller waiting
+	turns   list.List         // of those
+	items   int               // that wait
 	running int
 	begun   time.Time // the latest round
 	next    time.Time // before which only a full round begins
 	timed   bool      // a timer will call start
 }
 
+type owner struct {
+	name    string
+	resumed list.List // of *caller
+	fresh   list.List // of those that come after them
+	items   int
+	turn    *list.Element
+}
+
 type caller[Item, Result any] struct {
-	owner string
+	owner *owner
 	items []Item
 	since time.Time
 	line  *list.List
@@ -60,17 +67,17 @@ type caller[Item, Result any] struct {
 // Do returns the items' results, or an error by the time that ctx ends. The items
 // may be served even after an error, so the caller must not change them.
 func (q *Queue[Item, Result]) Do(ctx context.Context, owner string, items []Item) ([]Result, error) {
-	return q.wait(ctx, &q.fresh, owner, items)
+	return q.wait(ctx, false, owner, items)
 }
 
 // Resume is Do for items that go on with earlier work, which would be wasted if they were late. They go first.
 func (q *Queue[Item, Result]) Resume(ctx context.Context, owner string, items []Item) ([]Result, error) {
-	return q.wait(ctx, &q.resumed, owner, items)
+	return q.wait(ctx, true, owner, items)
 }
 
-func (q *Queue[Item, Result]) wait(ctx context.Context, line *list.List, owner string, items []Item) ([]Result, error) {
-	c := &caller[Item, Result]{owner: owner, items: items, since: time.Now(), line: line, done: make(chan struct{})}
-	if err := q.join(c); err != nil {
+func (q *Queue[Item, Result]) wait(ctx context.Context, resumes bool, owner string, items []Item) ([]Result, error) {
+	c := &caller[Item, Result]{items: items, since: time.Now(), done: make(chan struct{})}
+	if err := q.join(c, resumes, owner); err != nil {
 		return nil, err
 	}
 	select {
@@ -84,20 +91,27 @@ func (q *Queue[Item, Result]) wait(ctx context.Context, line *list.List, owner s
 	}
 }
 
-func (q *Queue[Item, Result]) join(c *caller[Item, Result]) error {
+func (q *Queue[Item, Result]) join(c *caller[Item, Result], resumes bool, name string) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	o := q.owners[name]
+	if o == nil {
+		o = &owner{name: name}
+	}
 	stalled := q.running == q.Rounds && time.Since(q.begun) > q.Stall
-	if stalled || q.backlog[c.owner]+len(c.items) > q.Backlog {
+	if stalled || o.items+len(c.items) > q.Backlog || !resumes && o.items >= q.Batch && q.behind(o) {
 		return ErrBusy
 	}
-	if c.line == &q.fresh && q.backlog[c.owner] >= q.Batch && q.behind() {
-		return ErrBusy
+	if q.owners == nil {
+		q.owners = map[string]*owner{}
 	}
-	if q.backlog == nil {
-		q.backlog = map[string]int{}
+	if o.turn == nil {
+		q.owners[name], o.turn = o, q.turns.PushBack(o)
 	}
-	q.backlog[c.owner] += len(c.items)
+	if c.owner, c.line = o, &o.fresh; resumes {
+		c.line = &o.resumed
+	}
+	o.items += len(c.items)
 	q.items += len(c.items)
 	c.place = c.line.PushBack(c)
 	q.start()
@@ -105,29 +119,30 @@ func (q *Queue[Item, Result]) join(c *caller[Item, Result]) error {
 }
 
 // behind needs the lock.
-func (q *Queue[Item, Result]) behind() bool {
-	oldest := q.fresh.Front()
+func (q *Queue[Item, Result]) behind(o *owner) bool {
+	oldest := o.fresh.Front()
 	return q.Patience > 0 && oldest != nil && time.Since(oldest.Value.(*caller[Item, Result]).since) > q.Patience
-}
-
-// first is the next caller's place, or nil. It needs the lock.
-func (q *Queue[Item, Result]) first() *list.Element {
-	return cmp.Or(q.resumed.Front(), q.fresh.Front())
 }
 
 // remove needs the lock.
 func (q *Queue[Item, Result]) remove(c *caller[Item, Result]) {
-	if c.place != nil {
-		c.line.Remove(c.place)
-		q.backlog[c.owner] -= len(c.items)
-		q.items -= len(c.items)
-		c.place = nil
+	if c.place == nil {
+		return
+	}
+	o := c.owner
+	c.line.Remove(c.place)
+	o.items -= len(c.items)
+	q.items -= len(c.items)
+	c.place = nil
+	if o.resumed.Len()+o.fresh.Len() == 0 {
+		q.turns.Remove(o.turn)
+		delete(q.owners, o.name)
 	}
 }
 
 // start begins the rounds that are due. If callers are left, a timer or the end of a round calls it again. It needs the lock.
 func (q *Queue[Item, Result]) start() {
-	for q.first() != nil && q.running < q.Rounds {
+	for q.turns.Len() > 0 && q.running < q.Rounds {
 		now := time.Now()
 		if q.items < q.Batch && now.Before(q.next) {
 			q.startAfter(q.next.Sub(now))
@@ -155,8 +170,13 @@ func (q *Queue[Item, Result]) startAfter(wait time.Duration) {
 }
 
 func (q *Queue[Item, Result]) take() (callers []*caller[Item, Result], items int) {
-	for q.first() != nil && items < q.Batch {
-		c := q.first().Value.(*caller[Item, Result])
+	for q.turns.Len() > 0 {
+		o := q.turns.Front().Value.(*owner)
+		c := cmp.Or(o.resumed.Front(), o.fresh.Front()).Value.(*caller[Item, Result])
+		if items > 0 && items+len(c.items) > q.Batch {
+			break
+		}
+		q.turns.MoveToBack(o.turn)
 		q.remove(c)
 		callers = append(callers, c)
 		items += len(c.items)

@@ -120,6 +120,25 @@ func TestAFloodLeavesTheQueueFinishingCalls(t *testing.T) {
 	})
 }
 
+func TestOneOwnersBulkHoldsAnotherUpForOneRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const round = 50 * time.Millisecond
+		e := newEcho(round)
+		e.Backlog = 2000
+		for range 10 {
+			go func() { _, _ = e.Do(t.Context(), "bulk", make([]int, 90)) }()
+			go func() { _, _ = e.Resume(t.Context(), "bulk", make([]int, 90)) }()
+		}
+		synctest.Wait()
+		began := time.Now()
+		_, err := e.Do(t.Context(), "quiet", make([]int, 1))
+		if took := time.Since(began); err != nil || took != 2*round || slices.Max(e.sizes()) != 91 {
+			t.Errorf("it took %v, with rounds of %v: %v", took, e.sizes(), err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 func TestResumedWorkGoesFirstAndIsNotTurnedAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := newEcho(500 * time.Millisecond)

@@ -203,7 +203,12 @@ func TestAcceptingALossKeepsEveryJobThatCanBeRead(t *testing.T) {
 		if _, err := r.swap(t.Context(), []Write{payout(99)}); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("the damaged job gave %v", err)
 		}
+		if _, _, err := r.prune(t.Context(), "n", "", 1<<62); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("pruning gave %v", err)
+		}
 		r.must(r.acceptLoss(t.Context()))
+		_, _, err := r.prune(t.Context(), "n", "", 1<<62)
+		r.must(err)
 		r.add(99, 101)
 		if got := r.readable(101, 101); got != 101 {
 			t.Errorf("%d jobs can be read", got)

@@ -1,0 +1,48 @@
+package apiserver_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"testing"
+
+	"keelway.example/oncesig/internal/node/apiserver"
+	"keelway.example/oncesig/internal/node/apiserver/apitest"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/freeze"
+)
+
+// firstEpochOnly stands in for a successor whose parties are down.
+type firstEpochOnly struct {
+	service.Keys
+	service.Freezer
+}
+
+func (f firstEpochOnly) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.Finding, error) {
+	if a.Epoch != 0 {
+		return nil, &service.Refusal{Code: service.Retry}
+	}
+	return f.Keys.FindAll(ctx, r, a)
+}
+
+func (firstEpochOnly) States(_ context.Context, q freeze.Query, a service.Approval) (service.Shown, error) {
+	if a.Epoch != 0 {
+		return service.Shown{}, &service.Refusal{Code: service.Retry}
+	}
+	return service.Shown{States: make(freeze.States, len(q.Targets))}, nil
+}
+
+func TestJobsGoOnInTheOldEpochWhileItsSuccessorIsDown(t *testing.T) {
+	r := newRig(t, apitest.NewJobStore().In("ours"), func(cfg *apiserver.Config) {
+		cfg.Keys, cfg.Freezer = firstEpochOnly{Keys: cfg.Keys}, firstEpochOnly{}
+	})
+	next, err := r.cluster.Succeed(rand.NewChaCha8([32]byte{2}), 4, 7, r.cluster.Manifest.Cluster().Everyone())
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Server.SetManifest(next.Manifest)
+	for range 2 {
+		r.wantSignature(r.do("POST", "/v1/sign", r.hi(`"job":"payout"`)), []byte("hi"))
+		r.wantIn(r.do("POST", "/v1/transit/sign/first", `{"input":"aGk="}`), "vault:v1:")
+	}
+	r.wantIn(r.do("POST", "/v1/sign", `{"job":"new","label":"made by the successor","message":"aGk="}`), `"code":"retry"`)
+}
