@@ -173,7 +173,8 @@ func (q *Queue[Item, Result]) take() (callers []*caller[Item, Result], items int
 	for q.turns.Len() > 0 {
 		o := q.turns.Front().Value.(*owner)
 		c := cmp.Or(o.resumed.Front(), o.fresh.Front()).Value.(*caller[Item, Result])
-		if items > 0 && items+len(c.items) > q.Batch {
+		// A large call would keep another owner's results waiting, and is worth a round of its own.
+		if items > 0 && (items+len(c.items) > q.Batch || len(c.items) > q.Batch/4 && o != callers[0].owner) {
 			break
 		}
 		q.turns.MoveToBack(o.turn)
@@ -192,6 +193,9 @@ func (q *Queue[Item, Result]) serve(callers []*caller[Item, Result], count int) 
 	results, err := q.Serve(items)
 	q.mu.Lock()
 	q.running--
+	if o := q.owners[callers[0].owner.name]; o != nil {
+		q.turns.MoveToBack(o.turn) // behind those that have come meanwhile
+	}
 	q.start()
 	q.mu.Unlock()
 	for _, c := range callers {

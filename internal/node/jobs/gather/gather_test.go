@@ -132,7 +132,7 @@ func TestOneOwnersBulkHoldsAnotherUpForOneRound(t *testing.T) {
 		synctest.Wait()
 		began := time.Now()
 		_, err := e.Do(t.Context(), "quiet", make([]int, 1))
-		if took := time.Since(began); err != nil || took != 2*round || slices.Max(e.sizes()) != 91 {
+		if took := time.Since(began); err != nil || took != 2*round || e.sizes()[1] != 1 {
 			t.Errorf("it took %v, with rounds of %v: %v", took, e.sizes(), err)
 		}
 		time.Sleep(time.Minute)
