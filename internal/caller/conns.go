@@ -17,6 +17,9 @@ type Conn struct {
 	tries fifo[*Try] // in the order of their refs, with nil for those that have ended
 	base  uint64     // the first one's ref
 	open  int
+	bytes int // of the open ones
+
+	advancedAt time.Duration // when it last answered the oldest
 
 	unstored map[uint64]*Try // by ref: signed, and not yet said to be stored
 
@@ -38,11 +41,17 @@ func (c *Conn) heardOrIdle() time.Duration {
 
 func (c *Conn) remove(ref uint64) (t *Try) {
 	if all, i := c.tries.all(), ref-c.base; i < uint64(len(all)) && all[i] != nil {
-		t, all[i] = all[i], nil
-		c.open--
+		t = all[i]
+		c.end(t)
 		c.trim()
 	}
 	return t
+}
+
+func (c *Conn) end(t *Try) {
+	c.tries.all()[t.Ref-c.base] = nil
+	c.open--
+	c.bytes -= t.Call.Size
 }
 
 func (c *Conn) trim() {
@@ -185,6 +194,6 @@ func (m *Machine) drop(l *link, err error, conns ...*Conn) {
 				m.lose(t, cmp.Or(err, ErrHungUp))
 			}
 		}
-		conn.tries, conn.open = fifo[*Try]{}, 0
+		conn.tries, conn.open, conn.bytes = fifo[*Try]{}, 0, 0
 	}
 }

@@ -59,6 +59,7 @@ type link struct {
 	gap                time.Duration // the longest between its recent batches, while it owed answers
 	silent             bool
 	answers, late      float64       // recent first tries, and those of them that missed the promise
+	carried            float64       // the bytes of the tries that it has lately answered, and so a rate
 	readyAt, signedAt  time.Duration // its last batch that said ready, and its last signature or final refusal
 	blamedAt, refuseAt time.Duration // when it last failed a call by its own fault, and for any reason
 
@@ -159,6 +160,7 @@ func (m *Machine) silence(conn *Conn) time.Duration {
 // watch measures how late a link is with what it owes.
 func (m *Machine) watch(l *link, fading float64) {
 	l.answers, l.late, l.gap = l.answers*fading, l.late*fading, time.Duration(float64(min(l.gap, 3*margin))*fading)
+	l.carried *= fading
 	l.arrears = 0
 	if !l.connected() {
 		return
@@ -194,9 +196,15 @@ func (m *Machine) watch(l *link, fading float64) {
 	l.silent = silent && m.now-heard >= m.cfg.Failover
 }
 
+// unhindered is what a try takes if it meets no queue on its way.
+func (l *link) unhindered() time.Duration {
+	return l.distance + cmp.Or(l.news.Expected, guess) + l.news.Slack
+}
+
 // noteWay counts an answer by whether it took much longer than its coordinator and the distance explain.
 func (m *Machine) noteWay(l *link, t *Try) {
-	if m.now-t.Sent > l.distance+cmp.Or(l.news.Expected, guess)+l.news.Slack+2*margin {
+	l.carried += float64(t.Call.Size)
+	if m.lag = m.now - t.Sent - l.unhindered(); m.lag > 2*margin {
 		m.held++
 	} else {
 		m.prompt++
@@ -206,6 +214,19 @@ func (m *Machine) noteWay(l *link, t *Try) {
 // jammed reports whether most answers are held up on their way, as when the caller's own link has a queue.
 // Whatever is sent again then waits there too, and keeps that queue from ever clearing.
 func (m *Machine) jammed() bool { return m.held > max(m.prompt, 1) }
+
+// full reports whether there is a jam, and a link has all the tries that it can answer soon. More would be
+// no sooner, could not be called back, and would hold up the word that an answer was taken until that is too late.
+func (m *Machine) full(l *link) bool {
+	if !m.jammed() {
+		return false
+	}
+	bytes := 0
+	for _, conn := range l.conns {
+		bytes += conn.bytes
+	}
+	return float64(bytes) >= max(minQueue, l.carried*(l.unhindered()+maxQueue).Seconds())
+}
 
 // score learns from the answer to a try that was still awaited.
 func (m *Machine) score(l *link, t *Try, verdict Verdict) {

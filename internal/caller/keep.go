@@ -79,6 +79,8 @@ func (m *Machine) hurry(l *link) {
 		case c.state != kept || !c.waiting:
 		case l.grade > Unready && m.now-c.since <= limit:
 			return
+		case l.grade != Unready && m.jammed() && m.now-c.since <= limit+2*m.lag: // its word waits in the same queue
+			return
 		default:
 			m.handOver(c)
 		}

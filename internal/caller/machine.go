@@ -77,6 +77,8 @@ type Machine struct {
 	prompt, held float64 // answers, by whether the way there or back held them up
 	astray       float64 // later tries that a silent coordinator never answered
 
+	lag time.Duration // by how much the way held up the last answer
+
 	// How many further tries, and how many hand-overs, may be sent.
 	budget, handOverBudget float64
 	// mostHandOvers is the most that have waited since none did. It sets their pace.
@@ -177,7 +179,7 @@ func (m *Machine) Start(now time.Duration, c *Call) {
 		m.stampless.push(c)
 		return
 	}
-	m.calls, m.bytes, m.budget = m.calls+1, m.bytes+float64(c.Size), m.budget+earning
+	m.calls, m.bytes, m.budget = m.calls+1, m.bytes+float64(c.Size), m.budget+earning*c.weight()
 	m.fresh.push(c)
 	m.pump()
 }

@@ -20,6 +20,7 @@ type model struct {
 	agenda map[time.Duration][]func()
 	random *rand.Rand
 	places []*place
+	size   int // of each call
 
 	calls      []*errand
 	tries      int
@@ -59,7 +60,7 @@ type errand struct {
 }
 
 func newModel(seed uint64, roundTrips ...time.Duration) *model {
-	w := &model{agenda: map[time.Duration][]func(){}, random: rand.New(rand.NewPCG(seed, 1)), handedOver: map[*Call]bool{}, stored: map[*Call]bool{}}
+	w := &model{size: 600, agenda: map[time.Duration][]func(){}, random: rand.New(rand.NewPCG(seed, 1)), handedOver: map[*Call]bool{}, stored: map[*Call]bool{}}
 	for _, roundTrip := range roundTrips {
 		w.places = append(w.places, &place{roundTrip: roundTrip, takes: 40 * ms, syncs: 3 * ms, stores: 150 * ms, news: News{Stamp: "s", Ready: true, Expected: 40 * ms}})
 	}
@@ -90,7 +91,7 @@ func (w *model) run(length time.Duration, perSecond float64) []*errand {
 }
 
 func (w *model) begin(kind Kind, timeout time.Duration) *errand {
-	e := &errand{Call: Call{Kind: kind, ID: w.random.Uint64(), Size: 600, Deadline: w.time + timeout}, began: w.time, ended: never}
+	e := &errand{Call: Call{Kind: kind, ID: w.random.Uint64(), Size: w.size, Deadline: w.time + timeout}, began: w.time, ended: never}
 	e.Owner, w.calls = e, append(w.calls, e)
 	w.Start(w.time, &e.Call)
 	w.after(timeout, func() {

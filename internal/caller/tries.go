@@ -30,6 +30,7 @@ func (m *Machine) send(c *Call, to *link) {
 	t.Urgent = c.waiting && c.latest != nil && m.links[c.latest.Conn.Link].grade.lost()
 	conn.tries.push(t)
 	conn.open++
+	conn.bytes += c.Size
 	c.on(send)
 	c.latest = t
 	m.driver.Send(t)
@@ -44,6 +45,9 @@ func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal erro
 	}
 	m.driver.Ended(t, true, refusal)
 	c, l := t.Call, m.links[conn.Link]
+	if ref < conn.base {
+		conn.advancedAt = m.now
+	}
 	if m.noteWay(l, t); !t.awaited() { // rule 12: it was abandoned, and a later try may be signed
 		return nil
 	}
@@ -51,7 +55,8 @@ func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal erro
 		m.score(l, t, verdict)
 	}
 	again := verdict == Retry || verdict == InDoubt
-	if !again && c.turn == &m.retries && !m.jammed() {
+	needed := c.turn == &m.handOvers && c.waiting && m.wary
+	if !again && (needed || c.turn == &m.retries && !m.jammed()) {
 		m.budget += refund
 	}
 	switch {
@@ -158,9 +163,8 @@ func (m *Machine) rescue(l *link) {
 				continue
 			}
 			switch age := m.now - t.Sent; {
-			case age > 2*patience:
-				conn.tries.all()[t.Ref-conn.base] = nil
-				conn.open--
+			case min(age, m.now-conn.advancedAt) > 2*patience: // a queue that moves will come to it sooner than to a copy
+				conn.end(t)
 				m.lose(t, ErrNoAnswer)
 			case !t.awaited():
 			case silence >= 0 && silence < stuck*time.Duration(t.Call.returns) && l.grade != Unready:
@@ -198,7 +202,7 @@ func (m *Machine) pay(c *Call, gone bool) bool {
 		return false
 	}
 	if !m.free(c, gone) {
-		m.budget--
+		m.budget -= c.weight()
 	}
 	return true
 }
@@ -213,7 +217,7 @@ func (m *Machine) move(t *Try, gone bool, least Grade, within time.Duration) {
 	if to == nil || to.grade < least {
 		to = m.pick([]*link{from})
 	}
-	if to == nil || to.grade < least || to.cost() >= within {
+	if to == nil || to.grade < least || to.cost() >= within || m.full(to) {
 		return
 	}
 	if !slices.Contains(c.tried, from) {

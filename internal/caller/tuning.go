@@ -72,6 +72,9 @@ const (
 	minSavings, savedFor = 32, 400 * time.Millisecond
 	// A backlog of answers is handed over in about handOverSpan, to leave room for the calls that moved.
 	handOverSpan = 4 * time.Second
+	// In a jam, a link is sent what it can work off in maxQueue, and at least minQueue bytes. A coordinator
+	// waits a second for the word that an answer was taken.
+	maxQueue, minQueue = 400 * time.Millisecond, 2 * firstWindow
 )
 
 // Keeping connections.

@@ -34,7 +34,7 @@ func (q *queue) waiting() bool {
 // earn adds to the budgets for the time that has passed.
 func (m *Machine) earn(seconds float64) {
 	// A backlog may keep what it has earned, since that shows the cluster to be sound.
-	m.budget = min(m.budget+trickle*seconds, minSavings+max(m.calls*savedFor.Seconds(), float64(m.retries.len()/retryPer)))
+	m.budget = min(m.budget+trickle*seconds, minSavings+max(max(m.calls, m.bytes/firstWindow)*savedFor.Seconds(), float64(m.retries.len()/retryPer)))
 	if m.mostHandOvers = max(m.mostHandOvers, m.handOvers.len()); m.handOvers.len() == 0 {
 		m.mostHandOvers = 0
 	}
@@ -43,6 +43,9 @@ func (m *Machine) earn(seconds float64) {
 	m.handOverBudget = min(m.handOverBudget+pace*seconds, minSavings+pace*savedFor.Seconds())
 	m.wary = m.jammed() || m.wary && m.owing > 0 && m.busy()
 }
+
+// weight is how many tries it costs to move a call. A coordinator may be silent only because a large one is still on its way.
+func (c *Call) weight() float64 { return max(1, float64(c.Size)/firstWindow) }
 
 // purse is the budget that pays for a waiting call's next try, or nil if that is free. Probes
 // are free, since they are few and no cluster that could sign is troubled by them.
@@ -61,6 +64,9 @@ func (m *Machine) pump() {
 	retries := max(minRetries, m.retries.len()/retryPer)
 	if !m.serving() {
 		retries = probes
+	}
+	if m.jammed() { // or new calls would take all the room, and none would end
+		m.serve(&m.handOvers, retries)
 	}
 	if !m.closing {
 		m.serve(&m.fresh, maxFresh)
@@ -98,6 +104,8 @@ func (m *Machine) serve(q *queue, turns int) {
 		}
 		to := m.next(c)
 		switch denial := m.denial(); {
+		case to != nil && m.full(to):
+			return
 		case to != nil:
 			if q.running, c.turn = q.running+1, q; purse != nil {
 				*purse--

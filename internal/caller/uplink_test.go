@@ -48,3 +48,77 @@ func TestACallerRecoversFromAStallOfItsThinUplink(t *testing.T) {
 		}
 	})
 }
+
+// sharedUplink is a model whose connections share a thin way out fairly. One that is closed takes no more of it.
+type sharedUplink struct {
+	*model
+	perMS, carried int
+	busy           []*Conn
+	parcels        map[*Conn][]*parcel
+}
+
+type parcel struct {
+	size  int
+	leave func()
+}
+
+func (u *sharedUplink) queue(conn *Conn, size int, leave func()) {
+	if len(u.parcels[conn]) == 0 {
+		u.busy = append(u.busy, conn)
+	}
+	u.parcels[conn] = append(u.parcels[conn], &parcel{size, leave})
+}
+
+func (u *sharedUplink) flow() {
+	for left := u.perMS; left > 0 && len(u.busy) > 0; {
+		conn := u.busy[0]
+		if u.busy = u.busy[1:]; conn.closed {
+			continue
+		}
+		p := u.parcels[conn][0]
+		n := min(left, p.size)
+		left, p.size, u.carried = left-n, p.size-n, u.carried+n
+		if p.size == 0 {
+			u.parcels[conn] = u.parcels[conn][1:]
+			p.leave()
+		}
+		if len(u.parcels[conn]) > 0 {
+			u.busy = append(u.busy, conn)
+		}
+	}
+	u.after(ms, u.flow)
+}
+
+func (u *sharedUplink) Send(t *Try)     { u.queue(t.Conn, t.Call.Size, func() { u.model.Send(t) }) }
+func (u *sharedUplink) Ping(conn *Conn) { u.queue(conn, 100, func() { u.model.Ping(conn) }) }
+
+func (u *sharedUplink) Conclude(t *Try, taken bool) {
+	said := u.time
+	u.queue(t.Conn, 20, func() { u.model.Conclude(t, taken && u.time-said < time.Second) })
+}
+
+// A message may have to go three times: in a try that moves before the jam shows, in the next, and in a hand-over.
+func TestABurstThatFillsAThinUplinkIsAllSigned(t *testing.T) {
+	for _, c := range []struct{ calls, size, megabits int }{{32, 60000, 5}, {32, 60000, 1}, {200, 60000, 5}, {2000, 1500, 5}, {5000, 600, 2}} {
+		for _, places := range [][]time.Duration{{2 * ms}, {2 * ms, 2 * ms}, {20 * ms, 20 * ms, 70 * ms}} {
+			u := &sharedUplink{model: newModel(1, places...), perMS: 125 * c.megabits, parcels: map[*Conn][]*parcel{}}
+			u.driver, u.size = u, c.size
+			u.flow()
+			u.run(time.Second, 0)
+			once := time.Duration(c.calls*c.size/u.perMS) * ms
+			for range c.calls {
+				u.begin(Sign, 4*once)
+			}
+			u.run(4*once, 0)
+			signed, last := 0, time.Duration(0)
+			for _, e := range u.model.calls {
+				if e.ended != never {
+					signed, last = signed+1, max(last, e.ended-e.began)
+				}
+			}
+			if t.Logf("%+v, %v: %d signed in %v, with %d bytes; the link carries them in %v", c, places, signed, last, u.carried, once); signed < c.calls {
+				t.Fail()
+			}
+		}
+	}
+}
