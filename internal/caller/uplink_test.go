@@ -111,7 +111,7 @@ func TestABurstThatFillsAThinUplinkIsAllSigned(t *testing.T) {
 			}
 			u.run(4*once, 0)
 			signed, last := 0, time.Duration(0)
-			for _, e := range u.model.calls {
+			for _, e := range u.calls {
 				if e.ended != never {
 					signed, last = signed+1, max(last, e.ended-e.began)
 				}

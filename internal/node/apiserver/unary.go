@@ -8,6 +8,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/node/apiserver/connections"
 	"keelway.example/oncesig/internal/node/apiserver/handlers"
 )
 
@@ -26,6 +27,7 @@ func (s *Server) unaryAt(path string, handler grpc.MethodHandler) unary {
 	case pb.Signer_SignBatch_FullMethodName:
 		return s.startBatch
 	}
+	handler = connections.InTurn(path, handler)
 	return func(p *admission.Pass, bind binding, finish func(proto.Message, error)) {
 		s.wait(p, finish, func(ctx context.Context) (any, error) {
 			return handler(s.api, ctx, func(request any) error { return bind(request.(proto.Message), nil) }, nil)

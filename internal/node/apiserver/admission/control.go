@@ -36,6 +36,8 @@ type Control struct {
 
 	handshakes bool // a refusal costs one
 
+	turns sync.Map // by turnsKey, a channel with room for TurnsAtOnce
+
 	mu         sync.Mutex
 	room       int // for connections, in bytes
 	least      int // that one costs, so that descriptors last as long as bytes

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/node/apiserver/admission"
 )
 
 // workers is how many goroutines are kept for gRPC calls. A call beyond that gets
@@ -45,6 +46,29 @@ func Public(method string) bool {
 	return method == pb.Signer_GetCoordinator_FullMethodName || !strings.HasPrefix(method, "/"+pb.Signer_ServiceDesc.ServiceName+"/")
 }
 
+// listing is the methods that put a caller's list of keys to every party.
+var listing = []string{pb.Signer_VouchKeys_FullMethodName, pb.Signer_GetFreezes_FullMethodName, pb.Signer_Freeze_FullMethodName, pb.Signer_Thaw_FullMethodName}
+
+// shortList is the most bytes that such a call may have and need no turn.
+const shortList = 4 << 10
+
+// InTurn has a call with a long list of keys wait for a turn before it is decoded.
+func InTurn(method string, handler grpc.MethodHandler) grpc.MethodHandler {
+	return func(api any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		if p := admission.PassOf(ctx); slices.Contains(listing, method) && p.Unread() > shortList {
+			end, no := p.Turn(method)
+			if no != nil {
+				return nil, no
+			}
+			defer end()
+			if no := p.Lapsed(); no != nil {
+				return nil, no
+			}
+		}
+		return handler(api, ctx, receive, nil)
+	}
+}
+
 // guarded registers services so that each of their methods must be admitted.
 type guarded struct{ *grpc.Server }
 
@@ -52,7 +76,7 @@ func (g guarded) RegisterService(desc *grpc.ServiceDesc, service any) {
 	own := *desc
 	own.Methods, own.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
 	for i := range own.Methods {
-		own.Methods[i].Handler = guardUnary(own.Methods[i].Handler)
+		own.Methods[i].Handler = guardUnary(InTurn("/"+desc.ServiceName+"/"+own.Methods[i].MethodName, own.Methods[i].Handler))
 	}
 	for i := range own.Streams {
 		own.Streams[i].Handler = guardStream(own.Streams[i].Handler, desc != &pb.Signer_ServiceDesc)

@@ -169,6 +169,11 @@ func (a *API) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*structpb.
 	if err != nil {
 		return nil, refusal.Of(err)
 	}
+	end, no := p.Turn(pb.Signer_GetStatus_FullMethodName)
+	if no != nil {
+		return nil, no
+	}
+	defer end()
 	text, err := json.Marshal(cluster)
 	if err != nil {
 		return nil, refusal.Of(err)
