@@ -24,9 +24,10 @@ func TestTheBalancerAnswersEveryCallThatItGivesUp(t *testing.T) {
 		path string
 		size int
 	}{
-		"the last gateways fail their checks while one holds the call": {"/hold", 100},
-		"a gateway dies at every try":                                  {"/die", 100},
-		"a gateway dies under a call too large to send again":          {"/die", 100_000},
+		"the last gateways fail their checks while one holds the call":   {"/hold", 100},
+		"they do so while one holds a large call that can be sent again": {"/hold", 10_000},
+		"a gateway dies at every try":                                    {"/die", 100},
+		"a gateway dies under a call too large to send again":            {"/die", 100_000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var unready atomic.Bool
