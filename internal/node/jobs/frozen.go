@@ -33,12 +33,17 @@ func (g *Gateway) findUnfrozen(ctx context.Context, r service.FindKeys) ([]servi
 				q.Targets = append(q.Targets, freeze.Target{Key: key.ID}, freeze.Target{Key: key.ID, Path: key.Path})
 			}
 			states, err := g.parties.Freezes(ctx, q)
+			if err != nil { // which says nothing of the other groups
+				for _, i := range places {
+					findings[i].Refusal = unanswered(err)
+				}
+			}
 			for j, s := range states {
 				if s.Frozen() {
 					findings[places[j/2]].Refusal = &service.Refusal{Code: service.Denied, Message: service.WhyFrozen}
 				}
 			}
-			return err
+			return nil
 		})
 	}
 	return findings, asking.Wait()

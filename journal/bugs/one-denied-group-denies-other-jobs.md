@@ -1,0 +1,15 @@
+# Taking one group from a client gave `denied` to its repeated jobs in other groups
+
+**Found by** a model tester.
+
+While `policy deny-group` took effect, 1 to 3 repeats of a signed job in another group got `denied`.
+
+**Cause.** A gateway gathers its questions about freezes, and gave one group's refusal to all of them.
+
+**Fix.** A refusal goes only to the jobs of its group.
+
+**Cost.** None.
+
+**Test.** `TestAGroupsRefusalIsNoOthers`.
+
+State: fixed
