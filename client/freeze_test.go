@@ -34,9 +34,13 @@ func (s *showing) States(_ context.Context, q freeze.Query, _ service.Approval) 
 	return service.Shown{States: states, By: s.sign(freeze.Shown, states.Digest(s.cluster.Manifest.Cluster().ID, &q), s.signers)}, nil
 }
 
-func (s *showing) Change(_ context.Context, ch freeze.Change, _ service.Approval) (service.Changed, error) {
+func (s *showing) Certify(_ context.Context, ch freeze.Change, _ service.Approval) (*freeze.Record, error) {
 	s.tagged.Store(true)
-	return service.Changed{Synced: s.sign(freeze.Synced, ch.Digest(s.cluster.Manifest.Cluster().ID), 4)}, nil
+	return &freeze.Record{Change: ch}, nil
+}
+
+func (s *showing) Store(_ context.Context, r *freeze.Record, _ service.Approval) (service.Changed, error) {
+	return service.Changed{Synced: s.sign(freeze.Synced, r.Change.Digest(s.cluster.Manifest.Cluster().ID), 4)}, nil
 }
 
 func TestAnOwnerBuildsOnlyOnMarksThatFourPartiesHaveHeld(t *testing.T) {
@@ -59,16 +63,16 @@ func TestAnOwnerBuildsOnlyOnMarksThatFourPartiesHaveHeld(t *testing.T) {
 // overtaking loses the first change that it is sent, and meanwhile another owner freezes the key again.
 type overtaking struct{ showing }
 
-func (o *overtaking) Change(ctx context.Context, ch freeze.Change, a service.Approval) (service.Changed, error) {
+func (o *overtaking) Certify(ctx context.Context, ch freeze.Change, a service.Approval) (*freeze.Record, error) {
 	later := freeze.Mark{3: 2}
 	switch {
 	case o.state.Mark != later:
 		o.state.Mark = later
-		return service.Changed{}, &service.Refusal{Code: service.Retry}
+		return nil, &service.Refusal{Code: service.Retry}
 	case ch.Marks[0] != later:
-		return service.Changed{}, &service.Refusal{Code: service.Conflict}
+		return nil, &service.Refusal{Code: service.Conflict}
 	}
-	return o.showing.Change(ctx, ch, a)
+	return o.showing.Certify(ctx, ch, a)
 }
 
 func TestAThawThatTriesAgainEndsNoLaterFreeze(t *testing.T) {

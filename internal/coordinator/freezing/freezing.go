@@ -71,6 +71,7 @@ type poll struct {
 	heard    ident.PartySet
 	refusals [ident.MaxParties + 1]*wire.FreezeReply
 	enough   bool
+	graceBy  time.Duration // so that no call is refused for waiting when it is done
 }
 
 // Read passes done the states on which t parties agree.
@@ -132,7 +133,7 @@ func (d *Desk) start(m wire.FreezeCall, call *Call, p *poll) {
 	}
 	m.Ticket = host.NewTicket(d.host)
 	m.Client = call.Client
-	p.awaited = d.parties()
+	p.awaited, p.graceBy = d.parties(), d.host.Now()+patience-call.Age
 	d.polls[m.Ticket] = p
 	for _, peer := range p.awaited {
 		m.Tag = call.Tags[peer.Party-1]
@@ -169,7 +170,7 @@ func (d *Desk) Receive(from ident.Peer, m *wire.FreezeReply) {
 		p.refusals[from.Party] = m
 	} else if p.hear(from.Party, m) && !p.enough {
 		p.enough = true
-		d.finishAfter(p.grace, m.Ticket)
+		d.finishAfter(min(p.grace, p.graceBy-d.host.Now()), m.Ticket)
 	}
 	if len(p.awaited) == 0 {
 		d.finish(m.Ticket)
@@ -184,7 +185,7 @@ func (d *Desk) LinkDown(peer ident.Peer) {
 }
 
 func (d *Desk) finishAfter(wait time.Duration, ticket wire.Ticket) {
-	if wait == 0 {
+	if wait <= 0 {
 		d.finish(ticket)
 		return
 	}

@@ -17,7 +17,7 @@ import (
 // The first cell's word is not enough: it may have been removed, or have gone back to older disks.
 
 // askAgainWithin counts from the start of the call, so that a refusal is no later than any other.
-const askAgainWithin = time.Second
+const askAgainWithin = service.Prompt
 
 // lowest is the two lowest cells, of which there must be a second.
 func (v *view) lowest() [2]ident.Cell { return [2]ident.Cell{v.maker.number, v.second.number} }

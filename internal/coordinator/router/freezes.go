@@ -66,15 +66,16 @@ func (e *Epochs) States(ctx context.Context, q freeze.Query, a service.Approval)
 	})
 }
 
-// certify takes any cell for a freeze, but every cell for a thaw, since each must first have the freeze that it ends. A cell
+// Certify implements service.Freezer. It takes any cell for a freeze, but every cell for a thaw, since each must first have the freeze that it ends. A cell
 // that is cut off could otherwise thaw a higher mark than the others will give a freeze once it is removed.
-func certify(ctx context.Context, v *view, ch *freeze.Change, call func() *freezing.Call) (*freeze.Record, error) {
+func (e *Epochs) Certify(ctx context.Context, ch freeze.Change, a service.Approval) (*freeze.Record, error) {
+	call, v := timed(ctx, a), e.chain.Load().of(a.Epoch).view.Load()
 	if !ch.Thaw {
-		return inAnyCell(ctx, v, func(d *freezing.Desk, done func(*freeze.Record, *service.Refusal)) { d.Certify(ch, call(), done) })
+		return inAnyCell(ctx, v, func(d *freezing.Desk, done func(*freeze.Record, *service.Refusal)) { d.Certify(&ch, call(), done) })
 	}
 	cells := v.listed()
 	got, err := gather(ctx, cells, func(c *cell, answer func(outcome[*freeze.Record])) {
-		c.machine.Freezing().Certify(ch, call(), func(r *freeze.Record, no *service.Refusal) {
+		c.machine.Freezing().Certify(&ch, call(), func(r *freeze.Record, no *service.Refusal) {
 			answer(outcome[*freeze.Record]{r, cmp.Or(no, c.unasked(cells))})
 		})
 	})
@@ -94,14 +95,10 @@ func certify(ctx context.Context, v *view, ch *freeze.Change, call func() *freez
 	return got[0].value, nil
 }
 
-// Change implements service.Freezer. It takes the word of every cell of every epoch that can sign (rule 31).
-func (e *Epochs) Change(ctx context.Context, ch freeze.Change, a service.Approval) (service.Changed, error) {
+// Store implements service.Freezer. It takes the word of every cell of every epoch that can sign (rule 31).
+func (e *Epochs) Store(ctx context.Context, record *freeze.Record, a service.Approval) (service.Changed, error) {
 	call, chain := timed(ctx, a), e.chain.Load()
 	own := chain.of(a.Epoch)
-	record, err := certify(ctx, own.view.Load(), &ch, call)
-	if err != nil {
-		return service.Changed{}, err
-	}
 	var cells []*cell
 	for _, x := range chain.epochs {
 		cells = append(cells, x.view.Load().all...)

@@ -27,7 +27,7 @@ func (s *Server) unaryAt(path string, handler grpc.MethodHandler) unary {
 	case pb.Signer_SignBatch_FullMethodName:
 		return s.startBatch
 	}
-	handler = connections.InTurn(path, handler)
+	handler = connections.Enter(path, handler)
 	return func(p *admission.Pass, bind binding, finish func(proto.Message, error)) {
 		s.wait(p, finish, func(ctx context.Context) (any, error) {
 			return handler(s.api, ctx, func(request any) error { return bind(request.(proto.Message), nil) }, nil)

@@ -11,8 +11,10 @@ import (
 type Freezer interface {
 	// States returns what t parties agree on.
 	States(ctx context.Context, q freeze.Query, a Approval) (Shown, error)
-	// Change returns once enough parties of every cell obey the change. After Retry, it may hold in some cells.
-	Change(ctx context.Context, ch freeze.Change, a Approval) (Changed, error)
+	// Certify returns the change with t parties' signatures. It has no effect yet.
+	Certify(ctx context.Context, ch freeze.Change, a Approval) (*freeze.Record, error)
+	// Store returns once enough parties of every cell obey the change. After Retry, it may hold in some cells.
+	Store(ctx context.Context, r *freeze.Record, a Approval) (Changed, error)
 }
 
 type beganKey struct{}
@@ -29,6 +31,12 @@ func Began(ctx context.Context) time.Time {
 	}
 	return time.Now()
 }
+
+// Prompt is how long a call may take, if its refusal is to come within a second.
+const Prompt = 950 * time.Millisecond
+
+// Deadline is when a client's call must be answered.
+func Deadline(ctx context.Context) time.Time { return Began(ctx).Add(Prompt) }
 
 // Shown is states that t parties have signed for.
 type Shown struct {

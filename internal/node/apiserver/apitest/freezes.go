@@ -14,6 +14,10 @@ func (noFreezes) States(_ context.Context, q freeze.Query, _ service.Approval) (
 	return service.Shown{States: make(freeze.States, len(q.Targets))}, nil
 }
 
-func (noFreezes) Change(context.Context, freeze.Change, service.Approval) (service.Changed, error) {
+func (noFreezes) Certify(context.Context, freeze.Change, service.Approval) (*freeze.Record, error) {
+	return nil, no(service.Denied)
+}
+
+func (noFreezes) Store(context.Context, *freeze.Record, service.Approval) (service.Changed, error) {
 	return service.Changed{}, no(service.Denied)
 }

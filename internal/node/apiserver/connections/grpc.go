@@ -13,6 +13,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // workers is how many goroutines are kept for gRPC calls. A call beyond that gets
@@ -52,9 +53,10 @@ var listing = []string{pb.Signer_VouchKeys_FullMethodName, pb.Signer_GetFreezes_
 // shortList is the most bytes that such a call may have and need no turn.
 const shortList = 4 << 10
 
-// InTurn has a call with a long list of keys wait for a turn before it is decoded.
-func InTurn(method string, handler grpc.MethodHandler) grpc.MethodHandler {
+// Enter starts each call's clock, and has one with a long list of keys wait for a turn before it is decoded.
+func Enter(method string, handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(api any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		ctx = service.Begin(ctx)
 		if p := admission.PassOf(ctx); slices.Contains(listing, method) && p.Unread() > shortList {
 			end, no := p.Turn(method)
 			if no != nil {
@@ -76,7 +78,7 @@ func (g guarded) RegisterService(desc *grpc.ServiceDesc, service any) {
 	own := *desc
 	own.Methods, own.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
 	for i := range own.Methods {
-		own.Methods[i].Handler = guardUnary(InTurn("/"+desc.ServiceName+"/"+own.Methods[i].MethodName, own.Methods[i].Handler))
+		own.Methods[i].Handler = guardUnary(Enter("/"+desc.ServiceName+"/"+own.Methods[i].MethodName, own.Methods[i].Handler))
 	}
 	for i := range own.Streams {
 		own.Streams[i].Handler = guardStream(own.Streams[i].Handler, desc != &pb.Signer_ServiceDesc)

@@ -52,6 +52,7 @@ type API struct {
 	crew       *paced.Crew
 	intake     intake
 	finder     finder
+	late       lateCalls
 	refusals   refusalLog
 	successors successorReader
 	streams    *streams
@@ -82,6 +83,7 @@ func New(closing context.Context, crew *paced.Crew, cfg Config) *API {
 	a.intake.signer, a.intake.crew = cfg.Signer, crew
 	a.jobStore = cfg.Jobs
 	a.freezer = cfg.Freezer
+	a.late.calls, a.late.room.Size = map[callName]*lateCall{}, headwayRoom
 	a.refusals.log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	a.identity = &pb.Coordinator{
 		Cluster: hex.EncodeToString(a.origin[:]),

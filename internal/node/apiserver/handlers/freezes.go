@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
@@ -17,34 +19,36 @@ import (
 
 // Freeze implements pb.SignerServer.
 func (a *API) Freeze(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
-	return a.changeFreezes(ctx, r, false)
+	return a.changeFreezes(ctx, pb.Signer_Freeze_FullMethodName, r)
 }
 
 // Thaw implements pb.SignerServer.
 func (a *API) Thaw(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
-	return a.changeFreezes(ctx, r, true)
+	return a.changeFreezes(ctx, pb.Signer_Thaw_FullMethodName, r)
 }
 
 // GetFreezes implements pb.SignerServer.
 func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreezesResponse, error) {
-	ctx = service.Begin(ctx)
-	q, err := a.targetsOf(ctx, r)
-	if err != nil {
-		return nil, err
-	}
-	shown, err := askPaid(ctx, a, q, r.Tags, a.freezer.States)
-	if err != nil {
-		return nil, err
-	}
+	return promptly(ctx, a, pb.Signer_GetFreezes_FullMethodName, r, func(ctx context.Context, made *headway, _ func() bool) (*pb.GetFreezesResponse, error) {
+		return a.showFreezes(ctx, r, *made.query)
+	})
+}
+
+func (a *API) showFreezes(ctx context.Context, r *pb.FreezeRequest, q freeze.Query) (*pb.GetFreezesResponse, error) {
+	var meanwhile errgroup.Group
 	frozenKeys := map[ident.Key]bool{}
 	if parents := parentsOf(q); len(r.Tags) == 0 && len(parents.Targets) > 0 {
-		theirs, err := askPaid(ctx, a, parents, nil, a.freezer.States)
-		if err != nil {
-			return nil, err
-		}
-		for i, s := range theirs.States {
-			frozenKeys[parents.Targets[i].Key] = s.Frozen()
-		}
+		meanwhile.Go(func() error {
+			theirs, err := askPaid(ctx, a, parents, nil, a.freezer.States)
+			for i, s := range theirs.States {
+				frozenKeys[parents.Targets[i].Key] = s.Frozen()
+			}
+			return err
+		})
+	}
+	shown, err := askPaid(ctx, a, q, r.Tags, a.freezer.States)
+	if err := cmp.Or(err, meanwhile.Wait()); err != nil {
+		return nil, err
 	}
 	reply := &pb.GetFreezesResponse{Vouchers: vouchersFor(r, &shown.By)}
 	for i, s := range shown.States {
@@ -67,25 +71,48 @@ func parentsOf(q freeze.Query) freeze.Query {
 	return parents
 }
 
-func (a *API) changeFreezes(ctx context.Context, r *pb.FreezeRequest, thaw bool) (*pb.FreezeResponse, error) {
-	ctx = service.Begin(ctx)
-	q, err := a.targetsOf(ctx, r)
-	if err != nil {
-		return nil, err
+// gatewayChooses reports whether a call is a bearer's freeze, whose marks are the gateway's.
+func gatewayChooses(method string, r *pb.FreezeRequest) bool {
+	return method == pb.Signer_Freeze_FullMethodName && len(r.Tags) == 0
+}
+
+func (a *API) changeFreezes(ctx context.Context, method string, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
+	return promptly(ctx, a, method, r, func(ctx context.Context, made *headway, kept func() bool) (*pb.FreezeResponse, error) {
+		record, err := a.recordOf(ctx, method, r, made)
+		if made.record = nil; err != nil {
+			return nil, err
+		}
+		done, err := askPaid(ctx, a, record.Change, r.Tags, func(ctx context.Context, _ freeze.Change, by service.Approval) (service.Changed, error) {
+			return a.freezer.Store(ctx, record, by)
+		})
+		if err != nil {
+			return nil, err
+		}
+		if !gatewayChooses(method, r) {
+			made.record = record
+		} else if kept() {
+			made.record = a.spareAfter(ctx, &record.Change)
+		}
+		reply := &pb.FreezeResponse{Withstands: uint32(done.Withstands), Receipts: vouchersFor(r, &done.Synced)}
+		for _, mark := range record.Change.Marks {
+			reply.Marks = append(reply.Marks, mark[:])
+		}
+		return reply, nil
+	})
+}
+
+// spareAfter has the next freeze certified, or returns nil. What seems a bearer's repeat may be a
+// new freeze, so it needs marks that nobody has seen, and that no thaw under way can name.
+// They are about the lowest that can follow, so a late copy loses to any other freeze since, and to its thaw.
+func (a *API) spareAfter(ctx context.Context, stored *freeze.Change) *freeze.Record {
+	now := make(freeze.States, len(stored.Marks))
+	for i := range now {
+		now[i] = stored.State(i)
 	}
-	change, err := a.changeOf(ctx, r, q, thaw)
-	if err != nil {
-		return nil, err
-	}
-	done, err := askPaid(ctx, a, change, r.Tags, a.freezer.Change)
-	if err != nil {
-		return nil, err
-	}
-	reply := &pb.FreezeResponse{Withstands: uint32(done.Withstands), Receipts: vouchersFor(r, &done.Synced)}
-	for _, mark := range change.Marks {
-		reply.Marks = append(reply.Marks, mark[:])
-	}
-	return reply, nil
+	var nonce freeze.Nonce
+	rand.Read(nonce[len(nonce)/2:])
+	spare, _ := askPaid(ctx, a, stored.Freezing(now, nonce, time.Time{}), nil, a.freezer.Certify) // without one, the repeat starts afresh
+	return spare
 }
 
 // vouchersFor gives none to a bearer, which trusts its gateway.
@@ -99,70 +126,74 @@ func vouchersFor(r *pb.FreezeRequest, all *freeze.Signatures) (vouchers []*pb.Vo
 	return vouchers
 }
 
-// changeOf takes the request's marks, but chooses those of a bearer's freeze. It never chooses a
-// thaw's: the call may have been sent, and given up, before the freeze that now holds.
-func (a *API) changeOf(ctx context.Context, r *pb.FreezeRequest, q freeze.Query, thaw bool) (none freeze.Change, _ error) {
-	choose := !thaw && len(r.Tags) == 0
+// recordOf has a change certified. It takes the request's marks, but chooses those of a bearer's freeze. It never
+// chooses a thaw's: the call may have been sent, and given up, before the freeze that now holds.
+func (a *API) recordOf(ctx context.Context, method string, r *pb.FreezeRequest, made *headway) (*freeze.Record, error) {
+	q, thaw, choose := *made.query, method == pb.Signer_Thaw_FullMethodName, gatewayChooses(method, r)
 	marks := make([]freeze.Mark, len(r.Keys))
 	for i, target := range r.Keys {
 		if len(target.Mark) != len(freeze.Mark{}) && (!choose || len(target.Mark) > 0) {
-			return none, refusal.Invalid("keys", "key %d needs the mark of its freeze, the %d bytes that /v1/freeze and /v1/frozen give", i, len(freeze.Mark{}))
+			return nil, refusal.Invalid("keys", "key %d needs the mark of its freeze, the %d bytes that /v1/freeze and /v1/frozen give", i, len(freeze.Mark{}))
 		}
 		copy(marks[i][:], target.Mark)
 		if !thaw && !choose && marks[i] == (freeze.Mark{}) {
-			return none, refusal.Invalid("keys", "key %d: with tags, a freeze needs a new mark, and zeros name none", i)
+			return nil, refusal.Invalid("keys", "key %d: with tags, a freeze needs a new mark, and zeros name none", i)
 		}
 	}
+	if made.record != nil {
+		return made.record, nil
+	}
 	if !choose {
-		return freeze.Change{Query: q, Thaw: thaw, Marks: marks}, nil
+		return askPaid(ctx, a, freeze.Change{Query: q, Thaw: thaw, Marks: marks}, r.Tags, a.freezer.Certify)
 	}
 	now, err := askPaid(ctx, a, q, nil, a.freezer.States)
 	if err != nil {
-		return none, err
+		return nil, err
 	}
 	for i, s := range now.States {
 		if len(r.Keys[i].Mark) > 0 && s.Thawed && s.Mark.Outdates(marks[i]) {
-			return none, refusal.New(service.Conflict, fmt.Sprintf("key %d has been frozen and thawed since that mark, so nothing was frozen; leave the marks out to freeze in any case", i))
+			return nil, refusal.New(service.Conflict, fmt.Sprintf("key %d has been frozen and thawed since that mark, so nothing was frozen; leave the marks out to freeze in any case", i))
 		}
 	}
 	var nonce freeze.Nonce
 	rand.Read(nonce[:])
-	return q.Freezing(now.States, nonce, time.Now()), nil
+	return askPaid(ctx, a, q.Freezing(now.States, nonce, service.Began(ctx)), nil, a.freezer.Certify)
 }
 
-// targetsOf reads a call about freezes, and charges for it.
-func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest) (freeze.Query, error) {
-	p := admission.PassOf(ctx)
-	q := freeze.Query{Group: groupOf(p.Caller, r.Group)}
+func chargeForTargets(p *admission.Pass, r *pb.FreezeRequest) *refusal.Refusal {
 	if no := checkGroup(r.Group); no != nil {
-		return q, no
+		return no
 	}
 	if len(r.Keys) == 0 || len(r.Keys) > freeze.MaxItems {
-		return q, refusal.Invalid("keys", "one call takes 1 to %d, and this one has %d", freeze.MaxItems, len(r.Keys))
+		return refusal.Invalid("keys", "one call takes 1 to %d, and this one has %d", freeze.MaxItems, len(r.Keys))
 	}
-	if no := cmp.Or(p.Charge(1), p.Work(len(r.Keys)*itemCost)); no != nil {
-		return q, no
-	}
+	return cmp.Or(p.Charge(1), p.Work(len(r.Keys)*itemCost))
+}
+
+// targetsOf reads a call about freezes.
+func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest) (*freeze.Query, error) {
+	p := admission.PassOf(ctx)
+	q := &freeze.Query{Group: groupOf(p.Caller, r.Group)}
 	for i, given := range r.Keys {
 		path, no := pathOf(given.Path)
 		key, err := ident.ParseKey(given.Key)
 		switch {
 		case no != nil:
-			return q, no
+			return nil, no
 		case (given.Key == "") == (given.Label == ""):
-			return q, refusal.Invalid("keys", "key %d: give either its key or its label", i)
+			return nil, refusal.Invalid("keys", "key %d: give either its key or its label", i)
 		case given.Label != "" && p.Tagger == nil:
-			return q, refusal.Invalid("keys", "key %d: only the bearer of a gateway's token may give a label", i)
+			return nil, refusal.Invalid("keys", "key %d: only the bearer of a gateway's token may give a label", i)
 		case given.Label == "" && err != nil:
-			return q, refusal.Invalid("keys", "key %d: %v", i, err)
+			return nil, refusal.Invalid("keys", "key %d: %v", i, err)
 		}
 		q.Targets = append(q.Targets, freeze.Target{Key: key, Path: path})
 	}
-	if err := a.findTargets(ctx, r, &q); err != nil {
-		return q, err
+	if err := a.findTargets(ctx, r, q); err != nil {
+		return nil, err
 	}
-	if no := service.CheckTargets(&q); no != nil {
-		return q, refusal.Of(no)
+	if no := service.CheckTargets(q); no != nil {
+		return nil, refusal.Of(no)
 	}
 	return q, nil
 }

@@ -31,6 +31,12 @@ func askKeys[Request keyRequest, Reply any](ctx context.Context, a *API, r Reque
 	if no := admission.PassOf(ctx).Charge(requestsIn(r)); no != nil {
 		return none, no
 	}
+	switch any(r).(type) {
+	case service.GetKey, service.FindKey, service.VouchKeys: // a page or a ceremony takes as long as its size demands
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, service.Deadline(ctx))
+		defer cancel()
+	}
 	return askPaid(ctx, a, r, tags, call)
 }
 
