@@ -47,7 +47,7 @@ func (s *slowParties) Get(ctx context.Context, _ service.GetKey, _ service.Appro
 	case <-ctx.Done():
 	case <-time.After(2 * slowTrip):
 	}
-	return service.KeyInfo{}, &service.Refusal{Code: service.Retry}
+	return service.KeyInfo{}, &service.Refusal{Code: service.Retry, Message: "no answer"}
 }
 
 func (s *slowParties) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.Finding, error) {
