@@ -15,37 +15,19 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Links without UDP stay late after their uplink has overflowed](thin-uplink-without-udp-stays-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
-- [A relative `passfile` is not sought beside the configuration, and is silently skipped](database-files-not-beside-configuration.md)
-- [A running party whose `keys/index/` is deleted loads every key into RAM](deleted-index-outgrows-memory.md)
 - [A gateway whose client is revoked passes `/readyz` and `doctor`](doctor-passes-revoked-gateway.md)
 - [Freezes that other parties certify take a smaller party past its memory](freezes-pass-a-partys-memory.md)
-- [An import that passes a cap is accepted by the dry run, and then stops halfway](import-check-ignores-cap.md)
 - [A job's cancel gets `retry` for as long as its ID's cell is down, though another cell is up](job-cancel-never-ends-while-its-cell-is-down.md)
-- [After the database's password changes, jobs stop at its next restart, and `doctor` says ok](jobs-keep-old-database-password.md)
-- [When the database's first host loses power, gateways never reach the promoted standby](jobs-never-reach-second-database-host.md)
 - [If the successor cannot sign yet, the old epoch serves request IDs but no job](jobs-stop-while-the-old-epoch-signs.md)
-- [A batch by label that is larger than the rate limit is never signed](labelled-batch-never-fits-rate-limit.md)
-- [Making keys fills every party's volume at once, and nothing is signed](making-keys-stops-all-signing.md)
-- [Under a rate limit, `keys create` of some thousand keys never ends, however often it is repeated](many-keys-never-fit-rate-limit.md)
-- [The Python package cannot reach a gateway that was set up by the manual](python-package-trusts-no-own-certificate.md)
-- [Refilling from one peer takes quadratic time, and nothing signs meanwhile](refill-from-one-peer-grinds.md)
-- [The Go SDK's jobs keep going to a gateway that has lost its database, and take a second each](sdk-jobs-stay-at-gateway-without-database.md)
-- [A slow job store refuses every job, while the log is silent and `doctor` says ok](slow-job-store-is-not-reported.md)
 - [A slow job store makes the supplied balancer refuse most calls with request IDs](slow-job-store-makes-balancer-refuse-all.md)
 - [A coordinator takes its own stalls for overload, and refuses calls](stalling-coordinator-refuses-calls.md)
-- [The TypeScript client's hedges swamp it: a burst of jobs ends in `Retry`](typescript-client-collapses-in-a-burst.md)
 - [Vault's `sys/health` says unsealed while the job store is down and Transit can sign nothing](vault-health-ignores-the-job-store.md)
 - [One tenant's bulk of jobs makes another tenant's jobs late or refused, for as long as it lasts](one-tenants-jobs-hold-up-anothers.md)
-- [On a thin uplink, 32 large calls make the Go SDK fill the link with repeats, and sign almost none](sdk-never-signs-over-a-thin-uplink.md)
-- [Under overload, the Go SDK sends each gateway job 15 times](sdk-repeats-every-refused-job.md)
-- [A cold snapshot that starts at a new address signs lost jobs again](cold-snapshot-at-new-address-signs-again.md)
-- [`doctor` says ok for a PostgreSQL whose table's volume is full](doctor-passes-full-database.md)
-- [A dump that was taken before the upgrade passes for the store](dump-from-before-upgrade-signs-again.md)
-- [The file store's journal still shuts out an owner that is not in the file's group](job-journal-locks-out-owner-outside-group.md)
 - [After one seat missed a cancel, the ID never gets `cancelled`, and its sender is told to sign it under a new ID](missed-cancel-tells-caller-to-sign-anew.md)
 - [One operator's policy ends `never_signed`, `not_found` and `cancelled` for good, with all seven parties up](one-operators-policy-ends-never-signed.md)
-- [A job store whose files are put back can sign its latest jobs again](restored-job-store-signs-again.md)
-- [After a crash of PostgreSQL, `doctor` at another of its addresses stops all jobs](doctor-spoils-sound-job-store.md)
+- [A restart of the party with the lowest cap lets a client have twice as many keys](crash-lets-client-pass-cap.md)
+- [A job store that is restored where no note shows it can sign its latest jobs again](job-store-restored-with-no-witness.md)
+- [Both packages give `BadReply` for a sound signature under a path that has no address](packages-refuse-unstable-paths-signature.md)
 
 ## Shown to have no fix
 
@@ -95,6 +77,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A party whose volume was away for seconds deleted its records when it returned](absent-volume-deletes-records.md)
 - [`jobs accept-loss` dropped intact jobs of a damaged 0.6.0 file](accept-loss-drops-intact-old-jobs.md)
 - [After all seven parties started on empty directories, a label got a second key](all-disks-lost-label-moves.md)
+- [Any user of a host could drain its party](any-user-drains-a-party.md)
 - [One operator's policy with many approvers stopped all seven parties for seconds, and again at each later change](approver-list-stalls-all-parties.md)
 - [A burst of calls about freezes cut a coordinator off from its parties](asking-about-freezes-breaks-links.md)
 - [One `audit export` as root stopped the timer's exports for good](audit-export-by-root-stops-timer.md)
@@ -105,10 +88,12 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A party that had stopped exporting passed `audit verify --strict` with status 3](audit-window-passes-silent-party.md)
 - [`policy await` waited for a retired epoch, and gave no way forward](await-asks-retired-epoch.md)
 - [`policy await` confirmed a revocation while another epoch could still sign](await-ignores-other-epoch.md)
+- [With one party down, `policy await --group` could fail for as long as it stayed down](await-of-a-group-needs-all-seven.md)
 - [`policy await` left the old epoch out once a retirement was signed](await-trusts-undelivered-retirement.md)
 - [One export as root left a backup whose restore was not whole](backup-export-by-root-spoils-restore.md)
 - [`backup export` succeeded at a party that lacked the freezes](backup-passes-before-freezes-arrive.md)
 - [Export and verify passed over a damaged log of freezes](backup-passes-without-freezes.md)
+- [The balancer still closed a call of 8 to 16 KB with no reply](balancer-closes-mid-sized-call.md)
 - [The balancer closed a caller's connection with no reply](balancer-closes-without-reply.md)
 - [Behind the shipped HAProxy, a read of one key hung for a minute when a gateway froze](balancer-holds-key-reads-a-minute.md)
 - [After one slow call, the shipped HAProxy refused most of every burst for good](balancer-refuses-bursts-for-good.md)
@@ -132,6 +117,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A memory clone and one fault in computation could leak a key share](clone-and-fault-leak-a-share.md)
 - [`Client.Close` took three seconds just after a coordinator was cut off](close-waits-for-cut-coordinator.md)
 - [After a long cut, a coordinator handed out a stamp that had closed](closed-stamp-handed-out.md)
+- [A cold snapshot that started at a new address signed lost jobs again](cold-snapshot-at-new-address-signs-again.md)
 - [A power cut just after a key was confirmed could keep the last disk from refilling its cell](confirmed-lock-counts-as-lost.md)
 - [A dishonest coordinator could block a request ID for good](coordinator-blocks-an-id.md)
 - [A coordinator ran as the same user as a party on its host](coordinator-shares-partys-user.md)
@@ -144,13 +130,17 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](cut-off-party-serves-revoked-client.md)
 - [A gateway whose home cell was cut off from the others never signed with a new key](cut-off-third-cell-never-signs-new-key.md)
 - [Files of results that were damaged in place kept their room, and the guard passed](damaged-files-keep-their-room.md)
+- [A flipped bit in a coordinator gave an invalid signature that was marked valid](damaged-forecast-passes-invalid-signature.md)
 - [One flipped bit in the file of jobs killed the gateway](damaged-job-file-kills-gateway.md)
 - [The runbook's cure for `storage_damaged` dropped audit records, and made the party look rolled back](damaged-journal-cure-forks-the-audit.md)
 - [Damage to the end of a journal could raise `disk_failing` for a sound disk](damaged-journal-raises-disk-failing.md)
 - [One flipped bit in a name made the file store forget other jobs](damaged-name-in-job-file-signs-again.md)
 - [A dump that was restored with `--data-only` passed for the store](data-only-dump-signs-again.md)
+- [A relative `passfile` was not sought beside the configuration, and was silently skipped](database-files-not-beside-configuration.md)
 - [When a worker's machine died, some of its jobs were locked for two hours](dead-worker-locks-its-jobs.md)
+- [Audit records that were deleted unexported failed no command](deleted-audit-records-pass-unseen.md)
 - [A party whose log of freezes was deleted or replaced never stored a freeze again](deleted-freeze-log-is-never-mended.md)
+- [A running party whose `keys/index/` is deleted loads every key into RAM](deleted-index-outgrows-memory.md)
 - [`--safe-to-restart` said safe for a minute after transcripts were deleted](deleted-transcripts-pass-for-safe.md)
 - [When another program took the margin, a party deleted records far below its promised floor](deletes-below-floor.md)
 - [A client that the parties refused could bind job names](denied-client-binds-names.md)
@@ -159,13 +149,17 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`doctor` called a drained party ready](doctor-calls-drained-party-ready.md)
 - [`doctor` hung while a paused gateway held the file of jobs](doctor-hangs-on-a-locked-job-store.md)
 - [`doctor` passed on another party's data directory](doctor-passes-foreign-directory.md)
+- [`doctor` said ok for a PostgreSQL whose table's volume was full](doctor-passes-full-database.md)
 - [`doctor` said ok for a job store that took no write](doctor-passes-store-that-cannot-be-written.md)
+- [After a crash of PostgreSQL, `doctor` at another of its addresses stopped all jobs](doctor-spoils-sound-job-store.md)
 - [`party drain` passed while the party held the only way to rebuild some signatures](drain-passes-with-orphans.md)
 - [A gRPC reply that was dropped unread came out as `INTERNAL`](dropped-reply-is-internal.md)
+- [A dump that was taken before the upgrade passed for the store](dump-from-before-upgrade-signs-again.md)
 - [A new party that lost its disk early left a successor that listed and made no key](early-lost-disk-strands-successor.md)
 - [Results that were truncated raised no alarm](emptied-results-no-alarm.md)
 - [The command line read `--group ""` as the group `default`](empty-group-is-default.md)
 - [An empty `jobSpace` turned the packages' check of the job store off](empty-job-space-signs-twice.md)
+- [Twins on empty disks vouched for a cell that was listed again](empty-twins-vouch-for-relisted-cell.md)
 - [The example workers gave two jobs one request ID](example-workers-share-an-id.md)
 - [The example workers used a stored value whose directory might not be synced](example-workers-trust-unsynced-link.md)
 - [Two exports at once left an index that lacked the newest key](export-at-once-forgets-index-entry.md)
@@ -177,10 +171,14 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [An export dealt a key under the group of a stranded import](export-takes-key-under-stranded-name.md)
 - [`backup export` said "that is all" on the word of parties that were all rolled back](export-trusts-rolled-back-quorum.md)
 - [`backup export` said "that is all" without a key, if its party had just been cut off or paused](export-vouches-on-stale-word.md)
+- [An unnoticed run and an export hid a rollback, and `audit verify` saw no lost journals](exported-run-hides-rollback.md)
 - [One failed create stopped a capped client making keys, for good](failed-create-blocks-capped-client.md)
 - [While one party's disk was full, failed creates filled the others' memory](failed-creates-outgrow-memory.md)
 - [Freezes that never happened used up the limit](failed-freezes-count-against-limit.md)
+- [An import that had failed half way could never be repeated](failed-import-cannot-be-repeated.md)
 - [Peers that had copied a stale restore undid a failed one](failed-restore-regains-word-from-peers.md)
+- [One thaw that waited for a cell used up the burst, and its keys then stayed frozen](failed-thaws-use-up-the-burst.md)
+- [A new disk gave `disowned-claim`, and a relayed policy `stale_policy`](false-alarms-after-sound-changes.md)
 - [A caller 300 ms from the cluster got almost no signature if it listed two coordinators](far-caller-never-signs.md)
 - [After a failure, the SDK could take a far coordinator for a near one](far-coordinator-seems-near.md)
 - [Seven distant coordinators that were all flooded shared a cell unevenly](far-floods-share-unevenly.md)
@@ -190,9 +188,11 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After one failed write, the file store said `never_signed`, and later signed the job](file-store-trusts-failed-sync.md)
 - [After a disk was replaced, `audit find` saw no gap](find-misses-gap-after-new-disks.md)
 - [`audit find` exited with 0 without the parties of an earlier epoch or a removed cell](find-passes-without-old-parties.md)
+- [`audit find` exited with 0 for a time that a cell's exports did not reach](find-silent-after-lost-cell.md)
 - [After four disks were restored from snapshots, `audit find` left a signature out and exited with 0](find-silent-after-restored-snapshots.md)
 - [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](fips-only-blames-manifest.md)
 - [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](first-cell-not-zero-never-refills.md)
+- [Five leads on stored keys](five-leads-on-stored-keys.md)
 - [A coordinator that signed IDs of another's stamps stopped signing once `names_memory` was full](foreign-stamps-bar-coordinator.md)
 - [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](fork-passes-for-ended-signer.md)
 - [A forked party lets an ID be signed after its cancel said `outcome_unknown`](fork-signs-after-cancel.md)
@@ -221,6 +221,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A hung `keys/` stopped all making of keys, and raised no alarm](hung-keys-volume-no-alarm.md)
 - [An ID whose key no running party had got `retry` that was not marked as doubt](id-of-hidden-key-gets-bare-retry.md)
 - [An `Idempotency-Key` that ended in a quotation mark named another ID](idempotency-key-loses-quote.md)
+- [An import that passed a cap was accepted by the dry run, and then stopped halfway](import-check-ignores-cap.md)
 - [`keys import --dry-run` imported keys after a failed import](import-dry-run-stores-keys.md)
 - [An imported key got `unknown_key` after its import had succeeded](imported-key-called-unknown.md)
 - [An interrupted restore left a party sure that it had every key](interrupted-restore-keeps-word.md)
@@ -228,10 +229,13 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [The job table's index depended on the C library's order of text](job-column-collation.md)
 - [`SignJob` gave a job two signatures after failover to a synchronous standby](job-commit-cancelled-before-standby.md)
 - [The file store's journal shut out a gateway that ran as another user](job-journal-locks-out-other-user.md)
+- [The file store's journal shut out an owner that was not in the file's group](job-journal-locks-out-owner-outside-group.md)
 - [A job could be signed twice after a failover to an asynchronous standby](job-lost-by-asynchronous-failover.md)
 - [In a database that is not UTF8, two drivers gave one job two signatures](job-name-depends-on-driver.md)
 - [A 0.5.0 gateway signed the Go SDK's jobs anew at every try](job-signed-anew-by-older-gateway.md)
 - [`jobs init` could hide a store behind a new, empty one](jobs-init-hides-the-store.md)
+- [After the database's password changed, jobs stopped at its next restart](jobs-keep-old-database-password.md)
+- [When the database's first host lost power, gateways never reached the promoted standby](jobs-never-reach-second-database-host.md)
 - [A party went on syncing into a journal file that had been deleted or replaced](journal-deleted-while-running.md)
 - [A party behind a thin link never finishes copying the keys](key-catch-up-livelock.md)
 - [A few listings at once stalled all signing at the coordinator](key-listings-stall-signing.md)
@@ -245,6 +249,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A label can move if the cell that chose its key is down for two revisions](label-moves-when-proposal-misses-revision.md)
 - [A label moved after the second cell had shown a key that the first had only proposed](label-moves-when-second-cell-shows-first.md)
 - [Labels were overwritten past 4 GiB of label text](label-text-wraps.md)
+- [A batch by label that was larger than the rate limit was never signed](labelled-batch-never-fits-rate-limit.md)
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](labels-file-takes-invisible-spaces.md)
 - [A lane's count of blocks could wrap](lane-serials-wrap.md)
 - [A party's bound on large replies watched the wrong connection](large-findings-pass-their-bound.md)
@@ -259,10 +264,12 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With too few parties, a listing was refused only after 5 s, and a batch by label after 1.8 s](late-refusals-about-keys.md)
 - [A thaw that had timed out arrived late, and undid a later freeze](late-thaw-undoes-later-freeze.md)
 - [With two cells that were both added later, one restored party was not enough](later-cells-need-four-restores.md)
+- [A sole holder passed on 64 stamps in 30 s, and evicted copies went unreported](leads-on-copies-of-results.md)
 - [A lying party can have a stranded key confirmed, after cells have died while making keys](liar-confirms-stranded-key.md)
 - [A lying party could hide a key from a listing, just after a failover](liar-hides-key-after-failover.md)
 - [One lying party could give a label to a key that was never confirmed](liar-revives-void-key.md)
 - [One lying party can have a request refused as `cancelled`, though nobody cancelled it](liar-says-cancelled.md)
+- [A liar's rows buried the true signature](liars-copies-bury-a-signature.md)
 - [Listing keys failed over a 50 Mbit/s link if two coordinators were listed](listing-abandoned-on-ordinary-link.md)
 - [A listing of 10,000 keys failed at a coordinator behind a thin link](listing-never-fits-thin-link.md)
 - [After a failover, listings left out a key that a create had returned](listing-omits-key-after-failover.md)
@@ -270,6 +277,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A key was called unknown after the parties that had its certificate lost their disks](lock-passes-for-every-key.md)
 - [After a coordinator's pause of over 30 s, a party that was paused for 3 s passed for ended](long-pause-spends-the-wait.md)
 - [A `stamp_life` of over 2 h 51 min was accepted, and not kept](long-stamp-life-not-kept.md)
+- [Just after a kill, a lookup could miss a stored signature](lookup-after-kill-misreads-index.md)
 - [A lookup by ID got `message_needed` though four parties had the signature, and one its message](lookup-by-id-fails-after-power-cut.md)
 - [One client's lookups stopped all signing at a coordinator](lookup-flood-shuts-others-out.md)
 - [A lookup of an ID in doubt gets `retry` until its stamp closes](lookup-in-doubt-never-ends.md)
@@ -286,13 +294,18 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With the transcripts lost at all seven parties, nothing said so](lost-transcripts-no-alarm.md)
 - [A returned signature was lost when its stamp closed while one of its signers was out of reach](lost-without-any-restart.md)
 - [A broken signer could deny a signature while the other signers were out of reach](lying-signer-denies-signature.md)
+- [Making keys fills every party's volume at once, and nothing is signed](making-keys-stops-all-signing.md)
+- [Under a rate limit, `keys create` of some thousand keys never ended](many-keys-never-fit-rate-limit.md)
 - [A lookup was told that a message is no longer kept, while a signer had it](message-dropped-while-a-member-has-it.md)
 - [`message_needed` is taken back when a late publication reaches open seats](message-needed-taken-back.md)
 - [Operators who differed on two groups stopped a client's listings](mixed-policies-block-sdk-listing.md)
 - [Moving a token between two clients' files shut the second client out for good](moved-token-kills-file.md)
 - [A cancel says `never_signed`, and its repeat says `outcome_unknown`](never-signed-turns-unknown.md)
+- [A new cell filled itself from one party that had missed a freeze](new-cell-fills-from-one-stale-party.md)
 - [A coordinator that lacked a new cell said `outcome_unknown` of its signed IDs](new-cell-id-outcome-unknown.md)
+- [A new cell took its keys from a removed cell, and signed with keys that were frozen since](new-cell-takes-keys-from-removed-cell.md)
 - [A coordinator that only the successor lists answered old IDs with `outcome_unknown`](new-coordinator-old-ids-outcome-unknown.md)
+- [`backup export --offline` passed over a damaged log of freezes](offline-export-hides-damaged-freezes.md)
 - [With `--offline`, operators whose copies were stale could sign a rival revision](offline-signers-sign-rivals.md)
 - [A restored party that first started with no network made `audit find` silent](offline-start-hides-rollback.md)
 - [The old epoch's backup left out freezes made since the handover](old-backup-drops-successors-freezes.md)
@@ -306,6 +319,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After a handover, the old epoch's second cell could go on to make keys](old-second-cell-never-closes.md)
 - [A coordinator could hide that a stored key is disabled, by repeating old vouchers](old-vouchers-hide-a-disabled-key.md)
 - [After one short cut, `/readyz` failed for five seconds while calls were quick](one-cut-keeps-gateway-out.md)
+- [Taking one group from a client gave `denied` to its repeated jobs in other groups](one-denied-group-denies-other-jobs.md)
 - [One old disk hid a key that had been returned](one-old-disk-hides-new-key.md)
 - [An oversized batch on a stream sometimes got gRPC's own error](oversized-batch-gets-no-code.md)
 - [After restarts, a later cell's own stranded key stops its listings](own-stranded-key-stops-listing.md)
@@ -321,6 +335,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A power cut could bring back the mark of a restore](power-cut-revives-restored-mark.md)
 - [Pruning a large file store made jobs late, and they stayed slow](prune-makes-file-store-slow.md)
 - [On Python 3.11, a path with a Unicode 15 mark gave `BadReply` for a sound signature](python-derives-another-child.md)
+- [The Python package could not reach a gateway that was set up by the manual](python-package-trusts-no-own-certificate.md)
 - [During a succession, `policy quarantine` took a run of the other epoch](quarantine-accepts-other-epochs-run.md)
 - [A quick rolling restart closed request IDs before they were signed](quick-roll-closes-fresh-ids.md)
 - [A signature whose ID was raced by another message was not stored by every party](raced-result-has-few-copies.md)
@@ -330,6 +345,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A first cell that was rebuilt listed without a key that a create had returned](rebuilt-first-cell-omits-key.md)
 - [A repeated `keys export receive` signed a receipt for shares that were not on disk](receipt-for-unsynced-shares.md)
 - [A party with the least `memory` outgrew it on a sound disk](recent-ring-outgrows-memory.md)
+- [Refilling from one peer takes quadratic time, and nothing signs meanwhile](refill-from-one-peer-grinds.md)
 - [Refusals that reached no cell were not counted, so no alert fired for them](refusals-not-counted-no-page.md)
 - [A standby that a gateway had refused passed once PostgreSQL was restarted](refused-standby-passes-after-restart.md)
 - [The gate's build of a release failed now and then](release-lacks-a-module.md)
@@ -349,6 +365,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A removed token went on signing after a change to a gateway's tables](removed-token-outlives-new-tenant.md)
 - [A removed token signed new messages for up to ten seconds, on calls whose headers had come earlier](removed-token-still-signs.md)
 - [A repeated flag was silently dropped, so `policy await` confirmed a revocation that was not made](repeated-flag-revokes-less.md)
+- [A freeze that was repeated until it succeeded still came back after the thaw](repeated-freeze-returns-after-thaw.md)
 - [Repeating one freeze while a cell was down used up the group's freezes](repeated-freeze-uses-up-limit.md)
 - [Replies about a derived key named neither its path nor the key that verifies](replies-hide-derived-key.md)
 - [A party filled its own volume with its reserve, and then signed nothing](reserve-fills-volume.md)
@@ -366,9 +383,11 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Once the first cell had been replaced, a restore needed the same four parties in both cells](restore-needs-same-four-twins.md)
 - [With two cells, a cell that was restored alone found no label](restore-one-cell-of-two.md)
 - [A restore that was interrupted and run again left labels and listings at `retry` for good](restore-run-twice-leaves-keys-unconfirmed.md)
+- [After a restore, a thaw from before the loss undid a later freeze](restore-thaws-later-freeze.md)
 - [A restore did nothing for a party whose host had an old manifest](restore-uses-stale-manifest.md)
 - [A file of results that was put back was never served again](restored-file-of-results-stays-hidden.md)
 - [Parties on old disks could skip a restored party's freezes for good](restored-freeze-never-spreads.md)
+- [A job store whose files were put back signed its latest jobs again](restored-job-store-signs-again.md)
 - [An old epoch that was restored forgot its successor, and a label got two keys](restored-old-epoch-forgets-successor.md)
 - [A party that could not write its results signed on, and said that all was well](results-unwritable-no-alarm.md)
 - [`succession check` called a backup sound that had lost its freezes](retire-check-ignores-freezes.md)
@@ -394,7 +413,10 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [The guards let the last disk with the keys go](safe-to-restart-with-keys-in-ram.md)
 - [SDK calls ran far past their deadline in a program that called faster than its cores could serve](sdk-calls-overrun-deadline.md)
 - [With the first name server silent, the SDK never connected](sdk-first-name-server-dead.md)
+- [The Go SDK's jobs kept going to a gateway that had lost its database](sdk-jobs-stay-at-gateway-without-database.md)
 - [After a stall of two seconds, an SDK client's thin uplink stayed jammed](sdk-long-stall-never-recovers.md)
+- [On a thin uplink, 32 large calls made the Go SDK fill the link with repeats, and sign almost none](sdk-never-signs-over-a-thin-uplink.md)
+- [Under overload, the Go SDK sent each gateway job 15 times](sdk-repeats-every-refused-job.md)
 - [After its round trip grew, a quiet SDK client left every coordinator just before the answer came](sdk-stops-signing-after-reroute.md)
 - [After a second's outage, an SDK client whose uplink was two thirds full never signed again](sdk-uplink-never-recovers.md)
 - [A party that was sealed with Vault never started under the supplied unit](sealed-party-cannot-start-under-systemd.md)
@@ -415,12 +437,14 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Damage deep in a file of results went unnoticed until a caller needed it](silent-damage-uses-up-copies.md)
 - [Four parties of a third cell signed nothing after one had skipped a revision](skipped-revision-stops-four-parties.md)
 - [An export that the quota outran was reported as `rolled-back`](slow-export-looks-rolled-back.md)
+- [A slow job store refused every job, while the log was silent and `doctor` said ok](slow-job-store-is-not-reported.md)
 - [During a succession, a slow read of a key gave a signed ID `outcome_unknown`](slow-key-read-gives-outcome-unknown.md)
 - [The Solana approver could not start on a ledger of over 512 MB](solana-ledger-too-large-to-load.md)
 - [The Solana worker paid a finished job again once the node had pruned its history](solana-pays-again-after-pruning.md)
 - [The Solana worker paid twice when one status came from a node that was behind](solana-pays-twice-behind-a-lagging-node.md)
 - [A signature that only one party had was given, if no other could take a copy](sole-copy-is-given.md)
 - [Repeats of large requests could crowd the link to a signature's only holder](sole-copy-repeats-crowd-a-link.md)
+- [`sqlstore`'s mark made a data-only restore load nothing, and every job was signed again](sqlstore-mark-blocks-restore.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](stale-address-hides-party.md)
 - [A `first-start` mark that kept coming back was taken without a word](stale-first-start-mark-unreported.md)
 - [Calls stayed late for a moment after one of the last four parties woke](stall-of-last-four-lingers.md)
@@ -456,6 +480,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One client's bulk `transit/verify` stopped all signing at its gateway](transit-verify-starves-signing.md)
 - [Two revisions that each list a lower cell can stop all making and listing of keys](two-lower-cells-in-two-revisions.md)
 - [One revision that listed two lower cells stopped all making and listing of keys](two-lower-cells-stop-keys.md)
+- [The TypeScript client's hedges swamped it: a burst of jobs ended in `Retry`](typescript-client-collapses-in-a-burst.md)
 - [The TypeScript client signed what a buffer held later](typescript-signs-reused-buffer.md)
 - [The TypeScript worker could not sign a message whose base64 reads as hex](typescript-worker-refused-as-hex.md)
 - [After a succession, the TypeScript worker could not finish a job that was begun before it](typescript-worker-stuck-after-succession.md)
@@ -479,6 +504,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`oncesig verify --key ID` said `valid` for a signature by another key](verify-trusts-hex-label.md)
 - [A `volume_note` on the data volume passed if the secret lay on an enclosing one](volume-note-on-inner-volume.md)
 - [A `volume_note` on the data volume was accepted, and guarded nothing](volume-note-on-its-own-volume.md)
+- [A steady flood of calls for vouchers, or about freezes, shut out signing](voucher-flood-stops-signing.md)
 - [Many large calls for vouchers made signing late at other coordinators](vouchers-stall-signing.md)
 - [A successor that had lost its disks asked for a second handover, which gave its labels second keys](wiped-successor-told-to-hand-over-again.md)
 - [`keys create` brought in an import that all seven operators had withdrawn](withdrawn-import-gives-label-old-key.md)
