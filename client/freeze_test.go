@@ -40,7 +40,7 @@ func (s *showing) Certify(_ context.Context, ch freeze.Change, _ service.Approva
 }
 
 func (s *showing) Store(_ context.Context, r *freeze.Record, _ service.Approval) (service.Changed, error) {
-	return service.Changed{Synced: s.sign(freeze.Synced, r.Change.Digest(s.cluster.Manifest.Cluster().ID), 4)}, nil
+	return service.Changed{Synced: s.sign(freeze.Synced, r.Digest(s.cluster.Manifest.Cluster().ID), 4)}, nil
 }
 
 func TestAnOwnerBuildsOnlyOnMarksThatFourPartiesHaveHeld(t *testing.T) {

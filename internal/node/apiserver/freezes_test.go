@@ -66,7 +66,7 @@ func (s *slowParties) Certify(_ context.Context, ch freeze.Change, _ service.App
 }
 
 func (s *slowParties) Store(_ context.Context, r *freeze.Record, _ service.Approval) (service.Changed, error) {
-	if time.Sleep(slowTrip); !s.merge(r.Change.State(0)) {
+	if time.Sleep(slowTrip); !s.merge(r.State(0)) {
 		return service.Changed{}, &service.Refusal{Code: service.Retry}
 	}
 	return service.Changed{}, nil

@@ -94,7 +94,7 @@ func (a *API) changeFreezes(ctx context.Context, method string, r *pb.FreezeRequ
 			made.record = a.spareAfter(ctx, &record.Change)
 		}
 		reply := &pb.FreezeResponse{Withstands: uint32(done.Withstands), Receipts: vouchersFor(r, &done.Synced)}
-		for _, mark := range record.Change.Marks {
+		for _, mark := range record.Marks {
 			reply.Marks = append(reply.Marks, mark[:])
 		}
 		return reply, nil
