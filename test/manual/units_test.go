@@ -2,6 +2,7 @@ package manual_test
 
 import (
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -64,6 +65,20 @@ func TestTheUnitsThatReadASecretCanUnsealIt(t *testing.T) {
 		}
 		if settings["ProtectHome"] != "tmpfs" || settings["PrivateNetwork"] == "yes" {
 			t.Errorf("%s has ProtectHome=%s and PrivateNetwork=%s", unit, settings["ProtectHome"], settings["PrivateNetwork"])
+		}
+	}
+}
+
+// They are made with mode 600, by another user.
+func TestTheStepsForSystemdGiveAGatewayItsFiles(t *testing.T) {
+	t.Chdir("../..")
+	guide, err := os.ReadFile("docs/setup.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, file := range []string{"payments.secret", "payments.tokens", "pgpass"} {
+		if !regexp.MustCompile(`install -o oncesig-coordinator -m 600 .*` + file).Match(guide) {
+			t.Errorf("the gateway cannot read %s", file)
 		}
 	}
 }
