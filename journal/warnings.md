@@ -32,6 +32,6 @@ A reading of the manual at c0fd6de found 26 places where it asks the operator to
 | `audit verify` exits with 0 despite holes | Make `--strict` the default | The statuses are documented, and a script that checks one party's exports would fail. The report always lists what is unproven. |
 | `--safe-to-restart` takes no lock | A lease among the parties | It is a new protocol. Two restarts at once cost the reserves, and no answer. |
 | Alarms live in memory | Store them | Each is in the log and has an alert. |
-| A refused file may stop the next start | Start on the last good one | The node names the file and the cause. Starting on an older policy could undo a revocation. |
+| A refused file may stop the next start | Start on the last good one | The node names the file and the cause. Starting on an older policy could undo a revocation. `--safe-to-restart` [now objects](bugs/refused-file-stops-next-start.md). |
 | A removed cell's results are out of reach after 15 minutes, or a coordinator's restart | Keep its addresses in the manifest until `retention` ends | It is a new format, and keeps a cell running for a day after its removal. |
 | Parties with different `block_size` cannot all use their reserves | Put it in the manifest | It costs CPU, and no answer. |

@@ -83,7 +83,7 @@ await caught
 await sign --message "warm-up"
 await can_sign
 echo "Parties 5 to 7 are still down. The alarm below shows that party 1's peers caught the old disk."
-show oncesig status
+show oncesig status || true
 
 say "It signs again, with new nonces only"
 second=$(show oncesig sign --key treasury --message "pay Bob 20")

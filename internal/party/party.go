@@ -38,6 +38,8 @@ type Config struct {
 	Tuning      Tuning
 	// Revised, if set, is called in a step when [Party.Manifest] may have changed.
 	Revised func()
+	// FileRefused, if set, reports whether the host's policy or manifest file is not the one in force.
+	FileRefused func() bool
 }
 
 // Identity describes a party to package safety.

@@ -58,6 +58,7 @@ func (p *Party) Status() status.Party {
 	s.Ready, s.Pool = s.Reason == "", s.LaneNonces+s.Reserve.Nonces
 	s.KeysInStep, s.KeyTranscripts = p.keys.InStep() && p.hearsKeyCells(), p.keys.Transcripts()
 	s.ConfirmedTranscripts, s.FreezeWeight = p.keys.RecordedRuns(), p.freezes.Table.Weight()
+	s.FileRefused = p.cfg.FileRefused != nil && p.cfg.FileRefused()
 	s.KeysMemoryBytes = p.keys.Memory()
 	s.KeysRoomBytes = p.cfg.Tuning.KeysMemory
 	s.KeyObstacles = p.keys.Obstacles()

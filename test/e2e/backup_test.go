@@ -146,11 +146,11 @@ func TestLosingEveryDiskIsNoticed(t *testing.T) {
 	for _, p := range c.Parties {
 		c.Wipe(p)
 	}
-	c.awaitOutput(true, "from the 0 of 7 parties that answered", 1, "status")
+	c.awaitOutput(false, "from the 0 of 7 parties that answered", 1, "status")
 	c.awaitOutput(false, "no party has run there", 1, "audit", "export", "--config", c.Party(1).Config, "--out", filepath.Join(t.TempDir(), "audit"))
 	c.Start(c.Parties...)
-	c.awaitOutput(true, "(seen by the coordinator)", 4, "status") // at least a lane has signed
-	c.awaitOutput(true, "restore the latest backup", 7, "status")
+	c.awaitOutput(false, "(seen by the coordinator)", 4, "status") // at least a lane has signed
+	c.awaitOutput(false, "restore the latest backup", 7, "status")
 	c.awaitOutput(false, "the cluster has lost keys", 1, "backup", "verify", "--config", c.Party(2).Config, dir)
 
 	// As many other keys do not make up for them, if the operators pass the cluster off as new.

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -152,4 +153,26 @@ func (c *cluster) refusals() (total uint64) {
 		}
 	}
 	return total
+}
+
+func TestNoRestartIsSafeForAPartyThatHasRefusedAFile(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	c.awaitSafeToRestart()
+	c.Must(os.WriteFile(c.PolicyPath(2), []byte("half a fi"), 0o600))
+	c.awaitOutput(false, "party 2 has refused", 1, "status", "--safe-to-restart")
+	c.awaitOutput(false, "party 2 has refused", 1, "status", "--safe-to-restart", "--party", "2")
+	c.awaitOutput(true, "safe to restart", 1, "status", "--safe-to-restart", "--party", "3")
+	c.Must(c.Cluster.Cluster.Policies[1].Save(c.PolicyPath(2)))
+	c.awaitSafeToRestart()
+}
+
+func TestStatusFailsWhileACellCannotSign(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	for _, n := range c.Parties[:4] {
+		c.Kill(n)
+	}
+	c.awaitOutput(false, "CANNOT SIGN", 1, "status")
+	c.awaitOutput(false, `"threshold"`, 1, "status", "--json")
+	c.Start(c.Parties[0])
+	c.awaitOutput(true, "Cell 0 can sign", 1, "status")
 }

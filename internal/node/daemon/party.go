@@ -94,6 +94,8 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 
 	p := &partyDaemon{station: newStation(self, credentials, m, &cfg.Node, log), revised: make(chan struct{}, 1)}
 	p.cell, setup.Revised = cell, p.noteRevised
+	watchers := p.watchers(cfg, setup)
+	setup.FileRefused = anyRefused(watchers)
 	defer p.close()
 	data := &opening{Disk: hook[host.Disk](hooks.Disk, dir)}
 	p.Step(func() {
@@ -108,10 +110,9 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 	p.net.Serve(listener)
 	p.followParty(ctx)
 
-	watchers := p.watchers(cfg, setup)
 	stopAdmin, err := admin[status.Party]{
 		status: p.status, unready: p.unready, drain: p.drain, keys: p.statusOfKeys, export: p.announceExport(setup.Secret.Card()),
-		metrics: metrics.Party(m.Cluster(), p.status, anyRefused(watchers)),
+		metrics: metrics.Party(m.Cluster(), p.status, setup.FileRefused),
 	}.serve(&cfg.Node)
 	if err != nil {
 		return err

@@ -99,6 +99,8 @@ func UnseenEpochs(c *status.Cluster) []int {
 
 func obstacle(p status.Party, cell status.Cell, restarting int, gone []int) string {
 	switch {
+	case p.FileRefused && (restarting == 0 || restarting == p.Party):
+		return "has refused its policy or manifest file, and may not start with it; its log says why"
 	case p.Party == restarting && (p.Draining || !p.Ready):
 		return "" // it has nothing more to give
 	case p.Draining:

@@ -57,6 +57,7 @@ type Party struct {
 	Ready                bool    `json:"ready"`
 	Reason               string  `json:"reason,omitempty"` // why it is not ready
 	Draining             bool    `json:"draining"`
+	FileRefused          bool    `json:"file_refused,omitempty"` // its policy or manifest, with which it may not start
 	Keys                 int     `json:"keys"`
 	KeyTranscripts       int     `json:"key_transcripts"`
 	ConfirmedTranscripts uint64  `json:"confirmed_transcripts"` // as its disk has recorded

@@ -1,6 +1,7 @@
 package nodes
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,7 +47,9 @@ other. The main columns are:
   - KEEPS: How long it keeps signatures, or will if the last minute's load goes on.
   - POLICY: The version of its own policy that it obeys.
   - STATE: ready, or why it is not. It also says whose signatures the party has yet to
-    copy.`,
+    copy.
+
+It exits with 1, after its report, if a cell that should take new request IDs cannot sign.`,
 		Example: `  oncesig status
   oncesig status --safe-to-restart --party 3 --wait 1m && systemctl restart oncesig-party`,
 		Args: cobra.NoArgs,
@@ -83,13 +86,23 @@ other. The main columns are:
 			return err
 		}
 		if !asJSON {
-			return oncall.Print(cmd.OutOrStdout(), cluster)
+			return cmp.Or(oncall.Print(cmd.OutOrStdout(), cluster), checkSigning(cluster))
 		}
 		out := json.NewEncoder(cmd.OutOrStdout())
 		out.SetIndent("", "  ")
-		return out.Encode(cluster)
+		return cmp.Or(out.Encode(cluster), checkSigning(cluster))
 	}
 	return cmd
+}
+
+// checkSigning is an error if a cell that should take new request IDs cannot.
+func checkSigning(cluster *status.Cluster) error {
+	for _, cell := range cluster.Cells {
+		if !cell.Removed && !cell.Coordinator.Ready {
+			return fmt.Errorf("cell %d cannot sign; the report says why", cell.Coordinator.Cell)
+		}
+	}
+	return nil
 }
 
 // restart is which party an operator would restart. Zero stands for any.
