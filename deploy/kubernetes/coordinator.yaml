@@ -1,4 +1,13 @@
 # One coordinator or gateway. docs/containers.md says how to make the ConfigMap and the Secret.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: oncesig-coordinator-1
+spec:
+  accessModes: [ReadWriteOnce]
+  resources:
+    requests: {storage: 1Gi}
+---
 apiVersion: apps/v1
 kind: Deployment
 metadata:
@@ -24,6 +33,9 @@ spec:
         - name: coordinator
           image: oncesig
           args: [coordinator, --config, /etc/oncesig/coordinator.toml]
+          env:
+            # For its note of how many keys the parties have had.
+            - {name: STATE_DIRECTORY, value: /var/lib/oncesig-coordinator}
           ports:
             - {name: api, containerPort: 8443}
             - {name: monitor, containerPort: 7402}
@@ -42,7 +54,10 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: files, mountPath: /etc/oncesig, readOnly: true}
+            - {name: state, mountPath: /var/lib/oncesig-coordinator}
       volumes:
+        - name: state
+          persistentVolumeClaim: {claimName: oncesig-coordinator-1}
         - name: files
           projected:
             defaultMode: 288 # 0440

@@ -104,9 +104,11 @@ func TestPeersOfAStaleRestoreDoNotUndoAFailedOne(t *testing.T) {
 					n.restoreOn(x, latest, d)
 				case "its own export":
 					keys = keys[:1]
+					n.giveUpLost()
 					n.restoreOn(x, n.export(x, false), d)
 				case "removing the mark":
 					keys = keys[:1]
+					n.giveUpLost()
 					n.kill(x)
 					must(0, d.Erase(string(store.RestoreUnfinished)))
 					n.startParty(0, 1, d)

@@ -31,6 +31,7 @@ func (n *network) makeAndLose(labels ...string) (keys []service.KeyInfo, latest 
 	n.pass(time.Second)
 	latest = n.export(n.party(1), false)
 	n.loseAll(older, n.party(1).peer)
+	n.giveUpLost()
 	return keys, latest
 }
 
@@ -125,6 +126,7 @@ func TestInALaterCellTRestoresBringBackTheOtherLabelsOfAClash(t *testing.T) {
 	lost := call(n, desk.create, wanting("a", "b")).value
 	latest := n.exportAfter(desk, "base")
 	n.loseAll(older, n.cell(1)[0].peer)
+	n.giveUpLost()
 	keys := call(n, desk.create, wanting("a")).value
 	for _, x := range n.cell(1)[:3] {
 		if o := call(n, desk.desk.Find, service.FindKey{Group: "g", Label: "b"}); o.refusal == nil {

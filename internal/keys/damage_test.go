@@ -187,6 +187,7 @@ func (b *backedUp) loseAllAndRecover(dir string, spoilt ...string) {
 		t.Fatalf("%d keys are left; verify gives %+v, and restore %+v", len(left), verified, restored)
 	}
 	b.startFrom(d.Snapshot())
+	b.giveUpLost() // so that any refusal is the parties' own
 	endless := !b.Manifest.Retired && !slices.ContainsFunc(append(b.files()[:2], b.endFile), func(name string) bool { return !slices.Contains(spoilt, name) })
 	if restored.Unended != endless {
 		t.Fatalf("with the handover's end lost %t, restore gives %+v", endless, restored)
@@ -208,6 +209,7 @@ func (b *backedUp) loseAllAndRecover(dir string, spoilt ...string) {
 		t.Fatalf("accepting the loss, export gives %+v, and restore %+v", exported, restored)
 	}
 	b.startFrom(d)
+	b.giveUpLost()
 	lost := slices.DeleteFunc(slices.Clone(b.inherited), func(key service.KeyInfo) bool { return slices.Contains(left, key) })
 	if again := !b.Manifest.Retired && (len(lost) > 0 || restored.Unended); again != (verdict != nil) {
 		t.Fatalf("the last epoch has %d keys that this one lacks, and the verdict is %v", len(lost), verdict)

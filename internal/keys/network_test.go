@@ -12,6 +12,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/desk"
+	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
@@ -106,6 +107,7 @@ type network struct {
 	tagger  *approval.Tagger
 	later   map[ident.Cell]*fixture.Cluster // the epoch of each cell that is not of the first
 	begun   []*fixture.Cluster              // the epochs that have started a cell
+	notes   map[noteOf]*seen.Epoch
 	nodes   []*node
 	flying  []packet
 	now     time.Duration
@@ -115,6 +117,12 @@ type network struct {
 	meddle func(p *packet) bool
 }
 
+// noteOf names a coordinator's note of an epoch, which outlasts its desks.
+type noteOf struct {
+	coordinator uint16
+	epoch       ident.ClusterID
+}
+
 func newNetwork(tb testing.TB, threshold, parties int, seed uint64) *network {
 	return newLimitedNetwork(tb, threshold, parties, seed, limitsFor(seed))
 }
@@ -122,6 +130,7 @@ func newNetwork(tb testing.TB, threshold, parties int, seed uint64) *network {
 func newLimitedNetwork(tb testing.TB, threshold, parties int, seed uint64, limits store.Limits) *network {
 	n := &network{
 		Cluster: must(fixture.New(rand.NewChaCha8([32]byte{}), threshold, parties, 2, frost.FROST3)),
+		notes:   map[noteOf]*seen.Epoch{},
 		later:   map[ident.Cell]*fixture.Cluster{},
 		t:       tb, rng: rand.New(rand.NewPCG(seed, 1)), limits: limits,
 	}
@@ -149,12 +158,13 @@ func (n *network) startCell(cell ident.Cell) {
 	}
 }
 
-// rollBackToFirstStart puts every party back on the disk that the cluster began with, which nothing can notice.
+// rollBackToFirstStart puts every party back on the disk that the cluster began with, and lets nothing notice.
 func (n *network) rollBackToFirstStart() {
 	parties := n.parties()
 	for _, x := range parties {
 		n.kill(x)
 	}
+	n.giveUpLost()
 	for _, x := range parties {
 		n.startParty(x.peer.Cell, x.peer.Party, newDisk())
 	}
@@ -210,9 +220,30 @@ func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *n
 
 func (n *network) startDesk(cell ident.Cell, number uint16) *node {
 	x := n.newNode(ident.Peer{Cell: cell, Coordinator: number})
-	x.desk = desk.New(x.Host, n.epochOf(cell).Manifest, cell)
-	x.machine = x.desk
+	n.openDesk(x)
 	return n.join(x)
+}
+
+func (n *network) openDesk(x *node) {
+	m := n.epochOf(x.peer.Cell).Manifest
+	of := noteOf{x.peer.Coordinator, m.Cluster().ID}
+	n.notes[of] = cmp.Or(n.notes[of], new(seen.Epoch))
+	x.desk = desk.New(x.Host, m, x.peer.Cell)
+	x.desk.Seen, x.machine = n.notes[of], x.desk
+}
+
+// giveUpLost gives every coordinator a new desk, and no note.
+func (n *network) giveUpLost() {
+	clear(n.notes)
+	for _, x := range n.nodes {
+		if x.desk == nil {
+			continue
+		}
+		n.openDesk(x)
+		for _, p := range n.parties() {
+			x.desk.LinkUp(p.peer)
+		}
+	}
 }
 
 func (n *network) startCourier(successor *manifest.Manifest) *node {

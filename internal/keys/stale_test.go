@@ -3,11 +3,13 @@ package keys
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/keys/catchup"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -98,7 +100,7 @@ func (n *network) beat() {
 	for _, x := range n.nodes {
 		for _, p := range n.parties() {
 			if x.desk != nil {
-				x.desk.NoteRuns(p.peer, p.RecordedRuns())
+				x.desk.NoteCounts(p.peer, p.RecordedRuns(), 0)
 			}
 		}
 	}
@@ -152,7 +154,8 @@ func TestACoordinatorSeesTheRollbackOfAPartyThatItNeverHeard(t *testing.T) {
 	late := n.create("late")[0]
 	n.pass(time.Second)
 	n.killAll(n.partiesNumbered(2, 3, 4))
-	x := n.restart(n.coordinator(1))
+	n.giveUpLost()
+	x := n.coordinator(1)
 	if n.beat(); call(n, x.desk.Get, service.GetKey{ID: late.ID}).value != late {
 		t.Fatal("it does not show the key before the rollback")
 	}
@@ -173,21 +176,67 @@ func TestACoordinatorSeesTheRollbackOfAPartyThatItNeverHeard(t *testing.T) {
 	}
 }
 
-func TestACoordinatorStopsWaitingForAKeyThatEveryPartyHasLost(t *testing.T) {
+func TestNoKeyIsMadeOverOneThatEveryPartyHasLost(t *testing.T) {
 	t.Parallel()
-	n, _, late, _ := rollBackTwo(t)
+	n, old, late, _ := rollBackTwo(t)
 	n.startParty(0, 3, memdisk.New(nil))
+	n.restart(n.coordinator(1))
+	n.beat()
+	for _, x := range []*node{n.coordinator(1), n.coordinator(2)} {
+		if denials := n.denials(x, late); denials > 0 {
+			t.Errorf("it hides the key in %d ways", denials)
+		}
+		if o := call(n, x.create, wanting("late")); o.code() != service.Retry || !strings.Contains(o.refusal.Message, "restore the latest backup") {
+			t.Fatalf("its label gets %v, %v", o.value, o.refusal)
+		}
+		if ofKeys, _ := x.desk.Losers(n.Manifest.Cluster().Everyone()); ofKeys.Len() != 3 {
+			t.Errorf("only %v are said to have lost keys", ofKeys)
+		}
+	}
+	if n.create("old")[0] != old {
+		t.Error("an older label has another key")
+	}
+	n.giveUpLost()
 	n.beat()
 	n.kill(n.party(3))
 	if denials := n.denials(n.coordinator(1), late); denials != 5 {
-		t.Errorf("only %d of its answers are final", denials)
+		t.Errorf("once the key is given up, only %d answers are final", denials)
+	}
+}
+
+func TestAnOldBackupInAnotherCellDoesNotPassForTheLatest(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	n.create("old")
+	n.pass(time.Second)
+	older := n.export(n.party(1), false)
+	late := n.create("late")
+	n.pass(time.Second)
+	latest := n.export(n.party(1), false)
+	n.killAll(n.parties())
+	n.addCell(1)
+	if err := n.SetCells(n.Manifest.Cells[1]); err != nil {
+		t.Fatal(err)
+	}
+	n.loseAll(older, n.cell(1)[0].peer)
+	x := n.startDesk(1, 1)
+	if o := call(n, x.create, wanting("late")); o.code() != service.Retry || n.denials(x, late[0]) > 0 {
+		t.Fatalf("the key is hidden, or its label gets %v, %v", o.value, o.refusal)
+	}
+	for _, p := range n.cell(1) {
+		n.restoreOn(p, latest, p.disk)
+	}
+	n.pass(catchup.RemindEvery)
+	if o := call(n, x.create, wanting("late", "new")); o.refusal != nil || o.value[0] != late[0] {
+		t.Errorf("after the latest backup, the label gets %v, %v", o.value, o.refusal)
 	}
 }
 
 func TestACoordinatorThatStartsAfterARollbackHidesNoKey(t *testing.T) {
 	t.Parallel()
 	n, _, late, _ := rollBackTwo(t)
-	x := n.restart(n.coordinator(1))
+	n.giveUpLost()
+	x := n.coordinator(1)
 	if n.beat(); n.denials(x, late) > 0 {
 		t.Error("it hides a key that the absent party has")
 	}

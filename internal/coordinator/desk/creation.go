@@ -29,7 +29,7 @@ const (
 	stepBase   = time.Second
 	stepPerKey = 20 * time.Millisecond
 	backOff    = 20 * time.Millisecond
-	// aloneRetries is how often dealings are made in vain for want of another cell.
+	// aloneRetries is how often dealings are made in vain for want of another cell, or of lost keys.
 	aloneRetries = 4
 	// recallRetries is how often a run is put off before its keys are looked for instead.
 	recallRetries = 6
@@ -444,6 +444,7 @@ func (d *Desk) dealt(c *creation) {
 	}
 	ids, alone := c.replies[0].Keys, c.alone()
 	unbacked := d.cluster.Parties-len(alone) < d.cluster.Threshold
+	doubt := d.Doubt()
 	switch {
 	case !c.agreed():
 		d.retry(c, "the parties disagree on which keys exist")
@@ -453,6 +454,10 @@ func (d *Desk) dealt(c *creation) {
 		d.giveUp(c, refuse(service.Retry, "no key was made: %d parties say %q", len(alone), alone[0].Detail))
 	case unbacked:
 		d.retry(c, fmt.Sprintf("%d parties say %q", len(alone), alone[0].Detail))
+	case slices.Contains(ids, ident.Key{}) && doubt != nil && c.retries >= aloneRetries:
+		d.giveUp(c, refuse(service.Retry, "no key was made: %s", doubt.Message))
+	case slices.Contains(ids, ident.Key{}) && doubt != nil:
+		d.retry(c, doubt.Message)
 	case slices.Contains(ids, ident.Key{}):
 		d.check(c)
 	default:

@@ -10,6 +10,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -26,6 +27,8 @@ type Desk struct {
 	Alive func() ident.PartySet
 	// AskLowest, if set, passes done, in a step, whether the two lowest cells both lack a key. It must not block.
 	AskLowest func(key ident.Key, done func(absent bool))
+	// Seen is the most that the epoch's parties have had. Unless it is set, that is since the start, in this cell.
+	Seen *seen.Epoch
 
 	host     host.Host
 	manifest *manifest.Manifest // for the parties' cards, which no revision changes
@@ -48,7 +51,7 @@ type Desk struct {
 func New(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
 	d := &Desk{
 		host: h, manifest: m, cluster: m.Cluster(), cell: cell, polls: map[wire.Ticket]*poll{},
-		Clients: admit.Roll{}, ordering: admit.Pool{Size: maxQueuedLabels}, asking: admit.Pool{Size: maxPolls},
+		Clients: admit.Roll{}, Seen: new(seen.Epoch), ordering: admit.Pool{Size: maxQueuedLabels}, asking: admit.Pool{Size: maxPolls},
 	}
 	d.Alive, d.unasked = d.linked, map[ident.Key]*Search{}
 	return d
@@ -94,11 +97,11 @@ func (d *Desk) Receive(from ident.Peer, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.RunReply:
-		if d.raiseRuns(from.Party, m.KeyRuns); !d.sparesReply(from, m) {
+		if d.NoteCounts(from, m.KeyRuns, 0); !d.sparesReply(from, m) {
 			d.runReply(from, m)
 		}
 	case *wire.KeyAnswer:
-		d.raiseRuns(from.Party, m.KeyRuns)
+		d.NoteCounts(from, m.KeyRuns, 0)
 		d.answer(from.Party, m)
 	}
 }

@@ -1,82 +1,93 @@
 package desk
 
 import (
-	"slices"
-
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// holdings is how many confirmed runs each party has recorded. That falls only if it restarts on a lost or older disk.
+// holdings is what each party has now.
 type holdings struct {
-	latest, most [ident.MaxParties + 1]uint64
-	beating      [ident.MaxParties + 1]ident.Peer
+	latest    seen.Cell
+	speaking  [ident.MaxParties + 1]ident.Peer
+	owed      seen.Counts // the runs that some cell had when that incarnation was first heard
+	succeeded bool        // this process has the manifest of a successor
 }
 
-// raiseRuns takes a count that came with an answer, so that no key is shown before it is counted.
-func (d *Desk) raiseRuns(p ident.Party, runs uint64) {
-	d.latest[p], d.most[p] = max(d.latest[p], runs), max(d.most[p], runs)
+// NoteCounts takes the counts in a party's heartbeat or answer, so that no key is shown before it is counted.
+func (d *Desk) NoteCounts(from ident.Peer, runs, freezes uint64) {
+	if p := from.Party; d.speaking[p] != from {
+		d.speaking[p], d.owed[p] = from, d.Seen.Runs(d.cluster.Threshold)
+		d.latest.Runs[p], d.latest.Freezes[p] = 0, 0
+	}
+	d.latest.Raise(from.Party, runs, freezes)
+	d.Seen.Raise(from, runs, freezes)
 }
 
-// NoteRuns takes the count in a party's heartbeat.
-func (d *Desk) NoteRuns(from ident.Peer, runs uint64) {
-	if d.beating[from.Party] != from {
-		d.beating[from.Party], d.latest[from.Party] = from, 0
-	}
-	d.raiseRuns(from.Party, runs)
-	forgetful := d.forgetful()
-	if forgetful.Len() < d.cluster.Threshold || d.linked() != d.cluster.Everyone() {
-		return
-	}
-	var theirs, anyones uint64
-	for p := range d.cluster.Everyone().All() {
-		if anyones = max(anyones, d.latest[p]); forgetful.Has(p) {
-			theirs = max(theirs, d.latest[p])
-		}
-	}
-	if theirs == anyones { // nobody has more to give them, so it is no use waiting
-		d.most = d.latest
-	}
+// NoteSuccessor is for a signed successor, which this process passes on to the parties.
+func (d *Desk) NoteSuccessor() {
+	d.succeeded = true
+	d.Seen.NoteSuccessor()
 }
 
 // Runs is how many confirmed runs t of the linked parties have.
 func (d *Desk) Runs() uint64 {
-	var counts [ident.MaxParties + 1]uint64
+	var counts seen.Counts
 	for p := range d.linked().All() {
-		counts[p] = d.latest[p]
+		counts[p] = d.latest.Runs[p]
 	}
-	return d.attested(counts)
+	return counts.Attested(d.cluster.Threshold)
 }
 
-// attested is the most that t parties' counts reach.
-func (d *Desk) attested(counts [ident.MaxParties + 1]uint64) uint64 {
-	slices.Sort(counts[:])
-	return counts[len(counts)-d.cluster.Threshold]
+// Losers is those among t or more parties that have lost keys, and freezes, which t had and none of them has.
+func (d *Desk) Losers(among ident.PartySet) (ofKeys, ofFreezes ident.PartySet) {
+	if among.Len() < d.cluster.Threshold {
+		return 0, 0
+	}
+	losers := func(latest, most seen.Counts) (parties ident.PartySet) {
+		attested := most.Attested(d.cluster.Threshold)
+		for p := range among.All() {
+			if latest[p] >= attested {
+				return 0
+			}
+			if latest[p] < most[p] {
+				parties = parties.With(p)
+			}
+		}
+		return parties
+	}
+	most := d.Seen.Of(d.cell)
+	return losers(d.latest.Runs, most.Runs), losers(d.latest.Freezes, most.Freezes)
 }
 
 // forgetful is the linked parties that have fewer runs than they had, or than t parties had, for the desk may not have
 // heard each at its most. Fewer than t can merely lag behind t others.
 func (d *Desk) forgetful() (parties ident.PartySet) {
-	attested := d.attested(d.most)
+	most := d.Seen.Of(d.cell).Runs
+	attested := most.Attested(d.cluster.Threshold)
 	for p := range d.linked().All() {
-		if d.latest[p] < max(d.most[p], attested) {
+		if d.latest.Runs[p] < max(most[p], attested, d.owed[p]) {
 			parties = parties.With(p)
 		}
 	}
 	return parties
 }
 
-// Doubt is a refusal while t parties have lost keys that another may have, and otherwise nil. They cannot
-// tell that themselves, so it takes the place of their word that a key is unknown, or that a list is whole (rule 31).
+// Doubt is a refusal while t parties have lost keys, and otherwise nil. They cannot tell that themselves, so it
+// takes the place of their word that a key is unknown, that a list is whole, or that a label is free (rule 31).
 func (d *Desk) Doubt() *service.Refusal {
-	forgetful := d.forgetful()
-	if forgetful.Len() < d.cluster.Threshold {
+	switch forgetful, away := d.forgetful(), d.away(); {
+	case !d.succeeded && d.Seen.Succeeded():
+		return refuse(service.Retry, "the parties have forgotten that their epoch has a successor, which may have more keys; "+
+			"install the successor's manifest on this coordinator (docs/runbook.md#keys-lost)")
+	case forgetful.Len() < d.cluster.Threshold:
 		return nil
+	case away != 0:
+		return refuse(service.Retry, "parties %v have fewer keys than the cluster had, and %v, which may have the rest, cannot be reached; start every party", forgetful, away)
+	default:
+		return refuse(service.Retry, "parties %v have fewer keys than the cluster had; "+
+			"unless they are copying them, restore the latest backup (docs/runbook.md#keys-lost)", forgetful)
 	}
-	if away := d.away(); away != 0 {
-		return refuse(service.Retry, "parties %v have fewer keys than they had, and %v, which may have the rest, cannot be reached; start every party", forgetful, away)
-	}
-	return refuse(service.Retry, "parties %v have fewer keys than they had, and have yet to copy them from the others", forgetful)
 }
 
 // DoubtAboutID is Doubt for a call about a request ID. Parties that lack its key can neither sign it nor

@@ -116,7 +116,9 @@ func (r *Router) startCell(number ident.Cell, standby bool) *cell {
 	rand.Read(self.Incarnation[:])
 	c := &cell{Station: r.cfg.Open(self, r.manifest), number: number, standby: standby}
 	c.Step(func() {
-		c.machine = coordinator.New(c.Station, coordinator.Config{Manifest: r.manifest, Self: self, Standby: standby, AskLowest: r.askLowest(c)})
+		c.machine = coordinator.New(c.Station, coordinator.Config{
+			Manifest: r.manifest, Self: self, Standby: standby, AskLowest: r.askLowest(c), Seen: r.cfg.Note.Epoch(r.manifest.Cluster().ID),
+		})
 	})
 	c.keys = desk.NewService(c.Step, c.machine.Desk)
 	c.Start(c.machine)

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
@@ -54,6 +55,8 @@ type Config struct {
 	Log  *slog.Logger
 	// Refused counts the refusals that no cell gives.
 	Refused *service.Tally
+	// Note, if not nil, keeps what the coordinator has seen across its restarts.
+	Note *seen.Note
 }
 
 // Router implements service.Signer over all cells. It serves once it has adopted a manifest.
@@ -225,9 +228,22 @@ func (r *Router) Keys() service.Keys { return cellKeys{r} }
 
 type cellKeys struct{ *Router }
 
-// Create implements service.Keys. Only one cell makes keys, or a label could get two.
-// When it cannot, another can still tell of those that were made before.
+// Create implements service.Keys. It returns no key whose loss it could not notice after a restart.
 func (k cellKeys) Create(ctx context.Context, r service.CreateKeys, a service.Approval) (service.Created, error) {
+	made, err := k.create(ctx, r, a)
+	if err != nil {
+		return made, err
+	}
+	if err := k.cfg.Note.Sync(ctx); err != nil { // whose text is for the log, since it names files
+		return service.Created{}, &service.Refusal{Code: service.Retry, Message: "this coordinator has not been able to write its note of the keys; " +
+			"its owner must mend that disk, or set keys_note to a file that it can write"}
+	}
+	return made, nil
+}
+
+// create has only one cell make keys, or a label could get two.
+// When it cannot, another can still tell of those that were made before.
+func (k cellKeys) create(ctx context.Context, r service.CreateKeys, a service.Approval) (service.Created, error) {
 	v := k.view.Load()
 	keys, err := v.maker.keys.Create(ctx, r, a)
 	i := slices.IndexFunc(v.usual, func(c *cell) bool { return c.machine.Ready() })

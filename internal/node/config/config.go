@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -81,6 +83,8 @@ type Coordinator struct {
 	Listen  string `toml:"listen"`
 	TLSCert string `toml:"tls_cert,omitempty"`
 	TLSKey  string `toml:"tls_key,omitempty"`
+	// KeysNoteAt takes the place of the default [Coordinator.KeysNote].
+	KeysNoteAt string `toml:"keys_note,omitempty"`
 	// Client is a client's secret file. With it, the coordinator approves
 	// requests for callers that present the token in TokenFile.
 	Client    string `toml:"client,omitempty"`
@@ -90,6 +94,12 @@ type Coordinator struct {
 	// Gateways are further such clients.
 	Gateways []Gateway `toml:"gateway,omitempty"`
 	Jobs     *Jobs     `toml:"jobs,omitempty,inline"` // so that a line added to a saved file does not join this table
+}
+
+// KeysNote is the file that remembers how many keys and freezes the parties have had.
+func (c *Coordinator) KeysNote() string {
+	dir, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":") // as systemd sets it
+	return cmp.Or(c.KeysNoteAt, filepath.Join(cmp.Or(dir, filepath.Dir(c.Secret)), filepath.Base(c.Secret)+".keys-note"))
 }
 
 // Gateway is a client's secret file, and the file of the tokens that may use it.
@@ -133,7 +143,7 @@ func (p *Party) paths() []*string {
 }
 
 func (c *Coordinator) paths() []*string {
-	paths := append(c.Node.paths(), &c.TLSCert, &c.TLSKey, &c.Client, &c.TokenFile)
+	paths := append(c.Node.paths(), &c.TLSCert, &c.TLSKey, &c.KeysNoteAt, &c.Client, &c.TokenFile)
 	for i := range c.Gateways {
 		paths = append(paths, &c.Gateways[i].Client, &c.Gateways[i].TokenFile)
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 
+	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/host/console"
 	"keelway.example/oncesig/internal/host/transport"
@@ -63,13 +64,20 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 	if err != nil {
 		return err
 	}
+	note, err := seen.Load(cfg.KeysNote())
+	if err != nil {
+		return err
+	}
 	listener, err := listen(cfg.Listen)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
+	noting, stopNoting := context.WithCancel(context.Background()) // calls that are under way at the stop need it too
+	defer stopNoting()
+	go note.Keep(noting, log)
 
-	r, latency := newRouter(cfg, api.Secret.Number, credentials, log, api.Refused), metrics.NewLatency()
+	r, latency := newRouter(cfg, api.Secret.Number, credentials, log, api.Refused, note), metrics.NewLatency()
 	r.Adopt(api.Manifest)
 	defer r.Close()
 	api.Signer, api.Keys, api.Poller = timedSigner{r, latency}, r.Keys(), r
@@ -114,6 +122,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 	flushing, done := context.WithTimeout(context.Background(), flushWait)
 	defer done()
 	api.Signer.Flush(flushing)
+	_ = note.Sync(flushing) // Keep logs a failure
 	running.Wait()
 	log.Info("coordinator stopped")
 	return serveErr

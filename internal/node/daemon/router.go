@@ -5,6 +5,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/router"
+	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/node/config"
@@ -13,11 +14,11 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
-func newRouter(cfg *config.Coordinator, number uint16, credentials *transport.Credentials, log *slog.Logger, refused *service.Tally) *router.Epochs {
+func newRouter(cfg *config.Coordinator, number uint16, credentials *transport.Credentials, log *slog.Logger, refused *service.Tally, note *seen.Note) *router.Epochs {
 	open := func(self ident.Peer, m *manifest.Manifest) router.Station {
 		return cellStation{newStation(self, credentials, m, &cfg.Node, log)}
 	}
-	return router.NewEpochs(router.Config{Number: number, Home: cfg.Cell, Open: open, Log: log, Refused: refused})
+	return router.NewEpochs(router.Config{Number: number, Home: cfg.Cell, Open: open, Log: log, Refused: refused, Note: note})
 }
 
 // cellStation implements router.Station.

@@ -30,6 +30,7 @@ type Beat struct {
 	JournalStart  uint64
 	JournalLength uint64
 	KeyRuns       uint64         // the confirmed runs that it has recorded; to coordinators only
+	Freezes       uint64         // that it has had, thawed ones too; to coordinators only
 	Policy        uint64         // version of its own policy
 	GivenPolicy   uint64         // version that its host last gave it, which a peer's copy may have replaced
 	Delay         time.Duration  // its recent time from spend to receipt
@@ -70,6 +71,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.JournalStart)
 	codec.Uint(c, &m.JournalLength)
 	codec.Uint(c, &m.KeyRuns)
+	codec.Uint(c, &m.Freezes)
 	codec.Uint(c, &m.Policy)
 	codec.Uint(c, &m.GivenPolicy)
 	codec.Uint(c, &m.Delay)

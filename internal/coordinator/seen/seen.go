@@ -1,0 +1,100 @@
+// Package seen is a coordinator's note of how many keys and freezes the parties have had. Parties that
+// all go back to older disks, or to an old backup, cannot tell that they have lost any, but it can (rule 32).
+//
+// The note is a TOML file with a table for each epoch. Losing it costs nothing but that check.
+package seen
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"keelway.example/oncesig/internal/base/ident"
+)
+
+// Counts has a number for each party of a cell.
+type Counts [ident.MaxParties + 1]uint64
+
+// Attested is the most that so many parties' counts reach.
+func (c Counts) Attested(parties int) uint64 {
+	slices.Sort(c[:])
+	return c[len(c)-parties]
+}
+
+// Cell is what the parties of a cell have. A count falls only if its party restarts on a lost or older disk.
+type Cell struct {
+	Runs    Counts // of keys, confirmed
+	Freezes Counts // thawed ones too
+}
+
+// Raise takes a party's counts, where they are higher.
+func (c *Cell) Raise(p ident.Party, runs, freezes uint64) {
+	const most = math.MaxInt64 // that TOML can hold
+	c.Runs[p] = max(c.Runs[p], min(runs, most))
+	c.Freezes[p] = max(c.Freezes[p], min(freezes, most))
+}
+
+// Epoch is the most that each party of an epoch has had. It is safe for concurrent
+// use, and never waits for a disk. The zero value is kept in RAM only.
+type Epoch struct {
+	changed func() // may be nil
+
+	mu        sync.Mutex
+	cells     map[ident.Cell]Cell
+	succeeded bool
+}
+
+// Raise is [Cell.Raise].
+func (e *Epoch) Raise(p ident.Peer, runs, freezes uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	cell := e.cells[p.Cell]
+	if cell.Raise(p.Party, runs, freezes); cell == e.cells[p.Cell] {
+		return
+	}
+	if e.cells == nil {
+		e.cells = map[ident.Cell]Cell{}
+	}
+	e.cells[p.Cell] = cell
+	e.announce()
+}
+
+func (e *Epoch) announce() {
+	if e.changed != nil {
+		e.changed()
+	}
+}
+
+// Of is the most that each party of one cell has had.
+func (e *Epoch) Of(cell ident.Cell) Cell {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.cells[cell]
+}
+
+// Runs is the most runs that so many parties of any one cell have had.
+func (e *Epoch) Runs(parties int) (runs uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, cell := range e.cells {
+		runs = max(runs, cell.Runs.Attested(parties))
+	}
+	return runs
+}
+
+// NoteSuccessor notes that the epoch has a signed successor.
+func (e *Epoch) NoteSuccessor() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.succeeded {
+		e.succeeded = true
+		e.announce()
+	}
+}
+
+// Succeeded reports whether that was ever noted.
+func (e *Epoch) Succeeded() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.succeeded
+}

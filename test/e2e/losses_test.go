@@ -1,0 +1,123 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/testcluster"
+)
+
+func (c *cluster) keysNote(n *dev.Node) string {
+	var cfg config.Coordinator
+	c.Must(config.Load(n.Config, &cfg))
+	return cfg.KeysNote()
+}
+
+// giveUpLostKeys takes the runbook's steps for the coordinators.
+func (c *cluster) giveUpLostKeys() {
+	c.Stop(c.Coordinators...)
+	for _, n := range c.Coordinators {
+		c.Must(os.Remove(c.keysNote(n)))
+	}
+	c.Start(c.Coordinators...)
+}
+
+// restoreAll restarts every node, with nothing on the parties' disks but a backup.
+func (c *cluster) restoreAll(backup string) {
+	c.Stop(c.Coordinators...)
+	c.Kill(c.Parties...)
+	for _, p := range c.Parties {
+		c.Wipe(p)
+	}
+	c.does("backup", "restore", "--config", c.Party(1).Config, backup)
+	c.Start(slices.Concat(c.Parties, c.Coordinators)...)
+	c.AwaitReady(slices.Concat(c.Parties, c.Coordinators)...)
+}
+
+// hidesNoKey demands that a label gets no key, and that no listing is given.
+func (c *cluster) hidesNoKey(label, why string) {
+	c.t.Helper()
+	for _, args := range [][]string{{"keys", "create", label}, {"keys", "list"}} {
+		c.Await(func() error {
+			out, err := c.Run(append(args, "--timeout", "3s")...)
+			if err == nil {
+				c.t.Fatalf("oncesig %q printed:\n%s", args, out)
+			}
+			if strings.Contains(out, why) {
+				return nil
+			}
+			return err
+		})
+	}
+}
+
+func TestARestartedCoordinatorNoticesThatEveryPartyHasLostAKey(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	all, older, latest := slices.Concat(c.Parties, c.Coordinators), c.file("older"), c.file("latest")
+	c.backup("export", c.Party(1), older, "3 keys")
+	var disks []testcluster.Snapshot
+	for _, p := range c.Parties {
+		disks = append(disks, c.Snapshot(p))
+	}
+	late, err := c.api.CreateKeys(t.Context(), "default", []string{"late"}, nil)
+	c.Must(err)
+	c.backup("export", c.Party(1), latest, "4 keys")
+	c.Stop(c.Coordinators...)
+	c.Kill(c.Parties...)
+	for i, p := range c.Parties {
+		c.Restore(p, disks[i])
+	}
+	c.Start(all...)
+	c.AwaitReady(all...)
+	c.hidesNoKey("late", "restore the latest backup")
+	c.awaitOutput(true, "it has lost keys", 1, "status", "--json")
+	c.signs(c.Keys[0])
+
+	c.restoreAll(latest)
+	c.awaitOutput(true, late[0].ID.String(), 1, "keys", "create", "late", "new")
+
+	c.restoreAll(older)
+	c.hidesNoKey("late", "restore the latest backup")
+	c.giveUpLostKeys()
+	c.awaitOutput(true, "another", 1, "keys", "create", "another")
+}
+
+func TestARestartedCoordinatorNoticesThatEveryPartyHasLostAFreeze(t *testing.T) {
+	c := start(t, twoOfThree(1)).own()
+	older := c.file("older")
+	c.backup("export", c.Party(1), older, "3 keys")
+	c.freezeSome(c.api)
+	c.restoreAll(older)
+	c.awaitOutput(true, "it has lost freezes", 1, "status", "--json")
+}
+
+func TestAnOldEpochThatForgetsItsSuccessorMakesNoKey(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	older := c.file("older")
+	c.backup("export", c.Party(1), older, "3 keys")
+	c.handOver(c.successor(twoOfThree(1)))
+	c.restoreAll(older)
+	c.hidesNoKey("late", "install the successor's manifest")
+}
+
+func TestACoordinatorThatCannotWriteItsNoteSignsAndReturnsNoNewKey(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	dir := c.file("absent")
+	for _, n := range c.Coordinators {
+		var cfg config.Coordinator
+		c.Must(config.Load(n.Config, &cfg))
+		cfg.KeysNoteAt = filepath.Join(dir, n.Name)
+		c.Must(config.Save(n.Config, &cfg))
+	}
+	c.Restart(c.Coordinators...)
+	c.AwaitReady(c.Coordinators...)
+	c.signs(c.Keys[0])
+	c.awaitOutput(false, "set keys_note", 1, "keys", "create", "--timeout", "3s", "late")
+	c.Must(os.Mkdir(dir, 0o700))
+	c.does("keys", "create", "late")
+}
