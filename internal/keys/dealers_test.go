@@ -121,6 +121,7 @@ func TestAnyFourOldPartiesHandOverAfterAClash(t *testing.T) {
 func TestADealerFollowsNobodyToAKeyThatItHoldsAsJunior(t *testing.T) {
 	c := newClash(t, 1)
 	c.killAll(c.partiesNumbered(5, 6, 7))
+	c.ofOld.Gone = partySet(5, 6, 7)
 	c.restoreOn(c.party(1), c.latest, memdisk.New(nil))
 	next := c.succeed(c.Cluster, 2, 3, c.Manifest.Cluster().Everyone())
 	x := c.startCourier(next.Manifest)

@@ -56,8 +56,10 @@ type Config struct {
 	// Shown and TwinKnows are as in [succession.Config].
 	Shown     func(successor *manifest.Manifest)
 	TwinKnows func(ident.Cell) bool
-	// FreezesCarried is too.
+	// These are too.
 	FreezesCarried func(successor ident.Cluster) bool
+	FreezesUnheard func() ident.PartySet
+	Unstored       func() []status.Gap
 }
 
 // Holder is a party's keys, and its side of making them.
@@ -130,7 +132,7 @@ func (k *Holder) use(st *store.Store) {
 		Self: cfg.Self, Manifest: k.revision, Member: k.member, Store: k.store, Roster: NewRoster, BeforeDealing: cfg.BeforeDealing,
 		Gate: cfg.Gate, Closing: func() { k.maker.AbandonAll() },
 		Shown: cfg.Shown, TwinKnows: cfg.TwinKnows, FreezesCarried: cfg.FreezesCarried,
-		Stalled: k.stalled,
+		FreezesUnheard: cfg.FreezesUnheard, Unstored: cfg.Unstored, Stalled: k.stalled,
 	})
 	k.copier = catchup.New(h, catchup.Config{
 		Self: cfg.Self, Manifest: k.revision, Store: k.store, Edition: k.edition, Busy: k.busy, Awaiting: k.Awaiting,
@@ -293,8 +295,14 @@ func (k *Holder) Refresh(done func(inStep bool)) {
 	k.copier.Refresh(done)
 }
 
-// Unheard is the peers that may have keys which the party has never been told of. It is a step.
-func (k *Holder) Unheard() ident.PartySet { return k.copier.Unheard() }
+// Unheard is the peers that may have keys which the party has never been told of. An epoch that
+// has a successor leaves them to the handover, which knows those that are lost for good. It is a step.
+func (k *Holder) Unheard() ident.PartySet {
+	if k.Succeeded() {
+		return 0
+	}
+	return k.copier.Unheard()
+}
 
 // Transcripts is the number of certified transcripts held.
 func (k *Holder) Transcripts() int { return k.store.Total() }

@@ -57,6 +57,9 @@ type node struct {
 	stuck   []func() // the jobs that wait for it
 	unstuck []func() // the steps that would follow them
 
+	gaps           []status.Gap // in what it stores besides keys
+	freezesUnheard ident.PartySet
+
 	searched   map[ident.Key]bool
 	writesHang bool // its disk answers only reads
 }
@@ -112,7 +115,8 @@ type network struct {
 	flying  []packet
 	now     time.Duration
 	limits  store.Limits
-	relayed bool // whether parties hold each other's policies
+	ofOld   handover.Old // what couriers are told
+	relayed bool         // whether parties hold each other's policies
 	// meddle sees each packet as it is sent, may change it, and says whether it arrives.
 	meddle func(p *packet) bool
 }
@@ -212,7 +216,7 @@ func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *n
 			}
 		}
 		return gate
-	}})
+	}, Unstored: func() []status.Gap { return x.gaps }, FreezesUnheard: func() ident.PartySet { return x.freezesUnheard }})
 	x.machine = x.Holder
 	x.follow()
 	return n.join(x)
@@ -248,7 +252,7 @@ func (n *network) giveUpLost() {
 
 func (n *network) startCourier(successor *manifest.Manifest) *node {
 	x := n.newNode(ident.Peer{Cell: successor.Cells[0].Number, Coordinator: 9})
-	x.courier, x.cells = handover.New(x.Host, successor), []ident.Cell{successor.Source().Cells[0].Number, x.peer.Cell}
+	x.courier, x.cells = handover.New(x.Host, successor, n.ofOld), []ident.Cell{successor.Source().Cells[0].Number, x.peer.Cell}
 	x.machine = x.courier
 	return n.join(x)
 }

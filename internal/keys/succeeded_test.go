@@ -8,8 +8,10 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
 // The second cell is never shown the successor here, and has only its twins' word.
@@ -92,6 +94,62 @@ func TestNothingIsHandedToASuccessorThatUndoesARemoval(t *testing.T) {
 	err = next.Revise(func(c *manifest.Contents) { c.Predecessor, c.Coordinators = n.Manifest, n.Manifest.Coordinators })
 	waitsFor("install revision")
 	install(n.partiesOf(next), next.Manifest, err)
+	n.handOver(next)
+	n.checkInherited(next, keys)
+}
+
+// checkWaits demands that a handover does not end, and says why.
+func (n *network) checkWaits(next *fixture.Cluster, why string) {
+	n.t.Helper()
+	x := n.startCourier(next.Manifest)
+	n.pass(10 * time.Second)
+	if progress := x.courier.Progress(); progress.Ended || !strings.Contains(progress.Trouble, why) {
+		n.t.Fatalf("the handover comes to %+v", progress)
+	}
+	n.kill(x)
+}
+
+func TestAHandoverWaitsForThePartyThatAloneHasAKey(t *testing.T) {
+	t.Parallel()
+	for _, gone := range []bool{false, true} {
+		n, old, late, keeper := rollBackTwo(t)
+		n.informFalsely()
+		next, keys := n.succeed(n.Cluster, 2, 3, partySet(1, 2)), []service.KeyInfo{old}
+		if n.checkWaits(next, "parties {3}"); gone {
+			n.ofOld.Gone = partySet(3)
+		} else {
+			n.revive([]*node{keeper})
+			keys = append(keys, late)
+		}
+		n.handOver(next)
+		n.checkInherited(next, keys)
+	}
+}
+
+func TestAHandoverWaitsForAKeyThatEveryOldPartyHasLost(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	lost, latest := n.makeAndLose("a")
+	base := n.create("base")
+	n.ofOld.Runs = 2
+	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+	n.checkWaits(next, "restore the latest backup")
+	n.restoreOn(n.party(1), latest, n.party(1).disk)
+	n.handOver(next)
+	n.checkInherited(next, append(base, lost...))
+}
+
+func TestAHandoverWaitsForFreezesOnBothSides(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	keys := n.create("a")
+	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+	old, heir := n.party(1), n.partiesOf(next)[2]
+	old.freezesUnheard = partySet(3)
+	n.checkWaits(next, "parties {3}")
+	old.freezesUnheard, heir.gaps = 0, status.Unwritten(status.Freezes, nil)
+	n.checkWaits(next, "freezes that are not yet on its disk")
+	heir.gaps = nil
 	n.handOver(next)
 	n.checkInherited(next, keys)
 }

@@ -98,6 +98,8 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 		Alarm: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 
 		FreezesCarried: func(successor ident.Cluster) bool { return p.freezes.Carried(successor) },
+		FreezesUnheard: func() ident.PartySet { return p.freezes.Unheard() },
+		Unstored:       p.unstored,
 	})
 	p.openFreezes(d, box)
 	p.limitBacklog()

@@ -1,13 +1,17 @@
-# A rollback of all seven parties raises no alarm if the coordinators restart too
+# After a rollback of all seven parties, labels got second keys in silence
 
 **Found by** a model's review of what each check has evidence for.
 
-**How it shows.** Every disk is put back to an earlier copy while no coordinator runs. The cluster starts without an alarm, and keys made since the copy are unknown.
+**How it showed.** Every disk is put back to an earlier copy while no coordinator runs. The cluster started without an alarm, called the newer keys unknown, and gave their labels other keys. A coordinator that ran throughout raised an alarm, but it too made those keys.
 
-**Why there is no fix.** Every node then starts on exactly the bytes on which it would have started after a power cut at the time of the copy. Nothing may raise an alarm in that case, and no clock is trusted. It takes a counter that a host cannot roll back, which the stand-in for an enclave lacks. No nonce is reused. `backup verify` and `audit verify` show the loss, from what is kept off the hosts.
+**Cause.** Every party starts on the bytes that a power cut at the time of the copy would have left, so none can tell. This was taken to have no fix. But coordinators need not share the parties' hosts, and they kept what they had seen only in RAM. They also forgot it once all seven parties agreed, and never checked it before making a key.
 
-Empty disks can be told apart, and [now are](all-disks-lost-label-moves.md).
+**Fix.** A coordinator notes in a file the most confirmed runs and freezes that each party has had, and syncs that before it returns a key. While four parties have fewer runs than four had in any cell of the epoch, it makes no key, lists none and calls none unknown. It raises `rolled_back` for lost keys and freezes. A restore of the latest backup ends that, and so does deleting the note. The job store was the other place for the note, but not every coordinator has one.
 
-**Test.** `TestACoordinatorReportsARollbackOfEveryParty` in `internal/testing/sim` shows the alarm of a coordinator that ran throughout.
+**Cost.** A coordinator needs a writable disk to return new keys, and each such call waits for one small file to be synced. That was not measured. Giving keys up takes a restart of each coordinator.
 
-State: no fix
+**What is left.** The loss itself cannot be prevented. A coordinator that was rolled back too, or has never run since before the key, knows nothing. The note is a count, so other runs can make up for lost ones, such as those that this other coordinator then makes. A key whose freeze is lost signs, since four parties must be able to.
+
+**Test.** `TestARestartedCoordinatorNoticesThatEveryPartyHasLostAKey` and `TestARestartedCoordinatorNoticesThatEveryPartyHasLostAFreeze` in test/e2e, and `TestNoKeyIsMadeOverOneThatEveryPartyHasLost` in internal/keys. That replaces a test which demanded the wrong answers. Tests and scripts that need a label clash now delete the note first.
+
+State: fixed

@@ -161,6 +161,9 @@ func TestLosingEveryDiskIsNoticed(t *testing.T) {
 	c.Start(c.Parties...)
 	c.AwaitReady(c.Parties...)
 	c.awaitOutput(false, "the cluster has lost keys", 1, "backup", "verify", "--config", c.Party(2).Config, dir)
+	c.hidesNoKey(c.Keys[0].Label, "restore the latest backup")
+	c.giveUpLostKeys()
+	c.AwaitReady(c.Coordinators...)
 	var labels []string
 	for _, key := range c.Keys {
 		labels = append(labels, "not "+key.Label)

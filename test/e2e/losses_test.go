@@ -121,3 +121,39 @@ func TestACoordinatorThatCannotWriteItsNoteSignsAndReturnsNoNewKey(t *testing.T)
 	c.Must(os.Mkdir(dir, 0o700))
 	c.does("keys", "create", "late")
 }
+
+// waitsToHandOver demands that a handover does not end, and says why.
+func (c *cluster) waitsToHandOver(next *cluster, why string) {
+	c.t.Helper()
+	c.Await(func() error {
+		out, err := c.HandOver(next.Cluster, "--timeout", "3s")
+		if err == nil {
+			c.t.Fatal(out)
+		}
+		if strings.Contains(out, why) {
+			return nil
+		}
+		return err
+	})
+}
+
+func TestAHandoverGivesUpNoKeyUnasked(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	older, latest := c.file("older"), c.file("latest")
+	c.backup("export", c.Party(1), older, "3 keys")
+	_, err := c.Client(c.Coordinators[0]).CreateKeys(t.Context(), "default", []string{"late"}, nil)
+	c.Must(err)
+	c.backup("export", c.Party(1), latest, "4 keys")
+	c.restoreAll(older)
+	next := c.successor(twoOfThree(1))
+	c.waitsToHandOver(next, "restore the latest backup")
+
+	c.Kill(c.Parties...)
+	c.does("backup", "restore", "--config", c.Party(1).Config, latest)
+	c.Start(c.Parties[:2]...)
+	c.waitsToHandOver(next, "--gone")
+	out, err := c.HandOver(next.Cluster, "--timeout", "3m", "--gone", "3")
+	if c.Must(err); !strings.Contains(out, "all 4 keys") {
+		t.Error(out)
+	}
+}

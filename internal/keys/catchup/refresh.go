@@ -61,11 +61,8 @@ func (c *Copier) readRefresh(s *source, state *wire.KeyState) {
 }
 
 // Unheard is the peers that the party has not caught up with since it started. Any of them may have keys that a
-// rollback took from all the others. An epoch that has a successor waits for none, since a handover takes t parties' word.
+// rollback took from all the others.
 func (c *Copier) Unheard() ident.PartySet {
-	if c.succeeded() {
-		return 0
-	}
 	_, complete, _ := c.census()
 	return c.cluster.Everyone().Without(c.self.Party) &^ complete
 }

@@ -9,7 +9,7 @@
 //  2. Four of them deal their weighted shares, and every new party checks, stores and certifies those
 //     as it does new keys.
 //  3. The old parties check that no new policy allows what four old policies forbid, and then sign the
-//     hash of all their keys.
+//     hash of all their keys. Each must have caught up with every peer but those that are named as lost.
 //  4. Given four such signatures on the keys that they hold, the new parties certify a last
 //     transcript, with no keys. Its certificate ends the handover, and a retirement must carry it.
 //
@@ -55,6 +55,12 @@ type Progress struct {
 	Blank   bool // no new party is known to be new or whole, so the successor can sign, but list and make no key
 }
 
+// Old is what the courier's owner knows of the old epoch.
+type Old struct {
+	Gone ident.PartySet // for good
+	Runs uint64         // of keys, that t of its parties have had
+}
+
 // Courier is a host.Machine with links to the first cell of both epochs, which
 // their cell numbers tell apart.
 type Courier struct {
@@ -62,6 +68,7 @@ type Courier struct {
 	text      []byte // of the successor's manifest
 	revision  uint64 // likewise
 	old, next epoch
+	known     Old
 	progress  Progress
 	faults    [ident.MaxParties + 1]int // of each old party
 	finished  map[ident.Digest]bool     // old runs whose certificates it has put together
@@ -74,11 +81,11 @@ type epoch struct {
 }
 
 // New starts a handover to a successor.
-func New(h host.Host, successor *manifest.Manifest) *Courier {
+func New(h host.Host, successor *manifest.Manifest, known Old) *Courier {
 	old := successor.Source()
 	c := &Courier{
 		calls: calls{host: h, open: map[wire.Ticket]*call{}}, text: successor.Bytes(), revision: successor.Revision, finished: map[ident.Digest]bool{},
-		old: epoch{old.Cluster(), old.Cells[0].Number}, next: epoch{successor.Cluster(), successor.Cells[0].Number},
+		old: epoch{old.Cluster(), old.Cells[0].Number}, next: epoch{successor.Cluster(), successor.Cells[0].Number}, known: known,
 	}
 	h.After(pause, c.begin)
 	return c
@@ -149,9 +156,18 @@ func (p *pass) survey(old []ident.Peer) {
 		old[i], old[j] = old[j], old[i]
 	}
 	slices.SortStableFunc(old, func(a, b ident.Peer) int { return cmp.Compare(p.faults[a.Party], p.faults[b.Party]) })
-	will := func(t wire.Ticket, _ ident.Peer) wire.Message { return &wire.Will{Ticket: t, Successor: p.text} }
+	will := func(t wire.Ticket, _ ident.Peer) wire.Message {
+		return &wire.Will{Ticket: t, Successor: p.text, Gone: p.known.Gone}
+	}
 	x := p.ask(old, will, func(replies []*wire.HandoverReply) {
 		if p.finishRuns(old, replies) {
+			return
+		}
+		forgetful := func(r *wire.HandoverReply) bool {
+			return r != nil && r.Verdict == wire.KeyDone && r.KeyRuns < p.known.Runs
+		}
+		if count(replies, forgetful) >= p.old.Threshold {
+			p.again("the old parties have fewer keys than the cluster had; restore the latest backup (docs/runbook.md#keys-lost)")
 			return
 		}
 		if estate, found := p.agreed(replies); found {

@@ -78,7 +78,7 @@ func TestALongListIsHandedOverPartByPart(t *testing.T) {
 		t.Fatal(err)
 	}
 	h := hosttest.New(1)
-	c := New(h, next.Manifest)
+	c := New(h, next.Manifest, Old{})
 	for p := range old.Manifest.Cluster().Everyone().All() {
 		c.LinkUp(ident.Peer{Cell: c.old.cell, Party: p})
 		c.LinkUp(ident.Peer{Cell: c.next.cell, Party: p})

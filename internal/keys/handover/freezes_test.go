@@ -17,7 +17,7 @@ func TestACourierTakesBackTheSumOfANewPartyThatHasGone(t *testing.T) {
 		t.Fatal(err)
 	}
 	h := hosttest.New(1)
-	c := New(h, next.Manifest)
+	c := New(h, next.Manifest, Old{})
 	old, gone := ident.Peer{Party: 1}, ident.Peer{Cell: next.Manifest.FirstCell, Party: 2}
 	c.LinkUp(old)
 	c.LinkUp(gone)

@@ -155,15 +155,41 @@ func (p *Party) declare(m *wire.Will, reply replier) {
 			p.list(m.From, reply)
 			return
 		}
+		if unheard := p.unheard() &^ m.Gone; unheard != 0 {
+			create.Responder(refuse).Refuse(wire.KeyLater, fmt.Errorf("it has not caught up with parties %v, which may have keys or freezes that the rest have lost; "+
+				"start them, or name those that are lost for good with --gone", unheard))
+			return
+		}
+		runs := p.runsLeft()
 		p.uncertified(func(answer wire.HandoverReply) { // first, so that a run that is certified meanwhile is not missed
 			p.sumUp(successor, reply.run(), func(e dkg.Estate) {
-				if answer.Estate = e; p.upheld(successor.Cluster) {
+				if answer.Estate, answer.KeyRuns = e, runs; p.upheld(successor.Cluster) {
 					answer.Endorsement = p.Member.Endorse(dkg.Left, successor.Closing(e, answer.HeldBack...).ID)
 				}
 				reply(answer)
 			})
 		})
 	})
+}
+
+// runsLeft counts unconfirmed runs too, since a cell that is lost may have confirmed them.
+func (p *Party) runsLeft() uint64 {
+	runs := uint64(p.Store.Total())
+	for _, r := range p.Store.Unsettled() {
+		if r.Standing() == store.Void {
+			runs--
+		}
+	}
+	return runs
+}
+
+// unheard is the peers that could show this party's disk to be an old one (rule 32). What a
+// handover leaves out is destroyed, so the party takes no peer's word for having heard the others.
+func (p *Party) unheard() ident.PartySet {
+	if p.FreezesUnheard == nil {
+		return p.Copier.Unheard()
+	}
+	return p.Copier.Unheard() | p.FreezesUnheard()
 }
 
 // uncertified lists the runs that the party has stored without a certificate. A client may know their

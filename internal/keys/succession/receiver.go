@@ -13,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/create"
 	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -142,6 +143,20 @@ func (p *Party) superfluous(t *dkg.Transcript, heir func(source ident.Digest) *s
 	return slices.ContainsFunc(t.Sources, func(id ident.Digest) bool { return heir(id) != nil && !heir(id).Lost() })
 }
 
+// unstored is an error while the disk may lack any freeze or policy that the old parties rely on.
+// The keys are checked one by one, and a successor inherits nothing else.
+func (p *Party) unstored() error {
+	if p.Unstored == nil {
+		return nil
+	}
+	for _, gap := range p.Unstored() {
+		if gap.Of == status.Freezes || gap.Of == status.Policies {
+			return errors.New(gap.String())
+		}
+	}
+	return nil
+}
+
 func (p *Party) held(m *wire.HeldQuery, reply replier) {
 	answer := wire.HandoverReply{Ended: p.Lacking() == nil && p.closing.OnDisk()}
 	if err := p.Store.Err(); err != nil {
@@ -151,6 +166,10 @@ func (p *Party) held(m *wire.HeldQuery, reply replier) {
 	// It would let in a coordinator that only the courier's revision removes.
 	if m.Revision > p.Manifest.Revision {
 		reply.run().Refuse(wire.KeyLater, fmt.Errorf("it has revision %d of the successor's manifest; install revision %d there", p.Manifest.Revision, m.Revision))
+		return
+	}
+	if err := p.unstored(); err != nil {
+		reply.run().Refuse(wire.KeyLater, err)
 		return
 	}
 	if answer.Whole = p.Copier.Whole(); !answer.Whole && p.Copier.Blank() == nil {
@@ -251,6 +270,10 @@ func (p *Party) close(m *wire.Close, reply create.Responder) {
 	}
 	if p.Store.Marked(store.PassedOver) {
 		reply.Refuse(wire.KeyDenied, errPassedOver)
+		return
+	}
+	if err := p.unstored(); err != nil {
+		reply.Refuse(wire.KeyLater, err)
 		return
 	}
 	if p.hasEstate() {

@@ -18,6 +18,7 @@ import (
 	"keelway.example/oncesig/internal/keys/catchup"
 	"keelway.example/oncesig/internal/keys/create"
 	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -44,6 +45,10 @@ type Config struct {
 	TwinKnows func(ident.Cell) bool
 	// FreezesCarried, if not nil, reports whether every party of a successor has this one's freezes (rule 36).
 	FreezesCarried func(successor ident.Cluster) bool
+	// FreezesUnheard, if not nil, is the peers whose freezes the party has not had since it started.
+	FreezesUnheard func() ident.PartySet
+	// Unstored, if not nil, is all that the party's disk may lack (rule 37).
+	Unstored func() []status.Gap
 }
 
 // Party takes the steps of a handover. Its methods are steps.

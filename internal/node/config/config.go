@@ -99,6 +99,11 @@ type Coordinator struct {
 // KeysNote is the file that remembers how many keys and freezes the parties have had.
 func (c *Coordinator) KeysNote() string {
 	dir, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":") // as systemd sets it
+	return c.KeysNoteIn(dir)
+}
+
+// KeysNoteIn is KeysNote for a given state directory, which may be empty.
+func (c *Coordinator) KeysNoteIn(dir string) string {
 	return cmp.Or(c.KeysNoteAt, filepath.Join(cmp.Or(dir, filepath.Dir(c.Secret)), filepath.Base(c.Secret)+".keys-note"))
 }
 

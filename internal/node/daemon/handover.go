@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/keys/handover"
@@ -20,7 +21,7 @@ import (
 
 // HandOver carries every key to a successor, in the name of a coordinator that
 // both epochs list. It tells report how far it has come, until it or ctx ends.
-func HandOver(ctx context.Context, cfg *config.Node, successor *manifest.Manifest, report func(handover.Progress)) error {
+func HandOver(ctx context.Context, cfg *config.Coordinator, successor *manifest.Manifest, gone ident.PartySet, report func(handover.Progress)) error {
 	if successor.Predecessor == nil || successor.Retired {
 		return errors.New("the manifest is of no successor whose predecessor still runs")
 	}
@@ -46,15 +47,19 @@ func HandOver(ctx context.Context, cfg *config.Node, successor *manifest.Manifes
 	if err != nil {
 		return err
 	}
+	runs, err := runsSeen(cfg, successor.Source().Cluster())
+	if err != nil {
+		return err
+	}
 	open := func(m *manifest.Manifest) *station {
 		peer := ident.Peer{Cell: m.Cells[0].Number, Coordinator: self.Number}
 		rand.Read(peer.Incarnation[:])
-		return newStation(peer, credentials, m, cfg, slog.New(slog.DiscardHandler))
+		return newStation(peer, credentials, m, &cfg.Node, slog.New(slog.DiscardHandler))
 	}
 	b := &bridge{old: open(successor.Source()), station: open(successor)}
 	defer b.close()
 	defer b.old.close()
-	b.Step(func() { b.courier = handover.New(b, successor) })
+	b.Step(func() { b.courier = handover.New(b, successor, handover.Old{Gone: gone, Runs: runs}) })
 	b.net.Start(b, b.courier)
 	b.old.net.Start(b.old, b)
 	b.follow(successor)
@@ -70,6 +75,19 @@ func HandOver(ctx context.Context, cfg *config.Node, successor *manifest.Manifes
 			return nil
 		}
 	}
+}
+
+// unitState is the STATE_DIRECTORY of the supplied unit, which a command that is run by hand does not get.
+const unitState = "/var/lib/oncesig-coordinator"
+
+// runsSeen is the most runs of keys that the coordinator has noted for an epoch.
+func runsSeen(cfg *config.Coordinator, epoch ident.Cluster) (uint64, error) {
+	note, err := seen.Load(cfg.KeysNote())
+	if err != nil {
+		return 0, err
+	}
+	ofUnit, _ := seen.Load(cfg.KeysNoteIn(unitState)) // which may be another user's
+	return max(note.Epoch(epoch.ID).Runs(epoch.Threshold), ofUnit.Epoch(epoch.ID).Runs(epoch.Threshold)), nil
 }
 
 // bridge is the courier's host, and the old station's machine. A step of the old

@@ -38,16 +38,24 @@ func (k *Keeper) Unstored() []status.Gap {
 		return []status.Gap{{Of: status.Freezes, State: status.Lost, Cause: "it has lost freezes from " + logName + ", and no peer has given them back (docs/runbook.md#storage_damaged)"}}
 	}
 	var unheard []int
-	for p := range k.cfg.Cluster.Everyone().Without(k.cfg.Self.Party).All() {
-		if !k.level[ident.Peer{Cell: k.cfg.Self.Cell, Party: p}] {
-			unheard = append(unheard, int(p))
-		}
+	for p := range k.Unheard().All() {
+		unheard = append(unheard, int(p))
 	}
-	// An epoch with a successor may have lost parties for good, and a handover takes the word of t.
+	// An epoch with a successor leaves them to the handover, which knows those that are lost for good.
 	if k.CaughtUp() && (len(unheard) == 0 || k.cfg.Succeeded()) {
 		return nil
 	}
 	return Behind(unheard...)
+}
+
+// Unheard is the peers whose whole logs the party has not had since it started.
+func (k *Keeper) Unheard() (peers ident.PartySet) {
+	for p := range k.cfg.Cluster.Everyone().Without(k.cfg.Self.Party).All() {
+		if !k.level[ident.Peer{Cell: k.cfg.Self.Cell, Party: p}] {
+			peers = peers.With(p)
+		}
+	}
+	return peers
 }
 
 // Behind is the gap of a party that has not heard enough of its peers' freezes.

@@ -35,6 +35,7 @@ type Will struct {
 	Successor []byte // the text of a manifest
 	List      bool   // whether to send a page of the catalog
 	From      int
+	Gone      ident.PartySet // old parties that are lost for good, and need not be heard
 }
 
 // Type implements Message.
@@ -46,6 +47,7 @@ func (m *Will) Fields(c *codec.Codec) {
 	c.Bytes(&m.Successor, maxManifest)
 	c.Bool(&m.List)
 	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.Gone)
 }
 
 // Vet shows an old party the policy of one new party, which must undo no revocation.

@@ -163,22 +163,31 @@ func newSuccessionRunCmd() *cobra.Command {
 		Use:   "run --config COORDINATOR.toml --manifest SUCCESSOR",
 		Short: "Carry every key to a signed successor, while the old parties sign",
 		Long: `Carry every key to a signed successor. This ends the making of keys by the old parties,
-for good. It needs t old parties and all new ones, and waits for them. It keeps nothing
+for good. It needs t old parties and all new ones, and waits for them. It also waits for
+any old party that those have not heard since they started. It keeps nothing
 and sees no share: after any failure, run it again.`,
 	}
 	path := manifestFileFlag(cmd)
 	timeout := cmd.Flags().Duration("timeout", 0, "give up after this long (default: never)")
+	numbers := cmd.Flags().IntSlice("gone", nil, "old `parties` that are lost for good; any key or freeze that only they had is given up")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		next, err := manifest.Load(*path)
 		if err != nil {
 			return err
+		}
+		var gone ident.PartySet
+		for _, p := range *numbers {
+			if old := next.Source(); old == nil || p < 1 || p > len(old.Parties) {
+				return fmt.Errorf("--gone: there is no old party %d", p)
+			}
+			gone = gone.With(ident.Party(p))
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), cmp.Or(*timeout, 1<<62))
 		defer cancel()
 		began := time.Now()
 		var shown, last handover.Progress
 		shownAt := began
-		err = daemon.HandOver(ctx, &cfg.Node, next, func(p handover.Progress) {
+		err = daemon.HandOver(ctx, &cfg, next, gone, func(p handover.Progress) {
 			if last = p; p != shown && time.Since(shownAt) >= time.Second {
 				shown, shownAt = p, time.Now()
 				fmt.Fprintln(cmd.ErrOrStderr(), describeProgress(p))
