@@ -640,6 +640,9 @@ components:
           description: Some keys with their labels and dealings, as `oncesig keys import` puts them together.
           format: byte
           type: string
+        other_keys:
+          description: How many keys the other lots would add. A cap on keys must have room for those too.
+          type: integer
         tags:
           description: Omit it with a bearer token.
           format: byte

@@ -57,14 +57,16 @@ func TestAWithdrawnImportHoldsUpNoAnswerWhileAPartyIsAway(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	keys := n.create("made")
 	n.failImport(n.allowed("g", "a=A"), wire.TypeCertify)
-	n.withdrawImports()
 	n.pass(create.FinishAfter)
 	n.capKeys(2)
 	n.checkDenied(wanting("b"), "unfinished imports hold 1")
+	away := n.partiesNumbered(3)
+	n.killAll(away)
+	checkAwaits(n, n.coordinator(1).desk.List, service.ListKeys{}, "{3}")
+
+	n.revive(away)
+	n.withdrawImports()
+	n.pass(create.FinishAfter)
 	n.kill(n.party(3))
 	n.checkNamed(0, keys)
-
-	n.allowed("g", "a=A")
-	n.pass(time.Second)
-	checkAwaits(n, n.coordinator(1).desk.List, service.ListKeys{}, "{3}")
 }

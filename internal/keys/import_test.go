@@ -331,8 +331,10 @@ func (n *network) failImport(r service.CreateKeys, lost wire.Type) {
 	n.pass(2 * time.Second)
 }
 
-func (n *network) withdrawImports() {
-	for p := range n.Manifest.Cluster().Everyone().All() {
+func (n *network) withdrawImports() { n.withdrawAt(n.Manifest.Cluster().Everyone()) }
+
+func (n *network) withdrawAt(operators ident.PartySet) {
+	for p := range operators.All() {
 		if err := n.Amend(p, func(rules *policy.Rules) { rules.Imports = nil }); err != nil {
 			n.t.Fatal(err)
 		}
@@ -362,7 +364,7 @@ func TestOnlyARepeatOfAFailedImportFinishesIt(t *testing.T) {
 		r.Import.DryRun = false
 		n.checkNoKeyComes()
 
-		n.withdrawImports()
+		n.withdrawAt(partySet(1, 3))
 		n.checkDenied(wanting("a"), "unfinished import")
 		n.checkDenied(n.allowed("g", "a=A"), "unfinished import")
 		n.checkNoKeyComes()

@@ -233,7 +233,7 @@ func (k *Holder) readable(gate *policy.Gate, client ident.Client, r service.GetK
 }
 
 func (k *Holder) find(gate *policy.Gate, client ident.Client, r service.FindKey, l look) wire.KeyAnswer {
-	return k.describe(gate, client, l.Named(r.Group, r.Label), l.sure && !k.succession.HeldBack(r.Group, r.Label))
+	return k.describe(gate, client, l.Holder(r.Group, r.Label), l.sure && !k.succession.HeldBack(r.Group, r.Label))
 }
 
 func (k *Holder) get(gate *policy.Gate, client ident.Client, r service.GetKey, l look) wire.KeyAnswer {

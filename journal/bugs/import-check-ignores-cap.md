@@ -1,13 +1,15 @@
-# An import that passes a cap is accepted by the dry run, and then stops halfway
+# An import that passed a cap was accepted by the dry run, and then stopped halfway
 
 **Found by** a model tester.
 
-**Steps.** Cap a client at 1,000 keys. Import 1,500, first with `--dry-run`.
+**How it showed.** With a cap of 1,000 keys, the dry run accepted 1,500. The import stored 812 for good, and ended with `denied`.
 
-**Result.** "Dry run: every party accepts these 1500 keys." The import then stores 812 of them for good, and ends with `denied`. Its advice is to run the same command again, which cannot help.
+**Cause.** An import goes in lots, and the parties judged each alone.
 
-**Cause.** An import goes in lots of a few hundred keys. `withinLimit` judges each lot alone (`internal/keys/create/limit.go`), and a dry run stores none, so each fits (`internal/ops/cli/callers/import.go`).
+**Fix.** The check of a lot says how many keys the other lots would add. If that is denied, the command lists the group, and checks again without the keys that are already in.
 
-**Test.** `import-check-ignores-cap.mjs`, for `test/open/run`.
+**Cost.** One listing, for an import that is denied or only just fits. Keys that others make between the check and the import can still use up the room.
 
-State: open
+**Test.** `TestTheCommandFinishesAFailedImportAndJudgesAllOfItAgainstACap` in test/e2e.
+
+State: fixed

@@ -8,7 +8,7 @@
 
 **Fix.** Only an import that has all of a lock's keys, under the same labels, is handed that lock. Any other call is `denied`, with the label. An import's transcript now has the start of the import's ID as its serial, so a party can ask its policy again after any restart. It does so before it signs "stored", takes a certificate from a coordinator, or offers the run to a handover. A lock from 0.6.0 has a random serial, and counts as withdrawn until its import is repeated.
 
-**Cost.** A withdrawn import's labels stay held until a succession, or until operators stop all seven parties and remove the run. Parties of 0.6.0 and later ones cannot import together. A run that has its certificate before the withdrawal is in for good.
+**Cost.** Parties of 0.6.0 and later ones cannot import together. [A later fix](withdrawn-import-keeps-its-labels.md) frees the labels, and stops a run that has its certificate.
 
 **Test.** `TestOnlyARepeatOfAFailedImportFinishesIt`, `TestNoCoordinatorCanFinishAWithdrawnImport` and `TestAHandoverFinishesAnImportUnlessItIsWithdrawn` in `internal/keys`.
 

@@ -247,6 +247,44 @@ func TestAnImportThatIsKilledUnderLoadCanBeRepeated(t *testing.T) {
 	c.signWithEach(keys)
 }
 
+func TestTheCommandFinishesAFailedImportAndJudgesAllOfItAgainstACap(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	const count = 1100 // more than one lot
+	d := splitElsewhere(t, 2, 3, count)
+	id, files := d.deal(c.Layout, "old", "1,2")
+	d.allow(c.Layout, "old", id, files)
+	limit := func(keys int) {
+		c.does("policy", "limit", "dev", "--keys", fmt.Sprint(len(c.Keys)+keys),
+			"--manifest", c.ManifestPath(), "--admin-key", c.AdminPath(2), "--policy", c.PolicyPath(2))
+	}
+	importing := append([]string{"keys", "import"}, files...)
+	dryRun := slices.Concat(importing, []string{"--dry-run"})
+	limit(count - 1)
+	c.awaitOutput(false, fmt.Sprintf("would make %d more", count), 1, dryRun...)
+	c.refuses("Nothing was imported", importing...)
+	limit(count)
+	c.awaitOutput(true, "every party accepts", 1, dryRun...)
+
+	pending := filepath.Join(c.Party(1).DataDir, "keys", "pending")
+	c.Stop(c.Party(1))
+	c.Must(os.RemoveAll(pending))
+	c.Start(c.Party(1))
+	c.AwaitReady(c.Party(1))
+	c.Must(errors.Join(os.RemoveAll(pending), os.WriteFile(pending, nil, 0o600)))
+	c.Await(func() error {
+		_, _ = c.Run(slices.Concat(importing, []string{"--timeout", "5s"})...)
+		if out, _ := c.Run(slices.Concat(dryRun, []string{"--timeout", "2s"})...); !strings.Contains(out, "cannot write") {
+			return fmt.Errorf("party 1 has not failed to store a lot: %s", out)
+		}
+		return nil
+	})
+	c.Must(os.Remove(pending))
+	c.awaitOutput(false, "is unfinished", 1, dryRun...)
+	d.bringIn(c.Layout, "old", files)
+	d.bringIn(c.Layout, "old", files) // with the cap full
+	c.awaitKeys(count + len(c.Keys))
+}
+
 func TestAnImportShowsNoKeyOrShareOnAnyLinkDiskOrLog(t *testing.T) {
 	t.Parallel()
 	d := splitElsewhere(t, 4, 7, *drillKeys/5)

@@ -1992,7 +1992,9 @@ type ImportKeysRequest struct {
 	// Have the parties check the lot, and store none of it.
 	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Omit it with a bearer token.
-	Tags          []byte `protobuf:"bytes,3,opt,name=tags,proto3" json:"tags,omitempty"`
+	Tags []byte `protobuf:"bytes,3,opt,name=tags,proto3" json:"tags,omitempty"`
+	// How many keys the other lots would add. A cap on keys must have room for those too.
+	OtherKeys     uint32 `protobuf:"varint,4,opt,name=other_keys,json=otherKeys,proto3" json:"other_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2046,6 +2048,13 @@ func (x *ImportKeysRequest) GetTags() []byte {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *ImportKeysRequest) GetOtherKeys() uint32 {
+	if x != nil {
+		return x.OtherKeys
+	}
+	return 0
 }
 
 // The lot's keys. After a dry run there may be none.
@@ -3423,11 +3432,13 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x06_group\"j\n" +
 	"\x12CreateKeysResponse\x12#\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0f.oncesig.v1.KeyR\x04keys\x12/\n" +
-	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"R\n" +
+	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"q\n" +
 	"\x11ImportKeysRequest\x12\x10\n" +
 	"\x03lot\x18\x01 \x01(\fR\x03lot\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x12\n" +
-	"\x04tags\x18\x03 \x01(\fR\x04tags\"9\n" +
+	"\x04tags\x18\x03 \x01(\fR\x04tags\x12\x1d\n" +
+	"\n" +
+	"other_keys\x18\x04 \x01(\rR\totherKeys\"9\n" +
 	"\x12ImportKeysResponse\x12#\n" +
 	"\x04keys\x18\x01 \x03(\v2\x0f.oncesig.v1.KeyR\x04keys\"\x9d\x01\n" +
 	"\x0fListKeysRequest\x12\x14\n" +

@@ -326,7 +326,7 @@ func (d *Desk) start(c *creation) {
 func (c *creation) deal(i int) *wire.Deal {
 	m := &wire.Deal{Ticket: c.ticket, Call: c.call, Client: c.orders[0].approval.Client, Request: codec.Append(nil, c.request.Fields)}
 	if c.request.Import != nil {
-		m.Import = codec.Append(nil, c.request.Import.Fields)
+		m.Import, m.Beside = codec.Append(nil, c.request.Import.Fields), c.request.Import.Beside
 	}
 	for _, o := range c.orders {
 		m.Parts = append(m.Parts, wire.DealPart{Labels: len(o.request.Labels), Tag: o.approval.Tags[i]})
@@ -435,7 +435,7 @@ func (d *Desk) dealt(c *creation) {
 		switch {
 		case len(m.Unfinished.Transcript) == 0:
 		case c.dryRun():
-			d.finish(c, refuse(service.Denied, "an earlier call for one of these labels or keys is unfinished, and a dry run leaves it so; repeat that call to finish it"))
+			d.finish(c, refuse(service.Denied, "%s; repeat that call to finish it", service.UnfinishedLot))
 			return
 		default:
 			d.broadcast(c, &wire.Store{Ticket: c.ticket, Checked: m.Unfinished, Witness: ident.Party(i + 1), Stored: m.Endorsement})

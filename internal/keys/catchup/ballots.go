@@ -94,6 +94,9 @@ func (c *Copier) mayVote(r *store.Run, b wire.Ballot) bool {
 	if r.Standing() != store.Unconfirmed || b != r.Ballot.Next(b.Revision) || c.late(r) {
 		return false
 	}
+	if !c.admissible(r) {
+		return false
+	}
 	// Neither a restart nor a failover may make this operator forget that it could have signed.
 	remembered := r.OnDisk() && c.backed(r, wire.Ballot{})
 	if !remembered || !c.ready() || c.store.Rebuilding() {

@@ -26,10 +26,12 @@ import (
 
 	"keelway.example/oncesig/internal/base/backoff"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 const (
@@ -48,10 +50,12 @@ type Config struct {
 	Self     ident.Peer
 	Manifest *manifest.Manifest
 	Store    *store.Store
-	Edition  int         // how often this incarnation has loaded its keys before
-	Busy     func() bool // whether runs are under way in this cell
-	Full     func() bool // whether the keys have used up their memory
-	Awaiting func() bool // whether the epoch still waits for its predecessor's keys
+	Member   *dkg.Member
+	Gate     func() *policy.Gate // the current policy, or nil while it may be an old one
+	Edition  int                 // how often this incarnation has loaded its keys before
+	Busy     func() bool         // whether runs are under way in this cell
+	Full     func() bool         // whether the keys have used up their memory
+	Awaiting func() bool         // whether the epoch still waits for its predecessor's keys
 	// Lacking is an error while that predecessor may have a key that the party lacks.
 	Lacking func() error
 	// Succeeded reports whether the epoch has a successor, which may have keys that this one lacks.
@@ -66,6 +70,8 @@ type Copier struct {
 	cluster  ident.Cluster
 	manifest *manifest.Manifest
 	store    *store.Store
+	member   *dkg.Member
+	gate     func() *policy.Gate
 	edition  int
 	busy     func() bool
 	full     func() bool
@@ -97,6 +103,7 @@ type Copier struct {
 	newcomer  bool // it started with no keys, and has not been usable since
 	rebuilt   bool // it began without every key, and has not yet been whole with every run settled
 	noting    bool // the mark that says so is being written
+	examining bool // it is reading transcripts, to see which are imports
 	advancing bool // soon
 	fetched   bool
 	assurance wire.Assurance
@@ -151,7 +158,7 @@ type acquaintance struct {
 func New(h host.Host, cfg Config) *Copier {
 	c := &Copier{
 		host: h, self: cfg.Self, cluster: cfg.Manifest.Cluster(), manifest: cfg.Manifest, store: cfg.Store, busy: cfg.Busy, full: cfg.Full, awaiting: cfg.Awaiting,
-		lacking: cfg.Lacking, succeeded: cfg.Succeeded, late: cfg.Late,
+		lacking: cfg.Lacking, succeeded: cfg.Succeeded, late: cfg.Late, member: cfg.Member, gate: cfg.Gate,
 		met: map[ident.Peer]acquaintance{}, coming: map[ident.Digest]bool{}, serving: map[ident.Peer]int{}, lastWhole: map[ident.Cell]uint64{},
 		newcomer: cfg.Store.Count() == 0, filled: cfg.Store.Count() > 0 || cfg.Store.Rebuilding() || cfg.Manifest.Predecessor != nil,
 		founder: cfg.Store.Marked(store.FirstStart),
@@ -379,6 +386,7 @@ func (c *Copier) Advance() {
 	c.followClaims()
 	c.reviewWhole()
 	c.assess()
+	c.reviewImports()
 	c.confirm()
 	c.askBallots(now)
 	for _, s := range c.sources {

@@ -33,6 +33,9 @@ func (c *Copier) mayConfirm(r *store.Run) bool {
 	if r.Standing() == store.Void {
 		return c.revivable(r)
 	}
+	if !c.admissible(r) {
+		return false
+	}
 	if !c.backed(r, r.Ballot) {
 		return false
 	}
@@ -48,9 +51,9 @@ func (c *Copier) decided(r *store.Run) bool {
 }
 
 // blocked reports whether the party has stored a rival of a run, which others may have certified.
-// Such a lock gives way once the run has a ballot of this revision.
+// Such a lock gives way once the run has had a vote under this revision.
 func (c *Copier) blocked(r *store.Run) bool {
-	mayBe := r.Ballot.Revision < c.manifest.Revision || r.Standing() == store.Void
+	mayBe := r.Ballot.Revision < c.manifest.Revision || r.Ballot.Round == 0 || r.Standing() == store.Void
 	return mayBe && len(c.store.Blockers(r)) > 0
 }
 

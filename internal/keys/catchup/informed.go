@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/keys/store"
 )
 
 // Nothing on a disk shows that it is the latest, so t parties that have just started may all lack a key. This file
@@ -68,6 +69,8 @@ func (c *Copier) Doubt(q Question) (why string, unheard ident.PartySet) {
 		why = fmt.Sprintf("it has not caught up with parties %v, which may have keys that it lacks%s", unheard, cure)
 	case !c.Whole():
 		why = c.Unfilled().Error()
+	case c.anyUnconfirmed(func(r *store.Run) bool { return c.withheld(r) && c.mayBeKnown(r) }):
+		why = errWithheld.Error()
 	case !both && !c.unchallenged():
 		why = fmt.Sprintf("cell %d may have taken over the making of keys, and is down or on another revision of the manifest; mend that, or remove the cell",
 			c.manifest.Cells[1].Number)

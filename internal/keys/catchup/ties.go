@@ -30,6 +30,9 @@ func (c *Copier) winsTie(r, rival *store.Run) bool {
 	if r.Claimed() != rival.Claimed() { // a peer that has confirmed one never votes for the other
 		return r.Claimed()
 	}
+	if c.withheld(rival) { // which may be why r was made
+		return true
+	}
 	own, ownKnown := c.firstWith(r)
 	other, otherKnown := c.firstWith(rival)
 	return ownKnown && otherKnown && (own > other || own == other && lowerID)

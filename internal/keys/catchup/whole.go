@@ -170,6 +170,11 @@ func (c *Copier) AllLinked() bool {
 	return linked == c.peers()
 }
 
+// AllWhole reports whether every peer is whole, and so waits for no lock.
+func (c *Copier) AllWhole() bool {
+	return c.peersThat(func(s *source) bool { return s.state.Whole }) == c.peers()
+}
+
 // twinRemembers reports whether the party has a whole twin in the second cell, where another cell has made keys.
 // Its operator has then lost nothing, and a peer's restore must not settle a stranded run in place of a ballot.
 func (c *Copier) twinRemembers() bool {

@@ -100,7 +100,7 @@ func (k *Maker) lock(v *store.View, l *store.Lock, reply Responder) {
 		reply.Refuse(wire.KeyFailed, errors.New("it has committed one of the keys to another transcript"))
 		return
 	default:
-		k.store.AddLock(l)
+		v.AddLock(l)
 		rivals := k.rivals(&t.Run)
 		k.endSessions(func(s *session) bool { return s.transcript != t && slices.Contains(rivals, s) })
 	}

@@ -107,6 +107,9 @@ func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Dea
 		k.handBack(l, &request, reply)
 		return
 	}
+	if request.Import != nil && !request.Import.DryRun {
+		k.resume(v, &request)
+	}
 	answer, free, verdict, err := k.survey(v, &request)
 	if err != nil {
 		reply.Refuse(verdict, err)
@@ -129,7 +132,7 @@ func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Dea
 		return
 	}
 	run := dkg.Run{Serial: uint64(m.Ticket), Client: m.Client, Group: request.Group, Labels: free, Revision: answer.Revision, Imported: imported}
-	if verdict, err := k.withinLimit(v, count, &run); err != nil {
+	if verdict, err := k.withinLimit(v, count, &run, int(m.Beside)); err != nil {
 		reply.Refuse(verdict, err)
 		return
 	}
@@ -197,7 +200,7 @@ func (k *Maker) survey(v *store.View, request *service.CreateKeys) (answer wire.
 	answer = wire.RunReply{Keys: make([]ident.Key, len(request.Labels)), Revision: k.Copier.Revision()}
 	var obstacle error
 	for i, label := range request.Labels {
-		share := v.Named(request.Group, label)
+		share := v.Holder(request.Group, label)
 		if share == nil {
 			free = append(free, label)
 			continue
@@ -205,6 +208,8 @@ func (k *Maker) survey(v *store.View, request *service.CreateKeys) (answer wire.
 		switch r := k.store.RunOf(share); {
 		case k.Gate().Stopped(share.Key()):
 			return answer, nil, wire.KeyDenied, service.DisabledLabel(label)
+		case k.Copier.Withheld(r) != nil:
+			return answer, nil, wire.KeyDenied, k.Copier.Withheld(r)
 		case !r.OnDisk() && k.store.Err() != nil:
 			return answer, nil, wire.KeyFailed, k.store.Err()
 		case !r.OnDisk():

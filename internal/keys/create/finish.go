@@ -71,29 +71,22 @@ func (k *Maker) finishLocks() {
 	})
 }
 
-// reviewImports lays to rest the locks of imports that are withdrawn, so that they hold up no answer while a party is away.
+// reviewImports gives up the locks of imports that are withdrawn, once every peer has been asked for their certificates.
+// One that turns up after all is a rival of whatever has taken its labels, and needs every party's vote to pass that.
 func (k *Maker) reviewImports() {
-	gate := k.Gate()
-	if gate == nil || k.store.Unfinished() == 0 {
+	now := k.host.Now()
+	withdrawn := func(l *store.Lock) bool { return k.Gate() != nil && Withdrawn(k.Gate(), l) }
+	if now < k.reviewAfter || !slices.ContainsFunc(k.store.MakingLocks(), withdrawn) || !k.Copier.AllWhole() {
 		return
 	}
-	var withdrawn []*store.Lock
-	for _, l := range k.store.MakingLocks() {
-		switch {
-		case !Withdrawn(gate, l):
-			l.Dormant = false
-		case !l.Dormant:
-			withdrawn = append(withdrawn, l)
-		}
-	}
-	if now := k.host.Now(); len(withdrawn) > 0 && now >= k.reviewAfter && k.Copier.AllLinked() {
-		k.reviewAfter = now + finishAgain
-		k.Copier.Assure(func(a wire.Assurance) {
-			for _, l := range withdrawn {
-				l.Dormant = a == wire.Certain && !k.store.Expects(l.Transcript.ID)
+	k.reviewAfter = now + finishAgain
+	k.Copier.Assure(func(a wire.Assurance) {
+		for _, l := range k.store.MakingLocks() {
+			if a == wire.Certain && withdrawn(l) && k.Copier.AllWhole() {
+				k.store.GiveUp(l)
 			}
-		})
-	}
+		}
+	})
 }
 
 // Stored takes a peer's answer to a Store that this party sent. A false one spoils only that try.

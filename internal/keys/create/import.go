@@ -57,7 +57,7 @@ func heldByImport(t *dkg.Transcript, request *service.CreateKeys) error {
 			break
 		}
 	}
-	return fmt.Errorf("%s is already held by an unfinished import, which only a repeat of that import finishes (docs/moving-keys.md#if-it-fails-half-way)", what)
+	return fmt.Errorf("%s is already held by an unfinished import, which only a repeat of that import finishes, and which ends once every operator has withdrawn it (docs/moving-keys.md#if-it-fails-half-way)", what)
 }
 
 func (k *Maker) serialOf(x *service.Import) uint64 {
@@ -81,6 +81,21 @@ var errWithdrawn = errors.New("its policy does not allow that import now")
 func Withdrawn(gate *policy.Gate, l *store.Lock) bool {
 	t := l.Transcript
 	return t.Imports() && (gate == nil || !gate.StillAllows(t.Group, cmp.Or(l.Import, t.Serial)))
+}
+
+// resume makes an import the one that each unconfirmed run belongs to, if it has all of that run's keys under the same names.
+func (k *Maker) resume(v *store.View, request *service.CreateKeys) {
+	covered := map[*store.Run]int{}
+	for i, label := range request.Labels {
+		s := v.Named(request.Group, label)
+		if s == nil || s.Key() != request.Import.Keys[i] || k.store.RunOf(s).Standing() != store.Unconfirmed {
+			continue
+		}
+		r := k.store.RunOf(s)
+		if covered[r]++; covered[r] == r.Keys {
+			r.Origin, r.Import = min(r.Origin, store.Imported), k.serialOf(request.Import)
+		}
+	}
 }
 
 // lacking returns the keys of an import that the party does not hold, given the key that each label has.

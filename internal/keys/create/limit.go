@@ -41,9 +41,9 @@ func (c keyCount) held(v *store.View) (held int) {
 	return held
 }
 
-// withinLimit is an error if a run would pass the cap in the party's own policy.
+// withinLimit is an error if a run, with the keys that are to come beside it, would pass the cap in the party's own policy.
 // Every party must deal, so the lowest cap holds.
-func (k *Maker) withinLimit(v *store.View, count keyCount, run *dkg.Run) (wire.KeyVerdict, error) {
+func (k *Maker) withinLimit(v *store.View, count keyCount, run *dkg.Run, beside int) (wire.KeyVerdict, error) {
 	client := k.Gate().Own().Client(run.Client)
 	if client.MaxKeys == 0 {
 		return wire.KeyDone, nil
@@ -51,10 +51,10 @@ func (k *Maker) withinLimit(v *store.View, count keyCount, run *dkg.Run) (wire.K
 	if client != count.client {
 		return wire.KeyLater, errors.New("its policy has just changed")
 	}
-	held := count.held(v)
-	if held+len(run.Labels) > client.MaxKeys {
+	held := count.held(v) - k.unlabelledFor(client)
+	if held+len(run.Labels)+beside > client.MaxKeys {
 		return wire.KeyDenied, fmt.Errorf("its policy lets this client's groups have %d keys; they have %d, and this would make %d more",
-			client.MaxKeys, held, len(run.Labels))
+			client.MaxKeys, held, len(run.Labels)+beside)
 	}
 	if stuck := k.importsLeftFor(client); held+stuck+len(run.Labels) > client.MaxKeys {
 		return wire.KeyDenied, fmt.Errorf("its policy lets this client's groups have %d keys; they have %d, unfinished imports hold %d, and this would make %d more "+
@@ -65,6 +65,16 @@ func (k *Maker) withinLimit(v *store.View, count keyCount, run *dkg.Run) (wire.K
 		return wire.KeyLater, errors.New("other calls are making the last keys that this client's groups may have")
 	}
 	return wire.KeyDone, nil
+}
+
+// unlabelledFor counts the keys in a client's groups whose runs have ended without giving them labels (rule 38).
+func (k *Maker) unlabelledFor(client *policy.Client) (count int) {
+	for _, r := range k.store.Unsettled() {
+		if client.Creates(r.Group) && (r.Dormant() || r.Standing() == store.Void) {
+			count += r.Keys
+		}
+	}
+	return count
 }
 
 // importsLeftFor counts the keys of failed imports into a client's groups, which no waiting ends.

@@ -50,27 +50,56 @@ type Run struct {
 	Presumed  bool           // it came from a backup that does not say whether it was
 	Forgotten bool           // the party may have confirmed it, in a record that is lost
 
+	// While it is unconfirmed.
+	Origin Origin
+	Import uint64 // the serial of the last import that has asked for all its keys
+
 	// In a handover.
 	Sources  []ident.Digest
 	Estate   int // keys, by a closing
 	HeldBack []dkg.LabelHash
 
-	standing   atomic.Uint32
-	rank       atomic.Uint32
-	due        Rank                       // the least that would put it behind each confirmed rival
-	claimed    [ident.MaxParties + 1]Rank // by each claimant
-	unrecorded bool                       // it is confirmed, and the log does not say so yet
-	logged     bool                       // the log confirms it, with any rank
-	raising    bool                       // a higher ballot is being written
-	contests   []*contest
-	blocked    bool              // at the last checkpoint, a lock had one of its labels
-	shares     []Share           // nil unless they are in the table
-	filed      transcripts.Place // where the index says that its transcript lies
-	fresh      int               // keys that no earlier run has, if it is recent
-	weight     int64             // toward a checkpoint, likewise
-	lost       bool              // its file is missing or damaged
-	unsaved    *writes           // kept in RAM until the disk takes it
-	waiters    []func(error)     // for the next attempt to save it
+	standing    atomic.Uint32
+	rank        atomic.Uint32
+	due         Rank                       // the least that would put it behind each confirmed rival
+	claimed     [ident.MaxParties + 1]Rank // by each claimant
+	unrecorded  bool                       // it is confirmed, and the log does not say so yet
+	logged      bool                       // the log confirms it, with any rank
+	raising     bool                       // a higher ballot is being written
+	contests    []*contest
+	supplanters []*Lock           // that have taken its labels while it was dormant, whether or not its shares are in the table
+	blocked     bool              // at the last checkpoint, a lock had one of its labels
+	shares      []Share           // nil unless they are in the table
+	filed       transcripts.Place // where the index says that its transcript lies
+	fresh       int               // keys that no earlier run has, if it is recent
+	weight      int64             // toward a checkpoint, likewise
+	lost        bool              // its file is missing or damaged
+	unsaved     *writes           // kept in RAM until the disk takes it
+	waiters     []func(error)     // for the next attempt to save it
+}
+
+// Origin is what the party knows of where a run's keys came from.
+type Origin uint8
+
+// The origins.
+const (
+	Unexamined Origin = iota
+	Dealt             // by the parties, of this epoch or the last
+	Imported
+	// CalledOff is an import that is withdrawn, and that no client can have been told of.
+	CalledOff
+)
+
+// Examine notes a run's origin, and the serial of a later import that has asked for it, if any has.
+func (r *Run) Examine(t *dkg.Transcript, serial uint64) {
+	if r.Origin, r.Import = Dealt, cmp.Or(serial, r.Import, t.Serial); t.Imports() {
+		r.Origin = Imported
+	}
+}
+
+// Dormant reports whether another run may be made for its labels.
+func (r *Run) Dormant() bool {
+	return r.Origin == CalledOff && r.Standing() == Unconfirmed && !r.Claimed()
 }
 
 // Standing is safe in jobs.

@@ -13,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/transcripts"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 const (
@@ -34,16 +35,13 @@ func ClassOf(run *dkg.Run) host.Class {
 }
 
 // Lock is a transcript that the party has stored, and that awaits its certificate. One that
-// makes keys holds their labels, and is never given up except for a certified one.
+// makes keys holds their labels, and is given up only for a certified one, or because its import is withdrawn.
 type Lock struct {
 	Transcript *dkg.Transcript
 	Checked    []dkg.Endorsement
 	Keys       []dkg.Key // nil if they must be decrypted again
 	Audited    bool      // this process has put it on the audit record
-	// Dormant says that its import is withdrawn, and that every peer has since shown that it has no certificate.
-	// It still holds its labels, but stands for no key that a client could know.
-	Dormant bool
-	Import  uint64 // if not zero, the serial of the last import that has asked for all its keys
+	Import     uint64    // if not zero, the serial of the last import that has asked for all its keys
 
 	ids        []ident.Key   // of its keys, in order, once they have been needed
 	onDisk     bool          // this process has synced it
@@ -134,16 +132,14 @@ func (st *Store) Locked() bool { return st.anyLive(func(*Lock) bool { return tru
 // LocksDigest is a hash of those locks' IDs, or zero if there are none.
 func (st *Store) LocksDigest() (digest ident.Digest) {
 	for _, l := range st.MakingLocks() {
-		if !l.Dormant {
-			digest = sha256.Sum256(slices.Concat(digest[:], l.Transcript.ID[:]))
-		}
+		digest = sha256.Sum256(slices.Concat(digest[:], l.Transcript.ID[:]))
 	}
 	return digest
 }
 
 func (st *Store) anyLive(test func(*Lock) bool) bool {
 	for _, l := range st.locks {
-		if l.Transcript.Makes() && !l.Dormant && test(l) {
+		if l.Transcript.Makes() && test(l) {
 			return true
 		}
 	}
@@ -166,7 +162,7 @@ func (st *Store) Unwritten() *Lock {
 // UnfinishedIn reports whether a lock or an unconfirmed run has labels in a group that passes a test.
 func (st *Store) UnfinishedIn(group func(string) bool) bool {
 	return st.anyLive(func(l *Lock) bool { return group(l.Transcript.Group) }) ||
-		slices.ContainsFunc(st.Unsettled(), func(r *Run) bool { return r.Standing() == Unconfirmed && group(r.Group) })
+		slices.ContainsFunc(st.Unsettled(), func(r *Run) bool { return r.Standing() == Unconfirmed && !r.Dormant() && group(r.Group) })
 }
 
 // LocksAny reports whether a lock has one of a query's labels or keys.
@@ -205,9 +201,9 @@ func (st *Store) Expects(id ident.Digest) bool {
 }
 
 // yields reports whether a transcript that awaits its certificate must give way to a run that has one of its labels.
-// It need not for one with a lower ballot, since it may be confirmed elsewhere itself, nor for one that is void.
+// It need not for one whose ballot is no higher, since it may be confirmed elsewhere itself, nor for one that is void.
 func yields(t *dkg.Transcript, to *Run) bool {
-	return to.Standing() == Confirmed || to.Standing() == Unconfirmed && to.Ballot.Revision >= t.Revision
+	return to.Standing() == Confirmed || to.Standing() == Unconfirmed && to.Ballot.Compare(wire.Ballot{Revision: t.Revision}) > 0
 }
 
 // anyHolder reports whether any label of t has a lock, or a key whose run passes a test.
@@ -242,6 +238,14 @@ func (st *Store) AddLock(l *Lock) {
 	}
 }
 
+// GiveUp ends the lock of an import that is withdrawn, unless it is being written or certified.
+func (st *Store) GiveUp(l *Lock) {
+	if id := l.Transcript.ID; st.locks[id] == l && len(l.waiters) == 0 && !st.Expects(id) {
+		st.dropLock(l)
+		st.version++
+	}
+}
+
 func (st *Store) dropLock(l *Lock) {
 	clear(l.Keys)
 	delete(st.locks, l.Transcript.ID)
@@ -250,7 +254,9 @@ func (st *Store) dropLock(l *Lock) {
 		return
 	}
 	for name := range Claims(&l.Transcript.Run) {
-		delete(st.locked, name)
+		if st.locked[name] == l {
+			delete(st.locked, name)
+		}
 	}
 }
 
@@ -266,6 +272,8 @@ func (st *Store) PruneOffers(keep int, superfluous func(*dkg.Transcript) bool) {
 
 // Blockers returns the locks on a run's labels and keys. Each must be finished before the run is confirmed.
 func (st *Store) Blockers(r *Run) (found []*Lock) {
+	r.supplanters = slices.DeleteFunc(r.supplanters, func(l *Lock) bool { return st.locks[l.Transcript.ID] != l })
+	found = slices.Clone(r.supplanters)
 	for i := 0; i < len(r.shares) && len(st.locked) > 0; i++ {
 		for _, name := range [...]Name{r.shares[i].Name(), keyName(r.shares[i].id)} {
 			if l := st.locked[name]; l != nil && !slices.Contains(found, l) {
@@ -290,7 +298,6 @@ func (st *Store) release(r *Run) {
 
 // Sync calls done once a lock is on disk, or has failed to get there.
 func (st *Store) Sync(l *Lock, done func(error)) {
-	l.Dormant = false
 	if l.fetchAfter = st.host.Now() + certifyWait; l.onDisk {
 		done(nil)
 		return
@@ -401,6 +408,7 @@ func (st *Store) certify(l *Lock, stored []dkg.Endorsement, done func(error)) {
 				return
 			}
 			runs[0].Own = runs[0].Own || keys != nil
+			runs[0].Examine(l.Transcript, l.Import)
 			st.WhenSaved(runs[0], done)
 		})
 	})

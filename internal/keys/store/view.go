@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
@@ -183,5 +184,24 @@ func countByGroup(runs []*Run) map[string]int {
 
 // Taken reports whether any label of t has a lock or a key, so that the party must not begin to store it.
 func (v *View) Taken(t *dkg.Transcript) bool {
-	return v.anyHolder(t, func(*Run) bool { return true })
+	return v.anyHolder(t, func(r *Run) bool { return !r.Dormant() })
+}
+
+// AddLock is [Store.AddLock] for labels that dormant runs may have.
+func (v *View) AddLock(l *Lock) {
+	v.st.AddLock(l)
+	for _, label := range l.Transcript.Labels {
+		if s := v.Named(l.Transcript.Group, label); s != nil && !slices.Contains(v.st.RunOf(s).supplanters, l) {
+			r := v.st.RunOf(s)
+			r.supplanters = append(r.supplanters, l)
+		}
+	}
+}
+
+// Holder is Named, but passes over a dormant run.
+func (v *View) Holder(group, label string) *Share {
+	if s := v.Named(group, label); s != nil && !v.st.RunOf(s).Dormant() {
+		return s
+	}
+	return nil
 }

@@ -85,6 +85,12 @@ func (p *Party) forSuccessor(text []byte, reply create.Responder, then func(*dkg
 		p.readSuccessor(text, reply, then)
 		return
 	}
+	calledOff, unsure := p.Copier.CalledOff()
+	for _, r := range calledOff {
+		if !p.Late(r) { // it is handed over without its labels, so it must not get them here
+			p.late, p.closedOnDisk = append(p.late, r.ID), false
+		}
+	}
 	switch outdated := p.successor.Upholds(p.Manifest); {
 	case outdated != nil:
 		reply.Refuse(wire.KeyDenied, outdated)
@@ -115,6 +121,8 @@ func (p *Party) forSuccessor(text []byte, reply create.Responder, then func(*dkg
 		reply.Refuse(wire.KeyLater, fmt.Errorf("its twin in cell %d has not heard of the successor; start it, or remove that cell", p.Manifest.Cells[1].Number))
 	case p.Copier.HasAll() != nil:
 		reply.Refuse(wire.KeyLater, p.Copier.HasAll())
+	case unsure != nil:
+		reply.Refuse(wire.KeyLater, unsure)
 	default:
 		then(p.Roster(p.successor))
 	}
@@ -314,6 +322,7 @@ func (p *Party) dealTo(v *store.View, successor *dkg.Roster, m *wire.Bequeath, a
 			s := &v.Shares(r)[i]
 			key := s.Entry()
 			unlabelled := key.Label != "" && !p.Store.Labelled(s)
+			unlabelled = unlabelled || r.Dormant()
 			if m.Follow && tied[key.Label] {
 				unlabelled = slices.Contains(m.Unlabelled, len(shares))
 			}

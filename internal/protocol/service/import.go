@@ -13,6 +13,9 @@ const (
 	maxHolder = 64
 )
 
+// UnfinishedLot is in the refusal of a dry run that meets what an earlier call has left.
+const UnfinishedLot = "an earlier call for one of these labels or keys is unfinished, and a dry run leaves it so"
+
 // Import turns a [CreateKeys] into one lot of an import: its labels get keys that outsiders have dealt (rule 35).
 type Import struct {
 	Epoch   ident.ClusterID // that the dealings are for
@@ -22,7 +25,8 @@ type Import struct {
 
 	// The client's tags do not cover the rest. The holders' signatures do that for their dealings.
 	Dealings [][]byte
-	DryRun   bool // the parties check the lot, and are not asked to store it
+	DryRun   bool   // the parties check the lot, and are not asked to store it
+	Beside   uint32 // the keys that the other lots would add, for which any cap must have room too
 }
 
 // Fields codes what the client approves.

@@ -13,6 +13,7 @@ type Deal struct {
 	Client  ident.Client
 	Request []byte // service.CreateKeys, with the labels of all the parts
 	Import  []byte // the request's service.Import, if it has one
+	Beside  uint32 // as in that
 	Parts   []DealPart
 	// Ahead asks instead for a set of spares: SpareKeys keys with no labels, which a Check completes.
 	Ahead bool
@@ -43,6 +44,7 @@ func (m *Deal) Fields(c *codec.Codec) {
 	c.Fixed(m.Client[:])
 	c.Bytes(&m.Request, dkg.MaxTranscript)
 	c.Bytes(&m.Import, dkg.MaxTranscript)
+	codec.Uint(c, &m.Beside)
 	codec.List(c, &m.Parts, dkg.MaxKeys, func(p *DealPart, c *codec.Codec) {
 		codec.Uint(c, &p.Labels)
 		c.Fixed(p.Tag[:])

@@ -24,7 +24,7 @@ func (a *API) ImportKeys(ctx context.Context, r *pb.ImportKeysRequest) (*pb.Impo
 	if no := admission.PassOf(ctx).Work(len(request.Labels) * itemCost); no != nil {
 		return nil, no
 	}
-	request.Import.DryRun = r.DryRun
+	request.Import.DryRun, request.Import.Beside = r.DryRun, r.OtherKeys
 	held, err := askKeys(ctx, a, request, r.Tags, a.keys.Create)
 	return &pb.ImportKeysResponse{Keys: keysOf(held.Keys...)}, err
 }

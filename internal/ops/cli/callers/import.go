@@ -1,7 +1,9 @@
 package callers
 
 import (
+	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -152,14 +154,14 @@ or a lost reply, run the same command again.`,
 		}
 		defer c.Close()
 		keys := keysOfLots(lots)
-		if err := sendLots(cmd, c, lots, len(keys), true); err != nil {
+		if err := checkLots(cmd, c, lots, *dryRun); err != nil {
 			return fmt.Errorf("%w\nNothing was imported", err)
 		}
 		if *dryRun {
 			fmt.Fprintf(cmd.ErrOrStderr(), "Dry run: every party accepts these %d keys.\n", len(keys))
 			return nil
 		}
-		if err := sendLots(cmd, c, lots, len(keys), false); err != nil {
+		if err := sendLots(cmd, "importing keys", lots, func(ctx context.Context, turn int, lot []byte) error { return c.ImportLot(ctx, turn, lot, false) }); err != nil {
 			return fmt.Errorf("%w\nKeys imported so far are kept, and none is imported twice. Run the same command again, or if a label was taken, deal those keys anew under other labels", err)
 		}
 		return printer.print(cmd.OutOrStdout(), keys...)
@@ -188,12 +190,45 @@ func keysOfLots(lots []service.CreateKeys) (keys []client.Key) {
 	return keys
 }
 
-func sendLots(cmd *cobra.Command, c *client.Client, lots []service.CreateKeys, keys int, dryRun bool) error {
-	doing := "importing keys"
-	if dryRun {
-		doing = "checking keys"
+// checkLots lists the group only if a cap may have counted some keys twice, since the group may be large.
+func checkLots(cmd *cobra.Command, c *client.Client, lots []service.CreateKeys, dryRun bool) error {
+	lacking := map[client.KeyID]int{} // the lot of each key
+	for i := range lots {
+		for _, key := range lots[i].Import.Keys {
+			lacking[client.KeyID(key)] = i
+		}
 	}
-	progress, end := command.ShowProgress(cmd.ErrOrStderr(), doing, keys)
+	check := func() error {
+		own := make([]int, len(lots))
+		for _, i := range lacking {
+			own[i]++
+		}
+		return sendLots(cmd, "checking keys", lots, func(ctx context.Context, i int, lot []byte) error {
+			err := c.CheckLot(ctx, i, lot, uint32(len(lacking)-own[i]))
+			if !dryRun && errors.Is(err, client.ErrDenied) && strings.Contains(err.Error(), service.UnfinishedLot) {
+				return nil // only importing it gets past that
+			}
+			return err
+		})
+	}
+	err, all := check(), len(lacking)
+	if !errors.Is(err, client.ErrDenied) || len(lots) == 1 {
+		return err
+	}
+	for key, listErr := range c.AllKeys(cmd.Context(), lots[0].Group) {
+		if listErr != nil {
+			return err
+		}
+		delete(lacking, key.ID)
+	}
+	if len(lacking) == all {
+		return err
+	}
+	return check()
+}
+
+func sendLots(cmd *cobra.Command, doing string, lots []service.CreateKeys, send func(_ context.Context, turn int, lot []byte) error) error {
+	progress, end := command.ShowProgress(cmd.ErrOrStderr(), doing, len(keysOfLots(lots)))
 	defer end()
 	calls, ctx := errgroup.WithContext(cmd.Context())
 	calls.SetLimit(lotsAtOnce)
@@ -202,7 +237,7 @@ func sendLots(cmd *cobra.Command, c *client.Client, lots []service.CreateKeys, k
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			err := c.ImportLot(ctx, turn, codec.Append(nil, lot.LotFields), dryRun)
+			err := send(ctx, turn, codec.Append(nil, lot.LotFields))
 			if err == nil {
 				progress(len(lot.Labels))
 			}

@@ -83,7 +83,7 @@ mean it, put -- before it.`,
 	cmd.Flags().StringVar(&file, "labels", "", "`FILE` with one label a line, or - for standard input")
 	cmd.Flags().IntVar(&count, "count", 0, "use the labels PREFIX1 to PREFIX`N`")
 	cmd.Flags().StringVar(&prefix, "prefix", "key-", "start of the labels of --count")
-	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "make nothing; print each label's key, or 'new'")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "make nothing; print each label's key, or 'new' if it has none; no party is asked whether it would make that")
 	command.FreeText(cmd, "prefix")
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "json", "pem")
 	cmd.MarkFlagsMutuallyExclusive("labels", "count")

@@ -1,0 +1,113 @@
+package catchup
+
+import (
+	"errors"
+	"slices"
+
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// An import can have its certificate, and be withdrawn before it is confirmed (rule 38). The party then only holds back its own
+// judgement, and lets a rival be made. The two are ordered as a stranded run and its rival are, so no label can move.
+
+const examinedAtOnce = 16
+
+var errWithheld = errors.New("an import was withdrawn, and a disk or a cell that is lost may have confirmed it; " +
+	"allow it again, and disable its keys (docs/moving-keys.md#if-it-fails-half-way)")
+
+// unclaimed reports whether only the party's own judgement speaks for confirming a run.
+func unclaimed(r *store.Run) bool {
+	return r.Standing() == store.Unconfirmed && !r.Claimed() && !r.Presumed && !r.Forgotten
+}
+
+// withheld reports whether a run is an import that the party will not confirm, since its operator has withdrawn it.
+func (c *Copier) withheld(r *store.Run) bool {
+	if !unclaimed(r) || r.Origin < store.Imported {
+		return false
+	}
+	gate := c.gate()
+	return gate != nil && !gate.StillAllows(r.Group, r.Import)
+}
+
+// admissible reports whether a run's origin lets the party confirm it, or vote for it. An import
+// that it finds on its disk may have been withdrawn and replaced since, unless the disk is the latest.
+func (c *Copier) admissible(r *store.Run) bool {
+	if !unclaimed(r) || r.Origin == store.Dealt {
+		return true
+	}
+	return r.Origin != store.Unexamined && c.gate() != nil && !c.withheld(r) && (r.Own || c.Informed())
+}
+
+// Withheld is an error if a run is a withdrawn import whose labels the party cannot let go.
+func (c *Copier) Withheld(r *store.Run) error {
+	if c.withheld(r) && !c.calledOff(r) {
+		return errWithheld
+	}
+	return nil
+}
+
+// calledOff is false for a run that a new lock would yield to.
+func (c *Copier) calledOff(r *store.Run) bool {
+	return c.withheld(r) && !c.mayBeKnown(r) && r.Ballot.Compare(wire.Ballot{Revision: c.manifest.Revision}) <= 0
+}
+
+// CalledOff returns the runs whose labels are free, or an error if the party cannot tell which those are.
+func (c *Copier) CalledOff() (runs []*store.Run, _ error) {
+	c.reviewImports()
+	for _, r := range c.store.Unsettled() {
+		switch {
+		case r.Dormant():
+			runs = append(runs, r)
+		case c.withheld(r):
+			return nil, errWithheld
+		case unexamined(r):
+			return nil, errCatchingUp
+		}
+	}
+	return runs, nil
+}
+
+func unexamined(r *store.Run) bool { return unclaimed(r) && r.Origin == store.Unexamined }
+
+func (c *Copier) reviewImports() {
+	var unread []*store.Run
+	for _, r := range c.store.Unsettled() {
+		switch {
+		case c.Makes() && c.calledOff(r):
+			r.Origin = store.CalledOff
+		case r.Origin == store.CalledOff:
+			r.Origin = store.Imported
+		case c.Makes() && unexamined(r) && !r.Lost() && len(unread) < examinedAtOnce:
+			unread = append(unread, r)
+		}
+	}
+	if len(unread) > 0 && !c.examining {
+		c.examine(unread)
+	}
+}
+
+func (c *Copier) examine(runs []*store.Run) {
+	c.examining = true
+	c.store.Read(runs, func(records []*dkg.Record) {
+		parsed := make([]*dkg.Transcript, len(records))
+		c.host.Work(host.Refill, func() {
+			for i, rec := range records {
+				if rec != nil {
+					parsed[i], _ = c.member.Parse(rec.Transcript) // it stays unexamined
+				}
+			}
+		}, func() {
+			for i, t := range parsed {
+				if t != nil {
+					runs[i].Examine(t, 0)
+				}
+			}
+			if c.examining = false; !slices.Contains(parsed, nil) {
+				c.Progressed()
+			}
+		})
+	})
+}
