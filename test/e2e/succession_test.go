@@ -49,9 +49,9 @@ func (c *cluster) successor(o testcluster.Options) *cluster {
 	return &cluster{Cluster: c.Successor(o), t: c.t, api: c.api}
 }
 
-func (c *cluster) handOver(next *cluster) {
+func (c *cluster) handOver(next *cluster, flags ...string) {
 	c.t.Helper()
-	out, err := c.HandOver(next.Cluster, "--timeout", "3m")
+	out, err := c.HandOver(next.Cluster, append(flags, "--timeout", "3m")...)
 	c.Must(err)
 	c.t.Log(out[strings.LastIndex(out[:len(out)-1], "\n")+1:])
 }
@@ -259,7 +259,7 @@ func TestTheRetirementCheckNamesWhatIsMissing(t *testing.T) {
 	c.AwaitReady(c.Party(1))
 	check("1h", "the old backup", "the old party's audit", "the old party's results", "the handover", "the new backup", "it has the 3 keys", "it has the 4 keys")
 
-	c.handOver(next)
+	c.handOver(next, "--gone", "3")
 	next.AwaitReady(next.Parties...)
 	c.backup("export", c.Party(1), file("old"), "4 keys")
 	c.backup("export", next.Party(1), file("next"), "4 keys")
