@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"slices"
@@ -168,6 +169,14 @@ func TestKeysThatClashedComeBackFromFewerThanTParties(t *testing.T) {
 		all := slices.Concat(lost, n.create("a", "a2", "a3", "x"))
 		for _, x := range n.cell(0)[:3] {
 			n.restoreTied(x, latest)
+		}
+		for i := range 3 { // as the runbook says
+			higher := &all[i]
+			if bytes.Compare(higher.ID[:], all[i+4].ID[:]) < 0 {
+				higher = &all[i+4]
+			}
+			n.disableIn(n.Cluster, higher.ID)
+			higher.Disabled = true
 		}
 		var keys []service.KeyInfo
 		for _, label := range []string{"a", "a2", "a3", "b", "x"} {

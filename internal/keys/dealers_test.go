@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"os"
 	"slices"
 	"strings"
@@ -12,6 +13,8 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 // restoreTied restores a backup as release 0.5.0 did, which left its runs in one rank with their rivals on the disk.
@@ -151,4 +154,43 @@ func TestACourierCannotTakeALabelFromAKeyThatHasNoEqual(t *testing.T) {
 		return true
 	}
 	c.checkHandsOver()
+}
+
+func TestALabelWhoseKeysTieNamesNeitherUntilOneIsDisabled(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	keys, latest := n.makeAndLose("a")
+	keys = append(keys, n.create("a")...)
+	slices.SortFunc(keys, func(a, b service.KeyInfo) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	all := n.parties()
+	n.killAll(all)
+	for _, x := range all {
+		n.restoreTied(x, latest)
+	}
+	find := func() *outcome[service.KeyInfo] {
+		return call(n, n.coordinator(1).desk.Find, service.FindKey{Group: "g", Label: "a"})
+	}
+	for _, refusal := range []*service.Refusal{find().refusal, n.tryCreate("a").refusal} {
+		if refusal == nil || !strings.Contains(refusal.Message, "label_clash") {
+			t.Fatalf("a call by the label gets %v", refusal)
+		}
+	}
+	for _, key := range keys {
+		n.checkShares(key.ID)
+	}
+	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+	n.checkWaits(next, "label_clash")
+	n.disableIn(n.Cluster, keys[1].ID)
+	n.disableIn(next, keys[1].ID)
+	if o := find(); o.value != keys[0] {
+		t.Errorf("with one key disabled, the label gives %v, %v", o.value, o.refusal)
+	}
+	n.handOver(next)
+}
+
+func (n *network) disableIn(epoch *fixture.Cluster, key ident.Key) {
+	n.relayed = true
+	for p := range epoch.Manifest.Cluster().Everyone().All() {
+		must(0, epoch.Amend(p, func(rules *policy.Rules) { rules.Disabled = append(rules.Disabled, key) }))
+	}
 }

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -153,7 +154,7 @@ func (k *Holder) lookUp(q store.Query, lowest [2]ident.Cell, answer answerer, re
 func (k *Holder) doubting(q catchup.Question, answer answerer) answerer {
 	why, unheard := k.copier.Doubt(q)
 	return func(a wire.KeyAnswer) {
-		a.Doubt, a.Unheard = why, unheard
+		a.Doubt, a.Unheard = cmp.Or(a.Doubt, why), unheard
 		answer(a)
 	}
 }
@@ -185,7 +186,7 @@ func (k *Holder) makeSure(first wire.KeyAnswer, q catchup.Question, answer answe
 func (k *Holder) made(gate *policy.Gate, client ident.Client, r service.CreateKeys, l look) (a wire.KeyAnswer) {
 	for _, label := range r.Labels {
 		s := l.Named(r.Group, label)
-		if s == nil || !k.store.RunOf(s).OnDisk() {
+		if s == nil || !k.store.RunOf(s).OnDisk() || k.store.Guessed(s, gate.Stopped) {
 			return wire.KeyAnswer{Verdict: wire.KeyLater}
 		}
 		one := k.describe(gate, client, s, false)
@@ -204,7 +205,7 @@ func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindK
 		if gate.MaySee(client, name.Group) {
 			one = k.find(gate, client, name, l)
 		}
-		a.Each[i] = one.Verdict
+		a.Each[i], a.Doubt = one.Verdict, cmp.Or(a.Doubt, one.Doubt)
 		copy(a.Keys[i:], one.Keys)
 	}
 	for i, key := range r.Readable {
@@ -233,7 +234,11 @@ func (k *Holder) readable(gate *policy.Gate, client ident.Client, r service.GetK
 }
 
 func (k *Holder) find(gate *policy.Gate, client ident.Client, r service.FindKey, l look) wire.KeyAnswer {
-	return k.describe(gate, client, l.Holder(r.Group, r.Label), l.sure && !k.succession.HeldBack(r.Group, r.Label))
+	s := l.Holder(r.Group, r.Label)
+	if s != nil && k.store.Guessed(s, gate.Stopped) {
+		return wire.KeyAnswer{Verdict: wire.KeyLater, Doubt: store.ErrGuessed.Error()}
+	}
+	return k.describe(gate, client, s, l.sure && !k.succession.HeldBack(r.Group, r.Label))
 }
 
 func (k *Holder) get(gate *policy.Gate, client ident.Client, r service.GetKey, l look) wire.KeyAnswer {

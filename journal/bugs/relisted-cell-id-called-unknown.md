@@ -10,7 +10,7 @@
 
 **Cost.** A standby cell cannot be brought back while every other is out of reach, short of the runbook's steps for cells that are lost. A removed cell's IDs get `retry` while any listed cell is down.
 
-**Left.** A brand-new cell that is filled by `backup restore` waits for nobody. To make it wait would also stop a cluster that has lost every other cell.
+A brand-new cell that is filled by `backup restore` [waits too](restored-new-cell-ids-called-unknown.md).
 
 **Test.** `TestACellThatIsListedAgainWaitsForOneThatStayed` and `TestAnIDOfAnUnlistedCellIsUnknownOnlyOnEveryListedCellsWord` in `test/e2e`. The tester's script demanded that the cell sign during the cut. Its adapted copy lets it refuse, and then demands that it sign once the cut heals.
 

@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"encoding/base64"
+	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -10,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 func (c *cluster) keysNote(n *dev.Node) string {
@@ -92,7 +96,10 @@ func TestARestartedCoordinatorNoticesThatEveryPartyHasLostAFreeze(t *testing.T) 
 	older := c.file("older")
 	c.backup("export", c.Party(1), older, "3 keys")
 	c.freezeSome(c.api)
+	latest := c.file("latest")
+	c.backup("export", c.Party(1), latest, "3 keys")
 	c.restoreAll(older)
+	c.awaitOutput(false, "of the backup's freezes", 1, "backup", "verify", "--config", c.Party(1).Config, latest)
 	c.awaitOutput(true, "it has lost freezes", 1, "status", "--json")
 }
 
@@ -156,4 +163,50 @@ func TestAHandoverGivesUpNoKeyUnasked(t *testing.T) {
 	if c.Must(err); !strings.Contains(out, "all 4 keys") {
 		t.Error(out)
 	}
+}
+
+func TestTheRetirementCheckTakesAClearSecretBesideASealedOne(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next := c.successor(twoOfThree(1))
+	path := next.SecretPath(next.Party(1).Peer)
+	next.Kill(next.Parties...)
+	c.Must(os.WriteFile(path, []byte(base64.StdEncoding.EncodeToString([]byte(read(t, path)))), 0o600))
+	check := exec.CommandContext(t.Context(), testcluster.Binary(t), "succession", "check", "--config", next.Party(1).Config, "--old-config", c.Party(1).Config)
+	check.Env = append(os.Environ(), "ONCESIG_PARTY_UNSEAL=base64 -d")
+	if out, _ := check.CombinedOutput(); !strings.Contains(string(out), "ok       the successor undoes no change") {
+		t.Errorf("the check prints:\n%s", out)
+	}
+}
+
+func TestANewCellThatIsFilledByARestoreWaitsForAnOlderOne(t *testing.T) {
+	c := start(t, twoOfThree(2))
+	older, fresh, both := slices.Clone(c.Parties[:3]), slices.Clone(c.Parties[3:]), c.Cluster.Cluster.Manifest.Cells
+	backup := c.file("backup")
+	c.backup("export", c.Party(1), backup, "3 keys")
+	c.Stop(fresh...)
+	c.Must(c.RemoveCell(1))
+	c.Kill(older...)
+	c.Must(c.Cluster.Cluster.Revise(func(m *manifest.Contents) { m.Cells = both }))
+	c.Must(c.Cluster.Cluster.Manifest.Save(c.ManifestPath()))
+	c.Parties = slices.Concat(older, fresh)
+	for _, p := range fresh {
+		c.Wipe(p)
+		c.does("backup", "restore", "--config", p.Config, backup)
+	}
+	c.Start(fresh...)
+	for _, p := range fresh {
+		c.Await(func() error {
+			s := c.Status(p)
+			if s.Ready {
+				t.Fatalf("%s would sign, and the other cell would call its IDs unknown", p.Name)
+			}
+			if !strings.Contains(s.Reason, "while its cell was not listed") {
+				return errors.New(s.Reason)
+			}
+			return nil
+		})
+	}
+	c.Start(older...)
+	c.AwaitReady(c.Parties...)
+	c.tries(c.Client(c.Coordinators[1]), 1, c.Keys[0], "", false)
 }

@@ -48,12 +48,14 @@ type Operator struct {
 	// StoredFreezes, if not nil, visits the party's records of freezes. Restore needs AddFreezes if the backup has others.
 	StoredFreezes func(visit func(record []byte) error) error
 	AddFreezes    func(d host.Disk, records [][]byte) error
+	// AwaitTwin, if not nil, keeps a party that has never run from signing until another cell knows of its own.
+	AwaitTwin func(d host.Disk) error
 
 	// Progress, if not nil, is told how far each stage has come. It must be quick, and safe for concurrent use.
 	Progress func(doing string, done, total int)
 	// Checkpoint, if not empty, is a file by which an interrupted Verify resumes.
 	Checkpoint string
-	// Thorough makes Export read every file.
+	// Thorough makes Export check every signature and share again.
 	Thorough bool
 }
 
@@ -64,11 +66,16 @@ func (o Operator) progress(doing string, done, total int) {
 }
 
 // Load reads a party's manifest and secret, and checks them against each other.
-func Load(manifestPath, secretPath string, cell ident.Cell) (o Operator, err error) {
+func Load(manifestPath, secretPath string, cell ident.Cell) (Operator, error) {
+	return LoadWith(secret.LoadParty, manifestPath, secretPath, cell)
+}
+
+// LoadWith is Load with another way to read the secret.
+func LoadWith(read func(path string) (*secret.Party, error), manifestPath, secretPath string, cell ident.Cell) (o Operator, err error) {
 	if o.Manifest, err = manifest.Load(manifestPath); err != nil {
 		return o, err
 	}
-	if o.Secret, err = secret.LoadParty(secretPath); err != nil {
+	if o.Secret, err = read(secretPath); err != nil {
 		return o, err
 	}
 	o.Cell = cell
@@ -80,7 +87,6 @@ type Report struct {
 	Keys        int // in sound transcripts
 	Transcripts int // that are sound
 	Written     int // transcripts that were added or mended
-	Unread      int // of the sound transcripts: an export found them so before, and their files look unchanged
 	// InDoubt counts the labels that have several keys, of which none is known to be confirmed.
 	InDoubt int
 	// Exporter made the last export, at Exported. Both are zero without a sound index.
@@ -110,7 +116,7 @@ type Report struct {
 func (r *Report) Err() error {
 	switch {
 	case len(r.Problems) > 0:
-		return fmt.Errorf("the backup is not whole (bad or missing files: %d); `backup export --full` at a party that has every key mends it", len(r.Problems))
+		return fmt.Errorf("the backup is not whole (bad or missing files: %d); `backup export` at a party that has every key mends it", len(r.Problems))
 	case r.Unended:
 		return errors.New("the backup lacks the end of the handover to its epoch, so a party that is restored from it makes no key, and may not sign; " +
 			"export again once `oncesig succession run` has ended (docs/backup.md#a-successors-backup)")

@@ -21,8 +21,7 @@ const maxLost = 1 << 16
 
 // Export adds to the backup in dir each transcript of the party's data directory that it lacks or has
 // damaged. No transcript is ever removed, so an export from a party that has lost keys does no harm.
-// It reads back what it writes, and judges the backup as [Operator.Verify] does, but reads only some of
-// the packs that have not changed since the party's last export. One that is interrupted keeps its files.
+// It reads back what it writes, and judges the backup as [Operator.Verify] does. One that is interrupted keeps its files.
 func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.Time) (*Report, error) {
 	own, unread := o.Survey(data)
 	if own.Len() == 0 {
@@ -70,7 +69,7 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 type export struct {
 	*check
 	to directory
-	mu sync.Mutex // for files, Written and Unread
+	mu sync.Mutex // for files and Written
 }
 
 // update brings the files of transcripts up to date with a party.

@@ -26,7 +26,7 @@ type index struct {
 	successor   []byte // the manifest of a later epoch, if the party had been shown one
 	ending      []byte // the certificate of the end of the handover to this epoch, if the backup has one
 	packs       []listedPack
-	scrubbed    ident.Digest // the last pack that was read although it had not changed
+	scrubbed    ident.Digest // unused, but signed
 	inherited   int          // keys, at the last count
 	freezes     uint64       // that the backup is known to have held
 	freezeFiles []ident.Digest
@@ -114,7 +114,7 @@ func (x *index) signed(cluster ident.ClusterID) []byte {
 func (o Operator) newIndex(inv *inventory, files []*file, now time.Time) []byte {
 	x := &index{
 		version: indexVersion, party: o.Secret.Number, unix: now.Unix(),
-		successor: inv.successor, ending: inv.ending, scrubbed: inv.scrubbed, inherited: inv.inherited,
+		successor: inv.successor, ending: inv.ending, inherited: inv.inherited,
 		freezes: inv.freezes, freezeFiles: inv.freezeFiles,
 	}
 	for _, f := range files {

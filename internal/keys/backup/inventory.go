@@ -51,7 +51,6 @@ type file struct {
 	marks     []mark     // by party: how the pack looked when that party last found it sound
 
 	// Once it has been looked at.
-	size     int64
 	sound    []bool
 	ending   *ending
 	problems []error
@@ -66,7 +65,6 @@ type inventory struct {
 	files        map[fileName]*file // all that are listed, or are there
 	successor    []byte             // as the latest index that names one has it
 	ending       []byte             // likewise
-	scrubbed     ident.Digest       // likewise
 	freezeFiles  []ident.Digest     // as the latest index has them
 	freezesFound []string           // the files of freezes that are there
 	inherited    int                // the most that any index has counted
@@ -156,7 +154,6 @@ func (inv *inventory) add(x *index) {
 	if len(x.ending) > 0 {
 		inv.ending = x.ending
 	}
-	inv.scrubbed = x.scrubbed
 	inv.freezeFiles = x.freezeFiles
 	inv.inherited = max(inv.inherited, x.inherited)
 	inv.freezes = max(inv.freezes, x.freezes)

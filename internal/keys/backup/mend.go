@@ -8,11 +8,8 @@ import (
 	"slices"
 )
 
-// An export reads a pack again if its size or time has changed since the same party found it sound. Rot changes neither,
-// so it also reads some of the others, going on from where the last export stopped.
-
-// scrubBytes is how much of the others it reads. It is a variable for tests.
-var scrubBytes int64 = 64 << 20
+// An export reads every file. It checks the signatures in a pack again only if its size, time or hash
+// has changed since the same party found it sound.
 
 // look returns a mark of how a pack looks from outside. It comes before the pack is read, so that it covers no later change.
 func (e *export) look(f *file) (m mark) {
@@ -23,7 +20,6 @@ func (e *export) look(f *file) (m mark) {
 	if err != nil {
 		return m
 	}
-	f.size = info.Size()
 	outside := binary.BigEndian.AppendUint64(nil, uint64(info.Size()))
 	outside = binary.BigEndian.AppendUint64(outside, uint64(info.ModTime().UnixNano()))
 	outside = binary.BigEndian.AppendUint32(outside, uint32(info.Mode()))
@@ -49,40 +45,11 @@ func (e *export) unchanged(f *file) bool {
 	return look != mark{} && slices.Contains(f.marks, look)
 }
 
-// spare returns the packs that this export need not read, and notes where the next should go on.
-func (e *export) spare() map[*file]bool {
-	var unchanged []*file
-	for _, f := range e.files {
-		if e.unchanged(f) && !e.in.operator.Thorough {
-			unchanged = append(unchanged, f)
-		}
-	}
-	slices.SortFunc(unchanged, func(a, b *file) int { return compareIDs(a.id, b.id) })
-	next := max(0, slices.IndexFunc(unchanged, func(f *file) bool { return compareIDs(f.id, e.inv.scrubbed) > 0 }))
-	spared := map[*file]bool{}
-	left := scrubBytes
-	for _, f := range slices.Concat(unchanged[next:], unchanged[:next]) {
-		spared[f] = left <= 0
-		if left > 0 {
-			e.inv.scrubbed = f.id
-		}
-		left -= f.size
-	}
-	return spared
-}
-
 // mendAll checks the files that the backup has or lists, and writes again those that the party can.
 func (e *export) mendAll(ctx context.Context) error {
-	spared := e.spare()
 	return e.eachFile(ctx, "checking files", workers(), func(f *file) error {
 		if !f.packed {
 			return e.mendAlone(f)
-		}
-		if spared[f] && e.presumeSound(f) {
-			e.mu.Lock()
-			defer e.mu.Unlock()
-			e.Unread += len(f.sound)
-			return nil
 		}
 		if e.pristine(f) && e.presumeSound(f) {
 			return nil
@@ -93,7 +60,7 @@ func (e *export) mendAll(ctx context.Context) error {
 
 // pristine reads a pack that the party has found sound, and reports whether it has the same bytes as then.
 func (e *export) pristine(f *file) bool {
-	if !e.unchanged(f) {
+	if e.in.operator.Thorough || !e.unchanged(f) {
 		return false
 	}
 	p := e.in.operator.readPack(e.in.backup, f.fileName)

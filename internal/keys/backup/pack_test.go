@@ -185,39 +185,20 @@ func TestAnOlderIndexHidesNoMissingPack(t *testing.T) {
 	s.checkWhole(packedRuns + 2)
 }
 
-func TestExportsReadUnchangedPacksInTurn(t *testing.T) {
-	set(t, &scrubBytes, 1)
+func TestAnExportMendsEveryRottenPack(t *testing.T) {
 	s := newPackedSite(t)
 	s.export()
-	rotAll := func() {
-		for _, pack := range s.packs() {
-			s.rot(pack, 100)
-		}
+	for _, pack := range s.packs() {
+		s.rot(pack, 100)
 	}
-	rotAll()
-	for i := range leastFiles {
-		if r := s.export(); r.Written != 1 || r.Unread != packedRuns-3 {
-			t.Fatalf("export %d has mended %d packs, and says that it left %d runs unread", i, r.Written, r.Unread)
-		}
+	if r := s.export(); r.Written != leastFiles {
+		t.Errorf("it has mended %d packs", r.Written)
 	}
-	s.checkWhole(packedRuns)
-
-	rotAll()
-	for _, pack := range s.packs()[:4] {
-		s.check(os.Chtimes(filepath.Join(s.dir, pack), noon, noon))
-	}
-	if r := s.export(); r.Written != 4+1 {
-		t.Errorf("with four packs changed, an export has mended %d", r.Written)
-	}
-	thorough := s.operator(1)
-	thorough.Thorough = true
-	must(thorough.Export(t.Context(), os.DirFS(s.data), s.dir, noon))
 	s.checkWhole(packedRuns)
 }
 
 // Any operator can sign an index, so its word that a pack is sound must spare no other party a look.
 func TestAnExportChecksThePacksOfOtherParties(t *testing.T) {
-	set(t, &scrubBytes, 0)
 	s := newPackedSite(t)
 	s.export()
 	data := t.TempDir()

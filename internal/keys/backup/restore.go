@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/spill"
 	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 // Restore is Verify, and also writes to the disk of a stopped party each freeze and sound transcript that it lacks,
@@ -44,6 +45,9 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 	c.in.own = held.Read
 	report := c.Report
 	err = c.saveAll(ctx, files, copies)
+	if err == nil && o.predatesCell(c.revision) && o.AwaitTwin != nil {
+		err = o.AwaitTwin(d)
+	}
 	if err == nil && report.Succeeded() {
 		err = d.Replace(store.SuccessorFile, report.successor)
 	}
@@ -66,6 +70,15 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 		return report, err
 	}
 	return report, files.FinishRestore()
+}
+
+// predatesCell reports whether keys that were made under a revision leave it open that the older cells have never heard of the party's.
+func (o Operator) predatesCell(revision uint64) bool {
+	since, _ := o.Manifest.ListedSince(o.Cell)
+	return revision < since && slices.ContainsFunc(o.Manifest.Cells, func(other manifest.Cell) bool {
+		otherSince, _ := o.Manifest.ListedSince(other.Number)
+		return otherSince < since
+	})
 }
 
 func (c *check) restoreFreezes(d host.Disk) (err error) {
@@ -133,7 +146,7 @@ func (c *check) saveAll(ctx context.Context, files *store.Files, copies *plan) e
 		return out.add(x)
 	})
 	err = cmp.Or(err, out.flush())
-	c.Written = out.written
+	c.Written, c.revision = out.written, out.revision
 	if err != nil || c.ending == nil || slices.ContainsFunc(c.files, c.ending.isIn) {
 		return err
 	}
@@ -192,19 +205,20 @@ func (r *Report) recordStandings(ctx context.Context, files *store.Files, party 
 type saver struct {
 	files *store.Files
 
-	mu      sync.Mutex
-	group   []*store.Recovered
-	keys    int
-	written int
+	mu       sync.Mutex
+	group    []*store.Recovered
+	keys     int
+	written  int
+	revision uint64 // the latest of any transcript, lacked or not
 }
 
 // add takes a transcript if the party lacks it. It is safe for concurrent use.
 func (s *saver) add(x *run) error {
-	if x.lacked == nil {
-		return nil
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.revision = max(s.revision, x.transcript.Revision); x.lacked == nil {
+		return nil
+	}
 	s.group = append(s.group, x.lacked)
 	s.keys += x.len()
 	if s.keys < dkg.MaxKeys {

@@ -30,8 +30,9 @@ func (o Operator) Verify(ctx context.Context, backup fs.FS) (*Report, error) {
 // check is the one judgement of a backup that exporting, verifying and restoring share.
 type check struct {
 	*Report
-	inv    *inventory
-	proofs *proofs // may be nil
+	inv      *inventory
+	proofs   *proofs // may be nil
+	revision uint64  // the latest that a restore has seen in a transcript
 }
 
 func (o Operator) newCheck(backup fs.FS) *check {

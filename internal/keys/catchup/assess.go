@@ -13,8 +13,11 @@ func (c *Copier) Usable() bool { return c.usable.Load() }
 
 // Certain reports whether a key that the party lacks does not exist, without its asking anyone.
 // That is never so outside the cell that makes keys, or once the epoch has a successor.
-func (c *Copier) Certain() bool {
-	return c.assurance == wire.Certain && c.Makes() && c.Informed() && c.store.Unfinished() == 0 && !c.succeeded() && c.unchallenged()
+func (c *Copier) Certain() bool { return c.store.Unfinished() == 0 && c.CertainButForLocks() }
+
+// CertainButForLocks is Certain for a key that no lock has.
+func (c *Copier) CertainButForLocks() bool {
+	return c.assurance == wire.Certain && c.Makes() && c.Informed() && c.store.Offers() == 0 && !c.succeeded() && c.unchallenged()
 }
 
 // unchallenged reports whether the party's twin in the second cell, if there is one, still leaves the making of

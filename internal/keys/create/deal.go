@@ -208,6 +208,8 @@ func (k *Maker) survey(v *store.View, request *service.CreateKeys) (answer wire.
 		switch r := k.store.RunOf(share); {
 		case k.Gate().Stopped(share.Key()):
 			return answer, nil, wire.KeyDenied, service.DisabledLabel(label)
+		case k.store.Guessed(share, k.Gate().Stopped):
+			return answer, nil, wire.KeyClosed, store.ErrGuessed
 		case k.Copier.Withheld(r) != nil:
 			return answer, nil, wire.KeyDenied, k.Copier.Withheld(r)
 		case !r.OnDisk() && k.store.Err() != nil:

@@ -96,6 +96,13 @@ type search struct {
 	position map[ident.Key]int
 	held     []dkg.Held
 	chosen   []choice
+	holders  map[store.Name]holder // of the order's labels
+}
+
+// holder is the confirmed key that a label names, if any.
+type holder struct {
+	key  ident.Key
+	rank store.Rank
 }
 
 // choice is the sharing of a key that the party uses, among those read so far.
@@ -107,8 +114,10 @@ type choice struct {
 
 func (o *Order) gather(held []dkg.Held, member *dkg.Member, transcripts iter.Seq2[Stored, error]) error {
 	s := search{Order: o, member: member, position: map[ident.Key]int{}, held: held, chosen: make([]choice, len(held))}
+	s.holders = map[store.Name]holder{}
 	for i, k := range o.Keys {
 		s.position[k.ID] = i
+		s.holders[store.Name{Group: k.Group, Label: k.Label}] = holder{}
 	}
 	var damage error // which matters only if it hides a key
 	for rec, err := range transcripts {
@@ -130,14 +139,24 @@ func (o *Order) gather(held []dkg.Held, member *dkg.Member, transcripts iter.Seq
 			return fmt.Errorf("key %v has a label in no transcript that can be read: %w", k.ID, damage)
 		case held[i].Commitments == nil:
 			return fmt.Errorf("the party has no key %v; if that is a derived key, it can leave only with its parent", k.ID)
-		case k.Group != c.Group || c.Labelled && k.Label != c.Label:
+		case k.Group != c.Group || c.keepsLabel() && k.Label != c.Label:
 			return fmt.Errorf("the order calls key %v %q of group %q, but it is %q of group %q; tell the other operators",
 				k.ID, k.Label, k.Group, c.Label, c.Group)
+		case s.holders[store.Name{Group: k.Group, Label: k.Label}].passes(k, c):
+			return fmt.Errorf("the order calls key %v %q, but that label of group %q names another key; tell the other operators", k.ID, k.Label, k.Group)
 		case c.imported && c.Standing != store.Confirmed:
 			return fmt.Errorf("the party has confirmed no import of key %v that it can read, so the key may have another group; let it catch up with its peers", k.ID)
 		}
 	}
 	return nil
+}
+
+// keepsLabel is false for a key that may have lost its label, and so may leave under any that is free.
+func (c choice) keepsLabel() bool { return c.Labelled && c.Standing == store.Confirmed && c.Rank == 0 }
+
+// passes reports whether the holder is another key, with a better right to the label.
+func (h holder) passes(k Key, c choice) bool {
+	return h.key != ident.Key{} && h.key != k.ID && (c.Label != k.Label || c.Standing != store.Confirmed || h.rank < c.Rank)
 }
 
 // take keeps the wanted shares of one transcript. Of two sharings of a key, it takes the one that the running party does.
@@ -156,12 +175,16 @@ func (s *search) take(t *dkg.Transcript, rec Stored) error {
 	}
 	var columns []int
 	for column, id := range ids {
+		name := store.Name{Group: t.Group, Label: labels[column]}
+		if h, wanted := s.holders[name]; wanted && name.Label != "" && rec.Confirmed && (h == holder{} || rec.Rank < h.rank) {
+			s.holders[name] = holder{ident.Key(id), rec.Rank}
+		}
 		i, wanted := s.position[ident.Key(id)]
 		sharing.Labelled = labels[column] != ""
 		if !wanted || s.held[i].Commitments != nil && s.chosen[i].Compare(sharing) < 0 {
 			continue
 		}
-		s.chosen[i] = choice{sharing, store.Name{Group: t.Group, Label: labels[column]}, t.Imports()}
+		s.chosen[i] = choice{sharing, name, t.Imports()}
 		columns = append(columns, column)
 	}
 	if len(columns) == 0 {

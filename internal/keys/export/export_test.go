@@ -83,6 +83,10 @@ func (s *site) makeKeys(group string, count int) (keys []Key) {
 	for i := range count {
 		run.Labels = append(run.Labels, fmt.Sprint(len(s.records), "-", i))
 	}
+	return s.makeRun(run)
+}
+
+func (s *site) makeRun(run *dkg.Run) (keys []Key) {
 	var members []*dkg.Member
 	var dealings [][]byte
 	for _, p := range s.Parties {
@@ -98,7 +102,7 @@ func (s *site) makeKeys(group string, count int) (keys []Key) {
 	}
 	s.records = append(s.records, rec)
 	for i := range made {
-		keys = append(keys, Key{ID: made[i].ID, Group: group, Label: run.Labels[i]})
+		keys = append(keys, Key{ID: made[i].ID, Group: run.Group, Label: run.Labels[i]})
 	}
 	return keys
 }
@@ -418,4 +422,18 @@ func TestNoKeyLeavesUnderTheNameOfAStrandedImport(t *testing.T) {
 		}
 		must(s.receive(s.dealt(confirmed), 1))
 	}
+}
+
+func TestAVoidKeyLeavesOnlyUnderALabelThatIsFree(t *testing.T) {
+	s := newSite(t)
+	keys := s.makeKeys("retail", 2)
+	void := s.makeRun(&dkg.Run{Serial: 1, Group: "retail", Labels: []string{keys[0].Label}})[0]
+	s.stranded = slices.Clone(s.records[len(s.records)-1:])
+	for _, key := range keys {
+		void.Label = key.Label
+		s.dealsNothing(s.signed(void), s.dealer(2), "names another key")
+		slices.Reverse(s.records)
+	}
+	void.Label = "free"
+	must(s.receive(s.dealt(void, keys[0]), 1))
 }

@@ -171,6 +171,11 @@ func (p *pass) survey(old []ident.Peer) {
 			return
 		}
 		if estate, found := p.agreed(replies); found {
+			if why := guessing(replies, estate); why != "" {
+				p.faults[old[0].Party]++ // so that the next pass waits longer for a party that is sure
+				p.again(why)
+				return
+			}
 			p.choose(old, replies, estate)
 			p.list(0)
 			return
@@ -186,6 +191,19 @@ func (p *pass) survey(old []ident.Peer) {
 	// A frozen party costs little, and quick liars cannot keep a slow honest one out for long.
 	x.grace = pause * time.Duration(1+slices.Max(p.faults[:]))
 	x.enough = func(replies []*wire.HandoverReply) bool { _, found := p.agreed(replies); return found }
+}
+
+// guessing says why none of the parties that leave an estate can tell which key has some label, if that is so.
+func guessing(replies []*wire.HandoverReply, e dkg.Estate) (why string) {
+	for _, r := range replies {
+		if !leaves(r, e) {
+			continue
+		}
+		if why = r.Detail; why == "" {
+			return ""
+		}
+	}
+	return fmt.Sprintf("the old parties say %q", why)
 }
 
 func leaves(r *wire.HandoverReply, e dkg.Estate) bool {

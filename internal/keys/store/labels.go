@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"iter"
 	"slices"
 	"sync/atomic"
@@ -339,6 +340,28 @@ func (t *Table) Labelled(s *Share) bool {
 	_, owner := t.probeLabel(s.Name())
 	return owner == nil || owner.id == s.id && owner.run.Standing() != Void && t.find(s.id).Entry() == s.Entry()
 }
+
+// Guessed reports whether only its lower ID gives a share's key its label, while neither it nor its rival is stopped. It is for steps only.
+func (t *Table) Guessed(s *Share, stopped func(ident.Key) bool) bool {
+	c := t.contests[s.Name()]
+	return c != nil && s.run != nil && s.run.Standing() == Confirmed && !stopped(s.id) && slices.ContainsFunc(c.shares, func(rival *Share) bool {
+		r := rival.run
+		return rival.id != s.id && r.Standing() == Confirmed && r.Rank() == s.run.Rank() && r.Revision == s.run.Revision && !stopped(rival.id)
+	})
+}
+
+// AnyGuessed reports whether that is so of any label. It is for steps only.
+func (t *Table) AnyGuessed(stopped func(ident.Key) bool) bool {
+	for name := range t.contests {
+		if _, owner := t.probeLabel(name); owner != nil && t.Guessed(owner, stopped) {
+			return true
+		}
+	}
+	return false
+}
+
+// ErrGuessed is why such a label names no key.
+var ErrGuessed = errors.New("a label has two keys, and nothing shows which came first; use their IDs, and disable one (docs/runbook.md#label_clash)")
 
 // Winner returns the run that is first in line for a contested label. It is for steps only.
 func (t *Table) Winner(name Name) *Run {

@@ -126,6 +126,9 @@ func (st *Store) LockOn(name Name) *Lock { return st.locked[name] }
 // Unfinished is the number of locks.
 func (st *Store) Unfinished() int { return len(st.locks) }
 
+// Offers is the number of those that a handover has made.
+func (st *Store) Offers() int { return len(st.offers) }
+
 // Locked reports whether any lock may stand for keys that other parties have finished.
 func (st *Store) Locked() bool { return st.anyLive(func(*Lock) bool { return true }) }
 

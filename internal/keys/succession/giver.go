@@ -174,6 +174,9 @@ func (p *Party) declare(m *wire.Will, reply replier) {
 				if answer.Estate, answer.KeyRuns = e, runs; p.upheld(successor.Cluster) {
 					answer.Endorsement = p.Member.Endorse(dkg.Left, successor.Closing(e, answer.HeldBack...).ID)
 				}
+				if gate := p.Gate(); gate != nil && p.Store.AnyGuessed(gate.Stopped) {
+					answer.Detail = store.ErrGuessed.Error()
+				}
 				reply(answer)
 			})
 		})

@@ -16,12 +16,13 @@ import (
 	"keelway.example/oncesig/internal/party/freezes"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // LoadOperator readies a party's operator to work on backups. To the host's manifest it
 // adds the revisions and later epochs in the party's data directory, as the next start will.
-func LoadOperator(cfg *config.Party) (o backup.Operator, history manifest.History, err error) {
-	if o, err = backup.Load(cfg.Manifest, cfg.Secret, cfg.Cell); err != nil {
+func LoadOperator(cfg *config.Party, read func(path string) (*secret.Party, error)) (o backup.Operator, history manifest.History, err error) {
+	if o, err = backup.LoadWith(read, cfg.Manifest, cfg.Secret, cfg.Cell); err != nil {
 		return o, history, err
 	}
 	history = manifest.NewHistory(o.Manifest)
@@ -32,6 +33,7 @@ func LoadOperator(cfg *config.Party) (o backup.Operator, history manifest.Histor
 	box := seal.NewBox(o.Secret.Sealing(), o.Secret.Number, o.Cell)
 	o.StoredFreezes = func(visit func([]byte) error) error { return freezes.Stored(cfg.DataDir, box, visit) }
 	o.AddFreezes = func(d host.Disk, records [][]byte) error { return freezes.Add(d, box, records) }
+	o.AwaitTwin = func(d host.Disk) error { return freezes.AwaitTwin(d, box) }
 	return o, history, nil
 }
 

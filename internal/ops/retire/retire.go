@@ -27,6 +27,7 @@ import (
 	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 // Evidence is the files of one operator, who may be in either epoch or in both.
@@ -68,7 +69,7 @@ func load(path string) (s *side, err error) {
 		return nil, err
 	}
 	var history manifest.History
-	if s.Operator, history, err = oncall.LoadOperator(&s.cfg); err != nil {
+	if s.Operator, history, err = oncall.LoadOperator(&s.cfg, secret.LoadPartyClearOrSealed); err != nil {
 		return nil, err
 	}
 	s.inForce = history.InForce()

@@ -170,6 +170,15 @@ func (p *Party) Save(path string) error {
 // LoadParty reads a party's secret. Nothing may run on it before [Party.Check].
 func LoadParty(path string) (*Party, error) { return textfile.Load(partyFormat, path, unsealParty) }
 
+// LoadPartyClearOrSealed is LoadParty for a command that reads two epochs' secrets, of which only one may be sealed.
+// A party must not use it, or its host could swap a sealed secret for one of its own.
+func LoadPartyClearOrSealed(path string) (*Party, error) {
+	if p, err := textfile.Load(partyFormat, path, parseParty); err == nil {
+		return p, nil
+	}
+	return LoadParty(path)
+}
+
 // FirstStartPath is where the mark of a new epoch lies, beside the secret at path, until the party first starts (rule 32).
 func FirstStartPath(path string) string { return path + ".first-start" }
 

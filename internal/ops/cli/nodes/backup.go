@@ -20,6 +20,7 @@ import (
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/ops/retire"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/secret"
 )
 
 func init() { command.Register("", newBackupCmd) }
@@ -34,7 +35,7 @@ func newBackupCmd() *cobra.Command {
 	restore := newBackupAction("restore", "Give a stopped party the keys that it lacks", restoreBackup)
 	restore.Flags().String("keys", "", "a `file` of the keys that clients were given, as \"oncesig keys list\" prints them, for a backup that does not say which are confirmed")
 	export := newBackupAction("export", "Add the party's new keys to a backup; the party may be running", exportBackup)
-	export.Flags().Bool("full", false, "read every file of a large backup again, to mend what verify has found")
+	export.Flags().Bool("full", false, "check the signatures and shares again, even in files whose hashes are unchanged")
 	cmd.AddCommand(
 		export,
 		newBackupAction("verify", "Check that a backup is whole and holds the party's shares", verifyBackup),
@@ -97,7 +98,7 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err := disk.CheckVolume(cfg.DataDir, cfg.VolumeNote()); err != nil && (verb == "export" || verb == "restore") {
 			return err
 		}
-		o, _, err := oncall.LoadOperator(&cfg)
+		o, _, err := oncall.LoadOperator(&cfg, secret.LoadParty)
 		if err != nil {
 			return err
 		}
@@ -161,9 +162,6 @@ func printBackupReport(cmd *cobra.Command, verb string, r *backup.Report) error 
 	}
 	if verb == "export" || verb == "restore" {
 		fmt.Fprintf(out, "%d transcripts written\n", r.Written)
-	}
-	if r.Unread > 0 {
-		fmt.Fprintf(out, "%d transcripts look unchanged and were not read; `oncesig backup verify` reads them all\n", r.Unread)
 	}
 	for _, problem := range r.Problems {
 		fmt.Fprintln(cmd.ErrOrStderr(), problem)
