@@ -277,7 +277,7 @@ func (k *Holder) Missing(key ident.Key) wire.Verdict {
 		return wire.Unsure
 	}
 	switch k.copier.Missed(); {
-	case k.copier.CertainButForLocks() && !k.store.LocksAny(byKey(key)):
+	case k.copier.Certain(), k.copier.CertainButForLocks() && !k.store.LocksAny(byKey(key)):
 		return wire.UnknownKey
 	case k.Succeeded() && k.InStep() && k.copier.Informed() && !k.store.LocksAny(byKey(key)):
 		return wire.Outlived
