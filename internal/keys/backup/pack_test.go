@@ -214,6 +214,11 @@ func TestAnExportChecksThePacksOfOtherParties(t *testing.T) {
 	rec.Endorsements[3][0] ^= 1
 	x, body := newPack([]*run{must(s.operator(2).inspector(nil).parse(codec.Append(nil, rec.Fields)))})
 	s.check(x.write(must(openDirectory(s.dir)), s.Manifest, body))
+	liar := s.operator(2)
+	inv := liar.takeInventory(os.DirFS(s.dir))
+	forged := inv.file(x.name())
+	forged.standings, forged.marks = []standing{confirmed}, []mark{{1}, {2}}
+	s.check(liar.replaceIndex(must(openDirectory(s.dir)), inv, liar.newIndex(inv, inv.ordered(), noon)))
 	if r := s.export(); len(r.Problems) != 1 || r.Written != 1 || len(s.verify().Problems) != 1 {
 		t.Errorf("beside a false signature, an export writes %d runs, with the problems %v", r.Written, r.Problems)
 	}
