@@ -16,8 +16,10 @@ import (
 	"keelway.example/oncesig/internal/base/textfile"
 )
 
-// pause paces the writes that no caller waits for.
-const pause = 250 * time.Millisecond
+const (
+	pause    = 250 * time.Millisecond // between the writes that no caller waits for
+	syncWait = 10 * time.Second       // for a disk that hangs
+)
 
 var format = textfile.Format{
 	Name: "keys note", Version: 1, MaxBytes: 16 << 20,
@@ -120,6 +122,8 @@ func (n *Note) Sync(ctx context.Context) error {
 	w := n.next
 	n.mu.Unlock()
 	signal(n.wanted)
+	ctx, cancel := context.WithTimeout(ctx, syncWait)
+	defer cancel()
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
