@@ -5,6 +5,7 @@ import (
 
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/party/freezes"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/reserve"
 	"keelway.example/oncesig/internal/party/results"
@@ -23,7 +24,7 @@ func (p *Party) openStores(jobs *space.Jobs, d *space.Faults, box *seal.Box) {
 	p.space = space.Keep(space.Config{
 		Host: jobs, Disk: d, Journal: p.journal, Results: p.results, JournalQuota: t.JournalQuota, Retention: t.Retention,
 		ReserveDir: reserve.Dir, ReserveBytes: func() int64 { return p.reserve.Bytes() },
-		KeysDirs: store.Growing, KeysBytes: func() int64 { return p.keys.Bytes() },
+		FreezesDir: freezes.Dir, KeysDirs: store.Growing, KeysBytes: func() int64 { return p.keys.Bytes() },
 		Copies: p.policies.written,
 		Raise:  func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 	})

@@ -6,8 +6,14 @@
 
 **Result.** Every call succeeded. The party took 107 MiB, and 99 MiB after a restart, with no alarm. The same calls as thaws left it at 48 MiB. Under a cgroup of that size, it presumably could not start.
 
-**Cause.** Only certifying checks `cfg.Memory` (internal/party/freezes/steps.go), and any four parties certify. `take` (intake.go) and `Open` apply every valid record, without bound. So the bound is the fourth largest party's, and a party whose `memory` is lowered later has none.
+**Cause.** Only certifying looked at memory, and any four parties certify. Every party kept every valid record's targets in RAM.
 
-**Test.** `freezes-pass-a-partys-memory.mjs`, for `test/open/run`.
+**Fix.** A table that outgrows its share of memory moves to sealed segments in `frozen/`, in the format of the keys' index. Each start makes them anew from the log. If a read fails, the party says that it is unsure, and builds the table again. If the log has lost records too, it signs nothing until peers have given them back. The party of the case now peaks at 67 MiB, its program's pages included, and at 55 after a restart.
 
-State: open
+We did not refuse freezes once any party is full, since one party could then stop them all.
+
+**Cost.** None for a party whose freezes fit. One whose freezes do not may read its disk for a signature, now and then in a step.
+
+**Test.** `TestAPartyObeysMoreFreezesThanFitInItsMemory` and `TestASmallPartyGetsBackWhateverItLoses` in `internal/party/freezes`.
+
+State: fixed

@@ -46,7 +46,7 @@ type Config struct {
 	Secret seal.Key
 	Keys   Keys
 	// Frozen, unless nil, reports whether an owner has stopped a key or its child signing (rule 36). It is called in jobs.
-	Frozen func(group string, key ident.Key, path string) bool
+	Frozen func(group string, key ident.Key, path string) (bool, error)
 	// Gate and Explain, which logs a refusal, are called in jobs.
 	Gate    func() Gate
 	Explain func(cause policy.Cause, client ident.Client, key ident.Key, id ident.RequestID)
@@ -310,8 +310,14 @@ func (c *Checker) judgeKey(gate Gate, r *Request, digest *ident.Digest) (wire.Ve
 	switch group := c.Keys.Group(r.Share); r.Deed {
 	case Sign:
 		cause = gate.MaySign(r.Client, r.Key, r.Signer, group, *digest, r.Approval)
-		if cause == policy.Allowed && c.Frozen != nil && c.Frozen(group, r.Key, r.Path) {
-			cause = policy.Frozen
+		if c.Frozen != nil && cause == policy.Allowed {
+			frozen, err := c.Frozen(group, r.Key, r.Path)
+			if err != nil {
+				return wire.Unsure, false
+			}
+			if frozen {
+				cause = policy.Frozen
+			}
 		}
 	case Match:
 		cause = gate.MayLookUp(r.Client, r.Key, r.Signer, group)

@@ -60,11 +60,11 @@ type cursor struct {
 // CaughtUp reports whether the party may sign. It must have all that t-1 peers have listed
 // since it started. In a new cell those have nothing, so it also waits for a twin that is ahead.
 func (k *Keeper) CaughtUp() bool {
-	return k.levelPeers >= k.cfg.Cluster.Threshold-1 && !slices.ContainsFunc(k.sources, func(s *source) bool { return s.ahead }) && k.passedOver() == nil
+	return k.levelPeers >= k.cfg.Cluster.Threshold-1 && !slices.ContainsFunc(k.sources, func(s *source) bool { return s.ahead }) && k.passedOver() == nil && k.unsure() == nil
 }
 
 // Hindrance says why the party has not caught up.
-func (k *Keeper) Hindrance() error { return cmp.Or(k.passedOver(), errBehind) }
+func (k *Keeper) Hindrance() error { return cmp.Or(k.unsure(), k.passedOver(), errBehind) }
 
 // LinkDown forgets a peer.
 func (k *Keeper) LinkDown(peer ident.Peer) {
@@ -148,7 +148,7 @@ func (k *Keeper) takePage(from ident.Peer, page *wire.FreezeReply) {
 	s.taking = true
 	k.take(page.Records, func(err error) {
 		s.taking = false
-		if err != nil {
+		if err != nil || k.source(from) != s {
 			return
 		}
 		s.cursor = page.Last

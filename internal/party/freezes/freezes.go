@@ -12,6 +12,8 @@
 //     then ended. If lost or damaged: they are read again.
 //   - policies/freezes.listed (version 1): the revision up to which no freeze passed its cell over. If lost or
 //     damaged: the last stored revision that lists the cell.
+//   - frozen/*.seg (no version): the part of the table that does not fit in memory, which each start
+//     writes anew. If lost or damaged: rebuilt from the log.
 package freezes
 
 import (
@@ -36,7 +38,10 @@ type Config struct {
 	Self    ident.Peer
 	Cluster ident.Cluster
 	Secret  *secret.Party
-	Memory  int64 // that the table may take before the party certifies no new target
+	Memory  int64 // that the table may take; the party certifies no target that would not fit
+
+	// Cramped, unless nil, reports whether a longer log would take the disk space that signing needs.
+	Cramped func() bool
 
 	// Gate is nil while the party's policies may be old ones.
 	Gate func() *policy.Gate
@@ -66,7 +71,7 @@ type Config struct {
 type Keeper struct {
 	cfg Config
 	// Table is safe to read in jobs.
-	Table freeze.Table
+	Table *Table
 
 	log       log // as it was after the last write
 	announced ident.Edition
@@ -74,6 +79,7 @@ type Keeper struct {
 	intake
 	fetching
 	checking
+	compacting
 	serving
 	pacing
 	membership
@@ -82,6 +88,8 @@ type Keeper struct {
 // Open reads the party's freezes. It blocks. What is damaged comes back from its peers.
 func Open(cfg Config) *Keeper {
 	k := &Keeper{cfg: cfg, log: newLog(cfg.Disk, cfg.Box)}
+	sweep(cfg.Disk, remainsDir)
+	k.Table = newTable(&k.cfg, tableDir)
 	k.charged = map[ident.Peer]int{}
 	k.paidUntil = map[account]time.Duration{}
 	k.level = map[ident.Peer]bool{}
@@ -119,10 +127,11 @@ func (k *Keeper) Tick() {
 	}
 	k.saveCursors()
 	k.check()
+	k.work()
 }
 
 // Memory is the most that the freezes take.
-func (k *Keeper) Memory() int64 { return k.Table.Memory() }
+func (k *Keeper) Memory() int64 { return min(k.Table.Memory(), k.cfg.Memory) }
 
 // Receive reports whether the message is for the keeper alone.
 func (k *Keeper) Receive(from ident.Peer, message wire.Message) bool {

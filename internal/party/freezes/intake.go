@@ -20,7 +20,7 @@ type intake struct {
 	waiting []*arrival
 	busy    bool
 
-	summing []func(ident.Digest)
+	summing []func(ident.Digest, error)
 	sum     *ident.Digest // of the table as it is, or nil
 }
 
@@ -45,9 +45,9 @@ func (k *Keeper) keep(records [][]byte, done func(error)) {
 }
 
 // sumUp passes done the table's digest.
-func (k *Keeper) sumUp(done func(ident.Digest)) {
+func (k *Keeper) sumUp(done func(ident.Digest, error)) {
 	if k.sum != nil {
-		done(*k.sum)
+		done(*k.sum, nil)
 		return
 	}
 	k.summing = append(k.summing, done)
@@ -57,6 +57,10 @@ func (k *Keeper) sumUp(done func(ident.Digest)) {
 func (k *Keeper) work() {
 	switch {
 	case k.busy:
+	case k.Table.Err() != nil && k.cfg.Host.Now() >= k.rebuildAt:
+		k.rebuild()
+	case k.Table.Err() != nil:
+		k.refuseAll(k.unsure())
 	case k.damaged:
 		k.reload()
 	case len(k.waiting) > 0:
@@ -64,20 +68,47 @@ func (k *Keeper) work() {
 		r := &round{arrivals: k.waiting, latest: k.cfg.Latest(), taken: map[ident.Digest]bool{}}
 		k.waiting = nil
 		logged := k.logged()
-		k.cfg.Host.Work(host.Refill, func() { r.check(logged) }, func() { k.write(r) })
+		k.cfg.Host.Work(k.class(), func() { r.check(logged) }, func() { k.write(r) })
 	case len(k.summing) > 0:
 		k.busy = true
 		var sum ident.Digest
-		k.cfg.Host.Work(host.Refill, func() { sum = k.Table.Digest() }, func() {
-			k.sum = &sum
-			for _, done := range k.summing {
-				done(sum)
+		k.cfg.Host.Work(k.class(), func() { sum = k.Table.Digest() }, func() {
+			err := k.Table.Err()
+			if err == nil {
+				k.sum = &sum
 			}
-			k.summing = nil
+			k.endSums(sum, err)
 			k.busy = false
 			k.work()
 		})
+	case k.compactionDue():
+		k.compact()
 	}
+}
+
+// class is for a job that reads much of the table.
+func (k *Keeper) class() host.Class {
+	if _, all := k.Table.InRAM(); all {
+		return host.Refill
+	}
+	return host.IO
+}
+
+func (k *Keeper) endSums(sum ident.Digest, err error) {
+	summing := k.summing
+	k.summing = nil
+	for _, done := range summing {
+		done(sum, err)
+	}
+}
+
+func (k *Keeper) refuseAll(why error) {
+	waiting := k.waiting
+	k.waiting = nil
+	for _, a := range waiting {
+		a.done(why)
+	}
+	k.endSums(ident.Digest{}, why)
 }
 
 type round struct {
@@ -95,7 +126,7 @@ func (r *round) durable() bool {
 }
 
 // check verifies only the records that would change something, since every peer sends each.
-func (r *round) check(table *freeze.Table) {
+func (r *round) check(table *Table) {
 	for _, a := range r.arrivals {
 		for i := 0; i < len(a.records) && a.err == nil; i++ {
 			a.err = r.checkOne(table, a.records[i])
@@ -103,7 +134,7 @@ func (r *round) check(table *freeze.Table) {
 	}
 }
 
-func (r *round) checkOne(table *freeze.Table, encoded []byte) error {
+func (r *round) checkOne(table *Table, encoded []byte) error {
 	var record freeze.Record
 	if codec.Decode(encoded, record.Fields) != nil {
 		return errUncertified
@@ -136,7 +167,7 @@ func (k *Keeper) write(r *round) {
 	k.cfg.Host.Work(host.IO, func() {
 		err = written.append(r.encoded)
 		for i := 0; i < len(r.changes) && err == nil; i++ {
-			if k.Table.Apply(&r.changes[i]); logged != &k.Table {
+			if k.Table.Apply(&r.changes[i]); logged != k.Table {
 				logged.Apply(&r.changes[i])
 			}
 		}
@@ -158,7 +189,7 @@ func (k *Keeper) write(r *round) {
 
 func (k *Keeper) endRound(r *round, err error) {
 	for _, a := range r.arrivals {
-		a.done(cmp.Or(a.err, err))
+		a.done(cmp.Or(a.err, err, k.Table.Err()))
 	}
 	k.busy = false
 	k.work()

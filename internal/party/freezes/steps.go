@@ -1,6 +1,7 @@
 package freezes
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -19,6 +20,7 @@ const quotaOfAll = 8 * wire.FreezeQuota
 var (
 	errMalformed = errors.New("the request is malformed")
 	errBehind    = errors.New("it is catching up on frozen keys")
+	errCramped   = errors.New("more freezes would take the disk space that signing needs; its operator must make room")
 	errNoGate    = errors.New("it is catching up with its peers")
 	errMoved     = errors.New("the keys were frozen or thawed meanwhile, or the marks are not theirs")
 	errOvertaken = errors.New("a key was frozen again after the freeze that this thaw names; to end the later one too, thaw afresh, with its mark")
@@ -99,8 +101,11 @@ func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
 func (k *Keeper) give(m *wire.FreezeCall, reply replier) {
 	var page wire.FreezeReply
 	var err error
-	synced := k.log
+	synced, steady := k.log, k.steady()
 	k.cfg.Host.Work(host.IO, func() { page, err = synced.read(m.After) }, func() {
+		if !steady() {
+			err = errRewritten
+		}
 		if err != nil {
 			reply.refuse(wire.FreezeLater, err)
 			return
@@ -110,7 +115,7 @@ func (k *Keeper) give(m *wire.FreezeCall, reply replier) {
 }
 
 // holding calls then if the party has every target's key in the group. A mistyped key would otherwise be frozen, and stop nothing.
-func (k *Keeper) holding(q *freeze.Query, reply replier, then func()) {
+func (k *Keeper) holding(q *freeze.Query, reply replier, then func(now freeze.States, uncounted int)) {
 	keys := make([]ident.Key, len(q.Targets))
 	for i := range keys {
 		keys[i] = q.Targets[i].Key
@@ -118,13 +123,37 @@ func (k *Keeper) holding(q *freeze.Query, reply replier, then func()) {
 	k.cfg.Stranger(q.Group, keys, func(key *ident.Key, sure bool) {
 		switch {
 		case key == nil:
-			then()
+			k.look(q, reply, then)
 		case sure:
 			reply.refuse(wire.FreezeNoKey, fmt.Errorf("group %q has no key %v; name a derived key by its parent and path", q.Group, key))
 		default:
 			reply.refuse(wire.FreezeLater, fmt.Errorf("it does not have key %v yet", key))
 		}
 	})
+}
+
+// look passes then the states of some targets, and how many of them were never frozen or reserved.
+func (k *Keeper) look(q *freeze.Query, reply replier, then func(freeze.States, int)) {
+	var now freeze.States
+	var uncounted int
+	var err error
+	job := func() {
+		uncounted = k.Table.Uncounted(q)
+		now, err = k.Table.Look(q)
+	}
+	done := func() {
+		if err := cmp.Or(err, k.unsure()); err != nil {
+			reply.refuse(wire.FreezeLater, err)
+			return
+		}
+		then(now, uncounted)
+	}
+	if k.class() == host.IO {
+		k.cfg.Host.Work(host.IO, job, done)
+		return
+	}
+	job()
+	done()
 }
 
 func (k *Keeper) read(m *wire.FreezeCall, reply replier) {
@@ -136,8 +165,7 @@ func (k *Keeper) read(m *wire.FreezeCall, reply replier) {
 	case !gate.Approved(m.Client, q.Digest(k.cfg.Cluster.ID), m.Tag) || !gate.MaySee(m.Client, q.Group):
 		reply.refuse(wire.FreezeDenied, fmt.Errorf("the policies do not give this client group %q", q.Group))
 	default:
-		k.holding(&q, reply, func() {
-			states := k.Table.States(&q)
+		k.holding(&q, reply, func(states freeze.States, _ int) {
 			reply(wire.FreezeReply{States: states, Signature: freeze.Shown.Sign(k.cfg.Secret.Identity(), states.Digest(k.cfg.Cluster.ID, &q))})
 		})
 	}
@@ -155,9 +183,9 @@ func (k *Keeper) certify(m *wire.FreezeCall, reply replier) {
 		reply.refuse(wire.FreezeDenied, fmt.Errorf("the policies do not name this client as an owner of group %q", ch.Group))
 		return
 	}
-	k.holding(&ch.Query, reply, func() {
+	k.holding(&ch.Query, reply, func(now freeze.States, uncounted int) {
 		asked := request{m.Client, id}
-		if verdict, err := k.promise(&ch, asked, gate.Own().Client(m.Client).FreezeLimit()); err != nil {
+		if verdict, err := k.promise(&ch, now, uncounted, asked, gate.Own().Client(m.Client).FreezeLimit()); err != nil {
 			reply.refuse(verdict, err)
 			return
 		}
@@ -176,11 +204,9 @@ func (k *Keeper) certify(m *wire.FreezeCall, reply replier) {
 }
 
 // promise is an error unless a change follows from the table, and keeps within the owner's bound and the party's.
-func (k *Keeper) promise(ch *freeze.Change, asked request, limit int) (wire.FreezeVerdict, error) {
-	now := k.Table.States(&ch.Query)
-	var added int
-	if !ch.Thaw {
-		added = k.Table.Uncounted(&ch.Query)
+func (k *Keeper) promise(ch *freeze.Change, now freeze.States, added int, asked request, limit int) (wire.FreezeVerdict, error) {
+	if ch.Thaw {
+		added = 0
 	}
 	switch {
 	case k.cfg.Succeeded():
@@ -192,8 +218,10 @@ func (k *Keeper) promise(ch *freeze.Change, asked request, limit int) (wire.Free
 	case added > 0 && k.Table.Counted(ch.Group)+added > limit:
 		return wire.FreezeDenied, fmt.Errorf("group %q would have had more than %d freezes of different keys and paths, thawed and unfinished ones included; "+
 			"the operators can raise that with `oncesig policy limit`", ch.Group, limit)
-	case added > 0 && k.Memory()+int64(added)*freeze.TargetMemory > k.cfg.Memory:
+	case added > 0 && k.Table.Memory()+int64(added)*freeze.TargetMemory > k.cfg.Memory:
 		return wire.FreezeDenied, errors.New("the parties have no room for more freezes; their operators must raise `memory`")
+	case !ch.Thaw && !obeysAll(ch, now) && k.cfg.Cramped != nil && k.cfg.Cramped():
+		return wire.FreezeLater, errCramped
 	case !k.audited[asked] && !k.afford(account{asked.owner, effectOf(ch, now)}, len(ch.Targets)-added, limit, k.cfg.Host.Now()):
 		return wire.FreezeLater, errTooOften
 	}
@@ -253,18 +281,25 @@ func (k *Keeper) store(m *wire.FreezeCall, reply replier) {
 			reply.refuse(wire.FreezeLater, err)
 		case len(m.Records) != 1 || codec.Decode(m.Records[0], r.Fields) != nil:
 			reply(wire.FreezeReply{})
-		case k.cfg.Succeeded() && r.Epoch == k.cfg.Cluster.ID: // it may have signed the estate without this one
-			reply.refuse(wire.FreezeLater, errSucceeded)
-		case !k.obeysAll(&r.Change):
-			reply.refuse(wire.FreezeLater, errMoved)
 		default:
-			k.passOn(m.Records, reply.with(wire.FreezeReply{Signature: freeze.Synced.Sign(k.cfg.Secret.Identity(), r.ID())}))
+			k.look(&r.Query, reply, func(now freeze.States, _ int) { k.acknowledge(m, &r, now, reply) })
 		}
 	})
 }
 
-func (k *Keeper) obeysAll(ch *freeze.Change) bool {
-	for i, held := range k.Table.States(&ch.Query) {
+func (k *Keeper) acknowledge(m *wire.FreezeCall, r *freeze.Record, now freeze.States, reply replier) {
+	switch {
+	case k.cfg.Succeeded() && r.Epoch == k.cfg.Cluster.ID: // it may have signed the estate without this one
+		reply.refuse(wire.FreezeLater, errSucceeded)
+	case !obeysAll(&r.Change, now):
+		reply.refuse(wire.FreezeLater, errMoved)
+	default:
+		k.passOn(m.Records, reply.with(wire.FreezeReply{Signature: freeze.Synced.Sign(k.cfg.Secret.Identity(), r.ID())}))
+	}
+}
+
+func obeysAll(ch *freeze.Change, now freeze.States) bool {
+	for i, held := range now {
 		if !obeys(ch, i, held) {
 			return false
 		}

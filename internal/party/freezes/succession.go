@@ -40,7 +40,11 @@ func (k *Keeper) signSum(reply replier) {
 			reply.refuse(wire.FreezeLater, err)
 			return
 		}
-		k.sumUp(func(sum ident.Digest) {
+		k.sumUp(func(sum ident.Digest, err error) {
+			if err != nil {
+				reply.refuse(wire.FreezeLater, err)
+				return
+			}
 			reply(wire.FreezeReply{Digest: sum, Signature: freeze.Holds.Sign(k.cfg.Secret.Identity(), sum)})
 		})
 	})

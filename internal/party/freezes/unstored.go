@@ -24,7 +24,10 @@ type checking struct {
 	readErr, writeErr error
 	damaged           bool // and the intake has yet to see what is left
 	// remains is what a damaged log has, until peers have given back the rest.
-	remains *freeze.Table
+	remains *Table
+
+	rebuildAt time.Duration
+	hadWeight uint64 // before the table was last built again
 }
 
 // Unstored says why the disk may not have every freeze and thaw (rule 37).
@@ -34,6 +37,8 @@ func (k *Keeper) Unstored() []status.Gap {
 		return status.Unwritten(status.Freezes, k.writeErr)
 	case k.readErr != nil:
 		return status.Unread(status.Freezes, k.readErr)
+	case k.unsure() != nil:
+		return []status.Gap{{Of: status.Freezes, State: status.Lost, Cause: k.unsure().Error()}}
 	case k.damaged || k.remains != nil:
 		return []status.Gap{{Of: status.Freezes, State: status.Lost, Cause: "it has lost freezes from " + logName + ", and no peer has given them back (docs/runbook.md#storage_damaged)"}}
 	}
@@ -76,7 +81,7 @@ func (k *Keeper) Refresh(done func(level bool)) {
 }
 
 // logged is what the log has.
-func (k *Keeper) logged() *freeze.Table { return cmp.Or(k.remains, &k.Table) }
+func (k *Keeper) logged() *Table { return cmp.Or(k.remains, k.Table) }
 
 func (k *Keeper) check() {
 	if k.rereading || k.damaged || k.cfg.Host.Now() < k.checkAt || k.log.records == 0 && k.writeErr == nil {
@@ -84,6 +89,7 @@ func (k *Keeper) check() {
 	}
 	k.rereading = true
 	synced, failed := k.log, k.writeErr != nil
+	steady := k.steady()
 	var sound int
 	var readErr, writeErr error
 	k.cfg.Host.Work(host.IO, func() {
@@ -100,8 +106,12 @@ func (k *Keeper) check() {
 		if failed {
 			k.writeErr = writeErr
 		}
+		if !steady() {
+			k.damaged = k.damaged || !k.busy && k.rewrites%2 == 1 // neither compacting nor loading it has worked
+			return
+		}
 		k.readErr = pages.Failure(readErr)
-		if k.readErr == nil && sound < synced.records {
+		if k.readErr == nil && sound < synced.records || k.remains != nil && k.remains.Err() != nil {
 			k.damaged = true
 			k.cfg.Damaged(logName)
 			k.work()
@@ -112,10 +122,12 @@ func (k *Keeper) check() {
 // reload is a turn of the intake. It sees what is left of a damaged log, and reads the peers' logs again for the rest.
 func (k *Keeper) reload() {
 	k.busy = true
-	left, remains := newLog(k.cfg.Disk, k.cfg.Box), new(freeze.Table)
+	left := newLog(k.cfg.Disk, k.cfg.Box)
+	var remains *Table
 	var err error
 	var whole bool
 	k.cfg.Host.Work(host.IO, func() {
+		remains = newTable(&k.cfg, remainsDir)
 		_, err = left.load(func(ch *freeze.Change) {
 			if !k.Table.Lacks(ch) { // or else a failed write has left it, and it may not be synced
 				remains.Apply(ch)
@@ -125,19 +137,29 @@ func (k *Keeper) reload() {
 	}, func() {
 		k.busy, k.damaged, k.readErr = false, false, err
 		if err == nil {
-			k.log, k.remains, k.cursors = left, remains, nil
-			if whole {
+			k.loaded(left)
+			if k.remains = remains; whole {
 				k.remains = nil
 			}
-			for i, s := range k.sources { // anew, so that no page that is under way moves a cursor
-				k.sources[i] = &source{Peer: s.Peer, head: s.head, listed: s.listed, ahead: s.ahead}
-			}
+			k.fetchAgain()
 		}
 		k.work()
 	})
 }
 
+func (k *Keeper) loaded(l log) {
+	k.log = l
+	k.rewrites += k.rewrites % 2
+}
+
+func (k *Keeper) fetchAgain() {
+	k.cursors = nil
+	for i, s := range k.sources { // anew, so that no page that is under way moves a cursor
+		k.sources[i] = &source{Peer: s.Peer, head: s.head, listed: s.listed, ahead: s.ahead}
+	}
+}
+
 // coveredBy reports whether a table has all that the party's does. It belongs in a job of the intake.
-func (k *Keeper) coveredBy(t *freeze.Table) bool {
-	return t == &k.Table || t.Weight() >= k.Table.Weight() && k.Table.Beyond(t) == 0
+func (k *Keeper) coveredBy(t *Table) bool {
+	return t == k.Table || t.Weight() >= k.Table.Weight() && k.Table.Beyond(&t.Table) == 0 && k.Table.Err() == nil
 }

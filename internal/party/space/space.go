@@ -44,6 +44,9 @@ const (
 // margin is left to the party's other files, and to what is written between two looks.
 func margin(v host.Volume) int64 { return min(v.Size/20, 1<<30) }
 
+// intoMargin reports whether something has eaten well into it.
+func intoMargin(v host.Volume) bool { return v.Free < margin(v)/3*2 }
+
 // floor is what a party never deletes below, whatever else fills the volume. If it has
 // no space to grow to that, it stands aside.
 func floor(v host.Volume) int64 { return min(v.Size/16, 1<<30) }
@@ -65,7 +68,7 @@ func (h *holding) budget(v host.Volume, used int64) int64 {
 	if h.most = max(h.most, min(used, fair)); !h.known {
 		h.most, h.known = used, true
 	}
-	if v.Free < margin(v)/3*2 {
+	if intoMargin(v) {
 		h.most = min(h.most, fair)
 	}
 	return max(fair, min(h.most, v.Size/8, 1<<30))
@@ -87,6 +90,7 @@ type Config struct {
 	// KeysBytes is the size of the keys, which are kept in KeysDirs. It may be nil if there are none.
 	KeysBytes    func() int64
 	KeysDirs     []string
+	FreezesDir   string // may be empty
 	JournalQuota int64
 	Retention    time.Duration
 	Copies       func() []*Copy // may be nil
@@ -102,6 +106,7 @@ type Keeper struct {
 	lacks       string // what of, when it is
 	reserveRoom int64
 	keysRoom    int64
+	forFreezes  host.Volume
 	kept        time.Duration                      // the retention at the last turn
 	held        struct{ journal, results holding } // the first counts both, on one volume
 	watch       watch
@@ -117,7 +122,7 @@ func Keep(cfg Config) *Keeper {
 }
 
 func (k *Keeper) look() {
-	var forJournal, forResults, forReserve host.Volume
+	var forJournal, forResults, forReserve, forFreezes host.Volume
 	var journalErr, resultsErr, reserveErr error
 	var forKeys []host.Volume
 	var mark []byte
@@ -131,6 +136,9 @@ func (k *Keeper) look() {
 				forKeys = append(forKeys, v)
 			}
 		}
+		if k.FreezesDir != "" {
+			forFreezes, _ = k.Disk.Volume(k.FreezesDir) // a disk that cannot say stops no freeze
+		}
 		mark, _ = k.Disk.Read(journal.MarkName) // without one, nothing counts as exported
 		k.watch.run(k.Disk, probes)
 		copies = changed(k.Disk, copies)
@@ -140,6 +148,7 @@ func (k *Keeper) look() {
 			k.divide(forJournal, forResults, journal.ParseMark(mark))
 			k.shareSpare(forReserve, forKeys, forJournal.ID, forResults.ID)
 		}
+		k.forFreezes = forFreezes
 		k.judge(probes)
 		k.mend(copies)
 		k.Host.After(period, k.look)
@@ -203,6 +212,11 @@ func (k *Keeper) ReserveRoom() int64 { return k.reserveRoom }
 
 // KeysRoom is the size that the keys may grow to.
 func (k *Keeper) KeysRoom() int64 { return k.keysRoom }
+
+// FreezesCramped reports whether their log should stop growing. They go on for longer than keys do, since they stop thieves.
+func (k *Keeper) FreezesCramped() bool {
+	return intoMargin(k.forFreezes) && k.forFreezes.Free < 2*lastBytes
+}
 
 // Status is the state of the party's storage.
 func (k *Keeper) Status() status.Storage {

@@ -2,10 +2,10 @@ package freeze
 
 // Beyond counts the targets whose state is later than in another table. It is slow, and must overlap no [Table.Apply] to either.
 func (t *Table) Beyond(other *Table) (targets int) {
-	for s, state := range t.states {
-		if state.beats(other.states[s]) {
+	t.each(func(s Subject, state State) {
+		if held, _ := other.state(s); state.beats(held) {
 			targets++
 		}
-	}
+	})
 	return targets
 }

@@ -69,6 +69,12 @@ type State struct {
 	Thawed bool
 }
 
+// Fields codes the state.
+func (s *State) Fields(c *codec.Codec) {
+	c.Fixed(s.Mark[:])
+	c.Bool(&s.Thawed)
+}
+
 // Frozen reports whether the freeze holds.
 func (s State) Frozen() bool { return s.Mark != Mark{} && !s.Thawed }
 
@@ -84,10 +90,7 @@ type States []State
 
 // Fields codes the states.
 func (all *States) Fields(c *codec.Codec) {
-	codec.List(c, (*[]State)(all), MaxItems, func(s *State, c *codec.Codec) {
-		c.Fixed(s.Mark[:])
-		c.Bool(&s.Thawed)
-	})
+	codec.List(c, (*[]State)(all), MaxItems, (*State).Fields)
 }
 
 // Digest is what a party signs when it shows the states.

@@ -1,10 +1,8 @@
 package freeze
 
 import (
-	"bytes"
+	"cmp"
 	"crypto/sha256"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,55 +13,77 @@ import (
 // TargetMemory is the most that a target takes in a table, which is just after its map has doubled.
 const TargetMemory = 72
 
-// subject is the hash of a target and its group. With the group in it, no owner can reach another group's key.
-type subject [16]byte
+// Subject is the hash of a target and its group. With the group in it, no owner can reach another group's key.
+type Subject [16]byte
 
-func subjectOf(group string, t Target) subject {
+func subjectOf(group string, t Target) Subject {
 	var room [1 + ident.MaxName + len(ident.Key{}) + frost.MaxPath]byte
 	text := append(room[:0], byte(len(group)))
 	text = append(text, group...)
 	text = append(text, t.Key[:]...)
 	text = append(text, t.Path...)
 	sum := sha256.Sum256(text)
-	return subject(sum[:])
+	return Subject(sum[:])
 }
 
 // Table is the state of every target that was ever frozen. A thawed one stays, or its
 // freeze could be replayed. The zero value is empty, and it is safe for concurrent use.
+// Once it has a [Shelf], whatever looks at a target may block.
 type Table struct {
 	weight atomic.Uint64
 
-	mu     sync.RWMutex
-	states map[subject]State // with no pointers, so the collector never reads it
+	mu sync.RWMutex
+	contents
+}
+
+type contents struct {
+	states map[Subject]State // with no pointers, so the collector never reads it
+	shelf  Shelf             // or nil; states has any later state
+	err    error             // the first in reading it
+	size   int               // targets, in either
 	groups map[string]bool   // that have any
 	// reserved has the targets whose first freeze the party has certified, and not yet been given.
 	// They count against the bounds, or an owner could gather certificates first.
-	reserved map[subject]struct{}
+	reserved map[Subject]struct{}
 	counted  map[string]int // targets of both kinds, by group
 }
 
-// Stops reports whether a key of the group is frozen, or its child at the path, if there is one.
-func (t *Table) Stops(group string, key ident.Key, path string) bool {
+// Frozen reports whether a key of the group is frozen, or its child at the path, if there is one.
+func (t *Table) Frozen(group string, key ident.Key, path string) (bool, error) {
 	if t.weight.Load() == 0 {
-		return false
+		return false, nil
 	}
 	t.mu.RLock()
-	defer t.mu.RUnlock()
-	if !t.groups[group] {
-		return false
+	some, err := t.groups[group], t.err
+	t.mu.RUnlock()
+	if !some {
+		return false, err
 	}
-	return t.states[subjectOf(group, Target{Key: key})].Frozen() || path != "" && t.states[subjectOf(group, Target{key, path})].Frozen()
+	held, err := t.state(subjectOf(group, Target{Key: key}))
+	if err == nil && !held.Frozen() && path != "" {
+		held, err = t.state(subjectOf(group, Target{key, path}))
+	}
+	return held.Frozen(), err
 }
 
-// States answers a query.
-func (t *Table) States(q *Query) States {
+// Stops is Frozen, or true if the table cannot tell.
+func (t *Table) Stops(group string, key ident.Key, path string) bool {
+	frozen, err := t.Frozen(group, key, path)
+	return frozen || err != nil
+}
+
+// Look answers a query.
+func (t *Table) Look(q *Query) (_ States, err error) {
 	states := make(States, len(q.Targets))
-	for i, target := range q.Targets {
-		s := subjectOf(q.Group, target)
-		t.mu.RLock()
-		states[i] = t.states[s]
-		t.mu.RUnlock()
+	for i := 0; i < len(states) && err == nil; i++ {
+		states[i], err = t.state(subjectOf(q.Group, q.Targets[i]))
 	}
+	return states, err
+}
+
+// States is Look for a table that has no shelf, or whose Err is checked afterwards.
+func (t *Table) States(q *Query) States {
+	states, _ := t.Look(q)
 	return states
 }
 
@@ -84,63 +104,64 @@ func (t *Table) Apply(ch *Change) {
 	}
 }
 
-func (t *Table) merge(group string, s subject, next State) {
+func (t *Table) merge(group string, s Subject, next State) {
+	held, err := t.state(s)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	held := t.states[s]
-	if !next.beats(held) {
+	if held = cmp.Or(t.states[s], held); err != nil || !next.beats(held) {
 		return
 	}
-	t.count(group, s)
+	if held == (State{}) {
+		t.count(group, s)
+		t.size++
+	}
 	delete(t.reserved, s)
 	t.states[s] = next
 	t.groups[group] = true
 	t.weight.Add(uint64(next.Mark.count() - held.Mark.count()))
 }
 
-func (t *Table) isCounted(s subject) bool {
-	_, held := t.states[s]
-	_, reserved := t.reserved[s]
-	return held || reserved
-}
-
-// count reports whether a target is new, and if so adds it to its group's count.
-func (t *Table) count(group string, s subject) bool {
+// count adds a target that was never frozen to its group's count, unless it is reserved.
+func (t *Table) count(group string, s Subject) {
 	if t.states == nil {
-		t.states = map[subject]State{}
+		t.states = map[Subject]State{}
 		t.groups = map[string]bool{}
-		t.reserved = map[subject]struct{}{}
+		t.reserved = map[Subject]struct{}{}
 		t.counted = map[string]int{}
 	}
-	if t.isCounted(s) {
-		return false
+	if _, reserved := t.reserved[s]; !reserved {
+		t.counted[group]++
 	}
-	t.counted[group]++
-	return true
 }
 
-// Reserve makes some targets count before they are frozen.
-func (t *Table) Reserve(q *Query) {
+// unfrozen calls visit, under the lock, for each target that was never frozen.
+func (t *Table) unfrozen(q *Query, visit func(Subject)) {
 	for _, target := range q.Targets {
 		s := subjectOf(q.Group, target)
+		held, err := t.state(s)
 		t.mu.Lock()
-		if t.count(q.Group, s) {
-			t.reserved[s] = struct{}{}
+		if err == nil && cmp.Or(t.states[s], held) == (State{}) {
+			visit(s)
 		}
 		t.mu.Unlock()
 	}
 }
 
+// Reserve makes some targets count before they are frozen.
+func (t *Table) Reserve(q *Query) {
+	t.unfrozen(q, func(s Subject) {
+		t.count(q.Group, s)
+		t.reserved[s] = struct{}{}
+	})
+}
+
 // Uncounted is how many of some targets were never frozen or reserved.
 func (t *Table) Uncounted(q *Query) (count int) {
-	for _, target := range q.Targets {
-		s := subjectOf(q.Group, target)
-		t.mu.RLock()
-		if !t.isCounted(s) {
+	t.unfrozen(q, func(s Subject) {
+		if _, reserved := t.reserved[s]; !reserved {
 			count++
 		}
-		t.mu.RUnlock()
-	}
+	})
 	return count
 }
 
@@ -158,24 +179,21 @@ func (t *Table) Weight() uint64 { return t.weight.Load() }
 func (t *Table) Len() int {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return len(t.states)
+	return t.size
 }
 
-// Memory is the most that the table takes.
+// Memory is the most that the table takes with no shelf.
 func (t *Table) Memory() int64 {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return int64(len(t.states)+len(t.reserved)) * TargetMemory
+	return int64(t.size+len(t.reserved)) * TargetMemory
 }
 
 // Digest is equal for equal tables. It is slow, and must not overlap [Table.Apply]: a lock that it held would stall signing.
 func (t *Table) Digest() (d ident.Digest) {
-	subjects := slices.AppendSeq(make([]subject, 0, len(t.states)), maps.Keys(t.states))
-	slices.SortFunc(subjects, func(a, b subject) int { return bytes.Compare(a[:], b[:]) })
 	h := sha256.New()
 	var row []byte
-	for _, s := range subjects {
-		state := t.states[s]
+	t.each(func(s Subject, state State) {
 		row = append(append(row[:0], s[:]...), state.Mark[:]...)
 		if state.Thawed {
 			row = append(row, 1)
@@ -183,7 +201,7 @@ func (t *Table) Digest() (d ident.Digest) {
 			row = append(row, 0)
 		}
 		h.Write(row)
-	}
+	})
 	h.Sum(d[:0])
 	return d
 }
