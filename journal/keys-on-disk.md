@@ -131,7 +131,7 @@ We suspect the disk, which had to make over 120,000 random reads a second beside
 
 **The ladder saved no time here.** `42124be8` copied the single keys in 14.9 to 15.7 s. CPU fell from 175 to 192 s to 134 to 136, but only nine cores were busy, so something serial sets the pace on this machine. We have not found what.
 
-**Making two million keys stalled once.** In its only run at `cf1e853e`, a new cluster made 373,000 keys, 1,000 to a call, and then none for two minutes. Its logs were not kept. The runs above had left their data on the same disk, which may have been nearly full. We do not know the cause. At `cb70df1b` it passed three times of three. At `487a6ba0`, with the data in RAM, it passed its one run, with 12 resident bytes a key.
+**Making two million keys stalled once.** In its only run at `cf1e853e`, a new cluster made 373,000 keys, 1,000 to a call, and then none for two minutes. Its logs were not kept. The runs above had left their data on the same disk, which may have been nearly full. We do not know the cause. At `cb70df1b` it passed three times of three. At `487a6ba0`, with the data in RAM, it passed its one run, with 12 resident bytes a key. A full disk [did stop keys and signing alike](bugs/making-keys-stops-all-signing.md), and is now refused by name. With room to spare, a later run made 600,000 keys on three busy cores, with no refusal and no pause over 3.2 s.
 
 `TestKeysMigrateWholeThoughKilledAtAnyWrite` cuts the power before each write of a party's first start, on the recorded keys of every release. `TestABackupGainsPacksAndRestoresThoughBothStopHalfway` covers their backups.
 
