@@ -82,5 +82,4 @@ Every call was in time. Making and freezing the keys took 93 s, and the first tu
 ## Left open
 
 - Compaction drops only the records that later ones have outdone. A million freezes of one key each take about 400 MB, and an empty party would verify their signatures for some minutes on one core. That is computed, not measured.
-- A dishonest coordinator can pass a cap on keys about sevenfold, by having a different party store each unfinished run.
 - A backup's index counts its freezes, since a model tester restored one that had lost their file, and a frozen key signed. A lost file of thaws alone is noticed only by comparing with a party, and leaves those keys frozen.

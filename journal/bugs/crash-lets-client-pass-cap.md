@@ -1,13 +1,21 @@
-# A restart of the party with the lowest cap lets a client have twice as many keys
+# A restart of the party with the lowest cap let a client have twice as many keys
 
 **Found by** a model tester.
 
-**Steps.** Operator 1 alone caps a client at 103 keys; it has 3. A call for 100 gets `retry`, since party 1's `keys/` volume is full. Free the volume and restart party 1. At once, ask for 100 other labels.
+**Steps.** One operator caps a client at 103 keys, and it has 3. A call for 100 fails, since that party cannot write. Mend and restart the party, and at once ask for 100 other labels.
 
-**Result.** The second call got its keys. The parties then finished the first run unasked, and 203 keys were listed.
+**Result.** The client got 203 keys. A dishonest coordinator could likewise pass a cap about sevenfold, by having a different party store each run.
 
-**Cause.** `withinLimit` (internal/keys/create/limit.go) runs only at Deal, and counts only this party's sessions and locks. The restart loses those of the first run, which the six others have stored. `adopt` and `lock` (commit.go) take that run later with no check. By reading, any crash or lost link between Check and Store does the same, if the next call comes within `FinishAfter` (5 s).
+**Cause.** A run that one party has stored is finished by all. But only the capping party counted, and only the runs that it remembered.
 
-**Test.** `crash-lets-client-pass-cap.mjs`, for `test/open/run`.
+**Fix.** Every party guards the caps in all the policies that it holds, though only the capping one denies. Each counts its unfinished runs n times, since every peer may hold as many others. Near a cap it takes no keys from spares, with which runs can overlap unseen.
 
-State: open
+We did not check the cap when a party adopts a run. That run may be a key which a client knows, and refusing it would hold its labels for ever.
+
+**Cost.** Calls take turns once the room under a cap is less than seven times the keys under way. Such a call also makes its coordinator deal its spares again.
+
+A broken party can still pass a cap, by saying late that it has stored a run which all had checked.
+
+**Test.** `TestARunThatTheCappingPartyHasForgottenCountsAgainstItsCap` and `TestRunsThatDifferentPartiesHaveStoredPassNoCap` in `internal/keys`.
+
+State: fixed

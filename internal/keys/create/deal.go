@@ -146,7 +146,9 @@ func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Dea
 		k.giveToken(s, answer, reply)
 		return
 	}
-	if len(free) < len(request.Labels) || !k.cut(s, m) {
+	// A run from spares needs no two parties at once, so each could be left with a different one.
+	nearCap := k.mayPassCap(v, count, &run, k.member.Cluster.Parties)
+	if len(free) < len(request.Labels) || nearCap || !k.cut(s, m) {
 		k.makeDealing(s, answer, reply)
 		return
 	}

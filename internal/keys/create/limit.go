@@ -14,57 +14,83 @@ import (
 
 // keyCount is how things stood when a client's keys began to be counted, which may take the disk.
 type keyCount struct {
-	client *policy.Client // or nil, if it has no cap
-	inAll  int
+	caps  []*policy.Client // by each policy that caps the client
+	inAll int
+}
+
+// maxGroups bounds the work that another operator's policy can cause.
+const maxGroups = 64
+
+func (k *Maker) caps(id ident.Client) []*policy.Client {
+	gate := k.Gate()
+	if gate == nil || gate.Own() == nil {
+		return nil
+	}
+	own := gate.Own().Client(id)
+	return slices.DeleteFunc(gate.Caps(id), func(c *policy.Client) bool { return own == nil || len(c.Create) > len(own.Create)+maxGroups })
 }
 
 func (k *Maker) beginCount(id ident.Client, query *store.Query) keyCount {
-	gate := k.Gate()
-	if gate == nil || gate.Own() == nil {
-		return keyCount{}
+	caps := k.caps(id)
+	for _, client := range caps {
+		query.Groups = append(query.Groups, client.Create...)
 	}
-	client := gate.Own().Client(id)
-	if client == nil || client.MaxKeys == 0 {
-		return keyCount{}
-	}
-	query.Groups = client.Create
-	return keyCount{client: client, inAll: k.store.Count()}
+	slices.Sort(query.Groups)
+	query.Groups = slices.Compact(query.Groups)
+	return keyCount{caps: caps, inAll: k.store.Count()}
 }
 
-func (c keyCount) held(v *store.View) (held int) {
-	if c.client.Creates(policy.AnyGroup) {
+func (c keyCount) held(v *store.View, client *policy.Client) (held int) {
+	if client.Creates(policy.AnyGroup) {
 		return c.inAll
 	}
-	for _, group := range c.client.Create {
+	for _, group := range client.Create {
 		held += v.CountIn(group)
 	}
 	return held
 }
 
-// withinLimit is an error if a run, with the keys that are to come beside it, would pass the cap in the party's own policy.
-// Every party must deal, so the lowest cap holds.
+// withinLimit is an error if a run, with the keys that are to come beside it, could pass a cap. Every party must deal, so the lowest holds.
+//
+// A run that any one party has stored will be finished, though the others may have forgotten it. So each party
+// guards every operator's cap, and counts its own unfinished runs as though each of its peers had as many more.
 func (k *Maker) withinLimit(v *store.View, count keyCount, run *dkg.Run, beside int) (wire.KeyVerdict, error) {
-	client := k.Gate().Own().Client(run.Client)
-	if client.MaxKeys == 0 {
-		return wire.KeyDone, nil
+	if !slices.Equal(k.caps(run.Client), count.caps) {
+		return wire.KeyLater, errors.New("a policy has just changed")
 	}
-	if client != count.client {
-		return wire.KeyLater, errors.New("its policy has just changed")
+	if err := k.withinOwnLimit(v, count, run, beside); err != nil {
+		return wire.KeyDenied, err
 	}
-	held := count.held(v) - k.unlabelledFor(client)
-	if held+len(run.Labels)+beside > client.MaxKeys {
-		return wire.KeyDenied, fmt.Errorf("its policy lets this client's groups have %d keys; they have %d, and this would make %d more",
-			client.MaxKeys, held, len(run.Labels)+beside)
-	}
-	if stuck := k.importsLeftFor(client); held+stuck+len(run.Labels) > client.MaxKeys {
-		return wire.KeyDenied, fmt.Errorf("its policy lets this client's groups have %d keys; they have %d, unfinished imports hold %d, and this would make %d more "+
-			"(docs/moving-keys.md#if-it-fails-half-way)", client.MaxKeys, held, stuck, len(run.Labels))
-	}
-	meanwhile := k.store.Count() - count.inAll
-	if held+meanwhile+k.underWayFor(client, k.rivals(run))+len(run.Labels) > client.MaxKeys {
+	if k.mayPassCap(v, count, run, 1) {
 		return wire.KeyLater, errors.New("other calls are making the last keys that this client's groups may have")
 	}
 	return wire.KeyDone, nil
+}
+
+// mayPassCap reports whether unfinished runs leave no room for so many like one. A run that passes a cap by itself is for that operator's party to deny.
+func (k *Maker) mayPassCap(v *store.View, count keyCount, run *dkg.Run, like int) bool {
+	return slices.ContainsFunc(count.caps, func(client *policy.Client) bool {
+		room := client.MaxKeys - count.held(v, client) + k.unlabelledFor(client)
+		meanwhile := k.store.Count() - count.inAll
+		return len(run.Labels) <= room && meanwhile+k.member.Cluster.Parties*k.underWayFor(client, k.rivals(run))+like*len(run.Labels) > room
+	})
+}
+
+func (k *Maker) withinOwnLimit(v *store.View, count keyCount, run *dkg.Run, beside int) error {
+	client := k.Gate().Own().Client(run.Client)
+	if client.MaxKeys == 0 {
+		return nil
+	}
+	held := count.held(v, client) - k.unlabelledFor(client)
+	if held+len(run.Labels)+beside > client.MaxKeys {
+		return fmt.Errorf("its policy lets this client's groups have %d keys; they have %d, and this would make %d more",
+			client.MaxKeys, held, len(run.Labels)+beside)
+	}
+	if stuck := k.importsLeftFor(client); held+stuck+len(run.Labels) > client.MaxKeys {
+		return fmt.Errorf("its policy lets this client's groups have %d keys; they have %d, unfinished imports hold %d, and this would make %d more "+
+			"(docs/moving-keys.md#if-it-fails-half-way)", client.MaxKeys, held, stuck, len(run.Labels))
+	}
+	return nil
 }
 
 // unlabelledFor counts the keys in a client's groups whose runs have ended without giving them labels (rule 38).
