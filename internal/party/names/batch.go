@@ -417,7 +417,7 @@ func (p *sums) Record(position int, r *results.Record) bool {
 	}
 	it, row, share := &p.items[i], &p.rows[i], &p.shares[i]
 	r.Name, r.Request = row.Name, row.Request
-	r.Handle = row.Handle
+	r.Handle, r.Client = row.Handle, results.TagOf(it.Client)
 	r.Undo = appendShare(appendBallot(append(r.Undo[:0], hasHolder|hasShare), p.owner, it.Turn), it.Attempt, p.members, &share.Share)
 	r.Result = wire.Result{
 		Key: it.Key, Path: it.Path, MessageHash: row.MessageHash, Signature: signature(share.R, &p.sums[p.sumOf[i]]),

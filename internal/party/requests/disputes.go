@@ -103,7 +103,7 @@ func (b *Book) salvage(in *inquiry, i int, stored *results.Record, done func()) 
 		b.verify(host.Background, q.Key, q.Path, q.Message, *q.Instead, func(valid bool) {
 			if valid {
 				result := wire.Result{Key: q.Key, Path: q.Path, MessageHash: q.MessageHash, Signature: *q.Instead, HasMessage: true, Message: q.Message}
-				b.Store.PutLate(q.Stamp, results.Record{Name: stored.Name, Request: stored.Request, Handle: in.Rows[i].Handle, Result: result})
+				b.Store.PutLate(q.Stamp, results.Record{Name: stored.Name, Request: stored.Request, Handle: in.Rows[i].Handle, Client: results.TagOf(q.Client), Result: result})
 			}
 			done()
 		})

@@ -62,6 +62,9 @@ type Name = page.Name
 // Fingerprint stands for a request's statement.
 type Fingerprint = page.Fingerprint
 
+// TagOf is what a Record has of its client.
+func TagOf(c ident.Client) page.Tag { return page.Tag(c[:]) }
+
 // MaxUndo bounds Record.Undo.
 const MaxUndo = page.MaxUndo
 

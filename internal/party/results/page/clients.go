@@ -1,15 +1,10 @@
 package page
 
-import "keelway.example/oncesig/internal/base/ident"
-
 // After its rows, a page has the tags of their clients, of which the last stands for all further rows.
 // Together they are shorter than a row, so they pass for none.
 
-// Tag stands for a client. It is zero if that is not known, as in the pages of releases up to 0.6.0.
+// Tag is the start of a client's ID. It is zero if that is not known, as in the pages of releases up to 0.6.0.
 type Tag [3]byte
-
-// TagOf is the start of a client's ID, which is a hash.
-func TagOf(c ident.Client) Tag { return Tag(c[:]) }
 
 // AppendTags ends a page with the tags of its rows.
 func AppendTags(page []byte, tags []Tag) []byte {
