@@ -35,6 +35,7 @@ type found struct {
 	segments   []Segment // oldest first
 	tip        tip
 	tipSegment uint64
+	tipRun     ident.Incarnation
 	damaged    string // the last file that has more wrong with it than a crash can leave
 }
 
@@ -86,7 +87,7 @@ func (f *found) loadTip(d host.Disk, box *seal.Box, log *slog.Logger, s *Segment
 		return false, nil //nolint:nilerr // damage is no failure of the disk
 	}
 	f.tip = tipAfter(g, last)
-	f.tipSegment = s.Number
+	f.tipSegment, f.tipRun = s.Number, g.Run
 	// A release that had no log may have died between a write and its sync, and a length
 	// must be durable before peers hear of it.
 	return true, d.Append(s.Name(), nil, true)

@@ -38,7 +38,7 @@ func (j *Journal) loaded(f *found, err error) {
 	j.adopt(f.segments, next)
 	j.chain.tip = f.tip
 	j.tipSegment = f.tipSegment
-	j.length = f.tip.claims
+	j.length, j.follows = f.tip.claims, f.tipRun
 	j.damaged = f.damaged
 	j.moveOn = f.damaged != ""
 }

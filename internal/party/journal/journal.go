@@ -64,7 +64,8 @@ type Journal struct {
 	run    ident.Incarnation
 	chain  chain
 
-	length uint64
+	length  uint64
+	follows ident.Incarnation
 	health
 	files
 
@@ -98,6 +99,9 @@ func Open(h host.Host, log *wal.Log, box *seal.Box, self ident.Peer, quotaBytes 
 
 // Length is the number of claims that the party has ever made durable.
 func (j *Journal) Length() uint64 { return j.length }
+
+// Follows is the run that had last written to the journal when it was opened, or zero.
+func (j *Journal) Follows() ident.Incarnation { return j.follows }
 
 // Err is not nil while the disk fails. It clears by itself.
 func (j *Journal) Err() error { return j.err }

@@ -1,8 +1,10 @@
 package presence
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -28,6 +30,22 @@ type shown struct {
 	speaker ident.Incarnation // the last heard from
 	length  uint64            // the longest that it has shown
 	met     time.Duration
+	// runs is the marks of the latest that are known, oldest first. A journal that
+	// ends in one of the outdated lacks a later one's claims, however long it is.
+	runs, outdated []uint32
+}
+
+const maxRuns = 64
+
+// MarkOf is what a beat says of a run.
+func MarkOf(run ident.Incarnation) uint32 { return binary.BigEndian.Uint32(run[:]) }
+
+// with is a new list of runs, which has this one too.
+func with(runs []uint32, mark uint32) []uint32 {
+	if mark == 0 || slices.Contains(runs, mark) {
+		return runs
+	}
+	return slices.Concat(runs[max(len(runs)+1-maxRuns, 0):], []uint32{mark})
 }
 
 // Life is what is known of one incarnation's journal.
@@ -41,6 +59,8 @@ type Life struct {
 	// that, it does not count, or one that dies at once would erase the history.
 	before shown
 	judged bool
+	start  uint64
+	after  uint32
 }
 
 // Meet takes note of a new incarnation.
@@ -60,13 +80,20 @@ func (l *Life) Judge(b *wire.Beat, alarms *Alarms) (rolledBack bool) {
 	if l.judged || !l.Proven || start == Unread {
 		return false
 	}
-	l.judged = true
+	l.judged, l.start, l.after = true, start, b.JournalAfter
 	// The older side of a fork, when it is met again, has itself passed the length.
 	forkedAlready := b.JournalLength >= h.length && b.Sent > AbsenceGrace
 	rolledBack = start < h.length && h.speaker != l.Peer.Incarnation && !forkedAlready
 	if rolledBack {
 		alarms.Raise(status.RolledBack, l.Peer.Party, fmt.Sprintf("incarnation %s started with %d journal entries, but %s had shown %d",
 			l.Peer.Incarnation, start, h.speaker, h.length))
+	} else if slices.Contains(h.outdated, l.after) && !slices.Contains(h.runs, MarkOf(l.Peer.Incarnation)) && b.Sent <= AbsenceGrace {
+		rolledBack = true
+		alarms.Raise(status.RolledBack, l.Peer.Party, fmt.Sprintf("incarnation %s started with an older journal than the one in which %s had shown %d entries",
+			l.Peer.Incarnation, h.speaker, h.length))
+	}
+	if rolledBack { // once is enough
+		h.outdated = slices.DeleteFunc(slices.Clone(h.outdated), func(mark uint32) bool { return mark == l.after })
 	}
 	return rolledBack
 }
@@ -78,7 +105,11 @@ func (j *Journals) Note(l *Life, length uint64) (grew bool) {
 	}
 	h := &j.parties[l.Peer.Party]
 	if h.speaker != l.Peer.Incarnation {
-		*h = shown{speaker: l.Peer.Incarnation, met: l.Since}
+		*h = shown{speaker: l.Peer.Incarnation, met: l.Since, outdated: l.before.outdated}
+		h.runs = with(with(l.before.runs, l.after), MarkOf(h.speaker))
+	}
+	if length > l.start && h.length <= l.start {
+		h.outdated = slices.DeleteFunc(slices.Clone(h.runs), func(mark uint32) bool { return mark == MarkOf(h.speaker) })
 	}
 	grew = h.length != 0 && length > h.length
 	h.length = max(h.length, length)

@@ -28,6 +28,7 @@ type Beat struct {
 	Leaving       bool // it asks to be used only as a last resort
 	Hung          bool // its journal syncs nothing; to coordinators only
 	JournalStart  uint64
+	JournalAfter  uint32 // the mark of the run that wrote the end of the journal with which it started
 	JournalLength uint64
 	KeyRuns       uint64         // the confirmed runs that it has recorded; to coordinators only
 	Policy        uint64         // version of its own policy
@@ -68,6 +69,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	c.Bool(&m.Leaving)
 	c.Bool(&m.Hung)
 	codec.Uint(c, &m.JournalStart)
+	codec.Uint(c, &m.JournalAfter)
 	codec.Uint(c, &m.JournalLength)
 	codec.Uint(c, &m.KeyRuns)
 	codec.Uint(c, &m.Policy)

@@ -37,3 +37,30 @@ func TestAPolicyThatWasRelayedToARunningPartyRaisesNoAlarm(t *testing.T) {
 		w.require(episodes(witness, status.StalePolicy) == 1, "one that started with an old policy is not")
 	})
 }
+
+func TestAnOldDiskThatIsPutBackAfterAWipeIsARollback(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.lastFour()
+		signsAndHasHad := func(signatures, alarms int) {
+			w.run(3000 * ms)
+			for range signatures {
+				w.mustSign(c1, w.fresh(c1))
+			}
+			w.run(1000 * ms)
+			got := episodes(w.first(2), status.RolledBack)
+			w.require(got == alarms, "%d rollbacks are reported, of %d", got, alarms)
+		}
+		empty := w.snapshot(1).snapshot()
+		signsAndHasHad(10, 0)
+		old := w.snapshot(1).snapshot()
+		w.replace(1, empty)
+		signsAndHasHad(1, 1)
+		w.replace(1, old)
+		signsAndHasHad(0, 2)
+		for range 2 {
+			w.restart(w.first(1))
+			signsAndHasHad(1, 2)
+		}
+	})
+}
