@@ -51,7 +51,7 @@ func (k *Maker) withinLimit(v *store.View, count keyCount, run *dkg.Run, beside 
 	if client != count.client {
 		return wire.KeyLater, errors.New("its policy has just changed")
 	}
-	held := count.held(v)
+	held := count.held(v) - k.unlabelledFor(client)
 	if held+len(run.Labels)+beside > client.MaxKeys {
 		return wire.KeyDenied, fmt.Errorf("its policy lets this client's groups have %d keys; they have %d, and this would make %d more",
 			client.MaxKeys, held, len(run.Labels)+beside)
@@ -65,6 +65,16 @@ func (k *Maker) withinLimit(v *store.View, count keyCount, run *dkg.Run, beside 
 		return wire.KeyLater, errors.New("other calls are making the last keys that this client's groups may have")
 	}
 	return wire.KeyDone, nil
+}
+
+// unlabelledFor counts the keys in a client's groups whose runs have ended without giving them labels (rule 38).
+func (k *Maker) unlabelledFor(client *policy.Client) (count int) {
+	for _, r := range k.store.Unsettled() {
+		if client.Creates(r.Group) && (r.Dormant() || r.Standing() == store.Void) {
+			count += r.Keys
+		}
+	}
+	return count
 }
 
 // importsLeftFor counts the keys of failed imports into a client's groups, which no waiting ends.
