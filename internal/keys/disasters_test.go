@@ -193,6 +193,7 @@ func (d *disasters) succeed() {
 		dir := d.export(d.partiesOf(next)[0], false)
 		d.notef("the successor loses every disk, and is handed the keys again")
 		d.wipeAll(d.partiesOf(next))
+		clear(d.notes) // so that the parties must notice by themselves
 		d.handOver(next)
 		d.told(cell, d.createAt(next, "before the loss").value...)
 		d.restoreOn(d.partiesOf(next)[0], dir, d.partiesOf(next)[0].disk)
@@ -204,6 +205,7 @@ func (d *disasters) succeed() {
 	dir := d.export(d.parties()[d.rng.IntN(3)], d.rng.IntN(2) == 0)
 	d.notef("the successor loses every disk")
 	d.wipeAll(d.parties())
+	clear(d.notes)
 	d.checkLabels(cell, true)
 	d.restoreOn(d.parties()[d.rng.IntN(3)], dir, memdisk.New(nil))
 	d.checkLabels(cell, false)

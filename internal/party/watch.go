@@ -63,7 +63,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b := wire.Beat{
 		Lanes: p.lanes.Version(), Ready: p.notSigning() == "", Leaving: p.draining, Delay: p.spends.Delay(), DiskDelay: p.spends.DiskDelay(),
 		Rate: uint32(p.lanes.Rate()), JournalStart: p.journalStart(), JournalLength: p.journal.Length(),
-		Policy: p.policies.Version(p.self.Party), GivenPolicy: p.policies.given,
+		Policy: p.policies.Version(p.self.Party), GivenPolicy: p.policies.given, JournalAfter: presence.MarkOf(p.journal.Follows()),
 	}
 	if to.Peer.IsParty() {
 		b.Uncopied = p.copier.Uncopied()
@@ -71,6 +71,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	}
 	b.Hung = p.spends.Hung()
 	b.Awaited, b.Felt, b.KeyRuns = p.spends.Awaited(to.Peer), p.links.Felt(), p.keys.RecordedRuns()
+	b.Freezes = p.freezes.Table.Weight()
 	b.Senders = uint16(p.links.Senders())
 	b.Reach = p.reach()
 	return b
