@@ -122,3 +122,13 @@ func TestABurstThatFillsAThinUplinkIsAllSigned(t *testing.T) {
 		}
 	}
 }
+
+func TestInAJamHandOversThatNoCallerAwaitsArePaidForLikeRetries(t *testing.T) {
+	const perSecond, length = 180, 10 * time.Second
+	w := newModel(1, 2*ms)
+	w.places[0].takes, w.places[0].stores = 150*ms, time.Hour
+	w.run(length, perSecond)
+	if n, most := len(w.handedOver), minSavings+(earning*perSecond+trickle)*length.Seconds(); !w.jammed() || n == 0 || float64(n) > most {
+		t.Errorf("%d were handed over, on a budget of %.0f; jammed: %v", n, most, w.jammed())
+	}
+}
