@@ -210,6 +210,8 @@ func (p *Party) fromCoordinator(link *presence.Link, m wire.Message) {
 	case *wire.Spend:
 		p.links.Worked(link)
 		p.spends.Spend(from, m)
+	case *wire.RatifyBatch:
+		p.book.Ratify(from, m)
 	case *wire.Publish:
 		p.book.Publish(from, m)
 	case *wire.Lease:

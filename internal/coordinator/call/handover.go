@@ -2,7 +2,6 @@ package call
 
 import (
 	"keelway.example/oncesig/internal/coordinator/admit"
-	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 )
@@ -11,7 +10,7 @@ import (
 // callers hand over its last answers just as their other calls move here.
 const handOverJob = 64
 
-// handOver verifies and publishes a signature that a caller took, and answers once two parties
+// handOver verifies a signature that a caller took, has it ratified and published, and answers once two parties
 // have synced it (rules 12 and 30).
 func (t *Table) handOver(r *Request) {
 	r.move(checking)
@@ -38,30 +37,16 @@ func (t *Table) CheckHandOvers() {
 			good[i] = valid(r.Call.Key, r.Call.Path, r.Call.Message, signatures[i])
 		}
 	}, func() {
-		var verified []*group
 		for i, r := range requests {
-			if !good[i] {
+			if !good[i] || r.answered() {
 				t.refuse(r, errBadHandOver)
 				continue
 			}
 			r.signature = signatures[i]
-			r.unclaimed = true
-			verified = append(verified, newGroup(r))
-			t.store(r, timing.Straggler)
+			t.startRatifying(r, tracing)
 		}
-		t.announce(verified...)
 		t.checking = false
 		t.CheckHandOvers()
 		t.Advance()
 	})
-}
-
-// claim reports, once, that a party has stored a hand-over, which is then to be published afresh. A signature
-// does not name its ID, so until then only a seat that keeps a share of that very signature takes it.
-func (r *Request) claim() bool {
-	if !r.unclaimed || r.holders() == 0 {
-		return false
-	}
-	r.unclaimed = false
-	return true
 }

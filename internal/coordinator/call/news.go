@@ -156,7 +156,7 @@ func (t *Table) sendWhole(to ident.Peer, reply wire.Reply, groups ...*group) {
 		for _, r := range g.rows {
 			m.Outcomes = append(m.Outcomes, wire.Outcome{
 				Subject: r.subject(), MessageHash: r.Call.MessageHash, Signature: r.signature,
-				Tag: r.Call.Tags[to.Party-1], HandedOver: r.unclaimed,
+				Tag: r.Call.Tags[to.Party-1],
 			})
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// A signature is published once it is taken (rule 12). The members that made it need
+// A signature is published once it is taken, and ratified if need be (rule 12). The members that made it need
 // only its sum, and repeats wait at their seats, so they are told at once. So are parties
 // that are nearer, since callers wait for two copies (rule 30). The rest get it as news (news.go).
 
@@ -21,22 +21,28 @@ type Parcel struct {
 	size    int // of the batch
 	entries []entry
 
-	madeAt time.Duration
-	open   int // entries that are offered to their callers
-	taken  int // entries that the members have yet to be told of
+	madeAt   time.Duration
+	patience time.Duration // for the members to ratify, once that has been worked out
+	open     int           // entries that wait to be taken or ratified
+	offered  int           // those whose callers have yet to decide
+	taken    wire.Bits     // the items that the members have yet to be asked to ratify, or nil
+	chosen   int           // entries that the members have yet to be told of
 }
 
 type entry struct {
 	request *Request
 	index   int // in the batch
-	taken   bool
+	chosen  bool
 }
 
 type outbox struct {
-	parcels []*Parcel     // with entries that are open or taken; oldest first
-	taken   int           // of all of them
+	parcels []*Parcel     // with entries that are open or chosen; oldest first
+	taken   bool          // some of them have items to be ratified
 	takenAt time.Duration // of the first of those
 	whole   bool          // one of those parcels has no more to wait for
+	chosen  bool          // some have entries to be published
+	handed  []*group      // hand-overs that are to be
+	polls   bool          // questions wait that are to ratify signatures
 }
 
 // NewParcel begins the parcel of a batch of the given size.
@@ -61,15 +67,20 @@ func (t *Table) Signed(p *Parcel) (doubted ident.PartySet) {
 	p.madeAt = now
 	o.parcels = append(o.parcels, p)
 	for i := range p.entries {
+		switch r := p.entries[i].request; {
+		case r.callerDecides():
+		case t.mayHaveRival(r, p.members):
+			if !r.answered() {
+				p.hold(i)
+				t.startRatifying(r, canvassing)
+			}
 		// This coordinator takes what no caller can try again: also a signature that has come
 		// too late, unless a retry has become the call's next try.
-		if r := p.entries[i].request; !r.callerDecides() && (r.lapse == nil || t.lapses.End(r.lapse)) {
-			o.take(p, i, now)
+		case r.lapse == nil || t.lapses.End(r.lapse):
+			o.choose(p, i)
 		}
 	}
-	if p.taken > 0 {
-		t.sendSums()
-	}
+	t.sendSums()
 	for i := range p.entries {
 		r := p.entries[i].request
 		if r.answered() {
@@ -80,11 +91,16 @@ func (t *Table) Signed(p *Parcel) (doubted ident.PartySet) {
 		doubted |= r.doubted
 		if r.callerDecides() {
 			t.offer(r, p, i)
-		} else {
-			t.store(r, max(timing.Straggler, timing.Deadline/2-r.Age(now)))
+		} else if !r.ratifying() {
+			t.awaitCopies(r)
 		}
 	}
 	return doubted
+}
+
+// awaitCopies is store for a signature whose sum the members are being sent.
+func (t *Table) awaitCopies(r *Request) {
+	t.store(r, max(timing.Straggler, timing.Deadline/2-r.Age(t.Host.Now())))
 }
 
 // offer answers a try with its signature, which is published only if the caller takes it.
@@ -92,18 +108,47 @@ func (t *Table) offer(r *Request, p *Parcel, place int) {
 	r.Call.Offer = true
 	t.answer(r, r.signature, nil)
 	r.move(offered)
-	r.offer = p
-	r.place = place
+	p.hold(place)
+	p.offered++
+}
+
+// hold keeps an entry until its request leaves.
+func (p *Parcel) hold(place int) {
+	r := p.entries[place].request
+	r.offer, r.place = p, place
 	p.open++
 }
 
-func (o *outbox) take(p *Parcel, place int, now time.Duration) {
-	if o.taken == 0 {
-		o.takenAt = now
+func (r *Request) leaveParcel() {
+	if r.offer != nil {
+		r.offer.open--
+		r.offer = nil
 	}
-	p.entries[place].taken = true
-	p.taken++
-	o.taken++
+}
+
+// take notes a signature that the members are to ratify.
+func (o *outbox) take(p *Parcel, place int, now time.Duration) {
+	if !o.taken {
+		o.taken, o.takenAt = true, now
+	}
+	if p.taken == nil {
+		p.taken = wire.NewBits(p.size)
+	}
+	p.taken.Set(p.entries[place].index)
+}
+
+// decided ends one of a parcel's offers.
+func (o *outbox) decided(p *Parcel) {
+	if p.offered--; p.offered == 0 && p.taken != nil {
+		o.whole = true
+	}
+}
+
+// choose notes a signature that is to be published.
+func (o *outbox) choose(p *Parcel, place int) {
+	p.entries[place].chosen = true
+	p.chosen++
+	o.chosen = true
 }
 
 // expireOffers drops the tries whose callers have said nothing for too long.
@@ -114,49 +159,73 @@ func (t *Table) expireOffers(now time.Duration) {
 			break
 		}
 		for i := range p.entries {
-			if r := p.entries[i].request; r.offer == p {
+			if r := p.entries[i].request; r.offer == p && (r.state == offered || now-r.since >= timing.Offer) {
 				t.abandon(r)
 			}
 		}
 	}
-	o.parcels = slices.DeleteFunc(o.parcels, func(p *Parcel) bool { return p.open+p.taken == 0 })
+	o.parcels = slices.DeleteFunc(o.parcels, func(p *Parcel) bool { return p.open+p.chosen == 0 })
 }
 
-// Tell sends the members the sums that are due, where batches go out with the given spacing, and returns when
-// more will be, or zero. Callers wait for that trip (rule 30), so it does not wait for the next batch. But a member
-// does least work if it hears of a batch's sums together, so the first callers wait a moment for the others.
+// Tell sends what callers wait for, where batches go out with the given spacing, and returns when more will be due,
+// or zero. None of it waits for the next batch. But a member does least work if it hears of a batch's
+// signatures together, so the first callers to take theirs wait a moment for the others.
 func (t *Table) Tell(spacing time.Duration) (next time.Duration) {
 	t.spacing = spacing
+	t.sendSums()
 	o := &t.outbox
-	if o.taken == 0 {
-		return 0
-	}
-	if at := o.takenAt + min(spacing, timing.Spacing)/4; !o.whole && t.Host.Now() < at {
+	if at := o.takenAt + min(spacing, timing.Spacing)/4; o.taken && !o.whole && t.Host.Now() < at {
 		return at
 	}
-	t.sendSums()
+	t.sendRatifications()
 	return 0
+}
+
+// sendRatifications asks the seats about the signatures that have come to wait for them.
+func (t *Table) sendRatifications() {
+	o := &t.outbox
+	if o.polls {
+		o.polls = false
+		t.SendQuestions(false)
+	}
+	if !o.taken {
+		return
+	}
+	for _, p := range o.parcels {
+		if p.taken == nil {
+			continue
+		}
+		for _, peer := range p.members {
+			t.Host.Send(peer, &wire.RatifyBatch{Ticket: p.ticket, Items: p.taken})
+		}
+		p.taken = nil
+	}
+	o.taken, o.whole = false, false
 }
 
 // Flush sends all that the parties are owed.
 func (t *Table) Flush() {
+	t.sendRatifications()
 	t.sendSums()
 	t.sendNews(len(t.news.list), wire.AtOnce)
 }
 
-// sendSums tells the members what has been taken since they were last told.
+// sendSums publishes what has been chosen since it was last called.
 func (t *Table) sendSums() {
 	o := &t.outbox
+	t.announce(o.handed...)
+	if o.handed = nil; !o.chosen {
+		return
+	}
 	for _, p := range o.parcels {
-		if p.taken > 0 {
+		if p.chosen > 0 {
 			t.replicate(p)
 		}
 	}
-	o.taken = 0
-	o.whole = false
+	o.chosen = false
 }
 
-// replicate starts a parcel's taken signatures on their way to every party, as one group.
+// replicate starts a parcel's chosen signatures on their way to every party, as one group.
 func (t *Table) replicate(p *Parcel) {
 	g, sums := p.collect()
 	m := wire.Publish{Ticket: t.expect([]*group{g}, p.members...), Sums: []wire.Sums{sums}}
@@ -173,20 +242,20 @@ func (t *Table) replicate(p *Parcel) {
 	t.news.add(news{group: g, told: append(slices.Clip(p.members), nearer...), toldAt: t.Host.Now()})
 }
 
-// collect removes the entries that have been taken.
+// collect removes the entries that have been chosen.
 func (p *Parcel) collect() (*group, wire.Sums) {
-	rows := make([]*Request, 0, p.taken)
-	sums := wire.Sums{Ticket: p.ticket, Signed: wire.NewBits(p.size), Sums: make([]frost.Share, 0, p.taken)}
+	rows := make([]*Request, 0, p.chosen)
+	sums := wire.Sums{Ticket: p.ticket, Signed: wire.NewBits(p.size), Sums: make([]frost.Share, 0, p.chosen)}
 	for i := range p.entries {
 		e := &p.entries[i]
-		if !e.taken {
+		if !e.chosen {
 			continue
 		}
-		e.taken = false
+		e.chosen = false
 		rows = append(rows, e.request)
 		sums.Signed.Set(e.index)
 		sums.Sums = append(sums.Sums, frost.Share(e.request.signature[len(frost.Share{}):]))
 	}
-	p.taken = 0
+	p.chosen = 0
 	return newGroup(rows...), sums
 }

@@ -43,7 +43,7 @@ func (t *Table) holdersWanted(r *Request) int {
 func (t *Table) chooseReaders(q *inquiry) {
 	r := q.request
 	now := t.Host.Now()
-	if purpose := q.question.Purpose; !r.readsFirst(now) || purpose == wire.Takeover || purpose == wire.Cancel {
+	if purpose := q.question.Purpose; !r.readsFirst(now) || purpose == wire.Takeover || purpose == wire.Cancel || purpose == wire.Ratify {
 		return
 	}
 	var takes [ident.MaxParties + 1]time.Duration

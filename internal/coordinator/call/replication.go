@@ -145,7 +145,6 @@ func (t *Table) Synced(from ident.Peer, m *wire.Synced) {
 
 // credit stops waiting for a party, which has synced the given rows of a publication.
 func (t *Table) credit(p *publication, party ident.Party, synced wire.Bits) {
-	var claimed []*group
 	row := 0
 	for _, g := range p.groups {
 		if !alike(synced, row, len(g.rows)) {
@@ -157,14 +156,9 @@ func (t *Table) credit(p *publication, party ident.Party, synced wire.Bits) {
 				part.holders = part.holders.With(party)
 			}
 			row += len(part.rows)
-			if part.rows[0].claim() {
-				claimed = append(claimed, part)
-			} else {
-				t.review(part)
-			}
+			t.review(part)
 		}
 	}
-	t.announce(claimed...)
 }
 
 // alike reports whether all or none of n rows, from the first, are in the set.

@@ -5,17 +5,19 @@
 //
 //  1. It is let in, and waits for a batch.                       door.go, table.go
 //  2. Its signature is taken, or offered to its caller.          publish.go, tries.go
-//  3. The members are sent the sum.                              publish.go
-//  4. Two acknowledge it, and the caller is given it.            replication.go
-//  5. The other parties are sent it.                             news.go
+//  3. If the caller took it, the members ratify it.              ratify.go
+//  4. The members are sent the sum.                              publish.go
+//  5. Two acknowledge it, and the caller is given it.            replication.go
+//  6. The other parties are sent it.                             news.go
 //
-// Every state and transition is in state.go. Any other request asks one of five
+// Every state and transition is in state.go. Any other request asks one of six
 // questions, each with a function that decides on the replies so far:
 //
 //	recalled   is a repeat signed, under way, or unknown?   recall.go
 //	seized     what do the seats keep of it?                takeover.go
 //	cancelled  the same, for a name that yields no more     takeover.go
 //	found      what did an ID yield?                        lookup.go
+//	ratified   may its signature be published?              ratify.go
 //	lodged     who has synced its signature?                lodge.go
 //
 // Replies that give no signature and allow no spend all lead to one ruling (answers.go).
@@ -32,6 +34,7 @@
 //	Queued --> Queued: its lane ran out
 //	Queued --> Resting: no lane can be used
 //	Flying --> Storing: signed
+//	Flying --> Canvassing: signed, and another call may have been
 //	Flying --> Offered: signed under the caller's try
 //	Flying --> Queued: hedged
 //	Flying --> Resting: a member failed
@@ -41,12 +44,17 @@
 //	Asking --> Resting: ask again later
 //	Asking --> Locating: a result
 //	Resting --> Queued
-//	Checking --> Storing: it is valid
+//	Checking --> Tracing: it is valid
+//	Tracing --> Storing: it is this ID's, and ratified
+//	Canvassing --> Storing: it has no rival
+//	Canvassing --> Queued: a party has stored another
 //	Storing --> Locating: publish it again, and ask who has it
 //	Locating --> Storing: too few have it
 //	Storing --> Done: two parties have synced it
 //	Locating --> Done: the same
-//	Offered --> Done: taken and published, or dropped
+//	Offered --> Taken
+//	Offered --> Done: dropped
+//	Taken --> Done: ratified and published, or dropped
 package call
 
 import (
@@ -92,16 +100,16 @@ type Request struct {
 	allowed ident.PartySet // all, or after a takeover the seats held
 	shunned ident.PartySet // better left out of its next attempt
 	votes
+	ratification
 
 	signature frost.Signature // verified, once it has one
 	group     *group          // once that is taken for good, and published
 	passTo    ident.PartySet  // take no publication of it, so its one holder is to send them copies
 	found     bool            // it came from the parties' replies, and not from a batch or a caller
-	unclaimed bool            // a caller handed it over, and no party has yet shown that this ID made it
 
 	keeper service.Keeper
 	lapse  *ballot.Lapse // its try, kept for a retry once it has been refused
-	offer  *Parcel       // while it is offered
+	offer  *Parcel       // while its signature waits to be taken or ratified
 	place  int           // in that
 }
 
@@ -124,7 +132,7 @@ func (r *Request) Deadline() time.Duration {
 	switch {
 	case r.contested || r.awaitsFar:
 		return timing.ContestedDeadline
-	case r.signed():
+	case r.signed() || r.ratifying():
 		return timing.SignedDeadline
 	}
 	return timing.Deadline

@@ -2,6 +2,7 @@ package call
 
 import (
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/ballot"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -27,8 +28,7 @@ func (t *Table) seized(q *inquiry) (moved bool) {
 	}
 	r, quorum := q.request, t.Cluster.Threshold
 	if complete := q.findings.Complete(wire.Seized, quorum); complete != nil && !q.spoilt {
-		t.revive(q, complete)
-		return false
+		return t.reviveUnrivalled(q, complete)
 	}
 	if seats := q.findings.Afresh(quorum); seats != 0 && (q.quiet || t.Lanes.Has(r.Stamp, seats&^r.objectors)) {
 		r.allowed, r.askFirst = seats, false
@@ -47,6 +47,19 @@ func (t *Table) seized(q *inquiry) (moved bool) {
 		return t.conclude(q, nil)
 	}
 	return true
+}
+
+// reviveUnrivalled is revive after a canvass (ratify.go), for which the replies to a takeover or a cancel will do.
+func (t *Table) reviveUnrivalled(q *inquiry, attempt *wire.Attempt) (moved bool) {
+	switch r := q.request; {
+	case !t.canvassed(q):
+	case t.yields(q, ballot.Origin{Ballot: attempt.Ballot}, r.arrivedAt):
+		t.Rest(r, timing.Poll)
+		return true
+	default:
+		t.revive(q, attempt)
+	}
+	return false
 }
 
 // revive rebuilds the signature of a complete attempt. A caller may hold it, so no
@@ -81,8 +94,7 @@ func (t *Table) cancelled(q *inquiry) (moved bool) {
 		return false
 	}
 	if complete := q.findings.Complete(wire.Cancelled, t.Cluster.Threshold); complete != nil && !q.spoilt {
-		t.revive(q, complete)
-		return false
+		return t.reviveUnrivalled(q, complete)
 	}
 	return t.conclude(q, nil)
 }

@@ -55,16 +55,17 @@ func (t *Table) lapse(r *Request) {
 }
 
 // Conclude hears which tries a client has taken the answers of, and which it has abandoned (rule 12).
-func (t *Table) Conclude(client ident.Client, taken, abandoned []ident.Try) {
+func (t *Table) Conclude(client ident.Client, took, abandoned []ident.Try) {
 	for _, try := range abandoned {
 		if r := t.find(client, try); r != nil {
 			t.abandon(r)
 		}
 	}
-	for _, try := range taken {
+	for _, try := range took {
 		if r := t.find(client, try); r != nil && r.state == offered {
 			t.outbox.take(r.offer, r.place, t.Host.Now())
-			t.close(r)
+			t.outbox.decided(r.offer)
+			t.startRatifying(r, taken)
 		}
 	}
 }
@@ -78,17 +79,9 @@ func (t *Table) find(client ident.Client, try ident.Try) *Request {
 
 // abandon drops a try. Its signature, if it gets one, is never published, and nothing is taken over for it.
 func (t *Table) abandon(r *Request) {
-	if r.state == offered {
-		t.close(r)
+	if r.state == offered || r.state == taken {
+		t.finish(r)
 	} else {
 		t.refuse(r, errAbandoned)
 	}
-}
-
-// close ends an offer.
-func (t *Table) close(r *Request) {
-	if r.offer.open--; r.offer.open == 0 && r.offer.taken > 0 {
-		t.outbox.whole = true
-	}
-	t.finish(r)
 }

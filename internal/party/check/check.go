@@ -78,6 +78,7 @@ const (
 	Cancel             // under a cancel's tag
 	Match              // show the result for a key and message, under a lookup's tag
 	Lookup             // show whatever the ID yielded, once MayRead has judged its key
+	Ratify             // shut later tries out, under the tag of the request to sign
 )
 
 // Request is one request, with this party's tags.

@@ -31,6 +31,8 @@ type Batch struct {
 	owed   wire.Bits
 	unpaid int // items that were released, and have had no sum
 
+	ratified wire.Bits // items that were while in their runs
+
 	admittedAt, refereedUntil time.Duration
 	released                  bool
 }
@@ -217,6 +219,9 @@ func (r *run) spill(position int) *Entry {
 		e.flights = nil
 		e.keep(b.bid(item), b.kept(item), &b.items[item], &b.rows[item])
 	}
+	if b.ratified.Has(item) {
+		e.ratify()
+	}
 	return e
 }
 
@@ -258,6 +263,7 @@ func (b *Batch) follow(item int, e *Entry) {
 	}
 	b.left[item] = e
 	e.flights, e.admitted, e.admittedAt = append(e.flights, b.bid(item).flight), true, b.admittedAt
+	e.noteTry(b.bid(item).try)
 }
 
 // land ends the batch's flights for an entry.

@@ -53,7 +53,7 @@ func (s *Stamp) mark(sender uint16, name results.Name) {
 
 // Cancel ends a cancel: the name releases nothing more, and the asker learns the share kept.
 // A name with a result is marked too, since that result may prove invalid and be undone.
-func (s *Stamp) Cancel(c *Cancellation) wire.Finding {
+func (s *Stamp) Cancel(c *Cancellation, now time.Duration) wire.Finding {
 	e, finding := s.target(c)
 	if e == nil && (finding.Verdict != wire.Settled || s.stage != open) {
 		return finding
@@ -70,5 +70,6 @@ func (s *Stamp) Cancel(c *Cancellation) wire.Finding {
 	if e.digest != c.Row.Digest {
 		return e.conflict()
 	}
-	return wire.Finding{Verdict: wire.Cancelled, Kept: e.kept}
+	_, age := e.showKept(now)
+	return wire.Finding{Verdict: wire.Cancelled, Kept: e.kept, Age: age}
 }

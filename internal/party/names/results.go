@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/results"
@@ -17,8 +16,6 @@ type Published struct {
 	check.Row
 	Subject   *wire.Subject
 	Signature frost.Signature
-	// HandedOver says that only a caller's word ties the signature to this name.
-	HandedOver bool
 }
 
 // Fate is what became of a result that was published.
@@ -35,8 +32,7 @@ const (
 // Publish takes a result. A name's first ends all bidding for it, and stands unless it
 // proves invalid (rule 14). One that no policy allows any more counts only where the
 // seat released a share for that very request. A seat that only met another message first
-// takes it too, since other seats may have signed this one. A signature does not name its ID,
-// so one that was handed over counts only where the seat keeps a share of it.
+// takes it too, since other seats may have signed this one.
 func (s *Stamp) Publish(sender uint16, p *Published) (*Entry, Fate) {
 	if s.stage == closed {
 		return nil, Ignored
@@ -47,7 +43,6 @@ func (s *Stamp) Publish(sender uint16, p *Published) (*Entry, Fate) {
 	case e != nil && (e.settled || e.digest != p.Digest && (e.kept.Members != 0 || e.wary)):
 	case settled:
 		return nil, Rival
-	case p.HandedOver && (e == nil || e.kept.Members == 0 || e.kept.R != curve.Encoded(p.Signature[:])):
 	case e != nil && e.wary && e.Request == nil: // so it has nothing to verify against
 	case e != nil && e.wary:
 		return e, Suspect
@@ -170,7 +165,7 @@ func (o *Outcomes) Store(sender uint16, stamps func(ident.PanelID) *Stamp, k *Ke
 
 func (o *Outcomes) published(i uint16) Published {
 	it := &o.outcomes[i]
-	return Published{Row: o.rows[i], Subject: &it.Subject, Signature: it.Signature, HandedOver: it.HandedOver}
+	return Published{Row: o.rows[i], Subject: &it.Subject, Signature: it.Signature}
 }
 
 // whole is those of a publication's results that are under one stamp.
@@ -184,7 +179,7 @@ type whole struct {
 func (s *Stamp) storeNew(sender uint16, w *whole) bool {
 	count := 0
 	for _, i := range w.positions {
-		if w.fresh[i] = w.rows[i].Allowed && !w.outcomes[i].HandedOver; w.fresh[i] {
+		if w.fresh[i] = w.rows[i].Allowed; w.fresh[i] {
 			count++
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/check/checktest"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -74,26 +75,24 @@ func TestNoStampIsSurelyClosedWhileASeatMayJoinIt(t *testing.T) {
 	}
 }
 
-func TestAHandOverIsStoredOnlyBesideAShareOfIt(t *testing.T) {
+func TestOnlyASeatThatKeepsAShareOfASignatureTiesItToItsName(t *testing.T) {
 	another := valid
 	another[0]++
 	for name, c := range map[string]struct {
 		before func(*clerk)
-		handed [64]byte
-		want   wire.Verdict
+		handed frost.Signature
+		want   bool
 	}{
-		"a new name":           {func(*clerk) {}, valid, wire.Vacant},
-		"a name with no share": {func(c *clerk) { c.GiveUp(c.admit(c.bid(0, 1)).Batch) }, valid, wire.Vacant},
-		"a share of another":   {func(c *clerk) { c.release(c.bid(0, 1)) }, another, wire.Held},
-		"a share of that one":  {func(c *clerk) { c.release(c.bid(0, 1)) }, valid, wire.Settled},
+		"a new name":           {func(*clerk) {}, valid, false},
+		"a name with no share": {func(c *clerk) { c.GiveUp(c.admit(c.bid(0, 1)).Batch) }, frost.Signature{}, false},
+		"a share of another":   {func(c *clerk) { c.release(c.bid(0, 1)) }, another, false},
+		"a share of that one":  {func(c *clerk) { c.release(c.bid(0, 1)) }, valid, true},
 	} {
 		clerk := newClerk(t)
 		c.before(clerk)
-		outcome := clerk.outcome(c.handed)
-		outcome.HandedOver = true
-		clerk.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{outcome}})
-		clerk.host.Advance(time.Second)
-		clerk.expect(name, clerk.ask(wire.Recall).Verdict, c.want)
+		if f := clerk.ask(wire.Ratify, func(q *wire.Question) { q.Instead = &c.handed }); f.Ratification.Signed != c.want {
+			t.Errorf("%s gets %+v", name, f.Ratification)
+		}
 	}
 }
 

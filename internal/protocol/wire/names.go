@@ -45,6 +45,7 @@ const (
 	Takeover                // rule 13
 	Match                   // the result, under a lookup's tag, for one that brings key and message
 	Cancel                  // rule 13, under a cancel's tag
+	Ratify                  // rule 12, for the signature whose R is in Instead
 )
 
 // Question is about one name. A Lookup needs no Key or MessageHash, but
@@ -104,7 +105,7 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 	c.Bool(&m.Routine)
 	subjectList(c, &m.Questions, MaxQuestions, func(q *Question) *Subject { return &q.Subject }, func(q *Question, c *codec.Codec) {
 		codec.Uint(c, &q.Purpose)
-		c.Require(q.Purpose <= Cancel)
+		c.Require(q.Purpose <= Ratify)
 		c.Fixed(q.MessageHash[:])
 		q.Turn.Fields(c)
 		c.Fixed(q.Tag[:])
@@ -195,6 +196,37 @@ type Finding struct {
 	Flying bool
 	// Age, with Kept, is the time since that share's spend was admitted.
 	Age time.Duration
+	// Ratification answers a Ratify, and says that the seat will admit no more tries of the request.
+	Ratification *Ratification
+}
+
+// Ratification is what a seat knows of a request's tries.
+type Ratification struct {
+	Retried Retried
+	KeptTry ident.Try // that Kept was released under
+	Signed  bool      // Kept is a share of the signature in question
+}
+
+// Retried is the latest try that a seat has admitted, besides first ones.
+type Retried struct {
+	ident.Try
+	// AnyCall says that they were of several calls, so that it counts for each.
+	AnyCall bool
+}
+
+// Follows reports whether the seat may have admitted a try that follows the given one.
+func (r Retried) Follows(try ident.Try) bool {
+	if r.AnyCall {
+		r.Call = try.Call
+	}
+	return r.Try.Follows(try)
+}
+
+func (r *Ratification) fields(c *codec.Codec) {
+	tryFields(&r.Retried.Try, c)
+	c.Bool(&r.Retried.AnyCall)
+	tryFields(&r.KeptTry, c)
+	c.Bool(&r.Signed)
 }
 
 // Findings answers some of an Inquiry's questions, each once. A party that is not ready
@@ -240,6 +272,13 @@ func (f *Finding) fields(c *codec.Codec) {
 	c.Bool(&f.Unsigned)
 	c.Bool(&f.Provisional)
 	c.Bool(&f.Copying)
+	ratifies := f.Ratification != nil
+	if c.Bool(&ratifies); ratifies && c.Reading() {
+		f.Ratification = new(Ratification)
+	}
+	if ratifies {
+		f.Ratification.fields(c)
+	}
 	stored := f.Result != nil
 	c.Bool(&stored)
 	if stored && c.Reading() {
@@ -256,15 +295,12 @@ type Outcome struct {
 	MessageHash ident.Digest
 	Signature   frost.Signature
 	Tag         ident.Tag
-	// HandedOver says that only a caller's word ties the signature to this ID.
-	HandedOver bool
 }
 
 func (o *Outcome) fields(c *codec.Codec) {
 	c.Fixed(o.MessageHash[:])
 	c.Fixed(o.Signature[:])
 	c.Fixed(o.Tag[:])
-	c.Bool(&o.HandedOver)
 }
 
 // Sums completes signatures of a spend for its members, who know the rest. Those of

@@ -128,7 +128,7 @@ func TestLimits(t *testing.T) {
 		"message":   {item(1, ident.MaxMessage), item(1, ident.MaxMessage+1)},
 		"batch":     {&Spend{Items: make([]Item, MaxBatch)}, &Spend{Items: make([]Item, MaxBatch+1)}},
 		"questions": {&Inquiry{Questions: make([]Question, MaxQuestions)}, &Inquiry{Questions: make([]Question, MaxQuestions+1)}},
-		"purpose":   {&Inquiry{Questions: []Question{{Purpose: Cancel}}}, &Inquiry{Questions: []Question{{Purpose: Cancel + 1}}}},
+		"purpose":   {&Inquiry{Questions: []Question{{Purpose: Ratify}}}, &Inquiry{Questions: []Question{{Purpose: Ratify + 1}}}},
 		"party": {
 			&Join{Panel: ident.Panel{Seats: []ident.Seat{{Party: ident.MaxParties}}}},
 			&Join{Panel: ident.Panel{Seats: []ident.Seat{{Party: ident.MaxParties + 1}}}},
