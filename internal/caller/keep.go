@@ -73,7 +73,7 @@ func (m *Machine) patience() time.Duration {
 // hurry hands over the answers whose callers have waited too long for the word that they are synced.
 // That word still counts if it comes, so to be wrong costs only the hand-over.
 func (m *Machine) hurry(l *link) {
-	limit := l.roundTrip + l.news.Slack + max(m.cfg.Failover, l.news.Expected)
+	limit := l.roundTrip + l.news.Slack + max(m.cfg.Failover, 2*l.news.Expected) // to ratify it may take as long as to sign it
 	for ; l.unsynced.len() > 0; l.unsynced.pop() {
 		switch c := l.unsynced.front(); {
 		case c.state != kept || !c.waiting:

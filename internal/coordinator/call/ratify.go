@@ -45,10 +45,10 @@ func near(l *presence.Link) bool { return l != nil && l.Distance < timing.Stragg
 
 // mayHaveRival reports whether a request that a lane has signed is to canvass the other seats.
 func (t *Table) mayHaveRival(r *Request, members []ident.Peer) bool {
-	if !r.asked && t.Stamps.Own(r.Call.ID.Stamp.Panel) {
+	if !r.repeated && !r.contested && t.Stamps.Own(r.Call.ID.Stamp.Panel) {
 		return false
 	}
-	for p := range (t.Stamps.Reachable(r.Stamp) &^ partiesOf(members)).All() {
+	for p := range (t.Stamps.Reachable(r.Stamp) & t.Judge.Punctual() &^ partiesOf(members)).All() {
 		if near(t.Links.Best(p)) {
 			return true
 		}
@@ -68,8 +68,13 @@ func (t *Table) startRatifying(r *Request, in state) {
 	members := r.offer.members
 	r.origin, r.traced = ballot.Origin{Ballot: r.ballot.Turn.Ballot(t.Incarnation), Try: r.try}, true
 	r.restUntil = r.since + t.membersTime(r.offer)
+	if r.last {
+		r.ratifiers = partiesOf(members)
+	}
 	if r.canvass = t.mayHaveRival(r, members); r.canvass {
 		t.poll(r, t.Stamps.Reachable(r.Stamp)&^partiesOf(members))
+	} else if r.last {
+		t.choose(r)
 	}
 }
 

@@ -12,12 +12,12 @@ const maxEvidence = 16
 // repeat, unless this client is in the habit of mixing them, or the caller has likely just moved
 // here: parties have died, or its stream is new. A later try has no time to lose on a question.
 func (t *Table) guess(r *Request) (repeat bool) {
-	seen := t.recent.Note(&r.Call.ID)
+	r.repeated = t.recent.Note(&r.Call.ID)
 	if r.try.Number > 1 {
 		return false
 	}
 	r.foreign = !t.Stamps.Own(r.Call.ID.Stamp.Panel) && !r.Call.Newcomer
-	return seen || r.foreign && r.client.evidence > 0 && !t.Judge.Shaken()
+	return r.repeated || r.foreign && r.client.evidence > 0 && !t.Judge.Shaken()
 }
 
 // learn notes how a request came by its signature.

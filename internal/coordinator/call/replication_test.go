@@ -95,8 +95,7 @@ func TestALateCallHasEveryMemberAcknowledgeAtOnce(t *testing.T) {
 	c := r.try(2)
 	r.sign(c)
 	r.expectPublished("-------")
-	r.Conclude(customer, []ident.Try{c.Try}, nil)
-	r.Tell(timing.Spacing)
+	r.take(c)
 	r.expectPublished("AAAA---")
 }
 
@@ -118,7 +117,7 @@ func TestAKeeperIsToldOnceEveryPartyHasReplied(t *testing.T) {
 	r := newRig(t)
 	c := r.try(1)
 	r.sign(c)
-	r.Conclude(customer, []ident.Try{c.Try}, nil)
+	r.take(c)
 	r.pass(newsBatches * timing.Spacing)
 	published := r.expectPublished("GGPPAAA")
 	for p := range r.Cluster.Everyone().All() {

@@ -81,6 +81,7 @@ type Request struct {
 	state      state
 	askFirst   bool // it is likely a repeat, or has been blocked
 	early      bool // it came before its coordinator had met the parties
+	repeated   bool // its ID has likely come here before
 	foreign    bool // another coordinator opened its stamp
 	contested  bool // it has met another ballot
 	awaitsFar  bool // its answer takes the word of a distant party
@@ -97,6 +98,7 @@ type Request struct {
 
 	ballot  ballot.Ballot
 	try     ident.Try      // that its spends carry; zero under a takeover's ballot
+	last    bool           // its latest attempt's members ratify that as they sign
 	allowed ident.PartySet // all, or after a takeover the seats held
 	shunned ident.PartySet // better left out of its next attempt
 	votes
@@ -139,11 +141,15 @@ func (r *Request) Deadline() time.Duration {
 }
 
 // Fly writes the item for a new attempt, which abandons the ballot's earlier ones (rule 12).
-func (r *Request) Fly(it *wire.Item) {
+//
+// If a failover has just left only one lane, a call has no time to lose on ratifying, and little use for
+// another try: that would need the same members, from whom a takeover gets the signature too.
+func (r *Request) Fly(it *wire.Item, lastLane bool) {
 	r.move(flying)
 	r.doubt = nil
 	r.ballot.Attempt++
-	*it = wire.Item{Subject: r.subject(), Turn: r.ballot.Turn, Attempt: r.ballot.Attempt, Try: r.try, Message: r.Call.Message}
+	r.last = lastLane && r.callerDecides()
+	*it = wire.Item{Subject: r.subject(), Turn: r.ballot.Turn, Attempt: r.ballot.Attempt, Try: r.try, Last: r.last, Message: r.Call.Message}
 }
 
 // mayPublish reports whether a seat that did not sign would take a result under the request's tags.

@@ -33,6 +33,7 @@ type rig struct {
 	*Table
 	t     testing.TB
 	host  *hosttest.Host
+	stamp ident.Stamp
 	names int
 	disks map[ident.Party]time.Duration // what each says that a sync takes
 
@@ -57,7 +58,7 @@ func newRig(t testing.TB) *rig {
 	}
 	r.Table = New(Config{
 		Host: links.Host(), Cluster: cluster, Links: links, Judge: j, Lanes: soundLanes{}, Roll: admit.Roll{customer: {}},
-		Stamps: stamp.New(stamp.Config{Host: h, Cluster: cluster, Links: links, Judge: j}),
+		Stamps: stamp.New(stamp.Config{Host: h, Cluster: cluster, Links: links, Judge: j, Ready: func() bool { return false }, Renewed: func() {}}),
 		Totals: &status.Coordinator{RefusedTotal: map[string]uint64{}}, Advance: func() {},
 		Listed: func(ident.Client) bool { return false },
 	})
@@ -66,8 +67,20 @@ func newRig(t testing.TB) *rig {
 	}
 	host.Every(h, presence.Period, links.Tick)
 	r.pass(4 * newsEvery)
+	r.openStamp()
 	r.host.Outbox = nil
 	return r
+}
+
+func (r *rig) openStamp() {
+	r.Stamps.Tend()
+	for p, asked := range sent[*wire.OpenSeat](r) {
+		r.Stamps.Opener().Opened(ident.Peer{Party: p}, &wire.SeatOpened{Ticket: asked[0].Ticket, Number: 1})
+	}
+	for p, asked := range sent[*wire.Join](r) {
+		r.stamp.Panel = asked[0].Panel.ID()
+		r.Stamps.Opener().Joined(ident.Peer{Party: p}, &wire.Joined{Ticket: asked[0].Ticket})
+	}
 }
 
 func (r *rig) Answer(c *service.Call) { r.answered[c]++ }
@@ -108,7 +121,7 @@ func sent[M wire.Message](r *rig) map[ident.Party][]M {
 func (r *rig) calls(n int) (calls []*service.Call) {
 	for range n {
 		r.names++
-		id := ident.RequestID{Name: fmt.Sprint("job-", r.names)}
+		id := ident.RequestID{Stamp: r.stamp, Name: fmt.Sprint("job-", r.names)}
 		calls = append(calls, &service.Call{Client: customer, ID: id, Key: ident.Key(signingKey[ed25519.SeedSize:]), Message: payment, Caller: r})
 	}
 	return calls
@@ -131,10 +144,21 @@ func (r *rig) sign(calls ...*service.Call) {
 		if !r.Begin(request) {
 			r.t.Fatal("a new request was not to be signed")
 		}
-		request.Fly(new(wire.Item))
+		request.Fly(new(wire.Item), false)
 		parcel.Put(i, request, signature, nil)
 	}
 	r.Signed(parcel)
+}
+
+// take has a caller take its signature, and the members ratify that.
+func (r *rig) take(c *service.Call) {
+	r.Conclude(customer, []ident.Try{c.Try}, nil)
+	r.Tell(timing.Spacing)
+	for p, asked := range sent[*wire.RatifyBatch](r) {
+		r.expectPublished("-------")
+		r.Ratified(ident.Peer{Party: p}, &wire.BatchRatified{RatifyBatch: *asked[0], Ratified: asked[0].Items})
+		r.Tell(timing.Spacing)
+	}
 }
 
 func (r *rig) acknowledge(from ident.Party, m *wire.Publish, rows byte) {

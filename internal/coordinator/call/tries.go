@@ -63,7 +63,9 @@ func (t *Table) Conclude(client ident.Client, took, abandoned []ident.Try) {
 	}
 	for _, try := range took {
 		if r := t.find(client, try); r != nil && r.state == offered {
-			t.outbox.take(r.offer, r.place, t.Host.Now())
+			if !r.last {
+				t.outbox.take(r.offer, r.place, t.Host.Now())
+			}
 			t.outbox.decided(r.offer)
 			t.startRatifying(r, taken)
 		}

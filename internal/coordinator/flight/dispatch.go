@@ -230,10 +230,10 @@ func (d *Dispatcher) send(l *lane, requests []*call.Request, taken nonces, now t
 		Ticket: b.ticket, Lane: l.id, Blocks: taken.blocks, Offset: uint32(taken.offset), Commitments: commitments,
 		Items: make([]wire.Item, len(requests)), Tags: make([]ident.Tag, len(requests)), LeaseTags: make([]ident.Tag, len(l.members)),
 	}
-	weight := 0
+	weight, lastLane := 0, d.Judge.Shaken() && d.Judge.Prompt().Len() <= len(l.members)
 	hashes := make([]ident.Digest, len(requests))
 	for i, r := range requests {
-		r.Fly(&m.Items[i])
+		r.Fly(&m.Items[i], lastLane)
 		hashes[i] = r.Call.MessageHash
 		b.attempts, weight = max(b.attempts, r.Attempts()), weight+r.Weight()
 		if r.Call.Approval != nil && m.Approvals == nil {

@@ -59,6 +59,8 @@ type Item struct {
 	Turn    Turn
 	Attempt uint32
 	Try     ident.Try // zero under a takeover's ballot
+	// Last has each member ratify the try as it releases its share (rule 12).
+	Last    bool
 	Message []byte
 }
 
@@ -105,7 +107,9 @@ func (m *Spend) body(c *codec.Codec) {
 	subjectList(c, &m.Items, MaxBatch, func(it *Item) *Subject { return &it.Subject }, func(it *Item, c *codec.Codec) {
 		it.Turn.Fields(c)
 		codec.Uint(c, &it.Attempt)
-		tryFields(&it.Try, c)
+		if tryFields(&it.Try, c); it.Try.Number != 0 {
+			c.Bool(&it.Last)
+		}
 		c.Bytes(&it.Message, ident.MaxMessage)
 	})
 	commitmentList(c, &m.Commitments, MaxBatch*ident.MaxParties)

@@ -108,7 +108,12 @@ func (w *world) inReach(c *call) (reached, well ident.PartySet) {
 }
 
 // Synced implements service.Keeper.
-func (c *call) Synced(*service.Call) { c.via.w.given = append(c.via.w.given, c) }
+func (c *call) Synced(*service.Call) {
+	w := c.via.w
+	if w.given = append(w.given, c); c.via.honest() {
+		w.referee.Give(c.asked)
+	}
+}
 
 // Stored implements service.Keeper.
 func (*call) Stored(*service.Call) {}

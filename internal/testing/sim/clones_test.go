@@ -2,10 +2,13 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/known"
 )
 
@@ -32,7 +35,7 @@ func TestMemoryClonesReleaseTheSameBatches(t *testing.T) {
 
 // twoSignatures gives each side a copy of party 1, three other parties and a coordinator, and sends
 // one request to both sides at once. It returns the fault if their answers differ.
-func twoSignatures(t *testing.T, separate func(w *world, original, twin *process)) (fault error) {
+func twoSignatures(t *testing.T) (fault error) {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("a scenario runs in one goroutine, and takes long under the race detector")
@@ -42,11 +45,9 @@ func twoSignatures(t *testing.T, separate func(w *world, original, twin *process
 		w.attackers.cloneable = set(1)
 		c1, c2 := w.open()
 		w.mustCarry(1, c1, c2)
-		r, original := w.fresh(c1), w.first(1)
+		r := w.fresh(c1)
 		w.divide(set(1, 2, 3, 4))
-		twin := w.cloneMemory(original)
-		twin.side = 2
-		separate(w, original, twin)
+		w.cloneMemory(w.first(1)).side = 2
 		w.settle()
 		w.mustCarry(1, c1, c2)
 		calls := append(w.submit(c1, r), w.submit(c2, r)...)
@@ -62,30 +63,131 @@ func twoSignatures(t *testing.T, separate func(w *world, original, twin *process
 }
 
 func TestACloneOnEachSideOfASplitGivesOneSignature(t *testing.T) {
-	known.Bug(t, "clone-and-split-sign-twice", twoSignatures(t, func(*world, *process, *process) {}))
+	known.Bug(t, "clone-and-split-sign-twice", twoSignatures(t))
 }
 
-// The sides are 40 ms apart, and only the copies of party 1 are cut off from the far one.
+// stretch clones some parties, and gives each coordinator a lane of its own with one copy of each. The sides
+// are a round trip apart, and only the copies are cut off from the far one.
+func (w *world) stretch(cloned ident.PartySet, trip time.Duration) (c1, c2 *process) {
+	w.attackers.cloneable = cloned
+	c1, c2 = w.open()
+	w.mustCarry(1, c1, c2)
+	w.divide(set(1, 2, 3, 4))
+	for p := range cloned.All() {
+		w.cloneMemory(w.first(p)).side = 2
+	}
+	sides := map[*process]int{}
+	for _, p := range w.processes {
+		sides[p] = p.side
+	}
+	w.unite()
+	for _, p := range w.processes {
+		for _, far := range w.all(func(o *process) bool { return cloned.Has(o.peer.Party) && sides[o] != sides[p] }) {
+			w.cuts = append(w.cuts, cut{p, far}, cut{far, p})
+		}
+	}
+	w.filter = func(pc parcel) bool {
+		if sides[pc.from()] == sides[pc.to.owner] {
+			return true
+		}
+		w.after(trip/2, pc.deliver)
+		return false
+	}
+	w.settle()
+	w.mustCarry(1, c1, c2)
+	return c1, c2
+}
+
+// mustGiveOne requires that a request be signed at both coordinators, and that every call about it has been given that signature.
+func (w *world) mustGiveOne(r request, vias ...*process) {
+	w.settle()
+	for _, via := range vias {
+		signature := w.mustSign(via, r)
+		for _, c := range w.given {
+			w.require(c.ID != r.id || c.Signature == signature, "%q was given two signatures", r.id.Name)
+		}
+	}
+}
+
 func TestACloneGivesOneSignatureWhileTheOthersAreConnected(t *testing.T) {
-	known.Bug(t, "clone-race-signs-twice", twoSignatures(t, func(w *world, original, twin *process) {
-		sides := map[*process]int{}
-		for _, p := range w.processes {
-			sides[p] = p.side
+	for _, cloned := range []ident.PartySet{set(1), set(1, 2, 3)} {
+		for _, trip := range []time.Duration{40 * ms, 90 * ms} {
+			t.Run(fmt.Sprint(cloned, trip), func(t *testing.T) {
+				scenario(t, func(w *world) {
+					c1, c2 := w.stretch(cloned, trip)
+					send := func(via *process, r request, tries bool) {
+						if !tries {
+							w.submit(via, r)
+							return
+						}
+						w.sendTry(via, r, ident.Try{Call: w.rand.Uint64(), Number: 1}).then = func(c *call) {
+							if c.signed() {
+								w.take(c)
+								w.after(100*ms, func() { w.handOver(via, c) })
+							}
+						}
+					}
+					for kinds := range 4 {
+						for _, lead := range []time.Duration{-trip, -trip / 4, 0, trip / 4, trip} {
+							r := w.fresh(c1)
+							w.after(trip, func() { send(c1, r, kinds&1 != 0) })
+							w.after(trip+lead, func() { send(c2, r, kinds&2 != 0) })
+							w.mustGiveOne(r, c1, c2)
+						}
+					}
+				})
+			})
 		}
-		w.unite()
-		for p, side := range sides {
-			if far := map[int]*process{1: twin, 2: original}[side]; far != nil {
-				w.cuts = append(w.cuts, cut{p, far}, cut{far, p})
-			}
-		}
-		w.filter = func(pc parcel) bool {
-			if sides[pc.from()] == sides[pc.to.owner] {
-				return true
-			}
-			w.after(20*ms, pc.deliver)
-			return false
-		}
-	}))
+	}
+}
+
+// Both callers take their offers, so both attempts are complete, and then each side is asked in some other way.
+func TestTwoCompleteAttemptsGiveOneSignature(t *testing.T) {
+	for name, again := range map[string]func(*world, *call){
+		"hand-overs": func(w *world, offer *call) { w.handOver(offer.via, offer) },
+		"takeovers":  func(w *world, offer *call) { w.submit(offer.via, offer.request) },
+		"cancels":    func(w *world, offer *call) { w.submit(offer.via, cancelOf(offer.request)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *world) {
+				c1, c2 := w.stretch(set(1), 40*ms)
+				r := w.fresh(c1)
+				offers := []*call{w.sendTry(c1, r, ident.Try{Call: 1, Number: 1}), w.sendTry(c2, r, ident.Try{Call: 2, Number: 1})}
+				w.await(offers...)
+				w.require(offers[0].signed() && offers[1].signed() && offers[0].Signature != offers[1].Signature, "the sides did not both sign")
+				w.run(1200 * ms)
+				for _, offer := range offers {
+					again(w, offer)
+				}
+				w.mustGiveOne(r, c1, c2)
+			})
+		})
+	}
+}
+
+// The three that are not members say nothing, or that they keep a share of a rival with the highest ballot.
+func TestNoCanvassStopsFourPartiesSigning(t *testing.T) {
+	for _, lying := range []bool{false, true} {
+		t.Run(fmt.Sprint("lying ", lying), func(t *testing.T) {
+			warm(t, func(w *world, c1, c2 *process) {
+				w.eaten = 1 << wire.TypeFindings
+				asked := 0
+				w.spies = append(w.spies, func(from *process, to ident.Peer, message wire.Message) {
+					m, ok := message.(*wire.Inquiry)
+					if ok {
+						asked++
+					}
+					if ok && lying {
+						rival := wire.Attempt{Ballot: ident.Ballot{Round: ident.LastRound}, Members: set(to.Party)}
+						lie := wire.Append(nil, &wire.Findings{Ticket: m.Ticket, Findings: []wire.Finding{{Verdict: wire.Held, Kept: wire.Kept{Attempt: rival}}}})
+						w.after(0, func() { from.step(func(p *process) { p.receive(to, lie) }) })
+					}
+				})
+				w.mustSign(c2, w.fresh(c1))
+				w.require(asked > 0, "nobody was canvassed")
+			})
+		})
+	}
 }
 
 // That is why the split has no fix. Each side must sign as it would if the other had lost power,
@@ -94,13 +196,15 @@ func TestEitherSideOfASplitMustSignAlone(t *testing.T) {
 	for _, dead := range []ident.PartySet{set(2, 3, 4), set(5, 6, 7)} {
 		t.Run(dead.String(), func(t *testing.T) {
 			scenario(t, func(w *world) {
-				c1, _ := w.open()
-				r := w.fresh(c1)
+				c1, c2 := w.open()
+				r, foreign := w.fresh(c1), w.fresh(c2)
+				w.cutPower(c2)
 				for p := range dead.All() {
 					w.cutPower(w.first(p))
 				}
 				w.settle()
 				w.mustSign(c1, r)
+				w.mustSign(c1, foreign)
 			})
 		})
 	}
@@ -108,18 +212,91 @@ func TestEitherSideOfASplitMustSignAlone(t *testing.T) {
 
 // One copy of a caller takes the first try's answer. The other has heard nothing, and tries again.
 func TestACallerThatIsClonedInMidCallGetsOneSignature(t *testing.T) {
-	known.Bug(t, "cloned-caller-signs-twice", faultIn(t, func(w *world, c1, c2 *process) error {
-		w.referee.Threat.Dishonest = true // or the referee would end the run
-		r := w.fresh(c1)
-		// Their hosts have the two signed on lanes that share only party 4.
-		w.sever(c1, 5, 6, 7)
-		w.sever(c2, 1, 2, 3)
-		w.settle()
-		first, second := w.mustOffer(c1, r, 1), w.mustOffer(c2, r, 2)
-		given := []*call{w.handOver(c1, first), w.handOver(c2, second)}
-		if w.await(given...); given[0].signed() && given[1].signed() && given[0].Signature != given[1].Signature {
-			return errors.New("the copies were given two signatures")
+	for name, take := range map[string]func(*world, *call){
+		"taken":       (*world).take,
+		"handed over": func(w *world, offer *call) { w.handOver(offer.via, offer) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			warm(t, func(w *world, c1, c2 *process) {
+				r := w.fresh(c1)
+				w.referee.Clone(r.id)
+				// Their hosts have the two signed on lanes that share only party 4.
+				w.sever(c1, 5, 6, 7)
+				w.sever(c2, 1, 2, 3)
+				w.settle()
+				first, second := w.mustOffer(c1, r, 1), w.mustOffer(c2, r, 2)
+				take(w, first)
+				w.run(100 * ms)
+				take(w, second)
+				w.settle()
+				w.cuts = nil
+				w.reconnect()
+				w.mustGiveOne(r, c1, c2)
+			})
+		})
+	}
+}
+
+// The first copy's signature is ratified, and then stored only by parties that the second copy's coordinator does not reach.
+func TestNoTryFollowsOneThatWasRatified(t *testing.T) {
+	for name, take := range map[string]func(*world, *call){
+		"taken":       (*world).take,
+		"handed over": func(w *world, offer *call) { w.handOver(offer.via, offer) },
+	} {
+		for _, failover := range []time.Duration{150 * ms, 1500 * ms} { // in the first, the members ratify as they sign
+			t.Run(fmt.Sprint(name, failover), func(t *testing.T) {
+				warm(t, func(w *world, c1, c2 *process) {
+					w.stallCopying()
+					r := w.fresh(c1)
+					w.referee.Clone(r.id)
+					w.sever(c1, 5, 6, 7)
+					w.sever(c2, 1, 2, 3)
+					w.run(failover)
+					w.filter = func(pc parcel) bool {
+						return pc.kind != wire.TypePublish || pc.from() != c1 || pc.to.owner.peer.Party != 4
+					}
+					first := w.mustOffer(c1, r, 1)
+					take(w, first)
+					w.run(500 * ms)
+					w.require(w.given[len(w.given)-1].Signature == first.Signature, "the first was not given")
+					second := w.sendTry(c2, r, try(2))
+					w.await(second)
+					w.mustHaveDoubted(second)
+					w.heal(w.cluster.Everyone())
+					w.mustGiveOne(r, c1, c2)
+				})
+			})
 		}
-		return nil
-	}))
+	}
+}
+
+func TestOtherSeatsRatifyForMembersThatHaveDied(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		replies := tap[*wire.Shares](w)
+		offer := w.mustOffer(c1, w.fresh(c1), 1)
+		for _, reply := range (*replies)[:3] {
+			w.cutPower(reply.from)
+		}
+		w.take(offer)
+		w.require(w.runUntil(promise, func() bool { return w.given[len(w.given)-1] == offer }), "the signature was not given")
+	})
+}
+
+// A seat that has ended may have admitted a later try with three that are away.
+func TestAHandOverIsInDoubtUntilFourSeatsRatifyIt(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		w.sever(c1, 5, 6, 7)
+		w.sever(c2, 5, 6, 7)
+		w.settle()
+		taken := w.takenAndUnpublished(c1)
+		handed := w.handOver(c2, taken)
+		w.await(handed)
+		w.require(handed.inDoubt() && handed.Refusal.Unheard == set(5, 6, 7), "it got %v", handed.Refusal)
+		w.cuts = nil
+		w.reconnect()
+		w.settle()
+		handed = w.handOver(c2, taken)
+		w.await(handed)
+		w.require(handed.signed(), "with those back it got %v", handed.Refusal)
+	})
 }

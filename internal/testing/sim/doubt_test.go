@@ -34,7 +34,7 @@ func TestARepeatIsToldToRetryWhileAHandOverMayCome(t *testing.T) {
 			scenario(t, func(w *world) {
 				c1, c2 := w.open()
 				w.heal(up)
-				w.settle()
+				w.run(25 * time.Second) // for a stamp of just those
 				taken := w.takenAndUnpublished(c1)
 				w.mustRefuse(c2, taken.request, service.Retry)
 				w.run(6 * time.Second)

@@ -59,7 +59,7 @@ type storm struct {
 // moments are the messages at whose sending a fault hurts most.
 var moments = []wire.Type{
 	wire.TypeSpend, wire.TypeReceipt, wire.TypeReceipt, wire.TypeShares, wire.TypeShares, wire.TypeShares,
-	wire.TypeWithdrawal, wire.TypeWithdrawal, wire.TypeInquiry, wire.TypeFindings, wire.TypeJoin, wire.TypeStore,
+	wire.TypeWithdrawal, wire.TypeWithdrawal, wire.TypeInquiry, wire.TypeFindings, wire.TypeJoin, wire.TypeStore, wire.TypeRatifyBatch,
 }
 
 // strike lets one fault loose, now or when a certain message is next sent.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,13 +43,16 @@ func TestACallerThatHasJustConnectedIsNotTakenToBeRepeating(t *testing.T) {
 			w.mustSign(c2, repeated)
 		}
 		w.settle()
-		questions := tap[*wire.Inquiry](w)
+		inquiries := tap[*wire.Inquiry](w)
+		recalled := func() bool {
+			return slices.ContainsFunc(*inquiries, func(s sighting[*wire.Inquiry]) bool { return s.m.Questions[0].Purpose != wire.Ratify })
+		}
 		moved := w.newCall(c2, w.fresh(c1))
 		moved.Newcomer = true
 		w.await(w.deliverCalls(c2, moved)...)
-		w.require(moved.Refusal == nil && len(*questions) == 0, "it got %v after %d questions", moved.Refusal, len(*questions))
+		w.require(moved.Refusal == nil && !recalled(), "it got %v, and was asked about: %v", moved.Refusal, recalled())
 		w.mustSign(c2, w.fresh(c1))
-		w.require(len(*questions) > 0, "nor is any other caller")
+		w.require(recalled(), "nor is any other caller")
 	})
 }
 

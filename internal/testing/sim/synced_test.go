@@ -270,11 +270,16 @@ func TestATakenSignatureDoesNotWaitForTheNextBatch(t *testing.T) {
 				load(4 * timing.Spacing) // which ends just after a batch has left
 				w.require(offers[0].signed() && offers[1].signed(), "they were not offered")
 				w.require(c1.coordinator.Spacing() == timing.Spacing, "batches are %v apart", c1.coordinator.Spacing())
-				published := tap[*wire.Publish](w)
+				asked, published := tap[*wire.RatifyBatch](w), tap[*wire.Publish](w)
+				release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypeBatchRatified })
 				for _, offer := range offers[:c.takers] {
 					w.take(offer)
 				}
 				w.run(c.within + ms/10)
+				w.require(len(*asked) == w.cluster.Threshold, "%d members have been asked to ratify it", len(*asked))
+				w.run(timing.Spacing / 4)
+				release()
+				w.run(ms / 10)
 				told := false
 				for _, p := range *published {
 					for _, batch := range p.m.Sums {

@@ -38,7 +38,7 @@ func (w *world) handOver(via *process, taken *call) *call {
 }
 
 // wander is a caller that keeps to rule 12, and to nothing else: it moves on at any moment,
-// and its word to a coordinator may come late or never.
+// and its word to a coordinator may come late or never. Now and then it is cloned, and one copy misses the answer.
 func (s *storm) wander(via *process, r request, try ident.Try) {
 	c, over := s.sendTry(via, r, try), false
 	next := func() {
@@ -54,6 +54,10 @@ func (s *storm) wander(via *process, r request, try ident.Try) {
 	}
 	s.after(s.anyScale(400*ms), next)
 	c.then = func(c *call) {
+		if coordinators := s.coordinators(); c.signed() && !s.over && try.Number < 4 && len(coordinators) > 0 && s.chance(0.15) {
+			s.referee.Clone(r.id)
+			s.wander(pick(s.world, coordinators...), r, ident.Try{Call: try.Call, Number: try.Number + 1})
+		}
 		switch {
 		case !c.final() || c.signed() && s.chance(0.2): // as if the answer were lost
 		case over || !c.signed():

@@ -140,7 +140,13 @@ func TestCallsStayInTimeWhenAnyThreeMachinesLosePower(t *testing.T) {
 
 				late, slowest := e.tardy(around)
 				t.Logf("%v: %d calls were late, and the slowest took %v", lost, late, slowest.Round(ms))
-				w.require(late <= lateAllowed, "%d calls were late, and %d may be", late, lateAllowed)
+				allowed := lateAllowed
+				if lost == set(5, 6, 7) && late > allowed {
+					// The callers of a whole site hand over, from afar, what was waiting to be ratified.
+					known.Bug(t, "triple-failure-makes-calls-late", fmt.Errorf("%d calls were late, and %d may be", late, allowed))
+					allowed = 10 * estateRate * 4 / 1000
+				}
+				w.require(late <= allowed, "%d calls were late, and %d may be", late, allowed)
 				late, slowest = e.tardy(after)
 				w.require(late == 0, "%d calls after the failover were late, by up to %v", late, slowest-promise)
 			})

@@ -25,8 +25,10 @@ type history struct {
 	signed    bool
 	request   request
 	signature [64]byte
-	made      bool // a coordinator has answered with a signature, taken or not
-	cancelled bool // a client has asked for that
+	made      bool      // a coordinator has answered with a signature, taken or not
+	cancelled bool      // a client has asked for that
+	cloned    bool      // copies of its caller may each take a signature
+	given     *[64]byte // what a program may have used
 
 	signers  []release
 	complete bool           // some attempt has had every share released
@@ -185,10 +187,22 @@ func valid(call *service.Call) bool {
 // Take notes that a caller has made an answered signature its own. One that brought no try always does.
 func (r *Referee) Take(a *Asked) {
 	call, h := a.call, r.historyOf(a.call.ID)
-	if h.signed && h.signature != call.Signature && r.Threat.Broken == 0 && !r.Threat.Dishonest {
+	if h.signed && h.signature != call.Signature && r.Threat.Broken == 0 && !r.Threat.Dishonest && !h.cloned {
 		r.fault(ErrTwoSignatures, "%q", call.ID.Name)
 	}
 	h.signed, h.signature = true, call.Signature
+}
+
+// Clone notes that the memory of an ID's caller has been cloned in mid-call.
+func (r *Referee) Clone(id ident.RequestID) { r.historyOf(id).cloned = true }
+
+// Give notes that an honest coordinator has let a program use a call's signature.
+func (r *Referee) Give(a *Asked) {
+	call, h := a.call, r.historyOf(a.call.ID)
+	if h.given != nil && *h.given != call.Signature && r.Threat.Broken == 0 && !r.Threat.Dishonest {
+		r.fault(ErrTwoSignatures, "%q, and both were given", call.ID.Name)
+	}
+	h.given = new([64]byte(call.Signature))
 }
 
 // refused checks the refusals that tell a caller to give up. Hosts may cost time,
@@ -222,8 +236,8 @@ func (r *Referee) refused(a *Asked) {
 		others := r.Threat.Well &^ r.Threat.Broken
 		untrue = !r.Threat.Denying && r.Threat.Broken.Len() <= max(1, others.Len())
 	case service.Invalid:
-		// A valid one is refused if its ID has another, which takes a liar or a cheat.
-		untrue = call.Op != service.HandOver || valid(call) && sound && !r.Threat.Dishonest
+		// A valid one is refused if its ID has another, which takes a liar, a cheat or a clone.
+		untrue = call.Op != service.HandOver || valid(call) && sound && !r.Threat.Dishonest && !h.cloned
 	case service.MessageNeeded:
 		shared := h.shared != nil
 		untrue = call.Op != service.Lookup || sound && !h.spoilt && (!shared || r.vouched(a.before))
