@@ -10,6 +10,6 @@
 
 **Cost.** One more round trip for an old ID with a new key. Cancelling one at once takes a key of the old epoch.
 
-**Test.** `TestASuccessorsKeyConflictsWithTheOneThatAnIDIsBoundTo` in `internal/party/requests`, `TestACancelThatMarkedNoSeatHasNoOutcome` in `internal/coordinator/call`, and `TestAnOldIDWithASuccessorsKeyIsToldToTakeANewOne` in `test/e2e`. The script that found it now faults a later signature only if the cancel gave an outcome.
+**Test.** `TestASuccessorsKeyConflictsWithTheOneThatAnIDIsBoundTo` in `internal/party/requests`, `TestACancelThatMarkedNoSeatHasNoOutcome` in `internal/coordinator/ballot`, and `TestAnOldIDWithASuccessorsKeyIsToldToTakeANewOne` in `test/e2e`. The script that found it now faults a later signature only if the cancel gave an outcome.
 
 State: fixed

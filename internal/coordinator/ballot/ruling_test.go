@@ -264,3 +264,12 @@ func TestWhatASeatSaysOfItsHolderPutsAnAnswerOff(t *testing.T) {
 		}
 	}
 }
+
+func TestACancelThatMarkedNoSeatHasNoOutcome(t *testing.T) {
+	c := &Case{Op: service.Cancel, Cluster: ident.Cluster{Threshold: 2, Parties: 3}, Succeeded: true}
+	c.Votes.Hear(1, wire.Outlived)
+	c.Votes.Hear(2, wire.Outlived)
+	if answer, _ := c.Rule(); answer != Unmarked || answer.Final() {
+		t.Errorf("a cancel with a successor's key gets answer %d", answer)
+	}
+}

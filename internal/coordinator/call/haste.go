@@ -76,6 +76,6 @@ func (r *Request) late(now time.Duration) bool {
 // members of the lane in use are enough to answer it, and they get it with their batch.
 func (q *inquiry) routine(now time.Duration) bool {
 	r := q.request
-	untouched := r.permitters|r.objectors == 0 && !r.contested && !r.signed()
+	untouched := r.Permitters|r.Objectors == 0 && !r.contested && !r.signed()
 	return q.question.Purpose == wire.Recall && r.askFirst && r.Stamp != nil && untouched && !r.late(now) && !q.narrow
 }

@@ -88,7 +88,7 @@ func (t *Table) Signed(p *Parcel) (doubted ident.PartySet) {
 		}
 		t.Totals.SignedTotal++
 		r.learn(false)
-		doubted |= r.doubted
+		doubted |= r.Doubted
 		if r.callerDecides() {
 			t.offer(r, p, i)
 		} else if !r.ratifying() {

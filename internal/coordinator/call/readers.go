@@ -120,7 +120,7 @@ func (t *Table) wellRead(q *inquiry) bool {
 func (t *Table) readEverywhere(q *inquiry) (moved bool) {
 	r := q.request
 	now := t.Host.Now()
-	awaited := q.readers&q.waiting != 0 || r.permitters.Len() < t.Cluster.Threshold
+	awaited := q.readers&q.waiting != 0 || r.Permitters.Len() < t.Cluster.Threshold
 	if awaited && !q.quiet && now < q.readBy {
 		return false
 	}

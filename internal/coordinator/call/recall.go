@@ -20,7 +20,7 @@ func (t *Table) Unsigned(r *Request, members []ident.Peer, verdicts []wire.Verdi
 		if verdict == wire.Outlived { // only a question makes the party look at the ID
 			verdict = wire.Unsure
 		}
-		switch r.hear(p, verdict); verdict {
+		switch r.Hear(p, verdict); verdict {
 		case wire.Withheld, wire.Released:
 			continue
 		case wire.Held, wire.Settled:
@@ -31,13 +31,11 @@ func (t *Table) Unsigned(r *Request, members []ident.Peer, verdicts []wire.Verdi
 			r.Stamp.Hear(members[i], verdict)
 		default:
 		}
-		r.doubted, explained = r.doubted.With(p), true
+		r.Doubted, explained = r.Doubted.With(p), true
 	}
-	switch why := t.objection(r); {
-	case r.answered():
-	case why != nil:
-		t.object(r, why)
-	case ask || (r.deniers|r.keyless).Len() > 1:
+	switch {
+	case r.answered(), t.outvoted(r):
+	case ask || (r.Deniers|r.Keyless).Len() > 1:
 		// Trying lane after lane would burn nonces in each, and would never hear
 		// the parties that have no seat in the stamp.
 		t.recall(r)
@@ -73,7 +71,7 @@ func (t *Table) outlastedLanes(r *Request) bool { return r.Age(t.Host.Now()) > t
 func (t *Table) Stranded(r *Request, s Standing) {
 	switch why := t.obstacle(r, s); {
 	case why == errTooFew:
-		t.object(r, why)
+		t.refuse(r, why)
 	case why != nil:
 		t.recall(r) // a party that cannot sign it may have its result
 	case !r.Stamp.Described():
@@ -98,7 +96,7 @@ func (t *Table) obstacle(r *Request, s Standing) *service.Refusal {
 		return errStampApart
 	case !r.Stamp.Described():
 		return nil
-	case (s.reachable &^ r.objectors).Len() < quorum:
+	case (s.reachable &^ r.Objectors).Len() < quorum:
 		return errDivided
 	case (s.reachable&s.ready).Len() < quorum && r.Age(t.Host.Now()) > timing.Heartbeat:
 		return errUnready
@@ -126,7 +124,7 @@ func (t *Table) recalled(q *inquiry) (moved bool) {
 		return !t.tryResult(q) && t.readEverywhere(q)
 	}
 	// It takes t parties to accept a client, or a liar could have a queue opened for every key that it makes up.
-	if r.Stamp == nil && ((q.answered|q.spared)&^r.deniers).Len() >= quorum {
+	if r.Stamp == nil && ((q.answered|q.spared)&^r.Deniers).Len() >= quorum {
 		if t.Roll.Accept(r.Call.Client); !t.findStamp(r) {
 			return true
 		}
@@ -134,14 +132,13 @@ func (t *Table) recalled(q *inquiry) (moved bool) {
 	if t.tryResult(q) {
 		return false
 	}
-	held, vacant := q.with(wire.Held), q.with(wire.Vacant)&^r.objectors
+	held, vacant := q.with(wire.Held), q.with(wire.Vacant)&^r.Objectors
 	r.ballot.Meet(&q.findings)
 	// A reply that is overdue is being held.
 	r.contested = r.contested || held != 0 || q.last && q.waiting != 0 && q.with(wire.Vacant) != 0
-	switch why := t.objection(r); {
-	case why != nil:
-		t.object(r, why)
-	case r.Stamp == nil && q.last && r.deniers != 0:
+	switch {
+	case t.outvoted(r):
+	case r.Stamp == nil && q.last && r.Deniers != 0:
 		t.refuse(r, errDivided)
 	case r.Stamp == nil && q.waiting != 0 && (q.answered|q.spared|q.waiting).Len() == quorum: // each is needed, however far
 		return false
@@ -155,7 +152,7 @@ func (t *Table) recalled(q *inquiry) (moved bool) {
 		return t.readEverywhere(q)
 	case !q.quiet:
 		return false
-	case r.overtaken != 0 && r.callerDecides() && held|q.with(wire.Settled) == 0:
+	case r.Overtaken != 0 && r.callerDecides() && held|q.with(wire.Settled) == 0:
 		t.refuse(r, errAbandoned)
 	default:
 		return t.blocked(q)

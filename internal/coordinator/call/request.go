@@ -62,6 +62,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/ballot"
+	"keelway.example/oncesig/internal/coordinator/desk"
 	"keelway.example/oncesig/internal/coordinator/stamp"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -96,12 +97,14 @@ type Request struct {
 	sources, emptied ident.PartySet
 	guess            *wire.Result
 
-	ballot  ballot.Ballot
-	try     ident.Try      // that its spends carry; zero under a takeover's ballot
-	last    bool           // its latest attempt's members ratify that as they sign
-	allowed ident.PartySet // all, or after a takeover the seats held
-	shunned ident.PartySet // better left out of its next attempt
-	votes
+	ballot   ballot.Ballot
+	try      ident.Try      // that its spends carry; zero under a takeover's ballot
+	last     bool           // its latest attempt's members ratify that as they sign
+	allowed  ident.PartySet // all, or after a takeover the seats held
+	shunned  ident.PartySet // better left out of its next attempt
+	blockers ident.PartySet // refused a spend because of another ballot
+	search   *desk.Search   // the latest for its key, or nil
+	ballot.Votes
 	ratification
 
 	signature frost.Signature // verified, once it has one
@@ -121,7 +124,7 @@ func (r *Request) Weight() int { return weightOf(1, len(r.Call.Message)) }
 func weightOf(requests, bytes int) int { return requests + bytes/1024 }
 
 // Among is the parties that may sign its next attempt.
-func (r *Request) Among() ident.PartySet { return r.allowed &^ r.objectors &^ r.shunned }
+func (r *Request) Among() ident.PartySet { return r.allowed &^ r.Objectors &^ r.shunned }
 
 // Attempts is how many its ballot has made.
 func (r *Request) Attempts() uint32 { return r.ballot.Attempt }

@@ -30,7 +30,7 @@ func (t *Table) seized(q *inquiry) (moved bool) {
 	if complete := q.findings.Complete(wire.Seized, quorum); complete != nil && !q.spoilt {
 		return t.reviveUnrivalled(q, complete)
 	}
-	if seats := q.findings.Afresh(quorum); seats != 0 && (q.quiet || t.Lanes.Has(r.Stamp, seats&^r.objectors)) {
+	if seats := q.findings.Afresh(quorum); seats != 0 && (q.quiet || t.Lanes.Has(r.Stamp, seats&^r.Objectors)) {
 		r.allowed, r.askFirst = seats, false
 		t.Again(r)
 		return true
