@@ -87,6 +87,11 @@ func (f *Findings) Looked() ident.PartySet {
 	return f.seats() | f.With(wire.Settled, wire.Conflict, wire.Closed)
 }
 
+// Provisional is the parties whose word is not yet their last.
+func (f *Findings) Provisional() ident.PartySet {
+	return f.where(func(_ ident.Party, reply *wire.Finding) bool { return reply.Provisional })
+}
+
 func (f *Findings) where(test func(ident.Party, *wire.Finding) bool) (set ident.PartySet) {
 	for p, reply := range f {
 		if reply != nil && test(ident.Party(p), reply) {

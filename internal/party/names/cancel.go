@@ -73,3 +73,14 @@ func (s *Stamp) Cancel(c *Cancellation, now time.Duration) wire.Finding {
 	_, age := e.showKept(now)
 	return wire.Finding{Verdict: wire.Cancelled, Kept: e.kept, Age: age}
 }
+
+// Stop cancels a name on other seats' word, whatever its message.
+func (s *Stamp) Stop(payer uint16, name results.Name) {
+	e, settled := s.find(name)
+	if s.stage != open || s.Barred[payer] {
+		return
+	}
+	if s.mark(payer, name); e == nil && !settled {
+		s.meet(payer, &check.Row{Name: name}, new(ident.Key))
+	}
+}

@@ -36,11 +36,12 @@ const (
 
 // Config is what a book is built from.
 type Config struct {
-	Host    host.Host
-	Self    ident.Party
-	Seats   *safety.Seats
-	Store   *results.Store
-	Checker *check.Checker
+	Host      host.Host
+	Self      ident.Party
+	Threshold int
+	Seats     *safety.Seats
+	Store     *results.Store
+	Checker   *check.Checker
 	// Piggyback sends a message with the next packet to its peer, which is never long in coming.
 	Piggyback func(ident.Peer, wire.Message)
 	// Alive reports whether a peer answers.
@@ -77,6 +78,7 @@ type Book struct {
 	reads     reads
 	rivals    map[uint16]int // results being verified, by the coordinator that raised the doubt
 	orphans   orphans
+	hearsay   hearsay
 }
 
 type stamp struct {

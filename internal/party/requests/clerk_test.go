@@ -51,7 +51,7 @@ func clerkOf(t *testing.T, self ident.Party, disk *memdisk.Disk) *clerk {
 	var checker *check.Checker
 	c.party, checker = checktest.New()
 	c.Book = NewBook(Config{
-		Host: c.host, Self: self, Seats: safety.NewSeats(ident.Peer{Party: self}, ident.Cluster{Threshold: 4, Parties: 7}), Checker: checker,
+		Host: c.host, Self: self, Threshold: 4, Seats: safety.NewSeats(ident.Peer{Party: self}, ident.Cluster{Threshold: 4, Parties: 7}), Checker: checker,
 		Store: results.Open(c.host, wal.Open(c.host, disk, seal.NewBox(&seal.Key{1}, 1, 0)), seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, 1<<30, time.Hour),
 		Alive: func(ident.Peer) bool { return true }, Crowded: func() bool { return false }, Strained: func() bool { return false },
 		Piggyback: func(_ ident.Peer, m wire.Message) { c.riders = append(c.riders, m) },

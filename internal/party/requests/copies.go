@@ -25,12 +25,19 @@ const maxVerified = 64
 // passOn sends this party's own synced result to the parties that a question names. A signature that only one party
 // has must reach another before it is given, though no seat may be left to take it, and a lookup's tags store nothing in one.
 func (b *Book) passOn(q *wire.Question, row wire.Row) {
+	for _, peer := range b.recipients(q) {
+		b.Host.Send(peer, &wire.Copy{Stamp: q.Stamp, Rows: []wire.Row{row}})
+	}
+}
+
+// recipients is the parties that a question names, and that are alive.
+func (b *Book) recipients(q *wire.Question) (peers []ident.Peer) {
 	for _, to := range q.PassTo {
-		peer := ident.Peer{Party: to.Party, Cell: b.Checker.Cell, Incarnation: to.Incarnation}
-		if b.Alive(peer) {
-			b.Host.Send(peer, &wire.Copy{Stamp: q.Stamp, Rows: []wire.Row{row}})
+		if peer := (ident.Peer{Party: to.Party, Cell: b.Checker.Cell, Incarnation: to.Incarnation}); b.Alive(peer) {
+			peers = append(peers, peer)
 		}
 	}
+	return peers
 }
 
 // reply sends findings. Those to which a copy could add something follow the rest.
@@ -42,7 +49,7 @@ func (b *Book) reply(in *inquiry, findings []wire.Finding) {
 		q := &in.Questions[f.Index]
 		row := &in.Rows[f.Index]
 		f.Copying = f.Verdict == wire.Closed && in.copying
-		if f.Result != nil && !q.Disputes || !row.Allowed || !b.Store.HasCopies(q.Stamp) {
+		if f.Result != nil && !q.Disputes || !row.Allowed && f.Dissent == 0 || !b.Store.HasCopies(q.Stamp) {
 			now = append(now, f)
 			continue
 		}
@@ -144,7 +151,7 @@ func (c *candidates) amend(in *inquiry, f wire.Finding) wire.Finding {
 	byID := q.Purpose == wire.Lookup
 	some := len(c.matching) > 0 || c.others
 	switch {
-	case !row.Allowed:
+	case !row.Allowed && (f.Dissent == 0 || some):
 		return wire.Finding{Index: f.Index, Verdict: row.Verdict}
 	case !byID && len(c.matching) > 0:
 		result := &wire.Result{Key: q.Key, Path: q.Path, MessageHash: q.MessageHash, Signature: c.matching[0]}

@@ -174,6 +174,10 @@ func (b *Book) hear(from ident.Peer, s *names.Stamp, name results.Name, o *wire.
 	if s == nil {
 		return
 	}
+	if o.Word == wire.Stopped {
+		b.hearsay.add(from.Party, stampedName{o.Stamp, name})
+		return
+	}
 	e, signature := s.Heard(from, name, o)
 	if e == nil {
 		return

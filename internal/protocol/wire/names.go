@@ -68,12 +68,14 @@ type Question struct {
 	// Instead is the valid signature, if the asker has it.
 	Instead *frost.Signature
 	Message []byte
-	// PassTo asks a party that has synced the result to send these a Copy.
+	// PassTo asks a party that has synced the result to send these a Copy, and a seat that has cancelled the name to tell them.
 	PassTo []Recipient
 	// Whole says that the asker of a Lookup has room for a large message.
 	Whole bool
 	// Spare lets a party that would have to read its disk answer Spared.
 	Spare bool
+	// Presses asks a party whose policies refuse the request to say all the same, if it has nothing of the ID.
+	Presses bool
 }
 
 // Recipient is another party of the cell.
@@ -117,6 +119,7 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 		codec.Uint(c, &q.Wait)
 		c.Bool(&q.Whole)
 		c.Bool(&q.Spare)
+		c.Bool(&q.Presses)
 		codec.List(c, &q.PassTo, ident.MaxParties, func(to *Recipient, c *codec.Codec) {
 			codec.Uint(c, &to.Party)
 			c.Fixed(to.Incarnation[:])
@@ -196,6 +199,8 @@ type Finding struct {
 	Flying bool
 	// Age, with Kept, is the time since that share's spend was admitted.
 	Age time.Duration
+	// Dissent, unless zero, is why a party that was pressed still refuses the request.
+	Dissent Verdict
 	// Ratification answers a Ratify, and says that the seat will admit no more tries of the request.
 	Ratification *Ratification
 }
@@ -254,6 +259,7 @@ func (*LargeFindings) Type() Type { return TypeLargeFindings }
 func (f *Finding) fields(c *codec.Codec) {
 	codec.Uint(c, &f.Index)
 	codec.Uint(c, &f.Verdict)
+	codec.Uint(c, &f.Dissent)
 	codec.Uint(c, &f.Round)
 	kept := f.Kept.Members != 0
 	if c.Bool(&kept); kept {

@@ -17,12 +17,13 @@ type Word uint8
 
 // The words. The first two ask, and the rest answer.
 const (
-	Look   Word = iota // do you keep a share of it?
-	Fence              // if so, let no ballot replace that but by a takeover, and send it
-	Keeps              // I do
-	Lacks              // I do not, and never shall
-	Fenced             // I have, and Value is my share
-	Signed             // Value is the sum of its shares
+	Look    Word = iota // do you keep a share of it?
+	Fence               // if so, let no ballot replace that but by a takeover, and send it
+	Keeps               // I do
+	Lacks               // I do not, and never shall
+	Fenced              // I have, and Value is my share
+	Signed              // Value is the sum of its shares
+	Stopped             // my seat has cancelled the name; this is about no attempt
 )
 
 // Orphan is a word about one attempt, whose share has had no result (rule 12).
@@ -50,7 +51,7 @@ func (m *Orphans) Fields(c *codec.Codec) {
 		c.String(&o.Name, ident.MaxName)
 		c.Fixed(o.R[:])
 		codec.Uint(c, &o.Word)
-		c.Require(o.Word <= Signed)
+		c.Require(o.Word <= Stopped)
 		c.Fixed(o.Value[:])
 	})
 }

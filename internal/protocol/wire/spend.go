@@ -179,6 +179,9 @@ const (
 	Spared                    // the party lets the client use the key, and did not look, since others were to
 )
 
+// Denies reports whether the verdict is that of a party whose policies refuse the request.
+func (v Verdict) Denies() bool { return v == Denied || v == Disabled || v == Unapproved || v == Frozen }
+
 // Fault is why a whole batch yielded nothing.
 type Fault uint8
 

@@ -227,3 +227,16 @@ func TestALookupByIDNeedsOnlyOneSigner(t *testing.T) {
 		return nil
 	}))
 }
+
+// Until a new seat has been told its stamp, its party cannot rule out that it is the ID's.
+func TestAClosedIDIsNotInDoubtWhileAnotherStampOpens(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		r, joins := w.closedID(c1), tap[*wire.Join](w)
+		release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypeJoin })
+		w.require(w.runUntil(30*time.Second, func() bool {
+			return slices.ContainsFunc(*joins, func(s sighting[*wire.Join]) bool { return s.m.Panel.Kind == ident.KindStamp })
+		}), "no stamp was opened")
+		w.after(70*ms, release)
+		w.mustRefuse(c1, lookupOf(r), service.OutcomeUnknown)
+	})
+}
