@@ -215,7 +215,8 @@ func (d *driver) Ended(t *caller.Try, answered bool, err error) {
 }
 
 func (d *driver) Finish(c *caller.Call, err error) {
-	if errors.Is(err, caller.ErrUnsynced) {
+	// A hand-over has been verified here, so it is invalid only if a clone got its ID another signature, which a repeat gives.
+	if errors.Is(err, caller.ErrUnsynced) || c.Kind == caller.HandOver && errors.Is(err, ErrInvalid) {
 		err = &Refusal{Code: ErrRetry, Message: err.Error()}
 	}
 	(*Client)(d).finish(callOf(c), err)

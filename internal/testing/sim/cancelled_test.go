@@ -84,7 +84,8 @@ func TestCancelsOfDifferentMessagesAddUp(t *testing.T) {
 		rival.message += " again"
 		cancelAt(rival, set(1, 2))
 		cancelAt(r, set(3, 4))
-		w.mustDoubt(c2, r, 0) // the other three could sign with a liar
+		w.eaten = 1 << wire.TypeOrphans // so the cancels are not passed on, and the other three could sign with a liar
+		w.mustDoubt(c2, r, 0)
 		cancelAt(r, set(5, 6, 7))
 		w.mustRefuse(c2, r, service.Cancelled)
 		w.mustRefuse(c2, cancelOf(r), service.NeverSigned)
