@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // The coordinator stays well, but the word that its answer was taken has no effect.
@@ -32,5 +34,25 @@ func TestASignatureThatIsNeverCalledStoredIsHandedOver(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A memory clone has had the ID signed twice, and the parties have stored the other signature.
+func TestACallWhoseSignatureLostToAnotherIsToBeRepeated(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.NewCluster(t)
+	co := cluster.Start(t, 1)
+	co.Deaf.Store(true)
+	co.Handle(func(call *service.Call) {
+		if call.Op == service.HandOver {
+			apitest.Refuse(service.Invalid)(call)
+		} else {
+			cluster.Serve(call)
+		}
+	})
+	c := connect(t, gateway, co)
+	id := must[client.RequestID](t)(c.NewRequestID(t.Context(), "job"))
+	if _, err := c.Sign(t.Context(), id, keyOf(cluster), []byte("pay")); !errors.Is(err, client.ErrRetry) {
+		t.Errorf("it got %v", err)
 	}
 }

@@ -27,7 +27,7 @@ func (p *Party) serveRequests() {
 	})
 	crowded := func() bool { return p.lanes.Rate() >= t.OffloadRate }
 	p.book = requests.NewBook(requests.Config{
-		Host: p.host, Self: p.self.Party, Threshold: p.cluster.Threshold, Seats: p.seats, Store: p.results, Checker: checker, Crowded: crowded,
+		Host: p.host, Self: p.self.Party, Cluster: p.cluster, Seats: p.seats, Store: p.results, Checker: checker, Crowded: crowded,
 		Alive:     func(peer ident.Peer) bool { return p.links.Find(peer).Alive(p.host.Now()) },
 		Piggyback: func(to ident.Peer, m wire.Message) { p.links.Piggyback(to, m, presence.Period) },
 		CutOff:    p.cutOff,

@@ -36,12 +36,12 @@ const (
 
 // Config is what a book is built from.
 type Config struct {
-	Host      host.Host
-	Self      ident.Party
-	Threshold int
-	Seats     *safety.Seats
-	Store     *results.Store
-	Checker   *check.Checker
+	Host    host.Host
+	Self    ident.Party
+	Cluster ident.Cluster
+	Seats   *safety.Seats
+	Store   *results.Store
+	Checker *check.Checker
 	// Piggyback sends a message with the next packet to its peer, which is never long in coming.
 	Piggyback func(ident.Peer, wire.Message)
 	// Alive reports whether a peer answers.

@@ -50,8 +50,9 @@ func clerkOf(t *testing.T, self ident.Party, disk *memdisk.Disk) *clerk {
 	c := &clerk{T: t, host: hosttest.New(1), disk: disk, lane: panelOf(ident.KindLane, 1, 1, 2, 3, 4)}
 	var checker *check.Checker
 	c.party, checker = checktest.New()
+	cluster := ident.Cluster{Threshold: 4, Parties: 7}
 	c.Book = NewBook(Config{
-		Host: c.host, Self: self, Threshold: 4, Seats: safety.NewSeats(ident.Peer{Party: self}, ident.Cluster{Threshold: 4, Parties: 7}), Checker: checker,
+		Host: c.host, Self: self, Cluster: cluster, Seats: safety.NewSeats(ident.Peer{Party: self}, cluster), Checker: checker,
 		Store: results.Open(c.host, wal.Open(c.host, disk, seal.NewBox(&seal.Key{1}, 1, 0)), seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, 1<<30, time.Hour),
 		Alive: func(ident.Peer) bool { return true }, Crowded: func() bool { return false }, Strained: func() bool { return false },
 		Piggyback: func(_ ident.Peer, m wire.Message) { c.riders = append(c.riders, m) },
