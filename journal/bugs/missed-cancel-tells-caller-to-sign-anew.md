@@ -1,13 +1,15 @@
-# After one seat missed a cancel, the ID never gets `cancelled`, and its sender is told to sign it under a new ID
+# After one seat missed a cancel, the ID never got `cancelled`, and its sender was told to sign it under a new ID
 
 **Found by** a model tester.
 
-**Steps.** Cut party 7 off from the coordinator for half a second, and cancel an unsent ID. It is in doubt, and six seats have marked it. Heal. Once a lookup gives `not_found`, send the ID for 15 s, at both coordinators.
+**How it showed.** Party 7 was cut off while an unsent ID was cancelled. After the cut, 30 of 30 requests for that ID were in doubt, with nobody unheard.
 
-**Result.** 30 of 30 get `retry`, `in_doubt`, with nobody unheard: "ask again, or cancel it and sign the same message under a new ID". By reading, examples/go/worker.go then signs the cancelled message under a new ID, where it used to stop.
+**Cause.** `cancelled` takes a mark at every open seat, since one unmarked seat could sign with three liars. Only another cancel marked it.
 
-**Cause.** `Case.Rule` wants `marked == open`. Party 7's seat is vacant, and only another cancel would mark it.
+**Fix.** A coordinator that finds four marked seats has them tell the rest. A seat takes the mark from four parties, of which one is honest, and so has seen the client's own order.
 
-**Test.** `missed-cancel-tells-caller-to-sign-anew.mjs`, for `test/open/run`.
+**Cost.** The first such request takes two or three rounds of questions.
 
-State: open
+**Test.** `TestASeatThatMissedACancelTakesItFromTheOthers` and `TestThreePartiesCannotCancelANameAtAnotherSeat` in `internal/testing/sim`.
+
+State: fixed

@@ -1,13 +1,15 @@
-# One operator's policy ends `never_signed`, `not_found` and `cancelled` for good, with all seven parties up
+# One operator's policy ended `never_signed`, `not_found` and `cancelled` for good, with all seven parties up
 
 **Found by** a model tester.
 
-**Steps.** One operator of seven runs `policy disable-key` (or `policy revoke-client`, HOW=deny). The other six go on signing. For 35 s, take IDs of the newest stamp that nobody has sent, and look up, cancel and then send each.
+**How it showed.** One operator of seven disabled a key or revoked a client. The other six went on signing, but every lookup or cancel of an unsent ID was in doubt, with that party unheard. So was every closed ID.
 
-**Result.** Every one of those calls gets `retry`, `in_doubt`, "parties {7} have not been heard", though party 7 is up and answers each. Signing works. By reading, the same holds for a client that only four to six operators have listed, and such a client's begun jobs can only end as `withdrawn` or `outcome_unknown`, so it may never change a message.
+**Cause.** These answers take [every seat's word](lying-signer-denies-signature.md), and a party that refused a request neither looked at its seat nor marked it.
 
-**Cause.** `Book.find` (party/requests/questions.go) answers Denied or Disabled without looking at the seat, and marks nothing. `survey` (ballot/ruling.go) counts that party as `missing`. Stamps are shared by all clients, so it has a seat in every new one. The referee's `Owed` has no notion of a dissenting party.
+**Fix.** Once four parties allow a call and only such parties' word is missing, the coordinator presses them. Each then says whether it has nothing of the ID, and still shows no share or result. It cannot check a cancel's tag, and a stranger must cancel nothing, so it takes the mark [from four other seats](missed-cancel-tells-caller-to-sign-anew.md).
 
-**Test.** `one-operators-policy-ends-never-signed.mjs`, for `test/open/run`.
+**Cost.** Those calls take two or three rounds of questions while an operator dissents. A dishonest coordinator can learn, with no client's tag, whether an ID that it knows was signed or cancelled.
 
-State: open
+**Test.** `TestOperatorsThatRefuseAClientEndNoFinalAnswer` and `TestAPartyThatRefusesAClientNeitherShowsNorDeniesItsSignature` in `internal/testing/sim`.
+
+State: fixed

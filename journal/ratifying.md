@@ -1,0 +1,36 @@
+# Ratifying a signature before it is published
+
+## The problem
+
+A clone of a [caller's](bugs/cloned-caller-signs-twice.md) or a [party's](bugs/clone-race-signs-twice.md) memory can get two complete attempts for one ID. Both were published, and whatever one party has stored is given to any repeat.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Publish as before, and give the signature once four parties have it | Not built. The loser stays on up to three disks, so every later read would need four parties too, long after the stamp has closed. |
+| Lock the name at four seats, for good | Not built. A dishonest coordinator could block an ID for ever. |
+| Have four seats shut later tries out, and say whether they have **admitted** one; then publish | Chosen for callers. Only a winner reaches a disk, so reading is as it was. "Released" would not do: a later try that one member has released makes the first look dead to a takeover. |
+| Claim the other three seats beside the spend, which adds no trip | Not built. Two plain repeats would then block each other's lanes half way, which the referee exists to prevent. |
+| Canvass the other seats after signing, unless the stamp is the coordinator's own | Chosen for parties. The attempt is complete by then, so to shut others out harms nothing. |
+
+Ratifying also ties a hand-over to its ID, so it replaced the publication that only a member would take.
+
+## What it costs
+
+In the simulator, seven machines in three sites serve SDKs, and three lose power. These are the late calls, of the 9,370 in ten seconds. The bar of 99.7% allows 28, and the promise 93.
+
+| | Worst of the 35 choices | Choices over the bar | With the last four's cores 90% full, 12 seeds |
+|---|---|---|---|
+| Before | 16 | 0 | 41 to 69 |
+| A trip for every try | 52 | 22 | not run |
+| No trip for calls that moved or were hedged, if one lane is left | 32 | 1 | 213 to 279 |
+| No trip for any call while a failover has just left one lane (kept) | 32 | 1 | 52 to 81 |
+
+In the last two the members ratify as they release their shares. A later try then needs a takeover, and is in doubt if a member has died too. With one lane left it could not have been signed then either.
+
+A wrong guess: the first runs had calls of 570 ms, which looked like a canvass that waited for the dead. It was the SDK, which handed signatures over while they were still being ratified, and sent them to and fro between two dead coordinators. It now allows twice a signing's time.
+
+MEASURED
+
+The simulator's other timed cases send no tries, and keep their bars. In `repeats-overtake` the slowest answer rose from 135 to 150 ms.
