@@ -79,6 +79,7 @@ type Book struct {
 	rivals    map[uint16]int // results being verified, by the coordinator that raised the doubt
 	orphans   orphans
 	hearsay   hearsay
+	buried    buried
 }
 
 type stamp struct {
