@@ -143,7 +143,7 @@ func (t *Table) ratified(q *inquiry) (moved bool) {
 	for p := range q.untried().All() {
 		t.verify(q, r.Call.Key, r.Call.Path, r.Call.Message, q.findings[p].Result.Signature, func(valid bool) {
 			if !valid {
-				q.invalid = q.invalid.With(p)
+				q.invalid, r.disputes = q.invalid.With(p), true
 			} else if !q.moot() {
 				t.concede(r)
 			}

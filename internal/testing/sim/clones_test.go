@@ -226,7 +226,6 @@ func TestACallerThatIsClonedInMidCallGetsOneSignature(t *testing.T) {
 				w.settle()
 				first, second := w.mustOffer(c1, r, 1), w.mustOffer(c2, r, 2)
 				take(w, first)
-				w.run(100 * ms)
 				take(w, second)
 				w.settle()
 				w.cuts = nil

@@ -150,10 +150,13 @@ func TestTheSDKPassesOverTheAnswerToAnEarlierTry(t *testing.T) {
 			}
 			return back[via]
 		}
-		takeovers := w.watchTakeovers()
+		takeovers, ratifying := w.watchTakeovers(), tap[*wire.RatifyBatch](w)
 		e := s.sign(r, time.Second)
 		w.awaitErrands(e)
 		w.settle()
+		for _, asked := range *ratifying {
+			w.require(asked.from == c2, "it said that it took the earlier try")
+		}
 		w.require(w.mustSign(c1, lookupOf(r)) == e.offer.Signature, "another signature was stored")
 		w.require(e.signed() && e.offer.Try.Number == 2 && takeovers() == 0, "it took try %d, after %d takeovers", e.offer.Try.Number, takeovers())
 		w.require(e.Kind == caller.Sign, "it had to hand the signature over")
