@@ -96,7 +96,7 @@ func newMemberWithBlocks(t testing.TB, blockSize int) *member {
 	var checker *check.Checker
 	m.party, checker = checktest.New()
 	crowded := func() bool { return true }
-	book := requests.NewBook(requests.Config{Host: h, Self: 1, Seats: seats, Store: results.Open(h, wal.Open(h, m.disk, box), box, results.Keys{}, 1<<30, time.Hour), Checker: checker, Crowded: crowded})
+	book := requests.NewBook(requests.Config{Host: h, Self: 1, Cluster: ident.Cluster{Threshold: 4, Parties: 7}, Seats: seats, Store: results.Open(h, wal.Open(h, m.disk, box), box, results.Keys{}, 1<<30, time.Hour), Checker: checker, Crowded: crowded})
 	m.Spends = New(Config{
 		Host: h, Incarnation: in, Binding: frost.FROST3, Book: book, Checker: checker, Senders: func() int { return 1 }, Crowded: crowded,
 		Lanes:   lane.New(lane.Config{Host: h, Incarnation: in, Threshold: 4, Binding: frost.FROST3, BlockSize: blockSize}),
