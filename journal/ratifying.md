@@ -31,6 +31,11 @@ In the last two the members ratify as they release their shares. A later try the
 
 A wrong guess: the first runs had calls of 570 ms, which looked like a canvass that waited for the dead. It was the SDK, which handed signatures over while they were still being ratified, and sent them to and fro between two dead coordinators. It now allows twice a signing's time.
 
-MEASURED
+Real processes ran with `oncesig-harness run WORKLOAD --api sdk --scale 0.05 --keys 2000 --seconds 20`, on five cores of a busy machine. Nothing was run at the peak.
+
+| Workload | Before: median, 99th percentile | After |
+|---|---|---|
+| `sites/steady` | 52 and 97 ms | 77 and 152 ms |
+| `network/far` | 135 ms, and a stall spoilt the rest | 201 and 344 ms; 87% in time |
 
 The simulator's other timed cases send no tries, and keep their bars. In `repeats-overtake` the slowest answer rose from 135 to 150 ms.
