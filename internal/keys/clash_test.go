@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"slices"
@@ -31,6 +32,7 @@ func (n *network) makeAndLose(labels ...string) (keys []service.KeyInfo, latest 
 	n.pass(time.Second)
 	latest = n.export(n.party(1), false)
 	n.loseAll(older, n.party(1).peer)
+	n.giveUpLost()
 	return keys, latest
 }
 
@@ -125,6 +127,7 @@ func TestInALaterCellTRestoresBringBackTheOtherLabelsOfAClash(t *testing.T) {
 	lost := call(n, desk.create, wanting("a", "b")).value
 	latest := n.exportAfter(desk, "base")
 	n.loseAll(older, n.cell(1)[0].peer)
+	n.giveUpLost()
 	keys := call(n, desk.create, wanting("a")).value
 	for _, x := range n.cell(1)[:3] {
 		if o := call(n, desk.desk.Find, service.FindKey{Group: "g", Label: "b"}); o.refusal == nil {
@@ -166,6 +169,14 @@ func TestKeysThatClashedComeBackFromFewerThanTParties(t *testing.T) {
 		all := slices.Concat(lost, n.create("a", "a2", "a3", "x"))
 		for _, x := range n.cell(0)[:3] {
 			n.restoreTied(x, latest)
+		}
+		for i := range 3 { // as the runbook says
+			higher := &all[i]
+			if bytes.Compare(higher.ID[:], all[i+4].ID[:]) < 0 {
+				higher = &all[i+4]
+			}
+			n.disableIn(n.Cluster, higher.ID)
+			higher.Disabled = true
 		}
 		var keys []service.KeyInfo
 		for _, label := range []string{"a", "a2", "a3", "b", "x"} {

@@ -12,6 +12,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/desk"
+	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
@@ -55,6 +56,9 @@ type node struct {
 	stalled bool     // its disk never answers
 	stuck   []func() // the jobs that wait for it
 	unstuck []func() // the steps that would follow them
+
+	gaps           []status.Gap // in what it stores besides keys
+	freezesUnheard ident.PartySet
 
 	searched   map[ident.Key]bool
 	writesHang bool // its disk answers only reads
@@ -106,13 +110,21 @@ type network struct {
 	tagger  *approval.Tagger
 	later   map[ident.Cell]*fixture.Cluster // the epoch of each cell that is not of the first
 	begun   []*fixture.Cluster              // the epochs that have started a cell
+	notes   map[noteOf]*seen.Epoch
 	nodes   []*node
 	flying  []packet
 	now     time.Duration
 	limits  store.Limits
-	relayed bool // whether parties hold each other's policies
+	ofOld   handover.Old // what couriers are told
+	relayed bool         // whether parties hold each other's policies
 	// meddle sees each packet as it is sent, may change it, and says whether it arrives.
 	meddle func(p *packet) bool
+}
+
+// noteOf names a coordinator's note of an epoch, which outlasts its desks.
+type noteOf struct {
+	coordinator uint16
+	epoch       ident.ClusterID
 }
 
 func newNetwork(tb testing.TB, threshold, parties int, seed uint64) *network {
@@ -122,6 +134,7 @@ func newNetwork(tb testing.TB, threshold, parties int, seed uint64) *network {
 func newLimitedNetwork(tb testing.TB, threshold, parties int, seed uint64, limits store.Limits) *network {
 	n := &network{
 		Cluster: must(fixture.New(rand.NewChaCha8([32]byte{}), threshold, parties, 2, frost.FROST3)),
+		notes:   map[noteOf]*seen.Epoch{},
 		later:   map[ident.Cell]*fixture.Cluster{},
 		t:       tb, rng: rand.New(rand.NewPCG(seed, 1)), limits: limits,
 	}
@@ -149,12 +162,13 @@ func (n *network) startCell(cell ident.Cell) {
 	}
 }
 
-// rollBackToFirstStart puts every party back on the disk that the cluster began with, which nothing can notice.
+// rollBackToFirstStart puts every party back on the disk that the cluster began with, and lets nothing notice.
 func (n *network) rollBackToFirstStart() {
 	parties := n.parties()
 	for _, x := range parties {
 		n.kill(x)
 	}
+	n.giveUpLost()
 	for _, x := range parties {
 		n.startParty(x.peer.Cell, x.peer.Party, newDisk())
 	}
@@ -202,7 +216,7 @@ func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *n
 			}
 		}
 		return gate
-	}})
+	}, Unstored: func() []status.Gap { return x.gaps }, FreezesUnheard: func() ident.PartySet { return x.freezesUnheard }})
 	x.machine = x.Holder
 	x.follow()
 	return n.join(x)
@@ -210,14 +224,35 @@ func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *n
 
 func (n *network) startDesk(cell ident.Cell, number uint16) *node {
 	x := n.newNode(ident.Peer{Cell: cell, Coordinator: number})
-	x.desk = desk.New(x.Host, n.epochOf(cell).Manifest, cell)
-	x.machine = x.desk
+	n.openDesk(x)
 	return n.join(x)
+}
+
+func (n *network) openDesk(x *node) {
+	m := n.epochOf(x.peer.Cell).Manifest
+	of := noteOf{x.peer.Coordinator, m.Cluster().ID}
+	n.notes[of] = cmp.Or(n.notes[of], new(seen.Epoch))
+	x.desk = desk.New(x.Host, m, x.peer.Cell)
+	x.desk.Seen, x.machine = n.notes[of], x.desk
+}
+
+// giveUpLost gives every coordinator a new desk, and no note.
+func (n *network) giveUpLost() {
+	clear(n.notes)
+	for _, x := range n.nodes {
+		if x.desk == nil {
+			continue
+		}
+		n.openDesk(x)
+		for _, p := range n.parties() {
+			x.desk.LinkUp(p.peer)
+		}
+	}
 }
 
 func (n *network) startCourier(successor *manifest.Manifest) *node {
 	x := n.newNode(ident.Peer{Cell: successor.Cells[0].Number, Coordinator: 9})
-	x.courier, x.cells = handover.New(x.Host, successor), []ident.Cell{successor.Source().Cells[0].Number, x.peer.Cell}
+	x.courier, x.cells = handover.New(x.Host, successor, n.ofOld), []ident.Cell{successor.Source().Cells[0].Number, x.peer.Cell}
 	x.machine = x.courier
 	return n.join(x)
 }

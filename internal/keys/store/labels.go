@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"iter"
 	"slices"
 	"sync/atomic"
@@ -50,27 +51,56 @@ type Run struct {
 	Presumed  bool           // it came from a backup that does not say whether it was
 	Forgotten bool           // the party may have confirmed it, in a record that is lost
 
+	// While it is unconfirmed.
+	Origin Origin
+	Import uint64 // the serial of the last import that has asked for all its keys
+
 	// In a handover.
 	Sources  []ident.Digest
 	Estate   int // keys, by a closing
 	HeldBack []dkg.LabelHash
 
-	standing   atomic.Uint32
-	rank       atomic.Uint32
-	due        Rank                       // the least that would put it behind each confirmed rival
-	claimed    [ident.MaxParties + 1]Rank // by each claimant
-	unrecorded bool                       // it is confirmed, and the log does not say so yet
-	logged     bool                       // the log confirms it, with any rank
-	raising    bool                       // a higher ballot is being written
-	contests   []*contest
-	blocked    bool              // at the last checkpoint, a lock had one of its labels
-	shares     []Share           // nil unless they are in the table
-	filed      transcripts.Place // where the index says that its transcript lies
-	fresh      int               // keys that no earlier run has, if it is recent
-	weight     int64             // toward a checkpoint, likewise
-	lost       bool              // its file is missing or damaged
-	unsaved    *writes           // kept in RAM until the disk takes it
-	waiters    []func(error)     // for the next attempt to save it
+	standing    atomic.Uint32
+	rank        atomic.Uint32
+	due         Rank                       // the least that would put it behind each confirmed rival
+	claimed     [ident.MaxParties + 1]Rank // by each claimant
+	unrecorded  bool                       // it is confirmed, and the log does not say so yet
+	logged      bool                       // the log confirms it, with any rank
+	raising     bool                       // a higher ballot is being written
+	contests    []*contest
+	supplanters []*Lock           // that have taken its labels while it was dormant, whether or not its shares are in the table
+	blocked     bool              // at the last checkpoint, a lock had one of its labels
+	shares      []Share           // nil unless they are in the table
+	filed       transcripts.Place // where the index says that its transcript lies
+	fresh       int               // keys that no earlier run has, if it is recent
+	weight      int64             // toward a checkpoint, likewise
+	lost        bool              // its file is missing or damaged
+	unsaved     *writes           // kept in RAM until the disk takes it
+	waiters     []func(error)     // for the next attempt to save it
+}
+
+// Origin is what the party knows of where a run's keys came from.
+type Origin uint8
+
+// The origins.
+const (
+	Unexamined Origin = iota
+	Dealt             // by the parties, of this epoch or the last
+	Imported
+	// CalledOff is an import that is withdrawn, and that no client can have been told of.
+	CalledOff
+)
+
+// Examine notes a run's origin, and the serial of a later import that has asked for it, if any has.
+func (r *Run) Examine(t *dkg.Transcript, serial uint64) {
+	if r.Origin, r.Import = Dealt, cmp.Or(serial, r.Import, t.Serial); t.Imports() {
+		r.Origin = Imported
+	}
+}
+
+// Dormant reports whether another run may be made for its labels.
+func (r *Run) Dormant() bool {
+	return r.Origin == CalledOff && r.Standing() == Unconfirmed && !r.Claimed()
 }
 
 // Standing is safe in jobs.
@@ -310,6 +340,28 @@ func (t *Table) Labelled(s *Share) bool {
 	_, owner := t.probeLabel(s.Name())
 	return owner == nil || owner.id == s.id && owner.run.Standing() != Void && t.find(s.id).Entry() == s.Entry()
 }
+
+// Guessed reports whether only its lower ID gives a share's key its label, while neither it nor its rival is stopped. It is for steps only.
+func (t *Table) Guessed(s *Share, stopped func(ident.Key) bool) bool {
+	c := t.contests[s.Name()]
+	return c != nil && s.run != nil && s.run.Standing() == Confirmed && !stopped(s.id) && slices.ContainsFunc(c.shares, func(rival *Share) bool {
+		r := rival.run
+		return rival.id != s.id && r.Standing() == Confirmed && r.Rank() == s.run.Rank() && r.Revision == s.run.Revision && !stopped(rival.id)
+	})
+}
+
+// AnyGuessed reports whether that is so of any label. It is for steps only.
+func (t *Table) AnyGuessed(stopped func(ident.Key) bool) bool {
+	for name := range t.contests {
+		if _, owner := t.probeLabel(name); owner != nil && t.Guessed(owner, stopped) {
+			return true
+		}
+	}
+	return false
+}
+
+// ErrGuessed is why such a label names no key.
+var ErrGuessed = errors.New("a label has two keys, and nothing shows which came first; use their IDs, and disable one (docs/runbook.md#label_clash)")
 
 // Winner returns the run that is first in line for a contested label. It is for steps only.
 func (t *Table) Winner(name Name) *Run {

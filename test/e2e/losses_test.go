@@ -1,0 +1,212 @@
+package e2e
+
+import (
+	"encoding/base64"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/testcluster"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+func (c *cluster) keysNote(n *dev.Node) string {
+	var cfg config.Coordinator
+	c.Must(config.Load(n.Config, &cfg))
+	return cfg.KeysNote()
+}
+
+// giveUpLostKeys takes the runbook's steps for the coordinators.
+func (c *cluster) giveUpLostKeys() {
+	c.Stop(c.Coordinators...)
+	for _, n := range c.Coordinators {
+		c.Must(os.Remove(c.keysNote(n)))
+	}
+	c.Start(c.Coordinators...)
+}
+
+// restoreAll restarts every node, with nothing on the parties' disks but a backup.
+func (c *cluster) restoreAll(backup string) {
+	c.Stop(c.Coordinators...)
+	c.Kill(c.Parties...)
+	for _, p := range c.Parties {
+		c.Wipe(p)
+	}
+	c.does("backup", "restore", "--config", c.Party(1).Config, backup)
+	c.Start(slices.Concat(c.Parties, c.Coordinators)...)
+	c.AwaitReady(slices.Concat(c.Parties, c.Coordinators)...)
+}
+
+// hidesNoKey demands that a label gets no key, and that no listing is given.
+func (c *cluster) hidesNoKey(label, why string) {
+	c.t.Helper()
+	for _, args := range [][]string{{"keys", "create", label}, {"keys", "list"}} {
+		c.Await(func() error {
+			out, err := c.Run(append(args, "--timeout", "3s")...)
+			if err == nil {
+				c.t.Fatalf("oncesig %q printed:\n%s", args, out)
+			}
+			if strings.Contains(out, why) {
+				return nil
+			}
+			return err
+		})
+	}
+}
+
+func TestARestartedCoordinatorNoticesThatEveryPartyHasLostAKey(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	all, older, latest := slices.Concat(c.Parties, c.Coordinators), c.file("older"), c.file("latest")
+	c.backup("export", c.Party(1), older, "3 keys")
+	var disks []testcluster.Snapshot
+	for _, p := range c.Parties {
+		disks = append(disks, c.Snapshot(p))
+	}
+	late, err := c.api.CreateKeys(t.Context(), "default", []string{"late"}, nil)
+	c.Must(err)
+	c.backup("export", c.Party(1), latest, "4 keys")
+	c.Stop(c.Coordinators...)
+	c.Kill(c.Parties...)
+	for i, p := range c.Parties {
+		c.Restore(p, disks[i])
+	}
+	c.Start(all...)
+	c.AwaitReady(all...)
+	c.hidesNoKey("late", "restore the latest backup")
+	c.awaitOutput(true, "it has lost keys", 1, "status", "--json")
+	c.signs(c.Keys[0])
+
+	c.restoreAll(latest)
+	c.awaitOutput(true, late[0].ID.String(), 1, "keys", "create", "late", "new")
+
+	c.restoreAll(older)
+	c.hidesNoKey("late", "restore the latest backup")
+	c.giveUpLostKeys()
+	c.awaitOutput(true, "another", 1, "keys", "create", "another")
+}
+
+func TestARestartedCoordinatorNoticesThatEveryPartyHasLostAFreeze(t *testing.T) {
+	c := start(t, twoOfThree(1)).own()
+	older := c.file("older")
+	c.backup("export", c.Party(1), older, "3 keys")
+	c.freezeSome(c.api)
+	latest := c.file("latest")
+	c.backup("export", c.Party(1), latest, "3 keys")
+	c.restoreAll(older)
+	c.awaitOutput(false, "of the backup's freezes", 1, "backup", "verify", "--config", c.Party(1).Config, latest)
+	c.awaitOutput(true, "it has lost freezes", 1, "status", "--json")
+}
+
+func TestAnOldEpochThatForgetsItsSuccessorMakesNoKey(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	older := c.file("older")
+	c.backup("export", c.Party(1), older, "3 keys")
+	c.handOver(c.successor(twoOfThree(1)))
+	c.restoreAll(older)
+	c.hidesNoKey("late", "install the successor's manifest")
+}
+
+func TestACoordinatorThatCannotWriteItsNoteSignsAndReturnsNoNewKey(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	dir := c.file("absent")
+	for _, n := range c.Coordinators {
+		var cfg config.Coordinator
+		c.Must(config.Load(n.Config, &cfg))
+		cfg.KeysNoteAt = filepath.Join(dir, n.Name)
+		c.Must(config.Save(n.Config, &cfg))
+	}
+	c.Restart(c.Coordinators...)
+	c.AwaitReady(c.Coordinators...)
+	c.signs(c.Keys[0])
+	c.awaitOutput(false, "set keys_note", 1, "keys", "create", "--timeout", "3s", "late")
+	c.Must(os.Mkdir(dir, 0o700))
+	c.does("keys", "create", "late")
+}
+
+// waitsToHandOver demands that a handover does not end, and says why.
+func (c *cluster) waitsToHandOver(next *cluster, why string) {
+	c.t.Helper()
+	c.Await(func() error {
+		out, err := c.HandOver(next.Cluster, "--timeout", "3s")
+		if err == nil {
+			c.t.Fatal(out)
+		}
+		if strings.Contains(out, why) {
+			return nil
+		}
+		return err
+	})
+}
+
+func TestAHandoverGivesUpNoKeyUnasked(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	older, latest := c.file("older"), c.file("latest")
+	c.backup("export", c.Party(1), older, "3 keys")
+	_, err := c.Client(c.Coordinators[0]).CreateKeys(t.Context(), "default", []string{"late"}, nil)
+	c.Must(err)
+	c.backup("export", c.Party(1), latest, "4 keys")
+	c.restoreAll(older)
+	next := c.successor(twoOfThree(1))
+	c.waitsToHandOver(next, "restore the latest backup")
+
+	c.Kill(c.Parties...)
+	c.does("backup", "restore", "--config", c.Party(1).Config, latest)
+	c.Start(c.Parties[:2]...)
+	c.waitsToHandOver(next, "--gone")
+	out, err := c.HandOver(next.Cluster, "--timeout", "3m", "--gone", "3")
+	if c.Must(err); !strings.Contains(out, "all 4 keys") {
+		t.Error(out)
+	}
+}
+
+func TestTheRetirementCheckTakesAClearSecretBesideASealedOne(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next := c.successor(twoOfThree(1))
+	path := next.SecretPath(next.Party(1).Peer)
+	next.Kill(next.Parties...)
+	c.Must(os.WriteFile(path, []byte(base64.StdEncoding.EncodeToString([]byte(read(t, path)))), 0o600))
+	check := exec.CommandContext(t.Context(), testcluster.Binary(t), "succession", "check", "--config", next.Party(1).Config, "--old-config", c.Party(1).Config)
+	check.Env = append(os.Environ(), "ONCESIG_PARTY_UNSEAL=base64 -d")
+	if out, _ := check.CombinedOutput(); !strings.Contains(string(out), "ok       the successor undoes no change") {
+		t.Errorf("the check prints:\n%s", out)
+	}
+}
+
+func TestANewCellThatIsFilledByARestoreWaitsForAnOlderOne(t *testing.T) {
+	c := start(t, twoOfThree(2))
+	older, fresh, both := slices.Clone(c.Parties[:3]), slices.Clone(c.Parties[3:]), c.Cluster.Cluster.Manifest.Cells
+	backup := c.file("backup")
+	c.backup("export", c.Party(1), backup, "3 keys")
+	c.Stop(fresh...)
+	c.Must(c.RemoveCell(1))
+	c.Kill(older...)
+	c.Must(c.Cluster.Cluster.Revise(func(m *manifest.Contents) { m.Cells = both }))
+	c.Must(c.Cluster.Cluster.Manifest.Save(c.ManifestPath()))
+	c.Parties = slices.Concat(older, fresh)
+	for _, p := range fresh {
+		c.Wipe(p)
+		c.does("backup", "restore", "--config", p.Config, backup)
+	}
+	c.Start(fresh...)
+	for _, p := range fresh {
+		c.Await(func() error {
+			s := c.Status(p)
+			if s.Ready {
+				t.Fatalf("%s would sign, and the other cell would call its IDs unknown", p.Name)
+			}
+			if !strings.Contains(s.Reason, "while its cell was not listed") {
+				return errors.New(s.Reason)
+			}
+			return nil
+		})
+	}
+	c.Start(older...)
+	c.AwaitReady(c.Parties...)
+	c.tries(c.Client(c.Coordinators[1]), 1, c.Keys[0], "", false)
+}
