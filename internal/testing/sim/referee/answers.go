@@ -202,7 +202,7 @@ func (r *Referee) Give(a *Asked) {
 	if h.given != nil && *h.given != call.Signature && r.Threat.Broken == 0 && !r.Threat.Dishonest {
 		r.fault(ErrTwoSignatures, "%q, and both were given", call.ID.Name)
 	}
-	h.given = new([64]byte(call.Signature))
+	h.given = new(call.Signature)
 }
 
 // refused checks the refusals that tell a caller to give up. Hosts may cost time,
