@@ -38,6 +38,7 @@ const (
 type Config struct {
 	Host    host.Host
 	Self    ident.Party
+	Cluster ident.Cluster
 	Seats   *safety.Seats
 	Store   *results.Store
 	Checker *check.Checker
@@ -77,6 +78,7 @@ type Book struct {
 	reads     reads
 	rivals    map[uint16]int // results being verified, by the coordinator that raised the doubt
 	orphans   orphans
+	hearsay   hearsay
 	buried    buried
 }
 

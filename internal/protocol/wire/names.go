@@ -45,6 +45,7 @@ const (
 	Takeover                // rule 13
 	Match                   // the result, under a lookup's tag, for one that brings key and message
 	Cancel                  // rule 13, under a cancel's tag
+	Ratify                  // rule 12, for the signature whose R is in Instead
 )
 
 // Question is about one name. A Lookup needs no Key or MessageHash, but
@@ -67,12 +68,14 @@ type Question struct {
 	// Instead is the valid signature, if the asker has it.
 	Instead *frost.Signature
 	Message []byte
-	// PassTo asks a party that has synced the result to send these a Copy.
+	// PassTo asks a party that has synced the result to send these a Copy, and a seat that has cancelled the name to tell them.
 	PassTo []Recipient
 	// Whole says that the asker of a Lookup has room for a large message.
 	Whole bool
 	// Spare lets a party that would have to read its disk answer Spared.
 	Spare bool
+	// Presses asks a party whose policies refuse the request to say all the same, if it has nothing of the ID.
+	Presses bool
 }
 
 // Recipient is another party of the cell.
@@ -104,7 +107,7 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 	c.Bool(&m.Routine)
 	subjectList(c, &m.Questions, MaxQuestions, func(q *Question) *Subject { return &q.Subject }, func(q *Question, c *codec.Codec) {
 		codec.Uint(c, &q.Purpose)
-		c.Require(q.Purpose <= Cancel)
+		c.Require(q.Purpose <= Ratify)
 		c.Fixed(q.MessageHash[:])
 		q.Turn.Fields(c)
 		c.Fixed(q.Tag[:])
@@ -116,6 +119,7 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 		codec.Uint(c, &q.Wait)
 		c.Bool(&q.Whole)
 		c.Bool(&q.Spare)
+		c.Bool(&q.Presses)
 		codec.List(c, &q.PassTo, ident.MaxParties, func(to *Recipient, c *codec.Codec) {
 			codec.Uint(c, &to.Party)
 			c.Fixed(to.Incarnation[:])
@@ -195,6 +199,39 @@ type Finding struct {
 	Flying bool
 	// Age, with Kept, is the time since that share's spend was admitted.
 	Age time.Duration
+	// Dissent, unless zero, is why a party that was pressed still refuses the request.
+	Dissent Verdict
+	// Ratification answers a Ratify, and says that the seat will admit no more tries of the request.
+	Ratification *Ratification
+}
+
+// Ratification is what a seat knows of a request's tries.
+type Ratification struct {
+	Retried Retried
+	KeptTry ident.Try // that Kept was released under
+	Signed  bool      // Kept is a share of the signature in question
+}
+
+// Retried is the latest try that a seat has admitted, besides first ones.
+type Retried struct {
+	ident.Try
+	// AnyCall says that they were of several calls, so that it counts for each.
+	AnyCall bool
+}
+
+// Follows reports whether the seat may have admitted a try that follows the given one.
+func (r Retried) Follows(try ident.Try) bool {
+	if r.AnyCall {
+		r.Call = try.Call
+	}
+	return r.Try.Follows(try)
+}
+
+func (r *Ratification) fields(c *codec.Codec) {
+	tryFields(&r.Retried.Try, c)
+	c.Bool(&r.Retried.AnyCall)
+	tryFields(&r.KeptTry, c)
+	c.Bool(&r.Signed)
 }
 
 // Findings answers some of an Inquiry's questions, each once. A party that is not ready
@@ -222,6 +259,7 @@ func (*LargeFindings) Type() Type { return TypeLargeFindings }
 func (f *Finding) fields(c *codec.Codec) {
 	codec.Uint(c, &f.Index)
 	codec.Uint(c, &f.Verdict)
+	codec.Uint(c, &f.Dissent)
 	codec.Uint(c, &f.Round)
 	kept := f.Kept.Members != 0
 	if c.Bool(&kept); kept {
@@ -240,6 +278,13 @@ func (f *Finding) fields(c *codec.Codec) {
 	c.Bool(&f.Unsigned)
 	c.Bool(&f.Provisional)
 	c.Bool(&f.Copying)
+	ratifies := f.Ratification != nil
+	if c.Bool(&ratifies); ratifies && c.Reading() {
+		f.Ratification = new(Ratification)
+	}
+	if ratifies {
+		f.Ratification.fields(c)
+	}
 	stored := f.Result != nil
 	c.Bool(&stored)
 	if stored && c.Reading() {
@@ -256,15 +301,12 @@ type Outcome struct {
 	MessageHash ident.Digest
 	Signature   frost.Signature
 	Tag         ident.Tag
-	// HandedOver says that only a caller's word ties the signature to this ID.
-	HandedOver bool
 }
 
 func (o *Outcome) fields(c *codec.Codec) {
 	c.Fixed(o.MessageHash[:])
 	c.Fixed(o.Signature[:])
 	c.Fixed(o.Tag[:])
-	c.Bool(&o.HandedOver)
 }
 
 // Sums completes signatures of a spend for its members, who know the rest. Those of
