@@ -19,7 +19,7 @@ func (p *Party) serveRequests() {
 	checker := check.New(check.Config{
 		Cluster: p.cluster.ID, Cell: p.self.Cell, Secret: cfg.Secret.Sealing().Derive("name fingerprint"),
 		Keys: p.keys, Gate: func() check.Gate { return p.policies.gate.Load() }, Explain: p.policies.Explain,
-		Frozen: p.freezes.Table.Stops,
+		Frozen: p.freezes.Table.Frozen,
 	})
 	p.lanes = lane.New(lane.Config{
 		Host: p.host, Incarnation: cfg.Incarnation, Threshold: p.cluster.Threshold, Binding: cfg.Manifest.Binding,
@@ -27,7 +27,7 @@ func (p *Party) serveRequests() {
 	})
 	crowded := func() bool { return p.lanes.Rate() >= t.OffloadRate }
 	p.book = requests.NewBook(requests.Config{
-		Host: p.host, Self: p.self.Party, Seats: p.seats, Store: p.results, Checker: checker, Crowded: crowded,
+		Host: p.host, Self: p.self.Party, Cluster: p.cluster, Seats: p.seats, Store: p.results, Checker: checker, Crowded: crowded,
 		Alive:     func(peer ident.Peer) bool { return p.links.Find(peer).Alive(p.host.Now()) },
 		Piggyback: func(to ident.Peer, m wire.Message) { p.links.Piggyback(to, m, presence.Period) },
 		CutOff:    p.cutOff,

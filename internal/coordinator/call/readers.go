@@ -43,7 +43,7 @@ func (t *Table) holdersWanted(r *Request) int {
 func (t *Table) chooseReaders(q *inquiry) {
 	r := q.request
 	now := t.Host.Now()
-	if purpose := q.question.Purpose; !r.readsFirst(now) || purpose == wire.Takeover || purpose == wire.Cancel {
+	if purpose := q.question.Purpose; !r.readsFirst(now) || purpose == wire.Takeover || purpose == wire.Cancel || purpose == wire.Ratify {
 		return
 	}
 	var takes [ident.MaxParties + 1]time.Duration
@@ -120,7 +120,7 @@ func (t *Table) wellRead(q *inquiry) bool {
 func (t *Table) readEverywhere(q *inquiry) (moved bool) {
 	r := q.request
 	now := t.Host.Now()
-	awaited := q.readers&q.waiting != 0 || r.permitters.Len() < t.Cluster.Threshold
+	awaited := q.readers&q.waiting != 0 || r.Permitters.Len() < t.Cluster.Threshold
 	if awaited && !q.quiet && now < q.readBy {
 		return false
 	}

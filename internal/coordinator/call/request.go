@@ -5,17 +5,19 @@
 //
 //  1. It is let in, and waits for a batch.                       door.go, table.go
 //  2. Its signature is taken, or offered to its caller.          publish.go, tries.go
-//  3. The members are sent the sum.                              publish.go
-//  4. Two acknowledge it, and the caller is given it.            replication.go
-//  5. The other parties are sent it.                             news.go
+//  3. If the caller took it, the members ratify it.              ratify.go
+//  4. The members are sent the sum.                              publish.go
+//  5. Two acknowledge it, and the caller is given it.            replication.go
+//  6. The other parties are sent it.                             news.go
 //
-// Every state and transition is in state.go. Any other request asks one of five
+// Every state and transition is in state.go. Any other request asks one of six
 // questions, each with a function that decides on the replies so far:
 //
 //	recalled   is a repeat signed, under way, or unknown?   recall.go
 //	seized     what do the seats keep of it?                takeover.go
 //	cancelled  the same, for a name that yields no more     takeover.go
 //	found      what did an ID yield?                        lookup.go
+//	ratified   may its signature be published?              ratify.go
 //	lodged     who has synced its signature?                lodge.go
 //
 // Replies that give no signature and allow no spend all lead to one ruling (answers.go).
@@ -32,6 +34,7 @@
 //	Queued --> Queued: its lane ran out
 //	Queued --> Resting: no lane can be used
 //	Flying --> Storing: signed
+//	Flying --> Canvassing: signed, and another call may have been
 //	Flying --> Offered: signed under the caller's try
 //	Flying --> Queued: hedged
 //	Flying --> Resting: a member failed
@@ -41,12 +44,17 @@
 //	Asking --> Resting: ask again later
 //	Asking --> Locating: a result
 //	Resting --> Queued
-//	Checking --> Storing: it is valid
+//	Checking --> Tracing: it is valid
+//	Tracing --> Storing: it is this ID's, and ratified
+//	Canvassing --> Storing: it has no rival
+//	Canvassing --> Queued: a party has stored another
 //	Storing --> Locating: publish it again, and ask who has it
 //	Locating --> Storing: too few have it
 //	Storing --> Done: two parties have synced it
 //	Locating --> Done: the same
-//	Offered --> Done: taken and published, or dropped
+//	Offered --> Taken
+//	Offered --> Done: dropped
+//	Taken --> Done: ratified and published, or dropped
 package call
 
 import (
@@ -54,6 +62,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/ballot"
+	"keelway.example/oncesig/internal/coordinator/desk"
 	"keelway.example/oncesig/internal/coordinator/stamp"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -73,12 +82,17 @@ type Request struct {
 	state      state
 	askFirst   bool // it is likely a repeat, or has been blocked
 	early      bool // it came before its coordinator had met the parties
+	repeated   bool // its ID has likely come here before
 	foreign    bool // another coordinator opened its stamp
 	contested  bool // it has met another ballot
 	awaitsFar  bool // its answer takes the word of a distant party
 	asked      bool // it has had its first question
 	askedAgain bool // after replies that may have been stale
 	disputes   bool // a party has stored an invalid result for it
+
+	// To end a doubt: whether parties that refuse it are to look all the same, and which seats are to be told of its cancel.
+	presses  bool
+	unmarked ident.PartySet
 
 	// doubt is what the last replies allowed, if the caller is to be told that should time run out.
 	doubt *service.Refusal
@@ -87,21 +101,24 @@ type Request struct {
 	sources, emptied ident.PartySet
 	guess            *wire.Result
 
-	ballot  ballot.Ballot
-	try     ident.Try      // that its spends carry; zero under a takeover's ballot
-	allowed ident.PartySet // all, or after a takeover the seats held
-	shunned ident.PartySet // better left out of its next attempt
-	votes
+	ballot   ballot.Ballot
+	try      ident.Try      // that its spends carry; zero under a takeover's ballot
+	last     bool           // its latest attempt's members ratify that as they sign
+	allowed  ident.PartySet // all, or after a takeover the seats held
+	shunned  ident.PartySet // better left out of its next attempt
+	blockers ident.PartySet // refused a spend because of another ballot
+	search   *desk.Search   // the latest for its key, or nil
+	ballot.Votes
+	ratification
 
 	signature frost.Signature // verified, once it has one
 	group     *group          // once that is taken for good, and published
 	passTo    ident.PartySet  // take no publication of it, so its one holder is to send them copies
 	found     bool            // it came from the parties' replies, and not from a batch or a caller
-	unclaimed bool            // a caller handed it over, and no party has yet shown that this ID made it
 
 	keeper service.Keeper
 	lapse  *ballot.Lapse // its try, kept for a retry once it has been refused
-	offer  *Parcel       // while it is offered
+	offer  *Parcel       // while its signature waits to be taken or ratified
 	place  int           // in that
 }
 
@@ -111,7 +128,7 @@ func (r *Request) Weight() int { return weightOf(1, len(r.Call.Message)) }
 func weightOf(requests, bytes int) int { return requests + bytes/1024 }
 
 // Among is the parties that may sign its next attempt.
-func (r *Request) Among() ident.PartySet { return r.allowed &^ r.objectors &^ r.shunned }
+func (r *Request) Among() ident.PartySet { return r.allowed &^ r.Objectors &^ r.shunned }
 
 // Attempts is how many its ballot has made.
 func (r *Request) Attempts() uint32 { return r.ballot.Attempt }
@@ -124,18 +141,22 @@ func (r *Request) Deadline() time.Duration {
 	switch {
 	case r.contested || r.awaitsFar:
 		return timing.ContestedDeadline
-	case r.signed():
+	case r.signed() || r.ratifying():
 		return timing.SignedDeadline
 	}
 	return timing.Deadline
 }
 
 // Fly writes the item for a new attempt, which abandons the ballot's earlier ones (rule 12).
-func (r *Request) Fly(it *wire.Item) {
+//
+// If a failover has just left only one lane, a call has no time to lose on ratifying, and little use for
+// another try: that would need the same members, from whom a takeover gets the signature too.
+func (r *Request) Fly(it *wire.Item, lastLane bool) {
 	r.move(flying)
 	r.doubt = nil
 	r.ballot.Attempt++
-	*it = wire.Item{Subject: r.subject(), Turn: r.ballot.Turn, Attempt: r.ballot.Attempt, Try: r.try, Message: r.Call.Message}
+	r.last = lastLane && r.callerDecides()
+	*it = wire.Item{Subject: r.subject(), Turn: r.ballot.Turn, Attempt: r.ballot.Attempt, Try: r.try, Last: r.last, Message: r.Call.Message}
 }
 
 // mayPublish reports whether a seat that did not sign would take a result under the request's tags.

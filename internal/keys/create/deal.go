@@ -107,6 +107,9 @@ func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Dea
 		k.handBack(l, &request, reply)
 		return
 	}
+	if request.Import != nil && !request.Import.DryRun {
+		k.resume(v, &request)
+	}
 	answer, free, verdict, err := k.survey(v, &request)
 	if err != nil {
 		reply.Refuse(verdict, err)
@@ -143,7 +146,9 @@ func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Dea
 		k.giveToken(s, answer, reply)
 		return
 	}
-	if len(free) < len(request.Labels) || !k.cut(s, m) {
+	// A run from spares needs no two parties at once, so each could be left with a different one.
+	nearCap := k.mayPassCap(v, count, &run, k.member.Cluster.Parties)
+	if len(free) < len(request.Labels) || nearCap || !k.cut(s, m) {
 		k.makeDealing(s, answer, reply)
 		return
 	}
@@ -197,7 +202,7 @@ func (k *Maker) survey(v *store.View, request *service.CreateKeys) (answer wire.
 	answer = wire.RunReply{Keys: make([]ident.Key, len(request.Labels)), Revision: k.Copier.Revision()}
 	var obstacle error
 	for i, label := range request.Labels {
-		share := v.Named(request.Group, label)
+		share := v.Holder(request.Group, label)
 		if share == nil {
 			free = append(free, label)
 			continue
@@ -205,6 +210,10 @@ func (k *Maker) survey(v *store.View, request *service.CreateKeys) (answer wire.
 		switch r := k.store.RunOf(share); {
 		case k.Gate().Stopped(share.Key()):
 			return answer, nil, wire.KeyDenied, service.DisabledLabel(label)
+		case k.store.Guessed(share, k.Gate().Stopped):
+			return answer, nil, wire.KeyClosed, store.ErrGuessed
+		case k.Copier.Withheld(r) != nil:
+			return answer, nil, wire.KeyDenied, k.Copier.Withheld(r)
 		case !r.OnDisk() && k.store.Err() != nil:
 			return answer, nil, wire.KeyFailed, k.store.Err()
 		case !r.OnDisk():
