@@ -6,16 +6,16 @@ A snapshot of PostgreSQL's disk, or an earlier copy of the file, took the store'
 
 **Cause.** Such a store is byte for byte one that lost power at that moment. Only a witness elsewhere can tell, and gateways kept nothing across a restart. A running one compared transaction IDs, which other users of the server could take past its own.
 
-**Fix.** Each gateway syncs the store's last commit to a note of its own before it uses a row, even one that it only read. In PostgreSQL it counts its own commits, in a row that nobody else advances. An idle gateway commits once a second, so its note is fresh and it finds a loss unasked. After the server starts, jobs wait for a gateway with a note, and up to two seconds for the others. [A restore with no such witness](job-store-restored-with-no-witness.md) still passes.
+**Fix.** Each gateway syncs the store's last commit to a note of its own before it uses a row, even one that it only read. In PostgreSQL it counts its own commits, in rows that nobody else advances. An idle gateway commits once a second, so its note is fresh and it finds a loss unasked. After the server starts, jobs wait for a gateway with a note, and up to two seconds for the others. [A restore with no such witness](job-store-restored-with-no-witness.md) still passes.
 
 | Option | Verdict, by argument |
 |---|---|
 | Note the transaction ID or the place in the log | Any other writer takes a restored server past it. |
-| One count for all gateways | They would take turns to commit. The file, where they do anyway, has that. |
+| One count for all gateways, or for each | Transactions would take turns to commit, so each connection has its own. The file, where they do anyway, has that. |
 | Keep a gateway's count in a column | During a long dump, each transaction would walk all the row's versions. So it is in the key. |
 | Let the note replace the mark's timeline, addresses and `xmin` | Those still catch a loss when the gateway died with the primary, and are all that `sqlstore` has. They stay, with their false alarms. |
 
-**Cost.** A gateway needs a file that it may write, or its jobs get `retry`. Each transaction has one more sync. In PostgreSQL a read commits too, and one gateway's commits take turns. After a restart of the server, jobs wait up to two seconds.
+**Cost.** A gateway needs a file that it may write, or its jobs get `retry`. Each transaction has one more sync. In PostgreSQL a read commits too. After a restart of the server, jobs wait up to two seconds.
 
 **Test.** In `test/interop`: `TestAStoreWhoseFilesAreRestoredWithNoGatewayRunningTakesNoLostJob`, `TestAnIdleGatewayStopsAStoreThatHasGoneBack`, `TestAServerThatHasStartedAnewWaitsForTheGatewaysThatKnewIt` and `TestAGatewayGivesNoRowThatItCannotNote`.
 

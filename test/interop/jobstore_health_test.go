@@ -87,3 +87,16 @@ func TestASlowStoreIsReportedUntilItIsQuickAgain(t *testing.T) {
 	delay.Store(0)
 	s.awaitHealth(nil)
 }
+
+func TestAGatewaysCommitsDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	s, admin := d.makeStore(postgresPort), d.admin()
+	d.execute("CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(600); END'",
+		"CREATE CONSTRAINT TRIGGER slow_commit AFTER INSERT ON oncesig_gateway_jobs INITIALLY DEFERRED FOR EACH ROW WHEN (new.name = 'slow') EXECUTE FUNCTION hold()")
+	const held = "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')"
+	go func() { _, _ = s.Swap(t.Context(), "ours", []store.Write{offer("slow", "", "1", "")}) }()
+	d.await(admin, held)
+	d.execute("ALTER ROLE test SET lock_timeout = '1ms'") // for its next connection
+	s.want("2:", "ours", offer("quick", "", "2", ""))
+}

@@ -247,7 +247,7 @@ func TestAGatewayGivesNoRowThatItCannotNote(t *testing.T) {
 	}
 	s.want("1:", "ours", offer("a", "", "1", ""))
 	note := string(files.read(cfg.Note))
-	files.write(cfg.Note, strings.Replace(note, "2\n", "1\n", 3))
+	files.write(cfg.Note, strings.Replace(note, "commits 0", "commits 1", 1))
 	s = openStore(t, cfg)
 	s.refuses("with a damaged note", "damaged")
 	files.write(cfg.Note, note)

@@ -215,7 +215,7 @@ func withJobs[T any](f *file, locked *os.File, do func(*chain, *head) (T, error)
 			return none, ErrForeign
 		}
 		_, seen := f.witness.furthest()
-		if h.doubted = h.doubted || h.precedes(seen); !h.doubted {
+		if h.doubted = h.doubted || h.precedes(seen[0]); !h.doubted {
 			if result, err = do(t, &h); err != nil {
 				return none, err
 			}
@@ -228,7 +228,7 @@ func withJobs[T any](f *file, locked *os.File, do func(*chain, *head) (T, error)
 	case h.doubted:
 		return none, ErrLost
 	}
-	f.witness.see(h.progress)
+	f.witness.see(0, h.progress)
 	return result, nil
 }
 

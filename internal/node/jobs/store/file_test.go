@@ -93,7 +93,7 @@ func (r rig) bytes() []byte {
 // restore replaces the file, as if no gateway were running.
 func (r rig) restore(whole []byte) {
 	r.must(os.WriteFile(r.path, whole, 0o600))
-	r.witness.seen, r.unmoved = progress{}, nil
+	r.witness.seen, r.unmoved = sight{}, nil
 }
 
 func payout(n int) Write {

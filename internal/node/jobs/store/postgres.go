@@ -32,6 +32,7 @@ type postgres struct {
 	witness *witness
 	// gateway means that it counts its commits, and stops the others if the store has gone back. A command does neither.
 	gateway bool
+	slots   chan int      // that are free
 	settled atomic.Uint64 // the latest start of the server that the other gateways have had their time to check
 
 	mu     sync.Mutex
@@ -44,6 +45,10 @@ type selected = [][][]byte
 
 func newPostgres(cfg config.Jobs, w *witness, gateway bool) (*postgres, error) {
 	p := &postgres{dialer: dialer{cfg: cfg, failed: map[string]bool{}}, id: cfg.ID, witness: w, gateway: gateway}
+	p.slots = make(chan int, connections)
+	for slot := range connections {
+		p.slots <- slot
+	}
 	_, err := p.parse()
 	return p, err
 }
@@ -221,11 +226,12 @@ SELECT (SELECT encode(name, 'hex') FROM page ORDER BY name DESC LIMIT 1), count(
 
 // run commits a query, and returns what its own statements gave, if the server is to be trusted with jobs.
 func (p *postgres) run(ctx context.Context, q *query) ([]selected, error) {
-	mark := markOf(p.id)
+	mark, slot := markOf(p.id), <-p.slots
+	defer func() { p.slots <- slot }()
 	results, err := p.send(ctx, func() string {
 		message := begin + mark.Guard(undone(p.witness), ErrLost.Error()) + `SELECT ` + q.isOurs + `, NOT pg_is_in_recovery(), ` + durable.Settings(table) + `;`
 		if p.gateway {
-			return message + q.String() + p.count() + end
+			return message + q.String() + p.count(slot) + end
 		}
 		return message + q.String() + end
 	})
@@ -249,7 +255,7 @@ func (p *postgres) run(ctx context.Context, q *query) ([]selected, error) {
 		return nil, err
 	}
 	if p.gateway {
-		err = p.noteCount(results[len(results)-1])
+		err = p.noteCount(slot, results[len(results)-1])
 	}
 	return results[2:], err
 }

@@ -7,7 +7,7 @@
 // In PostgreSQL, oncesig_gateway_jobs has a row for each namespace and name. Text is kept as bytes.
 // earlier_request_ids has what request_id held before. The one row with no namespace has the store's
 // identity as its name, a durable.Mark as its path, and when a loss was last accepted as its request_id. The
-// namespace # has a row for each gateway, which tally.go describes. The name of the table gives the version.
+// namespace # has rows for each gateway, which tally.go describes. The name of the table gives the version.
 //
 // A file has the same, but for the earlier IDs. It is SQLite's, with user_version 2, a checksum on each page
 // and a journal beside it. Its one table has a key and a value for each job; chain.go and file.go have their

@@ -4,14 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"keelway.example/oncesig/internal/caller/job/durable"
 )
 
 // In PostgreSQL each gateway counts its own commits, so that no other's can take a restored store past its note.
-// Its row's name is the gateway's and then the count. So the index leads straight to the latest,
+// It has a row for each slot, which one transaction holds at a time, so that none waits for another's commit.
+// A row's name is the gateway's, the slot's digit and the count. So the index leads straight to the latest,
 // however many old versions a long transaction keeps. The row's path is when the server started that
-// the gateway last reached, and written is when it first reached that.
+// it was last written in, and written is when that first happened.
 const (
 	tallies = table + ` WHERE namespace = '#'`
 	thisRun = durable.Started + `::bytea`
@@ -28,9 +30,9 @@ var (
 		"so it may be an old copy; start one that has its jobs.note, or " + acceptLoss)
 )
 
-// tallyOf is the name of a gateway's row, or null.
-func tallyOf(gateway string) string {
-	return `(SELECT name FROM ` + tallies + ` AND name > ` + literal(gateway) + ` AND name < ` + literal(gateway+"~") + ` ORDER BY name DESC LIMIT 1)`
+// tallyOf is the name of the row that has a prefix, or null.
+func tallyOf(prefix string) string {
+	return `(SELECT name FROM ` + tallies + ` AND name > ` + literal(prefix) + ` AND name < ` + literal(prefix+"~") + ` ORDER BY name DESC LIMIT 1)`
 }
 
 func countIn(name string) string { return `right(encode(` + name + `, 'escape'), 19)::bigint` }
@@ -38,13 +40,18 @@ func countIn(name string) string { return `right(encode(` + name + `, 'escape'),
 // undone is a condition on the row with the identity: the store lacks a commit that the gateway has seen.
 func undone(w *witness) string {
 	name, seen := w.furthest()
-	return fmt.Sprintf(`(%s, coalesce(%s, 0)) < (%d, %d)`, acceptedAt, countIn(tallyOf(name)), seen.accepted, seen.commits)
+	var short []string
+	for slot, p := range seen {
+		short = append(short, fmt.Sprintf(`(%s, coalesce(%s, 0)) < (%d, %d)`, acceptedAt, countIn(tallyOf(name+strconv.Itoa(slot))), p.accepted, p.commits))
+	}
+	return strings.Join(short, " OR ")
 }
 
 // count ends each of a gateway's transactions, even a read: it may show a commit that nobody else has noted.
 // A primary whose synchronous standby has been promoted thus answers nothing. The last row is for noteCount.
-func (p *postgres) count() string {
+func (p *postgres) count(slot int) string {
 	name, seen := p.witness.furthest()
+	name += strconv.Itoa(slot)
 	return fmt.Sprintf(`SELECT pg_advisory_xact_lock(hashtext(%[1]s::text));
 INSERT INTO `+table+` (`+columns+`) SELECT '#', %[1]s || repeat('0', 19)::bytea, '', '', '', '', ''
 WHERE %[3]s AND %[2]s IS NULL AND (%[4]t OR (SELECT coalesce(bool_or(path = `+thisRun+`), true) FROM `+tallies+`));
@@ -52,12 +59,13 @@ UPDATE `+table+` SET name = %[1]s || lpad((`+countIn("name")+` + 1)::text, 19, '
 	path = `+thisRun+`, written = CASE path WHEN `+thisRun+` THEN written ELSE now() END
 WHERE namespace = '#' AND name = %[2]s AND %[3]s;
 SELECT `+acceptedAt+`, `+countIn("%[2]s")+`, `+durable.Started+`, CASE `+durable.Started+` WHEN '%[5]d' THEN true ELSE (
-	SELECT bool_and(path = `+thisRun+`) OR bool_or(path = `+thisRun+` AND written NOT BETWEEN now() - `+othersTime+` AND clock_timestamp()) FROM `+tallies+`
-) END FROM `+table+` WHERE %[6]s;`, literal(name), tallyOf(name), newQuery(p.id).isOurs, seen != progress{}, p.settled.Load(), markOf(p.id).Row)
+	SELECT bool_and(reached IS NOT NULL) OR min(reached) NOT BETWEEN now() - `+othersTime+` AND clock_timestamp()
+	FROM (SELECT min(written) FILTER (WHERE path = `+thisRun+`) AS reached FROM `+tallies+` GROUP BY left(encode(name, 'escape'), -20)) AS gateways
+) END FROM `+table+` WHERE %[6]s;`, literal(name), tallyOf(name), newQuery(p.id).isOurs, seen != sight{}, p.settled.Load(), markOf(p.id).Row)
 }
 
 // noteCount fails if the gateway may not yet believe the server.
-func (p *postgres) noteCount(rows selected) error {
+func (p *postgres) noteCount(slot int, rows selected) error {
 	if len(rows) == 0 {
 		return ErrForeign
 	}
@@ -75,7 +83,7 @@ func (p *postgres) noteCount(rows selected) error {
 	if string(row[3]) != "t" {
 		return errOthersUnheard
 	}
-	p.witness.see(progress{numbers[0], numbers[1]})
+	p.witness.see(slot, progress{numbers[0], numbers[1]})
 	p.settled.Store(numbers[2])
 	return nil
 }

@@ -15,7 +15,7 @@ import (
 	"keelway.example/oncesig/internal/host/disk"
 )
 
-// progress orders the commits that one gateway sees.
+// progress orders commits that take turns.
 type progress struct {
 	accepted uint64 // when the store's owner last accepted a loss
 	commits  uint64 // a count in the store, which only a loss takes back
@@ -24,6 +24,9 @@ type progress struct {
 func (p progress) precedes(other progress) bool {
 	return p.accepted < other.accepted || p.accepted == other.accepted && p.commits < other.commits
 }
+
+// sight has the progress of each transaction that a gateway may run at once. A file has only the first.
+type sight [connections]progress
 
 // witness remembers how far a store has got, in a note outside it. A store whose files were
 // put back is, byte for byte, one that lost power at that moment, so nothing in it can tell.
@@ -35,14 +38,17 @@ type witness struct {
 
 	mu   sync.Mutex
 	name string // which tells this gateway from the others, once the note has been read
-	seen progress
+	seen sight
 }
 
-// noteLayout is followed by its CRC-32. It has a fixed size within one sector, so it can be overwritten in place.
-const noteLayout = "oncesig job note 1\nstore %s\ngateway %s\naccepted %020d\ncommits %020d\n"
+// A note has a head, a line for each progress, and a CRC-32. It has a fixed size within one sector, so it can be overwritten in place.
+const noteHead, noteLine = "oncesig job note 1\nstore %s\ngateway %s\n", "accepted %020d commits %020d\n"
 
-func spellNote(store, name string, seen progress) []byte {
-	text := fmt.Appendf(nil, noteLayout, store, name, seen.accepted, seen.commits)
+func spellNote(store, name string, seen sight) []byte {
+	text := fmt.Appendf(nil, noteHead, store, name)
+	for _, p := range seen {
+		text = fmt.Appendf(text, noteLine, p.accepted, p.commits)
+	}
 	return fmt.Appendf(text, "%08x\n", crc32.ChecksumIEEE(text))
 }
 
@@ -54,13 +60,17 @@ func (w *witness) load() error {
 		return nil
 	}
 	var store, name string
-	var seen progress
+	var seen sight
 	switch text, err := os.ReadFile(w.path); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return fmt.Errorf("jobs.note cannot be read: %w", err)
 	default:
-		_, _ = fmt.Sscanf(string(text), noteLayout, &store, &name, &seen.accepted, &seen.commits) // the comparison judges it
+		lines := bytes.NewReader(text)
+		_, _ = fmt.Fscanf(lines, noteHead, &store, &name) // the comparison judges it
+		for i := range seen {
+			_, _ = fmt.Fscanf(lines, noteLine, &seen[i].accepted, &seen[i].commits)
+		}
 		if !bytes.Equal(text, spellNote(store, name, seen)) {
 			return fmt.Errorf("jobs.note, %s, is damaged or is another file; if the store has not been restored since this gateway last used it, move that away", w.path)
 		}
@@ -71,17 +81,17 @@ func (w *witness) load() error {
 	return nil
 }
 
-func (w *witness) furthest() (name string, seen progress) {
+func (w *witness) furthest() (name string, seen sight) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.name, w.seen
 }
 
-func (w *witness) see(p progress) {
+func (w *witness) see(slot int, p progress) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.seen.precedes(p) {
-		w.seen = p
+	if w.seen[slot].precedes(p) {
+		w.seen[slot] = p
 	}
 }
 
