@@ -107,6 +107,17 @@ func TestAKeyIsUnknownOnlyOnTheHoldersWord(t *testing.T) {
 	}
 }
 
+func TestAResultUnderAKeyThatDoesNotExistIsShownToNobody(t *testing.T) {
+	p, c := checktest.New()
+	p.Lacking = wire.UnknownKey
+	if verdict, shown := c.MayRead(wire.Subject{}, &wire.Result{Key: checktest.Missing}); shown || verdict != wire.UnknownKey {
+		t.Errorf("shown is %t, with the verdict %d", shown, verdict)
+	}
+	if _, shown := c.MayRead(wire.Subject{}, new(wire.Result)); !shown {
+		t.Error("a result under a real key is not shown")
+	}
+}
+
 // oneGroup lets clients use only one group.
 type oneGroup struct {
 	checktest.Gate
