@@ -252,6 +252,7 @@ func TestAKeyWhoseStandingWasLostIsLeftOutOfNoListing(t *testing.T) {
 	for _, x := range first {
 		x.disk = without(x.disk, confirmedDir)
 	}
+	n.giveUpLost() // so that the refusal is the parties' own
 	n.revive(first)
 	if o := call(n, n.listAsOneOfTwo(n.coordinator(1)), service.ListKeys{}); o.code() != service.Retry {
 		t.Errorf("listing gave %v", o.value)

@@ -38,6 +38,8 @@ type Config struct {
 	Tuning      Tuning
 	// Revised, if set, is called in a step when [Party.Manifest] may have changed.
 	Revised func()
+	// FileRefused, if set, reports whether the host's policy or manifest file is not the one in force.
+	FileRefused func() bool
 }
 
 // Identity describes a party to package safety.
@@ -98,6 +100,8 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 		Alarm: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 
 		FreezesCarried: func(successor ident.Cluster) bool { return p.freezes.Carried(successor) },
+		FreezesUnheard: func() ident.PartySet { return p.freezes.Unheard() },
+		Unstored:       p.unstored,
 	})
 	p.openFreezes(d, box)
 	p.limitBacklog()
@@ -210,6 +214,8 @@ func (p *Party) fromCoordinator(link *presence.Link, m wire.Message) {
 	case *wire.Spend:
 		p.links.Worked(link)
 		p.spends.Spend(from, m)
+	case *wire.RatifyBatch:
+		p.book.Ratify(from, m)
 	case *wire.Publish:
 		p.book.Publish(from, m)
 	case *wire.Lease:

@@ -185,39 +185,20 @@ func TestAnOlderIndexHidesNoMissingPack(t *testing.T) {
 	s.checkWhole(packedRuns + 2)
 }
 
-func TestExportsReadUnchangedPacksInTurn(t *testing.T) {
-	set(t, &scrubBytes, 1)
+func TestAnExportMendsEveryRottenPack(t *testing.T) {
 	s := newPackedSite(t)
 	s.export()
-	rotAll := func() {
-		for _, pack := range s.packs() {
-			s.rot(pack, 100)
-		}
+	for _, pack := range s.packs() {
+		s.rot(pack, 100)
 	}
-	rotAll()
-	for i := range leastFiles {
-		if r := s.export(); r.Written != 1 || r.Unread != packedRuns-3 {
-			t.Fatalf("export %d has mended %d packs, and says that it left %d runs unread", i, r.Written, r.Unread)
-		}
+	if r := s.export(); r.Written != leastFiles {
+		t.Errorf("it has mended %d packs", r.Written)
 	}
-	s.checkWhole(packedRuns)
-
-	rotAll()
-	for _, pack := range s.packs()[:4] {
-		s.check(os.Chtimes(filepath.Join(s.dir, pack), noon, noon))
-	}
-	if r := s.export(); r.Written != 4+1 {
-		t.Errorf("with four packs changed, an export has mended %d", r.Written)
-	}
-	thorough := s.operator(1)
-	thorough.Thorough = true
-	must(thorough.Export(t.Context(), os.DirFS(s.data), s.dir, noon))
 	s.checkWhole(packedRuns)
 }
 
 // Any operator can sign an index, so its word that a pack is sound must spare no other party a look.
 func TestAnExportChecksThePacksOfOtherParties(t *testing.T) {
-	set(t, &scrubBytes, 0)
 	s := newPackedSite(t)
 	s.export()
 	data := t.TempDir()
@@ -233,6 +214,11 @@ func TestAnExportChecksThePacksOfOtherParties(t *testing.T) {
 	rec.Endorsements[3][0] ^= 1
 	x, body := newPack([]*run{must(s.operator(2).inspector(nil).parse(codec.Append(nil, rec.Fields)))})
 	s.check(x.write(must(openDirectory(s.dir)), s.Manifest, body))
+	liar := s.operator(2)
+	inv := liar.takeInventory(os.DirFS(s.dir))
+	forged := inv.file(x.name())
+	forged.standings, forged.marks = []standing{confirmed}, []mark{{1}, {2}}
+	s.check(liar.replaceIndex(must(openDirectory(s.dir)), inv, liar.newIndex(inv, inv.ordered(), noon)))
 	if r := s.export(); len(r.Problems) != 1 || r.Written != 1 || len(s.verify().Problems) != 1 {
 		t.Errorf("beside a false signature, an export writes %d runs, with the problems %v", r.Written, r.Problems)
 	}

@@ -31,6 +31,8 @@ type Batch struct {
 	owed   wire.Bits
 	unpaid int // items that were released, and have had no sum
 
+	ratified wire.Bits // items that were while in their runs
+
 	admittedAt, refereedUntil time.Duration
 	released                  bool
 }
@@ -217,6 +219,9 @@ func (r *run) spill(position int) *Entry {
 		e.flights = nil
 		e.keep(b.bid(item), b.kept(item), &b.items[item], &b.rows[item])
 	}
+	if b.ratified.Has(item) {
+		e.ratify()
+	}
 	return e
 }
 
@@ -258,6 +263,7 @@ func (b *Batch) follow(item int, e *Entry) {
 	}
 	b.left[item] = e
 	e.flights, e.admitted, e.admittedAt = append(e.flights, b.bid(item).flight), true, b.admittedAt
+	e.noteTry(b.bid(item).try)
 }
 
 // land ends the batch's flights for an entry.
@@ -417,7 +423,7 @@ func (p *sums) Record(position int, r *results.Record) bool {
 	}
 	it, row, share := &p.items[i], &p.rows[i], &p.shares[i]
 	r.Name, r.Request = row.Name, row.Request
-	r.Handle = row.Handle
+	r.Handle, r.Client = row.Handle, results.TagOf(it.Client)
 	r.Undo = appendShare(appendBallot(append(r.Undo[:0], hasHolder|hasShare), p.owner, it.Turn), it.Attempt, p.members, &share.Share)
 	r.Result = wire.Result{
 		Key: it.Key, Path: it.Path, MessageHash: row.MessageHash, Signature: signature(share.R, &p.sums[p.sumOf[i]]),

@@ -53,7 +53,7 @@ func (s *Stamp) mark(sender uint16, name results.Name) {
 
 // Cancel ends a cancel: the name releases nothing more, and the asker learns the share kept.
 // A name with a result is marked too, since that result may prove invalid and be undone.
-func (s *Stamp) Cancel(c *Cancellation) wire.Finding {
+func (s *Stamp) Cancel(c *Cancellation, now time.Duration) wire.Finding {
 	e, finding := s.target(c)
 	if e == nil && (finding.Verdict != wire.Settled || s.stage != open) {
 		return finding
@@ -70,5 +70,17 @@ func (s *Stamp) Cancel(c *Cancellation) wire.Finding {
 	if e.digest != c.Row.Digest {
 		return e.conflict()
 	}
-	return wire.Finding{Verdict: wire.Cancelled, Kept: e.kept}
+	_, age := e.showKept(now)
+	return wire.Finding{Verdict: wire.Cancelled, Kept: e.kept, Age: age}
+}
+
+// Stop cancels a name on other seats' word, whatever its message.
+func (s *Stamp) Stop(payer uint16, name results.Name) {
+	e, settled := s.find(name)
+	if s.stage != open || s.Barred[payer] {
+		return
+	}
+	if s.mark(payer, name); e == nil && !settled {
+		s.meet(payer, &check.Row{Name: name}, new(ident.Key))
+	}
 }
