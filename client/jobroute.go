@@ -17,10 +17,14 @@ import (
 // hedgeAfter is the least wait for one gateway before a job goes to the next too.
 const hedgeAfter = 120 * time.Millisecond
 
+// returnEvery is how often one job begins at the best gateway for request IDs, in case that serves jobs again.
+const returnEvery = 5 * time.Second
+
 // jobRoute chooses the gateways for jobs. Their grades do not suffice, since one that has lost its database still signs request IDs.
 type jobRoute struct {
-	favourite atomic.Pointer[int] // the gateway that answered last
-	usual     atomic.Int64        // how long answers have lately taken
+	favourite atomic.Pointer[int]       // the gateway that answered last
+	triedBest atomic.Pointer[time.Time] // is set before there is a favourite
+	usual     atomic.Int64              // how long answers have lately taken
 	purse     caller.Purse
 }
 
@@ -36,10 +40,18 @@ type jobTry[Reply any] struct {
 // next returns the best gateway that is not among some, or -1.
 func (r *jobRoute) next(links, but []int) int {
 	links = slices.DeleteFunc(links, func(link int) bool { return slices.Contains(but, link) })
-	if favourite := r.favourite.Load(); favourite != nil && slices.Contains(links, *favourite) {
-		return *favourite
+	best, favourite := append(links, -1)[0], r.favourite.Load()
+	now, then := time.Now(), r.triedBest.Load()
+	switch {
+	case favourite == nil || *favourite == best || !slices.Contains(links, *favourite):
+		if len(but) == 0 {
+			r.triedBest.Store(&now)
+		}
+		return best
+	case len(but) == 0 && now.Sub(*then) > returnEvery && r.triedBest.CompareAndSwap(then, &now):
+		return best
 	}
-	return append(links, -1)[0]
+	return *favourite
 }
 
 func (r *jobRoute) answered(link int, took time.Duration, paid bool) {
@@ -77,7 +89,9 @@ func routeJob[Reply any](ctx context.Context, c *Client, call func(context.Conte
 		select {
 		case end := <-ends:
 			if !errors.Is(end.err, ErrRetry) {
-				r.answered(end.link, end.took, end.paid)
+				if !errors.Is(end.err, ErrDenied) && !errors.Is(end.err, ErrInvalid) { // those may be the gateway's own fault
+					r.answered(end.link, end.took, end.paid)
+				}
 				return end.reply, end.err
 			}
 			running = slices.DeleteFunc(running, func(link int) bool { return link == end.link })

@@ -12,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/node/jobs/store"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // silentStore is a database whose link drops every packet.
@@ -52,10 +53,38 @@ func TestJobsLeaveAGatewayThatHasLostItsDatabase(t *testing.T) {
 		brief, cancel := context.WithTimeout(t.Context(), 250*time.Millisecond)
 		defer cancel()
 		want(t, second(jobs.Sign(brief, client.Job{ID: "first", Key: keyOf(cluster)})), nil)
-		if signed, late := offerJobs(t, jobs, keyOf(cluster), 20, 500*time.Millisecond); signed != 20 || late > 0 {
+		if signed, late := offerJobs(t, jobs, keyOf(cluster), 20, 200*time.Millisecond); signed != 20 || late > 0 {
 			t.Errorf("%d of 20 were signed, and %d waited for the gateway without a database", signed, late)
 		}
 	})
+}
+
+func TestJobsReturnToTheFirstGateway(t *testing.T) {
+	for name, c := range map[string]struct {
+		standby func(*apitest.Cluster) func(*service.Call)
+		after   time.Duration
+	}{
+		"from one that signs":  {func(c *apitest.Cluster) func(*service.Call) { return c.Serve }, 6 * time.Second},
+		"from one that denies": {func(*apitest.Cluster) func(*service.Call) { return apitest.Refuse(service.Denied) }, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+				db := apitest.NewJobStore()
+				first, standby := cluster.Start(t, 1, db.In("ours")), cluster.Start(t, 2, db.In("ours"))
+				jobs := connect(t, gateway, first, standby).GatewayJobs(db.Space("ours"))
+				time.Sleep(time.Second)
+				standby.Handle(c.standby(cluster))
+				first.Handle(apitest.Refuse(service.Retry))
+				_, _ = jobs.Sign(t.Context(), client.Job{ID: "moved", Key: keyOf(cluster)})
+				first.Handle(cluster.Serve)
+				time.Sleep(c.after)
+				moved := standby.Calls.Load()
+				if signed, _ := offerJobs(t, jobs, keyOf(cluster), 10, 100*time.Millisecond); signed != 10 || moved == 0 || standby.Calls.Load() != moved {
+					t.Errorf("%d of 10 were signed, and the standby's calls went from %d to %d", signed, moved, standby.Calls.Load())
+				}
+			})
+		})
+	}
 }
 
 func TestRefusedJobsAreSeldomRepeated(t *testing.T) {
