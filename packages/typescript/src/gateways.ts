@@ -7,8 +7,10 @@ import { Reply } from "./reply.js";
 
 // A gateway answers within a second, if only with `retry`.
 const tryTime = 2000;
-// Each try takes a connection. With many more, Node would fall so far behind that every try ran out of time.
-const triesAtGateway = 256;
+// Only so many tries begin at a gateway in one turn, which lasts the longer the busier Node is.
+// A whole burst at once would put it so far behind that every try ran out of time.
+const triesInTurn = 64;
+const turnTime = 40;
 // Node fires a longer one at once.
 const longestTimer = 2 ** 31 - 1;
 
@@ -51,7 +53,7 @@ export class Gateways {
     // Otherwise fetch would refuse the header, and quote it in its error.
     if (!/^[!-~]+$/.test(token.trim())) throw failure("invalid", "the token is empty, or is not one word of ASCII", "token");
     this.#headers = { Authorization: `Bearer ${token.trim()}`, "Content-Type": "application/json" };
-    this.#turns = this.#urls.map(() => pLimit(triesAtGateway));
+    this.#turns = this.#urls.map(() => pLimit(triesInTurn));
     this.#timeout = timeout;
     this.#hedgeAfter = hedgeAfter;
   }
@@ -85,7 +87,9 @@ export class Gateways {
     const causes = new Map<number, string>();
     const foreign = new Set<number>();
     const giveUp = () => reject(failure("retry", ["no gateway answered in time", ...causes.values()].join("; ")));
-    sleep(Math.min(Math.max(this.#timeout, call.slow ?? 0), longestTimer), undefined, { signal: ended }).then(giveUp, () => undefined);
+    const began = performance.now();
+    const timeout = Math.max(this.#timeout, call.slow ?? 0);
+    sleep(Math.min(timeout, longestTimer), undefined, { signal: ended }).then(giveUp, () => undefined);
 
     const attempt = async (gateway: number) => {
       const sent = performance.now();
@@ -107,9 +111,14 @@ export class Gateways {
       let tried = Promise.resolve();
       // The time that a try waits for its turn says nothing of its gateway.
       await new Promise<void>((sent) => {
-        tried = this.#turns[gateway](async () => {
+        const queued = performance.now();
+        void this.#turns[gateway](async () => {
+          const now = performance.now();
+          // Under lasting overload, every try would otherwise be sent too late for its answer.
+          const tooLate = began + timeout - now < Math.min(2 * (this.#usual.get(kind) ?? 0), now - queued);
+          if (!ended.aborted && !tooLate) tried = attempt(gateway);
           sent();
-          if (!ended.aborted) await attempt(gateway);
+          await Promise.race([tried, sleep(turnTime)]);
         });
       });
       const hedgeAfter = call.slow ? tryTime : Math.max(this.#hedgeAfter, 1.5 * (this.#usual.get(kind) ?? 0));

@@ -28,23 +28,37 @@ test("a slow try is left running while the next gateway is asked", async (t) => 
   assert.deepEqual(await clientOf([slow, frozen], { hedgeAfter: 120 }).sign(job), signatureOf(job.message));
 });
 
-test("a burst of calls has a bounded number of tries at a gateway", async (t) => {
-  const full = new EventTarget();
-  const opened = once(full, "open");
-  let [underway, most] = [0, 0];
-  const fetching = globalThis.fetch;
-  t.mock.method(globalThis, "fetch", (...args) => {
-    most = Math.max(most, ++underway);
-    return fetching(...args).finally(() => underway--);
-  });
-  const slow = await gateway(t, async (body) => {
-    if (slow.got.length === 200) full.dispatchEvent(new Event("open"));
+test("a burst begins a few tries at a time, and slow answers hold up no other", async (t) => {
+  const all = new EventTarget();
+  const opened = once(all, "sent");
+  let sent = 0;
+  t.mock.method(globalThis, "fetch", async (_, { body }) => {
+    if (++sent === 400) all.dispatchEvent(new Event("sent"));
     await opened;
-    return signed(body);
+    return Response.json(signed(JSON.parse(body)));
   });
-  const client = clientOf([slow], { jobSpace: "ours", timeout: 600_000 });
-  await Promise.all(Array.from({ length: 400 }, (_, i) => client.sign({ ...job, job: `job-${i}` })));
-  assert.equal(most, 256);
+  const client = clientOf([await gateway(t)], { jobSpace: "ours", hedgeAfter: 60_000 });
+  const burst = Promise.all(Array.from({ length: 400 }, (_, i) => client.sign({ ...job, job: `job-${i}` })));
+  await new Promise(setImmediate);
+  assert.ok(sent <= 128, `${sent} began at once`);
+  await burst;
+});
+
+test("a try is not sent once its turn has come too late", async (t) => {
+  let [now, sent] = [0, 0];
+  t.mock.method(performance, "now", () => now);
+  t.mock.method(globalThis, "fetch", async (_, { body }) => {
+    if (sent++ === 0) now += 500;
+    await new Promise(setImmediate);
+    return Response.json(signed(JSON.parse(body)));
+  });
+  const client = clientOf([await gateway(t)], { jobSpace: "ours", timeout: 3000 });
+  await client.sign(job);
+  const burst = Promise.allSettled(Array.from({ length: 100 }, () => client.sign(job)));
+  while (sent < 65) await null;
+  now += 2900;
+  await burst;
+  assert.equal(sent, 65);
 });
 
 test("a call that waits for its turn still ends at its timeout", async (t) => {
