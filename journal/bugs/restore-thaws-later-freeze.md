@@ -12,6 +12,6 @@ The rival was to have each freeze name its predecessor, and keep every branch. T
 
 **Cost.** It rests on a clock. A freeze is as before if its gateway's clock is behind the old freeze's, if a thief has leapt that key's count, or if 0.6.0's SDK chose its mark with a client's own secret. 0.6.0's parties refuse this SDK's own marks. A table's weight no longer counts freezes, so a backup says that it has lost some, and not how many.
 
-**Test.** `TestAFreezeBeatsEarlierChangesThatItsOwnerWasNotShown` and `TestNoClockUsesUpTheMarks`. `TestWhatARemovedCellDidAloneEndsNoLaterFreeze` waited for a weight of 2, and now waits until all the weights are equal.
+**Test.** `TestAFreezeBeatsEarlierChangesThatItsOwnerWasNotShown` and `TestNoClockUsesUpTheMarks`. `TestWhatARemovedCellDidAloneEndsNoLaterFreeze` waited for a weight of 2, and now waits until all the weights are equal. It also checks that a lone cell's thaw does nothing, since the clock would now hide that fault.
 
 State: fixed

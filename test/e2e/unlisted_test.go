@@ -119,16 +119,26 @@ func TestWhatARemovedCellDidAloneEndsNoLaterFreeze(t *testing.T) {
 	c.Kill(stays...)
 	const one = `{"keys": [{"key": "%v", "mark": %q}]}`
 	unmarked := fmt.Sprintf(one, c.Keys[0].ID, "")
-	var shown struct{ States [1]struct{ Mark []byte } }
+	var shown struct {
+		States [1]struct {
+			Mark   []byte
+			Frozen bool
+		}
+	}
+	marks := map[string]bool{}
 	c.Await(func() error {
 		c.postOnce("/v1/freeze", unmarked, `"retry"`)
 		c.Must(json.Unmarshal(c.postOnce("/v1/frozen", unmarked, ""), &shown))
-		if mark := shown.States[0].Mark; len(mark) == 0 || mark[3] < 2 {
+		if !shown.States[0].Frozen {
+			return errors.New("the cell has not frozen the key")
+		}
+		if marks[string(shown.States[0].Mark)] = true; len(marks) < 2 {
 			return errors.New("the cell has not frozen the key twice")
 		}
 		return nil
 	})
 	c.postOnce("/v1/thaw", fmt.Sprintf(one, c.Keys[0].ID, base64.StdEncoding.EncodeToString(shown.States[0].Mark)), `"retry"`)
+	c.postOnce("/v1/frozen", unmarked, `"frozen":true`)
 
 	c.Kill(removed...)
 	c.Must(c.RemoveCell(1))

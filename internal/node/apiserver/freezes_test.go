@@ -119,6 +119,20 @@ func TestWithSlowPartiesEachCallEndsInASecondAndARepeatSucceeds(t *testing.T) {
 	})
 }
 
+func TestAFreezesMarkIsFromWhenItsCallArrived(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)))
+		parties := &slowParties{Keys: cluster}
+		r := rigOf(t, cluster, func(cfg *apiserver.Config) { cfg.Freezer = parties })
+		repeat := freeze.Query{}.Freezing(make(freeze.States, 1), freeze.Nonce{}, time.Now().Add(slowTrip/2)).Marks[0]
+		r.do("POST", "/v1/freeze", fmt.Sprintf(`{"keys": [{"key": "%v"}]}`, r.key))
+		time.Sleep(6 * slowTrip)
+		if held := parties.held(); !held.Frozen() || !repeat.After(held.Mark) {
+			t.Errorf("the state is %+v, and a repeat at another gateway would get %v", held, repeat)
+		}
+	})
+}
+
 // The gateway cannot tell a bearer's repeat from a new freeze.
 func TestNoThawOfALateFreezeEndsItsRepeat(t *testing.T) {
 	withSlowParties(t, func(r *rig, parties *slowParties) {

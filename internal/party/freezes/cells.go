@@ -138,7 +138,7 @@ func (k *Keeper) vouch(to ident.Peer, revision uint64, reply replier) {
 		reply.refuse(wire.FreezeLater, errors.New("it does not know its cell to be listed in that revision"))
 	case to.Cell == k.cfg.Self.Cell && !k.alone() && !k.hadATwinsLog(): // an empty disk has no record of an absence
 		reply.refuse(wire.FreezeLater, errors.New("it has not heard from another cell"))
-	case to.Cell != k.cfg.Self.Cell && !k.alone() && k.cfg.Unfilled():
+	case to.Cell != k.cfg.Self.Cell && k.cfg.Unfilled():
 		reply.refuse(wire.FreezeLater, errors.New("it has yet to copy the keys, and their freezes"))
 	default:
 		reply(wire.FreezeReply{})

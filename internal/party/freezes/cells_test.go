@@ -161,6 +161,23 @@ func TestANewCellDoesNotVouchForOneThatMissedAFreeze(t *testing.T) {
 	}
 }
 
+func TestTheOnlyCellDoesNotVouchFromEmptyDisks(t *testing.T) {
+	c := newCell(t)
+	stayed := c.nodes
+	c.revise(1)
+	c.revise()
+	c.nodes = append(c.startFour(1), stayed...)
+	for _, empty := range []bool{true, false} {
+		for _, n := range stayed {
+			n.unfilled = empty
+		}
+		c.gossip()
+		if c.gossip(); c.nodes[0].CaughtUp() == empty {
+			t.Errorf("with the listed cell empty: %t, the removed one signs: %[1]t", empty)
+		}
+	}
+}
+
 func TestFourPartiesThatSkippedRevisionsNeedNoOtherCell(t *testing.T) {
 	for _, last := range [][]ident.Cell{{1, 2}, {2}} { // cell 2 stays third, or becomes second
 		c := newCell(t)

@@ -32,27 +32,38 @@ type Mark [12]byte
 type Nonce [7]byte
 
 // A count may leap as far as lastLeap, and then goes up by one, or a thief could use them all up.
-// Owners count the seconds since countFrom, which last until 2088.
+// Owners count the seconds since countFrom, which are past firstTime, and last until 2088.
 const (
-	lastLeap  = 1 << 31
-	countFrom = 1577836800 // the start of 2020, in Unix time
+	firstTime, lastLeap = 1 << 24, 1 << 31
+	countFrom           = 1577836800 // the start of 2020, in Unix time
 )
 
-func (m Mark) count() uint32 { return binary.BigEndian.Uint32(m[:]) }
+func (m Mark) count() uint64 { return uint64(binary.BigEndian.Uint32(m[:])) }
+
+// rank grows with each freeze. A count that is a time has its 256ths in the next byte, so that repeats do not outrun the clock.
+func (m Mark) rank() uint64 {
+	if m.count() < firstTime {
+		return m.count()
+	}
+	return m.count()<<8 | uint64(m[4])
+}
 
 // Follows reports whether m may be the next mark after another.
 func (m Mark) Follows(earlier Mark) bool {
-	return m.count() > earlier.count() && (m.count() <= lastLeap || m.count()-1 == earlier.count())
+	return m.rank() > earlier.rank() && m.count() <= max(lastLeap, earlier.count()+1)
 }
 
 // next counts by the owner's clock where that is ahead. After a restore, the parties may
 // have forgotten higher marks than m, whose thaws an old disk or backup could bring back.
 func (m Mark) next(nonce Nonce, at time.Time) (next Mark) {
-	binary.BigEndian.PutUint32(next[:], m.count()+1)
-	if seconds := at.Unix() - countFrom; seconds > int64(m.count()) && seconds <= lastLeap {
-		binary.BigEndian.PutUint32(next[:], uint32(seconds))
-		next[4] = byte(at.Nanosecond() / (1e9 / 256))
+	ticks := m.rank() + 1
+	if m.count() < firstTime {
+		ticks <<= 8
 	}
+	if seconds := at.Unix() - countFrom; seconds >= firstTime && seconds <= lastLeap {
+		ticks = max(ticks, uint64(seconds)<<8|uint64(at.Nanosecond()/(1e9/256)))
+	}
+	binary.BigEndian.PutUint64(next[:], ticks<<24)
 	copy(next[5:], nonce[:])
 	return next
 }
@@ -60,8 +71,8 @@ func (m Mark) next(nonce Nonce, at time.Time) (next Mark) {
 // After reports whether m wins over another mark of its target.
 func (m Mark) After(other Mark) bool { return bytes.Compare(m[:], other[:]) > 0 }
 
-// Outdates reports whether m is another mark than one that a caller has seen or planned, and has at least its count.
-func (m Mark) Outdates(other Mark) bool { return m != other && m.count() >= other.count() }
+// Outdates reports whether m is another mark than one that a caller has seen or planned, and has at least its rank.
+func (m Mark) Outdates(other Mark) bool { return m != other && m.rank() >= other.rank() }
 
 // State is a target's latest freeze, and whether a thaw has ended it.
 type State struct {

@@ -79,7 +79,9 @@ func TestAFreezeBeatsEarlierChangesThatItsOwnerWasNotShown(t *testing.T) {
 		return ch
 	}
 	var lost, restored freeze.Table
-	change(&lost, 0xfe, true)
+	for range 1000 {
+		change(&lost, 0xfe, true)
+	}
 	oldThaw := change(&lost, 0xff, true)
 	at = at.Add(time.Minute)
 	change(&restored, 0, false)

@@ -118,7 +118,7 @@ func (t *Table) merge(group string, s Subject, next State) {
 	delete(t.reserved, s)
 	t.states[s] = next
 	t.groups[group] = true
-	t.weight.Add(uint64(next.Mark.count() - held.Mark.count()))
+	t.weight.Add(next.Mark.rank() - held.Mark.rank())
 }
 
 // count adds a target that was never frozen to its group's count, unless it is reserved.
@@ -172,7 +172,7 @@ func (t *Table) Counted(group string) int {
 	return t.counted[group]
 }
 
-// Weight is the sum of the marks' counts, so it grows with every freeze.
+// Weight is the sum of the marks' ranks, so it grows with every freeze.
 func (t *Table) Weight() uint64 { return t.weight.Load() }
 
 // Len is the number of targets that were ever frozen.
