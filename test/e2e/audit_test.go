@@ -15,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
@@ -267,4 +268,38 @@ func (c *cluster) groupsIn(export string) int {
 	report := c.auditReport(export)
 	i := slices.IndexFunc(report.Parties, func(p verdict.Coverage) bool { return p.Exports > 0 })
 	return report.Parties[i].Groups
+}
+
+func TestAnExportFailsOnlyForRecordsThatItKnowsToBeUnexported(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	saved, unsaved := c.Parties[0], c.Parties[1]
+	early := c.export(saved)
+	c.signsWith(1, 2, 3, 4)
+	c.Stop(saved, unsaved)
+	whole := c.export(saved)
+	c.Start(saved, unsaved)
+	c.AwaitReady(saved, unsaved)
+	c.signsWith(1, 2, 3, 4)
+	c.Stop(c.Parties...)
+	for _, n := range []*dev.Node{saved, unsaved} {
+		c.Must(os.Remove(filepath.Join(n.DataDir, journal.Segment{}.Name())))
+	}
+	expect := func(n *dev.Node, fails bool, says string, flags ...string) {
+		t.Helper()
+		out, err := c.Run(append([]string{"audit", "export", "--config", n.Config}, flags...)...)
+		if (err != nil) != fails || !strings.Contains(out, says) {
+			t.Errorf("%s with %q: %v\n%s", n.Name, flags, err, out)
+		}
+	}
+	fresh := func() string { return filepath.Join(t.TempDir(), "export") }
+	rest := fresh()
+	expect(saved, false, "no longer has its oldest records", "--out", rest)
+	expect(saved, false, "no longer has its oldest records", "--out", fresh(), "--data-dir", saved.DataDir)
+	expect(saved, false, "", "--out", fresh(), "--after", whole)
+	expect(saved, true, "has a gap", "--out", fresh(), "--after", early)
+	expect(saved, true, "has a gap", "--dir", fresh())
+	expect(unsaved, true, "has a gap", "--out", fresh())
+	if alone, both := verdict.Gaps(c.auditReport(rest).Unproven), verdict.Gaps(c.auditReport(whole, rest).Unproven); alone == nil || both != nil {
+		t.Errorf("without the earlier export: %v; with it: %v", alone, both)
+	}
 }

@@ -56,6 +56,7 @@ func (h *host) tamper(victims []node, change func(copies map[node]string)) {
 	for _, n := range victims {
 		copies[n] = h.shelf()
 		check(h.copyDisk(h.process(n).DataDir, copies[n]))
+		h.branchPoint(n, h.process(n).DataDir)
 	}
 	change(copies)
 	for _, n := range victims {

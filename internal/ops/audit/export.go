@@ -47,8 +47,10 @@ type Exported struct {
 	// Restarted means that the journal no longer holds the cursor's group, so
 	// all that it does hold was exported.
 	Restarted bool
-	// Outrun means that the party deleted records which neither this export nor the last has.
+	// Outrun means that the journal has lost records which neither this export nor the last of its series has.
 	Outrun bool
+	// First means that the data directory is known to have had no export before.
+	First bool
 
 	// Reached is the place of its last group, and Followed says that it was made after an earlier export.
 	Reached  journal.Mark
@@ -92,6 +94,7 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 	x := &exporter{Source: src, box: seal.NewBox(src.Secret.Sealing(), src.Secret.Number, src.Cell), out: newWriter(io.MultiWriter(w, hash))}
 	number, release := src.takeNumber()
 	defer release()
+	x.First = number == 1
 	head := header{
 		Format: formatName, Cluster: hex32(src.Secret.Cluster()), Cell: src.Cell, Party: src.Secret.Number,
 		Started: time.Now().UTC(), Number: number, Packed: o.Compress,

@@ -67,10 +67,7 @@ func newAuditExportCmd() *cobra.Command {
 			if seriesDir != "" {
 				fmt.Fprintln(cmd.OutOrStdout(), next.Path)
 			}
-			if sum.Outrun {
-				return errors.New("the export was written, but has a gap: the party had deleted older records, as it does when they outgrow their room; export more often, or give the journal more room (docs/runbook.md#export_overdue)")
-			}
-			return nil
+			return checkOutrun(cmd.ErrOrStderr(), sum, seriesDir != "" || regular || sum.Followed)
 		},
 	}
 	cmd.Flags().StringVar(&configPath, "config", "", "the party's configuration `file`")
@@ -88,6 +85,18 @@ func newAuditExportCmd() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("dir", "after")
 	cmd.MarkFlagsMutuallyExclusive("regular", "data-dir")
 	return cmd
+}
+
+// checkOutrun fails for records that are gone unexported. An export outside a series cannot know
+// what earlier ones hold, so it leaves that to the commands that read them all.
+func checkOutrun(w io.Writer, sum audit.Exported, inSeries bool) error {
+	switch {
+	case sum.Outrun && (inSeries || sum.First):
+		return errors.New("the export was written, but has a gap: older files of the journal are gone; if they outgrew their room, export more often or give the journal more (docs/runbook.md#export_overdue), and otherwise check the disk")
+	case sum.Outrun:
+		fmt.Fprintln(w, "the journal no longer has its oldest records; run `oncesig audit verify` with the earlier exports to see whether they do")
+	}
+	return nil
 }
 
 // acknowledge tells the party of a regular export. The export is whole whatever comes of that.
