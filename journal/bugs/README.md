@@ -4,8 +4,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ## Open
 
-- [A memory clone can give one request ID two signatures while the other parties are connected](clone-race-signs-twice.md)
-- [A caller whose memory is cloned in mid-call can get two signatures](cloned-caller-signs-twice.md)
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
 - [A lookup by ID alone gets `message_needed` for a signature that exists](lookup-by-id-needs-four-copies.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](unsigned-id-ends-in-doubt.md)
@@ -15,19 +13,17 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Links without UDP stay late after their uplink has overflowed](thin-uplink-without-udp-stays-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
-- [A gateway whose client is revoked passes `/readyz` and `doctor`](doctor-passes-revoked-gateway.md)
-- [Freezes that other parties certify take a smaller party past its memory](freezes-pass-a-partys-memory.md)
-- [A job's cancel gets `retry` for as long as its ID's cell is down, though another cell is up](job-cancel-never-ends-while-its-cell-is-down.md)
-- [If the successor cannot sign yet, the old epoch serves request IDs but no job](jobs-stop-while-the-old-epoch-signs.md)
-- [A slow job store makes the supplied balancer refuse most calls with request IDs](slow-job-store-makes-balancer-refuse-all.md)
 - [A coordinator takes its own stalls for overload, and refuses calls](stalling-coordinator-refuses-calls.md)
-- [Vault's `sys/health` says unsealed while the job store is down and Transit can sign nothing](vault-health-ignores-the-job-store.md)
-- [One tenant's bulk of jobs makes another tenant's jobs late or refused, for as long as it lasts](one-tenants-jobs-hold-up-anothers.md)
-- [After one seat missed a cancel, the ID never gets `cancelled`, and its sender is told to sign it under a new ID](missed-cancel-tells-caller-to-sign-anew.md)
-- [One operator's policy ends `never_signed`, `not_found` and `cancelled` for good, with all seven parties up](one-operators-policy-ends-never-signed.md)
-- [A restart of the party with the lowest cap lets a client have twice as many keys](crash-lets-client-pass-cap.md)
 - [A job store that is restored where no note shows it can sign its latest jobs again](job-store-restored-with-no-witness.md)
 - [Both packages give `BadReply` for a sound signature under a path that has no address](packages-refuse-unstable-paths-signature.md)
+- [`doctor` says ok for a gateway whose `jobs.note` stops every job](doctor-passes-gateway-without-note.md)
+- [`doctor` still says ok when PostgreSQL's disk is so slow that every job is refused](doctor-passes-slow-database-disk.md)
+- [With a synchronous standby 140 ms away, a gateway ends almost no job (a regression from b9d92a3c)](far-standby-ends-no-job.md)
+- [A restored PostgreSQL that first runs with `fsync` off is taken past the gateway's note, and signs lost jobs again](fsync-off-takes-store-past-note.md)
+- [With `host=A,B`, a gateway stays at a deposed A that has come back, though B has every job](gateway-stays-at-deposed-primary.md)
+- [A gateway that starts before its note's volume never reads the note: it overwrites it, or stops all jobs](late-note-is-overwritten-unread.md)
+- [Another gateway's new jobs take a restored file past a note, so the gateway that noted the lost jobs signs them again](other-gateway-takes-file-past-note.md)
+- [`sqlstore`'s mark still blocks a data-only restore if the table was emptied with DELETE](sqlstore-mark-blocks-restore-after-delete.md)
 
 ## Shown to have no fix
 
@@ -36,17 +32,13 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A memory clone's TLS connections repeat encryption nonces](clone-repeats-tls-nonces.md)
 - [A coordinator can forward a client's streams to another](coordinator-forwards-streams.md)
 - [A party that dies of a fatal runtime error leaves only exit status 2](fatal-error-says-nothing.md)
-- [A flood of approved requests shortens other callers' stamps and retention](flood-shortens-retention.md)
-- [Four old parties that lie or have lost a key can end a handover without it](handover-ends-without-some-keys.md)
 - [Making keys can stop until an operator acts](key-creation-stops-for-good.md)
-- [Two keys that 0.2.0 made for one label both count as confirmed](label-had-two-keys-before-upgrade.md)
 - [Under TLS, most callers beyond the room for connections are not told why they cannot connect](no-room-no-refusal-under-tls.md)
-- [A restore that is out of date passes for the latest, if nothing newer is left](old-restore-passes-for-latest.md)
 - [A host in a restart loop costs the other parties nonces and CPU](restart-loop-burns-nonces.md)
-- [A rollback of all seven parties raises no alarm if the coordinators restart too](rollback-of-all-goes-unseen.md)
 - [The peak is missed when machines get too little CPU](starved-machines-miss-the-peak.md)
 - [A stolen admin key can freeze its party's policy, and a host can start a coordinator on an old manifest](stolen-admin-key-or-old-manifest.md)
 - [An upgrade across wire versions leaves unsigned IDs in doubt](upgrade-leaves-ids-in-doubt.md)
+- [A successor that has lost every copy of its handover's certificate makes no key](successor-loses-every-certificate.md)
 
 ## Seen once and never traced
 
@@ -63,12 +55,12 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Can one party block an ID by reporting a false result?](false-result-blocks-an-id.md)
 - [Four stalls of early builds were never traced](old-stalls-never-traced.md)
 - [`/readyz` can say "too slow" while the coordinator's calls are in time](ready-says-too-slow.md)
-- [`status` exits with 0 when a cell cannot sign](status-exits-with-zero.md)
 - [A call on a raw stream can go unanswered at a coordinator's planned stop](stream-call-crosses-stop.md)
 - [Three leads about disks and `Signer` that break no promise](three-leads-on-disks-and-signers.md)
 - [Three leads about keys that were no bugs](three-leads-on-keys.md)
 - [One seed left the index of keys with seven segments](index-has-seven-segments.md)
 - [The simulator called `message_dropped` untrue after a host had damaged the message](damaged-message-called-dropped.md)
+- [Two leads on what a party does not check](two-leads-on-guards.md)
 
 ## Fixed
 
@@ -115,7 +107,10 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After a label clash, a handover needed more than four old parties](clash-stops-handover.md)
 - [A clock that went back could make a party divide by zero](clock-back-divides-by-zero.md)
 - [A memory clone and one fault in computation could leak a key share](clone-and-fault-leak-a-share.md)
+- [A memory clone could give one request ID two signatures while the other parties were connected](clone-race-signs-twice.md)
+- [A caller whose memory was cloned in mid-call could get two signatures](cloned-caller-signs-twice.md)
 - [`Client.Close` took three seconds just after a coordinator was cut off](close-waits-for-cut-coordinator.md)
+- [A closed ID was briefly in doubt, with all seven parties up and unheard](closed-id-in-doubt-while-stamp-opens.md)
 - [After a long cut, a coordinator handed out a stamp that had closed](closed-stamp-handed-out.md)
 - [A cold snapshot that started at a new address signed lost jobs again](cold-snapshot-at-new-address-signs-again.md)
 - [A power cut just after a key was confirmed could keep the last disk from refilling its cell](confirmed-lock-counts-as-lost.md)
@@ -123,6 +118,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A coordinator ran as the same user as a party on its host](coordinator-shares-partys-user.md)
 - [`--count 0100` made 64 keys](count-read-as-octal.md)
 - [Killing all nodes lost signatures that callers had been given](crash-forgets-signatures.md)
+- [A restart of the party with the lowest cap let a client have twice as many keys](crash-lets-client-pass-cap.md)
 - [The printed cure for a damaged file of freezes deleted the mended file](cure-deletes-mended-freezes.md)
 - [A cursor that was not UTF-8 gave `ErrRetry`](cursor-not-utf8-retried.md)
 - [A first cell that was cut off from its own removal called new keys unknown](cut-off-cell-calls-key-unknown.md)
@@ -150,6 +146,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`doctor` hung while a paused gateway held the file of jobs](doctor-hangs-on-a-locked-job-store.md)
 - [`doctor` passed on another party's data directory](doctor-passes-foreign-directory.md)
 - [`doctor` said ok for a PostgreSQL whose table's volume was full](doctor-passes-full-database.md)
+- [A gateway whose client was revoked passed `doctor`](doctor-passes-revoked-gateway.md)
 - [`doctor` said ok for a job store that took no write](doctor-passes-store-that-cannot-be-written.md)
 - [After a crash of PostgreSQL, `doctor` at another of its addresses stopped all jobs](doctor-spoils-sound-job-store.md)
 - [`party drain` passed while the party held the only way to rebuild some signatures](drain-passes-with-orphans.md)
@@ -159,14 +156,17 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Results that were truncated raised no alarm](emptied-results-no-alarm.md)
 - [The command line read `--group ""` as the group `default`](empty-group-is-default.md)
 - [An empty `jobSpace` turned the packages' check of the job store off](empty-job-space-signs-twice.md)
+- [The only listed cell vouched for a removed one from empty disks](empty-only-cell-vouches-for-removed-cell.md)
 - [Twins on empty disks vouched for a cell that was listed again](empty-twins-vouch-for-relisted-cell.md)
 - [The example workers gave two jobs one request ID](example-workers-share-an-id.md)
 - [The example workers used a stored value whose directory might not be synced](example-workers-trust-unsynced-link.md)
 - [Two exports at once left an index that lacked the newest key](export-at-once-forgets-index-entry.md)
 - [An export between a restore and the party's start made `audit find` silent again](export-before-start-hides-rollback.md)
 - [An export from a party that had not started since its restore left out the successor](export-drops-restored-successor.md)
+- [A key could be exported under a label that names another](export-gives-key-anothers-label.md)
 - [After a clash, an export to the usual directory forgot which key had the label](export-keeps-stale-rank.md)
 - [`backup export` passed in a first cell that was cut off, while the cluster had keys that the backup lacked](export-passes-in-cut-off-cell.md)
+- [An export could succeed on a rotten backup](export-passes-rotten-backup.md)
 - [One label with a no-break space stopped a whole export](export-refused-for-no-break-space.md)
 - [An export dealt a key under the group of a stranded import](export-takes-key-under-stranded-name.md)
 - [`backup export` said "that is all" on the word of parties that were all rolled back](export-trusts-rolled-back-quorum.md)
@@ -182,6 +182,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A caller 300 ms from the cluster got almost no signature if it listed two coordinators](far-caller-never-signs.md)
 - [After a failure, the SDK could take a far coordinator for a near one](far-coordinator-seems-near.md)
 - [Seven distant coordinators that were all flooded shared a cell unevenly](far-floods-share-unevenly.md)
+- [Beside an unfinished run, distant parties never called a key unknown](far-parties-never-call-key-unknown.md)
 - [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](far-party-blocks-final-answer.md)
 - [A party over 400 ms away never got a seat, though the manual allows 700 ms](far-party-never-seated.md)
 - [One party 650 ms away left every cancel and lookup of an unsigned ID in doubt](far-seat-leaves-every-cancel-in-doubt.md)
@@ -193,6 +194,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](fips-only-blames-manifest.md)
 - [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](first-cell-not-zero-never-refills.md)
 - [Five leads on stored keys](five-leads-on-stored-keys.md)
+- [One client's flood deleted other clients' signatures](flood-shortens-retention.md)
 - [A coordinator that signed IDs of another's stamps stopped signing once `names_memory` was full](foreign-stamps-bar-coordinator.md)
 - [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](fork-passes-for-ended-signer.md)
 - [A forked party lets an ID be signed after its cancel said `outcome_unknown`](fork-signs-after-cancel.md)
@@ -200,6 +202,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With too few parties, a freeze was refused after more than a second](freeze-refused-after-over-a-second.md)
 - [A freeze with the key's present mark succeeded, and froze nothing](freeze-succeeds-and-key-signs.md)
 - [After a further successor, no freeze or thaw succeeded until the retirement](freezes-fail-after-further-successor.md)
+- [Freezes that other parties certify take a smaller party past its memory](freezes-pass-a-partys-memory.md)
 - [A frozen key still answered a repeated job or Transit call](frozen-key-answers-repeated-job.md)
 - [A full coordinator closed gRPC connections without a word, and so cut calls off](full-coordinator-cuts-calls-off.md)
 - [A coordinator's uplink with a short queue could stay full after it had been too thin](full-uplink-never-recovers.md)
@@ -209,6 +212,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A hand-over of another ID's signature, during a signing, gives one ID two signatures](hand-over-race-gives-two-signatures.md)
 - [A hand-over gives a `never_signed` ID a signature that was made under another ID](hand-over-takes-another-ids-signature.md)
 - [`succession run` succeeded for a successor that could list and make no key](handover-ends-in-blank-successor.md)
+- [Four old parties that had lost a key ended a handover without it](handover-ends-without-some-keys.md)
 - [`succession run` waited for ever for an old cell that had been removed](handover-stuck-after-old-cell-removed.md)
 - [10,000 JSON or gRPC callers seemed to collapse a busy coordinator, and the harness was to blame](harness-caps-calls-of-a-crowd.md)
 - [A `HEAD` with a gRPC content type got a body, which broke other callers' requests behind a proxy](head-reply-has-body.md)
@@ -226,6 +230,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [An imported key got `unknown_key` after its import had succeeded](imported-key-called-unknown.md)
 - [An interrupted restore left a party sure that it had every key](interrupted-restore-keeps-word.md)
 - [A dishonest coordinator's invalid result outlasted the shares of the real one](invalid-result-outlasts-shares.md)
+- [A job's cancel got `retry` for as long as its ID's cell was down](job-cancel-never-ends-while-its-cell-is-down.md)
 - [The job table's index depended on the C library's order of text](job-column-collation.md)
 - [`SignJob` gave a job two signatures after failover to a synchronous standby](job-commit-cancelled-before-standby.md)
 - [The file store's journal shut out a gateway that ran as another user](job-journal-locks-out-other-user.md)
@@ -236,6 +241,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`jobs init` could hide a store behind a new, empty one](jobs-init-hides-the-store.md)
 - [After the database's password changed, jobs stopped at its next restart](jobs-keep-old-database-password.md)
 - [When the database's first host lost power, gateways never reached the promoted standby](jobs-never-reach-second-database-host.md)
+- [If the successor could not sign yet, the old epoch served request IDs but no job](jobs-stop-while-the-old-epoch-signs.md)
 - [A party went on syncing into a journal file that had been deleted or replaced](journal-deleted-while-running.md)
 - [A party behind a thin link never finishes copying the keys](key-catch-up-livelock.md)
 - [A few listings at once stalled all signing at the coordinator](key-listings-stall-signing.md)
@@ -245,6 +251,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`outcome_unknown` came at once while a signature's only holders were restarting](killed-holders-not-awaited.md)
 - [A batch with many unknown labels was answered after more than a second](label-batch-hangs.md)
 - [Each token had a label cache of its own, outside the memory limit](label-caches-pass-memory.md)
+- [A label that 0.2.0 had given two keys named one of them by a guess](label-had-two-keys-before-upgrade.md)
 - [A returned key lost its label to a stranded one, after three failovers](label-moves-after-three-failovers.md)
 - [A label can move if the cell that chose its key is down for two revisions](label-moves-when-proposal-misses-revision.md)
 - [A label moved after the second cell had shown a key that the first had only proposed](label-moves-when-second-cell-shows-first.md)
@@ -275,6 +282,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After a failover, listings left out a key that a create had returned](listing-omits-key-after-failover.md)
 - [After two creates are cut short, listings stop until that create is repeated](lock-and-stranded-key-stop-listing.md)
 - [A key was called unknown after the parties that had its certificate lost their disks](lock-passes-for-every-key.md)
+- [The log of freezes grew without bound](log-of-freezes-grows-for-ever.md)
+- [`audit export` failed for records that an earlier export had](lone-export-fails-for-saved-records.md)
 - [After a coordinator's pause of over 30 s, a party that was paused for 3 s passed for ended](long-pause-spends-the-wait.md)
 - [A `stamp_life` of over 2 h 51 min was accepted, and not kept](long-stamp-life-not-kept.md)
 - [Just after a kill, a lookup could miss a stored signature](lookup-after-kill-misreads-index.md)
@@ -298,6 +307,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Under a rate limit, `keys create` of some thousand keys never ended](many-keys-never-fit-rate-limit.md)
 - [A lookup was told that a message is no longer kept, while a signer had it](message-dropped-while-a-member-has-it.md)
 - [`message_needed` is taken back when a late publication reaches open seats](message-needed-taken-back.md)
+- [After one seat missed a cancel, the ID never got `cancelled`, and its sender was told to sign it under a new ID](missed-cancel-tells-caller-to-sign-anew.md)
 - [Operators who differed on two groups stopped a client's listings](mixed-policies-block-sdk-listing.md)
 - [Moving a token between two clients' files shut the second client out for good](moved-token-kills-file.md)
 - [A cancel says `never_signed`, and its repeat says `outcome_unknown`](never-signed-turns-unknown.md)
@@ -310,22 +320,27 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A restored party that first started with no network made `audit find` silent](offline-start-hides-rollback.md)
 - [The old epoch's backup left out freezes made since the handover](old-backup-drops-successors-freezes.md)
 - [A coordinator's restart lost an old cell that was added after the successor's draft](old-cell-forgotten-on-restart.md)
+- [An old disk that was put back after a wipe raised no `rolled_back`](old-disk-after-wipe-raises-no-alarm.md)
 - [After step 5 of a succession, the revocation commands failed for the old epoch, which still signs](old-epoch-revocation-cannot-be-awaited.md)
 - [After a freeze in the successor, the old party's export failed for good](old-export-fails-after-later-freeze.md)
 - [After a succession that replaced a lost party, an old ID with a new key got a bare `retry`](old-id-gets-bare-retry-after-lost-party.md)
 - [An old epoch's ID with a successor's key got `outcome_unknown`, though it was signed or could be](old-id-with-successors-key-called-unknown.md)
 - [Retrying a batch of old IDs froze the coordinator for up to 24 s](old-ids-hang-coordinator.md)
 - [During a handover from two cells, a listing left out keys that the one before it had returned](old-listing-omits-late-key.md)
+- [A restore that was out of date passed for the latest](old-restore-passes-for-latest.md)
 - [After a handover, the old epoch's second cell could go on to make keys](old-second-cell-never-closes.md)
 - [A coordinator could hide that a stored key is disabled, by repeating old vouchers](old-vouchers-hide-a-disabled-key.md)
 - [After one short cut, `/readyz` failed for five seconds while calls were quick](one-cut-keeps-gateway-out.md)
 - [Taking one group from a client gave `denied` to its repeated jobs in other groups](one-denied-group-denies-other-jobs.md)
 - [One old disk hid a key that had been returned](one-old-disk-hides-new-key.md)
+- [One operator's policy ended `never_signed`, `not_found` and `cancelled` for good, with all seven parties up](one-operators-policy-ends-never-signed.md)
+- [One tenant's bulk of jobs made another tenant's jobs late or refused](one-tenants-jobs-hold-up-anothers.md)
 - [An oversized batch on a stream sometimes got gRPC's own error](oversized-batch-gets-no-code.md)
 - [After restarts, a later cell's own stranded key stops its listings](own-stranded-key-stops-listing.md)
 - [Both packages gave out a disabled child's address](packages-give-disabled-childs-address.md)
 - [An ID that was padded with spaces got a second signature](padded-id-signs-twice.md)
 - [After a thin spell, parity kept a coordinator's uplink full](parity-keeps-uplink-full.md)
+- [A freeze at a paused gateway came back after its repeat was thawed](paused-gateway-freezes-after-thaw.md)
 - [After a coordinator's pause, a paused seat passed for one that had ended](paused-seat-passes-for-ended.md)
 - [With `lib/pq`, a worker that was paused still locked a job](paused-worker-locks-job.md)
 - [With the job space set, one foreign gateway on the list failed every job](pinned-jobs-fail-at-a-foreign-gateway.md)
@@ -337,6 +352,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [On Python 3.11, a path with a Unicode 15 mark gave `BadReply` for a sound signature](python-derives-another-child.md)
 - [The Python package could not reach a gateway that was set up by the manual](python-package-trusts-no-own-certificate.md)
 - [During a succession, `policy quarantine` took a run of the other epoch](quarantine-accepts-other-epochs-run.md)
+- [Repeated freezes ran a mark ahead of the clock](quick-freezes-outrun-the-clock.md)
 - [A quick rolling restart closed request IDs before they were signed](quick-roll-closes-fresh-ids.md)
 - [A signature whose ID was raced by another message was not stored by every party](raced-result-has-few-copies.md)
 - [A damaged page of signatures raised no alarm, even when a request needed it](read-damage-no-alarm.md)
@@ -347,6 +363,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A party with the least `memory` outgrew it on a sound disk](recent-ring-outgrows-memory.md)
 - [Refilling from one peer takes quadratic time, and nothing signs meanwhile](refill-from-one-peer-grinds.md)
 - [Refusals that reached no cell were not counted, so no alert fired for them](refusals-not-counted-no-page.md)
+- [A restart was called safe for a party that could not start again](refused-file-stops-next-start.md)
 - [A standby that a gateway had refused passed once PostgreSQL was restarted](refused-standby-passes-after-restart.md)
 - [The gate's build of a release failed now and then](release-lacks-a-module.md)
 - [Across a cut, IDs that a relisted cell had just signed got `outcome_unknown`](relisted-cell-id-called-unknown.md)
@@ -388,8 +405,10 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A file of results that was put back was never served again](restored-file-of-results-stays-hidden.md)
 - [Parties on old disks could skip a restored party's freezes for good](restored-freeze-never-spreads.md)
 - [A job store whose files were put back signed its latest jobs again](restored-job-store-signs-again.md)
+- [A new cell that was filled by a restore signed before any other knew of it](restored-new-cell-ids-called-unknown.md)
 - [An old epoch that was restored forgot its successor, and a label got two keys](restored-old-epoch-forgets-successor.md)
 - [A party that could not write its results signed on, and said that all was well](results-unwritable-no-alarm.md)
+- [`succession check` could not read a clear secret beside a sealed one](retire-check-cannot-read-clear-secret.md)
 - [`succession check` called a backup sound that had lost its freezes](retire-check-ignores-freezes.md)
 - [`succession check` allowed the retirement although the successor's second cell had never run](retire-check-ignores-new-second-cell.md)
 - [`succession check` allowed the retirement while the old epoch's second cell was signing](retire-check-ignores-other-cells.md)
@@ -405,6 +424,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Given the cluster's URL, operators signed two revisions of one number](rival-revisions-with-url.md)
 - [Two client processes that stored rival successors at once could hide one](rivals-stored-at-once.md)
 - [A coordinator that ran through a rollback called a key unknown, unless it had heard all four parties](rollback-doubt-needs-all-four-heard.md)
+- [After a rollback of all seven parties, labels got second keys in silence](rollback-of-all-goes-unseen.md)
 - [Four parties that were rolled back to before a key called it unknown](rolled-back-quorum-calls-key-unknown.md)
 - [Restarts in turn beside an unfinished run stopped every group's listings](rolling-restart-stops-all-listings.md)
 - [Three parties that returned set off a rush of refill, which made calls late](rush-of-refill-after-restarts.md)
@@ -413,6 +433,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [The guards let the last disk with the keys go](safe-to-restart-with-keys-in-ram.md)
 - [SDK calls ran far past their deadline in a program that called faster than its cores could serve](sdk-calls-overrun-deadline.md)
 - [With the first name server silent, the SDK never connected](sdk-first-name-server-dead.md)
+- [One slow job sent all the Go SDK's later jobs to a gateway that denied them](sdk-jobs-stay-at-denied-gateway.md)
+- [After one restart of the near gateway, the Go SDK's jobs stayed at the far one](sdk-jobs-stay-at-far-gateway.md)
 - [The Go SDK's jobs kept going to a gateway that had lost its database](sdk-jobs-stay-at-gateway-without-database.md)
 - [After a stall of two seconds, an SDK client's thin uplink stayed jammed](sdk-long-stall-never-recovers.md)
 - [On a thin uplink, 32 large calls made the Go SDK fill the link with repeats, and sign almost none](sdk-never-signs-over-a-thin-uplink.md)
@@ -438,6 +460,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Four parties of a third cell signed nothing after one had skipped a revision](skipped-revision-stops-four-parties.md)
 - [An export that the quota outran was reported as `rolled-back`](slow-export-looks-rolled-back.md)
 - [A slow job store refused every job, while the log was silent and `doctor` said ok](slow-job-store-is-not-reported.md)
+- [A slow job store made the supplied balancer refuse most calls with request IDs](slow-job-store-makes-balancer-refuse-all.md)
 - [During a succession, a slow read of a key gave a signed ID `outcome_unknown`](slow-key-read-gives-outcome-unknown.md)
 - [The Solana approver could not start on a ledger of over 512 MB](solana-ledger-too-large-to-load.md)
 - [The Solana worker paid a finished job again once the node had pruned its history](solana-pays-again-after-pruning.md)
@@ -453,6 +476,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`sqlstore` read digits in a standby's name as the number of standbys](standby-name-read-as-count.md)
 - [A HAProxy that was short of CPU collapsed, and did not recover](starved-balancer-never-recovers.md)
 - [A drained party that was needed again could be stopped with shares in hand](starved-drain-leaves-doubt.md)
+- [`status` exited with 0 when a cell could not sign](status-exits-with-zero.md)
 - [The `label_clash` alarm showed a label and its group to anyone who could reach a coordinator](status-shows-label-to-stranger.md)
 - [`status` did not say that no key could be made, or which links were broken](status-silent-on-keys-and-links.md)
 - [A coordinator that was stopped as it started could end with an error](stop-at-start-ends-in-error.md)
@@ -470,6 +494,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A successor's backup was useless without one file that holds no key](successor-backup-lacks-ending.md)
 - [The old epoch called a key unknown that its successor had confirmed](successor-key-called-unknown.md)
 - [For a signed ID with a stray first character, the refusal suggested a new ID](suggested-id-signs-twice.md)
+- [The steps for systemd gave a gateway no access to its client's secret or tokens](systemd-gateway-cannot-read-its-files.md)
 - [A removed cell answered for freezes that it never got](thaw-succeeds-and-key-stays-frozen.md)
 - [Behind a thin link, a restarted coordinator fetches commitments for ever](thin-link-never-recovers.md)
 - [Three more gaps that the guards passed over](three-gaps-that-guards-missed.md)
@@ -481,6 +506,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Two revisions that each list a lower cell can stop all making and listing of keys](two-lower-cells-in-two-revisions.md)
 - [One revision that listed two lower cells stopped all making and listing of keys](two-lower-cells-stop-keys.md)
 - [The TypeScript client's hedges swamped it: a burst of jobs ended in `Retry`](typescript-client-collapses-in-a-burst.md)
+- [Once its queue was as long as its timeout, the TypeScript client returned no signature](typescript-queue-starves-steady-load.md)
 - [The TypeScript client signed what a buffer held later](typescript-signs-reused-buffer.md)
 - [The TypeScript worker could not sign a message whose base64 reads as hex](typescript-worker-refused-as-hex.md)
 - [After a succession, the TypeScript worker could not finish a job that was begun before it](typescript-worker-stuck-after-succession.md)
@@ -499,6 +525,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One unreadable file stopped all copying at a party](unreadable-file-stops-copying.md)
 - [`outcome_unknown` is said while the parties that hold the signature are up but not ready](unready-holder-not-awaited.md)
 - [During an upgrade from 0.3.0, the SDK could be told that signatures were stored when they were not](upgrade-sample-confirms-batch.md)
+- [Vault's `sys/health` said unsealed while the job store was down](vault-health-ignores-the-job-store.md)
 - [Vault's `LIST transit/keys` got 503 for ever on an idle gateway with 60,000 keys](vault-list-never-fits.md)
 - [`backup verify` passed against a cluster that had lost its keys](verify-passes-though-keys-are-lost.md)
 - [`oncesig verify --key ID` said `valid` for a signature by another key](verify-trusts-hex-label.md)
@@ -508,5 +535,6 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Many large calls for vouchers made signing late at other coordinators](vouchers-stall-signing.md)
 - [A successor that had lost its disks asked for a second handover, which gave its labels second keys](wiped-successor-told-to-hand-over-again.md)
 - [`keys create` brought in an import that all seven operators had withdrawn](withdrawn-import-gives-label-old-key.md)
+- [A withdrawn import kept its labels for ever, or came in after all](withdrawn-import-keeps-its-labels.md)
 - [A lookup with the wrong message gets only `retry`](wrong-message-lookup-never-ends.md)
 - [A coordinator that had just started handed out a stamp with only four seats](young-coordinator-narrow-stamp.md)
