@@ -88,14 +88,16 @@ func routeJob[Reply any](ctx context.Context, c *Client, call func(context.Conte
 		}
 		select {
 		case end := <-ends:
-			if !errors.Is(end.err, ErrRetry) {
-				if !errors.Is(end.err, ErrDenied) && !errors.Is(end.err, ErrInvalid) { // those may be the gateway's own fault
-					r.answered(end.link, end.took, end.paid)
-				}
-				return end.reply, end.err
-			}
 			running = slices.DeleteFunc(running, func(link int) bool { return link == end.link })
-			if last == nil || !expired(ctx) && !errors.Is(end.err, errAbandoned) {
+			switch {
+			case errors.Is(end.err, ErrDenied) || errors.Is(end.err, ErrInvalid): // which may be that gateway's own fault
+				if len(running) == 0 || !end.paid {
+					return nil, end.err
+				}
+			case !errors.Is(end.err, ErrRetry):
+				r.answered(end.link, end.took, end.paid)
+				return end.reply, end.err
+			case last == nil || !expired(ctx) && !errors.Is(end.err, errAbandoned):
 				last = end.err
 			}
 		case <-change:

@@ -35,6 +35,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [A caller numbers its tries, and a later one replaces the earlier](tries.md) | Wait for the first try, and take it over | Each triple failure left 120 to 390 requests in doubt | Yes |
 | [A caller keeps its signature until the parties are known to have it](custody.md) | Keep it for a second | A late acknowledgement and one restart lost a signature that had been returned | In part. [Acknowledgements](stored-before-given.md) replaced its sample and its marks for strays. |
 | [Give no signature until two parties have synced it](stored-before-given.md) | Answer at once, and close each window of loss | Two windows were closed, and five more were found. It cost about 5 ms. | Yes |
+| [Four seats ratify a signature before it is published](ratifying.md) | Publish whatever a caller takes | Cloned memory got second signatures. It costs a round trip. | Yes |
 | [One function gives every final answer about a request ID](one-ruling.md) | Each kind of call judges for itself | Model testers found twelve answers that came too soon or never | Yes, but [proofs](only-proofs-are-final.md) replaced its waits |
 | [Only proofs are final, and doubt is a prompt `retry`](only-proofs-are-final.md) | Wait 30 s for parties that are away, and then guess | The guess was taken back for 101 of 35,630 IDs | Yes |
 | [A job gives up an ID in doubt, and stores that before it cancels](jobs-in-doubt.md) | Replace any ID that is cancelled | Argued: a cancel by hand would be followed by a signature | Yes |

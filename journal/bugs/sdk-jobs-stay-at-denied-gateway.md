@@ -6,9 +6,9 @@ It came from [hedging jobs](sdk-jobs-stay-at-gateway-without-database.md), and n
 
 **Cause.** A refusal made its gateway the favourite.
 
-**Fix.** `denied` and `invalid` do not.
+**Fix.** `denied` and `invalid` do not, and a hedge's is ignored while an earlier try is running.
 
-**Cost.** None. The job that was hedged can still get that gateway's refusal.
+**Cost.** None. A job that the sound gateway refuses with `retry` still gets the other's refusal.
 
 **Test.** `TestJobsReturnToTheFirstGateway`.
 
