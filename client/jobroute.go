@@ -54,8 +54,11 @@ func (r *jobRoute) next(links, but []int) int {
 	return *favourite
 }
 
-func (r *jobRoute) answered(link int, took time.Duration, paid bool) {
-	r.favourite.Store(&link)
+// answered takes the favourite as it was when the call began. That one's answer is no news, and must not undo a later move.
+func (r *jobRoute) answered(favourite *int, link int, took time.Duration, paid bool) {
+	if favourite == nil || *favourite != link {
+		r.favourite.Store(&link)
+	}
 	r.usual.Store((4*r.usual.Load() + int64(took)) / 5)
 	if paid {
 		r.purse.Refund(time.Now())
@@ -65,6 +68,7 @@ func (r *jobRoute) answered(link int, took time.Duration, paid bool) {
 // routeJob returns the first answer to a call about a job, or gives up when ctx ends. A slow try is left running meanwhile.
 func routeJob[Reply any](ctx context.Context, c *Client, call func(context.Context, pb.SignerClient) (*Reply, error)) (*Reply, error) {
 	r := &c.jobs
+	favourite := r.favourite.Load()
 	defer r.purse.Begin(time.Now())()
 	var tries sync.WaitGroup
 	defer tries.Wait() // they read the caller's message
@@ -95,7 +99,7 @@ func routeJob[Reply any](ctx context.Context, c *Client, call func(context.Conte
 					return nil, end.err
 				}
 			case !errors.Is(end.err, ErrRetry):
-				r.answered(end.link, end.took, end.paid)
+				r.answered(favourite, end.link, end.took, end.paid)
 				return end.reply, end.err
 			case last == nil || !expired(ctx) && !errors.Is(end.err, errAbandoned):
 				last = end.err

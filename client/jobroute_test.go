@@ -31,7 +31,7 @@ func offerJobs(t *testing.T, jobs *client.GatewayJobs, key client.KeyID, n int, 
 	for i := range n {
 		calls.Go(func() {
 			began := time.Now()
-			if _, err := jobs.Sign(t.Context(), client.Job{ID: fmt.Sprint(i), Key: key}); err == nil {
+			if _, err := jobs.Sign(t.Context(), client.Job{ID: fmt.Sprint(began.UnixNano(), "-", i), Key: key}); err == nil {
 				all.Add(1)
 				if time.Since(began) > 100*time.Millisecond {
 					slow.Add(1)
@@ -59,12 +59,16 @@ func TestJobsLeaveAGatewayThatHasLostItsDatabase(t *testing.T) {
 	})
 }
 
+func servesFromAfar(c *apitest.Cluster) func(*service.Call) {
+	return func(call *service.Call) { time.AfterFunc(110*time.Millisecond, func() { c.Serve(call) }) }
+}
+
 func TestJobsReturnToTheFirstGateway(t *testing.T) {
 	for name, c := range map[string]struct {
 		standby func(*apitest.Cluster) func(*service.Call)
 		after   time.Duration
 	}{
-		"from one that signs":  {func(c *apitest.Cluster) func(*service.Call) { return c.Serve }, 6 * time.Second},
+		"from one that is far": {servesFromAfar, 6 * time.Second},
 		"from one that denies": {func(*apitest.Cluster) func(*service.Call) { return apitest.Refuse(service.Denied) }, time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -77,7 +81,7 @@ func TestJobsReturnToTheFirstGateway(t *testing.T) {
 				first.Handle(apitest.Refuse(service.Retry))
 				_, _ = jobs.Sign(t.Context(), client.Job{ID: "moved", Key: keyOf(cluster)})
 				first.Handle(cluster.Serve)
-				time.Sleep(c.after)
+				offerJobs(t, jobs, keyOf(cluster), int(c.after/(50*time.Millisecond)), 50*time.Millisecond)
 				moved := standby.Calls.Load()
 				if signed, _ := offerJobs(t, jobs, keyOf(cluster), 10, 100*time.Millisecond); signed != 10 || moved == 0 || standby.Calls.Load() != moved {
 					t.Errorf("%d of 10 were signed, and the standby's calls went from %d to %d", signed, moved, standby.Calls.Load())
