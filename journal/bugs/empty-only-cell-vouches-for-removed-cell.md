@@ -6,9 +6,11 @@ The listed cell lost its disks, and started before its restore. A removed cell t
 
 **Cause.** [The first fix](empty-twins-vouch-for-relisted-cell.md) left a lone cell out, so that a cell that was removed too soon could sign.
 
-**Fix.** That exception is gone.
+**Fix.** The epoch's first cell gets no such exception, since it has had the keys.
 
-**Cost.** If a cell was removed before the other had any key, only a restore brings signing back.
+**Cost.** That cell waits for its restore.
+
+**Left.** A lone cell that was added later, and has lost all seven disks, looks just like one that never got the keys. It takes them from a removed cell, without the freezes that it has lost.
 
 **Test.** `TestTheOnlyCellDoesNotVouchFromEmptyDisks`.
 

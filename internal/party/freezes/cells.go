@@ -84,6 +84,9 @@ func (k *Keeper) vouchedFor(revision uint64) bool {
 
 func (k *Keeper) alone() bool { return len(k.cfg.Revision().Cells) == 1 }
 
+// heir reports whether the party's cell is the only one, and was added. If it has no key, the others may have been removed too soon.
+func (k *Keeper) heir() bool { return k.alone() && !k.cfg.Revision().Original(k.cfg.Self.Cell) }
+
 // PassedOver reports whether the party may have keys without their freezes, and so must hand none on.
 func (k *Keeper) PassedOver() bool { return k.passedOver() != nil }
 
@@ -138,7 +141,7 @@ func (k *Keeper) vouch(to ident.Peer, revision uint64, reply replier) {
 		reply.refuse(wire.FreezeLater, errors.New("it does not know its cell to be listed in that revision"))
 	case to.Cell == k.cfg.Self.Cell && !k.alone() && !k.hadATwinsLog(): // an empty disk has no record of an absence
 		reply.refuse(wire.FreezeLater, errors.New("it has not heard from another cell"))
-	case to.Cell != k.cfg.Self.Cell && k.cfg.Unfilled():
+	case to.Cell != k.cfg.Self.Cell && k.cfg.Unfilled() && !k.heir():
 		reply.refuse(wire.FreezeLater, errors.New("it has yet to copy the keys, and their freezes"))
 	default:
 		reply(wire.FreezeReply{})
