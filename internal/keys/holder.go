@@ -409,6 +409,7 @@ func (k *Holder) takeStep(from ident.Peer, ticket wire.Ticket, m wire.Message, s
 	}
 	step(func(reply wire.RunReply) {
 		reply.Ticket, reply.Step, reply.KeyRuns = ticket, m.Type(), k.RecordedRuns()
+		reply.HeldRuns = k.store.HeldRuns()
 		k.respond(from, &reply)
 	})
 	k.copier.Progressed()

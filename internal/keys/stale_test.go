@@ -389,3 +389,13 @@ func TestALiarCannotHideAKeyAfterAFailover(t *testing.T) {
 		t.Errorf("with every party back, the listing is %v, %v", listed, err)
 	}
 }
+
+func TestARunThatIsHeldUnconfirmedAfterAFailoverIsNotTakenForLost(t *testing.T) {
+	t.Parallel()
+	n := newTwoCells(t, 1)
+	n.loseCellThatConfirmed(n.allowed("g", "a=A"))
+	x := n.startDesk(1, 1) // of the coordinator that saw it
+	if o := call(n, x.create, wanting("other")); o.refusal != nil {
+		t.Error(o.refusal)
+	}
+}

@@ -102,11 +102,8 @@ func TestAWithdrawnImportGetsNoLabelInASuccessor(t *testing.T) {
 	n.checkLists(keys...)
 }
 
-// Operators may tidy their policies once an import is in.
-func TestAnImportThatALostCellMayHaveConfirmedKeepsItsLabels(t *testing.T) {
-	t.Parallel()
-	n := newTwoCells(t, 1)
-	r := n.allowed("g", "a=A")
+// loseCellThatConfirmed withdraws an import that only a lost cell has confirmed, and returns a desk of the next.
+func (n *network) loseCellThatConfirmed(r service.CreateKeys) ([]service.KeyInfo, *node) {
 	n.meddle = func(p *packet) bool {
 		return p.from.Holder == nil || p.to.peer.Cell == 0 || p.from.store.Named("g", "a") == nil || len(p.from.store.Unsettled()) > 0
 	}
@@ -115,7 +112,15 @@ func TestAnImportThatALostCellMayHaveConfirmedKeepsItsLabels(t *testing.T) {
 	n.meddle = nil
 	n.withdrawImports()
 	n.settle(1)
-	x := n.startDesk(1, 3)
+	return keys, n.startDesk(1, 3)
+}
+
+// Operators may tidy their policies once an import is in.
+func TestAnImportThatALostCellMayHaveConfirmedKeepsItsLabels(t *testing.T) {
+	t.Parallel()
+	n := newTwoCells(t, 1)
+	r := n.allowed("g", "a=A")
+	keys, x := n.loseCellThatConfirmed(r)
 	if o := call(n, x.create, wanting("a")); o.refusal == nil || !strings.Contains(o.refusal.Message, "allow it again") || n.denials(x, keys[0]) > 0 {
 		t.Fatalf("the key is hidden, or its label gets %v, %v", o.value, o.refusal)
 	}

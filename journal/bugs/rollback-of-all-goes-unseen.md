@@ -6,7 +6,9 @@
 
 **Cause.** Every party starts on the bytes that a power cut at the time of the copy would have left, so none can tell. This was taken to have no fix. But coordinators need not share the parties' hosts, and they kept what they had seen only in RAM. They also forgot it once all seven parties agreed, and never checked it before making a key.
 
-**Fix.** A coordinator notes in a file the most confirmed runs and freezes that each party has had, and syncs that before it returns a key. While four parties have fewer runs than four had in any cell of the epoch, it makes no key, lists none and calls none unknown. It raises `rolled_back` for lost keys and freezes. A restore of the latest backup ends that, and so does deleting the note. The job store was the other place for the note, but not every coordinator has one.
+**Fix.** A coordinator notes in a file the most confirmed runs and freezes that each party has had, and syncs that before it returns a key. While four parties have fewer runs than four had in any cell of the epoch, it makes no key, lists none and calls none unknown. It raises `rolled_back` for lost keys and freezes. A restore of the latest backup ends that, and so does deleting the note.
+
+A first form also stopped all making of keys while a run that a lost cell had confirmed was still unconfirmed in the next. Such a run keeps its labels, so it now counts. The job store was the other place for the note, but not every coordinator has one.
 
 **Cost.** A coordinator needs a writable disk to return new keys, and each such call waits for one small file to be synced. That was not measured. Giving keys up takes a restart of each coordinator.
 

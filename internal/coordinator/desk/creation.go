@@ -444,7 +444,7 @@ func (d *Desk) dealt(c *creation) {
 	}
 	ids, alone := c.replies[0].Keys, c.alone()
 	unbacked := d.cluster.Parties-len(alone) < d.cluster.Threshold
-	doubt := d.Doubt()
+	doubt := d.doubtAboutLabels(c.replies)
 	switch {
 	case !c.agreed():
 		d.retry(c, "the parties disagree on which keys exist")

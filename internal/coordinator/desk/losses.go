@@ -4,6 +4,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // holdings is what each party has now.
@@ -77,7 +78,7 @@ func (d *Desk) forgetful() (parties ident.PartySet) {
 // takes the place of their word that a key is unknown, that a list is whole, or that a label is free (rule 31).
 func (d *Desk) Doubt() *service.Refusal {
 	switch forgetful, away := d.forgetful(), d.away(); {
-	case !d.succeeded && d.Seen.Succeeded():
+	case d.successorForgotten():
 		return refuse(service.Retry, "the parties have forgotten that their epoch has a successor, which may have more keys; "+
 			"install the successor's manifest on this coordinator (docs/runbook.md#keys-lost)")
 	case forgetful.Len() < d.cluster.Threshold:
@@ -88,6 +89,20 @@ func (d *Desk) Doubt() *service.Refusal {
 		return refuse(service.Retry, "parties %v have fewer keys than the cluster had; "+
 			"unless they are copying them, restore the latest backup (docs/runbook.md#keys-lost)", forgetful)
 	}
+}
+
+func (d *Desk) successorForgotten() bool { return !d.succeeded && d.Seen.Succeeded() }
+
+// doubtAboutLabels is Doubt for the answers to a Deal. A run that has yet to be confirmed again keeps its labels meanwhile.
+func (d *Desk) doubtAboutLabels(replies []*wire.RunReply) *service.Refusal {
+	var held seen.Counts
+	for i, m := range replies {
+		held[i+1] = m.HeldRuns
+	}
+	if t := d.cluster.Threshold; held.Attested(t) >= d.Seen.Runs(t) && !d.successorForgotten() {
+		return nil
+	}
+	return d.Doubt()
 }
 
 // DoubtAboutID is Doubt for a call about a request ID. Parties that lack its key can neither sign it nor

@@ -164,7 +164,7 @@ func (p *pass) survey(old []ident.Peer) {
 			return
 		}
 		forgetful := func(r *wire.HandoverReply) bool {
-			return r != nil && r.Verdict == wire.KeyDone && r.KeyRuns < p.known.Runs
+			return r != nil && r.Verdict == wire.KeyDone && r.HeldRuns < p.known.Runs
 		}
 		if count(replies, forgetful) >= p.old.Threshold {
 			p.again("the old parties have fewer keys than the cluster had; restore the latest backup (docs/runbook.md#keys-lost)")

@@ -153,6 +153,17 @@ func (st *Store) Recorded() bool {
 // RecordedRuns is the number of runs that the log confirms.
 func (st *Store) RecordedRuns() uint64 { return st.recordedRuns }
 
+// HeldRuns counts unconfirmed runs too, which keep their labels, and which a cell that is lost may have confirmed.
+func (st *Store) HeldRuns() uint64 {
+	runs := uint64(st.Total())
+	for _, r := range st.Unsettled() {
+		if r.Standing() == Void || r.Dormant() {
+			runs--
+		}
+	}
+	return runs
+}
+
 // Unrecorded reports whether a key may be confirmed, while the log does not say so yet.
 func (st *Store) Unrecorded(key ident.Key) bool {
 	if st.Recorded() {

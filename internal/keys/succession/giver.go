@@ -168,10 +168,10 @@ func (p *Party) declare(m *wire.Will, reply replier) {
 				"start them, or name those that are lost for good with --gone", unheard))
 			return
 		}
-		runs := p.runsLeft()
+		runs := p.Store.HeldRuns()
 		p.uncertified(func(answer wire.HandoverReply) { // first, so that a run that is certified meanwhile is not missed
 			p.sumUp(successor, reply.run(), func(e dkg.Estate) {
-				if answer.Estate, answer.KeyRuns = e, runs; p.upheld(successor.Cluster) {
+				if answer.Estate, answer.HeldRuns = e, runs; p.upheld(successor.Cluster) {
 					answer.Endorsement = p.Member.Endorse(dkg.Left, successor.Closing(e, answer.HeldBack...).ID)
 				}
 				if gate := p.Gate(); gate != nil && p.Store.AnyGuessed(gate.Stopped) {
@@ -181,17 +181,6 @@ func (p *Party) declare(m *wire.Will, reply replier) {
 			})
 		})
 	})
-}
-
-// runsLeft counts unconfirmed runs too, since a cell that is lost may have confirmed them.
-func (p *Party) runsLeft() uint64 {
-	runs := uint64(p.Store.Total())
-	for _, r := range p.Store.Unsettled() {
-		if r.Standing() == store.Void {
-			runs--
-		}
-	}
-	return runs
 }
 
 // unheard is the peers that could show this party's disk to be an old one (rule 32). What a

@@ -144,6 +144,7 @@ type RunReply struct {
 	// Vouchers are for the keys of each part, if every label has one and the party would vouch for it.
 	Vouchers []dkg.Endorsement
 	KeyRuns  uint64 // as in a Beat
+	HeldRuns uint64 // unconfirmed ones too, unless they are void
 }
 
 // Type implements Message.
@@ -163,4 +164,5 @@ func (m *RunReply) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Revision)
 	codec.List(c, &m.Vouchers, dkg.MaxKeys, (*dkg.Endorsement).Fields)
 	codec.Uint(c, &m.KeyRuns)
+	codec.Uint(c, &m.HeldRuns)
 }
