@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
@@ -37,7 +38,7 @@ func (c *Client) Freeze(ctx context.Context, group string, targets ...Target) (w
 		at = time.Now()
 	}
 	return eachChange(group, targets, func(q freeze.Query) (*pb.FreezeResponse, error) {
-		return unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
+		return unaryInTurn(ctx, c, 0, freezeTry, func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
 			return c.tryFreeze(ctx, api, q, nonce, at)
 		})
 	})
@@ -164,11 +165,28 @@ func (c *Client) sendChange(ctx context.Context, api pb.SignerClient, change fre
 	if change.Thaw {
 		call = api.Thaw
 	}
-	reply, err := call(ctx, request, cover)
+	reply, err := seeThrough(ctx, call, request, cover)
 	if err != nil {
 		return nil, err
 	}
 	return reply, c.cfg.Identity.inner().CheckReceipts(&change, reply.Receipts)
+}
+
+// seeThrough repeats a call, as part of one try, while its coordinator is still at work on it. Another would start afresh.
+func seeThrough[Reply any](ctx context.Context, call func(context.Context, *pb.FreezeRequest, ...grpc.CallOption) (*Reply, error),
+	request *pb.FreezeRequest, cover line.Covering,
+) (*Reply, error) {
+	for {
+		reply, err := call(ctx, request, cover)
+		if no, ok := errors.AsType[*Refusal](line.Explain("", err)); !ok || no.Message != service.StillUnderWay {
+			return reply, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, err
+		case <-time.After(minBackoff):
+		}
+	}
 }
 
 func (c *Client) freezeRequest(q freeze.Query, digest func(ident.ClusterID) ident.Digest) (*pb.FreezeRequest, line.Covering) {
@@ -186,7 +204,7 @@ func (c *Client) freezeRequest(q freeze.Query, digest func(ident.ClusterID) iden
 
 func (c *Client) freezeStates(ctx context.Context, api pb.SignerClient, q freeze.Query) (now freeze.States, _ error) {
 	request, cover := c.freezeRequest(q, q.Digest)
-	reply, err := api.GetFreezes(ctx, request, cover)
+	reply, err := seeThrough(ctx, api.GetFreezes, request, cover)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
@@ -39,7 +40,7 @@ func (s *showing) Certify(_ context.Context, ch freeze.Change, _ service.Approva
 	return &freeze.Record{Change: ch}, nil
 }
 
-func (s *showing) Store(_ context.Context, r *freeze.Record, _ service.Approval) (service.Changed, error) {
+func (s *showing) Store(_ context.Context, r *freeze.Record, _ freeze.Seen, _ service.Approval) (service.Changed, error) {
 	return service.Changed{Synced: s.sign(freeze.Synced, r.Digest(s.cluster.Manifest.Cluster().ID), 4)}, nil
 }
 
@@ -84,4 +85,50 @@ func TestAThawThatTriesAgainEndsNoLaterFreeze(t *testing.T) {
 			t.Errorf("the later freeze was thawed: %v; %v", o.tagged.Load(), err)
 		}
 	})
+}
+
+// distant takes a round trip for each step. If it is cut off, it can certify nothing.
+type distant struct {
+	showing
+	cutOff bool
+}
+
+const distantTrip = 850 * time.Millisecond
+
+func (d *distant) States(ctx context.Context, q freeze.Query, a service.Approval) (service.Shown, error) {
+	time.Sleep(distantTrip)
+	return d.showing.States(ctx, q, a)
+}
+
+func (d *distant) Certify(ctx context.Context, ch freeze.Change, a service.Approval) (*freeze.Record, error) {
+	if time.Sleep(distantTrip); d.cutOff {
+		return nil, &service.Refusal{Code: service.Retry, Message: "too few parties"}
+	}
+	return d.showing.Certify(ctx, ch, a)
+}
+
+func (d *distant) Store(ctx context.Context, r *freeze.Record, seen freeze.Seen, a service.Approval) (service.Changed, error) {
+	time.Sleep(distantTrip)
+	return d.showing.Store(ctx, r, seen, a)
+}
+
+func TestAFreezeAtDistantPartiesEndsAsItsFirstTryDoes(t *testing.T) {
+	for _, bearer := range []bool{false, true} {
+		for _, cutOff := range []bool{false, true} {
+			apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+				defer time.Sleep(6 * distantTrip)
+				d := &distant{showing: showing{cluster: cluster, signers: 4}, cutOff: cutOff}
+				mode, access := apitest.Shared, client.Access{Identity: cluster.Identity(t, cluster.Client)}
+				if bearer {
+					mode, access = func(*apiserver.Config) {}, client.Access{Token: apitest.Token}
+				}
+				c := configure(t, client.Config{Access: access, Timeout: time.Second}, cluster.Start(t, 1, mode, func(cfg *apiserver.Config) { cfg.Freezer = d }))
+				began := time.Now()
+				_, err := c.Freeze(t.Context(), "g", client.Target{})
+				if took := time.Since(began); (err != nil) != cutOff || cutOff && took > 4*distantTrip {
+					t.Errorf("bearer %v, cut off %v: after %v, %v", bearer, cutOff, took, err)
+				}
+			})
+		}
+	}
 }

@@ -13,7 +13,7 @@
 
 **Cause.** Such calls were charged only for memory, and a share of that holds hundreds. Each was decoded, hashed and tagged on a goroutine of its own, and only then put to the parties or refused.
 
-**Fix.** A caller has four turns for each of the methods that put its list of keys to every party. A call of over 4 KiB takes one before it is decoded, and keeps it until it is answered. A status is encoded in a turn too. A call that waits for 0.4 s gets `retry`. Strangers share their turns.
+**Fix.** A caller has four turns for each of the methods that put its list of keys to every party. A call of over 4 KiB takes one before it is decoded, and keeps it until it is answered. [Shorter lists](short-lists-flood-stops-signing.md) take one too. A status is encoded in a turn too. A call that waits for 0.4 s gets `retry`. Strangers share their turns.
 
 The status, the signed state and the manifest still count against no `rate_limit`. That is off by default and covers only a gateway's bearers, so it would guard nothing here, and a client that is over it still needs the manifest.
 

@@ -96,14 +96,14 @@ func (e *Epochs) Certify(ctx context.Context, ch freeze.Change, a service.Approv
 }
 
 // Store implements service.Freezer. It takes the word of every cell of every epoch that can sign (rule 31).
-func (e *Epochs) Store(ctx context.Context, record *freeze.Record, a service.Approval) (service.Changed, error) {
+func (e *Epochs) Store(ctx context.Context, record *freeze.Record, seen freeze.Seen, a service.Approval) (service.Changed, error) {
 	call, chain := timed(ctx, a), e.chain.Load()
 	own := chain.of(a.Epoch)
 	var cells []*cell
 	for _, x := range chain.epochs {
 		cells = append(cells, x.view.Load().all...)
 	}
-	got, err := gather(ctx, cells, func(c *cell, answer func(outcome[service.Changed])) { c.storeFreeze(record, call(), cells, answer) })
+	got, err := gather(ctx, cells, func(c *cell, answer func(outcome[service.Changed])) { c.storeFreeze(record, seen, call(), cells, answer) })
 	if err != nil {
 		return service.Changed{}, err
 	}
@@ -126,9 +126,9 @@ func (e *Epochs) Store(ctx context.Context, record *freeze.Record, a service.App
 }
 
 // storeFreeze is a step.
-func (c *cell) storeFreeze(record *freeze.Record, call *freezing.Call, served []*cell, answer func(outcome[service.Changed])) {
+func (c *cell) storeFreeze(record *freeze.Record, seen freeze.Seen, call *freezing.Call, served []*cell, answer func(outcome[service.Changed])) {
 	relay := c.machine.Relay()
-	c.machine.Freezing().Store(record, call, func(result service.Changed, no *service.Refusal) {
+	c.machine.Freezing().Store(record, seen, call, func(result service.Changed, no *service.Refusal) {
 		m := relay.History().InForce()
 		if m.Cell(c.number) == nil && len(relay.Parties()) < m.Threshold { // it was removed, so its twins answer for it
 			result = service.Changed{Withstands: ident.MaxParties}

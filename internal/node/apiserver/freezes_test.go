@@ -65,8 +65,9 @@ func (s *slowParties) Certify(_ context.Context, ch freeze.Change, _ service.App
 	return &freeze.Record{Change: ch}, nil
 }
 
-func (s *slowParties) Store(_ context.Context, r *freeze.Record, _ service.Approval) (service.Changed, error) {
-	if time.Sleep(slowTrip); !s.merge(r.State(0)) {
+func (s *slowParties) Store(_ context.Context, r *freeze.Record, seen freeze.Seen, _ service.Approval) (service.Changed, error) {
+	time.Sleep(slowTrip)
+	if _, late := seen.Outdated(freeze.States{s.held()}); late || !s.merge(r.State(0)) {
 		return service.Changed{}, &service.Refusal{Code: service.Retry}
 	}
 	return service.Changed{}, nil
@@ -149,6 +150,27 @@ func TestNoThawOfALateFreezeEndsItsRepeat(t *testing.T) {
 			if parties.merge(thaw); !parties.held().Frozen() {
 				r.Errorf("the freeze succeeded, and the key signs (thawed first: %v)", thawFirst)
 			}
+		}
+	})
+}
+
+func TestARepeatOutranksTriesAtOtherGatewaysAndNoneOutlivesTheThaw(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)))
+		parties := &slowParties{Keys: cluster}
+		slow := func(cfg *apiserver.Config) { cfg.Freezer = parties }
+		one, two := rigOf(t, cluster, slow), rigOf(t, cluster, slow)
+		body := protojson.Format(&pb.FreezeRequest{Keys: []*pb.FreezeTarget{{Key: one.key.String(), Mark: make([]byte, len(freeze.Mark{}))}}})
+		try := func(at *rig) bool {
+			defer time.Sleep(3 * slowTrip)
+			return at.do("POST", "/v1/freeze", body).status == http.StatusOK
+		}
+		if try(one) || try(two) || !try(one) {
+			t.Error("the third try was not the first to succeed")
+		}
+		parties.merge(freeze.State{Mark: parties.held().Mark, Thawed: true})
+		if try(two) || parties.held().Frozen() {
+			t.Error("a late copy froze the key again")
 		}
 	})
 }

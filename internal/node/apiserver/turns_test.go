@@ -2,6 +2,7 @@ package apiserver_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/freeze"
 )
 
 // heldVouchers holds the questions about more than one key.
@@ -54,6 +56,45 @@ func TestACallersLongListsOfKeysTakeTurns(t *testing.T) {
 		close(parties.release)
 		if flood.Wait(); parties.held.Load() != 20 {
 			t.Errorf("only %d had their turn", parties.held.Load())
+		}
+	})
+}
+
+// heldStates holds every question about freezes.
+type heldStates struct {
+	service.Freezer
+	held    atomic.Int32
+	release chan struct{}
+}
+
+func (h *heldStates) States(context.Context, freeze.Query, service.Approval) (service.Shown, error) {
+	h.held.Add(1)
+	<-h.release
+	return service.Shown{}, &service.Refusal{Code: service.Retry}
+}
+
+func TestShortListsTakeTurnsAndLateWorkKeepsOne(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		parties := &heldStates{release: make(chan struct{})}
+		r := rigOf(t, cluster, func(cfg *apiserver.Config) { cfg.Freezer = parties })
+		ctx, api := r.dial()
+		send := func(n int) {
+			var request pb.FreezeRequest
+			for i := range 10 {
+				request.Keys = append(request.Keys, &pb.FreezeTarget{Key: r.key.String(), Path: new(fmt.Sprintf("%d/%d", n, i))})
+			}
+			_, _ = api.Freeze(ctx, &request)
+		}
+		for n := range 20 {
+			send(n)
+		}
+		held := parties.held.Load()
+		if held != 2*admission.TurnsAtOnce {
+			t.Errorf("%d are with the parties", held)
+		}
+		close(parties.release)
+		if send(20); parties.held.Load() != held+1 {
+			t.Error("the turns did not come back")
 		}
 	})
 }

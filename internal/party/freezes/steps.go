@@ -81,6 +81,8 @@ func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
 		k.take(m.Records, reply.with(wire.FreezeReply{}))
 	case k.cfg.Gate() == nil:
 		reply.refuse(wire.FreezeLater, errNoGate)
+	case m.Step == wire.FreezeStore && len(m.Request) > 0:
+		k.storeUnlessLate(m, reply)
 	case m.Step == wire.FreezeStore:
 		k.store(m, reply)
 	case !k.CaughtUp():
@@ -270,6 +272,23 @@ func eventOf(id ident.Digest, client ident.Client, ch *freeze.Change) event.Even
 		e.Keys = append(e.Keys, event.Key{ID: t.Key, Path: t.Path})
 	}
 	return e
+}
+
+// storeUnlessLate keeps out a bearer's freeze that a thaw has overtaken since its gateway read the states.
+func (k *Keeper) storeUnlessLate(m *wire.FreezeCall, reply replier) {
+	var r freeze.Record
+	var seen freeze.Seen
+	if len(m.Records) != 1 || codec.Decode(m.Records[0], r.Fields) != nil || codec.Decode(m.Request, seen.Fields) != nil {
+		reply.refuse(wire.FreezeDenied, errMalformed)
+		return
+	}
+	k.look(&r.Query, reply, func(now freeze.States, _ int) {
+		if _, late := seen.Outdated(now); late {
+			reply.refuse(wire.FreezeLater, errMoved)
+			return
+		}
+		k.store(m, reply)
+	})
 }
 
 // store takes records in. It signs only for one that came alone.

@@ -14,7 +14,8 @@ type Freezer interface {
 	// Certify returns the change with t parties' signatures. It has no effect yet.
 	Certify(ctx context.Context, ch freeze.Change, a Approval) (*freeze.Record, error)
 	// Store returns once enough parties of every cell obey the change. After Retry, it may hold in some cells.
-	Store(ctx context.Context, r *freeze.Record, a Approval) (Changed, error)
+	// A party that finds seen outdated does not take the record.
+	Store(ctx context.Context, r *freeze.Record, seen freeze.Seen, a Approval) (Changed, error)
 }
 
 type beganKey struct{}
@@ -62,6 +63,9 @@ func CheckTargets(q *freeze.Query) *Refusal {
 	}
 	return checkGroup(q.Group)
 }
+
+// StillUnderWay is the message of a Retry for a call about freezes that goes on, and that a repeat can finish.
+const StillUnderWay = "the parties are slow, and the call is still under way; send it again"
 
 // WhyFrozen is the message with which a request to sign is denied for a freeze.
 const WhyFrozen = "the group's owner has frozen this key"

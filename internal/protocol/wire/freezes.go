@@ -27,7 +27,7 @@ type FreezeStep uint8
 const (
 	FreezeRead    FreezeStep = iota // Client, Tag and Request; States
 	FreezeCertify                   // the same; Signature
-	FreezeStore                     // Records; for a single one, Signature
+	FreezeStore                     // Records, and for a single one maybe Request; for a single one, Signature
 	FreezeFetch                     // After; Records, Last and More
 	FreezeSum                       // nothing; Digest and Signature
 	FreezeCarried                   // the Party of a successor, with its sum's Digest and Signature; nothing
@@ -41,7 +41,7 @@ type FreezeCall struct {
 
 	Client  ident.Client
 	Tag     ident.Tag
-	Request []byte // a freeze.Query or a freeze.Change
+	Request []byte // a freeze.Query, a freeze.Change or a freeze.Seen
 	Records [][]byte
 	After   ident.Edition // a place in the party's log, or zero for its start
 

@@ -50,24 +50,38 @@ func Public(method string) bool {
 // listing is the methods that put a caller's list of keys to every party.
 var listing = []string{pb.Signer_VouchKeys_FullMethodName, pb.Signer_GetFreezes_FullMethodName, pb.Signer_Freeze_FullMethodName, pb.Signer_Thaw_FullMethodName}
 
-// shortList is the most bytes that such a call may have and need no turn.
-const shortList = 4 << 10
+// Such a call needs a turn if it has more bytes or keys than these.
+const shortList, fewKeys = 4 << 10, 8
 
-// Enter starts each call's clock, and has one with a long list of keys wait for a turn before it is decoded.
+func keysIn(request any) int {
+	vouch, _ := request.(*pb.VouchKeysRequest)
+	freeze, _ := request.(*pb.FreezeRequest)
+	return len(vouch.GetKeys()) + len(freeze.GetKeys())
+}
+
+// Enter starts each call's clock, and has one with a list of keys wait for a turn. A long one waits before it is decoded.
 func Enter(method string, handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(api any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		ctx = service.Begin(ctx)
-		if p := admission.PassOf(ctx); slices.Contains(listing, method) && p.Unread() > shortList {
-			end, no := p.Turn(method)
-			if no != nil {
-				return nil, no
-			}
-			defer end()
-			if no := p.Lapsed(); no != nil {
+		if !slices.Contains(listing, method) {
+			return handler(api, ctx, receive, nil)
+		}
+		ctx, place := admission.WithPlace(ctx, method)
+		defer place.Leave()
+		if admission.PassOf(ctx).Unread() > shortList {
+			if no := place.Await(); no != nil {
 				return nil, no
 			}
 		}
-		return handler(api, ctx, receive, nil)
+		return handler(api, ctx, func(request any) error {
+			if err := receive(request); err != nil || keysIn(request) <= fewKeys {
+				return err
+			}
+			if no := place.Await(); no != nil {
+				return no
+			}
+			return nil
+		}, nil)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -76,6 +75,18 @@ func gatewayChooses(method string, r *pb.FreezeRequest) bool {
 	return method == pb.Signer_Freeze_FullMethodName && len(r.Tags) == 0
 }
 
+// seenIn returns the marks of a bearer's freeze, and nil for any other call.
+func seenIn(method string, r *pb.FreezeRequest) freeze.Seen {
+	if !gatewayChooses(method, r) {
+		return nil
+	}
+	seen := make(freeze.Seen, len(r.Keys))
+	for i, target := range r.Keys {
+		seen[i].Given = copy(seen[i].Mark[:], target.Mark) > 0
+	}
+	return seen
+}
+
 func (a *API) changeFreezes(ctx context.Context, method string, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
 	return promptly(ctx, a, method, r, func(ctx context.Context, made *headway, kept func() bool) (*pb.FreezeResponse, error) {
 		record, err := a.recordOf(ctx, method, r, made)
@@ -83,7 +94,7 @@ func (a *API) changeFreezes(ctx context.Context, method string, r *pb.FreezeRequ
 			return nil, err
 		}
 		done, err := askPaid(ctx, a, record.Change, r.Tags, func(ctx context.Context, _ freeze.Change, by service.Approval) (service.Changed, error) {
-			return a.freezer.Store(ctx, record, by)
+			return a.freezer.Store(ctx, record, seenIn(method, r), by)
 		})
 		if err != nil {
 			return nil, err
@@ -103,15 +114,15 @@ func (a *API) changeFreezes(ctx context.Context, method string, r *pb.FreezeRequ
 
 // spareAfter has the next freeze certified, or returns nil. What seems a bearer's repeat may be a
 // new freeze, so it needs marks that nobody has seen, and that no thaw under way can name.
-// They are about the lowest that can follow, so a late copy loses to any other freeze since, and to its thaw.
+// They are dated to the last moment at which the repeat can come, so that it outranks every try before it, at any gateway.
 func (a *API) spareAfter(ctx context.Context, stored *freeze.Change) *freeze.Record {
 	now := make(freeze.States, len(stored.Marks))
 	for i := range now {
 		now[i] = stored.State(i)
 	}
 	var nonce freeze.Nonce
-	rand.Read(nonce[len(nonce)/2:])
-	spare, _ := askPaid(ctx, a, stored.Freezing(now, nonce, time.Time{}), nil, a.freezer.Certify) // without one, the repeat starts afresh
+	rand.Read(nonce[:])
+	spare, _ := askPaid(ctx, a, stored.Freezing(now, nonce, service.Deadline(ctx).Add(headwayLife)), nil, a.freezer.Certify) // without one, the repeat starts afresh
 	return spare
 }
 
@@ -150,10 +161,8 @@ func (a *API) recordOf(ctx context.Context, method string, r *pb.FreezeRequest, 
 	if err != nil {
 		return nil, err
 	}
-	for i, s := range now.States {
-		if len(r.Keys[i].Mark) > 0 && s.Thawed && s.Mark.Outdates(marks[i]) {
-			return nil, refusal.New(service.Conflict, fmt.Sprintf("key %d has been frozen and thawed since that mark, so nothing was frozen; leave the marks out to freeze in any case", i))
-		}
+	if i, late := seenIn(method, r).Outdated(now.States); late {
+		return nil, refusal.New(service.Conflict, fmt.Sprintf("key %d has been frozen and thawed since that mark, so nothing was frozen; leave the marks out to freeze in any case", i))
 	}
 	var nonce freeze.Nonce
 	rand.Read(nonce[:])

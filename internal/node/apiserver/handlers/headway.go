@@ -41,7 +41,8 @@ type callName struct {
 
 type lateCall struct {
 	headway
-	ended chan struct{} // the headway may then be read
+	err   error
+	ended chan struct{} // the headway and err may then be read
 	share ident.Client
 	cost  int
 }
@@ -81,9 +82,15 @@ func (l *lateCalls) remove(name callName, call *lateCall) bool {
 	return true
 }
 
-func stillUnderWay() error {
-	return refusal.New(service.Retry, "the parties are slow, and the call is still under way; send it again to this coordinator")
+// excuse is what a repeat of an ended call says when its own time is up. If the call failed, its caller should try elsewhere.
+func (c *lateCall) excuse() error {
+	if c.err != nil && refusal.Of(c.err).Has(service.Retry) {
+		return refusal.New(service.Retry, refusal.Of(c.err).Body.Message)
+	}
+	return stillUnderWay()
 }
+
+func stillUnderWay() error { return refusal.New(service.Retry, service.StillUnderWay) }
 
 // nameOf leaves out the marks of a bearer's freeze, which differ from try to try.
 func (a *API) nameOf(p *admission.Pass, method string, r *pb.FreezeRequest) callName {
@@ -111,37 +118,40 @@ func promptly[Reply any](ctx context.Context, a *API, method string, r *pb.Freez
 	if p.Stranger() {
 		call.share = admit.Strangers
 	}
+	excuse := stillUnderWay
 	if earlier := a.late.find(name); earlier != nil {
 		select {
 		case <-earlier.ended:
 		default: // after that wait, too little time might be left for the last trip, at every try
 			select {
 			case <-earlier.ended:
+				return nil, earlier.excuse()
 			case <-due:
+				return nil, stillUnderWay()
 			}
-			return nil, stillUnderWay()
 		}
+		excuse = earlier.excuse
 		if a.late.remove(name, earlier) {
 			call.headway = earlier.headway
 		}
 	}
 	var reply *Reply
-	var err error
 	a.crew.Go(func() {
 		defer close(call.ended)
 		ctx := context.WithoutCancel(ctx) // each trip has a limit of its own
 		if call.query == nil {
-			call.query, err = a.targetsOf(ctx, r)
+			call.query, call.err = a.targetsOf(ctx, r)
 		}
-		if err == nil {
-			reply, err = work(ctx, &call.headway, func() bool { return a.late.find(name) == call })
+		if call.err == nil {
+			reply, call.err = work(ctx, &call.headway, func() bool { return a.late.find(name) == call })
 		}
 	})
 	select {
 	case <-call.ended:
-		return reply, err
+		return reply, call.err
 	case <-due:
 		a.late.add(name, call)
-		return nil, stillUnderWay()
+		admission.KeepTurn(ctx, call.ended)
+		return nil, excuse()
 	}
 }
