@@ -3,6 +3,7 @@ package freezes
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -33,13 +34,15 @@ func (k *Keeper) steady() func() bool {
 }
 
 func (k *Keeper) compactionDue() bool {
-	return k.log.size >= max(2*k.sifted, leastCompacted) && k.remains == nil && k.CaughtUp()
+	return k.log.size >= max(2*k.sifted, leastCompacted) && !k.saving && k.remains == nil && k.CaughtUp()
 }
 
 // compact is a turn of the intake.
 func (k *Keeper) compact() {
 	k.busy, k.sifted = true, k.log.size
 	old, fresh := k.log, newLog(k.cfg.Disk, k.cfg.Box)
+	k.saving = true
+	saved := savedCursors{end: old.end, cursors: slices.Clone(k.cursors)}
 	var data []byte
 	var err error
 	k.cfg.Host.Work(host.IO, func() {
@@ -59,7 +62,11 @@ func (k *Keeper) compact() {
 			fresh.advance(fresh.size, record)
 			return nil
 		})
+		if saved.compacted = fresh.end; err == nil {
+			err = k.writeCursors(saved, old)
+		}
 	}, func() {
+		k.saving = err == nil
 		if k.busy = err == nil; k.busy {
 			k.replaceLog(fresh, data)
 		}
@@ -71,6 +78,7 @@ func (k *Keeper) replaceLog(fresh log, data []byte) {
 	k.rewrites++
 	var err error
 	k.cfg.Host.Work(host.IO, func() { err = k.cfg.Disk.Replace(logName, data) }, func() {
+		k.saving = false
 		if k.busy = false; err != nil {
 			k.cfg.Host.Log().Warn("cannot compact the log of freezes", "err", err)
 			k.damaged = true // the file may be either, until it is loaded again

@@ -15,7 +15,7 @@ import (
 
 const (
 	cursorsName    = "policies/freezes.cursors"
-	cursorsVersion = 2 // adds fileSize
+	cursorsVersion = 2 // adds fileSize and compacted
 	maxCursors     = 1 << 12
 	saveEvery      = time.Second
 
@@ -169,8 +169,9 @@ func (k *Keeper) takePage(from ident.Peer, page *wire.FreezeReply) {
 // only if its own log still has every record that it had when they were saved.
 type savedCursors struct {
 	end
-	fileSize int64 // with any torn write after that end
-	cursors  []cursor
+	fileSize  int64 // with any torn write after that end
+	compacted end   // of a log with the same effect, which may have taken that one's place
+	cursors   []cursor
 }
 
 func (s *savedCursors) fields(c *codec.Codec) { s.fieldsOf(cursorsVersion, c) }
@@ -180,6 +181,8 @@ func (s *savedCursors) fieldsOf(version int, c *codec.Codec) {
 	codec.Uint(c, &s.records)
 	if version > 1 {
 		codec.Uint(c, &s.fileSize)
+		s.compacted.head.Fields(c)
+		codec.Uint(c, &s.compacted.records)
 	}
 	codec.List(c, &s.cursors, maxCursors, func(at *cursor, c *codec.Codec) {
 		codec.Uint(c, &at.party.Cell)
@@ -213,11 +216,15 @@ func (k *Keeper) saveCursors() {
 	k.saving = true
 	saved, synced := savedCursors{end: k.log.end, cursors: slices.Clone(k.cursors)}, k.log
 	k.cfg.Host.Work(host.IO, func() {
-		saved.fileSize, _ = synced.fileSize() // zero excuses nothing
-		sealed := k.cfg.Box.Seal(nil, cursorsKind(cursorsVersion), nil, codec.Append(nil, saved.fields))
-		_ = k.cfg.Disk.Replace(cursorsName, sealed) // the last ones still hold
+		_ = k.writeCursors(saved, synced) // the last ones still hold
 	}, func() {
 		k.saving = false
 		k.saveAfter = k.cfg.Host.Now() + saveEvery
 	})
+}
+
+// writeCursors blocks. Its caller has set k.saving.
+func (k *Keeper) writeCursors(saved savedCursors, synced log) error {
+	saved.fileSize, _ = synced.fileSize() // zero excuses nothing
+	return k.cfg.Disk.Replace(cursorsName, k.cfg.Box.Seal(nil, cursorsKind(cursorsVersion), nil, codec.Append(nil, saved.fields)))
 }

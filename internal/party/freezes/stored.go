@@ -32,6 +32,9 @@ func Intact(dataDir string, box *seal.Box) error {
 	size, err := scanStored(dataDir, box, func(offset int64, record []byte) error {
 		gap = gap || offset != l.size
 		l.advance(offset, record)
+		if l.end == saved.compacted {
+			saved.end, saved.fileSize = l.end, l.size
+		}
 		gap = gap && l.end != saved.end
 		return nil
 	})

@@ -1,6 +1,8 @@
 package freezes
 
 import (
+	"cmp"
+	"math"
 	"os"
 	"testing"
 	"testing/fstest"
@@ -44,6 +46,33 @@ func TestAStoppedPartysDamagedLogIsNotIntactUntilItHasCaughtUp(t *testing.T) {
 		}
 		if c.gossip(); c.intact(n) != nil {
 			t.Errorf("the loss of %s is never mended", name)
+		}
+	}
+}
+
+func TestALogIsIntactOnEitherSideOfACompaction(t *testing.T) {
+	c := newCell(t)
+	c.make(c.freezing(1))
+	for range 3 {
+		c.make(c.freezing(2))
+		c.make(c.thawing(2))
+	}
+	c.gossip()
+	n := c.nodes[0]
+	before, _ := n.disk.Read(logName)
+	n.saveAfter = math.MaxInt64
+	n.compact()
+	c.run()
+	after, _ := n.disk.Read(logName)
+	if len(after) >= len(before) {
+		t.Fatal("the log was not compacted")
+	}
+	for _, data := range [][]byte{before, after} {
+		if err := cmp.Or(n.disk.Replace(logName, data), c.intact(n)); err != nil {
+			t.Error(err)
+		}
+		if n.disk.Truncate(logName, 0); c.intact(n) == nil {
+			t.Error("an emptied log passes")
 		}
 	}
 }
