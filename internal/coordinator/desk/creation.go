@@ -366,7 +366,7 @@ func (d *Desk) runReply(from ident.Peer, m *wire.RunReply) {
 	c := d.running[i]
 	trouble := fmt.Sprintf("party %d says %q", from.Party, m.Detail)
 	switch m.Verdict {
-	case wire.KeyDone, wire.KeyAlone:
+	case wire.KeyDone, wire.KeyAlone, wire.KeyCrowded:
 		if c.replies[from.Party-1] = m; !slices.Contains(c.replies, nil) {
 			d.proceed(c)
 		}
@@ -445,7 +445,10 @@ func (d *Desk) dealt(c *creation) {
 	ids, alone := c.replies[0].Keys, c.alone()
 	unbacked := d.cluster.Parties-len(alone) < d.cluster.Threshold
 	doubt := d.doubtAboutLabels(c.replies)
+	crowded := slices.IndexFunc(c.replies, func(m *wire.RunReply) bool { return m.Verdict == wire.KeyCrowded })
 	switch {
+	case crowded >= 0 && !c.dryRun():
+		d.retry(c, fmt.Sprintf("party %d says %q", crowded+1, c.replies[crowded].Detail))
 	case !c.agreed():
 		d.retry(c, "the parties disagree on which keys exist")
 	case slices.Contains(ids, ident.Key{}) && slices.ContainsFunc(c.replies, func(m *wire.RunReply) bool { return m.Revision != c.replies[0].Revision }):

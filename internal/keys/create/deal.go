@@ -132,7 +132,9 @@ func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Dea
 		return
 	}
 	run := dkg.Run{Serial: uint64(m.Ticket), Client: m.Client, Group: request.Group, Labels: free, Revision: answer.Revision, Imported: imported}
-	if verdict, err := k.withinLimit(v, count, &run, int(m.Beside)); err != nil {
+	if verdict, err := k.withinLimit(v, count, &run, int(m.Beside)); verdict == wire.KeyCrowded {
+		answer.Verdict, answer.Detail = verdict, err.Error()
+	} else if err != nil {
 		reply.Refuse(verdict, err)
 		return
 	}
@@ -143,6 +145,7 @@ func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Dea
 	}
 	if request.Import != nil {
 		s.lot, s.run.Serial = request.Lot(), k.serialOf(request.Import)
+		s.crowded = answer.Verdict == wire.KeyCrowded
 		k.giveToken(s, answer, reply)
 		return
 	}

@@ -61,10 +61,18 @@ func (k *Maker) withinLimit(v *store.View, count keyCount, run *dkg.Run, beside 
 	if err := k.withinOwnLimit(v, count, run, beside); err != nil {
 		return wire.KeyDenied, err
 	}
-	if k.mayPassCap(v, count, run, 1) {
-		return wire.KeyLater, errors.New("other calls are making the last keys that this client's groups may have")
+	if !k.mayPassCap(v, count, run, 1) {
+		return wire.KeyDone, nil
 	}
-	return wire.KeyDone, nil
+	why := errors.New("other calls are making the last keys that this client's groups may have")
+	if slices.ContainsFunc(count.caps, func(client *policy.Client) bool { return k.importsLeftFor(client) > 0 }) {
+		why = errors.New("an unfinished import holds the room under this client's cap; repeat that import, or have every operator withdraw it " +
+			"(docs/moving-keys.md#if-it-fails-half-way)")
+	}
+	if len(run.Imported) > 0 { // a refusal would end a dry run, or a repeat that other parties have the lock for
+		return wire.KeyCrowded, why
+	}
+	return wire.KeyLater, why
 }
 
 // mayPassCap reports whether unfinished runs leave no room for so many like one. A run that passes a cap by itself is for that operator's party to deny.
@@ -121,7 +129,7 @@ func (k *Maker) underWayFor(client *policy.Client, replaced []*session) (count i
 		}
 	}
 	for _, s := range k.sessions {
-		if !slices.Contains(replaced, s) {
+		if !s.crowded && !slices.Contains(replaced, s) {
 			add(&s.run)
 		}
 	}

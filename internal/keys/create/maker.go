@@ -42,6 +42,7 @@ type session struct {
 	run          dkg.Run
 	leaseEnd     time.Duration
 	ended        bool
+	crowded      bool // a cap may have no room for it, so it is never endorsed
 
 	lot        *dkg.Lot        // if it imports
 	dealing    []byte          // its own, until the check begins
@@ -266,6 +267,10 @@ func (k *Maker) Check(from ident.Peer, m *wire.Check, reply Responder) {
 		}
 		if s.transcript, s.keys = t, keys; ahead != nil { // which must never be stored as it is
 			reply(wire.RunReply{})
+			return
+		}
+		if s.crowded {
+			reply(wire.RunReply{ID: t.ID})
 			return
 		}
 		reply(wire.RunReply{ID: t.ID, Endorsement: k.member.Endorse(dkg.Checked, t.ID)})

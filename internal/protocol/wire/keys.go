@@ -65,8 +65,9 @@ const (
 	KeyLater             // worth asking again in a moment
 	KeyFailed            // something is broken
 	KeyDenied
-	KeyAlone  // done, but the party cannot confirm the keys yet, or cannot vouch that the labels are free
-	KeyClosed // the party makes no keys, because of a succession
+	KeyAlone   // done, but the party cannot confirm the keys yet, or cannot vouch that the labels are free
+	KeyClosed  // the party makes no keys, because of a succession
+	KeyCrowded // done, but a cap may have no room for the import, so the party will check it without endorsing it
 )
 
 // QueryKind says what a KeyQuery's Request encodes.

@@ -191,6 +191,7 @@ func keysOfLots(lots []service.CreateKeys) (keys []client.Key) {
 }
 
 // checkLots lists the group only if a cap may have counted some keys twice, since the group may be large.
+// It moves unfinished lots to the front, since under a cap the others may have to wait for them.
 func checkLots(cmd *cobra.Command, c *client.Client, lots []service.CreateKeys, dryRun bool) error {
 	lacking := map[client.KeyID]int{} // the lot of each key
 	for i := range lots {
@@ -198,6 +199,8 @@ func checkLots(cmd *cobra.Command, c *client.Client, lots []service.CreateKeys, 
 			lacking[client.KeyID(key)] = i
 		}
 	}
+	unfinished := make([]bool, len(lots))
+	defer putFirst(lots, unfinished)
 	check := func() error {
 		own := make([]int, len(lots))
 		for _, i := range lacking {
@@ -206,6 +209,7 @@ func checkLots(cmd *cobra.Command, c *client.Client, lots []service.CreateKeys, 
 		return sendLots(cmd, "checking keys", lots, func(ctx context.Context, i int, lot []byte) error {
 			err := c.CheckLot(ctx, i, lot, uint32(len(lacking)-own[i]))
 			if !dryRun && errors.Is(err, client.ErrDenied) && strings.Contains(err.Error(), service.UnfinishedLot) {
+				unfinished[i] = true
 				return nil // only importing it gets past that
 			}
 			return err
@@ -225,6 +229,16 @@ func checkLots(cmd *cobra.Command, c *client.Client, lots []service.CreateKeys, 
 		return err
 	}
 	return check()
+}
+
+func putFirst(lots []service.CreateKeys, chosen []bool) {
+	front := 0
+	for i := range lots {
+		if chosen[i] {
+			lots[front], lots[i] = lots[i], lots[front]
+			front++
+		}
+	}
 }
 
 func sendLots(cmd *cobra.Command, doing string, lots []service.CreateKeys, send func(_ context.Context, turn int, lot []byte) error) error {
