@@ -300,3 +300,60 @@ func TestALabelKeepsItsKeyWhileImportsAreWithdrawn(t *testing.T) {
 		t.Error("the histories never reach one of those")
 	}
 }
+
+// loseAKey makes a key, and puts every party back on a disk from before it.
+func (n *network) loseAKey(label string) {
+	var old []*node
+	for _, x := range n.parties() {
+		old = append(old, &node{peer: x.peer, disk: x.disk.Snapshot()})
+	}
+	n.create(label)
+	n.killAll(n.parties())
+	n.revive(old)
+	n.pass(time.Second)
+}
+
+func TestAFailedImportMakesUpForNoLostKey(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	r := n.allowed("g", "a=A")
+	n.failImport(r, wire.TypeCertify)
+	n.loseAKey("lost")
+	for _, request := range []service.CreateKeys{r, wanting("lost")} {
+		if o := call(n, n.coordinator(1).create, request); o.code() != service.Retry {
+			t.Fatalf("%v get %v, %v", request.Labels, o.value, o.refusal)
+		}
+	}
+	n.giveUpLost()
+	n.imports(n.coordinator(1), r)
+}
+
+func TestAWithdrawnImportMakesUpForNoLostKeyInAHandover(t *testing.T) {
+	t.Parallel()
+	n := newTwoCells(t, 1)
+	n.withdrawCertified(n.allowed("g", "a=A"))
+	n.loseAKey("lost")
+	n.ofOld.Runs = 1
+	n.checkWaits(n.succeed(n.Cluster, 2, 3, partySet(1, 2)), "restore the latest backup")
+}
+
+func TestAFailedImportHoldsUpNoDryRunUnderACap(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	n.capKeys(3)
+	n.failImport(n.allowed("g", "a=A", "b=B"), wire.TypeCertify)
+	n.meddle = func(p *packet) bool {
+		if m, ok := p.m.(*wire.RunReply); ok && m.Endorsement != (wire.RunReply{}).Endorsement {
+			t.Error("a party has endorsed a dry run")
+		}
+		return true
+	}
+	other := n.allowed("g", "c=C")
+	other.Import.DryRun = true
+	if o := call(n, n.coordinator(1).create, other); o.refusal != nil {
+		t.Error(o.refusal)
+	}
+	if o := n.tryCreate("d"); o.refusal == nil || !strings.Contains(o.refusal.Message, "repeat or withdraw") {
+		t.Errorf("another key gets %v", o.refusal)
+	}
+}

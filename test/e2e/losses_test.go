@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -79,6 +80,7 @@ func TestARestartedCoordinatorNoticesThatEveryPartyHasLostAKey(t *testing.T) {
 	c.Start(all...)
 	c.AwaitReady(all...)
 	c.hidesNoKey("late", "restore the latest backup")
+	c.postOnce("/v1/frozen", fmt.Sprintf(`{"keys": [{"key": "%v"}]}`, late[0].ID), `"retry"`)
 	c.awaitOutput(true, "it has lost keys", 1, "status", "--json")
 	c.signs(c.Keys[0])
 

@@ -327,6 +327,7 @@ func (c *creation) deal(i int) *wire.Deal {
 	m := &wire.Deal{Ticket: c.ticket, Call: c.call, Client: c.orders[0].approval.Client, Request: codec.Append(nil, c.request.Fields)}
 	if c.request.Import != nil {
 		m.Import, m.Beside = codec.Append(nil, c.request.Import.Fields), c.request.Import.Beside
+		m.DryRun = c.dryRun()
 	}
 	for _, o := range c.orders {
 		m.Parts = append(m.Parts, wire.DealPart{Labels: len(o.request.Labels), Tag: o.approval.Tags[i]})
@@ -431,11 +432,15 @@ func (c *creation) alone() (replies []*wire.RunReply) {
 }
 
 func (d *Desk) dealt(c *creation) {
+	doubt := d.doubtAboutLabels(c.replies)
 	for i, m := range c.replies {
 		switch {
 		case len(m.Unfinished.Transcript) == 0:
 		case c.dryRun():
 			d.finish(c, refuse(service.Denied, "%s; repeat that call to finish it", service.UnfinishedLot))
+			return
+		case doubt != nil && c.request.Import != nil: // it would make up the count for a lost run, where any other has been counted
+			d.putOff(c, doubt)
 			return
 		default:
 			d.broadcast(c, &wire.Store{Ticket: c.ticket, Checked: m.Unfinished, Witness: ident.Party(i + 1), Stored: m.Endorsement})
@@ -444,7 +449,6 @@ func (d *Desk) dealt(c *creation) {
 	}
 	ids, alone := c.replies[0].Keys, c.alone()
 	unbacked := d.cluster.Parties-len(alone) < d.cluster.Threshold
-	doubt := d.doubtAboutLabels(c.replies)
 	switch {
 	case !c.agreed():
 		d.retry(c, "the parties disagree on which keys exist")
@@ -454,15 +458,22 @@ func (d *Desk) dealt(c *creation) {
 		d.giveUp(c, refuse(service.Retry, "no key was made: %d parties say %q", len(alone), alone[0].Detail))
 	case unbacked:
 		d.retry(c, fmt.Sprintf("%d parties say %q", len(alone), alone[0].Detail))
-	case slices.Contains(ids, ident.Key{}) && doubt != nil && c.retries >= aloneRetries:
-		d.giveUp(c, refuse(service.Retry, "no key was made: %s", doubt.Message))
 	case slices.Contains(ids, ident.Key{}) && doubt != nil:
-		d.retry(c, doubt.Message)
+		d.putOff(c, doubt)
 	case slices.Contains(ids, ident.Key{}):
 		d.check(c)
 	default:
 		d.confirm(c)
 	}
+}
+
+// putOff gives the parties a moment to copy the keys that they have lost.
+func (d *Desk) putOff(c *creation, doubt *service.Refusal) {
+	if c.retries < aloneRetries {
+		d.retry(c, doubt.Message)
+		return
+	}
+	d.giveUp(c, refuse(service.Retry, "no key was made: %s", doubt.Message))
 }
 
 // check has the dealings checked, unless every party has taken the keys from spares.

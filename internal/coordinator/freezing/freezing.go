@@ -35,6 +35,8 @@ type Desk struct {
 	Clients admit.Roll
 	// Alive is the parties whose heartbeats come. Unless it is set, that is all.
 	Alive func() ident.PartySet
+	// DoubtKeys, if set, returns any refusal that takes the place of the parties' word that a key is unknown.
+	DoubtKeys func() *service.Refusal
 
 	host    host.Host
 	epoch   *manifest.Manifest
@@ -220,6 +222,9 @@ func (d *Desk) refusal(p *poll) *service.Refusal {
 		}
 		alike := count(p.refusals[:], func(other *wire.FreezeReply) bool { return other != nil && other.Verdict == m.Verdict })
 		if code, final := finalCodes[m.Verdict]; final && alike >= d.epoch.Threshold {
+			if code == service.UnknownKey && d.DoubtKeys != nil && d.DoubtKeys() != nil {
+				return d.DoubtKeys()
+			}
 			return &service.Refusal{Code: code, Message: strings.ToValidUTF8(m.Detail, "")}
 		}
 		reason = cmp.Or(reason, fmt.Sprintf("party %d says %q", party, m.Detail))

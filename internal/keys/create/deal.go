@@ -132,11 +132,12 @@ func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Dea
 		return
 	}
 	run := dkg.Run{Serial: uint64(m.Ticket), Client: m.Client, Group: request.Group, Labels: free, Revision: answer.Revision, Imported: imported}
-	if verdict, err := k.withinLimit(v, count, &run, int(m.Beside)); err != nil {
+	dryRun := m.DryRun && request.Import != nil
+	if verdict, err := k.withinLimit(v, count, &run, int(m.Beside), dryRun); err != nil {
 		reply.Refuse(verdict, err)
 		return
 	}
-	s := &session{coordinator: from, call: m.Call, ticket: m.Ticket, run: run}
+	s := &session{coordinator: from, call: m.Call, ticket: m.Ticket, run: run, dryRun: dryRun}
 	if err := k.begin(s); err != nil {
 		reply.Refuse(wire.KeyLater, err)
 		return

@@ -54,17 +54,20 @@ func (c keyCount) held(v *store.View, client *policy.Client) (held int) {
 //
 // A run that any one party has stored will be finished, though the others may have forgotten it. So each party
 // guards every operator's cap, and counts its own unfinished runs as though each of its peers had as many more.
-func (k *Maker) withinLimit(v *store.View, count keyCount, run *dkg.Run, beside int) (wire.KeyVerdict, error) {
+func (k *Maker) withinLimit(v *store.View, count keyCount, run *dkg.Run, beside int, dryRun bool) (wire.KeyVerdict, error) {
 	if !slices.Equal(k.caps(run.Client), count.caps) {
 		return wire.KeyLater, errors.New("a policy has just changed")
 	}
 	if err := k.withinOwnLimit(v, count, run, beside); err != nil {
 		return wire.KeyDenied, err
 	}
-	if k.mayPassCap(v, count, run, 1) {
-		return wire.KeyLater, errors.New("other calls are making the last keys that this client's groups may have")
+	switch {
+	case dryRun || !k.mayPassCap(v, count, run, 1):
+		return wire.KeyDone, nil
+	case slices.ContainsFunc(count.caps, func(client *policy.Client) bool { return k.importsLeftFor(client) > 0 }):
+		return wire.KeyLater, errors.New("a failed import holds the room under this client's cap on keys; repeat or withdraw it (docs/moving-keys.md#if-it-fails-half-way)")
 	}
-	return wire.KeyDone, nil
+	return wire.KeyLater, errors.New("other calls are making the last keys that this client's groups may have")
 }
 
 // mayPassCap reports whether unfinished runs leave no room for so many like one. A run that passes a cap by itself is for that operator's party to deny.
@@ -121,7 +124,7 @@ func (k *Maker) underWayFor(client *policy.Client, replaced []*session) (count i
 		}
 	}
 	for _, s := range k.sessions {
-		if !slices.Contains(replaced, s) {
+		if !s.dryRun && !slices.Contains(replaced, s) {
 			add(&s.run)
 		}
 	}

@@ -44,6 +44,7 @@ type session struct {
 	ended        bool
 
 	lot        *dkg.Lot        // if it imports
+	dryRun     bool            // so it is never endorsed, and takes no room under a cap
 	dealing    []byte          // its own, until the check begins
 	transcript *dkg.Transcript // once checked
 	keys       []dkg.Key
@@ -262,6 +263,11 @@ func (k *Maker) Check(from ident.Peer, m *wire.Check, reply Responder) {
 	}, func() {
 		if !k.stillOpen(s, err, reply) {
 			clear(keys)
+			return
+		}
+		if s.dryRun {
+			clear(keys)
+			reply(wire.RunReply{ID: t.ID})
 			return
 		}
 		if s.transcript, s.keys = t, keys; ahead != nil { // which must never be stored as it is

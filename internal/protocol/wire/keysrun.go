@@ -14,6 +14,7 @@ type Deal struct {
 	Request []byte // service.CreateKeys, with the labels of all the parts
 	Import  []byte // the request's service.Import, if it has one
 	Beside  uint32 // as in that
+	DryRun  bool   // likewise
 	Parts   []DealPart
 	// Ahead asks instead for a set of spares: SpareKeys keys with no labels, which a Check completes.
 	Ahead bool
@@ -45,6 +46,7 @@ func (m *Deal) Fields(c *codec.Codec) {
 	c.Bytes(&m.Request, dkg.MaxTranscript)
 	c.Bytes(&m.Import, dkg.MaxTranscript)
 	codec.Uint(c, &m.Beside)
+	c.Bool(&m.DryRun)
 	codec.List(c, &m.Parts, dkg.MaxKeys, func(p *DealPart, c *codec.Codec) {
 		codec.Uint(c, &p.Labels)
 		c.Fixed(p.Tag[:])

@@ -154,7 +154,7 @@ or a lost reply, run the same command again.`,
 		}
 		defer c.Close()
 		keys := keysOfLots(lots)
-		if err := checkLots(cmd, c, lots, *dryRun); err != nil {
+		if lots, err = checkLots(cmd, c, lots, *dryRun); err != nil {
 			return fmt.Errorf("%w\nNothing was imported", err)
 		}
 		if *dryRun {
@@ -190,8 +190,29 @@ func keysOfLots(lots []service.CreateKeys) (keys []client.Key) {
 	return keys
 }
 
-// checkLots lists the group only if a cap may have counted some keys twice, since the group may be large.
-func checkLots(cmd *cobra.Command, c *client.Client, lots []service.CreateKeys, dryRun bool) error {
+// checkLots returns the lots with the unfinished ones first, since those may hold the others' room under a cap.
+func checkLots(cmd *cobra.Command, c *client.Client, lots []service.CreateKeys, dryRun bool) ([]service.CreateKeys, error) {
+	unfinished := make([]bool, len(lots))
+	err := checkAgainstCaps(cmd, c, lots, func(i int, err error) error {
+		unfinished[i] = errors.Is(err, client.ErrDenied) && strings.Contains(err.Error(), service.UnfinishedLot)
+		if unfinished[i] && !dryRun {
+			return nil // only importing it gets past that
+		}
+		return err
+	})
+	var first, rest []service.CreateKeys
+	for i, lot := range lots {
+		if unfinished[i] {
+			first = append(first, lot)
+		} else {
+			rest = append(rest, lot)
+		}
+	}
+	return append(first, rest...), err
+}
+
+// checkAgainstCaps lists the group only if a cap may have counted some keys twice, since the group may be large.
+func checkAgainstCaps(cmd *cobra.Command, c *client.Client, lots []service.CreateKeys, judge func(lot int, err error) error) error {
 	lacking := map[client.KeyID]int{} // the lot of each key
 	for i := range lots {
 		for _, key := range lots[i].Import.Keys {
@@ -204,11 +225,7 @@ func checkLots(cmd *cobra.Command, c *client.Client, lots []service.CreateKeys, 
 			own[i]++
 		}
 		return sendLots(cmd, "checking keys", lots, func(ctx context.Context, i int, lot []byte) error {
-			err := c.CheckLot(ctx, i, lot, uint32(len(lacking)-own[i]))
-			if !dryRun && errors.Is(err, client.ErrDenied) && strings.Contains(err.Error(), service.UnfinishedLot) {
-				return nil // only importing it gets past that
-			}
-			return err
+			return judge(i, c.CheckLot(ctx, i, lot, uint32(len(lacking)-own[i])))
 		})
 	}
 	err, all := check(), len(lacking)
