@@ -1,15 +1,17 @@
-# A lookup by ID alone gets `message_needed` for a signature that exists
+# A lookup by ID alone got `message_needed` for a signature that exists
 
-**Found by** the independent checker, after a member was paused during publication, and while parties were dropping messages for want of room.
+**Found by** the independent checker, a model, after a member was paused during publication. A later run missed 20,613 of 97,811 signatures that were made near a fault.
 
-A signature does not name its ID, so fewer than four parties could pass another's off as this one's. With fewer copies in reach, the lookup must bring key and message. A party that was down has no copy. Where the four would soon be there, the lookup now [waits for them](lookup-races-publication.md).
+**Cause.** A signature does not name its ID, so fewer than four parties could pass another's off as this one's. Three honest holders gave the same replies as three liars.
 
-While the parties that are away could make up four holders, the answer is `retry`, [in doubt](../only-proofs-are-final.md). So `message_needed` is now true whenever it is given, and what is left is that a caller must bring the message.
+**Fix.** The client's tags do name the ID, the key and the message. Each signer now stores a *stub*, six bytes, of every party's tag. If too few parties have the result, the coordinator shows one signer's stubs to all, and each checks its own. Four that find theirs right include an honest one. The lookup then goes on as if it had brought key and message.
 
-**No rule for the coordinator can fix that.** Three honest holders and four parties without the result give the same replies as three liars that show another ID's signature. Only other stored evidence could tell them apart.
+This page once proposed the signers' own signatures on each result, at several times the size.
 
-Two causes of too few copies are mended: [a race](raced-result-has-few-copies.md), and [a crash that lost a result's key](lookup-by-id-fails-after-power-cut.md). To do with fewer than four, each result would have to carry its four signers' own signatures on the ID and R, with a proof of its place in their batch. That is a new stored format several times the size, and is not built.
+**Cost.** By count, 43 bytes more to each member for a request, which is 6% of the traffic between nodes, and 59 more in each signer's details, which is 18% of them. `message_needed` now takes all seven parties' word, since any that is away may be a signer.
 
-**Test**, expected to fail: `TestALookupByIDNeedsOnlyOneSigner` in `internal/testing/sim`. `TestThreePartiesCannotAnswerALookup` shows why three parties' bare word will not do.
+**What is left.** Four holders are still needed for a result of 0.6.0 or earlier, and if the client that asked is no longer listed. Once every signer has lost the message, no lookup by ID alone can give it.
 
-State: open
+**Test.** `TestALookupByIDNeedsOnlyOneSigner` and `TestNoLookupGivesAnotherIDsSignature` in `internal/testing/sim`. Four older tests of lookups that wait for four holders now run on results without stubs.
+
+State: fixed

@@ -49,6 +49,9 @@ func TestSevenDisksReplacedInTurnKeepEverySignature(t *testing.T) {
 		}
 	}
 
+	if _, err := c.api.Lookup(t.Context(), requests[0].ID); !errors.Is(err, client.ErrMessageNeeded) {
+		t.Errorf("a lookup by ID alone gives %v", err)
+	}
 	c.Kill(c.Party(5), c.Party(6), c.Party(7))
 	for i, r := range requests {
 		found, err := c.api.LookupMessage(t.Context(), r)
@@ -59,9 +62,6 @@ func TestSevenDisksReplacedInTurnKeepEverySignature(t *testing.T) {
 		if err != nil || !bytes.Equal(repeated, signatures[i]) {
 			t.Fatalf("a repeat of %s gives %x, %v", r.ID, repeated, err)
 		}
-	}
-	if _, err := c.api.Lookup(t.Context(), requests[0].ID); !errors.Is(err, client.ErrMessageNeeded) {
-		t.Errorf("a lookup by ID alone gives %v", err)
 	}
 	if _, err := c.api.Sign(t.Context(), requests[0].ID, requests[0].Key, []byte("another")); !errors.Is(err, client.ErrConflict) {
 		t.Errorf("another message gives %v", err)

@@ -88,6 +88,8 @@ func (t *Table) found(q *inquiry) (moved bool) {
 		t.Again(r)
 	case q.partial():
 		return t.readEverywhere(q)
+	case q.quiet && q.noteOrders():
+		t.Again(r)
 	default:
 		return t.conclude(q, nil)
 	}
@@ -111,17 +113,19 @@ func (q *inquiry) likeliest(t int) (best *wire.Result, sources ident.PartySet) {
 }
 
 // tryVouched verifies a result for a caller that has only the ID, and answers with it. A signature
-// does not name its ID, so t parties must report the same one. It reports whether it found one to try.
+// does not name its ID, so t parties must report the same one, or attest its request. It reports whether it found one to try.
 func (t *Table) tryVouched(q *inquiry) bool {
 	for p := range q.untried().All() {
 		result := q.findings[p].Result
-		if !result.HasMessage || q.reporting(result).Len() < t.Cluster.Threshold {
+		attested := q.attested(p, t.Cluster.Threshold)
+		if !result.HasMessage || q.reporting(result).Len() < t.Cluster.Threshold && !attested {
 			continue
 		}
 		t.verify(q, result.Key, result.Path, result.Message, result.Signature, func(valid bool) {
 			result.HasMessage = false // so that it is tried once
 			if r := q.request; valid && !r.answered() {
 				r.Call.Key, r.Call.Path, r.Call.Message, r.Call.MessageHash = result.Key, result.Path, result.Message, sha256.Sum256(result.Message)
+				r.attested, r.orders = attested, nil
 				t.recover(q, result.Signature)
 			}
 		})
@@ -138,4 +142,37 @@ func (q *inquiry) reporting(result *wire.Result) (set ident.PartySet) {
 		}
 	}
 	return set
+}
+
+// noteOrders prepares the next question from the first order that each party shows, and reports whether any is new.
+// An order is of no use without its message, so a large one is fetched first, and again with the parties' word on it.
+func (q *inquiry) noteOrders() (news bool) {
+	r := q.request
+	for p := range q.untried().All() {
+		switch f := q.findings[p]; {
+		case f.Order == nil || slices.ContainsFunc(r.orders, func(o wire.Ordered) bool { return o.Source == p }):
+		case f.Result.HasMessage:
+			hash := sha256.Sum256(f.Result.Message)
+			r.orders = append(r.orders, wire.Ordered{Source: p, Order: *f.Order, Key: f.Result.Key, Path: f.Result.Path, MessageHash: hash})
+			if news = true; p == q.source {
+				r.sources = ident.PartySet(0).With(p)
+			}
+		case f.Large && !news:
+			r.sources, news = ident.PartySet(0).With(p), true
+		}
+	}
+	return news
+}
+
+// attested reports whether t parties, and so an honest one, found that a client asked under this ID for what a party's result is of.
+func (q *inquiry) attested(source ident.Party, t int) bool {
+	for _, f := range q.findings {
+		if f != nil && f.Attests.Has(source) {
+			t--
+		}
+	}
+	result := q.findings[source].Result
+	return t <= 0 && slices.ContainsFunc(q.question.Orders, func(o wire.Ordered) bool {
+		return o.Source == source && o.Key == result.Key && o.Path == result.Path && o.MessageHash == sha256.Sum256(result.Message)
+	})
 }

@@ -100,6 +100,8 @@ type Request struct {
 	// For a lookup by ID: who has its large message, who only seemed to, and a result for those that have only the signature.
 	sources, emptied ident.PartySet
 	guess            *wire.Result
+	orders           []wire.Ordered // what signers say was asked for, if fewer than t parties have the result
+	attested         bool           // t parties have borne that out, so that it goes on as if it had brought key and message
 
 	ballot   ballot.Ballot
 	try      ident.Try      // that its spends carry; zero under a takeover's ballot

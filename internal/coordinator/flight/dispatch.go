@@ -232,8 +232,11 @@ func (d *Dispatcher) send(l *lane, requests []*call.Request, taken nonces, now t
 	}
 	weight, lastLane := 0, d.Judge.Shaken() && d.Judge.Prompt().Len() <= len(l.members)
 	hashes := make([]ident.Digest, len(requests))
+	stubs := make(wire.Stubs, 0, len(requests)*d.Cluster.Parties*wire.StubSize)
 	for i, r := range requests {
 		r.Fly(&m.Items[i], lastLane)
+		stubs = wire.AppendStubs(stubs[len(stubs):], &r.Call.Tags, d.Cluster.Parties)
+		m.Items[i].Stubs = stubs
 		hashes[i] = r.Call.MessageHash
 		b.attempts, weight = max(b.attempts, r.Attempts()), weight+r.Weight()
 		if r.Call.Approval != nil && m.Approvals == nil {

@@ -22,6 +22,7 @@ import (
 // Gate is the policies in force at one time, as in [policy.Gate].
 type Gate interface {
 	Approved(client ident.Client, digest ident.Digest, tag ident.Tag) bool
+	Ordered(client ident.Client, digest ident.Digest, stub []byte) bool
 	Untagged(client ident.Client) policy.Cause
 	MayRead(client ident.Client, key, child ident.Key, group string) policy.Cause
 	MayLookUp(client ident.Client, key, child ident.Key, group string) policy.Cause
@@ -334,6 +335,16 @@ func (c *Checker) Fetch(ids []ident.Key, done func()) {
 // MayRead is the rest of a Lookup's check, once its result has named the key. It is a step.
 func (c *Checker) MayRead(s wire.Subject, result *wire.Result) (wire.Verdict, bool) {
 	return c.mayUse(Match, s, result.Key, result.Path)
+}
+
+// Attests reports whether a client asked this party for a request under a lookup's ID, and the asker may read its result. It is a step.
+func (c *Checker) Attests(self ident.Party, s wire.Subject, o *wire.Ordered) bool {
+	stub := o.Stubs.Of(self)
+	if stub == nil || !c.Gate().Ordered(o.Client, approval.Sign(c.Cluster, c.id(&s), o.Key, o.Path, o.MessageHash), stub) {
+		return false
+	}
+	_, ok := c.mayUse(Match, s, o.Key, o.Path)
+	return ok
 }
 
 // MayCancel reports whether the client may cancel requests for a key. It is a step.

@@ -424,7 +424,8 @@ func (p *sums) Record(position int, r *results.Record) bool {
 	it, row, share := &p.items[i], &p.rows[i], &p.shares[i]
 	r.Name, r.Request = row.Name, row.Request
 	r.Handle = row.Handle
-	r.Undo = appendShare(appendBallot(append(r.Undo[:0], hasHolder|hasShare), p.owner, it.Turn), it.Attempt, p.members, &share.Share)
+	r.Undo = appendShare(appendBallot(append(r.Undo[:0], hasHolder|hasShare|hasOrder), p.owner, it.Turn), it.Attempt, p.members, &share.Share)
+	r.Undo = appendOrder(r.Undo, &wire.Order{Client: it.Client, Stubs: it.Stubs})
 	r.Result = wire.Result{
 		Key: it.Key, Path: it.Path, MessageHash: row.MessageHash, Signature: signature(share.R, &p.sums[p.sumOf[i]]),
 		HasMessage: true, Message: it.Message,

@@ -19,6 +19,7 @@ const (
 	otherBallot // the share's follows
 	otherR
 	otherDigest // follows the holder, in place of a share
+	hasOrder    // comes last
 )
 
 // owners numbers the coordinators' incarnations that a stamp's undos name.
@@ -77,13 +78,36 @@ func (s *Stamp) appendUndo(dst []byte, e *Entry, result *Published) []byte {
 		dst[flags] |= otherR
 		dst = append(dst, e.kept.R[:]...)
 	}
+	if e.Request != nil {
+		dst[flags] |= hasOrder
+		dst = appendOrder(dst, &e.Request.order)
+	}
 	return dst
 }
+
+// appendOrder writes what [wire.Order.Fields] reads.
+func appendOrder(dst []byte, o *wire.Order) []byte {
+	if dst = append(append(dst, byte(len(o.Stubs))), o.Stubs...); len(o.Stubs) > 0 {
+		dst = append(dst, o.Client[:]...)
+	}
+	return dst
+}
+
+// OrderBeside is who asked for a result that this party signed, or nil.
+func OrderBeside(stored *results.Record) *wire.Order {
+	var e Entry
+	if !restore(&e, stored, anyOwner) || e.Request == nil || len(e.Request.order.Stubs) == 0 {
+		return nil
+	}
+	return &e.Request.order
+}
+
+func anyOwner(uint64) (_ ident.Incarnation, known bool) { return ident.Incarnation{}, true }
 
 // KeptBeside is the share that a seat kept beside a stored result, less its ballot. It needs no seat.
 func KeptBeside(stored *results.Record) wire.Kept {
 	var e Entry
-	if !restore(&e, stored, func(uint64) (_ ident.Incarnation, known bool) { return ident.Incarnation{}, true }) {
+	if !restore(&e, stored, anyOwner) {
 		return wire.Kept{}
 	}
 	e.kept.Ballot = ident.Ballot{}
@@ -126,6 +150,10 @@ func restore(e *Entry, stored *results.Record, ownerAt func(uint64) (ident.Incar
 		}
 		if flags&otherR != 0 {
 			c.Fixed(e.kept.R[:])
+		}
+		if flags&hasOrder != 0 {
+			e.Request = new(Request)
+			e.Request.order.Fields(c)
 		}
 	}) == nil
 }

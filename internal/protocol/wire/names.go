@@ -76,6 +76,8 @@ type Question struct {
 	Spare bool
 	// Presses asks a party whose policies refuse the request to say all the same, if it has nothing of the ID.
 	Presses bool
+	// Orders asks a Lookup's party which of these results a client asked for under the ID.
+	Orders []Ordered
 }
 
 // Recipient is another party of the cell.
@@ -120,6 +122,7 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 		c.Bool(&q.Whole)
 		c.Bool(&q.Spare)
 		c.Bool(&q.Presses)
+		codec.List(c, &q.Orders, ident.MaxParties, (*Ordered).fields)
 		codec.List(c, &q.PassTo, ident.MaxParties, func(to *Recipient, c *codec.Codec) {
 			codec.Uint(c, &to.Party)
 			c.Fixed(to.Incarnation[:])
@@ -199,6 +202,10 @@ type Finding struct {
 	Flying bool
 	// Age, with Kept, is the time since that share's spend was admitted.
 	Age time.Duration
+	// Order goes with the Result of a Lookup, at a party that signed it.
+	Order *Order
+	// Attests has the Source of each of the question's Orders that bears this party's stub, and that the asker may read.
+	Attests ident.PartySet
 	// Dissent, unless zero, is why a party that was pressed still refuses the request.
 	Dissent Verdict
 	// Ratification answers a Ratify, and says that the seat will admit no more tries of the request.
@@ -278,6 +285,14 @@ func (f *Finding) fields(c *codec.Codec) {
 	c.Bool(&f.Unsigned)
 	c.Bool(&f.Provisional)
 	c.Bool(&f.Copying)
+	codec.Uint(c, &f.Attests)
+	ordered := f.Order != nil
+	if c.Bool(&ordered); ordered && c.Reading() {
+		f.Order = new(Order)
+	}
+	if ordered {
+		f.Order.Fields(c)
+	}
 	ratifies := f.Ratification != nil
 	if c.Bool(&ratifies); ratifies && c.Reading() {
 		f.Ratification = new(Ratification)

@@ -62,6 +62,7 @@ type Item struct {
 	// Last has each member ratify the try as it releases its share (rule 12).
 	Last    bool
 	Message []byte
+	Stubs   Stubs
 }
 
 // Spend asks a lane's members to sign a batch (rule 8). Item i uses the pair at
@@ -111,6 +112,7 @@ func (m *Spend) body(c *codec.Codec) {
 			c.Bool(&it.Last)
 		}
 		c.Bytes(&it.Message, ident.MaxMessage)
+		it.Stubs.fields(c)
 	})
 	commitmentList(c, &m.Commitments, MaxBatch*ident.MaxParties)
 	codec.List(c, &m.Fingerprints, MaxBatch, func(f *frost.Fingerprint, c *codec.Codec) { c.Fixed(f[:]) })

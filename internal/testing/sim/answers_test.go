@@ -291,6 +291,7 @@ func TestAForkedSignerDoesNotPassForEnded(t *testing.T) {
 
 func TestALookupThatRacesItsSignatureIsNotToldToBringTheMessage(t *testing.T) {
 	warm(t, func(w *world, c1, _ *process) {
+		w.withoutStubs()
 		w.sever(c1, 5, 6, 7)
 		w.settle()
 		release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypePublish && pc.to.owner.peer.Party > 2 })

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -215,17 +216,42 @@ func TestAnIDOutlastsItsCoordinatorAndOneSigner(t *testing.T) {
 }
 
 func TestALookupByIDNeedsOnlyOneSigner(t *testing.T) {
-	known.Bug(t, "lookup-by-id-needs-four-copies", faultIn(t, func(w *world, c1, _ *process) error {
-		r := w.signedByFour(c1, set(1, 2, 3, 4))
-		w.heal(w.cluster.Everyone())
-		w.replace(4, w.snapshots[4][0])
-		w.run(3 * time.Second)
-		w.mustSign(c1, matchOf(r))
-		if c := w.insistOn(c1, lookupOf(r)); !c.signed() {
-			return fmt.Errorf("with one signer's disk put back: %w", c.Refusal)
-		}
-		return nil
-	}))
+	for name, message := range map[string]string{"short": "pay", "large": strings.Repeat("pay", 5000)} {
+		t.Run(name, func(t *testing.T) {
+			warm(t, func(w *world, c1, _ *process) {
+				w.stallCopying()
+				w.heal(set(1, 2, 3, 4))
+				w.settle()
+				r := w.fresh(c1)
+				r.message, r.path = message, "child"
+				signature := w.mustSign(c1, r)
+				w.settle()
+				w.heal(w.cluster.Everyone())
+				for p := range set(2, 3, 4).All() {
+					w.replace(p, w.snapshots[p][0])
+				}
+				w.run(3 * time.Second)
+				c := w.ask(c1, lookupOf(r))
+				w.require(c.signed() && c.Signature == signature && string(c.Message) == message, "it got %v", c.Refusal)
+			})
+		})
+	}
+}
+
+// Three liars show a true signature of the cluster's, with its true stubs, and attest it.
+func TestNoLookupGivesAnotherIDsSignature(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		other, replies := w.fresh(c1), tap[*wire.Findings](w)
+		w.mustSign(c1, other)
+		w.settle()
+		w.mustSign(c1, lookupOf(other))
+		w.settle()
+		i := slices.IndexFunc(*replies, func(s sighting[*wire.Findings]) bool { return s.m.Findings[0].Order != nil })
+		lie := (*replies)[i].m.Findings[0]
+		lie.Attests = set(1, 2, 3)
+		w.rewrite(set(1, 2, 3), finding(lie))
+		w.mustDoubt(c1, lookupOf(w.fresh(c1)), 0)
+	})
 }
 
 // Until a new seat has been told its stamp, its party cannot rule out that it is the ID's.
@@ -239,4 +265,15 @@ func TestAClosedIDIsNotInDoubtWhileAnotherStampOpens(t *testing.T) {
 		w.after(70*ms, release)
 		w.mustRefuse(c1, lookupOf(r), service.OutcomeUnknown)
 	})
+}
+
+// withoutStubs has every result shown as those of 0.6.0 are, so that a lookup by ID takes t holders.
+func (w *world) withoutStubs() {
+	w.censor = func(message wire.Message) {
+		if m, ok := message.(*wire.Findings); ok {
+			for i := range m.Findings {
+				m.Findings[i].Order = nil
+			}
+		}
+	}
 }

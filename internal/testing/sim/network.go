@@ -25,6 +25,9 @@ type network struct {
 	// excusedUntil is, for each party, when its peers must have recovered from last missing it.
 	excusedUntil [ident.MaxParties + 1]time.Duration
 
+	// censor, unless nil, may change each message before it is encoded.
+	censor func(wire.Message)
+
 	weather
 	// barred is like eaten, and outlasts a heal.
 	barred   uint64
@@ -165,6 +168,9 @@ func (w *world) copyConnection(e *end, twin *process) {
 // send puts a message on the oldest connection to each copy of a peer. Spends
 // are dealt out among memory clones in turn, if the attackers want that.
 func (w *world) send(from *process, to ident.Peer, m wire.Message) {
+	if w.censor != nil {
+		w.censor(m)
+	}
 	encoded := wire.Append(make([]byte, 0, 96), m)
 	w.note(from, encoded)
 	w.sighted(from, to, m)

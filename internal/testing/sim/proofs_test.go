@@ -94,6 +94,7 @@ func TestThePausedSeatThatAloneHasASignatureIsAwaited(t *testing.T) {
 
 func TestALookupByIDWaitsForAPausedHolder(t *testing.T) {
 	warm(t, func(w *world, c1, _ *process) {
+		w.withoutStubs()
 		r := w.signedByFour(c1, set(1, 2, 3, 4))
 		w.heal(w.cluster.Everyone())
 		w.run(3 * time.Second)
@@ -208,6 +209,7 @@ func TestAnIDIsInDoubtWhileItsSeatsCannotSignTogether(t *testing.T) {
 // Two signers end before they have the result, and its publication to the parties that did not sign is late.
 func TestALookupByIDWaitsForOpenSeatsThatMayYetGetTheResult(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
+		w.withoutStubs()
 		r := w.fresh(c1)
 		replies := tap[*wire.Shares](w)
 		release := w.hold(func(pc parcel) bool {

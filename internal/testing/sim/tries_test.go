@@ -319,6 +319,7 @@ func TestOneLiarCannotHideASignature(t *testing.T) {
 
 func TestOneCopyOfAResultServesALookupWithItsMessage(t *testing.T) {
 	scenario(t, func(w *world) {
+		w.withoutStubs()
 		w.stallCopying()
 		c1, _ := w.open()
 		w.heal(set(1, 2, 3, 4))

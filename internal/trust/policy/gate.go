@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"crypto/subtle"
 	"slices"
 	"sync"
 
@@ -188,6 +189,19 @@ func (g *Gate) Approved(client ident.Client, d ident.Digest, tag ident.Tag) bool
 	}
 	key := g.observers[client]
 	return key != nil && key.verifies(d, tag)
+}
+
+// Ordered reports whether a stub, which must not be empty, is the start of a listed client's tag on a digest.
+func (g *Gate) Ordered(client ident.Client, d ident.Digest, stub []byte) bool {
+	if g.tagKeys[client] == nil {
+		return false
+	}
+	key, err := g.tagKeys[client]()
+	if err != nil {
+		return false
+	}
+	tag := key.Tag(d)
+	return subtle.ConstantTimeCompare(tag[:len(stub)], stub) == 1
 }
 
 // Untagged is the cause when [Gate.Approved] is false.

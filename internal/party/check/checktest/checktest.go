@@ -19,6 +19,9 @@ type Gate struct{ Barred ident.Client }
 // Approved implements check.Gate.
 func (*Gate) Approved(_ ident.Client, _ ident.Digest, tag ident.Tag) bool { return tag == ident.Tag{} }
 
+// Ordered implements check.Gate.
+func (*Gate) Ordered(ident.Client, ident.Digest, []byte) bool { return false }
+
 // Untagged implements check.Gate.
 func (*Gate) Untagged(ident.Client) policy.Cause { return policy.BadTag }
 

@@ -44,7 +44,7 @@ type Record struct {
 func (r *Record) Large() bool { return r.Skipped || len(r.Result.Message) > LargeMessage }
 
 // MaxUndo bounds Record.Undo.
-const MaxUndo = 128
+const MaxUndo = 200
 
 // Answers reports whether the record is of this request, whose statement has the given fingerprint.
 func (r *Record) Answers(request Fingerprint, s *wire.Subject, messageHash ident.Digest) bool {
