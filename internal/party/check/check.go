@@ -343,14 +343,10 @@ func (c *Checker) MayRead(s wire.Subject, result *wire.Result) (wire.Verdict, bo
 	return c.mayUse(Match, s, result.Key, result.Path)
 }
 
-// Attests reports whether a client asked this party for a request under a lookup's ID, and the asker may read its result. It is a step.
-func (c *Checker) Attests(self ident.Party, s wire.Subject, o *wire.Ordered) bool {
+// Ordered reports whether a client asked this party for a request under a lookup's ID. It is a step.
+func (c *Checker) Ordered(self ident.Party, s *wire.Subject, o *wire.Ordered) bool {
 	stub := o.Stubs.Of(self)
-	if stub == nil || !c.Gate().Ordered(o.Client, approval.Sign(c.Cluster, c.id(&s), o.Key, o.Path, o.MessageHash), stub) {
-		return false
-	}
-	_, ok := c.mayUse(Match, s, o.Key, o.Path)
-	return ok
+	return stub != nil && c.Gate().Ordered(o.Client, approval.Sign(c.Cluster, c.id(s), o.Key, o.Path, o.MessageHash), stub)
 }
 
 // MayCancel reports whether the client may cancel requests for a key. It is a step.

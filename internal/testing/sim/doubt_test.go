@@ -13,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/known"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 // outcome_unknown has its caller sign under a new ID. So it must not be said while a signature is on its way.
@@ -276,4 +277,18 @@ func (w *world) withoutStubs() {
 			}
 		}
 	}
+}
+
+func TestALookupOfOneSignersResultIsDeniedWhileFourOthersDisableItsKey(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
+		r := w.signedByFour(c1, set(1, 2, 3, 4))
+		w.heal(w.cluster.Everyone())
+		for p := range set(2, 3, 4).All() {
+			w.replace(p, w.snapshots[p][0])
+		}
+		w.run(3 * time.Second)
+		w.revoke(func(r *policy.Rules) { r.Disabled = w.confirmed }, set(4, 5, 6, 7))
+		w.eaten = 1 << wire.TypePolicyCopy // so that the signer does not hear of it
+		w.mustRefuse(c1, lookupOf(r), service.Denied)
+	})
 }

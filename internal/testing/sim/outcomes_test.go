@@ -63,6 +63,7 @@ func TestARefusedRequestEndsClearlyAfterRestarts(t *testing.T) {
 // Only four parties have the result, and a coordinator that has just started reaches three of them.
 func TestANewCoordinatorDeniesNothingBeforeItHasMetTheParties(t *testing.T) {
 	scenario(t, func(w *world) {
+		w.withoutStubs()
 		c1, c2 := w.open()
 		w.heal(set(1, 2, 3, 4))
 		w.settle()

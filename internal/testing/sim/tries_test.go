@@ -310,7 +310,7 @@ func TestOneLiarCannotHideASignature(t *testing.T) {
 					w.require(w.mustSign(c1, cancelOf(r)) == signature, "the cancel gave another signature")
 					return
 				}
-				w.mustDoubt(c1, lookupOf(r), 0) // since the open seats may yet be sent it
+				w.require(w.mustSign(c1, lookupOf(r)) == signature, "the lookup by ID gave another signature")
 				w.require(w.mustSign(c1, matchOf(r)) == signature, "the lookup gave another signature")
 			})
 		})
