@@ -1,5 +1,7 @@
 # Ratifying a signature before it is published
 
+**Stands.**
+
 ## The problem
 
 A clone of a [caller's](bugs/cloned-caller-signs-twice.md) or a [party's](bugs/clone-race-signs-twice.md) memory can get two complete attempts for one ID. Both were published, and whatever one party has stored is given to any repeat.
