@@ -506,6 +506,7 @@ func TestTheRefereeSeesAStoredSignatureDenied(t *testing.T) {
 // Keys are synced later than signatures, so one of the last four parties has only the signature.
 func TestALookupByIDOutlastsOnePowerCut(t *testing.T) {
 	warm(t, func(w *world, c1, _ *process) {
+		w.withoutStubs()
 		w.stallCopying()
 		w.lastFour()
 		r := w.fresh(c1)

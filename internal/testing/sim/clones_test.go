@@ -225,11 +225,12 @@ func TestACallerThatIsClonedInMidCallGetsOneSignature(t *testing.T) {
 				w.sever(c2, 1, 2, 3)
 				w.settle()
 				first, second := w.mustOffer(c1, r, 1), w.mustOffer(c2, r, 2)
+				w.stallCopying()
+				w.filter = func(pc parcel) bool { return pc.kind != wire.TypePublish || pc.to.owner.peer.Party != 4 }
 				take(w, first)
 				take(w, second)
 				w.settle()
-				w.cuts = nil
-				w.reconnect()
+				w.heal(w.cluster.Everyone())
 				w.mustGiveOne(r, c1, c2)
 			})
 		})

@@ -84,6 +84,7 @@ func TestTheSDKTakesOneSignatureThroughAStorm(t *testing.T) {
 // A caller at each site makes 100 calls a second, and a whole site's machines fail without a word.
 func TestNoCallOfTheSDKIsLeftInDoubt(t *testing.T) {
 	overSeeds(t, 10, func(t *testing.T, w *world) {
+		w.withoutStubs()
 		w.size(64, 8)
 		w.filter = w.acrossSites
 		w.boot(maxCoordinators)
