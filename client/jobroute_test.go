@@ -12,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/node/jobs/store"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // silentStore is a database whose link drops every packet.
@@ -30,7 +31,7 @@ func offerJobs(t *testing.T, jobs *client.GatewayJobs, key client.KeyID, n int, 
 	for i := range n {
 		calls.Go(func() {
 			began := time.Now()
-			if _, err := jobs.Sign(t.Context(), client.Job{ID: fmt.Sprint(i), Key: key}); err == nil {
+			if _, err := jobs.Sign(t.Context(), client.Job{ID: fmt.Sprint(began.UnixNano(), "-", i), Key: key}); err == nil {
 				all.Add(1)
 				if time.Since(began) > 100*time.Millisecond {
 					slow.Add(1)
@@ -52,10 +53,42 @@ func TestJobsLeaveAGatewayThatHasLostItsDatabase(t *testing.T) {
 		brief, cancel := context.WithTimeout(t.Context(), 250*time.Millisecond)
 		defer cancel()
 		want(t, second(jobs.Sign(brief, client.Job{ID: "first", Key: keyOf(cluster)})), nil)
-		if signed, late := offerJobs(t, jobs, keyOf(cluster), 20, 500*time.Millisecond); signed != 20 || late > 0 {
+		if signed, late := offerJobs(t, jobs, keyOf(cluster), 20, 200*time.Millisecond); signed != 20 || late > 0 {
 			t.Errorf("%d of 20 were signed, and %d waited for the gateway without a database", signed, late)
 		}
 	})
+}
+
+func servesFromAfar(c *apitest.Cluster) func(*service.Call) {
+	return func(call *service.Call) { time.AfterFunc(110*time.Millisecond, func() { c.Serve(call) }) }
+}
+
+func TestJobsReturnToTheFirstGateway(t *testing.T) {
+	for name, c := range map[string]struct {
+		standby func(*apitest.Cluster) func(*service.Call)
+		after   time.Duration
+	}{
+		"from one that is far": {servesFromAfar, 6 * time.Second},
+		"from one that denies": {func(*apitest.Cluster) func(*service.Call) { return apitest.Refuse(service.Denied) }, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+				db := apitest.NewJobStore()
+				first, standby := cluster.Start(t, 1, db.In("ours")), cluster.Start(t, 2, db.In("ours"))
+				jobs := connect(t, gateway, first, standby).GatewayJobs(db.Space("ours"))
+				time.Sleep(time.Second)
+				standby.Handle(c.standby(cluster))
+				first.Handle(apitest.Refuse(service.Retry))
+				_, _ = jobs.Sign(t.Context(), client.Job{ID: "moved", Key: keyOf(cluster)})
+				first.Handle(cluster.Serve)
+				offerJobs(t, jobs, keyOf(cluster), int(c.after/(50*time.Millisecond)), 50*time.Millisecond)
+				moved := standby.Calls.Load()
+				if signed, _ := offerJobs(t, jobs, keyOf(cluster), 10, 100*time.Millisecond); signed != 10 || moved == 0 || standby.Calls.Load() != moved {
+					t.Errorf("%d of 10 were signed, and the standby's calls went from %d to %d", signed, moved, standby.Calls.Load())
+				}
+			})
+		})
+	}
 }
 
 func TestRefusedJobsAreSeldomRepeated(t *testing.T) {
