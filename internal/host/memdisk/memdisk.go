@@ -4,7 +4,6 @@ package memdisk
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -13,13 +12,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"keelway.example/oncesig/internal/host"
 )
 
 // ErrFull means that a write did not fit in the disk's capacity.
-var ErrFull = errors.New("no space left on device")
+var ErrFull error = syscall.ENOSPC
 
 // Unlimited is the capacity of a new disk.
 const Unlimited = int64(1) << 62

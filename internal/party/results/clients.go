@@ -59,7 +59,7 @@ func (c census) yields(clients map[page.Tag]bool) bool {
 // clients is who fills the store.
 type clients struct {
 	rowsOf map[page.Tag]int64 // by the censuses
-	modest int64              // the bytes of closed parts without the largest clients, at the last tick
+	modest int64              // the bytes of copies, and of closed parts without the largest clients, at the last tick
 	// A job is reading censuses, or thinning a part. No signature is given up meanwhile.
 	sorting bool
 }
@@ -96,7 +96,8 @@ func (s *Store) weighClients() {
 	if !s.Crowded() {
 		s.modest = 0
 	} else if s.knowsClients() {
-		s.modest = 0
+		_, copied := s.largestSource()
+		s.modest = min(copied, s.limit/copiesShare)
 		largest := s.largestClients()
 		for _, p := range s.parts {
 			if p.pins == 0 && !p.census.yields(largest) {

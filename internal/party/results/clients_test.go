@@ -2,13 +2,16 @@ package results_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 const modestRows, floodRows = 20, 1000 // under each stamp
@@ -121,4 +124,118 @@ func TestACrashBetweenTwoEditionsLosesNothing(t *testing.T) {
 	if rows := r.store.Describe(2, stamp(0)).Rows; rows != modestRows || err != nil {
 		t.Errorf("the first stamp has %d rows: %v", rows, err)
 	}
+}
+
+// squeeze lowers the limit to below what the signatures of five mixed stamps take.
+func (r *rig) squeeze() {
+	r.quota = 400 << 10
+	r.store.SetRoom(r.quota)
+}
+
+func TestADiskThatCannotRewriteCostsNoOtherClientASignature(t *testing.T) {
+	r := newRig(t, 1<<20)
+	r.flood(0, 5)
+	r.host.Advance(time.Minute)
+	r.disk.FailSyncs(errors.New("no sync"))
+	r.squeeze()
+	if r.host.Advance(5 * time.Minute); r.store.Full() == "" {
+		t.Error("it takes work though it can make no room")
+	}
+	r.disk.FailSyncs(nil)
+	r.host.Advance(5 * time.Second)
+	r.keepsTheModest("once the disk works", 5)
+}
+
+// fillVolume has another program take all that is free, when only signatures are left to give up.
+func (r *rig) fillVolume() {
+	r.host.Advance(time.Minute)
+	r.disk.SetCapacity(0)
+	r.squeeze()
+	r.host.Advance(time.Second)
+	used := r.disk.Used()
+	for _, f := range r.disk.Files() {
+		if strings.HasSuffix(f.Name, ".msg") || strings.HasSuffix(f.Name, ".big") {
+			used -= f.Size
+		}
+	}
+	r.disk.SetCapacity(used)
+	r.host.Advance(time.Minute)
+}
+
+func TestAFullVolumeTakesAFloodsOwnFilesFirst(t *testing.T) {
+	r := newRig(t, 1<<20)
+	r.flood(0, 5)
+	recs := sized(5, 0, floodRows, 0)
+	for i := range recs {
+		recs[i].Client = page.Tag{2}
+	}
+	table := r.store.Begin(stamp(5))
+	table.Put(recs)
+	table.Close()
+	r.fillVolume()
+	r.keepsTheModest("on a full volume", 5)
+}
+
+func (r *rig) lacks(s, n int) error {
+	if got, _ := r.count(s, 0, n); got < n {
+		return fmt.Errorf("%d of %d signatures are left", got, n)
+	}
+	return nil
+}
+
+func TestAFullVolumeCostsNoOtherClientASignature(t *testing.T) {
+	r := newRig(t, 1<<20)
+	r.flood(0, 5)
+	if r.fillVolume(); r.store.Bytes() > r.quota || r.store.Full() != "" {
+		t.Fatalf("it has %d bytes, full: %q", r.store.Bytes(), r.store.Full())
+	}
+	for s := 1; s < 5; s++ {
+		r.expectSignatures("after the first file", s, 0, modestRows, modestRows)
+	}
+	known.Bug(t, "flood-still-costs-others", r.lacks(0, modestRows))
+}
+
+func TestAFloodsOpenStampsCostNothingToClientsThatAllButFillTheRoom(t *testing.T) {
+	const clients, each = 40, 200
+	r := newRig(t, 1<<20)
+	for s := range clients {
+		var recs []results.Record
+		for i := range each {
+			recs = append(recs, record(s, i))
+			recs[i].Client = page.Tag{3, byte(s)}
+		}
+		table := r.store.Begin(stamp(s))
+		table.Put(recs)
+		table.Close()
+		r.host.Advance(time.Second)
+	}
+	r.expectSignatures("before the flood", 0, 0, each, each)
+	for s := clients; r.store.Full() == ""; s++ {
+		r.mixed(s)
+	}
+	known.Bug(t, "flood-still-costs-others", r.lacks(0, each))
+}
+
+func TestAFloodCostsNoOtherClientItsDetails(t *testing.T) {
+	r := newRig(t, 1<<20)
+	r.fill(100, modestRows)
+	r.flood(0, 20)
+	var fault error
+	if _, whole := r.count(100, 0, modestRows); whole < modestRows {
+		fault = fmt.Errorf("%d of %d results have their details", whole, modestRows)
+	}
+	known.Bug(t, "flood-still-costs-others", fault)
+}
+
+func TestAFloodClosesNoStampThatAnotherClientUses(t *testing.T) {
+	r := newRig(t, 1<<20)
+	var open []*results.Table
+	for s := 0; r.store.Full() == ""; s++ {
+		open = slices.Insert(open, 0, r.mixed(s))
+	}
+	var fault error
+	if n := len(r.store.Crowding(slices.Values(open))); n > 0 {
+		fault = fmt.Errorf("%d of %d stamps are to close", n, len(open))
+	}
+	known.Bug(t, "flood-still-costs-others", fault)
 }

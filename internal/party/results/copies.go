@@ -81,19 +81,16 @@ func (s *Store) largestSource() (largest *source, total int64) {
 	return largest, total
 }
 
-// spareCopies is the part of copies to give up before any of the store's own signatures, or nil.
-// It is the oldest of the largest source, so that one peer's cannot push out another's.
-func (s *Store) spareCopies() *part {
+// giveUpCopies gives up a part of copies, if they take more than some bytes. It is
+// the oldest of the largest source, so that one peer's cannot push out another's.
+func (s *Store) giveUpCopies(beyond int64) bool {
 	largest, total := s.largestSource()
 	i := slices.IndexFunc(largest.parts, (*part).finished)
-	if i < 0 {
-		return nil
+	if i < 0 || total <= beyond {
+		return false
 	}
-	own := s.oldestClosed()
-	if own != nil && total <= s.limit/copiesShare && s.due(own) < s.due(largest.parts[i]) {
-		return nil
-	}
-	return largest.parts[i]
+	s.giveUp(largest.parts[i])
+	return true
 }
 
 // Wants reports whether signatures of this age have yet to expire.

@@ -64,7 +64,7 @@ func (t *Table) light() bool {
 	return !t.heavy
 }
 
-// mostModest is how much the smaller clients' closed parts may keep from open stamps.
+// mostModest is how much copies and the smaller clients' closed parts may keep from open stamps.
 func (s *Store) mostModest() int64 { return s.limit - s.limit/4 }
 
 // openRoom is the room for the signatures of open stamps.
@@ -129,6 +129,8 @@ func (s *Store) Full() string {
 	switch {
 	case s.pinned > s.openRoom()-s.openRoom()/8:
 		return "the signatures of open stamps fill its room for results"
+	case s.unthinnable && s.Bytes()-s.limit > s.limit/16:
+		return "its disk fails to rewrite results, which have outgrown their room"
 	case s.behind():
 		return "too many results wait for its disk"
 	}
@@ -151,7 +153,7 @@ func (s *Store) resize(p *part, k kind, size int64) {
 }
 
 // evict gives up what has expired, and then what does not fit: details first, then
-// copies, then the largest clients' signatures, and never a signature of an open stamp.
+// copies beyond their share, then the largest clients' signatures, and never a signature of an open stamp.
 func (s *Store) evict() {
 	for p := s.oldestClosed(); p != nil && p.expires <= s.age(); p = s.oldestClosed() {
 		s.remove(p)
@@ -164,6 +166,9 @@ func (s *Store) evict() {
 			break
 		}
 	}
+	if s.Bytes() <= s.limit {
+		s.thinner = thinner{}
+	}
 	s.startSweep()
 }
 
@@ -172,22 +177,24 @@ func (s *Store) makeRoom() bool {
 	if s.detailBytes() > s.limit/detailsShare {
 		return s.dropOldestDetails()
 	}
-	if p := s.spareCopies(); p != nil {
-		s.giveUp(p)
+	if s.giveUpCopies(s.limit / copiesShare) {
 		return true
 	}
 	if s.sorting || s.host.Now() < s.thinAfter || !s.knowsClients() {
 		return false
 	}
 	largest := s.largestClients()
-	switch i := slices.IndexFunc(s.parts, func(p *part) bool { return p.pins == 0 && p.census.yields(largest) }); {
-	case i >= 0 && s.parts[i].census.onlyOf(largest):
-		s.giveUp(s.parts[i])
-	case i >= 0:
-		s.thin(s.parts[i], largest)
+	switch p := s.nextToYield(largest); {
+	case p != nil && p.census.onlyOf(largest):
+		s.giveUp(p)
+	case p != nil:
+		s.thin(p, largest)
 		return false
 	case s.dropOldestDetails():
-	case s.Bytes()-s.pinned > s.mostModest() && s.oldestClosed() != nil:
+	case s.Bytes()-s.pinned <= s.mostModest():
+		return false
+	case s.giveUpCopies(0):
+	case s.oldestClosed() != nil:
 		s.giveUp(s.oldestClosed())
 	default:
 		return false

@@ -80,6 +80,8 @@ type part struct {
 	pins     int           // its stamps that are open
 	census   census
 
+	unthinned int // how often the disk has failed to thin it, though there was room
+
 	dropped   [kinds]bool
 	replaced  bool // by its next edition, so a read that finds nothing here proves nothing
 	failed    bool // its files may not hold what was written, so nothing is added to them

@@ -13,12 +13,13 @@ import (
 // A part that also has smaller clients' signatures is thinned: those are written to its next edition,
 // which has its number and expiry, and takes its place once it is durable.
 
-// maxThinningFailures is how often the disk may fail that before the whole part goes. It may be too full for any write.
+// maxThinningFailures is how often the volume may be too full for that before files are deleted to let it go on.
 const maxThinningFailures = 10
 
 type thinner struct {
 	thinAfter    time.Duration
-	thinFailures int // in a row
+	thinFailures int  // in a row, for want of room
+	unthinnable  bool // the last try failed otherwise
 }
 
 // thinning is the making of one edition.
@@ -40,22 +41,48 @@ func (s *Store) thin(p *part, without map[page.Tag]bool) {
 	s.host.Work(host.IO, func() { err = t.run(s) }, func() {
 		s.sorting = false
 		switch {
-		case err == nil && !p.evicted():
-			s.thinFailures = 0
+		case p.evicted():
+		case err == nil:
+			s.thinner = thinner{}
 			s.replace(p, t)
-		case p.evicted() || s.thinFailures == maxThinningFailures:
-			s.thinFailures = 0
-			s.strays = append(s.strays, t.to.path(logKind), t.to.path(indexKind))
-			if !p.evicted() {
-				s.giveUp(p)
-			}
+		case host.NoRoom(err) && s.thinFailures == maxThinningFailures:
+			s.freeWithoutWriting(p, without)
 		default:
 			s.host.Log().Warn("cannot rewrite stored results to make room; will try again", "error", err)
-			s.thinFailures++
 			s.thinAfter = s.host.Now() + failurePause
+			if s.unthinnable = !host.NoRoom(err); s.unthinnable {
+				p.unthinned++
+			} else {
+				s.thinFailures++
+			}
+		}
+		if p.evicted() && !p.replaced {
+			s.strays = append(s.strays, t.to.path(logKind), t.to.path(indexKind))
 		}
 		s.evict()
 	})
+}
+
+// nextToYield is the oldest closed part with rows of some clients. One that could not be thinned holds up no other.
+func (s *Store) nextToYield(clients map[page.Tag]bool) (next *part) {
+	for _, p := range s.parts {
+		if p.pins == 0 && (next == nil || p.unthinned < next.unthinned) && p.census.yields(clients) {
+			if next = p; p.unthinned == 0 {
+				break
+			}
+		}
+	}
+	return next
+}
+
+// freeWithoutWriting makes room in which to thin p. The whole of p goes only if nothing else can.
+func (s *Store) freeWithoutWriting(p *part, clients map[page.Tag]bool) {
+	if i := slices.IndexFunc(s.parts, func(o *part) bool { return o.pins == 0 && o.census.onlyOf(clients) }); i >= 0 {
+		s.giveUp(s.parts[i])
+	} else if !s.dropOldestDetails() {
+		s.giveUp(p)
+	}
+	s.thinAfter = s.host.Now() + failurePause // for the sweeper
 }
 
 // run is the job.
