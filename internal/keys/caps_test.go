@@ -97,7 +97,7 @@ func TestFailedImportsNearACapCanBeRepeated(t *testing.T) {
 	}
 	last.Import.DryRun = false
 	for _, r := range []service.CreateKeys{last, wanting("f")} {
-		if o := call(n, n.coordinator(1).create, r); o.code() != service.Retry || !strings.Contains(o.refusal.Message, "repeat that import") {
+		if o := call(n, n.coordinator(1).create, r); o.code() != service.Retry || !strings.Contains(o.refusal.Message, "repeat or withdraw") {
 			t.Errorf("got %v, %v", o.value, o.refusal)
 		}
 	}

@@ -42,9 +42,9 @@ type session struct {
 	run          dkg.Run
 	leaseEnd     time.Duration
 	ended        bool
-	crowded      bool // a cap may have no room for it, so it is never endorsed
 
 	lot        *dkg.Lot        // if it imports
+	dryRun     bool            // so it is never endorsed, and takes no room under a cap
 	dealing    []byte          // its own, until the check begins
 	transcript *dkg.Transcript // once checked
 	keys       []dkg.Key
@@ -265,12 +265,13 @@ func (k *Maker) Check(from ident.Peer, m *wire.Check, reply Responder) {
 			clear(keys)
 			return
 		}
-		if s.transcript, s.keys = t, keys; ahead != nil { // which must never be stored as it is
-			reply(wire.RunReply{})
+		if s.dryRun {
+			clear(keys)
+			reply(wire.RunReply{ID: t.ID})
 			return
 		}
-		if s.crowded {
-			reply(wire.RunReply{ID: t.ID})
+		if s.transcript, s.keys = t, keys; ahead != nil { // which must never be stored as it is
+			reply(wire.RunReply{})
 			return
 		}
 		reply(wire.RunReply{ID: t.ID, Endorsement: k.member.Endorse(dkg.Checked, t.ID)})

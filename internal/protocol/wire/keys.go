@@ -67,7 +67,7 @@ const (
 	KeyDenied
 	KeyAlone   // done, but the party cannot confirm the keys yet, or cannot vouch that the labels are free
 	KeyClosed  // the party makes no keys, because of a succession
-	KeyCrowded // done, but a cap may have no room for the import, so the party will check it without endorsing it
+	KeyCrowded // KeyLater for an import near a cap, unless another party has it unfinished
 )
 
 // QueryKind says what a KeyQuery's Request encodes.
