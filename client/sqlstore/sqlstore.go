@@ -45,12 +45,9 @@ const Schema = `DO $$ BEGIN
 	IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'oncesig_jobs'::regclass AND attname = 'earlier_request_ids') THEN
 		ALTER TABLE oncesig_jobs ADD IF NOT EXISTS earlier_request_ids text[] NOT NULL DEFAULT '{}';
 	END IF;
-	IF NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + `) THEN
-		BEGIN
-			` + addMark + `
-			UPDATE oncesig_jobs SET request_id = ` + durable.PresentMark + ` WHERE ` + isMark + ` AND request_id = '';
-		EXCEPTION WHEN serialization_failure THEN NULL; /* another worker has just done so */
-		END;
+	IF current_setting('transaction_isolation') = 'read committed' AND NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + `) THEN
+		` + addMark + `
+		UPDATE oncesig_jobs SET request_id = ` + durable.PresentMark + ` WHERE ` + isMark + ` AND request_id = '';
 	END IF;
 END $$`
 
@@ -71,20 +68,22 @@ ON CONFLICT (job) DO UPDATE SET
 COMMIT;
 BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '5s'; SAVEPOINT reading`
 
-// The mark's name is longer than any job's, and ends with where it was made. If a dump's mark had the same name
+// The mark's name is longer than any job's, and ends with when it was made. If a dump's mark had the same name
 // as that of the table into which it is restored, PostgreSQL would load none of the dump's jobs.
+// At a stricter isolation level, addMark would not see a mark that was made while it waited.
 const (
 	markPrefix = `rpad('oncesigmark', 101, '0')`
 	isMark     = `job BETWEEN ` + markPrefix + ` AND ` + markPrefix + ` || 'z' AND request_id <> 'replaced'`
-	addMark    = `INSERT INTO oncesig_jobs (job, digest, request_id, signature)
-SELECT concat(` + markPrefix + `, abs((pg_control_system()).system_identifier), pg_relation_filepath('oncesig_jobs')), '', '', ''
+	addMark    = `PERFORM pg_advisory_xact_lock(hashtext('oncesigmark'));
+INSERT INTO oncesig_jobs (job, digest, request_id, signature)
+SELECT concat(` + markPrefix + `, (extract(epoch FROM clock_timestamp()) * 1e6)::bigint), '', '', ''
 WHERE NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + `) ON CONFLICT DO NOTHING;`
 )
 
 var mark = durable.Mark{Table: "oncesig_jobs", Column: "request_id", Type: "text", Row: isMark}
 
 // guard also refuses a table that has a dump's mark beside its own.
-var guard = addMark +
+var guard = `DO $$ BEGIN IF NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + `) THEN ` + addMark + ` END IF; END $$;` +
 	mark.Guard(`(SELECT count(*) > 1 FROM oncesig_jobs WHERE `+isMark+`)`,
 		"oncesig_jobs was restored, or its standby promoted, and it may lack the latest jobs; go back to the server that has them, "+
 			"or stop whatever could send the lost jobs again, and call sqlstore's AcceptLoss")

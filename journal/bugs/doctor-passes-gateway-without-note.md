@@ -1,13 +1,15 @@
-# `doctor` says ok for a gateway whose `jobs.note` stops every job
+# `doctor` said ok for a gateway whose `jobs.note` stopped every job
 
-**Found by** a model tester.
+**Found by** a model tester, which was trying to break [the gateways' notes](restored-job-store-signs-again.md).
 
-**Steps.** (1) Set `note` to a file in a missing directory. (2) Delete the only gateway's note, and restart PostgreSQL and the gateway.
+Its directory was missing, or it was gone and PostgreSQL had restarted.
 
-**Result.** Every job gets `retry`, and `doctor` says "ok jobs", in both.
+**Cause.** A command neither writes the note nor counts its commits.
 
-**Cause.** `store.Check` runs neither `keep` nor `count`, and nothing asks the gateway for `Store.Failing`.
+**Fix.** `doctor` [asks the running gateway](doctor-passes-revoked-gateway.md).
 
-**Test.** `doctor-passes-gateway-without-note.mjs`, for `test/open/run`.
+**Cost.** That needs the gateway's `admin` address.
 
-State: open
+**Test.** `TestDoctorAsksTheRunningGatewayWhatWouldStopItsCallers` in `test/access`.
+
+State: fixed

@@ -1,13 +1,15 @@
-# `doctor` still says ok when PostgreSQL's disk is so slow that every job is refused
+# `doctor` said ok when PostgreSQL's disk was so slow that every job was refused
 
-**Found by** a model tester.
+**Found by** a model tester, which was trying to break [the gateways' notes](restored-job-store-signs-again.md).
 
-**Steps.** Delay each `fdatasync` of PostgreSQL by 1.5 s, with strace. Send jobs, and run `doctor`.
+Each sync took 1.5 s.
 
-**Result.** 6 of 6 jobs were refused, and `doctor` said ok 3 times of 3.
+**Cause.** After a slow first try, the check repeated one that wrote nothing.
 
-**Cause.** After a slow first try, `store.Check` repeats with `thorough` false. For a command that writes nothing, so its commit waits for no sync. The fix was tested with late replies only.
+**Fix.** Each try writes.
 
-**Test.** `doctor-passes-slow-database-disk.mjs`, for `test/open/run`.
+**Cost.** None.
 
-State: open
+**Test.** `TestACheckFailsForADatabaseThatWritesSlowly` in `test/interop`.
+
+State: fixed

@@ -1,19 +1,15 @@
-# With a synchronous standby 140 ms away, a gateway ends almost no job (a regression from b9d92a3c)
+# With a synchronous standby 140 ms away, a gateway ended almost no job
 
-**Found by** a model tester.
+**Found by** a model tester, which was trying to break [the gateways' notes](restored-job-store-signs-again.md).
 
-**Steps.** Put a proxy with a round trip of 140 ms between PostgreSQL and its synchronous standby. Send one gateway 20 jobs a second for 15 s. Repeat each 0.5 s after a refusal.
+One job of 300 ended.
 
-**Result.** Of 300 jobs, 20 s after the last began:
+**Cause.** A gateway had one count, whose row stayed locked while a commit waited for the standby. Each transaction thus took four round trips.
 
-| Round trip | 096cd57c | 7ef06844 |
-|---|---|---|
-| 70 ms | all at the first call, median 286 ms | all at the first call, 732 ms |
-| 100 ms | all at the first call, 393 ms | 13 at the first call, all in the end, 5,137 ms |
-| 140 ms | all at the first call, 571 ms | **1 ended** |
+**Fix.** Each of its four connections has a count.
 
-**Cause.** `count` (store/tally.go) takes an advisory lock and the gateway's one row, and holds them through the commit's wait for the standby. With four rounds at once, each transaction takes four round trips. A repeated job needs an insert and a read before anything else, so eight, which is over its second. The journal's cost says only that commits "take turns".
+**Cost.** None.
 
-**Test.** `far-standby-ends-no-job.mjs`, for `test/open/run`.
+**Test.** `TestAGatewaysCommitsDoNotWaitForEachOther` in `test/interop`.
 
-State: open
+State: fixed

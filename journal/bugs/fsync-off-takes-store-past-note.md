@@ -1,13 +1,15 @@
-# A restored PostgreSQL that first runs with `fsync` off is taken past the gateway's note, and signs lost jobs again
+# A restored PostgreSQL that first ran with `fsync` off was taken past the gateway's note
 
-**Found by** a model tester.
+**Found by** a model tester, which was trying to break [the gateways' notes](restored-job-store-signs-again.md).
 
-**Steps.** Restore a copy of PostgreSQL's files, and start it with `fsync = off`. Let a worker retry a job for 5 s. Turn `fsync` on, since the gateway refuses it, and send the lost jobs.
+A signed job got another signature, and a `never_signed` one got a signature.
 
-**Result.** Another signature for the signed job, and one for the cancelled job.
+**Cause.** The guard left the refusal to the check of settings, which comes after the commit. Each refused transaction raised the count.
 
-**Cause.** `judge` (job/durable/durable.go) returns instead of raising if `Settings` would refuse. But `checkServer` refuses only after the commit, so each refused transaction commits `count()`, and its jobs too. The count climbs until `undone` is false. By reading, an unlogged table does the same.
+**Fix.** A store that is short of the note is refused first, whatever its settings.
 
-**Test.** `fsync-off-takes-store-past-note.mjs`, for `test/open/run`.
+**Cost.** None.
 
-State: open
+**Test.** `TestRefusedTransactionsTakeNoStorePastANote` in `test/interop`.
+
+State: fixed

@@ -1,13 +1,15 @@
-# With `host=A,B`, a gateway stays at a deposed A that has come back, though B has every job
+# With two hosts, a gateway stayed at a deposed primary that had come back
 
-**Found by** a model tester.
+**Found by** a model tester, which was trying to break [the gateways' notes](restored-job-store-signs-again.md).
 
-**Steps.** A has the synchronous standby B. Kill A, promote B, and sign. Start A as it was, as when its power returns. Restart the gateway.
+No job was signed, though the second host had them all.
 
-**Result.** No job in 30 s: "the store was restored, or its standby promoted".
+**Cause.** Only an address that gave no connection was passed over.
 
-**Cause.** `dialer.failed` (store/connect.go) has only the addresses that gave no connection. A gives one and is not in recovery, so every new connection goes there, whatever its transactions end in.
+**Fix.** So is one whose store is refused, or whose transaction times out. The error names it.
 
-**Test.** `gateway-stays-at-deposed-primary.mjs`, for `test/open/run`.
+**Cost.** `doctor` still fails while the first host is that one, and names it.
 
-State: open
+**Test.** `TestAGatewayLeavesAHostThatLacksItsJobs` in `test/interop`.
+
+State: fixed

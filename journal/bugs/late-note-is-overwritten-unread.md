@@ -1,13 +1,15 @@
-# A gateway that starts before its note's volume never reads the note: it overwrites it, or stops all jobs
+# A gateway that started before its note's volume never read the note
 
-**Found by** a model tester.
+**Found by** a model tester, which was trying to break [the gateways' notes](restored-job-store-signs-again.md).
 
-**Steps.** Restore the file of jobs, or crash and restart PostgreSQL. Start the gateway while the directory of `jobs.note` is absent. Bring that back 2 s later.
+With a restored file, it signed lost jobs again. With a PostgreSQL that had restarted, it signed none.
 
-**Result.** File: `retry`, "cannot note", until the volume is there. Then the sound note is overwritten, the signed job gets another signature, and the `never_signed` one gets a signature. PostgreSQL: "this one has no note of it" for all of 20 s.
+**Cause.** It took an absent note for none, once and for all.
 
-**Cause.** `witness.load` (store/witness.go) takes ErrNotExist for "has seen nothing" once and for all, even if the directory is missing. `keep` then renames over whatever has appeared.
+**Fix.** It refuses jobs while the directory is missing, and reads the file before each write. Another note's arrival fails that transaction, and the next is compared with it. The note of another store is set aside, and used again if the gateway returns there.
 
-**Test.** `late-note-is-overwritten-unread.mjs`, for `test/open/run`.
+**Cost.** A small read in each transaction. A writable directory on which the volume is not yet mounted still looks like a new gateway, until it is.
 
-State: open
+**Test.** `TestANoteCountsThoughItComesLateOrAnotherStoreWasUsed` in `test/interop`.
+
+State: fixed

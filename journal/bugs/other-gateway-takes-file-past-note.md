@@ -1,13 +1,15 @@
-# Another gateway's new jobs take a restored file past a note, so the gateway that noted the lost jobs signs them again
+# Another gateway's new jobs took a restored file past a note
 
-**Found by** a model tester.
+**Found by** a model tester, which was trying to break [the gateways' notes](restored-job-store-signs-again.md).
 
-**Steps.** A and B share a file. With B stopped, copy it, and let A sign. Stop A, restore the copy, start B, and sign five new jobs there. Start A, wait 3 s, run `doctor`, and send A the lost jobs.
+A signed job got another signature, and a `never_signed` one got a signature.
 
-**Result.** `doctor` says ok, and A itself signs both.
+**Cause.** The file had one count for all gateways.
 
-**Cause.** The file has one count for all gateways (`head.commits`, store/file.go). The journal rejects the like for PostgreSQL: "any other writer takes a restored server past it".
+**Fix.** It also keeps the count that each gateway last saw, and a note is compared with that.
 
-**Test.** `other-gateway-takes-file-past-note.mjs`, for `test/open/run`.
+**Cost.** One more small record in each transaction that follows a change.
 
-State: open
+**Test.** `TestAnotherGatewaysJobsTakeNoFilePastANote` in `test/interop`.
+
+State: fixed

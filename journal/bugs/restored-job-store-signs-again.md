@@ -11,11 +11,11 @@ A snapshot of PostgreSQL's disk, or an earlier copy of the file, took the store'
 | Option | Verdict, by argument |
 |---|---|
 | Note the transaction ID or the place in the log | Any other writer takes a restored server past it. |
-| One count for all gateways, or for each | Transactions would take turns to commit, so each connection has its own. The file, where they do anyway, has that. |
+| One count for all gateways, or for each | Transactions would take turns to commit, so each connection has its own. |
 | Keep a gateway's count in a column | During a long dump, each transaction would walk all the row's versions. So it is in the key. |
 | Let the note replace the mark's timeline, addresses and `xmin` | Those still catch a loss when the gateway died with the primary, and are all that `sqlstore` has. They stay, with their false alarms. |
 
-**Cost.** A gateway needs a file that it may write, or its jobs get `retry`. Each transaction has one more sync. In PostgreSQL a read commits too. After a restart of the server, jobs wait up to two seconds.
+**Cost.** A gateway needs a file that it may write, or its jobs get `retry`. Each transaction has one more sync. In PostgreSQL a read commits too. After a restart of the server, jobs wait up to two seconds. In three alternating runs of `BenchmarkJobStore` on a busy shared machine, a lone job spent 9 to 11 ms in PostgreSQL where it had spent 4 to 7, and batches ran at 25,000 to 27,000 jobs a second against 24,000 to 33,000. The file took 1,900 to 8,300 against 6,000 to 9,600.
 
 **Test.** In `test/interop`: `TestAStoreWhoseFilesAreRestoredWithNoGatewayRunningTakesNoLostJob`, `TestAnIdleGatewayStopsAStoreThatHasGoneBack`, `TestAServerThatHasStartedAnewWaitsForTheGatewaysThatKnewIt` and `TestAGatewayGivesNoRowThatItCannotNote`.
 

@@ -1,13 +1,15 @@
-# `sqlstore`'s mark still blocks a data-only restore if the table was emptied with DELETE
+# `sqlstore`'s mark still blocked a restore into a table that was emptied with `DELETE`
 
-**Found by** a model tester.
+**Found by** a model tester, which was trying to break [the gateways' notes](restored-job-store-signs-again.md).
 
-**Steps.** Dump with `--data-only`. `DELETE FROM oncesig_jobs`, run `Schema`, and load the dump with psql.
+No row was loaded, and every job was signed again.
 
-**Result.** Psql reports a duplicate key, loads nothing, and exits 0. 15 of 15 signed jobs got a second signature, and 5 of 5 `never_signed` ones were signed.
+**Cause.** [The mark was named](sqlstore-mark-blocks-restore.md) after the table's file, which `DELETE` keeps.
 
-**Cause.** The mark is named after the server and the table's file (`addMark`, client/sqlstore/sqlstore.go), and DELETE changes neither.
+**Fix.** It is named after the time, and made under a lock.
 
-**Test.** `sqlstore-mark-blocks-restore-after-delete.mjs`, for `test/open/run`.
+**Cost.** Above `read committed`, `Schema` leaves the mark to the first job.
 
-State: open
+**Test.** `TestADumpLoadsIntoATableThatHasJustBeenMade` in `test/interop`.
+
+State: fixed

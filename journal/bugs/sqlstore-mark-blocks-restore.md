@@ -6,7 +6,7 @@ A new database got `sqlstore.Schema`, and then the old one's rows through `psql`
 
 **Cause.** [An earlier fix](job-lost-by-asynchronous-failover.md) gave every table a mark under one name, so the dump's collided with the new table's.
 
-**Fix.** A mark is named after the server and file in which it was made. A table with two is refused until the loss is accepted, and then has the dump's jobs.
+**Fix.** A mark is named after [the time at which it was made](sqlstore-mark-blocks-restore-after-delete.md). A table with two is refused until the loss is accepted, and then has the dump's jobs.
 
 **Cost.** Each such restore leaves one more row.
 

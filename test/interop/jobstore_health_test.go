@@ -100,3 +100,14 @@ func TestAGatewaysCommitsDoNotWaitForEachOther(t *testing.T) {
 	d.execute("ALTER ROLE test SET lock_timeout = '1ms'") // for its next connection
 	s.want("2:", "ours", offer("quick", "", "2", ""))
 }
+
+func TestACheckFailsForADatabaseThatWritesSlowly(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	cfg := d.makeStore(postgresPort).cfg
+	d.execute("CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.25); RETURN NULL; END'",
+		"CREATE TRIGGER slow BEFORE INSERT ON oncesig_gateway_jobs EXECUTE FUNCTION hold()")
+	if store.Check(t.Context(), cfg) == nil {
+		t.Error("it passed")
+	}
+}

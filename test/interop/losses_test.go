@@ -65,7 +65,7 @@ func TestADatabaseThatMayHaveLostJobsWaitsForItsOwner(t *testing.T) {
 
 			db = d.open("postgres", postgresPort)
 			s = s.another()
-			s.refuses("the gateways' store", "jobs accept-loss")
+			s.refuses("the gateways' store", store.ErrLost.Error())
 			if id, err := d.swap(db, "job", "", "second"); !strings.Contains(fmt.Sprint(err), "AcceptLoss") {
 				t.Errorf("a worker's job got the ID %q and %v", id, err)
 			}
@@ -99,14 +99,17 @@ func TestOnlyAServerThatRecoversAtANewAddressIsDoubted(t *testing.T) {
 	s := start("data", "127.0.0.2")
 	s.want("1:", "ours", offer("kept", "", "2", ""))
 
+	files := shell{T: t}
+	note := string(files.read(cfg.Note))
 	d.copyForStandby(port)
 	d.must(os.Remove(d.dir + "/standby/standby.signal"))
 	s.want("1:", "ours", offer("new", "", "1", ""))
+	files.write(cfg.Note, note) // so that only the address shows the loss
 	s = start("standby", "127.0.0.3")
-	s.refuses("a standby that was not promoted", "jobs accept-loss")
+	s.refuses("a standby that was not promoted", store.ErrLost.Error())
 	d.must(d.command(d.bin+"/pg_ctl", "stop", "-D", "standby").Run())
 	s = start("standby", "127.0.0.3")
-	s.refuses("that standby after a clean restart", "jobs accept-loss")
+	s.refuses("that standby after a clean restart", store.ErrLost.Error())
 	d.must(store.AcceptLoss(t.Context(), s.cfg))
 	s.want("1:", "ours", offer("kept", "", "2", ""))
 }
@@ -134,8 +137,8 @@ func inEachRestoredStore(t *testing.T, test func(*testing.T, jobStore)) {
 
 func TestAGatewayThatSeesItsStoreGoBackStopsThemAll(t *testing.T) {
 	inEachRestoredStore(t, func(t *testing.T, s jobStore) {
-		s.refuses("the gateway that ran throughout", "jobs accept-loss")
-		s.another().refuses("one that starts later", "jobs accept-loss")
+		s.refuses("the gateway that ran throughout", store.ErrLost.Error())
+		s.another().refuses("one that starts later", store.ErrLost.Error())
 		if err := store.AcceptLoss(t.Context(), s.cfg); err != nil {
 			t.Fatal(err)
 		}
@@ -149,7 +152,7 @@ func TestAStoreWhoseFilesAreRestoredWithNoGatewayRunningTakesNoLostJob(t *testin
 			t.Errorf("the check gave %v", err)
 		}
 		s = openStore(t, s.cfg)
-		s.refuses("a gateway that has been restarted", "jobs accept-loss")
+		s.refuses("a gateway that has been restarted", store.ErrLost.Error())
 		if err := store.AcceptLoss(t.Context(), s.cfg); err != nil {
 			t.Fatal(err)
 		}
@@ -168,7 +171,7 @@ func TestADumpFromBeforeTheUpgradeTakesNoLostJob(t *testing.T) {
 	reader := writer.another()
 	reader.want("1:", "ours", store.Write{Name: "new"})
 	d.tool("psql", "-f", "dump")
-	openStore(t, reader.cfg).refuses("a gateway that has only read the job", "jobs accept-loss")
+	openStore(t, reader.cfg).refuses("a gateway that has only read the job", store.ErrLost.Error())
 }
 
 func TestADumpLoadsIntoATableThatHasJustBeenMade(t *testing.T) {
@@ -176,7 +179,7 @@ func TestADumpLoadsIntoATableThatHasJustBeenMade(t *testing.T) {
 	d := startPostgres(t)
 	db := d.open("postgres", postgresPort)
 	d.must(d.startSwap(t.Context(), db, "job")())
-	for _, empty := range []string{"DROP TABLE oncesig_jobs", "TRUNCATE oncesig_jobs"} {
+	for _, empty := range []string{"DROP TABLE oncesig_jobs", "TRUNCATE oncesig_jobs", "DELETE FROM oncesig_jobs"} {
 		d.tool("pg_dump", "--data-only", "-f", "dump")
 		d.execute(empty, sqlstore.Schema)
 		d.tool("psql", "-f", "dump")
@@ -252,6 +255,65 @@ func TestAGatewayGivesNoRowThatItCannotNote(t *testing.T) {
 	s.refuses("with a damaged note", "damaged")
 	files.write(cfg.Note, note)
 	s.want("1:", "ours", offer("a", "", "2", ""))
+}
+
+func TestRefusedTransactionsTakeNoStorePastANote(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	s := d.makeStore(postgresPort)
+	d.copyFiles()
+	s.want("1:", "ours", offer("new", "", "1", ""))
+	d.crash()
+	d.crash = d.launch(d.bin+"/postgres", "-F", "-h", "", "-k", d.dir, "-D", "standby")
+	d.admin()
+	for range 4 {
+		s.refuses("with fsync off", "")
+	}
+	d.takeOver()
+	s.refuses("with fsync on again", store.ErrLost.Error())
+}
+
+func TestAnotherGatewaysJobsTakeNoFilePastANote(t *testing.T) {
+	t.Parallel()
+	s, files := makeFileStore(t), shell{T: t}
+	earlier := files.read(s.cfg.File)
+	s.want("1:", "ours", offer("new", "", "1", ""))
+	files.write(s.cfg.File, string(earlier))
+	s.another().race("another", 1, false)
+	s.refuses("the gateway that noted the job", store.ErrLost.Error())
+}
+
+func TestANoteCountsThoughItComesLateOrAnotherStoreWasUsed(t *testing.T) {
+	t.Parallel()
+	s, files := makeFileStore(t), shell{T: t}
+	earlier := string(files.read(s.cfg.File))
+	s.want("1:", "ours", offer("new", "", "1", ""))
+	note := string(files.read(s.cfg.Note))
+
+	files.write(s.cfg.File, earlier)
+	early := s.another()
+	early.want(":", "ours", store.Write{Name: "before its volume is mounted"})
+	files.write(early.cfg.Note, note)
+	early.refuses("as the note appears", "")
+	early.refuses("after that", store.ErrLost.Error())
+
+	files.write(s.cfg.File, earlier)
+	other := makeFileStore(t).cfg
+	other.Note = s.cfg.Note
+	openStore(t, other).want("1:", "ours", offer("elsewhere", "", "1", ""))
+	openStore(t, s.cfg).refuses("back from another store", store.ErrLost.Error())
+}
+
+func TestAGatewayLeavesAHostThatLacksItsJobs(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	s := d.makeStore(postgresPort)
+	d.copyFiles()
+	s.want("1:", "ours", offer("new", "", "1", ""))
+	d.launch(d.bin+"/postgres", "-F", "-h", "", "-k", d.dir, "-p", "1", "-D", "standby")
+	d.open("postgres", 1, "SELECT")
+	s.cfg.Postgres += fmt.Sprintf(" host=%[1]s,%[1]s port=1,%d", d.dir, postgresPort)
+	openStore(t, s.cfg).soon("1:", offer("new", "", "2", ""))
 }
 
 func TestAStoreThatIsRestoredWithEveryNoteTakesNoLostJob(t *testing.T) {

@@ -52,7 +52,7 @@ const (
 const Lost = "OS001"
 
 // Guard is a statement that fails with a message unless this is such a server, or if the row meets the condition
-// doubt. It leaves the refusal to Settings if that has one. It keeps the mark up to date, and sets an empty one.
+// doubt. Otherwise it leaves the refusal to Settings if that has one. It keeps the mark up to date, and sets an empty one.
 func (m Mark) Guard(doubt, message string) string {
 	return m.judge(doubt, `RAISE USING ERRCODE = '`+Lost+`', MESSAGE = '`+strings.ReplaceAll(message, "'", "''")+`';`)
 }
@@ -74,7 +74,7 @@ BEGIN
 	INTO mark FROM ` + m.Table + `, string_to_array(encode(` + m.Column + `::bytea, 'escape') || '||', '|') AS parts WHERE ` + m.Row + `;
 	IF NOT FOUND OR mark.present AND mark.same_run AND mark.known AND NOT mark.doubted THEN RETURN; END IF;
 	IF mark.doubted OR NOT (mark.stored = '' OR mark.replicated OR mark.alone AND (mark.same_run OR mark.known OR pg_last_wal_replay_lsn() IS NULL)) THEN
-		IF (` + Settings(m.Table) + `) <> (true, true) THEN RETURN; END IF;
+		IF NOT mark.doubted AND (` + Settings(m.Table) + `) <> (true, true) THEN RETURN; END IF;
 		` + ifLost + `
 	END IF;
 	UPDATE ` + m.Table + ` SET ` + m.Column + ` = '' WHERE ` + m.Row + ` AND ` + m.Column + ` = mark.stored;

@@ -21,7 +21,8 @@ type dialer struct {
 	cfg config.Jobs
 
 	mu     sync.Mutex
-	failed map[string]bool // the addresses that gave no connection when last tried
+	failed map[string]bool // the addresses that gave no connection, or the wrong server, when last tried
+	latest string          // that gave a connection
 }
 
 // parse reads the password's file and the certificates, so each connection does it anew.
@@ -53,6 +54,9 @@ func (d *dialer) connect(ctx context.Context) (*pgconn.PgConn, error) {
 	conn, err := d.try(ctx, quick, skip)
 	if err != nil && ctx.Err() == nil && len(skip) > 0 {
 		d.mu.Lock()
+		if len(d.failed) == 1 { // there is no other to save time for
+			quick = settings
+		}
 		clear(d.failed)
 		d.mu.Unlock()
 		conn, err = d.try(ctx, quick, nil)
@@ -64,6 +68,16 @@ func (d *dialer) connect(ctx context.Context) (*pgconn.PgConn, error) {
 		return nil, errors.Join(d.cfg.CheckFiles(), err)
 	}
 	return conn, nil
+}
+
+// passOver counts the address of the latest connection as failed, and returns it.
+func (d *dialer) passOver() (address string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if address, d.latest = d.latest, ""; address != "" {
+		d.failed[address] = true
+	}
+	return address
 }
 
 func (d *dialer) try(ctx context.Context, settings *pgconn.Config, skip map[string]bool) (*pgconn.PgConn, error) {
@@ -84,6 +98,7 @@ func (d *dialer) try(ctx context.Context, settings *pgconn.Config, skip map[stri
 	for i, address := range dialed {
 		if d.failed[address] = true; err == nil && i == len(dialed)-1 {
 			delete(d.failed, address)
+			d.latest = address
 		}
 	}
 	return conn, err

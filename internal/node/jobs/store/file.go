@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/caller/job"
 )
 
 // file is a chain that the gateways of one machine share. They take turns under a lock, and each
@@ -43,6 +44,10 @@ const (
 )
 
 var headKey = []byte("\x00identity")
+
+// tallySpace has a record for each gateway, whose written is the head's count as that last saw it.
+// The head's own would not do, since other gateways could take a restored file past a note.
+const tallySpace = "#"
 
 // head is about the whole store.
 type head struct {
@@ -122,7 +127,8 @@ var errEnough = errors.New("there is no need to read on")
 
 func (f *file) check(ctx context.Context, thorough bool) error {
 	_, err := inTurn(ctx, f, 0, func(locked *os.File, _ int64) (_ []Row, err error) {
-		if !isLegacy(locked) { // which gateways of the earlier release may be using
+		// Gateways of the earlier release may be using its file, unless that has been migrated and put back.
+		if _, seen := f.witness.furthest(); !isLegacy(locked) || seen != (sight{}) {
 			_, err = withJobs(f, locked, func(*chain, *head) ([]Row, error) { return nil, nil })
 		} else if err = f.checkLegacyIdentity(locked); err == nil && thorough {
 			err = readLegacy(locked, func(_, _ []byte) error { return ctx.Err() })
@@ -207,6 +213,7 @@ func withJobs[T any](f *file, locked *os.File, do func(*chain, *head) (T, error)
 		return none, cmp.Or(f.migrate(locked), errReplaced)
 	}
 	var h head
+	name, seen := f.witness.furthest()
 	result, err := inChain(f.path, func(t *chain) (result T, err error) {
 		if h, err = t.head(); err != nil {
 			return none, err
@@ -214,11 +221,18 @@ func withJobs[T any](f *file, locked *os.File, do func(*chain, *head) (T, error)
 		if h.id != f.id {
 			return none, ErrForeign
 		}
-		_, seen := f.witness.furthest()
-		if h.doubted = h.doubted || h.precedes(seen[0]); !h.doubted {
-			if result, err = do(t, &h); err != nil {
-				return none, err
-			}
+		tally := keyOf(tallySpace, name)
+		if _, _, err = t.offer(tally, record{}, func(r *record) bool {
+			h.doubted = h.doubted || progress{h.accepted, r.written}.precedes(seen[0])
+			return false
+		}); err == nil && !h.doubted {
+			result, err = do(t, &h)
+		}
+		if err == nil && !h.doubted && !f.witness.command {
+			_, _, err = t.offer(tally, record{Row{State: job.State{ID: tallySpace}}, h.commits}, func(r *record) bool { return r.written != h.commits })
+		}
+		if err != nil {
+			return none, err
 		}
 		return result, t.setHead(h)
 	})
@@ -227,8 +241,9 @@ func withJobs[T any](f *file, locked *os.File, do func(*chain, *head) (T, error)
 		return none, err
 	case h.doubted:
 		return none, ErrLost
+	case !f.witness.command:
+		f.witness.see(name, 0, h.progress)
 	}
-	f.witness.see(0, h.progress)
 	return result, nil
 }
 

@@ -80,7 +80,12 @@ func (s *Store) Watch(ctx context.Context) {
 	for ctx.Err() == nil {
 		since, _ := s.health.latest()
 		if since >= probeGap {
-			_, _ = s.queue.Do(ctx, "", nil) // the transaction notes its outcome
+			probing, cancel := context.WithTimeout(ctx, 2*transactionLimit)
+			_, _ = s.queue.Do(probing, "", nil) // the transaction notes its outcome, unless the note's disk hangs
+			if errors.Is(probing.Err(), context.DeadlineExceeded) {
+				s.health.note(ErrSlow)
+			}
+			cancel()
 			since = 0
 		}
 		select {

@@ -30,8 +30,6 @@ type postgres struct {
 	dialer
 	id      string
 	witness *witness
-	// gateway means that it counts its commits, and stops the others if the store has gone back. A command does neither.
-	gateway bool
 	slots   chan int      // that are free
 	settled atomic.Uint64 // the latest start of the server that the other gateways have had their time to check
 
@@ -43,8 +41,8 @@ type postgres struct {
 // selected is the rows that one statement gave.
 type selected = [][][]byte
 
-func newPostgres(cfg config.Jobs, w *witness, gateway bool) (*postgres, error) {
-	p := &postgres{dialer: dialer{cfg: cfg, failed: map[string]bool{}}, id: cfg.ID, witness: w, gateway: gateway}
+func newPostgres(cfg config.Jobs, w *witness) (*postgres, error) {
+	p := &postgres{dialer: dialer{cfg: cfg, failed: map[string]bool{}}, id: cfg.ID, witness: w}
 	p.slots = make(chan int, connections)
 	for slot := range connections {
 		p.slots <- slot
@@ -226,38 +224,50 @@ SELECT (SELECT encode(name, 'hex') FROM page ORDER BY name DESC LIMIT 1), count(
 
 // run commits a query, and returns what its own statements gave, if the server is to be trusted with jobs.
 func (p *postgres) run(ctx context.Context, q *query) ([]selected, error) {
+	name, _ := p.witness.furthest()
 	mark, slot := markOf(p.id), <-p.slots
 	defer func() { p.slots <- slot }()
 	results, err := p.send(ctx, func() string {
 		message := begin + mark.Guard(undone(p.witness), ErrLost.Error()) + `SELECT ` + q.isOurs + `, NOT pg_is_in_recovery(), ` + durable.Settings(table) + `;`
-		if p.gateway {
-			return message + q.String() + p.count(slot) + end
+		if !p.witness.command {
+			return message + q.String() + p.count(name, slot) + end
 		}
 		return message + q.String() + end
 	})
 	if refused, ok := errors.AsType[*pgconn.PgError](err); ok {
 		switch refused.Code {
 		case undefinedTable:
-			return nil, ErrForeign
+			return nil, p.leave(ErrForeign)
 		case durable.Lost:
-			if !p.gateway {
-				return nil, ErrLost
+			if p.witness.command { // whose doubt must stop no gateway
+				return nil, p.leave(ErrLost)
 			}
 			_, err := p.send(ctx, fixed(begin+mark.Remember(undone(p.witness))))
-			return nil, errors.Join(ErrLost, err)
+			return nil, p.leave(errors.Join(ErrLost, err))
 		}
+	}
+	if err != nil && ctx.Err() != nil {
+		return nil, p.leave(err)
 	}
 	if err != nil {
 		return nil, err
 	}
 	if err := checkServer(results[1][0]); err != nil {
-		p.dropIdle() // the address may lead to the right server next time
-		return nil, err
+		return nil, p.leave(err)
 	}
-	if p.gateway {
-		err = p.noteCount(slot, results[len(results)-1])
+	if !p.witness.command {
+		err = p.noteCount(name, slot, results[len(results)-1])
 	}
 	return results[2:], err
+}
+
+// leave has the next transaction try the other addresses first, since one may lead to the right server.
+func (p *postgres) leave(why error) error {
+	p.dropIdle()
+	if address := p.passOver(); address != "" {
+		return fmt.Errorf("at %s: %w", address, why)
+	}
+	return why
 }
 
 func fixed(message string) func() string { return func() string { return message } }

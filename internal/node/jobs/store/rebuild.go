@@ -128,6 +128,9 @@ func (f *file) acceptLoss(ctx context.Context) error {
 					ours, others = ours || identity(body) == f.id, others || identity(body) != f.id
 					return nil
 				}
+				if bytes.HasPrefix(key, keyOf(tallySpace, "")) { // the count begins anew
+					return nil
+				}
 				jobs = true
 				return add(key, body)
 			})

@@ -116,14 +116,14 @@ type Store struct {
 func Open(cfg config.Jobs, log *slog.Logger) (*Store, error) { return open(cfg, log, true) }
 
 func open(cfg config.Jobs, log *slog.Logger, gateway bool) (s *Store, err error) {
-	s = &Store{id: cfg.ID, witness: &witness{path: cfg.Note, store: cfg.ID}, health: health{log: cmp.Or(log, slog.New(slog.DiscardHandler))}}
+	s = &Store{id: cfg.ID, witness: &witness{path: cfg.Note, store: cfg.ID, name: rand.Text(), command: !gateway}, health: health{log: cmp.Or(log, slog.New(slog.DiscardHandler))}}
 	s.queue = gather.Queue[Write, Row]{Serve: s.commit, Rounds: 1, Batch: rowsInTransaction, Gap: commitGap, Backlog: backlog, Stall: stall, Patience: patience}
 	if cfg.File != "" {
 		s.db = newFile(cfg.File, s.witness)
 		return s, nil
 	}
 	s.queue.Rounds = connections
-	s.db, err = newPostgres(cfg, s.witness, gateway)
+	s.db, err = newPostgres(cfg, s.witness)
 	return s, err
 }
 
@@ -182,7 +182,7 @@ func Check(ctx context.Context, cfg config.Jobs) error {
 		}
 		err := try(true)
 		for again := 0; again < 3 && errors.Is(err, ErrSlow); again++ { // the first also connects, and any may meet a passing delay
-			err = try(false)
+			err = try(cfg.File == "") // a file syncs either way, and PostgreSQL only what has written
 		}
 		return err
 	})
@@ -207,6 +207,7 @@ func (s *Store) witnessed(ctx context.Context, writes []Write) (rows []Row, err 
 	if err := s.witness.load(); err != nil {
 		return nil, err
 	}
+	name, _ := s.witness.furthest()
 	if _, fault := s.health.latest(); len(writes) == 0 {
 		err = s.db.check(ctx, fault != nil && !errors.Is(fault, ErrSlow))
 	} else {
@@ -215,7 +216,7 @@ func (s *Store) witnessed(ctx context.Context, writes []Write) (rows []Row, err 
 	if err != nil {
 		return nil, err
 	}
-	return rows, s.witness.keep()
+	return rows, s.witness.keep(name)
 }
 
 // Prune forgets a namespace's jobs that were last written over age ago, and counts them.

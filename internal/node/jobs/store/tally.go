@@ -49,8 +49,8 @@ func undone(w *witness) string {
 
 // count ends each of a gateway's transactions, even a read: it may show a commit that nobody else has noted.
 // A primary whose synchronous standby has been promoted thus answers nothing. The last row is for noteCount.
-func (p *postgres) count(slot int) string {
-	name, seen := p.witness.furthest()
+func (p *postgres) count(name string, slot int) string {
+	_, seen := p.witness.furthest()
 	name += strconv.Itoa(slot)
 	return fmt.Sprintf(`SELECT pg_advisory_xact_lock(hashtext(%[1]s::text));
 INSERT INTO `+table+` (`+columns+`) SELECT '#', %[1]s || repeat('0', 19)::bytea, '', '', '', '', ''
@@ -65,7 +65,7 @@ SELECT `+acceptedAt+`, `+countIn("%[2]s")+`, `+durable.Started+`, CASE `+durable
 }
 
 // noteCount fails if the gateway may not yet believe the server.
-func (p *postgres) noteCount(slot int, rows selected) error {
+func (p *postgres) noteCount(name string, slot int, rows selected) error {
 	if len(rows) == 0 {
 		return ErrForeign
 	}
@@ -83,7 +83,7 @@ func (p *postgres) noteCount(slot int, rows selected) error {
 	if string(row[3]) != "t" {
 		return errOthersUnheard
 	}
-	p.witness.see(slot, progress{numbers[0], numbers[1]})
+	p.witness.see(name, slot, progress{numbers[0], numbers[1]})
 	p.settled.Store(numbers[2])
 	return nil
 }

@@ -3,13 +3,14 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"keelway.example/oncesig/internal/host/disk"
@@ -33,11 +34,13 @@ type sight [connections]progress
 type witness struct {
 	path, store string // with no path, it remembers only while it runs
 
+	command bool        // it only compares the store with a gateway's note
+	kept    atomic.Bool // it has written the note
+
 	writing sync.Mutex
-	written []byte // what the file holds
 
 	mu   sync.Mutex
-	name string // which tells this gateway from the others, once the note has been read
+	name string // which tells this gateway from the others
 	seen sight
 }
 
@@ -52,33 +55,59 @@ func spellNote(store, name string, seen sight) []byte {
 	return fmt.Appendf(text, "%08x\n", crc32.ChecksumIEEE(text))
 }
 
-// load reads the note once. One that is absent, or of another store, has seen nothing.
+// readNote returns no store if there is no note.
+func readNote(path string) (store, name string, seen sight, _ error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(filepath.Dir(path)); err != nil {
+			return "", "", seen, fmt.Errorf("%w (%w)", ErrNoNote, err)
+		}
+		return "", "", seen, nil
+	}
+	if err != nil {
+		return "", "", seen, fmt.Errorf("jobs.note cannot be read: %w", err)
+	}
+	lines := bytes.NewReader(text)
+	_, _ = fmt.Fscanf(lines, noteHead, &store, &name) // the comparison judges it
+	for i := range seen {
+		_, _ = fmt.Fscanf(lines, noteLine, &seen[i].accepted, &seen[i].commits)
+	}
+	if !bytes.Equal(text, spellNote(store, name, seen)) {
+		return "", "", seen, fmt.Errorf("jobs.note, %s, is damaged or is another file; if the store has not been restored since this gateway last used it, move that away", path)
+	}
+	return store, name, seen, nil
+}
+
+// aside is where the note of a store waits while the gateway uses another.
+func (w *witness) aside(store string) string { return w.path + "." + store }
+
+// load reads the note until it has written one, since its volume may come late.
 func (w *witness) load() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.name != "" {
+	if w.kept.Load() {
 		return nil
 	}
-	var store, name string
-	var seen sight
-	switch text, err := os.ReadFile(w.path); {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
-		return fmt.Errorf("jobs.note cannot be read: %w", err)
-	default:
-		lines := bytes.NewReader(text)
-		_, _ = fmt.Fscanf(lines, noteHead, &store, &name) // the comparison judges it
-		for i := range seen {
-			_, _ = fmt.Fscanf(lines, noteLine, &seen[i].accepted, &seen[i].commits)
-		}
-		if !bytes.Equal(text, spellNote(store, name, seen)) {
-			return fmt.Errorf("jobs.note, %s, is damaged or is another file; if the store has not been restored since this gateway last used it, move that away", w.path)
+	w.writing.Lock()
+	defer w.writing.Unlock()
+	store, name, seen, err := readNote(w.path)
+	if err == nil && store != w.store {
+		store, name, seen, err = readNote(w.aside(w.store))
+	}
+	if store == w.store {
+		w.takeUp(name, seen)
+	}
+	return err
+}
+
+// takeUp merges its own note, which two processes may share for a time, and gives way to another.
+func (w *witness) takeUp(name string, seen sight) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for slot, p := range seen {
+		if name != w.name || w.seen[slot].precedes(p) {
+			w.seen[slot] = p
 		}
 	}
-	if w.name = rand.Text(); store == w.store {
-		w.name, w.seen = name, seen
-	}
-	return nil
+	w.name = name
 }
 
 func (w *witness) furthest() (name string, seen sight) {
@@ -87,30 +116,44 @@ func (w *witness) furthest() (name string, seen sight) {
 	return w.name, w.seen
 }
 
-func (w *witness) see(slot int, p progress) {
+// see takes a count that the store keeps under a name.
+func (w *witness) see(name string, slot int, p progress) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.seen[slot].precedes(p) {
+	if name == w.name && w.seen[slot].precedes(p) {
 		w.seen[slot] = p
 	}
 }
 
-// keep returns once all that it has seen is on disk.
-func (w *witness) keep() error {
-	w.writing.Lock()
-	defer w.writing.Unlock()
-	name, seen := w.furthest()
-	text := spellNote(w.store, name, seen)
-	if w.path == "" || bytes.Equal(text, w.written) {
+// keep returns once all that it has seen is on disk. It fails if the note is no longer the one with which the store was compared.
+func (w *witness) keep(compared string) error {
+	if w.path == "" {
 		return nil
 	}
-	if w.written == nil || overwrite(w.path, text) != nil {
-		w.written = nil
-		if err := disk.WriteFile(w.path, text); err != nil {
-			return fmt.Errorf("%w (%s: %w)", ErrNoNote, w.path, err)
-		}
+	w.writing.Lock()
+	defer w.writing.Unlock()
+	store, name, noted, err := readNote(w.path)
+	if store == w.store {
+		w.takeUp(name, noted)
 	}
-	w.written = text
+	name, seen := w.furthest()
+	text := spellNote(w.store, name, seen)
+	switch {
+	case err != nil:
+		return err
+	case name != compared:
+		return errors.New("another jobs.note has appeared, with which the store has yet to be compared")
+	case store == w.store && w.kept.Load() && (seen == noted || overwrite(w.path, text) == nil):
+		return nil
+	case store != w.store && store != "":
+		err = os.Rename(w.path, w.aside(store))
+	}
+	if err == nil {
+		err = disk.WriteFile(w.path, text)
+	}
+	if w.kept.Store(err == nil); err != nil {
+		return fmt.Errorf("%w (%s: %w)", ErrNoNote, w.path, err)
+	}
 	return nil
 }
 
