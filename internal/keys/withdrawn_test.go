@@ -357,3 +357,17 @@ func TestAFailedImportHoldsUpNoDryRunUnderACap(t *testing.T) {
 		t.Errorf("another key gets %v", o.refusal)
 	}
 }
+
+func TestAWithdrawnImportHidesNoRunThatReplacesIt(t *testing.T) {
+	t.Parallel()
+	for seed := range seedCount(8) {
+		n := newTwoCells(t, seed)
+		n.withdrawCertified(n.allowed("g", "a=C")) // whose ID is low
+		n.meddle = func(p *packet) bool { return p.m.Type() != wire.TypeBallots }
+		n.tryCreate("a")
+		n.meddle = nil
+		if n.create("a"); n.party(1).Transcripts() != 2 {
+			t.Fatalf("seed %d: the label has had %d keys", seed, n.party(1).Transcripts())
+		}
+	}
+}

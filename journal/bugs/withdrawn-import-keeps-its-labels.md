@@ -11,6 +11,8 @@
 - A lock no longer yields to an unconfirmed run of its own revision. That run first needs every party's vote.
 - An import that a party finds on its disk is confirmed only once the party is informed, so that four old disks cannot bring it back.
 
+In a first form the withdrawn run could hide its unconfirmed rival, so one call made several keys, of which all but one became void.
+
 A tombstone signed by all seven was the other design. It would have been one more thing to relay, back up and hand over, and an old disk would lack it too.
 
 **Cost.** Freeing the labels takes all seven operators. After a restart, an import that was unconfirmed waits until all seven parties are heard.

@@ -184,7 +184,9 @@ func countByGroup(runs []*Run) map[string]int {
 
 // Taken reports whether any label of t has a lock or a key, so that the party must not begin to store it.
 func (v *View) Taken(t *dkg.Transcript) bool {
-	return v.anyHolder(t, func(r *Run) bool { return !r.Dormant() })
+	return slices.ContainsFunc(t.Labels, func(label string) bool {
+		return v.st.locked[Name{t.Group, label}] != nil || v.Holder(t.Group, label) != nil
+	})
 }
 
 // AddLock is [Store.AddLock] for labels that dormant runs may have.
@@ -200,8 +202,17 @@ func (v *View) AddLock(l *Lock) {
 
 // Holder is Named, but passes over a dormant run.
 func (v *View) Holder(group, label string) *Share {
-	if s := v.Named(group, label); s != nil && !v.st.RunOf(s).Dormant() {
+	s := v.Named(group, label)
+	if s == nil || !v.st.RunOf(s).Dormant() {
 		return s
 	}
-	return nil
+	var next *Share
+	if c := v.st.contests[s.Name()]; c != nil {
+		for _, rival := range c.shares {
+			if !rival.run.Dormant() && rival.run.Standing() != Void && (next == nil || precedence(rival, next) < 0) {
+				next = rival
+			}
+		}
+	}
+	return next
 }
