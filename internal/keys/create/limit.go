@@ -61,13 +61,17 @@ func (k *Maker) withinLimit(v *store.View, count keyCount, run *dkg.Run, beside 
 	if err := k.withinOwnLimit(v, count, run, beside); err != nil {
 		return wire.KeyDenied, err
 	}
+	later := wire.KeyLater
+	if len(run.Imported) > 0 {
+		later = wire.KeyCrowded
+	}
 	switch {
 	case dryRun || !k.mayPassCap(v, count, run, 1):
 		return wire.KeyDone, nil
 	case slices.ContainsFunc(count.caps, func(client *policy.Client) bool { return k.importsLeftFor(client) > 0 }):
-		return wire.KeyLater, errors.New("a failed import holds the room under this client's cap on keys; repeat or withdraw it (docs/moving-keys.md#if-it-fails-half-way)")
+		return later, errors.New("a failed import holds the room under this client's cap on keys; repeat or withdraw it (docs/moving-keys.md#if-it-fails-half-way)")
 	}
-	return wire.KeyLater, errors.New("other calls are making the last keys that this client's groups may have")
+	return later, errors.New("other calls are making the last keys that this client's groups may have")
 }
 
 // mayPassCap reports whether unfinished runs leave no room for so many like one. A run that passes a cap by itself is for that operator's party to deny.

@@ -65,8 +65,9 @@ const (
 	KeyLater             // worth asking again in a moment
 	KeyFailed            // something is broken
 	KeyDenied
-	KeyAlone  // done, but the party cannot confirm the keys yet, or cannot vouch that the labels are free
-	KeyClosed // the party makes no keys, because of a succession
+	KeyAlone   // done, but the party cannot confirm the keys yet, or cannot vouch that the labels are free
+	KeyClosed  // the party makes no keys, because of a succession
+	KeyCrowded // KeyLater for an import near a cap, unless another party has it unfinished
 )
 
 // QueryKind says what a KeyQuery's Request encodes.
