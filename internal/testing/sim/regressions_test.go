@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -163,6 +165,8 @@ func TestAHostCannotHideARollbackFromThePeers(t *testing.T) {
 				restore(w, old)
 				w.demandProgress(recovery)
 				w.reached(RollbackAlarm)
+				alarms := fmt.Sprint(w.first(2).party.Status().Alarms)
+				w.require(strings.Contains(alarms, "journal entries, but"), "party 2 has forgotten the journal's length: %s", alarms)
 			})
 		})
 	}
