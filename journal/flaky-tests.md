@@ -134,3 +134,7 @@ At a load average of about 500 on 32 cores, `TestRunThroughEveryFault` also serv
 
 `deck nodes` once broke `refusal-true`: ten new IDs were in doubt just over 3 s after three parties had restarted. The likely path is that no lane among their stamps' seats could be used yet. Every node's log showed that it was often given no CPU for 100 to 250 ms.
 Other work was on those cores at idle priority, which Linux honours only within one login session while `sched_autogroup_enabled` is set. So the gate needs its cores to itself. The checker is unchanged.
+
+## Seed 57201952
+
+All three parties lost a key, and a lookup with it got `retry` for ever. That is now [meant](bugs/rollback-of-all-goes-unseen.md), until the operators restore the key or give it up. So the simulator takes that step when every party is up and lacks a key, and then demands the same final answers as before.

@@ -18,6 +18,7 @@ func (w *world) demandEnds() {
 	if threat := w.referee.Threat; threat.Dishonest || threat.Broken != 0 {
 		return
 	}
+	w.giveUpLostKeys()
 	var sample []request
 	for range min(len(w.requests), 8) {
 		if r := pick(w, w.requests...); !slices.Contains(sample, r) {
@@ -34,6 +35,28 @@ func (w *world) demandEnds() {
 		w.markIf(c.signed(), SignedLate)
 	}
 	w.demandJobs(append(sample, open[:min(len(open), 8)]...))
+}
+
+// giveUpLostKeys does as the runbook says, if every party is up and has lost keys. There is no backup to restore, so the coordinators' notes go.
+func (w *world) giveUpLostKeys() {
+	if down, lacking := w.lackKeys(); lacking && down == 0 {
+		for _, c := range w.coordinators() {
+			w.restart(c)
+		}
+		w.run(time.Second)
+	}
+}
+
+// lackKeys reports whether all the parties that are up lack some confirmed key, and which are down.
+func (w *world) lackKeys() (down ident.PartySet, lacking bool) {
+	down = w.cluster.Everyone()
+	for _, p := range w.parties() {
+		if p.party.Status().Keys >= len(w.confirmed) {
+			return 0, false
+		}
+		down &^= ident.PartySet(0).With(p.peer.Party)
+	}
+	return down, true
 }
 
 // demandJobs requires each request's job to end as the manual says that it can: a caller that stops
@@ -89,14 +112,8 @@ func (w *world) awaitsKey(c *call) bool {
 	if c.Op == service.Lookup || !c.inDoubt() || w.owesKey(c.request.key) {
 		return false
 	}
-	down := w.cluster.Everyone()
-	for _, p := range w.parties() {
-		if p.party.Status().Keys >= len(w.confirmed) {
-			return false
-		}
-		down &^= ident.PartySet(0).With(p.peer.Party)
-	}
-	return down != 0 && c.Refusal.Unheard == down
+	down, lacking := w.lackKeys()
+	return lacking && down != 0 && c.Refusal.Unheard == down
 }
 
 // calm describes the cluster once it has been healed.
