@@ -103,7 +103,9 @@ func (e *Epochs) Store(ctx context.Context, record *freeze.Record, seen freeze.S
 	for _, x := range chain.epochs {
 		cells = append(cells, x.view.Load().all...)
 	}
-	got, err := gather(ctx, cells, func(c *cell, answer func(outcome[service.Changed])) { c.storeFreeze(record, seen, call(), cells, answer) })
+	got, err := gather(ctx, cells, func(c *cell, answer func(outcome[service.Changed])) {
+		c.storeFreeze(record, seen, call(), cells, answer)
+	})
 	if err != nil {
 		return service.Changed{}, err
 	}
