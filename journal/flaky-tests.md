@@ -138,3 +138,7 @@ Other work was on those cores at idle priority, which Linux honours only within 
 ## Seed 57201952
 
 All three parties lost a key, and a lookup with it got `retry` for ever. That is now [meant](bugs/rollback-of-all-goes-unseen.md), until the operators restore the key or give it up. So the simulator takes that step when every party is up and lacks a key, and then demands the same final answers as before.
+
+## `TestARecordedClusterCanHaveASuccessor`
+
+It kills three parties just after their start, and hands over with the other four. Under the race detector they died before they had been heard, so the handover [rightly waited](bugs/handover-ends-without-some-keys.md). The test now names them with `--gone`, as the manual says.

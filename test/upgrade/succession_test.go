@@ -12,7 +12,7 @@ func TestARecordedClusterCanHaveASuccessor(t *testing.T) {
 		r.startAll()
 		r.Kill(r.Parties[:3]...)
 		next := r.Successor(testcluster.Options{})
-		_, err := r.HandOver(next, "--timeout", testcluster.Patience.String())
+		_, err := r.HandOver(next, "--gone", "1,2,3", "--timeout", testcluster.Patience.String())
 		r.Must(err)
 		r.Kill(r.Nodes()...)
 		r.Must(next.Cluster.Revise(func(m *manifest.Contents) { m.Retired = true }))
