@@ -5,7 +5,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 ## Open
 
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
-- [A lookup by ID alone gets `message_needed` for a signature that exists](lookup-by-id-needs-four-copies.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](unsigned-id-ends-in-doubt.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
@@ -16,14 +15,9 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A coordinator takes its own stalls for overload, and refuses calls](stalling-coordinator-refuses-calls.md)
 - [A job store that is restored where no note shows it can sign its latest jobs again](job-store-restored-with-no-witness.md)
 - [Both packages give `BadReply` for a sound signature under a path that has no address](packages-refuse-unstable-paths-signature.md)
-- [`doctor` says ok for a gateway whose `jobs.note` stops every job](doctor-passes-gateway-without-note.md)
-- [`doctor` still says ok when PostgreSQL's disk is so slow that every job is refused](doctor-passes-slow-database-disk.md)
-- [With a synchronous standby 140 ms away, a gateway ends almost no job (a regression from b9d92a3c)](far-standby-ends-no-job.md)
-- [A restored PostgreSQL that first runs with `fsync` off is taken past the gateway's note, and signs lost jobs again](fsync-off-takes-store-past-note.md)
-- [With `host=A,B`, a gateway stays at a deposed A that has come back, though B has every job](gateway-stays-at-deposed-primary.md)
-- [A gateway that starts before its note's volume never reads the note: it overwrites it, or stops all jobs](late-note-is-overwritten-unread.md)
-- [Another gateway's new jobs take a restored file past a note, so the gateway that noted the lost jobs signs them again](other-gateway-takes-file-past-note.md)
-- [`sqlstore`'s mark still blocks a data-only restore if the table was emptied with DELETE](sqlstore-mark-blocks-restore-after-delete.md)
+- [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
+- [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
+- [After peers restart, an old disk that is put back after a wipe raises no alarm, and the audit passes](restarts-hide-old-disk-after-wipe.md)
 
 ## Shown to have no fix
 
@@ -61,6 +55,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One seed left the index of keys with seven segments](index-has-seven-segments.md)
 - [The simulator called `message_dropped` untrue after a host had damaged the message](damaged-message-called-dropped.md)
 - [Two leads on what a party does not check](two-leads-on-guards.md)
+- [Five leads on final answers](five-leads-on-final-answers.md)
+- [Five leads about jobs that gave no wrong answer or lasting outage](five-leads-on-jobs.md)
 
 ## Fixed
 
@@ -101,6 +97,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A cancel that brought another message said `outcome_unknown`, and the first was then signed](cancel-with-other-message-then-signed.md)
 - [Redials that had been cancelled held up the rest of a program's](cancelled-redials-keep-their-place.md)
 - [A request is refused as `cancelled`, and the ID is then signed](cancelled-then-signed.md)
+- [Under a cap, a failed import could never be repeated](capped-import-never-finishes.md)
 - [A changed message is told to go on under a new ID while the original can still be signed](changed-message-told-new-id.md)
 - [`CheckLabels` passed a list that `CreateKeys` refused](checklabels-misses-equal-labels.md)
 - [After a clash, a restore lost the other labels of a call, or stopped all listing](clash-costs-other-labels.md)
@@ -113,6 +110,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A closed ID was briefly in doubt, with all seven parties up and unheard](closed-id-in-doubt-while-stamp-opens.md)
 - [After a long cut, a coordinator handed out a stamp that had closed](closed-stamp-handed-out.md)
 - [A cold snapshot that started at a new address signed lost jobs again](cold-snapshot-at-new-address-signs-again.md)
+- [After a crash just past a compaction, an offline export called a whole log of freezes damaged](compacted-freezes-called-damaged.md)
 - [A power cut just after a key was confirmed could keep the last disk from refilling its cell](confirmed-lock-counts-as-lost.md)
 - [A dishonest coordinator could block a request ID for good](coordinator-blocks-an-id.md)
 - [A coordinator ran as the same user as a party on its host](coordinator-shares-partys-user.md)
@@ -146,7 +144,9 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`doctor` hung while a paused gateway held the file of jobs](doctor-hangs-on-a-locked-job-store.md)
 - [`doctor` passed on another party's data directory](doctor-passes-foreign-directory.md)
 - [`doctor` said ok for a PostgreSQL whose table's volume was full](doctor-passes-full-database.md)
+- [`doctor` said ok for a gateway whose `jobs.note` stopped every job](doctor-passes-gateway-without-note.md)
 - [A gateway whose client was revoked passed `doctor`](doctor-passes-revoked-gateway.md)
+- [`doctor` said ok when PostgreSQL's disk was so slow that every job was refused](doctor-passes-slow-database-disk.md)
 - [`doctor` said ok for a job store that took no write](doctor-passes-store-that-cannot-be-written.md)
 - [After a crash of PostgreSQL, `doctor` at another of its addresses stopped all jobs](doctor-spoils-sound-job-store.md)
 - [`party drain` passed while the party held the only way to rebuild some signatures](drain-passes-with-orphans.md)
@@ -182,10 +182,13 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A caller 300 ms from the cluster got almost no signature if it listed two coordinators](far-caller-never-signs.md)
 - [After a failure, the SDK could take a far coordinator for a near one](far-coordinator-seems-near.md)
 - [Seven distant coordinators that were all flooded shared a cell unevenly](far-floods-share-unevenly.md)
+- [With distant parties, `keys freeze` failed with its default timeout](far-freeze-command-gives-up.md)
+- [With distant parties, a freeze whose repeats moved between gateways might never succeed](far-freeze-fails-behind-balancer.md)
 - [Beside an unfinished run, distant parties never called a key unknown](far-parties-never-call-key-unknown.md)
 - [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](far-party-blocks-final-answer.md)
 - [A party over 400 ms away never got a seat, though the manual allows 700 ms](far-party-never-seated.md)
 - [One party 650 ms away left every cancel and lookup of an unsigned ID in doubt](far-seat-leaves-every-cancel-in-doubt.md)
+- [With a synchronous standby 140 ms away, a gateway ended almost no job](far-standby-ends-no-job.md)
 - [After one failed write, the file store said `never_signed`, and later signed the job](file-store-trusts-failed-sync.md)
 - [After a disk was replaced, `audit find` saw no gap](find-misses-gap-after-new-disks.md)
 - [`audit find` exited with 0 without the parties of an earlier epoch or a removed cell](find-passes-without-old-parties.md)
@@ -199,15 +202,18 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](fork-passes-for-ended-signer.md)
 - [A forked party lets an ID be signed after its cancel said `outcome_unknown`](fork-signs-after-cancel.md)
 - [After a fork, the Python client called signed jobs `never_signed`, and gave other labels' keys](forked-python-client-takes-anothers-answer.md)
+- [A freeze called a key unknown that the coordinator knew to be lost](freeze-calls-lost-key-unknown.md)
 - [With too few parties, a freeze was refused after more than a second](freeze-refused-after-over-a-second.md)
 - [A freeze with the key's present mark succeeded, and froze nothing](freeze-succeeds-and-key-signs.md)
 - [After a further successor, no freeze or thaw succeeded until the retirement](freezes-fail-after-further-successor.md)
 - [Freezes that other parties certify take a smaller party past its memory](freezes-pass-a-partys-memory.md)
 - [A frozen key still answered a repeated job or Transit call](frozen-key-answers-repeated-job.md)
+- [A restored PostgreSQL that first ran with `fsync` off was taken past the gateway's note](fsync-off-takes-store-past-note.md)
 - [A full coordinator closed gRPC connections without a word, and so cut calls off](full-coordinator-cuts-calls-off.md)
 - [A coordinator's uplink with a short queue could stay full after it had been too thin](full-uplink-never-recovers.md)
 - [After a rescue, a signed ID got `outcome_unknown` at a coordinator that was a moment behind](further-successor-id-outcome-unknown.md)
 - [Changing a gateway's client or default group denied calls with a valid token](gateway-change-denies-sdk-calls.md)
+- [With two hosts, a gateway stayed at a deposed primary that had come back](gateway-stays-at-deposed-primary.md)
 - [The guard let a disk go that others waited to copy from](guard-lets-last-copy-go.md)
 - [A hand-over of another ID's signature, during a signing, gives one ID two signatures](hand-over-race-gives-two-signatures.md)
 - [A hand-over gives a `never_signed` ID a signature that was made under another ID](hand-over-takes-another-ids-signature.md)
@@ -266,8 +272,10 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](large-message-bounces-between-coordinators.md)
 - [A party behind a thin link did not finish fetching large policies](large-policy-thin-link.md)
 - [The only cell that had the keys on disk could be removed](last-cell-with-keys-on-disk-removed.md)
+- [A late freeze's repeat lost to an earlier try, which came back after the thaw](late-freezes-repeat-loses-to-earlier-try.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](late-hand-over-follows-doubt.md)
 - [A journal that was mounted late was overwritten](late-mount-overwrites-journal.md)
+- [A gateway that started before its note's volume never read the note](late-note-is-overwritten-unread.md)
 - [With too few parties, a listing was refused only after 5 s, and a batch by label after 1.8 s](late-refusals-about-keys.md)
 - [A thaw that had timed out arrived late, and undid a later freeze](late-thaw-undoes-later-freeze.md)
 - [With two cells that were both added later, one restored party was not enough](later-cells-need-four-restores.md)
@@ -288,6 +296,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A `stamp_life` of over 2 h 51 min was accepted, and not kept](long-stamp-life-not-kept.md)
 - [Just after a kill, a lookup could miss a stored signature](lookup-after-kill-misreads-index.md)
 - [A lookup by ID got `message_needed` though four parties had the signature, and one its message](lookup-by-id-fails-after-power-cut.md)
+- [A lookup by ID alone got `message_needed` for a signature that exists](lookup-by-id-needs-four-copies.md)
 - [One client's lookups stopped all signing at a coordinator](lookup-flood-shuts-others-out.md)
 - [A lookup of an ID in doubt gets `retry` until its stamp closes](lookup-in-doubt-never-ends.md)
 - [A lookup by ID that races the signature gets `message_needed`](lookup-races-publication.md)
@@ -335,6 +344,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One old disk hid a key that had been returned](one-old-disk-hides-new-key.md)
 - [One operator's policy ended `never_signed`, `not_found` and `cancelled` for good, with all seven parties up](one-operators-policy-ends-never-signed.md)
 - [One tenant's bulk of jobs made another tenant's jobs late or refused](one-tenants-jobs-hold-up-anothers.md)
+- [Another gateway's new jobs took a restored file past a note](other-gateway-takes-file-past-note.md)
 - [An oversized batch on a stream sometimes got gRPC's own error](oversized-batch-gets-no-code.md)
 - [After restarts, a later cell's own stranded key stops its listings](own-stranded-key-stops-listing.md)
 - [Both packages gave out a disabled child's address](packages-give-disabled-childs-address.md)
@@ -384,6 +394,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A repeated flag was silently dropped, so `policy await` confirmed a revocation that was not made](repeated-flag-revokes-less.md)
 - [A freeze that was repeated until it succeeded still came back after the thaw](repeated-freeze-returns-after-thaw.md)
 - [Repeating one freeze while a cell was down used up the group's freezes](repeated-freeze-uses-up-limit.md)
+- [Repeating a failed import hid the loss of other keys](repeated-import-hides-lost-keys.md)
 - [Replies about a derived key named neither its path nor the key that verifies](replies-hide-derived-key.md)
 - [A party filled its own volume with its reserve, and then signed nothing](reserve-fills-volume.md)
 - [Holders whose links to a coordinator were reset passed for ended](reset-holders-pass-for-ended.md)
@@ -451,6 +462,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A setting in two letter cases took its last value](setting-twice-in-other-case.md)
 - [`keys deal` refused ordinary share files without naming the cause](share-file-refusals-miss-the-cause.md)
 - [Operators who signed one draft at once lost signatures](shared-draft-loses-signatures.md)
+- [A flood of lists just under 4 KiB shut out signing](short-lists-flood-stops-signing.md)
 - [`short_retention` stayed on after `results_quota` was raised](short-retention-outlasts-its-cure.md)
 - [A file of results that lost one byte hid up to a megabyte of signatures](shortened-file-hides-sound-pages.md)
 - [One odd job made `signBatch` call the later jobs `Invalid`, though they were signed](signbatch-calls-signed-jobs-invalid.md)
@@ -468,6 +480,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A signature that only one party had was given, if no other could take a copy](sole-copy-is-given.md)
 - [Repeats of large requests could crowd the link to a signature's only holder](sole-copy-repeats-crowd-a-link.md)
 - [`sqlstore`'s mark made a data-only restore load nothing, and every job was signed again](sqlstore-mark-blocks-restore.md)
+- [`sqlstore`'s mark still blocked a restore into a table that was emptied with `DELETE`](sqlstore-mark-blocks-restore-after-delete.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](stale-address-hides-party.md)
 - [A `first-start` mark that kept coming back was taken without a word](stale-first-start-mark-unreported.md)
 - [Calls stayed late for a moment after one of the last four parties woke](stall-of-last-four-lingers.md)
@@ -535,6 +548,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Many large calls for vouchers made signing late at other coordinators](vouchers-stall-signing.md)
 - [A successor that had lost its disks asked for a second handover, which gave its labels second keys](wiped-successor-told-to-hand-over-again.md)
 - [`keys create` brought in an import that all seven operators had withdrawn](withdrawn-import-gives-label-old-key.md)
+- [A withdrawn import let a handover end without a lost key](withdrawn-import-hides-lost-key.md)
 - [A withdrawn import kept its labels for ever, or came in after all](withdrawn-import-keeps-its-labels.md)
 - [A lookup with the wrong message gets only `retry`](wrong-message-lookup-never-ends.md)
 - [A coordinator that had just started handed out a stamp with only four seats](young-coordinator-narrow-stamp.md)
