@@ -63,7 +63,8 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b := wire.Beat{
 		Lanes: p.lanes.Version(), Ready: p.notSigning() == "", Leaving: p.draining, Delay: p.spends.Delay(), DiskDelay: p.spends.DiskDelay(),
 		Rate: uint32(p.lanes.Rate()), JournalStart: p.journalStart(), JournalLength: p.journal.Length(),
-		Policy: p.policies.Version(p.self.Party), GivenPolicy: p.policies.given, JournalAfter: presence.MarkOf(p.journal.Follows()),
+		Policy: p.policies.Version(p.self.Party), GivenPolicy: p.policies.given,
+		JournalAfter: presence.MarkOf(p.journal.Follows()), JournalOrigin: presence.MarkOf(p.journal.Origin()),
 	}
 	if to.Peer.IsParty() {
 		b.Uncopied = p.copier.Uncopied()

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -18,7 +19,6 @@ import (
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/ops/audit"
-	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -167,9 +167,7 @@ func (w *world) expect(want string, paths ...string) string {
 		got = append(got, fmt.Sprintf("%s:%d", n.Kind, n.Party))
 	}
 	for _, n := range report.Unproven {
-		if n.Kind != verdict.Uncovered || count(report.Findings, verdict.Branched) < 2 { // or it depends on the clock
-			got = append(got, fmt.Sprintf("?%s:%d", n.Kind, n.Party))
-		}
+		got = append(got, fmt.Sprintf("?%s:%d", n.Kind, n.Party))
 	}
 	var text strings.Builder
 	if err := report.WriteText(&text); err != nil || strings.Join(got, " ") != want {
@@ -241,6 +239,10 @@ func TestDamageIsAGap(t *testing.T) {
 
 func TestRollbackOfAllSeven(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, rollBackAllSeven) // no time passes, so none is uncovered
+}
+
+func rollBackAllSeven(t *testing.T) {
 	w := newWorld(t)
 	both := func() { w.sign(spend{}); w.sign(spend{signers: []ident.Party{4, 5, 6, 7}}) }
 	both()

@@ -1,8 +1,10 @@
 package journal
 
 import (
+	"encoding/hex"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
@@ -36,17 +38,18 @@ type found struct {
 	tip        tip
 	tipSegment uint64
 	tipRun     ident.Incarnation
+	origin     ident.Incarnation
 	damaged    string // the last file that has more wrong with it than a crash can leave
 }
 
 // load finds the end of the chain. It fails only if the disk does; damage just
 // makes the chain shorter.
-func load(d host.Disk, box *seal.Box, log *slog.Logger) (*found, error) {
+func load(d host.Disk, box *seal.Box, run ident.Incarnation, log *slog.Logger) (*found, error) {
 	listing, err := d.List(Dir)
 	if err != nil {
 		return nil, err
 	}
-	f := &found{segments: Segments(listing)}
+	f := &found{segments: Segments(listing), origin: originOf(d, listing, run)}
 	var searched int64
 	for i, s := range slices.Backward(f.segments) {
 		ended, err := f.loadTip(d, box, log, &f.segments[i])
@@ -59,6 +62,22 @@ func load(d host.Disk, box *seal.Box, log *slog.Logger) (*found, error) {
 		}
 	}
 	return f, nil
+}
+
+const originSuffix = ".origin"
+
+// originOf is the run that named the journal, which this one does if none has. It is zero if that fails.
+func originOf(d host.Disk, listing []host.File, run ident.Incarnation) ident.Incarnation {
+	for _, f := range listing {
+		name, is := strings.CutSuffix(f.Name, originSuffix)
+		if origin, err := hex.DecodeString(name); is && err == nil && len(origin) == len(run) {
+			return ident.Incarnation(origin)
+		}
+	}
+	if d.Append(Dir+"/"+hex.EncodeToString(run[:])+originSuffix, nil, true) != nil {
+		return ident.Incarnation{}
+	}
+	return run
 }
 
 func (f *found) loadTip(d host.Disk, box *seal.Box, log *slog.Logger, s *Segment) (ended bool, err error) {

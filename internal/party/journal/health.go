@@ -27,7 +27,7 @@ func (j *Journal) loaded(f *found, err error) {
 	if err != nil {
 		log := j.host.Log()
 		j.host.After(repairInterval, func() {
-			j.host.Work(host.IO, func() { f, err = load(j.disk, j.box, log) }, func() { j.loaded(f, err) })
+			j.host.Work(host.IO, func() { f, err = load(j.disk, j.box, j.run, log) }, func() { j.loaded(f, err) })
 		})
 		return
 	}
@@ -38,7 +38,7 @@ func (j *Journal) loaded(f *found, err error) {
 	j.adopt(f.segments, next)
 	j.chain.tip = f.tip
 	j.tipSegment = f.tipSegment
-	j.length, j.follows = f.tip.claims, f.tipRun
+	j.length, j.follows, j.origin = f.tip.claims, f.tipRun, f.origin
 	j.damaged = f.damaged
 	j.moveOn = f.damaged != ""
 }

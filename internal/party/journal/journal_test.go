@@ -205,7 +205,7 @@ func TestAFullDiskFailsClaimsUntilSpaceReturns(t *testing.T) {
 		r.append(1)
 		r.host.Advance(time.Second)
 	}
-	if r.failed != 100 || !errors.Is(r.journal.Err(), memdisk.ErrFull) || r.journal.Length() != 1 || len(r.disk.Files()) != 2 { // one is the torn write
+	if r.failed != 100 || !errors.Is(r.journal.Err(), memdisk.ErrFull) || r.journal.Length() != 1 || len(r.disk.Files()) != 3 { // with the torn write and the origin
 		t.Fatalf("%d failed, error %v, length %d, files %v", r.failed, r.journal.Err(), r.journal.Length(), r.disk.Files())
 	}
 	r.disk.SetCapacity(memdisk.Unlimited)

@@ -33,6 +33,14 @@ type shown struct {
 	// runs is the marks of the latest that are known, oldest first. A journal that
 	// ends in one of the outdated lacks a later one's claims, however long it is.
 	runs, outdated []uint32
+	origin         uint32
+}
+
+// lostBy reports whether a beat is of a journal without the latest claims, however long it is. Another origin
+// shows that to a peer that never met the journal's runs. A known run says more, since an origin's file can be lost.
+func (h *shown) lostBy(b *wire.Beat) bool {
+	other := h.origin != 0 && b.JournalOrigin != 0 && b.JournalOrigin != h.origin
+	return slices.Contains(h.outdated, b.JournalAfter) || other && h.length > 0 && !slices.Contains(h.runs, b.JournalAfter)
 }
 
 const maxRuns = 64
@@ -61,6 +69,7 @@ type Life struct {
 	judged bool
 	start  uint64
 	after  uint32
+	origin uint32
 }
 
 // Meet takes note of a new incarnation.
@@ -80,14 +89,14 @@ func (l *Life) Judge(b *wire.Beat, alarms *Alarms) (rolledBack bool) {
 	if l.judged || !l.Proven || start == Unread {
 		return false
 	}
-	l.judged, l.start, l.after = true, start, b.JournalAfter
+	l.judged, l.start, l.after, l.origin = true, start, b.JournalAfter, b.JournalOrigin
 	// The older side of a fork, when it is met again, has itself passed the length.
 	forkedAlready := b.JournalLength >= h.length && b.Sent > AbsenceGrace
 	rolledBack = start < h.length && h.speaker != l.Peer.Incarnation && !forkedAlready
 	if rolledBack {
 		alarms.Raise(status.RolledBack, l.Peer.Party, fmt.Sprintf("incarnation %s started with %d journal entries, but %s had shown %d",
 			l.Peer.Incarnation, start, h.speaker, h.length))
-	} else if slices.Contains(h.outdated, l.after) && !slices.Contains(h.runs, MarkOf(l.Peer.Incarnation)) && b.Sent <= AbsenceGrace {
+	} else if h.lostBy(b) && !slices.Contains(h.runs, MarkOf(l.Peer.Incarnation)) && b.Sent <= AbsenceGrace {
 		rolledBack = true
 		alarms.Raise(status.RolledBack, l.Peer.Party, fmt.Sprintf("incarnation %s started with an older journal than the one in which %s had shown %d entries",
 			l.Peer.Incarnation, h.speaker, h.length))
@@ -105,7 +114,7 @@ func (j *Journals) Note(l *Life, length uint64) (grew bool) {
 	}
 	h := &j.parties[l.Peer.Party]
 	if h.speaker != l.Peer.Incarnation {
-		*h = shown{speaker: l.Peer.Incarnation, met: l.Since, outdated: l.before.outdated}
+		*h = shown{speaker: l.Peer.Incarnation, met: l.Since, outdated: l.before.outdated, origin: l.origin}
 		h.runs = with(with(l.before.runs, l.after), MarkOf(h.speaker))
 	}
 	if length > l.start && h.length <= l.start {

@@ -29,6 +29,7 @@ type Beat struct {
 	Hung          bool // its journal syncs nothing; to coordinators only
 	JournalStart  uint64
 	JournalAfter  uint32 // the mark of the run that wrote the end of the journal with which it started
+	JournalOrigin uint32 // likewise of the run that named that journal, or zero
 	JournalLength uint64
 	KeyRuns       uint64         // the confirmed runs that it has recorded; to coordinators only
 	Freezes       uint64         // that it has had, thawed ones too; to coordinators only
@@ -71,6 +72,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	c.Bool(&m.Hung)
 	codec.Uint(c, &m.JournalStart)
 	codec.Uint(c, &m.JournalAfter)
+	codec.Uint(c, &m.JournalOrigin)
 	codec.Uint(c, &m.JournalLength)
 	codec.Uint(c, &m.KeyRuns)
 	codec.Uint(c, &m.Freezes)

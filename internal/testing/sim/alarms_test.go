@@ -64,3 +64,29 @@ func TestAnOldDiskThatIsPutBackAfterAWipeIsARollback(t *testing.T) {
 		}
 	})
 }
+
+func TestAPeerThatNeverMetTheOldDiskReportsItsReturn(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		w.lastFour()
+		signs := func(signatures int) {
+			w.run(3000 * ms)
+			for range signatures {
+				w.mustSign(c1, w.fresh(c1))
+			}
+			w.run(1000 * ms)
+		}
+		signs(10)
+		old := w.snapshot(1).snapshot()
+		w.replace(1, w.newDisk(nil, 0))
+		signs(1)
+		w.restart(w.first(2))
+		signs(0)
+		w.restart(w.first(1))
+		signs(0)
+		w.require(episodes(w.first(2), status.RolledBack) == 0, "a restart is reported")
+		w.replace(1, old)
+		signs(0)
+		w.require(episodes(w.first(2), status.RolledBack) == 1, "the old disk is not reported")
+	})
+}
