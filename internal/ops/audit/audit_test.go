@@ -239,7 +239,7 @@ func TestDamageIsAGap(t *testing.T) {
 
 func TestRollbackOfAllSeven(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, rollBackAllSeven) // no time passes, so none is uncovered
+	synctest.Test(t, rollBackAllSeven)
 }
 
 func rollBackAllSeven(t *testing.T) {
@@ -252,6 +252,7 @@ func rollBackAllSeven(t *testing.T) {
 	}
 	both()
 	before := w.exportAll()
+	time.Sleep(time.Second)
 	for p := range ident.Party(7) {
 		w.start(p+1, old[p])
 	}
@@ -267,7 +268,11 @@ func rollBackAllSeven(t *testing.T) {
 	for p := range ident.Party(7) {
 		after = append(after, w.export(p+1, before[p]))
 	}
-	w.expect(each("branched"), append(after, before...)...)
+	var uncovered strings.Builder // that second, once for each pair
+	for p := 1; p < 7; p++ {
+		uncovered.WriteString(strings.Repeat(fmt.Sprint(" ?uncovered:", p), 7-p))
+	}
+	w.expect(each("branched")+uncovered.String(), append(after, before...)...)
 }
 
 func TestCoSignersCatchOneRollback(t *testing.T) {
