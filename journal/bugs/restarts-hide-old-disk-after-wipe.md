@@ -1,13 +1,13 @@
-# After peers restart, an old disk that is put back after a wipe raises no alarm, and the audit passes
+# Peers that had restarted missed an old disk that was put back after a wipe
 
-**Found by** a model tester.
+**Found by** a model tester. Four parties signed on new disks, the other three restarted, and the four went back to their old disks. No alarm was raised, `audit find` omitted the signature, and it and `verify` exited with 0.
 
-**Steps.** Move parties 1 to 4 to empty disks in turn, by the guards. Have them sign a payout. Restart parties 5 to 7 and the coordinator in turn. Put the four old disks back in turn. Export all, and search for the payout.
+**Cause.** The [first fix](old-disk-after-wipe-raises-no-alarm.md) needed a peer that remembered the old disk's last run.
 
-**Result.** No node logged "an older journal". find: "nothing in these exports matches", 0. verify: "No findings, and every chain is whole", 0.
+**Fix.** An empty file, `journal/*.origin`, names each journal after its first run, and beats carry that name. Another name, after claims were shown, is a rollback, unless the journal ends in a run that the peer knows to be current. A journal of an earlier release is named at its next start.
 
-**Cause.** `shown.runs` and `outdated` (internal/peers/presence/journals.go) are only in memory. A restarted peer meets the new disk's run, but never hears of the old disk's. `Judge` accuses only a `JournalAfter` that it knows to be outdated, and the old journal is the longer.
+**Cost.** Five bytes in each beat, and one file. A party that loses only that file, and restarts twice unseen by a peer, is reported by it. As with any rollback, some peer must have run throughout the exchange of the disk.
 
-**Test.** `restarts-hide-old-disk-after-wipe.mjs`, for `test/open/run`.
+**Test.** `TestAPeerThatNeverMetTheOldDiskReportsItsReturn` in `internal/testing/sim`.
 
-State: open
+State: fixed
