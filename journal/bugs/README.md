@@ -17,7 +17,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Both packages give `BadReply` for a sound signature under a path that has no address](packages-refuse-unstable-paths-signature.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
-- [After peers restart, an old disk that is put back after a wipe raises no alarm, and the audit passes](restarts-hide-old-disk-after-wipe.md)
 
 ## Shown to have no fix
 
@@ -401,6 +400,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A stream that was refused in mid-upload could be reset before it was told why](reset-overtakes-refusal.md)
 - [A seat whose connections were all reset passes for ended](reset-seat-passes-for-ended.md)
 - [A coordinator's restart sent new IDs back to the old epoch, and the retirement lost their signatures](restart-stamps-old-epoch.md)
+- [Peers that had restarted missed an old disk that was put back after a wipe](restarts-hide-old-disk-after-wipe.md)
 - [A restore onto a data directory of 0.2.0 made every label unusable until all seven parties were up](restore-before-upgrade-unconfirms-keys.md)
 - [A restore confirmed keys that a dead cell had stranded, and moved confirmed labels](restore-confirms-stranded-keys.md)
 - [Restoring a backup to one party made void keys confirmed everywhere](restore-confirms-void-keys.md)
