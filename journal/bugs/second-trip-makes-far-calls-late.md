@@ -56,6 +56,8 @@ Tests of the fixes: `TestATakenSignatureDoesNotWaitForTheNextBatch` and `TestANe
 
 [The manual](../../docs/performance-sites.md#three-sites-on-one-machine) has the latest runs.
 
+[Ratifying](../ratifying.md#what-it-costs) adds a third trip to the Go SDK's calls. With it, `workloads/network/far.json` kept 87% in time, with no fault.
+
 State: open
 
 `jitter` used to miss on a few seeds. After the changes to final answers and to copying it met its bar on all of 90, the worst with 99.20%, so it must now meet it. We did not find which change did that, and it may be luck.
