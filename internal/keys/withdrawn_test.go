@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -370,4 +371,37 @@ func TestAWithdrawnImportHidesNoRunThatReplacesIt(t *testing.T) {
 			t.Fatalf("seed %d: the label has had %d keys", seed, n.party(1).Transcripts())
 		}
 	}
+}
+
+func TestAKeyFromACoordinatorWithNoNoteMakesUpForNoLostKey(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	n.kill(n.coordinator(2))
+	n.loseAKey("lost")
+	if o := n.tryCreate("lost"); o.code() != service.Retry {
+		t.Fatalf("the loss is not noticed: %v, %v", o.value, o.refusal)
+	}
+	call(n, n.startDesk(0, 3).create, wanting("other"))
+	n.pass(time.Second)
+	var fault error
+	if o := n.tryCreate("lost"); o.refusal == nil {
+		fault = fmt.Errorf("the coordinator that noticed the loss gives the label a second key, %v", o.value[0].ID)
+	}
+	known.Bug(t, "new-key-hides-lost-key", fault)
+}
+
+func TestAWithdrawnImportGivesNoShareToSignWith(t *testing.T) {
+	t.Parallel()
+	n := newTwoCells(t, 1)
+	r := n.allowed("g", "a=A")
+	n.withdrawCertified(r)
+	withdrawn := r.Import.Keys[0]
+	if n.create("a")[0].ID == withdrawn {
+		t.Fatal("the import has come in")
+	}
+	var fault error
+	if signers := slices.DeleteFunc(n.cell(0), func(x *node) bool { return x.Find(withdrawn) == nil }); len(signers) >= n.Manifest.Threshold {
+		fault = fmt.Errorf("%d parties would sign with the withdrawn key", len(signers))
+	}
+	known.Bug(t, "withdrawn-key-signs-by-id", fault)
 }

@@ -10,7 +10,7 @@ The listed cell lost its disks, and started before its restore. A removed cell t
 
 **Cost.** That cell waits for its restore.
 
-**Left.** A lone cell that was added later, and has lost all seven disks, looks just like one that never got the keys. It takes them from a removed cell, without the freezes that it has lost.
+**Left.** A lone cell that was added later, and has lost all seven disks, looks just like one that never got the keys. It takes them from a removed cell, [without the freezes that it has lost](emptied-added-cell-forgets-freezes.md).
 
 **Test.** `TestTheOnlyCellDoesNotVouchFromEmptyDisks`.
 

@@ -17,7 +17,7 @@ A tombstone signed by all seven was the other design. It would have been one mor
 
 **Cost.** Freeing the labels takes all seven operators. After a restart, an import that was unconfirmed waits until all seven parties are heard.
 
-**What is left.** A withdrawn key that has its certificate signs by its ID, as any void key does. It comes in if one party says that it is confirmed, or has lost its record of that. A party with a new disk, or in a cell that has taken over, cannot tell whether a client knows it, and refuses until it is allowed again.
+**What is left.** A withdrawn key that has its certificate [signs by its ID](withdrawn-key-signs-by-id.md), as any void key does. It comes in if one party says that it is confirmed, or has lost its record of that. A party with a new disk, or in a cell that has taken over, cannot tell whether a client knows it, and refuses until it is allowed again.
 
 **Test.** `withdrawn_test.go` in internal/keys. `TestALabelKeepsItsKeyWhileImportsAreWithdrawn` there has seeded histories with rollbacks, and cells that come and go.
 

@@ -11,8 +11,11 @@ import (
 	"strings"
 	"testing"
 
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -211,4 +214,75 @@ func TestANewCellThatIsFilledByARestoreWaitsForAnOlderOne(t *testing.T) {
 	c.Start(older...)
 	c.AwaitReady(c.Parties...)
 	c.tries(c.Client(c.Coordinators[1]), 1, c.Keys[0], "", false)
+}
+
+// awaitNoted waits until every coordinator's file says something of the first cell.
+func (c *cluster) awaitNoted(says func(seen.Cell) bool) {
+	c.t.Helper()
+	for _, n := range c.Coordinators {
+		c.Await(func() error {
+			note, err := seen.Load(c.keysNote(n))
+			if err == nil && !says(note.Epoch(c.Cluster.Cluster.Manifest.Cluster().ID).Of(0)) {
+				return fmt.Errorf("the note of %s is behind", n.Name)
+			}
+			return err
+		})
+	}
+}
+
+// loseAFreeze freezes the first key, and restores an older backup once every coordinator has noted the freeze.
+func (c *cluster) loseAFreeze() {
+	older := c.file("older")
+	c.awaitOutput(true, "3 keys", 1, "backup", "export", "--config", c.Party(1).Config, older)
+	c.awaitOutput(true, "", 1, "keys", "freeze", c.Keys[0].ID.String())
+	c.awaitNoted(func(cell seen.Cell) bool { return cell.Freezes.Attested(len(c.Parties)) > 0 })
+	c.restoreAll(older)
+	c.awaitOutput(true, "it has lost freezes", 1, "status", "--json")
+}
+
+// ignoresLoss repeats a step until it passes, which is the fault, or is refused for one of the reasons.
+func (c *cluster) ignoresLoss(what string, step func() (string, error), reasons ...string) (fault error) {
+	c.t.Helper()
+	c.Await(func() error {
+		out, err := step()
+		if err == nil {
+			fault = fmt.Errorf("%s passes, although a coordinator reports the loss", what)
+		} else if slices.ContainsFunc(reasons, func(why string) bool { return strings.Contains(out+err.Error(), why) }) {
+			return nil
+		}
+		return err
+	})
+	return fault
+}
+
+func TestALostFreezeStopsItsKeyAndAHandover(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate().own()
+	c.loseAFreeze()
+	api := c.Client(c.Coordinators[0])
+	known.Bug(t, "lost-freeze-only-raises-alarm", c.ignoresLoss("signing", func() (string, error) {
+		id, err := api.NewRequestID(t.Context(), "")
+		if err != nil {
+			return "", err
+		}
+		_, err = api.SignRequest(t.Context(), client.Request{ID: id, Key: c.Keys[0].ID, Message: []byte("pay")})
+		return "", err
+	}, "frozen", "restore the latest backup"))
+
+	next := c.successor(twoOfThree(1))
+	known.Bug(t, "lost-freeze-only-raises-alarm", c.ignoresLoss("a handover", func() (string, error) {
+		return c.HandOver(next.Cluster, "--timeout", "3m")
+	}, "restore the latest backup"))
+}
+
+func TestAnExportToANewDirectoryNoticesThatEveryPartyHasLostAKey(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	older := c.file("older")
+	c.awaitOutput(true, "3 keys", 1, "backup", "export", "--config", c.Party(1).Config, older)
+	c.awaitOutput(true, "late", 1, "keys", "create", "late")
+	c.awaitNoted(func(cell seen.Cell) bool { return cell.Runs.Attested(len(c.Parties)) > 1 })
+	c.restoreAll(older)
+	c.awaitOutput(true, "it has lost keys", 1, "status", "--json")
+	known.Bug(t, "new-backup-passes-after-loss", c.ignoresLoss("an export", func() (string, error) {
+		return c.Run("backup", "export", "--config", c.Party(1).Config, c.file("new"))
+	}, "has lost keys"))
 }

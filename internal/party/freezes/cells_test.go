@@ -8,6 +8,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -191,4 +192,36 @@ func TestFourPartiesThatSkippedRevisionsNeedNoOtherCell(t *testing.T) {
 			t.Errorf("with cells 0 and %v: %v", last, c.nodes[0].Hindrance())
 		}
 	}
+}
+
+func TestALoneAddedCellDoesNotVouchOnceItHasLostItsDisks(t *testing.T) {
+	c := newCell(t)
+	removed := c.nodes
+	c.revise(1)
+	added := c.startFour(1)
+	c.nodes = append(c.nodes, added...)
+	c.gossip()
+	var err error
+	if c.revision, err = c.revision.Revise(func(m *manifest.Contents) { m.Cells = m.Cells[1:] }); err != nil {
+		t.Fatal(err)
+	}
+	c.nodes = added
+	c.gossip()
+	c.make(c.freezing(1))
+
+	removed = c.startFour(0, removed...)
+	c.nodes = removed
+	if c.gossip(); removed[0].CaughtUp() {
+		t.Fatal("the removed cell signs on nobody's word")
+	}
+	for _, n := range c.startFour(1) {
+		n.unfilled = true
+		c.nodes = append(c.nodes, n)
+	}
+	c.gossip()
+	var fault error
+	if c.gossip(); removed[0].CaughtUp() && !removed[0].stops(1) {
+		fault = errors.New("the removed cell signs, and hands on its keys, without the freeze")
+	}
+	known.Bug(t, "emptied-added-cell-forgets-freezes", fault)
 }

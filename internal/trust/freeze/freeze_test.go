@@ -2,6 +2,7 @@ package freeze_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -13,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/freeze"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
@@ -95,6 +97,30 @@ func TestAFreezeBeatsEarlierChangesThatItsOwnerWasNotShown(t *testing.T) {
 	if rest.Apply(&stranded); rest.States(&q)[0].Frozen() {
 		t.Error("a stranded try came back after its repeat was thawed")
 	}
+}
+
+func TestAFreezeByASlowClockOutlastsAThawFromBeforeARestore(t *testing.T) {
+	q, at := query("a", 1, ""), time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	var lost freeze.Table
+	lost.Apply(new(q.Freezing(lost.States(&q), freeze.Nonce{1}, at)))
+	oldThaw := q.Thawing(lost.States(&q))
+	outlasts := func(clock time.Time) bool {
+		var restored freeze.Table
+		restored.Apply(new(q.Freezing(restored.States(&q), freeze.Nonce{2}, clock)))
+		if !restored.States(&q)[0].Frozen() {
+			t.Fatal("the later freeze never held")
+		}
+		restored.Apply(&oldThaw)
+		return restored.States(&q)[0].Frozen()
+	}
+	if !outlasts(at.Add(time.Minute)) {
+		t.Fatal("a freeze by a right clock is ended too")
+	}
+	var fault error
+	if !outlasts(at.Add(-time.Minute)) {
+		fault = errors.New("the old thaw has ended the later freeze")
+	}
+	known.Bug(t, "old-thaw-ends-freeze-by-slow-clock", fault)
 }
 
 func TestNoClockUsesUpTheMarks(t *testing.T) {
