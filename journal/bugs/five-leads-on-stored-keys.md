@@ -12,6 +12,4 @@
 
 **Cost.** A party that has lost `keys/confirmed`, while all the others have lost their disks, now needs a restore, which may be of its own export. A status call reads up to 256 KiB more, once a second at most.
 
-A running party does not write the empty marks in `keys/`, or `keys/succession/`, again.
-
 State: fixed

@@ -12,7 +12,7 @@
 
 **Cost.** A write that a crash tore fails those commands too, until the party has run again.
 
-The backup does not record the failure, so `verify --offline` passes it. Nothing on the disk shows a log that was lost together with its cursors.
+Nothing on the disk shows a log that was lost together with its cursors.
 
 **Test.** `TestAStoppedPartysDamagedLogIsNotIntactUntilItHasCaughtUp` in `internal/party/freezes`, and `TestAnOfflineExportNamesADamagedLogOfFreezes` in `test/e2e`.
 

@@ -16,4 +16,12 @@ func TestAnOfflineExportNamesADamagedLogOfFreezes(t *testing.T) {
 	c.Must(err)
 	c.Must(os.Truncate(filepath.Join(c.Party(1).DataDir, "policies", "freezes.log"), 100))
 	c.refuses("freezes may be missing", export...)
+
+	verify := []string{"backup", "verify", "--offline", "--config", c.Party(1).Config, c.file("backup")}
+	c.refuses("damaged data directory", verify...)
+	c.refuses("damaged data directory", "backup", "restore", "--config", c.Party(3).Config, c.file("backup"))
+	_, err = c.Run("backup", "export", "--offline", "--config", c.Party(2).Config, c.file("backup"))
+	c.Must(err)
+	_, err = c.Run(verify...)
+	c.Must(err)
 }

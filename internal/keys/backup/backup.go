@@ -8,10 +8,11 @@
 //     each with about 2 MiB at most, and no more than a sixteenth of the runs.
 //   - contents/: For each pack, a copy of its table of contents
 //   - freezes- and a hash: Records of freezes and thaws
+//   - doubted: An empty file, left by an offline export from a damaged data directory
 //   - index: The list of files and of confirmed runs, signed by the party that exported last
 //   - index- and 26 capitals and digits: A copy of that, which the next export replaces
 //
-// Each file begins with "oncesig backup" and its version, which a pack has after its transcripts. That
+// Each other file begins with "oncesig backup" and its version, which a pack has after its transcripts. That
 // is 1, or 1 to 4 for the index.
 package backup
 
@@ -48,6 +49,8 @@ type Operator struct {
 	// StoredFreezes, if not nil, visits the party's records of freezes. Restore needs AddFreezes if the backup has others.
 	StoredFreezes func(visit func(record []byte) error) error
 	AddFreezes    func(d host.Disk, records [][]byte) error
+	// CheckFreezes is set for an Export that no running party will be asked about. It fails if the party may have lost some.
+	CheckFreezes func() error
 	// AwaitTwin, if not nil, keeps a party that has never run from signing until another cell knows of its own.
 	AwaitTwin func(d host.Disk) error
 
@@ -94,6 +97,8 @@ type Report struct {
 	Exported time.Time
 	// Problems lists the files that are missing or unsound. The rest were still used.
 	Problems []error
+	// Doubt is the damage that an Export with CheckFreezes found in the party's data directory.
+	Doubt error
 	// Unended says that the backup is a successor's, and that nothing has the certificate of its handover's end.
 	// A party that is restored from it makes no key, and may not sign, until it gets that.
 	Unended bool

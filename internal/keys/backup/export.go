@@ -37,6 +37,9 @@ func (o Operator) Export(ctx context.Context, data fs.FS, dir string, now time.T
 	if err != nil {
 		return nil, err
 	}
+	if err := e.noteDoubt(own); err != nil {
+		return nil, err
+	}
 	if err := e.frozen.export(e.to, e.inv); err != nil { // first, so that an interrupted export leaves no key thawed
 		return nil, err
 	}

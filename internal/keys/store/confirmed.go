@@ -19,6 +19,8 @@ type confirmations struct {
 	unlogged  bool // and there were keys
 	forgetful bool // the log was absent or damaged at the start
 	marks     map[Mark]bool
+	kept      map[string][]byte // small files, by name
+	keptLost  bool              // one of those, or a mark, could not be written again
 
 	unrecorded      []*Run
 	beingRecorded   []*Run
@@ -145,9 +147,9 @@ func (st *Store) SetWhole(revision uint64) {
 	}
 }
 
-// Recorded reports whether the logs have all that is confirmed, and every ballot.
+// Recorded reports whether the logs have all that is confirmed, and every ballot and mark.
 func (st *Store) Recorded() bool {
-	return !st.recording && len(st.unrecorded) == 0 && !st.standingsLost && !st.ballotsLost && !st.rewritingBallots
+	return !st.recording && len(st.unrecorded) == 0 && !st.standingsLost && !st.ballotsLost && !st.rewritingBallots && !st.keptLost
 }
 
 // RecordedRuns is the number of runs that the log confirms.

@@ -1,6 +1,14 @@
 package store
 
-import "keelway.example/oncesig/internal/host"
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"keelway.example/oncesig/internal/host"
+)
 
 // Mark is an empty file in the data directory that carries an operator's word (rule 32).
 type Mark string
@@ -33,6 +41,9 @@ func (st *Store) loadMarks() {
 		_, err := st.Files.disk.Read(string(m))
 		st.marks[m] = err == nil
 	}
+	if text, err := st.Files.disk.Read(SuccessorFile); err == nil {
+		st.Keep(SuccessorFile, text)
+	}
 }
 
 // Marked reports whether the party has a mark.
@@ -57,4 +68,41 @@ func (st *Store) Unmark(m Mark) {
 			st.host.Log().Warn("cannot remove a mark that has served; the next start will try again", "file", string(m), "err", err)
 		}
 	})
+}
+
+// Keep has the store write a small file again whenever the disk has lost it.
+func (st *Store) Keep(name string, data []byte) { st.kept[name] = data }
+
+// keptFiles is those, and the marks that hold the party back.
+func (st *Store) keptFiles() map[string][]byte {
+	files := maps.Clone(st.kept)
+	for _, m := range []Mark{RestoreUnfinished, Rebuilt, Refilling, PassedOver} {
+		if st.marks[m] {
+			files[string(m)] = nil
+		}
+	}
+	return files
+}
+
+// writeLost blocks.
+func writeLost(d host.Disk, files map[string][]byte) (lost []string, failed error) {
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		if data, err := d.Read(name); errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.HasPrefix(data, files[name]) {
+			lost = append(lost, name)
+			failed = errors.Join(failed, d.Replace(name, files[name]))
+		}
+	}
+	return lost, failed
+}
+
+func (st *Store) wroteLost(lost []string, err error) {
+	if st.keptLost = err != nil; len(lost) > 0 {
+		st.host.Log().Warn("files were lost, and are written again", "files", lost, "err", err)
+	}
+	for _, name := range lost {
+		if m := Mark(name); !st.marks[m] && (m == Rebuilt || m == Refilling) { // it has served meanwhile
+			st.marks[m] = true
+			st.Unmark(m)
+		}
+	}
 }

@@ -155,3 +155,38 @@ func TestCopiesOfKeysWithNoRevisionPassForNoOlderRelease(t *testing.T) {
 		t.Error("the two disks are not told apart")
 	}
 }
+
+func TestARunningPartyWritesLostMarksAgain(t *testing.T) {
+	d := memdisk.New(nil)
+	files := map[string]string{string(RestoreUnfinished): "", string(PassedOver): "", SuccessorFile: "a manifest"}
+	for name, text := range files {
+		must(0, d.Replace(name, []byte(text)))
+	}
+	st := open(d, tiny)
+	for name, text := range files {
+		must(0, d.Remove(name))
+		d.SetReadOnly(path.Dir(name))
+		if st.notice(); st.Recorded() {
+			t.Errorf("without %s, guards would pass", name)
+		}
+		d.SetReadOnly("")
+		st.notice()
+		if got, err := d.Read(name); err != nil || string(got) != text || !st.Recorded() {
+			t.Errorf("%s has %q, %v", name, got, err)
+		}
+	}
+}
+
+func TestAReaderSeesTheLossOfStandingsThatTheIndexCovers(t *testing.T) {
+	d := memdisk.New(nil)
+	st := open(d, tiny)
+	for run := range 3 {
+		st.add(fakeRun(run, 1))
+		st.tick()
+	}
+	damaged := func() bool { return must(openReader(d, st.Files.box)).StandingsDamaged() }
+	before := damaged()
+	if d.Truncate(confirmedDir+"/"+must(d.List(confirmedDir))[0].Name, 0); before || !damaged() {
+		t.Error("a whole log and an emptied one are not told apart")
+	}
+}

@@ -30,11 +30,12 @@ type Former struct {
 	locks  []*Lock
 	raised map[ident.Digest]wire.SignedBallot
 	marks  map[Mark]bool
+	kept   map[string][]byte
 }
 
 // Former is for opening a broken store again, once it has nothing under way.
 func (st *Store) Former() *Former {
-	f := &Former{runs: st.Total() + st.Missing(), raised: maps.Clone(st.raised), marks: maps.Clone(st.marks)}
+	f := &Former{runs: st.Total() + st.Missing(), raised: maps.Clone(st.raised), marks: maps.Clone(st.marks), kept: maps.Clone(st.kept)}
 	for _, l := range st.MakingLocks() {
 		f.locks = append(f.locks, &Lock{Transcript: l.Transcript, Checked: l.Checked})
 	}
@@ -77,7 +78,7 @@ func load(h host.Host, files *Files, limits Limits, events Events, former *Forme
 		errands: queue{limit: ErrandsAtOnce}, lookups: queue{limit: LookupsAtOnce},
 		scrubber:      scrubber{lost: map[*Run]bool{}},
 		indexing:      indexing{cohorts: []*cohort{{}}},
-		confirmations: confirmations{marks: map[Mark]bool{}},
+		confirmations: confirmations{marks: map[Mark]bool{}, kept: map[string][]byte{}},
 		locking:       locking{locks: map[ident.Digest]*Lock{}, locked: map[Name]*Lock{}},
 	}
 	st.cache.absent = map[ident.Key]bool{}
@@ -119,6 +120,7 @@ func (o *opening) recollect() {
 	o.had = o.former.runs
 	o.forgetful = true
 	o.marks = maps.Clone(o.former.marks)
+	maps.Copy(o.kept, o.former.kept)
 	for _, b := range o.former.raised {
 		o.ballotsLost = o.ballotsLost || b.Ballot != o.raised[b.Run].Ballot
 		o.applyBallot(ballotRecord{raised: b})

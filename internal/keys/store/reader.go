@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"path"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -23,7 +24,9 @@ type Reader struct {
 	// Known is how often the party's other logs name a run. Each of those is among its Runs, even if it is lost.
 	Known int
 
+	from      transcripts.Source
 	certified *transcripts.Dir
+	box       *seal.Box
 	standings *standingsLog // without its runs
 	notes     spill.Sorter
 	table     *spill.Table
@@ -57,7 +60,7 @@ func OpenReader(dir fs.FS, self *secret.Party, cell ident.Cell) (*Reader, error)
 }
 
 func openReader(from transcripts.Source, box *seal.Box) (*Reader, error) {
-	r := &Reader{certified: transcripts.New(from, box, transcriptDir)}
+	r := &Reader{from: from, certified: transcripts.New(from, box, transcriptDir), box: box}
 	// The other two logs come first, since a running party writes them last.
 	r.standings = scanStandings(&frames{box: box, dir: confirmedDir}, from, r.noteStandings)
 	r.addIndexed(from, box)
@@ -119,6 +122,25 @@ func (r *Reader) addIndexed(from transcripts.Source, box *seal.Box) {
 		}
 		err = sc.Next()
 	}
+}
+
+// StandingsDamaged reports whether the log of standings has unreadable bytes, or has lost some that the index covers.
+func (r *Reader) StandingsDamaged() bool {
+	if r.standings.err != nil {
+		return true
+	}
+	x, _, _, _ := readRoot(r.from, newIndex(r.from, r.box))
+	files, err := r.from.List(confirmedDir)
+	present := sizes{}
+	for _, f := range files {
+		present[confirmedDir+"/"+f.Name] = f.Size
+	}
+	for name, size := range x.sizes() {
+		if path.Dir(name) == confirmedDir && present[name] < size {
+			return true
+		}
+	}
+	return err != nil
 }
 
 // Runs yields them in the order of their IDs. The caller must then look at Err.

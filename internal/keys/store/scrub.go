@@ -187,7 +187,8 @@ func (st *Store) rescrub() {
 // Notice counts as lost the transcripts whose files have gone, and writes again what the other logs
 // have lost, unless it has just looked. It then calls done.
 func (st *Store) Notice(done func()) {
-	if st.Total() == 0 || st.host.Now() < st.noticeAfter {
+	kept := st.keptFiles()
+	if st.Total()+len(kept) == 0 || st.host.Now() < st.noticeAfter {
 		done()
 		return
 	}
@@ -198,7 +199,10 @@ func (st *Store) Notice(done func()) {
 	var gone []ident.Digest
 	var unlocked []ident.Digest
 	var logLost, segmentLost, standingsLost, ballotsLost bool
+	var rewritten []string
+	var unwritten error
 	st.UseDisk(func() {
+		rewritten, unwritten = writeLost(d, kept)
 		files, gone = st.Files.certified.Notice()
 		logLost = d.shrunk(transcriptDir, d.snapshot())
 		standingsLost = cmp.Or(d.shrunk(confirmedDir, d.snapshot()), st.Files.confirmed.spoiled(d))
@@ -211,6 +215,7 @@ func (st *Store) Notice(done func()) {
 		segmentLost = len(segments) > 0 && d.shrunk(indexDir, segments)
 	}, func() {
 		st.noticeAfter = st.host.Now() + NoticeEvery*time.Duration(1+files/1000)
+		st.wroteLost(rewritten, unwritten)
 		for _, id := range gone {
 			if r := st.byID[id]; r != nil {
 				st.lose(r, fs.ErrNotExist)

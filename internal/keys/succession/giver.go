@@ -45,6 +45,9 @@ func (p *Party) openGiver(d host.Disk) {
 	ids, err := d.Read(closedFile)
 	// A file that cannot be read may be there, and making keys beside a successor could give a label two.
 	p.disk, p.closed, p.closedOnDisk = d, !errors.Is(err, fs.ErrNotExist), err == nil
+	if err == nil {
+		p.Store.Keep(closedFile, ids)
+	}
 	for size := len(ident.Digest{}); len(ids) >= size; ids = ids[size:] {
 		p.late = append(p.late, ident.Digest(ids))
 	}
@@ -108,6 +111,7 @@ func (p *Party) forSuccessor(text []byte, reply create.Responder, then func(*dkg
 				return
 			}
 			p.closedOnDisk = true
+			p.Store.Keep(closedFile, ids)
 			p.forSuccessor(text, reply, then)
 		})
 	case p.successor.Source().Cluster() != p.Member.Cluster:

@@ -106,6 +106,8 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		var before *oncall.Holding
 		if !offline { // first, so that keys made meanwhile do not count against the backup
 			before = oncall.AskHolding(cmd.Context(), o, &cfg)
+		} else {
+			o.CheckFreezes = func() error { return oncall.CheckFreezes(o, cfg.DataDir) }
 		}
 		report, err := act(cmd, o, cfg.DataDir, args[0])
 		if errors.Is(err, backup.ErrNoBackup) {
@@ -117,26 +119,33 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err := printBackupReport(cmd, verb, report); err != nil {
 			return err
 		}
-		err = judgeBackup(cmd, verb, offline, report)
-		if offline && verb == "export" {
-			err = errors.Join(err, oncall.CheckFreezes(o, cfg.DataDir))
+		err = errors.Join(judgeBackup(cmd, verb, offline, report), report.Doubt)
+		if verb == "verify" || verb == "restore" {
+			err = errors.Join(err, backup.Doubted(args[0]))
 		}
-		if err != nil || offline {
-			return err
+		if err == nil && !offline {
+			err = compareBackup(cmd, before, report)
 		}
-		if err := before.Compare(cmd.Context(), report); errors.Is(err, oncall.ErrUncompared) {
-			return fmt.Errorf("%w; mend that, or pass --offline to accept it as it is", err)
-		} else if err != nil {
-			return err
+		if err == nil && verb == "export" {
+			err = backup.EndDoubt(args[0])
 		}
-		holder := "the cluster holds"
-		if before.Party.Succeeded {
-			holder = "this epoch holds; it has a successor, whose keys need a backup of their own"
-		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "that is all %d keys that %s\n", before.Party.Keys, holder)
-		return nil
+		return err
 	}
 	return cmd
+}
+
+func compareBackup(cmd *cobra.Command, before *oncall.Holding, report *backup.Report) error {
+	if err := before.Compare(cmd.Context(), report); errors.Is(err, oncall.ErrUncompared) {
+		return fmt.Errorf("%w; mend that, or pass --offline to accept it as it is", err)
+	} else if err != nil {
+		return err
+	}
+	holder := "the cluster holds"
+	if before.Party.Succeeded {
+		holder = "this epoch holds; it has a successor, whose keys need a backup of their own"
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "that is all %d keys that %s\n", before.Party.Keys, holder)
+	return nil
 }
 
 func printBackupKeys(ctx context.Context, out io.Writer, r *backup.Report) error {
