@@ -27,6 +27,7 @@ import (
 // Every kind of file in a data directory, as a pattern.
 const (
 	journalFiles  = "journal/*.log"
+	journalOrigin = "journal/*.origin" // empty
 	resultLogs    = "results/*.log"
 	resultDetails = "results/*.msg"
 	resultIndexes = "results/*.idx"
@@ -41,7 +42,7 @@ const (
 	anchored      = "anchored" // empty
 )
 
-var storedKinds = []string{journalFiles, resultLogs, resultDetails, resultIndexes, resultAge, transcripts, shareLogs, confirmedLogs, reserveDeed, reserveChunks, policyCopies, anchors, anchored}
+var storedKinds = []string{journalFiles, journalOrigin, resultLogs, resultDetails, resultIndexes, resultAge, transcripts, shareLogs, confirmedLogs, reserveDeed, reserveChunks, policyCopies, anchors, anchored}
 
 var damages = map[string]func(data []byte) []byte{
 	"first bit flipped":  func(data []byte) []byte { data[0] ^= 0x80; return data },
