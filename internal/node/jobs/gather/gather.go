@@ -173,8 +173,8 @@ func (q *Queue[Item, Result]) take() (callers []*caller[Item, Result], items int
 	for q.turns.Len() > 0 {
 		o := q.turns.Front().Value.(*owner)
 		c := cmp.Or(o.resumed.Front(), o.fresh.Front()).Value.(*caller[Item, Result])
-		// A large call would keep another owner's results waiting, and is worth a round of its own.
-		if items > 0 && (items+len(c.items) > q.Batch || len(c.items) > q.Batch/4 && o != callers[0].owner) {
+		// A large call would keep another owner's few results waiting, and is worth a round of its own.
+		if items > 0 && (items+len(c.items) > q.Batch || items <= q.Batch/4 && len(c.items) > q.Batch/4 && o != callers[0].owner) {
 			break
 		}
 		q.turns.MoveToBack(o.turn)

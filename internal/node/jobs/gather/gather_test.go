@@ -139,6 +139,20 @@ func TestOneOwnersBulkHoldsAnotherUpForOneRound(t *testing.T) {
 	})
 }
 
+func TestTwoOwnersLargeCallsShareRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := newEcho(50 * time.Millisecond)
+		for _, owner := range []string{"a", "a", "b", "a", "b", "a", "b"} {
+			go func() { _, _ = e.Do(t.Context(), owner, make([]int, 30)) }()
+			synctest.Wait()
+		}
+		time.Sleep(time.Minute)
+		if !slices.Equal(e.sizes(), []int{30, 90, 90}) {
+			t.Errorf("the rounds had %v", e.sizes())
+		}
+	})
+}
+
 func TestResumedWorkGoesFirstAndIsNotTurnedAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := newEcho(500 * time.Millisecond)
