@@ -17,6 +17,16 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [Both packages give `BadReply` for a sound signature under a path that has no address](packages-refuse-unstable-paths-signature.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
+- [A lone added cell on empty disks vouches for a removed one](emptied-added-cell-forgets-freezes.md)
+- [At 200 ms from the parties, a lookup by ID that needs the stubs gets a bare `retry` every time](far-lookup-by-id-never-ends.md)
+- [While only the old epoch can sign, `oncesig sign --key LABEL --job` still fails, and no key can be read](labels-fail-while-the-old-epoch-signs.md)
+- [With a slow job store, calls with jobs of over 8 KiB still hold up request IDs at the balancer](large-jobs-fill-the-balancer.md)
+- [A freeze that every party has lost only raises an alarm](lost-freeze-only-raises-alarm.md)
+- [An export to a new directory passes after every party has lost a key](new-backup-passes-after-loss.md)
+- [A key from a coordinator with no note hides a lost key](new-key-hides-lost-key.md)
+- [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
+- [A refill from one peer keeps every run in RAM](refill-from-one-peer-outgrows-memory.md)
+- [A withdrawn import's key signs by its ID](withdrawn-key-signs-by-id.md)
 
 ## Shown to have no fix
 
@@ -511,6 +521,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A removed cell answered for freezes that it never got](thaw-succeeds-and-key-stays-frozen.md)
 - [Behind a thin link, a restarted coordinator fetches commitments for ever](thin-link-never-recovers.md)
 - [Three more gaps that the guards passed over](three-gaps-that-guards-missed.md)
+- [Three leads on damaged disks](three-leads-on-damaged-disks.md)
 - [The gateway's token was printed by fmt and slog for a `Client`, and by slog's JSON for settings that hold an `Access`](token-printed-by-fmt-and-slog.md)
 - [Transit decoded a long list before it counted it, and the gateway outgrew `memory`](transit-long-list-passes-memory.md)
 - [Transit took `INPUT` for `input`, and signed its value](transit-reads-names-in-any-case.md)
@@ -518,6 +529,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One client's bulk `transit/verify` stopped all signing at its gateway](transit-verify-starves-signing.md)
 - [Two revisions that each list a lower cell can stop all making and listing of keys](two-lower-cells-in-two-revisions.md)
 - [One revision that listed two lower cells stopped all making and listing of keys](two-lower-cells-stop-keys.md)
+- [Two tenants' batches stopped each other](two-tenants-batches-stop-each-other.md)
 - [The TypeScript client's hedges swamped it: a burst of jobs ended in `Retry`](typescript-client-collapses-in-a-burst.md)
 - [Once its queue was as long as its timeout, the TypeScript client returned no signature](typescript-queue-starves-steady-load.md)
 - [The TypeScript client signed what a buffer held later](typescript-signs-reused-buffer.md)

@@ -39,7 +39,7 @@ func (w *world) demandEnds() {
 
 // giveUpLostKeys does as the runbook says, if every party is up and has lost keys. There is no backup to restore, so the coordinators' notes go.
 func (w *world) giveUpLostKeys() {
-	if down, lacking := w.lackKeys(); lacking && down == 0 {
+	if down, lacking := w.lackKeys(); lacking && down == 0 && slices.ContainsFunc(w.confirmed, func(key ident.Key) bool { return !w.owesKey(key) }) {
 		for _, c := range w.coordinators() {
 			w.restart(c)
 		}
