@@ -33,11 +33,20 @@ In the last two the members ratify as they release their shares. A later try the
 
 A wrong guess: the first runs had calls of 570 ms, which looked like a canvass that waited for the dead. It was the SDK, which handed signatures over while they were still being ratified, and sent them to and fro between two dead coordinators. It now allows twice a signing's time.
 
-Real processes ran with `oncesig-harness run WORKLOAD --api sdk --scale 0.05 --keys 2000 --seconds 20`, on five cores of a busy machine. Nothing was run at the peak.
+Real processes ran with `oncesig-harness run WORKLOAD --api sdk --scale 0.05 --keys 2000 --seconds 20`, on five cores of a busy machine.
 
 | Workload | Before: median, 99th percentile | After |
 |---|---|---|
 | `sites/steady` | 52 and 97 ms | 77 and 152 ms |
 | `network/far` | 135 ms, and a stall spoilt the rest | 201 and 344 ms; 87% in time |
+
+At the peak, `oncesig-harness run workloads/network/machines-lose-power.json --callers-at-sites` ran once on each commit, on 32 idle cores. The commits also differ by other fixes.
+
+| Commit | The SDK's worst 10 s | Median | 99th percentile |
+|---|---|---|---|
+| 096cd57c | 99.49% in time | 84 ms | 188 ms |
+| 856a98e8 | 96.70% | 133 ms | 254 ms |
+
+So the fourth promise is missed for as long as three machines are down. The late calls spent 131 ms being ratified and stored.
 
 The simulator's other timed cases send no tries, and keep their bars. In `repeats-overtake` the slowest answer rose from 135 to 150 ms.
