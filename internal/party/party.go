@@ -189,6 +189,8 @@ func (p *Party) fromParty(from ident.Peer, m wire.Message) {
 		p.takeReceipt(from, m)
 	case *wire.Offers:
 		p.takeOffers(from, m)
+	case *wire.BatchRatified:
+		p.book.Ratified(from, m)
 	case *wire.Orphans:
 		p.book.Orphans(from, m)
 	case *wire.ListStamps, *wire.StampList, *wire.FetchRows, *wire.Copy:

@@ -195,8 +195,9 @@ func (t *Table) sendRatifications() {
 		if p.taken == nil {
 			continue
 		}
+		m := &wire.RatifyBatch{Ticket: p.ticket, Items: p.taken, Forward: t.sendAhead(p)}
 		for _, peer := range p.members {
-			t.Host.Send(peer, &wire.RatifyBatch{Ticket: p.ticket, Items: p.taken})
+			t.Host.Send(peer, m)
 		}
 		p.taken = nil
 	}
@@ -227,7 +228,12 @@ func (t *Table) sendSums() {
 
 // replicate starts a parcel's chosen signatures on their way to every party, as one group.
 func (t *Table) replicate(p *Parcel) {
-	g, sums := p.collect()
+	rows, sums := p.collect(func(e *entry) bool { return e.chosen })
+	for i := range p.entries {
+		p.entries[i].chosen = false
+	}
+	p.chosen = 0
+	g := newGroup(rows...)
 	m := wire.Publish{Ticket: t.expect([]*group{g}, p.members...), Sums: []wire.Sums{sums}}
 	prompt := t.prompt(g, p.members)
 	for _, peer := range p.members {
@@ -240,22 +246,22 @@ func (t *Table) replicate(p *Parcel) {
 		t.sendWhole(peer, wire.AtOnce, g)
 	}
 	t.news.add(news{group: g, told: append(slices.Clip(p.members), nearer...), toldAt: t.Host.Now()})
+	for _, r := range rows {
+		t.countAhead(r)
+	}
 }
 
-// collect removes the entries that have been chosen.
-func (p *Parcel) collect() (*group, wire.Sums) {
-	rows := make([]*Request, 0, p.chosen)
-	sums := wire.Sums{Ticket: p.ticket, Signed: wire.NewBits(p.size), Sums: make([]frost.Share, 0, p.chosen)}
+// collect returns the requests of some entries, and their sums.
+func (p *Parcel) collect(wanted func(*entry) bool) ([]*Request, wire.Sums) {
+	most := max(p.chosen, p.open)
+	rows := make([]*Request, 0, most)
+	sums := wire.Sums{Ticket: p.ticket, Signed: wire.NewBits(p.size), Sums: make([]frost.Share, 0, most)}
 	for i := range p.entries {
-		e := &p.entries[i]
-		if !e.chosen {
-			continue
+		if e := &p.entries[i]; wanted(e) {
+			rows = append(rows, e.request)
+			sums.Signed.Set(e.index)
+			sums.Sums = append(sums.Sums, frost.Share(e.request.signature[len(frost.Share{}):]))
 		}
-		e.chosen = false
-		rows = append(rows, e.request)
-		sums.Signed.Set(e.index)
-		sums.Sums = append(sums.Sums, frost.Share(e.request.signature[len(frost.Share{}):]))
 	}
-	p.chosen = 0
-	return newGroup(rows...), sums
+	return rows, sums
 }

@@ -93,6 +93,7 @@ type publication struct {
 	ticket wire.Ticket
 	at     time.Duration
 	groups []*group
+	ahead  []*Request   // the rows instead, if they were sent before they were ratified
 	owing  []ident.Peer // have yet to acknowledge it
 }
 
@@ -139,12 +140,18 @@ func (t *Table) Synced(from ident.Peer, m *wire.Synced) {
 	t.credit(p, from.Party, m.Rows)
 	if len(p.owing) == 0 {
 		delete(t.published.byTicket, p.ticket)
-		p.groups = nil
+		p.groups, p.ahead = nil, nil
 	}
 }
 
 // credit stops waiting for a party, which has synced the given rows of a publication.
 func (t *Table) credit(p *publication, party ident.Party, synced wire.Bits) {
+	for row, r := range p.ahead {
+		if synced.Has(row) {
+			r.heldAhead = r.heldAhead.With(party)
+			t.countAhead(r)
+		}
+	}
 	row := 0
 	for _, g := range p.groups {
 		if !alike(synced, row, len(g.rows)) {

@@ -115,6 +115,7 @@ type Request struct {
 
 	signature frost.Signature // verified, once it has one
 	group     *group          // once that is taken for good, and published
+	heldAhead ident.PartySet  // have synced it on the members' own word that it is ratified
 	passTo    ident.PartySet  // take no publication of it, so its one holder is to send them copies
 	found     bool            // it came from the parties' replies, and not from a batch or a caller
 

@@ -23,6 +23,8 @@ type Batch struct {
 	ReleasedAt time.Duration
 	// Verdicts is by item.
 	Verdicts []wire.Verdict
+	// Lane is set by Admit.
+	Lane *ident.Panel
 
 	columns
 	runs   []run
@@ -32,6 +34,7 @@ type Batch struct {
 	unpaid int // items that were released, and have had no sum
 
 	ratified wire.Bits // items that were while in their runs
+	waiting
 
 	admittedAt, refereedUntil time.Duration
 	released                  bool
@@ -137,7 +140,7 @@ type Lane struct {
 // Admit applies rule 11 to each allowed item, on the given lane, and changes no holder. It
 // returns the items admitted, and how many of them are the first ever for their names.
 func (b *Batch) Admit(stamps func(ident.PanelID) *Stamp, lane *Lane, now time.Duration) (admitted []int, first int) {
-	b.admittedAt, b.refereedUntil = now, now+lane.RefereeWait
+	b.Lane, b.admittedAt, b.refereedUntil = lane.Members, now, now+lane.RefereeWait
 	for i := range b.rows {
 		b.Verdicts[i] = b.rows[i].Verdict
 	}

@@ -58,17 +58,12 @@ func (b *Book) GiveUp(batch *names.Batch) {
 	b.wake()
 }
 
-// Ratify has the seats shut later tries out of some of a batch's names, as in [names.Batch.Ratify].
-func (b *Book) Ratify(from ident.Peer, m *wire.RatifyBatch) {
-	reply := &wire.BatchRatified{RatifyBatch: *m}
-	if batch := b.unpaid.byID[batchID{from.Incarnation, m.Ticket}]; batch != nil {
-		reply.Ratified = batch.Ratify(m.Items)
-	}
-	b.Host.Send(from, reply)
-}
-
 // Publish takes a coordinator's results, and acknowledges those that it stores once they are synced (rule 30).
 func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
+	if m.IfRatified {
+		b.publishIfRatified(from, m)
+		return
+	}
 	defer b.wake()
 	sender := from.Coordinator
 	k := &names.Keeping{Kept: wire.NewBits(m.Rows()), Rest: func(s *names.Stamp, p *names.Published) bool { return b.publish(sender, s, p) }}

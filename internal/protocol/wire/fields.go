@@ -67,4 +67,14 @@ func (b Bits) Clear(i int) { b[i/8] &^= 1 << (i % 8) }
 // Has reports whether i is in the set.
 func (b Bits) Has(i int) bool { return i/8 < len(b) && b[i/8]>>(i%8)&1 == 1 }
 
+// Covers reports whether the set has all of another.
+func (b Bits) Covers(other Bits) bool {
+	for i, eight := range other {
+		if eight != 0 && (i >= len(b) || eight&^b[i] != 0) {
+			return false
+		}
+	}
+	return true
+}
+
 func (b *Bits) fields(c *codec.Codec) { c.Bytes((*[]byte)(b), MaxSpans/8) }

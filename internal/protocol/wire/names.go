@@ -349,6 +349,8 @@ type Publish struct {
 	Reply    Reply
 	Sums     []Sums
 	Outcomes []Outcome
+	// IfRatified has it wait until every member has told the party that it ratifies all of it. It is then one batch's sums.
+	IfRatified bool
 }
 
 // Type implements Message.
@@ -359,6 +361,7 @@ func (m *Publish) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	codec.Uint(c, &m.Reply)
 	c.Require(m.Reply <= Never)
+	c.Bool(&m.IfRatified)
 	codec.List(c, &m.Sums, MaxBatch, func(s *Sums, c *codec.Codec) {
 		codec.Uint(c, &s.Ticket)
 		s.Signed.fields(c)

@@ -1,6 +1,9 @@
 package wire
 
-import "keelway.example/oncesig/internal/base/codec"
+import (
+	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/base/ident"
+)
 
 // These ratify the signatures of a whole batch. A [Ratify] question does so for one, at any seat.
 const (
@@ -18,6 +21,8 @@ func init() {
 type RatifyBatch struct {
 	Ticket Ticket // the spend's
 	Items  Bits
+	// Forward is the members that are to get the reply too, for a publication that waits at each ([Publish.IfRatified]).
+	Forward ident.PartySet
 }
 
 // Type implements Message.
@@ -27,11 +32,13 @@ func (*RatifyBatch) Type() Type { return TypeRatifyBatch }
 func (m *RatifyBatch) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	m.Items.fields(c)
+	codec.Uint(c, &m.Forward)
 }
 
 // BatchRatified answers RatifyBatch.
 type BatchRatified struct {
 	RatifyBatch
+	Asker ident.Incarnation
 	// Ratified is the items of which the member has admitted no later try, and never will.
 	Ratified Bits
 }
@@ -42,5 +49,6 @@ func (*BatchRatified) Type() Type { return TypeBatchRatified }
 // Fields implements Message.
 func (m *BatchRatified) Fields(c *codec.Codec) {
 	m.RatifyBatch.Fields(c)
+	c.Fixed(m.Asker[:])
 	m.Ratified.fields(c)
 }
