@@ -14,7 +14,7 @@ paths:
     post:
       operationId: Cancel
       parameters:
-        - description: The request ID, if the body has no request_id. It may be a quoted string. An empty one is refused.
+        - description: 'If the body has no job or request_id: the request ID, or the job if it has no stamp. It may be a quoted string. An empty one is refused.'
           in: header
           name: Idempotency-Key
           schema:
@@ -128,7 +128,7 @@ paths:
         - in: query
           name: label
           schema:
-            description: Return only the key with this label, in group or else in "default".
+            description: Return only the key with this label, in group, or else in the gateway's default_group or "default".
             type: string
         - in: query
           name: tags
@@ -198,7 +198,7 @@ paths:
     post:
       operationId: LookupMessage
       parameters:
-        - description: The request ID, if the body has no request_id. It may be a quoted string. An empty one is refused.
+        - description: 'If the body has no job or request_id: the request ID, or the job if it has no stamp. It may be a quoted string. An empty one is refused.'
           in: header
           name: Idempotency-Key
           schema:
@@ -261,7 +261,7 @@ paths:
     post:
       operationId: Sign
       parameters:
-        - description: The request ID, if the body has no request_id. It may be a quoted string. An empty one is refused.
+        - description: 'If the body has no job or request_id: the request ID, or the job if it has no stamp. It may be a quoted string. An empty one is refused.'
           in: header
           name: Idempotency-Key
           schema:
@@ -481,7 +481,7 @@ components:
       description: A request for keys.
       properties:
         group:
-          description: The group of the keys; "default" if absent. An empty one is refused.
+          description: The group of the keys. If absent, it is the gateway's default_group, or else "default". An empty one is refused.
           type: string
         labels:
           description: 1 to 1,000 distinct labels of 1 to 128 bytes in Unicode form NFC, to which others are converted. Required.
@@ -515,7 +515,7 @@ components:
       description: Some keys or derived paths of one group.
       properties:
         group:
-          description: The group of the keys; "default" if absent. An empty one is refused.
+          description: The group of the keys. If absent, it is the gateway's default_group, or else "default". An empty one is refused.
           type: string
         keys:
           description: 1 to 1,000 distinct targets. Required.
@@ -860,10 +860,10 @@ components:
           format: byte
           type: string
         group:
-          description: The label's group; "default" if absent. An empty one is refused.
+          description: The label's group. If absent, it is the gateway's default_group, or else "default". An empty one is refused.
           type: string
         job:
-          description: 'Your own name for this signature, in place of request_id: 1 to 128 bytes. The same job always gives the same signature. It needs the token of a gateway that has a job store.'
+          description: 'Your own name for this signature, in place of request_id: 1 to 128 bytes. The same job gives the same signature for as long as its store keeps it. It needs the token of a gateway that has a job store.'
           type: string
         job_space:
           description: With a job, what GetCoordinator gave. A gateway with another refuses with wrong_job_space.

@@ -34,8 +34,7 @@ const (
 	// ErrMessageNeeded means that too few parties vouch for a signature by its ID alone.
 	// Ask again with LookupMessage.
 	ErrMessageNeeded = Code(service.MessageNeeded)
-	// ErrCancelled means that the ID or the job was cancelled, and gives no new signature.
-	// Cancel says whether it has given one.
+	// ErrCancelled means that the ID was cancelled and has no signature, or that the job was and gives none.
 	ErrCancelled = Code(service.Cancelled)
 	// ErrWrongJobSpace comes together with ErrRetry, when the last gateway tried has another job store or namespace.
 	// With no job space given, it says that the gateways differ.

@@ -50,7 +50,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [A party pulls the signatures that it lacks, by comparing each stamp with each peer](copying-signatures.md) | Copy rows under their owners' keys; follow each peer's log | Seven disks in turn lost 50 of 50 signatures, and now none. Argued: either rival moves or stores each row six times | Yes |
 | [Close stamps early when their results fill the disk](full-results.md) | Stop signing until they grow old | A cell signed nothing for 229 s | Yes |
 | [A party does not start without its volumes](missed-mounts.md) | Make it safe to run on a bare mount point | One such start lost 93 of 1,140 signatures, and two fixes of that kind failed | Yes |
-| [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the message | Argued: that would repeat only while one stamp is open | Only with no job store |
+| [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the message | Argued: that would repeat only while one stamp is open | No. Vault's API now needs a job store. |
 | [A gateway keeps jobs in a database, with two shared commits for each](jobs-at-the-gateway.md) | One transaction for each write; sign first, and commit once | The first stored 3,760 jobs a second, against 48,000. The second could not prove `never_signed`. | Yes |
 
 ## Keys and trust
@@ -74,6 +74,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Relay all signed files, and have commands ask the parties](signed-state.md) | Believe the file at hand | Old files were believed in five places, each with a failing case | Yes |
 | [Fail a command that has no evidence, and let coordinators and backups notice lost disks](no-evidence.md) | Pass with a note | After all seven disks were wiped, `backup verify` passed and nothing raised an alarm | Yes |
 | [Prevent the harms that the manual warned of](warnings.md) | Warn | Of 26 warnings, those that a node can check and that break no script became defaults | Yes |
+| [Fix each fault that the manual excused, or say why it stays](caveats.md) | Leave the caveat | A reading found 50 groups of them | Yes |
 | [A successor signs on any sign of its handover's end, and makes keys only with all that it brought](damaged-backups.md) | One flag for both | Two damaged files stopped 100 sound keys from signing, and one gave a label a second key | Yes |
 | [Pack a backup's transcripts, and sort on disk](streaming-backups.md) | A file for each run, and every key in memory | A key made alone took 2,400 µs to export, and now 84. Ten million keys verify in 262 MiB. | Yes |
 | [A client approves with a MAC for each party](approval-tags.md) | An Ed25519 signature | 33 ns a check, against 49 µs | Yes |

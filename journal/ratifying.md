@@ -47,6 +47,19 @@ At the peak, `oncesig-harness run workloads/network/machines-lose-power.json --c
 | 096cd57c | 99.49% in time | 84 ms | 188 ms |
 | 856a98e8 | 96.70% | 133 ms | 254 ms |
 
-So the fourth promise is missed for as long as three machines are down. The late calls spent 131 ms being ratified and stored.
+So the fourth promise was missed for as long as three machines were down. The late calls spent 131 ms being ratified and stored.
 
 The simulator's other timed cases send no tries, and keep their bars. In `repeats-overtake` the slowest answer rose from 135 to 150 ms.
+
+## Storing ahead
+
+Those 131 ms were two trips in turn: to the farthest member, and then to the second nearest. One machine down at the far site is enough for that.
+
+| Option | Outcome |
+|---|---|
+| Ratify in the spend whenever one lane is left | Not built. It does nothing for one or two machines down. |
+| Ratify in the spend whenever the lane is long | Not built. It alone would mend `far`, but a machine that died would then leave its calls in doubt with six parties up. |
+| Store the sum before it is ratified, marked as such | Not built. After a power cut nobody could tell whether it had been. |
+| The members tell the far holder, which has the sum already | Chosen. By the triangle's sides, its word that it has synced comes with the farthest member's ratification. |
+
+In the simulator, with machine 6 down, the slowest call fell from 213 to 165 ms.

@@ -1,6 +1,6 @@
 # Which warnings became safe defaults
 
-**Stands.** Each harm in the first table is still prevented.
+**Stands.** Each harm in the first table is still prevented, and so are the first two of the last. [A later pass](caveats.md) covers the rest of the manual.
 
 A reading of the manual at c0fd6de found 26 places where it asks the operator to avoid a harm that the product does not prevent. We went through them for what the product can know, and what a change would break.
 

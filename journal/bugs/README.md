@@ -51,12 +51,12 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Doubt after a drain on starved cores](starved-drain-leaves-doubt.md)
 - [`unknown_key` in a succession under faults](successor-key-called-unknown.md)
 - [Lookups that went on getting `retry`](lookup-in-doubt-never-ends.md)
+- [Four stalls of early builds](old-stalls-never-traced.md)
 
 ## Shown to be no bug
 
 - [After a crash, the audit cannot say whether a share was released](audit-leaves-release-unrecorded.md)
 - [Can one party block an ID by reporting a false result?](false-result-blocks-an-id.md)
-- [Four stalls of early builds were never traced](old-stalls-never-traced.md)
 - [`/readyz` can say "too slow" while the coordinator's calls are in time](ready-says-too-slow.md)
 - [A call on a raw stream can go unanswered at a coordinator's planned stop](stream-call-crosses-stop.md)
 - [Three leads about disks and `Signer` that break no promise](three-leads-on-disks-and-signers.md)
@@ -374,6 +374,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Repeated freezes ran a mark ahead of the clock](quick-freezes-outrun-the-clock.md)
 - [A quick rolling restart closed request IDs before they were signed](quick-roll-closes-fresh-ids.md)
 - [A signature whose ID was raced by another message was not stored by every party](raced-result-has-few-copies.md)
+- [With a coordinator's neighbour down, ratifying and then storing made its SDK calls late](ratifying-then-storing-makes-calls-late.md)
 - [A damaged page of signatures raised no alarm, even when a request needed it](read-damage-no-alarm.md)
 - [One failed read at a party's start made it invent a successor](read-error-invents-successor.md)
 - [An empty first cell whose second cell was removed gave confirmed labels new keys](rebuilt-first-cell-makes-second-key.md)
@@ -537,6 +538,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After a succession, the TypeScript worker could not finish a job that was begun before it](typescript-worker-stuck-after-succession.md)
 - [`--unfinished` was accepted after the handover had ended](unfinished-accepted-after-handover.md)
 - [`--unfinished` could pass over an epoch that had made keys, or went on to](unfinished-evidence-goes-stale.md)
+- [The party's unit did not wait for volumes at `reserve/` or `frozen/`](unit-awaits-too-few-mounts.md)
 - [A key that does not exist got `retry` unless the same four parties were up in both of the lowest cells](unknown-key-needs-same-twins.md)
 - [A file with 30,000 unknown keys took 18 s or more to refuse](unknown-keys-slow-to-refuse.md)
 - [One unknown label made a gateway refuse sound requests by label](unknown-label-refuses-good-rows.md)

@@ -11,4 +11,4 @@
 
 One cause of stalls on a busy machine [has been found since](busy-machine-one-thread.md), and may have been that of the first and third.
 
-State: no bug
+State: untraced

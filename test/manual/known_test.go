@@ -11,7 +11,7 @@ import (
 
 var (
 	expectedFailure = regexp.MustCompile(`\bknown\.Bug\(\w+, "([a-z0-9-]+)"`)
-	bugState        = regexp.MustCompile(`(?m)^State: (fixed|open|no bug|no fix)$`)
+	bugState        = regexp.MustCompile(`(?m)^State: (fixed|open|no bug|no fix|untraced)$`)
 )
 
 // expectedFailures is the bugs that some test is marked with, or that have a scripted case.

@@ -82,3 +82,19 @@ func TestTheStepsForSystemdGiveAGatewayItsFiles(t *testing.T) {
 		}
 	}
 }
+
+// The unit tells the party that it has waited for the mounts.
+func TestThePartysUnitAwaitsEachDirectoryOfItsData(t *testing.T) {
+	t.Chdir("../..")
+	page, err := os.ReadFile("docs/formats.md")
+	dirs := regexp.MustCompile("(?m)^\\| `([a-z]+)/` \\|").FindAllSubmatch(page, -1)
+	if err != nil || len(dirs) == 0 {
+		t.Fatalf("the manual lists no directory: %v", err)
+	}
+	unit := prose(t, "deploy/oncesig-party.service")
+	for _, dir := range dirs {
+		if !regexp.MustCompile(`(?m)^RequiresMountsFor=.*/var/lib/oncesig/` + string(dir[1]) + `\b`).MatchString(unit) {
+			t.Errorf("the unit does not wait for %s", dir[1])
+		}
+	}
+}

@@ -83,7 +83,7 @@ func document(file *protogen.File) any {
 // idempotencyKey is a header of each call whose body has a request ID.
 var idempotencyKey = object{
 	"name": "Idempotency-Key", "in": "header", "schema": object{"type": "string"},
-	"description": "The request ID, if the body has no request_id. It may be a quoted string. An empty one is refused.",
+	"description": "If the body has no job or request_id: the request ID, or the job if it has no stamp. It may be a quoted string. An empty one is refused.",
 }
 
 func (used schemas) operation(method *protogen.Method, verb, path string) object {

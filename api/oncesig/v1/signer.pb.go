@@ -163,12 +163,12 @@ type SignRequest struct {
 	MessageHex *string `protobuf:"bytes,6,opt,name=message_hex,json=messageHex,proto3,oneof" json:"message_hex,omitempty"`
 	// The key's label, for the bearer of a gateway's token.
 	Label string `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
-	// The label's group; "default" if absent. An empty one is refused.
+	// The label's group. If absent, it is the gateway's default_group, or else "default". An empty one is refused.
 	Group *string `protobuf:"bytes,8,opt,name=group,proto3,oneof" json:"group,omitempty"`
 	// The approver's 16-byte tag for each party, if the policies name an approver for this key.
 	Approval []byte `protobuf:"bytes,9,opt,name=approval,proto3" json:"approval,omitempty"`
 	// Your own name for this signature, in place of request_id: 1 to 128 bytes. The same job
-	// always gives the same signature. It needs the token of a gateway that has a job store.
+	// gives the same signature for as long as its store keeps it. It needs the token of a gateway that has a job store.
 	Job *string `protobuf:"bytes,10,opt,name=job,proto3,oneof" json:"job,omitempty"`
 	// With a job, what GetCoordinator gave. A gateway with another refuses with wrong_job_space.
 	JobSpace      string `protobuf:"bytes,11,opt,name=job_space,json=jobSpace,proto3" json:"job_space,omitempty"`
@@ -1870,7 +1870,7 @@ type CreateKeysRequest struct {
 	// 1 to 1,000 distinct labels of 1 to 128 bytes in Unicode form NFC, to which
 	// others are converted. Required.
 	Labels []string `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
-	// The group of the keys; "default" if absent. An empty one is refused.
+	// The group of the keys. If absent, it is the gateway's default_group, or else "default". An empty one is refused.
 	Group *string `protobuf:"bytes,2,opt,name=group,proto3,oneof" json:"group,omitempty"`
 	// Omit it with a bearer token.
 	Tags          []byte `protobuf:"bytes,3,opt,name=tags,proto3" json:"tags,omitempty"`
@@ -2111,7 +2111,7 @@ type ListKeysRequest struct {
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// List this group only. An empty one is refused.
 	Group *string `protobuf:"bytes,3,opt,name=group,proto3,oneof" json:"group,omitempty"`
-	// Return only the key with this label, in group or else in "default".
+	// Return only the key with this label, in group, or else in the gateway's default_group or "default".
 	Label *string `protobuf:"bytes,4,opt,name=label,proto3,oneof" json:"label,omitempty"`
 	// Omit it with a bearer token.
 	Tags          []byte `protobuf:"bytes,5,opt,name=tags,proto3" json:"tags,omitempty"`
@@ -2552,7 +2552,7 @@ type FreezeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 1,000 distinct targets. Required.
 	Keys []*FreezeTarget `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// The group of the keys; "default" if absent. An empty one is refused.
+	// The group of the keys. If absent, it is the gateway's default_group, or else "default". An empty one is refused.
 	Group *string `protobuf:"bytes,2,opt,name=group,proto3,oneof" json:"group,omitempty"`
 	// Omit it with a bearer token.
 	Tags          []byte `protobuf:"bytes,3,opt,name=tags,proto3" json:"tags,omitempty"`

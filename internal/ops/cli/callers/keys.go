@@ -62,8 +62,9 @@ func newKeysCreateCmd() *cobra.Command {
 		Short: "Make a key for each label that has none yet",
 		Long: `Make a key for each label that has none yet, and print the ID, group and label of all.
 
-A label never gets a second key, so after a crash or a lost reply run the same
-command again. Every party must be up.
+A label keeps its key, so after a crash or a lost reply run the same command again.
+Making a key needs every party, and finding one needs four. Back new keys up before
+you fund them, since a key that every party loses cannot be made again.
 
 A labels file has one label a line, in UTF-8, or UTF-16 with a byte order mark. Blank
 lines and outer spaces are dropped. Keys are permanent, so the whole file is checked

@@ -33,7 +33,7 @@ func newBackupCmd() *cobra.Command {
 	cmd.Long = "A backup is a directory that may be stored anywhere. Any one operator's backup\n" +
 		"restores every party, each with its own secret."
 	restore := newBackupAction("restore", "Give a stopped party the keys that it lacks", restoreBackup)
-	restore.Flags().String("keys", "", "a `file` of the keys that clients were given, as \"oncesig keys list\" prints them, for a backup that does not say which are confirmed")
+	restore.Flags().String("keys", "", "a `file` of the keys that clients were given, as \"oncesig keys list\" prints them; the restore fails if the backup lacks one, and confirms them if the backup does not say which are")
 	export := newBackupAction("export", "Add the party's new keys to a backup; the party may be running", exportBackup)
 	export.Flags().Bool("full", false, "check the signatures and shares again, even in files whose hashes are unchanged")
 	cmd.AddCommand(

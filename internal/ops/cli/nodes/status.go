@@ -51,7 +51,9 @@ other. The main columns are:
 
 It exits with 1, after its report, if a cell that should take new request IDs cannot sign.`,
 		Example: `  oncesig status
-  oncesig status --safe-to-restart --party 3 --wait 1m && systemctl restart oncesig-party`,
+  oncesig status --safe-to-restart --party 3 --wait 5m &&
+    sudo -u oncesig oncesig party drain --config /etc/oncesig/party.toml &&
+    systemctl restart oncesig-party`,
 		Args: cobra.NoArgs,
 	}
 	conn := command.AddConnectFlags(cmd)
