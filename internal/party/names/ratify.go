@@ -21,6 +21,10 @@ func (e *Entry) noteTry(try ident.Try) {
 	}
 }
 
+// mistakes reports whether the seat could never ratify a try, since it no longer tells the later tries of
+// earlier calls from those of this one. The call must then take the name over, which needs no ratifying.
+func (e *Entry) mistakes(try ident.Try) bool { return e.retried.AnyCall && e.retried.Follows(try) }
+
 // ratify shuts every try out. A takeover has done so already, and is left to finish.
 func (e *Entry) ratify() {
 	if e.holder.Round == 0 {
@@ -46,8 +50,10 @@ func (s *Stamp) Ratify(sender uint16, q *wire.Question, row *check.Row, now time
 	case e.stopped():
 		f.Verdict = wire.Cancelled
 	default:
-		e.ratify()
-		e.admittedAt = now // so that a repeat waits for the result
+		before := e.holder
+		if e.ratify(); e.holder != before { // once only, or repeated hand-overs would put an orphan's rebuilding off
+			e.admittedAt = now // so that a repeat waits for the result
+		}
 		f.Verdict, f.Round = wire.Held, e.holder.Round
 	}
 	if f.Ratification = new(wire.Ratification); e.digest == row.Digest {
