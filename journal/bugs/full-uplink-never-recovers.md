@@ -19,7 +19,6 @@ and then goes back to the parity that it had before.
 **Tests.** `TestLinksRecoverOnceAnUplinkWithAShortQueueIsWhole` in `internal/host/datagram` has 48 cases, with round trips up to 70 ms and queues of 40 to 200 KB. Before the fix 34 stayed late, and now none does.
 `BenchmarkSqueezedUplink` in `internal/host/process` runs seven links over real packets. One run had 53% in time at the end. Two now have 99.7 and 99.8%, with all seven links on UDP.
 
-**What is left.** With UDP shut as well, the same benchmark ended with 99.7% in time in one run and 43% in the other, where it had none before we limited the pipes.
-Our guess is that a link which is made again behind the queue takes it for distance, and opens pipes that keep it full. [The manual](../../docs/network.md#udp-or-tcp) gives that limit.
+With UDP shut as well, it took [another fix](thin-uplink-without-udp-stays-late.md).
 
 State: fixed

@@ -22,6 +22,8 @@ const (
 	lossyData  = 16 // shards in a group under heavy loss, which maxParity can still cover
 	// pipeSize is a packet that fills three TCP segments.
 	pipeSize = 4200
+	// A group with parity is cut into pipeShards or more for pipes, unless they would have under leastPipeShard bytes.
+	pipeShards, leastPipeShard = 4, 800
 	// maxReady is the bytes of messages that may wait for their taker. More shards are dropped, and so resent.
 	maxReady = 2 * MaxFrame
 	maxGroup = 512 << 10 // bytes of all its shards
@@ -43,6 +45,8 @@ const (
 
 	// tlsNudgePause is for packets that TLS carries, and does not lose.
 	tlsNudgePause = time.Second
+	// For settleTime after a fallback to TCP, what is reported lost was sent by UDP.
+	settleTime = 400 * time.Millisecond
 
 	minPingPause = 50 * time.Millisecond
 	maxPingPause = 2 * time.Second

@@ -38,6 +38,7 @@ type output struct {
 	answered   ack
 	trip       congestion.Trip
 	loss       lossMeter
+	settledAt  time.Duration // from when that counts on TCP
 	cover      cover
 }
 
@@ -109,7 +110,9 @@ func (o *output) measure(now time.Duration, a ack, by way, queued bool) (sample 
 	}
 	o.answered = a
 	packets, lost = int(a.newest-before.newest), int(a.lost-before.lost)
-	o.loss.add(now, packets, lost)
+	if by != overTCP || now >= o.settledAt {
+		o.loss.add(now, packets, lost)
+	}
 	if by == overTCP {
 		o.cover.random.add(now, packets, lost)
 	} else {

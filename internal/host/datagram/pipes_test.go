@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 const (
@@ -87,13 +85,17 @@ func (p *pipe) arrive(s *segment) {
 // It is the case tcp of BenchmarkSqueezedUplink in package process, which has real connections.
 func TestLinksWithoutUDPRecoverOnceAnUplinkIsWhole(t *testing.T) {
 	t.Parallel()
-	before, after := afterSqueeze(newWorld(t, 1), road{delay: 2 * ms, buffer: 80_000, mtu: udpShut}, 10*time.Second)
-	if before < 0.99 {
-		t.Fatalf("only %.0f%% were in time on the whole uplink", 100*before)
+	for _, delay := range []time.Duration{2 * ms, 10 * ms, 35 * ms} {
+		for _, buffer := range []int{40_000, 80_000, 200_000} {
+			t.Run(fmt.Sprint(delay, "/", buffer), func(t *testing.T) {
+				t.Parallel()
+				for _, later := range []time.Duration{10 * time.Second, 22 * time.Second} {
+					before, after := afterSqueeze(newWorld(t, 1), road{delay: delay, buffer: buffer, mtu: udpShut}, later)
+					if min(before, after) < 0.99 {
+						t.Errorf("%.0f%% were in time before, and %.0f%% from %v after", 100*before, 100*after, later)
+					}
+				}
+			})
+		}
 	}
-	var fault error
-	if after < 0.99 {
-		fault = fmt.Errorf("%.0f%% were in time long after", 100*after)
-	}
-	known.Bug(t, "thin-uplink-without-udp-stays-late", fault)
 }

@@ -116,6 +116,7 @@ func (s *Session) fallBack(now time.Duration) {
 	}
 	r.rest = min(max(2*r.rest, minRest), maxRest)
 	s.take(now, overTCP)
+	s.out.settledAt = now + s.out.trip.Least() + settleTime
 	s.Aim(now + r.rest)
 }
 

@@ -54,10 +54,14 @@ const maxKeptUnsent = 2 << 20
 // onTLS reports whether packets take one connection, which loses none and keeps their order.
 func (s *sender) onTLS() bool { return s.way == overTCP && s.out.pipes == nil }
 
-// pipesQueued reports whether packets take pipes, and wait in all of them. One that is
-// missing is then most likely late, and a copy would only wait too, and lengthen the queue.
+// pipesQueued reports whether packets take pipes, and wait in all of them or overflow a queue that is too short
+// to stand. TCP will bring one that is missing, and a copy or parity would only keep the queue full.
 func (s *sender) pipesQueued() bool {
-	return s.way == overTCP && !s.onTLS() && s.out.trip.Standing() > congestion.CalmDelay
+	if s.way != overTCP || s.onTLS() {
+		return false
+	}
+	t := &s.out.trip
+	return t.Standing() > congestion.CalmDelay || t.Smooth > t.Distance()+congestion.ShortQueue && s.out.loss.above(overflowLoss)
 }
 
 // reroute starts afresh on a way. What is in flight is sent again if it might never arrive.
@@ -275,6 +279,9 @@ func (s *sender) plan(now time.Duration, bytes int) shape {
 		room, mostParity = pipeSize-overhead, 0
 	case s.way == overTCP: // one pipe at a time is held up by a loss
 		room, mostParity, trip = pipeSize-overhead, 1, s.out.trip.Least()
+		if parityFor(pipeShards, loss, trip) > 0 { // for a single shard, parity would double the bytes
+			room = min(room, max(leastPipeShard, (bytes+pipeShards-1)/pipeShards))
+		}
 	case loss > congestion.MaxCovered:
 		mostData = lossyData
 	}
