@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -54,5 +55,39 @@ func TestACallWhoseSignatureLostToAnotherIsToBeRepeated(t *testing.T) {
 	id := must[client.RequestID](t)(c.NewRequestID(t.Context(), "job"))
 	if _, err := c.Sign(t.Context(), id, keyOf(cluster), []byte("pay")); !errors.Is(err, client.ErrRetry) {
 		t.Errorf("it got %v", err)
+	}
+}
+
+// The first call takes a signature and ends before that is stored. The key is then frozen, which stops no hand-over.
+func TestARepeatThatHandsASignatureOverStillAsksToSign(t *testing.T) {
+	for _, frozen := range []bool{false, true} {
+		apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+			co := cluster.Start(t, 1)
+			co.Deaf.Store(true)
+			refusing := func(op service.Op, code service.Code) {
+				co.Handle(func(call *service.Call) {
+					if call.Op == op {
+						apitest.Refuse(code)(call)
+					} else {
+						cluster.Serve(call)
+					}
+				})
+			}
+			refusing(service.HandOver, service.Retry)
+			c := connect(t, gateway, co)
+			id := must[client.RequestID](t)(c.NewRequestID(t.Context(), "job"))
+			brief, stop := context.WithTimeout(t.Context(), time.Second)
+			defer stop()
+			want(t, second(c.Sign(brief, id, keyOf(cluster), []byte("pay"))), client.ErrRetry)
+
+			if co.Handle(cluster.Serve); frozen {
+				refusing(service.Sign, service.Denied)
+			}
+			signature, err := c.Sign(t.Context(), id, keyOf(cluster), []byte("pay"))
+			stored, ok := cluster.Published(string(id))
+			if !ok || frozen != errors.Is(err, client.ErrDenied) || frozen == (string(signature) == string(stored[:])) {
+				t.Errorf("frozen %v, stored %v: got %x, %v", frozen, ok, signature, err)
+			}
+		})
 	}
 }

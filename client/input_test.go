@@ -42,7 +42,7 @@ func TestAPaddedJobIDIsRefusedUnlessItWasTakenUpBefore(t *testing.T) {
 	}
 }
 
-func TestAFinishedJobNeedsNoCluster(t *testing.T) {
+func TestAFinishedJobsCancelNeedsNoCluster(t *testing.T) {
 	cluster := apitest.NewCluster(t)
 	up, down, store := cluster.Start(t, 1), cluster.Start(t, 2), &jobs{states: map[string]client.JobState{}}
 	down.Kill()
@@ -53,8 +53,8 @@ func TestAFinishedJobNeedsNoCluster(t *testing.T) {
 	late, stop := context.WithTimeout(t.Context(), patience)
 	defer stop()
 	soon := func() context.Context { return dueAt{late, time.Now().Add(100 * time.Millisecond)} }
-	if got, err := cutOff.SignJob(soon(), store, finished); !slices.Equal(got, signature) {
-		t.Errorf("got %x, %v", got, err)
+	if got, err := cutOff.CancelJob(soon(), store, finished); !slices.Equal(got.Signature, signature) {
+		t.Errorf("got %+v, %v", got, err)
 	}
 
 	// A job that was first met in the outage has had no real ID.

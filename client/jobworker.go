@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/caller/job"
 	"keelway.example/oncesig/internal/caller/line"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // lastAsk is how long the cancel of an ID that was given up waits in doubt. It lets other coordinators look too.
@@ -24,6 +25,7 @@ type worker struct {
 	request  Request // with the ID that the store last showed
 	patience time.Duration
 	backoff  time.Duration
+	allowed  bool // the parties have just answered its request to sign
 }
 
 // request is what the job asks for, with no ID.
@@ -63,10 +65,29 @@ func (c *Client) runJob(ctx context.Context, goal job.Goal, store JobStore, j Jo
 		case job.Cancel:
 			err = w.cancel(ctx)
 		case job.Done:
-			return endOf(w.State()), nil
+			end := endOf(w.State())
+			if goal == job.ToSign && end.Outcome == Signed && !w.allowed {
+				err = w.checkUnfrozen(ctx)
+			}
+			if err == nil {
+				return end, nil
+			}
 		}
 	}
 	return Cancellation{}, err
+}
+
+// checkUnfrozen keeps a signature that came from the store from getting past a freeze (rule 36).
+func (w *worker) checkUnfrozen(ctx context.Context) error {
+	key, err := w.client.GetKey(ctx, w.request.Key)
+	if err != nil {
+		return err
+	}
+	frozen, err := w.client.Frozen(ctx, key.Group, Target{Key: key.ID, Path: w.request.Path})
+	if err == nil && frozen[0] {
+		return &Refusal{Code: ErrDenied, Message: service.WhyFrozen}
+	}
+	return err
 }
 
 func endOf(state *job.State) Cancellation {
@@ -91,7 +112,7 @@ func (w *worker) makeID(ctx context.Context) error {
 }
 
 // makeFirstID falls back on a blank one, since the store has no plain read, and can answer
-// for a finished job with no cluster. It keeps half of the time for that.
+// a finished job's cancel with no cluster. It keeps half of the time for that.
 func (w *worker) makeFirstID(ctx context.Context) error {
 	if ident.Padded(w.job.ID) {
 		w.TakeID(job.BlankID)
@@ -144,6 +165,7 @@ func (w *worker) sign(ctx context.Context) (err error) {
 	})
 	switch {
 	case err == nil:
+		w.allowed = true
 		w.Heard(job.HasSignature, signature)
 	case errors.Is(err, errPatienceOver):
 		w.Heard(job.InDoubt, nil)

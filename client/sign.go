@@ -40,6 +40,12 @@ func (c *Client) sign(ctx context.Context, r Request, onDoubt func()) ([]byte, e
 	if err := c.run(ctx, call); err != nil {
 		return nil, err
 	}
+	if !call.claimedUntil.IsZero() {
+		// The parties store a hand-over even if its key has been frozen since. Only a request to sign asks whether it may be given.
+		ctx, cancel := context.WithDeadline(ctx, call.claimedUntil)
+		defer cancel()
+		return c.sign(ctx, r, onDoubt)
+	}
 	return call.answer.Signature, nil
 }
 
@@ -77,7 +83,9 @@ type call struct {
 	hint      []byte
 	signature [64]byte // a copy for a hand-over, since the caller may change its own
 	doubt     doubt
-	err       error
+	// claimedUntil is its deadline, if it took over the signature of an earlier call.
+	claimedUntil time.Time
+	err          error
 }
 
 // roll is a list of calls under way, oldest first. It spares each call a timer, and a
@@ -154,7 +162,7 @@ func (c *Client) run(ctx context.Context, call *call) error {
 func (c *Client) start(now time.Duration, call *call) {
 	if left := c.machine.Unclaimed(call.RequestID); left != nil && call.Kind == caller.Sign {
 		if earlier := callOf(left); earlier.request.sameAs(&call.request) {
-			call.signature = earlier.signature
+			call.signature, call.claimedUntil = earlier.signature, c.clock.timeOf(call.Deadline)
 			call.answer.Signature = slices.Clone(earlier.signature[:])
 			c.machine.Claim(now, &call.Call, left)
 			return

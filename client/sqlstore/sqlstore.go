@@ -14,8 +14,8 @@
 //
 // The table keeps a job's old IDs in earlier_request_ids, for auditors. An entry with ! in place of
 // its dot records that this ID was given up. One whose name is blank was never sent: it held the job's
-// place while no coordinator could give a stamp. A finished job's outcome comes from the store, even
-// then.
+// place while no coordinator could give a stamp. CancelJob gives a finished job's outcome from the store,
+// even then.
 package sqlstore
 
 import (
