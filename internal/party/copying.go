@@ -41,9 +41,10 @@ func (p *Party) startCopying() {
 			}
 			return l.Peer, l.RoundTrip, true
 		},
-		Trusts:   func(peer ident.Peer) bool { return p.sharesRows() && !p.quarantined(peer) },
-		Slowdown: func() float64 { return refill.Slowdown(p.congestion()) },
-		Memory:   p.cfg.Tuning.CopyingMemory,
+		Trusts:    func(peer ident.Peer) bool { return p.sharesRows() && !p.quarantined(peer) },
+		Slowdown:  func() float64 { return refill.Slowdown(p.congestion()) },
+		Memory:    p.cfg.Tuning.CopyingMemory,
+		Threshold: p.cluster.Threshold,
 	})
 }
 

@@ -1,14 +1,19 @@
 # A flood that fills the room still has a cost for other clients
 
-**Found by** a model, while [keeping floods from others' signatures](flood-shortens-retention.md). Each takes a room that is too small for the load and the retention.
+**Found by** a model, while [keeping floods from others' signatures](flood-shortens-retention.md). Each case takes a room that is too small for the load and the retention. They showed in tests of the store, in `internal/party/results`.
 
-| Effect | Cause | Test in `internal/party/results`, expected to fail |
+**The two that lost signatures are fixed.**
+
+| Effect and cause | Fix | Cost | Test |
+|---|---|---|---|
+| Smaller clients that together filled over three quarters of the room lost their oldest, since open stamps could always have a quarter. | A party then withholds its share for the largest clients' new names while open stamps take half of what is left, and closes stamps at a quarter. It serves the rest. It learns of a flood when a file is finished, so one of about two seconds and a thirty-second of the room still gets in. | The flood gets `retry` for up to 30 s at a time, and its refused calls burn nonces. | `TestAFloodsOpenStampsCostNothingToClientsThatAllButFillTheRoom`, and `TestOnlyAFloodIsRefusedWhenSmallClientsAllButFillTheDisk` in `internal/party/requests` |
+| On a volume that another program had filled, the oldest shared files went whole, since a rewrite needs room. | The file's index goes first, and the remainder is written in its place. If that fails for every file, the party deletes nothing more. | It then signs nothing until there is space. | `TestAFullVolumeCostsNoOtherClientASignature`, `TestAProgramThatTakesAllThatIsFreedCostsNoOtherClientASignature` |
+
+**Two are left,** whose tests are expected to fail. Neither loses a signature, and no fix has been tried.
+
+| Effect | Cause | Test |
 |---|---|---|
-| Others' details go, so a lookup by ID alone gets `message_dropped` or `message_needed`. A retry gets its signature. | A file of details has all clients', and goes whole. | `TestAFloodCostsNoOtherClientItsDetails` |
-| Others' stamps close early. | Clients share stamps, and only a closed stamp's signatures can go. | `TestAFloodClosesNoStampThatAnotherClientUses` |
-| Smaller clients that together fill over three quarters of the room lose their oldest signatures. | Open stamps may always have a quarter. | `TestAFloodsOpenStampsCostNothingToClientsThatAllButFillTheRoom` |
-| On a volume that another program has filled, the oldest shared files go with all clients' signatures, until one can be rewritten. | Nothing else is left to delete, and a rewrite needs room. | `TestAFullVolumeCostsNoOtherClientASignature` |
-
-**Fixes that have not been tried.** The first needs details to be rewritten too, with the offsets that point to them. The second and third need parties to refuse one client while they serve the rest; without that, the choice is to stop all signing, which [was worse](../full-results.md). The fourth needs room that is held in reserve, which a program that keeps writing can still take.
+| Others' details go, so a lookup by ID alone gets `message_dropped` or `message_needed`. A retry gets its signature. | A file of details has all clients', and goes whole. Rewriting closed files would not do, since a flood's open stamps alone outgrow the room for details. Clients would have to be parted as they are written. | `TestAFloodCostsNoOtherClientItsDetails` |
+| Others' stamps close early. | Clients share stamps, and only a closed stamp's signatures can go. To refuse the largest client instead would stop a lone one for ten minutes at a time, which [was worse](../full-results.md). | `TestAFloodClosesNoStampThatAnotherClientUses` |
 
 State: open

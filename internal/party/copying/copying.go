@@ -30,6 +30,8 @@ type Config struct {
 	Host  host.Host
 	Store *results.Store
 	Peers ident.PartySet
+	// Threshold is how many peers are sure to include an honest one.
+	Threshold int
 	// Reach returns the incarnation of a peer to copy from, if one answers, and the round trip to it.
 	Reach func(ident.Party) (peer ident.Peer, roundTrip time.Duration, ok bool)
 	// Trusts reports whether rows may be exchanged with an incarnation.

@@ -25,6 +25,7 @@ const (
 type fetch struct {
 	*pull
 	stamp         ident.PanelID
+	vouched       uint64 // rows, by the peer's list
 	slice, slices uint32
 	from          wire.Position
 
@@ -57,7 +58,7 @@ func (f *fetch) stop() {
 // pause stops the fetch for a while. A new one goes on from its place, so that no job of this one can act.
 func (f *fetch) pause(rest time.Duration) {
 	f.stop()
-	f.paused = &fetch{pull: f.pull, stamp: f.stamp, slice: f.slice, slices: f.slices, from: f.from}
+	f.paused = &fetch{pull: f.pull, stamp: f.stamp, vouched: f.vouched, slice: f.slice, slices: f.slices, from: f.from}
 	f.listAt = f.Host.Now() + rest
 }
 
@@ -162,7 +163,7 @@ func (f *fetch) store(m *wire.Copy, lacked []wire.Row) {
 		f.next(m)
 		return
 	}
-	if !f.Store.Takes(f.party, m.Age) {
+	if !f.Store.Takes(f.stamp, f.party, m.Age) {
 		f.end()
 		return
 	}
@@ -180,6 +181,10 @@ func (f *fetch) store(m *wire.Copy, lacked []wire.Row) {
 			f.pause(retryPause)
 		default:
 			f.Copied += uint64(len(lacked))
+			f.Store.Vouch(f.stamp, f.party, f.vouched, f.Threshold)
+			for _, p := range f.pulls {
+				p.vouchFor(f.stamp)
+			}
 			f.next(m)
 		}
 	})

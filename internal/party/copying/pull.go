@@ -169,7 +169,7 @@ func (p *pull) startFetch(force bool) (started bool) {
 		p.todo[i] = p.todo[0]
 		p.todo = p.todo[1:]
 		if needed {
-			(&fetch{pull: p, stamp: listed.Stamp}).resume()
+			(&fetch{pull: p, stamp: listed.Stamp, vouched: listed.Vouched}).resume()
 			return true
 		}
 	}
@@ -177,8 +177,9 @@ func (p *pull) startFetch(force bool) (started bool) {
 }
 
 // needs reports whether a stamp is to be fetched now. A seat has had its stamp's rows all along,
-// and would never have quite the same as a peer while they keep coming.
+// and would never have quite the same as a peer while they keep coming. Either way, the store gets the peer's word.
 func (p *pull) needs(listed wire.ListedStamp) bool {
+	p.Store.Vouch(listed.Stamp, p.party, listed.Vouched, p.Threshold)
 	switch {
 	case !p.Store.Wants(listed.Age):
 		return false
@@ -188,6 +189,13 @@ func (p *pull) needs(listed wire.ListedStamp) bool {
 		return false
 	}
 	return p.Store.Describe(p.party, listed.Stamp).Summary != listed.Summary || p.Store.Outlasts(listed.Stamp, listed.Age)
+}
+
+// vouchFor gives the store the peer's word on a stamp that is yet to be fetched, so that its first copies need not wait for that.
+func (p *pull) vouchFor(stamp ident.PanelID) {
+	if i := slices.IndexFunc(p.todo, func(listed wire.ListedStamp) bool { return listed.Stamp == stamp }); i >= 0 {
+		p.Store.Vouch(stamp, p.party, p.todo[i].Vouched, p.Threshold)
+	}
 }
 
 // claim reports whether no other pull is fetching a stamp, for two would each store the same rows.

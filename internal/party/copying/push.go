@@ -42,7 +42,7 @@ func (c *Copier) takePushed(from ident.Peer, m *wire.Copy) {
 	queries := []results.Query{c.Store.CopiesOf(m.Stamp, row.Handle)}
 	c.Store.Get(queries, func([]*results.Record) {
 		has := slices.ContainsFunc(queries[0].Copies.Found, func(o results.Copy) bool { return o.Row == row })
-		if has || queries[0].Unread || !c.Store.Takes(from.Party, 0) {
+		if has || queries[0].Unread || !c.Store.Takes(m.Stamp, from.Party, 0) {
 			delete(p.rows, row)
 			return
 		}

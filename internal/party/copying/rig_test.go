@@ -74,7 +74,7 @@ func (c *cell) start(p ident.Party, disk *memdisk.Disk) *node {
 	n.Copier = copying.New(copying.Config{
 		Host:  n.host,
 		Store: results.Open(n.host, wal.Open(n.host, disk, seal.NewBox(&seal.Key{byte(p)}, p, 0)), seal.NewBox(&seal.Key{byte(p)}, p, 0), keys, c.quota, retention),
-		Peers: everyone.Without(p),
+		Peers: everyone.Without(p), Threshold: 4,
 		Reach: func(peer ident.Party) (ident.Peer, time.Duration, bool) {
 			return c.nodes[peer].peer, 2 * step, !c.nodes[peer].down
 		},

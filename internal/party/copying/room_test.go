@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/testing/known"
 )
 
@@ -62,6 +64,7 @@ func TestAFloodLeavesCopiesTheirShareOfTheRoom(t *testing.T) {
 	}
 }
 
+// Here one peer alone has the rows, so they are just what a liar would send.
 func TestAFloodEvictsNoCopy(t *testing.T) {
 	c := smallCell(t)
 	n := c.leaveOnlyCopies(2000)
@@ -77,12 +80,85 @@ func TestAFullPartyPrefersFreshCopiesToItsOldestResults(t *testing.T) {
 		c.step(time.Minute)
 	}
 	c.sign(everyone.Without(1), 0, 0, 2000)
-	n := c.restart(1)
+	c.restart(1)
 	c.awaitAll(time.Minute)
 	c.run(2 * time.Second)
-	fault := n.lacks(0, 2000)
-	if fault != nil && n.Store.LeftOut() == 0 {
-		t.Error("it does not say that it left copies out")
+	c.expect(1, 0, 0, 2000)
+}
+
+// signFor has every party store a stamp, whose first rows are of small clients, and the rest of the one that floods.
+func (c *cell) signFor(s, small, rows int) {
+	for _, n := range c.nodes[1:] {
+		recs := records(s, 0, rows)
+		for i := range small {
+			recs[i].Client = page.Tag{1, byte(s)}
+		}
+		table := n.Store.Begin(stamp(s))
+		table.Put(recs)
+		table.Close()
 	}
-	known.Bug(t, "full-party-keeps-few-copies", fault)
+	c.run(time.Second)
+}
+
+func TestAFloodEvictsNoOtherClientsCopyOnceEveryDiskIsNew(t *testing.T) {
+	c := smallCell(t)
+	for s := 100; s < 105; s++ {
+		c.signFor(s, 800, 1400)
+	}
+	for range 2 {
+		for p := range everyone.All() {
+			c.replaceDisk(p)
+			c.awaitAll(time.Minute)
+			c.run(2 * time.Second)
+		}
+	}
+	for _, n := range c.nodes[2:] {
+		n.down = true
+	}
+	for range 2 {
+		n := c.restart(1)
+		c.flood()
+		c.run(2 * time.Second)
+		for s := 100; s < 105; s++ {
+			c.expect(1, s, 0, 800)
+			if left := n.has(s, 800, 1400); left > 0 {
+				t.Errorf("%d of the flood's oldest have outlasted its newer ones", left)
+			}
+		}
+		if c.expect(1, 30, 0, 500); n.Store.Bytes() > c.quota || n.Store.Damaged() != "" {
+			t.Errorf("it has %d bytes, and %q is damaged", n.Store.Bytes(), n.Store.Damaged())
+		}
+	}
+	for end := c.now + retention + 3*time.Minute; c.now < end; {
+		c.step(time.Minute)
+	}
+	if files, _ := c.nodes[1].disk.List(results.Dir); len(files) > 0 || c.nodes[1].Store.Bytes() != 0 {
+		t.Errorf("these outlast the retention: %v", files)
+	}
+}
+
+func TestThreeLiarsGainNoRoomThoughHonestPeersPassTheirRowsOn(t *testing.T) {
+	c := smallCell(t)
+	recs := records(100, 0, 5000)
+	for i := range recs {
+		recs[i].Client = page.Tag{1, byte(i % 50)}
+	}
+	for _, n := range c.nodes[5:] {
+		table := n.Store.Begin(stamp(100))
+		table.Put(recs)
+		table.Close()
+	}
+	for range 2 {
+		for p := range set(1, 2, 3, 4).All() {
+			c.run(2 * time.Second)
+			c.restart(p)
+			c.awaitAll(time.Minute)
+			c.expect(p, 100, 0, 5000)
+		}
+	}
+	for s := range 14 {
+		c.sign(set(1), s, 0, 500)
+		c.run(time.Second)
+	}
+	c.expect(1, 0, 0, 500)
 }

@@ -170,7 +170,7 @@ func (b *Batch) Admit(stamps func(ident.PanelID) *Stamp, lane *Lane, now time.Du
 func (r *run) start(s *Stamp) int {
 	b := r.batch
 	for _, i := range r.items {
-		if b.inRun[i] = b.rows[i].Allowed; b.inRun[i] {
+		if b.inRun[i] = b.rows[i].Allowed && !s.Refuses(b.items[i].Client); b.inRun[i] {
 			r.live++
 		}
 	}
@@ -235,6 +235,12 @@ func (r *run) dissolve() {
 
 // admit is Admit for one item by its entry. It reports whether that is the first admitted for the name.
 func (b *Batch) admit(s *Stamp, item int, seated bool) (first bool) {
+	if s.stage == open && s.Refuses(b.items[item].Client) {
+		if _, _, known := s.Table.Find(b.rows[item].Name); !known {
+			b.Verdicts[item] = wire.Withheld
+			return false
+		}
+	}
 	e, refusal := s.bind(b.sender.Coordinator, &b.rows[item], &b.items[item].Key)
 	if b.Verdicts[item] = refusal.Verdict; e == nil {
 		if refusal.Verdict == wire.Unread { // a spend has no use for an orphan's result

@@ -33,6 +33,8 @@ type Config struct {
 	Table *results.Table
 	// Barred is the coordinators that may add nothing until there is room.
 	Barred map[uint16]bool
+	// Refuses reports whether a client may bring no new name to sign until there is room.
+	Refuses func(ident.Client) bool
 	// Changed is told when a question about an entry may have a new answer.
 	Changed func(*Entry)
 }

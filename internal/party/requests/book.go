@@ -119,6 +119,7 @@ func (b *Book) Begin(seat *safety.Seat) {
 	b.stopExpecting(seat)
 	s := &stamp{seat: seat, openedAt: b.Host.Now(), Stamp: names.New(names.Config{
 		Panel: seat.Panel(), Self: b.Self, Table: b.Store.Begin(seat.ID()), Barred: b.barred, Changed: b.holding.changed,
+		Refuses: func(c ident.Client) bool { return b.Store.Refuses(results.TagOf(c)) },
 	})}
 	b.stamps[seat.ID()], b.order = s, append(b.order, s)
 	seat.OnDrop = func() {

@@ -134,6 +134,47 @@ func TestStampsCloseEarlyRatherThanFillTheDisk(t *testing.T) {
 	}
 }
 
+func TestOnlyAFloodIsRefusedWhenSmallClientsAllButFillTheDisk(t *testing.T) {
+	c := newClerk(t)
+	c.Memory = 1 << 30
+	publish := func(client ident.Client, n int) {
+		outcomes := c.outcomes(c.stamp, n)
+		for i := range outcomes {
+			outcomes[i].Client = client
+		}
+		c.Publish(first, &wire.Publish{Outcomes: outcomes})
+		c.host.Advance(time.Second)
+	}
+	admits := func(client ident.Client, name string) bool {
+		it := c.try(1, uint32(c.tickets)+1)
+		it.Client, it.Name = client, name
+		return c.admit(it).release() == wire.Released
+	}
+	for client := range byte(40) {
+		publish(ident.Client{1, client}, 50)
+	}
+	c.host.Advance(c.Life)
+	c.Expire()
+	c.Store.SetRoom(2000 * 135)
+	c.stamp = c.newStamp()
+	flood := ident.Client{2}
+	if !admits(flood, "begun") {
+		t.Fatal("it is refused before its flood")
+	}
+	publish(flood, 250)
+	c.host.Advance(LeastLife + 2*time.Second)
+	if admits(flood, "new") || !admits(flood, "begun") || !admits(ident.Client{1}, "another's") {
+		t.Error("want just the flood's new names refused")
+	}
+	c.Expire()
+	c.host.Advance(c.Life)
+	c.Expire()
+	c.host.Advance(time.Second)
+	if c.stamp = c.newStamp(); !admits(flood, "new") {
+		t.Error("it is still refused once its stamp has closed")
+	}
+}
+
 // Behind a balancer, callers take stamps at one coordinator and sign at another.
 func TestACoordinatorThatFillsAnothersOldStampsGoesOn(t *testing.T) {
 	c := newClerk(t)

@@ -3,6 +3,7 @@ package results
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
@@ -58,37 +59,88 @@ func (c census) yields(clients map[page.Tag]bool) bool {
 
 // clients is who fills the store.
 type clients struct {
-	rowsOf map[page.Tag]int64 // by the censuses
-	modest int64              // the bytes of copies, and of closed parts without the largest clients, at the last tick
+	rowsOf, copiesOf map[page.Tag]int64 // by the censuses of the store's own parts, and of those vouched for
+
+	// At the last tick: the largest clients, and the bytes of copies within their share and of closed parts without those clients.
+	largest map[page.Tag]bool
+	modest  int64
 	// A job is reading censuses, or thinning a part. No signature is given up meanwhile.
 	sorting bool
 }
 
 func (s *Store) setCensus(p *part, c census) {
-	for _, r := range p.census {
-		if s.rowsOf[r.client] -= r.rows; s.rowsOf[r.client] == 0 {
-			delete(s.rowsOf, r.client)
+	old := p.census
+	p.census = c
+	rowsOf := s.rowsOf
+	if p.vouched {
+		rowsOf = s.copiesOf
+	} else if p.source != 0 {
+		return
+	}
+	for _, r := range old {
+		if rowsOf[r.client] -= r.rows; rowsOf[r.client] == 0 {
+			delete(rowsOf, r.client)
 		}
 	}
-	p.census = c
 	for _, r := range c {
-		s.rowsOf[r.client] += r.rows
+		rowsOf[r.client] += r.rows
 	}
 }
 
-// largestClients takes in those that are nearly the largest, so that a part is not thinned once for each.
-func (s *Store) largestClients() map[page.Tag]bool {
-	var most int64
-	for _, rows := range s.rowsOf {
-		most = max(most, rows)
+// copiesCount reports whether copies have more than the share that they may keep whoever's they are.
+func (s *Store) copiesCount() bool { return s.copiedBytes() > s.limit/copiesShare }
+
+// charged yields the parts whose rows count as their clients', the store's own first.
+func (s *Store) charged(yield func(*part) bool) {
+	lists := [][]*part{s.parts}
+	for i := 0; i < len(s.sources) && s.copiesCount(); i++ {
+		lists = append(lists, s.sources[i].parts)
 	}
-	largest := map[page.Tag]bool{}
-	for client, rows := range s.rowsOf {
-		if rows >= most-most/4 {
-			largest[client] = true
+	for _, list := range lists {
+		for _, p := range list {
+			if (p.source == 0 || p.vouched) && !yield(p) {
+				return
+			}
 		}
 	}
-	return largest
+}
+
+// largest is the clients whose own rows, and whose copies, are the first to go.
+type largest struct{ own, copied map[page.Tag]bool }
+
+func (l largest) in(p *part) map[page.Tag]bool {
+	if p.source != 0 {
+		return l.copied
+	}
+	return l.own
+}
+
+// largestClients takes a client's own rows only if it is among the largest by those alone too, since a peer may lie about whose a copy is.
+func (s *Store) largestClients() largest {
+	all := maps.Clone(s.rowsOf)
+	if s.copiesCount() {
+		for client, rows := range s.copiesOf {
+			all[client] += rows
+		}
+	}
+	l := largest{own: nearlyLargest(s.rowsOf), copied: nearlyLargest(all)}
+	maps.DeleteFunc(l.own, func(client page.Tag, _ bool) bool { return !l.copied[client] })
+	return l
+}
+
+// nearlyLargest takes in those that are close to the largest, so that a part is not thinned once for each.
+func nearlyLargest(rowsOf map[page.Tag]int64) map[page.Tag]bool {
+	var most int64
+	for _, rows := range rowsOf {
+		most = max(most, rows)
+	}
+	found := map[page.Tag]bool{}
+	for client, rows := range rowsOf {
+		if rows >= most-most/4 {
+			found[client] = true
+		}
+	}
+	return found
 }
 
 // weighClients finds how much of the room open stamps are to leave to the smaller clients.
@@ -96,29 +148,38 @@ func (s *Store) weighClients() {
 	if !s.Crowded() {
 		s.modest = 0
 	} else if s.knowsClients() {
-		_, copied := s.largestSource()
-		s.modest = min(copied, s.limit/copiesShare)
 		largest := s.largestClients()
-		for _, p := range s.parts {
-			if p.pins == 0 && !p.census.yields(largest) {
-				s.modest += p.signatureBytes()
+		var own, copied int64
+		for p := range s.charged {
+			switch {
+			case p.pins > 0 || p.census.yields(largest.in(p)):
+			case p.source == 0:
+				own += p.signatureBytes()
+			default:
+				copied += p.signatureBytes()
 			}
 		}
+		s.largest, s.modest = largest.own, own+min(s.copiedBytes(), copied+s.limit/copiesShare)
 	}
 }
 
 // knowsClients reports whether every finished part has its census. If not, it has them read.
 func (s *Store) knowsClients() bool {
-	unknown := func(p *part) bool { return p.census == nil && p.finished() }
-	if !slices.ContainsFunc(s.parts, unknown) {
-		return true
+	knows := true
+	var parts []*part
+	for p := range s.charged {
+		if p.census != nil || !p.finished() {
+			continue
+		}
+		// The indexer sees to those without an index.
+		if knows = false; !p.uncounted && p.size[indexKind] > 0 {
+			parts = append(parts, p)
+		}
 	}
-	// The indexer sees to those without an index.
-	parts := slices.DeleteFunc(slices.Clone(s.parts), func(p *part) bool { return !unknown(p) || p.uncounted || p.size[indexKind] == 0 })
 	if len(parts) > 0 && !s.sorting {
 		s.readCensuses(parts)
 	}
-	return false
+	return knows
 }
 
 func (s *Store) readCensuses(parts []*part) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -98,7 +99,7 @@ func TestAPeersReadGoesOnInAThinnedFile(t *testing.T) {
 		}
 	}
 	for i := range modestRows {
-		if !seen[wire.Row{Signature: record(0, i).Result.Signature}] {
+		if !seen[wire.Row{Signature: record(0, i).Result.Signature, Client: page.Tag{1}}] {
 			t.Errorf("row %d was passed over: %v", i, last.Err)
 		}
 	}
@@ -176,23 +177,40 @@ func TestAFullVolumeTakesAFloodsOwnFilesFirst(t *testing.T) {
 	r.keepsTheModest("on a full volume", 5)
 }
 
-func (r *rig) lacks(s, n int) error {
-	if got, _ := r.count(s, 0, n); got < n {
-		return fmt.Errorf("%d of %d signatures are left", got, n)
-	}
-	return nil
-}
-
 func TestAFullVolumeCostsNoOtherClientASignature(t *testing.T) {
 	r := newRig(t, 1<<20)
 	r.flood(0, 5)
-	if r.fillVolume(); r.store.Bytes() > r.quota || r.store.Full() != "" {
-		t.Fatalf("it has %d bytes, full: %q", r.store.Bytes(), r.store.Full())
+	r.fillVolume()
+	r.keepsTheModest("on a full volume", 5)
+}
+
+func TestAProgramThatTakesAllThatIsFreedCostsNoOtherClientASignature(t *testing.T) {
+	r := newRig(t, 1<<20)
+	r.flood(0, 5)
+	r.host.Advance(time.Minute)
+	r.disk.SetCapacity(0)
+	r.squeeze()
+	if r.host.Advance(5 * time.Minute); r.store.Full() == "" {
+		t.Error("it takes work though it can make no room")
 	}
-	for s := 1; s < 5; s++ {
-		r.expectSignatures("after the first file", s, 0, modestRows, modestRows)
+	for s := range 5 {
+		r.expectSignatures("meanwhile", s, 0, modestRows, modestRows)
 	}
-	known.Bug(t, "flood-still-costs-others", r.lacks(0, modestRows))
+	r.disk.SetCapacity(memdisk.Unlimited)
+	r.host.Advance(10 * time.Second)
+	r.keepsTheModest("once there is space", 5)
+}
+
+func TestThinningLeavesFewFiles(t *testing.T) {
+	r := newRig(t, 1<<20)
+	r.flood(0, 90)
+	if logs := r.files(".log"); len(logs) > 15 {
+		t.Errorf("a flood of 90 s has left %d logs", len(logs))
+	}
+	r.restart(2)
+	r.keepsTheModest("after a restart", 90)
+	r.host.Advance(retention - 2*time.Minute)
+	r.keepsTheModest("near their end", 90)
 }
 
 func TestAFloodsOpenStampsCostNothingToClientsThatAllButFillTheRoom(t *testing.T) {
@@ -210,10 +228,25 @@ func TestAFloodsOpenStampsCostNothingToClientsThatAllButFillTheRoom(t *testing.T
 		r.host.Advance(time.Second)
 	}
 	r.expectSignatures("before the flood", 0, 0, each, each)
-	for s := clients; r.store.Full() == ""; s++ {
-		r.mixed(s)
+	next := clients
+	for range 5 {
+		var open []*results.Table
+		for ; r.store.Full() == "" && !r.store.Refuses(page.Tag{2}); next++ {
+			open = slices.Insert(open, 0, r.mixed(next))
+			put(open[0], next, 5000, 5001) // which ends the flood's part, and so counts it
+			r.host.Advance(2 * time.Second)
+		}
+		if len(open) == 0 || r.store.Full() != "" || r.store.Refuses(page.Tag{1}) {
+			t.Fatalf("the flood has filled %d stamps, and others are refused: %q", len(open), r.store.Full())
+		}
+		for table := range r.store.Crowding(slices.Values(open)) {
+			table.Close()
+		}
+		r.host.Advance(2 * time.Second)
 	}
-	known.Bug(t, "flood-still-costs-others", r.lacks(0, each))
+	for s := range clients {
+		r.expectSignatures("after the flood", s, 0, each, each)
+	}
 }
 
 func TestAFloodCostsNoOtherClientItsDetails(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 // where they take the place of no result and of no other copy: a name may have any number.
 
 const (
-	// Copies may keep this part of the limit while the party's own signatures go.
+	// Any copies may keep this part of the limit while the party's own signatures go. More must be vouched for.
 	copiesShare = 16
 	// A source may have this many parts for each partLife of the retention, which bounds their memory and inodes.
 	partsPerLife, leastParts = 32, 1024
@@ -30,8 +30,8 @@ type copies struct {
 
 // source is what one peer has sent.
 type source struct {
-	parts   []*part // oldest first
-	bytes   int64
+	parts   []*part       // oldest first
+	bytes   int64         // of those that are not vouched for
 	leftOut time.Duration // when the newest that there was no room for would expire
 }
 
@@ -59,8 +59,11 @@ func (s *Store) expireCopies() {
 	before := s.age() - s.grain()
 	for i := range s.sources {
 		for _, p := range s.sources[i].parts {
-			if p.expires <= before && p.sections[0].holding.expiry <= before && p.finished() {
+			h := p.sections[0].holding
+			if p.expires <= before && h.expiry <= before && p.finished() {
 				expired = append(expired, p)
+			} else if p.expires <= before && p.vouched {
+				s.weighCopies(h)
 			}
 		}
 	}
@@ -69,7 +72,7 @@ func (s *Store) expireCopies() {
 	}
 }
 
-// largestSource is the peer whose copies take most room, and what all copies take.
+// largestSource is the peer whose copies take most room, and what all peers' take. It counts none that are vouched for.
 func (s *Store) largestSource() (largest *source, total int64) {
 	largest = &s.sources[0]
 	for i := range s.sources {
@@ -81,11 +84,16 @@ func (s *Store) largestSource() (largest *source, total int64) {
 	return largest, total
 }
 
-// giveUpCopies gives up a part of copies, if they take more than some bytes. It is
+func (s *Store) copiedBytes() int64 {
+	_, unvouched := s.largestSource()
+	return unvouched + s.vouchedBytes
+}
+
+// giveUpCopies gives up a part of copies that are not vouched for, if they take more than some bytes. It is
 // the oldest of the largest source, so that one peer's cannot push out another's.
 func (s *Store) giveUpCopies(beyond int64) bool {
 	largest, total := s.largestSource()
-	i := slices.IndexFunc(largest.parts, (*part).finished)
+	i := slices.IndexFunc(largest.parts, func(p *part) bool { return p.finished() && !p.vouched })
 	if i < 0 || total <= beyond {
 		return false
 	}
@@ -97,14 +105,14 @@ func (s *Store) giveUpCopies(beyond int64) bool {
 func (s *Store) Wants(age time.Duration) bool { return age < s.retention }
 
 // Takes reports whether the store has room for more copies from a peer. If not, it notes that signatures of their age are missing.
-func (s *Store) Takes(from ident.Party, age time.Duration) bool {
+func (s *Store) Takes(stamp ident.PanelID, from ident.Party, age time.Duration) bool {
 	if !s.hasRoom() {
 		s.clearRuins()
 	}
 	largest, total := s.largestSource()
 	own := &s.sources[from]
 	free := s.hasRoom()
-	fair := total < s.limit/copiesShare || own.bytes < largest.bytes/2
+	fair := total < s.limit/copiesShare || own.bytes < largest.bytes/2 || s.holdings[stamp].allowed()
 	if (free || fair) && int64(len(own.parts)) < max(int64(s.retention/partLife)*partsPerLife, leastParts) {
 		return true
 	}
@@ -147,7 +155,7 @@ func (in Intake) Put(rows []wire.Row, done func(synced bool)) {
 	t := in.table
 	s := t.store
 	b := batch{first: t.count, size: len(rows), rows: &copied{rows, &s.keys}}
-	if t.closed || s.Err() != nil || !s.enqueue(t, b) {
+	if t.closed || s.Err() != nil || s.outgrown() || !s.enqueue(t, b) {
 		s.host.After(0, func() { done(false) })
 		return
 	}
@@ -167,7 +175,7 @@ type copied struct {
 // Record implements Rows.
 func (c *copied) Record(position int, r *Record) bool {
 	row := &c.rows[position]
-	*r = Record{Handle: row.Handle, Result: wire.Result{Signature: row.Signature}, Undo: r.Undo[:0]}
+	*r = Record{Handle: row.Handle, Client: row.Client, Result: wire.Result{Signature: row.Signature}, Undo: r.Undo[:0]}
 	c.keys.nameCopy(&r.Name, row.Handle)
 	return true
 }

@@ -35,7 +35,7 @@ type counts struct {
 }
 
 // Counted reports whether the store knows what rows it has, so that its summaries are true.
-func (s *Store) Counted() bool { return s.unlisted == nil && s.unknown == 0 }
+func (s *Store) Counted() bool { return s.unlisted == nil && s.unknown == 0 && !s.vouchedUnread }
 
 // Unreadable is an error while the disk fails to read some signatures, which the store's summaries then leave out.
 func (s *Store) Unreadable() error {
@@ -91,8 +91,9 @@ func (s *Store) counted(p *part, c *contents) {
 		section.tally = o.tally
 		section.list = o.list
 		section.pages = o.pages
+		s.weighCopies(section.holding)
 	}
-	if p.shared() && c.census != nil {
+	if p.version == version && c.census != nil {
 		s.setCensus(p, c.census)
 	}
 	p.buckets = c.buckets
@@ -103,7 +104,7 @@ func (s *Store) counted(p *part, c *contents) {
 // cannotRead lets the copying go on without a part whose scan has failed. A Get still looks there.
 func (s *Store) cannotRead(p *part, err error) {
 	s.readErr = err
-	if p.shared() && p.census == nil {
+	if p.census == nil {
 		s.setCensus(p, anonymous(p))
 	}
 	if p.version == version {

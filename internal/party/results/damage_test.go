@@ -129,7 +129,7 @@ func TestARuinedLogGivesWayToCopies(t *testing.T) {
 			}
 		}
 		r.store.SetRoom(signatures)
-		if r.store.Takes(2, 0) != ruined || r.store.LeftOut().Has(2) == ruined {
+		if r.store.Takes(stamp(2), 2, 0) != ruined || r.store.LeftOut().Has(2) == ruined {
 			t.Errorf("with the log ruined: %v, it leaves out copies from %v", ruined, r.store.LeftOut())
 		}
 		if r.host.Advance(retention); r.store.LeftOut() != 0 {

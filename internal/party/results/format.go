@@ -40,9 +40,10 @@ type partID struct {
 	number  uint64
 	stamp   ident.PanelID // unless it is shared
 	version int
-	edition uint64 // of a shared part: how often it has been thinned
+	edition uint64 // how often it has been thinned
 
 	// A part of copies has the party that they came from, and how old they were when it was begun, in milliseconds.
+	// A shared edition has how much older the first part is whose remainder it has taken in.
 	source ident.Party
 	older  uint64
 }
@@ -53,12 +54,17 @@ func (id partID) shared() bool { return id.version == version && id.source == 0 
 func (id partID) path(k kind) string {
 	form := ""
 	switch {
+	case id.shared() && id.edition > 0 && id.older > 0:
+		return fmt.Sprintf("%s/%012x.v%d-0-%x-%x%s", Dir, id.number, id.version, id.edition, id.older, suffixes[k])
 	case id.shared() && id.edition > 0:
 		return fmt.Sprintf("%s/%012x.v%d-0-%x%s", Dir, id.number, id.version, id.edition, suffixes[k])
 	case id.shared():
 		return fmt.Sprintf("%s/%012x.v%d%s", Dir, id.number, id.version, suffixes[k])
 	case id.source != 0:
 		form = fmt.Sprintf(".v%d-%x-%x", id.version, uint8(id.source), id.older)
+		if id.edition > 0 {
+			form += fmt.Sprintf("-%x", id.edition)
+		}
 	case id.version > 1:
 		form = fmt.Sprintf(".v%d", id.version)
 	}
@@ -77,10 +83,10 @@ func parsePartID(file string) (id partID, k kind, ok bool) {
 	copy(id.stamp[:], raw)
 	id.version = 1
 	if form != "" {
-		_, _ = fmt.Sscanf(form, "%d-%x-%x", &id.version, &id.source, &id.older) // a first edition has only the version
+		_, _ = fmt.Sscanf(form, "%d-%x-%x-%x", &id.version, &id.source, &id.older, &id.edition) // a first edition has only the version
 	}
 	if id.shared() {
-		id.edition, id.older = id.older, 0
+		id.edition, id.older = id.older, id.edition
 	}
 	known := id.version <= version && id.version >= 1 && (id.source == 0 || id.version == version && k >= logKind)
 	return id, k, known && id.source <= ident.MaxParties && id.older < 1<<numberBits && id.path(k) == Dir+"/"+file

@@ -34,6 +34,9 @@ type holding struct {
 	own    []*section    // oldest first
 	copies []*section    // oldest first
 	expiry time.Duration // of all of those, which is the latest that any was given
+
+	claims    *[ident.MaxParties + 1]uint64 // the rows that each peer vouches for
+	allowance uint64                        // how many copies those make believable
 }
 
 // sections is the list in which the stamp's section of a part belongs.
@@ -97,6 +100,9 @@ func (s *Store) letGo(c *section) {
 	h := c.holding
 	list := h.sections(c.part)
 	*list = without(*list, c)
+	if h.allowance > 0 && len(h.copies) == 0 {
+		h.claims, h.allowance, s.vouchedChanged = nil, 0, true
+	}
 	if len(h.copies)+len(h.own) == 0 {
 		delete(s.holdings, h.stamp)
 		s.unlist(h)
@@ -184,6 +190,11 @@ func (s *Store) Describe(peer ident.Party, stamp ident.PanelID) wire.ListedStamp
 		d.Rows += c.tally.rows
 		d.Sum = sethash.Union(d.Sum, c.tally.sums[peer])
 		expiry = max(expiry, s.due(c.part))
+	}
+	d.Vouched = d.Rows
+	if h := s.holdings[stamp]; h != nil {
+		copies := min(rowsIn(h.copies), d.Rows)
+		d.Vouched -= copies - min(copies, h.allowance)
 	}
 	d.Age = max(s.age()+s.retention-expiry, 0)
 	return d
@@ -315,7 +326,9 @@ func (r *sectionRead) run(s *Store) {
 		}
 		_, data = r.id.open(data)
 		for i := range page.V3.Keys(data) {
-			r.visit(page.V3.Row(data, i))
+			row := page.V3.Row(data, i)
+			row.Client = page.TagAt(data, i)
+			r.visit(row)
 			r.Rows++
 		}
 		return true

@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -64,16 +65,35 @@ func (t *Table) light() bool {
 	return !t.heavy
 }
 
-// mostModest is how much copies and the smaller clients' closed parts may keep from open stamps.
+// mostModest is how much copies and the smaller clients' closed parts may keep from the smaller clients' open stamps.
 func (s *Store) mostModest() int64 { return s.limit - s.limit/4 }
 
 // openRoom is the room for the signatures of open stamps.
 func (s *Store) openRoom() int64 { return s.limit - min(s.modest, s.mostModest()) }
 
+// squeezed reports whether the smaller clients leave open stamps less than that room, and then how much.
+func (s *Store) squeezed() (left int64, ok bool) {
+	return max(s.limit-s.modest, 0), s.modest > s.mostModest()
+}
+
+// Refuses reports whether more of a client's signatures would cost smaller clients theirs, until some stamps have closed.
+func (s *Store) Refuses(client page.Tag) bool {
+	left, squeezed := s.squeezed()
+	return squeezed && s.pinned > left/2 && s.largest[client]
+}
+
+// outgrown reports whether the store is well past its limit, and waits for the thinner.
+func (s *Store) outgrown() bool {
+	return (s.sorting || s.unthinnable) && s.Bytes()-s.limit > s.limit/16
+}
+
 // Crowding returns the open tables that should close, so that the rest hold on to no more than three quarters
-// of their room. It is given them newest first, and chooses the oldest, and the light ones last.
+// of their room, or half of what has a client refused. It is given them newest first, and chooses the oldest, and the light ones last.
 func (s *Store) Crowding(open iter.Seq[*Table]) map[*Table]bool {
 	room := s.openRoom() - s.openRoom()/4
+	if left, squeezed := s.squeezed(); squeezed {
+		room = left / 4
+	}
 	if s.pinned <= room {
 		return nil
 	}
@@ -129,7 +149,7 @@ func (s *Store) Full() string {
 	switch {
 	case s.pinned > s.openRoom()-s.openRoom()/8:
 		return "the signatures of open stamps fill its room for results"
-	case s.unthinnable && s.Bytes()-s.limit > s.limit/16:
+	case s.unthinnable && s.outgrown():
 		return "its disk fails to rewrite results, which have outgrown their room"
 	case s.behind():
 		return "too many results wait for its disk"
@@ -144,7 +164,7 @@ func (s *Store) resize(p *part, k kind, size int64) {
 		s.detailed[k] = append(s.detailed[k], p)
 	}
 	if p.source != 0 {
-		s.sources[p.source].bytes += grown
+		*s.bytesLike(p) += grown
 	}
 	if k >= logKind && p.pins > 0 {
 		s.pinned += grown
@@ -153,7 +173,7 @@ func (s *Store) resize(p *part, k kind, size int64) {
 }
 
 // evict gives up what has expired, and then what does not fit: details first, then
-// copies beyond their share, then the largest clients' signatures, and never a signature of an open stamp.
+// copies beyond their share that are not vouched for, then the largest clients' signatures, and never a signature of an open stamp.
 func (s *Store) evict() {
 	for p := s.oldestClosed(); p != nil && p.expires <= s.age(); p = s.oldestClosed() {
 		s.remove(p)
@@ -177,6 +197,9 @@ func (s *Store) makeRoom() bool {
 	if s.detailBytes() > s.limit/detailsShare {
 		return s.dropOldestDetails()
 	}
+	if s.vouchedUnread {
+		return false
+	}
 	if s.giveUpCopies(s.limit / copiesShare) {
 		return true
 	}
@@ -185,7 +208,7 @@ func (s *Store) makeRoom() bool {
 	}
 	largest := s.largestClients()
 	switch p := s.nextToYield(largest); {
-	case p != nil && p.census.onlyOf(largest):
+	case p != nil && p.census.onlyOf(largest.in(p)):
 		s.giveUp(p)
 	case p != nil:
 		s.thin(p, largest)
@@ -194,13 +217,23 @@ func (s *Store) makeRoom() bool {
 	case s.Bytes()-s.pinned <= s.mostModest():
 		return false
 	case s.giveUpCopies(0):
-	case s.oldestClosed() != nil:
-		s.giveUp(s.oldestClosed())
 	default:
-		return false
+		return s.giveUpOldest()
 	}
 	return true
 }
+
+// giveUpOldest gives up the closed part that would expire first, whoever's it is.
+func (s *Store) giveUpOldest() bool {
+	closed := slices.DeleteFunc(s.allParts(), func(p *part) bool { return !p.closed() })
+	if len(closed) > 0 {
+		s.giveUp(slices.MinFunc(closed, func(a, b *part) int { return cmp.Compare(s.due(a), s.due(b)) }))
+	}
+	return len(closed) > 0
+}
+
+// closed reports whether no open stamp or intake needs the part.
+func (p *part) closed() bool { return p.pins == 0 && (p.source == 0 || p.finished()) }
 
 // giveUp removes a part before its time.
 func (s *Store) giveUp(p *part) {
@@ -270,11 +303,7 @@ func (s *Store) remove(p *part) {
 	s.known(p)
 	s.forgetSections(p)
 	s.unshelve(p)
-	if p.source != 0 {
-		s.sources[p.source].parts = without(s.sources[p.source].parts, p)
-	} else {
-		s.parts = without(s.parts, p)
-	}
+	*s.listOf(p) = without(*s.listOf(p), p)
 }
 
 // without removes p from list, which is quick when it is near the front.

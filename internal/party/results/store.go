@@ -9,7 +9,7 @@
 // at the cost of the largest clients (clients.go, thinning.go).
 // The sections of old parts are not kept in memory (shelves.go).
 //
-// Signatures that came from other parties go to parts of their own (copies.go), and
+// Signatures that came from other parties go to parts of their own (copies.go, vouching.go), and
 // the store can tell those parties what it has (listing.go).
 //
 // All methods are steps. Eight kinds of job do the I/O: the log's commits (write.go,
@@ -22,9 +22,12 @@
 //     and up to 25, each with the handle by which other parties find it. If lost or damaged: copied
 //     from the peers.
 //   - results/*.v3-0-N.log (version 3): what is left of one of those, after the largest clients'
-//     signatures were taken out N times. If lost or damaged: the same.
+//     signatures were taken out N times. With -MS after that, it also has what is left of those begun up
+//     to so many milliseconds earlier. If lost or damaged: the same.
 //   - results/*.v3-P-AGE.log (version 3): one stamp's copies from party P, which were AGE milliseconds
-//     old, in hex. If lost or damaged: the same.
+//     old, in hex, with -N after that once they are thinned. If lost or damaged: the same.
+//   - results/vouched (version 1): how many copies of each stamp the peers have vouched for. If lost or
+//     damaged: they vouch again.
 //   - results/*.msg, *.big (their logs' version): their keys and messages; messages over 2 KiB. If
 //     lost or damaged: a peer serves the lookup.
 //   - results/*.idx, *.stamps.idx (version 1): an index of one log; a catalogue of which logs have
@@ -80,9 +83,10 @@ type part struct {
 	pins     int           // its stamps that are open
 	census   census
 
-	unthinned int // how often the disk has failed to thin it, though there was room
+	unthinned int // how often it has been passed over, since the disk failed to thin it
 
 	dropped   [kinds]bool
+	vouched   bool // it has copies, which count among their clients' rows
 	replaced  bool // by its next edition, so a read that finds nothing here proves nothing
 	failed    bool // its files may not hold what was written, so nothing is added to them
 	uncounted bool // its tallies are not known
@@ -159,6 +163,7 @@ type Store struct {
 	scrubber
 	shelves
 	thinner
+	vouching
 	writer
 	upkeep
 }
@@ -176,7 +181,7 @@ func Open(h host.Host, log *wal.Log, box *seal.Box, k Keys, quotaBytes int64, re
 	s.keys = newKeys(k)
 	s.pager.store = s
 	s.holdings = map[ident.PanelID]*holding{}
-	s.rowsOf = map[page.Tag]int64{}
+	s.rowsOf, s.copiesOf = map[page.Tag]int64{}, map[page.Tag]int64{}
 	s.mostSections = closedSections
 	s.backlog.limit = MaxBacklog
 	s.log = log.Join(wal.Owner{Dir: Dir, Take: s.take, Changed: s.review, Overwritten: s.overwritten})
@@ -202,6 +207,9 @@ func (s *Store) load(files []host.File, err error) {
 	for _, f := range files {
 		if n, ok := parseNote(f.Name); ok {
 			s.adopt(n)
+		} else if Dir+"/"+f.Name == vouchedName {
+			s.vouchedUnread = true
+			s.resizeVouched(f.Size)
 		} else if c, ok := parseCatalogue(f.Name, f.Size); ok {
 			catalogues = append(catalogues, c)
 			s.next = max(s.next, c.number+1)
@@ -277,6 +285,14 @@ func (s *Store) section(p *part, stamp ident.PanelID) *section {
 		p.sections = append(p.sections, c)
 	}
 	return (*list)[i]
+}
+
+// listOf is the list that a part belongs in.
+func (s *Store) listOf(p *part) *[]*part {
+	if p.source != 0 {
+		return &s.sources[p.source].parts
+	}
+	return &s.parts
 }
 
 // allParts is a new list of the store's own parts, and then those of copies.

@@ -67,6 +67,7 @@ func (s *Store) tick() {
 	s.strays, s.undeleted = append(s.strays, s.undeleted...), nil
 	s.filling.Note(s.age())
 	s.expireCopies()
+	s.keepVouched()
 	s.recount()
 	s.weighClients()
 	s.evict()
@@ -87,7 +88,7 @@ func (s *Store) finish(p *part) {
 	}
 	p.full = true
 	if p.writes == 0 {
-		if p.source == 0 && !p.evicted() {
+		if !p.evicted() {
 			s.setCensus(p, newCensus(p.draft.rowsOf))
 		}
 		p.draft = nil

@@ -316,6 +316,7 @@ func (s *Store) grown(g *growth) {
 		o.table.recent.Add(&s.ring, o.recent)
 		o.section.tally = o.after.tally
 		o.section.pages = new(o.after.pageList)
+		s.weighCopies(o.section.holding)
 	}
 	if !p.dirty {
 		p.dirty = true

@@ -33,6 +33,7 @@ type Handle struct {
 type Row struct {
 	Handle
 	Signature frost.Signature
+	Client    [3]byte // the start of its ID, in answer to FetchRows; it decides only whose room the row takes
 }
 
 // Summary stands for all of a party's rows under one stamp. Its sum is under a key that only the
@@ -81,6 +82,7 @@ type ListedStamp struct {
 	Stamp ident.PanelID
 	Age   time.Duration // of the newest row
 	Summary
+	Vouched uint64 // how many of the rows are the party's own, or within what t of its peers vouched for
 }
 
 // StampList answers ListStamps.
@@ -101,6 +103,7 @@ func (m *StampList) Fields(c *codec.Codec) {
 		c.Fixed(s.Stamp[:])
 		codec.Uint(c, &s.Age)
 		s.fields(c)
+		codec.Uint(c, &s.Vouched)
 	})
 	codec.Uint(c, &m.Next)
 	c.Bool(&m.More)
@@ -154,6 +157,7 @@ func (m *Copy) Fields(c *codec.Codec) {
 		c.Fixed(r.Name[:])
 		c.Fixed(r.Request[:])
 		c.Fixed(r.Signature[:])
+		c.Fixed(r.Client[:])
 	})
 	m.Next.fields(c)
 	c.Bool(&m.More)
