@@ -31,7 +31,8 @@ const (
 	resultLogs    = "results/*.log"
 	resultDetails = "results/*.msg"
 	resultIndexes = "results/*.idx"
-	resultAge     = "results/*.age" // empty, so only its name can be wrong
+	resultAge     = "results/*.age"   // empty, so only its name can be wrong
+	vouched       = "results/vouched" // only where there are copies; it is damaged with the indexes
 	transcripts   = "keys/transcripts/*"
 	shareLogs     = "keys/shares/*"
 	confirmedLogs = "keys/confirmed/*"
@@ -67,6 +68,9 @@ func (c *cluster) damage(n *dev.Node, change func([]byte) []byte, kinds ...strin
 		if len(paths) == 0 {
 			c.t.Fatalf("%s has no %s to damage", n.Name, kind)
 		}
+		if kind == resultIndexes {
+			paths = append(paths, c.stored(n, vouched)...)
+		}
 		for _, path := range paths {
 			data, err := os.ReadFile(path)
 			if kind == journalFiles { // so that the damage is to its records, and not to the zeros after them
@@ -97,7 +101,7 @@ func (c *cluster) fillDisks() []reply {
 	c.Await(func() error { return c.everyoneHas(storedKinds...) })
 	onlyKnown := func(path string, d fs.DirEntry, err error) error {
 		known := func(kind string) bool { ok, _ := filepath.Match(kind, path); return ok }
-		if err == nil && !d.IsDir() && !strings.HasPrefix(d.Name(), ".partial-") && !slices.ContainsFunc(storedKinds, known) {
+		if err == nil && !d.IsDir() && path != vouched && !strings.HasPrefix(d.Name(), ".partial-") && !slices.ContainsFunc(storedKinds, known) {
 			return fmt.Errorf("%s is of a kind that this test does not damage", path)
 		}
 		return err

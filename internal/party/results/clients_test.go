@@ -88,8 +88,14 @@ func TestAFloodsOpenStampsLeaveOthersTheirRoom(t *testing.T) {
 }
 
 func TestAPeersReadGoesOnInAThinnedFile(t *testing.T) {
+	readWhileThinned(t, 0) // and merged with the next
+	readWhileThinned(t, time.Minute)
+}
+
+func readWhileThinned(t *testing.T, pause time.Duration) {
 	r := newRig(t, 1<<20)
 	r.flood(0, 1)
+	r.host.Advance(pause)
 	seen := map[wire.Row]bool{}
 	last := results.Stretch{More: true}
 	for turn := 0; last.More; turn++ {
