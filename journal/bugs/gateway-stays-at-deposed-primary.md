@@ -8,7 +8,7 @@ No job was signed, though the second host had them all.
 
 **Fix.** So is one whose store is refused, or whose transaction times out. The error names it.
 
-**Cost.** `doctor` still fails while the first host is that one, and names it.
+**Cost.** None, now that [`doctor` does the same](doctor-stays-at-deposed-primary.md).
 
 **Test.** `TestAGatewayLeavesAHostThatLacksItsJobs` in `test/interop`.
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -193,6 +194,19 @@ func TestADumpLoadsIntoATableThatHasJustBeenMade(t *testing.T) {
 	}
 }
 
+func TestAnUpdateOfEveryRowStopsJobsUntilItIsAccepted(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	s := d.makeStore(postgresPort)
+	s.want("1:", "ours", offer("kept", "", "1", ""))
+	d.execute("UPDATE oncesig_gateway_jobs SET earlier_request_ids = NULL WHERE namespace <> ''")
+	s.want("1:", "ours", offer("kept", "", "2", ""))
+	d.execute("UPDATE oncesig_gateway_jobs SET earlier_request_ids = NULL")
+	s.refuses("after the update", "accept-loss")
+	d.must(store.AcceptLoss(t.Context(), s.cfg))
+	s.want("1: 2:", "ours", offer("kept", "", "2", ""), offer("later", "", "2", ""))
+}
+
 // soon is want, once the store answers.
 func (s jobStore) soon(want string, w store.Write) {
 	s.Helper()
@@ -314,8 +328,72 @@ func TestAGatewayLeavesAHostThatLacksItsJobs(t *testing.T) {
 	d.open("postgres", 1, "SELECT")
 	s.cfg.Postgres += fmt.Sprintf(" host=%[1]s,%[1]s port=1,%d", d.dir, postgresPort)
 	openStore(t, s.cfg).soon("1:", offer("new", "", "2", ""))
+	if err := store.Check(t.Context(), s.cfg); err != nil && !errors.Is(err, store.ErrSlow) {
+		t.Errorf("the gateway signs, and the check gives %v", err)
+	}
 }
 
+// restoreLater backs some files up, and returns a function that puts them back as an archiver does.
+func restoreLater(t *testing.T, paths ...string) func() {
+	if born, _ := exec.Command("stat", "-c", "%W", paths[0]).Output(); len(born) < 4 {
+		t.Skip("this file system does not say when a file was made")
+	}
+	archive := t.TempDir() + "/backup.tar"
+	tar := func(args ...string) {
+		if out, err := exec.Command("tar", append([]string{"-P", "-f", archive}, args...)...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	tar(append([]string{"-c"}, paths...)...)
+	return func() {
+		time.Sleep(20 * time.Millisecond) // files' times go by the kernel's tick
+		tar("-x")
+	}
+}
+
+func TestAFileFromABackupTakesNoLostJobWhateverTheNotes(t *testing.T) {
+	t.Parallel()
+	s := makeFileStore(t)
+	s.want("1:", "ours", offer("kept", "", "1", ""))
+	restore := restoreLater(t, s.cfg.File, s.cfg.Note)
+	s.want("1:", "ours", offer("new", "", "1", ""))
+	restore()
+	s.another().refuses("a gateway with no note", store.ErrLost.Error())
+	s = openStore(t, s.cfg)
+	s.refuses("one whose note went back too", store.ErrLost.Error())
+	moved := s.cfg
+	moved.File += ".moved"
+	if err := errors.Join(store.AcceptLoss(t.Context(), s.cfg), os.Rename(s.cfg.File, moved.File)); err != nil {
+		t.Fatal(err)
+	}
+	openStore(t, moved).want("1: 2:", "ours", offer("kept", "", "2", ""), offer("later", "", "2", ""))
+}
+
+func TestANoteFromABackupVouchesForNoServer(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	s := d.makeStore(postgresPort)
+	s.want("1:", "ours", offer("kept", "", "1", ""))
+	restoreLater(t, s.cfg.Note)()
+	s = openStore(t, s.cfg)
+	s.want("1:", "ours", offer("kept", "", "2", "")) // a gateway may move while the server runs
+
+	d.copyFiles()
+	restore := restoreLater(t, s.cfg.Note)
+	s.want("1:", "ours", offer("new", "", "1", ""))
+	d.takeOver()
+	restore()
+	for range 2 {
+		s = openStore(t, s.cfg)
+		s.refuses("with the note and the server from one backup", store.ErrUnwitnessed.Error())
+	}
+	d.must(store.AcceptLoss(t.Context(), s.cfg))
+	s.want("1: 2:", "ours", offer("kept", "", "2", ""), offer("later", "", "2", ""))
+	d.takeOver()
+	openStore(t, s.cfg).want("2:", "ours", offer("later", "", "3", ""))
+}
+
+// The files are overwritten in place, which leaves them as a snapshot of their volume would.
 func TestAStoreThatIsRestoredWithEveryNoteTakesNoLostJob(t *testing.T) {
 	t.Parallel()
 	s, files := makeFileStore(t), shell{T: t}

@@ -52,8 +52,9 @@ const tallySpace = "#"
 // head is about the whole store.
 type head struct {
 	id       string
-	progress      // which counts the transactions that have changed a job
-	doubted  bool // a gateway has seen it go back
+	progress        // which counts the transactions that have changed a job
+	doubted  bool   // a gateway has seen it go back
+	born     uint64 // of the file that it was written to
 }
 
 func (h *head) fields(c *codec.Codec) {
@@ -61,6 +62,7 @@ func (h *head) fields(c *codec.Codec) {
 	codec.Uint(c, &h.accepted)
 	codec.Uint(c, &h.commits)
 	c.Bool(&h.doubted)
+	codec.Uint(c, &h.born)
 }
 
 type record struct {
@@ -107,20 +109,21 @@ func (f *file) create(ctx context.Context, id string) (string, error) {
 		case isLegacy(locked):
 			return legacyIdentity(locked)
 		}
-		return identityOf(f.path)
+		h, err := headOf(f.path)
+		return h.id, err
 	})
 }
 
-// identityOf commits nothing.
-func identityOf(path string) (string, error) {
+// headOf commits nothing.
+func headOf(path string) (head, error) {
 	h, err := inChain(path, func(t *chain) (head, error) {
 		h, err := t.head()
 		return h, cmp.Or(err, errEnough)
 	})
 	if errors.Is(err, errEnough) {
-		return h.id, nil
+		return h, nil
 	}
-	return "", err
+	return head{}, err
 }
 
 var errEnough = errors.New("there is no need to read on")
@@ -221,6 +224,9 @@ func withJobs[T any](f *file, locked *os.File, do func(*chain, *head) (T, error)
 		if h.id != f.id {
 			return none, ErrForeign
 		}
+		if isCopy(f.path, h.born) {
+			return none, errCopied
+		}
 		tally := keyOf(tallySpace, name)
 		if _, _, err = t.offer(tally, record{}, func(r *record) bool {
 			h.doubted = h.doubted || progress{h.accepted, r.written}.precedes(seen[0])
@@ -246,6 +252,8 @@ func withJobs[T any](f *file, locked *os.File, do func(*chain, *head) (T, error)
 	}
 	return result, nil
 }
+
+var errCopied = fmt.Errorf("the file of jobs is a copy, or has been moved to another file system: %w", ErrLost)
 
 // errReplaced means that the path now names another file than the one that is locked.
 var errReplaced = errors.New("the file of jobs has been replaced")

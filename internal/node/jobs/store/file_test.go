@@ -55,7 +55,7 @@ func newRig(t *testing.T) rig {
 		dir = t.TempDir()
 	}
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	r := rig{t, newFile(filepath.Join(dir, "jobs #1?%+.db"), &witness{store: "ours"})}
+	r := rig{t, newFile(filepath.Join(dir, "jobs #1?%+.db"), &witness{store: "ours", name: "gateway"})}
 	_, err = r.create(t.Context(), r.id)
 	r.must(err)
 	return r
@@ -94,6 +94,23 @@ func (r rig) bytes() []byte {
 func (r rig) restore(whole []byte) {
 	r.must(os.WriteFile(r.path, whole, 0o600))
 	r.witness.seen, r.unmoved = sight{}, nil
+}
+
+func TestAnAcceptedLossCountsThoughTheClockHasGoneBack(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		r := newRig(t)
+		earlier := r.bytes()
+		_, err := transact(t.Context(), r.file, func(_ *chain, h *head) (int, error) {
+			h.accepted = uint64(time.Now().Add(time.Hour).UnixNano())
+			return 0, nil
+		})
+		if r.must(err); restored { // so that only the note knows of that
+			r.witness.path = r.path + ".note"
+			r.must(errors.Join(r.witness.keep(r.witness.name), os.WriteFile(r.path, earlier, 0o600)))
+		}
+		r.must(r.acceptLoss(t.Context()))
+		r.add(0, 1)
+	}
 }
 
 func payout(n int) Write {

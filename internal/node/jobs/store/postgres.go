@@ -89,7 +89,7 @@ func (p *postgres) acceptLoss(ctx context.Context) error {
 	}
 	mark := markOf(p.id)
 	_, err := p.send(ctx, fixed(begin+`UPDATE `+table+` SET path = '',
-	request_id = greatest((extract(epoch FROM now()) * 1e6)::bigint, `+acceptedAt+` + 1)::text::bytea WHERE `+mark.Row+`;`+
+	request_id = greatest((extract(epoch FROM now()) * 1e6)::bigint, `+acceptedAt+` + 1, `+strconv.FormatUint(p.witness.lastAccepted()+1, 10)+`)::text::bytea WHERE `+mark.Row+`;`+
 		mark.Guard("false", "")+`UPDATE `+table+` SET path = `+thisRun+` WHERE namespace = '#' AND path <> `+thisRun+`;`+end))
 	return err
 }
@@ -265,10 +265,19 @@ func (p *postgres) run(ctx context.Context, q *query) ([]selected, error) {
 func (p *postgres) leave(why error) error {
 	p.dropIdle()
 	if address := p.passOver(); address != "" {
-		return fmt.Errorf("at %s: %w", address, why)
+		return &leftError{address, why}
 	}
 	return why
 }
+
+// leftError is the fault of the server at one address.
+type leftError struct {
+	address string
+	why     error
+}
+
+func (e *leftError) Error() string { return fmt.Sprintf("at %s: %v", e.address, e.why) }
+func (e *leftError) Unwrap() error { return e.why }
 
 func fixed(message string) func() string { return func() string { return message } }
 

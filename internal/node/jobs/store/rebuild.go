@@ -32,6 +32,7 @@ func rebuild(locked *os.File, h head, fill func(adder) error) error {
 		return needsDirectory(path, err)
 	}
 	defer made.Close()
+	h.born = birthOf(made.Name())
 	for _, step := range []func() error{
 		func() error {
 			defer shareLike(made.Name(), path)
@@ -115,13 +116,15 @@ func (f *file) checkLegacyIdentity(locked *os.File) error {
 func (f *file) acceptLoss(ctx context.Context) error {
 	_, err := inTurn(ctx, f, 0, func(locked *os.File, _ int64) (none struct{}, _ error) {
 		find, identity := entryAt, headIdentity
+		accepted := max(uint64(time.Now().UnixNano()), f.witness.lastAccepted()+1)
 		if isLegacy(locked) {
 			find = legacyEntryAt
 			identity = func(body []byte) string { return string(body) }
 		} else {
-			_, _ = identityOf(f.path) // which rolls back a commit that was cut short, if the file allows
+			h, _ := headOf(f.path) // which rolls back a commit that was cut short, if the file allows
+			accepted = max(accepted, h.accepted+1)
 		}
-		return none, rebuild(locked, head{id: f.id, progress: progress{accepted: uint64(time.Now().UnixNano())}}, func(add adder) error {
+		return none, rebuild(locked, head{id: f.id, progress: progress{accepted: accepted}}, func(add adder) error {
 			var ours, others, jobs bool
 			err := salvage(locked, find, func(key, body []byte) error {
 				if bytes.Equal(key, headKey) {

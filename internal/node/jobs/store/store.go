@@ -180,12 +180,28 @@ func Check(ctx context.Context, cfg config.Jobs) error {
 			began := time.Now()
 			return cmp.Or(s.db.check(ctx, thorough), timely(began))
 		}
-		err := try(true)
+		err := atAnyHost(func() error { return try(true) })
 		for again := 0; again < 3 && errors.Is(err, ErrSlow); again++ { // the first also connects, and any may meet a passing delay
 			err = try(cfg.File == "") // a file syncs either way, and PostgreSQL only what has written
 		}
 		return err
 	})
+}
+
+// atAnyHost passes over servers as a gateway does. If none will do, it returns the first one's fault.
+func atAnyHost(try func() error) (first error) {
+	for seen := map[string]bool{}; ; {
+		err := try()
+		if err == nil || errors.Is(err, ErrSlow) {
+			return err
+		}
+		first = cmp.Or(first, err)
+		left, ok := errors.AsType[*leftError](err)
+		if !ok || seen[left.address] {
+			return first
+		}
+		seen[left.address] = true
+	}
 }
 
 // AcceptLoss has a store that gives ErrLost, ErrUnwitnessed or ErrDamaged go on with the jobs that it still has.

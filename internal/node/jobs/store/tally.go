@@ -26,7 +26,7 @@ const (
 var (
 	errOthersUnheard = errors.New("PostgreSQL has just started, and the other gateways have two seconds to see that it has their jobs")
 	// ErrUnwitnessed means that nobody has yet seen that a server which has started anew has its earlier jobs.
-	ErrUnwitnessed = errors.New("no gateway that used the store has reached it since PostgreSQL started, and this one has no note of it, " +
+	ErrUnwitnessed = errors.New("no gateway that used the store has reached it since PostgreSQL started, and this one has no note of it, or only a copied one, " +
 		"so it may be an old copy; start one that has its jobs.note, or " + acceptLoss)
 )
 
@@ -50,18 +50,18 @@ func undone(w *witness) string {
 // count ends each of a gateway's transactions, even a read: it may show a commit that nobody else has noted.
 // A primary whose synchronous standby has been promoted thus answers nothing. The last row is for noteCount.
 func (p *postgres) count(name string, slot int) string {
-	_, seen := p.witness.furthest()
+	const witnessed = `(%[4]t OR (SELECT coalesce(bool_or(path = ` + thisRun + `), true) FROM ` + tallies + `))`
 	name += strconv.Itoa(slot)
 	return fmt.Sprintf(`SELECT pg_advisory_xact_lock(hashtext(%[1]s::text));
-INSERT INTO `+table+` (`+columns+`) SELECT '#', %[1]s || repeat('0', 19)::bytea, '', '', '', '', ''
-WHERE %[3]s AND %[2]s IS NULL AND (%[4]t OR (SELECT coalesce(bool_or(path = `+thisRun+`), true) FROM `+tallies+`));
+INSERT INTO `+table+` (`+columns+`) SELECT '#', %[1]s || repeat('0', 19)::bytea, '', '', `+thisRun+`, '', ''
+WHERE %[3]s AND %[2]s IS NULL AND `+witnessed+`;
 UPDATE `+table+` SET name = %[1]s || lpad((`+countIn("name")+` + 1)::text, 19, '0')::bytea,
 	path = `+thisRun+`, written = CASE path WHEN `+thisRun+` THEN written ELSE now() END
-WHERE namespace = '#' AND name = %[2]s AND %[3]s;
-SELECT `+acceptedAt+`, `+countIn("%[2]s")+`, `+durable.Started+`, CASE `+durable.Started+` WHEN '%[5]d' THEN true ELSE (
+WHERE namespace = '#' AND name = %[2]s AND %[3]s AND `+witnessed+`;
+SELECT `+acceptedAt+`, CASE WHEN `+witnessed+` THEN `+countIn("%[2]s")+` END, `+durable.Started+`, CASE `+durable.Started+` WHEN '%[5]d' THEN true ELSE (
 	SELECT bool_and(reached IS NOT NULL) OR min(reached) NOT BETWEEN now() - `+othersTime+` AND clock_timestamp()
 	FROM (SELECT min(written) FILTER (WHERE path = `+thisRun+`) AS reached FROM `+tallies+` GROUP BY left(encode(name, 'escape'), -20)) AS gateways
-) END FROM `+table+` WHERE %[6]s;`, literal(name), tallyOf(name), newQuery(p.id).isOurs, seen != sight{}, p.settled.Load(), markOf(p.id).Row)
+) END FROM `+table+` WHERE %[6]s;`, literal(name), tallyOf(name), newQuery(p.id).isOurs, p.witness.vouches(), p.settled.Load(), markOf(p.id).Row)
 }
 
 // noteCount fails if the gateway may not yet believe the server.

@@ -42,40 +42,54 @@ type witness struct {
 	mu   sync.Mutex
 	name string // which tells this gateway from the others
 	seen sight
+	// copied means that its note is not the file that it wrote. That can show a loss, but may have gone back with the store.
+	copied bool
+}
+
+// isCopy reports whether a file is known not to be the one that had a birth.
+func isCopy(path string, born uint64) bool {
+	now := birthOf(path)
+	return born != 0 && now != 0 && now != born
+}
+
+// note is what a witness keeps. It has no store if there is none.
+type note struct {
+	store, name string
+	seen        sight
+	born        uint64
 }
 
 // A note has a head, a line for each progress, and a CRC-32. It has a fixed size within one sector, so it can be overwritten in place.
-const noteHead, noteLine = "oncesig job note 1\nstore %s\ngateway %s\n", "accepted %020d commits %020d\n"
+const noteHead, noteLine = "oncesig job note 1\nstore %s\ngateway %s\nborn %020d\n", "accepted %020d commits %020d\n"
 
-func spellNote(store, name string, seen sight) []byte {
-	text := fmt.Appendf(nil, noteHead, store, name)
-	for _, p := range seen {
+func (n note) spell() []byte {
+	text := fmt.Appendf(nil, noteHead, n.store, n.name, n.born)
+	for _, p := range n.seen {
 		text = fmt.Appendf(text, noteLine, p.accepted, p.commits)
 	}
 	return fmt.Appendf(text, "%08x\n", crc32.ChecksumIEEE(text))
 }
 
-// readNote returns no store if there is no note.
-func readNote(path string) (store, name string, seen sight, _ error) {
+func readNote(path string) (n note, _ error) {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := os.Stat(filepath.Dir(path)); err != nil {
-			return "", "", seen, fmt.Errorf("%w (%w)", ErrNoNote, err)
+			return n, fmt.Errorf("%w (%w)", ErrNoNote, err)
 		}
-		return "", "", seen, nil
+		return n, nil
 	}
 	if err != nil {
-		return "", "", seen, fmt.Errorf("jobs.note cannot be read: %w", err)
+		return n, fmt.Errorf("jobs.note cannot be read: %w", err)
 	}
 	lines := bytes.NewReader(text)
-	_, _ = fmt.Fscanf(lines, noteHead, &store, &name) // the comparison judges it
-	for i := range seen {
-		_, _ = fmt.Fscanf(lines, noteLine, &seen[i].accepted, &seen[i].commits)
+	_, _ = fmt.Fscanf(lines, noteHead, &n.store, &n.name, &n.born) // the comparison judges it
+	for i := range n.seen {
+		_, _ = fmt.Fscanf(lines, noteLine, &n.seen[i].accepted, &n.seen[i].commits)
 	}
-	if !bytes.Equal(text, spellNote(store, name, seen)) {
-		return "", "", seen, fmt.Errorf("jobs.note, %s, is damaged or is another file; if the store has not been restored since this gateway last used it, move that away", path)
+	if !bytes.Equal(text, n.spell()) {
+		return note{}, fmt.Errorf("jobs.note, %s, is damaged or is another file; if the store has not been restored since this gateway last used it, move that away", path)
 	}
-	return store, name, seen, nil
+	return n, nil
 }
 
 // aside is where the note of a store waits while the gateway uses another.
@@ -88,26 +102,51 @@ func (w *witness) load() error {
 	}
 	w.writing.Lock()
 	defer w.writing.Unlock()
-	store, name, seen, err := readNote(w.path)
-	if err == nil && store != w.store {
-		store, name, seen, err = readNote(w.aside(w.store))
-	}
-	if store == w.store {
-		w.takeUp(name, seen)
-	}
+	n, path, err := w.find()
+	w.takeUp(n, path)
 	return err
 }
 
-// takeUp merges its own note, which two processes may share for a time, and gives way to another.
-func (w *witness) takeUp(name string, seen sight) {
+// find returns the note of its store, if there is one.
+func (w *witness) find() (_ note, path string, _ error) {
+	n, err := readNote(w.path)
+	if err != nil || n.store == w.store {
+		return n, w.path, err
+	}
+	n, err = readNote(w.aside(w.store))
+	return n, w.aside(w.store), err
+}
+
+// lastAccepted is the latest acceptance of a loss that the note has, which a new one must follow whatever the clock says.
+func (w *witness) lastAccepted() (at uint64) {
+	n, _, _ := w.find() // one that cannot be read stops its gateway in any case
+	for _, p := range n.seen {
+		at = max(at, p.accepted)
+	}
+	return at
+}
+
+// takeUp merges its own note, which two processes may share for a time, and gives way to another of its store.
+func (w *witness) takeUp(n note, path string) {
+	if n.store != w.store {
+		return
+	}
+	copied := isCopy(path, n.born)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for slot, p := range seen {
-		if name != w.name || w.seen[slot].precedes(p) {
-			w.seen[slot] = p
+	for slot, p := range n.seen {
+		if n.name != w.name || w.seen[slot].precedes(p) {
+			w.seen[slot], w.copied = p, copied
 		}
 	}
-	w.name = name
+	w.name = n.name
+}
+
+// vouches reports whether a store that has all that it has seen can be taken for the latest.
+func (w *witness) vouches() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.seen != sight{} && !w.copied
 }
 
 func (w *witness) furthest() (name string, seen sight) {
@@ -121,7 +160,7 @@ func (w *witness) see(name string, slot int, p progress) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if name == w.name && w.seen[slot].precedes(p) {
-		w.seen[slot] = p
+		w.seen[slot], w.copied = p, false
 	}
 }
 
@@ -132,24 +171,25 @@ func (w *witness) keep(compared string) error {
 	}
 	w.writing.Lock()
 	defer w.writing.Unlock()
-	store, name, noted, err := readNote(w.path)
-	if store == w.store {
-		w.takeUp(name, noted)
-	}
-	name, seen := w.furthest()
-	text := spellNote(w.store, name, seen)
+	noted, err := readNote(w.path)
+	w.takeUp(noted, w.path)
+	next := note{store: w.store, born: birthOf(w.path)}
+	next.name, next.seen = w.furthest()
 	switch {
 	case err != nil:
 		return err
-	case name != compared:
+	case next.name != compared:
 		return errors.New("another jobs.note has appeared, with which the store has yet to be compared")
-	case store == w.store && w.kept.Load() && (seen == noted || overwrite(w.path, text) == nil):
+	case noted.store == w.store && w.kept.Load() && (next == noted || overwrite(w.path, next.spell()) == nil):
 		return nil
-	case store != w.store && store != "":
-		err = os.Rename(w.path, w.aside(store))
+	case noted.store != w.store && noted.store != "":
+		err = os.Rename(w.path, w.aside(noted.store))
 	}
-	if err == nil {
-		err = disk.WriteFile(w.path, text)
+	if next.born = 0; err == nil {
+		err = disk.WriteFile(w.path, next.spell())
+	}
+	if next.born = birthOf(w.path); err == nil {
+		err = overwrite(w.path, next.spell())
 	}
 	if w.kept.Store(err == nil); err != nil {
 		return fmt.Errorf("%w (%s: %w)", ErrNoNote, w.path, err)

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package store
+
+func birthOf(string) uint64 { return 0 }
