@@ -217,7 +217,11 @@ func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindK
 }
 
 // readable describes a key only to a client that would be shown its stored signatures.
+// It calls one unknown only to a client that may use some group, for a gateway then lets that bind a job's name.
 func (k *Holder) readable(gate *policy.Gate, client ident.Client, r service.GetKey, l look) wire.KeyAnswer {
+	if !gate.UsesAny(client) {
+		return wire.KeyAnswer{Verdict: wire.KeyDenied}
+	}
 	a := k.describe(gate, client, l.Find(r.ID), l.sure)
 	if len(a.Keys) == 0 {
 		return a

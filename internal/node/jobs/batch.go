@@ -103,25 +103,31 @@ func (b *batch) end(t *task, result Result) {
 	b.results[t.place] = result
 }
 
-// screen ends the tasks that may not write. One key usually shows that all may.
+// screen ends the tasks if the client may not write. Otherwise all bind their names, even those that will be refused.
 func (b *batch) screen(ctx context.Context) {
 	tasks := b.at(job.Store)
-	first := min(1, len(tasks))
-	for _, some := range [][]*task{tasks[:first], tasks[first:]} {
-		if len(some) == 0 || b.standing.good() {
+	if len(tasks) == 0 || b.standing.good() {
+		return
+	}
+	keys := make([]service.GetKey, len(tasks)+1) // the last is no key, so it is denied only to a client that may use none
+	for i, t := range tasks {
+		keys[i] = t.signer()
+	}
+	var no *service.Refusal
+	for _, some := range [][]service.GetKey{keys[:1], keys[1:]} { // one usually does
+		refusals := b.mayRead(ctx, some)
+		if slices.ContainsFunc(refusals, showsAUser) {
 			return
 		}
-		keys := make([]service.GetKey, len(some))
-		for i, t := range some {
-			keys[i] = t.signer()
-		}
-		for i, no := range b.mayRead(ctx, keys) {
-			if no != nil {
-				b.end(some[i], Result{Refusal: no})
-			}
-		}
+		no = refusals[len(refusals)-1]
+	}
+	for _, t := range tasks {
+		b.end(t, Result{Refusal: no})
 	}
 }
+
+// showsAUser reports whether mayRead's answer is one that the parties give only to a client that may use some group.
+func showsAUser(no *service.Refusal) bool { return no == nil || no.Code == service.UnknownKey }
 
 // record takes each task as far as the store can, so that it has ended or needs the parties.
 func (b *batch) record(ctx context.Context) {
@@ -231,13 +237,23 @@ type round struct{ sync.WaitGroup }
 // Answer implements service.Caller.
 func (r *round) Answer(*service.Call) { r.Done() }
 
+// submit returns once the calls have their answers.
+func (g *Gateway) submit(calls []*service.Call) {
+	var answers round
+	for _, call := range calls {
+		call.Caller = &answers
+	}
+	answers.Add(len(calls))
+	g.parties.Submit(calls)
+	answers.Wait()
+}
+
 // ask has the parties sign or cancel each task's ID.
 func (b *batch) ask() {
 	tasks := b.at(job.Sign, job.Cancel)
 	if len(tasks) == 0 {
 		return
 	}
-	var answers round
 	calls := make([]service.Call, len(tasks))
 	sent := make([]*service.Call, 0, len(tasks))
 	for i, t := range tasks {
@@ -246,16 +262,14 @@ func (b *batch) ask() {
 			b.end(t, refused(service.Retry, "the job cannot go on: the store holds a damaged request ID for it"))
 			continue
 		}
-		calls[i] = service.Call{ID: id, Key: t.Key, Path: t.Path, Message: t.Message, MessageHash: sha256.Sum256(t.Message), Caller: &answers}
+		calls[i] = service.Call{ID: id, Key: t.Key, Path: t.Path, Message: t.Message, MessageHash: sha256.Sum256(t.Message)}
 		if t.Step() == job.Cancel {
 			calls[i].Op = service.Cancel
 		}
 		sent = append(sent, &calls[i])
 	}
 	asked := time.Now()
-	answers.Add(len(sent))
-	b.parties.Submit(sent)
-	answers.Wait()
+	b.submit(sent)
 	for i, t := range tasks {
 		if !t.ended {
 			b.standing.note(asked, calls[i].Refusal)
@@ -283,13 +297,37 @@ func (b *batch) hear(t *task, call *service.Call) {
 	}
 }
 
-func (b *batch) noteCell(call *service.Call) {
-	cell := call.ID.Stamp.Cell
-	if no := call.Refusal; no != nil && no.Code == service.Retry {
-		b.unserved.LoadOrStore(cell, time.Now())
-	} else {
-		b.unserved.Delete(cell)
+// noteCell repeats a cancel that has found its cell down until that answers, so that one outage does not count towards the next.
+func (g *Gateway) noteCell(call *service.Call) {
+	cell, since := call.ID.Stamp.Cell, time.Now()
+	if !unserved(call) {
+		g.unserved.Delete(cell)
+		return
 	}
+	if call.Op != service.Cancel {
+		return
+	}
+	if _, known := g.unserved.LoadOrStore(cell, since); known {
+		return
+	}
+	cancel := service.Call{Op: call.Op, ID: call.ID, Key: call.Key, Path: call.Path, Message: call.Message, MessageHash: call.MessageHash}
+	var repeat func()
+	repeat = func() {
+		if noted, _ := g.unserved.Load(cell); noted != since {
+			return
+		}
+		again := cancel
+		if g.submit([]*service.Call{&again}); unserved(&again) {
+			time.AfterFunc(otherCellPatience, repeat)
+		} else {
+			g.unserved.CompareAndDelete(cell, since)
+		}
+	}
+	time.AfterFunc(otherCellPatience/2, repeat)
+}
+
+func unserved(call *service.Call) bool {
+	return call.Refusal != nil && call.Refusal.Code == service.Retry && !call.Refusal.InDoubt
 }
 
 // stranded reports whether a job has waited long enough for a cell that this gateway does not use, and that may be down.

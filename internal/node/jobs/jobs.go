@@ -75,7 +75,7 @@ type Gateway struct {
 	space     string
 	parties   Parties
 	standing  standing
-	unserved  sync.Map // of each ident.Cell whose latest answer was retry, to the time.Time of the first such
+	unserved  sync.Map // of each ident.Cell that gives cancels retry, to the time.Time of the first
 	readers   questions
 	signers   questions
 }

@@ -329,11 +329,25 @@ func TestACancelEndsWithoutACellThatStaysDown(t *testing.T) {
 			w.cell = 1
 			w.want("retry", cancel(g))
 			if time.Sleep(3 * time.Second); returns {
-				w.refuses = nil
+				w.locked(func() { w.refuses = nil })
 			}
 			w.want(outcome, cancel(g))
 		})
 	}
+}
+
+func TestAnOutageThatHasEndedCostsNoLaterCancelItsProof(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		w.begin(g)
+		w.cell = 1
+		for range 2 {
+			w.refuse(service.Refusal{Code: service.Retry}, always)
+			w.want("retry", cancel(g))
+			w.locked(func() { w.refuses = nil })
+			time.Sleep(time.Hour)
+		}
+		w.want("never_signed", cancel(g))
+	})
 }
 
 func TestALookupWritesAndSignsNothing(t *testing.T) {

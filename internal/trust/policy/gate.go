@@ -229,6 +229,11 @@ func (g *Gate) MayCreate(client ident.Client, group string) bool {
 	return g.grants(client, func(c *Client) bool { return c.Creates(group) })
 }
 
+// UsesAny reports whether the client may use the keys of some group.
+func (g *Gate) UsesAny(client ident.Client) bool {
+	return g.grants(client, func(c *Client) bool { return c != nil && len(c.Use) > 0 })
+}
+
 // MaySee reports whether the client may list the group's keys, disabled or not.
 func (g *Gate) MaySee(client ident.Client, group string) bool {
 	return g.grants(client, func(c *Client) bool { return c.Has(group) }) || g.observers[client] != nil
