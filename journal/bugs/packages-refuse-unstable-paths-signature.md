@@ -1,13 +1,15 @@
-# Both packages give `BadReply` for a sound signature under a path that has no address
+# Both packages gave `BadReply` for a sound signature under a path that has no address
 
 **Found by** a model tester.
 
-**Steps.** Sign a job with the command, under a path with 31 accents, 31 of U+3160, or U+105D2 U+0307 (Unicode 16). Send the same job with each package.
+The command signed jobs under paths with 31 accents, 31 of U+3160, and U+105D2 U+0307. TypeScript refused all three signatures, and Python the first two.
 
-**Result.** `bad_reply` from both for the first two. For the third, TypeScript gives `bad_reply`, and Python the signature.
+**Cause.** They used the runtime's NFC. A gateway also puts in U+034F, and leaves alone the characters that Unicode 15.0 lacks.
 
-**Cause.** `pathBytes` (packages/typescript/src/keys.ts) and `normalize` (packages/python/oncesig/_keys.py) use the runtime's NFC. `pb.Label` also puts in U+034F, and leaves characters that 15.0 lacks alone. The fix for `python-derives-another-child` covered only 15.0's own marks.
+**Fix.** Both now normalize as a gateway does, labels too, with a table that is generated from the gateway's own code. They agreed with it on 99,999 drawn texts. To refuse such paths would have locked funds.
 
-**Test.** `packages-refuse-unstable-paths-signature.mjs`, for `test/open/run`.
+**Cost.** 8 KB in each package.
 
-State: open
+**Test.** `TestThePackagesNormalizeAsLabelDoes` in `api/oncesig/v1` keeps the table and `packages/normalized.jsonl`, which a test in each package reads.
+
+State: fixed

@@ -284,6 +284,4 @@ def _labelled(keys: list[Key], labels: list[str]) -> list[Key]:
 
 
 def _same_name(stored: str, given: str) -> bool:
-    """A gateway normalizes a name, and breaks up a run of over 30 combining marks with U+034F."""
-    wanted = normalize(given if isinstance(given, str) else str(given))
-    return any(normalize(name) == wanted for name in (stored, stored.replace("\u034f", "")))
+    return stored == normalize(given if isinstance(given, str) else str(given))

@@ -22,6 +22,8 @@ T = TypeVar("T")
 
 # A gateway answers within a second, if only with `retry`.
 TRY_TIME = 2.0
+# So often, one call begins at a gateway that is listed before the favourite, in case that serves again.
+RETURN_EVERY = 5.0
 
 
 @dataclass
@@ -55,6 +57,8 @@ class Gateways:
         self._hedge_after = hedge_after
         # Calls begin with the gateway that answered last, so a frozen one delays only those that were sent to it.
         self._favourite = 0
+        self._returns = itertools.count()
+        self._return_at = 0.0
         # How long answers have lately taken, for each kind of call.
         self._usual: dict[str, float] = {}
 
@@ -89,6 +93,9 @@ class Gateways:
         For a call that may take longer than a signature, `slow` is how long one try may last.
         """
         order = [(self._favourite + i) % len(self._urls) for i in range(len(self._urls))]
+        if order[0] > 0 and not slow and time.monotonic() > self._return_at:
+            self._return_at = time.monotonic() + RETURN_EVERY
+            order = list(dict.fromkeys([next(self._returns) % order[0], *order]))
         return self._call_any(order, time.monotonic() + max(self._timeout, slow), path, prepare, slow)
 
     def _call_any(self, order: list[int], deadline: float, path: str, prepare: Callable[[], Try[T]], slow: float) -> T:
@@ -97,6 +104,7 @@ class Gateways:
         running: dict[Future[Reply], _Sent[T]] = {}
         causes: dict[int, str] = {}
         foreign: set[int] = set()
+        favourite = self._favourite
         for gateway in itertools.cycle(order):
             now = time.monotonic()
             if now >= deadline:
@@ -120,8 +128,9 @@ class Gateways:
                         raise
                     causes[sent.gateway] = f"{self._urls[sent.gateway]}: {error}"
                     continue
-                if len(order) > 1:
-                    self._favourite = sent.gateway
+                # The favourite's own answer is no news, and must not undo a later move.
+                if len(order) > 1 and sent.gateway != favourite:
+                    self._favourite, self._return_at = sent.gateway, time.monotonic() + RETURN_EVERY
                 return result
             # Each round waits twice as long, or the tries would add to an overload.
             if last_of_round:

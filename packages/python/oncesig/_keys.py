@@ -1,4 +1,6 @@
+import bisect
 import hashlib
+import itertools
 import re
 import unicodedata
 
@@ -7,6 +9,12 @@ from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
 from ._errors import failure
+from ._unicode import CLASSES
+
+# A character's class is "x" if Unicode 15.0 lacks it. Otherwise it is how many marks
+# the character ends with, counted from "a", or from "A" if they add to those before it.
+_KINDS = re.findall(r"\D", CLASSES)
+_ENDS = list(itertools.accumulate(map(int, re.findall(r"\d+", CLASSES))))
 
 # Python 3.11 lacks the marks that are new in Unicode 15.0. Each has here an older one
 # of its combining class which, like it, is part of no other character.
@@ -19,6 +27,22 @@ _STAND_INS = {
 
 
 def normalize(text: str) -> str:
+    """Returns text as gateways store it: in the NFC of Unicode 15.0, with U+034F after each 30 marks in a row."""
+    done, known, marks = "", "", 0
+    for character in text:
+        kind = _KINDS[bisect.bisect(_ENDS, ord(character))]
+        own = max("abcd".find(kind.lower()), 0)
+        marks = marks + own if kind.isupper() else own
+        if marks > 30:
+            known, marks = known + "\u034f", own
+        if kind == "x":
+            done, known = done + _nfc(known) + character, ""
+        else:
+            known += character
+    return done + _nfc(known)
+
+
+def _nfc(text: str) -> str:
     """Returns the NFC of Unicode 15.0, which keeps the marks of one class in their order."""
     originals = {mark: [c for c in text if _STAND_INS.get(c, c) == mark] for mark in set(_STAND_INS.values())}
     normal = unicodedata.normalize("NFC", "".join(_STAND_INS.get(c, c) for c in text))

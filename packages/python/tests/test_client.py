@@ -6,8 +6,10 @@ import pickle
 import ssl
 import subprocess
 import threading
+import time
 from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 
 import pytest
 from nacl.signing import SigningKey
@@ -85,6 +87,16 @@ def test_a_call_goes_on_at_once_after_a_failure_and_the_next_begins_where_it_end
     assert [len(g.got) for g in (busy, balancer, sound)] == [1, 1, 2]
 
 
+def test_calls_return_to_an_earlier_gateway_once_it_serves_again(gateway, monkeypatch):
+    dead, near, far = gateway(lambda _: 502), gateway(lambda _: 502), gateway()
+    client = client_of(dead, near, far, job_space="ours")
+    for now in range(0, 16, 3):
+        monkeypatch.setattr(time, "monotonic", lambda now=now: now)
+        client.sign(JOB)
+        near.answer = sign_all
+    assert [len(g.got) for g in (dead, near, far)] == [2, 3, 4]
+
+
 def test_a_certificate_is_trusted_only_if_the_environment_names_it(gateway, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     make = "req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -keyout key -out crt"
@@ -160,6 +172,12 @@ def test_a_gateway_with_another_store_is_passed_over_unless_all_have_one(gateway
     assert client_of(foreign, gateway()).sign_batch([JOB]) == [signature_of(JOB.message)]
     assert isinstance(client_of(foreign, foreign).sign_batch([JOB])[0], oncesig.WrongJobSpace)
     pytest.raises(oncesig.WrongJobSpace, client_of(foreign, foreign).sign, JOB)
+
+
+def test_a_path_is_normalized_as_gateways_do_it():
+    for line in (Path(__file__).parents[2] / "normalized.jsonl").read_bytes().splitlines():
+        given, stored = json.loads(line)
+        assert normalize(given) == stored
 
 
 def test_marks_that_are_new_in_unicode_15_are_put_in_order():

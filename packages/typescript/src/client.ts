@@ -1,7 +1,7 @@
 import { isUint8Array } from "node:util/types";
 import { BadReply, failure, Invalid, OncesigError, Retry, WrongJobSpace } from "./errors.js";
 import { Gateways, until } from "./gateways.js";
-import { derive, keyBytes, verify } from "./keys.js";
+import { derive, keyBytes, normalize, verify } from "./keys.js";
 import type { Reply } from "./reply.js";
 
 export interface Settings {
@@ -267,7 +267,6 @@ function labelled(keys: Key[], labels: string[]): Key[] {
   return keys;
 }
 
-// A gateway normalizes a name, and breaks up a run of over 30 combining marks with U+034F.
 function sameName(stored: string, given: string): boolean {
-  return [stored, stored.replaceAll("\u034f", "")].some((name) => name.normalize() === String(given).normalize());
+  return stored === normalize(String(given));
 }

@@ -11,6 +11,8 @@ const tryTime = 2000;
 // A whole burst at once would put it so far behind that every try ran out of time.
 const triesInTurn = 64;
 const turnTime = 40;
+// So often, one call begins at a gateway that is listed before the favourite, in case that serves again.
+const returnEvery = 5000;
 // Node fires a longer one at once.
 const longestTimer = 2 ** 31 - 1;
 
@@ -42,6 +44,8 @@ export class Gateways {
   readonly #hedgeAfter: number;
   // Calls begin with the gateway that answered last, so a frozen one delays only those that were sent to it.
   #favourite = 0;
+  #returns = 0;
+  #returnAt = 0;
   // How long answers have lately taken, for each kind of call.
   readonly #usual = new Map<string, number>();
 
@@ -60,7 +64,12 @@ export class Gateways {
 
   /** Returns the first answer. Slow tries are left running meanwhile, since every call is safe to repeat. */
   call<Result>(call: Call<Result>): Promise<Result> {
-    return this.#callAny(this.#urls.map((_, i) => (this.#favourite + i) % this.#urls.length), call);
+    let order = this.#urls.map((_, i) => (this.#favourite + i) % this.#urls.length);
+    if (this.#favourite > 0 && !call.slow && performance.now() > this.#returnAt) {
+      this.#returnAt = performance.now() + returnEvery;
+      order = [...new Set([this.#returns++ % this.#favourite, ...order])];
+    }
+    return this.#callAny(order, call);
   }
 
   /** Returns every gateway's answer. */
@@ -88,6 +97,7 @@ export class Gateways {
     const foreign = new Set<number>();
     const giveUp = () => reject(failure("retry", ["no gateway answered in time", ...causes.values()].join("; ")));
     const began = performance.now();
+    const favourite = this.#favourite;
     const timeout = Math.max(this.#timeout, call.slow ?? 0);
     sleep(Math.min(timeout, longestTimer), undefined, { signal: ended }).then(giveUp, () => undefined);
 
@@ -96,7 +106,8 @@ export class Gateways {
       try {
         const { body, read } = call.prepare();
         const result = read(await this.#send(this.#urls[gateway], call, JSON.stringify(body), ended));
-        if (order.length > 1) this.#favourite = gateway;
+        // The favourite's own answer is no news, and must not undo a later move.
+        if (order.length > 1 && gateway !== favourite) [this.#favourite, this.#returnAt] = [gateway, performance.now() + returnEvery];
         this.#usual.set(kind, 0.8 * (this.#usual.get(kind) ?? 0) + 0.2 * (performance.now() - sent));
         resolve(result);
       } catch (error) {

@@ -2,6 +2,29 @@ import { createHash, createPublicKey, verify as verifyEd25519 } from "node:crypt
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { failure } from "./errors.js";
+import { classes } from "./unicode.js";
+
+// A character's class is "x" if Unicode 15.0 lacks it. Otherwise it is how many marks
+// the character ends with, counted from "a", or from "A" if they add to those before it.
+let counted = 0;
+const runs = [...classes.matchAll(/(\D)(\d+)/g)].map(([, kind, length]) => ({ kind, end: (counted += Number(length)) }));
+
+/** Returns text as gateways store it: in the NFC of Unicode 15.0, with U+034F after each 30 marks in a row. */
+export function normalize(text: string): string {
+  let done = "";
+  let known = "";
+  let marks = 0;
+  for (const character of text) {
+    const point = character.codePointAt(0) ?? 0;
+    const kind = runs.find(({ end }) => point < end)?.kind ?? "x";
+    const own = Math.max("abcd".indexOf(kind.toLowerCase()), 0);
+    marks = kind < "a" ? marks + own : own;
+    if (marks > 30) [known, marks] = [`${known}\u034f`, own];
+    if (kind === "x") [done, known] = [done + known.normalize("NFC") + character, ""];
+    else known += character;
+  }
+  return done + known.normalize("NFC");
+}
 
 /** A key's ID is its Ed25519 public key. */
 export function keyBytes(key: string): Buffer {
@@ -11,7 +34,7 @@ export function keyBytes(key: string): Buffer {
 
 /** A path as docs/derived-keys.md encodes it, with its length first. */
 export function pathBytes(path: string): Buffer {
-  const text = Buffer.from(path.normalize("NFC"));
+  const text = Buffer.from(normalize(path));
   return Buffer.concat([Buffer.of(text.length), text]);
 }
 

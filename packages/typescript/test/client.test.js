@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import * as kit from "@solana/kit";
 import * as oncesig from "../dist/index.js";
-import { derive } from "../dist/keys.js";
+import { derive, normalize } from "../dist/keys.js";
 import { createSolanaSigner, solanaJob } from "../dist/solana.js";
 import { gateway, key, signAll, signatureOf, signed } from "./gateway.js";
 
@@ -19,6 +20,22 @@ test("a call goes on at once after a failure, and the next begins where it ended
   assert.deepEqual(await client.sign(job), signatureOf(job.message));
   await client.sign(job);
   assert.deepEqual([busy, balancer, sound].map((g) => g.got.length), [1, 1, 2]);
+});
+
+test("calls return to an earlier gateway once it serves again", async (t) => {
+  let [now, down] = [0, true];
+  t.mock.method(performance, "now", () => now);
+  const [dead, near, far] = await Promise.all([gateway(t, () => 502), gateway(t, (body) => (down ? 502 : signed(body))), gateway(t)]);
+  const client = clientOf([dead, near, far], { jobSpace: "ours" });
+  for (; now <= 15_000; now += 3000, down = false) await client.sign(job);
+  assert.deepEqual([dead, near, far].map((g) => g.got.length), [2, 3, 4]);
+});
+
+test("a path is normalized as gateways do it", () => {
+  for (const line of readFileSync(new URL("../../normalized.jsonl", import.meta.url), "utf8").trim().split("\n")) {
+    const [given, stored] = JSON.parse(line);
+    assert.equal(normalize(given), stored);
+  }
 });
 
 test("a slow try is left running while the next gateway is asked", async (t) => {
