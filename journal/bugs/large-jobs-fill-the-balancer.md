@@ -1,13 +1,15 @@
-# With a slow job store, calls with jobs of over 8 KiB still hold up request IDs at the balancer
+# With a slow job store, large jobs held up request IDs at the balancer, and every job waited three seconds
 
 **Found by** a model tester.
 
-**Steps.** Three gateways behind deploy/haproxy.cfg, with PostgreSQL's replies 0.6 s late. Send 50 request IDs a second, and 650 calls with jobs whose bodies are just over 8 KiB. A batch of 20 usual jobs is that large; the script uses one long message.
+PostgreSQL's replies came 0.6 s late, and callers sent 650 jobs a second of just over 8 KiB. Of 1,000 request IDs, 362 missed 250 ms.
 
-**Result.** After the first 10 s, 362 of 1,000 missed 250 ms, the longest 4,054 ms. Of those sent straight to a gateway, 35 did.
+**Cause.** Each job waited a second at each of three gateways, and so they took all 1,200 connections. Large calls are not timed, so they never started the limit.
 
-**Cause.** `txn.late` is set only if `req.body_size le 8192`. So these calls never start the limit, and at 2.85 s each they take all 1,200 connections. Only an ID that has itself waited 2 s starts it, and it lapses 10 s later.
+**Fix.** A request ID gets the next free connection, ahead of any job. Once a job has waited a second for `retry`, whatever its size, jobs are limited and each is sent to one gateway, until one succeeds in time.
 
-**Test.** `large-jobs-fill-the-balancer.mjs`, for `test/open/run`.
+**Cost.** During that time a job at a gateway that hangs or refuses gets `retry`, and no second gateway. The jobs of a slow spell's first three seconds still wait that long, since HAProxy cannot retry only the refusals that came quickly.
 
-State: open
+**Test.** `TestARequestIDPassesTheJobsThatWaitForAConnection` and `TestAJobIsSentToOneGatewayWhileItsStoreIsSlow` in `test/interop`.
+
+State: fixed

@@ -8,7 +8,7 @@ With each of the database's replies 0.6 s late, 787 of 1,250 such calls got the 
 
 **Fix.** Jobs, Transit's included, have a room of their own. Not timing them lost: they would have taken all the connections to the gateways instead.
 
-**Cost.** A balancer that is behind allows 100 more calls under way. A job that it lets in may still wait three seconds for its `retry`, since HAProxy cannot retry only the refusals that came quickly.
+**Cost.** A balancer that is behind allows 100 more calls under way. The first jobs [still wait three seconds](large-jobs-fill-the-balancer.md) for their `retry`.
 
 **Test.** `TestABalancerThatHasFallenBehindRefusesTheExcess` in `test/interop`.
 

@@ -47,11 +47,11 @@ func writePair(t testing.TB, donor *httptest.Server) string {
 	return pair
 }
 
-func startBalancer(t testing.TB, donor *httptest.Server, pair string, gateways []string) *balancer {
+func startBalancer(t testing.TB, donor *httptest.Server, pair string, gateways []string, edits ...string) *balancer {
 	port := testcluster.Ports(t)
 	b := &balancer{address: fmt.Sprint("127.0.0.1:", port), trust: donor.Client().Transport.(*http.Transport).TLSClientConfig}
 	b.trust.ClientSessionCache = tls.NewLRUClientSessionCache(1) // to open thousands of connections sooner
-	edits := []string{"bind :443", "bind " + b.address, "/etc/oncesig/ca.pem", pair, "/etc/oncesig/balancer.pem", pair}
+	edits = append(edits, "bind :443", "bind "+b.address, "/etc/oncesig/ca.pem", pair, "/etc/oncesig/balancer.pem", pair)
 	edits = append(edits, ":1021", fmt.Sprint(":", port+1), ":1022", fmt.Sprint(":", port+2))
 	for i, address := range gateways {
 		edits = append(edits, fmt.Sprintf("c%d.example.com:8443", i+1), address)
@@ -89,14 +89,14 @@ func (b *balancer) post(caller *http.Client, path, body string) string {
 }
 
 // balanceOver starts a balancer whose three gateways are one stand-in.
-func balanceOver(t *testing.T, serve http.HandlerFunc) *balancer {
+func balanceOver(t *testing.T, serve http.HandlerFunc, edits ...string) *balancer {
 	gateway, checks := httptest.NewUnstartedServer(serve), httptest.NewServer(serve)
 	gateway.Config.ErrorLog = log.New(io.Discard, "", 0)
 	gateway.StartTLS()
 	t.Cleanup(gateway.Close)
 	t.Cleanup(checks.Close)
 	address := gateway.Listener.Addr().String() + " port " + checks.URL[strings.LastIndexByte(checks.URL, ':')+1:]
-	return startBalancer(t, gateway, writePair(t, gateway), []string{address, address, address})
+	return startBalancer(t, gateway, writePair(t, gateway), []string{address, address, address}, edits...)
 }
 
 // The gateways are one stand-in, which answers when the test lets it. It holds calls that make keys,
@@ -117,14 +117,7 @@ func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
 		}
 	})
 	post := func(caller *http.Client, path string) string { return b.post(caller, path, "") }
-	await := func(what string, done func() bool) {
-		for begun := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
-			if time.Since(begun) > testcluster.Patience {
-				t.Errorf("gave up waiting until %s", what)
-				return
-			}
-		}
-	}
+	await := func(what string, done func() bool) { b.await(t, what, done) }
 	first := b.caller()
 	await("it listened", func() bool { return post(first, "/v1/transit/keys/slow-or-not") == "200 " })
 
@@ -172,5 +165,80 @@ func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
 	await("a call was answered late", func() bool { return post(first, "/late") == "200 " })
 	if rush() == 0 {
 		t.Error("the jobs had no bound")
+	}
+}
+
+func (b *balancer) await(t *testing.T, what string, done func() bool) {
+	for begun := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(begun) > testcluster.Patience {
+			t.Errorf("gave up waiting until %s", what)
+			return
+		}
+	}
+}
+
+func TestAJobIsSentToOneGatewayWhileItsStoreIsSlow(t *testing.T) {
+	t.Parallel()
+	needHAProxy(t)
+	var tries atomic.Int32
+	b := balanceOver(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/slow" {
+			time.Sleep(950 * time.Millisecond)
+		}
+		if r.URL.Path == "/slow" || r.URL.Path == "/refused" && tries.Add(1) > 0 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+	const job, id = `{"job":"a"}`, `{"request_id":"a"}`
+	caller := b.caller()
+	sent := func(body string, times int32) func() bool {
+		return func() bool {
+			tries.Store(0)
+			return b.post(caller, "/refused", body) == "503 " && tries.Load() == times
+		}
+	}
+	b.await(t, "a job was tried at each gateway", sent(job, 3))
+	b.await(t, "the store was slow", func() bool { return b.post(caller, "/slow", job) == "503 " })
+	b.await(t, "a job was tried at one", sent(job, 1))
+	b.await(t, "a request ID was tried at each", sent(id, 3))
+	b.await(t, "a job was, after one had succeeded", func() bool { return b.post(caller, "/v1/sign", job) == "200 " && sent(job, 3)() })
+}
+
+// Each gateway has one connection here, and the calls make keys, since the balancer waits a minute for those.
+func TestARequestIDPassesTheJobsThatWaitForAConnection(t *testing.T) {
+	t.Parallel()
+	needHAProxy(t)
+	const jobs = 12
+	turns, passed := make(chan struct{}), make(chan struct{})
+	b := balanceOver(t, func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/keys" {
+			<-turns
+		}
+	}, "maxconn 400", "maxconn 1", "timeout connect 3s", "timeout connect 60s", "timeout check 100ms", "timeout check 60s", "inter 100ms", "inter 60s",
+		"    maxconn 12000\n", "    http-request return status 200 content-type text/plain lf-string %[queue(quick)] if { path /queue }\n")
+	awaitQueue := func(n int) {
+		b.await(t, "the calls had come", func() bool { return b.post(b.caller(), "/queue", "") == fmt.Sprint("200 ", n) })
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer close(turns)
+	awaitQueue(0)
+	for range jobs {
+		calls.Go(func() { b.post(b.caller(), "/v1/keys", `{"job":"`+strings.Repeat("large", 4000)+`"}`) })
+	}
+	awaitQueue(jobs - 3)
+	calls.Go(func() {
+		if b.post(b.caller(), "/v1/sign", `{"request_id":"a"}`) == "200 " {
+			close(passed)
+		}
+	})
+	if awaitQueue(jobs - 2); t.Failed() {
+		return
+	}
+	turns <- struct{}{}
+	select {
+	case <-passed:
+	case <-time.After(testcluster.Patience / 2):
+		t.Error("a job took the connection that was freed")
 	}
 }
