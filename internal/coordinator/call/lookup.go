@@ -21,6 +21,9 @@ const (
 
 // lookUp finds what an ID yielded, and never signs (rule 14).
 func (t *Table) lookUp(r *Request) {
+	if !r.asked && r.Call.Op == service.Lookup {
+		t.leads.resume(r, t.Host.Now())
+	}
 	// One that might come too late would only hold up the others.
 	is, doomed := &t.inquiries, r.Deadline()-r.Age(t.Host.Now()) < timing.Promise
 	if r.sources != 0 && (is.fetching >= maxFetching-is.withheld || doomed && is.fetching > 0) {
@@ -89,6 +92,8 @@ func (t *Table) found(q *inquiry) (moved bool) {
 	case q.partial():
 		return t.readEverywhere(q)
 	case q.quiet && q.noteOrders():
+		r.awaitsFar = true
+		t.leads.keep(r, t.Host.Now())
 		t.Again(r)
 	default:
 		return t.conclude(q, nil)

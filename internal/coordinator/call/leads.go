@@ -1,0 +1,43 @@
+package call
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+// A lookup by ID that needs the signers' orders takes up to five round trips, which distant parties cannot make in
+// one call. So its retry starts from the orders that were found. They are believed only once t parties attest them anew.
+const maxLeads = 4096
+
+type seeker struct {
+	id     ident.RequestID
+	client ident.Client
+}
+
+type lead struct {
+	orders  []wire.Ordered
+	sources ident.PartySet
+}
+
+// leads are all forgotten together.
+type leads struct {
+	of    map[seeker]lead
+	since time.Duration
+}
+
+func (ls *leads) keep(r *Request, now time.Duration) {
+	if ls.of == nil || len(ls.of) == maxLeads || now-ls.since > timing.Lapse {
+		*ls = leads{map[seeker]lead{}, now}
+	}
+	ls.of[seeker{r.Call.ID, r.Call.Client}] = lead{slices.Clip(r.orders), r.sources}
+}
+
+func (ls *leads) resume(r *Request, now time.Duration) {
+	if l, ok := ls.of[seeker{r.Call.ID, r.Call.Client}]; ok && now-ls.since <= timing.Lapse {
+		r.orders, r.sources, r.awaitsFar = l.orders, l.sources, true
+	}
+}
