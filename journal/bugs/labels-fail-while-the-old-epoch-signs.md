@@ -1,13 +1,15 @@
-# While only the old epoch can sign, `oncesig sign --key LABEL --job` still fails, and no key can be read
+# While only the old epoch could sign, `oncesig sign --key LABEL --job` failed, and no key could be read
 
 **Found by** a model tester.
 
-**Steps.** As in that bug: four new parties are down when the gateway gets the successor's manifest.
+Four new parties were down when the gateway got the successor's manifest. Jobs by label were signed over HTTP, but the command, `GET /v1/keys?label=`, `GET /v1/keys/ID` and Transit's read got `retry`.
 
-**Result.** Of 6 each: HTTP jobs by label 6; the command 0; `GET /v1/keys?label=` 0; `GET /v1/keys/ID?path=` 0; `GET /v1/transit/keys/NAME` 0. "retry: fewer than 4 parties can be reached". The command works with the key's ID. By reading, both packages get a label's or a child's key from those routes.
+**Cause.** Reads went only to the newest epoch.
 
-**Cause.** Only `findToSign` and `Freezes` (handlers/gateways.go) ask the epoch that signs. The reads in handlers/keys.go go to the newest.
+**Fix.** If that cannot answer a token's read of one key, the epoch that gets new IDs shows the key. It is never believed that a key is unknown.
 
-**Test.** `labels-fail-while-the-old-epoch-signs.mjs`, for `test/open/run`.
+**Cost.** A second question. Listings still get `retry`, since the successor may have made keys, and so do reads under a client's own tags, which are for one epoch.
 
-State: open
+**Test.** `TestJobsGoOnInTheOldEpochWhileItsSuccessorIsDown` in `internal/node/apiserver`.
+
+State: fixed

@@ -2,8 +2,10 @@ package access
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -125,6 +127,44 @@ func TestDoctorChecksTheJobStore(t *testing.T) {
 	c.diagnoses(c.Coordinators[0].Config, false, `jobs +the database is empty`)
 }
 
+var unknownKey = client.KeyID(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))[ed25519.SeedSize:])
+
+// The gateway is new, and then has just been denied, so each time it has no word on its client.
+func TestARefusedJobBindsItsNameAtAnIdleGateway(t *testing.T) {
+	c := start(t, withGuests(t, t.TempDir(), dev.Namespace))
+	c.guest("another")
+	own, guest := c.jobsOf(c.Token), c.jobsOf(guestToken(dev.Namespace))
+	for i, key := range []client.KeyID{unknownKey, c.Keys[0].ID, unknownKey} {
+		job := client.Job{ID: fmt.Sprint(i), Key: key, Message: []byte("pay 20 to bob")}
+		if _, err := guest.Sign(t.Context(), job); !errors.Is(err, []error{client.ErrUnknownKey, client.ErrDenied}[i%2]) {
+			t.Fatalf("job %d got %v", i, err)
+		}
+		job.Key, job.Message = c.Keys[0].ID, message
+		if _, err := own.Sign(t.Context(), job); !errors.Is(err, client.ErrConflict) {
+			t.Errorf("another message for job %d got %v", i, err)
+		}
+	}
+}
+
+func TestAGatewayIsUnhealthyWhileAllItsClientsAreRevoked(t *testing.T) {
+	c := start(t, withGuests(t, t.TempDir(), "guests"))
+	await := func(status int) {
+		for _, path := range []string{"/readyz", "/v1/sys/health"} {
+			c.Await(func() error {
+				reply, err := http.Get(c.Coordinators[0].URL() + path)
+				if err == nil && (reply.Body.Close() != nil || reply.StatusCode != status) {
+					err = fmt.Errorf("%s gives %s", path, reply.Status)
+				}
+				return err
+			})
+		}
+	}
+	c.amend(c.Parties, func(r *policy.Rules) { c.Must(r.Revoke(r.Clients[0].Name)) })
+	await(http.StatusServiceUnavailable)
+	c.guest(client.DefaultGroup)
+	await(http.StatusOK)
+}
+
 func TestAClientThatMayNotSignBindsNoName(t *testing.T) {
 	c := start(t, withGuests(t, t.TempDir(), dev.Namespace))
 	own := c.jobsOf(c.Token)
@@ -135,6 +175,8 @@ func TestAClientThatMayNotSignBindsNoName(t *testing.T) {
 		c.denied(who+", signing", err)
 		_, err = guest.Cancel(t.Context(), job)
 		c.denied(who+", cancelling", err)
+		_, err = guest.Sign(t.Context(), client.Job{ID: who, Key: unknownKey, Message: message})
+		c.denied(who+", with an unknown key", err)
 		job.Message = message
 		if _, err := own.Sign(t.Context(), job); err != nil {
 			t.Errorf("after %s, the owner gets %v", who, err)

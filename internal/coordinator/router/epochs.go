@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -23,6 +24,10 @@ type Epochs struct {
 	cfg   Config
 	mu    sync.Mutex // held to make a new chain
 	chain atomic.Pointer[chain]
+
+	// Guarded by the lock: the epoch that got new IDs before a restart, until a later one has been able to sign.
+	former      *epoch
+	formerSince time.Time
 }
 
 type epoch struct {
@@ -112,14 +117,38 @@ func (e *Epochs) Tend(ctx context.Context) {
 	}
 }
 
-// tendOnce moves new IDs to a later epoch, and never back, once that has had the
-// time to stock its lanes, or at once if the present one cannot sign.
+// Waiting is the first cell of the epoch that gets new IDs, if it has a successor that has never had them.
+func (e *Epochs) Waiting() (_ ident.Cell, ok bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	c := e.chain.Load()
+	x := cmp.Or(e.former, c.stamping)
+	return x.firstCell, x != c.epochs[0]
+}
+
+// WasWaiting takes what Waiting said before a restart. New IDs return to that epoch unless a later one can soon sign.
+func (e *Epochs) WasWaiting(cell ident.Cell) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.former, e.formerSince = e.chain.Load().of(cell), time.Now()
+}
+
+// tendOnce moves new IDs to a later epoch, once that has had the time to stock its lanes, or at once
+// if the present one cannot sign. They never leave one that has been able to sign them for an earlier one.
 func (e *Epochs) tendOnce(now time.Time) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	c := e.chain.Load()
 	for _, x := range c.epochs {
 		x.tendOnce(now)
+	}
+	if c.stamping.Ready() || !slices.Contains(c.epochs, e.former) {
+		e.former = nil
+	} else if now.Sub(e.formerSince) > settling && e.former.Ready() {
+		back := *c
+		back.stamping, e.former = e.former, nil
+		e.chain.Store(&back)
+		return
 	}
 	for _, x := range c.epochs[:slices.Index(c.epochs, c.stamping)] {
 		if !x.Ready() {

@@ -24,6 +24,20 @@ func (f firstEpochOnly) FindAll(ctx context.Context, r service.FindKeys, a servi
 	return f.Keys.FindAll(ctx, r, a)
 }
 
+func (f firstEpochOnly) Find(ctx context.Context, r service.FindKey, a service.Approval) (service.KeyInfo, error) {
+	if a.Epoch != 0 {
+		return service.KeyInfo{}, &service.Refusal{Code: service.Retry}
+	}
+	return f.Keys.Find(ctx, r, a)
+}
+
+func (f firstEpochOnly) Get(ctx context.Context, r service.GetKey, a service.Approval) (service.KeyInfo, error) {
+	if a.Epoch != 0 {
+		return service.KeyInfo{}, &service.Refusal{Code: service.Retry}
+	}
+	return f.Keys.Get(ctx, r, a)
+}
+
 func (firstEpochOnly) States(_ context.Context, q freeze.Query, a service.Approval) (service.Shown, error) {
 	if a.Epoch != 0 {
 		return service.Shown{}, &service.Refusal{Code: service.Retry}
@@ -44,5 +58,9 @@ func TestJobsGoOnInTheOldEpochWhileItsSuccessorIsDown(t *testing.T) {
 		r.wantSignature(r.do("POST", "/v1/sign", r.hi(`"job":"payout"`)), []byte("hi"))
 		r.wantIn(r.do("POST", "/v1/transit/sign/first", `{"input":"aGk="}`), "vault:v1:")
 	}
+	r.wantIn(r.do("GET", "/v1/keys?label=first", ""), `"label":"first"`)
+	r.wantIn(r.do("GET", "/v1/keys/"+r.key.String()+"?path=a", ""), `"path":"a"`)
+	r.wantIn(r.do("GET", "/v1/transit/keys/first", ""), "ed25519")
+	r.wantIn(r.do("GET", "/v1/keys?label=later", ""), `"code":"retry"`)
 	r.wantIn(r.do("POST", "/v1/sign", `{"job":"new","label":"made by the successor","message":"aGk="}`), `"code":"retry"`)
 }

@@ -104,6 +104,9 @@ func (s *Server) CheckClient(ctx context.Context, client *secret.Client) error {
 	return s.api.CheckClient(ctx, client)
 }
 
+// SetRevoked says whether the parties refuse every client that has a token.
+func (s *Server) SetRevoked(revoked bool) { s.api.SetRevoked(revoked) }
+
 // Usage is the totals of each client that has a token.
 func (s *Server) Usage() map[ident.Client]service.Usage { return s.control.Usage() }
 

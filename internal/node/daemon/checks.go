@@ -1,16 +1,20 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/jobs"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -20,6 +24,8 @@ import (
 const (
 	checksWait    = 900 * time.Millisecond
 	clientsAtOnce = 32
+	// standingPeriod is how often a gateway asks whether the parties still serve any of its clients.
+	standingPeriod = 2 * time.Second
 )
 
 // GatewayChecks is what would stop a running gateway's callers, though it is ready.
@@ -45,6 +51,34 @@ func (gs *gateways) noteClients(bearers []apiserver.Bearer) {
 	}
 }
 
+func isDenied(err error) bool {
+	no, ok := errors.AsType[*service.Refusal](err)
+	return ok && no.Code == service.Denied
+}
+
+// watchStanding tells the server whether the parties refuse all of its clients, until ctx ends.
+func (gs *gateways) watchStanding(ctx context.Context, server *apiserver.Server) {
+	var served ident.Client // is asked about first, so that one question usually does
+	for range loop.Beats(ctx, standingPeriod) {
+		clients := *cmp.Or(gs.clients.Load(), new(map[ident.Client]*secret.Client))
+		var err error
+		for _, id := range slices.AppendSeq([]ident.Client{served}, maps.Keys(clients)) {
+			if clients[id] == nil {
+				continue
+			}
+			asking, cancel := context.WithTimeout(ctx, checksWait)
+			err = server.CheckClient(asking, clients[id])
+			if cancel(); !isDenied(err) {
+				served = id
+				break
+			}
+		}
+		if err == nil || isDenied(err) {
+			server.SetRevoked(err != nil)
+		}
+	}
+}
+
 func (gs *gateways) checks(server *apiserver.Server, store jobs.Store) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		clients := gs.clients.Load()
@@ -63,7 +97,7 @@ func (gs *gateways) checks(server *apiserver.Server, store jobs.Store) http.Hand
 				err := server.CheckClient(ctx, client)
 				mu.Lock()
 				defer mu.Unlock()
-				if no, ok := errors.AsType[*service.Refusal](err); ok && no.Code == service.Denied {
+				if isDenied(err) {
 					found.Denied = append(found.Denied, id.String())
 				} else if err != nil {
 					found.Unheard = append(found.Unheard, id.String())

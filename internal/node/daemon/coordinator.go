@@ -109,6 +109,8 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 		serveErr = server.Serve(callers)
 	})
 	running.Go(func() { r.Tend(ctx) })
+	running.Go(func() { gateways.watchStanding(ctx, server) })
+	go noteWaiting(ctx, r, cfg.KeysNote()+waitingSuffix, log) // its disk may hang
 	log.Info("coordinator started", "version", status.Version, "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "tls", api.TLS != nil,
 		"holds_client_key", gateways.holdClient(), "memory", limits.Memory, "max_connections", limits.Connections, "manifest_revision", api.Manifest.Revision)
 

@@ -47,6 +47,7 @@ type API struct {
 	freezer    service.Freezer
 	jobStore   jobs.Store
 	jobRoom    jobRoom
+	revoked    atomic.Bool
 	gateways   sync.Map        // of gatewayKey to *jobs.Gateway
 	closing    context.Context // ends when the server begins to stop
 	crew       *paced.Crew
@@ -137,9 +138,14 @@ func (a *API) Unready() string {
 		return "a signature would not succeed now; /v1/status says why"
 	case a.signer.Outlook().Behind:
 		return "this coordinator is too slow, though its parties are not; use another"
+	case a.revoked.Load():
+		return "the parties refuse every client whose secret this gateway holds; give it a listed one, or see `oncesig doctor`"
 	}
 	return ""
 }
+
+// SetRevoked says whether the parties refuse every client that has a token.
+func (a *API) SetRevoked(revoked bool) { a.revoked.Store(revoked) }
 
 // GetStamp implements pb.SignerServer.
 func (a *API) GetStamp(ctx context.Context, _ *pb.GetStampRequest) (*pb.GetStampResponse, error) {

@@ -6,6 +6,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/node/jobs"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/approval"
@@ -76,6 +77,23 @@ func (o *onBehalf) findToSign(ctx context.Context, r service.FindKeys, newest se
 		}
 	}
 	return found, nil
+}
+
+// readKey is askKeys for one key. For a token, an epoch that still gets the new IDs shows the key if its successor cannot answer.
+func readKey[Request keyRequest](ctx context.Context, a *API, r Request, tags []byte,
+	read func(context.Context, Request, service.Approval) (service.KeyInfo, error),
+) (service.KeyInfo, error) {
+	p := admission.PassOf(ctx)
+	o := &onBehalf{a, p.Client, p.Tagger}
+	return askKeys(ctx, a, r, tags, func(ctx context.Context, r Request, newest service.Approval) (service.KeyInfo, error) {
+		key, err := read(ctx, r, newest)
+		if epoch := o.stillSigning(); err != nil && epoch != nil && o.tagger != nil && refusal.Of(err).Has(service.Retry) {
+			if key, err := read(ctx, r, o.approve(r, epoch)); err == nil {
+				return key, nil
+			}
+		}
+		return key, err
+	})
 }
 
 // Freezes may ask either epoch, since a change succeeds only once every epoch that can sign has it.

@@ -103,7 +103,7 @@ func (a *API) ListKeys(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeys
 
 func (a *API) findKey(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysResponse, error) {
 	request := service.FindKey{Group: groupOf(admission.PassOf(ctx).Caller, r.Group), Label: pb.Label(*r.Label)}
-	key, err := askKeys(ctx, a, request, r.Tags, a.keys.Find)
+	key, err := readKey(ctx, a, request, r.Tags, a.keys.Find)
 	if err == nil {
 		return &pb.ListKeysResponse{Keys: keysOf(key)}, nil
 	}
@@ -136,7 +136,7 @@ func (a *API) GetKey(ctx context.Context, r *pb.GetKeyRequest) (*pb.Key, error) 
 	if err := pb.CheckAddress(r.GetPath()); err != nil {
 		return nil, refusal.Invalid("path", "%v", err)
 	}
-	key, err := askKeys(ctx, a, service.GetKey{ID: id, Path: path}, r.Tags, a.keys.Get)
+	key, err := readKey(ctx, a, service.GetKey{ID: id, Path: path}, r.Tags, a.keys.Get)
 	if err != nil {
 		return nil, err
 	}

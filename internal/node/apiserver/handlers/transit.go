@@ -20,7 +20,7 @@ func (a *API) Transit() transit.Cluster { return forTransit{a, time.Now()} }
 // TransitState is how the coordinator is, in the terms of package transit.
 func (a *API) TransitState() transit.State {
 	m := a.manifest.Load()
-	canSign := a.news().ready && a.jobStore != nil && a.jobStore.Failing() == nil
+	canSign := a.news().ready && !a.revoked.Load() && a.jobStore != nil && a.jobStore.Failing() == nil
 	return transit.State{CanSign: canSign, Cluster: a.identity.Cluster, Threshold: m.Threshold, Parties: len(m.Parties)}
 }
 
@@ -43,7 +43,7 @@ func (a forTransit) Create(ctx context.Context, name string) (ident.Key, error) 
 }
 
 func (a forTransit) Read(ctx context.Context, name string) (ident.Key, error) {
-	key, err := askKeys(ctx, a.API, service.FindKey{Group: defaultGroup(ctx), Label: pb.Label(name)}, nil, a.keys.Find)
+	key, err := readKey(ctx, a.API, service.FindKey{Group: defaultGroup(ctx), Label: pb.Label(name)}, nil, a.keys.Find)
 	if err != nil {
 		return ident.Key{}, refusal.Of(err).Cause()
 	}
