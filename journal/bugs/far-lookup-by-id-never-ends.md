@@ -4,9 +4,9 @@
 
 With three of the signers up, 24 of 24 such lookups failed, while new signatures succeeded.
 
-**Cause.** It takes three to five round trips, a call had 600 ms, and each call began again.
+**Cause.** It takes three or more round trips, a call had 600 ms, and each call began again.
 
-**Fix.** The coordinator keeps the signers' orders for up to 30 s, and a retry starts from them. Four parties still attest them in each call. Such a lookup also has the longer deadline.
+**Fix.** The coordinator keeps the signers' orders, the likeliest key and who has a large message for up to 30 s, and a retry starts from those. Four parties still bear them out in each call. Keeping only the orders did not do, since a large message's call ended before it had them. Such a lookup also has the longer deadline.
 
 **Cost.** Memory for up to 4,096 lookups. A far lookup may take a few tries at one coordinator.
 

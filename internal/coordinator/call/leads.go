@@ -9,8 +9,8 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// A lookup by ID that needs the signers' orders takes up to five round trips, which distant parties cannot make in
-// one call. So its retry starts from the orders that were found. They are believed only once t parties attest them anew.
+// A lookup by ID that needs the signers' orders takes three or more round trips, which distant parties cannot make in
+// one call. So its retry starts from what was found. That is believed only once t parties bear it out anew.
 const maxLeads = 4096
 
 type seeker struct {
@@ -21,6 +21,7 @@ type seeker struct {
 type lead struct {
 	orders  []wire.Ordered
 	sources ident.PartySet
+	guess   *wire.Result // without its message
 }
 
 // leads are all forgotten together.
@@ -33,11 +34,15 @@ func (ls *leads) keep(r *Request, now time.Duration) {
 	if ls.of == nil || len(ls.of) == maxLeads || now-ls.since > timing.Lapse {
 		*ls = leads{map[seeker]lead{}, now}
 	}
-	ls.of[seeker{r.Call.ID, r.Call.Client}] = lead{slices.Clip(r.orders), r.sources}
+	l := lead{orders: slices.Clip(r.orders), sources: r.sources}
+	if g := r.guess; g != nil {
+		l.guess = &wire.Result{Key: g.Key, Path: g.Path, MessageHash: g.MessageHash}
+	}
+	ls.of[seeker{r.Call.ID, r.Call.Client}] = l
 }
 
 func (ls *leads) resume(r *Request, now time.Duration) {
 	if l, ok := ls.of[seeker{r.Call.ID, r.Call.Client}]; ok && now-ls.since <= timing.Lapse {
-		r.orders, r.sources, r.awaitsFar = l.orders, l.sources, true
+		r.orders, r.sources, r.guess, r.awaitsFar = l.orders, l.sources, l.guess, true
 	}
 }

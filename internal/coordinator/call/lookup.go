@@ -93,7 +93,6 @@ func (t *Table) found(q *inquiry) (moved bool) {
 		return t.readEverywhere(q)
 	case q.quiet && q.noteOrders():
 		r.awaitsFar = true
-		t.leads.keep(r, t.Host.Now())
 		t.Again(r)
 	default:
 		return t.conclude(q, nil)
@@ -130,6 +129,9 @@ func (t *Table) tryVouched(q *inquiry) bool {
 			result.HasMessage = false // so that it is tried once
 			if r := q.request; valid && !r.answered() {
 				r.Call.Key, r.Call.Path, r.Call.Message, r.Call.MessageHash = result.Key, result.Path, result.Message, sha256.Sum256(result.Message)
+				if attested { // it may yet run out of time to be passed on
+					t.leads.keep(r, t.Host.Now())
+				}
 				r.attested, r.orders = attested, nil
 				t.recover(q, result.Signature)
 			}
