@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"keelway.example/oncesig/internal/ops/dev"
 )
 
 func TestTheRetirementCheckMissesAFileOfFreezes(t *testing.T) {
@@ -49,4 +51,36 @@ func TestTheRetirementCheckDoesWithoutAPartyThatIsGone(t *testing.T) {
 	check := []string{"succession", "check", "--config", one.Config, "--backup", backup, "--keys", keys, "--gone"}
 	c.awaitOutput(false, "lost for good with --gone", 1, append(check, "2")...)
 	c.awaitOutput(true, "may be retired", 1, append(check, "3")...)
+}
+
+func TestAFreezeThatTheOldEpochRegainsReachesTheSuccessor(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate().own()
+	older, latest, heirs, keys := c.file("older"), c.file("latest"), c.file("heirs"), c.file("keys")
+	c.Must(os.WriteFile(keys, []byte(c.Keys[0].ID.String()), 0o600))
+	export := func(party *dev.Node, dir string) {
+		c.awaitOutput(true, "that is all", 1, "backup", "export", "--config", party.Config, dir)
+	}
+	export(c.Party(1), older)
+	c.freezeSome(c.api)
+	export(c.Party(1), latest)
+	c.Kill(c.Parties...)
+	c.giveUpLostKeys()
+	c.restoreAll(older)
+	next := c.successor(twoOfThree(1)).own()
+	c.handOver(next)
+
+	check := func(verdict string) {
+		export(next.Party(1), heirs)
+		c.awaitOutput(false, verdict+"it has the 3 keys of the old backup", 1, "succession", "check", "--config", next.Party(1).Config,
+			"--backup", heirs, "--keys", keys, "--old-config", c.Party(1).Config, "--old-backup", latest)
+	}
+	check("MISSING  ")
+	c.Kill(c.Party(1))
+	c.does("backup", "restore", "--config", c.Party(1).Config, latest)
+	c.Start(c.Party(1))
+	export(c.Party(2), latest)
+	c.handOver(next)
+	check("ok       ")
+	c.MoveTo(next.Cluster, c.Coordinators[0])
+	next.obeys(c.Coordinators[0], next.Cluster.Cluster.Manifest.FirstCell)
 }

@@ -33,3 +33,6 @@ func (r *Report) Compare(h Holding) (d Difference, _ error) {
 	}
 	return d, cmp.Or(err, h.frozenErr)
 }
+
+// FreezesBeyond counts the targets whose latest freeze or thaw another backup lacks.
+func (r *Report) FreezesBeyond(other *Report) int { return r.frozen.Beyond(&other.frozen.Table) }

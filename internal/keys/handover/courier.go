@@ -6,8 +6,8 @@
 // It runs between the two epochs' first cells, and replaces a dealer that lies or stalls.
 //
 //  1. The old parties stop making keys for good, and finish the runs that all seven have stored.
-//  2. Four of them deal their weighted shares, and every new party checks, stores and certifies those
-//     as it does new keys.
+//  2. Once every new party has their freezes, four of them deal their weighted shares, and every new
+//     party checks, stores and certifies those as it does new keys.
 //  3. The old parties check that no new policy allows what four old policies forbid, and then sign the
 //     hash of all their keys. Each must have caught up with every peer but those that are named as lost.
 //  4. Given four such signatures on the keys that they hold, the new parties certify a last
@@ -17,8 +17,8 @@
 // get retry until their keys are handed over or the old epoch is retired. If one old party has more
 // than 2,000 such labels, every new label is held back. journal/succession.md has each message.
 //
-// A key that the old epoch finishes late, or regains from a backup, needs another succession run, and
-// succession check notices that. If its label has another key by then, it is handed over with no
+// A key that the old epoch finishes late, or a key or freeze that it regains, needs another succession run, and
+// succession check notices that. If the key's label has another key by then, it is handed over with no
 // label, and its transcript says so. A void key is handed over in the same way. Such a key signs by
 // its ID and appears in backup list, but not in other listings.
 package handover
@@ -332,6 +332,14 @@ func (p *pass) work() {
 			return &m
 		}, p.again, p.begin)
 	default:
-		p.progress.Trouble, p.progress.Ended = "", true
+		p.end()
 	}
+}
+
+// end waits for any freezes that the old parties have regained since they signed the estate.
+func (p *pass) end() {
+	last := func(t wire.Ticket, _ ident.Peer) wire.Message {
+		return &wire.Will{Ticket: t, Successor: p.text, Last: true}
+	}
+	p.askAll(p.dealers, last, p.again, func([]*wire.HandoverReply) { p.progress.Trouble, p.progress.Ended = "", true })
 }

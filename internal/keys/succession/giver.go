@@ -22,8 +22,9 @@ import (
 const closedFile = "keys/succession/closed"
 
 var (
-	errClosed   = errors.New("its epoch has a successor, which will make keys once the handover has ended")
-	errUnsigned = errors.New("its operator has not signed the successor")
+	errClosed    = errors.New("its epoch has a successor, which will make keys once the handover has ended")
+	errUnsigned  = errors.New("its operator has not signed the successor")
+	errUncarried = errors.New("the new parties have yet to take all its freezes")
 )
 
 // giver is an old party's side of a handover (rules 21, 22 and 24).
@@ -156,6 +157,10 @@ func (p *Party) readSuccessor(text []byte, reply create.Responder, then func(*dk
 
 // declare says which keys the party leaves to a successor, and which labels may yet get one.
 func (p *Party) declare(m *wire.Will, reply replier) {
+	if m.Last {
+		p.onceCarried(m.Successor, reply.run(), func(*dkg.Roster) { reply(wire.HandoverReply{}) })
+		return
+	}
 	// A party that will not deal must still help to finish the runs that it has stored.
 	refuse := func(refusal wire.RunReply) {
 		p.uncertified(func(answer wire.HandoverReply) {
@@ -288,9 +293,21 @@ func (p *Party) withSources(m *wire.Bequeath, reply create.Responder, then func(
 	}))
 }
 
-// forDealing is forSuccessor for a step that gives shares away, which BeforeDealing must pass first.
-func (p *Party) forDealing(text []byte, reply create.Responder, then func(*dkg.Roster)) {
+// onceCarried is forSuccessor, for a successor that has all the party's freezes (rule 36).
+func (p *Party) onceCarried(text []byte, reply create.Responder, then func(*dkg.Roster)) {
 	p.forSuccessor(text, reply, func(successor *dkg.Roster) {
+		if p.FreezesCarried != nil && !p.FreezesCarried(successor.Cluster) {
+			reply.Refuse(wire.KeyLater, errUncarried)
+			return
+		}
+		then(successor)
+	})
+}
+
+// forDealing is forSuccessor for a step that gives shares away, which BeforeDealing must pass first.
+// The freezes go ahead, since a successor whose handover has once ended signs with a key as soon as it has it.
+func (p *Party) forDealing(text []byte, reply create.Responder, then func(*dkg.Roster)) {
+	p.onceCarried(text, reply, func(successor *dkg.Roster) {
 		if p.BeforeDealing == nil || p.recorded == successor.Cluster.ID {
 			then(successor)
 			return

@@ -104,7 +104,7 @@ func Check(ctx context.Context, x Evidence, now time.Time) ([]Item, error) {
 func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time) (items []Item) {
 	add := func(claim string, missing error) { items = append(items, Item{claim, missing}) }
 
-	var left *backup.KeyList
+	var left contents
 	var leftErr error
 	if old != nil {
 		left, leftErr = x.verify(ctx, old, x.OldBackup, "--old-backup", old.covered)
@@ -130,14 +130,14 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	}
 	add("the new backup is sound, and has just what the new party has", err)
 	if old != nil {
-		add(fmt.Sprintf("it has the %d keys of the old backup", left.Len()), cmp.Or(leftErr, inherits(held, left)))
+		add(fmt.Sprintf("it has the %d keys of the old backup, and its freezes", left.Len()), cmp.Or(leftErr, inherits(held.KeyList, left.KeyList), inheritsFreezes(held, left)))
 	}
 	if len(x.Lists) == 0 {
 		add("it has the keys that clients know", errors.New("give each client's list with --keys"))
 	}
 	for _, path := range x.Lists {
 		listed, readErr := ReadList(path)
-		unlabelled, err := holds(held, listed)
+		unlabelled, err := holds(held.KeyList, listed)
 		add(fmt.Sprintf("it has the %d keys of %s", listed.Len(), path), cmp.Or(readErr, err))
 		listed.Close()
 		for _, key := range unlabelled {
@@ -147,19 +147,25 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	return items
 }
 
+// contents is what could be read of a backup.
+type contents struct {
+	*backup.KeyList
+	report *backup.Report // or nil
+}
+
 // verify returns the keys of a backup, or as many as it could read.
-func (x Evidence) verify(ctx context.Context, s *side, dir, flag string, compare func(context.Context, *backup.Report) error) (*backup.KeyList, error) {
+func (x Evidence) verify(ctx context.Context, s *side, dir, flag string, compare func(context.Context, *backup.Report) error) (contents, error) {
 	if dir == "" {
-		return new(backup.KeyList), fmt.Errorf("give %s", flag)
+		return contents{KeyList: new(backup.KeyList)}, fmt.Errorf("give %s", flag)
 	}
 	s.Progress = x.Progress
 	s.Checkpoint = s.CheckpointFor(dir)
 	report, err := s.Verify(ctx, os.DirFS(dir))
 	if err != nil {
-		return new(backup.KeyList), err
+		return contents{KeyList: new(backup.KeyList)}, err
 	}
 	held, readErr := report.Held(ctx)
-	return held, cmp.Or(errors.Join(report.Problems...), readErr, report.Err(), report.Short(), compare(ctx, report))
+	return contents{held, report}, cmp.Or(errors.Join(report.Problems...), readErr, report.Err(), report.Short(), compare(ctx, report))
 }
 
 // covered fails unless a backup has all that is in the data directory of a party, which need not be running.
@@ -175,6 +181,8 @@ func (s *side) covered(_ context.Context, report *backup.Report) error {
 	}
 	return cmp.Or(compareErr, err, oncall.CheckFreezes(s.Operator, s.cfg.DataDir))
 }
+
+const handOverAgain = "restore the old backup to an old party, run `oncesig succession run` again, and export"
 
 // shortfall counts the keys that a successor does not have as it should.
 type shortfall struct {
@@ -193,8 +201,7 @@ func (s *shortfall) err() error {
 	if s.keys == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d are absent or named otherwise, such as %v %q; restore the old backup to an old party, "+
-		"run `oncesig succession run` again, and export", s.keys, s.example.ID, s.example.Label)
+	return fmt.Errorf("%d are absent or named otherwise, such as %v %q; %s", s.keys, s.example.ID, s.example.Label, handOverAgain)
 }
 
 // inherits lets an old key have been handed over without its label, since another key had that (rule 23).
@@ -207,6 +214,16 @@ func inherits(held, left *backup.KeyList) error {
 		}
 	}
 	return cmp.Or(held.Err(), left.Err(), lacking.err())
+}
+
+func inheritsFreezes(held, left contents) error {
+	if held.report == nil || left.report == nil {
+		return errors.New("a backup cannot be read")
+	}
+	if lacking := left.report.FreezesBeyond(held.report); lacking > 0 {
+		return fmt.Errorf("%d freezes and thaws are absent; %s", lacking, handOverAgain)
+	}
+	return nil
 }
 
 // holds compares a group and label only where the list gives them. After a clash a list may give one label to

@@ -22,6 +22,8 @@ type intake struct {
 
 	summing []func(ident.Digest, error)
 	sum     *ident.Digest // of the table as it is, or nil
+	// sumToCarry outlasts changes that a successor has made itself, or those could hold a handover up for ever.
+	sumToCarry *ident.Digest
 }
 
 // arrival is records from anyone.
@@ -75,7 +77,7 @@ func (k *Keeper) work() {
 		k.cfg.Host.Work(k.class(), func() { sum = k.Table.Digest() }, func() {
 			err := k.Table.Err()
 			if err == nil {
-				k.sum = &sum
+				k.sum, k.sumToCarry = &sum, &sum
 			}
 			k.endSums(sum, err)
 			k.busy = false
@@ -119,6 +121,7 @@ type round struct {
 	taken   map[ident.Digest]bool
 	changes []freeze.Change
 	encoded [][]byte
+	epochs  []ident.ClusterID
 }
 
 func (r *round) durable() bool {
@@ -152,6 +155,7 @@ func (r *round) checkOne(table *Table, encoded []byte) error {
 	r.taken[id] = true
 	r.changes = append(r.changes, record.Change)
 	r.encoded = append(r.encoded, encoded)
+	r.epochs = append(r.epochs, record.Epoch)
 	return nil
 }
 
@@ -161,6 +165,9 @@ func (k *Keeper) write(r *round) {
 		return
 	}
 	k.sum = nil
+	if slices.ContainsFunc(r.epochs, func(id ident.ClusterID) bool { return k.cfg.Revision().Find(id) != nil }) {
+		k.sumToCarry = nil
+	}
 	written, logged := k.log, k.logged()
 	var err error
 	var whole bool

@@ -33,6 +33,7 @@ const maxManifest, maxPolicy = 2 << 20, 4 << 20
 type Will struct {
 	Ticket    Ticket
 	Successor []byte // the text of a manifest
+	Last      bool   // whether to say only that the successor has the party's freezes
 	List      bool   // whether to send a page of the catalog
 	From      int
 	Gone      ident.PartySet // old parties that are lost for good, and need not be heard
@@ -45,6 +46,7 @@ func (*Will) Type() Type { return TypeWill }
 func (m *Will) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	c.Bytes(&m.Successor, maxManifest)
+	c.Bool(&m.Last)
 	c.Bool(&m.List)
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.Gone)
