@@ -312,6 +312,9 @@ func (k *Holder) Transcripts() int { return k.store.Total() }
 // RecordedRuns is the number of runs that its disk calls confirmed. It is a step.
 func (k *Holder) RecordedRuns() uint64 { return k.store.RecordedRuns() }
 
+// LastRun is [store.Store.LastRun]. It is a step.
+func (k *Holder) LastRun() ident.Digest { return k.store.LastRun() }
+
 // LostTranscripts is the number that the disk has lost, and that have yet to come back. It is a step.
 func (k *Holder) LostTranscripts() int { return k.store.Lost() }
 
@@ -409,7 +412,7 @@ func (k *Holder) takeStep(from ident.Peer, ticket wire.Ticket, m wire.Message, s
 	}
 	step(func(reply wire.RunReply) {
 		reply.Ticket, reply.Step, reply.KeyRuns = ticket, m.Type(), k.RecordedRuns()
-		reply.HeldRuns = k.store.HeldRuns()
+		reply.HeldRuns, reply.LastRun = k.store.HeldRuns(), k.LastRun()
 		k.respond(from, &reply)
 	})
 	k.copier.Progressed()

@@ -34,7 +34,7 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	}
 	answer := answerer(func(a wire.KeyAnswer) {
 		respond := func() {
-			a.Ticket, a.KeyRuns = m.Ticket, k.RecordedRuns()
+			a.Ticket, a.KeyRuns, a.LastRun = m.Ticket, k.RecordedRuns(), k.LastRun()
 			k.respond(from, &a)
 		}
 		// A power cut must not make the party forget that it has shown a key.
@@ -53,9 +53,12 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	var vouch service.VouchKeys
 	var create service.CreateKeys
 	var cell ident.Cell
+	var runs wire.RunIDs
 	switch {
 	case m.Kind == wire.QueryShares && len(m.Request) == len(ident.Key{}):
 		k.verificationShares(ident.Key(m.Request), answer)
+	case m.Kind == wire.QueryRuns && codec.Decode(m.Request, runs.Fields) == nil:
+		k.hasRuns(runs, answer)
 	case gate == nil:
 		answer(wire.KeyAnswer{Verdict: wire.KeyLater})
 	case m.Kind == wire.QueryNoCell && codec.Decode(m.Request, func(c *codec.Codec) { codec.Uint(c, &cell) }) == nil:
@@ -82,6 +85,15 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	default:
 		answer(wire.KeyAnswer{Verdict: wire.KeyDenied})
 	}
+}
+
+func (k *Holder) hasRuns(runs wire.RunIDs, answer answerer) {
+	k.look(store.Query{Runs: runs}, false, answer, func(l look) wire.KeyAnswer {
+		if l.LacksAny(runs) {
+			return wire.KeyAnswer{Verdict: wire.KeyFailed}
+		}
+		return wire.KeyAnswer{}
+	})
 }
 
 // noCell says whether the IDs of a cell that a coordinator does not list may be refused for good.

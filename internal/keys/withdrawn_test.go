@@ -377,17 +377,51 @@ func TestAKeyFromACoordinatorWithNoNoteMakesUpForNoLostKey(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.kill(n.coordinator(2))
+	latest := n.party(1)
 	n.loseAKey("lost")
 	if o := n.tryCreate("lost"); o.code() != service.Retry {
 		t.Fatalf("the loss is not noticed: %v, %v", o.value, o.refusal)
 	}
-	call(n, n.startDesk(0, 3).create, wanting("other"))
-	n.pass(time.Second)
-	var fault error
-	if o := n.tryCreate("lost"); o.refusal == nil {
-		fault = fmt.Errorf("the coordinator that noticed the loss gives the label a second key, %v", o.value[0].ID)
+	other := n.startDesk(0, 3)
+	for _, label := range []string{"as-many", "more"} {
+		if o := call(n, other.create, wanting(label)); o.refusal != nil {
+			t.Fatal(o.refusal)
+		}
+		n.pass(time.Second)
+		if o := n.tryCreate("lost"); o.refusal == nil {
+			t.Fatalf("the coordinator that noticed the loss gives the label a second key, %v", o.value[0].ID)
+		}
+		n.kill(n.coordinator(1))
+		n.startDesk(0, 1)
 	}
-	known.Bug(t, "new-key-hides-lost-key", fault)
+	n.pass(time.Second)
+	everyone := n.Manifest.Cluster().Everyone()
+	if losers, _ := n.coordinator(1).desk.Losers(everyone); losers != everyone {
+		t.Errorf("the alarm names parties %v", losers)
+	}
+	if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); o.code() != service.Retry {
+		t.Errorf("a listing gets %v", o.refusal)
+	}
+
+	n.kill(n.party(1))
+	n.revive([]*node{latest})
+	n.pass(3 * time.Second)
+	if n.create("lost", "new"); n.party(2).Count() != 4 {
+		t.Errorf("there are %d keys once the lost one is back", n.party(2).Count())
+	}
+}
+
+func TestANewKeyMakesUpForNoLostKeyInAHandover(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	n.kill(n.coordinator(2))
+	n.loseAKey("lost")
+	call(n, n.startDesk(0, 3).create, wanting("other"))
+	n.ofOld.Runs = 1
+	for p := range n.Manifest.Cluster().Everyone().All() {
+		n.ofOld.Noted[p] = n.coordinator(1).desk.Seen.Landmarks(p)
+	}
+	n.checkWaits(n.succeed(n.Cluster, 2, 3, partySet(1, 2)), "restore the latest backup")
 }
 
 func TestAWithdrawnImportGivesNoShareToSignWith(t *testing.T) {

@@ -72,7 +72,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	}
 	b.Hung = p.spends.Hung()
 	b.Awaited, b.Felt, b.KeyRuns = p.spends.Awaited(to.Peer), p.links.Felt(), p.keys.RecordedRuns()
-	b.Freezes = p.freezes.Table.Weight()
+	b.LastRun, b.Freezes = p.keys.LastRun(), p.freezes.Table.Weight()
 	b.Senders = uint16(p.links.Senders())
 	b.Reach = p.reach()
 	return b

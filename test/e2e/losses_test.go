@@ -108,6 +108,39 @@ func TestARestartedCoordinatorNoticesThatEveryPartyHasLostAFreeze(t *testing.T) 
 	c.awaitOutput(true, "it has lost freezes", 1, "status", "--json")
 }
 
+func TestACoordinatorWithNoNoteHidesNoLossFromAnother(t *testing.T) {
+	options := twoOfThree(1)
+	options.Coordinators = 2
+	c := start(t, options)
+	older, latest, blank := c.file("older"), c.file("latest"), c.Coordinators[1]
+	c.backup("export", c.Party(1), older, "3 keys")
+	c.Stop(blank)
+	late, err := c.api.CreateKeys(t.Context(), "default", []string{"late"}, nil)
+	c.Must(err)
+	c.backup("export", c.Party(1), latest, "4 keys")
+	c.Start(blank)
+	c.restoreAll(older)
+	c.Stop(c.Coordinators...)
+	c.Must(os.Remove(c.keysNote(blank)))
+	c.Start(blank)
+	api := c.Client(blank)
+	for _, label := range []string{"as-many", "more"} {
+		c.Await(func() error {
+			_, err := api.CreateKeys(t.Context(), "default", []string{label}, nil)
+			return err
+		})
+	}
+	c.Stop(blank)
+	c.Start(c.Coordinators[0])
+	c.hidesNoKey("late", "restore the latest backup")
+	c.awaitOutput(true, "it has lost keys", 1, "status", "--json")
+
+	c.Kill(c.Party(1))
+	c.does("backup", "restore", "--config", c.Party(1).Config, latest)
+	c.Start(c.Party(1))
+	c.awaitOutput(true, late[0].ID.String(), 1, "keys", "create", "late", "new")
+}
+
 func TestAnOldEpochThatForgetsItsSuccessorMakesNoKey(t *testing.T) {
 	c := start(t, twoOfThree(1)).separate()
 	older := c.file("older")

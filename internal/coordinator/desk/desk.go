@@ -54,6 +54,7 @@ func New(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
 		Clients: admit.Roll{}, Seen: new(seen.Epoch), ordering: admit.Pool{Size: maxQueuedLabels}, asking: admit.Pool{Size: maxPolls},
 	}
 	d.Alive, d.unasked = d.linked, map[ident.Key]*Search{}
+	d.debts = map[ident.Peer]*debt{}
 	return d
 }
 
@@ -69,6 +70,7 @@ func (d *Desk) share(a service.Approval) ident.Client {
 func (d *Desk) LinkUp(peer ident.Peer) {
 	if d.serves(peer) && !slices.Contains(d.links, peer) {
 		d.links = append(d.links, peer)
+		d.demandLandmarks(peer)
 	}
 }
 
@@ -79,6 +81,7 @@ func (d *Desk) serves(peer ident.Peer) bool {
 // LinkDown implements host.Machine.
 func (d *Desk) LinkDown(peer ident.Peer) {
 	d.links = slices.DeleteFunc(d.links, func(p ident.Peer) bool { return p == peer })
+	delete(d.debts, peer)
 	d.spares = slices.DeleteFunc(d.spares, func(s *spareSet) bool { return slices.Contains(s.peers, peer) })
 	for _, c := range slices.Clone(d.running) {
 		if slices.Contains(c.peers, peer) {
@@ -97,11 +100,15 @@ func (d *Desk) Receive(from ident.Peer, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.RunReply:
+		d.NoteLastRun(from, m.KeyRuns, m.LastRun)
 		if d.NoteCounts(from, m.KeyRuns, 0); !d.sparesReply(from, m) {
 			d.runReply(from, m)
 		}
 	case *wire.KeyAnswer:
-		d.NoteCounts(from, m.KeyRuns, 0)
+		if d.NoteCounts(from, m.KeyRuns, 0); m.Ticket == landmarksTicket {
+			d.takeLandmarks(from, m)
+		}
+		d.NoteLastRun(from, m.KeyRuns, m.LastRun)
 		d.answer(from.Party, m)
 	}
 }

@@ -12,7 +12,8 @@ type holdings struct {
 	latest    seen.Cell
 	speaking  [ident.MaxParties + 1]ident.Peer
 	owed      seen.Counts // the runs that some cell had when that incarnation was first heard
-	succeeded bool        // this process has the manifest of a successor
+	debts     map[ident.Peer]*debt
+	succeeded bool // this process has the manifest of a successor
 }
 
 // NoteCounts takes the counts in a party's heartbeat or answer, so that no key is shown before it is counted.
@@ -20,6 +21,10 @@ func (d *Desk) NoteCounts(from ident.Peer, runs, freezes uint64) {
 	if p := from.Party; d.speaking[p] != from {
 		d.speaking[p], d.owed[p] = from, d.Seen.Runs(d.cluster.Threshold)
 		d.latest.Runs[p], d.latest.Freezes[p] = 0, 0
+	}
+	if x := d.debts[from]; x != nil && x.denied && runs > d.latest.Runs[from.Party] {
+		x.denied = false
+		d.askForLandmarks(from, x)
 	}
 	d.latest.Raise(from.Party, runs, freezes)
 	d.Seen.Raise(from, runs, freezes)
@@ -58,12 +63,27 @@ func (d *Desk) Losers(among ident.PartySet) (ofKeys, ofFreezes ident.PartySet) {
 		return parties
 	}
 	most := d.Seen.Of(d.cell)
-	return losers(d.latest.Runs, most.Runs), losers(d.latest.Freezes, most.Freezes)
+	return losers(d.latest.Runs, most.Runs) | d.madeUp(among), losers(d.latest.Freezes, most.Freezes)
 }
 
-// forgetful is the linked parties that have fewer runs than they had, or than t parties had, for the desk may not have
+// madeUp is those among some parties that have as many runs as they had and lack a landmark, if there are t.
+func (d *Desk) madeUp(among ident.PartySet) (parties ident.PartySet) {
+	_, lacking := d.debtors()
+	for p := range (among & lacking).All() {
+		if d.latest.Runs[p] >= d.owed[p] {
+			parties = parties.With(p)
+		}
+	}
+	if parties.Len() < d.cluster.Threshold {
+		return 0
+	}
+	return parties
+}
+
+// forgetful is the linked parties that owe a landmark, or have fewer runs than they had, or than t parties had, for the desk may not have
 // heard each at its most. Fewer than t can merely lag behind t others.
 func (d *Desk) forgetful() (parties ident.PartySet) {
+	parties, _ = d.debtors()
 	most := d.Seen.Of(d.cell).Runs
 	attested := most.Attested(d.cluster.Threshold)
 	for p := range d.linked().All() {
@@ -99,7 +119,8 @@ func (d *Desk) doubtAboutLabels(replies []*wire.RunReply) *service.Refusal {
 	for i, m := range replies {
 		held[i+1] = m.HeldRuns
 	}
-	if t := d.cluster.Threshold; held.Attested(t) >= d.Seen.Runs(t) && !d.successorForgotten() {
+	owing, _ := d.debtors()
+	if t := d.cluster.Threshold; held.Attested(t) >= d.Seen.Runs(t) && owing.Len() < t && !d.successorForgotten() {
 		return nil
 	}
 	return d.Doubt()

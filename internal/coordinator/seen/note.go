@@ -39,9 +39,16 @@ type epochText struct {
 
 // cellText has party p at index p-1.
 type cellText struct {
-	Number  ident.Cell `toml:"number"`
-	Runs    []uint64   `toml:"transcripts"`
-	Freezes []uint64   `toml:"freezes"`
+	Number  ident.Cell     `toml:"number"`
+	Runs    []uint64       `toml:"transcripts"`
+	Freezes []uint64       `toml:"freezes"`
+	Last    []landmarkText `toml:"last"`
+}
+
+type landmarkText struct {
+	Party ident.Party  `toml:"party"`
+	Runs  uint64       `toml:"of"`
+	ID    textfile.Hex `toml:"transcript"`
 }
 
 // Note keeps epochs in a file. It is safe for concurrent use. A nil one keeps nothing.
@@ -87,6 +94,15 @@ func (n *Note) parse(text []byte) (*Note, error) {
 			var cell Cell
 			copy(cell.Runs[1:], c.Runs)
 			copy(cell.Freezes[1:], c.Freezes)
+			for _, l := range c.Last {
+				if int(l.Party) >= len(cell.Last) {
+					return nil, fmt.Errorf("there is no party %d", l.Party)
+				}
+				cell.Last[l.Party].Runs = l.Runs
+				if err := l.ID.Into(cell.Last[l.Party].ID[:], "transcript"); err != nil {
+					return nil, err
+				}
+			}
 			e.cells[c.Number] = cell
 		}
 	}
@@ -186,7 +202,13 @@ func (e *Epoch) text(id ident.ClusterID) epochText {
 	x := epochText{ID: textfile.ToHex(id[:]), Succeeded: e.succeeded}
 	for _, number := range slices.Sorted(maps.Keys(e.cells)) {
 		cell := e.cells[number]
-		x.Cells = append(x.Cells, cellText{number, cell.Runs[1:], cell.Freezes[1:]})
+		var last []landmarkText
+		for p, l := range cell.Last {
+			if l.Runs > 0 {
+				last = append(last, landmarkText{ident.Party(p), l.Runs, textfile.ToHex(l.ID[:])})
+			}
+		}
+		x.Cells = append(x.Cells, cellText{number, cell.Runs[1:], cell.Freezes[1:], last})
 	}
 	return x
 }

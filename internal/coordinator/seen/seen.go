@@ -5,6 +5,7 @@
 package seen
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -25,11 +26,19 @@ func (c Counts) Attested(parties int) uint64 {
 type Cell struct {
 	Runs    Counts // of keys, confirmed
 	Freezes Counts // thawed ones too
+	Last    [ident.MaxParties + 1]Landmark
 }
+
+// Landmark is the run that came last to a party, when it had so many.
+type Landmark struct {
+	Runs uint64
+	ID   ident.Digest
+}
+
+const most = math.MaxInt64 // that TOML can hold
 
 // Raise takes a party's counts, where they are higher.
 func (c *Cell) Raise(p ident.Party, runs, freezes uint64) {
-	const most = math.MaxInt64 // that TOML can hold
 	c.Runs[p] = max(c.Runs[p], min(runs, most))
 	c.Freezes[p] = max(c.Freezes[p], min(freezes, most))
 }
@@ -46,16 +55,46 @@ type Epoch struct {
 
 // Raise is [Cell.Raise].
 func (e *Epoch) Raise(p ident.Peer, runs, freezes uint64) {
+	e.change(p.Cell, func(c Cell) Cell {
+		c.Raise(p.Party, runs, freezes)
+		return c
+	})
+}
+
+// Pass takes a party's landmark, if it is later than the last.
+func (e *Epoch) Pass(p ident.Peer, l Landmark) {
+	l.Runs = min(l.Runs, most)
+	e.change(p.Cell, func(c Cell) Cell {
+		if l.Runs > c.Last[p.Party].Runs && l.ID != (ident.Digest{}) {
+			c.Last[p.Party] = l
+		}
+		return c
+	})
+}
+
+// Landmarks is those of an operator's parties in every cell.
+func (e *Epoch) Landmarks(p ident.Party) (runs []ident.Digest) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	cell := e.cells[p.Cell]
-	if cell.Raise(p.Party, runs, freezes); cell == e.cells[p.Cell] {
+	for _, number := range slices.Sorted(maps.Keys(e.cells)) {
+		if l := e.cells[number].Last[p]; l.Runs > 0 && !slices.Contains(runs, l.ID) {
+			runs = append(runs, l.ID)
+		}
+	}
+	return runs
+}
+
+func (e *Epoch) change(number ident.Cell, changed func(Cell) Cell) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	cell := changed(e.cells[number])
+	if cell == e.cells[number] {
 		return
 	}
 	if e.cells == nil {
 		e.cells = map[ident.Cell]Cell{}
 	}
-	e.cells[p.Cell] = cell
+	e.cells[number] = cell
 	e.announce()
 }
 

@@ -57,8 +57,9 @@ type Progress struct {
 
 // Old is what the courier's owner knows of the old epoch.
 type Old struct {
-	Gone ident.PartySet // for good
-	Runs uint64         // of keys, that t of its parties have had
+	Gone  ident.PartySet                    // for good
+	Runs  uint64                            // of keys, that t of its parties have had
+	Noted [ident.MaxParties + 1]wire.RunIDs // some that each operator has had
 }
 
 // Courier is a host.Machine with links to the first cell of both epochs, which
@@ -156,15 +157,15 @@ func (p *pass) survey(old []ident.Peer) {
 		old[i], old[j] = old[j], old[i]
 	}
 	slices.SortStableFunc(old, func(a, b ident.Peer) int { return cmp.Compare(p.faults[a.Party], p.faults[b.Party]) })
-	will := func(t wire.Ticket, _ ident.Peer) wire.Message {
-		return &wire.Will{Ticket: t, Successor: p.text, Gone: p.known.Gone}
+	will := func(t wire.Ticket, to ident.Peer) wire.Message {
+		return &wire.Will{Ticket: t, Successor: p.text, Gone: p.known.Gone, Noted: p.known.Noted[to.Party]}
 	}
 	x := p.ask(old, will, func(replies []*wire.HandoverReply) {
 		if p.finishRuns(old, replies) {
 			return
 		}
 		forgetful := func(r *wire.HandoverReply) bool {
-			return r != nil && r.Verdict == wire.KeyDone && r.HeldRuns < p.known.Runs
+			return r != nil && r.Verdict == wire.KeyDone && (r.HeldRuns < p.known.Runs || r.Lacks)
 		}
 		if count(replies, forgetful) >= p.old.Threshold {
 			p.again("the old parties have fewer keys than the cluster had; restore the latest backup (docs/runbook.md#keys-lost)")

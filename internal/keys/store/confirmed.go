@@ -25,6 +25,7 @@ type confirmations struct {
 	unrecorded      []*Run
 	beingRecorded   []*Run
 	recordedRuns    uint64
+	lastRecorded    *Run // of those, in the catalog; or nil
 	recordedWholeAt uint64
 	begun           bool // the log has a record
 	recording       bool
@@ -155,6 +156,14 @@ func (st *Store) Recorded() bool {
 // RecordedRuns is the number of runs that the log confirms.
 func (st *Store) RecordedRuns() uint64 { return st.recordedRuns }
 
+// LastRun is the last in the catalog that the log confirms. It is zero for one of a handover, since a repeat of that gives other IDs.
+func (st *Store) LastRun() (id ident.Digest) {
+	if r := st.lastRecorded; r != nil && r.Keys > 0 && len(r.Sources) == 0 {
+		return r.ID
+	}
+	return id
+}
+
 // HeldRuns counts unconfirmed runs too, which keep their labels, and which a cell that is lost may have confirmed.
 func (st *Store) HeldRuns() uint64 {
 	runs := uint64(st.Total())
@@ -242,6 +251,9 @@ func (st *Store) record() {
 				if r.unrecorded = false; !r.logged {
 					r.logged = true
 					st.recordedRuns++
+				}
+				if st.lastRecorded == nil || r.Position > st.lastRecorded.Position {
+					st.lastRecorded = r
 				}
 			}
 			st.begun, st.recordedWholeAt, st.diskBytes = true, wholeAt, st.diskBytes+int64(bytes)

@@ -92,6 +92,7 @@ func load(h host.Host, files *Files, limits Limits, events Events, former *Forme
 	}
 	for _, stage := range []func(){
 		o.sweepIndex, o.loadConfirmations, st.loadMarks, st.loadBallots, o.recollect, o.loadResident, o.loadShares, o.loadTranscripts, o.loadLocks,
+		o.findLastRecorded,
 	} {
 		if o.err == nil {
 			stage()
@@ -111,6 +112,18 @@ func load(h host.Host, files *Files, limits Limits, events Events, former *Forme
 		st.migrate(r)
 	}
 	return st, nil
+}
+
+func (o *opening) findLastRecorded() {
+	for at := o.Total() - 1; at >= 0; at-- {
+		if r := o.byPosition[at]; r == nil || r.logged {
+			last, err := o.RunAt(at)
+			if o.ok(err) {
+				o.lastRecorded = last
+			}
+			return
+		}
+	}
 }
 
 func (o *opening) recollect() {

@@ -172,17 +172,22 @@ func (p *Party) declare(m *wire.Will, reply replier) {
 				"start them, or name those that are lost for good with --gone", unheard))
 			return
 		}
-		runs := p.Store.HeldRuns()
-		p.uncertified(func(answer wire.HandoverReply) { // first, so that a run that is certified meanwhile is not missed
-			p.sumUp(successor, reply.run(), func(e dkg.Estate) {
-				if answer.Estate, answer.HeldRuns = e, runs; p.upheld(successor.Cluster) {
-					answer.Endorsement = p.Member.Endorse(dkg.Left, successor.Closing(e, answer.HeldBack...).ID)
-				}
-				if gate := p.Gate(); gate != nil && p.Store.AnyGuessed(gate.Stopped) {
-					answer.Detail = store.ErrGuessed.Error()
-				}
-				reply(answer)
-			})
+		p.Store.Look(store.Query{Runs: m.Noted}, reply.run().Having(func(v *store.View) { p.leave(successor, v.LacksAny(m.Noted), reply) }))
+	})
+}
+
+func (p *Party) leave(successor *dkg.Roster, lacksNoted bool, reply replier) {
+	runs := p.Store.HeldRuns()
+	p.uncertified(func(answer wire.HandoverReply) { // first, so that a run that is certified meanwhile is not missed
+		answer.Lacks = lacksNoted
+		p.sumUp(successor, reply.run(), func(e dkg.Estate) {
+			if answer.Estate, answer.HeldRuns = e, runs; p.upheld(successor.Cluster) {
+				answer.Endorsement = p.Member.Endorse(dkg.Left, successor.Closing(e, answer.HeldBack...).ID)
+			}
+			if gate := p.Gate(); gate != nil && p.Store.AnyGuessed(gate.Stopped) {
+				answer.Detail = store.ErrGuessed.Error()
+			}
+			reply(answer)
 		})
 	})
 }

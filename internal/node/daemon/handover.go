@@ -47,10 +47,11 @@ func HandOver(ctx context.Context, cfg *config.Coordinator, successor *manifest.
 	if err != nil {
 		return err
 	}
-	runs, err := runsSeen(cfg, successor.Source().Cluster())
+	known, err := noted(cfg, successor.Source().Cluster())
 	if err != nil {
 		return err
 	}
+	known.Gone = gone
 	open := func(m *manifest.Manifest) *station {
 		peer := ident.Peer{Cell: m.Cells[0].Number, Coordinator: self.Number}
 		rand.Read(peer.Incarnation[:])
@@ -59,7 +60,7 @@ func HandOver(ctx context.Context, cfg *config.Coordinator, successor *manifest.
 	b := &bridge{old: open(successor.Source()), station: open(successor)}
 	defer b.close()
 	defer b.old.close()
-	b.Step(func() { b.courier = handover.New(b, successor, handover.Old{Gone: gone, Runs: runs}) })
+	b.Step(func() { b.courier = handover.New(b, successor, known) })
 	b.net.Start(b, b.courier)
 	b.old.net.Start(b.old, b)
 	b.follow(successor)
@@ -80,14 +81,20 @@ func HandOver(ctx context.Context, cfg *config.Coordinator, successor *manifest.
 // unitState is the STATE_DIRECTORY of the supplied unit, which a command that is run by hand does not get.
 const unitState = "/var/lib/oncesig-coordinator"
 
-// runsSeen is the most runs of keys that the coordinator has noted for an epoch.
-func runsSeen(cfg *config.Coordinator, epoch ident.Cluster) (uint64, error) {
+// noted is what the coordinator has noted of an epoch.
+func noted(cfg *config.Coordinator, epoch ident.Cluster) (known handover.Old, _ error) {
 	note, err := seen.Load(cfg.KeysNote())
 	if err != nil {
-		return 0, err
+		return known, err
 	}
 	ofUnit, _ := seen.Load(cfg.KeysNoteIn(unitState)) // which may be another user's
-	return max(note.Epoch(epoch.ID).Runs(epoch.Threshold), ofUnit.Epoch(epoch.ID).Runs(epoch.Threshold)), nil
+	for _, e := range []*seen.Epoch{note.Epoch(epoch.ID), ofUnit.Epoch(epoch.ID)} {
+		known.Runs = max(known.Runs, e.Runs(epoch.Threshold))
+		for p := range epoch.Everyone().All() {
+			known.Noted[p] = append(known.Noted[p], e.Landmarks(p)...)
+		}
+	}
+	return known, nil
 }
 
 // bridge is the courier's host, and the old station's machine. A step of the old

@@ -36,6 +36,7 @@ type Will struct {
 	List      bool   // whether to send a page of the catalog
 	From      int
 	Gone      ident.PartySet // old parties that are lost for good, and need not be heard
+	Noted     RunIDs         // that a coordinator has seen this operator have
 }
 
 // Type implements Message.
@@ -48,6 +49,7 @@ func (m *Will) Fields(c *codec.Codec) {
 	c.Bool(&m.List)
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.Gone)
+	m.Noted.Fields(c)
 }
 
 // Vet shows an old party the policy of one new party, which must undo no revocation.
@@ -187,6 +189,7 @@ type HandoverReply struct {
 	Estate      dkg.Estate
 	Uncertified []StoredRun
 	HeldBack    []dkg.LabelHash // the labels of those runs
+	Lacks       bool            // some of the noted runs
 	Lots        []Lot
 	More        bool
 
@@ -208,6 +211,7 @@ func (*HandoverReply) Type() Type { return TypeHandoverReply }
 func (m *HandoverReply) Fields(c *codec.Codec) {
 	m.RunReply.Fields(c)
 	codec.Uint(c, &m.Blame)
+	c.Bool(&m.Lacks)
 	m.Estate.Fields(c)
 	codec.List(c, &m.Uncertified, MaxFetch, func(r *StoredRun, c *codec.Codec) {
 		c.Fixed(r.ID[:])

@@ -84,7 +84,24 @@ const (
 	QueryNoCell                       // a cell's number, and no approval; KeyDone if neither the manifest nor a successor can have it
 	QueryFindAll                      // service.FindKeys
 	QueryNoKey                        // a key ID, and no approval; KeyDone if there is no such key
+	QueryRuns                         // RunIDs, and no approval; KeyDone if the party has them all, and KeyFailed if it does not
 )
+
+// RunIDs names some runs of keys.
+type RunIDs []ident.Digest
+
+// Fields codes them.
+func (ids *RunIDs) Fields(c *codec.Codec) {
+	codec.List(c, (*[]ident.Digest)(ids), MaxCatalogPage, func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
+}
+
+// lastRun takes a single byte if there is none.
+func lastRun(c *codec.Codec, id *ident.Digest) {
+	some := *id != ident.Digest{}
+	if c.Bool(&some); some {
+		c.Fixed(id[:])
+	}
+}
 
 // KeyQuery asks a party about its keys.
 type KeyQuery struct {
@@ -138,6 +155,7 @@ type KeyAnswer struct {
 	Shares  []curve.Eighth // verification shares, by party
 	Voucher []byte         // the party's signature; empty if one of the keys is not as described
 	KeyRuns uint64         // as in a Beat
+	LastRun ident.Digest   // likewise
 	// Doubt, if not empty, is why the party cannot say that a key is absent. Unheard is the peers that it waits for,
 	// with its own number for a twin that is out of reach.
 	Doubt   string
@@ -160,6 +178,7 @@ func (m *KeyAnswer) Fields(c *codec.Codec) {
 	codec.List(c, &m.Shares, ident.MaxParties, func(p *curve.Eighth, c *codec.Codec) { c.Fixed(p[:]) })
 	c.Bytes(&m.Voucher, len(dkg.Endorsement{}))
 	codec.Uint(c, &m.KeyRuns)
+	lastRun(c, &m.LastRun)
 	c.String(&m.Doubt, MaxDetail)
 	codec.Uint(c, &m.Unheard)
 }

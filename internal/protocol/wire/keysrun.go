@@ -145,8 +145,9 @@ type RunReply struct {
 	Revision   uint64 // of the manifest, which goes into the transcript
 	// Vouchers are for the keys of each part, if every label has one and the party would vouch for it.
 	Vouchers []dkg.Endorsement
-	KeyRuns  uint64 // as in a Beat
-	HeldRuns uint64 // unconfirmed ones too, unless they are void
+	KeyRuns  uint64       // as in a Beat
+	LastRun  ident.Digest // likewise
+	HeldRuns uint64       // unconfirmed ones too, unless they are void
 }
 
 // Type implements Message.
@@ -166,5 +167,6 @@ func (m *RunReply) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Revision)
 	codec.List(c, &m.Vouchers, dkg.MaxKeys, (*dkg.Endorsement).Fields)
 	codec.Uint(c, &m.KeyRuns)
+	lastRun(c, &m.LastRun)
 	codec.Uint(c, &m.HeldRuns)
 }

@@ -32,6 +32,7 @@ type Beat struct {
 	JournalOrigin uint32 // likewise of the run that named that journal, or zero
 	JournalLength uint64
 	KeyRuns       uint64         // the confirmed runs that it has recorded; to coordinators only
+	LastRun       ident.Digest   // the one of those that came last, unless it is inherited
 	Freezes       uint64         // that it has had, thawed ones too; to coordinators only
 	Policy        uint64         // version of its own policy
 	GivenPolicy   uint64         // version that its host last gave it, which a peer's copy may have replaced
@@ -75,6 +76,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.JournalOrigin)
 	codec.Uint(c, &m.JournalLength)
 	codec.Uint(c, &m.KeyRuns)
+	lastRun(c, &m.LastRun)
 	codec.Uint(c, &m.Freezes)
 	codec.Uint(c, &m.Policy)
 	codec.Uint(c, &m.GivenPolicy)
