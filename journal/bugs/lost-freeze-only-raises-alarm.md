@@ -6,8 +6,12 @@ A key is frozen, and every party is then restored from an older backup. The coor
 
 **Cause.** A coordinator notes the weight of the freezes, and not their keys, so it could only stop every key. A courier is given only the note's count of runs.
 
-**To try.** Have a courier wait for the noted weight, as it does for the runs. To stop just the frozen keys, a coordinator would have to keep the freezes' records. Neither has been attempted.
+**Fix.** Each coordinator copies the records from the parties' logs, checks their certificates, and keeps them in a file beside its note. It hands them to every party that links up, so the freeze comes back. Until four parties have taken them, a key that it last knew as frozen gets `retry`, and all others sign. A courier hands them over too, and waits for the noted weight.
 
-**Test.** `TestALostFreezeStopsItsKeyAndAHandover` in test/e2e expects each of the two faults.
+Stopping every key on a lower weight was the small rival. It would stop four parties signing, and any new freeze would make the weight up. A coordinator that only refused by its own copy would refuse for ever if it had missed a thaw.
 
-State: open
+**Cost.** Every coordinator can now read which keys and paths were ever frozen, in every group. Before, it could only during a succession. It reads each party's log at its start, and sends its copy over each new link. The copy holds 4 MiB for an epoch, which is 12,000 freezes of one key, or 90,000 keys in large calls. Beyond that, the largest groups' oldest records go, and their loss only raises the alarm. If a thaw is lost too, and no coordinator saw it, its key is frozen again. Nothing was measured.
+
+**Test.** `TestACoordinatorGivesBackAFreezeThatEveryPartyHasLost` and `TestAHandoverCarriesAFreezeThatEveryPartyHasLost` in test/e2e, and internal/peers/reminder. The test of the alarm now deletes the copies first.
+
+State: fixed

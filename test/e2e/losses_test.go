@@ -103,6 +103,7 @@ func TestARestartedCoordinatorNoticesThatEveryPartyHasLostAFreeze(t *testing.T) 
 	c.freezeSome(c.api)
 	latest := c.file("latest")
 	c.backup("export", c.Party(1), latest, "3 keys")
+	c.dropCopiesOfFreezes()
 	c.restoreAll(older)
 	c.awaitOutput(false, "of the backup's freezes", 1, "backup", "verify", "--config", c.Party(1).Config, latest)
 	c.awaitOutput(true, "it has lost freezes", 1, "status", "--json")
@@ -263,14 +264,46 @@ func (c *cluster) awaitNoted(says func(seen.Cell) bool) {
 	}
 }
 
-// loseAFreeze freezes the first key, and restores an older backup once every coordinator has noted the freeze.
-func (c *cluster) loseAFreeze() {
-	older := c.file("older")
+// dropCopiesOfFreezes stops the coordinators, and leaves them only the weight of the freezes.
+func (c *cluster) dropCopiesOfFreezes() {
+	c.Stop(c.Coordinators...)
+	for _, n := range c.Coordinators {
+		c.Must(os.Remove(c.keysNote(n) + seen.FreezesSuffix))
+	}
+}
+
+// freezeAfterBackup freezes the first key through one coordinator, waits until all have noted that, and returns a backup from before.
+func (c *cluster) freezeAfterBackup() (older string) {
+	older = c.file("older")
 	c.awaitOutput(true, "3 keys", 1, "backup", "export", "--config", c.Party(1).Config, older)
 	c.awaitOutput(true, "", 1, "keys", "freeze", c.Keys[0].ID.String())
 	c.awaitNoted(func(cell seen.Cell) bool { return cell.Freezes.Attested(len(c.Parties)) > 0 })
-	c.restoreAll(older)
-	c.awaitOutput(true, "it has lost freezes", 1, "status", "--json")
+	for _, n := range c.Coordinators {
+		c.Await(func() error {
+			_, err := os.Stat(c.keysNote(n) + seen.FreezesSuffix)
+			return err
+		})
+	}
+	return older
+}
+
+// neverSigns asks for signatures until a key is denied.
+func (c *cluster) neverSigns(api *client.Client, key client.KeyID) {
+	c.t.Helper()
+	c.Await(func() error {
+		id, err := api.NewRequestID(c.t.Context(), "")
+		if err != nil {
+			return err
+		}
+		_, err = api.SignRequest(c.t.Context(), client.Request{ID: id, Key: key, Message: []byte("pay")})
+		if err == nil {
+			c.t.Fatal("the frozen key signs")
+		}
+		if strings.Contains(err.Error(), "denied") {
+			return nil
+		}
+		return err
+	})
 }
 
 // ignoresLoss repeats a step until it passes, which is the fault, or is refused for one of the reasons.
@@ -288,23 +321,39 @@ func (c *cluster) ignoresLoss(what string, step func() (string, error), reasons 
 	return fault
 }
 
-func TestALostFreezeStopsItsKeyAndAHandover(t *testing.T) {
-	c := start(t, twoOfThree(1)).separate().own()
-	c.loseAFreeze()
+func TestACoordinatorGivesBackAFreezeThatEveryPartyHasLost(t *testing.T) {
+	options := twoOfThree(1)
+	options.Coordinators = 2
+	c := start(t, options).own()
+	older := c.freezeAfterBackup()
+	c.Stop(c.Coordinators...)
+	c.Coordinators = c.Coordinators[1:] // which did not carry the freeze
+	c.restoreAll(older)
 	api := c.Client(c.Coordinators[0])
-	known.Bug(t, "lost-freeze-only-raises-alarm", c.ignoresLoss("signing", func() (string, error) {
-		id, err := api.NewRequestID(t.Context(), "")
-		if err != nil {
-			return "", err
-		}
-		_, err = api.SignRequest(t.Context(), client.Request{ID: id, Key: c.Keys[0].ID, Message: []byte("pay")})
-		return "", err
-	}, "frozen", "restore the latest backup"))
+	c.neverSigns(api, c.Keys[0].ID)
+	c.Kill(c.Party(1))
+	c.Restart(c.Coordinators...)
+	c.AwaitReady(c.Coordinators...)
+	c.neverSigns(api, c.Keys[0].ID)
+	c.tries(api, 0, c.Keys[1], "", false)
+}
 
+func TestAHandoverCarriesAFreezeThatEveryPartyHasLost(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate().own()
+	older, path := c.freezeAfterBackup(), c.keysNote(c.Coordinators[0])+seen.FreezesSuffix
+	records := read(t, path)
+	c.dropCopiesOfFreezes()
+	c.restoreAll(older)
 	next := c.successor(twoOfThree(1))
-	known.Bug(t, "lost-freeze-only-raises-alarm", c.ignoresLoss("a handover", func() (string, error) {
-		return c.HandOver(next.Cluster, "--timeout", "3m")
-	}, "restore the latest backup"))
+	c.waitsToHandOver(next, "fewer freezes than the cluster had")
+
+	c.Must(os.WriteFile(path, []byte(records), 0o600)) // which only the courier will read
+	c.handOver(next)
+	for _, p := range next.Parties {
+		if next.Status(p).FreezeWeight == 0 {
+			t.Errorf("%s lacks the freeze", p.Name)
+		}
+	}
 }
 
 func TestAnExportToANewDirectoryNoticesThatEveryPartyHasLostAKey(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/freezing"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -124,7 +125,25 @@ func (e *Epochs) Store(ctx context.Context, record *freeze.Record, seen freeze.S
 	if no != nil {
 		return service.Changed{}, &service.Refusal{Code: service.Retry, Message: "the change may hold in only some cells: " + no.Message}
 	}
+	e.remember(ctx, chain, record)
 	return total, nil
+}
+
+// noteWait is for this coordinator's own disk, which must not hold a freeze up.
+const noteWait = 100 * time.Millisecond
+
+// remember notes a change that is done, in case every party loses it before it is copied.
+func (e *Epochs) remember(ctx context.Context, chain *chain, record *freeze.Record) {
+	if e.cfg.Note == nil {
+		return
+	}
+	records := [][]byte{codec.Append(nil, record.Fields)}
+	for _, x := range chain.epochs {
+		_ = e.cfg.Note.Epoch(x.id).Freezes.Add(records, chain.epochs[0].view.Load().manifest) // a repeat needs no certificate
+	}
+	ctx, cancel := context.WithTimeout(ctx, noteWait)
+	defer cancel()
+	_ = e.cfg.Note.Sync(ctx) // a failure is logged
 }
 
 // storeFreeze is a step.

@@ -14,6 +14,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/base/textfile"
+	"keelway.example/oncesig/internal/peers/reminder"
 )
 
 const (
@@ -55,6 +56,7 @@ type landmarkText struct {
 type Note struct {
 	path        string
 	due, wanted chan struct{}
+	freezes     freezesFile
 
 	mu     sync.Mutex
 	epochs map[ident.ClusterID]*Epoch
@@ -75,6 +77,7 @@ func Load(path string) (*Note, error) {
 	if _, err := textfile.Load(format, path, n.parse); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("keys_note: %w; copy another coordinator's, or delete it once `oncesig backup verify` passes", err)
 	}
+	n.loadFreezes()
 	return n, nil
 }
 
@@ -117,7 +120,8 @@ func (n *Note) Epoch(id ident.ClusterID) *Epoch {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.epochs[id] == nil {
-		n.epochs[id] = &Epoch{changed: func() { signal(n.due) }}
+		changed := func() { signal(n.due) }
+		n.epochs[id] = &Epoch{changed: changed, Freezes: &reminder.Memo{Changed: changed}}
 	}
 	return n.epochs[id]
 }
@@ -159,6 +163,7 @@ func (n *Note) Keep(ctx context.Context, log *slog.Logger) {
 				log.Error("cannot write the note of keys, so no key can be made here; set keys_note to a file that it can write", "err", err)
 			}
 		}
+		n.writeFreezes(log)
 		w.err = err
 		close(w.done)
 		if !n.await(ctx) {

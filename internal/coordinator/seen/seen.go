@@ -1,7 +1,8 @@
 // Package seen is a coordinator's note of how many keys and freezes the parties have had. Parties that
 // all go back to older disks, or to an old backup, cannot tell that they have lost any, but it can (rule 32).
 //
-// The note is a TOML file with a table for each epoch. Losing it costs nothing but that check.
+// The note is a TOML file with a table for each epoch. A binary file beside it has the freezes themselves, which
+// the coordinator can give back. Losing those files costs nothing but that protection.
 package seen
 
 import (
@@ -11,6 +12,7 @@ import (
 	"sync"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/peers/reminder"
 )
 
 // Counts has a number for each party of a cell.
@@ -46,6 +48,9 @@ func (c *Cell) Raise(p ident.Party, runs, freezes uint64) {
 // Epoch is the most that each party of an epoch has had. It is safe for concurrent
 // use, and never waits for a disk. The zero value is kept in RAM only.
 type Epoch struct {
+	// Freezes is the records of its freezes. It is nil unless the epoch is in a [Note].
+	Freezes *reminder.Memo
+
 	changed func() // may be nil
 
 	mu        sync.Mutex
@@ -119,6 +124,16 @@ func (e *Epoch) Runs(parties int) (runs uint64) {
 		runs = max(runs, cell.Runs.Attested(parties))
 	}
 	return runs
+}
+
+// Weight is Runs for freezes.
+func (e *Epoch) Weight(parties int) (weight uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, cell := range e.cells {
+		weight = max(weight, cell.Freezes.Attested(parties))
+	}
+	return weight
 }
 
 // NoteSuccessor notes that the epoch has a signed successor.

@@ -65,6 +65,7 @@ func (c *Courier) Receive(from ident.Peer, message wire.Message) {
 	switch {
 	case !ours:
 		c.calls.Receive(from, message)
+	case c.reminder.Receive(from, m):
 	case m.Ticket == f.sumTicket && m.Verdict == wire.FreezeDone:
 		c.takeSum(from, m)
 	case m.Ticket != f.ticket:
@@ -96,8 +97,30 @@ func (c *Courier) showSum(from ident.Peer, m *wire.FreezeReply) {
 	}
 }
 
+// lostFreezes says why the old parties, when they answered a Will, may have lacked a freeze that the courier's owner knows of.
+func (c *Courier) lostFreezes(replies []*wire.HandoverReply, reminded bool) string {
+	forgetful := func(r *wire.HandoverReply) bool {
+		return r != nil && r.Verdict == wire.KeyDone && r.Freezes < c.known.Weight
+	}
+	switch {
+	case !reminded:
+		return "the old parties have yet to take this coordinator's copy of the freezes"
+	case count(replies, forgetful) >= c.old.Threshold:
+		return "the old parties have fewer freezes than the cluster had; restore the latest backup (docs/runbook.md#keys-lost)"
+	}
+	return ""
+}
+
+// LinkUp implements host.Machine.
+func (c *Courier) LinkUp(peer ident.Peer) {
+	if c.calls.LinkUp(peer); peer.Cell == c.old.cell {
+		c.reminder.LinkUp(peer)
+	}
+}
+
 // LinkDown implements host.Machine. It takes back what a new party has signed for, since that may return without its disk.
 func (c *Courier) LinkDown(peer ident.Peer) {
+	c.reminder.LinkDown(peer)
 	c.calls.LinkDown(peer)
 	c.showSum(peer, new(wire.FreezeReply))
 }

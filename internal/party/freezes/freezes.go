@@ -91,6 +91,7 @@ func Open(cfg Config) *Keeper {
 	sweep(cfg.Disk, remainsDir)
 	k.Table = newTable(&k.cfg, tableDir)
 	k.charged = map[ident.Peer]int{}
+	k.reminding = map[ident.Peer]bool{}
 	k.paidUntil = map[account]time.Duration{}
 	k.level = map[ident.Peer]bool{}
 	k.carried = map[ident.Peer]carriages{}

@@ -30,6 +30,7 @@ var (
 type serving struct {
 	charged      map[ident.Peer]int // by identity
 	chargedInAll int
+	reminding    map[ident.Peer]bool // by identity
 
 	carried map[ident.Peer]carriages // by the courier that showed them
 }
@@ -63,6 +64,10 @@ func (reply replier) with(answer wire.FreezeReply) func(error) {
 }
 
 func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
+	if m.Step == wire.FreezeCopy || m.Step == wire.FreezeRemind {
+		k.serveReminder(from, m)
+		return
+	}
 	cost := m.Cost()
 	k.charged[from.Identity()] += cost
 	k.chargedInAll += cost

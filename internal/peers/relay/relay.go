@@ -174,15 +174,11 @@ func (r *Relay) NoteSucceeded() {
 	}
 }
 
-// SetFreezes changes what the listings say of this party's freezes, and tells the other parties.
+// SetFreezes changes what the listings say of this party's freezes, and tells its peers.
 func (r *Relay) SetFreezes(head ident.Edition, weight uint64) {
 	r.freezes = head
 	r.freezeWeight = weight
-	for _, p := range r.peers {
-		if p.IsParty() {
-			r.tell(p, wire.Listing{})
-		}
-	}
+	r.announce()
 }
 
 // Succeeded reports whether a party of some cell is linked, and has said that.

@@ -32,6 +32,8 @@ const (
 	FreezeSum                       // nothing; Digest and Signature
 	FreezeCarried                   // the Party of a successor, with its sum's Digest and Signature; nothing
 	FreezeVouch                     // a revision, in After; nothing, if no freeze has passed the party's cell over up to that one
+	FreezeCopy                      // as FreezeFetch, for a coordinator's own copy
+	FreezeRemind                    // Records from that copy; nothing
 )
 
 // FreezeCall asks a party to take one step.

@@ -190,6 +190,7 @@ type HandoverReply struct {
 	Uncertified []StoredRun
 	HeldBack    []dkg.LabelHash // the labels of those runs
 	Lacks       bool            // some of the noted runs
+	Freezes     uint64          // as in a Beat
 	Lots        []Lot
 	More        bool
 
@@ -212,6 +213,7 @@ func (m *HandoverReply) Fields(c *codec.Codec) {
 	m.RunReply.Fields(c)
 	codec.Uint(c, &m.Blame)
 	c.Bool(&m.Lacks)
+	codec.Uint(c, &m.Freezes)
 	m.Estate.Fields(c)
 	codec.List(c, &m.Uncertified, MaxFetch, func(r *StoredRun, c *codec.Codec) {
 		c.Fixed(r.ID[:])
