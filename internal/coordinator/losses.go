@@ -2,8 +2,17 @@ package coordinator
 
 import (
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
+
+// beat tells a party of a loss, since its operator's commands ask no coordinator.
+func (c *Coordinator) beat(l *presence.Link) wire.Beat {
+	b := c.dispatcher.Beat(l)
+	b.Holdings = c.holdings
+	return b
+}
 
 // watchLosses raises an alarm for what no party in reach can know that it has lost.
 func (c *Coordinator) watchLosses() {
@@ -16,6 +25,7 @@ func (c *Coordinator) watchLosses() {
 			ready = ready.With(l.Peer.Party)
 		}
 	}
+	c.holdings = c.desk.Holdings(ready)
 	ofKeys, ofFreezes := c.desk.Losers(ready)
 	for p := range (ofKeys | ofFreezes).All() {
 		lost := "keys and freezes"

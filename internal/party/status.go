@@ -1,11 +1,13 @@
 package party
 
 import (
+	"fmt"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/party/freezes"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -58,6 +60,7 @@ func (p *Party) Status() status.Party {
 	s.Ready, s.Pool = s.Reason == "", s.LaneNonces+s.Reserve.Nonces
 	s.KeysInStep, s.KeyTranscripts = p.keys.InStep() && p.hearsKeyCells(), p.keys.Transcripts()
 	s.ConfirmedTranscripts, s.FreezeWeight = p.keys.RecordedRuns(), p.freezes.Table.Weight()
+	s.Uncompared, s.Lost = p.compared()
 	s.FileRefused = p.cfg.FileRefused != nil && p.cfg.FileRefused()
 	s.KeysMemoryBytes = p.keys.Memory()
 	s.KeysRoomBytes = p.cfg.Tuning.KeysMemory
@@ -73,6 +76,22 @@ func (p *Party) Status() status.Party {
 	s.Stamps, s.Names = p.book.Size()
 	s.StampLifeSeconds = p.book.Lifetime().Seconds()
 	return s
+}
+
+// compared is what the linked coordinators say of the cell's keys and freezes.
+func (p *Party) compared() (none bool, lost string) {
+	none = true
+	for _, l := range p.links.All() {
+		if l.Peer.IsParty() || !l.Alive(p.host.Now()) || l.Beat.Holdings == wire.Unjudged {
+			continue
+		}
+		if none = false; l.Beat.Holdings == wire.KeysLost {
+			lost = fmt.Sprintf("coordinator %d says that the cluster has lost keys", l.Peer.Coordinator)
+		} else if l.Beat.Holdings == wire.FreezesLost {
+			lost = fmt.Sprintf("coordinator %d says that the cluster has lost freezes", l.Peer.Coordinator)
+		}
+	}
+	return by, lost
 }
 
 // StatusOfKeys passes done the party's status, in which what it says of keys and freezes rests on word from the others that is newer than the call.

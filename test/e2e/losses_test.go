@@ -15,7 +15,6 @@ import (
 	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -306,21 +305,6 @@ func (c *cluster) neverSigns(api *client.Client, key client.KeyID) {
 	})
 }
 
-// ignoresLoss repeats a step until it passes, which is the fault, or is refused for one of the reasons.
-func (c *cluster) ignoresLoss(what string, step func() (string, error), reasons ...string) (fault error) {
-	c.t.Helper()
-	c.Await(func() error {
-		out, err := step()
-		if err == nil {
-			fault = fmt.Errorf("%s passes, although a coordinator reports the loss", what)
-		} else if slices.ContainsFunc(reasons, func(why string) bool { return strings.Contains(out+err.Error(), why) }) {
-			return nil
-		}
-		return err
-	})
-	return fault
-}
-
 func TestACoordinatorGivesBackAFreezeThatEveryPartyHasLost(t *testing.T) {
 	options := twoOfThree(1)
 	options.Coordinators = 2
@@ -364,7 +348,17 @@ func TestAnExportToANewDirectoryNoticesThatEveryPartyHasLostAKey(t *testing.T) {
 	c.awaitNoted(func(cell seen.Cell) bool { return cell.Runs.Attested(len(c.Parties)) > 1 })
 	c.restoreAll(older)
 	c.awaitOutput(true, "it has lost keys", 1, "status", "--json")
-	known.Bug(t, "new-backup-passes-after-loss", c.ignoresLoss("an export", func() (string, error) {
-		return c.Run("backup", "export", "--config", c.Party(1).Config, c.file("new"))
-	}, "has lost keys"))
+	export := []string{"backup", "export", "--config", c.Party(1).Config, c.file("new")}
+	fails := func(why string) {
+		t.Helper()
+		if out, err := c.Run(export...); err == nil || !strings.Contains(out, why) {
+			t.Fatalf("the export gives %v:\n%s", err, out)
+		}
+	}
+	fails("has lost keys")
+	c.Stop(c.Coordinators...)
+	fails("only a coordinator can tell")
+	c.Start(c.Coordinators...)
+	c.giveUpLostKeys()
+	c.awaitOutput(true, "that is all 3 keys", 1, export...)
 }

@@ -66,6 +66,19 @@ func (d *Desk) Losers(among ident.PartySet) (ofKeys, ofFreezes ident.PartySet) {
 	return losers(d.latest.Runs, most.Runs) | d.madeUp(among), losers(d.latest.Freezes, most.Freezes)
 }
 
+// Holdings judges the parties that are ready.
+func (d *Desk) Holdings(ready ident.PartySet) wire.Holdings {
+	switch _, ofFreezes := d.Losers(ready); {
+	case ready.Len() < d.cluster.Threshold:
+		return wire.Unjudged
+	case (d.forgetful() & ready).Len() >= d.cluster.Threshold:
+		return wire.KeysLost
+	case ofFreezes != 0:
+		return wire.FreezesLost
+	}
+	return wire.NothingLost
+}
+
 // madeUp is those among some parties that have as many runs as they had and lack a landmark, if there are t.
 func (d *Desk) madeUp(among ident.PartySet) (parties ident.PartySet) {
 	_, lacking := d.debtors()

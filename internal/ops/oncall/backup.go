@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
@@ -113,6 +114,33 @@ func (h *Holding) Compare(ctx context.Context, r *backup.Report) error {
 		return fmt.Errorf("the cluster has lost %d of the backup's freezes and thaws; keep this backup, and run `oncesig backup restore`", difference.FreezesBeyond)
 	}
 	return nil
+}
+
+// notesWait is for coordinators to link up with a party that has just started, and to see it catch up.
+const notesWait = 5 * time.Second
+
+// CompareNotes follows a Compare that has passed. It fails if a coordinator misses keys or freezes, of which neither
+// the parties nor a new backup would have a trace. If one must be heard, it also fails if none is (rule 31).
+func (h *Holding) CompareNotes(ctx context.Context, mustHear bool) error {
+	for deadline, party := time.Now().Add(notesWait), h.Party; ; {
+		var err error
+		if party.Lost != "" {
+			err = fmt.Errorf("%s, so this backup lacks them too; keep your earlier backups, and restore the latest (docs/runbook.md#keys-lost)", party.Lost)
+		} else if mustHear && party.Uncompared && !party.Succeeded {
+			err = fmt.Errorf("%w: only a coordinator can tell whether every party has lost some, and none that serves this cell is running", ErrUncompared)
+		}
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(100 * time.Millisecond):
+		}
+		if party, err = KeysHeld(ctx, Admin(h.cfg.Admin), ident.Peer{Cell: h.operator.Cell, Party: h.operator.Secret.Number}, h.gone...); err != nil {
+			return fmt.Errorf("%w: %w", ErrUncompared, err)
+		}
+	}
 }
 
 // ErrUncompared means that the party could not say what a backup should have.

@@ -122,7 +122,13 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	add("the handover has ended, and the new party is ready", unready)
 	compare := next.covered
 	if unready == nil { // the lists are compared with the backup, so the party must have all of that
-		compare = oncall.AskHolding(ctx, next.Operator, &next.cfg, x.Gone...).Compare
+		holding := oncall.AskHolding(ctx, next.Operator, &next.cfg, x.Gone...)
+		compare = func(ctx context.Context, r *backup.Report) error {
+			if err := holding.Compare(ctx, r); err != nil {
+				return err
+			}
+			return holding.CompareNotes(ctx, false)
+		}
 	}
 	held, err := x.verify(ctx, next, x.Backup, "--backup", compare)
 	if errors.Is(err, oncall.ErrUncompared) {

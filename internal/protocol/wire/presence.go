@@ -23,6 +23,8 @@ type Beat struct {
 	Ready bool
 	// Resting says that a coordinator has no call at stake, and so needs few beats.
 	Resting bool
+	// Holdings is, from a coordinator, how what the parties have compares with its note.
+	Holdings Holdings
 
 	// The rest is from parties only.
 	Leaving       bool // it asks to be used only as a last resort
@@ -44,6 +46,17 @@ type Beat struct {
 	Uncopied      ident.PartySet // whose signatures it has yet to copy
 	Reach         []Reach
 }
+
+// Holdings is a coordinator's word on whether a cell has lost keys or freezes.
+type Holdings uint8
+
+// Those words.
+const (
+	Unjudged Holdings = iota // too few parties are ready
+	NothingLost
+	KeysLost
+	FreezesLost
+)
 
 // Reach is a party's round trip to a peer that it hears from.
 type Reach struct {
@@ -69,6 +82,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Felt)
 	c.Bool(&m.Ready)
 	c.Bool(&m.Resting)
+	codec.Uint(c, &m.Holdings)
 	c.Bool(&m.Leaving)
 	c.Bool(&m.Hung)
 	codec.Uint(c, &m.JournalStart)

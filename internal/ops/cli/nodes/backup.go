@@ -135,7 +135,11 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 }
 
 func compareBackup(cmd *cobra.Command, before *oncall.Holding, report *backup.Report) error {
-	if err := before.Compare(cmd.Context(), report); errors.Is(err, oncall.ErrUncompared) {
+	err := before.Compare(cmd.Context(), report)
+	if err == nil {
+		err = before.CompareNotes(cmd.Context(), cmd.Name() == "export")
+	}
+	if errors.Is(err, oncall.ErrUncompared) {
 		return fmt.Errorf("%w; mend that, or pass --offline to accept it as it is", err)
 	} else if err != nil {
 		return err
