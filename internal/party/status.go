@@ -91,7 +91,7 @@ func (p *Party) compared() (none bool, lost string) {
 			lost = fmt.Sprintf("coordinator %d says that the cluster has lost freezes", l.Peer.Coordinator)
 		}
 	}
-	return by, lost
+	return none, lost
 }
 
 // StatusOfKeys passes done the party's status, in which what it says of keys and freezes rests on word from the others that is newer than the call.
