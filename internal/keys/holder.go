@@ -255,6 +255,11 @@ func (k *Holder) Expect(n int, signing bool, id func(int) *ident.Key) {
 // Group returns the group of a share's key. It is safe in jobs.
 func (*Holder) Group(s *Share) string { return s.Group() }
 
+// Withdrawn is [catchup.Copier.Withdrawn] for a share's key. It is safe in jobs.
+func (k *Holder) Withdrawn(s *Share) (bool, error) {
+	return k.forJobs.Load().copier.Withdrawn(s.Position())
+}
+
 // Usable reports whether the party has caught up with t-1 peers since it
 // started, and so may sign. It is safe in jobs.
 func (k *Holder) Usable() bool { return k.forJobs.Load().copier.Usable() }

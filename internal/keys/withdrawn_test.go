@@ -14,7 +14,6 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -96,8 +95,13 @@ func TestAWithdrawnImportGetsNoLabelInASuccessor(t *testing.T) {
 	t.Parallel()
 	n := newTwoCells(t, 1)
 	keys := n.create("made")
-	n.withdrawCertified(n.allowed("g", "a=A"))
+	r := n.allowed("g", "a=A")
+	n.withdrawCertified(r)
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+	n.checkWaits(next, "keys of withdrawn imports")
+	for p := range next.Manifest.Cluster().Everyone().All() {
+		must(0, next.Amend(p, func(rules *policy.Rules) { rules.Disabled = r.Import.Keys }))
+	}
 	n.handOver(next)
 	n.retire(next)
 	n.checkLists(keys...)
@@ -426,16 +430,30 @@ func TestANewKeyMakesUpForNoLostKeyInAHandover(t *testing.T) {
 
 func TestAWithdrawnImportGivesNoShareToSignWith(t *testing.T) {
 	t.Parallel()
-	n := newTwoCells(t, 1)
-	r := n.allowed("g", "a=A")
-	n.withdrawCertified(r)
-	withdrawn := r.Import.Keys[0]
-	if n.create("a")[0].ID == withdrawn {
-		t.Fatal("the import has come in")
+	for seed := range seedCount(4) {
+		n := newTwoCells(t, seed)
+		r := n.allowed("g", "a=A")
+		n.withdrawCertified(r)
+		check := func(want bool) {
+			t.Helper()
+			for range 2 {
+				n.pass(2 * time.Second)
+				all := n.parties()
+				for _, x := range all {
+					if got, err := x.Withdrawn(x.Find(r.Import.Keys[0])); got != want || err != nil {
+						t.Fatalf("seed %d: at %v, withdrawn is %t: %v", seed, x.peer, got, err)
+					}
+				}
+				n.killAll(all)
+				n.revive(all)
+			}
+			n.pass(2 * time.Second)
+		}
+		if check(true); seed < 2 {
+			n.create("a")
+		} else {
+			n.imports(n.coordinator(1), n.allowed("g", "a=A"))
+		}
+		check(seed < 2)
 	}
-	var fault error
-	if signers := slices.DeleteFunc(n.cell(0), func(x *node) bool { return x.Find(withdrawn) == nil }); len(signers) >= n.Manifest.Threshold {
-		fault = fmt.Errorf("%d parties would sign with the withdrawn key", len(signers))
-	}
-	known.Bug(t, "withdrawn-key-signs-by-id", fault)
 }

@@ -6,8 +6,10 @@ An import gets its certificate, but fails while it waits for the second cell. Ev
 
 **Cause.** A party signs with any key whose run has a certificate. A withdrawal only keeps the run from being confirmed.
 
-**To try.** Refuse the keys of a withdrawn run that no peer has confirmed. A party that merely missed the confirmation must still sign. No fix has been attempted.
+**Fix.** In every cell, a party denies a request to sign with the key of an import that its operator has withdrawn, unless it or any peer has confirmed the run. Lookups and cancels go on. A successor inherits such keys and cannot tell them from others, so the handover waits until the new policies disable them.
 
-**Test.** `TestAWithdrawnImportGivesNoShareToSignWith` in internal/keys. It looks the shares up as signing does, and makes no signature.
+**Cost.** That step in a succession. After a restart, an unconfirmed key gets `retry` until its transcript has been read. If only a lost cell had confirmed an import that is then withdrawn, its keys sign once it is allowed again.
 
-State: open
+**Test.** `TestAWithdrawnImportGivesNoShareToSignWith` and `TestAWithdrawnImportGetsNoLabelInASuccessor` in internal/keys, and `TestAWithdrawnImportSignsInNoCell` in test/e2e.
+
+State: fixed

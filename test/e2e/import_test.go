@@ -369,3 +369,41 @@ func TestTheManualConvertsZcashKeyPackages(t *testing.T) {
 		t.Errorf("got %v:\n%s", err, got)
 	}
 }
+
+func TestAWithdrawnImportSignsInNoCell(t *testing.T) {
+	c := start(t, twoOfThree(2))
+	d := splitElsewhere(t, 2, 3, 1)
+	id, files := d.deal(c.Layout, "default", "1,2")
+	d.allow(c.Layout, "default", id, files)
+	first, second := c.Parties[:3], c.Parties[3:]
+	key := client.Key{ID: client.KeyID(d.sharesOf(1)[0].Key)}
+	c.Pause(second...)
+	if _, err := d.run(d.importing(c.Layout, append([]string{"--timeout", "2s"}, files...))); err == nil {
+		t.Fatal("the import ends without the second cell")
+	}
+	if c.Status(first[0]).Keys == len(c.Keys) {
+		t.Skip("the second cell was missed before the import began")
+	}
+	c.Kill(second...)
+	for _, p := range first {
+		was := c.Status(p).PolicyVersion
+		c.does("policy", "allow-import", "default", id, "--withdraw",
+			"--manifest", c.ManifestPath(), "--admin-key", c.AdminPath(p.Peer.Party), "--policy", c.PolicyPath(p.Peer.Party))
+		c.Await(func() error {
+			if c.Status(p).PolicyVersion == was {
+				return errors.New("it has its old policy")
+			}
+			return nil
+		})
+	}
+	c.Start(second...)
+	c.awaitKeys(len(c.Keys) + 1)
+	for _, away := range [][]*dev.Node{second, first} {
+		c.Stop(away...)
+		c.neverSigns(c.api, key.ID)
+		c.Start(away...)
+		c.AwaitReady(away...)
+	}
+	d.allow(c.Layout, "default", id, files)
+	c.signs(d.bringIn(c.Layout, "default", files)[0])
+}

@@ -108,6 +108,8 @@ type Copier struct {
 	rebuilt   bool // it began without every key, and has not yet been whole with every run settled
 	noting    bool // the mark that says so is being written
 	examining bool // it is reading transcripts, to see which are imports
+	// barred has the positions of the runs that must not sign: true if they are withdrawn, and false while that is unknown.
+	barred    atomic.Pointer[map[int]bool]
 	advancing bool // soon
 	fetched   bool
 	assurance wire.Assurance

@@ -20,7 +20,47 @@ var errWithheld = errors.New("an import was withdrawn, and a disk or a cell that
 
 // unclaimed reports whether only the party's own judgement speaks for confirming a run.
 func unclaimed(r *store.Run) bool {
-	return r.Standing() == store.Unconfirmed && !r.Claimed() && !r.Presumed && !r.Forgotten
+	return r.Standing() == store.Unconfirmed && unshown(r)
+}
+
+// unshown reports whether nothing says that a run, which may be void, was ever confirmed.
+func unshown(r *store.Run) bool {
+	return r.Standing() != store.Confirmed && !r.Claimed() && !r.Presumed && !r.Forgotten
+}
+
+// Withdrawn reports whether the run at a position is a withdrawn import that never came in, and so must not sign. It is safe in jobs.
+func (c *Copier) Withdrawn(position int) (bool, error) {
+	barred := c.barred.Load()
+	if barred == nil {
+		return false, nil
+	}
+	sure, found := (*barred)[position]
+	if found && !sure {
+		return false, errCatchingUp
+	}
+	return found, nil
+}
+
+// Barred returns the runs that [Copier.Withdrawn] does not pass.
+func (c *Copier) Barred() []*store.Run {
+	return slices.DeleteFunc(slices.Clone(c.store.Unsettled()), func(r *store.Run) bool {
+		withdrawn, err := c.Withdrawn(r.Position)
+		return !withdrawn && err == nil
+	})
+}
+
+func (c *Copier) reviewBarred() {
+	barred, gate := map[int]bool{}, c.gate()
+	for _, r := range c.store.Unsettled() {
+		switch {
+		case !unshown(r) || r.Origin == store.Dealt || r.Origin == store.Unexamined && r.Lost():
+		case r.Origin == store.Unexamined || gate == nil:
+			barred[r.Position] = false
+		case !gate.StillAllows(r.Group, r.Import):
+			barred[r.Position] = true
+		}
+	}
+	c.barred.Store(&barred)
 }
 
 // withheld reports whether a run is an import that the party will not confirm, since its operator has withdrawn it.
@@ -63,12 +103,14 @@ func (c *Copier) CalledOff() (runs []*store.Run, _ error) {
 			runs = append(runs, r)
 		case c.withheld(r):
 			return nil, errWithheld
-		case unexamined(r):
+		case unexamined(r), examinable(r):
 			return nil, errCatchingUp
 		}
 	}
 	return runs, nil
 }
+
+func examinable(r *store.Run) bool { return unshown(r) && r.Origin == store.Unexamined && !r.Lost() }
 
 func unexamined(r *store.Run) bool { return unclaimed(r) && r.Origin == store.Unexamined }
 
@@ -80,10 +122,11 @@ func (c *Copier) reviewImports() {
 			r.Origin = store.CalledOff
 		case r.Origin == store.CalledOff:
 			r.Origin = store.Imported
-		case c.Makes() && unexamined(r) && !r.Lost() && len(unread) < examinedAtOnce:
+		case examinable(r) && len(unread) < examinedAtOnce:
 			unread = append(unread, r)
 		}
 	}
+	c.reviewBarred()
 	if len(unread) > 0 && !c.examining {
 		c.examine(unread)
 	}

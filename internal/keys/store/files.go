@@ -173,6 +173,7 @@ func (f *writes) size() int { return len(f.transcript) + len(f.frame) }
 type Recovered struct {
 	shares shareSet
 	writes writes
+	dealt  bool // it imports no key
 }
 
 // ID is that of the transcript.
@@ -209,6 +210,7 @@ func (fs *Files) pack(t *dkg.Transcript, stored []dkg.Endorsement, keys []dkg.Ke
 		id: t.ID, group: t.Group, labels: t.FinalLabels(), keys: keys, revision: t.Revision,
 		sources: t.Sources, estate: t.Estate.Keys, heldBack: t.HeldBack,
 	}}
+	r.dealt = !t.Imports()
 	plain := codec.Append(make([]byte, 0, (len(keys)+1)*(162+ident.MaxName)+32*len(t.Sources)), r.shares.fields)
 	r.writes = writes{
 		transcript: transcripts.NewEntry(t.ID, &dkg.Record{Endorsements: stored, Transcript: t.Bytes}),

@@ -23,7 +23,7 @@ type Standing uint32
 // The standings.
 const (
 	// Void is a run that was not confirmed when one of its labels went to a confirmed key.
-	// It loses all its labels, since no client was told of any. Its keys still sign.
+	// It loses all its labels, since no client was told of any. Its keys still sign, unless it is a withdrawn import.
 	Void Standing = iota
 	// Unconfirmed is a run that the next cell may lack, so no client may be told of it yet.
 	Unconfirmed

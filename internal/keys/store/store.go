@@ -249,7 +249,9 @@ func (st *Store) install(got *Recovered, p precedents) *Run {
 	fresh := r == nil
 	switch {
 	case fresh:
-		r = st.hold(&got.shares, p)
+		if r = st.hold(&got.shares, p); got.dealt {
+			r.Origin = Dealt
+		}
 	case !r.lost:
 		return r
 	default:

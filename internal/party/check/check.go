@@ -48,6 +48,8 @@ type Config struct {
 	Keys   Keys
 	// Frozen, unless nil, reports whether an owner has stopped a key or its child signing (rule 36). It is called in jobs.
 	Frozen func(group string, key ident.Key, path string) (bool, error)
+	// Withdrawn, unless nil, is [keys.Holder.Withdrawn].
+	Withdrawn func(*keys.Share) (bool, error)
 	// Gate and Explain, which logs a refusal, are called in jobs.
 	Gate    func() Gate
 	Explain func(cause policy.Cause, client ident.Client, key ident.Key, id ident.RequestID)
@@ -312,6 +314,15 @@ func (c *Checker) judgeKey(gate Gate, r *Request, digest *ident.Digest) (wire.Ve
 	switch group := c.Keys.Group(r.Share); r.Deed {
 	case Sign:
 		cause = gate.MaySign(r.Client, r.Key, r.Signer, group, *digest, r.Approval)
+		if c.Withdrawn != nil && cause == policy.Allowed {
+			withdrawn, err := c.Withdrawn(r.Share)
+			if err != nil {
+				return wire.Unsure, false
+			}
+			if withdrawn {
+				cause = policy.Withdrawn
+			}
+		}
 		if c.Frozen != nil && cause == policy.Allowed {
 			frozen, err := c.Frozen(group, r.Key, r.Path)
 			if err != nil {

@@ -22,6 +22,7 @@ const (
 	NoGroup
 	Disabled
 	Unapproved
+	Withdrawn
 	Frozen
 )
 
@@ -33,6 +34,7 @@ func (c Cause) String() string {
 		NoGroup:    "the client may not use the key's group",
 		Disabled:   "the key is disabled",
 		Unapproved: "the approver's tag is missing or does not fit the request",
+		Withdrawn:  "the key's import was withdrawn before it was confirmed; to use it, allow the import again",
 		Frozen:     "the group's owner has frozen the key",
 	}[c]
 }
