@@ -221,6 +221,9 @@ func (k *Holder) Blank() bool {
 	return k.copier.Blank() != nil || second && !k.copier.Whole()
 }
 
+// TwinWholeAt is [catchup.Copier.TwinWholeAt]. It is a step.
+func (k *Holder) TwinWholeAt() uint64 { return k.copier.TwinWholeAt() }
+
 // PassOver takes its operator's word that a further successor is to take this epoch's place. Unless the handover
 // has ended, the party then helps to end none, and makes no key. It is a step, and calls done once that is on disk.
 func (k *Holder) PassOver(done func(error)) {

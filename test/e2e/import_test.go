@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -377,12 +378,19 @@ func TestAWithdrawnImportSignsInNoCell(t *testing.T) {
 	d.allow(c.Layout, "default", id, files)
 	first, second := c.Parties[:3], c.Parties[3:]
 	key := client.Key{ID: client.KeyID(d.sharesOf(1)[0].Key)}
-	c.Pause(second...)
-	if _, err := d.run(d.importing(c.Layout, append([]string{"--timeout", "2s"}, files...))); err == nil {
+	c.awaitOutput(true, "made", 1, "keys", "create", "made") // so each party counts on its twin
+	c.Signal(syscall.SIGSTOP, second...)
+	importing := d.importing(c.Layout, files)
+	c.Must(importing.Start())
+	c.Await(func() error {
+		if slices.ContainsFunc(first, func(p *dev.Node) bool { return c.Status(p).Keys < len(c.Keys)+2 }) {
+			return errors.New("the import has no certificate")
+		}
+		return nil
+	})
+	_ = importing.Process.Kill() // it may have given up
+	if importing.Wait() == nil {
 		t.Fatal("the import ends without the second cell")
-	}
-	if c.Status(first[0]).Keys == len(c.Keys) {
-		t.Skip("the second cell was missed before the import began")
 	}
 	c.Kill(second...)
 	for _, p := range first {
@@ -397,7 +405,7 @@ func TestAWithdrawnImportSignsInNoCell(t *testing.T) {
 		})
 	}
 	c.Start(second...)
-	c.awaitKeys(len(c.Keys) + 1)
+	c.awaitKeys(len(c.Keys) + 2)
 	for _, away := range [][]*dev.Node{second, first} {
 		c.Stop(away...)
 		c.neverSigns(c.api, key.ID)

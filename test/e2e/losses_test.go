@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/coordinator/seen"
@@ -361,4 +362,36 @@ func TestAnExportToANewDirectoryNoticesThatEveryPartyHasLostAKey(t *testing.T) {
 	c.Start(c.Coordinators...)
 	c.giveUpLostKeys()
 	c.awaitOutput(true, "that is all 3 keys", 1, export...)
+}
+
+func TestARemovedCellWaitsForTheRestoreOfTheCellThatItFilled(t *testing.T) {
+	c := start(t, twoOfThree(2)).own()
+	removed, added := slices.Clone(c.Parties[:3]), slices.Clone(c.Parties[3:])
+	c.Must(c.RemoveCell(0))
+	for _, p := range removed {
+		c.awaitLog(p, "this cell is retired")
+	}
+	c.Stop(removed...)
+	c.awaitOutput(true, "", 1, "keys", "freeze", c.Keys[0].ID.String())
+	backup := c.file("backup")
+	c.awaitOutput(true, "3 keys", 1, "backup", "export", "--config", added[0].Config, backup)
+	c.Stop(c.Coordinators...)
+	c.Kill(added...)
+	for _, p := range added {
+		c.Wipe(p)
+	}
+	c.Start(slices.Concat(added, removed)...)
+	time.Sleep(2 * time.Second) // in which an empty cell would vouch
+	for _, p := range slices.Concat(added, removed) {
+		if c.Status(p).Ready {
+			t.Fatalf("%s would sign without the freeze", p.Name)
+		}
+	}
+
+	c.Kill(added[0])
+	c.does("backup", "restore", "--config", added[0].Config, backup)
+	c.Start(added[0])
+	c.Start(c.Coordinators...)
+	c.AwaitReady(slices.Concat(added, removed, c.Coordinators)...)
+	c.neverSigns(c.api, c.Keys[0].ID)
 }

@@ -210,6 +210,14 @@ func (c *Copier) copiedTwin() bool {
 	})
 }
 
+// TwinWholeAt is the latest revision under which this process has seen a twin have every key.
+func (c *Copier) TwinWholeAt() (revision uint64) {
+	for _, at := range c.lastWhole {
+		revision = max(revision, at)
+	}
+	return revision
+}
+
 // wholeNow reports whether a source is whole under the latest revision that either side knows.
 func (c *Copier) wholeNow(s *source) bool {
 	return s.state != nil && s.state.WholeAt >= max(c.manifest.Revision, s.state.Revision)

@@ -20,6 +20,7 @@ import (
 
 const (
 	listedName, listedKind = "policies/freezes.listed", "freezes listed v1"
+	handedName, handedKind = "policies/freezes.handed", "freezes handed v1"
 
 	callWait   = 2 * time.Second
 	vouchEvery = 250 * time.Millisecond
@@ -31,10 +32,11 @@ var (
 )
 
 type membership struct {
-	listed, listedOnDisk uint64 // the revision up to which no freeze has passed the party over
-	savingListed         bool
-	vouchAt              time.Duration
-	calls                map[wire.Ticket]call
+	listed                 uint64 // the revision up to which no freeze has passed the party over
+	handed                 uint64 // the last under which a twin had every key
+	listedFile, handedFile revisionFile
+	vouchAt                time.Duration
+	calls                  map[wire.Ticket]call
 }
 
 // call awaits another party's answer.
@@ -102,8 +104,11 @@ func (k *Keeper) hadATwinsLog() bool {
 func (k *Keeper) followRevisions() {
 	m := k.cfg.Revision()
 	for _, s := range k.sources {
-		s.informs = s.informs || s.level && m.Cell(s.Cell) != nil && k.stayed(m)
+		current := s.revision <= max(m.Revision, k.cfg.SyncedRevision()) // or else this cell may have been removed long ago
+		s.informs = s.informs || s.level && current && m.Cell(s.Cell) != nil && k.stayed(m)
 	}
+	k.handed = max(k.handed, k.cfg.TwinWholeAt())
+	k.save(&k.handedFile, k.handed)
 	switch {
 	case m.Cell(k.cfg.Self.Cell) == nil:
 		k.askToVouch(m.Revision, func(s *source) bool { return !s.informs && m.Cell(s.Cell) != nil })
@@ -115,7 +120,7 @@ func (k *Keeper) followRevisions() {
 	default:
 		k.askToVouch(m.Revision, func(*source) bool { return true })
 	}
-	k.saveListed()
+	k.save(&k.listedFile, k.listed)
 }
 
 func (k *Keeper) askToVouch(revision uint64, whom func(*source) bool) {
@@ -127,7 +132,11 @@ func (k *Keeper) askToVouch(revision uint64, whom func(*source) bool) {
 		if !whom(s) {
 			continue
 		}
-		k.callParty(s.Peer, wire.FreezeCall{Step: wire.FreezeVouch, After: ident.Edition{Version: revision}}, func(err error) {
+		step := wire.FreezeVouch
+		if k.leftTooSoon(s.Cell) {
+			step = wire.FreezeVouchToFill
+		}
+		k.callParty(s.Peer, wire.FreezeCall{Step: step, After: ident.Edition{Version: revision}}, func(err error) {
 			if err == nil && s.vouched < revision {
 				k.await(s, func() { s.vouched, s.informs = max(s.vouched, revision), true })
 			}
@@ -135,14 +144,23 @@ func (k *Keeper) askToVouch(revision uint64, whom func(*source) bool) {
 	}
 }
 
-func (k *Keeper) vouch(to ident.Peer, revision uint64, reply replier) {
+// leftTooSoon reports whether the party was listed beside a cell, and saw no twin have the keys from its last revision on.
+// An empty cell cannot tell whether it has had keys, and frozen some, but the cell that filled it can.
+func (k *Keeper) leftTooSoon(cell ident.Cell) bool {
+	since, _ := k.cfg.Revision().ListedSince(cell)
+	return since <= k.listed && k.handed < k.listed
+}
+
+func (k *Keeper) vouch(to ident.Peer, revision uint64, toFill bool, reply replier) {
 	switch {
 	case k.cfg.SyncedRevision() < revision || !k.stayed(k.cfg.Revision()):
 		reply.refuse(wire.FreezeLater, errors.New("it does not know its cell to be listed in that revision"))
 	case to.Cell == k.cfg.Self.Cell && !k.alone() && !k.hadATwinsLog(): // an empty disk has no record of an absence
 		reply.refuse(wire.FreezeLater, errors.New("it has not heard from another cell"))
-	case to.Cell != k.cfg.Self.Cell && k.cfg.Unfilled() && !k.heir():
+	case to.Cell != k.cfg.Self.Cell && k.cfg.Unfilled() && (!toFill || !k.heir()):
 		reply.refuse(wire.FreezeLater, errors.New("it has yet to copy the keys, and their freezes"))
+	case to.Cell != k.cfg.Self.Cell && k.Behind():
+		reply.refuse(wire.FreezeLater, errBehind)
 	default:
 		reply(wire.FreezeReply{})
 	}
@@ -196,31 +214,45 @@ func (k *Keeper) endCall(from ident.Peer, m *wire.FreezeReply) {
 	c.done(nil)
 }
 
-func (k *Keeper) loadListed() {
-	sealed, _ := k.cfg.Disk.Read(listedName) // nothing does not open
-	if plain, err := k.cfg.Box.Open(nil, listedKind, nil, sealed); err == nil && len(plain) == 8 {
-		k.listed = binary.BigEndian.Uint64(plain)
-		k.listedOnDisk = k.listed
-		return
-	}
-	k.listed = k.cfg.LastListed()
+// revisionFile holds the number of one revision.
+type revisionFile struct {
+	name, kind string
+	onDisk     uint64
+	saving     bool
 }
 
-func (k *Keeper) saveListed() {
-	if k.listed == k.listedOnDisk || k.savingListed {
+func (k *Keeper) loadListed() {
+	k.listedFile, k.handedFile = revisionFile{name: listedName, kind: listedKind}, revisionFile{name: handedName, kind: handedKind}
+	k.handed, _ = k.load(&k.handedFile)
+	var found bool
+	if k.listed, found = k.load(&k.listedFile); !found {
+		k.listed = k.cfg.LastListed()
+	}
+}
+
+func (k *Keeper) load(f *revisionFile) (revision uint64, found bool) {
+	sealed, _ := k.cfg.Disk.Read(f.name) // nothing does not open
+	plain, err := k.cfg.Box.Open(nil, f.kind, nil, sealed)
+	if found = err == nil && len(plain) == 8; found {
+		f.onDisk = binary.BigEndian.Uint64(plain)
+	}
+	return f.onDisk, found
+}
+
+func (k *Keeper) save(f *revisionFile, revision uint64) {
+	if revision == f.onDisk || f.saving {
 		return
 	}
-	k.savingListed = true
-	revision := k.listed
+	f.saving = true
 	var err error
 	k.cfg.Host.Work(host.IO, func() {
-		err = k.cfg.Disk.Replace(listedName, k.cfg.Box.Seal(nil, listedKind, nil, binary.BigEndian.AppendUint64(nil, revision)))
+		err = k.cfg.Disk.Replace(f.name, k.cfg.Box.Seal(nil, f.kind, nil, binary.BigEndian.AppendUint64(nil, revision)))
 	}, func() {
 		if err != nil {
-			k.cfg.Host.Log().Warn("a note on freezes cannot be written", "file", listedName, "err", err)
-			k.cfg.Host.After(longestWait, func() { k.savingListed = false })
+			k.cfg.Host.Log().Warn("a note on freezes cannot be written", "file", f.name, "err", err)
+			k.cfg.Host.After(longestWait, func() { f.saving = false })
 			return
 		}
-		k.savingListed, k.listedOnDisk = false, revision
+		f.saving, f.onDisk = false, revision
 	})
 }

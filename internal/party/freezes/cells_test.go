@@ -8,7 +8,6 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -194,34 +193,92 @@ func TestFourPartiesThatSkippedRevisionsNeedNoOtherCell(t *testing.T) {
 	}
 }
 
-func TestALoneAddedCellDoesNotVouchOnceItHasLostItsDisks(t *testing.T) {
-	c := newCell(t)
-	removed := c.nodes
-	c.revise(1)
-	added := c.startFour(1)
-	c.nodes = append(c.nodes, added...)
-	c.gossip()
+func (c *cell) removeFirst() {
 	var err error
 	if c.revision, err = c.revision.Revise(func(m *manifest.Contents) { m.Cells = m.Cells[1:] }); err != nil {
-		t.Fatal(err)
+		c.t.Fatal(err)
 	}
-	c.nodes = added
-	c.gossip()
-	c.make(c.freezing(1))
+}
 
-	removed = c.startFour(0, removed...)
-	c.nodes = removed
-	if c.gossip(); removed[0].CaughtUp() {
-		t.Fatal("the removed cell signs on nobody's word")
-	}
-	for _, n := range c.startFour(1) {
+func (c *cell) startEmpty(number ident.Cell) []*node {
+	four := c.startFour(number)
+	for _, n := range four {
 		n.unfilled = true
-		c.nodes = append(c.nodes, n)
+	}
+	c.nodes = append(c.nodes, four...)
+	return four
+}
+
+func TestALoneAddedCellDoesNotVouchOnceItHasLostItsDisks(t *testing.T) {
+	for _, filledBy := range []string{"the removed cell", "a backup", "nobody"} {
+		c := newCell(t)
+		removed := c.nodes
+		if filledBy == "a backup" {
+			c.nodes = nil
+		}
+		c.revise(1)
+		added := c.startFour(1)
+		for _, n := range removed {
+			if filledBy == "the removed cell" {
+				n.twinWholeAt = c.revision.Revision
+			}
+		}
+		c.nodes = append(c.nodes, added...)
+		c.gossip()
+		lastListed := removed[0].listed
+		c.removeFirst()
+		c.nodes = added
+		if c.gossip(); filledBy != "nobody" {
+			c.make(c.freezing(1))
+		}
+
+		removed = c.startFour(0, removed...)
+		for _, n := range removed {
+			n.listed = lastListed // as its stored manifests would show
+		}
+		c.nodes = removed
+		if c.gossip(); removed[0].CaughtUp() {
+			t.Fatal("the removed cell signs on nobody's word")
+		}
+		c.startEmpty(1)
+		c.gossip()
+		if c.gossip(); removed[0].CaughtUp() != (filledBy == "nobody") {
+			t.Errorf("beside an empty cell that %s had filled, the removed one signs: %t", filledBy, removed[0].CaughtUp())
+		}
+	}
+}
+
+func TestAnEmptyTwinDoesNotInformACellThatHasYetToHearOfItsRemoval(t *testing.T) {
+	c := newCell(t)
+	c.revise(1)
+	c.nodes = c.startFour(1)
+	c.gossip()
+	for _, n := range c.startEmpty(0) {
+		n.listing.Has.Manifests = []ident.Edition{{Version: c.revision.Revision + 1}}
 	}
 	c.gossip()
-	var fault error
-	if c.gossip(); removed[0].CaughtUp() && !removed[0].stops(1) {
-		fault = errors.New("the removed cell signs, and hands on its keys, without the freeze")
+	c.revise()
+	if c.gossip(); c.nodes[0].CaughtUp() {
+		t.Error("it signs on the word of an empty disk")
 	}
-	known.Bug(t, "emptied-added-cell-forgets-freezes", fault)
+}
+
+func TestATwinThatIsCutOffFromItsCellDoesNotVouch(t *testing.T) {
+	c := newCell(t)
+	listed := c.nodes
+	c.revise(1)
+	c.revise()
+	for _, peer := range listed {
+		listed[0].LinkDown(peer.cfg.Self)
+	}
+	c.nodes = append(c.startFour(1), listed[0])
+	c.gossip()
+	if c.gossip(); c.nodes[0].CaughtUp() {
+		t.Error("the removed party signs on its word")
+	}
+	c.nodes = append(c.nodes, listed[1:4]...)
+	c.gossip()
+	if c.gossip(); !c.nodes[0].CaughtUp() {
+		t.Error(c.nodes[0].Hindrance())
+	}
 }

@@ -44,6 +44,7 @@ type source struct {
 	level        bool   // its whole log was had over this link
 	vouched      uint64 // the revision under which it has since said that it missed nothing
 	informs      bool   // it has vouched, or was level while both cells were listed
+	revision     uint64 // the latest that it lists
 	held         held
 
 	ticket      wire.Ticket // of the page that is asked for
@@ -105,6 +106,9 @@ func (k *Keeper) takeListing(from ident.Peer, m *wire.Listing) {
 	if !s.listed {
 		s.listed = true
 		s.ahead = from.Cell != k.cfg.Self.Cell && !k.level[from.Identity()] && m.FreezeWeight > k.Table.Weight()
+	}
+	for _, edition := range m.Has.Manifests {
+		s.revision = max(s.revision, edition.Version)
 	}
 	s.head = m.Freezes
 	if s.head.Version == 0 {

@@ -12,6 +12,8 @@
 //     then ended. If lost or damaged: they are read again.
 //   - policies/freezes.listed (version 1): the revision up to which no freeze passed its cell over. If lost or
 //     damaged: the last stored revision that lists the cell.
+//   - policies/freezes.handed (version 1): the last revision under which a twin had every key. If lost or
+//     damaged: once its cell is removed, it believes the only listed cell even if that is empty.
 //   - frozen/*.seg (no version): the part of the table that does not fit in memory, which each start
 //     writes anew. If lost or damaged: rebuilt from the log.
 package freezes
@@ -52,6 +54,8 @@ type Config struct {
 	LastListed func() uint64
 	// Unfilled reports whether the party has no key, though another cell may.
 	Unfilled func() bool
+	// TwinWholeAt is the latest revision under which it has seen a twin have every key, since it started.
+	TwinWholeAt func() uint64
 	// Linked is the peers and twins.
 	Linked func() []ident.Peer
 	// Latest is the furthest epoch that the party has a manifest of, and Succeeded whether it was ever shown a successor.

@@ -42,12 +42,13 @@ type cell struct {
 
 type node struct {
 	*Keeper
-	host     *hosttest.Host
-	disk     *memdisk.Disk
-	listing  wire.Listing
-	unfilled bool
-	auditErr error
-	replies  []*wire.FreezeReply
+	host        *hosttest.Host
+	disk        *memdisk.Disk
+	listing     wire.Listing
+	twinWholeAt uint64
+	unfilled    bool
+	auditErr    error
+	replies     []*wire.FreezeReply
 }
 
 func newCell(t *testing.T) *cell {
@@ -87,6 +88,7 @@ func (c *cell) start(number ident.Cell, p ident.Party, d *memdisk.Disk) *node {
 		LastListed:     func() uint64 { return cmp.Or(c.revision, c.Manifest).Revision },
 		SyncedRevision: func() uint64 { return cmp.Or(c.revision, c.Manifest).Revision },
 		Unfilled:       func() bool { return n.unfilled },
+		TwinWholeAt:    func() uint64 { return n.twinWholeAt },
 		Linked:         func() []ident.Peer { return c.twinsOf(n) },
 		Announce:       func(head ident.Edition, weight uint64) { n.listing = wire.Listing{Freezes: head, FreezeWeight: weight} },
 	})

@@ -92,8 +92,8 @@ func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
 		k.store(m, reply)
 	case !k.CaughtUp():
 		reply.refuse(wire.FreezeLater, k.Hindrance())
-	case m.Step == wire.FreezeVouch:
-		k.vouch(from, m.After.Version, reply)
+	case m.Step == wire.FreezeVouch || m.Step == wire.FreezeVouchToFill:
+		k.vouch(from, m.After.Version, m.Step == wire.FreezeVouchToFill, reply)
 	case (m.Step == wire.FreezeRead || m.Step == wire.FreezeCertify) && k.cfg.Revision().Cell(k.cfg.Self.Cell) == nil:
 		reply.refuse(wire.FreezeLater, errors.New("its cell was removed; give this coordinator the latest manifest"))
 	case m.Step == wire.FreezeRead:

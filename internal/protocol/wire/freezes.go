@@ -25,15 +25,16 @@ type FreezeStep uint8
 
 // The steps, with the fields that each takes and gives.
 const (
-	FreezeRead    FreezeStep = iota // Client, Tag and Request; States
-	FreezeCertify                   // the same; Signature
-	FreezeStore                     // Records, and for a single one maybe Request; for a single one, Signature
-	FreezeFetch                     // After; Records, Last and More
-	FreezeSum                       // nothing; Digest and Signature
-	FreezeCarried                   // the Party of a successor, with its sum's Digest and Signature; nothing
-	FreezeVouch                     // a revision, in After; nothing, if no freeze has passed the party's cell over up to that one
-	FreezeCopy                      // as FreezeFetch, for a coordinator's own copy
-	FreezeRemind                    // Records from that copy; nothing
+	FreezeRead        FreezeStep = iota // Client, Tag and Request; States
+	FreezeCertify                       // the same; Signature
+	FreezeStore                         // Records, and for a single one maybe Request; for a single one, Signature
+	FreezeFetch                         // After; Records, Last and More
+	FreezeSum                           // nothing; Digest and Signature
+	FreezeCarried                       // the Party of a successor, with its sum's Digest and Signature; nothing
+	FreezeVouch                         // a revision, in After; nothing, if no freeze has passed the party's cell over up to that one
+	FreezeCopy                          // as FreezeFetch, for a coordinator's own copy
+	FreezeRemind                        // Records from that copy; nothing
+	FreezeVouchToFill                   // as FreezeVouch, from a removed cell that has seen no other get the keys
 )
 
 // FreezeCall asks a party to take one step.
