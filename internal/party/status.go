@@ -80,7 +80,8 @@ func (p *Party) Status() status.Party {
 
 // compared is what the linked coordinators say of the cell's keys and freezes.
 func (p *Party) compared() (none bool, lost string) {
-	none = true
+	// No coordinator need serve an epoch that is on its way out, or one that has only inherited.
+	none = !p.keys.Succeeded() && (p.Manifest().Predecessor == nil || p.keys.LastRun() != ident.Digest{})
 	for _, l := range p.links.All() {
 		if l.Peer.IsParty() || !l.Alive(p.host.Now()) || l.Beat.Holdings == wire.Unjudged {
 			continue

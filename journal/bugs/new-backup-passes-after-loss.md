@@ -6,7 +6,7 @@ Every party goes back to an older disk or backup, and the coordinators report lo
 
 **Cause.** An export compares its directory with its party, and neither has a trace of the keys. It asks no coordinator.
 
-**Fix.** A coordinator's heartbeat says whether the cell lacks anything that it has noted, and the party's status passes that on. `backup export`, `backup verify` and the retirement check fail on it. An export also fails while no coordinator is heard, unless its epoch has a successor.
+**Fix.** A coordinator's heartbeat says whether the cell lacks anything that it has noted, and the party's status passes that on. `backup export`, `backup verify` and the retirement check fail on it. An export also fails while no coordinator is heard, unless its epoch has a successor, or has only inherited keys.
 
 **Cost.** An export needs one running coordinator, or `--offline`. A dishonest coordinator can make these commands fail, and is named. The backup is written in either case. A coordinator with no note has nothing to miss.
 

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -295,7 +296,9 @@ func (c *cluster) neverSigns(api *client.Client, key client.KeyID) {
 		if err != nil {
 			return err
 		}
-		_, err = api.SignRequest(c.t.Context(), client.Request{ID: id, Key: key, Message: []byte("pay")})
+		ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second) // the ID may be of a cell that has stopped
+		defer cancel()
+		_, err = api.SignRequest(ctx, client.Request{ID: id, Key: key, Message: []byte("pay")})
 		if err == nil {
 			c.t.Fatal("the frozen key signs")
 		}

@@ -126,7 +126,7 @@ func (h *Holding) CompareNotes(ctx context.Context, mustHear bool) error {
 		var err error
 		if party.Lost != "" {
 			err = fmt.Errorf("%s, so this backup lacks them too; keep your earlier backups, and restore the latest (docs/runbook.md#keys-lost)", party.Lost)
-		} else if mustHear && party.Uncompared && !party.Succeeded {
+		} else if mustHear && party.Uncompared {
 			err = fmt.Errorf("%w: only a coordinator can tell whether every party has lost some, and none that serves this cell is running", ErrUncompared)
 		}
 		if err == nil || time.Now().After(deadline) {

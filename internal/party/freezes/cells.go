@@ -133,7 +133,7 @@ func (k *Keeper) askToVouch(revision uint64, whom func(*source) bool) {
 			continue
 		}
 		step := wire.FreezeVouch
-		if k.leftTooSoon(s.Cell) {
+		if k.leftTooSoon() {
 			step = wire.FreezeVouchToFill
 		}
 		k.callParty(s.Peer, wire.FreezeCall{Step: step, After: ident.Edition{Version: revision}}, func(err error) {
@@ -144,12 +144,9 @@ func (k *Keeper) askToVouch(revision uint64, whom func(*source) bool) {
 	}
 }
 
-// leftTooSoon reports whether the party was listed beside a cell, and saw no twin have the keys from its last revision on.
+// leftTooSoon reports whether the party saw no twin have the keys, from the last revision that listed it on.
 // An empty cell cannot tell whether it has had keys, and frozen some, but the cell that filled it can.
-func (k *Keeper) leftTooSoon(cell ident.Cell) bool {
-	since, _ := k.cfg.Revision().ListedSince(cell)
-	return since <= k.listed && k.handed < k.listed
-}
+func (k *Keeper) leftTooSoon() bool { return k.handed < k.listed }
 
 func (k *Keeper) vouch(to ident.Peer, revision uint64, toFill bool, reply replier) {
 	switch {

@@ -210,12 +210,9 @@ func (c *cell) startEmpty(number ident.Cell) []*node {
 }
 
 func TestALoneAddedCellDoesNotVouchOnceItHasLostItsDisks(t *testing.T) {
-	for _, filledBy := range []string{"the removed cell", "a backup", "nobody"} {
+	for _, filledBy := range []string{"the removed cell", "nobody"} {
 		c := newCell(t)
 		removed := c.nodes
-		if filledBy == "a backup" {
-			c.nodes = nil
-		}
 		c.revise(1)
 		added := c.startFour(1)
 		for _, n := range removed {

@@ -71,7 +71,7 @@ type Party struct {
 	KeyObstacles    KeyObstacles `json:"key_obstacles,omitzero"`
 	// KeysUnheard names the peers whose silence alone keeps it from being in step. Only /keys gives it.
 	KeysUnheard string `json:"keys_unheard,omitempty"`
-	// Uncompared says that no coordinator is comparing the cell with its note, and Lost what one of them misses.
+	// Uncompared says that no coordinator is comparing the cell with its note though one should be, and Lost what one of them misses.
 	Uncompared bool   `json:"uncompared,omitempty"`
 	Lost       string `json:"lost,omitempty"`
 	// ManifestRevision is the latest that it has, from its host or from a peer.
