@@ -6,7 +6,13 @@ A key is frozen and thawed after a backup, which is then restored. The key is fr
 
 **Cause.** The highest mark wins. The restored parties have forgotten the old mark, so only the clock can put the new one above it.
 
-**To try.** Have each freeze name its predecessor, and keep every branch. The earlier page gives the costs of that.
+**Narrowed.** Coordinators now [give lost records back](lost-freeze-only-raises-alarm.md), thaws too, so the new mark is above the old by any clock. `TestARestoreForgetsNoMarkOfAThawedFreeze` in test/e2e shows that the mark returns. The bug remains if no running coordinator has kept the thaw.
+
+**Tried.** [A thaw ends only the freeze that it names](old-thaw-ends-freeze-by-slow-clock.patch). That mends this case, but the table then depends on the order of the records, so parties differ for good, and `TestNoPartyThatMaySignLacksAChange` fails.
+
+No other rule for merging these records can do it, even if each freeze names its predecessor. Here they are two first freezes, and a thaw of the higher. [A stranded try and its thawed repeat](repeated-freeze-returns-after-thaw.md) leave just the same three, and must end thawed. Only whether the lower freeze succeeded tells them apart, and no record says that.
+
+**To try.** A second record for each freeze, which says that it has succeeded, together with predecessors.
 
 **Test.** `TestAFreezeByASlowClockOutlastsAThawFromBeforeARestore` in internal/trust/freeze.
 

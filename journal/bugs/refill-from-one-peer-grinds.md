@@ -18,7 +18,7 @@ Six empty parties and one whole one on three cores, with keys made one to a call
 | 30,000 | 32 s | 14.7 s | 0.49 ms |
 | 60,000 | 62 s | 29.0 s | 0.48 ms |
 
-**Cost.** At 60,000 runs a party is whole up to 2 s after its last copy. Unconfirmed runs still stay in RAM: a party with the default memory peaked at 404 MiB.
+**Cost.** At 60,000 runs a party is whole up to 2 s after its last copy. Its memory was [a bug of its own](refill-from-one-peer-outgrows-memory.md).
 
 **Test.** `TestASecondsWorkDoesNotGrowWithTheUnsettledRuns` in `internal/keys/catchup`.
 

@@ -8,10 +8,10 @@
 
 **Cause.** With under four peers that confirm, every copied run stays unconfirmed until the last has come. Only confirmed runs leave RAM, since the index has no standings: a run that is only there counts as confirmed.
 
-**Fix.** None was tried. The index would need a standing for each run, or refilling parties would have to confirm runs a page at a time.
+**Fix.** In the end the party takes one whole peer's word anyway. It now does so early whenever the unconfirmed runs outgrow their share of the memory, for those that have no rival and that every whole peer calls confirmed. A liar gains nothing, since it could have ended its list there. A standing for each run in the index was the rival, and would have changed a stored format.
 
-To avoid it, export a backup from the whole party and restore it at the empty ones.
+**Cost.** If a rival from an earlier loss of all turns up later in such a refill, it meets a confirmed run, as it would have just after the end. Runs on which the party may take nobody's word still stay in RAM, as in an added cell with no twin, no restore and under four whole peers.
 
-**Test.** `TestUnconfirmedCopiesStayWithinTheMemory` in `internal/keys/store`, which is expected to fail.
+**Test.** `TestARefillFromOnePeerKeepsFewRunsInRAM` in internal/keys. It replaces a test of the store alone, which assumed the other design.
 
-State: open
+State: fixed

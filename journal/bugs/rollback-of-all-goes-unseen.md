@@ -12,7 +12,7 @@ A first form also stopped all making of keys while a run that a lost cell had co
 
 **Cost.** A coordinator needs a writable disk to return new keys, and each such call waits for one small file to be synced. That was not measured. Giving keys up takes a restart of each coordinator.
 
-**What is left.** The loss itself cannot be prevented. A coordinator that was rolled back too, or has never run since before the key, knows nothing. The note is a count, so [other runs can make up for lost ones](new-key-hides-lost-key.md), such as those that this other coordinator then makes. [A key whose freeze is lost signs](lost-freeze-only-raises-alarm.md), since four parties must be able to, and a handover ignores that loss. [An export to a new directory passes](new-backup-passes-after-loss.md).
+**What is left.** The loss itself cannot be prevented. A coordinator that was rolled back too, or has never run since before the key, knows nothing. Later fixes cover [runs that make up the count](new-key-hides-lost-key.md), [lost freezes](lost-freeze-only-raises-alarm.md) and [an export to a new directory](new-backup-passes-after-loss.md).
 
 **Test.** `TestARestartedCoordinatorNoticesThatEveryPartyHasLostAKey` and `TestARestartedCoordinatorNoticesThatEveryPartyHasLostAFreeze` in test/e2e, and `TestNoKeyIsMadeOverOneThatEveryPartyHasLost` in internal/keys. That replaces a test which demanded the wrong answers. Tests and scripts that need a label clash now delete the note first.
 

@@ -326,6 +326,22 @@ func TestACoordinatorGivesBackAFreezeThatEveryPartyHasLost(t *testing.T) {
 	c.tries(api, 0, c.Keys[1], "", false)
 }
 
+// A freeze's mark is above the one that it was shown, whatever its clock says.
+func TestARestoreForgetsNoMarkOfAThawedFreeze(t *testing.T) {
+	c := start(t, twoOfThree(1)).own()
+	older := c.freezeAfterBackup()
+	weight := c.Status(c.Party(1)).FreezeWeight
+	c.awaitOutput(true, "", 1, "keys", "thaw", c.Keys[0].ID.String())
+	c.restoreAll(older)
+	c.Await(func() error {
+		if slices.ContainsFunc(c.Parties, func(p *dev.Node) bool { return c.Status(p).FreezeWeight != weight }) {
+			return errors.New("the mark is forgotten")
+		}
+		return nil
+	})
+	c.awaitOutput(true, "", 1, "sign", "--key", c.Keys[0].ID.String(), "--message", "pay")
+}
+
 func TestAHandoverCarriesAFreezeThatEveryPartyHasLost(t *testing.T) {
 	c := start(t, twoOfThree(1)).separate().own()
 	older, path := c.freezeAfterBackup(), c.keysNote(c.Coordinators[0])+seen.FreezesSuffix

@@ -50,13 +50,13 @@ func (c *Copier) Barred() []*store.Run {
 }
 
 func (c *Copier) reviewBarred() {
-	barred, gate := map[int]bool{}, c.gate()
+	barred := map[int]bool{}
 	for _, r := range c.store.Unsettled() {
 		switch {
 		case !unshown(r) || r.Origin == store.Dealt || r.Origin == store.Unexamined && r.Lost():
-		case r.Origin == store.Unexamined || gate == nil:
+		case r.Origin == store.Unexamined || c.gate() == nil:
 			barred[r.Position] = false
-		case !gate.StillAllows(r.Group, r.Import):
+		case !c.gate().StillAllows(r.Group, r.Import):
 			barred[r.Position] = true
 		}
 	}

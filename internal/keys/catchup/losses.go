@@ -35,6 +35,29 @@ func (c *Copier) takeWordOf(peer ident.Party) bool {
 	return true
 }
 
+// takeWordSoFar is takeWordOf before the last run has come, since only confirmed runs leave RAM (rule 33). It takes those that
+// have no rival, and that every whole peer calls confirmed. A liar gains nothing, for it could have ended its list there.
+func (c *Copier) takeWordSoFar(since uint64) {
+	var whole ident.PartySet
+	spoken := false
+	for _, s := range c.sources {
+		if s.state == nil && c.delivering(s) {
+			return
+		}
+		if s.state != nil && !c.isTwin(s) && s.state.WholeAt >= since {
+			whole = whole.With(s.peer.Party)
+			spoken = spoken || c.original() || s.state.Restored && c.Makes() && c.copiedSecond(s, since)
+		}
+	}
+	if !spoken || c.twinRemembers() {
+		return
+	}
+	c.confirmRanked(func(r *store.Run) (store.Rank, bool) {
+		rank, all := r.RankBy(whole, whole.Len())
+		return 0, all && rank == 0 && !r.Contested()
+	})
+}
+
 // delivering reports whether a source is new or has lately delivered, and may list more than the party has.
 func (c *Copier) delivering(s *source) bool {
 	return c.host.Now() < s.hopeUntil && (s.state == nil || !c.settled(s))

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,6 +45,9 @@ func (c *Copier) reviewWhole() {
 	may := is && !c.noting && !c.store.Marked(store.RestoreUnfinished)
 	if may && c.store.WholeAt() < c.manifest.Revision && (c.store.WholeAt() >= max(since, 1) || c.founded() || c.copiedAll(since)) {
 		c.store.SetWhole(c.manifest.Revision)
+	}
+	if may && c.store.WholeAt() < c.manifest.Revision && c.store.Overfull() {
+		c.takeWordSoFar(cmp.Or(since, c.manifest.Revision))
 	}
 	c.filled = c.filled || c.Whole() || c.founder && c.Makes()
 	if (c.relaying || c.store.Marked(store.Restored)) && c.restoreServed() {

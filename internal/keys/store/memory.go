@@ -47,6 +47,11 @@ func (st *Store) Pinned() int64 {
 	return pinned
 }
 
+// Overfull reports whether the unsettled runs are more than the recent ones may be.
+func (st *Store) Overfull() bool {
+	return int64(len(st.Unsettled()))*runWeight > st.limits.Recent
+}
+
 // Memory is Pinned with the caches.
 func (st *Store) Memory() int64 {
 	return st.Pinned() + st.Files.index.Cache.Used() + int64(st.cache.used)*cachedMemory

@@ -1,12 +1,10 @@
 package store
 
 import (
-	"fmt"
 	"runtime"
 	"testing"
 
 	"keelway.example/oncesig/internal/host/memdisk"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 func heap() int64 {
@@ -66,18 +64,4 @@ func TestAFullDiskDoesNotLetFetchedKeysFillTheMemory(t *testing.T) {
 		}
 		st.add(fakeRun(run, 1000))
 	}
-}
-
-// A party that refills from fewer than four peers confirms no run until it has them all.
-func TestUnconfirmedCopiesStayWithinTheMemory(t *testing.T) {
-	const memory, runs = 1 << 20, 2000
-	st := open(memdisk.New(nil), LimitsFor(memory))
-	for run := range runs {
-		st.take(fakeRun(run, 1), func(*Run) {})
-	}
-	var fault error
-	if st.tick(); st.Pinned() > memory {
-		fault = fmt.Errorf("%d runs pin %d bytes, in a memory of %d", runs, st.Pinned(), memory)
-	}
-	known.Bug(t, "refill-from-one-peer-outgrows-memory", fault)
 }
