@@ -21,6 +21,9 @@ const (
 
 // lookUp finds what an ID yielded, and never signs (rule 14).
 func (t *Table) lookUp(r *Request) {
+	if !r.asked && r.Call.Op == service.Lookup {
+		t.leads.resume(r, t.Host.Now())
+	}
 	// One that might come too late would only hold up the others.
 	is, doomed := &t.inquiries, r.Deadline()-r.Age(t.Host.Now()) < timing.Promise
 	if r.sources != 0 && (is.fetching >= maxFetching-is.withheld || doomed && is.fetching > 0) {
@@ -89,6 +92,7 @@ func (t *Table) found(q *inquiry) (moved bool) {
 	case q.partial():
 		return t.readEverywhere(q)
 	case q.quiet && q.noteOrders():
+		r.awaitsFar = true
 		t.Again(r)
 	default:
 		return t.conclude(q, nil)
@@ -125,6 +129,9 @@ func (t *Table) tryVouched(q *inquiry) bool {
 			result.HasMessage = false // so that it is tried once
 			if r := q.request; valid && !r.answered() {
 				r.Call.Key, r.Call.Path, r.Call.Message, r.Call.MessageHash = result.Key, result.Path, result.Message, sha256.Sum256(result.Message)
+				if attested { // it may yet run out of time to be passed on
+					t.leads.keep(r, t.Host.Now())
+				}
 				r.attested, r.orders = attested, nil
 				t.recover(q, result.Signature)
 			}

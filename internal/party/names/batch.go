@@ -23,6 +23,8 @@ type Batch struct {
 	ReleasedAt time.Duration
 	// Verdicts is by item.
 	Verdicts []wire.Verdict
+	// Lane is set by Admit.
+	Lane *ident.Panel
 
 	columns
 	runs   []run
@@ -32,6 +34,7 @@ type Batch struct {
 	unpaid int // items that were released, and have had no sum
 
 	ratified wire.Bits // items that were while in their runs
+	waiting
 
 	admittedAt, refereedUntil time.Duration
 	released                  bool
@@ -137,7 +140,7 @@ type Lane struct {
 // Admit applies rule 11 to each allowed item, on the given lane, and changes no holder. It
 // returns the items admitted, and how many of them are the first ever for their names.
 func (b *Batch) Admit(stamps func(ident.PanelID) *Stamp, lane *Lane, now time.Duration) (admitted []int, first int) {
-	b.admittedAt, b.refereedUntil = now, now+lane.RefereeWait
+	b.Lane, b.admittedAt, b.refereedUntil = lane.Members, now, now+lane.RefereeWait
 	for i := range b.rows {
 		b.Verdicts[i] = b.rows[i].Verdict
 	}
@@ -170,7 +173,7 @@ func (b *Batch) Admit(stamps func(ident.PanelID) *Stamp, lane *Lane, now time.Du
 func (r *run) start(s *Stamp) int {
 	b := r.batch
 	for _, i := range r.items {
-		if b.inRun[i] = b.rows[i].Allowed; b.inRun[i] {
+		if b.inRun[i] = b.rows[i].Allowed && !s.Refuses(b.items[i].Client); b.inRun[i] {
 			r.live++
 		}
 	}
@@ -235,6 +238,12 @@ func (r *run) dissolve() {
 
 // admit is Admit for one item by its entry. It reports whether that is the first admitted for the name.
 func (b *Batch) admit(s *Stamp, item int, seated bool) (first bool) {
+	if s.stage == open && s.Refuses(b.items[item].Client) {
+		if _, _, known := s.Table.Find(b.rows[item].Name); !known {
+			b.Verdicts[item] = wire.Withheld
+			return false
+		}
+	}
 	e, refusal := s.bind(b.sender.Coordinator, &b.rows[item], &b.items[item].Key)
 	if b.Verdicts[item] = refusal.Verdict; e == nil {
 		if refusal.Verdict == wire.Unread { // a spend has no use for an orphan's result
