@@ -37,6 +37,7 @@ type Will struct {
 	List      bool   // whether to send a page of the catalog
 	From      int
 	Gone      ident.PartySet // old parties that are lost for good, and need not be heard
+	Noted     RunIDs         // that a coordinator has seen this operator have
 }
 
 // Type implements Message.
@@ -50,6 +51,7 @@ func (m *Will) Fields(c *codec.Codec) {
 	c.Bool(&m.List)
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.Gone)
+	m.Noted.Fields(c)
 }
 
 // Vet shows an old party the policy of one new party, which must undo no revocation.
@@ -189,6 +191,8 @@ type HandoverReply struct {
 	Estate      dkg.Estate
 	Uncertified []StoredRun
 	HeldBack    []dkg.LabelHash // the labels of those runs
+	Lacks       bool            // some of the noted runs
+	Freezes     uint64          // as in a Beat
 	Lots        []Lot
 	More        bool
 
@@ -210,6 +214,8 @@ func (*HandoverReply) Type() Type { return TypeHandoverReply }
 func (m *HandoverReply) Fields(c *codec.Codec) {
 	m.RunReply.Fields(c)
 	codec.Uint(c, &m.Blame)
+	c.Bool(&m.Lacks)
+	codec.Uint(c, &m.Freezes)
 	m.Estate.Fields(c)
 	codec.List(c, &m.Uncertified, MaxFetch, func(r *StoredRun, c *codec.Codec) {
 		c.Fixed(r.ID[:])
