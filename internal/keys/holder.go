@@ -305,14 +305,8 @@ func (k *Holder) Refresh(done func(inStep bool)) {
 	k.copier.Refresh(done)
 }
 
-// Unheard is the peers that may have keys which the party has never been told of. An epoch that
-// has a successor leaves them to the handover, which knows those that are lost for good. It is a step.
-func (k *Holder) Unheard() ident.PartySet {
-	if k.Succeeded() {
-		return 0
-	}
-	return k.copier.Unheard()
-}
+// Unheard is the peers that may have keys which the party has never been told of. It is a step.
+func (k *Holder) Unheard() ident.PartySet { return k.copier.Unheard() }
 
 // Transcripts is the number of certified transcripts held.
 func (k *Holder) Transcripts() int { return k.store.Total() }

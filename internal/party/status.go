@@ -106,6 +106,8 @@ func (p *Party) StatusOfKeys(done func(status.Party)) {
 			}
 			if !level {
 				s.Unstored = append(s.Unstored, freezes.Behind()...)
+			} else if unheard := p.freezes.Unheard(); unheard != 0 && s.Succeeded { // otherwise it is listed already
+				s.Unstored = append(s.Unstored, freezes.Behind(numbers(unheard)...)...)
 			}
 			done(s)
 		})

@@ -84,3 +84,14 @@ func TestAFreezeThatTheOldEpochRegainsReachesTheSuccessor(t *testing.T) {
 	c.MoveTo(next.Cluster, c.Coordinators[0])
 	next.obeys(c.Coordinators[0], next.Cluster.Cluster.Manifest.FirstCell)
 }
+
+func TestAnExportWaitsForUnheardPartiesAsTheHandoverDoes(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate()
+	next := c.successor(twoOfThree(1))
+	c.Kill(c.Party(3))
+	c.Restart(c.Parties[:2]...)
+	c.waitsToHandOver(next, "--gone")
+	export := []string{"backup", "export", "--config", c.Party(1).Config, c.file("backup")}
+	c.awaitOutput(false, "may have keys that the others have lost", 1, export...)
+	c.awaitOutput(true, "that is all 3 keys", 1, append(export, "--gone", "3")...)
+}

@@ -13,7 +13,10 @@ import (
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
-const inStepWait = 10 * time.Second
+const (
+	inStepWait  = 10 * time.Second
+	startOrName = "start them, or name those that are lost for good with --gone"
+)
 
 // KeysHeld returns the status of a party once that has every key that the other parties hold.
 // If the party answers and does not get that far, its status comes with the error.
@@ -56,7 +59,9 @@ func ReadyForBackup(party *status.Party, gone ...int) error {
 	case party.Reason != "":
 		return fmt.Errorf("the party is not ready: %s", party.Reason)
 	case party.KeysUnheard != "":
-		return fmt.Errorf("parties %s have not been heard in full since this one started, and may have keys that the others have lost", party.KeysUnheard)
+		return fmt.Errorf("parties %s have not been heard in full since this one started, and may have keys that the others have lost; %s", party.KeysUnheard, startOrName)
+	case i >= 0 && len(party.Unstored[i].From) > 0:
+		return fmt.Errorf("the party's disk is not complete: %v; %s", party.Unstored[i], startOrName)
 	case i >= 0:
 		return fmt.Errorf("the party's disk is not complete: %v", party.Unstored[i])
 	}

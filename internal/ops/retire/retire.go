@@ -131,9 +131,6 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 		}
 	}
 	held, err := x.verify(ctx, next, x.Backup, "--backup", compare)
-	if errors.Is(err, oncall.ErrUncompared) {
-		err = fmt.Errorf("%w; name any new party that is lost for good with --gone", err)
-	}
 	add("the new backup is sound, and has just what the new party has", err)
 	if old != nil {
 		add(fmt.Sprintf("it has the %d keys of the old backup, and its freezes", left.Len()), cmp.Or(leftErr, inherits(held.KeyList, left.KeyList), inheritsFreezes(held, left)))

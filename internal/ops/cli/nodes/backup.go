@@ -87,7 +87,9 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 	path := cmd.Flags().String("config", "", "the party's configuration file")
 	_ = cmd.MarkFlagRequired("config")
 	offline := verb != "export" && verb != "verify"
+	var gone []int
 	if !offline {
+		cmd.Flags().IntSliceVar(&gone, "gone", nil, "`parties` that are lost for good; the backup need not have what only they had")
 		cmd.Flags().BoolVar(&offline, "offline", false, "do not compare the backup with the keys that the cluster holds")
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -105,7 +107,7 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		o.Progress = command.Progress(cmd.ErrOrStderr())
 		var before *oncall.Holding
 		if !offline { // first, so that keys made meanwhile do not count against the backup
-			before = oncall.AskHolding(cmd.Context(), o, &cfg)
+			before = oncall.AskHolding(cmd.Context(), o, &cfg, gone...)
 		} else {
 			o.CheckFreezes = func() error { return oncall.CheckFreezes(o, cfg.DataDir) }
 		}
