@@ -26,3 +26,13 @@ func TestAnOfflineExportNamesADamagedLogOfFreezes(t *testing.T) {
 	_, err = c.Run(verify...)
 	c.Must(err)
 }
+
+func TestAnExportFromAStoppedPartyWithDamagedFreezesIsDoubted(t *testing.T) {
+	c := start(t, twoOfThree(1)).own()
+	c.Kill(c.Party(3)) // so that party 1 must have each freeze
+	c.freezeSome(c.api)
+	c.Kill(c.Party(1))
+	c.Must(os.Truncate(filepath.Join(c.Party(1).DataDir, "policies", "freezes.log"), 100))
+	c.refuses("freezes", "backup", "export", "--config", c.Party(1).Config, c.file("backup"))
+	c.refuses("damaged data directory", "backup", "verify", "--offline", "--config", c.Party(1).Config, c.file("backup"))
+}

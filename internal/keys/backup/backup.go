@@ -8,7 +8,8 @@
 //     each with about 2 MiB at most, and no more than a sixteenth of the runs.
 //   - contents/: For each pack, a copy of its table of contents
 //   - freezes- and a hash: Records of freezes and thaws
-//   - doubted: An empty file, left by an offline export from a damaged data directory
+//   - doubted- and 26 capitals and digits: An empty file, left by an export from a damaged data directory
+//   - cleared- and the same: An empty file, by which a later export has ended that doubt
 //   - index: The list of files and of confirmed runs, signed by the party that exported last
 //   - index- and 26 capitals and digits: A copy of that, which the next export replaces
 //
@@ -49,7 +50,7 @@ type Operator struct {
 	// StoredFreezes, if not nil, visits the party's records of freezes. Restore needs AddFreezes if the backup has others.
 	StoredFreezes func(visit func(record []byte) error) error
 	AddFreezes    func(d host.Disk, records [][]byte) error
-	// CheckFreezes is set for an Export that no running party will be asked about. It fails if the party may have lost some.
+	// CheckFreezes is set for an Export for which no running party vouches. It fails if the party may have lost some.
 	CheckFreezes func() error
 	// AwaitTwin, if not nil, keeps a party that has never run from signing until another cell knows of its own.
 	AwaitTwin func(d host.Disk) error

@@ -19,7 +19,7 @@ import (
 
 // Restore is Verify, and also writes to the disk of a stopped party each freeze and sound transcript that it lacks,
 // with the standing that the backup gives it. If the backup is whole and leaves no label in doubt, it is
-// the operator's word that the party has every key (rule 32). One with problems withdraws that word,
+// the operator's word that the party has every key (rule 32). One with problems or doubts withdraws that word,
 // until a restore succeeds. It may be interrupted and repeated.
 //
 // known, unless it is nil, is the keys that clients were given. It settles what the backup does not say.
@@ -54,7 +54,8 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 	if err == nil && known != nil {
 		err = report.settle(ctx, known)
 	}
-	if len(report.Problems) > 0 {
+	faulty := len(report.Problems) > 0 || len(doubts(backup)) > 0
+	if faulty {
 		err = errors.Join(err, files.Withdraw())
 	}
 	if err != nil {
@@ -65,8 +66,8 @@ func (o Operator) Restore(ctx context.Context, backup fs.FS, d host.Disk, known 
 		return report, err
 	}
 	last.WholeAt = wholeAt
-	err = files.EndRestore(last, len(report.Problems) == 0 && report.InDoubt == 0)
-	if err != nil || len(report.Problems) > 0 {
+	err = files.EndRestore(last, !faulty && report.InDoubt == 0)
+	if err != nil || faulty {
 		return report, err
 	}
 	return report, files.FinishRestore()

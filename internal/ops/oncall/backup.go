@@ -79,6 +79,9 @@ func AskHolding(ctx context.Context, o backup.Operator, cfg *config.Party, gone 
 	return h
 }
 
+// InStep reports whether the party's disk is known to have had all that the others have.
+func (h *Holding) InStep() bool { return h.err == nil }
+
 // Compare fails unless a backup and the cluster have the same keys and freezes. A backup outlives
 // every disk, so it is also what notices that all the parties have lost some.
 func (h *Holding) Compare(ctx context.Context, r *backup.Report) error {

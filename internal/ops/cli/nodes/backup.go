@@ -108,7 +108,8 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		var before *oncall.Holding
 		if !offline { // first, so that keys made meanwhile do not count against the backup
 			before = oncall.AskHolding(cmd.Context(), o, &cfg, gone...)
-		} else {
+		}
+		if offline || !before.InStep() {
 			o.CheckFreezes = func() error { return oncall.CheckFreezes(o, cfg.DataDir) }
 		}
 		report, err := act(cmd, o, cfg.DataDir, args[0])
