@@ -119,9 +119,14 @@ type round struct {
 
 	// The records that the table lacks.
 	taken   map[ident.Digest]bool
-	changes []freeze.Change
+	news    []news
 	encoded [][]byte
-	epochs  []ident.ClusterID
+}
+
+type news struct {
+	freeze.Record
+	id    ident.Digest
+	thaws ident.Digest // that the targets of a freeze had just before it
 }
 
 func (r *round) durable() bool {
@@ -153,9 +158,8 @@ func (r *round) checkOne(table *Table, encoded []byte) error {
 		return errUncertified
 	}
 	r.taken[id] = true
-	r.changes = append(r.changes, record.Change)
+	r.news = append(r.news, news{Record: record, id: id})
 	r.encoded = append(r.encoded, encoded)
-	r.epochs = append(r.epochs, record.Epoch)
 	return nil
 }
 
@@ -165,7 +169,7 @@ func (k *Keeper) write(r *round) {
 		return
 	}
 	k.sum = nil
-	if slices.ContainsFunc(r.epochs, func(id ident.ClusterID) bool { return k.cfg.Revision().Find(id) != nil }) {
+	if slices.ContainsFunc(r.news, func(n news) bool { return k.cfg.Revision().Find(n.Epoch) != nil }) {
 		k.sumToCarry = nil
 	}
 	written, logged := k.log, k.logged()
@@ -173,9 +177,13 @@ func (k *Keeper) write(r *round) {
 	var whole bool
 	k.cfg.Host.Work(host.IO, func() {
 		err = written.append(r.encoded)
-		for i := 0; i < len(r.changes) && err == nil; i++ {
-			if k.Table.Apply(&r.changes[i]); logged != k.Table {
-				logged.Apply(&r.changes[i])
+		for i := 0; i < len(r.news) && err == nil; i++ {
+			n := &r.news[i]
+			if !n.Thaw && k.Table.Lacks(&n.Change) {
+				n.thaws = thawsOf(k.Table.States(&n.Query))
+			}
+			if k.Table.Apply(&n.Change); logged != k.Table {
+				logged.Apply(&n.Change)
 			}
 		}
 		whole = k.coveredBy(logged)
@@ -189,6 +197,9 @@ func (k *Keeper) write(r *round) {
 			k.remains = nil
 		}
 		k.unsaved = true
+		for i := range r.news {
+			k.auditAgain(&r.news[i])
+		}
 		k.announce() // before any acknowledgement, so that no later listing lacks the change
 		k.endRound(r, nil)
 	})

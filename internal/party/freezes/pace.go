@@ -21,22 +21,6 @@ var errTooOften = errors.New("this client has frozen or thawed the same keys ver
 
 type pacing struct {
 	paidUntil map[account]time.Duration
-	audited   map[request]bool // lately, so that a repeat writes nothing, and is free
-}
-
-// request is one owner's change.
-type request struct {
-	owner  ident.Client
-	change ident.Digest
-}
-
-const maxAudited = 4096
-
-func (p *pacing) noteAudited(r request) {
-	if p.audited == nil || len(p.audited) == maxAudited {
-		p.audited = map[request]bool{}
-	}
-	p.audited[r] = true
 }
 
 // account keeps repeats from using up the power to stop a key, or to thaw it.

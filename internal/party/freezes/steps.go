@@ -9,7 +9,6 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/protocol/event"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/freeze"
 )
@@ -32,6 +31,7 @@ type serving struct {
 	chargedInAll int
 	reminding    map[ident.Peer]bool // by identity
 
+	audited audits
 	carried map[ident.Peer]carriages // by the courier that showed them
 }
 
@@ -197,13 +197,13 @@ func (k *Keeper) certify(m *wire.FreezeCall, reply replier) {
 			return
 		}
 		sign := reply.with(wire.FreezeReply{Signature: freeze.Certified.Sign(k.cfg.Secret.Identity(), id)})
-		if k.audited[asked] {
+		if k.audited.has(asked) {
 			sign(nil)
 			return
 		}
 		k.cfg.Audit(func(err error) {
 			if err == nil {
-				k.noteAudited(asked)
+				k.audited.note(asked, now)
 			}
 			sign(err)
 		}, eventOf(id, m.Client, &ch))
@@ -229,7 +229,7 @@ func (k *Keeper) promise(ch *freeze.Change, now freeze.States, added int, asked 
 		return wire.FreezeDenied, errors.New("the parties have no room for more freezes; their operators must raise `memory`")
 	case !ch.Thaw && !obeysAll(ch, now) && k.cfg.Cramped != nil && k.cfg.Cramped():
 		return wire.FreezeLater, errCramped
-	case !k.audited[asked] && !k.afford(account{asked.owner, effectOf(ch, now)}, len(ch.Targets)-added, limit, k.cfg.Host.Now()):
+	case !k.audited.has(asked) && !k.afford(account{asked.owner, effectOf(ch, now)}, len(ch.Targets)-added, limit, k.cfg.Host.Now()):
 		return wire.FreezeLater, errTooOften
 	}
 	if added > 0 {
@@ -266,17 +266,6 @@ func obeys(ch *freeze.Change, i int, held freeze.State) bool {
 		return !held.Frozen() && !ch.Marks[i].After(held.Mark)
 	}
 	return held.Frozen() && held.Mark == ch.Marks[i]
-}
-
-func eventOf(id ident.Digest, client ident.Client, ch *freeze.Change) event.Event {
-	e := event.Event{Kind: event.Freeze, ID: id, Client: client, Group: ch.Group}
-	if ch.Thaw {
-		e.Kind = event.Thaw
-	}
-	for _, t := range ch.Targets {
-		e.Keys = append(e.Keys, event.Key{ID: t.Key, Path: t.Path})
-	}
-	return e
 }
 
 // storeUnlessLate keeps out a bearer's freeze that a thaw has overtaken since its gateway read the states.
