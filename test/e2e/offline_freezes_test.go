@@ -33,6 +33,7 @@ func TestAnExportFromAStoppedPartyWithDamagedFreezesIsDoubted(t *testing.T) {
 	c.freezeSome(c.api)
 	c.Kill(c.Party(1))
 	c.Must(os.Truncate(filepath.Join(c.Party(1).DataDir, "policies", "freezes.log"), 100))
-	c.refuses("freezes", "backup", "export", "--config", c.Party(1).Config, c.file("backup"))
-	c.refuses("damaged data directory", "backup", "verify", "--offline", "--config", c.Party(1).Config, c.file("backup"))
+	dir := c.file("backup")
+	c.refuses("freezes", "backup", "export", "--config", c.Party(1).Config, dir)
+	c.refuses("damaged data directory", "backup", "verify", "--offline", "--config", c.Party(1).Config, dir)
 }
