@@ -59,15 +59,22 @@ func (p *Party) journalStart() uint64 {
 	return p.watch.journalStart
 }
 
+func (p *Party) journalLacks(mark uint32) bool {
+	return mark != 0 && !slices.ContainsFunc(p.journal.Runs(), func(run ident.Incarnation) bool { return presence.MarkOf(run) == mark })
+}
+
 func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b := wire.Beat{
 		Lanes: p.lanes.Version(), Ready: p.notSigning() == "", Leaving: p.draining, Delay: p.spends.Delay(), DiskDelay: p.spends.DiskDelay(),
 		Rate: uint32(p.lanes.Rate()), JournalStart: p.journalStart(), JournalLength: p.journal.Length(),
 		Policy: p.policies.Version(p.self.Party), GivenPolicy: p.policies.given,
-		JournalAfter: presence.MarkOf(p.journal.Follows()), JournalOrigin: presence.MarkOf(p.journal.Origin()),
+		JournalAfter: presence.MarkOf(p.journal.Follows()), JournalAsked: to.Beat.AsksAbout, JournalLacks: p.journalLacks(to.Beat.AsksAbout),
 	}
 	if to.Peer.IsParty() {
 		b.Uncopied = p.copier.Uncopied()
+		if r := p.watch.known[to.Peer]; r != nil {
+			b.AsksAbout = r.Question()
+		}
 		return b
 	}
 	b.Hung = p.spends.Hung()

@@ -8,6 +8,8 @@
 
 **Cost.** Five bytes in each beat, and one file. A party that loses only that file, and restarts twice unseen by a peer, is reported by it. As with any rollback, some peer must have run throughout the exchange of the disk.
 
+[A list of runs](undone-restore-goes-unseen.md) has since replaced that file.
+
 **Test.** `TestAPeerThatNeverMetTheOldDiskReportsItsReturn` in `internal/testing/sim`.
 
 State: fixed

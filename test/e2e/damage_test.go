@@ -27,7 +27,7 @@ import (
 // Every kind of file in a data directory, as a pattern.
 const (
 	journalFiles  = "journal/*.log"
-	journalOrigin = "journal/*.origin" // empty
+	journalRuns   = "journal/*.run" // empty
 	resultLogs    = "results/*.log"
 	resultDetails = "results/*.msg"
 	resultIndexes = "results/*.idx"
@@ -43,7 +43,7 @@ const (
 	anchored      = "anchored" // empty
 )
 
-var storedKinds = []string{journalFiles, journalOrigin, resultLogs, resultDetails, resultIndexes, resultAge, transcripts, shareLogs, confirmedLogs, reserveDeed, reserveChunks, policyCopies, anchors, anchored}
+var storedKinds = []string{journalFiles, journalRuns, resultLogs, resultDetails, resultIndexes, resultAge, transcripts, shareLogs, confirmedLogs, reserveDeed, reserveChunks, policyCopies, anchors, anchored}
 
 var damages = map[string]func(data []byte) []byte{
 	"first bit flipped":  func(data []byte) []byte { data[0] ^= 0x80; return data },

@@ -97,7 +97,7 @@ func exportTo(ctx context.Context, w io.Writer, src Source, o Options) (Exported
 	x.First = number == 1
 	head := header{
 		Format: formatName, Cluster: hex32(src.Secret.Cluster()), Cell: src.Cell, Party: src.Secret.Number,
-		Started: time.Now().UTC(), Number: number, Packed: o.Compress,
+		Started: time.Now().UTC(), Number: number, Copy: src.Copy, Packed: o.Compress,
 	}
 	var err error
 	if x.pending, err = wal.ReadPending(logFiles(src.DataDir), x.box); err != nil {

@@ -72,6 +72,8 @@ type header struct {
 	After uint64 `json:"after_groups"`
 	// Number counts the exports of the data directory, if the exporter could.
 	Number uint64 `json:"number,omitempty"`
+	// Copy means that it was read from a snapshot or the like, which says nothing of the time since its last group.
+	Copy bool `json:"copy,omitempty"`
 	// Packed means that frames take the place of all lines before the end.
 	Packed bool `json:"packed,omitempty"`
 }

@@ -32,6 +32,12 @@ type trails map[member]*trail
 func (ts trails) add(h header, covered *spanner) {
 	who := member{h.Cell, h.Party}
 	t, at := ts[who], h.Started.UnixMilli()
+	if h.Copy {
+		if len(covered.ends) == 0 {
+			return
+		}
+		at = covered.ends[len(covered.ends)-1].at
+	}
 	if t == nil {
 		t = &trail{earliest: h, unmet: map[ident.Digest]uint64{}, tips: map[ident.Digest]tip{}}
 		ts[who] = t

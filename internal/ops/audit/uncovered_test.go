@@ -1,9 +1,11 @@
 package audit_test
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -207,6 +209,29 @@ func TestARollbackLeavesOutJustWhatNoExportHas(t *testing.T) {
 			k.finds(want, rows.Query{Until: paid})
 		})
 	}
+}
+
+func TestExportsOfSnapshotsReachOnlyToTheirLastRecords(t *testing.T) {
+	keeping(t, func(k *kept) {
+		before := time.Now()
+		k.pay(1)
+		var snapshots []audit.Source
+		for _, p := range everyParty {
+			src := audit.Source{Secret: cluster.Parties[p-1], DataDir: k.TempDir(), Copy: true}
+			snapshots = append(snapshots, must(src, os.CopyFS(src.DataDir, os.DirFS(k.parties[p].dir))))
+		}
+		k.pay(1)
+		paid := time.Now()
+		for _, src := range snapshots {
+			var out bytes.Buffer
+			must(audit.Export(k.Context(), &out, src, audit.Options{}))
+			k.paths = append(k.paths, k.file(out.Bytes()))
+		}
+		k.finds("", rows.Query{Until: before})
+		if _, notes, err := audit.Find(k.Context(), cluster.Manifest, k.paths, rows.Query{Until: paid}); verdict.Missing(must(notes, err)) == nil {
+			k.Error("they are taken to show that nothing was signed since")
+		}
+	})
 }
 
 func TestASearchUpToATimeFailsIfTwoPartiesExportsEndJustBeforeIt(t *testing.T) {

@@ -1,10 +1,9 @@
 package journal
 
 import (
-	"encoding/hex"
+	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
@@ -20,6 +19,9 @@ const (
 	maxSearchBytes = 4 * maxSegmentBytes
 	// A volume's log holds fewer segments than this, of those that have no file yet.
 	maxLoggedSegments = 1 << 20
+
+	runName = "%016x-%x.run"
+	maxRuns = 256
 )
 
 // tip is where the chain ends.
@@ -38,7 +40,7 @@ type found struct {
 	tip        tip
 	tipSegment uint64
 	tipRun     ident.Incarnation
-	origin     ident.Incarnation
+	runs       []ident.Incarnation
 	damaged    string // the last file that has more wrong with it than a crash can leave
 }
 
@@ -49,7 +51,7 @@ func load(d host.Disk, box *seal.Box, run ident.Incarnation, log *slog.Logger) (
 	if err != nil {
 		return nil, err
 	}
-	f := &found{segments: Segments(listing), origin: originOf(d, listing, run)}
+	f := &found{segments: Segments(listing)}
 	var searched int64
 	for i, s := range slices.Backward(f.segments) {
 		ended, err := f.loadTip(d, box, log, &f.segments[i])
@@ -61,23 +63,27 @@ func load(d host.Disk, box *seal.Box, run ident.Incarnation, log *slog.Logger) (
 			break
 		}
 	}
+	f.runs = append(noteRun(d, listing, run), f.tipRun)
 	return f, nil
 }
 
-const originSuffix = ".origin"
-
-// originOf is the run that named the journal, which this one does if none has. It is zero if that fails.
-func originOf(d host.Disk, listing []host.File, run ident.Incarnation) ident.Incarnation {
+// noteRun adds a run to those that have had the journal, and returns the earlier ones.
+// A missing note can only cause an alarm, so a failure to write it stops nothing.
+func noteRun(d host.Disk, listing []host.File, run ident.Incarnation) (earlier []ident.Incarnation) {
+	var names []string
+	var last uint64
 	for _, f := range listing {
-		name, is := strings.CutSuffix(f.Name, originSuffix)
-		if origin, err := hex.DecodeString(name); is && err == nil && len(origin) == len(run) {
-			return ident.Incarnation(origin)
+		var number uint64
+		var name []byte
+		if _, err := fmt.Sscanf(f.Name, runName, &number, &name); err == nil && len(name) == len(run) {
+			last, earlier, names = number, append(earlier, ident.Incarnation(name)), append(names, f.Name)
 		}
 	}
-	if d.Append(Dir+"/"+hex.EncodeToString(run[:])+originSuffix, nil, true) != nil {
-		return ident.Incarnation{}
+	for _, name := range names[:max(0, len(names)+1-maxRuns)] {
+		_ = d.Remove(Dir + "/" + name)
 	}
-	return run
+	_ = d.Append(Dir+"/"+fmt.Sprintf(runName, last+1, run[:]), nil, true)
+	return earlier
 }
 
 func (f *found) loadTip(d host.Disk, box *seal.Box, log *slog.Logger, s *Segment) (ended bool, err error) {

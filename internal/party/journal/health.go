@@ -38,7 +38,7 @@ func (j *Journal) loaded(f *found, err error) {
 	j.adopt(f.segments, next)
 	j.chain.tip = f.tip
 	j.tipSegment = f.tipSegment
-	j.length, j.follows, j.origin = f.tip.claims, f.tipRun, f.origin
+	j.length, j.follows, j.runs = f.tip.claims, f.tipRun, f.runs
 	j.damaged = f.damaged
 	j.moveOn = f.damaged != ""
 }

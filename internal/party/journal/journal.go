@@ -14,8 +14,8 @@
 //     peers.
 //   - journal/exported, export-count (version 1, and none): where the last regular export ended, and
 //     its directory; a byte per export. If lost or damaged: export_overdue until the next export.
-//   - journal/*.origin (no version): in its name, the first run on this journal. If lost or damaged:
-//     the next run names it anew.
+//   - journal/*.run (no version): in their names, the latest incarnations that have had this journal.
+//     If lost or damaged: a peer that has missed a run may report a rollback.
 //   - journal/anchor, results/anchor, anchored (version 1): markers that show whether journal/ or
 //     results/ was deleted or overwritten: one fixed line. If lost or damaged: written again; a
 //     missing or changed anchor raises storage_damaged if anchored is still there.
@@ -68,7 +68,7 @@ type Journal struct {
 
 	length  uint64
 	follows ident.Incarnation
-	origin  ident.Incarnation
+	runs    []ident.Incarnation
 	health
 	files
 
@@ -106,8 +106,8 @@ func (j *Journal) Length() uint64 { return j.length }
 // Follows is the run that had last written to the journal when it was opened, or zero.
 func (j *Journal) Follows() ident.Incarnation { return j.follows }
 
-// Origin tells the journal from those of the party's other disks. It is zero if it is not known.
-func (j *Journal) Origin() ident.Incarnation { return j.origin }
+// Runs is the latest that had the journal before this one. They tell it from the party's other disks, and from other branches of this one.
+func (j *Journal) Runs() []ident.Incarnation { return j.runs }
 
 // Err is not nil while the disk fails. It clears by itself.
 func (j *Journal) Err() error { return j.err }

@@ -33,14 +33,14 @@ type shown struct {
 	// runs is the marks of the latest that are known, oldest first. A journal that
 	// ends in one of the outdated lacks a later one's claims, however long it is.
 	runs, outdated []uint32
-	origin         uint32
+	// writer is the mark of the latest that is known to have written, or zero.
+	writer uint32
 }
 
-// lostBy reports whether a beat is of a journal without the latest claims, however long it is. Another origin
-// shows that to a peer that never met the journal's runs. A known run says more, since an origin's file can be lost.
+// lostBy reports whether a beat is of a journal without the latest claims, however long it is. A peer that never
+// met the journal's runs has the party's word for that. A known run says more, since the party's list can be lost.
 func (h *shown) lostBy(b *wire.Beat) bool {
-	other := h.origin != 0 && b.JournalOrigin != 0 && b.JournalOrigin != h.origin
-	return slices.Contains(h.outdated, b.JournalAfter) || other && h.length > 0 && !slices.Contains(h.runs, b.JournalAfter)
+	return slices.Contains(h.outdated, b.JournalAfter) || b.JournalLacks && !slices.Contains(h.runs, b.JournalAfter)
 }
 
 const maxRuns = 64
@@ -69,7 +69,6 @@ type Life struct {
 	judged bool
 	start  uint64
 	after  uint32
-	origin uint32
 }
 
 // Meet takes note of a new incarnation.
@@ -82,21 +81,29 @@ func (l *Life) Before() (_ ident.Incarnation, length uint64, met time.Duration) 
 	return l.before.speaker, l.before.length, l.before.met
 }
 
+// Question is what beats to the incarnation are to ask about. It is judged only once it has answered. The life may be nil.
+func (l *Life) Question() uint32 {
+	if l == nil || l.judged || l.before.length == 0 {
+		return 0
+	}
+	return l.before.writer
+}
+
 // Judge compares an incarnation's journal, once, with what the last one showed.
 func (l *Life) Judge(b *wire.Beat, alarms *Alarms) (rolledBack bool) {
 	l.Proven = l.Proven || b.Echo > l.Since
 	start, h := b.JournalStart, &l.before
-	if l.judged || !l.Proven || start == Unread {
+	if l.judged || !l.Proven || start == Unread || b.JournalAsked != l.Question() {
 		return false
 	}
-	l.judged, l.start, l.after, l.origin = true, start, b.JournalAfter, b.JournalOrigin
+	l.judged, l.start, l.after = true, start, b.JournalAfter
 	// The older side of a fork, when it is met again, has itself passed the length.
 	forkedAlready := b.JournalLength >= h.length && b.Sent > AbsenceGrace
 	rolledBack = start < h.length && h.speaker != l.Peer.Incarnation && !forkedAlready
 	if rolledBack {
 		alarms.Raise(status.RolledBack, l.Peer.Party, fmt.Sprintf("incarnation %s started with %d journal entries, but %s had shown %d",
 			l.Peer.Incarnation, start, h.speaker, h.length))
-	} else if h.lostBy(b) && !slices.Contains(h.runs, MarkOf(l.Peer.Incarnation)) && b.Sent <= AbsenceGrace {
+	} else if h.lostBy(b) && !slices.Contains(h.runs, MarkOf(l.Peer.Incarnation)) {
 		rolledBack = true
 		alarms.Raise(status.RolledBack, l.Peer.Party, fmt.Sprintf("incarnation %s started with an older journal than the one in which %s had shown %d entries",
 			l.Peer.Incarnation, h.speaker, h.length))
@@ -114,10 +121,11 @@ func (j *Journals) Note(l *Life, length uint64) (grew bool) {
 	}
 	h := &j.parties[l.Peer.Party]
 	if h.speaker != l.Peer.Incarnation {
-		*h = shown{speaker: l.Peer.Incarnation, met: l.Since, outdated: l.before.outdated, origin: l.origin}
+		*h = shown{speaker: l.Peer.Incarnation, met: l.Since, outdated: l.before.outdated, writer: l.after}
 		h.runs = with(with(l.before.runs, l.after), MarkOf(h.speaker))
 	}
 	if length > l.start && h.length <= l.start {
+		h.writer = MarkOf(h.speaker)
 		h.outdated = slices.DeleteFunc(slices.Clone(h.runs), func(mark uint32) bool { return mark == MarkOf(h.speaker) })
 	}
 	grew = h.length != 0 && length > h.length

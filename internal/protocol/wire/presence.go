@@ -23,13 +23,16 @@ type Beat struct {
 	Ready bool
 	// Resting says that a coordinator has no call at stake, and so needs few beats.
 	Resting bool
+	// AsksAbout is the mark of an earlier run of the party, whose records its journal must have, or zero.
+	AsksAbout uint32
 
 	// The rest is from parties only.
 	Leaving       bool // it asks to be used only as a last resort
 	Hung          bool // its journal syncs nothing; to coordinators only
 	JournalStart  uint64
 	JournalAfter  uint32 // the mark of the run that wrote the end of the journal with which it started
-	JournalOrigin uint32 // likewise of the run that named that journal, or zero
+	JournalAsked  uint32 // the recipient's last AsksAbout
+	JournalLacks  bool   // that run never had that journal
 	JournalLength uint64
 	KeyRuns       uint64         // the confirmed runs that it has recorded; to coordinators only
 	Freezes       uint64         // that it has had, thawed ones too; to coordinators only
@@ -68,11 +71,13 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Felt)
 	c.Bool(&m.Ready)
 	c.Bool(&m.Resting)
+	codec.Uint(c, &m.AsksAbout)
 	c.Bool(&m.Leaving)
 	c.Bool(&m.Hung)
 	codec.Uint(c, &m.JournalStart)
 	codec.Uint(c, &m.JournalAfter)
-	codec.Uint(c, &m.JournalOrigin)
+	codec.Uint(c, &m.JournalAsked)
+	c.Bool(&m.JournalLacks)
 	codec.Uint(c, &m.JournalLength)
 	codec.Uint(c, &m.KeyRuns)
 	codec.Uint(c, &m.Freezes)

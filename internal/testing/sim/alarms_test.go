@@ -4,7 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -66,27 +68,40 @@ func TestAnOldDiskThatIsPutBackAfterAWipeIsARollback(t *testing.T) {
 }
 
 func TestAPeerThatNeverMetTheOldDiskReportsItsReturn(t *testing.T) {
-	scenario(t, func(w *world) {
-		c1, _ := w.open()
-		w.lastFour()
-		signs := func(signatures int) {
-			w.run(3000 * ms)
-			for range signatures {
-				w.mustSign(c1, w.fresh(c1))
-			}
-			w.run(1000 * ms)
-		}
-		signs(10)
-		old := w.snapshot(1).snapshot()
-		w.replace(1, w.newDisk(nil, 0))
-		signs(1)
-		w.restart(w.first(2))
-		signs(0)
-		w.restart(w.first(1))
-		signs(0)
-		w.require(episodes(w.first(2), status.RolledBack) == 0, "a restart is reported")
-		w.replace(1, old)
-		signs(0)
-		w.require(episodes(w.first(2), status.RolledBack) == 1, "the old disk is not reported")
-	})
+	for name, c := range map[string]struct{ branch, late bool }{"after a wipe": {}, "after a restore": {branch: true}, "a minute after its start": {late: true}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *world) {
+				c1, _ := w.open()
+				w.lastFour()
+				signs := func(signatures int) {
+					w.run(3000 * ms)
+					for range signatures {
+						w.mustSign(c1, w.fresh(c1))
+					}
+					w.run(1000 * ms)
+				}
+				other := w.newDisk(nil, 0)
+				if c.branch {
+					other = w.snapshot(1).snapshot()
+					w.restart(w.first(1))
+				}
+				signs(10)
+				old := w.snapshot(1).snapshot()
+				w.replace(1, other)
+				signs(1)
+				w.restart(w.first(2))
+				signs(0)
+				w.restart(w.first(1))
+				signs(0)
+				w.require(episodes(w.first(2), status.RolledBack) == 0, "a restart is reported")
+				if w.replace(1, old); c.late {
+					w.eaten = 1 << wire.TypeBeat
+					w.run(presence.AbsenceGrace + 5000*ms)
+					w.eaten = 0
+				}
+				signs(0)
+				w.require(episodes(w.first(2), status.RolledBack) == 1, "the old disk is not reported")
+			})
+		})
+	}
 }
