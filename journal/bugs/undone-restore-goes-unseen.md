@@ -10,6 +10,6 @@ Four parties signed on restored snapshots, the other nodes restarted, and the fo
 
 **Cost.** One empty file for each start. A peer that has missed 256 restarts of a party reports it. A host can edit the list, so it shows mistakes, and hides nothing that the other checks show.
 
-**Test.** `TestAPeerThatNeverMetTheOldDiskReportsItsReturn/after_a_restore` in `internal/testing/sim`.
+**Test.** `TestAPeerThatNeverMetTheOldDiskReportsItsReturn/after_a_restore` in `internal/testing/sim`. An answer also shows that a beat is fresh, so the planted break of stale beats now removes both checks.
 
 State: fixed
