@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -368,4 +369,49 @@ func TestTheManualConvertsZcashKeyPackages(t *testing.T) {
 	if err != nil || got+"\n" != string(d.shares[1]) {
 		t.Errorf("got %v:\n%s", err, got)
 	}
+}
+
+func TestAWithdrawnImportSignsInNoCell(t *testing.T) {
+	c := start(t, twoOfThree(2))
+	d := splitElsewhere(t, 2, 3, 1)
+	id, files := d.deal(c.Layout, "default", "1,2")
+	d.allow(c.Layout, "default", id, files)
+	first, second := c.Parties[:3], c.Parties[3:]
+	key := client.Key{ID: client.KeyID(d.sharesOf(1)[0].Key)}
+	c.awaitOutput(true, "made", 1, "keys", "create", "made") // so each party counts on its twin
+	c.Signal(syscall.SIGSTOP, second...)
+	importing := d.importing(c.Layout, files)
+	c.Must(importing.Start())
+	c.Await(func() error {
+		if slices.ContainsFunc(first, func(p *dev.Node) bool { return c.Status(p).Keys < len(c.Keys)+2 }) {
+			return errors.New("the import has no certificate")
+		}
+		return nil
+	})
+	_ = importing.Process.Kill() // it may have given up
+	if importing.Wait() == nil {
+		t.Fatal("the import ends without the second cell")
+	}
+	c.Kill(second...)
+	for _, p := range first {
+		was := c.Status(p).PolicyVersion
+		c.does("policy", "allow-import", "default", id, "--withdraw",
+			"--manifest", c.ManifestPath(), "--admin-key", c.AdminPath(p.Peer.Party), "--policy", c.PolicyPath(p.Peer.Party))
+		c.Await(func() error {
+			if c.Status(p).PolicyVersion == was {
+				return errors.New("it has its old policy")
+			}
+			return nil
+		})
+	}
+	c.Start(second...)
+	c.awaitKeys(len(c.Keys) + 2)
+	for _, away := range [][]*dev.Node{second, first} {
+		c.Stop(away...)
+		c.neverSigns(c.api, key.ID)
+		c.Start(away...)
+		c.AwaitReady(away...)
+	}
+	d.allow(c.Layout, "default", id, files)
+	c.signs(d.bringIn(c.Layout, "default", files)[0])
 }

@@ -25,6 +25,8 @@ type Beat struct {
 	Resting bool
 	// AsksAbout is the mark of an earlier run of the party, whose records its journal must have, or zero.
 	AsksAbout uint32
+	// Holdings is, from a coordinator, how what the parties have compares with its note.
+	Holdings Holdings
 
 	// The rest is from parties only.
 	Leaving       bool // it asks to be used only as a last resort
@@ -35,6 +37,7 @@ type Beat struct {
 	JournalLacks  bool   // that run never had that journal
 	JournalLength uint64
 	KeyRuns       uint64         // the confirmed runs that it has recorded; to coordinators only
+	LastRun       ident.Digest   // the one of those that came last, unless it is inherited
 	Freezes       uint64         // that it has had, thawed ones too; to coordinators only
 	Policy        uint64         // version of its own policy
 	GivenPolicy   uint64         // version that its host last gave it, which a peer's copy may have replaced
@@ -46,6 +49,17 @@ type Beat struct {
 	Uncopied      ident.PartySet // whose signatures it has yet to copy
 	Reach         []Reach
 }
+
+// Holdings is a coordinator's word on whether a cell has lost keys or freezes.
+type Holdings uint8
+
+// Those words.
+const (
+	Unjudged Holdings = iota // too few parties are ready
+	NothingLost
+	KeysLost
+	FreezesLost
+)
 
 // Reach is a party's round trip to a peer that it hears from.
 type Reach struct {
@@ -72,6 +86,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	c.Bool(&m.Ready)
 	c.Bool(&m.Resting)
 	codec.Uint(c, &m.AsksAbout)
+	codec.Uint(c, &m.Holdings)
 	c.Bool(&m.Leaving)
 	c.Bool(&m.Hung)
 	codec.Uint(c, &m.JournalStart)
@@ -80,6 +95,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	c.Bool(&m.JournalLacks)
 	codec.Uint(c, &m.JournalLength)
 	codec.Uint(c, &m.KeyRuns)
+	lastRun(c, &m.LastRun)
 	codec.Uint(c, &m.Freezes)
 	codec.Uint(c, &m.Policy)
 	codec.Uint(c, &m.GivenPolicy)
