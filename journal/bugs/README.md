@@ -9,24 +9,34 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
 - [The start of a flood makes some calls of other clients late](flood-makes-others-late.md)
-- [Links without UDP stay late after their uplink has overflowed](thin-uplink-without-udp-stays-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
 - [A coordinator takes its own stalls for overload, and refuses calls](stalling-coordinator-refuses-calls.md)
 - [A job store that is restored where no note shows it can sign its latest jobs again](job-store-restored-with-no-witness.md)
-- [Both packages give `BadReply` for a sound signature under a path that has no address](packages-refuse-unstable-paths-signature.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
-- [A lone added cell on empty disks vouches for a removed one](emptied-added-cell-forgets-freezes.md)
-- [At 200 ms from the parties, a lookup by ID that needs the stubs gets a bare `retry` every time](far-lookup-by-id-never-ends.md)
-- [While only the old epoch can sign, `oncesig sign --key LABEL --job` still fails, and no key can be read](labels-fail-while-the-old-epoch-signs.md)
-- [With a slow job store, calls with jobs of over 8 KiB still hold up request IDs at the balancer](large-jobs-fill-the-balancer.md)
-- [A freeze that every party has lost only raises an alarm](lost-freeze-only-raises-alarm.md)
-- [An export to a new directory passes after every party has lost a key](new-backup-passes-after-loss.md)
-- [A key from a coordinator with no note hides a lost key](new-key-hides-lost-key.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
-- [A refill from one peer keeps every run in RAM](refill-from-one-peer-outgrows-memory.md)
-- [A withdrawn import's key signs by its ID](withdrawn-key-signs-by-id.md)
+- [A freeze that uses a late call's spare has no event, so the audit ends with the thaw](audit-shows-frozen-key-thawed.md)
+- [The supplied balancer gives half of all batches to the one gateway that has lost its job store](balancer-sends-batches-to-gateway-without-store.md)
+- [A coordinator that has lost two links says `denied` for a key that signs, and the SDK believes it](cut-coordinator-denies-allowed-key.md)
+- [`doctor` and `status` pass a coordinator whose `keys_note` stops all making of keys](doctor-ignores-keys-note.md)
+- [Empty disks in a relisted cell vouch for its old ones, and a frozen key signs](empty-peers-vouch-for-relisted-party.md)
+- [Once a handover has been tried, `backup export` passes without the keys of unheard parties](export-passes-while-handover-waits.md)
+- [With the fourth party 500 ms away, a job is signed and stored, but `sign` never returns it](far-job-never-ends.md)
+- [Under a rate limit of 2 or 3 a second, `keys freeze` of a few labels never succeeds](freeze-never-fits-small-rate-limit.md)
+- [A coordinator that starts before the volume of its `keys_note` overwrites the note unread, and a label gets a second key](late-keys-note-is-overwritten-unread.md)
+- [A mirror of a backup stays `doubted` after an export has passed](mirror-stays-doubted.md)
+- [On a thin uplink, four batches at once make both packages fill the link with repeats, and sign nothing](packages-never-sign-over-a-thin-uplink.md)
+- [One slow batch sends all later jobs of both packages to a gateway that denies them, for good](packages-stay-at-denying-gateway.md)
+- [A withdrawn import that is allowed again takes its client past its cap](reallowed-import-passes-cap.md)
+- [A repeated `succession run` hands over a frozen key without its freeze](repeated-handover-leaves-freeze-behind.md)
+- [Repeated batches of jobs over many groups hardly ever end, and make other calls late](repeated-jobs-of-many-groups-never-end.md)
+- [After every disk is lost, a restore in a cell that was added since the last key brings nothing back](restore-in-added-cell-never-spreads.md)
+- [`succession check` passes although the successor lacks a freeze that the old backup and every old party have](retire-check-passes-without-old-freeze.md)
+- [The Go SDK keeps hanging up on the only gateway that has a database](sdk-jobs-lose-the-sound-gateway.md)
+- [While the first gateway has no database, the Go SDK's jobs still stay at a far one](sdk-jobs-pass-over-near-gateway.md)
+- [`sqlstore` takes a promoted standby that was once synchronous, and signs the lost jobs again](sqlstore-trusts-once-synchronous-standby.md)
+- [If its gateway slows while its queue is full, the TypeScript client returns no signature again](typescript-queue-starves-after-slowdown.md)
 
 ## Shown to have no fix
 
@@ -66,6 +76,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Two leads on what a party does not check](two-leads-on-guards.md)
 - [Five leads on final answers](five-leads-on-final-answers.md)
 - [Five leads about jobs that gave no wrong answer or lasting outage](five-leads-on-jobs.md)
+- [`succession run --gone` is not signed by the operators](gone-is-not-signed.md)
+- [An `UPDATE` of the whole table of jobs stops them](update-of-every-row-stops-jobs.md)
 
 ## Fixed
 
@@ -73,6 +85,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A lookup of a call that its caller had abandoned waited about 3 s](abandoned-lookup-waits.md)
 - [A party whose volume was away for seconds deleted its records when it returned](absent-volume-deletes-records.md)
 - [`jobs accept-loss` dropped intact jobs of a damaged 0.6.0 file](accept-loss-drops-intact-old-jobs.md)
+- [After a clock had gone back, `jobs accept-loss` did not bring jobs back](accept-loss-trusts-the-clock.md)
 - [After all seven parties started on empty directories, a label got a second key](all-disks-lost-label-moves.md)
 - [Any user of a host could drain its party](any-user-drains-a-party.md)
 - [One operator's policy with many approvers stopped all seven parties for seconds, and again at each later change](approver-list-stalls-all-parties.md)
@@ -158,10 +171,12 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`doctor` said ok when PostgreSQL's disk was so slow that every job was refused](doctor-passes-slow-database-disk.md)
 - [`doctor` said ok for a job store that took no write](doctor-passes-store-that-cannot-be-written.md)
 - [After a crash of PostgreSQL, `doctor` at another of its addresses stopped all jobs](doctor-spoils-sound-job-store.md)
+- [`doctor` failed while the first listed host was a deposed primary](doctor-stays-at-deposed-primary.md)
 - [`party drain` passed while the party held the only way to rebuild some signatures](drain-passes-with-orphans.md)
 - [A gRPC reply that was dropped unread came out as `INTERNAL`](dropped-reply-is-internal.md)
 - [A dump that was taken before the upgrade passed for the store](dump-from-before-upgrade-signs-again.md)
 - [A new party that lost its disk early left a successor that listed and made no key](early-lost-disk-strands-successor.md)
+- [A lone added cell on empty disks vouches for a removed one](emptied-added-cell-forgets-freezes.md)
 - [Results that were truncated raised no alarm](emptied-results-no-alarm.md)
 - [The command line read `--group ""` as the group `default`](empty-group-is-default.md)
 - [An empty `jobSpace` turned the packages' check of the job store off](empty-job-space-signs-twice.md)
@@ -193,6 +208,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Seven distant coordinators that were all flooded shared a cell unevenly](far-floods-share-unevenly.md)
 - [With distant parties, `keys freeze` failed with its default timeout](far-freeze-command-gives-up.md)
 - [With distant parties, a freeze whose repeats moved between gateways might never succeed](far-freeze-fails-behind-balancer.md)
+- [At 200 ms from the parties, a lookup by ID that needed the stubs got a bare `retry` every time](far-lookup-by-id-never-ends.md)
 - [Beside an unfinished run, distant parties never called a key unknown](far-parties-never-call-key-unknown.md)
 - [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](far-party-blocks-final-answer.md)
 - [A party over 400 ms away never got a seat, though the manual allows 700 ms](far-party-never-seated.md)
@@ -203,6 +219,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`audit find` exited with 0 without the parties of an earlier epoch or a removed cell](find-passes-without-old-parties.md)
 - [`audit find` exited with 0 for a time that a cell's exports did not reach](find-silent-after-lost-cell.md)
 - [After four disks were restored from snapshots, `audit find` left a signature out and exited with 0](find-silent-after-restored-snapshots.md)
+- [An audit export from a snapshot passed for current, so `audit find --until` denied a signature](find-trusts-export-of-a-snapshot.md)
 - [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](fips-only-blames-manifest.md)
 - [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](first-cell-not-zero-never-refills.md)
 - [Five leads on stored keys](five-leads-on-stored-keys.md)
@@ -272,9 +289,11 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A label moved after the second cell had shown a key that the first had only proposed](label-moves-when-second-cell-shows-first.md)
 - [Labels were overwritten past 4 GiB of label text](label-text-wraps.md)
 - [A batch by label that was larger than the rate limit was never signed](labelled-batch-never-fits-rate-limit.md)
+- [While only the old epoch could sign, `oncesig sign --key LABEL --job` failed, and no key could be read](labels-fail-while-the-old-epoch-signs.md)
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](labels-file-takes-invisible-spaces.md)
 - [A lane's count of blocks could wrap](lane-serials-wrap.md)
 - [A party's bound on large replies watched the wrong connection](large-findings-pass-their-bound.md)
+- [With a slow job store, large jobs held up request IDs at the balancer, and every job waited three seconds](large-jobs-fill-the-balancer.md)
 - [A burst of lookups of large messages cut the coordinator off from its parties](large-lookups-break-links.md)
 - [Steady lookups of large messages filled a thin link with answers that came too late](large-lookups-collapse.md)
 - [Lookups of large messages made a coordinator behind 100 Mbit/s lose its parties](large-lookups-silence-parties.md)
@@ -314,6 +333,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Calls were late when links began to lose many packets](lossy-udp-makes-calls-late.md)
 - [A few lost batches made over one call in a hundred late](lost-batches-make-calls-late.md)
 - [Lost files of results kept their room, so the party dropped its copies](lost-files-keep-their-room.md)
+- [A freeze that every party has lost only raises an alarm](lost-freeze-only-raises-alarm.md)
 - [An ID whose key only an absent party had got a plain `retry` for ever](lost-key-retries-without-doubt.md)
 - [`policy init --lost` dropped an operator's caps](lost-policy-lifts-cap.md)
 - [The manual's cure for a lost policy switched a disabled key back on, and lifted the second approver](lost-policy-lifts-guards.md)
@@ -329,22 +349,26 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Operators who differed on two groups stopped a client's listings](mixed-policies-block-sdk-listing.md)
 - [Moving a token between two clients' files shut the second client out for good](moved-token-kills-file.md)
 - [A cancel says `never_signed`, and its repeat says `outcome_unknown`](never-signed-turns-unknown.md)
+- [An export to a new directory passes after every party has lost a key](new-backup-passes-after-loss.md)
 - [A new cell filled itself from one party that had missed a freeze](new-cell-fills-from-one-stale-party.md)
 - [A coordinator that lacked a new cell said `outcome_unknown` of its signed IDs](new-cell-id-outcome-unknown.md)
 - [A new cell took its keys from a removed cell, and signed with keys that were frozen since](new-cell-takes-keys-from-removed-cell.md)
 - [A coordinator that only the successor lists answered old IDs with `outcome_unknown`](new-coordinator-old-ids-outcome-unknown.md)
+- [A key from a coordinator with no note hides a lost key](new-key-hides-lost-key.md)
 - [`backup export --offline` passed over a damaged log of freezes](offline-export-hides-damaged-freezes.md)
 - [With `--offline`, operators whose copies were stale could sign a rival revision](offline-signers-sign-rivals.md)
 - [A restored party that first started with no network made `audit find` silent](offline-start-hides-rollback.md)
 - [The old epoch's backup left out freezes made since the handover](old-backup-drops-successors-freezes.md)
 - [A coordinator's restart lost an old cell that was added after the successor's draft](old-cell-forgotten-on-restart.md)
 - [An old disk that was put back after a wipe raised no `rolled_back`](old-disk-after-wipe-raises-no-alarm.md)
+- [An old disk that met its peers only after a minute raised no `rolled_back`](old-disk-unseen-for-a-minute.md)
 - [After step 5 of a succession, the revocation commands failed for the old epoch, which still signs](old-epoch-revocation-cannot-be-awaited.md)
 - [After a freeze in the successor, the old party's export failed for good](old-export-fails-after-later-freeze.md)
 - [After a succession that replaced a lost party, an old ID with a new key got a bare `retry`](old-id-gets-bare-retry-after-lost-party.md)
 - [An old epoch's ID with a successor's key got `outcome_unknown`, though it was signed or could be](old-id-with-successors-key-called-unknown.md)
 - [Retrying a batch of old IDs froze the coordinator for up to 24 s](old-ids-hang-coordinator.md)
 - [During a handover from two cells, a listing left out keys that the one before it had returned](old-listing-omits-late-key.md)
+- [A cell's outage that had long ended made a later cancel `withdrawn`](old-outage-withdraws-job.md)
 - [A restore that was out of date passed for the latest](old-restore-passes-for-latest.md)
 - [After a handover, the old epoch's second cell could go on to make keys](old-second-cell-never-closes.md)
 - [A coordinator could hide that a stored key is disabled, by repeating old vouchers](old-vouchers-hide-a-disabled-key.md)
@@ -357,6 +381,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [An oversized batch on a stream sometimes got gRPC's own error](oversized-batch-gets-no-code.md)
 - [After restarts, a later cell's own stranded key stops its listings](own-stranded-key-stops-listing.md)
 - [Both packages gave out a disabled child's address](packages-give-disabled-childs-address.md)
+- [Both packages gave `BadReply` for a sound signature under a path that has no address](packages-refuse-unstable-paths-signature.md)
+- [Both packages stayed at a far gateway after the near one had come back](packages-stay-at-far-gateway.md)
 - [An ID that was padded with spaces got a second signature](padded-id-signs-twice.md)
 - [After a thin spell, parity kept a coordinator's uplink full](parity-keeps-uplink-full.md)
 - [A freeze at a paused gateway came back after its repeat was thawed](paused-gateway-freezes-after-thaw.md)
@@ -382,8 +408,10 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A repeated `keys export receive` signed a receipt for shares that were not on disk](receipt-for-unsynced-shares.md)
 - [A party with the least `memory` outgrew it on a sound disk](recent-ring-outgrows-memory.md)
 - [Refilling from one peer takes quadratic time, and nothing signs meanwhile](refill-from-one-peer-grinds.md)
+- [A refill from one peer keeps every run in RAM](refill-from-one-peer-outgrows-memory.md)
 - [Refusals that reached no cell were not counted, so no alert fired for them](refusals-not-counted-no-page.md)
 - [A restart was called safe for a party that could not start again](refused-file-stops-next-start.md)
+- [At an idle gateway, a job that got `unknown_key` or `denied` left its name free](refused-job-leaves-name-free.md)
 - [A standby that a gateway had refused passed once PostgreSQL was restarted](refused-standby-passes-after-restart.md)
 - [The gate's build of a release failed now and then](release-lacks-a-module.md)
 - [Across a cut, IDs that a relisted cell had just signed got `outcome_unknown`](relisted-cell-id-called-unknown.md)
@@ -410,6 +438,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Holders whose links to a coordinator were reset passed for ended](reset-holders-pass-for-ended.md)
 - [A stream that was refused in mid-upload could be reset before it was told why](reset-overtakes-refusal.md)
 - [A seat whose connections were all reset passes for ended](reset-seat-passes-for-ended.md)
+- [A gateway that restarted before its successor could sign signed nothing](restart-forgets-that-the-successor-is-down.md)
 - [A coordinator's restart sent new IDs back to the old epoch, and the retirement lost their signatures](restart-stamps-old-epoch.md)
 - [Peers that had restarted missed an old disk that was put back after a wipe](restarts-hide-old-disk-after-wipe.md)
 - [A restore onto a data directory of 0.2.0 made every label unusable until all seven parties were up](restore-before-upgrade-unconfirms-keys.md)
@@ -440,6 +469,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [An unsigned ID got `retry` for as long as parties came and went](retry-never-ends-while-parties-come-and-go.md)
 - [A revocation in the old epoch, after the new policies were made, was not carried over](revocation-not-carried-over.md)
 - [Any change of policy restarted the wait to retire](revocation-restarts-wait-to-retire.md)
+- [A gateway whose client was revoked passed `/readyz` and Vault's `sys/health`](revoked-gateway-passes-health-checks.md)
 - [After four operators denied a group, one party being down stopped the client's listings and turned `denied` into `retry`](revoked-group-blocks-listing.md)
 - [Two `manifest sign` commands at once each signed a rival revision](rival-revisions-at-once.md)
 - [Two rival revisions gave a label a second key](rival-revisions-second-key.md)
@@ -460,6 +490,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [The Go SDK's jobs kept going to a gateway that had lost its database](sdk-jobs-stay-at-gateway-without-database.md)
 - [After a stall of two seconds, an SDK client's thin uplink stayed jammed](sdk-long-stall-never-recovers.md)
 - [On a thin uplink, 32 large calls made the Go SDK fill the link with repeats, and sign almost none](sdk-never-signs-over-a-thin-uplink.md)
+- [After a timeout and a freeze, the Go SDK's next `Sign` returned the frozen key's signature](sdk-repeat-gets-past-freeze.md)
 - [Under overload, the Go SDK sent each gateway job 15 times](sdk-repeats-every-refused-job.md)
 - [After its round trip grew, a quiet SDK client left every coordinator just before the answer came](sdk-stops-signing-after-reroute.md)
 - [After a second's outage, an SDK client whose uplink was two thirds full never signed again](sdk-uplink-never-recovers.md)
@@ -473,11 +504,13 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A setting in two letter cases took its last value](setting-twice-in-other-case.md)
 - [`keys deal` refused ordinary share files without naming the cause](share-file-refusals-miss-the-cause.md)
 - [Operators who signed one draft at once lost signatures](shared-draft-loses-signatures.md)
+- [With a shared file of jobs, the upgrade's steps stopped every job from the first to the third](shared-job-file-stops-during-upgrade.md)
 - [A flood of lists just under 4 KiB shut out signing](short-lists-flood-stops-signing.md)
 - [`short_retention` stayed on after `results_quota` was raised](short-retention-outlasts-its-cure.md)
 - [A file of results that lost one byte hid up to a megabyte of signatures](shortened-file-hides-sound-pages.md)
 - [One odd job made `signBatch` call the later jobs `Invalid`, though they were signed](signbatch-calls-signed-jobs-invalid.md)
 - [A request for an ID that was signed and then cancelled got `cancelled`](signed-id-called-cancelled.md)
+- [`SignJob` gave a finished job's signature after its key was frozen](signjob-answers-for-frozen-key.md)
 - [With `lib/pq`, `SignJob` ignored its deadline while PostgreSQL was silent](signjob-hangs-on-silent-database.md)
 - [Damage deep in a file of results went unnoticed until a caller needed it](silent-damage-uses-up-copies.md)
 - [Four parties of a third cell signed nothing after one had skipped a revision](skipped-revision-stops-four-parties.md)
@@ -495,6 +528,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [If a name's first address accepted connections but was not the party, the others were never tried](stale-address-hides-party.md)
 - [A `first-start` mark that kept coming back was taken without a word](stale-first-start-mark-unreported.md)
 - [Calls stayed late for a moment after one of the last four parties woke](stall-of-last-four-lingers.md)
+- [After a stall of the disks, the Go SDK's repeated IDs stayed in doubt with every node up](stalled-disks-leave-sdk-ids-in-doubt.md)
 - [One party in a crash loop made the other six drop signatures that had just been returned](stamp-quota-loses-signatures.md)
 - [A standby that took over without being promoted signed lost jobs again](standby-at-same-port-signs-again.md)
 - [`sqlstore` read digits in a standby's name as the number of standbys](standby-name-read-as-count.md)
@@ -521,6 +555,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [The steps for systemd gave a gateway no access to its client's secret or tokens](systemd-gateway-cannot-read-its-files.md)
 - [A removed cell answered for freezes that it never got](thaw-succeeds-and-key-stays-frozen.md)
 - [Behind a thin link, a restarted coordinator fetches commitments for ever](thin-link-never-recovers.md)
+- [Links without UDP stayed late after their uplink had overflowed](thin-uplink-without-udp-stays-late.md)
+- [A flood left two tiny files for each that was thinned](thinning-leaves-tiny-files.md)
 - [Three more gaps that the guards passed over](three-gaps-that-guards-missed.md)
 - [Three leads on damaged disks](three-leads-on-damaged-disks.md)
 - [The gateway's token was printed by fmt and slog for a `Client`, and by slog's JSON for settings that hold an `Access`](token-printed-by-fmt-and-slog.md)
@@ -536,6 +572,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [The TypeScript client signed what a buffer held later](typescript-signs-reused-buffer.md)
 - [The TypeScript worker could not sign a message whose base64 reads as hex](typescript-worker-refused-as-hex.md)
 - [After a succession, the TypeScript worker could not finish a job that was begun before it](typescript-worker-stuck-after-succession.md)
+- [Peers that had restarted missed a restore that was undone, and `audit find` omitted a signature](undone-restore-goes-unseen.md)
 - [`--unfinished` was accepted after the handover had ended](unfinished-accepted-after-handover.md)
 - [`--unfinished` could pass over an epoch that had made keys, or went on to](unfinished-evidence-goes-stale.md)
 - [The party's unit did not wait for volumes at `reserve/` or `frozen/`](unit-awaits-too-few-mounts.md)
@@ -564,5 +601,6 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`keys create` brought in an import that all seven operators had withdrawn](withdrawn-import-gives-label-old-key.md)
 - [A withdrawn import let a handover end without a lost key](withdrawn-import-hides-lost-key.md)
 - [A withdrawn import kept its labels for ever, or came in after all](withdrawn-import-keeps-its-labels.md)
+- [A withdrawn import's key signs by its ID](withdrawn-key-signs-by-id.md)
 - [A lookup with the wrong message gets only `retry`](wrong-message-lookup-never-ends.md)
 - [A coordinator that had just started handed out a stamp with only four seats](young-coordinator-narrow-stamp.md)
