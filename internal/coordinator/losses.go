@@ -11,6 +11,7 @@ import (
 func (c *Coordinator) beat(l *presence.Link) wire.Beat {
 	b := c.dispatcher.Beat(l)
 	b.Holdings = c.holdings
+	b.AsksAbout = c.lives[l.Peer].Question()
 	return b
 }
 
