@@ -23,6 +23,8 @@ type Beat struct {
 	Ready bool
 	// Resting says that a coordinator has no call at stake, and so needs few beats.
 	Resting bool
+	// AsksAbout is the mark of an earlier run of the party, whose records its journal must have, or zero.
+	AsksAbout uint32
 	// Holdings is, from a coordinator, how what the parties have compares with its note.
 	Holdings Holdings
 
@@ -31,7 +33,8 @@ type Beat struct {
 	Hung          bool // its journal syncs nothing; to coordinators only
 	JournalStart  uint64
 	JournalAfter  uint32 // the mark of the run that wrote the end of the journal with which it started
-	JournalOrigin uint32 // likewise of the run that named that journal, or zero
+	JournalAsked  uint32 // the recipient's last AsksAbout
+	JournalLacks  bool   // that run never had that journal
 	JournalLength uint64
 	KeyRuns       uint64         // the confirmed runs that it has recorded; to coordinators only
 	LastRun       ident.Digest   // the one of those that came last, unless it is inherited
@@ -82,12 +85,14 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Felt)
 	c.Bool(&m.Ready)
 	c.Bool(&m.Resting)
+	codec.Uint(c, &m.AsksAbout)
 	codec.Uint(c, &m.Holdings)
 	c.Bool(&m.Leaving)
 	c.Bool(&m.Hung)
 	codec.Uint(c, &m.JournalStart)
 	codec.Uint(c, &m.JournalAfter)
-	codec.Uint(c, &m.JournalOrigin)
+	codec.Uint(c, &m.JournalAsked)
+	c.Bool(&m.JournalLacks)
 	codec.Uint(c, &m.JournalLength)
 	codec.Uint(c, &m.KeyRuns)
 	lastRun(c, &m.LastRun)
