@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/ops/dev"
 )
 
@@ -64,6 +65,10 @@ func TestAFreezeThatTheOldEpochRegainsReachesTheSuccessor(t *testing.T) {
 	c.freezeSome(c.api)
 	export(c.Party(1), latest)
 	c.Kill(c.Parties...)
+	c.Stop(c.Coordinators...)
+	for _, n := range c.Coordinators {
+		c.Must(os.RemoveAll(c.keysNote(n) + seen.FreezesSuffix))
+	}
 	c.giveUpLostKeys()
 	c.restoreAll(older)
 	next := c.successor(twoOfThree(1)).own()

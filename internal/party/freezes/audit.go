@@ -54,7 +54,7 @@ func (k *Keeper) auditAgain(n *news) {
 		return
 	}
 	e := eventOf(n.id, earlier.owner, &n.Change)
-	e.Text = "takes effect after a thaw"
+	e.Text = "approved earlier, and in force from now"
 	k.cfg.Audit(func(error) {}, e)
 }
 

@@ -122,14 +122,14 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err := printBackupReport(cmd, verb, report); err != nil {
 			return err
 		}
-		err = errors.Join(judgeBackup(cmd, verb, offline, report), report.Doubt)
+		err = judgeBackup(cmd, verb, offline, report)
 		if verb == "verify" || verb == "restore" {
 			err = errors.Join(err, backup.Doubted(args[0]))
 		}
 		if err == nil && !offline {
 			err = compareBackup(cmd, before, report)
 		}
-		if err == nil && verb == "export" {
+		if err = errors.Join(err, report.Doubt); err == nil && verb == "export" {
 			err = backup.EndDoubt(args[0])
 		}
 		return err
