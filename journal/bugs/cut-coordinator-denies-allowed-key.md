@@ -1,13 +1,15 @@
-# A coordinator that has lost two links says `denied` for a key that signs, and the SDK believes it
+# A coordinator that had lost two links said `denied` for a key that signs
 
-**Found by** a model tester.
+**Found by** a model tester (the core).
 
-**Steps.** Operators 1 to 3 disable a key, which goes on signing. Drop the traffic between coordinator 1 and parties 6 and 7. A Go worker lists all three coordinators.
+Three operators had disabled a key, which the other four still signed with. A coordinator that could not reach two of those four denied every call, and the SDK tried no other.
 
-**Result.** From 10 to 20 s after the cut, 200 of 200 calls got "denied: the operators have disabled this key". That coordinator's `/readyz` gave 200, and coordinator 2 signed.
+**Cause.** Most of the parties that are up make a denial, and the coordinator counted only those that it reached itself.
 
-**Cause.** `byVotes` (internal/coordinator/ballot/ruling.go) takes `denials > (Parties-Away)/2`, and `Away` is only what this coordinator cannot reach. The SDK ends a call at the first `Refused` (internal/caller/tries.go).
+**Fix.** A party also counts as up if another one hears from it. The answer is then `retry`.
 
-**Test.** `cut-coordinator-denies-allowed-key.mjs`, for `test/open/run`.
+**Cost.** A broken party can turn such a denial by fewer than four into `retry`.
 
-State: open
+**Test.** `TestACoordinatorThatIsCutOffFromPartiesDeniesNothingThatTheyMayAllow` in `internal/testing/sim`.
+
+State: fixed

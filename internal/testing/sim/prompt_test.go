@@ -32,6 +32,22 @@ func TestADenialIsFoundWithoutTryingEveryLane(t *testing.T) {
 	})
 }
 
+func TestACoordinatorThatIsCutOffFromPartiesDeniesNothingThatTheyMayAllow(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		r := w.fresh(c1)
+		w.revoke(disabling(r.key), set(1, 2, 3))
+		w.sever(c1, 6, 7)
+		w.settle()
+		w.mustRefuse(c1, r, service.Retry)
+		w.mustSign(c2, r)
+
+		w.kill(w.first(6))
+		w.kill(w.first(7))
+		w.settle()
+		w.mustRefuse(c1, r, service.Denied)
+	})
+}
+
 func TestPartiesWithoutASeatCountTowardsADenial(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()
