@@ -103,3 +103,27 @@ func TestATryOutlastsACoordinatorThatSawOneLane(t *testing.T) {
 		return nil
 	}))
 }
+
+// Parties 1 and 2 are beside the coordinator, and the rest on other continents.
+func TestATryIsInTimeWithItsFourthParty150msAway(t *testing.T) {
+	known.Bug(t, "ratifying-makes-far-calls-late", faultIn(t, func(w *world, c1, _ *process) error {
+		near := func(p *process) bool { return p.peer.Party <= 2 }
+		w.filter = func(pc parcel) bool {
+			if near(pc.from()) == near(pc.to.owner) {
+				return true
+			}
+			w.after(75*ms, pc.deliver)
+			return false
+		}
+		w.run(5 * time.Second)
+		w.mustCarry(1, c1)
+		r, began := w.fresh(c1), w.now
+		offer := w.mustOffer(c1, r, 1)
+		w.take(offer)
+		w.require(w.runUntil(promise, func() bool { return slices.Contains(w.given, offer) }), "the signature was not given")
+		if took := w.now - began; took > promise {
+			return fmt.Errorf("it took %v", took)
+		}
+		return nil
+	}))
+}
