@@ -13,7 +13,7 @@
 // at most. A program that exits sooner loses no signature that Sign returned.
 //
 // A quiet client stays connected to two coordinators, and a busy one to four, with up to 32
-// connections to a distant one.
+// connections to a distant one. It also stays connected to each gateway that a job has tried in the last minute.
 package client
 
 import (

@@ -44,7 +44,7 @@ func (g *GatewayJobs) Sign(ctx context.Context, j Job) ([]byte, error) {
 		return nil, err
 	}
 	call := r.named()
-	reply, err := inSpace(ctx, g, j.ID, func(ctx context.Context, api pb.SignerClient, space string) (*pb.SignResponse, error) {
+	reply, err := inSpace(ctx, g, j.ID, len(j.Message), func(ctx context.Context, api pb.SignerClient, space string) (*pb.SignResponse, error) {
 		reply, err := api.Sign(ctx, &pb.SignRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message}, withToken, asJob)
 		if err := (subject{job: j.ID, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
@@ -62,7 +62,7 @@ func (g *GatewayJobs) Cancel(ctx context.Context, j Job) (Cancellation, error) {
 		return Cancellation{}, err
 	}
 	call := r.named()
-	reply, err := inSpace(ctx, g, j.ID, func(ctx context.Context, api pb.SignerClient, space string) (*pb.CancelResponse, error) {
+	reply, err := inSpace(ctx, g, j.ID, len(j.Message), func(ctx context.Context, api pb.SignerClient, space string) (*pb.CancelResponse, error) {
 		reply, err := api.Cancel(ctx, &pb.CancelRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message}, withToken, asJob)
 		if err := (subject{job: j.ID, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
@@ -80,7 +80,7 @@ func (g *GatewayJobs) Lookup(ctx context.Context, j Job) ([]byte, error) {
 		return nil, err
 	}
 	call := r.named()
-	reply, err := inSpace(ctx, g, j.ID, func(ctx context.Context, api pb.SignerClient, space string) (*pb.LookupResponse, error) {
+	reply, err := inSpace(ctx, g, j.ID, len(j.Message), func(ctx context.Context, api pb.SignerClient, space string) (*pb.LookupResponse, error) {
 		reply, err := api.LookupMessage(ctx, &pb.LookupMessageRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message}, withToken, asJob)
 		if err := (subject{job: j.ID, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
@@ -93,7 +93,7 @@ func (g *GatewayJobs) Lookup(ctx context.Context, j Job) ([]byte, error) {
 // LookupUnverified is Lookup by a job's ID alone. A gateway keeps no message, so
 // the result has none, and its signature is only the gateway's word.
 func (g *GatewayJobs) LookupUnverified(ctx context.Context, id string) (Result, error) {
-	reply, err := inSpace(ctx, g, id, func(ctx context.Context, api pb.SignerClient, space string) (*pb.LookupResponse, error) {
+	reply, err := inSpace(ctx, g, id, 0, func(ctx context.Context, api pb.SignerClient, space string) (*pb.LookupResponse, error) {
 		reply, err := api.LookupMessage(ctx, &pb.LookupMessageRequest{Job: &id, JobSpace: space}, withToken, asJob)
 		return reply, subject{job: id}.check(reply, err)
 	})
@@ -105,7 +105,7 @@ func (g *GatewayJobs) LookupUnverified(ctx context.Context, id string) (Result, 
 }
 
 // inSpace makes a call about a job. A gateway with another job space counts as one that is down.
-func inSpace[Reply any](ctx context.Context, g *GatewayJobs, job string,
+func inSpace[Reply any](ctx context.Context, g *GatewayJobs, job string, size int,
 	call func(_ context.Context, _ pb.SignerClient, space string) (*Reply, error),
 ) (*Reply, error) {
 	if err := ident.CheckNewName(job); err != nil {
@@ -120,7 +120,7 @@ func inSpace[Reply any](ctx context.Context, g *GatewayJobs, job string,
 	if err != nil {
 		return nil, err
 	}
-	reply, err := routeJob(ctx, g.client, func(ctx context.Context, api pb.SignerClient) (*Reply, error) {
+	reply, err := routeJob(ctx, g.client, size, func(ctx context.Context, api pb.SignerClient) (*Reply, error) {
 		reply, err := call(ctx, api, space)
 		if errors.Is(line.Explain("", err), ErrWrongJobSpace) {
 			return nil, fmt.Errorf("%w: it has another job store or namespace", ErrWrongJobSpace)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
@@ -14,94 +13,202 @@ import (
 	"keelway.example/oncesig/internal/caller/line"
 )
 
-// hedgeAfter is the least wait for one gateway before a job goes to the next too.
-const hedgeAfter = 120 * time.Millisecond
-
-// returnEvery is how often one job begins at the best gateway for request IDs, in case that serves jobs again.
-const returnEvery = 5 * time.Second
+// Jobs follow the same rule as the packages do. docs/request-ids.md has it, and packages/routes.json its cases.
+const (
+	// hedgeAfter is the least wait for one gateway before a job goes to the next too.
+	hedgeAfter = 120 * time.Millisecond
+	// hedgeRoom bounds the bytes of the hedges under way. On a thin uplink, more could keep any copy from arriving.
+	hedgeRoom = 600_000
+	// A try has timePerByte more for its bytes, which may share that uplink with many others.
+	timePerByte = time.Second / 4000
+	// returnEvery is how often one job begins at a gateway that ranks before the favourite, in case that serves again.
+	returnEvery = 5 * time.Second
+)
 
 // jobRoute chooses the gateways for jobs. Their grades do not suffice, since one that has lost its database still signs request IDs.
 type jobRoute struct {
-	favourite atomic.Pointer[int]       // the gateway that answered last
-	triedBest atomic.Pointer[time.Time] // is set before there is a favourite
-	usual     atomic.Int64              // how long answers have lately taken
-	purse     caller.Purse
+	purse caller.Purse
+
+	mu        sync.Mutex
+	favourite int // the gateway that served last
+	returns   int
+	returnAt  time.Time
+	usual     time.Duration // how long answers have lately taken
+	hedged    int           // bytes
 }
 
-// jobTry is how a try ended.
-type jobTry[Reply any] struct {
-	link  int
-	took  time.Duration
-	paid  bool
-	reply *Reply
-	err   error
-}
-
-// next returns the best gateway that is not among some, or -1.
-func (r *jobRoute) next(links, but []int) int {
-	links = slices.DeleteFunc(links, func(link int) bool { return slices.Contains(but, link) })
-	best, favourite := append(links, -1)[0], r.favourite.Load()
-	now, then := time.Now(), r.triedBest.Load()
-	switch {
-	case favourite == nil || *favourite == best || !slices.Contains(links, *favourite):
-		if len(but) == 0 {
-			r.triedBest.Store(&now)
+// jobOrder ranks the gateways that are not down. One that has no connection keeps its place on the list.
+func (c *Client) jobOrder() (links []int, change <-chan struct{}) {
+	c.lock()
+	defer c.unlock()
+	for grade := caller.Sound; grade > caller.Down && !c.closed; grade-- {
+		for i := range c.cfg.Coordinators {
+			if has := c.machine.Link(i).Grade; has == grade || has == caller.Opening && grade == caller.Sound {
+				links = append(links, i)
+			}
 		}
-		return best
-	case len(but) == 0 && now.Sub(*then) > returnEvery && r.triedBest.CompareAndSwap(then, &now):
-		return best
 	}
-	return *favourite
+	return links, c.change
 }
 
-// answered takes the favourite as it was when the call began. That one's answer is no news, and must not undo a later move.
-func (r *jobRoute) answered(favourite *int, link int, took time.Duration, paid bool) {
-	if favourite == nil || *favourite != link {
-		r.favourite.Store(&link)
+// jobCall is one call's way through the gateways.
+type jobCall struct {
+	route            *jobRoute
+	size             int
+	first, favourite int
+	hedgeAfter       time.Duration
+
+	running, tried []int // the latter in this round
+	hedged         int
+	misses         map[int]error // why each gateway's last try gave no answer
+}
+
+// begin takes the call's time for each gateway, so that all get their turn however slow answers have been.
+func (r *jobRoute) begin(links []int, size int, share time.Duration) *jobCall {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	j := &jobCall{route: r, size: size, first: r.favourite, favourite: r.favourite, misses: map[int]error{}}
+	j.hedgeAfter = max(hedgeAfter, min(r.usual*3/2, share))
+	if before, now := slices.Index(links, r.favourite), time.Now(); before > 0 && now.After(r.returnAt) {
+		j.first = links[r.returns%before]
+		r.returns, r.returnAt = r.returns+1, now.Add(returnEvery)
 	}
-	r.usual.Store((4*r.usual.Load() + int64(took)) / 5)
+	return j
+}
+
+// next returns the gateway whose turn it is, or -1 at the end of a round.
+func (j *jobCall) next(links []int) int {
+	from := max(slices.Index(links, j.favourite), 0)
+	for _, link := range slices.Concat([]int{j.first}, links[from:], links[:from]) {
+		if slices.Contains(links, link) && !slices.Contains(j.tried, link) {
+			return link
+		}
+	}
+	return -1
+}
+
+// pay reports whether the call may have a try after its first, and how much room that takes.
+// The call's own hedges never keep it from another gateway.
+func (j *jobCall) pay() (room int, ok bool) {
+	r := j.route
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(j.running) > 0 {
+		room = j.size
+	}
+	if room > 0 && r.hedged-j.hedged+room > hedgeRoom || !r.purse.Pay(time.Now()) {
+		return 0, false
+	}
+	r.hedged, j.hedged = r.hedged+room, j.hedged+room
+	return room, true
+}
+
+func (j *jobCall) free(room int) {
+	j.route.mu.Lock()
+	defer j.route.mu.Unlock()
+	j.route.hedged, j.hedged = j.route.hedged-room, j.hedged-room
+}
+
+func (j *jobCall) served(link int, took time.Duration, paid bool) {
+	r := j.route
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if link != j.favourite { // whose own answer is no news, and must not undo a later move
+		r.favourite, r.returnAt = link, time.Now().Add(returnEvery)
+	}
+	r.usual = (4*r.usual + took) / 5
 	if paid {
 		r.purse.Refund(time.Now())
 	}
 }
 
-// routeJob returns the first answer to a call about a job, or gives up when ctx ends. A slow try is left running meanwhile.
-func routeJob[Reply any](ctx context.Context, c *Client, call func(context.Context, pb.SignerClient) (*Reply, error)) (*Reply, error) {
-	r := &c.jobs
-	favourite := r.favourite.Load()
-	defer r.purse.Begin(time.Now())()
+// doubtful reports whether a refusal may be one gateway's own fault, as when the policies do not list its client.
+func doubtful(err error) bool { return errors.Is(err, ErrDenied) || errors.Is(err, ErrInvalid) }
+
+// refusal returns a doubtful one if it is the favourite's. Another's counts
+// only once those that are awaited have failed too, and none says retry.
+func (j *jobCall) refusal(awaited []int) (refusal error) {
+	if err := j.misses[j.favourite]; doubtful(err) {
+		return err
+	}
+	if slices.ContainsFunc(awaited, func(link int) bool { return j.misses[link] == nil }) {
+		return nil
+	}
+	for _, err := range j.misses {
+		if doubtful(err) {
+			refusal = err
+		} else if errors.Unwrap(err) == nil { // so it is the gateway's word, and no failure on this side
+			return nil
+		}
+	}
+	return refusal
+}
+
+// jobTry is how a try ended.
+type jobTry[Reply any] struct {
+	link, room int
+	took       time.Duration
+	paid       bool
+	reply      *Reply
+	err        error
+}
+
+// routeJob returns the first answer to a call about a job, or gives up at ctx's deadline. A slow try is left running meanwhile.
+func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(context.Context, pb.SignerClient) (*Reply, error)) (*Reply, error) {
+	began := time.Now()
+	deadline, _ := ctx.Deadline()
+	links, change := c.jobOrder()
+	j := c.jobs.begin(links, size, deadline.Sub(began)/time.Duration(len(c.cfg.Coordinators)))
+	defer func() { j.free(j.hedged) }()
+	defer c.jobs.purse.Begin(began)()
 	var tries sync.WaitGroup
 	defer tries.Wait() // they read the caller's message
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ends := make(chan jobTry[Reply], len(c.cfg.Coordinators))
-	var running, tried []int // the latter in this round
+	try := func(t jobTry[Reply]) {
+		sent := time.Now()
+		// The longer a call has lasted, the thinner its share of the uplink may be.
+		within := readTry + time.Duration(size)*timePerByte*(1+sent.Sub(began)/time.Second)
+		t.err = c.tryJob(ctx, t.link, size, within, func(ctx context.Context, api pb.SignerClient) (err error) {
+			t.reply, err = call(ctx, api)
+			return err
+		})
+		t.took = time.Since(sent)
+		ends <- t
+	}
 	var last error
-	for backoff, begun := minBackoff, false; ctx.Err() == nil; {
-		links, change := c.order(0)
-		wait := backoff
-		if link := r.next(links, tried); link >= 0 && (!begun || r.purse.Pay(time.Now())) {
-			end := jobTry[Reply]{link: link, paid: begun}
-			tries.Go(func() { ends <- end.run(ctx, c, call) })
-			running, tried, begun = append(running, link), append(tried, link), true
-			wait, change = max(hedgeAfter, time.Duration(r.usual.Load())*3/2), nil
+	for backoff, begun := minBackoff, false; ctx.Err() == nil; links, change = c.jobOrder() {
+		if err := j.refusal(links); err != nil {
+			return nil, err
+		}
+		t, wait := jobTry[Reply]{link: j.next(links), paid: begun}, backoff
+		send := t.link >= 0
+		if send && begun {
+			t.room, send = j.pay()
+		}
+		if send {
+			tries.Go(func() { try(t) })
+			j.running, j.tried, begun = append(j.running, t.link), append(j.tried, t.link), true
+			wait, change = j.hedgeAfter, nil
 		} else if err := c.troubleNow(); !errors.Is(err, ErrRetry) {
 			return nil, err
-		} else if backoff = min(2*backoff, maxBackoff); link < 0 {
-			tried = slices.Clone(running)
+		} else if backoff = min(2*backoff, maxBackoff); t.link < 0 {
+			j.tried = slices.Clone(j.running)
 		}
 		select {
 		case end := <-ends:
-			running = slices.DeleteFunc(running, func(link int) bool { return link == end.link })
+			j.running = slices.DeleteFunc(j.running, func(link int) bool { return link == end.link })
+			j.free(end.room)
+			if !expired(ctx) {
+				j.misses[end.link] = end.err
+			}
 			switch {
-			case errors.Is(end.err, ErrDenied) || errors.Is(end.err, ErrInvalid): // which may be that gateway's own fault
-				if len(running) == 0 || !end.paid {
-					return nil, end.err
-				}
+			case doubtful(end.err), errors.Is(end.err, errAbandoned):
 			case !errors.Is(end.err, ErrRetry):
-				r.answered(favourite, end.link, end.took, end.paid)
+				j.served(end.link, end.took, end.paid)
 				return end.reply, end.err
-			case last == nil || !expired(ctx) && !errors.Is(end.err, errAbandoned):
+			case last == nil || !expired(ctx):
 				last = end.err
 			}
 		case <-change:
@@ -109,18 +216,32 @@ func routeJob[Reply any](ctx context.Context, c *Client, call func(context.Conte
 		case <-ctx.Done():
 		}
 	}
-	if last == nil && len(running) > 0 {
+	if err := j.refusal(nil); err != nil {
+		return nil, err
+	}
+	if last == nil && len(j.running) > 0 {
 		last = (<-ends).err
+	}
+	if errors.Is(last, errAbandoned) {
+		last = nil
 	}
 	return nil, line.GaveUp(ctx.Err(), cmp.Or(last, c.troubleNow()))
 }
 
-func (t jobTry[Reply]) run(ctx context.Context, c *Client, call func(context.Context, pb.SignerClient) (*Reply, error)) jobTry[Reply] {
-	sent := time.Now()
-	t.err = c.try(ctx, t.link, readTry, func(ctx context.Context, api pb.SignerClient) (err error) {
-		t.reply, err = call(ctx, api)
-		return err
-	})
-	t.took = time.Since(sent)
-	return t
+// tryJob makes one call, and first connects if it must. It gives errAbandoned if that fails.
+func (c *Client) tryJob(ctx context.Context, link, size int, within time.Duration, call func(context.Context, pb.SignerClient) error) error {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	for {
+		c.machine.Need(c.lock(), link)
+		opening, change := c.machine.Link(link).Grade == caller.Opening && !c.closed, c.change
+		c.unlock()
+		if !opening || ctx.Err() != nil {
+			return c.holding(ctx, link, size, func(conn *line.Conn) error { return call(ctx, conn.API) })
+		}
+		select {
+		case <-change:
+		case <-ctx.Done():
+		}
+	}
 }

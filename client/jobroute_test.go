@@ -2,7 +2,11 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"net"
+	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -89,6 +93,144 @@ func TestJobsReturnToTheFirstGateway(t *testing.T) {
 			})
 		})
 	}
+}
+
+// routeStep is as packages/routes.json describes it.
+type routeStep struct {
+	Gateways []string `json:"gateways"`
+	After    int      `json:"after"`
+	Denied   bool     `json:"denied"`
+	Only     *int     `json:"only"`
+}
+
+// flakyStore is a database that fails until a time.
+type flakyStore struct {
+	*apitest.JobStore
+	until atomic.Int64
+	asked atomic.Bool
+}
+
+func (s *flakyStore) Swap(ctx context.Context, namespace string, writes []store.Write) ([]store.Row, error) {
+	if s.asked.Store(true); time.Now().UnixNano() < s.until.Load() {
+		return nil, net.ErrClosed
+	}
+	return s.JobStore.Swap(ctx, namespace, writes)
+}
+
+func followRoute(t *testing.T, cluster *apitest.Cluster, steps []routeStep) {
+	t.Helper()
+	db := apitest.NewJobStore()
+	stores := make([]flakyStore, len(steps[0].Gateways))
+	gateways, down := make([]*apitest.Coordinator, len(stores)), make([]bool, len(stores))
+	flaky := func(i int) func(*apiserver.Config) { return func(cfg *apiserver.Config) { cfg.Jobs = &stores[i] } }
+	for i := range stores {
+		stores[i].JobStore = db
+		gateways[i] = cluster.Start(t, i%3+1, db.In("ours"), flaky(i))
+	}
+	jobs := configure(t, client.Config{Access: gateway}, gateways...).GatewayJobs(db.Space("ours"))
+	for n, step := range steps {
+		begins := time.Now().Add(time.Duration(step.After) * time.Second)
+		for i, manner := range step.Gateways {
+			if down[i] && manner != "down" {
+				gateways[i] = cluster.StartAt(t, gateways[i].Address, i%3+1, db.In("ours"), flaky(i))
+			}
+			gateways[i].Handle(cluster.Serve)
+			gateways[i].Calls.Store(0)
+			stores[i].asked.Store(false)
+			switch down[i] = manner == "down"; manner {
+			case "down":
+				gateways[i].Kill()
+			case "denies":
+				gateways[i].Handle(apitest.Refuse(service.Denied))
+			case "slow":
+				time.AfterFunc(300*time.Millisecond, gateways[i].Freeze())
+			case "busy":
+				stores[i].until.Store(begins.Add(time.Second).UnixNano())
+			}
+		}
+		time.Sleep(time.Until(begins))
+		_, err := jobs.Sign(t.Context(), client.Job{ID: fmt.Sprint("job-", n), Key: keyOf(cluster)})
+		want(t, err, map[bool]error{true: client.ErrDenied}[step.Denied])
+		for i := range stores {
+			if asked := stores[i].asked.Load() || gateways[i].Calls.Load() > 0; step.Only != nil && asked != (i == *step.Only) {
+				t.Errorf("step %d: that gateway %d was asked is %v", n, i, asked)
+			}
+		}
+	}
+}
+
+func TestJobsTakeTheSameRoutesAsThePackages(t *testing.T) {
+	var routes struct {
+		Cases map[string][]routeStep `json:"cases"`
+	}
+	want(t, json.Unmarshal(must[[]byte](t)(os.ReadFile("../packages/routes.json")), &routes), nil)
+	for name, steps := range routes.Cases {
+		t.Run(name, func(t *testing.T) {
+			virtually(t, func(t *testing.T, cluster *apitest.Cluster) { followRoute(t, cluster, steps) })
+		})
+	}
+}
+
+// thinConn buffers what is written, and shares 1 Mbit/s with others.
+type thinConn struct {
+	net.Conn
+	packets chan []byte
+	stop    context.CancelFunc
+}
+
+func thin(conn net.Conn, uplink chan struct{}) net.Conn {
+	open, stop := context.WithCancel(context.Background())
+	c := thinConn{conn, make(chan []byte, 1<<16), stop}
+	go func() {
+		for open.Err() == nil {
+			select {
+			case packet := <-c.packets:
+				uplink <- struct{}{}
+				time.Sleep(time.Duration(len(packet)) * 8 * time.Microsecond)
+				<-uplink
+				_, _ = conn.Write(packet)
+			case <-open.Done():
+			}
+		}
+	}()
+	return c
+}
+
+func (c thinConn) Write(p []byte) (int, error) {
+	for packet := range slices.Chunk(slices.Clone(p), 1400) {
+		c.packets <- packet
+	}
+	return len(p), nil
+}
+
+func (c thinConn) Close() error {
+	c.stop()
+	return c.Conn.Close()
+}
+
+func TestJobsThatFillAThinUplinkAreAllSigned(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		db, uplink := apitest.NewJobStore(), make(chan struct{}, 1)
+		co := cluster.Start(t, 1, db.In("ours"))
+		cfg := client.Config{Coordinators: []string{co.URL, co.URL, co.URL}, Access: gateway, Timeout: 40 * time.Second}
+		c := must[*client.Client](t)(client.NewApart(cfg, func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := co.Dial(ctx, address)
+			if err != nil {
+				return nil, err
+			}
+			return thin(conn, uplink), nil
+		}))
+		jobs := c.GatewayJobs(db.Space("ours"))
+		var calls sync.WaitGroup
+		for i := range 32 { // which the link carries in 16 s
+			calls.Go(func() {
+				want(t, second(jobs.Sign(t.Context(), client.Job{ID: fmt.Sprint("job-", i), Key: keyOf(cluster), Message: make([]byte, 60_000)})), nil)
+			})
+		}
+		calls.Wait()
+		c.Close()
+		time.Sleep(time.Second) // for the last packets
+	})
 }
 
 func TestRefusedJobsAreSeldomRepeated(t *testing.T) {

@@ -161,51 +161,61 @@ func (c *Client) troubleNow() error {
 // errAbandoned says less than any refusal, so it replaces none.
 var errAbandoned = errors.New("the coordinator fell silent")
 
-// try makes one call, and abandons it if the coordinator falls silent while another answers.
-func (c *Client) try(ctx context.Context, link int, timeout time.Duration, call func(context.Context, pb.SignerClient) error) (err error) {
+// holding makes one call of so many bytes, and has the machine watch its link meanwhile.
+func (c *Client) holding(ctx context.Context, link, size int, call func(*line.Conn) error) (err error) {
 	if err := c.cfg.Identity.inner().Stopped(); err != nil {
 		return err
 	}
 	url := c.cfg.Coordinators[link]
-	c.machine.Hold(c.lock(), link)
+	c.machine.Hold(c.lock(), link, size)
 	held := c.machine.Link(link).Conn
 	c.unlock()
 	defer func() {
-		c.machine.Unhold(c.lock(), link, errors.Is(err, ErrRetry))
+		c.machine.Unhold(c.lock(), link, size, errors.Is(err, ErrRetry))
 		c.unlock()
 	}()
 	if held == nil {
 		return line.Retry(url, errAbandoned)
 	}
 	conn := lineOf(held).stream.Conn()
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	ctx, abandon := context.WithCancelCause(ctx)
-	defer abandon(nil)
-	go func() {
-		for ctx.Err() == nil {
-			var again <-chan time.Time
-			left, change := c.outdone(link)
-			if quiet := conn.Quiet(); left && quiet >= c.cfg.Failover {
-				abandon(errAbandoned)
-			} else if left { // it only seems silent, since its heartbeats wait behind a reply
-				again = time.After(c.cfg.Failover - quiet)
-			}
-			select {
-			case <-ctx.Done():
-			case <-change:
-			case <-again:
-			}
-		}
-	}()
-	err = line.Explain(url, call(ctx, conn.API))
-	if errors.Is(err, ErrRetry) && errors.Is(context.Cause(ctx), errAbandoned) {
-		return line.Retry(url, errAbandoned)
-	}
+	err = line.Explain(url, call(conn))
 	if refusal, _ := errors.AsType[*Refusal](err); line.Outdated(refusal) {
 		return cmp.Or(conn.Follow(ctx), err)
 	}
 	return err
+}
+
+// try makes one call, and abandons it if the coordinator falls silent while another answers.
+func (c *Client) try(ctx context.Context, link int, timeout time.Duration, call func(context.Context, pb.SignerClient) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	ctx, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
+	return c.holding(ctx, link, 0, func(conn *line.Conn) error {
+		go c.watchTry(ctx, link, conn, abandon)
+		err := call(ctx, conn.API)
+		if errors.Is(line.Explain("", err), ErrRetry) && errors.Is(context.Cause(ctx), errAbandoned) {
+			return errAbandoned
+		}
+		return err
+	})
+}
+
+func (c *Client) watchTry(ctx context.Context, link int, conn *line.Conn, abandon context.CancelCauseFunc) {
+	for ctx.Err() == nil {
+		var again <-chan time.Time
+		left, change := c.outdone(link)
+		if quiet := conn.Quiet(); left && quiet >= c.cfg.Failover {
+			abandon(errAbandoned)
+		} else if left { // it only seems silent, since its heartbeats wait behind a reply
+			again = time.After(c.cfg.Failover - quiet)
+		}
+		select {
+		case <-ctx.Done():
+		case <-change:
+		case <-again:
+		}
+	}
 }
 
 // outdone reports whether a coordinator is silent while another is not.

@@ -83,7 +83,10 @@ type wiring struct {
 	conns []*Conn
 	width int // how many of them get new tries
 	sent  int // bytes
-	held  int // by the driver's own calls
+
+	// These are for the driver's own calls.
+	held, heldBytes int
+	neededUntil     time.Duration
 
 	err    error // why the main connection ended
 	denied bool  // for good

@@ -116,17 +116,28 @@ func (m *Machine) Link(number int) Link {
 	return Link{Grade: l.grade, Err: l.err}
 }
 
-// Hold keeps a link open and watched during one of the driver's own calls.
-func (m *Machine) Hold(now time.Duration, number int) {
+// Need has a link opened for the driver's own calls, and kept for a while, whether or not the machine's would use it.
+func (m *Machine) Need(now time.Duration, number int) {
+	m.advance(now)
+	l := m.links[number]
+	if l.neededUntil = now + neededFor; !l.wanted {
+		m.due = now
+	}
+}
+
+// Hold keeps a link open and watched during one of the driver's own calls, which sends so many bytes.
+func (m *Machine) Hold(now time.Duration, number, size int) {
 	m.advance(now)
 	m.links[number].held++
+	m.links[number].heldBytes += size
 	m.soon()
 }
 
 // Unhold follows Hold. If the call was refused with retry, more coordinators may be dialed.
-func (m *Machine) Unhold(now time.Duration, number int, refused bool) {
+func (m *Machine) Unhold(now time.Duration, number, size int, refused bool) {
 	m.advance(now)
 	l := m.links[number]
+	l.heldBytes -= size
 	if l.held--; refused {
 		l.refuseAt = now
 	}

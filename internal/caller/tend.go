@@ -49,7 +49,7 @@ func (m *Machine) redial(l *link, serving bool) {
 
 // mind pings a link's main connection when it is idle, and replaces any that is dead.
 func (m *Machine) mind(l *link, conn *Conn, every time.Duration) {
-	limit := deadAfter
+	limit := deadAfter + time.Duration(l.heldBytes)*thinByte
 	if conn.draining {
 		limit = stuck
 	}
@@ -129,6 +129,8 @@ func (m *Machine) choose() {
 	hopeful, held := 0, 0
 	var worst *link // of those held in vain, the one that has been so for longest
 	for _, l := range m.links {
+		needed := m.now < l.neededUntil
+		l.wanted = l.wanted || needed
 		switch {
 		case m.now < l.restUntil:
 		case hopeful < target && held < target+spareLinks:
@@ -154,7 +156,7 @@ func (m *Machine) choose() {
 				continue
 			}
 		}
-		if l.wanted && l.held == 0 && l.kept.len() == 0 && !slices.ContainsFunc(l.conns, func(c *Conn) bool { return c.open > 0 }) {
+		if l.wanted && !needed && l.held == 0 && l.kept.len() == 0 && !slices.ContainsFunc(l.conns, func(c *Conn) bool { return c.open > 0 }) {
 			m.release(l)
 		}
 	}

@@ -89,10 +89,14 @@ const (
 	// deadAfter is the silence after which a connection is replaced, because one
 	// that was cut off may take minutes to fail or to recover.
 	deadAfter = 1500 * time.Millisecond
+	// A ping may also wait thinByte for each byte of the driver's own calls, as at 0.5 Mbit/s.
+	thinByte = 16 * time.Microsecond
 	// The pause before a redial grows up to maxRedial, or to idleTick if no coordinator serves.
 	minRedial, maxRedial = 20 * time.Millisecond, 4 * time.Second
 	// A connection outlasts the need for it by lingerFor. One that was given up makes way for restFor.
 	lingerFor, restFor = 5 * time.Second, 30 * time.Second
+	// neededFor is how long a connection is kept after the driver has asked for it.
+	neededFor = time.Minute
 	// firstWindow is what a connection may send in a round trip when it has been idle, and about
 	// what it keeps on a lossy path: ten packets. A link has up to maxStripes connections.
 	firstWindow, maxStripes = 14 << 10, 32

@@ -10,7 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 import urllib3
@@ -22,6 +22,13 @@ T = TypeVar("T")
 
 # A gateway answers within a second, if only with `retry`.
 TRY_TIME = 2.0
+# A try has more time for its bytes, which may share a thin uplink with many others.
+BYTES_IN_SECOND = 4000
+# Hedges under way may have so many bytes: a full batch, and some single jobs. More could keep any copy from arriving.
+HEDGE_ROOM = 600_000
+ROOM_PAUSE = 0.1
+# These may be one gateway's own fault, as when the policies do not list its client.
+DOUBTFUL = ("denied", "invalid", "bad_reply")
 # So often, one call begins at a gateway that is listed before the favourite, in case that serves again.
 RETURN_EVERY = 5.0
 
@@ -41,6 +48,41 @@ class _Sent(Generic[T]):
     gateway: int
     at: float
     what: Try[T]
+    hedged: int
+    """Its bytes, if it is a hedge."""
+
+
+class _Unreachable(Exception):
+    """A failure that is not a gateway's own word."""
+
+
+@dataclass(frozen=True)
+class _Miss(Generic[T]):
+    """Why a gateway's last try gave no answer."""
+
+    error: Exception
+    what: Try[T]
+    reply: Future[Reply]
+
+
+@dataclass
+class _Process:
+    """What a forked process must not inherit. On its parent's connections, it would read other processes' replies."""
+
+    pool: urllib3.PoolManager
+    hedged: int = 0
+    lock: threading.Lock = field(default_factory=threading.Lock)
+
+    def take_room(self, size: int, ignored: int) -> bool:
+        with self.lock:
+            fits = size == 0 or self.hedged == ignored or self.hedged - ignored + size <= HEDGE_ROOM
+            if fits:
+                self.hedged += size
+            return fits
+
+    def free_room(self, size: int) -> None:
+        with self.lock:
+            self.hedged -= size
 
 
 class Gateways:
@@ -52,10 +94,10 @@ class Gateways:
         if not re.fullmatch("[!-~]+", token.strip()):
             raise failure("invalid", "the token is empty, or is not one word of ASCII", "token")
         self._headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
-        self._pools: dict[int, urllib3.PoolManager] = {}
+        self._processes: dict[int, _Process] = {}
         self._timeout = timeout
         self._hedge_after = hedge_after
-        # Calls begin with the gateway that answered last, so a frozen one delays only those that were sent to it.
+        # Calls begin with the gateway that served last, so a frozen one delays only those that were sent to it.
         self._favourite = 0
         self._returns = itertools.count()
         self._return_at = 0.0
@@ -63,12 +105,11 @@ class Gateways:
         self._usual: dict[str, float] = {}
 
     def close(self) -> None:
-        self._pool().clear()
+        self._process().pool.clear()
 
-    def _pool(self) -> urllib3.PoolManager:
-        """Returns this process's connections. On those that it inherited, it would read other processes' replies."""
-        pool = self._pools.get(os.getpid())
-        if pool is None:
+    def _process(self) -> _Process:
+        process = self._processes.get(os.getpid())
+        if process is None:
             # Left to itself, Debian's urllib3 ignores SSL_CERT_FILE and SSL_CERT_DIR.
             trusted = ssl.get_default_verify_paths()
             pool = urllib3.PoolManager(
@@ -79,8 +120,9 @@ class Gateways:
                 ca_certs=trusted.cafile,
                 ca_cert_dir=trusted.capath,
             )
-            self._pools = {os.getpid(): pool}
-        return pool
+            process = _Process(pool)
+            self._processes = {os.getpid(): process}
+        return process
 
     def call_each(self, path: str, prepare: Callable[[], Try[T]]) -> list[T]:
         """Returns every gateway's answer."""
@@ -100,42 +142,62 @@ class Gateways:
 
     def _call_any(self, order: list[int], deadline: float, path: str, prepare: Callable[[], Try[T]], slow: float) -> T:
         kind = "query" if "?" in path else path
-        pause = TRY_TIME if slow else max(self._hedge_after, 1.5 * self._usual.get(kind, 0))
+        began = time.monotonic()
+        # However slow answers have been, every gateway gets its turn in time.
+        pause = max(self._hedge_after, min(1.5 * self._usual.get(kind, 0), self._timeout / len(order)))
+        pause = TRY_TIME if slow else pause
         running: dict[Future[Reply], _Sent[T]] = {}
-        causes: dict[int, str] = {}
-        foreign: set[int] = set()
-        favourite = self._favourite
-        for gateway in itertools.cycle(order):
-            now = time.monotonic()
-            if now >= deadline:
-                break
-            what = prepare()
-            newest = self._start(self._urls[gateway] + path, what, slow or TRY_TIME)
-            running[newest] = _Sent(gateway, now, what)
-            last_of_round = gateway == order[-1]
-            # A failure cuts the wait short, unless every gateway has now had its turn.
-            while last_of_round or newest in running:
-                ended = _first_to_end(list(running), min(now + pause, deadline))
+        misses: dict[int, _Miss[T]] = {}
+        favourite, process = self._favourite, self._process()
+        tries, size, next_at, newest = 0, 0, began, None
+        try:
+            while (now := time.monotonic()) < deadline:
+                if now >= next_at:
+                    hedged, next_at = size if running else 0, now + ROOM_PAUSE
+                    # A call's own hedges never keep it from a gateway that it has yet to ask.
+                    if process.take_room(hedged, _hedged(running) if tries < len(order) else 0):
+                        gateway, what = order[tries % len(order)], prepare()
+                        data = None if what.body is None else json.dumps(what.body).encode()
+                        tries, size, next_at = tries + 1, len(data or b""), now + pause
+                        # The longer a call has lasted, the thinner its share of the uplink may be.
+                        within = slow or TRY_TIME + min(size / BYTES_IN_SECOND * (1 + now - began), deadline - now)
+                        newest = self._start(self._urls[gateway] + path, data, what.job, within)
+                        running[newest] = _Sent(gateway, now, what, hedged)
+                        # Each round waits twice as long, or the tries would add to an overload.
+                        if tries % len(order) == 0:
+                            pause = max(pause, min(2 * pause, TRY_TIME))
+                ended = _first_to_end(list(running), min(next_at, deadline))
                 if ended is None:
-                    break
+                    continue
                 sent = running.pop(ended)
+                process.free_room(sent.hedged)
                 try:
+                    if sent.gateway != favourite:
+                        _doubt_batch(path, ended.result())
                     result = self._take(kind, sent, ended.result())
-                except (Retry, WrongJobSpace) as error:
-                    if isinstance(error, WrongJobSpace):
-                        foreign.add(sent.gateway)
-                    if len(foreign) == len(order):
+                except (OncesigError, _Unreachable) as error:
+                    passing = isinstance(error, Retry | WrongJobSpace | _Unreachable)
+                    if not passing and (sent.gateway == favourite or not _doubtful(error)):
                         raise
-                    causes[sent.gateway] = f"{self._urls[sent.gateway]}: {error}"
+                    misses[sent.gateway] = _Miss(error, sent.what, ended)
+                    if sum(isinstance(miss.error, WrongJobSpace) for miss in misses.values()) == len(order):
+                        raise
+                    if len(misses) == len(order) and _refusal(misses):
+                        break
+                    # A failure cuts the wait short, unless every gateway has now had its turn.
+                    if ended is newest and tries % len(order):
+                        next_at = now
                     continue
                 # The favourite's own answer is no news, and must not undo a later move.
                 if len(order) > 1 and sent.gateway != favourite:
                     self._favourite, self._return_at = sent.gateway, time.monotonic() + RETURN_EVERY
                 return result
-            # Each round waits twice as long, or the tries would add to an overload.
-            if last_of_round:
-                pause = max(pause, min(2 * pause, TRY_TIME))
-        raise failure("retry", "; ".join(["no gateway answered in time", *causes.values()]))
+        finally:
+            process.free_room(_hedged(running))
+        if refusal := _refusal(misses):
+            return refusal.what.read(refusal.reply.result())
+        causes = [f"{self._urls[gateway]}: {miss.error}" for gateway, miss in misses.items()]
+        raise failure("retry", "; ".join(["no gateway answered in time", *causes]))
 
     def _take(self, kind: str, sent: _Sent[T], reply: Reply) -> T:
         took = time.monotonic() - sent.at
@@ -143,12 +205,12 @@ class Gateways:
         self._usual[kind] = 0.8 * self._usual.get(kind, 0) + 0.2 * took
         return result
 
-    def _start(self, url: str, what: Try[T], within: float) -> Future[Reply]:
+    def _start(self, url: str, data: bytes | None, job: str, within: float) -> Future[Reply]:
         future: Future[Reply] = Future()
 
         def run() -> None:
             try:
-                future.set_result(self._send(url, what, within))
+                future.set_result(self._send(url, data, job, within))
             except Exception as error:  # noqa: BLE001 - the caller's thread raises it
                 future.set_exception(error)
 
@@ -156,14 +218,37 @@ class Gateways:
         threading.Thread(target=run, daemon=True).start()
         return future
 
-    def _send(self, url: str, what: Try[T], within: float) -> Reply:
-        method = "GET" if what.body is None else "POST"
-        data = None if what.body is None else json.dumps(what.body).encode()
+    def _send(self, url: str, data: bytes | None, job: str, within: float) -> Reply:
+        method = "GET" if data is None else "POST"
         try:
-            response = self._pool().request(method, url, body=data, timeout=within, redirect=False)
+            response = self._process().pool.request(method, url, body=data, timeout=within, redirect=False)
         except urllib3.exceptions.HTTPError as error:
-            raise failure("retry", f"{type(error).__name__}: {error}") from error
-        return _parse(response.status, response.data, url, what.job)
+            raise _Unreachable(f"{type(error).__name__}: {error}") from error
+        return _parse(response.status, response.data, url, job)
+
+
+def _hedged(running: dict[Future[Reply], _Sent[T]]) -> int:
+    return sum(sent.hedged for sent in running.values())
+
+
+def _doubtful(error: Exception) -> bool:
+    return isinstance(error, OncesigError) and error.code in DOUBTFUL
+
+
+def _refusal(misses: dict[int, _Miss[T]]) -> _Miss[T] | None:
+    """Returns a doubtful refusal, unless a gateway that says `retry` may yet serve."""
+    if any(isinstance(miss.error, Retry) for miss in misses.values()):
+        return None
+    return next((miss for miss in misses.values() if _doubtful(miss.error)), None)
+
+
+def _doubt_batch(path: str, reply: Reply) -> None:
+    """If a batch has a doubtful refusal and no signature, raises the refusal that stands for it."""
+    refusals = [result.part("refusal") for result in reply.parts("results")] if path == "/v1/sign/batch" else []
+    messages = {refusal.text("code"): refusal.text("message") for refusal in refusals}
+    if "" not in messages and any(code in messages for code in DOUBTFUL):
+        code = next(code for code in ("retry", "wrong_job_space", *DOUBTFUL) if code in messages)
+        raise failure(code, messages[code])
 
 
 def _first_to_end(tries: list[Future[Reply]], until: float) -> Future[Reply] | None:
@@ -186,5 +271,5 @@ def _parse(status: int, data: bytes, url: str, job: str) -> Reply:
     if refusal:
         raise refusal
     if status >= 500 or status in (408, 429):
-        raise failure("retry", f"HTTP status {status}")
+        raise _Unreachable(f"HTTP status {status}")
     raise failure("bad_reply", f"{url} gave HTTP status {status}, and no reply of oncesig's")

@@ -7,6 +7,7 @@ import ssl
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -95,6 +96,62 @@ def test_calls_return_to_an_earlier_gateway_once_it_serves_again(gateway, monkey
         client.sign(JOB)
         near.answer = sign_all
     assert [len(g.got) for g in (dead, near, far)] == [2, 3, 4]
+
+
+CASES = json.loads((Path(__file__).parents[2] / "routes.json").read_text())["cases"]
+
+
+def behave(call):
+    def refuse(code):
+        return {"results": [{"refusal": {"code": code}}]} if "requests" in call.body else {"code": code}
+
+    match call.server.manner:
+        case "denies":
+            return refuse("denied")
+        case "down":
+            return 502
+        case "slow":
+            time.sleep(0.3)
+        case "busy" if len(call.server.got) == 1:
+            return refuse("retry")
+    return sign_all(call)
+
+
+@pytest.mark.parametrize("batch", [False, True])
+@pytest.mark.parametrize("steps", CASES.values(), ids=CASES.keys())
+def test_routes(gateway, monkeypatch, steps, batch):
+    gateways = [gateway(behave) for _ in steps[0]["gateways"]]
+    client = client_of(*gateways, hedge_after=20 if any("only" in step for step in steps) else 0.12)
+    for step in steps:
+        after, clock = step.get("after", 0), time.monotonic
+        monkeypatch.setattr(time, "monotonic", lambda after=after, clock=clock: clock() + after)
+        for one, manner in zip(gateways, step["gateways"], strict=True):
+            one.manner, one.got = manner, []
+        try:
+            result = client.sign_batch([JOB])[0] if batch else client.sign(JOB)
+        except oncesig.Denied as error:
+            result = error
+        assert getattr(result, "code", result) == ("denied" if "denied" in step else signature_of(JOB.message))
+        if "only" in step:
+            assert [i for i, one in enumerate(gateways) for _ in one.got] == [step["only"]]
+
+
+def sign_large_batches(client, count):
+    large = [oncesig.Job(str(i), KEY, bytes(60_000)) for i in range(4)]
+    with ThreadPoolExecutor(count) as pool:
+        assert list(pool.map(client.sign_batch, [large] * count)) == [[signature_of(bytes(60_000))] * 4] * count
+
+
+def test_on_a_thin_uplink_large_calls_are_left_to_arrive_and_few_are_copied(gateway):
+    sent = []  # by the time of each reply
+    behind = gateway(lambda call: time.sleep(2.5) or sent.append(len(behind.got)) or sign_all(call))
+    sign_large_batches(client_of(behind, behind, hedge_after=0.12), 4)
+    assert sent[0] <= 5
+
+
+def test_large_calls_all_get_past_frozen_gateways(gateway):
+    frozen = gateway(lambda _: threading.Event().wait())
+    sign_large_batches(client_of(frozen, frozen, gateway(), hedge_after=0.02), 3)
 
 
 def test_a_certificate_is_trusted_only_if_the_environment_names_it(gateway, tmp_path, monkeypatch):

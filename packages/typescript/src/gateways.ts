@@ -2,11 +2,18 @@
 import { addAbortListener, setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import pLimit, { type LimitFunction } from "p-limit";
-import { failure, type OncesigError, Retry, WrongJobSpace } from "./errors.js";
+import { failure, OncesigError, Retry, WrongJobSpace } from "./errors.js";
 import { Reply } from "./reply.js";
 
 // A gateway answers within a second, if only with `retry`.
 const tryTime = 2000;
+// A try has more time for its bytes, which may share a thin uplink with many others.
+const bytesInMs = 4;
+// Hedges under way may have so many bytes: a full batch, and some single jobs. More could keep any copy from arriving.
+const hedgeRoom = 600_000;
+const roomPause = 100;
+// These may be one gateway's own fault, as when the policies do not list its client.
+const doubtful = new Set(["denied", "invalid", "bad_reply"]);
 // Only so many tries begin at a gateway in one turn, which lasts the longer the busier Node is.
 // A whole burst at once would put it so far behind that every try ran out of time.
 const triesInTurn = 64;
@@ -36,16 +43,26 @@ export function until<Result>(promise: Promise<Result>, signal?: AbortSignal): P
   });
 }
 
+/** A failure that is not a gateway's own word. */
+class Unreachable extends Error {}
+
+/** Why a gateway's last try gave no answer. If it was a doubtful refusal, `accept` ends the call with it. */
+interface Miss {
+  error: Error;
+  accept?: () => void;
+}
+
 export class Gateways {
   readonly #urls: string[];
   readonly #turns: LimitFunction[];
   readonly #headers: Record<string, string>;
   readonly #timeout: number;
   readonly #hedgeAfter: number;
-  // Calls begin with the gateway that answered last, so a frozen one delays only those that were sent to it.
+  // Calls begin with the gateway that served last, so a frozen one delays only those that were sent to it.
   #favourite = 0;
   #returns = 0;
   #returnAt = 0;
+  #hedged = 0;
   // How long answers have lately taken, for each kind of call.
   readonly #usual = new Map<string, number>();
 
@@ -93,59 +110,105 @@ export class Gateways {
 
   async #tryInTurn<Result>(order: number[], call: Call<Result>, ended: AbortSignal, resolve: (result: Result) => void, reject: (error: unknown) => void) {
     const kind = call.path.includes("?") ? "query" : call.path;
-    const causes = new Map<number, string>();
-    const foreign = new Set<number>();
-    const giveUp = () => reject(failure("retry", ["no gateway answered in time", ...causes.values()].join("; ")));
     const began = performance.now();
     const favourite = this.#favourite;
     const timeout = Math.max(this.#timeout, call.slow ?? 0);
-    sleep(Math.min(timeout, longestTimer), undefined, { signal: ended }).then(giveUp, () => undefined);
+    const misses = new Map<number, Miss>();
+    let [running, size, hedged, timedOut] = [0, 0, 0, false];
 
-    const attempt = async (gateway: number) => {
+    const usual = () => this.#usual.get(kind) ?? 0;
+    const learn = (took: number) => this.#usual.set(kind, 0.8 * usual() + 0.2 * took);
+    // A gateway that says `retry` may yet serve.
+    const acceptRefusal = () => {
+      const all = [...misses.values()];
+      if (!all.some(({ error }) => error instanceof Retry)) all.find(({ accept }) => accept)?.accept?.();
+    };
+    const giveUp = () => {
+      timedOut = true;
+      acceptRefusal();
+      const causes = [...misses].map(([gateway, { error }]) => `${this.#urls[gateway]}: ${error.message}`);
+      throw failure("retry", ["no gateway answered in time", ...causes].join("; "));
+    };
+    sleep(Math.min(timeout, longestTimer), undefined, { signal: ended }).then(giveUp).catch(reject);
+
+    const attempt = async (gateway: number, lost: number) => {
       const sent = performance.now();
+      const { body, read } = call.prepare();
+      const text = body && JSON.stringify(body);
+      size = text?.length ?? 0;
+      const copy = running++ > 0 ? size : 0;
+      hedged += copy;
+      this.#hedged += copy;
+      let accept: Miss["accept"];
       try {
-        const { body, read } = call.prepare();
-        const result = read(await this.#send(this.#urls[gateway], call, JSON.stringify(body), ended));
+        // The longer a call has lasted, the thinner its share of the uplink may be.
+        const within = call.slow ?? Math.round(tryTime + (size / bytesInMs) * (1 + (sent - began) / 1000));
+        const reply = await this.#send(this.#urls[gateway], call, text, within, ended);
+        const refusal = gateway === favourite ? undefined : refusalOfBatch(call.path, reply);
+        if (refusal) {
+          accept = () => resolve(read(reply));
+          throw refusal;
+        }
+        resolve(read(reply));
+        learn(performance.now() - sent);
         // The favourite's own answer is no news, and must not undo a later move.
         if (order.length > 1 && gateway !== favourite) [this.#favourite, this.#returnAt] = [gateway, performance.now() + returnEvery];
-        this.#usual.set(kind, 0.8 * (this.#usual.get(kind) ?? 0) + 0.2 * (performance.now() - sent));
-        resolve(result);
       } catch (error) {
-        const anotherMayServe = error instanceof WrongJobSpace && foreign.add(gateway).size < order.length;
-        if (error instanceof Retry || anotherMayServe) causes.set(gateway, `${this.#urls[gateway]}: ${error.message}`);
-        else reject(error);
+        // Unless this counts, a try whose turn left it too little time is followed by others like it.
+        const needed = Math.min(performance.now() - sent, lost);
+        if (timedOut && needed > usual()) learn(needed);
+        if (ended.aborted) return;
+        if (error instanceof Retry || error instanceof WrongJobSpace || error instanceof Unreachable) misses.set(gateway, { error });
+        else if (error instanceof OncesigError && doubtful.has(error.code) && gateway !== favourite) misses.set(gateway, { error, accept: accept ?? (() => reject(error)) });
+        else throw error;
+        if (misses.size < order.length) return;
+        if ([...misses.values()].every((miss) => miss.error instanceof WrongJobSpace)) throw error;
+        acceptRefusal();
+      } finally {
+        running--;
+        hedged -= copy;
+        this.#hedged -= copy;
       }
     };
 
-    for (let tries = 0; !ended.aborted; tries++) {
+    const pause = (time: number) => sleep(Math.min(time, longestTimer), undefined, { signal: ended }).catch(() => undefined);
+    for (let tries = 0; !ended.aborted; ) {
       const gateway = order[tries % order.length];
-      let tried = Promise.resolve();
+      const round = Math.floor(tries / order.length);
+      let tried: Promise<void> | undefined;
       // The time that a try waits for its turn says nothing of its gateway.
       await new Promise<void>((sent) => {
         const queued = performance.now();
         void this.#turns[gateway](async () => {
           const now = performance.now();
-          // Under lasting overload, every try would otherwise be sent too late for its answer.
-          const tooLate = began + timeout - now < Math.min(2 * (this.#usual.get(kind) ?? 0), now - queued);
-          if (!ended.aborted && !tooLate) tried = attempt(gateway);
+          // Under lasting overload, every try would otherwise be sent too late for its answer. One that has hardly waited is always sent.
+          const lost = 4 * (now - queued);
+          const tooLate = began + timeout - now < Math.min(2 * usual(), lost);
+          // A call's own hedges never keep it from a gateway that it has yet to ask.
+          const taken = this.#hedged - (round === 0 ? hedged : 0);
+          const fits = running === 0 || taken === 0 || taken + size <= hedgeRoom;
+          if (!ended.aborted && fits) tried = tooLate ? Promise.resolve() : attempt(gateway, lost).catch(reject);
           sent();
-          await Promise.race([tried, sleep(turnTime)]);
+          if (tried) await Promise.race([tried, sleep(turnTime)]);
         });
       });
-      const hedgeAfter = call.slow ? tryTime : Math.max(this.#hedgeAfter, 1.5 * (this.#usual.get(kind) ?? 0));
+      if (!tried) {
+        await pause(roomPause);
+        continue;
+      }
+      // However slow answers have been, every gateway gets its turn in time.
+      const hedgeAfter = call.slow ? tryTime : Math.max(this.#hedgeAfter, Math.min(1.5 * usual(), timeout / order.length));
       // Each round waits twice as long, or the tries would add to an overload.
-      const round = Math.floor(tries / order.length);
-      const wait = Math.min(hedgeAfter * 2 ** round, Math.max(hedgeAfter, tryTime));
-      const waited = sleep(Math.min(wait, longestTimer), undefined, { signal: ended }).catch(() => undefined);
+      const waited = pause(Math.min(hedgeAfter * 2 ** round, Math.max(hedgeAfter, tryTime)));
       // A failure cuts the wait short, unless every gateway has now had its turn.
-      const lastOfRound = (tries + 1) % order.length === 0;
+      const lastOfRound = ++tries % order.length === 0;
       await (lastOfRound ? waited : Promise.race([waited, tried.then(() => sleep(0))]));
     }
   }
 
-  async #send(url: string, { path, job, slow: within = tryTime }: Call<unknown>, body: string | undefined, ended: AbortSignal): Promise<Reply> {
+  async #send(url: string, { path, job }: Call<unknown>, body: string | undefined, within: number, ended: AbortSignal): Promise<Reply> {
     const stop = new AbortController();
-    const timer = setTimeout(() => stop.abort(new Error(`no reply in ${within} ms`)), within);
+    const timer = setTimeout(() => stop.abort(new Error(`no reply in ${within} ms`)), Math.min(within, longestTimer));
     const abort = () => stop.abort();
     ended.addEventListener("abort", abort);
     let response: Response;
@@ -154,13 +217,22 @@ export class Gateways {
       response = await fetch(url + path, { method: body ? "POST" : "GET", headers: this.#headers, body, redirect: "manual", signal: stop.signal });
       text = await response.text();
     } catch (error) {
-      throw failure("retry", String((error as Error).cause ?? error));
+      throw new Unreachable(String((error as Error).cause ?? error));
     } finally {
       clearTimeout(timer);
       ended.removeEventListener("abort", abort);
     }
     return parse(response.status, text, url, job);
   }
+}
+
+/** If a batch has a doubtful refusal and no signature, returns the refusal that stands for it. */
+function refusalOfBatch(path: string, reply: Reply): OncesigError | undefined {
+  const refusals = path === "/v1/sign/batch" ? reply.list("results").map((result) => result.object("refusal")) : [];
+  const doubted = refusals.find((refusal) => doubtful.has(refusal.text("code")));
+  if (!doubted || !refusals.every((refusal) => refusal.text("code"))) return undefined;
+  const chief = refusals.find((refusal) => ["retry", "wrong_job_space"].includes(refusal.text("code"))) ?? doubted;
+  return failure(chief.text("code"), chief.text("message"));
 }
 
 function parse(status: number, text: string, url: string, job?: string): Reply {
@@ -174,5 +246,5 @@ function parse(status: number, text: string, url: string, job?: string): Reply {
   }
   if (refusal) throw refusal;
   const fromBalancer = status >= 500 || status === 408 || status === 429;
-  throw fromBalancer ? failure("retry", `HTTP status ${status}`) : failure("bad_reply", `${url} gave HTTP status ${status}, and no reply of oncesig's`);
+  throw fromBalancer ? new Unreachable(`HTTP status ${status}`) : failure("bad_reply", `${url} gave HTTP status ${status}, and no reply of oncesig's`);
 }

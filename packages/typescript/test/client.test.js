@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import * as kit from "@solana/kit";
 import * as oncesig from "../dist/index.js";
 import { derive, normalize } from "../dist/keys.js";
@@ -29,6 +30,51 @@ test("calls return to an earlier gateway once it serves again", async (t) => {
   const client = clientOf([dead, near, far], { jobSpace: "ours" });
   for (; now <= 15_000; now += 3000, down = false) await client.sign(job);
   assert.deepEqual([dead, near, far].map((g) => g.got.length), [2, 3, 4]);
+});
+
+const { cases } = JSON.parse(readFileSync(new URL("../../routes.json", import.meta.url)));
+const ways = { sign: (client) => client.sign(job).catch((error) => error), signBatch: async (client) => (await client.signBatch([job]))[0] };
+const refuse = (body, code) => (body.requests ? { results: [{ refusal: { code } }] } : { code });
+const manners = {
+  signs: signAll,
+  denies: (body) => refuse(body, "denied"),
+  down: () => 502,
+  slow: (body) => sleep(300, signAll(body)),
+  busy: (body, tries) => (tries === 1 ? refuse(body, "retry") : signAll(body)),
+};
+for (const [name, steps] of Object.entries(cases)) {
+  for (const [way, call] of Object.entries(ways)) {
+    test(`${name} (${way})`, async (t) => {
+      let [now, step] = [0, steps[0]];
+      t.mock.method(performance, "now", () => now);
+      const all = await Promise.all(step.gateways.map((_, i) => gateway(t, (body) => manners[step.gateways[i]](body, all[i].got.length))));
+      const client = clientOf(all, steps.some((one) => "only" in one) ? {} : { hedgeAfter: 120 });
+      for (step of steps) {
+        now += 1000 * (step.after ?? 0);
+        for (const { got } of all) got.length = 0;
+        const result = await call(client);
+        assert.deepEqual(result.code ?? result, step.denied ? "denied" : signatureOf(job.message));
+        if ("only" in step) assert.deepEqual(all.flatMap(({ got }, i) => got.map(() => i)), [step.only]);
+      }
+    });
+  }
+}
+
+const large = Array.from({ length: 4 }, (_, i) => ({ job: `${i}`, key, message: Buffer.alloc(60_000) }));
+
+test("on a thin uplink, large calls are left to arrive, and few are copied", async (t) => {
+  let sent; // by the time of the first reply
+  const behind = await gateway(t, (body) => (sent ??= sleep(2500).then(() => behind.got.length)).then(() => signAll(body)));
+  const client = clientOf([behind, behind], { hedgeAfter: 120 });
+  const results = await Promise.all(Array.from({ length: 6 }, () => client.signBatch(large)));
+  assert.ok(results.flat().every((result) => result instanceof Uint8Array));
+  assert.ok((await sent) <= 7, `6 calls were sent ${await sent} times`);
+});
+
+test("large calls all get past frozen gateways", async (t) => {
+  const client = clientOf([await gateway(t, never), await gateway(t, never), await gateway(t)], { hedgeAfter: 20 });
+  const results = await Promise.all(Array.from({ length: 3 }, () => client.signBatch(large)));
+  assert.ok(results.flat().every((result) => result instanceof Uint8Array));
 });
 
 test("a path is normalized as gateways do it", () => {
@@ -76,6 +122,30 @@ test("a try is not sent once its turn has come too late", async (t) => {
   now += 2900;
   await burst;
   assert.equal(sent, 65);
+});
+
+test("tries that their timeout cut short leave later ones more time", async (t) => {
+  let [now, sent] = [0, 0];
+  t.mock.method(performance, "now", () => now);
+  t.mock.method(globalThis, "fetch", async (_, { signal }) => {
+    sent++;
+    await once(signal, "abort");
+    throw signal.reason;
+  });
+  const client = clientOf([await gateway(t)], { jobSpace: "ours", timeout: 1500 });
+  const sentAfterQueueing = async () => {
+    sent = 0;
+    const burst = Promise.allSettled(Array.from({ length: 100 }, () => client.sign(job)));
+    while (sent < 64) await null;
+    now += 1300;
+    // Timers fire in order, so this is after the second turn and before the timeout.
+    await sleep(100);
+    now += 200;
+    await burst;
+    await new Promise(setImmediate);
+    return sent - 64;
+  };
+  assert.deepEqual([await sentAfterQueueing(), await sentAfterQueueing()], [36, 0]);
 });
 
 test("a call that waits for its turn still ends at its timeout", async (t) => {
