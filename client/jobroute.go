@@ -17,8 +17,8 @@ import (
 const (
 	// hedgeAfter is the least wait for one gateway before a job goes to the next too.
 	hedgeAfter = 120 * time.Millisecond
-	// hedgeRoom bounds the bytes of the hedges under way. On a thin uplink, more could keep any copy from arriving.
-	hedgeRoom = 600_000
+	// repeatRoom bounds the bytes of the repeats under way. On a thin uplink, more could keep any copy from arriving.
+	repeatRoom = 600_000
 	// A try has timePerByte more for its bytes, which may share that uplink with many others.
 	timePerByte = time.Second / 4000
 	// returnEvery is how often one job begins at a gateway that ranks before the favourite, in case that serves again.
@@ -34,7 +34,7 @@ type jobRoute struct {
 	returns   int
 	returnAt  time.Time
 	usual     time.Duration // how long answers have lately taken
-	hedged    int           // bytes
+	repeated  int           // bytes
 }
 
 // jobOrder ranks the gateways that are not down. One that has no connection keeps its place on the list.
@@ -59,7 +59,7 @@ type jobCall struct {
 	hedgeAfter       time.Duration
 
 	running, tried []int // the latter in this round
-	hedged         int
+	repeated       int
 	misses         map[int]error // why each gateway's last try gave no answer
 }
 
@@ -87,26 +87,22 @@ func (j *jobCall) next(links []int) int {
 	return -1
 }
 
-// pay reports whether the call may have a try after its first, and how much room that takes.
-// The call's own hedges never keep it from another gateway.
-func (j *jobCall) pay() (room int, ok bool) {
+// pay reports whether the call may have a try after its first. Its own repeats never keep it from another gateway.
+func (j *jobCall) pay() bool {
 	r := j.route
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(j.running) > 0 {
-		room = j.size
+	if r.repeated-j.repeated+j.size > repeatRoom || !r.purse.Pay(time.Now()) {
+		return false
 	}
-	if room > 0 && r.hedged-j.hedged+room > hedgeRoom || !r.purse.Pay(time.Now()) {
-		return 0, false
-	}
-	r.hedged, j.hedged = r.hedged+room, j.hedged+room
-	return room, true
+	r.repeated, j.repeated = r.repeated+j.size, j.repeated+j.size
+	return true
 }
 
 func (j *jobCall) free(room int) {
 	j.route.mu.Lock()
 	defer j.route.mu.Unlock()
-	j.route.hedged, j.hedged = j.route.hedged-room, j.hedged-room
+	j.route.repeated, j.repeated = j.route.repeated-room, j.repeated-room
 }
 
 func (j *jobCall) served(link int, took time.Duration, paid bool) {
@@ -146,11 +142,11 @@ func (j *jobCall) refusal(awaited []int) (refusal error) {
 
 // jobTry is how a try ended.
 type jobTry[Reply any] struct {
-	link, room int
-	took       time.Duration
-	paid       bool
-	reply      *Reply
-	err        error
+	link  int
+	took  time.Duration
+	paid  bool
+	reply *Reply
+	err   error
 }
 
 // routeJob returns the first answer to a call about a job, or gives up at ctx's deadline. A slow try is left running meanwhile.
@@ -159,7 +155,7 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 	deadline, _ := ctx.Deadline()
 	links, change := c.jobOrder()
 	j := c.jobs.begin(links, size, deadline.Sub(began)/time.Duration(len(c.cfg.Coordinators)))
-	defer func() { j.free(j.hedged) }()
+	defer func() { j.free(j.repeated) }()
 	defer c.jobs.purse.Begin(began)()
 	var tries sync.WaitGroup
 	defer tries.Wait() // they read the caller's message
@@ -183,11 +179,7 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 			return nil, err
 		}
 		t, wait := jobTry[Reply]{link: j.next(links), paid: begun}, backoff
-		send := t.link >= 0
-		if send && begun {
-			t.room, send = j.pay()
-		}
-		if send {
+		if t.link >= 0 && (!begun || j.pay()) {
 			tries.Go(func() { try(t) })
 			j.running, j.tried, begun = append(j.running, t.link), append(j.tried, t.link), true
 			wait, change = j.hedgeAfter, nil
@@ -199,7 +191,9 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 		select {
 		case end := <-ends:
 			j.running = slices.DeleteFunc(j.running, func(link int) bool { return link == end.link })
-			j.free(end.room)
+			if end.paid {
+				j.free(size)
+			}
 			if !expired(ctx) {
 				j.misses[end.link] = end.err
 			}

@@ -1,6 +1,6 @@
 # Both packages stayed at a far gateway after the near one had come back
 
-**Found by** a model, reading the code.
+**Found by** a model, reading the code, and by a model tester.
 
 After one failover, every later call took the longer trip.
 

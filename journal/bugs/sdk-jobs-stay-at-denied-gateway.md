@@ -8,7 +8,7 @@ It came from [hedging jobs](sdk-jobs-stay-at-gateway-without-database.md), and n
 
 **Fix.** `denied` and `invalid` do not, and a hedge's is ignored while an earlier try is running.
 
-**Cost.** None. A job that the sound gateway refuses with `retry` still gets the other's refusal.
+**Cost.** None. [A later rule](packages-stay-at-denying-gateway.md) replaced this one.
 
 **Test.** `TestJobsReturnToTheFirstGateway`.
 

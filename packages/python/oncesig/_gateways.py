@@ -22,10 +22,11 @@ T = TypeVar("T")
 
 # A gateway answers within a second, if only with `retry`.
 TRY_TIME = 2.0
-# A try has more time for its bytes, which may share a thin uplink with many others.
+# A try has more time for its bytes, which may share a thin uplink with many others. A gateway reads for only so long.
 BYTES_IN_SECOND = 4000
-# Hedges under way may have so many bytes: a full batch, and some single jobs. More could keep any copy from arriving.
-HEDGE_ROOM = 600_000
+READ_TIME = 10.0
+# The repeats under way may have so many bytes: a full batch, and some single jobs. More could keep any from arriving.
+REPEAT_ROOM = 600_000
 ROOM_PAUSE = 0.1
 # These may be one gateway's own fault, as when the policies do not list its client.
 DOUBTFUL = ("denied", "invalid", "bad_reply")
@@ -48,8 +49,8 @@ class _Sent(Generic[T]):
     gateway: int
     at: float
     what: Try[T]
-    hedged: int
-    """Its bytes, if it is a hedge."""
+    repeated: int
+    """The room that it takes, which is none for a call's first."""
 
 
 class _Unreachable(Exception):
@@ -70,19 +71,19 @@ class _Process:
     """What a forked process must not inherit. On its parent's connections, it would read other processes' replies."""
 
     pool: urllib3.PoolManager
-    hedged: int = 0
+    repeated: int = 0
     lock: threading.Lock = field(default_factory=threading.Lock)
 
     def take_room(self, size: int, ignored: int) -> bool:
         with self.lock:
-            fits = size == 0 or self.hedged == ignored or self.hedged - ignored + size <= HEDGE_ROOM
+            fits = size == 0 or self.repeated == ignored or self.repeated - ignored + size <= REPEAT_ROOM
             if fits:
-                self.hedged += size
+                self.repeated += size
             return fits
 
     def free_room(self, size: int) -> None:
         with self.lock:
-            self.hedged -= size
+            self.repeated -= size
 
 
 class Gateways:
@@ -148,29 +149,38 @@ class Gateways:
         pause = TRY_TIME if slow else pause
         running: dict[Future[Reply], _Sent[T]] = {}
         misses: dict[int, _Miss[T]] = {}
+        slow_at: set[int] = set()  # the gateways where a try is running, or took long to fail
         favourite, process = self._favourite, self._process()
-        tries, size, next_at, newest = 0, 0, began, None
+        tries, next_at, newest, what = 0, began, None, None
         try:
             while (now := time.monotonic()) < deadline:
                 if now >= next_at:
-                    hedged, next_at = size if running else 0, now + ROOM_PAUSE
-                    # A call's own hedges never keep it from a gateway that it has yet to ask.
-                    if process.take_room(hedged, _hedged(running) if tries < len(order) else 0):
-                        gateway, what = order[tries % len(order)], prepare()
+                    if what is None:
+                        what = prepare()
                         data = None if what.body is None else json.dumps(what.body).encode()
-                        tries, size, next_at = tries + 1, len(data or b""), now + pause
+                    gateway, size, next_at = order[tries % len(order)], len(data or b""), now + ROOM_PAUSE
+                    repeated = size if tries else 0
+                    # A call's own repeats never keep it from a gateway that may be quick.
+                    if not process.take_room(repeated, 0 if gateway in slow_at else _repeated(running)):
+                        tries += gateway in slow_at
+                    else:
+                        slow_at.add(gateway)
+                        tries, next_at = tries + 1, now + pause
                         # The longer a call has lasted, the thinner its share of the uplink may be.
-                        within = slow or TRY_TIME + min(size / BYTES_IN_SECOND * (1 + now - began), deadline - now)
-                        newest = self._start(self._urls[gateway] + path, data, what.job, within)
-                        running[newest] = _Sent(gateway, now, what, hedged)
+                        within = slow or TRY_TIME + min(size / BYTES_IN_SECOND * (1 + now - began), READ_TIME)
+                        newest = Future[Reply]()
+                        running[newest] = _Sent(gateway, now, what, repeated)
+                        self._start(newest, self._urls[gateway] + path, data, what.job, within)
                         # Each round waits twice as long, or the tries would add to an overload.
                         if tries % len(order) == 0:
                             pause = max(pause, min(2 * pause, TRY_TIME))
                 ended = _first_to_end(list(running), min(next_at, deadline))
                 if ended is None:
                     continue
-                sent = running.pop(ended)
-                process.free_room(sent.hedged)
+                sent, what = running.pop(ended), None
+                process.free_room(sent.repeated)
+                if time.monotonic() - sent.at < TRY_TIME:
+                    slow_at.discard(sent.gateway)
                 try:
                     if sent.gateway != favourite:
                         _doubt_batch(path, ended.result())
@@ -193,7 +203,7 @@ class Gateways:
                     self._favourite, self._return_at = sent.gateway, time.monotonic() + RETURN_EVERY
                 return result
         finally:
-            process.free_room(_hedged(running))
+            process.free_room(_repeated(running))
         if refusal := _refusal(misses):
             return refusal.what.read(refusal.reply.result())
         causes = [f"{self._urls[gateway]}: {miss.error}" for gateway, miss in misses.items()]
@@ -205,9 +215,7 @@ class Gateways:
         self._usual[kind] = 0.8 * self._usual.get(kind, 0) + 0.2 * took
         return result
 
-    def _start(self, url: str, data: bytes | None, job: str, within: float) -> Future[Reply]:
-        future: Future[Reply] = Future()
-
+    def _start(self, future: Future[Reply], url: str, data: bytes | None, job: str, within: float) -> None:
         def run() -> None:
             try:
                 future.set_result(self._send(url, data, job, within))
@@ -216,7 +224,6 @@ class Gateways:
 
         # An executor's threads would keep the program from ending while a frozen gateway holds a try.
         threading.Thread(target=run, daemon=True).start()
-        return future
 
     def _send(self, url: str, data: bytes | None, job: str, within: float) -> Reply:
         method = "GET" if data is None else "POST"
@@ -227,8 +234,8 @@ class Gateways:
         return _parse(response.status, response.data, url, job)
 
 
-def _hedged(running: dict[Future[Reply], _Sent[T]]) -> int:
-    return sum(sent.hedged for sent in running.values())
+def _repeated(running: dict[Future[Reply], _Sent[T]]) -> int:
+    return sum(sent.repeated for sent in running.values())
 
 
 def _doubtful(error: Exception) -> bool:

@@ -151,7 +151,9 @@ def test_on_a_thin_uplink_large_calls_are_left_to_arrive_and_few_are_copied(gate
 
 def test_large_calls_all_get_past_frozen_gateways(gateway):
     frozen = gateway(lambda _: threading.Event().wait())
-    sign_large_batches(client_of(frozen, frozen, gateway(), hedge_after=0.02), 3)
+    busy = gateway(behave)
+    busy.manner = "busy"
+    sign_large_batches(client_of(frozen, frozen, busy, hedge_after=0.02), 3)
 
 
 def test_a_certificate_is_trusted_only_if_the_environment_names_it(gateway, tmp_path, monkeypatch):

@@ -7,10 +7,11 @@ import { Reply } from "./reply.js";
 
 // A gateway answers within a second, if only with `retry`.
 const tryTime = 2000;
-// A try has more time for its bytes, which may share a thin uplink with many others.
+// A try has more time for its bytes, which may share a thin uplink with many others. A gateway reads for only so long.
 const bytesInMs = 4;
-// Hedges under way may have so many bytes: a full batch, and some single jobs. More could keep any copy from arriving.
-const hedgeRoom = 600_000;
+const readTime = 10_000;
+// The repeats under way may have so many bytes: a full batch, and some single jobs. More could keep any copy from arriving.
+const repeatRoom = 600_000;
 const roomPause = 100;
 // These may be one gateway's own fault, as when the policies do not list its client.
 const doubtful = new Set(["denied", "invalid", "bad_reply"]);
@@ -52,6 +53,18 @@ interface Miss {
   accept?: () => void;
 }
 
+interface Prepared<Result> {
+  text: string | undefined;
+  size: number;
+  read: (reply: Reply) => Result;
+}
+
+function prepare<Result>(call: Call<Result>): Prepared<Result> {
+  const { body, read } = call.prepare();
+  const text = body && JSON.stringify(body);
+  return { text, size: text?.length ?? 0, read };
+}
+
 export class Gateways {
   readonly #urls: string[];
   readonly #turns: LimitFunction[];
@@ -62,7 +75,7 @@ export class Gateways {
   #favourite = 0;
   #returns = 0;
   #returnAt = 0;
-  #hedged = 0;
+  #repeated = 0;
   // How long answers have lately taken, for each kind of call.
   readonly #usual = new Map<string, number>();
 
@@ -114,7 +127,10 @@ export class Gateways {
     const favourite = this.#favourite;
     const timeout = Math.max(this.#timeout, call.slow ?? 0);
     const misses = new Map<number, Miss>();
-    let [running, size, hedged, timedOut] = [0, 0, 0, false];
+    const slowAt = new Set<number>(); // the gateways where a try is running, or took long to fail
+    let repeated = 0;
+    let prepared: Prepared<Result> | undefined;
+    let timedOut = false;
 
     const usual = () => this.#usual.get(kind) ?? 0;
     const learn = (took: number) => this.#usual.set(kind, 0.8 * usual() + 0.2 * took);
@@ -131,18 +147,15 @@ export class Gateways {
     };
     sleep(Math.min(timeout, longestTimer), undefined, { signal: ended }).then(giveUp).catch(reject);
 
-    const attempt = async (gateway: number, lost: number) => {
+    const attempt = async (gateway: number, { text, size, read }: Prepared<Result>, room: number, allowance: number) => {
       const sent = performance.now();
-      const { body, read } = call.prepare();
-      const text = body && JSON.stringify(body);
-      size = text?.length ?? 0;
-      const copy = running++ > 0 ? size : 0;
-      hedged += copy;
-      this.#hedged += copy;
+      slowAt.add(gateway);
+      repeated += room;
+      this.#repeated += room;
       let accept: Miss["accept"];
       try {
         // The longer a call has lasted, the thinner its share of the uplink may be.
-        const within = call.slow ?? Math.round(tryTime + (size / bytesInMs) * (1 + (sent - began) / 1000));
+        const within = call.slow ?? Math.round(tryTime + Math.min((size / bytesInMs) * (1 + (sent - began) / 1000), readTime));
         const reply = await this.#send(this.#urls[gateway], call, text, within, ended);
         const refusal = gateway === favourite ? undefined : refusalOfBatch(call.path, reply);
         if (refusal) {
@@ -155,7 +168,7 @@ export class Gateways {
         if (order.length > 1 && gateway !== favourite) [this.#favourite, this.#returnAt] = [gateway, performance.now() + returnEvery];
       } catch (error) {
         // Unless this counts, a try whose turn left it too little time is followed by others like it.
-        const needed = Math.min(performance.now() - sent, lost);
+        const needed = Math.min(performance.now() - sent, allowance);
         if (timedOut && needed > usual()) learn(needed);
         if (ended.aborted) return;
         if (error instanceof Retry || error instanceof WrongJobSpace || error instanceof Unreachable) misses.set(gateway, { error });
@@ -165,10 +178,24 @@ export class Gateways {
         if ([...misses.values()].every((miss) => miss.error instanceof WrongJobSpace)) throw error;
         acceptRefusal();
       } finally {
-        running--;
-        hedged -= copy;
-        this.#hedged -= copy;
+        if (performance.now() - sent < tryTime) slowAt.delete(gateway);
+        repeated -= room;
+        this.#repeated -= room;
+        prepared = undefined;
       }
+    };
+
+    // Returns nothing if the try must wait for room.
+    const takeTurn = (gateway: number, first: boolean, queued: number) => {
+      const now = performance.now();
+      // Under lasting overload, every try would otherwise be sent too late for its answer. One that has hardly waited is always sent.
+      const allowance = 4 * (now - queued);
+      if (began + timeout - now < Math.min(2 * usual(), allowance)) return Promise.resolve();
+      prepared ??= prepare(call);
+      const room = first ? 0 : prepared.size;
+      // A call's own repeats never keep it from a gateway that may be quick.
+      const taken = this.#repeated - (slowAt.has(gateway) ? 0 : repeated);
+      return room === 0 || taken === 0 || taken + room <= repeatRoom ? attempt(gateway, prepared, room, allowance) : undefined;
     };
 
     const pause = (time: number) => sleep(Math.min(time, longestTimer), undefined, { signal: ended }).catch(() => undefined);
@@ -180,19 +207,13 @@ export class Gateways {
       await new Promise<void>((sent) => {
         const queued = performance.now();
         void this.#turns[gateway](async () => {
-          const now = performance.now();
-          // Under lasting overload, every try would otherwise be sent too late for its answer. One that has hardly waited is always sent.
-          const lost = 4 * (now - queued);
-          const tooLate = began + timeout - now < Math.min(2 * usual(), lost);
-          // A call's own hedges never keep it from a gateway that it has yet to ask.
-          const taken = this.#hedged - (round === 0 ? hedged : 0);
-          const fits = running === 0 || taken === 0 || taken + size <= hedgeRoom;
-          if (!ended.aborted && fits) tried = tooLate ? Promise.resolve() : attempt(gateway, lost).catch(reject);
+          if (!ended.aborted) tried = takeTurn(gateway, tries === 0, queued)?.catch(reject);
           sent();
           if (tried) await Promise.race([tried, sleep(turnTime)]);
         });
       });
       if (!tried) {
+        if (slowAt.has(gateway)) tries++;
         await pause(roomPause);
         continue;
       }

@@ -72,7 +72,8 @@ test("on a thin uplink, large calls are left to arrive, and few are copied", asy
 });
 
 test("large calls all get past frozen gateways", async (t) => {
-  const client = clientOf([await gateway(t, never), await gateway(t, never), await gateway(t)], { hedgeAfter: 20 });
+  const busy = await gateway(t, (body) => manners.busy(body, busy.got.length));
+  const client = clientOf([await gateway(t, never), await gateway(t, never), busy], { hedgeAfter: 20 });
   const results = await Promise.all(Array.from({ length: 3 }, () => client.signBatch(large)));
   assert.ok(results.flat().every((result) => result instanceof Uint8Array));
 });
