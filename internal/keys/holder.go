@@ -221,6 +221,9 @@ func (k *Holder) Blank() bool {
 	return k.copier.Blank() != nil || second && !k.copier.Whole()
 }
 
+// TwinWholeAt is [catchup.Copier.TwinWholeAt]. It is a step.
+func (k *Holder) TwinWholeAt() uint64 { return k.copier.TwinWholeAt() }
+
 // PassOver takes its operator's word that a further successor is to take this epoch's place. Unless the handover
 // has ended, the party then helps to end none, and makes no key. It is a step, and calls done once that is on disk.
 func (k *Holder) PassOver(done func(error)) {
@@ -254,6 +257,11 @@ func (k *Holder) Expect(n int, signing bool, id func(int) *ident.Key) {
 
 // Group returns the group of a share's key. It is safe in jobs.
 func (*Holder) Group(s *Share) string { return s.Group() }
+
+// Withdrawn is [catchup.Copier.Withdrawn] for a share's key. It is safe in jobs.
+func (k *Holder) Withdrawn(s *Share) (bool, error) {
+	return k.forJobs.Load().copier.Withdrawn(s.Position())
+}
 
 // Usable reports whether the party has caught up with t-1 peers since it
 // started, and so may sign. It is safe in jobs.
@@ -311,6 +319,9 @@ func (k *Holder) Transcripts() int { return k.store.Total() }
 
 // RecordedRuns is the number of runs that its disk calls confirmed. It is a step.
 func (k *Holder) RecordedRuns() uint64 { return k.store.RecordedRuns() }
+
+// LastRun is [store.Store.LastRun]. It is a step.
+func (k *Holder) LastRun() ident.Digest { return k.store.LastRun() }
 
 // LostTranscripts is the number that the disk has lost, and that have yet to come back. It is a step.
 func (k *Holder) LostTranscripts() int { return k.store.Lost() }
@@ -409,7 +420,7 @@ func (k *Holder) takeStep(from ident.Peer, ticket wire.Ticket, m wire.Message, s
 	}
 	step(func(reply wire.RunReply) {
 		reply.Ticket, reply.Step, reply.KeyRuns = ticket, m.Type(), k.RecordedRuns()
-		reply.HeldRuns = k.store.HeldRuns()
+		reply.HeldRuns, reply.LastRun = k.store.HeldRuns(), k.LastRun()
 		k.respond(from, &reply)
 	})
 	k.copier.Progressed()

@@ -14,7 +14,6 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
@@ -96,8 +95,13 @@ func TestAWithdrawnImportGetsNoLabelInASuccessor(t *testing.T) {
 	t.Parallel()
 	n := newTwoCells(t, 1)
 	keys := n.create("made")
-	n.withdrawCertified(n.allowed("g", "a=A"))
+	r := n.allowed("g", "a=A")
+	n.withdrawCertified(r)
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
+	n.checkWaits(next, "keys of withdrawn imports")
+	for p := range next.Manifest.Cluster().Everyone().All() {
+		must(0, next.Amend(p, func(rules *policy.Rules) { rules.Disabled = r.Import.Keys }))
+	}
 	n.handOver(next)
 	n.retire(next)
 	n.checkLists(keys...)
@@ -377,31 +381,79 @@ func TestAKeyFromACoordinatorWithNoNoteMakesUpForNoLostKey(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
 	n.kill(n.coordinator(2))
+	latest := n.party(1)
 	n.loseAKey("lost")
 	if o := n.tryCreate("lost"); o.code() != service.Retry {
 		t.Fatalf("the loss is not noticed: %v, %v", o.value, o.refusal)
 	}
-	call(n, n.startDesk(0, 3).create, wanting("other"))
-	n.pass(time.Second)
-	var fault error
-	if o := n.tryCreate("lost"); o.refusal == nil {
-		fault = fmt.Errorf("the coordinator that noticed the loss gives the label a second key, %v", o.value[0].ID)
+	other := n.startDesk(0, 3)
+	for _, label := range []string{"as-many", "more"} {
+		if o := call(n, other.create, wanting(label)); o.refusal != nil {
+			t.Fatal(o.refusal)
+		}
+		n.pass(time.Second)
+		if o := n.tryCreate("lost"); o.refusal == nil {
+			t.Fatalf("the coordinator that noticed the loss gives the label a second key, %v", o.value[0].ID)
+		}
+		n.kill(n.coordinator(1))
+		n.startDesk(0, 1)
 	}
-	known.Bug(t, "new-key-hides-lost-key", fault)
+	n.pass(time.Second)
+	everyone := n.Manifest.Cluster().Everyone()
+	if losers, _ := n.coordinator(1).desk.Losers(everyone); losers != everyone {
+		t.Errorf("the alarm names parties %v", losers)
+	}
+	if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); o.code() != service.Retry {
+		t.Errorf("a listing gets %v", o.refusal)
+	}
+
+	n.kill(n.party(1))
+	n.revive([]*node{latest})
+	n.pass(3 * time.Second)
+	if n.create("lost", "new"); n.party(2).Count() != 4 {
+		t.Errorf("there are %d keys once the lost one is back", n.party(2).Count())
+	}
+}
+
+func TestANewKeyMakesUpForNoLostKeyInAHandover(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	n.kill(n.coordinator(2))
+	n.loseAKey("lost")
+	call(n, n.startDesk(0, 3).create, wanting("other"))
+	n.ofOld.Runs = 1
+	for p := range n.Manifest.Cluster().Everyone().All() {
+		n.ofOld.Noted[p] = n.coordinator(1).desk.Seen.Landmarks(p)
+	}
+	n.checkWaits(n.succeed(n.Cluster, 2, 3, partySet(1, 2)), "restore the latest backup")
 }
 
 func TestAWithdrawnImportGivesNoShareToSignWith(t *testing.T) {
 	t.Parallel()
-	n := newTwoCells(t, 1)
-	r := n.allowed("g", "a=A")
-	n.withdrawCertified(r)
-	withdrawn := r.Import.Keys[0]
-	if n.create("a")[0].ID == withdrawn {
-		t.Fatal("the import has come in")
+	for seed := range seedCount(4) {
+		n := newTwoCells(t, seed)
+		r := n.allowed("g", "a=A")
+		n.withdrawCertified(r)
+		check := func(want bool) {
+			t.Helper()
+			for range 2 {
+				n.pass(2 * time.Second)
+				all := n.parties()
+				for _, x := range all {
+					if got, err := x.Withdrawn(x.Find(r.Import.Keys[0])); got != want || err != nil {
+						t.Fatalf("seed %d: at %v, withdrawn is %t: %v", seed, x.peer, got, err)
+					}
+				}
+				n.killAll(all)
+				n.revive(all)
+			}
+			n.pass(2 * time.Second)
+		}
+		if check(true); seed < 2 {
+			n.create("a")
+		} else {
+			n.imports(n.coordinator(1), n.allowed("g", "a=A"))
+		}
+		check(seed < 2)
 	}
-	var fault error
-	if signers := slices.DeleteFunc(n.cell(0), func(x *node) bool { return x.Find(withdrawn) == nil }); len(signers) >= n.Manifest.Threshold {
-		fault = fmt.Errorf("%d parties would sign with the withdrawn key", len(signers))
-	}
-	known.Bug(t, "withdrawn-key-signs-by-id", fault)
 }

@@ -14,6 +14,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/base/textfile"
+	"keelway.example/oncesig/internal/peers/reminder"
 )
 
 const (
@@ -39,15 +40,23 @@ type epochText struct {
 
 // cellText has party p at index p-1.
 type cellText struct {
-	Number  ident.Cell `toml:"number"`
-	Runs    []uint64   `toml:"transcripts"`
-	Freezes []uint64   `toml:"freezes"`
+	Number  ident.Cell     `toml:"number"`
+	Runs    []uint64       `toml:"transcripts"`
+	Freezes []uint64       `toml:"freezes"`
+	Last    []landmarkText `toml:"last"`
+}
+
+type landmarkText struct {
+	Party ident.Party  `toml:"party"`
+	Runs  uint64       `toml:"of"`
+	ID    textfile.Hex `toml:"transcript"`
 }
 
 // Note keeps epochs in a file. It is safe for concurrent use. A nil one keeps nothing.
 type Note struct {
 	path        string
 	due, wanted chan struct{}
+	freezes     freezesFile
 
 	mu     sync.Mutex
 	epochs map[ident.ClusterID]*Epoch
@@ -68,6 +77,7 @@ func Load(path string) (*Note, error) {
 	if _, err := textfile.Load(format, path, n.parse); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("keys_note: %w; copy another coordinator's, or delete it once `oncesig backup verify` passes", err)
 	}
+	n.loadFreezes()
 	return n, nil
 }
 
@@ -87,6 +97,15 @@ func (n *Note) parse(text []byte) (*Note, error) {
 			var cell Cell
 			copy(cell.Runs[1:], c.Runs)
 			copy(cell.Freezes[1:], c.Freezes)
+			for _, l := range c.Last {
+				if int(l.Party) >= len(cell.Last) {
+					return nil, fmt.Errorf("there is no party %d", l.Party)
+				}
+				cell.Last[l.Party].Runs = l.Runs
+				if err := l.ID.Into(cell.Last[l.Party].ID[:], "transcript"); err != nil {
+					return nil, err
+				}
+			}
 			e.cells[c.Number] = cell
 		}
 	}
@@ -101,7 +120,8 @@ func (n *Note) Epoch(id ident.ClusterID) *Epoch {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.epochs[id] == nil {
-		n.epochs[id] = &Epoch{changed: func() { signal(n.due) }}
+		changed := func() { signal(n.due) }
+		n.epochs[id] = &Epoch{changed: changed, Freezes: &reminder.Memo{Changed: changed}}
 	}
 	return n.epochs[id]
 }
@@ -143,6 +163,7 @@ func (n *Note) Keep(ctx context.Context, log *slog.Logger) {
 				log.Error("cannot write the note of keys, so no key can be made here; set keys_note to a file that it can write", "err", err)
 			}
 		}
+		n.writeFreezes(log)
 		w.err = err
 		close(w.done)
 		if !n.await(ctx) {
@@ -186,7 +207,13 @@ func (e *Epoch) text(id ident.ClusterID) epochText {
 	x := epochText{ID: textfile.ToHex(id[:]), Succeeded: e.succeeded}
 	for _, number := range slices.Sorted(maps.Keys(e.cells)) {
 		cell := e.cells[number]
-		x.Cells = append(x.Cells, cellText{number, cell.Runs[1:], cell.Freezes[1:]})
+		var last []landmarkText
+		for p, l := range cell.Last {
+			if l.Runs > 0 {
+				last = append(last, landmarkText{ident.Party(p), l.Runs, textfile.ToHex(l.ID[:])})
+			}
+		}
+		x.Cells = append(x.Cells, cellText{number, cell.Runs[1:], cell.Freezes[1:], last})
 	}
 	return x
 }

@@ -1,15 +1,18 @@
 // Package seen is a coordinator's note of how many keys and freezes the parties have had. Parties that
 // all go back to older disks, or to an old backup, cannot tell that they have lost any, but it can (rule 32).
 //
-// The note is a TOML file with a table for each epoch. Losing it costs nothing but that check.
+// The note is a TOML file with a table for each epoch. A binary file beside it has the freezes themselves, which
+// the coordinator can give back. Losing those files costs nothing but that protection.
 package seen
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sync"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/peers/reminder"
 )
 
 // Counts has a number for each party of a cell.
@@ -25,11 +28,19 @@ func (c Counts) Attested(parties int) uint64 {
 type Cell struct {
 	Runs    Counts // of keys, confirmed
 	Freezes Counts // thawed ones too
+	Last    [ident.MaxParties + 1]Landmark
 }
+
+// Landmark is the run that came last to a party, when it had so many.
+type Landmark struct {
+	Runs uint64
+	ID   ident.Digest
+}
+
+const most = math.MaxInt64 // that TOML can hold
 
 // Raise takes a party's counts, where they are higher.
 func (c *Cell) Raise(p ident.Party, runs, freezes uint64) {
-	const most = math.MaxInt64 // that TOML can hold
 	c.Runs[p] = max(c.Runs[p], min(runs, most))
 	c.Freezes[p] = max(c.Freezes[p], min(freezes, most))
 }
@@ -37,6 +48,9 @@ func (c *Cell) Raise(p ident.Party, runs, freezes uint64) {
 // Epoch is the most that each party of an epoch has had. It is safe for concurrent
 // use, and never waits for a disk. The zero value is kept in RAM only.
 type Epoch struct {
+	// Freezes is the records of its freezes. It is nil unless the epoch is in a [Note].
+	Freezes *reminder.Memo
+
 	changed func() // may be nil
 
 	mu        sync.Mutex
@@ -46,16 +60,46 @@ type Epoch struct {
 
 // Raise is [Cell.Raise].
 func (e *Epoch) Raise(p ident.Peer, runs, freezes uint64) {
+	e.change(p.Cell, func(c Cell) Cell {
+		c.Raise(p.Party, runs, freezes)
+		return c
+	})
+}
+
+// Pass takes a party's landmark, if it is later than the last.
+func (e *Epoch) Pass(p ident.Peer, l Landmark) {
+	l.Runs = min(l.Runs, most)
+	e.change(p.Cell, func(c Cell) Cell {
+		if l.Runs > c.Last[p.Party].Runs && l.ID != (ident.Digest{}) {
+			c.Last[p.Party] = l
+		}
+		return c
+	})
+}
+
+// Landmarks is those of an operator's parties in every cell.
+func (e *Epoch) Landmarks(p ident.Party) (runs []ident.Digest) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	cell := e.cells[p.Cell]
-	if cell.Raise(p.Party, runs, freezes); cell == e.cells[p.Cell] {
+	for _, number := range slices.Sorted(maps.Keys(e.cells)) {
+		if l := e.cells[number].Last[p]; l.Runs > 0 && !slices.Contains(runs, l.ID) {
+			runs = append(runs, l.ID)
+		}
+	}
+	return runs
+}
+
+func (e *Epoch) change(number ident.Cell, changed func(Cell) Cell) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	cell := changed(e.cells[number])
+	if cell == e.cells[number] {
 		return
 	}
 	if e.cells == nil {
 		e.cells = map[ident.Cell]Cell{}
 	}
-	e.cells[p.Cell] = cell
+	e.cells[number] = cell
 	e.announce()
 }
 
@@ -80,6 +124,16 @@ func (e *Epoch) Runs(parties int) (runs uint64) {
 		runs = max(runs, cell.Runs.Attested(parties))
 	}
 	return runs
+}
+
+// Weight is Runs for freezes.
+func (e *Epoch) Weight(parties int) (weight uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, cell := range e.cells {
+		weight = max(weight, cell.Freezes.Attested(parties))
+	}
+	return weight
 }
 
 // NoteSuccessor notes that the epoch has a signed successor.
