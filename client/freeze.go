@@ -38,9 +38,7 @@ func (c *Client) Freeze(ctx context.Context, group string, targets ...Target) (w
 		at = time.Now()
 	}
 	return eachChange(group, targets, func(q freeze.Query) (*pb.FreezeResponse, error) {
-		return unaryInTurn(ctx, c, 0, freezeTry, func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
-			return c.tryFreeze(ctx, api, q, nonce, at)
-		})
+		return c.freeze(ctx, q, nonce, at)
 	})
 }
 
@@ -144,16 +142,26 @@ func eachChange(group string, targets []Target, change func(freeze.Query) (*pb.F
 	return withstands, nil
 }
 
-func (c *Client) tryFreeze(ctx context.Context, api pb.SignerClient, q freeze.Query, nonce freeze.Nonce, at time.Time) (*pb.FreezeResponse, error) {
-	now, err := c.freezeStates(ctx, api, q)
-	if err != nil {
-		return nil, err
-	}
-	reply, err := c.sendChange(ctx, api, q.Freezing(now, nonce, at))
-	if errors.Is(line.Explain("", err), ErrConflict) {
-		return nil, errors.New("the keys were thawed meanwhile") // this try is not late, so another follows
-	}
-	return reply, err
+func (c *Client) freeze(ctx context.Context, q freeze.Query, nonce freeze.Nonce, at time.Time) (*pb.FreezeResponse, error) {
+	var now freeze.States
+	return unaryInTurn(ctx, c, 0, freezeTry, func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
+		if now == nil {
+			read, err := c.freezeStates(ctx, api, q)
+			if err != nil {
+				return nil, err
+			}
+			now = read
+		}
+		reply, err := c.sendChange(ctx, api, q.Freezing(now, nonce, at))
+		refusal := line.Explain("", err)
+		if !overRateLimit(refusal) { // or reading again could take each request that the limit allows
+			now = nil
+		}
+		if errors.Is(refusal, ErrConflict) {
+			return nil, errors.New("the keys were thawed meanwhile") // this try is not late, so another follows
+		}
+		return reply, err
+	})
 }
 
 func (c *Client) sendChange(ctx context.Context, api pb.SignerClient, change freeze.Change) (*pb.FreezeResponse, error) {

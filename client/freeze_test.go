@@ -61,6 +61,17 @@ func TestAnOwnerBuildsOnlyOnMarksThatFourPartiesHaveHeld(t *testing.T) {
 	}
 }
 
+func TestAFreezeFitsTheSmallestRateLimit(t *testing.T) {
+	apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		co := cluster.Start(t, 1, func(cfg *apiserver.Config) { cfg.Freezer = &showing{cluster: cluster, signers: 4} })
+		co.Server.SetBearers([]apiserver.Bearer{{Token: apitest.Token, Client: cluster.Client, RateLimit: 1}})
+		c := configure(t, client.Config{Access: gateway, Timeout: 10 * time.Second}, co)
+		for range 3 {
+			want(t, second(c.Freeze(t.Context(), "g", client.Target{})), nil)
+		}
+	})
+}
+
 // overtaking loses the first change that it is sent, and meanwhile another owner freezes the key again.
 type overtaking struct{ showing }
 

@@ -1,13 +1,15 @@
-# Under a rate limit of 2 or 3 a second, `keys freeze` of a few labels never succeeds
+# Under a rate limit of 2 or 3 a second, `keys freeze` never succeeded
 
 **Found by** a model tester.
 
-**Steps.** Give an owner's token `rate_limit = 3`. With no other load, run `keys freeze key-1 key-2 key-3 --timeout 10s`, twice.
+Two runs of 10 s ended in `retry`, and the keys still signed.
 
-**Result.** Both runs ended in `retry`, and the key still signed. One JSON call froze all three.
+**Cause.** A try reads the keys' freezes, and then sends its change. The read took each request that the limit allowed.
 
-**Cause.** Finding the labels empties the bucket. Each `tryFreeze` (client/freeze.go) then needs two requests in a row, and begins again with the read. The pause between tries is at most 250 ms, so the read takes each new token, and the freeze never gets one.
+**Fix.** A change that met the limit is sent again without a new read. If the keys were thawed meanwhile, it is refused, and the next try reads again. Waiting within the try was turned down, since that would keep a freeze from a gateway that has room.
 
-**Test.** `freeze-never-fits-small-rate-limit.mjs`, for `test/open/run`.
+**Cost.** None.
 
-State: open
+**Test.** `TestAFreezeFitsTheSmallestRateLimit`.
+
+State: fixed

@@ -1,6 +1,7 @@
 import base64
 import functools
 import json
+import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal, Self, TypeVar
@@ -158,6 +159,9 @@ class Client:
         return self._gateways.call("/v1/keys", lambda: what, slow=60)
 
     def _get(self, url: str, **query: object) -> Reply:
+        for field, text in query.items():
+            if re.search("[\ud800-\udfff]", str(text)):
+                raise failure("invalid", f"the {field} has half of a surrogate pair", field)
         return self._gateways.call(f"{url}?{urlencode(_given(**query))}", lambda: Try(None, lambda reply: reply))
 
     def _ask(self, path: str, given: Job, read: Callable[[Reply, Job], T]) -> T:

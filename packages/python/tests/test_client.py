@@ -357,3 +357,7 @@ def test_derived_keys_match_the_specification_whatever_a_gateway_says(gateway):
         client_of(gateway(lambda _: {"id": KEY})).derived_key(parent, "a")
     with pytest.raises(oncesig.Denied):
         client_of(gateway(lambda _: {"id": derive(parent, "a"), "disabled": True})).derived_key(parent, "a")
+
+
+def test_a_path_with_half_of_a_surrogate_pair_has_no_key(gateway):
+    pytest.raises(oncesig.Invalid, client_of(gateway()).derived_key, KEY, "a\ud83d")

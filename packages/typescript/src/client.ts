@@ -150,6 +150,8 @@ export class Client {
 
   #get(path: string, query: Record<string, string | undefined>, signal?: AbortSignal): Promise<Reply> {
     const given = Object.entries(query).filter((entry): entry is [string, string] => entry[1] !== undefined);
+    // A URL would carry U+FFFD in its place, and so ask about another name.
+    for (const [field, text] of given) if (/\p{Surrogate}/u.test(text)) throw failure("invalid", `the ${field} has half of a surrogate pair`, field);
     return this.#gateways.call({ path: `${path}?${new URLSearchParams(given).toString()}`, prepare: () => ({ read: (reply) => reply }), signal });
   }
 

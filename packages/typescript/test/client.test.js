@@ -284,6 +284,12 @@ test("derived keys match the specification, whatever a gateway says", async (t) 
   await assert.rejects(clientOf([await gateway(t, () => ({ id: derive(parent, "a"), disabled: true }))]).derivedKey(parent, "a"), oncesig.Denied);
 });
 
+test("a path with half of a surrogate pair has no key", async (t) => {
+  const client = clientOf([await gateway(t, (_, { url }) => ({ id: derive(key, decodeURIComponent(url.split("=")[1])) }))]);
+  await assert.rejects(client.derivedKey(key, "a\ud83d"), oncesig.Invalid);
+  assert.equal(await client.derivedKey(key, "a\ud83d\ude00"), derive(key, "a\u{1f600}"));
+});
+
 test("the Solana signer signs what the library compiles, under a name that never changes", async (t) => {
   const sound = await gateway(t);
   const signer = await createSolanaSigner(clientOf([sound]), key);
