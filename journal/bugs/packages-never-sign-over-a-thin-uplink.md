@@ -6,7 +6,7 @@ At 5 Mbit/s, each package sent 19 MB for four batches of 1.8 MB, and signed noth
 
 **Cause.** A call was hedged while it was still being sent, and each try was given up after a fixed time. The Go SDK also hung up when its ping waited behind the jobs.
 
-**Fix.** In all three, the repeats under way have at most 600 KB, though a call's own never keep it from a gateway that it has yet to ask. A try has more time for its bytes, and so has the SDK's ping. The packages now sign those batches in about 7 s, and the SDK its jobs in 22 s.
+**Fix.** In all three, the repeats under way have at most 600 KB, though a call's own never keep it from a gateway that it has yet to ask. A try has more time for its bytes, and so has the SDK's ping. The packages now sign those batches in 7 to 12 s, and the SDK its jobs in 22 s.
 
 Bounding only hedges lost. At 1.8 Mbit/s they pushed all four batches past the 10 s for which a gateway reads, and all four were then sent again together, for ever.
 
