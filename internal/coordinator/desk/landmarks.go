@@ -22,13 +22,14 @@ const (
 // debt is the landmarks that a linked party has yet to show.
 type debt struct {
 	runs   wire.RunIDs
-	asked  int  // how often
-	denied bool // it has said that it lacks some, and has recorded no run since
+	among  uint64 // how many runs its operator had, in any cell, when these were demanded
+	asked  int    // how often
+	denied bool   // it has said that it lacks some, and has recorded no run since
 }
 
 func (d *Desk) demandLandmarks(peer ident.Peer) {
 	if runs := d.Seen.Landmarks(peer.Party); len(runs) > 0 {
-		d.debts[peer] = &debt{runs: runs}
+		d.debts[peer] = &debt{runs: runs, among: d.Seen.RunsOf(peer.Party)}
 		d.askForLandmarks(peer, d.debts[peer])
 	}
 }
@@ -72,10 +73,10 @@ func (d *Desk) NoteLastRun(from ident.Peer, runs uint64, id ident.Digest) {
 	}
 }
 
-// debtors is the parties that have yet to show a landmark, and those of them that are known to lack it.
+// debtors is the parties that have yet to show a landmark, and those of them that are known to lack it though they are not behind.
 func (d *Desk) debtors() (owing, lacking ident.PartySet) {
 	for peer, x := range d.debts {
-		if owing = owing.With(peer.Party); x.denied {
+		if owing = owing.With(peer.Party); x.denied && d.latest.Runs[peer.Party] >= x.among {
 			lacking = lacking.With(peer.Party)
 		}
 	}

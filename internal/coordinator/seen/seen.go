@@ -126,6 +126,16 @@ func (e *Epoch) Runs(parties int) (runs uint64) {
 	return runs
 }
 
+// RunsOf is the most runs that an operator's party in any cell has had.
+func (e *Epoch) RunsOf(p ident.Party) (runs uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, cell := range e.cells {
+		runs = max(runs, cell.Runs[p])
+	}
+	return runs
+}
+
 // Weight is Runs for freezes.
 func (e *Epoch) Weight(parties int) (weight uint64) {
 	e.mu.Lock()
