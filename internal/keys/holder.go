@@ -138,7 +138,7 @@ func (k *Holder) use(st *store.Store) {
 	k.copier = catchup.New(h, catchup.Config{
 		Self: cfg.Self, Manifest: k.revision, Store: k.store, Edition: k.edition, Busy: k.busy, Awaiting: k.Awaiting,
 		Full: func() bool { return cmp.Or(k.full(), k.diskFull()) != nil }, Lacking: k.succession.Lacking, Succeeded: k.Succeeded, Late: k.succession.Late,
-		Member: k.member, Gate: cfg.Gate,
+		Member: k.member, Gate: cfg.Gate, Weigh: func(r *store.Run, done func()) { k.maker.Weigh(r, done) },
 	})
 	k.succession.Copier = k.copier
 	k.maker = create.New(h, create.Config{

@@ -91,6 +91,38 @@ func TestAWithdrawnImportCanBeAllowedAgain(t *testing.T) {
 	}
 }
 
+func TestAnImportThatIsAllowedAgainPassesNoCap(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		n := newTwoCells(t, seed)
+		n.relayed = true
+		limit := func(keys int) { must(0, n.Amend(2, func(rules *policy.Rules) { rules.Clients[0].MaxKeys = keys })) }
+		limit(2)
+		r := n.allowed("g", "a=A", "b=B")
+		n.withdrawCertified(r)
+		keys := n.create("c")
+		n.allowBy(n.Manifest.Cluster().Everyone(), "g", r)
+		switch all := n.parties(); seed % 3 {
+		case 1:
+			n.killAll(all)
+			n.revive(all)
+		case 2:
+			n.wipeAll(n.partiesNumbered(1))
+		}
+		n.pass(time.Minute)
+		n.checkLists(keys...)
+		n.checkDenied(r, "raise the cap")
+		n.pass(5 * time.Second)
+		keys = append(keys, n.create("d")...)
+		n.checkLists(keys...)
+
+		if limit(4); seed >= 3 {
+			n.pass(time.Minute)
+		}
+		n.checkLists(slices.Concat(n.imports(n.coordinator(1), r), keys)...)
+	}
+}
+
 func TestAWithdrawnImportGetsNoLabelInASuccessor(t *testing.T) {
 	t.Parallel()
 	n := newTwoCells(t, 1)

@@ -1,13 +1,15 @@
-# A withdrawn import that is allowed again takes its client past its cap
+# A withdrawn import that was allowed again took its client past its cap
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes.
 
-**Steps.** Two cells. The client has 3 keys and may have 13. An import of 10 gets `retry` just after the second cell is paused. All withdraw it, and the cell resumes. The client makes 10 other keys. All allow the import again.
+An import had its certificate when it was withdrawn. Its client filled its cap of 13 with other keys, the operators allowed the import again, and 23 keys were listed.
 
-**Result.** 23 keys are listed within 4 s of the policy change, before anybody has run the import. The dry run and the import then exit with 0.
+**Cause.** A run that is called off gives its room back. It woke as soon as the policy allowed it, and nothing looked at the cap again.
 
-**Cause.** `unlabelledFor` (keys/create/limit.go) gives back the room of a dormant run. `reviewImports` (keys/catchup/imports.go) wakes the run once the policy allows it, and it is confirmed with no look at a cap.
+**Fix.** A party confirms an import by its own judgement only if its lock has held the room all along, or once it has weighed the import against every operator's cap. One without room stays called off, and a repeat of it is denied. It is weighed again whenever a policy changes. This needs nothing on disk, so it holds across restarts and new disks.
 
-**Test.** `reallowed-import-passes-cap.mjs`, for `test/open/run`.
+**Cost.** If a cap is lowered beneath an unconfirmed import and the parties then restart, the import stays out until the cap is raised. While an import is allowed, its keys sign by their IDs even without room.
 
-State: open
+**Test.** `TestAnImportThatIsAllowedAgainPassesNoCap` in `internal/keys`.
+
+State: fixed

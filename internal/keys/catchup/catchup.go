@@ -54,10 +54,12 @@ type Config struct {
 	Store    *store.Store
 	Member   *dkg.Member
 	Gate     func() *policy.Gate // the current policy, or nil while it may be an old one
-	Edition  int                 // how often this incarnation has loaded its keys before
-	Busy     func() bool         // whether runs are under way in this cell
-	Full     func() bool         // whether the keys have used up their memory
-	Awaiting func() bool         // whether the epoch still waits for its predecessor's keys
+	// Weigh finds whether an import has room under its caps.
+	Weigh    func(r *store.Run, done func())
+	Edition  int         // how often this incarnation has loaded its keys before
+	Busy     func() bool // whether runs are under way in this cell
+	Full     func() bool // whether the keys have used up their memory
+	Awaiting func() bool // whether the epoch still waits for its predecessor's keys
 	// Lacking is an error while that predecessor may have a key that the party lacks.
 	Lacking func() error
 	// Succeeded reports whether the epoch has a successor, which may have keys that this one lacks.
@@ -108,6 +110,10 @@ type Copier struct {
 	rebuilt   bool // it began without every key, and has not yet been whole with every run settled
 	noting    bool // the mark that says so is being written
 	examining bool // it is reading transcripts, to see which are imports
+
+	weigh        func(*store.Run, func())
+	weighing     bool
+	weighedUnder *policy.Gate
 	// barred has the positions of the runs that must not sign: true if they are withdrawn, and false while that is unknown.
 	barred    atomic.Pointer[map[int]bool]
 	advancing bool // soon
@@ -164,7 +170,7 @@ type acquaintance struct {
 func New(h host.Host, cfg Config) *Copier {
 	c := &Copier{
 		host: h, self: cfg.Self, cluster: cfg.Manifest.Cluster(), manifest: cfg.Manifest, store: cfg.Store, busy: cfg.Busy, full: cfg.Full, awaiting: cfg.Awaiting,
-		lacking: cfg.Lacking, succeeded: cfg.Succeeded, late: cfg.Late, member: cfg.Member, gate: cfg.Gate,
+		lacking: cfg.Lacking, succeeded: cfg.Succeeded, late: cfg.Late, member: cfg.Member, gate: cfg.Gate, weigh: cfg.Weigh,
 		met: map[ident.Peer]acquaintance{}, coming: map[ident.Digest]bool{}, serving: map[ident.Peer]int{}, lastWhole: map[ident.Cell]uint64{},
 		newcomer: cfg.Store.Count() == 0, filled: cfg.Store.Count() > 0 || cfg.Store.Rebuilding() || cfg.Manifest.Predecessor != nil,
 		founder: cfg.Store.Marked(store.FirstStart),

@@ -16,7 +16,7 @@ import (
 const examinedAtOnce = 16
 
 var errWithheld = errors.New("an import was withdrawn, and a disk or a cell that is lost may have confirmed it; " +
-	"allow it again, and disable its keys (docs/moving-keys.md#if-it-fails-half-way)")
+	"allow it again, with room under any cap, and disable its keys (docs/moving-keys.md#if-it-fails-half-way)")
 
 // unclaimed reports whether only the party's own judgement speaks for confirming a run.
 func unclaimed(r *store.Run) bool {
@@ -63,13 +63,14 @@ func (c *Copier) reviewBarred() {
 	c.barred.Store(&barred)
 }
 
-// withheld reports whether a run is an import that the party will not confirm, since its operator has withdrawn it.
+// withheld reports whether a run is an import that the party will not confirm, since its operator has withdrawn it,
+// or since other keys took its room under a cap while that was so.
 func (c *Copier) withheld(r *store.Run) bool {
 	if !unclaimed(r) || r.Origin < store.Imported {
 		return false
 	}
 	gate := c.gate()
-	return gate != nil && !gate.StillAllows(r.Group, r.Import)
+	return r.Crowded || gate != nil && !gate.StillAllows(r.Group, r.Import)
 }
 
 // admissible reports whether a run's origin lets the party confirm it, or vote for it. An import
@@ -78,7 +79,7 @@ func (c *Copier) admissible(r *store.Run) bool {
 	if !unclaimed(r) || r.Origin == store.Dealt {
 		return true
 	}
-	return r.Origin != store.Unexamined && c.gate() != nil && !c.withheld(r) && (r.Own || c.Informed())
+	return r.Weighed && r.Origin != store.Unexamined && c.gate() != nil && !c.withheld(r) && (r.Own || c.Informed())
 }
 
 // Withheld is an error if a run is a withdrawn import whose labels the party cannot let go.
@@ -117,6 +118,7 @@ func unexamined(r *store.Run) bool { return unclaimed(r) && r.Origin == store.Un
 func (c *Copier) reviewImports() {
 	var unread []*store.Run
 	for _, r := range c.store.Unsettled() {
+		c.reviewRoom(r)
 		switch {
 		case c.Makes() && c.calledOff(r):
 			r.Origin = store.CalledOff
@@ -126,9 +128,25 @@ func (c *Copier) reviewImports() {
 			unread = append(unread, r)
 		}
 	}
+	c.weighedUnder = c.gate()
 	c.reviewBarred()
 	if len(unread) > 0 && !c.examining {
 		c.examine(unread)
+	}
+}
+
+// reviewRoom has an allowed import weighed if it may have been called off, which no disk records.
+func (c *Copier) reviewRoom(r *store.Run) {
+	if !unclaimed(r) || r.Origin < store.Imported {
+		return
+	}
+	switch gate := c.gate(); {
+	case gate == nil:
+	case !gate.StillAllows(r.Group, r.Import), r.Crowded && gate != c.weighedUnder:
+		r.Weighed = false
+	case !r.Weighed && !c.weighing && c.Makes() && c.Whole() && (r.Own || c.Informed()):
+		c.weighing = true
+		c.weigh(r, func() { c.weighing = false })
 	}
 }
 

@@ -107,8 +107,11 @@ func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Dea
 		k.handBack(l, &request, reply)
 		return
 	}
-	if request.Import != nil && !request.Import.DryRun {
-		k.resume(v, &request)
+	if request.Import != nil {
+		if err := k.resume(v, count, &request); err != nil {
+			reply.Refuse(wire.KeyDenied, err)
+			return
+		}
 	}
 	answer, free, verdict, err := k.survey(v, &request)
 	if err != nil {

@@ -84,7 +84,8 @@ func Withdrawn(gate *policy.Gate, l *store.Lock) bool {
 }
 
 // resume makes an import the one that each unconfirmed run belongs to, if it has all of that run's keys under the same names.
-func (k *Maker) resume(v *store.View, request *service.CreateKeys) {
+// It fails for a run that has lost its room under a cap.
+func (k *Maker) resume(v *store.View, count keyCount, request *service.CreateKeys) error {
 	covered := map[*store.Run]int{}
 	for i, label := range request.Labels {
 		s := v.Named(request.Group, label)
@@ -92,10 +93,16 @@ func (k *Maker) resume(v *store.View, request *service.CreateKeys) {
 			continue
 		}
 		r := k.store.RunOf(s)
-		if covered[r]++; covered[r] == r.Keys {
-			r.Origin, r.Import = min(r.Origin, store.Imported), k.serialOf(request.Import)
+		switch covered[r]++; {
+		case covered[r] < r.Keys:
+		case (!r.Weighed || r.Crowded) && !r.Claimed() && k.crowded(v, count, r):
+			return errCrowded
+		case !request.Import.DryRun:
+			r.SetCrowded(false)
+			r.Import = k.serialOf(request.Import)
 		}
 	}
+	return nil
 }
 
 // lacking returns the keys of an import that the party does not hold, given the key that each label has.

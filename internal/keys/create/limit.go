@@ -100,6 +100,34 @@ func (k *Maker) withinOwnLimit(v *store.View, count keyCount, run *dkg.Run, besi
 	return nil
 }
 
+var errCrowded = errors.New("other keys have taken this import's room under a cap on keys while it was withdrawn; " +
+	"the operators can raise the cap with `oncesig policy limit`")
+
+// Weigh notes whether a certified import has room under its client's caps, unless the keys cannot be counted just now.
+func (k *Maker) Weigh(r *store.Run, done func()) {
+	var query store.Query
+	count := k.beginCount(r.Client, &query)
+	k.store.Look(query, func(v *store.View, err error) {
+		if err == nil && slices.Equal(k.caps(r.Client), count.caps) && k.store.Count() == count.inAll {
+			r.SetCrowded(k.crowded(v, count, r))
+		}
+		done()
+	})
+}
+
+// crowded reports whether a run would pass a cap, with the rest of its import.
+func (k *Maker) crowded(v *store.View, count keyCount, r *store.Run) bool {
+	return slices.ContainsFunc(count.caps, func(client *policy.Client) bool {
+		keys := count.held(v, client) - k.unlabelledFor(client) + k.underWayFor(client, nil)
+		for _, other := range k.store.Unsettled() {
+			if other.Dormant() && client.Creates(other.Group) && other.Import == r.Import {
+				keys += other.Keys
+			}
+		}
+		return client.Creates(r.Group) && keys > client.MaxKeys
+	})
+}
+
 // unlabelledFor counts the keys in a client's groups whose runs have ended without giving them labels (rule 38).
 func (k *Maker) unlabelledFor(client *policy.Client) (count int) {
 	for _, r := range k.store.Unsettled() {

@@ -54,6 +54,10 @@ type Run struct {
 	// While it is unconfirmed.
 	Origin Origin
 	Import uint64 // the serial of the last import that has asked for all its keys
+	Client ident.Client
+	// An import that is called off gives up its room under its client's cap on keys. Weighed says that the party knows
+	// whether it has room now, and Crowded that it had none when the party last looked.
+	Weighed, Crowded bool
 
 	// In a handover.
 	Sources  []ident.Digest
@@ -87,14 +91,22 @@ const (
 	Unexamined Origin = iota
 	Dealt             // by the parties, of this epoch or the last
 	Imported
-	// CalledOff is an import that is withdrawn, and that no client can have been told of.
+	// CalledOff is an import that is withdrawn or crowded, and that no client can have been told of.
 	CalledOff
 )
 
 // Examine notes a run's origin, and the serial of a later import that has asked for it, if any has.
 func (r *Run) Examine(t *dkg.Transcript, serial uint64) {
+	r.Client = t.Client
 	if r.Origin, r.Import = Dealt, cmp.Or(serial, r.Import, t.Serial); t.Imports() {
 		r.Origin = Imported
+	}
+}
+
+// SetCrowded notes how an import has been weighed. One with room takes that at once.
+func (r *Run) SetCrowded(crowded bool) {
+	if r.Weighed, r.Crowded = true, crowded; !crowded {
+		r.Origin = min(r.Origin, Imported)
 	}
 }
 

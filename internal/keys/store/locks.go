@@ -411,6 +411,7 @@ func (st *Store) certify(l *Lock, stored []dkg.Endorsement, done func(error)) {
 				return
 			}
 			runs[0].Own = runs[0].Own || keys != nil
+			runs[0].Weighed = runs[0].Weighed || runs[0].Origin == Unexamined // its lock has held the room
 			runs[0].Examine(l.Transcript, l.Import)
 			st.WhenSaved(runs[0], done)
 		})
