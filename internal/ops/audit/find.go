@@ -48,7 +48,7 @@ func Find(ctx context.Context, m *manifest.Manifest, paths []string, q rows.Quer
 	missing := newNotes()
 	missing.addSkipped(listed)
 	expected := slices.DeleteFunc(absent(m, cells, f.trails), func(who member) bool { return slices.Contains(q.Ended, who.cell) })
-	f.trails.addMissing(&missing, &scope{asked: asked, absent: expected, running: m.Cells, ended: q.Ended})
+	f.trails.addMissing(&missing, &scope{asked: asked, absent: expected, running: m.Cells, ended: q.Ended, events: q.Events})
 	f.found.Ends = f.trails.ends()
 	return f.found, missing.list, nil
 }

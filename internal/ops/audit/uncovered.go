@@ -37,14 +37,17 @@ type scope struct {
 	absent  []member
 	running []manifest.Cell // whose exports should go on as long as any
 	ended   []ident.Cell    // whose exports need not reach the time asked for
+	events  bool            // are asked for, and not signatures
 }
 
 // due is the period that a cell's exports should cover, and the part of it that each of them must. Parties
-// export at different moments, which is no lapse unless that very time is asked for.
-func (s *scope) due(cell ident.Cell, exported period, newest int64) (should, must period) {
+// export at different moments, which is no lapse unless that very time is asked for. A cell that has ended did so when it was last active.
+func (s *scope) due(cell ident.Cell, exported period, newest, active int64) (should, must period) {
 	ended := slices.Contains(s.ended, cell)
 	should = exported
-	if !ended && slices.ContainsFunc(s.running, func(c manifest.Cell) bool { return c.Number == cell }) {
+	if ended {
+		should.until = min(should.until, active)
+	} else if slices.ContainsFunc(s.running, func(c manifest.Cell) bool { return c.Number == cell }) {
 		should.until = newest
 	}
 	must = period{should.from + staleAfter.Milliseconds(), should.until - staleAfter.Milliseconds()}
@@ -111,11 +114,23 @@ func (ts trails) ends() map[ident.Cell]time.Time {
 	return ends
 }
 
+// lastActive is the time of the last claim, or for events, of the last record of any kind.
+func (t *trail) lastActive(events bool) (at int64) {
+	for _, end := range t.ends {
+		if at = max(at, end.claimedAt); events {
+			at = max(at, end.at)
+		}
+	}
+	return at
+}
+
 // addUncovered looks for two lapses at once, since a claim is sure to be in only two journals (rule 10).
 func (ts trails) addUncovered(missing *notes, s *scope, whole trails) {
 	var newest int64
 	cells, rolledBack := map[ident.Cell]period{}, map[member][]rollback{}
+	active := map[ident.Cell]int64{}
 	for who, t := range ts {
+		active[who.cell] = max(active[who.cell], t.lastActive(s.events))
 		own := period{t.exported[0], t.exported[len(t.exported)-1]}
 		newest = max(newest, own.until)
 		p := cmp.Or(cells[who.cell], own)
@@ -127,7 +142,7 @@ func (ts trails) addUncovered(missing *notes, s *scope, whole trails) {
 	}
 	var lapses []lapse
 	for who, t := range whole {
-		should, must := s.due(who.cell, cells[who.cell], newest)
+		should, must := s.due(who.cell, cells[who.cell], newest, active[who.cell])
 		for _, p := range t.lapses(should, must, rolledBack[who]) {
 			lapses = append(lapses, lapse{who, p})
 		}

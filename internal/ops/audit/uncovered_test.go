@@ -314,3 +314,18 @@ func TestASearchBeyondAllOfACellsExportsFailsUnlessTheCellHadEnded(t *testing.T)
 		k.finds("gap:1 fails", rows.Query{Ended: ended})
 	})
 }
+
+func TestAnEndedCellsExportsNeedReachOnlyItsLastSignature(t *testing.T) {
+	keeping(t, func(k *kept) {
+		k.pay(1)
+		k.round(everyParty[2:]...)
+		q := rows.Query{Until: time.Now().Add(48 * time.Hour), Ended: []ident.Cell{0}}
+		k.finds("uncovered:1 fails", q)
+		for _, p := range everyParty {
+			time.Sleep(time.Hour)
+			k.round(p)
+		}
+		k.finds("", q)
+		k.finds("", rows.Query{Ended: q.Ended})
+	})
+}
