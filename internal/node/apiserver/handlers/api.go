@@ -91,7 +91,7 @@ func New(closing context.Context, crew *paced.Crew, cfg Config) *API {
 		Number:  uint32(cfg.Number),
 	}
 	a.SetManifest(cfg.Manifest)
-	a.streams, a.successors = newStreams(a.news), make(successorReader, 1)
+	a.streams, a.successors.turn = newStreams(a.news), make(chan struct{}, 1)
 	return a
 }
 

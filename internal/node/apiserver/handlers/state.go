@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
@@ -60,7 +61,7 @@ func (a *API) GetSignedState(ctx context.Context, in *pb.GetSignedStateRequest) 
 // checkOperator refuses a caller who is not an operator of an epoch, or of the successor in a text.
 func (a *API) checkOperator(ctx context.Context, epoch *manifest.Manifest, successor string) *refusal.Refusal {
 	if successor != "" {
-		next, no := a.successors.read(ctx, epoch, successor)
+		next, no := a.successors.read(epoch, successor, admission.PassOf(ctx).Work)
 		if no != nil {
 			return no
 		}
@@ -78,7 +79,16 @@ func notOperator() *refusal.Refusal {
 
 // successorReader checks texts whose senders are not known until that is done, so anyone can make it work.
 // It takes them one at a time, and rests after each (rule 33).
-type successorReader chan struct{}
+type successorReader struct {
+	turn chan struct{}
+	last atomic.Pointer[checkedSuccessor] // which all its operators send at about one time
+}
+
+type checkedSuccessor struct {
+	*manifest.Manifest
+	text string
+	of   ident.Edition
+}
 
 const (
 	// readerRest is how many times as long it rests as it has worked.
@@ -86,20 +96,35 @@ const (
 	readerPatience = 500 * time.Millisecond
 )
 
-func (turn successorReader) read(ctx context.Context, epoch *manifest.Manifest, text string) (*manifest.Manifest, *refusal.Refusal) {
+func (r *successorReader) known(epoch *manifest.Manifest, text string) *manifest.Manifest {
+	if last := r.last.Load(); last != nil && last.of == epoch.Edition() && last.text == text {
+		return last.Manifest
+	}
+	return nil
+}
+
+func (r *successorReader) read(epoch *manifest.Manifest, text string, charge func(int) *refusal.Refusal) (*manifest.Manifest, *refusal.Refusal) {
+	if next := r.known(epoch, text); next != nil {
+		return next, nil
+	}
 	select {
-	case turn <- struct{}{}:
+	case r.turn <- struct{}{}:
 	case <-time.After(readerPatience):
 		return nil, refusal.New(service.Retry, "other callers' successors are being checked")
 	}
+	if next := r.known(epoch, text); next != nil {
+		<-r.turn
+		return next, nil
+	}
 	began := time.Now()
-	defer func() { time.AfterFunc(readerRest*time.Since(began), func() { <-turn }) }()
-	if no := admission.PassOf(ctx).Work(textfile.Weight(text)); no != nil {
+	defer func() { time.AfterFunc(readerRest*time.Since(began), func() { <-r.turn }) }()
+	if no := charge(textfile.Weight(text)); no != nil {
 		return nil, no
 	}
 	next, err := manifest.Parse([]byte(text))
 	if err != nil || next.Follows(epoch) != nil {
 		return nil, notOperator()
 	}
+	r.last.Store(&checkedSuccessor{next, text, epoch.Edition()})
 	return next, nil
 }
