@@ -29,7 +29,7 @@ const (
 type Mark [12]byte
 
 // Nonce is random bytes of the owner's, so that nobody can get it to thaw a freeze that is yet to come.
-type Nonce [7]byte
+type Nonce [6]byte
 
 // A count may leap as far as lastLeap, and then goes up by one, or a thief could use them all up.
 // Owners count the seconds since countFrom, which are past firstTime, and last until 2088.
@@ -60,11 +60,15 @@ func (m Mark) next(nonce Nonce, at time.Time) (next Mark) {
 	if m.count() < firstTime {
 		ticks <<= 8
 	}
+	var clock uint64
 	if seconds := at.Unix() - countFrom; seconds >= firstTime && seconds <= lastLeap {
-		ticks = max(ticks, uint64(seconds)<<8|uint64(at.Nanosecond()/(1e9/256)))
+		clock = uint64(seconds)<<8 | uint64(at.Nanosecond()/(1e9/256))
 	}
+	ticks = max(ticks, clock)
 	binary.BigEndian.PutUint64(next[:], ticks<<24)
-	copy(next[5:], nonce[:])
+	// While m is ahead of the clock, all tries get one count. The later must still win, so this says how near the clock is, in 16ths of a second.
+	next[5] = 255 - byte(min((ticks-clock)/16, 255))
+	copy(next[6:], nonce[:])
 	return next
 }
 
@@ -164,7 +168,7 @@ func (q Query) Freezing(now States, nonce Nonce, at time.Time) Change {
 	ch := Change{Query: q}
 	for _, s := range now {
 		mark := s.Mark
-		if !s.Frozen() || Nonce(mark[5:]) != nonce {
+		if !s.Frozen() || Nonce(mark[6:]) != nonce {
 			mark = mark.next(nonce, at)
 		}
 		ch.Marks = append(ch.Marks, mark)

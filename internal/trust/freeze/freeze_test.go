@@ -274,3 +274,14 @@ func FuzzRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestTheLaterTryWinsWhileMarksAreAheadOfTheClock(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	ahead := Mark{}.next(Nonce{}, now.Add(11*time.Second))
+	for at := now; at.Before(now.Add(13 * time.Second)); at = at.Add(time.Millisecond) {
+		earlier, later := ahead.next(Nonce{255}, at), ahead.next(Nonce{}, at.Add(100*time.Millisecond))
+		if !later.After(earlier) || !earlier.Follows(ahead) {
+			t.Fatalf("after %x come %x and then %x", ahead, earlier, later)
+		}
+	}
+}
