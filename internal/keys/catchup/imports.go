@@ -128,7 +128,6 @@ func (c *Copier) reviewImports() {
 			unread = append(unread, r)
 		}
 	}
-	c.weighedUnder = c.gate()
 	c.reviewBarred()
 	if len(unread) > 0 && !c.examining {
 		c.examine(unread)
@@ -140,9 +139,16 @@ func (c *Copier) reviewRoom(r *store.Run) {
 	if !unclaimed(r) || r.Origin < store.Imported {
 		return
 	}
-	switch gate := c.gate(); {
+	gate := c.gate()
+	if gate != c.weighedUnder { // a cap may have been raised
+		c.weighedUnder = gate
+		for _, r := range c.store.Unsettled() {
+			r.Weighed = r.Weighed && !r.Crowded
+		}
+	}
+	switch {
 	case gate == nil:
-	case !gate.StillAllows(r.Group, r.Import), r.Crowded && gate != c.weighedUnder:
+	case !gate.StillAllows(r.Group, r.Import):
 		r.Weighed = false
 	case !r.Weighed && !c.weighing && c.Makes() && c.Whole() && (r.Own || c.Informed()):
 		c.weighing = true

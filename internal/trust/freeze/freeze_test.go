@@ -277,9 +277,12 @@ func FuzzRecord(f *testing.F) {
 
 func TestTheLaterTryWinsWhileMarksAreAheadOfTheClock(t *testing.T) {
 	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
-	ahead := Mark{}.next(Nonce{}, now.Add(11*time.Second))
+	next := func(held freeze.Mark, nonce byte, at time.Time) freeze.Mark {
+		return freeze.Query{}.Freezing(freeze.States{{Mark: held, Thawed: true}}, freeze.Nonce{nonce}, at).Marks[0]
+	}
+	ahead := next(freeze.Mark{}, 0, now.Add(11*time.Second))
 	for at := now; at.Before(now.Add(13 * time.Second)); at = at.Add(time.Millisecond) {
-		earlier, later := ahead.next(Nonce{255}, at), ahead.next(Nonce{}, at.Add(100*time.Millisecond))
+		earlier, later := next(ahead, 255, at), next(ahead, 0, at.Add(100*time.Millisecond))
 		if !later.After(earlier) || !earlier.Follows(ahead) {
 			t.Fatalf("after %x come %x and then %x", ahead, earlier, later)
 		}
