@@ -3,8 +3,8 @@
 //
 // It sets its own isolation level and synchronous_commit, and works behind a pooler in
 // session or transaction mode. It refuses a database that a crash could make forget a
-// commit, and sees for itself that the synchronous standbys have each one. Promote only one
-// of those. If there were none, it refuses a promoted standby, and it always refuses a restored dump,
+// commit, and sees for itself that the synchronous standbys have each one. It cannot tell
+// whether a promoted one was still synchronous. So after any promotion or a restored dump, it refuses jobs
 // until you call [Store.AcceptLoss]. The rows whose job is over 100 bytes long are for that, so neither change nor delete them.
 // It keeps no note as a gateway does, so it notices only the restores for which docs/jobs.md needs none.
 //

@@ -2,8 +2,12 @@ package interop_test
 
 import (
 	"database/sql"
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
+
+	"keelway.example/oncesig/client/sqlstore"
 )
 
 // withStandby starts a server with one standby, which has the default name, walreceiver.
@@ -61,4 +65,24 @@ func TestTooFewStandbysAreNoSuccessHoweverTheyAreNamed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStandbyThatWasOnceSynchronousTakesNoLostJob(t *testing.T) {
+	t.Parallel()
+	d, admin := withStandby(t)
+	s := d.makeStore(postgresPort)
+	d.must(d.startSwap(t.Context(), d.nameStandbys(admin, "*"), "kept")())
+	s.want("1:", "ours", offer("kept", "", "1", ""))
+	standby := d.open("postgres", 2, "SELECT pg_promote()")
+	d.must(d.startSwap(t.Context(), d.nameStandbys(admin, ""), "job")())
+	d.must(errors.Join(standby.Close(), d.command(d.bin+"/pg_ctl", "stop", "-D", "standby").Run()))
+	d.takeOver()
+
+	db := d.open("postgres", postgresPort)
+	if id, err := d.swap(db, "job", "", "second"); !strings.Contains(fmt.Sprint(err), "AcceptLoss") {
+		t.Errorf("a worker's job got the ID %q and %v", id, err)
+	}
+	d.must(sqlstore.New(db).AcceptLoss(t.Context()))
+	d.must(d.startSwap(t.Context(), db, "later")())
+	s.soon("1:", offer("kept", "", "2", "")) // its note shows that it has lost nothing
 }

@@ -27,26 +27,36 @@ var (
 // Mark is where a table of jobs notes which servers are sure to have all its commits. It has three parts, with | between:
 //
 //   - The line of descent. A restored dump writes the row in another transaction. Unless there
-//     are synchronous standbys, it includes the timeline, which a promotion changes.
+//     are both synchronous standbys and notes, it includes the timeline, which a promotion changes.
 //   - When the server started.
-//   - The addresses at which it has been reached. Without synchronous standbys, a server
+//   - The addresses at which it has been reached. Without those, a server
 //     that has come up through recovery at another may be a standby or a snapshot.
 type Mark struct {
 	Table, Column, Type string
 	Row                 string // an SQL condition
+	// Noted means that the store's users note its commits elsewhere. Nothing else can show that
+	// a synchronous standby was left behind, since the commit that would say so never reaches it.
+	Noted bool
 }
 
 // These are SQL expressions on the mark's row.
 const (
 	replicated = `concat_ws(' ', (pg_control_system()).system_identifier, (SELECT oid FROM pg_database WHERE datname = current_database()), xmin)`
 	alone      = `concat_ws(' ', ` + replicated + `, left(pg_walfile_name(pg_current_wal_lsn()), 8))`
-	descent    = `CASE current_setting('synchronous_standby_names') WHEN '' THEN ` + alone + ` ELSE ` + replicated + ` END`
 	// Started tells one run of a server from every other.
 	Started = `(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint::text`
 	address = `concat('<', inet_server_addr(), ' ', current_setting('port'), '>')`
-	// PresentMark is for a row that this transaction has already written.
-	PresentMark = `concat_ws('|', ` + descent + `, ` + Started + `, ` + address + `)`
+	// PresentMark is for a row that this transaction has already written, in a store that is not Noted.
+	PresentMark  = alone + afterDescent
+	afterDescent = ` || '|' || ` + Started + ` || '|' || ` + address
 )
+
+func (m Mark) descent() string {
+	if !m.Noted {
+		return alone
+	}
+	return `CASE current_setting('synchronous_standby_names') WHEN '' THEN ` + alone + ` ELSE ` + replicated + ` END`
+}
 
 // Lost is the SQLSTATE with which a guard fails.
 const Lost = "OS001"
@@ -69,7 +79,7 @@ func (m Mark) judge(doubt, ifLost string) string {
 BEGIN
 	IF pg_is_in_recovery() THEN RETURN; END IF;
 	SELECT ` + m.Column + ` AS stored, ` + doubt + ` AS doubted, parts[3] AS addresses,
-		parts[1] = ` + replicated + ` AS replicated, parts[1] = ` + alone + ` AS alone, parts[1] = ` + descent + ` AS present,
+		parts[1] = ` + replicated + ` AS replicated, parts[1] = ` + alone + ` AS alone, parts[1] = ` + m.descent() + ` AS present,
 		parts[2] = ` + Started + ` AS same_run, strpos(parts[3], ` + address + `) > 0 AS known
 	INTO mark FROM ` + m.Table + `, string_to_array(encode(` + m.Column + `::bytea, 'escape') || '||', '|') AS parts WHERE ` + m.Row + `;
 	IF NOT FOUND OR mark.present AND mark.same_run AND mark.known AND NOT mark.doubted THEN RETURN; END IF;
@@ -79,7 +89,7 @@ BEGIN
 	END IF;
 	UPDATE ` + m.Table + ` SET ` + m.Column + ` = '' WHERE ` + m.Row + ` AND ` + m.Column + ` = mark.stored;
 	IF NOT FOUND THEN RETURN; END IF;
-	UPDATE ` + m.Table + ` SET ` + m.Column + ` = concat(` + PresentMark + `,
+	UPDATE ` + m.Table + ` SET ` + m.Column + ` = concat(` + m.descent() + afterDescent + `,
 		CASE WHEN mark.same_run OR mark.known THEN replace(mark.addresses, ` + address + `, '') END)::` + m.Type + ` WHERE ` + m.Row + `;
 END $$;`
 }
