@@ -21,6 +21,8 @@ const (
 	maxRounds = 5
 	// otherCellPatience is how long a job keeps an ID that another cell cannot serve.
 	otherCellPatience = 2 * time.Second
+	// slowScreen is a wait for the parties after which a call may have no time for a second question.
+	slowScreen = 150 * time.Millisecond
 )
 
 var unfinished = refused(service.Retry, "the job is not finished yet; send it again")
@@ -31,6 +33,8 @@ type batch struct {
 	goal    job.Goal
 	tasks   []task
 	storing atomic.Bool // it is waiting for the store
+	// foreseen has the parties' word on every task's key, if that was asked for beside a slow screen.
+	foreseen func() []*service.Refusal
 
 	mu      sync.Mutex
 	results []Result // zero until a task has ended
@@ -73,7 +77,7 @@ func (g *Gateway) run(arrived time.Time, goal job.Goal, requests []Request) []Re
 func (b *batch) resultsSoFar() []Result {
 	late := unfinished
 	if b.storing.Load() {
-		late.Refusal = storeFailed(context.DeadlineExceeded)
+		late = Result{Refusal: storeFailed(context.DeadlineExceeded), FromStore: true}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -109,10 +113,18 @@ func (b *batch) screen(ctx context.Context) {
 	if len(tasks) == 0 || b.standing.good() {
 		return
 	}
-	keys := make([]service.GetKey, len(tasks)+1) // the last is no key, so it is denied only to a client that may use none
-	for i, t := range tasks {
-		keys[i] = t.signer()
+	keys := make([]service.GetKey, len(b.tasks)+1) // the last is no key, so it is denied only to a client that may use none
+	all := keys[:len(b.tasks)]
+	for i := range all {
+		all[i] = b.tasks[i].signer()
 	}
+	foreseen := make(chan []*service.Refusal, 1)
+	hedge := time.AfterFunc(slowScreen, func() { foreseen <- b.mayGive(ctx, all) })
+	defer func() {
+		if !hedge.Stop() {
+			b.foreseen = sync.OnceValue(func() []*service.Refusal { return <-foreseen })
+		}
+	}()
 	var no *service.Refusal
 	for _, some := range [][]service.GetKey{keys[:1], keys[1:]} { // one usually does
 		refusals := b.mayRead(ctx, some)
@@ -166,7 +178,7 @@ func (b *batch) swap(ctx context.Context, tasks []*task) {
 	defer b.storing.Store(false)
 	rows, err := b.store.Swap(storing, b.namespace, writes)
 	if err != nil {
-		failure := Result{Refusal: storeFailed(err)}
+		failure := Result{Refusal: storeFailed(err), FromStore: true}
 		for _, t := range tasks {
 			b.end(t, failure)
 		}
@@ -216,19 +228,28 @@ func (b *batch) release(ctx context.Context, held []heldResult) {
 		return
 	}
 	keys := make([]service.GetKey, len(held))
+	var refusals []*service.Refusal
 	for i, h := range held {
-		keys[i] = h.task.signer()
+		if keys[i] = h.task.signer(); b.foreseen != nil {
+			refusals = append(refusals, b.foreseen()[h.task.place])
+		}
 	}
-	may := b.mayRead
-	if b.goal == job.ToSign {
-		may = b.maySign
+	if refusals == nil {
+		refusals = b.mayGive(ctx, keys)
 	}
-	for i, no := range may(ctx, keys) {
+	for i, no := range refusals {
 		if no != nil {
 			held[i].result = Result{Refusal: no}
 		}
 		b.end(held[i].task, held[i].result)
 	}
+}
+
+func (b *batch) mayGive(ctx context.Context, keys []service.GetKey) []*service.Refusal {
+	if b.goal == job.ToSign {
+		return b.maySign(ctx, keys)
+	}
+	return b.mayRead(ctx, keys)
 }
 
 // round waits for some calls.

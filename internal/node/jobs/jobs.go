@@ -65,6 +65,8 @@ type Result struct {
 	Refusal   *service.Refusal
 	// FromParties means that the refusal is a request's, which the coordinator has counted.
 	FromParties bool
+	// FromStore means that the store failed, so that another gateway may do better.
+	FromStore bool
 }
 
 // Gateway serves one client's jobs in one namespace. It is safe for concurrent use.
@@ -76,6 +78,7 @@ type Gateway struct {
 	parties   Parties
 	standing  standing
 	unserved  sync.Map // of each ident.Cell that gives cancels retry, to the time.Time of the first
+	groups    groupGuesses
 	readers   questions
 	signers   questions
 }

@@ -34,6 +34,7 @@ type world struct {
 	random    *rand.Rand
 	faults    float64 // the chance of each
 	cell      ident.Cell
+	trip      time.Duration                        // to the parties and back
 	refuses   func(*service.Call) *service.Refusal // if set, it is asked first
 	revoked   bool
 	questions int
@@ -97,6 +98,7 @@ func (w *world) Stamp() (stamp ident.Stamp, _ bool) {
 }
 
 func (w *world) FindAll(_ context.Context, r service.FindKeys) (found []service.Finding, err error) {
+	time.Sleep(w.trip)
 	w.travel()
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -108,6 +110,7 @@ func (w *world) FindAll(_ context.Context, r service.FindKeys) (found []service.
 }
 
 func (w *world) Freezes(_ context.Context, q freeze.Query) (freeze.States, error) {
+	time.Sleep(w.trip)
 	w.travel()
 	return make(freeze.States, len(q.Targets)), nil
 }
@@ -115,6 +118,7 @@ func (w *world) Freezes(_ context.Context, q freeze.Query) (freeze.States, error
 func (w *world) Submit(calls []*service.Call) {
 	for _, call := range calls {
 		go func() {
+			time.Sleep(w.trip)
 			w.travel()
 			w.locked(func() { call.Refusal = w.decide(call) })
 			w.travel()
@@ -348,6 +352,24 @@ func TestAnOutageThatHasEndedCostsNoLaterCancelItsProof(t *testing.T) {
 		}
 		w.want("never_signed", cancel(g))
 	})
+}
+
+func TestAJobEndsThoughACallHasTimeForOnlyOneTrip(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Minute} {
+		inWorld(t, func(w *world, g *jobs.Gateway) {
+			w.trip = 700 * time.Millisecond
+			for range 3 {
+				sign(g)
+				time.Sleep(pause)
+			}
+			w.want("signed", sign(g))
+			time.Sleep(time.Minute)
+			w.want("signed", cancel(g))
+			w.locked(func() { w.revoked = true })
+			w.trip /= 2
+			w.want("denied", sign(g))
+		})
+	}
 }
 
 func TestALookupWritesAndSignsNothing(t *testing.T) {

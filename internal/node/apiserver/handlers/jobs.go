@@ -3,6 +3,7 @@ package handlers
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -93,9 +94,20 @@ func (a *API) signWithJobs(ctx context.Context, r *pb.SignBatchRequest, unreadab
 	if len(others.places) > 0 {
 		meanwhile.Go(func() { a.signOthers(ctx, &others, results) })
 	}
-	a.signJobs(p, &named, results)
+	ended := a.signJobs(p, &named, results)
 	meanwhile.Wait()
+	if no := storeFailedAll(ended); no != nil && len(ended) == len(results) {
+		return nil, a.Stamped(refusal.Of(no))
+	}
 	return &pb.SignBatchResponse{Results: results, Stamp: a.stamp()}, nil
+}
+
+// storeFailedAll is the refusal for a whole batch, if its store failed every job. A balancer looks only at the status.
+func storeFailedAll(results []jobs.Result) *service.Refusal {
+	if len(results) == 0 || slices.ContainsFunc(results, func(r jobs.Result) bool { return !r.FromStore }) {
+		return nil
+	}
+	return results[0].Refusal
 }
 
 // part is some requests of a batch.
@@ -127,7 +139,7 @@ func (a *API) signOthers(ctx context.Context, others *part, results []*pb.SignRe
 	}
 }
 
-func (a *API) signJobs(p *admission.Pass, named *part, results []*pb.SignResult) {
+func (a *API) signJobs(p *admission.Pass, named *part, results []*pb.SignResult) (ended []jobs.Result) {
 	arrived := time.Now()
 	g := a.gatewayOf(p.Caller)
 	labels := a.startSearch(p, arrived, named.requests...)
@@ -154,13 +166,15 @@ func (a *API) signJobs(p *admission.Pass, named *part, results []*pb.SignResult)
 		}
 	}
 	if len(requests) > 0 {
-		for i, result := range g.Sign(arrived, requests) {
+		ended = g.Sign(arrived, requests)
+		for i, result := range ended {
 			a.fillResult(p, replies[i], &requests[i], &result)
 		}
 	}
 	for _, i := range delayed {
 		read(i)
 	}
+	return ended
 }
 
 func (a *API) fillResult(p *admission.Pass, reply *pb.SignResult, request *jobs.Request, result *jobs.Result) {

@@ -111,11 +111,15 @@ func (a forTransit) Sign(ctx context.Context, key ident.Key, messages [][]byte) 
 		requests[i] = jobs.ByContent(job.Content{Key: key, Message: message})
 	}
 	signed := make([]transit.Signed, len(messages))
-	for i, result := range g.Sign(a.arrived, requests) {
+	results := g.Sign(a.arrived, requests)
+	for i, result := range results {
 		signed[i] = transit.Signed{RequestID: result.RequestID, Signature: result.Signature}
 		if no := a.jobRefusal(p, &requests[i], &result); no != nil {
 			signed[i].Err = no.Cause()
 		}
+	}
+	if no := storeFailedAll(results); no != nil {
+		return nil, no
 	}
 	return signed, nil
 }

@@ -51,7 +51,7 @@ func literal(value string) string {
 }
 
 func markOf(id string) durable.Mark {
-	return durable.Mark{Table: table, Column: "path", Type: "bytea", Row: `namespace = '' AND name = ` + literal(id)}
+	return durable.Mark{Table: table, Column: "path", Type: "bytea", Row: `namespace = '' AND name = ` + literal(id), Noted: true}
 }
 
 func newQuery(id string) *query {
