@@ -10,6 +10,6 @@ The standby went down, and `synchronous_standby_names` was emptied so that commi
 
 **Cost.** With `sqlstore`, every failover stops jobs until `AcceptLoss` is called. A program that knows that its standby was synchronous can call it as it promotes one.
 
-**Test.** `TestAStandbyThatWasOnceSynchronousTakesNoLostJob` in `test/interop`.
+**Test.** `TestAStandbyThatWasOnceSynchronousTakesNoLostJob` in `test/interop`. The older case in which a commit is cancelled before the standby has it now calls `AcceptLoss` after its promotion, and checks the same.
 
 State: fixed
