@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -10,12 +11,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -103,9 +104,43 @@ func TestARestartedCoordinatorNoticesThatEveryPartyHasLostAFreeze(t *testing.T) 
 	c.freezeSome(c.api)
 	latest := c.file("latest")
 	c.backup("export", c.Party(1), latest, "3 keys")
+	c.dropCopiesOfFreezes()
 	c.restoreAll(older)
 	c.awaitOutput(false, "of the backup's freezes", 1, "backup", "verify", "--config", c.Party(1).Config, latest)
 	c.awaitOutput(true, "it has lost freezes", 1, "status", "--json")
+}
+
+func TestACoordinatorWithNoNoteHidesNoLossFromAnother(t *testing.T) {
+	options := twoOfThree(1)
+	options.Coordinators = 2
+	c := start(t, options)
+	older, latest, blank := c.file("older"), c.file("latest"), c.Coordinators[1]
+	c.backup("export", c.Party(1), older, "3 keys")
+	c.Stop(blank)
+	late, err := c.api.CreateKeys(t.Context(), "default", []string{"late"}, nil)
+	c.Must(err)
+	c.backup("export", c.Party(1), latest, "4 keys")
+	c.Start(blank)
+	c.restoreAll(older)
+	c.Stop(c.Coordinators...)
+	c.Must(os.Remove(c.keysNote(blank)))
+	c.Start(blank)
+	api := c.Client(blank)
+	for _, label := range []string{"as-many", "more"} {
+		c.Await(func() error {
+			_, err := api.CreateKeys(t.Context(), "default", []string{label}, nil)
+			return err
+		})
+	}
+	c.Stop(blank)
+	c.Start(c.Coordinators[0])
+	c.hidesNoKey("late", "restore the latest backup")
+	c.awaitOutput(true, "it has lost keys", 1, "status", "--json")
+
+	c.Kill(c.Party(1))
+	c.does("backup", "restore", "--config", c.Party(1).Config, latest)
+	c.Start(c.Party(1))
+	c.awaitOutput(true, late[0].ID.String(), 1, "keys", "create", "late", "new")
 }
 
 func TestAnOldEpochThatForgetsItsSuccessorMakesNoKey(t *testing.T) {
@@ -230,48 +265,99 @@ func (c *cluster) awaitNoted(says func(seen.Cell) bool) {
 	}
 }
 
-// loseAFreeze freezes the first key, and restores an older backup once every coordinator has noted the freeze.
-func (c *cluster) loseAFreeze() {
-	older := c.file("older")
+// dropCopiesOfFreezes stops the coordinators, and leaves them only the weight of the freezes.
+func (c *cluster) dropCopiesOfFreezes() {
+	c.Stop(c.Coordinators...)
+	for _, n := range c.Coordinators {
+		c.Must(os.Remove(c.keysNote(n) + seen.FreezesSuffix))
+	}
+}
+
+// freezeAfterBackup freezes the first key through one coordinator, waits until all have noted that, and returns a backup from before.
+func (c *cluster) freezeAfterBackup() (older string) {
+	older = c.file("older")
 	c.awaitOutput(true, "3 keys", 1, "backup", "export", "--config", c.Party(1).Config, older)
 	c.awaitOutput(true, "", 1, "keys", "freeze", c.Keys[0].ID.String())
 	c.awaitNoted(func(cell seen.Cell) bool { return cell.Freezes.Attested(len(c.Parties)) > 0 })
-	c.restoreAll(older)
-	c.awaitOutput(true, "it has lost freezes", 1, "status", "--json")
+	for _, n := range c.Coordinators {
+		c.Await(func() error {
+			_, err := os.Stat(c.keysNote(n) + seen.FreezesSuffix)
+			return err
+		})
+	}
+	return older
 }
 
-// ignoresLoss repeats a step until it passes, which is the fault, or is refused for one of the reasons.
-func (c *cluster) ignoresLoss(what string, step func() (string, error), reasons ...string) (fault error) {
+// neverSigns asks for signatures until a key is denied.
+func (c *cluster) neverSigns(api *client.Client, key client.KeyID) {
 	c.t.Helper()
 	c.Await(func() error {
-		out, err := step()
+		id, err := api.NewRequestID(c.t.Context(), "")
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second) // the ID may be of a cell that has stopped
+		defer cancel()
+		_, err = api.SignRequest(ctx, client.Request{ID: id, Key: key, Message: []byte("pay")})
 		if err == nil {
-			fault = fmt.Errorf("%s passes, although a coordinator reports the loss", what)
-		} else if slices.ContainsFunc(reasons, func(why string) bool { return strings.Contains(out+err.Error(), why) }) {
+			c.t.Fatal("the frozen key signs")
+		}
+		if strings.Contains(err.Error(), "denied") {
 			return nil
 		}
 		return err
 	})
-	return fault
 }
 
-func TestALostFreezeStopsItsKeyAndAHandover(t *testing.T) {
-	c := start(t, twoOfThree(1)).separate().own()
-	c.loseAFreeze()
+func TestACoordinatorGivesBackAFreezeThatEveryPartyHasLost(t *testing.T) {
+	options := twoOfThree(1)
+	options.Coordinators = 2
+	c := start(t, options).own()
+	older := c.freezeAfterBackup()
+	c.Stop(c.Coordinators...)
+	c.Coordinators = c.Coordinators[1:] // which did not carry the freeze
+	c.restoreAll(older)
 	api := c.Client(c.Coordinators[0])
-	known.Bug(t, "lost-freeze-only-raises-alarm", c.ignoresLoss("signing", func() (string, error) {
-		id, err := api.NewRequestID(t.Context(), "")
-		if err != nil {
-			return "", err
-		}
-		_, err = api.SignRequest(t.Context(), client.Request{ID: id, Key: c.Keys[0].ID, Message: []byte("pay")})
-		return "", err
-	}, "frozen", "restore the latest backup"))
+	c.neverSigns(api, c.Keys[0].ID)
+	c.Kill(c.Party(1))
+	c.Restart(c.Coordinators...)
+	c.AwaitReady(c.Coordinators...)
+	c.neverSigns(api, c.Keys[0].ID)
+	c.tries(api, 0, c.Keys[1], "", false)
+}
 
+// A freeze's mark is above the one that it was shown, whatever its clock says.
+func TestARestoreForgetsNoMarkOfAThawedFreeze(t *testing.T) {
+	c := start(t, twoOfThree(1)).own()
+	older := c.freezeAfterBackup()
+	weight := c.Status(c.Party(1)).FreezeWeight
+	c.awaitOutput(true, "", 1, "keys", "thaw", c.Keys[0].ID.String())
+	c.restoreAll(older)
+	c.Await(func() error {
+		if slices.ContainsFunc(c.Parties, func(p *dev.Node) bool { return c.Status(p).FreezeWeight != weight }) {
+			return errors.New("the mark is forgotten")
+		}
+		return nil
+	})
+	c.awaitOutput(true, "", 1, "sign", "--key", c.Keys[0].ID.String(), "--message", "pay")
+}
+
+func TestAHandoverCarriesAFreezeThatEveryPartyHasLost(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate().own()
+	older, path := c.freezeAfterBackup(), c.keysNote(c.Coordinators[0])+seen.FreezesSuffix
+	records := read(t, path)
+	c.dropCopiesOfFreezes()
+	c.restoreAll(older)
 	next := c.successor(twoOfThree(1))
-	known.Bug(t, "lost-freeze-only-raises-alarm", c.ignoresLoss("a handover", func() (string, error) {
-		return c.HandOver(next.Cluster, "--timeout", "3m")
-	}, "restore the latest backup"))
+	c.waitsToHandOver(next, "fewer freezes than the cluster had")
+
+	c.Must(os.WriteFile(path, []byte(records), 0o600)) // which only the courier will read
+	c.handOver(next)
+	for _, p := range next.Parties {
+		if next.Status(p).FreezeWeight == 0 {
+			t.Errorf("%s lacks the freeze", p.Name)
+		}
+	}
 }
 
 func TestAnExportToANewDirectoryNoticesThatEveryPartyHasLostAKey(t *testing.T) {
@@ -282,7 +368,49 @@ func TestAnExportToANewDirectoryNoticesThatEveryPartyHasLostAKey(t *testing.T) {
 	c.awaitNoted(func(cell seen.Cell) bool { return cell.Runs.Attested(len(c.Parties)) > 1 })
 	c.restoreAll(older)
 	c.awaitOutput(true, "it has lost keys", 1, "status", "--json")
-	known.Bug(t, "new-backup-passes-after-loss", c.ignoresLoss("an export", func() (string, error) {
-		return c.Run("backup", "export", "--config", c.Party(1).Config, c.file("new"))
-	}, "has lost keys"))
+	export := []string{"backup", "export", "--config", c.Party(1).Config, c.file("new")}
+	fails := func(why string) {
+		t.Helper()
+		if out, err := c.Run(export...); err == nil || !strings.Contains(out, why) {
+			t.Fatalf("the export gives %v:\n%s", err, out)
+		}
+	}
+	fails("has lost keys")
+	c.Stop(c.Coordinators...)
+	fails("only a coordinator can tell")
+	c.Start(c.Coordinators...)
+	c.giveUpLostKeys()
+	c.awaitOutput(true, "that is all 3 keys", 1, export...)
+}
+
+func TestARemovedCellWaitsForTheRestoreOfTheCellThatItFilled(t *testing.T) {
+	c := start(t, twoOfThree(2)).own()
+	removed, added := slices.Clone(c.Parties[:3]), slices.Clone(c.Parties[3:])
+	c.Must(c.RemoveCell(0))
+	for _, p := range removed {
+		c.awaitLog(p, "this cell is retired")
+	}
+	c.Stop(removed...)
+	c.awaitOutput(true, "", 1, "keys", "freeze", c.Keys[0].ID.String())
+	backup := c.file("backup")
+	c.awaitOutput(true, "3 keys", 1, "backup", "export", "--config", added[0].Config, backup)
+	c.Stop(c.Coordinators...)
+	c.Kill(added...)
+	for _, p := range added {
+		c.Wipe(p)
+	}
+	c.Start(slices.Concat(added, removed)...)
+	time.Sleep(2 * time.Second) // in which an empty cell would vouch
+	for _, p := range slices.Concat(added, removed) {
+		if c.Status(p).Ready {
+			t.Fatalf("%s would sign without the freeze", p.Name)
+		}
+	}
+
+	c.Kill(added[0])
+	c.does("backup", "restore", "--config", added[0].Config, backup)
+	c.Start(added[0])
+	c.Start(c.Coordinators...)
+	c.AwaitReady(slices.Concat(added, removed, c.Coordinators)...)
+	c.neverSigns(c.api, c.Keys[0].ID)
 }

@@ -23,15 +23,21 @@ type Beat struct {
 	Ready bool
 	// Resting says that a coordinator has no call at stake, and so needs few beats.
 	Resting bool
+	// AsksAbout is the mark of an earlier run of the party, whose records its journal must have, or zero.
+	AsksAbout uint32
+	// Holdings is, from a coordinator, how what the parties have compares with its note.
+	Holdings Holdings
 
 	// The rest is from parties only.
 	Leaving       bool // it asks to be used only as a last resort
 	Hung          bool // its journal syncs nothing; to coordinators only
 	JournalStart  uint64
 	JournalAfter  uint32 // the mark of the run that wrote the end of the journal with which it started
-	JournalOrigin uint32 // likewise of the run that named that journal, or zero
+	JournalAsked  uint32 // the recipient's last AsksAbout
+	JournalLacks  bool   // that run never had that journal
 	JournalLength uint64
 	KeyRuns       uint64         // the confirmed runs that it has recorded; to coordinators only
+	LastRun       ident.Digest   // the one of those that came last, unless it is inherited
 	Freezes       uint64         // that it has had, thawed ones too; to coordinators only
 	Policy        uint64         // version of its own policy
 	GivenPolicy   uint64         // version that its host last gave it, which a peer's copy may have replaced
@@ -43,6 +49,17 @@ type Beat struct {
 	Uncopied      ident.PartySet // whose signatures it has yet to copy
 	Reach         []Reach
 }
+
+// Holdings is a coordinator's word on whether a cell has lost keys or freezes.
+type Holdings uint8
+
+// Those words.
+const (
+	Unjudged Holdings = iota // too few parties are ready
+	NothingLost
+	KeysLost
+	FreezesLost
+)
 
 // Reach is a party's round trip to a peer that it hears from.
 type Reach struct {
@@ -68,13 +85,17 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Felt)
 	c.Bool(&m.Ready)
 	c.Bool(&m.Resting)
+	codec.Uint(c, &m.AsksAbout)
+	codec.Uint(c, &m.Holdings)
 	c.Bool(&m.Leaving)
 	c.Bool(&m.Hung)
 	codec.Uint(c, &m.JournalStart)
 	codec.Uint(c, &m.JournalAfter)
-	codec.Uint(c, &m.JournalOrigin)
+	codec.Uint(c, &m.JournalAsked)
+	c.Bool(&m.JournalLacks)
 	codec.Uint(c, &m.JournalLength)
 	codec.Uint(c, &m.KeyRuns)
+	lastRun(c, &m.LastRun)
 	codec.Uint(c, &m.Freezes)
 	codec.Uint(c, &m.Policy)
 	codec.Uint(c, &m.GivenPolicy)
