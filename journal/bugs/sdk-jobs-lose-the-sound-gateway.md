@@ -1,13 +1,15 @@
-# The Go SDK keeps hanging up on the only gateway that has a database
+# The Go SDK kept hanging up on the only gateway that had a database
 
 **Found by** a model tester.
 
-**Steps.** List five gateways, and sign ten jobs a second. The first four lose their link to PostgreSQL.
+Four of five gateways lost their database. Of the first 100 jobs, 43 failed, and 35 of the next 400 were late.
 
-**Result.** In the first 10 s, 43 of 100 jobs ended in an error. From 12 to 52 s, 35 of 400 were late. With three cut off, 32 of 400 were late, and 3 of 13 for a worker with a job every 3 s. With five, every job of the first 5 s failed.
+**Cause.** Jobs used only the connections that were kept for request IDs, which need no database.
 
-**Cause.** From reading: `Machine.choose` (internal/caller/tend.go) keeps only the first two hopeful links. A gateway with no database is hopeful again 8 s after its last refusal, so the favourite for jobs is released after `lingerFor`. `jobRoute.next` sees only connected links, so jobs go back to the dead ones until the sound one is dialled again. With four dead, the limit of held links delays that past the timeout of 2 s.
+**Fix.** A job's try has its gateway dialed, and kept for a minute (`Machine.Need`). Now none fails, 6 of the first 100 are late, and none after that.
 
-**Test.** `sdk-jobs-lose-the-sound-gateway.mjs`, for `test/open/run`.
+**Cost.** A client whose jobs are slow everywhere connects to every gateway on its list.
 
-State: open
+**Test.** "the last of many gateways is found and kept" in `packages/routes.json`.
+
+State: fixed

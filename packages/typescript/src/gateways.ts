@@ -2,11 +2,19 @@
 import { addAbortListener, setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import pLimit, { type LimitFunction } from "p-limit";
-import { failure, type OncesigError, Retry, WrongJobSpace } from "./errors.js";
+import { failure, OncesigError, Retry, WrongJobSpace } from "./errors.js";
 import { Reply } from "./reply.js";
 
 // A gateway answers within a second, if only with `retry`.
 const tryTime = 2000;
+// A try has more time for its bytes, which may share a thin uplink with many others. A gateway reads for only so long.
+const bytesInMs = 4;
+const readTime = 10_000;
+// The repeats under way may have so many bytes: a full batch, and some single jobs. More could keep any copy from arriving.
+const repeatRoom = 600_000;
+const roomPause = 100;
+// These may be one gateway's own fault, as when the policies do not list its client.
+const doubtful = new Set(["denied", "invalid", "bad_reply"]);
 // Only so many tries begin at a gateway in one turn, which lasts the longer the busier Node is.
 // A whole burst at once would put it so far behind that every try ran out of time.
 const triesInTurn = 64;
@@ -36,16 +44,38 @@ export function until<Result>(promise: Promise<Result>, signal?: AbortSignal): P
   });
 }
 
+/** A failure that is not a gateway's own word. */
+class Unreachable extends Error {}
+
+/** Why a gateway's last try gave no answer. If it was a doubtful refusal, `accept` ends the call with it. */
+interface Miss {
+  error: Error;
+  accept?: () => void;
+}
+
+interface Prepared<Result> {
+  text: string | undefined;
+  size: number;
+  read: (reply: Reply) => Result;
+}
+
+function prepare<Result>(call: Call<Result>): Prepared<Result> {
+  const { body, read } = call.prepare();
+  const text = body && JSON.stringify(body);
+  return { text, size: text?.length ?? 0, read };
+}
+
 export class Gateways {
   readonly #urls: string[];
   readonly #turns: LimitFunction[];
   readonly #headers: Record<string, string>;
   readonly #timeout: number;
   readonly #hedgeAfter: number;
-  // Calls begin with the gateway that answered last, so a frozen one delays only those that were sent to it.
+  // Calls begin with the gateway that served last, so a frozen one delays only those that were sent to it.
   #favourite = 0;
   #returns = 0;
   #returnAt = 0;
+  #repeated = 0;
   // How long answers have lately taken, for each kind of call.
   readonly #usual = new Map<string, number>();
 
@@ -93,59 +123,113 @@ export class Gateways {
 
   async #tryInTurn<Result>(order: number[], call: Call<Result>, ended: AbortSignal, resolve: (result: Result) => void, reject: (error: unknown) => void) {
     const kind = call.path.includes("?") ? "query" : call.path;
-    const causes = new Map<number, string>();
-    const foreign = new Set<number>();
-    const giveUp = () => reject(failure("retry", ["no gateway answered in time", ...causes.values()].join("; ")));
     const began = performance.now();
     const favourite = this.#favourite;
     const timeout = Math.max(this.#timeout, call.slow ?? 0);
-    sleep(Math.min(timeout, longestTimer), undefined, { signal: ended }).then(giveUp, () => undefined);
+    const misses = new Map<number, Miss>();
+    const slowAt = new Set<number>(); // the gateways where a try is running, or took long to fail
+    let repeated = 0;
+    let prepared: Prepared<Result> | undefined;
+    let timedOut = false;
 
-    const attempt = async (gateway: number) => {
+    const usual = () => this.#usual.get(kind) ?? 0;
+    const learn = (took: number) => this.#usual.set(kind, 0.8 * usual() + 0.2 * took);
+    // A gateway that says `retry` may yet serve.
+    const acceptRefusal = () => {
+      const all = [...misses.values()];
+      if (!all.some(({ error }) => error instanceof Retry)) all.find(({ accept }) => accept)?.accept?.();
+    };
+    const giveUp = () => {
+      timedOut = true;
+      acceptRefusal();
+      const causes = [...misses].map(([gateway, { error }]) => `${this.#urls[gateway]}: ${error.message}`);
+      throw failure("retry", ["no gateway answered in time", ...causes].join("; "));
+    };
+    sleep(Math.min(timeout, longestTimer), undefined, { signal: ended }).then(giveUp).catch(reject);
+
+    const attempt = async (gateway: number, { text, size, read }: Prepared<Result>, room: number, allowance: number) => {
       const sent = performance.now();
+      slowAt.add(gateway);
+      repeated += room;
+      this.#repeated += room;
+      let accept: Miss["accept"];
       try {
-        const { body, read } = call.prepare();
-        const result = read(await this.#send(this.#urls[gateway], call, JSON.stringify(body), ended));
+        // The longer a call has lasted, the thinner its share of the uplink may be.
+        const within = call.slow ?? Math.round(tryTime + Math.min((size / bytesInMs) * (1 + (sent - began) / 1000), readTime));
+        const reply = await this.#send(this.#urls[gateway], call, text, within, ended);
+        const refusal = gateway === favourite ? undefined : refusalOfBatch(call.path, reply);
+        if (refusal) {
+          accept = () => resolve(read(reply));
+          throw refusal;
+        }
+        resolve(read(reply));
+        learn(performance.now() - sent);
         // The favourite's own answer is no news, and must not undo a later move.
         if (order.length > 1 && gateway !== favourite) [this.#favourite, this.#returnAt] = [gateway, performance.now() + returnEvery];
-        this.#usual.set(kind, 0.8 * (this.#usual.get(kind) ?? 0) + 0.2 * (performance.now() - sent));
-        resolve(result);
       } catch (error) {
-        const anotherMayServe = error instanceof WrongJobSpace && foreign.add(gateway).size < order.length;
-        if (error instanceof Retry || anotherMayServe) causes.set(gateway, `${this.#urls[gateway]}: ${error.message}`);
-        else reject(error);
+        // Unless this counts, a try whose turn left it too little time is followed by others like it.
+        const needed = Math.min(performance.now() - sent, allowance);
+        if (timedOut && needed > usual()) learn(needed);
+        if (ended.aborted) return;
+        if (error instanceof Retry || error instanceof WrongJobSpace || error instanceof Unreachable) misses.set(gateway, { error });
+        else if (error instanceof OncesigError && doubtful.has(error.code) && gateway !== favourite) misses.set(gateway, { error, accept: accept ?? (() => reject(error)) });
+        else throw error;
+        if (misses.size < order.length) return;
+        if ([...misses.values()].every((miss) => miss.error instanceof WrongJobSpace)) throw error;
+        acceptRefusal();
+      } finally {
+        if (performance.now() - sent < tryTime) slowAt.delete(gateway);
+        repeated -= room;
+        this.#repeated -= room;
+        prepared = undefined;
       }
     };
 
-    for (let tries = 0; !ended.aborted; tries++) {
+    // Returns nothing if the try must wait for room.
+    const takeTurn = (gateway: number, first: boolean, queued: number) => {
+      const now = performance.now();
+      // Under lasting overload, every try would otherwise be sent too late for its answer. One that has hardly waited is always sent.
+      const allowance = 4 * (now - queued);
+      if (began + timeout - now < Math.min(2 * usual(), allowance)) return Promise.resolve();
+      prepared ??= prepare(call);
+      const room = first ? 0 : prepared.size;
+      // A call's own repeats never keep it from a gateway that may be quick.
+      const taken = this.#repeated - (slowAt.has(gateway) ? 0 : repeated);
+      return room === 0 || taken === 0 || taken + room <= repeatRoom ? attempt(gateway, prepared, room, allowance) : undefined;
+    };
+
+    const pause = (time: number) => sleep(Math.min(time, longestTimer), undefined, { signal: ended }).catch(() => undefined);
+    for (let tries = 0; !ended.aborted; ) {
       const gateway = order[tries % order.length];
-      let tried = Promise.resolve();
+      const round = Math.floor(tries / order.length);
+      let tried: Promise<void> | undefined;
       // The time that a try waits for its turn says nothing of its gateway.
       await new Promise<void>((sent) => {
         const queued = performance.now();
         void this.#turns[gateway](async () => {
-          const now = performance.now();
-          // Under lasting overload, every try would otherwise be sent too late for its answer.
-          const tooLate = began + timeout - now < Math.min(2 * (this.#usual.get(kind) ?? 0), now - queued);
-          if (!ended.aborted && !tooLate) tried = attempt(gateway);
+          if (!ended.aborted) tried = takeTurn(gateway, tries === 0, queued)?.catch(reject);
           sent();
-          await Promise.race([tried, sleep(turnTime)]);
+          if (tried) await Promise.race([tried, sleep(turnTime)]);
         });
       });
-      const hedgeAfter = call.slow ? tryTime : Math.max(this.#hedgeAfter, 1.5 * (this.#usual.get(kind) ?? 0));
+      if (!tried) {
+        if (slowAt.has(gateway)) tries++;
+        await pause(roomPause);
+        continue;
+      }
+      // However slow answers have been, every gateway gets its turn in time.
+      const hedgeAfter = call.slow ? tryTime : Math.max(this.#hedgeAfter, Math.min(1.5 * usual(), timeout / order.length));
       // Each round waits twice as long, or the tries would add to an overload.
-      const round = Math.floor(tries / order.length);
-      const wait = Math.min(hedgeAfter * 2 ** round, Math.max(hedgeAfter, tryTime));
-      const waited = sleep(Math.min(wait, longestTimer), undefined, { signal: ended }).catch(() => undefined);
+      const waited = pause(Math.min(hedgeAfter * 2 ** round, Math.max(hedgeAfter, tryTime)));
       // A failure cuts the wait short, unless every gateway has now had its turn.
-      const lastOfRound = (tries + 1) % order.length === 0;
+      const lastOfRound = ++tries % order.length === 0;
       await (lastOfRound ? waited : Promise.race([waited, tried.then(() => sleep(0))]));
     }
   }
 
-  async #send(url: string, { path, job, slow: within = tryTime }: Call<unknown>, body: string | undefined, ended: AbortSignal): Promise<Reply> {
+  async #send(url: string, { path, job }: Call<unknown>, body: string | undefined, within: number, ended: AbortSignal): Promise<Reply> {
     const stop = new AbortController();
-    const timer = setTimeout(() => stop.abort(new Error(`no reply in ${within} ms`)), within);
+    const timer = setTimeout(() => stop.abort(new Error(`no reply in ${within} ms`)), Math.min(within, longestTimer));
     const abort = () => stop.abort();
     ended.addEventListener("abort", abort);
     let response: Response;
@@ -154,13 +238,22 @@ export class Gateways {
       response = await fetch(url + path, { method: body ? "POST" : "GET", headers: this.#headers, body, redirect: "manual", signal: stop.signal });
       text = await response.text();
     } catch (error) {
-      throw failure("retry", String((error as Error).cause ?? error));
+      throw new Unreachable(String((error as Error).cause ?? error));
     } finally {
       clearTimeout(timer);
       ended.removeEventListener("abort", abort);
     }
     return parse(response.status, text, url, job);
   }
+}
+
+/** If a batch has a doubtful refusal and no signature, returns the refusal that stands for it. */
+function refusalOfBatch(path: string, reply: Reply): OncesigError | undefined {
+  const refusals = path === "/v1/sign/batch" ? reply.list("results").map((result) => result.object("refusal")) : [];
+  const doubted = refusals.find((refusal) => doubtful.has(refusal.text("code")));
+  if (!doubted || !refusals.every((refusal) => refusal.text("code"))) return undefined;
+  const chief = refusals.find((refusal) => ["retry", "wrong_job_space"].includes(refusal.text("code"))) ?? doubted;
+  return failure(chief.text("code"), chief.text("message"));
 }
 
 function parse(status: number, text: string, url: string, job?: string): Reply {
@@ -174,5 +267,5 @@ function parse(status: number, text: string, url: string, job?: string): Reply {
   }
   if (refusal) throw refusal;
   const fromBalancer = status >= 500 || status === 408 || status === 429;
-  throw fromBalancer ? failure("retry", `HTTP status ${status}`) : failure("bad_reply", `${url} gave HTTP status ${status}, and no reply of oncesig's`);
+  throw fromBalancer ? new Unreachable(`HTTP status ${status}`) : failure("bad_reply", `${url} gave HTTP status ${status}, and no reply of oncesig's`);
 }
