@@ -22,6 +22,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/event"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/freeze"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -54,6 +55,8 @@ type Config struct {
 	BeforeDealing func(successor *manifest.Manifest, done func(error))
 	// Record, if not nil, puts keys that are made or imported on the audit record.
 	Record func(event.Event)
+	// Frozen tells done, perhaps at once, which of some keys and paths are frozen, each in its group.
+	Frozen func(groups []string, targets []freeze.Target, done func([]bool, error))
 	// Shown and TwinKnows are as in [succession.Config].
 	Shown     func(successor *manifest.Manifest)
 	TwinKnows func(ident.Cell) bool

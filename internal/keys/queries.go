@@ -13,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/freeze"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 )
@@ -73,7 +74,7 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 		q := store.Query{Names: []store.Name{store.Name(find)}}
 		k.lookUp(q, m.Lowest, answer, func(l look) wire.KeyAnswer { return k.find(gate, m.Client, find, l) })
 	case m.Kind == wire.QueryFindAll && codec.Decode(m.Request, findAll.Fields) == nil && approved(findAll.Digest(cluster)):
-		k.lookUp(toFind(findAll), m.Lowest, answer, func(l look) wire.KeyAnswer { return k.findAll(gate, m.Client, findAll, l) })
+		k.lookUp(toFind(findAll), m.Lowest, k.unlessFrozen(findAll, answer), func(l look) wire.KeyAnswer { return k.findAll(gate, m.Client, findAll, l) })
 	case m.Kind == wire.QueryList && codec.Decode(m.Request, list.Fields) == nil && approved(list.Digest(cluster)):
 		k.list(gate, m.Client, list, m.Lowest, answer)
 	case m.Kind == wire.QueryVouch && codec.Decode(m.Request, vouch.Fields) == nil && approved(vouch.Digest(cluster)):
@@ -226,6 +227,33 @@ func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindK
 		copy(a.Keys[len(r.Names)+i:], one.Keys)
 	}
 	return a
+}
+
+// unlessFrozen takes what is frozen out of the answer to a request to sign.
+func (k *Holder) unlessFrozen(r service.FindKeys, answer answerer) answerer {
+	return func(a wire.KeyAnswer) {
+		if !r.ToSign || a.Verdict != wire.KeyDone {
+			answer(a)
+			return
+		}
+		keys, each := a.Keys[len(r.Names):], a.Each[len(r.Names):]
+		groups, targets := make([]string, len(keys)), make([]freeze.Target, len(keys))
+		for i, key := range r.Readable {
+			groups[i], targets[i] = keys[i].Group, freeze.Target{Key: key.ID, Path: key.Path}
+		}
+		k.cfg.Frozen(groups, targets, func(frozen []bool, err error) {
+			if err != nil {
+				answer(wire.KeyAnswer{Verdict: wire.KeyLater})
+				return
+			}
+			for i := range frozen {
+				if frozen[i] && keys[i] != (wire.KeyEntry{}) {
+					keys[i], each[i] = wire.KeyEntry{}, wire.KeyFrozen
+				}
+			}
+			answer(a)
+		})
+	}
 }
 
 // readable describes a key only to a client that would be shown its stored signatures.

@@ -23,6 +23,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
+	"keelway.example/oncesig/internal/trust/freeze"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -100,6 +101,9 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 		Alarm: func(kind status.AlarmKind, detail string) { p.alarms.Raise(kind, p.self.Party, detail) },
 
 		FreezesCarried: func(successor ident.Cluster) bool { return p.freezes.Carried(successor) },
+		Frozen: func(groups []string, targets []freeze.Target, done func([]bool, error)) {
+			p.freezes.Frozen(groups, targets, done)
+		},
 		FreezesUnheard: func() ident.PartySet { return p.freezes.Unheard() },
 		Unstored:       p.unstored,
 	})

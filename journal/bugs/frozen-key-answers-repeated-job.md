@@ -8,7 +8,7 @@
 
 **Fix.** For a request to sign it then also asks for the freezes of the key and the path. Like the first question, that is never cached, and one serves many jobs. Lookups and cancels do not ask.
 
-**Cost.** A request to sign that is answered from the store takes a second round trip to the parties, with one question for each group. A first signature pays nothing. Folding it into the first question would have changed the wire version.
+**Cost.** A request to sign that is answered from the store takes a second round trip to the parties, with one question for each group. A first signature pays nothing. Folding it into the first question had to [wait for a new wire version](repeated-jobs-of-many-groups-never-end.md).
 
 **Test.** `TestAFrozenKeyAnswersNoRepeatedJob` in `test/e2e`.
 

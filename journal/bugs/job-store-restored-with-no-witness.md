@@ -8,7 +8,7 @@
 
 A file's change time would also show a copy over the old file. It lost, since a `chown`, as Kubernetes makes at a mount, would stop jobs.
 
-**Cost.** Moving a file of jobs to another file system takes `jobs accept-loss`. So does moving every note while PostgreSQL restarts.
+**Cost.** Moving a file of jobs to another file system takes `jobs accept-loss`. So does moving every note while PostgreSQL restarts. The older case of a failed sync, which copies its file to a volume of its own, now runs that first.
 
 **What is left.** In these cases no note shows the loss in time:
 

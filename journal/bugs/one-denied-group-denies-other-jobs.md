@@ -10,6 +10,6 @@ While `policy deny-group` took effect, 1 to 3 repeats of a signed job in another
 
 **Cost.** None.
 
-**Test.** `TestAGroupsRefusalIsNoOthers`.
+**Test.** None is left, since [those questions are gone](repeated-jobs-of-many-groups-never-end.md), and the parties answer for each key by itself.
 
 State: fixed

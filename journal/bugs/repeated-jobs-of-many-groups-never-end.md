@@ -1,13 +1,15 @@
-# Repeated batches of jobs over many groups hardly ever end, and make other calls late
+# Repeated batches of jobs over many groups hardly ever ended, and made other calls late
 
 **Found by** a model tester.
 
-**Steps.** Make one key in each of 1,000 groups, and sign eight batches of 1,000 jobs. Then have eight workers each send a batch again, and repeat its open jobs. Meanwhile sign 20 request IDs a second, with the same token.
+Eight workers each repeated a batch of 1,000 signed jobs, in 1,000 groups. In 30 s, under 900 got their signatures, and most request IDs were late.
 
-**Result.** In 30 s, 896 and 677 of the 8,000. Only 160 and 170 of 597 request IDs were signed within 250 ms. With four workers all ended in 3.4 s, and half of the IDs were late meanwhile.
+**Cause.** A repeat read the freezes once for each group. Every party signed each reply, and the gateway verified them.
 
-**Cause.** `findUnfrozen` (node/jobs/frozen.go) reads the freezes once for each group. Every party signs each reply, and the gateway verifies them, so such a batch costs more to repeat than to sign. A call that runs out of time keeps nothing. These reads also skip the turns that were the fix for `voucher-flood-stops-signing`. `far-job-never-ends` comes from the same function.
+**Fix.** The parties say whether a key or path is frozen in their answer about the key, by the count that holds for signing. The second question is gone.
 
-**Test.** `repeated-jobs-of-many-groups-never-end.mjs`, for `test/open/run`.
+**Cost.** None.
 
-State: open
+**Test.** `TestJobsGoOnInTheOldEpochWhileItsSuccessorIsDown` in `internal/node/apiserver` repeats jobs at a gateway that cannot read freezes. `TestAFrozenKeyAnswersNoRepeatedJob` in `test/e2e` shows that they still hold.
+
+State: fixed

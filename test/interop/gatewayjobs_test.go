@@ -211,7 +211,7 @@ func TestAPrunedJobIsANewJob(t *testing.T) {
 		}
 		return nil
 	}
-	c.Must(errors.Join(prune("90d", "forgot 0 jobs"), prune("0s", "above zero"), prune("90", "not a duration")))
+	c.Must(errors.Join(prune("90d", "forgot 0 jobs"), prune("0s", "above zero"), prune("6m", "means minutes"), prune("90", "not a duration")))
 	if !bytes.Equal(first, c.sign(1, "payout")) {
 		t.Error("a young job was forgotten")
 	}

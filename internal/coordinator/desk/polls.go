@@ -253,6 +253,8 @@ func (d *Desk) tally(answers []*wire.KeyAnswer, r service.FindKeys, i int) servi
 		switch {
 		case one.Each[i] == wire.KeyDenied && agree > d.cluster.Parties-d.cluster.Threshold:
 			return service.Finding{Refusal: denied()}
+		case one.Each[i] == wire.KeyFrozen && agree > d.cluster.Parties-d.cluster.Threshold:
+			return service.Finding{Refusal: refuse(service.Denied, service.WhyFrozen)}
 		case one.Each[i] != wire.KeyDone || agree < d.cluster.Threshold:
 		case one.Keys[i] != wire.KeyEntry{}:
 			return service.Finding{Key: service.KeyInfo(one.Keys[i])}

@@ -8,14 +8,10 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/protocol/service"
-	"keelway.example/oncesig/internal/trust/freeze"
 )
 
 // firstEpochOnly stands in for a successor whose parties are down.
-type firstEpochOnly struct {
-	service.Keys
-	service.Freezer
-}
+type firstEpochOnly struct{ service.Keys }
 
 func (f firstEpochOnly) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.Finding, error) {
 	if a.Epoch != 0 {
@@ -38,16 +34,9 @@ func (f firstEpochOnly) Get(ctx context.Context, r service.GetKey, a service.App
 	return f.Keys.Get(ctx, r, a)
 }
 
-func (firstEpochOnly) States(_ context.Context, q freeze.Query, a service.Approval) (service.Shown, error) {
-	if a.Epoch != 0 {
-		return service.Shown{}, &service.Refusal{Code: service.Retry}
-	}
-	return service.Shown{States: make(freeze.States, len(q.Targets))}, nil
-}
-
 func TestJobsGoOnInTheOldEpochWhileItsSuccessorIsDown(t *testing.T) {
 	r := newRig(t, apitest.NewJobStore().In("ours"), func(cfg *apiserver.Config) {
-		cfg.Keys, cfg.Freezer = firstEpochOnly{Keys: cfg.Keys}, firstEpochOnly{}
+		cfg.Keys, cfg.Freezer = firstEpochOnly{cfg.Keys}, nil // a repeated job reads no group's freezes
 	})
 	next, err := r.cluster.Succeed(rand.NewChaCha8([32]byte{2}), 4, 7, r.cluster.Manifest.Cluster().Everyone())
 	if err != nil {

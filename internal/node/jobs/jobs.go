@@ -20,7 +20,6 @@ import (
 	"keelway.example/oncesig/internal/node/jobs/gather"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
-	"keelway.example/oncesig/internal/trust/freeze"
 )
 
 // answerWithin keeps the promise that a coordinator answers in a second.
@@ -34,8 +33,6 @@ type Parties interface {
 	Submit(calls []*service.Call)
 	// FindAll asks the parties a fresh question.
 	FindAll(ctx context.Context, r service.FindKeys) ([]service.Finding, error)
-	// Freezes does too.
-	Freezes(ctx context.Context, q freeze.Query) (freeze.States, error)
 }
 
 // Store is [store.Store].
@@ -78,7 +75,6 @@ type Gateway struct {
 	parties   Parties
 	standing  standing
 	unserved  sync.Map // of each ident.Cell that gives cancels retry, to the time.Time of the first
-	groups    groupGuesses
 	readers   questions
 	signers   questions
 }
@@ -87,7 +83,10 @@ type Gateway struct {
 func New(s Store, namespace string, parties Parties) *Gateway {
 	g := &Gateway{store: s, namespace: namespace, space: s.Space(namespace), parties: parties}
 	g.readers = newQuestions(parties.FindAll)
-	g.signers = newQuestions(g.findUnfrozen)
+	g.signers = newQuestions(func(ctx context.Context, r service.FindKeys) ([]service.Finding, error) {
+		r.ToSign = true
+		return parties.FindAll(ctx, r)
+	})
 	return g
 }
 

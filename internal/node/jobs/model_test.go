@@ -20,7 +20,6 @@ import (
 	"keelway.example/oncesig/internal/node/jobs"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
-	"keelway.example/oncesig/internal/trust/freeze"
 )
 
 // The job's key has the secret 1.
@@ -107,12 +106,6 @@ func (w *world) FindAll(_ context.Context, r service.FindKeys) (found []service.
 		return nil, &service.Refusal{Code: service.Denied}
 	}
 	return make([]service.Finding, r.Len()), nil
-}
-
-func (w *world) Freezes(_ context.Context, q freeze.Query) (freeze.States, error) {
-	time.Sleep(w.trip)
-	w.travel()
-	return make(freeze.States, len(q.Targets)), nil
 }
 
 func (w *world) Submit(calls []*service.Call) {

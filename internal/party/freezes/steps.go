@@ -155,6 +155,25 @@ func (k *Keeper) look(q *freeze.Query, reply replier, then func(freeze.States, i
 		}
 		then(now, uncounted)
 	}
+	k.consult(job, done)
+}
+
+// Frozen tells done, perhaps at once, which of some keys and paths may not sign, each in its group.
+func (k *Keeper) Frozen(groups []string, targets []freeze.Target, done func([]bool, error)) {
+	frozen := make([]bool, len(targets))
+	var err error
+	if !k.CaughtUp() || k.cfg.Revision().Cell(k.cfg.Self.Cell) == nil {
+		err = k.Hindrance()
+	}
+	k.consult(func() {
+		for i := 0; i < len(targets) && err == nil; i++ {
+			frozen[i], err = k.Table.Frozen(groups[i], targets[i].Key, targets[i].Path)
+		}
+	}, func() { done(frozen, cmp.Or(err, k.unsure())) })
+}
+
+// consult reads the table, in a job if that may reach the disk.
+func (k *Keeper) consult(job, done func()) {
 	if k.class() == host.IO {
 		k.cfg.Host.Work(host.IO, job, done)
 		return

@@ -17,6 +17,8 @@ type FindKeys struct {
 	Names []FindKey
 	// Readable are denied unless the client may read the signatures of that key and path.
 	Readable []GetKey
+	// ToSign has those denied too while they are frozen (rule 36).
+	ToSign bool
 }
 
 // Len is how many keys it asks for.
@@ -32,6 +34,7 @@ type Finding struct {
 func (r *FindKeys) Fields(c *codec.Codec) {
 	codec.List(c, &r.Names, MaxFinds, (*FindKey).Fields)
 	codec.List(c, &r.Readable, MaxReadable, (*GetKey).Fields)
+	c.Bool(&r.ToSign)
 }
 
 // Digest is what the client tags.

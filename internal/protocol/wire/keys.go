@@ -68,6 +68,7 @@ const (
 	KeyAlone   // done, but the party cannot confirm the keys yet, or cannot vouch that the labels are free
 	KeyClosed  // the party makes no keys, because of a succession
 	KeyCrowded // KeyLater for an import near a cap, unless another party has it unfinished
+	KeyFrozen  // KeyDenied, since the owner has frozen the key or the path
 )
 
 // QueryKind says what a KeyQuery's Request encodes.

@@ -10,7 +10,6 @@ import (
 	"keelway.example/oncesig/internal/node/jobs"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/approval"
-	"keelway.example/oncesig/internal/trust/freeze"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
@@ -94,17 +93,6 @@ func readKey[Request keyRequest](ctx context.Context, a *API, r Request, tags []
 		}
 		return key, err
 	})
-}
-
-// Freezes may ask either epoch, since a change succeeds only once every epoch that can sign has it.
-func (o *onBehalf) Freezes(ctx context.Context, q freeze.Query) (freeze.States, error) {
-	if epoch := o.stillSigning(); epoch != nil {
-		if shown, err := o.api.freezer.States(ctx, q, o.approve(q, epoch)); err == nil {
-			return shown.States, nil
-		}
-	}
-	shown, err := o.api.freezer.States(ctx, q, o.approve(q, o.api.manifest.Load().Manifest))
-	return shown.States, err
 }
 
 // stillSigning is the epoch that gets new IDs, or nil if that is the newest.

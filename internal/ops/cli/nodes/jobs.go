@@ -3,6 +3,7 @@ package nodes
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -90,6 +91,8 @@ In PostgreSQL, this takes the DELETE privilege.`,
 			return fmt.Errorf("--older-than: %w", err)
 		case age.Duration <= 0:
 			return errors.New("--older-than must be above zero")
+		case strings.TrimLeft(olderThan, "0123456789.") == "m":
+			return errors.New("--older-than: m could be taken for months, and means minutes; give days, as in 180d, or seconds, as in 360s")
 		case cfg.Jobs == nil:
 			return errNoJobs
 		}
