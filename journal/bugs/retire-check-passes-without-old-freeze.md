@@ -1,13 +1,15 @@
-# `succession check` passes although the successor lacks a freeze that the old backup and every old party have
+# `succession check` passed although the successor lacked a freeze of the old backup
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes.
 
-**Steps.** Freeze a key, and export a backup. Put every party back on a snapshot from before the freeze. Hand over. In step 6 the old export fails and says to restore, so do that. Run `succession run` again, and then all of step 6. Retire.
+Every old party lost a freeze, and regained it from a backup after the handover. The check passed, the old epoch was retired, and the key signed.
 
-**Result.** Eight lines of `ok`, and "the old epoch may be retired". The key then signs.
+**Cause.** Each backup was compared with its own party. Across the epochs, only keys were compared.
 
-**Cause.** `checkHere` (internal/ops/retire/retire.go) compares each backup with its own party. Across the epochs, `inherits` compares only keys.
+**Fix.** The check fails if the old backup has a later state of any key or path than the new one. [Another run](repeated-handover-leaves-freeze-behind.md) cures that. The comparison takes an operator who is in both epochs, since nobody else can read both backups.
 
-**Test.** `retire-check-passes-without-old-freeze.mjs`, for `test/open/run`.
+**Cost.** None.
 
-State: open
+**Test.** `TestAFreezeThatTheOldEpochRegainsReachesTheSuccessor` in `test/e2e`.
+
+State: fixed
