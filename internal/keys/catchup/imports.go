@@ -79,8 +79,11 @@ func (c *Copier) admissible(r *store.Run) bool {
 	if !unclaimed(r) || r.Origin == store.Dealt {
 		return true
 	}
-	return r.Weighed && r.Origin != store.Unexamined && c.gate() != nil && !c.withheld(r) && (r.Own || c.Informed())
+	return r.Weighed && r.Origin != store.Unexamined && c.gate() != nil && !c.withheld(r) && c.upToDateOn(r)
 }
+
+// upToDateOn reports whether the party has heard of all that was made after a run.
+func (c *Copier) upToDateOn(r *store.Run) bool { return r.Own || c.Informed() }
 
 // Withheld is an error if a run is a withdrawn import whose labels the party cannot let go.
 func (c *Copier) Withheld(r *store.Run) error {
@@ -150,7 +153,7 @@ func (c *Copier) reviewRoom(r *store.Run) {
 	case gate == nil:
 	case !gate.StillAllows(r.Group, r.Import):
 		r.Weighed = false
-	case !r.Weighed && !c.weighing && c.Makes() && c.Whole() && (r.Own || c.Informed()):
+	case !r.Weighed && !c.weighing && c.Makes() && c.Whole() && c.upToDateOn(r):
 		c.weighing = true
 		c.weigh(r, func() { c.weighing = false })
 	}
