@@ -88,7 +88,7 @@ func (k *Maker) withinOwnLimit(v *store.View, count keyCount, run *dkg.Run, besi
 	if client.MaxKeys == 0 {
 		return nil
 	}
-	held := count.held(v, client) - k.unlabelledFor(client)
+	held := k.charged(v, count, client)
 	if held+len(run.Labels)+beside > client.MaxKeys {
 		return fmt.Errorf("its policy lets this client's groups have %d keys; they have %d, and this would make %d more",
 			client.MaxKeys, held, len(run.Labels)+beside)
@@ -118,7 +118,7 @@ func (k *Maker) Weigh(r *store.Run, done func()) {
 // crowded reports whether a run would pass a cap, with the rest of its import.
 func (k *Maker) crowded(v *store.View, count keyCount, r *store.Run) bool {
 	return slices.ContainsFunc(count.caps, func(client *policy.Client) bool {
-		keys := count.held(v, client) - k.unlabelledFor(client) + k.underWayFor(client, nil)
+		keys := k.charged(v, count, client) + k.underWayFor(client, nil)
 		for _, other := range k.store.Unsettled() {
 			if other.Dormant() && client.Creates(other.Group) && other.Import == r.Import {
 				keys += other.Keys
@@ -126,6 +126,11 @@ func (k *Maker) crowded(v *store.View, count keyCount, r *store.Run) bool {
 		}
 		return client.Creates(r.Group) && keys > client.MaxKeys
 	})
+}
+
+// charged is how many of the keys that the party holds count against a client's cap.
+func (k *Maker) charged(v *store.View, count keyCount, client *policy.Client) int {
+	return count.held(v, client) - k.unlabelledFor(client)
 }
 
 // unlabelledFor counts the keys in a client's groups whose runs have ended without giving them labels (rule 38).
