@@ -143,7 +143,7 @@ func (d *Dispatcher) conclude(b *batch, signings []frost.Reply, verified []frost
 	if bad := slices.IndexFunc(verified, func(v frost.Verified) bool { return !v.Valid }); bad >= 0 {
 		d.blame(b, signings[bad])
 	} else if len(signings) > 0 {
-		b.lane.Worked()
+		d.worked(b)
 		d.flights.window.Signed(b.Batch, d.Host.Now())
 	}
 	parcel := call.NewParcel(b.ticket, b.lane.peers, len(b.requests))

@@ -51,6 +51,7 @@ type likeness struct {
 type sorter struct {
 	choices map[likeness]choice
 	routes  []*route
+	scouts  []route
 }
 
 func (d *Dispatcher) choose(rt *sorter, r *call.Request) choice {
@@ -114,6 +115,9 @@ func (d *Dispatcher) dispatch(now time.Duration) {
 
 func (d *Dispatcher) launch(rt *sorter, now time.Duration) {
 	f, busiest := &d.flights, 0
+	for _, scout := range rt.scouts {
+		d.fly(scout.lane, scout.requests, now)
+	}
 	for _, route := range rt.routes {
 		if len(route.requests) > busiest {
 			busiest = len(route.requests)
@@ -164,6 +168,10 @@ func widens(l *lane, wide bool) bool {
 func (d *Dispatcher) place(rt *sorter, r *call.Request) int {
 	if !d.Calls.Begin(r) {
 		return 0
+	}
+	if l := d.enlist(r); l != nil {
+		rt.scouts = append(rt.scouts, route{l, []*call.Request{r}})
+		return r.Weight()
 	}
 	ch := d.choose(rt, r)
 	if ch.route == nil {

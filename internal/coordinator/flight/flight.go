@@ -53,12 +53,13 @@ type Config struct {
 // Dispatcher is one coordinator's lanes and batches in one cell.
 type Dispatcher struct {
 	Config
-	lanes   lanes
-	picker  pick.Picker
-	flights flights
-	cause   cause
-	blaming bool
-	encoded []byte // scratch
+	lanes    lanes
+	picker   pick.Picker
+	flights  flights
+	scouting scouting
+	cause    cause
+	blaming  bool
+	encoded  []byte // scratch
 
 	wakeAt  time.Duration // of the earliest timer set, or zero
 	sweepAt time.Duration

@@ -120,6 +120,12 @@ func (d *Dispatcher) outrun(b *batch, now time.Duration) bool {
 	// A member that has just woken still has the batch, and another attempt would only queue behind it.
 	// Every member is waited for twice: for its receipt, and for its shares.
 	age := now - max(b.SentAt, d.flights.strandedAt) - 2*d.Judge.Jitter()
+	if b.isScout() { // its lane stays in doubt
+		return age > b.lane.Latency+timing.WideSpacing
+	}
+	if d.search(b, age, now); d.scouting.awaited(b.lane, now) {
+		return false
+	}
 	if d.outlasted(b, age) || d.heldUp(b, age) {
 		d.overdue(b, now)
 		b.lane.stuckAt = now
@@ -210,6 +216,7 @@ func (d *Dispatcher) accuse(accuser ident.Party, accused ident.PartySet, now tim
 	for _, l := range d.lanes.list {
 		if l.Parties.Has(accuser) && l.Parties&accused != 0 {
 			l.Discord(now)
+			l.doubtedAt = now
 		}
 	}
 }

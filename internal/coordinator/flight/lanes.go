@@ -35,6 +35,8 @@ type lane struct {
 	stuckAt time.Duration // the last sweep that found one of its batches late
 	// answeredUpTo is when the newest batch left that all members have answered.
 	answeredUpTo time.Duration
+	scoutedAt    time.Duration
+	doubtedAt    time.Duration // zero if it has signed since
 	// stocked means that it has held all that was wanted of it here. Its members can refill it before that is spent.
 	stocked bool
 }
@@ -198,6 +200,7 @@ func (d *Dispatcher) cellRate() (rate float64) {
 // refresh brings up to date what changes between ticks.
 func (d *Dispatcher) refresh(l *lane) *pick.Lane {
 	l.Lateness, l.Shunned, l.Young = d.Judge.Lateness(l.links, l.Parties), l.uneven(), false
+	l.Doubted = l.doubted(d.Host.Now())
 	for i, m := range l.members {
 		l.Young, l.Shunned = l.Young || m.young && !l.stocked, l.Shunned || l.links[i] != nil && l.links[i].Beat.Leaving
 	}

@@ -21,6 +21,8 @@ import (
 const (
 	// lastResort is added to the cost of a lane that works, but is best left alone.
 	lastResort = 4 * timing.Promise
+	// discord is added to that of a lane on which one member accuses another.
+	discord = 2 * timing.LanePenalty
 	// maxDoublings bounds the penalty of a lane that keeps failing.
 	maxDoublings = 8
 	// maxWeakness bounds the logarithm of how much less or more than its share a party gets.
@@ -60,6 +62,7 @@ type Lane struct {
 	judge.Forecast
 	judge.Lateness
 	Shunned bool // using it would waste nonces, or hold up a member that is leaving
+	Doubted bool // it has to show that it works, and until then a discord on it does not fade
 	Young   bool // a member has yet to stock it
 
 	penalty  presence.Fading
@@ -73,7 +76,7 @@ func (l *Lane) Worked() { l.failures = 0 }
 // Discord notes that one member says that another withholds its receipts.
 func (l *Lane) Discord(now time.Duration) {
 	l.penalty.HalfLife = timing.Forgiveness
-	l.penalty.Add(now, max(0, float64(2*timing.LanePenalty)-l.penalty.Value(now)))
+	l.penalty.Add(now, max(0, float64(discord)-l.penalty.Value(now)))
 }
 
 type party struct {
@@ -149,7 +152,11 @@ func (p *Picker) Balance(parties ident.PartySet, waits Waits) {
 // Rank judges a lane. Lateness counts at once, so traffic leaves a dead party
 // long before it is declared gone.
 func (p *Picker) Rank(l *Lane, now time.Duration) Rank {
-	r := Rank{Cost: l.Latency + l.Risk + 2*max(0, l.Lag-timing.Slack) + time.Duration(l.penalty.Value(now))}
+	penalty := time.Duration(l.penalty.Value(now))
+	if l.Doubted {
+		penalty = max(penalty, discord)
+	}
+	r := Rank{Cost: l.Latency + l.Risk + 2*max(0, l.Lag-timing.Slack) + penalty}
 	if l.Shunned {
 		r.Cost += lastResort
 	}

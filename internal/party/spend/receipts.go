@@ -18,7 +18,9 @@ const (
 	syncPatience = 10 * time.Millisecond
 	// longestSync is the most that one sync counts for, since the process may have been paused.
 	longestSync = time.Second
-	// receiptPatience is how long a receipt may take before its sender is named to the coordinator.
+	// A receipt may take receiptSlack more than the lane's round trip, up to receiptPatience,
+	// before its sender is named to the coordinator.
+	receiptSlack    = 2 * syncPatience
 	receiptPatience = 75 * time.Millisecond
 	// minSynced is how many members must have synced a claim before a share leaves.
 	minSynced = 2
@@ -102,10 +104,11 @@ func (ss *Spends) Receipt(from ident.Peer, m *wire.Receipt, verified *safety.Rec
 // Awaited is the parties whose receipts a coordinator's spends have lacked for longer than any trip.
 func (ss *Spends) Awaited(coordinator ident.Peer) (parties ident.PartySet) {
 	for _, s := range ss.flying {
-		if ss.Host.Now()-s.startedAt < receiptPatience {
+		age := ss.Host.Now() - s.startedAt
+		if age < receiptSlack {
 			break
 		}
-		if s.stage == over || s.coordinator != coordinator {
+		if s.stage == over || s.coordinator != coordinator || age < min(receiptSlack+ss.RoundTrip(&s.lane.Panel), receiptPatience) {
 			continue
 		}
 		for i, seat := range s.lane.Panel.Seats {

@@ -1,0 +1,105 @@
+package flight
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/call"
+	"keelway.example/oncesig/internal/coordinator/pick"
+	"keelway.example/oncesig/internal/coordinator/timing"
+)
+
+// Outside a search, at most one request in scoutOdds is a scout. The promise would hold if all those were late.
+const scoutOdds = 256
+
+// scouting finds out which lanes work. Parties that beat and withhold show only on the lanes that
+// are tried, and there is no time to try those in turn. So once a member accuses another, a search
+// gives each lane that parts the two one new request, its scout. A lane is in doubt until it has signed.
+//
+// A false alarm counts against no party, so it can be raised long before a hedge.
+type scouting struct {
+	from    *lane // whose batch set off the last search
+	untried []*lane
+	beganAt time.Duration
+	dueAt   time.Duration // when its last scout should be back, or zero once any is
+	passed  int           // requests since a lane in doubt was last looked for
+}
+
+// search begins one if a batch gives cause. Many coordinators' searches would swamp the parties.
+func (d *Dispatcher) search(b *batch, age, now time.Duration) {
+	if age <= b.lane.Latency+timing.Slack || b.lane.answeredUpTo > b.SentAt {
+		return
+	}
+	if s := &d.scouting; s.from != nil && now-s.beganAt < timing.SearchPause {
+		return
+	}
+	if d.Calls.Level() != admit.Calm || !d.Judge.Steady(b.lane.links) || d.senders() > many {
+		return
+	}
+	var accused [ident.MaxParties + 1]ident.PartySet
+	for i, peer := range b.lane.peers {
+		accused[peer.Party] = d.accusedBy(b, i)
+	}
+	discordant := func(l *lane) bool {
+		return slices.ContainsFunc(l.peers, func(p ident.Peer) bool { return l.Parties&accused[p.Party] != 0 })
+	}
+	if discordant(b.lane) {
+		untried := slices.DeleteFunc(slices.Clone(d.lanes.list), func(l *lane) bool { return discordant(l) || !d.worthScouting(l, now) })
+		d.scouting = scouting{from: b.lane, untried: untried, beganAt: now}
+	}
+}
+
+func (d *Dispatcher) worthScouting(l *lane, now time.Duration) bool {
+	return l.usable(now) && d.rank(l, now).Tier == pick.Sound && !l.Shunned && l.Latency <= timing.ScoutRange
+}
+
+// enlist returns a lane for which a request is to be the scout, or nil.
+func (d *Dispatcher) enlist(r *call.Request) *lane {
+	s := &d.scouting
+	if s.passed++; len(s.untried) == 0 && s.passed < scoutOdds || r.Attempts() > 0 || r.Call.Try.Number > 1 {
+		return nil
+	}
+	now := d.Host.Now()
+	fits := func(l *lane) bool { return r.Among().Covers(l.Parties) && l.usable(now) && l.sitsIn(r.Stamp) }
+	if s.passed = 0; now-s.beganAt > timing.Grace {
+		s.untried = nil
+	}
+	if i := slices.IndexFunc(s.untried, fits); i >= 0 {
+		l := s.untried[i]
+		s.untried = slices.Delete(s.untried, i, i+1)
+		s.dueAt = max(s.dueAt, now+l.Latency+timing.WideSpacing)
+		l.scoutedAt, l.doubtedAt = now, now
+		return l
+	}
+	var oldest *lane
+	for _, l := range d.lanes.list {
+		if l.doubted(now) && now-l.doubtedAt >= timing.Calm && (oldest == nil || l.doubtedAt < oldest.doubtedAt) && fits(l) && d.worthScouting(l, now) {
+			oldest = l
+		}
+	}
+	if oldest != nil {
+		oldest.scoutedAt, oldest.doubtedAt = now, now
+	}
+	return oldest
+}
+
+func (l *lane) doubted(now time.Duration) bool {
+	return l.doubtedAt != 0 && now-l.doubtedAt < timing.Sentence
+}
+
+func (b *batch) isScout() bool { return len(b.requests) == 1 && b.SentAt == b.lane.scoutedAt }
+
+// worked notes that a batch has been signed.
+func (d *Dispatcher) worked(b *batch) {
+	b.lane.Worked()
+	b.lane.doubtedAt = 0
+	if s := &d.scouting; s.dueAt != 0 && (b.lane == s.from || b.SentAt >= s.beganAt) {
+		s.untried, s.dueAt = nil, 0
+		d.Hurry()
+	}
+}
+
+// awaited reports whether a hedge from a lane would be a guess, which scouts are about to make needless.
+func (s *scouting) awaited(l *lane, now time.Duration) bool { return l == s.from && now < s.dueAt }
