@@ -62,6 +62,7 @@ func (d *Dispatcher) Shares(from ident.Peer, m *wire.Shares) {
 		d.faulted(b, i)
 		return
 	}
+	d.flights.answeredUpTo[from.Party] = max(d.flights.answeredUpTo[from.Party], b.SentAt)
 	if b.replied == len(b.replies) {
 		b.lane.answeredUpTo = max(b.lane.answeredUpTo, b.SentAt)
 		d.flights.remove(b)

@@ -28,6 +28,8 @@ type flights struct {
 	rate       presence.Fading
 	hurries    presence.Fading
 	window     window.Window // also counts the batches that are being verified
+	// answeredUpTo is when the newest batch left that each party has answered.
+	answeredUpTo [ident.MaxParties + 1]time.Duration
 }
 
 func newFlights() flights {
@@ -97,6 +99,8 @@ func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
 			d.overdue(b, now)
 		case b.overtaken() && f.window.MayHedge(now):
 			d.overdue(b, now)
+		case !stalled && f.passedOver(b, age) && f.window.MayHedge(now):
+			b.lane.doubtedAt = now // to accuse a member would take its cores from a load that is shared out
 		case d.picker.Surging(now) && !d.Judge.Outage() && !b.awaitsQuiet(now): // it is in a queue, which a hedge would lengthen
 			continue
 		case stalled || !d.outrun(b, now) || !f.window.MayHedge(now):
@@ -121,7 +125,7 @@ func (d *Dispatcher) outrun(b *batch, now time.Duration) bool {
 	// Every member is waited for twice: for its receipt, and for its shares.
 	age := now - max(b.SentAt, d.flights.strandedAt) - 2*d.Judge.Jitter()
 	if b.isScout() { // its lane stays in doubt
-		return age > b.lane.Latency+timing.WideSpacing
+		return age > b.lane.Latency+timing.Grace
 	}
 	if d.search(b, age, now); d.scouting.awaited(b.lane, now) {
 		return false
@@ -235,6 +239,22 @@ func (b *batch) awaitsQuiet(now time.Duration) bool {
 // and journals keep order, so it is lost. Batches that leave close together are worked on side by side, and may end in any order.
 func (b *batch) overtaken() bool {
 	return b.replied == 0 && b.lane.answeredUpTo-b.SentAt > timing.WideSpacing
+}
+
+// passedOver is overtaken for a load that is shared out, and so seldom uses a lane twice in time. The batch has
+// had time for its trips, a member lacks a receipt, and each has answered a later batch on some lane.
+func (f *flights) passedOver(b *batch, age time.Duration) bool {
+	if b.replied > 0 || age <= b.lane.Latency+timing.SameCost {
+		return false
+	}
+	lacking := false
+	for _, link := range b.lane.links {
+		if f.answeredUpTo[link.Peer.Party] <= b.SentAt {
+			return false
+		}
+		lacking = lacking || link.Beat.Awaited&b.lane.Parties != 0
+	}
+	return lacking
 }
 
 // bereft reports whether a member that has yet to reply is gone.

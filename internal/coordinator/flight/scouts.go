@@ -64,12 +64,12 @@ func (d *Dispatcher) enlist(r *call.Request) *lane {
 	now := d.Host.Now()
 	fits := func(l *lane) bool { return r.Among().Covers(l.Parties) && l.usable(now) && l.sitsIn(r.Stamp) }
 	if s.passed = 0; now-s.beganAt > timing.Grace {
-		s.untried = nil
+		s.end()
 	}
 	if i := slices.IndexFunc(s.untried, fits); i >= 0 {
 		l := s.untried[i]
 		s.untried = slices.Delete(s.untried, i, i+1)
-		s.dueAt = max(s.dueAt, now+l.Latency+timing.WideSpacing)
+		s.dueAt = max(s.dueAt, s.beganAt+l.Latency+timing.Grace)
 		l.scoutedAt, l.doubtedAt = now, now
 		return l
 	}
@@ -96,10 +96,14 @@ func (d *Dispatcher) worked(b *batch) {
 	b.lane.Worked()
 	b.lane.doubtedAt = 0
 	if s := &d.scouting; s.dueAt != 0 && (b.lane == s.from || b.SentAt >= s.beganAt) {
-		s.untried, s.dueAt = nil, 0
+		s.end()
 		d.Hurry()
 	}
 }
 
 // awaited reports whether a hedge from a lane would be a guess, which scouts are about to make needless.
-func (s *scouting) awaited(l *lane, now time.Duration) bool { return l == s.from && now < s.dueAt }
+func (s *scouting) awaited(l *lane, now time.Duration) bool {
+	return l == s.from && len(s.untried) == 0 && now < s.dueAt
+}
+
+func (s *scouting) end() { s.untried, s.dueAt = nil, 0 }

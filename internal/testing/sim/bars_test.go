@@ -101,9 +101,6 @@ func (c *loadCase) judge(t *testing.T, seed uint64) {
 	} else if miss != nil {
 		t.Error(miss)
 	}
-	if late := 1 - got.inTime; c.withheld && late*float64(c.seconds) > 0.01*10 {
-		known.Bug(t, "withholding-parties-make-calls-late", fmt.Errorf("%.1f%% were late, which is over 1%% of ten seconds", 100*late))
-	}
 	if !strings.Contains(l.commonestRefusal(), c.cause) {
 		t.Errorf("most refusals must name %q: %v", c.cause, l.refusals)
 	}

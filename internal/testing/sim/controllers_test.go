@@ -66,13 +66,13 @@ type loadCase struct {
 	seconds int // after the strike
 	prepare func(*loaded)
 	strike  func(*loaded)
+	goesOn  func(*loaded) bool // past its seconds; may be nil
 	// The least share of requests in time, and the capacity of which each second from settled on must reach 80%.
 	inTime            float64
 	repeatsInTime     float64
 	capacity, settled int
 	cause             string  // that most refusals must name
 	tripsAllow        float64 // if its trips rule out its bar, which is a known bug, the share that must still be in time
-	withheld          bool    // its bar is below the promise, which is a known bug
 }
 
 func steadily(rate float64) func(time.Duration) float64 {
@@ -107,8 +107,8 @@ var loadCases = []loadCase{
 		l.after(2*time.Second, func() { l.each(set(2, 5, 7), (*process).resume) })
 	}},
 	{name: "three-cut-off", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.leaveOneLane(1, 4, 6) }},
-	{name: "three-withhold", seconds: 6, inTime: 0.8, withheld: true, strike: func(l *loaded) { l.mute = set(1, 4, 6) }},
-	{name: "three-withhold-receipts", seconds: 6, inTime: 0.8, withheld: true, strike: func(l *loaded) { l.grudging = set(1, 4, 6) }},
+	{name: "three-withhold", seconds: 6, inTime: 0.99, strike: func(l *loaded) { l.mute = set(1, 4, 6) }},
+	{name: "three-withhold-receipts", seconds: 6, inTime: 0.99, strike: func(l *loaded) { l.grudging = set(1, 4, 6) }},
 	{name: "one-slows", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.pairTime[4] *= 20 }},
 	{name: "one-link-slows", seconds: 4, inTime: 0.975, strike: func(l *loaded) { l.lag[4] = 150 * ms }},
 	// A third of the callers stay with that machine. It sends twice for each call (rule 30), which alone takes 300 ms.
@@ -190,8 +190,8 @@ func (l *loaded) Answer(c *service.Call) {
 		again.Caller = nobody{}
 		l.after(promise, func() { l.hand(pick(l.world, l.homes...), &again) })
 	}
-	if l.now >= l.start {
-		l.signedIn[(l.now-l.start)/time.Second]++
+	if second := int((l.now - l.start) / time.Second); l.now >= l.start && second < len(l.signedIn) {
+		l.signedIn[second]++
 	}
 	if sent >= l.start && l.now-sent <= promise {
 		l.inTime++
@@ -290,7 +290,7 @@ func (c *loadCase) run(seed uint64) (*loaded, error) {
 			w.after(strikeAt, func() { c.strike(l) })
 		}
 		const step = 2 * ms
-		for owed := 0.0; w.now < l.start+time.Duration(c.seconds)*time.Second && !w.failed(); w.run(step) {
+		for owed := 0.0; (w.now < l.start+time.Duration(c.seconds)*time.Second || c.goesOn != nil && c.goesOn(l)) && !w.failed(); w.run(step) {
 			owed += l.rate(w.now-l.start) * step.Seconds()
 			for _, via := range l.homes {
 				l.offer(via, int(owed))
