@@ -117,6 +117,9 @@ func (d *Dispatcher) hedge(now time.Duration, stalled bool) {
 
 // outrun reports whether a new attempt would end sooner than the batch.
 func (d *Dispatcher) outrun(b *batch, now time.Duration) bool {
+	if d.scouting.awaited(now) && d.Judge.Steady(b.lane.links) {
+		return false
+	}
 	if late := d.Judge.Lateness(b.lane.links, b.missing()); late.State == judge.Silent {
 		other := d.otherLane(b)
 		return other != nil && d.rank(other, now).Tier == pick.Sound && (d.Judge.Outage() || late.Lag > other.Risk)
@@ -127,9 +130,7 @@ func (d *Dispatcher) outrun(b *batch, now time.Duration) bool {
 	if b.isScout() { // its lane stays in doubt
 		return age > b.lane.Latency+timing.Grace
 	}
-	if d.search(b, age, now); d.scouting.awaited(b.lane, now) {
-		return false
-	}
+	d.search(b, age, now)
 	if d.outlasted(b, age) || d.heldUp(b, age) {
 		d.overdue(b, now)
 		b.lane.stuckAt = now

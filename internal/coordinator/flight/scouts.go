@@ -20,11 +20,12 @@ const scoutOdds = 256
 //
 // A false alarm counts against no party, so it can be raised long before a hedge.
 type scouting struct {
-	from    *lane // whose batch set off the last search
-	untried []*lane
-	beganAt time.Duration
-	dueAt   time.Duration // when its last scout should be back, or zero once any is
-	passed  int           // requests since a lane in doubt was last looked for
+	from      *lane         // whose batch set off the last search
+	stuckFrom time.Duration // when that batch left
+	untried   []*lane
+	beganAt   time.Duration
+	dueAt     time.Duration // when its last scout should be back, or zero once any is
+	passed    int           // requests since a lane in doubt was last looked for
 }
 
 // search begins one if a batch gives cause. Many coordinators' searches would swamp the parties.
@@ -47,7 +48,7 @@ func (d *Dispatcher) search(b *batch, age, now time.Duration) {
 	}
 	if discordant(b.lane) {
 		untried := slices.DeleteFunc(slices.Clone(d.lanes.list), func(l *lane) bool { return discordant(l) || !d.worthScouting(l, now) })
-		d.scouting = scouting{from: b.lane, untried: untried, beganAt: now}
+		d.scouting = scouting{from: b.lane, stuckFrom: b.SentAt, untried: untried, beganAt: now}
 	}
 }
 
@@ -95,15 +96,18 @@ func (b *batch) isScout() bool { return len(b.requests) == 1 && b.SentAt == b.la
 func (d *Dispatcher) worked(b *batch) {
 	b.lane.Worked()
 	b.lane.doubtedAt = 0
-	if s := &d.scouting; s.dueAt != 0 && (b.lane == s.from || b.SentAt >= s.beganAt) {
+	if s := &d.scouting; s.dueAt != 0 && (b.lane == s.from && b.SentAt >= s.stuckFrom || b.SentAt >= s.beganAt) {
 		s.end()
 		d.Hurry()
 	}
 }
 
-// awaited reports whether a hedge from a lane would be a guess, which scouts are about to make needless.
-func (s *scouting) awaited(l *lane, now time.Duration) bool {
-	return l == s.from && len(s.untried) == 0 && now < s.dueAt
+// awaited reports whether a hedge would be a guess, which scouts are about to make needless.
+func (s *scouting) awaited(now time.Duration) bool { return len(s.untried) == 0 && now < s.dueAt }
+
+// suspects reports whether a lane has not answered since an alarm that is recent, and has not proved false.
+func (s *scouting) suspects(l *lane, now time.Duration) bool {
+	return s.from != nil && now-s.beganAt < timing.Promise && s.from.answeredUpTo < s.stuckFrom && l.answeredUpTo < s.beganAt
 }
 
 func (s *scouting) end() { s.untried, s.dueAt = nil, 0 }
