@@ -200,7 +200,7 @@ func (d *Dispatcher) cellRate() (rate float64) {
 // refresh brings up to date what changes between ticks.
 func (d *Dispatcher) refresh(l *lane) *pick.Lane {
 	l.Lateness, l.Shunned, l.Young = d.Judge.Lateness(l.links, l.Parties), l.uneven(), false
-	l.Doubted, l.Unproven = l.doubted(d.Host.Now()), d.scouting.suspects(l, d.Host.Now())
+	l.Doubted = l.doubted(d.Host.Now()) || d.scouting.suspects(l, d.Host.Now())
 	for i, m := range l.members {
 		l.Young, l.Shunned = l.Young || m.young && !l.stocked, l.Shunned || l.links[i] != nil && l.links[i].Beat.Leaving
 	}

@@ -61,10 +61,9 @@ type Lane struct {
 	Parties ident.PartySet
 	judge.Forecast
 	judge.Lateness
-	Shunned  bool // using it would waste nonces, or hold up a member that is leaving
-	Doubted  bool // it has to show that it works, and until then a discord on it does not fade
-	Unproven bool // a search for a lane that works is under way, and has not found this one
-	Young    bool // a member has yet to stock it
+	Shunned bool // using it would waste nonces, or hold up a member that is leaving
+	Doubted bool // it has to show that it works, and until then a discord on it does not fade
+	Young   bool // a member has yet to stock it
 
 	penalty  presence.Fading
 	failures int // in a row
@@ -156,9 +155,6 @@ func (p *Picker) Rank(l *Lane, now time.Duration) Rank {
 	penalty := time.Duration(l.penalty.Value(now))
 	if l.Doubted {
 		penalty = max(penalty, discord)
-	}
-	if l.Unproven {
-		penalty += discord
 	}
 	r := Rank{Cost: l.Latency + l.Risk + 2*max(0, l.Lag-timing.Slack) + penalty}
 	if l.Shunned {
