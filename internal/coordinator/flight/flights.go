@@ -128,7 +128,7 @@ func (d *Dispatcher) outrun(b *batch, now time.Duration) bool {
 	// Every member is waited for twice: for its receipt, and for its shares.
 	age := now - max(b.SentAt, d.flights.strandedAt) - 2*d.Judge.Jitter()
 	if b.isScout() { // its lane stays in doubt
-		return age > b.lane.Latency+timing.Grace
+		return age > b.lane.Latency+timing.WideSpacing
 	}
 	d.search(b, age, now)
 	if d.outlasted(b, age) || d.heldUp(b, age) {

@@ -11,8 +11,8 @@ import (
 	"keelway.example/oncesig/internal/coordinator/timing"
 )
 
-// Outside a search, at most one request in scoutOdds is a scout. The promise would hold if all those were late.
-const scoutOdds = 256
+// Outside a search, at most one request in scoutOdds is a scout. Those may be late, and so must be few.
+const scoutOdds = 1024
 
 // scouting finds out which lanes work. Parties that beat and withhold show only on the lanes that
 // are tried, and there is no time to try those in turn. So once a member accuses another, a search
@@ -33,7 +33,7 @@ func (d *Dispatcher) search(b *batch, age, now time.Duration) {
 	if age <= b.lane.Latency+timing.Slack || b.lane.answeredUpTo > b.SentAt {
 		return
 	}
-	if s := &d.scouting; s.from != nil && now-s.beganAt < timing.SearchPause {
+	if s := &d.scouting; s.beganAt != 0 && now-s.beganAt < timing.SearchPause {
 		return
 	}
 	if d.Calls.Level() != admit.Calm || !d.Judge.Steady(b.lane.links) || d.senders() > many {
@@ -47,7 +47,9 @@ func (d *Dispatcher) search(b *batch, age, now time.Duration) {
 		return slices.ContainsFunc(l.peers, func(p ident.Peer) bool { return l.Parties&accused[p.Party] != 0 })
 	}
 	if discordant(b.lane) {
-		untried := slices.DeleteFunc(slices.Clone(d.lanes.list), func(l *lane) bool { return discordant(l) || !d.worthScouting(l, now) })
+		untried := slices.DeleteFunc(slices.Clone(d.lanes.list), func(l *lane) bool {
+			return discordant(l) || l.doubted(now) || !d.worthScouting(l, now)
+		})
 		d.scouting = scouting{from: b.lane, stuckFrom: b.SentAt, untried: untried, beganAt: now}
 	}
 }
@@ -64,8 +66,8 @@ func (d *Dispatcher) enlist(r *call.Request) *lane {
 	}
 	now := d.Host.Now()
 	fits := func(l *lane) bool { return r.Among().Covers(l.Parties) && l.usable(now) && l.sitsIn(r.Stamp) }
-	if s.passed = 0; now-s.beganAt > timing.Grace {
-		s.end()
+	if s.passed = 0; len(s.untried) > 0 && now-s.beganAt > timing.Grace {
+		*s = scouting{beganAt: s.beganAt} // calls are too few, so hedges try the rest
 	}
 	if i := slices.IndexFunc(s.untried, fits); i >= 0 {
 		l := s.untried[i]
@@ -107,7 +109,7 @@ func (s *scouting) awaited(now time.Duration) bool { return len(s.untried) == 0 
 
 // suspects reports whether a lane has not answered since an alarm that is recent, and has not proved false.
 func (s *scouting) suspects(l *lane, now time.Duration) bool {
-	return s.from != nil && now-s.beganAt < timing.Promise && s.from.answeredUpTo < s.stuckFrom && l.answeredUpTo < s.beganAt
+	return s.from != nil && len(s.untried) == 0 && now-s.beganAt < timing.Promise && s.from.answeredUpTo < s.stuckFrom && l.answeredUpTo < s.beganAt
 }
 
 func (s *scouting) end() { s.untried, s.dueAt = nil, 0 }

@@ -19,7 +19,7 @@ func spendIn(pc parcel) *wire.Spend {
 // Penalties fade within seconds, and the load would then go back to the nearest lane and be held up again.
 func TestPartiesThatWithholdGetOnlyScoutsUntilTheySignAgain(t *testing.T) {
 	t.Parallel()
-	const found, mended, trusted = promise, 20 * time.Second, 80 * time.Second
+	const found, mended, trusted = promise, 16 * time.Second, 80 * time.Second
 	risked, given := 0, 0
 	c := loadCase{seconds: 1, prepare: func(l *loaded) { l.rate = steadily(500) }}
 	c.strike = func(l *loaded) {
