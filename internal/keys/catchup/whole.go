@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,6 +45,9 @@ func (c *Copier) reviewWhole() {
 	may := is && !c.noting && !c.store.Marked(store.RestoreUnfinished)
 	if may && c.store.WholeAt() < c.manifest.Revision && (c.store.WholeAt() >= max(since, 1) || c.founded() || c.copiedAll(since)) {
 		c.store.SetWhole(c.manifest.Revision)
+	}
+	if may && c.store.WholeAt() < c.manifest.Revision && c.store.Overfull() {
+		c.takeWordSoFar(cmp.Or(since, c.manifest.Revision))
 	}
 	c.filled = c.filled || c.Whole() || c.founder && c.Makes()
 	if (c.relaying || c.store.Marked(store.Restored)) && c.restoreServed() {
@@ -208,6 +212,14 @@ func (c *Copier) copiedTwin() bool {
 		sawLeave := c.Makes() && c.lastWhole[s.peer.Cell]+1 == c.manifest.Revision && s.state.Revision == c.manifest.Revision
 		return c.wholeNow(s) || sawLeave && c.copiedKeyCells()
 	})
+}
+
+// TwinWholeAt is the latest revision under which this process has seen a twin have every key.
+func (c *Copier) TwinWholeAt() (revision uint64) {
+	for _, at := range c.lastWhole {
+		revision = max(revision, at)
+	}
+	return revision
 }
 
 // wholeNow reports whether a source is whole under the latest revision that either side knows.
