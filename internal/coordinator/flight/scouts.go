@@ -7,6 +7,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/coordinator/call"
+	"keelway.example/oncesig/internal/coordinator/judge"
 	"keelway.example/oncesig/internal/coordinator/pick"
 	"keelway.example/oncesig/internal/coordinator/timing"
 )
@@ -55,37 +56,54 @@ func (d *Dispatcher) search(b *batch, age, now time.Duration) {
 }
 
 func (d *Dispatcher) worthScouting(l *lane, now time.Duration) bool {
-	return l.usable(now) && d.rank(l, now).Tier == pick.Sound && !l.Shunned && l.Latency <= timing.ScoutRange
+	return l.usable(now) && d.rank(l, now).Tier == pick.Sound && l.State == judge.Prompt && !l.Shunned && l.Latency <= timing.ScoutRange
 }
 
 // enlist returns a lane for which a request is to be the scout, or nil.
-func (d *Dispatcher) enlist(r *call.Request) *lane {
+func (d *Dispatcher) enlist(r *call.Request) (l *lane) {
 	s := &d.scouting
-	if s.passed++; len(s.untried) == 0 && s.passed < scoutOdds || r.Attempts() > 0 || r.Call.Try.Number > 1 {
+	switch s.passed++; {
+	case r.Attempts() > 0 || r.Call.Try.Number > 1:
+	case len(s.untried) > 0:
+		l = d.nextUntried(r, d.Host.Now())
+	case s.passed >= scoutOdds:
+		l, s.passed = d.longestDoubted(r, d.Host.Now()), 0
+	}
+	if l != nil {
+		l.scoutedAt, l.doubtedAt = d.Host.Now(), d.Host.Now()
+	}
+	return l
+}
+
+func (l *lane) suits(r *call.Request) bool { return r.Among().Covers(l.Parties) && l.sitsIn(r.Stamp) }
+
+// nextUntried leaves the search to hedges if calls are too few, or a silence has explained the alarm.
+func (d *Dispatcher) nextUntried(r *call.Request, now time.Duration) *lane {
+	s := &d.scouting
+	if now-s.beganAt > timing.Grace || !d.Judge.Steady(s.from.links) {
+		*s = scouting{beganAt: s.beganAt}
 		return nil
 	}
-	now := d.Host.Now()
-	fits := func(l *lane) bool { return r.Among().Covers(l.Parties) && l.usable(now) && l.sitsIn(r.Stamp) }
-	if s.passed = 0; len(s.untried) > 0 && now-s.beganAt > timing.Grace {
-		*s = scouting{beganAt: s.beganAt} // calls are too few, so hedges try the rest
-	}
-	if i := slices.IndexFunc(s.untried, fits); i >= 0 {
+	for {
+		i := slices.IndexFunc(s.untried, func(l *lane) bool { return l.suits(r) })
+		if i < 0 {
+			return nil
+		}
 		l := s.untried[i]
-		s.untried = slices.Delete(s.untried, i, i+1)
-		s.dueAt = max(s.dueAt, s.beganAt+l.Latency+timing.Grace)
-		l.scoutedAt, l.doubtedAt = now, now
-		return l
-	}
-	var oldest *lane
-	for _, l := range d.lanes.list {
-		if l.doubted(now) && now-l.doubtedAt >= timing.Calm && (oldest == nil || l.doubtedAt < oldest.doubtedAt) && fits(l) && d.worthScouting(l, now) {
-			oldest = l
+		if s.untried = slices.Delete(s.untried, i, i+1); d.worthScouting(l, now) {
+			s.dueAt = max(s.dueAt, s.beganAt+l.Latency+timing.Grace)
+			return l
 		}
 	}
-	if oldest != nil {
-		oldest.scoutedAt, oldest.doubtedAt = now, now
+}
+
+func (d *Dispatcher) longestDoubted(r *call.Request, now time.Duration) (longest *lane) {
+	for _, l := range d.lanes.list {
+		if l.doubted(now) && now-l.doubtedAt >= timing.Calm && (longest == nil || l.doubtedAt < longest.doubtedAt) && l.suits(r) && d.worthScouting(l, now) {
+			longest = l
+		}
 	}
-	return oldest
+	return longest
 }
 
 func (l *lane) doubted(now time.Duration) bool {
