@@ -26,6 +26,7 @@ type scouting struct {
 	untried   []*lane
 	beganAt   time.Duration
 	dueAt     time.Duration // when its last scout should be back, or zero once any is
+	partial   bool          // it has left lanes untried, and found none
 	passed    int           // requests since a lane in doubt was last looked for
 }
 
@@ -80,9 +81,10 @@ func (l *lane) suits(r *call.Request) bool { return r.Among().Covers(l.Parties) 
 // nextUntried leaves the search to hedges if calls are too few, or a silence has explained the alarm.
 func (d *Dispatcher) nextUntried(r *call.Request, now time.Duration) *lane {
 	s := &d.scouting
-	if now-s.beganAt > timing.Grace || !d.Judge.Steady(s.from.links) {
+	if !d.Judge.Steady(s.from.links) {
 		*s = scouting{beganAt: s.beganAt}
-		return nil
+	} else if now-s.beganAt > timing.Grace {
+		s.untried, s.dueAt, s.partial = nil, 0, true
 	}
 	for {
 		i := slices.IndexFunc(s.untried, func(l *lane) bool { return l.suits(r) })
@@ -116,8 +118,8 @@ func (b *batch) isScout() bool { return len(b.requests) == 1 && b.SentAt == b.la
 func (d *Dispatcher) worked(b *batch) {
 	b.lane.Worked()
 	b.lane.doubtedAt = 0
-	if s := &d.scouting; s.dueAt != 0 && (b.lane == s.from && b.SentAt >= s.stuckFrom || b.SentAt >= s.beganAt) {
-		s.end()
+	if s := &d.scouting; (s.dueAt != 0 || s.partial) && (b.lane == s.from && b.SentAt >= s.stuckFrom || b.SentAt >= s.beganAt) {
+		s.untried, s.dueAt, s.partial = nil, 0, false
 		d.Hurry()
 	}
 }
@@ -127,7 +129,8 @@ func (s *scouting) awaited(now time.Duration) bool { return len(s.untried) == 0 
 
 // suspects reports whether a lane has not answered since an alarm that is recent, and has not proved false.
 func (s *scouting) suspects(l *lane, now time.Duration) bool {
-	return s.from != nil && len(s.untried) == 0 && now-s.beganAt < timing.Promise && s.from.answeredUpTo < s.stuckFrom && l.answeredUpTo < s.beganAt
+	if s.from == nil || len(s.untried) > 0 || s.partial {
+		return false
+	}
+	return now-s.beganAt < timing.Promise && s.from.answeredUpTo < s.stuckFrom && l.answeredUpTo < s.beganAt
 }
-
-func (s *scouting) end() { s.untried, s.dueAt = nil, 0 }

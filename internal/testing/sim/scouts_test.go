@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 // spendIn is nil unless the parcel has one.
@@ -41,6 +44,34 @@ func TestPartiesThatWithholdGetOnlyScoutsUntilTheySignAgain(t *testing.T) {
 	if risked > 0 || given == 0 || l.shareInTime() < 0.99 {
 		t.Errorf("they got %d requests in batches while they withheld, and %d batches after; %v", risked, given, l.figures(&c))
 	}
+}
+
+// Each coordinator here gets two calls in a beat, so a search takes longer than the promise has to spare.
+func TestFewCallsStayInTimeWhenThreePartiesBeginToWithhold(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a cluster under load")
+	}
+	t.Parallel()
+	const allowed = 10 * estateRate / 100
+	miss := firstMiss(1, func(seed uint64) (miss error) {
+		r := play(seed, shape{4, machines, frost.FROST3}, Options{coordinators: machines}, func(w *world) {
+			e := w.newEstate()
+			calls := e.load(time.Second)
+			w.filter = func(pc parcel) bool {
+				return (pc.kind != wire.TypeShares || !set(1, 4, 6).Has(pc.from().peer.Party)) && e.carry(pc)
+			}
+			late, _ := e.tardy(append(calls, e.load(time.Second)...))
+			w.require(late <= 4*allowed, "%d calls were late, which is worse than is known", late)
+			if late > allowed {
+				miss = fmt.Errorf("%d calls were late, and %d may be", late, allowed)
+			}
+		})
+		if r.Err != nil {
+			t.Fatal(r.Err)
+		}
+		return miss
+	})
+	known.Bug(t, "withholding-parties-make-calls-late", miss)
 }
 
 func TestBatchesThatAreLostInASurgeAreSignedInTime(t *testing.T) {
