@@ -125,7 +125,9 @@ func (d *Dispatcher) worked(b *batch) {
 }
 
 // awaited reports whether a hedge would be a guess, which scouts are about to make needless.
-func (s *scouting) awaited(now time.Duration) bool { return len(s.untried) == 0 && now < s.dueAt }
+func (s *scouting) awaited(now time.Duration) bool {
+	return len(s.untried) == 0 && s.beganAt <= now && now < s.dueAt
+}
 
 // suspects reports whether a lane has not answered since an alarm that is recent, and has not proved false.
 func (s *scouting) suspects(l *lane, now time.Duration) bool {
