@@ -31,4 +31,4 @@ heavy load has batches as large as before. The worst seed then has 28.8, and 29.
 
 ## The price
 
-For up to a second after a gateway's load leaps past 8,000 a second, a batch that is lost between live parties is hedged late, and batches go to far lanes too.
+For up to a second after a gateway's load leaps past 8,000 a second, batches go to far lanes too. One that is lost between live parties was hedged late, until [a later change](scouts.md).

@@ -4,14 +4,14 @@
 
 | Leap | How it showed |
 |---|---|
-| A batch is lost just as the load passes 8,000 a second | [It is hedged late](../surge.md#the-price). In the simulator 97.7% of that second is in time, and its calls get `retry`. |
+| A batch is lost just as the load passes 8,000 a second | With one spend in a hundred lost, 98.3 to 100% of that second is in time in the simulator. It was 96.3 to 98.3%, and calls got `retry`. |
 | Three coordinators restart, and their sessions all connect elsewhere | In `coordinator-restarts.json`, the second restart left 94.5, 93.7 and 92.8% of its 10 s in time. Before [the second trip was shortened](second-trip-makes-far-calls-late.md), two runs had 94.5 and 95.8%. |
 | A step from idle, with new connections or to 260,000 a second | [The first seconds are late](../balancer.md) |
 | A cell is lost, or is overloaded | [Its requests get `retry`](../cells.md) until callers have moved |
 | A crowd of SDK clients leaves a frozen coordinator | They [move up to 750 ms later](../front-door.md), since a crowd's heartbeats are spaced out |
 | A handover begins at the peak | [One run kept 98%](../runs/one-machine-runs.md). Its late seconds were not found, so it may not belong here. |
 
-**Cause.** After a leap, a coordinator cannot tell a lost batch from one that waits in the queue which the leap has built, and a hedge would lengthen that queue. So it hedges only for a member that has stopped beating. Where callers must also connect, their handshakes take the cores that signing needs.
+**Cause.** After a leap, a coordinator could not tell a lost batch from one that waits in the queue which the leap has built, and a hedge would lengthen that queue. So it hedged only for a member that has stopped beating. Where callers must also connect, their handshakes take the cores that signing needs.
 
 [Bursts](../bursts.md) removed the rush of leases that a leap set off, but neither of the first two rows. A batch is hedged once a later one on its lane has been answered, but a surge seldom uses a lane twice in time.
 At 80% of `coordinator-restarts.json` on 16 cores, the two restarts left 91.5 and 83.7% in time. While sessions reconnected, round trips to all parties rose by 50 to 90 ms for most of a second, though the parties' own queues stayed mostly short.
@@ -22,14 +22,18 @@ Two more changes were tried, each by itself:
 
 | Change | Before | After | Outcome |
 |---|---|---|---|
-| In a surge, also hedge a batch that one member accuses another of holding up ([patch](../surge-hedges-accused.patch)). Eight seeds of the first row. | 96.3 to 98.8% in time, and 766 calls refused | 95.8 to 99.6%, and none refused | It ends the refusals but not the lateness. It is not applied, since it has yet to run against `flood-full-links`, which such hedges once broke. |
+| In a surge, also hedge a batch that one member accuses another of holding up ([patch](../surge-hedges-accused.patch)). Eight seeds of the first row. | 96.3 to 98.8% in time, and 766 calls refused | 95.8 to 99.6%, and none refused | It ends the refusals but not the lateness. The change below took its place. |
 | Bring all threads for a rush of new connections ([patch](../surge-threads-for-connections.patch)). The second restart, at half the peak on 16 cores of a busy machine. | 98.05, 98.02, 98.45% | 96.15, 31.1, 98.89% | No gain shows above the noise |
+
+A batch is now hedged once [every member has passed it over](../scouts.md). In the first row that ended the refusals, and 12 seeds of 16 keep 99%. The late calls that we traced had been lost twice, or on a far lane, where the loss shows after 120 to 150 ms.
+
+[Leaving a stricken cell sooner](../many-cells.md#leaving-a-cell-that-has-lost-parties) was not tried again: the simulator has one cell, and a real trial needs the whole machine.
 
 In the second row, a restarted coordinator's sessions do not return. So the second restart moves over half of all sessions, mostly to coordinators that are idle. Its late calls lost 170 to 250 ms before they were sent again, which leaves no time for a far lane.
 
 The last four rows were not measured again, and only the first has a test.
 
-**Test**, expected to fail: `TestABatchThatIsLostAsTheLoadLeapsIsHedgedInTime` in `internal/testing/sim`.
+**Tests** in `internal/testing/sim`: `TestBatchesThatAreLostInASurgeAreSignedInTime`. Expected to fail: `TestABatchThatIsLostAsTheLoadLeapsIsHedgedInTime`.
 
 [The manual](../../docs/performance-sites.md#three-sites-on-one-machine) has the latest runs.
 

@@ -13,14 +13,19 @@
 | `three-withhold` | 61 to 84% | 89 to 92% |
 | `three-withhold-receipts` | 75 to 90% | 88 to 94% |
 
-Their bars rose from 50% to 80%. The promise needs 98.3%. Giving up after 42 ms, silences or not, reached 96%, but took `jitter` down to 97.3%.
+Giving up sooner reached 93 to 97%, but took `jitter` down to 97.3% and [did harm on real processes](../three-failures.md#what-failed-or-was-not-built). No patience is short enough while lanes are tried in turn.
 
-**What is left.** Each lane that is tried takes a round trip to show one or two of the three, and there may be three such rounds. Trying many lanes at once would spend nonces on every false alarm, and was not built.
+So a coordinator now [tries all lanes at once](../scouts.md), with one request each, and gives no load to a lane in doubt. Both cases keep 99.59% or more on ten seeds. The promise needs 98.3%, and their bars rose from 80 to 99%.
 
-Giving up after 29 ms reached 93 to 97%, and [did harm on real processes](../three-failures.md#what-failed-or-was-not-built). By estimate, no patience is short enough while lanes are tried in turn. From the far site, three rounds and the storing take 240 ms. Each round also signs the whole backlog again, which adds about 130 ms at this case's load.
+**Cost.** A false alarm sends up to about 25 requests alone, some on far lanes, once a second at most.
 
-The trips alone do not rule the case out. From the far site, a batch is due after 50 ms. A probe of all lanes at once would take 70, the backlog 70, and its storing 50. So only the calls of the first beat would have to be late.
+**What is left.**
 
-**Test**, expected to fail: those two cases of `TestControllersKeepTheirBars` in `internal/testing/sim`.
+- A search takes about 16 new calls, so it is slow where a coordinator has few. With 134 a second at each of seven, through the SDK, 97 to 224 were late where the promise allows 93. Before, 335 to 541 were.
+- A party that signs scouts and withholds larger batches is still found only by hedges. So is any, when over 16 coordinators are sending.
+
+REAL
+
+**Tests** in `internal/testing/sim`: those two cases of `TestControllersKeepTheirBars`, and `TestPartiesThatWithholdGetOnlyScoutsUntilTheySignAgain`. Expected to fail: `TestFewCallsStayInTimeWhenThreePartiesBeginToWithhold`.
 
 State: open
