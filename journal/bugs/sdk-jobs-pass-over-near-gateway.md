@@ -1,13 +1,15 @@
-# While the first gateway has no database, the Go SDK's jobs still stay at a far one
+# While the first gateway had no database, the Go SDK's jobs stayed at a far one
 
 **Found by** a model tester.
 
-**Steps.** List two near gateways, and one 260 ms away. The first loses its link to PostgreSQL, and jobs move to the second. Restart the second once.
+After one restart of the second gateway, 300 of 300 jobs were late. No release had it.
 
-**Result.** From 10 to 40 s after it was ready, 300 of 300 were late: median 281 ms, from 15.
+**Cause.** The job that looks for a better gateway every 5 s always went to the first.
 
-**Cause.** `jobRoute.next` (client/jobroute.go) probes only the first of `order(0)`, which is sound for request IDs. That try's hedge goes to the favourite, so the second is never asked.
+**Fix.** It takes those that rank before the favourite in turn, as the packages do.
 
-**Test.** `sdk-jobs-pass-over-near-gateway.mjs`, for `test/open/run`.
+**Cost.** The return takes 5 s more for each failed gateway before the sound one.
 
-State: open
+**Test.** "calls return to the second gateway while the first still fails" in `packages/routes.json`.
+
+State: fixed
