@@ -1,13 +1,15 @@
-# A freeze that uses a late call's spare has no event, so the audit ends with the thaw
+# The audit of a frozen key ended with a thaw
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes.
 
-**Steps.** Four parties are 400 ms from the gateway. A freeze without marks gets `retry`, and takes effect. Its owner reads the mark and thaws. Two seconds later it freezes the key again, which succeeds.
+With slow parties, a freeze got `retry` and took effect. Its owner thawed the key and froze it again, and `audit find --events` showed nothing after the thaw.
 
-**Result.** Freeze, freeze, thaw, and exit 0. The second is the spare, 2 s before the thaw, when nobody had asked for it. Nothing is recorded at the time of the real one, so an auditor takes the key for thawed.
+**Cause.** Parties record a change when they certify it. The second call stored [a spare](late-freezes-repeat-loses-to-earlier-try.md) that had been certified before the thaw. Any freeze that overlaps a thaw could do the same.
 
-**Cause.** Parties record the event when they certify (`certify` in party/freezes/steps.go). `spareAfter` (node/apiserver/handlers) has the next freeze certified ahead, and a thaw does not drop it.
+**Fix.** A party remembers which thaws a freeze's targets had when it certified it. If they have others when it takes effect, by whatever route it comes, the party records it again. To refuse the spare instead would have left the key signing for longer.
 
-**Test.** `audit-shows-frozen-key-thawed.mjs`, for `test/open/run`.
+**Cost.** Two more looks at the table for each target that is frozen. The memory is in RAM, and holds at least 4,096 changes, so the event is missing if every certifier restarts or forgets in those seconds.
 
-State: open
+**Test.** `TestTheAuditEndsWithAFreezeThatWasCertifiedBeforeAThaw` in `internal/party/freezes`.
+
+State: fixed

@@ -1,13 +1,15 @@
-# `sqlstore` takes a promoted standby that was once synchronous, and signs the lost jobs again
+# `sqlstore` took a promoted standby that was once synchronous, and signed the lost jobs again
 
 **Found by** a model tester.
 
-**Steps.** Run PostgreSQL with a synchronous standby. Stop the standby, and empty `synchronous_standby_names` so that commits go on, which is the usual response. Sign one job with `SignJob`, and cancel another. Kill the primary. Start the standby, and promote it. Sign both jobs.
+The standby went down, and `synchronous_standby_names` was emptied so that commits went on. Later it was promoted. One job got a second signature, and one that was `never_signed` got a signature.
 
-**Result.** The first got another signature, and the `never_signed` one got a signature.
+**Cause.** The mark left the timeline out while there were synchronous standbys. The commit that changed it was among those that the standby lacked, so its files are those of a standby that lost nothing.
 
-**Cause.** `durable.Mark` leaves the timeline out while the setting is not empty. The primary rewrites the mark once it is emptied, but that commit is among those that the standby lacks. Its old mark passes as `replicated`, on any timeline. By reading, a gateway has the same hole in that row, and only its note saves it.
+**Fix.** `sqlstore`'s mark always has the timeline and the addresses. Gateways keep their failover, since their notes show such a loss, and a server that they have not met waits for a note.
 
-**Test.** `sqlstore-trusts-once-synchronous-standby.mjs`, for `test/open/run`.
+**Cost.** With `sqlstore`, every failover stops jobs until `AcceptLoss` is called. A program that knows that its standby was synchronous can call it as it promotes one.
 
-State: open
+**Test.** `TestAStandbyThatWasOnceSynchronousTakesNoLostJob` in `test/interop`. The older case in which a commit is cancelled before the standby has it now calls `AcceptLoss` after its promotion, and checks the same.
+
+State: fixed

@@ -20,7 +20,6 @@ import (
 	"keelway.example/oncesig/internal/node/jobs/gather"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
-	"keelway.example/oncesig/internal/trust/freeze"
 )
 
 // answerWithin keeps the promise that a coordinator answers in a second.
@@ -34,8 +33,6 @@ type Parties interface {
 	Submit(calls []*service.Call)
 	// FindAll asks the parties a fresh question.
 	FindAll(ctx context.Context, r service.FindKeys) ([]service.Finding, error)
-	// Freezes does too.
-	Freezes(ctx context.Context, q freeze.Query) (freeze.States, error)
 }
 
 // Store is [store.Store].
@@ -65,6 +62,8 @@ type Result struct {
 	Refusal   *service.Refusal
 	// FromParties means that the refusal is a request's, which the coordinator has counted.
 	FromParties bool
+	// FromStore means that the store failed, so that another gateway may do better.
+	FromStore bool
 }
 
 // Gateway serves one client's jobs in one namespace. It is safe for concurrent use.
@@ -84,7 +83,10 @@ type Gateway struct {
 func New(s Store, namespace string, parties Parties) *Gateway {
 	g := &Gateway{store: s, namespace: namespace, space: s.Space(namespace), parties: parties}
 	g.readers = newQuestions(parties.FindAll)
-	g.signers = newQuestions(g.findUnfrozen)
+	g.signers = newQuestions(func(ctx context.Context, r service.FindKeys) ([]service.Finding, error) {
+		r.ToSign = true
+		return parties.FindAll(ctx, r)
+	})
 	return g
 }
 

@@ -87,7 +87,9 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 	path := cmd.Flags().String("config", "", "the party's configuration file")
 	_ = cmd.MarkFlagRequired("config")
 	offline := verb != "export" && verb != "verify"
+	var gone []int
 	if !offline {
+		cmd.Flags().IntSliceVar(&gone, "gone", nil, "`parties` that are lost for good; the backup need not have what only they had")
 		cmd.Flags().BoolVar(&offline, "offline", false, "do not compare the backup with the keys that the cluster holds")
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -105,8 +107,9 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		o.Progress = command.Progress(cmd.ErrOrStderr())
 		var before *oncall.Holding
 		if !offline { // first, so that keys made meanwhile do not count against the backup
-			before = oncall.AskHolding(cmd.Context(), o, &cfg)
-		} else {
+			before = oncall.AskHolding(cmd.Context(), o, &cfg, gone...)
+		}
+		if offline || !before.InStep() {
 			o.CheckFreezes = func() error { return oncall.CheckFreezes(o, cfg.DataDir) }
 		}
 		report, err := act(cmd, o, cfg.DataDir, args[0])
@@ -119,14 +122,14 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 		if err := printBackupReport(cmd, verb, report); err != nil {
 			return err
 		}
-		err = errors.Join(judgeBackup(cmd, verb, offline, report), report.Doubt)
+		err = judgeBackup(cmd, verb, offline, report)
 		if verb == "verify" || verb == "restore" {
 			err = errors.Join(err, backup.Doubted(args[0]))
 		}
 		if err == nil && !offline {
 			err = compareBackup(cmd, before, report)
 		}
-		if err == nil && verb == "export" {
+		if err = errors.Join(err, report.Doubt); err == nil && verb == "export" {
 			err = backup.EndDoubt(args[0])
 		}
 		return err
