@@ -23,7 +23,7 @@ These are the simulator's shares in time, as worst and mean.
 |---|---|---|
 | `three-withhold`, 5 seeds before and 10 after | 88.1, 90.8% | 99.86, 99.95% |
 | `three-withhold-receipts`, likewise | 88.3, 90.5% | 99.59, 99.90% |
-| `three-cut-off`, likewise | 99.97, 99.99% | CUTOFF |
+| `three-cut-off`, likewise | 99.97, 99.99% | 99.45, 99.89% |
 | `jitter`, 20 seeds | 99.37, 99.82% | 99.22, 99.87% |
 | A leap with one spend in a hundred lost, 8 seeds before and 16 after | 96.3, 97.6%; 923 refused | 98.3, 99.4%; none refused |
 

@@ -48,10 +48,15 @@ func (d *Dispatcher) search(b *batch, age, now time.Duration) {
 	discordant := func(l *lane) bool {
 		return slices.ContainsFunc(l.peers, func(p ident.Peer) bool { return l.Parties&accused[p.Party] != 0 })
 	}
-	if discordant(b.lane) {
-		untried := slices.DeleteFunc(slices.Clone(d.lanes.list), func(l *lane) bool {
-			return discordant(l) || l.doubted(now) || !d.worthScouting(l, now)
-		})
+	if !discordant(b.lane) {
+		return
+	}
+	// A load is on a lane in doubt only if the sound one has come into doubt too.
+	again := b.lane.doubted(now)
+	untried := slices.DeleteFunc(slices.Clone(d.lanes.list), func(l *lane) bool {
+		return discordant(l) || l.doubted(now) && !again || !d.worthScouting(l, now)
+	})
+	if len(untried) > 0 {
 		d.scouting = scouting{from: b.lane, stuckFrom: b.SentAt, untried: untried, beganAt: now}
 	}
 }
