@@ -279,6 +279,11 @@ func TestAFileThatIsLostOrDamagedIsNoFreshStart(t *testing.T) {
 		if err := os.WriteFile(s.cfg.File, whole, 0o600); err != nil {
 			t.Fatal(err)
 		}
+		if what == "deleted" || what == "made anew" { // so it is now a copy, which may be an old one
+			if err := store.AcceptLoss(t.Context(), s.cfg); err != nil {
+				t.Fatal(err)
+			}
+		}
 		s.want("first:first", "ours", store.Write{Name: "0"})
 	}
 }
