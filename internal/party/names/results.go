@@ -86,7 +86,7 @@ func (e *Entry) Verified(signature frost.Signature) {
 	if r := e.Request; !e.settled && e.Stamp.stage != closed {
 		row := check.Row{Name: e.name, Digest: e.digest, Request: r.Fingerprint, MessageHash: sha256.Sum256(r.Message)}
 		row.Handle = check.Handle(r.Name, e.digest)
-		e.store(&Published{Row: row, Subject: &wire.Subject{Key: r.Key, Path: r.Path}, Signature: signature})
+		e.store(&Published{Row: row, Subject: &wire.Subject{Client: r.order.Client, Key: r.Key, Path: r.Path}, Signature: signature})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host/memdisk"
+	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -104,6 +105,18 @@ func TestMembersRebuildASignatureThatWasNeverPublished(t *testing.T) {
 		if f.run(2 * askEvery); len(f.words) != 0 || !f.parties[3].Tidy() {
 			t.Errorf("%s: members go on asking", name)
 		}
+	}
+}
+
+func TestARebuiltSignatureCountsAsItsClients(t *testing.T) {
+	f := newFamily(t)
+	items, c := f.call(), f.parties[0]
+	items[0].Client = ident.Client{7}
+	for e := range f.sign(items, 1).Dissolve(func(ident.PanelID) bool { return true }) {
+		e.Verified(valid)
+	}
+	if stored := c.Store.Recent(results.Query{Stamp: c.stamp, Name: c.Checker.Name(items[0].Name)}); stored == nil || stored.Client != results.TagOf(items[0].Client) {
+		t.Errorf("it is stored as %+v", stored)
 	}
 }
 
