@@ -38,6 +38,7 @@ type cell struct {
 	Station
 	number  ident.Cell
 	machine *coordinator.Coordinator
+	fitness fitness // its machine's
 	keys    desk.Service
 	calls   atomic.Int64 // since it was last tended
 	spacing atomic.Int64 // of its batches, when it last got a call
@@ -48,8 +49,15 @@ type cell struct {
 	copying
 }
 
+// fitness is what cells are ranked by.
+type fitness interface {
+	Ready() bool
+	Hung() bool
+	KeyRuns() uint64
+}
+
 // able reports whether the cell can sign now, with the keys that it has.
-func (c *cell) able() bool { return c.machine.Ready() && !c.machine.Hung() }
+func (c *cell) able() bool { return c.fitness.Ready() && !c.fitness.Hung() }
 
 // view is the cells at one moment. It never changes.
 type view struct {
@@ -120,6 +128,7 @@ func (r *Router) startCell(number ident.Cell, standby bool) *cell {
 			Manifest: r.manifest, Self: self, Standby: standby, AskLowest: r.askLowest(c), Seen: r.cfg.Note.Epoch(r.manifest.Cluster().ID),
 		})
 	})
+	c.fitness = c.machine
 	c.keys = desk.NewService(c.Step, c.machine.Desk)
 	c.Start(c.machine)
 	return c

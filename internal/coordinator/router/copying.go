@@ -27,12 +27,12 @@ func (r *Router) compareKeys(cells []*cell, now time.Time) {
 	var most uint64
 	for _, c := range cells {
 		if c.retired.IsZero() {
-			most = max(most, c.machine.KeyRuns())
+			most = max(most, c.fitness.KeyRuns())
 		}
 	}
 	for _, c := range cells {
 		was := c.behind(now)
-		if c.note(c.machine.KeyRuns(), most, now); !was && c.behind(now) && c.able() && c.retired.IsZero() {
+		if c.note(c.fitness.KeyRuns(), most, now); !was && c.behind(now) && c.able() && c.retired.IsZero() {
 			c.Log().Warn("the cell lacks keys that another has: it gets no new request IDs until it has copied them")
 		}
 	}

@@ -35,3 +35,34 @@ func TestACellThatLacksKeysRanksLast(t *testing.T) {
 		t.Error("the home cell does not come back")
 	}
 }
+
+// readyCell is the fitness of a cell that has lanes.
+type readyCell struct {
+	hung bool
+	runs uint64
+}
+
+func (readyCell) Ready() bool       { return true }
+func (c readyCell) Hung() bool      { return c.hung }
+func (c readyCell) KeyRuns() uint64 { return c.runs }
+
+func TestNewIDsLeaveAnUnfitCellAndReturn(t *testing.T) {
+	fit := readyCell{runs: 2}
+	for _, unfit := range []readyCell{{hung: true, runs: 2}, {runs: 1}} {
+		r, listing := idleRouter(t)
+		r.Adopt(listing(0, 1, 2))
+		now, home := time.Now(), r.view.Load().stamps[0]
+		for _, c := range r.view.Load().all {
+			c.fitness = fit
+		}
+		for _, state := range []readyCell{fit, unfit, fit} {
+			home.fitness = state
+			for end := now.Add(2 * warming); now.Before(end); now = now.Add(tendInterval) {
+				r.tendOnce(now)
+			}
+			if serving := r.view.Load().serving(); serving == nil || (serving == home) != (state == fit) {
+				t.Errorf("the home cell is %+v, and serves: %t", state, serving == home)
+			}
+		}
+	}
+}
