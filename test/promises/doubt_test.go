@@ -39,12 +39,15 @@ func (s *storedJob) cancel(end outcome) *storedJob {
 }
 
 // doubtWithout adds a signature that is made in a calm, and later called in doubt while some parties are down.
-func (f *fake) doubtWithout(down ...int) {
+func (f *fake) doubtWithout(down ...int) *call {
 	for _, p := range down {
 		f.Faults = append(f.Faults, hit(killed, 200, 210, node(p))...)
 	}
-	f.again(f.sign(f.fresh(100*time.Second)), 205*time.Second).doubt(down...).Via = coordinator(0)
+	return f.again(f.sign(f.fresh(100*time.Second)), 205*time.Second).doubt(down...)
 }
+
+// untilDeadline makes it a call of the SDK that took all its time.
+func (c *call) untilDeadline() { c.Via, c.Time.To = sdk, c.Time.From+sdkLimit }
 
 func (f *fake) addDoubt() {
 	f.again(f.first(), outage).doubt(1, 2, 3, 4)
@@ -71,7 +74,14 @@ var doubtForgeries = map[string][]func(*fake){
 	"moves-freely":   {func(f *fake) { f.moving().doubt() }},
 	"stamp-lasts":    {func(f *fake) { f.aged(handedOut).doubt() }},
 	"rarely-unknown": {func(f *fake) { f.fresh(22 * time.Second).doubt() }},
-	"retries-250-ms": {func(f *fake) { f.again(f.first(), f.lose(killed, way{from: 1})).doubt(1).Time.To += fast }},
+	"retries-250-ms": {
+		func(f *fake) { f.again(f.first(), f.lose(killed, way{from: 1})).doubt(1).Time.To += fast },
+		func(f *fake) { f.again(f.sign(f.fresh(quiet)), f.lose(killed, way{from: 7})).doubt(7) },
+	},
+	"sdk-retries-250-ms": {
+		func(f *fake) { f.doubtWithout(7).untilDeadline() },
+		func(f *fake) { f.again(f.fresh(quiet).refuse(retry), quiet+fast).doubt().untilDeadline() },
+	},
 	"results-kept": {
 		func(f *fake) { f.again(f.first(), quiet).doubt() },
 		func(f *fake) { f.deny(hit(killed, 200, 210, 1, 2, 3)...) },

@@ -107,7 +107,10 @@ func index(r *record) *history {
 			}
 		}
 	}
-	h.eachCall(func(c *call) { c.repeat = c.Kind == signCall && h.sent(signCall, c.ID, c.Time.From) })
+	h.eachCall(func(c *call) {
+		c.repeat = c.Kind == signCall && h.sent(signCall, c.ID, c.Time.From)
+		c.rightlyInDoubt = c.InDoubt && !c.Fresh && h.doubtHasCause(c)
+	})
 	return h
 }
 

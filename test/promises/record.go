@@ -186,9 +186,10 @@ type call struct {
 	Keys       []key
 
 	// Set by index.
-	owed   bool // it is new, and was owed service
-	repeat bool // it asks to sign an ID that was sent before
-	scarce bool // it is a lookup, and faults may have left fewer than four parties with its result
+	owed           bool // it is new, and was owed service
+	repeat         bool // it asks to sign an ID that was sent before
+	scarce         bool // it is a lookup, and faults may have left fewer than four parties with its result
+	rightlyInDoubt bool
 }
 
 func (c *call) String() string {

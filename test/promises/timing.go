@@ -59,13 +59,29 @@ func (t traffic) wait(c *call) time.Duration {
 	return c.Time.To - c.Due
 }
 
-// missed reports whether a request was late or went without. A repeat may rightly get a final refusal, or be in doubt.
-// The SDK then goes on until its deadline, so only JSON calls show how soon the doubt was told.
+// missed reports whether a request was late or went without. A repeat may rightly get a final refusal, or doubt that has
+// a cause. The SDK then goes on until its deadline, so only JSON calls show how soon that doubt was told.
 func (t traffic) missed(c *call) bool {
-	if c.Via == sdk && c.InDoubt && !c.Fresh {
-		return false
+	if c.rightlyInDoubt {
+		return c.Via != sdk && t.wait(c) > fast
 	}
-	return t.wait(c) > fast || c.Fresh && !c.signed() || !c.Code.final() && !c.InDoubt && (c.Code != retry || !c.scarce)
+	return t.wait(c) > fast || c.Fresh && !c.signed() || !c.Code.final() && (c.Code != retry || !c.scarce)
+}
+
+// doubtHasCause reports whether the record shows why the parties in reach could give a repeat no final answer.
+func (h *history) doubtHasCause(c *call) bool {
+	life := span{h.born(c.ID), c.Time.To}
+	if s := h.signedBefore(c); s != nil {
+		return h.mayBeLost(s, c.Time.To) || h.mayBeOutOfReach(s, c) || !h.faultless(c.Time) && h.mayDoubt(s, c)
+	}
+	rivals := map[subject]bool{}
+	for _, o := range h.byID[c.ID] {
+		if o.Kind == signCall && o.Time.From < c.Time.To {
+			rivals[o.subject()] = true
+		}
+	}
+	closing := life.length() >= leastLife-handedOut
+	return closing || !h.faultless(life) || len(rivals) > 1 || len(rivals) == 1 && h.sent(cancelCall, c.ID, c.Time.To)
 }
 
 // tally is how the requests that were due in some span fared.
