@@ -217,7 +217,7 @@ func (w *world) damage(p *process, file host.File, change func(*disk)) {
 		p.disk.keys, p.disk.damaged = 0, true
 	}
 	if holdsMessages(file) {
-		w.referee.Threat.Illegible = w.referee.Threat.Illegible.With(p.peer.Party)
+		w.referee.DamageMessages(p.peer)
 	}
 	p.step(func(p *process) { change(p.disk) })
 }

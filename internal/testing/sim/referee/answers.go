@@ -31,7 +31,7 @@ type history struct {
 	given     *[64]byte // what a program may have used
 
 	signers  []release
-	complete bool           // some attempt has had every share released
+	complete int            // how many attempts have had every share released
 	closed   ident.PartySet // have said that they have no seat and no result
 	told
 	holders
@@ -95,7 +95,7 @@ func (r *Referee) share(h *history, s release, name string) {
 	if members.Len() < r.cluster.Threshold {
 		return
 	}
-	h.complete = true
+	h.complete++
 	r.checkMade(h, members, name)
 }
 
@@ -162,6 +162,9 @@ func (r *Referee) Answer(a *Asked) {
 	}
 	req, h := requestOf(call), r.historyOf(call.ID)
 	r.checkGiven(a, h)
+	if !call.Offer {
+		defer r.Give(a) // after the faults that say more
+	}
 	if h.signed && h.request == req && h.signature == call.Signature {
 		return
 	}
@@ -237,7 +240,7 @@ func (r *Referee) refused(a *Asked) {
 		untrue = !r.Threat.Denying && r.Threat.Broken.Len() <= max(1, others.Len())
 	case service.Invalid:
 		// A valid one is refused if its ID has another, which takes a liar, a cheat or a clone.
-		untrue = call.Op != service.HandOver || valid(call) && sound && !r.Threat.Dishonest && !h.cloned
+		untrue = call.Op != service.HandOver || valid(call) && sound && !r.Threat.Dishonest && (!h.cloned || h.complete < 2)
 	case service.MessageNeeded:
 		shared := h.shared != nil
 		untrue = call.Op != service.Lookup || sound && !h.spoilt && (!shared || r.vouched(a.before))
@@ -246,11 +249,11 @@ func (r *Referee) refused(a *Asked) {
 		untrue = call.Op != service.Lookup || sound && !h.spoilt && (!h.made || !r.forgotten(h))
 	// Broken signers can deny their shares in these three, once no sound party knows better.
 	case service.Cancelled:
-		untrue = call.Op != service.Sign || !h.cancelled || witnessed || sound && (h.made || h.complete)
+		untrue = call.Op != service.Sign || !h.cancelled || witnessed || sound && (h.made || h.complete > 0)
 	case service.NotFound:
 		untrue = !reads || witnessed || sound && a.wasSigned
 	case service.NeverSigned:
-		untrue = call.Op != service.Cancel || witnessed || sound && (h.made || h.complete)
+		untrue = call.Op != service.Cancel || witnessed || sound && (h.made || h.complete > 0)
 	case service.UnknownKey:
 		// Nobody can tell a key that never was from one that every party in reach has lost, or hides.
 		keyless := r.Threat.Tampered | r.Threat.Broken
@@ -271,11 +274,24 @@ func (r *Referee) keepsShare(h *history, released []release) bool {
 	})
 }
 
+// DamageMessages notes that a file of signed messages has been damaged under a running process.
+func (r *Referee) DamageMessages(under ident.Peer) { r.damaged[under] = r.Now() }
+
+// illegible reports whether a release's message may be in a damaged file. A later process writes to other files.
+func (r *Referee) illegible(s release) bool {
+	for under, at := range r.damaged {
+		if under == s.Peer || under.Party == s.Party && s.at <= at {
+			return true
+		}
+	}
+	return false
+}
+
 // forgotten reports whether every process that released a share for an ID ended before it had to have written the result,
 // or has had its messages damaged.
 func (r *Referee) forgotten(h *history) bool {
 	for _, signer := range h.signers {
-		if r.Threat.Illegible.Has(signer.Party) {
+		if r.illegible(signer) {
 			continue
 		}
 		if end, ended := r.ended[signer.Peer]; !ended || end-signer.at > unwritten {

@@ -38,8 +38,6 @@ type Threat struct {
 	// Tampered parties have had their disk restored, forked, wiped or damaged,
 	// or their clock set back.
 	Tampered ident.PartySet
-	// Illegible parties are those of them that have had a file of signed messages damaged.
-	Illegible ident.PartySet
 	// Lost parties were out of some party's reach during the call that is being judged, or shortly before.
 	Lost ident.PartySet
 	// Reached parties have been in reach of that call's coordinator throughout the
@@ -71,6 +69,7 @@ type Referee struct {
 	issued   map[issue]bool
 	history  map[name]*history
 	ended    map[ident.Peer]time.Duration
+	damaged  map[ident.Peer]time.Duration // when a file of its messages last was
 	custody
 	seating
 }
@@ -105,6 +104,7 @@ func New(cluster ident.Cluster, cfg capture.Config) *Referee {
 		cluster: cluster, public: cfg.Public, capture: capture.New(cfg), waits: waits.New(cluster), issued: map[issue]bool{},
 		lanes: map[curve.Eighth]ident.PanelID{}, spends: map[spendKey]*wire.Spend{},
 		history: map[name]*history{}, ended: map[ident.Peer]time.Duration{}, Now: func() time.Duration { return 0 },
+		damaged: map[ident.Peer]time.Duration{},
 		custody: custody{map[spendKey][]*history{}, map[spendKey][]*history{}, map[spendKey][]*history{}},
 		seating: seating{map[spendKey]ident.PanelID{}, map[ident.PanelID][]ident.Peer{}, map[ident.PanelID]ident.PartySet{}},
 	}

@@ -2,9 +2,13 @@ package referee_test
 
 import (
 	"crypto/ed25519"
+	"crypto/sha512"
 	"errors"
+	"slices"
 	"testing"
 	"time"
+
+	"filippo.io/edwards25519"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
@@ -102,6 +106,47 @@ func TestAMessageIsDroppedOnlyIfEveryMemberMayHaveLostIt(t *testing.T) {
 		r := referee.New(ident.Cluster{Threshold: 2, Parties: 3}, capture.Config{Binding: frost.FROST3})
 		if dropped(c.made, c.after, c.ended...)(r); !errors.Is(r.Err(), c.want) {
 			t.Errorf("%+v: got %v", c, r.Err())
+		}
+	}
+}
+
+func TestDamageExcusesOnlyTheMessagesThatItCanHaveReached(t *testing.T) {
+	another := ident.Peer{Party: 2, Incarnation: ident.Incarnation{1}}
+	for _, c := range []struct {
+		under ident.Peer
+		at    time.Duration // since the release
+		want  error
+	}{
+		{ident.Peer{Party: 2}, -time.Second, nil},
+		{another, time.Second, nil},
+		{another, -time.Second, referee.ErrFalseRefusal},
+		{ident.Peer{Party: 3}, time.Second, referee.ErrFalseRefusal},
+	} {
+		r, now := referee.New(ident.Cluster{Threshold: 2, Parties: 3}, capture.Config{Binding: frost.FROST3}), c.at
+		r.Now = func() time.Duration { return now }
+		r.DamageMessages(c.under)
+		now = 0
+		if dropped(true, 0, 1)(r); !errors.Is(r.Err(), c.want) {
+			t.Errorf("%+v: got %v", c, r.Err())
+		}
+	}
+}
+
+func TestAClonedCallerExcusesNoSecondAnswerNorTheRefusalOfItsOnlySignature(t *testing.T) {
+	// The second signature's nonce is the secret itself.
+	second, digest := signed("pay"), sha512.Sum512(private.Seed())
+	secret, _ := edwards25519.NewScalar().SetBytesWithClamping(digest[:32])
+	digest = sha512.Sum512(slices.Concat(key[:], key[:], second.Message))
+	challenge, _ := edwards25519.NewScalar().SetUniformBytes(digest[:])
+	second.Signature = [64]byte(slices.Concat(key[:], challenge.MultiplyAdd(challenge, secret, secret).Bytes()))
+	handed := refused(service.Invalid)
+	handed.Op = service.HandOver
+	for call, want := range map[*service.Call]error{second: referee.ErrTwoSignatures, handed: referee.ErrFalseRefusal} {
+		r := referee.New(ident.Cluster{Threshold: 2, Parties: 3}, capture.Config{Binding: frost.FROST3})
+		r.Clone(call.ID)
+		signAll(r)
+		if answer(r, signed("pay"), call); !errors.Is(r.Err(), want) {
+			t.Errorf("got %v, want %v", r.Err(), want)
 		}
 	}
 }
