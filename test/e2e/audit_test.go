@@ -247,11 +247,14 @@ func TestAuditCatchesAFork(t *testing.T) {
 	c.awaitAlarm(status.Forked, 1)
 
 	c.Stop(c.Parties[4:]...)
-	for range 5 {
-		for _, via := range c.Coordinators {
-			c.Await(func() error { return c.post(via, "", "hello").err() })
+	c.Await(func() error {
+		for range 5 {
+			for _, via := range c.Coordinators {
+				c.Await(func() error { return c.post(via, "", "hello").err() })
+			}
 		}
-	}
+		return c.cloneIsOnRecord()
+	})
 	c.Stop(append(c.Parties[:4:4], clone)...)
 	exports := c.exportAll()
 	c.expectFindings(c.audit(exports), "disowned-claim:1")
@@ -260,6 +263,32 @@ func TestAuditCatchesAFork(t *testing.T) {
 		want = append(want, "rolled-back:1")
 	}
 	c.expectFindings(c.audit(exports, []string{late}), want...)
+}
+
+// cloneIsOnRecord fails until party 2 has a synced receipt from party 1's clone, for a place that party 1 has filled too.
+// A disk that is slower than its peers' gives only unsynced receipts, which bind it to nothing (rule 10).
+func (c *cluster) cloneIsOnRecord() error {
+	c.t.Helper()
+	original, err := os.ReadFile(c.export(c.Party(1)))
+	c.Must(err)
+	witness, err := os.ReadFile(c.export(c.Party(2)))
+	c.Must(err)
+	places := bytes.Count(original, []byte("\n"+`{"claim":`))
+	for text := range bytes.Lines(witness) {
+		var line struct {
+			Release struct {
+				Claim   string
+				Items   string `json:"item_bits"`
+				Lengths [1]int `json:"signers_lengths"`
+			}
+		}
+		c.Must(json.Unmarshal(text, &line))
+		r := line.Release
+		if place := r.Lengths[0]; 0 < place && place <= places && strings.Trim(r.Items, "0") != "" && !bytes.Contains(original, []byte(r.Claim)) {
+			return nil
+		}
+	}
+	return fmt.Errorf("the clone has given no synced receipt for any of %d places", places)
 }
 
 // groupsIn is the length of the journal that one export shows.
