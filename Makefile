@@ -36,11 +36,11 @@ succession: build
 	SUCCESSION=1 test/guide.sh $(PORT)
 
 # Tests come in three sizes: `make test`, `.ci/run` and `make campaign`. This one leaves out the long
-# simulations, and all real clusters but one. `make check` runs vet.
+# simulations, and all real clusters but one.
 CLUSTERED = ./test/e2e ./test/access ./test/interop ./test/upgrade ./internal/testing/harness/cli
 test:
-	@go test -vet=off -short -timeout 30m $(TESTFLAGS) $(filter-out $(shell go list $(CLUSTERED)),$(shell go list ./...))
-	go test -vet=off $(TESTFLAGS) ./test/e2e -run '^TestAnyFourCarryOn$$'
+	@go test -short -timeout 30m $(TESTFLAGS) $(filter-out $(shell go list $(CLUSTERED)),$(shell go list ./...))
+	go test $(TESTFLAGS) ./test/e2e -run '^TestAnyFourCarryOn$$'
 
 campaign:
 	.ci/run -campaign

@@ -56,6 +56,14 @@ func TestAFinishedJobsCancelNeedsNoCluster(t *testing.T) {
 	if got, err := cutOff.CancelJob(soon(), store, finished); !slices.Equal(got.Signature, signature) {
 		t.Errorf("got %+v, %v", got, err)
 	}
+	brief, stop := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer stop()
+	if got, err := cutOff.SignJob(brief, store, finished); got != nil || err == nil {
+		t.Errorf("the key may be frozen, and yet SignJob gave %x, %v", got, err)
+	}
+	if got, err := c.SignJob(t.Context(), store, finished); !slices.Equal(got, signature) {
+		t.Errorf("with the cluster, SignJob gave %x, %v", got, err)
+	}
 
 	// A job that was first met in the outage has had no real ID.
 	ctx, cancel := context.WithCancel(soon())

@@ -74,9 +74,9 @@ func TestTranscriptsThatEveryPartyHasLostRaiseAnAlarm(t *testing.T) {
 const harmedRuns = 3 * wire.MaxFetch
 
 // harmTranscripts does something to each file of transcripts, under running parties.
-func harmTranscripts(t *testing.T, limits store.Limits, runs int, harm func(d *memdisk.Disk, name string, size int64) error) *network {
+func harmTranscripts(t *testing.T, limits store.Limits, harm func(d *memdisk.Disk, name string, size int64) error) *network {
 	n := newLimitedNetwork(t, 2, 3, 1, limits)
-	for i := range runs {
+	for i := range harmedRuns {
 		n.create(fmt.Sprint(i))
 	}
 	n.pass(5 * time.Second)
@@ -93,34 +93,32 @@ func harmTranscripts(t *testing.T, limits store.Limits, runs int, harm func(d *m
 func TestTranscriptsThatGoFromUnderRunningPartiesAreAllMissedAtOnce(t *testing.T) {
 	t.Parallel()
 	inRAMAndIndexed(t, func(t *testing.T, limits store.Limits) {
-		runs := harmedRuns
-		atOnce := runs
+		atOnce := harmedRuns
 		if limits == tiny { // the first answer says only that some are lost, and the next tick counts them
-			runs = 20
 			atOnce = 1
 		}
-		n := harmTranscripts(t, limits, runs, func(d *memdisk.Disk, name string, _ int64) error { return d.Remove(name) })
+		n := harmTranscripts(t, limits, func(d *memdisk.Disk, name string, _ int64) error { return d.Remove(name) })
 		missed := map[ident.Party]int{}
 		n.party(2).stalled = true
 		for _, x := range n.parties()[:2] {
 			x.LookForLosses(func() { missed[x.peer.Party] = x.LostTranscripts() })
 		}
 		if n.pass(100 * time.Millisecond); missed[1] != atOnce || len(missed) != 2 {
-			t.Errorf("of %d, the parties that have answered have missed %v", runs, missed)
+			t.Errorf("of %d, the parties that have answered have missed %v", harmedRuns, missed)
 		}
 		n.pass(catchup.Period)
-		if lost := n.party(1).LostTranscripts(); lost != runs {
-			t.Errorf("of %d, a party has missed %d after its next tick", runs, lost)
+		if lost := n.party(1).LostTranscripts(); lost != harmedRuns {
+			t.Errorf("of %d, a party has missed %d after its next tick", harmedRuns, lost)
 		}
 		n.restart(n.party(2))
 		n.pass(store.RescrubEvery) // party 3 is not asked
-		n.checkLoss(runs)
+		n.checkLoss(harmedRuns)
 	})
 }
 
 func TestTranscriptsThatAreDamagedUnderRunningPartiesAreAllMissedWithinMinutes(t *testing.T) {
 	t.Parallel()
-	n := harmTranscripts(t, store.LimitsFor(1<<20), harmedRuns, func(d *memdisk.Disk, name string, size int64) error { return d.Replace(name, make([]byte, size)) })
+	n := harmTranscripts(t, store.LimitsFor(1<<20), func(d *memdisk.Disk, name string, size int64) error { return d.Replace(name, make([]byte, size)) })
 	n.pass(store.RescrubEvery)
 	n.checkLoss(harmedRuns)
 }

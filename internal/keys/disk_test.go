@@ -200,7 +200,7 @@ func TestAStalledDiskTiesUpFewWorkers(t *testing.T) {
 		workers := store.ErrandsAtOnce + 2
 		if limits == tiny { // no run gets past the search for its label
 			locks = 0
-			workers += store.LookupsAtOnce
+			workers = store.LookupsAtOnce + 2
 		}
 		n.pass(10 * time.Second)
 		if x.store.Unfinished() != locks || len(x.stuck) > workers {

@@ -17,7 +17,10 @@ import (
 func (n *network) listIn(cell ident.Cell) ([]service.KeyInfo, error) {
 	desk := n.startDesk(cell, 4)
 	defer n.kill(desk)
-	o := call(n, n.listAsOneOfTwo(desk), service.ListKeys{})
+	o, paired := call(n, desk.desk.List, service.ListKeys{}), call(n, n.listAsOneOfTwo(desk), service.ListKeys{})
+	if o.code() != paired.code() || !slices.Equal(o.value.Keys, paired.value.Keys) {
+		n.t.Errorf("alone, cell %d lists %v, %v; as one of two, %v, %v", cell, o.value, o.refusal, paired.value, paired.refusal)
+	}
 	if o.refusal != nil {
 		return nil, fmt.Errorf("listing gives %w", o.refusal)
 	}

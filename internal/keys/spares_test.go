@@ -193,21 +193,23 @@ func TestRivalCrowdsUnderLossAndCrashes(t *testing.T) {
 func TestPeersHearOfACrowdsRunsTogether(t *testing.T) {
 	t.Parallel()
 	inRAMAndIndexed(t, func(t *testing.T, limits store.Limits) {
-		n, catalogs, told := newLimitedNetwork(t, 2, 3, 1, limits), 0, 0
+		n, catalogs, empty, told := newLimitedNetwork(t, 2, 3, 1, limits), 0, 0, 0
 		n.ask(1, n.dealFor(1, 1, "stuck")) // so that party 1 always has a run under way
 		x := n.party(1)
 		n.meddle = func(p *packet) bool {
 			if m, ok := p.m.(*wire.Catalog); ok && p.from == x {
-				if catalogs++; p.to == n.party(2) && m.From == told {
+				if len(m.Entries) == 0 {
+					empty++
+				} else if catalogs++; p.to == n.party(2) && m.From == told {
 					told += len(m.Entries)
 				}
 			}
 			return true
 		}
 		n.crowd(1, 0, 10)
-		periods := map[store.Limits]int{ample: 1, tiny: 2}[limits] // in which it has news
-		if n.pass(2 * catchup.Period); len(x.store.Runs()) < 4 || catalogs > 2*periods || catalogs < 2 || told != len(x.store.Runs()) {
-			t.Errorf("%d messages told two peers of %d runs, of which one has read %d", catalogs, len(x.store.Runs()), told)
+		states := map[store.Limits]int{tiny: 2}[limits] // messages with its state and no run
+		if n.pass(2 * catchup.Period); len(x.store.Runs()) < 4 || catalogs != 2 || empty > states || told != len(x.store.Runs()) {
+			t.Errorf("%d messages told two peers of %d runs, of which one has read %d; %d told of none", catalogs, len(x.store.Runs()), told, empty)
 		}
 	})
 }

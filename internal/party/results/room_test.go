@@ -28,7 +28,7 @@ func TestMessagesGoBeforeSignatures(t *testing.T) {
 	const quota, stamps = 1 << 20, 40
 	r := newRig(t, quota)
 	for s := range stamps {
-		r.fill(s, 200) // 96 bytes each, without their details
+		r.fill(s, 200) // 108 bytes each, without their details
 		r.host.Advance(time.Second)
 		if r.disk.Used() > quota || r.store.Bytes() != r.disk.Used() {
 			t.Fatalf("stamp %d: %d bytes on disk, %d counted", s, r.disk.Used(), r.store.Bytes())
@@ -76,7 +76,7 @@ func TestAnOpenStampKeepsEverySignature(t *testing.T) {
 			t.Fatalf("%d bytes on disk, and still not full", r.disk.Used())
 		}
 	}
-	if n < 8000 {
+	if n < 8400 {
 		t.Fatalf("full after %d signatures", n)
 	}
 	r.store.SetRoom(0)
@@ -93,7 +93,7 @@ func TestAnOpenStampKeepsEverySignature(t *testing.T) {
 	}
 }
 
-func TestASignatureTakesUnder110Bytes(t *testing.T) {
+func TestASignatureTakesUnder109Bytes(t *testing.T) {
 	const n = 60_000
 	r := newRig(t, 1<<30)
 	table := r.store.Begin(stamp(1))
@@ -102,7 +102,7 @@ func TestASignatureTakesUnder110Bytes(t *testing.T) {
 		r.host.Advance(10 * time.Millisecond)
 	}
 	r.store.SetRoom(0)
-	if r.host.Advance(time.Minute); r.disk.Used() > 110*n || len(r.files(".idx")) == 0 {
+	if r.host.Advance(time.Minute); r.disk.Used() > 109*n || len(r.files(".idx")) == 0 {
 		t.Fatalf("%d bytes in %v", r.disk.Used(), r.files(""))
 	}
 	r.expectSignatures("without details", 1, n-1000, n, 1000)
