@@ -1,13 +1,15 @@
-# If its gateway slows while its queue is full, the TypeScript client returns no signature again
+# If its gateway slowed while its queue was full, the TypeScript client returned no signature again
 
 **Found by** a model tester.
 
-**Steps.** One client with a timeout of 3 s starts 2,500 jobs a second, of which it can send about 1,000. After 15 s, replies take 0.6 s where they took 50 ms.
+It came from [the last fix to the queue](typescript-queue-starves-steady-load.md), and no release had it. Replies went from 50 ms to 0.6 s, and signatures from 1,000 a second to none.
 
-**Result.** 6726, 4780, 1987, 0, 0, 0, 0 in each 5 s. The gateway took 33,964 calls.
+**Cause.** Under overload each try left with twice the usual time to spare, and only an answer changed that estimate.
 
-**Cause.** `tooLate` (packages/typescript/src/gateways.ts) lets a try go with twice `#usual` left, and under overload every try goes with just that. Only a success updates `#usual`. Once replies take over twice as long, each try is aborted at its call's timeout, so the estimate never moves.
+**Fix.** A try that had queued, and that its call's timeout cut short, raises the estimate too.
 
-**Test.** `typescript-queue-starves-after-slowdown.mjs`, for `test/open/run`.
+**Cost.** None.
 
-State: open
+**Test.** "tries that their timeout cut short leave later ones more time" in `packages/typescript`.
+
+State: fixed

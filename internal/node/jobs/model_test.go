@@ -20,7 +20,6 @@ import (
 	"keelway.example/oncesig/internal/node/jobs"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
-	"keelway.example/oncesig/internal/trust/freeze"
 )
 
 // The job's key has the secret 1.
@@ -34,6 +33,7 @@ type world struct {
 	random    *rand.Rand
 	faults    float64 // the chance of each
 	cell      ident.Cell
+	trip      time.Duration                        // to the parties and back
 	refuses   func(*service.Call) *service.Refusal // if set, it is asked first
 	revoked   bool
 	questions int
@@ -97,6 +97,7 @@ func (w *world) Stamp() (stamp ident.Stamp, _ bool) {
 }
 
 func (w *world) FindAll(_ context.Context, r service.FindKeys) (found []service.Finding, err error) {
+	time.Sleep(w.trip)
 	w.travel()
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -107,14 +108,10 @@ func (w *world) FindAll(_ context.Context, r service.FindKeys) (found []service.
 	return make([]service.Finding, r.Len()), nil
 }
 
-func (w *world) Freezes(_ context.Context, q freeze.Query) (freeze.States, error) {
-	w.travel()
-	return make(freeze.States, len(q.Targets)), nil
-}
-
 func (w *world) Submit(calls []*service.Call) {
 	for _, call := range calls {
 		go func() {
+			time.Sleep(w.trip)
 			w.travel()
 			w.locked(func() { call.Refusal = w.decide(call) })
 			w.travel()
@@ -348,6 +345,24 @@ func TestAnOutageThatHasEndedCostsNoLaterCancelItsProof(t *testing.T) {
 		}
 		w.want("never_signed", cancel(g))
 	})
+}
+
+func TestAJobEndsThoughACallHasTimeForOnlyOneTrip(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Minute} {
+		inWorld(t, func(w *world, g *jobs.Gateway) {
+			w.trip = 700 * time.Millisecond
+			for range 3 {
+				sign(g)
+				time.Sleep(pause)
+			}
+			w.want("signed", sign(g))
+			time.Sleep(time.Minute)
+			w.want("signed", cancel(g))
+			w.locked(func() { w.revoked = true })
+			w.trip /= 2
+			w.want("denied", sign(g))
+		})
+	}
 }
 
 func TestALookupWritesAndSignsNothing(t *testing.T) {
