@@ -133,7 +133,7 @@ func (k *Keeper) askToVouch(revision uint64, whom func(*source) bool) {
 			continue
 		}
 		step := wire.FreezeVouch
-		if k.leftTooSoon() {
+		if k.leftTooSoon() || k.restoredInNewCell() {
 			step = wire.FreezeVouchToFill
 		}
 		k.callParty(s.Peer, wire.FreezeCall{Step: step, After: ident.Edition{Version: revision}}, func(err error) {
@@ -146,7 +146,18 @@ func (k *Keeper) askToVouch(revision uint64, whom func(*source) bool) {
 
 // leftTooSoon reports whether the party saw no twin have the keys, from the last revision that listed it on.
 // An empty cell cannot tell whether it has had keys, and frozen some, but the cell that filled it can.
-func (k *Keeper) leftTooSoon() bool { return k.handed < k.listed }
+func (k *Keeper) leftTooSoon() bool {
+	return k.cfg.Revision().Cell(k.cfg.Self.Cell) == nil && k.handed < k.listed
+}
+
+// restoredInNewCell reports whether the party waits only because of [AwaitTwin]. Its twins may be waiting for its keys.
+func (k *Keeper) restoredInNewCell() bool { return k.listed == 0 }
+
+// mayBeFilledBy reports whether the party takes the word of another, under some revision, that it has missed nothing.
+func (k *Keeper) mayBeFilledBy(other ident.Peer, revision uint64) bool {
+	m := k.cfg.Revision()
+	return k.heir() || m.Cell(other.Cell) != nil && revision == m.Revision
+}
 
 func (k *Keeper) vouch(to ident.Peer, revision uint64, toFill bool, reply replier) {
 	switch {
@@ -154,7 +165,7 @@ func (k *Keeper) vouch(to ident.Peer, revision uint64, toFill bool, reply replie
 		reply.refuse(wire.FreezeLater, errors.New("it does not know its cell to be listed in that revision"))
 	case to.Cell == k.cfg.Self.Cell && !k.alone() && !k.hadATwinsLog(): // an empty disk has no record of an absence
 		reply.refuse(wire.FreezeLater, errors.New("it has not heard from another cell"))
-	case to.Cell != k.cfg.Self.Cell && k.cfg.Unfilled() && (!toFill || !k.heir()):
+	case k.cfg.Unfilled() && (!toFill || !k.mayBeFilledBy(to, revision)):
 		reply.refuse(wire.FreezeLater, errors.New("it has yet to copy the keys, and their freezes"))
 	case to.Cell != k.cfg.Self.Cell && k.Behind():
 		reply.refuse(wire.FreezeLater, errBehind)

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -274,6 +277,46 @@ func TestATwinThatIsCutOffFromItsCellDoesNotVouch(t *testing.T) {
 		t.Error("the removed party signs on its word")
 	}
 	c.nodes = append(c.nodes, listed[1:4]...)
+	c.gossip()
+	if c.gossip(); !c.nodes[0].CaughtUp() {
+		t.Error(c.nodes[0].Hindrance())
+	}
+}
+
+func TestEmptyPeersDoNotVouchOnTheWordOfEmptyTwins(t *testing.T) {
+	c := newCell(t)
+	c.revise(1)
+	c.nodes = []*node{c.start(1, 7, nil)}
+	c.gossip()
+	c.revise()
+	c.revise(1)
+	c.startEmpty(0)
+	c.startEmpty(1)
+	for _, empty := range []bool{true, false} {
+		for _, n := range c.nodes[1:] {
+			n.unfilled = empty
+		}
+		c.gossip()
+		if c.gossip(); c.nodes[0].PassedOver() != empty {
+			t.Errorf("with the others empty: %t, the party on an old disk signs: %[1]t", empty)
+		}
+	}
+}
+
+func TestAnEmptyTwinVouchesForAPartyThatWasRestoredInANewCell(t *testing.T) {
+	c := newCell(t)
+	c.revise(1)
+	d := memdisk.New(time.Now)
+	if err := AwaitTwin(d, seal.NewBox(c.Parties[0].Sealing(), 1, 1)); err != nil {
+		t.Fatal(err)
+	}
+	c.nodes = nil
+	c.startEmpty(1)
+	c.nodes[0] = c.start(1, 1, d)
+	if c.gossip(); !c.nodes[0].PassedOver() {
+		t.Fatal("it waits for no other cell")
+	}
+	c.startEmpty(0)
 	c.gossip()
 	if c.gossip(); !c.nodes[0].CaughtUp() {
 		t.Error(c.nodes[0].Hindrance())

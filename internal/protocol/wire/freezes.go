@@ -34,7 +34,7 @@ const (
 	FreezeVouch                         // a revision, in After; nothing, if no freeze has passed the party's cell over up to that one
 	FreezeCopy                          // as FreezeFetch, for a coordinator's own copy
 	FreezeRemind                        // Records from that copy; nothing
-	FreezeVouchToFill                   // as FreezeVouch, from a removed cell that has seen no other get the keys
+	FreezeVouchToFill                   // as FreezeVouch, from a removed cell that has seen no other get the keys, or a new one that was restored
 )
 
 // FreezeCall asks a party to take one step.
