@@ -152,9 +152,7 @@ func TestAnOldEpochThatForgetsItsSuccessorMakesNoKey(t *testing.T) {
 	c.hidesNoKey("late", "install the successor's manifest")
 }
 
-func TestACoordinatorThatCannotWriteItsNoteSignsAndReturnsNoNewKey(t *testing.T) {
-	c := start(t, twoOfThree(1))
-	dir := c.file("absent")
+func (c *cluster) keepNotesIn(dir string) {
 	for _, n := range c.Coordinators {
 		var cfg config.Coordinator
 		c.Must(config.Load(n.Config, &cfg))
@@ -163,10 +161,29 @@ func TestACoordinatorThatCannotWriteItsNoteSignsAndReturnsNoNewKey(t *testing.T)
 	}
 	c.Restart(c.Coordinators...)
 	c.AwaitReady(c.Coordinators...)
+}
+
+func TestACoordinatorThatCannotWriteItsNoteSignsAndReturnsNoNewKey(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	dir := c.file("absent")
+	c.keepNotesIn(dir)
 	c.signs(c.Keys[0])
 	c.awaitOutput(false, "set keys_note", 1, "keys", "create", "--timeout", "3s", "late")
 	c.Must(os.Mkdir(dir, 0o700))
 	c.does("keys", "create", "late")
+}
+
+func TestDoctorAndStatusNameANoteThatStopsKeys(t *testing.T) {
+	c := start(t, twoOfThree(1))
+	dir, n := c.file("absent"), c.Coordinators[0]
+	c.keepNotesIn(dir)
+	c.awaitOutput(false, "the running coordinator makes no key", 1, "doctor", "--config", n.Config)
+	c.awaitOutput(true, "cannot write its keys_note", 1, "status")
+	c.Must(os.Mkdir(dir, 0o700))
+	c.awaitOutput(true, "keys_note", 1, "doctor", "--config", n.Config)
+	c.Stop(n)
+	c.Must(os.WriteFile(c.keysNote(n), make([]byte, 100), 0o600))
+	c.awaitOutput(false, "copy another coordinator's", 1, "doctor", "--offline", "--config", n.Config)
 }
 
 // waitsToHandOver demands that a handover does not end, and says why.
@@ -413,4 +430,27 @@ func TestARemovedCellWaitsForTheRestoreOfTheCellThatItFilled(t *testing.T) {
 	c.Start(c.Coordinators...)
 	c.AwaitReady(slices.Concat(added, removed, c.Coordinators)...)
 	c.neverSigns(c.api, c.Keys[0].ID)
+}
+
+func TestANoteCountsThoughItsVolumeComesLate(t *testing.T) {
+	c := start(t, twoOfThree(1)).own()
+	mounted, unmounted := c.file("mounted"), c.file("unmounted")
+	c.Must(os.Mkdir(mounted, 0o700))
+	c.keepNotesIn(mounted)
+	older := c.freezeAfterBackup()
+	c.awaitOutput(true, "late", 1, "keys", "create", "late")
+	c.awaitNoted(func(cell seen.Cell) bool { return cell.Runs.Attested(len(c.Parties)) > 1 })
+	c.Stop(c.Coordinators...)
+	c.Must(os.Rename(mounted, unmounted))
+	c.restoreAll(older)
+	c.hidesNoKey("late", "cannot read its note")
+	c.signs(c.Keys[1])
+	c.Must(os.Rename(unmounted, mounted))
+	c.hidesNoKey("late", "restore the latest backup")
+	c.Await(func() error {
+		if slices.ContainsFunc(c.Parties, func(p *dev.Node) bool { return c.Status(p).FreezeWeight == 0 }) {
+			return errors.New("the freeze has not come back")
+		}
+		return nil
+	})
 }

@@ -69,6 +69,7 @@ func (d *Desk) share(a service.Approval) ident.Client {
 // LinkUp implements host.Machine.
 func (d *Desk) LinkUp(peer ident.Peer) {
 	if d.serves(peer) && !slices.Contains(d.links, peer) {
+		d.followNote()
 		d.links = append(d.links, peer)
 		d.demandLandmarks(peer)
 	}

@@ -33,6 +33,17 @@ func (d *Desk) demandLandmarks(peer ident.Peer) {
 	}
 }
 
+// followNote compares every party again with a note that has come late.
+func (d *Desk) followNote() {
+	if merges := d.Seen.Merges(); merges != d.merges {
+		d.merges = merges
+		for _, peer := range d.links {
+			d.owed[peer.Party] = d.Seen.Runs(d.cluster.Threshold)
+			d.demandLandmarks(peer)
+		}
+	}
+}
+
 func (d *Desk) askForLandmarks(peer ident.Peer, x *debt) {
 	x.asked++
 	d.host.Send(peer, &wire.KeyQuery{Ticket: landmarksTicket, Kind: wire.QueryRuns, Request: codec.Append(nil, x.runs.Fields)})
@@ -61,6 +72,7 @@ func (d *Desk) takeLandmarks(from ident.Peer, m *wire.KeyAnswer) {
 
 // NoteLastRun takes the last run in a party's heartbeat or answer. It replaces no landmark that the party has yet to show.
 func (d *Desk) NoteLastRun(from ident.Peer, runs uint64, id ident.Digest) {
+	d.followNote()
 	if x := d.debts[from]; x != nil {
 		if x.runs = slices.DeleteFunc(x.runs, func(owed ident.Digest) bool { return owed == id }); len(x.runs) > 0 {
 			return
@@ -68,7 +80,7 @@ func (d *Desk) NoteLastRun(from ident.Peer, runs uint64, id ident.Digest) {
 		delete(d.debts, from)
 	}
 	if slices.Contains(d.links, from) {
-		d.Seen.Pass(from, seen.Landmark{Runs: runs, ID: id})
+		d.Seen.Pass(from, seen.Landmark{Runs: runs, ID: id}, d.merges)
 	}
 }
 

@@ -13,7 +13,8 @@ type holdings struct {
 	speaking  [ident.MaxParties + 1]ident.Peer
 	owed      seen.Counts // the runs that some cell had when that incarnation was first heard
 	debts     map[ident.Peer]*debt
-	succeeded bool // this process has the manifest of a successor
+	merges    uint64 // of the note, that the debts allow for
+	succeeded bool   // this process has the manifest of a successor
 }
 
 // NoteCounts takes the counts in a party's heartbeat or answer, so that no key is shown before it is counted.
@@ -69,7 +70,7 @@ func (d *Desk) Losers(among ident.PartySet) (ofKeys, ofFreezes ident.PartySet) {
 // Holdings judges the parties that are ready.
 func (d *Desk) Holdings(ready ident.PartySet) wire.Holdings {
 	switch _, ofFreezes := d.Losers(ready); {
-	case ready.Len() < d.cluster.Threshold:
+	case ready.Len() < d.cluster.Threshold || d.Seen.Blind():
 		return wire.Unjudged
 	case (d.forgetful() & ready).Len() >= d.cluster.Threshold:
 		return wire.KeysLost
@@ -110,7 +111,11 @@ func (d *Desk) forgetful() (parties ident.PartySet) {
 // Doubt is a refusal while t parties have lost keys, and otherwise nil. They cannot tell that themselves, so it
 // takes the place of their word that a key is unknown, that a list is whole, or that a label is free (rule 31).
 func (d *Desk) Doubt() *service.Refusal {
+	blind := d.Seen.Blind()
+	d.followNote()
 	switch forgetful, away := d.forgetful(), d.away(); {
+	case blind:
+		return refuse(service.Retry, "this coordinator cannot read its note of the keys; its owner must mount that disk, or set keys_note to a file that it can write")
 	case d.successorForgotten():
 		return refuse(service.Retry, "the parties have forgotten that their epoch has a successor, which may have more keys; "+
 			"install the successor's manifest on this coordinator (docs/runbook.md#keys-lost)")
@@ -133,7 +138,7 @@ func (d *Desk) doubtAboutLabels(replies []*wire.RunReply) *service.Refusal {
 		held[i+1] = m.HeldRuns
 	}
 	owing, _ := d.debtors()
-	if t := d.cluster.Threshold; held.Attested(t) >= d.Seen.Runs(t) && owing.Len() < t && !d.successorForgotten() {
+	if t := d.cluster.Threshold; held.Attested(t) >= d.Seen.Runs(t) && owing.Len() < t && !d.successorForgotten() && !d.Seen.Blind() {
 		return nil
 	}
 	return d.Doubt()

@@ -212,6 +212,9 @@ func (r *Router) Status(ctx context.Context) (*status.Cluster, error) {
 	for i, c := range v.all {
 		cells[i].Removed = v.manifest.Cell(c.number) == nil
 	}
+	for i := range cells {
+		cells[i].Coordinator.NoteFailing = r.cfg.Note.Err() != nil
+	}
 	return &status.Cluster{Epoch: v.manifest.Epoch(), Threshold: v.cluster.Threshold, Parties: v.cluster.Parties, Cells: cells}, nil
 }
 

@@ -2,14 +2,18 @@ package seen
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -18,8 +22,9 @@ import (
 )
 
 const (
-	pause    = 250 * time.Millisecond // between the writes that no caller waits for
-	syncWait = 10 * time.Second       // for a disk that hangs
+	pause     = 250 * time.Millisecond // between the writes that no caller waits for
+	readEvery = time.Second
+	syncWait  = 10 * time.Second // for a disk that hangs
 )
 
 var format = textfile.Format{
@@ -57,10 +62,13 @@ type Note struct {
 	path        string
 	due, wanted chan struct{}
 	freezes     freezesFile
+	known       []byte      // what the file held when it was last read or written
+	blind       atomic.Bool // there may be a file that it has never been able to read
 
 	mu     sync.Mutex
 	epochs map[ident.ClusterID]*Epoch
 	next   *write // that has yet to begin
+	err    error  // of the last
 }
 
 type write struct {
@@ -74,11 +82,52 @@ func Load(path string) (*Note, error) {
 		path: path, due: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
 		epochs: map[ident.ClusterID]*Epoch{}, next: &write{done: make(chan struct{})},
 	}
-	if _, err := textfile.Load(format, path, n.parse); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	n.blind.Store(true)
+	if err := n.read(); err != nil {
 		return nil, fmt.Errorf("keys_note: %w; copy another coordinator's, or delete it once `oncesig backup verify` passes", err)
 	}
-	n.loadFreezes()
+	if n.known == nil {
+		n.loadFreezes()
+	}
 	return n, nil
+}
+
+// read merges in what this process did not write, since the note's volume may be mounted after the start.
+func (n *Note) read() error {
+	_, err := textfile.Load(format, n.path, func(text []byte) (*Note, error) {
+		if n.known != nil && bytes.Equal(text, n.known) {
+			return n, nil
+		}
+		_, err := n.parse(text)
+		if err == nil {
+			n.known = bytes.Clone(text)
+			n.loadFreezes()
+		}
+		return n, err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(filepath.Dir(n.path)); err == nil {
+			n.blind.Store(false)
+		}
+		return nil
+	}
+	n.blind.Store(n.blind.Load() && err != nil)
+	return err
+}
+
+func errNoDirectory(path string) error { return fmt.Errorf("the directory of %s is missing", path) }
+
+// Err is why the note could last not be read or written, or nil. It may name files.
+func (n *Note) Err() error {
+	if n == nil {
+		return nil
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.err == nil && n.blind.Load() {
+		return errNoDirectory(n.path)
+	}
+	return n.err
 }
 
 func (n *Note) parse(text []byte) (*Note, error) {
@@ -92,7 +141,9 @@ func (n *Note) parse(text []byte) (*Note, error) {
 			return nil, err
 		}
 		e := n.Epoch(id)
-		e.succeeded, e.cells = x.Succeeded, map[ident.Cell]Cell{}
+		if x.Succeeded {
+			e.NoteSuccessor()
+		}
 		for _, c := range x.Cells {
 			var cell Cell
 			copy(cell.Runs[1:], c.Runs)
@@ -106,7 +157,7 @@ func (n *Note) parse(text []byte) (*Note, error) {
 					return nil, err
 				}
 			}
-			e.cells[c.Number] = cell
+			e.merge(c.Number, cell)
 		}
 	}
 	return n, nil
@@ -121,7 +172,7 @@ func (n *Note) Epoch(id ident.ClusterID) *Epoch {
 	defer n.mu.Unlock()
 	if n.epochs[id] == nil {
 		changed := func() { signal(n.due) }
-		n.epochs[id] = &Epoch{changed: changed, Freezes: &reminder.Memo{Changed: changed}}
+		n.epochs[id] = &Epoch{changed: changed, blind: &n.blind, Freezes: &reminder.Memo{Changed: changed}}
 	}
 	return n.epochs[id]
 }
@@ -157,14 +208,25 @@ func (n *Note) Keep(ctx context.Context, log *slog.Logger) {
 	var written []byte
 	var err error
 	for {
+		failing, unread := err != nil, n.read()
 		w, text := n.begin()
-		if failing := err != nil; failing || !bytes.Equal(text, written) {
-			if written, err = text, format.Replace(n.path, text); err != nil && !failing {
-				log.Error("cannot write the note of keys, so no key can be made here; set keys_note to a file that it can write", "err", err)
+		switch {
+		case n.blind.Load():
+			err = cmp.Or(unread, errNoDirectory(n.path))
+		case failing || !bytes.Equal(text, written) || !bytes.Equal(text, n.known):
+			if written, err = text, format.Replace(n.path, text); err == nil {
+				n.known = text
 			}
 		}
-		n.writeFreezes(log)
-		w.err = err
+		if err != nil && !failing {
+			log.Error("cannot write the note of keys, so no key can be made here; set keys_note to a file that it can write", "err", err)
+		}
+		if !n.blind.Load() {
+			n.writeFreezes(log)
+		}
+		n.mu.Lock()
+		w.err, n.err = err, err
+		n.mu.Unlock()
 		close(w.done)
 		if !n.await(ctx) {
 			return
@@ -175,12 +237,14 @@ func (n *Note) Keep(ctx context.Context, log *slog.Logger) {
 // await reports whether another write is to come.
 func (n *Note) await(ctx context.Context) bool {
 	var due <-chan struct{}
-	for rested := time.After(pause); ; {
+	for rested, stale := time.After(pause), time.After(readEvery); ; {
 		select {
 		case <-ctx.Done():
 			return false
 		case <-rested:
 			due = n.due
+		case <-stale:
+			return true
 		case <-due:
 			return true
 		case <-n.wanted:

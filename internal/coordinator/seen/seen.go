@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/peers/reminder"
@@ -51,11 +52,13 @@ type Epoch struct {
 	// Freezes is the records of its freezes. It is nil unless the epoch is in a [Note].
 	Freezes *reminder.Memo
 
-	changed func() // may be nil
+	changed func()       // may be nil
+	blind   *atomic.Bool // likewise
 
 	mu        sync.Mutex
 	cells     map[ident.Cell]Cell
 	succeeded bool
+	merges    uint64
 }
 
 // Raise is [Cell.Raise].
@@ -66,16 +69,42 @@ func (e *Epoch) Raise(p ident.Peer, runs, freezes uint64) {
 	})
 }
 
-// Pass takes a party's landmark, if it is later than the last.
-func (e *Epoch) Pass(p ident.Peer, l Landmark) {
+// Pass takes a party's landmark, if it is later than the last, and the party has shown those of so many merges.
+func (e *Epoch) Pass(p ident.Peer, l Landmark, merges uint64) {
 	l.Runs = min(l.Runs, most)
 	e.change(p.Cell, func(c Cell) Cell {
-		if l.Runs > c.Last[p.Party].Runs && l.ID != (ident.Digest{}) {
+		if l.Runs > c.Last[p.Party].Runs && l.ID != (ident.Digest{}) && merges == e.merges {
 			c.Last[p.Party] = l
 		}
 		return c
 	})
 }
+
+// merge takes in what a file says. Its landmarks come first, since no party has been asked for them.
+func (e *Epoch) merge(number ident.Cell, read Cell) {
+	e.change(number, func(was Cell) Cell {
+		c := was
+		for p, l := range read.Last {
+			if c.Raise(ident.Party(p), read.Runs[p], read.Freezes[p]); l.Runs > 0 {
+				c.Last[p] = l
+			}
+		}
+		if c != was {
+			e.merges++
+		}
+		return c
+	})
+}
+
+// Merges is how often a file has told it something new, with which the parties must be compared again.
+func (e *Epoch) Merges() uint64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.merges
+}
+
+// Blind reports whether there may be a note that has yet to be read.
+func (e *Epoch) Blind() bool { return e.blind != nil && e.blind.Load() }
 
 // Landmarks is those of an operator's parties in every cell.
 func (e *Epoch) Landmarks(p ident.Party) (runs []ident.Digest) {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/jobs"
@@ -31,6 +32,7 @@ const (
 // GatewayChecks is what would stop a running gateway's callers, though it is ready.
 type GatewayChecks struct {
 	Jobs    string   `json:"jobs,omitempty"`    // why its store is failing
+	Note    string   `json:"note,omitempty"`    // why its keys_note is
 	Denied  []string `json:"denied,omitempty"`  // its clients that the parties refuse
 	Unheard []string `json:"unheard,omitempty"` // those on which they gave no word
 }
@@ -79,7 +81,7 @@ func (gs *gateways) watchStanding(ctx context.Context, server *apiserver.Server)
 	}
 }
 
-func (gs *gateways) checks(server *apiserver.Server, store jobs.Store) http.HandlerFunc {
+func (gs *gateways) checks(note *seen.Note, server *apiserver.Server, store jobs.Store) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		clients := gs.clients.Load()
 		if clients == nil {
@@ -89,6 +91,9 @@ func (gs *gateways) checks(server *apiserver.Server, store jobs.Store) http.Hand
 		ctx, cancel := context.WithTimeout(r.Context(), checksWait)
 		defer cancel()
 		var found GatewayChecks
+		if err := note.Err(); err != nil {
+			found.Note = err.Error()
+		}
 		var mu sync.Mutex
 		var asking errgroup.Group
 		asking.SetLimit(clientsAtOnce)

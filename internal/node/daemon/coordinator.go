@@ -89,7 +89,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 	}))
 	stopAdmin, err := admin[[]status.Coordinator]{
 		status: r.Local, unready: r.Unready, metrics: metrics.Coordinator(r, latency, api.Refused, server.Usage, anyRefused(watchers)),
-		checks: gateways.checks(server, api.Jobs),
+		checks: gateways.checks(note, server, api.Jobs),
 	}.serve(&cfg.Node)
 	if err != nil {
 		return err

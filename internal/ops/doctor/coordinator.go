@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/daemon"
 	"keelway.example/oncesig/internal/node/jobs/store"
@@ -34,6 +36,8 @@ func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
 		return
 	}
 	e.owner(cfg.Secret)
+	note, err := seen.Load(cfg.KeysNote())
+	e.check("keys_note", cmp.Or(err, note.Err()), "it is sound, or yet to be written")
 	if m == nil || !e.check("secret", self.Check(m), fmt.Sprintf("coordinator %d", self.Number)) {
 		return
 	}
@@ -77,6 +81,9 @@ func (e *exam) runningGateway(ctx context.Context, admin string) {
 	}
 	if checks.Jobs != "" {
 		e.add(Fail, "jobs", "the running gateway cannot use the store: "+checks.Jobs, "")
+	}
+	if checks.Note != "" {
+		e.add(Fail, "keys_note", "the running coordinator makes no key: "+checks.Note, "mount that disk, or set keys_note to a file that it can write")
 	}
 	for _, client := range checks.Denied {
 		e.add(Fail, "client", "the parties refuse client "+client+": their policies have revoked it, or do not list it",

@@ -35,13 +35,16 @@ func printKeyObstacles(out *strings.Builder, cell status.Cell, c *status.Cluster
 		saidBy[reason] = append(saidBy[reason], number)
 	}
 	split := slices.ContainsFunc(cell.Parties, func(p status.Party) bool { return p.ManifestRevision != cell.Parties[0].ManifestRevision })
-	if len(silent) == 0 && !refused && !split && sure >= c.Threshold {
+	if len(silent) == 0 && !refused && !split && !cell.Coordinator.NoteFailing && sure >= c.Threshold {
 		return
 	}
 
 	fmt.Fprintf(out, "\nCell %d can make no key:\n", cell.Coordinator.Cell)
 	if len(silent) > 0 {
 		fmt.Fprintf(out, "  that takes all %d parties, and %v did not answer\n", c.Parties, silent)
+	}
+	if cell.Coordinator.NoteFailing {
+		out.WriteString("  this coordinator cannot write its keys_note\n")
 	}
 	if split {
 		out.WriteString("  the parties have different revisions of the manifest\n")

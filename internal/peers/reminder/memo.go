@@ -23,8 +23,9 @@ type Memo struct {
 	// Changed, if set, is called when it has gained a record.
 	Changed func()
 
-	mu   sync.Mutex // for those that add
-	held atomic.Pointer[contents]
+	mu      sync.Mutex // for those that add
+	held    atomic.Pointer[contents]
+	recalls atomic.Uint64 // that have added something
 }
 
 // contents has its table under no group, since a request to sign names none.
@@ -60,7 +61,12 @@ func (m *Memo) Add(records [][]byte, latest *manifest.Manifest) error {
 
 // Recall is Add for what [Memo.Records] once returned.
 func (m *Memo) Recall(records [][]byte) error {
-	return m.add(records, func(*freeze.Record) bool { return true })
+	was := m.contents().version
+	err := m.add(records, func(*freeze.Record) bool { return true })
+	if m.contents().version != was {
+		m.recalls.Add(1)
+	}
+	return err
 }
 
 func (m *Memo) add(records [][]byte, valid func(*freeze.Record) bool) error {

@@ -34,6 +34,7 @@ type Reminder struct {
 type link struct {
 	ident.Peer
 	owed         [][]byte // what is left of the memo's records at the time that it came up
+	recalls      uint64
 	head, cursor ident.Edition
 
 	ticket      wire.Ticket
@@ -53,9 +54,14 @@ func (r *Reminder) LinkUp(peer ident.Peer) {
 		return
 	}
 	l := &link{Peer: peer}
-	l.owed, _ = r.memo.Records()
+	r.begin(l)
 	r.links = append(r.links, l)
 	r.advance(l)
+}
+
+func (r *Reminder) begin(l *link) {
+	l.recalls, l.ticket, l.askAt = r.memo.recalls.Load(), 0, 0
+	l.owed, _ = r.memo.Records()
 }
 
 // LinkDown forgets a party.
@@ -91,6 +97,9 @@ func (r *Reminder) Withholds(key ident.Key, path string) bool {
 // Tick should be called a few times a second, or more.
 func (r *Reminder) Tick() {
 	for _, l := range r.links {
+		if l.recalls != r.memo.recalls.Load() { // its file has come late
+			r.begin(l)
+		}
 		r.advance(l)
 	}
 }

@@ -122,6 +122,9 @@ func (p *Party) Unready() string {
 
 // Coordinator is a coordinator's account of its work in one cell.
 type Coordinator struct {
+	// NoteFailing says that it cannot write its keys_note.
+	NoteFailing bool `json:"note_failing,omitempty"`
+
 	Cell     int    `json:"cell"`
 	Version  string `json:"version"`
 	Ready    bool   `json:"ready"`
