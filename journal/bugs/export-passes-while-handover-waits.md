@@ -1,13 +1,15 @@
-# Once a handover has been tried, `backup export` passes without the keys of unheard parties
+# Once a handover had been tried, an export passed without the keys of unheard parties
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes.
 
-**Steps.** Make key b. Stop parties 5 to 7, and put 1 to 4 back on snapshots from before it. `succession run` rightly waits. Export at party 1.
+Four parties were on old disks and three were down. `succession run` rightly waited, but `backup export` then called a backup whole that lacked a key.
 
-**Result.** Status 0, "that is all 1 keys that this epoch holds".
+**Cause.** A party that had been shown a successor named no unheard peers, since only the handover could be told which are lost for good.
 
-**Cause.** An epoch that has a successor no longer reports its unheard peers at `/keys`: `Holder.Unheard` in internal/keys, and `Keeper.Unstored` in internal/party/freezes. That begins when the party is shown the successor, before the handover has ended or anyone is named as gone.
+**Fix.** It names them all the same. `backup export` and `verify` take `--gone`, as the handover and the retirement check do.
 
-**Test.** `export-passes-while-handover-waits.mjs`, for `test/open/run`.
+**Cost.** After a handover with `--gone`, the old backup's export needs that flag too.
 
-State: open
+**Test.** `TestAnExportWaitsForUnheardPartiesAsTheHandoverDoes` in `test/e2e`.
+
+State: fixed

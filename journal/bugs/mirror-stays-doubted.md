@@ -1,13 +1,15 @@
-# A mirror of a backup stays `doubted` after an export has passed
+# A mirror of a backup stayed doubted after an export had passed
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes.
 
-**Steps.** An offline export from a party with a flipped bit fails. Its peers mend it, and the next export passes. `cp -au` mirrors the directory after each.
+A mirror that was kept by `cp -au` failed `verify` and `restore` for good. Two leads on the same mark proved true. An export without `--offline` from a stopped, damaged party left no mark, so `verify --offline` passed. And a party that was restored from a doubted backup took itself for whole. No release had the mark.
 
-**Result.** `backup verify` and `restore` exit with 1 for the mirror. Verify does not even compare it with the running cluster.
+**Cause.** The doubt ended by the deletion of a file. Only `--offline` looked for damage, and only the command, not the restore, looked for the mark.
 
-**Cause.** `EndDoubt` (keys/backup/doubt.go) ends the doubt by deleting a file, which such a mirror never copies.
+**Fix.** The mark has a random name, and a new file that repeats the name ends it. Any export for which the party does not vouch looks for damage. A restore from a doubted backup leaves `keys/restore-unfinished`.
 
-**Test.** `mirror-stays-doubted.mjs`, for `test/open/run`.
+**Cost.** Two empty files stay for each doubt.
 
-State: open
+**Test.** `TestAMirrorThatDeletesNothingIsDoubtedJustWhileItsBackupIs` in `internal/keys/backup`, and `TestAnExportFromAStoppedPartyWithDamagedFreezesIsDoubted` in `test/e2e`.
+
+State: fixed

@@ -1,13 +1,17 @@
-# On a thin uplink, four batches at once make both packages fill the link with repeats, and sign nothing
+# On a thin uplink, the clients filled the link with repeats of their jobs
 
 **Found by** a model tester.
 
-**Steps.** Give a worker 5 Mbit/s, and three gateways. Call `signBatch` four times at once, with 1,000 jobs of 150 bytes each. That is 1.8 MB.
+At 5 Mbit/s, each package sent 19 MB for four batches of 1.8 MB, and signed nothing. At 1.5 Mbit/s, the Go SDK signed 20 of 32 jobs of 60 KB in 40 s.
 
-**Result.** 0 of 4,000 in TypeScript, and 0 in Python. Each sent 19 MB, and gave `Retry` after 30 s.
+**Cause.** A call was hedged while it was still being sent, and each try was given up after a fixed time. The Go SDK also hung up when its ping waited behind the jobs.
 
-**Cause.** A call of 450 KB is hedged after 120 ms, while it is still being sent, and `usual` learns only from a success. Every try is given up after 2 s, whatever its size. The copies share the link, so none arrives in time (gateways.ts, _gateways.py).
+**Fix.** In all three, the repeats under way have at most 600 KB, though a call's own never keep it from a gateway that it has yet to ask. A try has more time for its bytes, and so has the SDK's ping. The packages now sign those batches in 7 to 12 s, and the SDK its jobs in 22 s.
 
-**Test.** `packages-never-sign-over-a-thin-uplink.mjs`, for `test/open/run`.
+Bounding only hedges lost. At 1.8 Mbit/s they pushed all four batches past the 10 s for which a gateway reads, and all four were then sent again together, for ever.
 
-State: open
+**Cost.** A client repeats its full batches one at a time, also after a failover. One of them may still go to every gateway. At 1 Mbit/s, only some of the four are signed within 30 s.
+
+**Test.** "on a thin uplink, large calls are left to arrive, and few are copied" and "large calls all get past frozen gateways" in both packages, and `TestJobsThatFillAThinUplinkAreAllSigned`.
+
+State: fixed

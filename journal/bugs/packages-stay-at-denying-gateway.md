@@ -1,13 +1,15 @@
-# One slow batch sends all later jobs of both packages to a gateway that denies them, for good
+# One slow batch sent all later jobs of both packages to a gateway that denied them
 
 **Found by** a model tester.
 
-**Steps.** List two gateways, of which the second has a secret that the policies do not name. Pause the first for 0.3 s during one `signBatch`. From 2 s later, sign 100 jobs in 10 s.
+The sound gateway paused for 0.3 s. After that, 100 of 100 jobs were `Denied` by one whose client the policies did not list.
 
-**Result.** 100 of 100 `Denied`, in TypeScript and in Python.
+**Cause.** A batch whose rows were all `denied` counted as an answer. It ended the call, and made its gateway the favourite. The Go SDK also took such a gateway's word once the sound one had paused or said `retry`.
 
-**Cause.** A batch whose rows are all `denied` has status 200, and `record` returns normally. So the hedge wins, and its gateway becomes the favourite (`attempt` in gateways.ts, `_call_any` in _gateways.py). That gateway then refuses within 120 ms, so no other is ever asked. By reading, any batch that takes over the hedge's wait does it with no pause, and the Solana signer uses only batches.
+**Fix.** All three clients follow [one rule](../../docs/request-ids.md#timeouts-and-when-to-leave-a-coordinator). Only the favourite's `denied` or `invalid` is final at once. Another's makes no favourite. It counts once every gateway has failed the call or the time is up, and only if none says `retry`.
 
-**Test.** `packages-stay-at-denying-gateway.mjs`, for `test/open/run`.
+**Cost.** Until a call is served elsewhere, a true denial waits for a frozen favourite: 2 s, or up to 12 s for a large batch. While the favourite says `retry`, the call ends in `retry`. A denying gateway is still believed if it is first on a new client's list, or the only one in reach, since nothing tells that from a true denial without sending every denied call everywhere.
 
-State: open
+**Test.** The cases in `packages/routes.json`, which both packages and `TestJobsTakeTheSameRoutesAsThePackages` run.
+
+State: fixed

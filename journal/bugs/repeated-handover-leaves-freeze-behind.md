@@ -1,13 +1,15 @@
-# A repeated `succession run` hands over a frozen key without its freeze
+# A repeated handover brought a frozen key without its freeze
 
-**Found by** a model tester.
+**Found by** a model tester, on real processes.
 
-**Steps.** Make a key, freeze it, and export. Every party goes back to before the key, and the coordinator has no note. Hand over. Restore the backup to an old party, and see from another's export that the old epoch has both again. Run `succession run` again.
+Every old party lost a frozen key, the keys were handed over, and the old backup was restored. A second `succession run` passed, and the successor signed with the key.
 
-**Result.** The run exits with 0, and the successor signs with the key. If there is no key to hand over, a second run carried no freeze at all (see `retire-check-passes-without-old-freeze`).
+**Cause.** Only the old parties' signatures on the estate waited for the freezes, and a handover that has once ended needs none. The command exited while it was still copying them.
 
-**Cause.** Only the old parties' first endorsement waits for `Carried`. Once `p.ended > 0`, `pass.work` (internal/keys/handover/courier.go) skips it, and `recount` (succession/receiver.go) needs no old party. `carryFreezes` runs beside the passes, from the second on and in a random direction, and the command exits under it.
+**Fix.** An old party deals no key until every new party has signed for its table of freezes, and the command ends only on four old parties' word that this is so. Two things would have made that wait endless, and are allowed for: freezes that a live successor keeps making, and a successor that has one of its own.
 
-**Test.** `repeated-handover-leaves-freeze-behind.mjs`, for `test/open/run`.
+**Cost.** The first handover copies the freezes before the keys, instead of beside them. Each run takes one more round trip.
 
-State: open
+**Test.** `TestNoKeyIsDealtAheadOfTheFreezes` and `TestARepeatedHandoverWaitsForRegainedFreezes` in `internal/keys`, and `succession_test.go` in `internal/party/freezes`.
+
+State: fixed
