@@ -66,7 +66,7 @@ func (d *Desk) takeLandmarks(from ident.Peer, m *wire.KeyAnswer) {
 	case m.Verdict == wire.KeyDone:
 		delete(d.debts, from)
 	default:
-		x.denied = m.Verdict == wire.KeyFailed
+		x.denied = m.Verdict == wire.KeyFailed && m.KeyRuns >= d.latest.Runs[from.Party] // a heartbeat may have overtaken it
 		d.askAgainAfter(landmarksPause, from, x)
 	}
 }
