@@ -24,7 +24,7 @@ func TestAPartyThatLinksUpAgainIsOnlyBehind(t *testing.T) {
 			d.LinkUp(p)
 			d.NoteCounts(p, runs, 0)
 			d.NoteLastRun(p, runs, ident.Digest{last})
-			d.takeLandmarks(p, &wire.KeyAnswer{Verdict: wire.KeyFailed})
+			d.takeLandmarks(p, &wire.KeyAnswer{Verdict: wire.KeyFailed, KeyRuns: runs})
 		})
 	}
 	have(maker, 1, 'a')
