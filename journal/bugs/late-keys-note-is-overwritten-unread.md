@@ -1,13 +1,15 @@
-# A coordinator that starts before the volume of its `keys_note` overwrites the note unread, and a label gets a second key
+# A coordinator that started before its note's volume overwrote the note
 
 **Found by** a model tester.
 
-**Steps.** Keep `keys_note` on a volume (the script uses a link for the mount). Snapshot the parties, make `alice`, stop everything, and put the snapshots back. Start the coordinator while the note's directory is missing, and bring that back two seconds later. Create `alice`.
+Every party was rolled back, and the volume with `keys_note` was mounted two seconds after the coordinator had started. A lost key was called unknown, and its label got another.
 
-**Result.** Her first key gets `unknown_key` meanwhile, and the label then gets another key.
+**Cause.** A missing directory was taken for no note, once and for all.
 
-**Cause.** `seen.Load` (internal/coordinator/seen/note.go) takes a missing directory for no note, once and for all. `Keep` replaces the file without reading it.
+**Fix.** While the directory is missing, the coordinator makes no key, lists none and calls none unknown. It reads the file every second and before each write, merges what it did not write, and compares the parties with that again. The copy of the freezes comes in with it.
 
-**Test.** `late-keys-note-is-overwritten-unread.mjs`, for `test/open/run`.
+**Cost.** One small read a second. A writable directory on which the volume is not yet mounted looks like a new coordinator's until it is. A key whose freeze every party has lost signs until then too, since all others must.
 
-State: open
+**Test.** `TestANoteCountsThoughItsVolumeComesLate` in test/e2e.
+
+State: fixed
