@@ -123,6 +123,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Share a surge out before any queue is reported, and do not hedge it](surge.md) | Wait for the parties' word | 28,800 signatures in a flood's first second, against 21,000 | Yes |
 | [In a burst, serve the newest first, pace the window, and put off idle leases](bursts.md) | Oldest first, and lease by the load of the moment | 48 to 77% of a first burst in time, against 9 to 36% | Yes |
 | [Hedge when a heartbeat is overdue and other links are punctual](failover.md#noticing-that-parties-have-failed) | Hedge whatever is late | A starved coordinator hedged twice as much as the others, and its window kept 98.06% | Yes |
+| [Scout all lanes at once when parties withhold](scouts.md) | Try them in turn | Over 99.6% were in time, against 88 to 92% (simulated) | Yes |
 | [One judge says which party is late](judge.md) | Eleven signals in 14 files | With one slow machine, 96.8% in time in the worst seed, against 74% (simulated) | Yes, and the next row took that case to 99.4% |
 | [Beat twice as often, and count only a true silence](failing-sooner.md) | A low threshold on rare beats | With UDP shut on three machines, 99.7% in time against 98.0%. Hedges no longer come in bursts. | Yes |
 | [Keep calls at their gateway when all gateways suffer](staying-home.md) | Leave any that is late | When three 4-core machines froze, 97.8% in time against 13.7% on the same machines | Yes |

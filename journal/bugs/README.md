@@ -16,27 +16,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
-- [A freeze that uses a late call's spare has no event, so the audit ends with the thaw](audit-shows-frozen-key-thawed.md)
-- [The supplied balancer gives half of all batches to the one gateway that has lost its job store](balancer-sends-batches-to-gateway-without-store.md)
-- [A coordinator that has lost two links says `denied` for a key that signs, and the SDK believes it](cut-coordinator-denies-allowed-key.md)
-- [`doctor` and `status` pass a coordinator whose `keys_note` stops all making of keys](doctor-ignores-keys-note.md)
-- [Empty disks in a relisted cell vouch for its old ones, and a frozen key signs](empty-peers-vouch-for-relisted-party.md)
-- [Once a handover has been tried, `backup export` passes without the keys of unheard parties](export-passes-while-handover-waits.md)
-- [With the fourth party 500 ms away, a job is signed and stored, but `sign` never returns it](far-job-never-ends.md)
-- [Under a rate limit of 2 or 3 a second, `keys freeze` of a few labels never succeeds](freeze-never-fits-small-rate-limit.md)
-- [A coordinator that starts before the volume of its `keys_note` overwrites the note unread, and a label gets a second key](late-keys-note-is-overwritten-unread.md)
-- [A mirror of a backup stays `doubted` after an export has passed](mirror-stays-doubted.md)
-- [On a thin uplink, four batches at once make both packages fill the link with repeats, and sign nothing](packages-never-sign-over-a-thin-uplink.md)
-- [One slow batch sends all later jobs of both packages to a gateway that denies them, for good](packages-stay-at-denying-gateway.md)
-- [A withdrawn import that is allowed again takes its client past its cap](reallowed-import-passes-cap.md)
-- [A repeated `succession run` hands over a frozen key without its freeze](repeated-handover-leaves-freeze-behind.md)
-- [Repeated batches of jobs over many groups hardly ever end, and make other calls late](repeated-jobs-of-many-groups-never-end.md)
-- [After every disk is lost, a restore in a cell that was added since the last key brings nothing back](restore-in-added-cell-never-spreads.md)
-- [`succession check` passes although the successor lacks a freeze that the old backup and every old party have](retire-check-passes-without-old-freeze.md)
-- [The Go SDK keeps hanging up on the only gateway that has a database](sdk-jobs-lose-the-sound-gateway.md)
-- [While the first gateway has no database, the Go SDK's jobs still stay at a far one](sdk-jobs-pass-over-near-gateway.md)
-- [`sqlstore` takes a promoted standby that was once synchronous, and signs the lost jobs again](sqlstore-trusts-once-synchronous-standby.md)
-- [If its gateway slows while its queue is full, the TypeScript client returns no signature again](typescript-queue-starves-after-slowdown.md)
+- [The Go SDK's calls are late if their fourth party is over about 110 ms away](ratifying-makes-far-calls-late.md)
 
 ## Shown to have no fix
 
@@ -95,6 +75,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After disks were replaced, `audit find` left signatures out and exited with 0](audit-find-silent-after-new-disks.md)
 - [After a party's disk was replaced, the audit missed holes in its exports](audit-gap-hidden-after-new-disk.md)
 - [`audit verify` missed a request ID that two derived keys had signed](audit-misses-two-paths.md)
+- [The audit of a frozen key ended with a thaw](audit-shows-frozen-key-thawed.md)
 - [A party that had stopped exporting passed `audit verify --strict` with status 3](audit-window-passes-silent-party.md)
 - [`policy await` waited for a retired epoch, and gave no way forward](await-asks-retired-epoch.md)
 - [`policy await` confirmed a revocation while another epoch could still sign](await-ignores-other-epoch.md)
@@ -108,6 +89,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Behind the shipped HAProxy, a read of one key hung for a minute when a gateway froze](balancer-holds-key-reads-a-minute.md)
 - [After one slow call, the shipped HAProxy refused most of every burst for good](balancer-refuses-bursts-for-good.md)
 - [A reload of the balancer with `-sf` reset callers' new connections](balancer-reload-resets-connections.md)
+- [The balancer gave half of all batches to the one gateway that had lost its job store](balancer-sends-batches-to-gateway-without-store.md)
 - [The shipped HAProxy answered a stalled request with an HTML page](balancer-timeout-is-html.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](busy-machine-one-thread.md)
 - [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](cancel-gives-up-on-paused-seat.md)
@@ -141,6 +123,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A restart of the party with the lowest cap let a client have twice as many keys](crash-lets-client-pass-cap.md)
 - [The printed cure for a damaged file of freezes deleted the mended file](cure-deletes-mended-freezes.md)
 - [A cursor that was not UTF-8 gave `ErrRetry`](cursor-not-utf8-retried.md)
+- [A coordinator that had lost two links said `denied` for a key that signs](cut-coordinator-denies-allowed-key.md)
 - [A first cell that was cut off from its own removal called new keys unknown](cut-off-cell-calls-key-unknown.md)
 - [A first cell that was cut off from its own removal left later keys out of listings](cut-off-cell-lists-too-few.md)
 - [A party that was cut off showed a revoked client's signatures to a dishonest coordinator](cut-off-party-serves-revoked-client.md)
@@ -164,6 +147,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After a standby was promoted, a gateway at the old primary called signed jobs `not_found`](deposed-primary-calls-signed-job-not-found.md)
 - [`doctor` called a drained party ready](doctor-calls-drained-party-ready.md)
 - [`doctor` hung while a paused gateway held the file of jobs](doctor-hangs-on-a-locked-job-store.md)
+- [`doctor` and `status` passed a coordinator that could make no key](doctor-ignores-keys-note.md)
 - [`doctor` passed on another party's data directory](doctor-passes-foreign-directory.md)
 - [`doctor` said ok for a PostgreSQL whose table's volume was full](doctor-passes-full-database.md)
 - [`doctor` said ok for a gateway whose `jobs.note` stopped every job](doctor-passes-gateway-without-note.md)
@@ -175,12 +159,14 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`party drain` passed while the party held the only way to rebuild some signatures](drain-passes-with-orphans.md)
 - [A gRPC reply that was dropped unread came out as `INTERNAL`](dropped-reply-is-internal.md)
 - [A dump that was taken before the upgrade passed for the store](dump-from-before-upgrade-signs-again.md)
+- [The thaw of a successful freeze got `id_conflict`](earlier-try-takes-a-freezes-mark.md)
 - [A new party that lost its disk early left a successor that listed and made no key](early-lost-disk-strands-successor.md)
 - [A lone added cell on empty disks vouches for a removed one](emptied-added-cell-forgets-freezes.md)
 - [Results that were truncated raised no alarm](emptied-results-no-alarm.md)
 - [The command line read `--group ""` as the group `default`](empty-group-is-default.md)
 - [An empty `jobSpace` turned the packages' check of the job store off](empty-job-space-signs-twice.md)
 - [The only listed cell vouched for a removed one from empty disks](empty-only-cell-vouches-for-removed-cell.md)
+- [Empty disks in a relisted cell vouched for its old ones](empty-peers-vouch-for-relisted-party.md)
 - [Twins on empty disks vouched for a cell that was listed again](empty-twins-vouch-for-relisted-cell.md)
 - [The example workers gave two jobs one request ID](example-workers-share-an-id.md)
 - [The example workers used a stored value whose directory might not be synced](example-workers-trust-unsynced-link.md)
@@ -191,6 +177,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After a clash, an export to the usual directory forgot which key had the label](export-keeps-stale-rank.md)
 - [`backup export` passed in a first cell that was cut off, while the cluster had keys that the backup lacked](export-passes-in-cut-off-cell.md)
 - [An export could succeed on a rotten backup](export-passes-rotten-backup.md)
+- [Once a handover had been tried, an export passed without the keys of unheard parties](export-passes-while-handover-waits.md)
 - [One label with a no-break space stopped a whole export](export-refused-for-no-break-space.md)
 - [An export dealt a key under the group of a stranded import](export-takes-key-under-stranded-name.md)
 - [`backup export` said "that is all" on the word of parties that were all rolled back](export-trusts-rolled-back-quorum.md)
@@ -208,6 +195,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Seven distant coordinators that were all flooded shared a cell unevenly](far-floods-share-unevenly.md)
 - [With distant parties, `keys freeze` failed with its default timeout](far-freeze-command-gives-up.md)
 - [With distant parties, a freeze whose repeats moved between gateways might never succeed](far-freeze-fails-behind-balancer.md)
+- [With the fourth party 500 ms away, a job was signed and stored, but never returned](far-job-never-ends.md)
 - [At 200 ms from the parties, a lookup by ID that needed the stubs got a bare `retry` every time](far-lookup-by-id-never-ends.md)
 - [Beside an unfinished run, distant parties never called a key unknown](far-parties-never-call-key-unknown.md)
 - [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](far-party-blocks-final-answer.md)
@@ -215,6 +203,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One party 650 ms away left every cancel and lookup of an unsigned ID in doubt](far-seat-leaves-every-cancel-in-doubt.md)
 - [With a synchronous standby 140 ms away, a gateway ended almost no job](far-standby-ends-no-job.md)
 - [After one failed write, the file store said `never_signed`, and later signed the job](file-store-trusts-failed-sync.md)
+- [`audit find --until` failed for good with an old epoch's exports](find-fails-for-ended-cell.md)
 - [After a disk was replaced, `audit find` saw no gap](find-misses-gap-after-new-disks.md)
 - [`audit find` exited with 0 without the parties of an earlier epoch or a removed cell](find-passes-without-old-parties.md)
 - [`audit find` exited with 0 for a time that a cell's exports did not reach](find-silent-after-lost-cell.md)
@@ -229,6 +218,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A forked party lets an ID be signed after its cancel said `outcome_unknown`](fork-signs-after-cancel.md)
 - [After a fork, the Python client called signed jobs `never_signed`, and gave other labels' keys](forked-python-client-takes-anothers-answer.md)
 - [A freeze called a key unknown that the coordinator knew to be lost](freeze-calls-lost-key-unknown.md)
+- [Under a rate limit of 2 or 3 a second, `keys freeze` never succeeded](freeze-never-fits-small-rate-limit.md)
 - [With too few parties, a freeze was refused after more than a second](freeze-refused-after-over-a-second.md)
 - [A freeze with the key's present mark succeeded, and froze nothing](freeze-succeeds-and-key-signs.md)
 - [After a further successor, no freeze or thaw succeeded until the retirement](freezes-fail-after-further-successor.md)
@@ -302,6 +292,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [The only cell that had the keys on disk could be removed](last-cell-with-keys-on-disk-removed.md)
 - [A late freeze's repeat lost to an earlier try, which came back after the thaw](late-freezes-repeat-loses-to-earlier-try.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](late-hand-over-follows-doubt.md)
+- [A coordinator that started before its note's volume overwrote the note](late-keys-note-is-overwritten-unread.md)
 - [A journal that was mounted late was overwritten](late-mount-overwrites-journal.md)
 - [A gateway that started before its note's volume never read the note](late-note-is-overwritten-unread.md)
 - [With too few parties, a listing was refused only after 5 s, and a batch by label after 1.8 s](late-refusals-about-keys.md)
@@ -345,6 +336,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Under a rate limit, `keys create` of some thousand keys never ended](many-keys-never-fit-rate-limit.md)
 - [A lookup was told that a message is no longer kept, while a signer had it](message-dropped-while-a-member-has-it.md)
 - [`message_needed` is taken back when a late publication reaches open seats](message-needed-taken-back.md)
+- [A mirror of a backup stayed doubted after an export had passed](mirror-stays-doubted.md)
 - [After one seat missed a cancel, the ID never got `cancelled`, and its sender was told to sign it under a new ID](missed-cancel-tells-caller-to-sign-anew.md)
 - [Operators who differed on two groups stopped a client's listings](mixed-policies-block-sdk-listing.md)
 - [Moving a token between two clients' files shut the second client out for good](moved-token-kills-file.md)
@@ -377,14 +369,18 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One old disk hid a key that had been returned](one-old-disk-hides-new-key.md)
 - [One operator's policy ended `never_signed`, `not_found` and `cancelled` for good, with all seven parties up](one-operators-policy-ends-never-signed.md)
 - [One tenant's bulk of jobs made another tenant's jobs late or refused](one-tenants-jobs-hold-up-anothers.md)
+- [Of seven `succession policy` commands at once, one failed](operators-crowd-out-each-others-successor.md)
 - [Another gateway's new jobs took a restored file past a note](other-gateway-takes-file-past-note.md)
 - [An oversized batch on a stream sometimes got gRPC's own error](oversized-batch-gets-no-code.md)
 - [After restarts, a later cell's own stranded key stops its listings](own-stranded-key-stops-listing.md)
 - [Both packages gave out a disabled child's address](packages-give-disabled-childs-address.md)
+- [On a thin uplink, the clients filled the link with repeats of their jobs](packages-never-sign-over-a-thin-uplink.md)
 - [Both packages gave `BadReply` for a sound signature under a path that has no address](packages-refuse-unstable-paths-signature.md)
+- [One slow batch sent all later jobs of both packages to a gateway that denied them](packages-stay-at-denying-gateway.md)
 - [Both packages stayed at a far gateway after the near one had come back](packages-stay-at-far-gateway.md)
 - [An ID that was padded with spaces got a second signature](padded-id-signs-twice.md)
 - [After a thin spell, parity kept a coordinator's uplink full](parity-keeps-uplink-full.md)
+- [A cell that had been paused was said to have lost keys](paused-cell-is-called-rolled-back.md)
 - [A freeze at a paused gateway came back after its repeat was thawed](paused-gateway-freezes-after-thaw.md)
 - [After a coordinator's pause, a paused seat passed for one that had ended](paused-seat-passes-for-ended.md)
 - [With `lib/pq`, a worker that was paused still locked a job](paused-worker-locks-job.md)
@@ -394,6 +390,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A file that a power cut had left blank raised `storage_damaged` a day later](power-cut-false-damage-later.md)
 - [A power cut could bring back the mark of a restore](power-cut-revives-restored-mark.md)
 - [Pruning a large file store made jobs late, and they stayed slow](prune-makes-file-store-slow.md)
+- [`jobs prune --older-than 6m` forgot all but the last six minutes' jobs](prune-takes-months-for-minutes.md)
 - [On Python 3.11, a path with a Unicode 15 mark gave `BadReply` for a sound signature](python-derives-another-child.md)
 - [The Python package could not reach a gateway that was set up by the manual](python-package-trusts-no-own-certificate.md)
 - [During a succession, `policy quarantine` took a run of the other epoch](quarantine-accepts-other-epochs-run.md)
@@ -403,8 +400,10 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With a coordinator's neighbour down, ratifying and then storing made its SDK calls late](ratifying-then-storing-makes-calls-late.md)
 - [A damaged page of signatures raised no alarm, even when a request needed it](read-damage-no-alarm.md)
 - [One failed read at a party's start made it invent a successor](read-error-invents-successor.md)
+- [A withdrawn import that was allowed again took its client past its cap](reallowed-import-passes-cap.md)
 - [An empty first cell whose second cell was removed gave confirmed labels new keys](rebuilt-first-cell-makes-second-key.md)
 - [A first cell that was rebuilt listed without a key that a create had returned](rebuilt-first-cell-omits-key.md)
+- [A signature that its signers rebuilt counted as no client's](rebuilt-signature-has-no-client.md)
 - [A repeated `keys export receive` signed a receipt for shares that were not on disk](receipt-for-unsynced-shares.md)
 - [A party with the least `memory` outgrew it on a sound disk](recent-ring-outgrows-memory.md)
 - [Refilling from one peer takes quadratic time, and nothing signs meanwhile](refill-from-one-peer-grinds.md)
@@ -432,7 +431,9 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A repeated flag was silently dropped, so `policy await` confirmed a revocation that was not made](repeated-flag-revokes-less.md)
 - [A freeze that was repeated until it succeeded still came back after the thaw](repeated-freeze-returns-after-thaw.md)
 - [Repeating one freeze while a cell was down used up the group's freezes](repeated-freeze-uses-up-limit.md)
+- [A repeated handover brought a frozen key without its freeze](repeated-handover-leaves-freeze-behind.md)
 - [Repeating a failed import hid the loss of other keys](repeated-import-hides-lost-keys.md)
+- [Repeated batches of jobs over many groups hardly ever ended, and made other calls late](repeated-jobs-of-many-groups-never-end.md)
 - [Replies about a derived key named neither its path nor the key that verifies](replies-hide-derived-key.md)
 - [A party filled its own volume with its reserve, and then signed nothing](reserve-fills-volume.md)
 - [Holders whose links to a coordinator were reset passed for ended](reset-holders-pass-for-ended.md)
@@ -445,6 +446,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A restore confirmed keys that a dead cell had stranded, and moved confirmed labels](restore-confirms-stranded-keys.md)
 - [Restoring a backup to one party made void keys confirmed everywhere](restore-confirms-void-keys.md)
 - [`backup restore --keys` took a backup that lacked some of those keys for whole](restore-ignores-missing-keys.md)
+- [A restore in a cell that was added since the last key brought nothing back](restore-in-added-cell-never-spreads.md)
 - [After a restore to a party of a third cell, labels got second keys](restore-in-third-cell.md)
 - [A restore that failed left standing an earlier one's word that the party had every key](restore-keeps-earlier-word.md)
 - [Restoring a backup to one party moved confirmed labels to void keys](restore-moves-label.md)
@@ -466,6 +468,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With a void key in the old epoch, `succession check` could never pass](retire-check-never-passes-with-void-keys.md)
 - [With a new party lost for good, `succession check` never passed after a restart](retire-check-never-passes-without-lost-party.md)
 - [`succession check` passed although no new party had a listed key](retire-check-passes-without-a-key.md)
+- [`succession check` passed although the successor lacked a freeze of the old backup](retire-check-passes-without-old-freeze.md)
 - [An unsigned ID got `retry` for as long as parties came and went](retry-never-ends-while-parties-come-and-go.md)
 - [A revocation in the old epoch, after the new policies were made, was not carried over](revocation-not-carried-over.md)
 - [Any change of policy restarted the wait to retire](revocation-restarts-wait-to-retire.md)
@@ -485,6 +488,9 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [The guards let the last disk with the keys go](safe-to-restart-with-keys-in-ram.md)
 - [SDK calls ran far past their deadline in a program that called faster than its cores could serve](sdk-calls-overrun-deadline.md)
 - [With the first name server silent, the SDK never connected](sdk-first-name-server-dead.md)
+- [With every party at a site of its own, the Go SDK missed 250 ms from round trips of 70 ms](sdk-is-late-from-70-ms.md)
+- [The Go SDK kept hanging up on the only gateway that had a database](sdk-jobs-lose-the-sound-gateway.md)
+- [While the first gateway had no database, the Go SDK's jobs stayed at a far one](sdk-jobs-pass-over-near-gateway.md)
 - [One slow job sent all the Go SDK's later jobs to a gateway that denied them](sdk-jobs-stay-at-denied-gateway.md)
 - [After one restart of the near gateway, the Go SDK's jobs stayed at the far one](sdk-jobs-stay-at-far-gateway.md)
 - [The Go SDK's jobs kept going to a gateway that had lost its database](sdk-jobs-stay-at-gateway-without-database.md)
@@ -525,6 +531,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Repeats of large requests could crowd the link to a signature's only holder](sole-copy-repeats-crowd-a-link.md)
 - [`sqlstore`'s mark made a data-only restore load nothing, and every job was signed again](sqlstore-mark-blocks-restore.md)
 - [`sqlstore`'s mark still blocked a restore into a table that was emptied with `DELETE`](sqlstore-mark-blocks-restore-after-delete.md)
+- [`sqlstore` took a promoted standby that was once synchronous, and signed the lost jobs again](sqlstore-trusts-once-synchronous-standby.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](stale-address-hides-party.md)
 - [A `first-start` mark that kept coming back was taken without a word](stale-first-start-mark-unreported.md)
 - [Calls stayed late for a moment after one of the last four parties woke](stall-of-last-four-lingers.md)
@@ -568,6 +575,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One revision that listed two lower cells stopped all making and listing of keys](two-lower-cells-stop-keys.md)
 - [Two tenants' batches stopped each other](two-tenants-batches-stop-each-other.md)
 - [The TypeScript client's hedges swamped it: a burst of jobs ended in `Retry`](typescript-client-collapses-in-a-burst.md)
+- [TypeScript gave an address for a path under which it cannot sign](typescript-derives-key-for-broken-path.md)
+- [If its gateway slowed while its queue was full, the TypeScript client returned no signature again](typescript-queue-starves-after-slowdown.md)
 - [Once its queue was as long as its timeout, the TypeScript client returned no signature](typescript-queue-starves-steady-load.md)
 - [The TypeScript client signed what a buffer held later](typescript-signs-reused-buffer.md)
 - [The TypeScript worker could not sign a message whose base64 reads as hex](typescript-worker-refused-as-hex.md)
