@@ -8,7 +8,7 @@ A worker that had crashed before its broadcast would have paid from a frozen acc
 
 **Fix.** Unless the parties have just answered its own request to sign, `SignJob` asks whether the key or path is frozen.
 
-**Cost.** Repeating a finished job takes two more calls, and gets `ErrRetry` while the cluster is down, or `ErrDenied` once the client is revoked. `CancelJob` still gives its signature then, so the test of [that](stored-job-needs-stamp.md) now cancels.
+**Cost.** Repeating a finished job takes [up to four more calls](repeated-signjobs-make-calls-late.md), and gets `ErrRetry` while the cluster is down, or `ErrDenied` once the client is revoked. `CancelJob` still gives its signature then, so the test of [that](stored-job-needs-stamp.md) now cancels.
 
 **Test.** `TestAFinishedJobGivesNoSignatureWhileItsKeyIsFrozen` in `client`.
 
