@@ -86,6 +86,9 @@ func (w *worker) checkUnfrozen(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if key.Disabled {
+		return &Refusal{Code: ErrDenied, Message: "the operators have disabled this key"}
+	}
 	frozen, err := w.client.Frozen(ctx, key.Group, Target{Key: key.ID, Path: w.request.Path})
 	if err == nil && frozen[0] {
 		return &Refusal{Code: ErrDenied, Message: service.WhyFrozen}

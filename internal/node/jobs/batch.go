@@ -64,7 +64,9 @@ func (g *Gateway) run(arrived time.Time, goal job.Goal, requests []Request) []Re
 		defer finish()
 		b.makeIDs()
 		b.screen(ctx)
-		b.record(ctx)
+		if b.record(ctx); b.foreseen != nil {
+			go b.foretell(b.at(job.Sign))
+		}
 		for round := 0; round < maxRounds && ctx.Err() == nil; round++ {
 			b.ask()
 			b.record(ctx)
@@ -114,27 +116,47 @@ func (b *batch) screen(ctx context.Context) {
 		return
 	}
 	keys := make([]service.GetKey, len(b.tasks)+1) // the last is no key, so it is denied only to a client that may use none
-	all := keys[:len(b.tasks)]
-	for i := range all {
-		all[i] = b.tasks[i].signer()
+	for i := range b.tasks {
+		keys[i] = b.tasks[i].signer()
 	}
-	foreseen := make(chan []*service.Refusal, 1)
-	hedge := time.AfterFunc(slowScreen, func() { foreseen <- b.mayGive(ctx, all) })
-	defer func() {
-		if !hedge.Stop() {
-			b.foreseen = sync.OnceValue(func() []*service.Refusal { return <-foreseen })
+	var answers []*service.Refusal
+	answered := make(chan struct{})
+	hedge := time.AfterFunc(slowScreen, func() {
+		answers = b.mayGive(ctx, keys)
+		close(answered)
+	})
+	refusals := b.mayRead(ctx, keys[:1]) // one usually does
+	if !hedge.Stop() {
+		b.foreseen = func() []*service.Refusal {
+			<-answered
+			return answers
 		}
-	}()
-	var no *service.Refusal
-	for _, some := range [][]service.GetKey{keys[:1], keys[1:]} { // one usually does
-		refusals := b.mayRead(ctx, some)
-		if slices.ContainsFunc(refusals, showsAUser) {
-			return
-		}
-		no = refusals[len(refusals)-1]
+	}
+	switch {
+	case showsAUser(refusals[0]):
+	case b.foreseen != nil:
+		refusals = b.foreseen()
+	default:
+		refusals = b.mayRead(ctx, keys[1:])
+	}
+	if slices.ContainsFunc(refusals, showsAUser) {
+		return
 	}
 	for _, t := range tasks {
-		b.end(t, Result{Refusal: no})
+		b.end(t, Result{Refusal: refusals[len(refusals)-1]})
+	}
+}
+
+// foretell gives the tasks that the parties are about to refuse that answer, in case the call cannot wait for it.
+func (b *batch) foretell(tasks []*task) {
+	refusals := b.foreseen()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, t := range tasks {
+		no, result := refusals[t.place], &b.results[t.place]
+		if no != nil && no.Code != service.Retry && result.Outcome == "" && result.Refusal == nil {
+			result.Refusal = no
+		}
 	}
 }
 

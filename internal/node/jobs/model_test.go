@@ -36,6 +36,7 @@ type world struct {
 	trip      time.Duration                        // to the parties and back
 	refuses   func(*service.Call) *service.Refusal // if set, it is asked first
 	revoked   bool
+	disabled  bool // every key is
 	questions int
 	row       store.Row
 	stored    map[string]bool // the IDs that the row has had
@@ -105,7 +106,13 @@ func (w *world) FindAll(_ context.Context, r service.FindKeys) (found []service.
 	if w.revoked {
 		return nil, &service.Refusal{Code: service.Denied}
 	}
-	return make([]service.Finding, r.Len()), nil
+	found = make([]service.Finding, r.Len())
+	for i, key := range r.Readable {
+		if w.disabled && key.ID != (ident.Key{}) {
+			found[i].Refusal = &service.Refusal{Code: service.Denied}
+		}
+	}
+	return found, nil
 }
 
 func (w *world) Submit(calls []*service.Call) {
@@ -363,6 +370,17 @@ func TestAJobEndsThoughACallHasTimeForOnlyOneTrip(t *testing.T) {
 			w.want("denied", sign(g))
 		})
 	}
+}
+
+func TestARefusedJobEndsThoughACallHasTimeForOnlyOneTrip(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		w.trip, w.disabled = 700*time.Millisecond, true
+		w.refuse(service.Refusal{Code: service.Denied}, always)
+		w.want("denied", sign(g))
+		if time.Sleep(time.Minute); len(w.stored) != 1 {
+			t.Errorf("%d IDs were stored", len(w.stored))
+		}
+	})
 }
 
 func TestALookupWritesAndSignsNothing(t *testing.T) {
