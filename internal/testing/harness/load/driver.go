@@ -114,7 +114,8 @@ type Driver struct {
 	random  *rand.Rand
 	stamp   client.Stamp // the last that any coordinator gave
 	serial  uint64
-	open    int // requests that may yet be sent or answered
+	open    int     // requests that may yet be sent or answered
+	moves   float64 // from silent coordinators, that have yet to be paid off
 	record  *Record
 	docket  *docket
 	encore  encore
@@ -240,6 +241,7 @@ func (d *Driver) Run(ctx context.Context, start time.Time) *Record {
 
 	d.settle(ctx, 0)
 	d.playEncore(ctx)
+	d.askCalmly(ctx)
 	d.Close()
 	for _, s := range d.streams {
 		for _, a := range s.parked {

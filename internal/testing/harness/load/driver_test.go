@@ -30,11 +30,13 @@ type fakeCluster struct {
 	downAtFirst bool
 	shared      int // connections
 	api         workload.API
-	paused      int // the number of a coordinator that answers no probe
+	paused      int  // the number of a coordinator that answers no probe
+	swamped     bool // none does
 	// dismisses says whether a request meets a connection that has had to make way.
 	dismisses func(client.Request) bool
 	closing   func() // runs as a link is closed
 	adjust    func(*Config)
+	begin     func(*Driver)
 
 	mu     sync.Mutex
 	stamps int
@@ -62,7 +64,7 @@ type fakeClient struct {
 }
 
 func (c fakeClient) Probe(ctx context.Context, to Coordinator) error {
-	if to.Name.Number == c.paused {
+	if to.Name.Number == c.paused || c.swamped {
 		<-ctx.Done()
 		return ctx.Err()
 	}
@@ -165,6 +167,9 @@ func (c *fakeCluster) play(t *testing.T, stream, pass string) *Record {
 		t.Fatal(err)
 	}
 	d.sleep = time.Sleep
+	if c.begin != nil {
+		c.begin(d)
+	}
 	r := d.Run(t.Context(), time.Now())
 	if r.Requests < 50 {
 		t.Fatalf("only %d requests", r.Requests)
@@ -431,6 +436,11 @@ func TestASignatureThatAnSDKWaitedForIsComparedWithTheStoredOne(t *testing.T) {
 	}
 }
 
+func losePower(cfg *Config) {
+	cfg.Workload.Pass.Always = []workload.Check{workload.NoneLost}
+	cfg.Workload.Faults = []workload.Fault{{At: new(workload.Seconds(0.6)), Times: new(workload.Count(1)), Do: workload.Kill, LoseUnsynced: true}}
+}
+
 func TestASignatureThatAPowerLossTakesIsAViolation(t *testing.T) {
 	lost := int64(0)
 	c := &fakeCluster{answer: func(l *fakeLink, r client.Request, a *client.Answer) bool {
@@ -440,13 +450,45 @@ func TestASignatureThatAPowerLossTakesIsAViolation(t *testing.T) {
 		}
 		return true
 	}}
-	c.adjust = func(cfg *Config) {
-		cfg.Workload.Pass.Always = []workload.Check{workload.NoneLost}
-		cfg.Workload.Faults = []workload.Fault{{At: new(workload.Seconds(0.6)), Times: new(workload.Count(1)), Do: workload.Kill, LoseUnsynced: true}}
-	}
+	c.adjust = losePower
 	r := c.run(t, steady, patient)
 	if lost == 0 || r.violation(workload.NoneLost).Count != lost || r.AtRisk <= lost || r.AtRisk >= r.Requests {
 		t.Fatalf("%d were lost, and it has %d at risk of %d: %+v", lost, r.AtRisk, r.Requests, r.violation(workload.NoneLost))
+	}
+}
+
+func TestASignatureThatIsOnlyRefusedAtFirstIsAViolationTooButIsToldApart(t *testing.T) {
+	var lost, delayed int64
+	c := &fakeCluster{adjust: losePower, answer: func(l *fakeLink, r client.Request, a *client.Answer) bool {
+		asked := len(l.sentTo[r.ID])
+		if l.number == 1 && asked > 1 || l.number == 2 && asked == 2 {
+			a.Refusal = &client.Refusal{Code: client.ErrRetry}
+		}
+		if asked == 2 && l.number == 1 {
+			lost++
+		} else if asked == 2 && l.number == 2 {
+			delayed++
+		}
+		return true
+	}}
+	r := c.run(t, steady, patient)
+	if lost == 0 || delayed == 0 || r.violation(workload.NoneLost).Count != lost+delayed || r.GivenWhenCalm != delayed {
+		t.Fatalf("%d were lost and %d delayed, but it has %d given when calm, and %+v", lost, delayed, r.GivenWhenCalm, r.violation(workload.NoneLost))
+	}
+}
+
+// Each coordinator in turn is silent for long enough to be left, and then refuses what it was sent.
+func TestSwampedCoordinatorsGetLittleMoreThanTheWorkload(t *testing.T) {
+	c := &fakeCluster{api: workload.Batches, swamped: true, answer: func(l *fakeLink, _ client.Request, a *client.Answer) bool {
+		const round = 3 * leaveAfter
+		a.Refusal = &client.Refusal{Code: client.ErrRetry}
+		phase := time.Duration(time.Now().UnixNano()) + time.Duration(l.number)*round/7
+		time.AfterFunc(2*round-phase%round, func() { l.answers([]client.Answer{*a}) })
+		return false
+	}}
+	c.begin = func(d *Driver) { d.moves = maxMoves }
+	if r := c.run(t, `"rate": [[0, 3000], [0.6, 3000]], "bytes": [[1, 20, 30]]`, patient); r.Resent == 0 || r.Resent > r.Requests/4 {
+		t.Fatalf("%d requests were sent again %d times", r.Requests, r.Resent)
 	}
 }
 

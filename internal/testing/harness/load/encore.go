@@ -16,6 +16,8 @@ const (
 	riskSpan = 500 * time.Millisecond
 	// OutsideSlack is how far a fault that others make may be from the time that the workload gives it.
 	OutsideSlack = 2 * time.Second
+	// Signatures that were not given again are asked for calmAtOnce at a time, for up to calmFor.
+	calmAtOnce, calmFor = 256, 2 * time.Minute
 )
 
 // encore is the requests that are sent once more after the load. If the workload limits
@@ -29,6 +31,8 @@ type encore struct {
 	troubled map[client.RequestID]bool // some try of an SDK's got no signature
 
 	powerLosses []time.Duration // nil unless none_lost is checked
+	missed      []*request      // have failed that check, and have yet to be asked for calmly
+	calm        bool            // that has begun
 }
 
 func powerLosses(w *workload.Workload) (times []time.Duration) {
@@ -52,10 +56,45 @@ func (d *Driver) risks(given time.Duration) bool {
 	return slices.ContainsFunc(d.encore.powerLosses, func(at time.Duration) bool { return (given - at).Abs() <= span })
 }
 
-// noteLoss judges a request that has ended for none_lost.
-func (d *Driver) noteLoss(r *request) {
-	if r.atRisk && !r.givenAgain {
+// noteLoss judges a request that has ended for none_lost, and reports whether it is kept to be asked for calmly.
+func (d *Driver) noteLoss(r *request) (kept bool) {
+	e := &d.encore
+	switch {
+	case !r.atRisk:
+	case r.missed && r.givenAgain:
+		d.record.GivenWhenCalm++
+	case !r.missed && !r.givenAgain:
+		r.missed = true
 		d.record.violation(workload.NoneLost).add(false, "%s was signed at %.3f s, and after the load got %q", r.id, r.replies[0].arrived.Seconds(), r.refusal)
+		if !e.calm && !r.unknown {
+			e.missed = append(e.missed, r)
+			r.open++
+			return true
+		}
+	}
+	return false
+}
+
+// askCalmly tells a signature that is lost from one that the encore's own rate got refused. Either fails the check.
+func (d *Driver) askCalmly(ctx context.Context) {
+	e := &d.encore
+	d.do(func() { e.calm = true })
+	giveUp := d.now() + calmFor
+	for len(e.missed) > 0 {
+		d.do(func() {
+			n := min(len(e.missed), calmAtOnce)
+			for _, r := range e.missed[:n] {
+				if d.now() < giveUp {
+					d.sendOrPark(r.stream.homes[r.session], &attempt{request: r, message: r.message}, d.now())
+				} else {
+					d.finish(r)
+				}
+			}
+			e.missed = e.missed[n:]
+		})
+		if d.now() < giveUp {
+			d.settle(ctx, client.DefaultTimeout)
+		}
 	}
 }
 
@@ -125,7 +164,7 @@ func (d *Driver) playEncore(ctx context.Context) {
 // waiting counts the requests that stay open only for the encore's sake.
 func (e *encore) waiting() int {
 	if e.begun {
-		return 0
+		return len(e.missed)
 	}
 	return len(e.requests)
 }

@@ -26,6 +26,7 @@ type Record struct {
 	Unreachable    int64 // retries aimed at a dead coordinator
 	Again          int64 // requests that were sent once more after the load
 	AtRisk         int64 // those of them that had been signed around a power loss
+	GivenWhenCalm  int64 // those of them that were refused then, and got their signatures when asked for a few at a time
 	Breaks         int64
 	Left           int64 // times that a session left a silent coordinator
 	Verified       int64
@@ -252,6 +253,7 @@ func (r *Record) add(o *Record) {
 	r.Verified, r.OutcomeUnknown, r.LongCalls = r.Verified+o.Verified, r.OutcomeUnknown+o.OutcomeUnknown, r.LongCalls+o.LongCalls
 	r.InDoubt += o.InDoubt
 	r.AtRisk += o.AtRisk
+	r.GivenWhenCalm += o.GivenWhenCalm
 	for code, n := range o.Refusals {
 		r.Refusals[code] += n
 	}

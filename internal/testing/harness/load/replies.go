@@ -33,6 +33,9 @@ func (d *Driver) receive(l *line, answer *client.Answer, at time.Duration) {
 	if r := a.request; answer.Refusal == nil {
 		r.replies = append(r.replies, reply{from: a.target.Name.Number, retry: a.retry, message: a.message, signature: answer.Signature, arrived: at})
 		r.givenAgain = d.encore.begun
+		if a.paid {
+			d.moves = max(d.moves-1, 0)
+		}
 		a.noteTry(at, "")
 	} else {
 		r.refusal = answer.Refusal.Error()
@@ -100,12 +103,11 @@ func (d *Driver) timeTry(l *line, try *client.Try, at time.Duration) {
 
 // finish closes one of a request's attempts. After the last it leaves the request to be judged.
 func (d *Driver) finish(r *request) {
-	if r.open--; r.open > 0 || d.takes(r) {
+	if r.open--; r.open > 0 || d.takes(r) || d.noteLoss(r) {
 		return
 	}
 	d.open--
 	d.noteMiss(r)
-	d.noteLoss(r)
 	d.docket.add(&ended{
 		id: string(r.id), stream: r.stream.index, key: r.key, first: cmp.Or(r.first, r.stream.homes[r.session].target).Name.Number,
 		due: r.due, changed: r.changed, unknown: r.unknown, doubted: r.doubted, replies: r.replies, retries: r.retries,

@@ -85,6 +85,7 @@ type request struct {
 	lastChance bool   // it had no signature when it was sent after the load
 	atRisk     bool   // it was signed around a power loss, and must be given that signature again
 	givenAgain bool   // a signature came for it after the load
+	missed     bool   // it was at risk, and none came when it was first sent again
 }
 
 // pathOf is that of a request's derived key, or empty.
@@ -100,6 +101,7 @@ type attempt struct {
 	message []byte
 	retry   int  // its number among the request's retries, from 1, or zero
 	moved   bool // its session has sent it again, and it is kept only to hear the answer
+	paid    bool // it replaces one that met silence
 	sent    time.Duration
 	target  *target
 }
@@ -275,6 +277,7 @@ func (d *Driver) carryOut(s *stream, o *order, now time.Duration) {
 		r.stream = s
 		r.begun = now
 		d.open++
+		d.moves = max(d.moves-movesPerRequest, 0)
 	} else if o.rule.OnlyUnsigned && len(r.replies) > 0 {
 		d.finish(r)
 		return

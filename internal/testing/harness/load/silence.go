@@ -20,6 +20,11 @@ const (
 	leaveAfter = 100 * time.Millisecond
 )
 
+// A coordinator that is swamped is silent too. If all its calls went on to the next, and from there to another, the
+// cluster would get many times the workload. So moves are paid for, as the SDK's are. A second of the peak
+// may be owed, and each new request pays off a part of one. A move that gets its signature costs nothing.
+const maxMoves, movesPerRequest = 30_000, 0.1
+
 // vigil is what a process has lately heard from one coordinator.
 type vigil struct {
 	owed    int           // answers
@@ -74,10 +79,15 @@ func (d *Driver) noticeSilence() {
 	if !some || d.cfg.Connections > 0 {
 		return
 	}
+	affordable := maxMoves - int(d.moves)
 	for _, s := range d.streams {
 		left := slices.DeleteFunc(slices.Clone(s.all), func(t *target) bool { return !t.silent || len(s.alternatives(t)) == 0 })
 		for _, l := range s.homes {
+			if affordable <= 0 {
+				return
+			}
 			if slices.Contains(left, l.target) && len(l.pending) > 0 {
+				affordable -= len(l.pending)
 				signal(l.leave)
 			}
 		}
@@ -93,7 +103,10 @@ func (d *Driver) move(pending map[uint64]*attempt) {
 		if a := pending[ref]; !a.moved {
 			r := a.request
 			r.open++
-			d.sendOrPark(r.stream.homes[r.session], new(*a), d.now())
+			again := *a
+			again.paid = true
+			d.moves++
+			d.sendOrPark(r.stream.homes[r.session], &again, d.now())
 			a.moved = true
 			d.record.Resent++
 		}

@@ -105,6 +105,9 @@ func always(name workload.Check, e *Evidence) (c Check, made bool) {
 		c.Passed = v.Count == 0
 		c.Examples = v.Examples
 		c.Detail = fmt.Sprintf("%d of the %d signatures from around a power loss were not given again", v.Count, e.Record.AtRisk)
+		if !c.Passed {
+			c.Detail += fmt.Sprintf("; asked for a few at a time, %d of those were", e.Record.GivenWhenCalm)
+		}
 	case name == workload.NoNonceReuse && e.Capture != nil && len(e.LostCaptures) > 0 && e.Capture.Reused == 0 && e.Capture.Misnamed == 0:
 		c.Passed = e.AllowLostCaptures && e.Capture.Shares > e.Capture.Orphans
 		c.Detail = fmt.Sprintf("CHECKED IN PART, since captures were lost on %s: no reuse among %d shares, and %d more lack their commitment; this load's signatures took %d",
