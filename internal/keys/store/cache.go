@@ -159,7 +159,7 @@ func (st *Store) Load(ids []ident.Key, done func([]Loaded)) {
 func (st *Store) loadSome(ids []ident.Key, done func([]*Share)) {
 	found := make([]*Share, 0, len(ids))
 	var took time.Duration
-	st.search(&st.lookups, func(x searcher) error {
+	st.search(&st.loads, func(x searcher) error {
 		began := st.host.Clock()
 		defer func() { took = st.host.Clock() - began }()
 		for _, id := range ids {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/index"
@@ -12,9 +13,13 @@ const (
 	// ErrandsAtOnce bounds the jobs that wait for the disk, beside one writer for each directory.
 	// The host has few workers for that, and signing needs them too.
 	ErrandsAtOnce = 8
-	// LookupsAtOnce is as many more, for searches of the index that a client waits for.
+	// LookupsAtOnce is as many more, for searches of the index that a client waits for. Those for
+	// the keys of requests have as many again, or long searches for labels would keep them waiting.
 	LookupsAtOnce = 16
 	maxSearches   = 4096 // that wait, in each queue
+	// Once such a search has waited for behindFrom, the newest go first: those can still be in time, and in order
+	// none would be. If they keep coming until it has waited for staleFrom, its client has had an answer, and it is given up.
+	behindFrom, staleFrom = LoadWait / 2, time.Second
 )
 
 // ErrUnread wraps every failure to search the index. It says nothing of what is there.
@@ -22,25 +27,53 @@ var ErrUnread = errors.New("it could not read its index of keys")
 
 var errOverloaded = errors.New("too many reads wait for the disk")
 
-type errand struct{ job, done func() }
+type errand struct {
+	job  func()
+	done func() // follows it, or the decision that it is not to run
+	at   time.Duration
+}
 
 // queue runs jobs that wait for the disk, so many at once.
 type queue struct {
 	limit    int
 	waiting  []errand
 	underway int
+	awaited  bool // by clients
 }
 
-func (q *queue) add(h host.Host, job, done func()) {
-	q.waiting = append(q.waiting, errand{job, done})
+func (q *queue) add(h host.Host, e errand) {
+	e.at = h.Now()
+	q.waiting = append(q.waiting, e)
+	for q.overdue(h, staleFrom) {
+		h.After(0, q.take(0).done)
+	}
 	q.run(h)
+}
+
+// overdue reports whether a client has waited for so long.
+func (q *queue) overdue(h host.Host, wait time.Duration) bool {
+	return q.awaited && h.Now()-q.waiting[0].at > wait
+}
+
+// take removes the first errand or the last.
+func (q *queue) take(i int) errand {
+	e := q.waiting[i]
+	q.waiting[i] = errand{}
+	if i == 0 {
+		q.waiting = q.waiting[1:]
+	} else {
+		q.waiting = q.waiting[:i]
+	}
+	return e
 }
 
 func (q *queue) run(h host.Host) {
 	for ; len(q.waiting) > 0 && q.underway < q.limit; q.underway++ {
-		e := q.waiting[0]
-		q.waiting[0] = errand{}
-		q.waiting = q.waiting[1:]
+		next := 0
+		if q.overdue(h, behindFrom) {
+			next = len(q.waiting) - 1
+		}
+		e := q.take(next)
 		h.Work(host.IO, e.job, func() {
 			q.underway--
 			e.done()
@@ -50,7 +83,7 @@ func (q *queue) run(h host.Host) {
 }
 
 // UseDisk runs a job that waits for the disk, in its turn.
-func (st *Store) UseDisk(job, done func()) { st.errands.add(st.host, job, done) }
+func (st *Store) UseDisk(job, done func()) { st.errands.add(st.host, errand{job: job, done: done}) }
 
 // cohort is the searches that began while the index had the same segments.
 type cohort struct {
@@ -95,11 +128,12 @@ func (st *Store) search(q *queue, job func(searcher) error, done func(error)) {
 		done(st.unread(errOverloaded))
 	default:
 		x, release := st.pin()
-		var err error
-		q.add(st.host, func() { err = job(x) }, func() {
+		err := errOverloaded
+		end := func() {
 			done(st.unread(err))
 			release()
-		})
+		}
+		q.add(st.host, errand{job: func() { err = job(x) }, done: end})
 	}
 }
 

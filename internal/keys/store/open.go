@@ -75,7 +75,7 @@ func Open(h host.Host, files *Files, limits Limits, events Events, former *Forme
 func load(h host.Host, files *Files, limits Limits, events Events, former *Former, how start) (*Store, error) {
 	st := &Store{
 		Table: newTable(), Files: files, host: h, limits: limits, events: events, rebuilds: map[ident.Digest]bool{},
-		errands: queue{limit: ErrandsAtOnce}, lookups: queue{limit: LookupsAtOnce},
+		errands: queue{limit: ErrandsAtOnce}, lookups: queue{limit: LookupsAtOnce, awaited: true}, loads: queue{limit: LookupsAtOnce, awaited: true},
 		scrubber:      scrubber{lost: map[*Run]bool{}},
 		indexing:      indexing{cohorts: []*cohort{{}}},
 		confirmations: confirmations{marks: map[Mark]bool{}, kept: map[string][]byte{}},

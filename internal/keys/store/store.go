@@ -99,7 +99,7 @@ type Store struct {
 	rebuilding int
 	rebuilds   map[ident.Digest]bool // waiting or under way
 
-	errands, lookups queue
+	errands, lookups, loads queue
 
 	catalog
 	indexing
