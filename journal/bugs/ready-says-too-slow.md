@@ -1,11 +1,15 @@
-# `/readyz` can say "too slow" while the coordinator's calls are in time
+# One stall made `/readyz` say "too slow" for a second, while calls were in time
 
-**Found by** [the independent checker](../runs/promise-runs.md), whose `ready-true` broke in 1 of about 750 probes at the peak, and by a model tester, who saw it last for 4.8 s. It still shows on starved cores: in three runs of a minute on four cores that were over 90% busy, 10 of 362 probes failed. Those that we read all said "too slow", some in a second in which no call was late.
+**Found by** [the independent checker](../runs/promise-runs.md), whose `ready-true` broke in 1 of about 750 probes at the peak, and by a model tester.
 
-**Why it is no bug.** The answer is a warning to a balancer, and is meant to come before calls are late. A coordinator gives it once it expects its callers to wait 200 ms, if others would be 75 ms quicker. It takes it back after a second under 150 ms. [The manual](../../docs/operations.md#the-admin-listener) says that a slower coordinator gives 503. It goes on signing meanwhile, and if all are slow, none says so.
+**How it showed.** On starved cores 10 of 362 probes failed, some in a second in which no call was late. We first filed that as no bug. In the simulator, one stall of 130 ms makes a coordinator say so for a second.
 
-**What was not shown.** The first two cases were not traced. The one of 4.8 s matches [a fault that was found later](one-cut-keeps-gateway-out.md). `ready-true` still counts such a probe as untrue.
+**Cause.** A coordinator is behind once it has seemed so for 100 ms. Just after a stall every link looks late, and the stall itself counted as the 100 ms. So one look was enough.
 
-**Test.** `TestOnlyACoordinatorThatIsSlowerThanOthersSaysThatItIsBehind` in `internal/testing/sim`.
+**Fix.** No more than a heartbeat counts between two looks.
 
-State: no bug
+**Cost.** A coordinator that stalls again and again says so a few looks later. One that expects its callers to wait 200 ms, while others are 75 ms quicker, still gives 503 before its calls are late, as [the manual](../../docs/operations.md#the-admin-listener) says. `ready-true` counts that as untrue, and has not been run again.
+
+**Test.** `TestOneStallMakesNoCoordinatorSayThatItIsBehind` in `internal/testing/sim`.
+
+State: fixed

@@ -28,12 +28,16 @@ type outlook struct {
 	felt      time.Duration
 	behind    bool
 	agreedAt  time.Duration // when the measurements last bore behind out
+	lookedAt  time.Duration
 }
 
 // Look takes the latency of the lane that a request would get now, or zero if there is
 // none, and reports whether this coordinator is behind.
 func (j *Judge) Look(latency time.Duration) (behind bool) {
 	o, now := &j.outlook, j.host.Now()
+	// Just after a stall here every link looks late. That is one look, and shows nothing of the time before it.
+	o.agreedAt += max(0, now-o.lookedAt-timing.Heartbeat)
+	o.lookedAt = now
 	if o.felt = 0; latency == 0 {
 		return false // it is not ready, which says more
 	}
