@@ -8,7 +8,7 @@
 
 **Test.** `TestAReturnStartsNoRushOfRefill` in `internal/testing/sim`.
 
-**What was not shown to be fixed.** When four or more parties restart, no stocked lane is left, so that fix does not apply. The independent checker saw refusals come after more than a second when so many started on full cores, and in another run 1,066 calls waited that long after all seven restarted on old disks. Neither was traced, and nothing was changed for them. [A coordinator that stayed on one thread](busy-machine-one-thread.md) would explain them, but that is a guess.
+**What was not shown to be fixed.** When four or more parties restart, no stocked lane is left, so that fix does not apply. The independent checker saw refusals come after more than a second when so many started on full cores, and in another run 1,066 calls waited that long after all seven restarted on old disks. Neither was traced. [A coordinator that stayed on one thread](busy-machine-one-thread.md) would explain them, and so would [a deadline that began too late](deadline-began-after-the-wait.md). Both are fixed.
 
 We have only failed to see them again:
 

@@ -30,7 +30,7 @@ func TestOnlyModestClientsPassAFullWindow(t *testing.T) {
 					call.Message = make([]byte, c.lastBytes)
 				}
 			}
-			r.Submit(calls)
+			r.Submit(0, calls)
 		}
 		served := make([]int, len(c.sent))
 		count := func(request *Request) { served[request.Call.Client[0]-1]++ }

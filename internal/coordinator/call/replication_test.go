@@ -139,7 +139,7 @@ func TestEveryPartyIsAskedAboutALikelyRepeat(t *testing.T) {
 		c := r.calls(1)[0]
 		again := *c
 		r.sign(c)
-		r.Submit([]*service.Call{&again})
+		r.Submit(0, []*service.Call{&again})
 		r.Begin(r.Next())
 		r.SendQuestions(true)
 		r.Host.Send(lane[0], &wire.Describe{})

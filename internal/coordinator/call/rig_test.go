@@ -137,7 +137,7 @@ func (r *rig) try(number uint32) *service.Call {
 
 // sign takes the calls through one batch.
 func (r *rig) sign(calls ...*service.Call) {
-	r.Submit(calls)
+	r.Submit(0, calls)
 	parcel := NewParcel(1, lane, len(calls))
 	for i := range calls {
 		request := r.Next()

@@ -90,7 +90,7 @@ func (r *Router) Submit(calls []*service.Call) {
 		if c := v.find(number); c != nil {
 			c.calls.Add(int64(run))
 			c.Step(func() {
-				c.machine.Submit(calls[:run])
+				c.machine.SubmitAfter(waited(calls[0]), calls[:run])
 				c.spacing.Store(int64(c.machine.Spacing()))
 			})
 		} else {
@@ -98,6 +98,13 @@ func (r *Router) Submit(calls []*service.Call) {
 		}
 		calls = calls[run:]
 	}
+}
+
+func waited(call *service.Call) time.Duration {
+	if call.Arrived.IsZero() {
+		return 0
+	}
+	return time.Since(call.Arrived)
 }
 
 // refuseUnlisted gives a final answer only for a cell that has gone, with its results: by the

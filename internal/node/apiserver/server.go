@@ -78,6 +78,7 @@ func New(cfg Config) *Server {
 	closing, s.close = context.WithCancel(context.Background())
 	s.api = handlers.New(closing, &s.crew, handlers.Config{
 		Manifest: cfg.Manifest, Number: cfg.Secret.Number, Signer: cfg.Signer, Keys: cfg.Keys, Poller: cfg.Poller, Freezer: cfg.Freezer, Jobs: cfg.Jobs, Log: cfg.Log,
+		Refused: cfg.Refused,
 	})
 	s.port = connections.New(closing, connections.Config{
 		Admission: s.control, Crew: &s.crew, TLS: cfg.TLS, Dialect: native, Stamped: s.api.Stamped,

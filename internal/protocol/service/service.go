@@ -77,6 +77,8 @@ type Call struct {
 	Stranger bool
 	// Newcomer means that its stream has had no answer yet, so that its caller may have just lost another coordinator.
 	Newcomer bool
+	// Arrived, unless zero, is when it came in. Its deadline counts from then.
+	Arrived time.Time
 
 	// Caller is told once, within a second, when Signature or Refusal is set.
 	Caller Caller

@@ -74,14 +74,16 @@ type Config struct {
 	Keys     service.Keys
 	Poller   service.Poller
 	Freezer  service.Freezer
-	Jobs     jobs.Store   // nil: none
-	Log      *slog.Logger // for refusals; nil: none
+	Jobs     jobs.Store     // nil: none
+	Log      *slog.Logger   // for refusals; nil: none
+	Refused  *service.Tally // nil: none
 }
 
 // New returns the methods of a server that begins to stop when closing ends.
 func New(closing context.Context, crew *paced.Crew, cfg Config) *API {
 	a := &API{origin: cfg.Manifest.Origin().Cluster().ID, signer: cfg.Signer, keys: cfg.Keys, poller: cfg.Poller, closing: closing, crew: crew}
-	a.intake.signer, a.intake.crew = cfg.Signer, crew
+	a.intake.signer, a.intake.crew, a.intake.refused = cfg.Signer, crew, cfg.Refused
+	a.intake.backlog.Size = maxBacklog
 	a.jobStore = cfg.Jobs
 	a.freezer = cfg.Freezer
 	a.late.calls, a.late.room.Size = map[callName]*lateCall{}, headwayRoom
