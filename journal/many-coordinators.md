@@ -76,7 +76,7 @@ The two delays hid each other. Over 30 triples the warning seemed to save nothin
 | A hundred are ready in | Over 100 s twice, and 8 s | 20, 6, 6 s |
 | They sign, of 30,000 a second | No run ended in 100 s | One did not end; 10,962; 27,327, with **70%** in time |
 
-When other work left 30 coordinators and their cell under four cores, both builds collapsed. Side by side, the new one signed 14 a second on 1.8 cores, and the old one 2,016 on 3.7. With the two misses above, that suggests that a starved cell now does worse while lanes are still unleased. It is not traced.
+When other work left 30 coordinators and their cell under four cores, both builds collapsed. Side by side, the new one signed 14 a second on 1.8 cores, and the old one 2,016 on 3.7. With the two misses above, that suggests that a starved cell now does worse while lanes are still unleased. That guess was wrong: [small batches swamped the parties](bugs/small-batches-swamp-starved-parties.md).
 
 ## On a quieter host
 

@@ -1,10 +1,10 @@
-# The start of a flood makes some calls of other clients late
+# The start of a flood made some calls of other clients late
 
 **Found by** the workloads `bursts` and `greedy-client`, where a client that kept to its share had 98.3% in time.
 
 **Cause.** In the simulator, all of that client's late calls came in the flood's first 300 ms. A resting window has room for the whole peak, so the flood fills the parties' queues at once. The window then shrinks below what is in flight, and nothing left the door until that had drained. Clients took turns, but there were no turns to take.
 
-**What was done.** A client no longer waits for room while it holds at most half an even share, both of the window and of all calls under way. Its calls leave on the next beat.
+**The first fix.** A client no longer waits for room while it holds at most half an even share, both of the window and of all calls under way. Its calls leave on the next beat.
 
 | The other client's calls | Before | After |
 |---|---|---|
@@ -15,8 +15,10 @@
 
 The last two rows are one run each of 42124be8 and 91b7ec18, in turns on 32 cores, with 6,000 keys. In the simulator the flood itself got up to 4% fewer signatures in its first second.
 
-**What is left.** Those calls still wait behind the flood's first batches at the parties. A smaller resting window would shorten that queue, and [sign less of a leap](../bursts.md#in-the-simulator). Parties could instead serve a modest client's batches first, but a lane's journal keeps order. That is not built.
+**The second.** Those calls still waited behind the flood's first batches at the parties. While several clients have calls under way, a third of a resting window is now left empty until batches have shown that the parties can bear it. At four times the capacity, up to 1.1% of the other client's calls were late before, and now none was on eight seeds.
 
-**Tests.** `TestOnlyModestClientsPassAFullWindow` in `internal/coordinator/call`. Expected to fail: `TestAFloodMakesNoCallOfAnotherClientLate` in `internal/testing/sim`.
+**Cost.** With several clients, a leap past 20,000 a second at one coordinator waits a round trip at its door. A flood still reaches a client that calls only other coordinators, and parties that are much slower than the peak needs still queue the first window.
 
-State: open
+**Tests.** `TestOnlyModestClientsPassAFullWindow` in `internal/coordinator/call`, and `TestAFloodMakesNoCallOfAnotherClientLate` in `internal/testing/sim`.
+
+State: fixed

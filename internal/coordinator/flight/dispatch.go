@@ -85,7 +85,11 @@ func (d *Dispatcher) dispatch(now time.Duration) {
 	if calls.Waiting() == 0 && len(due) == 0 {
 		return
 	}
+	f.window.Relax(now)
 	room := f.window.Room() - calls.Aside()
+	if calls.Shared() {
+		room -= f.window.Untried()
+	}
 	crowded := calls.Level() != admit.Calm
 	if crowded {
 		f.window.Crowded(now)

@@ -180,10 +180,7 @@ func (d *Dispatcher) HurryShortly() { d.sweepAt = min(d.sweepAt, d.Host.Now()+mi
 // that moves a request ends with it.
 func (d *Dispatcher) Advance() {
 	now, f := d.Host.Now(), &d.flights
-	if d.wakeAt != 0 && now >= d.wakeAt {
-		d.Judge.Overslept(now - d.wakeAt)
-		d.wakeAt = 0
-	}
+	d.awake(now)
 	d.endRest()
 	if now >= d.sweepAt {
 		d.sweepAt = host.Next(now, timing.Spacing)
@@ -235,6 +232,18 @@ func (d *Dispatcher) sweep(now time.Duration) {
 	d.picker.Load(now, d.load(), d.cellRate(), d.Judge.OwnDoing())
 	d.hedge(now, d.Judge.Stalled())
 	d.Calls.Sweep()
+}
+
+// awake ends the timer that is due, and notes by how much this process has overslept.
+func (d *Dispatcher) awake(now time.Duration) {
+	if d.wakeAt == 0 || now < d.wakeAt {
+		return
+	}
+	by := now - d.wakeAt
+	d.wakeAt = 0
+	if d.Judge.Overslept(by); by > timing.Slack {
+		d.flights.window.Stalled(by)
+	}
 }
 
 func (d *Dispatcher) wake(at time.Duration) {

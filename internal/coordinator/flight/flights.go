@@ -25,9 +25,11 @@ type flights struct {
 	lastAt     time.Duration // when a dispatch last sent a batch
 	nextAt     time.Duration
 	strandedAt time.Duration // when every lane last waited for a silent member
-	rate       presence.Fading
-	hurries    presence.Fading
-	window     window.Window // also counts the batches that are being verified
+	// waryUntil follows a batch that a party had no room for. That frees the window at once, which so holds nothing back.
+	waryUntil time.Duration
+	rate      presence.Fading
+	hurries   presence.Fading
+	window    window.Window // also counts the batches that are being verified
 }
 
 func newFlights() flights {
@@ -56,13 +58,20 @@ func (d *Dispatcher) observe(b *batch, now time.Duration) {
 		l := d.quickestLane(now)
 		queued = l == nil || l.Queue > timing.QueueTarget
 	}
+	// A stall here hides any queue at the parties, and if they share this machine the load may be its cause.
+	if b.lane.Queue <= timing.QueueTarget/2 {
+		d.awake(now) // this may be the first step after one
+		d.flights.window.Excuse(&b.Batch)
+	}
 	d.flights.window.Observe(b.Batch, now, queued)
 }
 
 // backedUp reports whether even the quickest lane says that it is far behind. The
 // window would learn that only once the late batches are back, a backlog later.
 func (d *Dispatcher) backedUp(now time.Duration) bool {
-	if list := d.flights.list; len(list) == 0 || now-list[0].SentAt <= list[0].lane.Network+timing.QueueTarget {
+	list := d.flights.list
+	late := len(list) > 0 && now-list[0].SentAt > list[0].lane.Network+timing.QueueTarget
+	if !late && now >= d.flights.waryUntil {
 		return false
 	}
 	l := d.quickestLane(now)

@@ -15,6 +15,8 @@ import (
 
 // Sizes, in weight: one for each request, and one more for each KiB.
 const (
+	// No batch weighs less than least, since its packets, wakes and syncs cost about as much as so many requests. The
+	// smallest window thus has one batch in flight, which takes all the calls that have come since the last.
 	least, first, most = 32, 512, 32768
 	// restingRate is the requests a second that a calm window lets cross the network
 	// on top of first, so that a far coordinator takes up load as fast as a near one.
@@ -36,15 +38,20 @@ type Batch struct {
 	SentAt  time.Duration
 	Weight  int
 	network time.Duration
-	company int // the weight in flight, its own included
+	company int           // the weight in flight, its own included
+	stalled time.Duration // as the window had it
+	excused time.Duration
 }
 
 // Window is one coordinator's allowance in one cell.
 type Window struct {
 	size         float64
+	tried        int // the size that batches have last called for
 	load         int
 	pressedAt    time.Duration // when an overload last showed
 	crowdedUntil time.Duration
+	network      time.Duration // of the last batch
+	stalled      time.Duration // for how long this process has not run, in all
 	// After a stall no more than held may be in flight, for a while.
 	held   int
 	heldAt time.Duration
@@ -68,11 +75,44 @@ func (w *Window) Size() int { return int(w.size) }
 
 // Room is the weight that may still be sent. It is negative after the window has shrunk.
 func (w *Window) Room() int {
+	room := w.Size() - w.load
 	if w.held > 0 {
-		return min(w.Size(), w.held) - w.load
+		room = min(room, w.held-w.load)
 	}
-	return w.Size() - w.load
+	return forBatch(room)
 }
+
+// Excuse has Observe leave this process's stalls out of a batch's time.
+func (w *Window) Excuse(b *Batch) { b.excused = w.stalled - b.stalled }
+
+// forBatch is no room unless most of a batch fits.
+func forBatch(room int) int {
+	if room < least/2 {
+		return min(room, 0)
+	}
+	return room
+}
+
+// Relax gives the window its resting size once an overload is past. Room is also taken by
+// questions, which unlike batches would never show that there is more.
+func (w *Window) Relax(now time.Duration) {
+	if now-w.pressedAt >= timing.Calm {
+		w.size = max(w.size, w.resting())
+	}
+}
+
+func (w *Window) resting() float64 {
+	return first + restingRate*min(w.network, timing.LongestTrip).Seconds()
+}
+
+// Untried is the part of a resting window that is best left empty while several clients are calling. No
+// batch has shown that the parties can bear it, and one client's flood would make the others' calls late too.
+func (w *Window) Untried() int {
+	return max(0, w.Size()-max(w.tried, w.Size()*2/3))
+}
+
+// Stalled notes that this process did not run for some time. No smaller window would have shortened that.
+func (w *Window) Stalled(by time.Duration) { w.stalled += by }
 
 // Crowded notes that calls wait for room. The window is then what makes the parties' queue, and aims
 // at a shorter one. At other times that would only leave it less room for a leap.
@@ -81,8 +121,10 @@ func (w *Window) Crowded(now time.Duration) { w.crowdedUntil = now + timing.Burs
 // Paced is the part of Room that may be sent now while calls wait for it. Answers come in lumps. If each
 // lump were replaced at once, the whole window would travel together, and the parties idle in between.
 func (w *Window) Paced(now time.Duration) int {
-	return min(w.Room(), int(w.size*lump-w.unpaced(now)))
+	return min(w.Room(), forBatch(int(w.lump()-w.unpaced(now))))
 }
+
+func (w *Window) lump() float64 { return max(w.size*lump, least) }
 
 // unpaced is the weight that has been sent ahead of an even pace.
 func (w *Window) unpaced(now time.Duration) float64 {
@@ -98,14 +140,14 @@ func (w *Window) Longest() time.Duration { return w.latency + 4*w.deviation }
 
 // Send counts a batch on a lane whose trips take the given time. End must follow.
 func (w *Window) Send(now, network time.Duration, weight int) Batch {
-	if w.load += weight; now-w.pressedAt >= timing.Calm {
-		w.size = max(w.size, first+restingRate*min(network, timing.LongestTrip).Seconds())
-	} else if w.Size()-w.load < w.Size()/8 {
+	weight = max(weight, least)
+	w.load, w.network = w.load+weight, network
+	if w.Relax(now); now-w.pressedAt < timing.Calm && w.Size()-w.load < w.Size()/8 {
 		w.pressedAt = now // the overload is not over
 	}
-	w.ahead = min(w.unpaced(now)+float64(weight), w.size*lump)
+	w.ahead = min(w.unpaced(now)+float64(weight), w.lump())
 	w.sentAt = now
-	return Batch{SentAt: now, Weight: weight, network: network, company: w.load}
+	return Batch{SentAt: now, Weight: weight, network: network, company: w.load, stalled: w.stalled}
 }
 
 // End frees a batch's room.
@@ -132,6 +174,9 @@ func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
 	took := max(now-b.SentAt, 1)
 	w.deviation += ((took - w.latency).Abs() - w.deviation) / 4
 	w.latency += (took - w.latency) / 8
+	if took < timing.Hopeless {
+		took = max(took-b.excused, min(took, max(b.network, w.floor, 1)))
+	}
 	if w.floor = min(w.floor, took); w.size == least && b.company <= least && !queued {
 		w.floor = took
 	}
@@ -146,6 +191,7 @@ func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
 		w.aim = short
 	}
 	fit, full := float64(b.company)*float64(w.aim)/float64(took), float64(b.company) > w.size/2
+	before := w.size
 	switch {
 	case b.SentAt < w.heldAt: // it waited for a party to wake
 	case took > allowed:
@@ -158,6 +204,9 @@ func (w *Window) Observe(b Batch, now time.Duration, queued bool) {
 		w.size = max(w.size, min(fit, w.size+2*float64(b.Weight), most))
 	case full || fit > w.size:
 		w.approach(b, min(fit, 2*w.size))
+	}
+	if w.size != before {
+		w.tried = w.Size()
 	}
 }
 
@@ -174,7 +223,10 @@ func (w *Window) Hold(now time.Duration) {
 func (w *Window) Reopen(now time.Duration) { w.pressedAt = min(w.pressedAt, now-timing.Calm) }
 
 // Refused learns from a batch that a party had no room for.
-func (w *Window) Refused(b Batch, now time.Duration) { w.shrink(b, float64(b.company)/2, now) }
+func (w *Window) Refused(b Batch, now time.Duration) {
+	w.shrink(b, float64(b.company)/2, now)
+	w.tried = w.Size()
+}
 
 func (w *Window) shrink(b Batch, fit float64, now time.Duration) {
 	if now-w.pressedAt >= timing.Calm {

@@ -9,7 +9,6 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -74,7 +73,7 @@ func besideFlood(t *testing.T, seed uint64) *bystander {
 		b.join(l)
 	}
 	c.mustRun(t, seed)
-	t.Logf("seed %d: of %d calls, %d were late and %d refused", seed, b.answers, b.late, b.refused)
+	t.Logf("seed %d: of %d calls, %d were late and %d refused; the flood got %d", seed, b.answers, b.late, b.refused, b.signedIn[0])
 	return b
 }
 
@@ -112,15 +111,12 @@ func TestAModestClientDoesNotWaitForAWindowThatAnotherHasFilled(t *testing.T) {
 
 func TestAFloodMakesNoCallOfAnotherClientLate(t *testing.T) {
 	t.Parallel()
-	miss := firstMiss(1, func(seed uint64) error {
-		b := besideFlood(t, seed)
-		if b.refused > 0 || b.late > b.answers/25 {
-			t.Error("it is worse than is known")
-		}
-		if b.late > 0 {
-			return fmt.Errorf("%d of %d calls were late", b.late, b.answers)
-		}
-		return nil
-	})
-	known.Bug(t, "flood-makes-others-late", miss)
+	for seed := uint64(1); seed <= 4; seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			if b := besideFlood(t, seed); b.late+b.refused > 0 {
+				t.Fail()
+			}
+		})
+	}
 }
