@@ -9,6 +9,7 @@ import (
 	"keelway.example/oncesig/internal/coordinator/call"
 	"keelway.example/oncesig/internal/coordinator/stamp"
 	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/coordinator/window"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -94,6 +95,10 @@ func (d *Dispatcher) dispatch(now time.Duration) {
 	if crowded {
 		f.window.Crowded(now)
 		room = min(room, f.window.Paced(now))
+	}
+	// The batches that fill the window may have been lost. Once no call waits for them, only another can tell.
+	if room <= 0 && calls.InFlight() == calls.Waiting() {
+		room = window.Least
 	}
 	var rt sorter
 	for _, r := range due {

@@ -33,6 +33,9 @@ const (
 	paceGain = 1.15
 )
 
+// Least is the room that one batch takes.
+const Least = least
+
 // Batch is the window's record of one batch.
 type Batch struct {
 	SentAt  time.Duration
