@@ -1,13 +1,15 @@
-# `doctor` and `status` pass a coordinator whose `keys_note` stops all making of keys
+# `doctor` and `status` passed a coordinator that could make no key
 
 **Found by** a model tester.
 
-**Steps.** Set `keys_note` in a directory that does not exist, and create a key. Also: damage the note, and run `doctor --offline`.
+With `keys_note` in a missing directory, every creation got `retry`, and neither command said why. `doctor --offline` passed a damaged note, on which the coordinator cannot start.
 
-**Result.** Every creation gets `retry`, while `doctor` and `status` exit with 0 and never mention the note. With a damaged one the coordinator cannot start, and `doctor --offline` passes.
+**Cause.** Neither looked at the note.
 
-**Cause.** Internal/ops/doctor/coordinator.go never looks at the note, and `GatewayChecks` lacks its last error.
+**Fix.** `doctor` loads it, and asks the running process how its last write went. `status` lists a failing note among the reasons why no key can be made.
 
-**Test.** `doctor-ignores-keys-note.mjs`, for `test/open/run`.
+**Cost.** None.
 
-State: open
+**Test.** `TestDoctorAndStatusNameANoteThatStopsKeys` in test/e2e.
+
+State: fixed

@@ -1,13 +1,15 @@
-# Empty disks in a relisted cell vouch for its old ones, and a frozen key signs
+# Empty disks in a relisted cell vouched for its old ones
 
 **Found by** a model tester.
 
-**Steps.** Remove cell 1, stop it, freeze a key, and list the cell again. Cell 0 loses its disks, and starts before its restore. Start cell 1 on three old disks and four empty ones.
+A cell was listed again, on three old disks and four empty ones, while the cell that had stayed was empty too. A key that had been frozen in its absence signed.
 
-**Result.** The frozen key signs.
+**Cause.** [An earlier fix](empty-twins-vouch-for-relisted-cell.md) kept an empty party from vouching to a twin, but not to a peer.
 
-**Cause.** In `vouch` (internal/party/freezes/cells.go), the test of `Unfilled` applies only to twins. A peer needs only `hadATwinsLog`, and an empty twin's empty log counts.
+**Fix.** It applies to both.
 
-**Test.** `empty-peers-vouch-for-relisted-party.mjs`, for `test/open/run`.
+**Cost.** The old disks wait until their peers have the keys.
 
-State: open
+**Test.** `TestEmptyPeersDoNotVouchOnTheWordOfEmptyTwins` in internal/party/freezes.
+
+State: fixed

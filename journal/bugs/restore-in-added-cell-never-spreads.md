@@ -1,13 +1,15 @@
-# After every disk is lost, a restore in a cell that was added since the last key brings nothing back
+# A restore in a cell that was added since the last key brought nothing back
 
 **Found by** a model tester.
 
-**Steps.** Make a key. Add cell 1. Export, and lose every disk. Restore party 1 of cell 1, and start parties 1 to 4 of both cells. With ALL=1, restore all seven of cell 1, and start all fourteen.
+Every disk was lost, and one party of the added cell was restored. It handed no key on, and nothing signed.
 
-**Result.** `retry` for all 45 s. Only restored parties have the key, and they say "start a cell that stayed", though cell 0 runs. With ALL=1 callers are told to "restore the latest backup".
+**Cause.** Two fixes waited for each other. The restored party [waited for a twin to vouch](restored-new-cell-ids-called-unknown.md), and the twin [for the keys](empty-twins-vouch-for-relisted-cell.md).
 
-**Cause.** Two fixes wait for each other. The restore calls `AwaitTwin`, so the party is `PassedOver` and hands no key on. Since `empty-twins-vouch-for-relisted-cell`, `vouch` (internal/party/freezes/cells.go) refuses while the twin has no keys.
+**Fix.** A party that waits only because of its restore says so, and an empty twin vouches for it. One whose cell was really unlisted still waits.
 
-**Test.** `restore-in-added-cell-never-spreads.mjs`, for `test/open/run`.
+**Cost.** None.
 
-State: open
+**Test.** `TestAnEmptyTwinVouchesForAPartyThatWasRestoredInANewCell` in internal/party/freezes.
+
+State: fixed

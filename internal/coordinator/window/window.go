@@ -15,8 +15,6 @@ import (
 
 // Sizes, in weight: one for each request, and one more for each KiB.
 const (
-	// No batch weighs less than least, since its packets, wakes and syncs cost about as much as so many requests. The
-	// smallest window thus has one batch in flight, which takes all the calls that have come since the last.
 	least, first, most = 32, 512, 32768
 	// restingRate is the requests a second that a calm window lets cross the network
 	// on top of first, so that a far coordinator takes up load as fast as a near one.
@@ -33,7 +31,8 @@ const (
 	paceGain = 1.15
 )
 
-// Least is the room that one batch takes.
+// Least is what a small batch should weigh, since its packets, wakes and syncs cost about as much as so many
+// requests. The smallest window then has one batch in flight, which takes all the calls that have come since the last.
 const Least = least
 
 // Batch is the window's record of one batch.
@@ -143,7 +142,6 @@ func (w *Window) Longest() time.Duration { return w.latency + 4*w.deviation }
 
 // Send counts a batch on a lane whose trips take the given time. End must follow.
 func (w *Window) Send(now, network time.Duration, weight int) Batch {
-	weight = max(weight, least)
 	w.load, w.network = w.load+weight, network
 	if w.Relax(now); now-w.pressedAt < timing.Calm && w.Size()-w.load < w.Size()/8 {
 		w.pressedAt = now // the overload is not over

@@ -88,7 +88,7 @@ func (k *Maker) withinOwnLimit(v *store.View, count keyCount, run *dkg.Run, besi
 	if client.MaxKeys == 0 {
 		return nil
 	}
-	held := count.held(v, client) - k.unlabelledFor(client)
+	held := k.charged(v, count, client)
 	if held+len(run.Labels)+beside > client.MaxKeys {
 		return fmt.Errorf("its policy lets this client's groups have %d keys; they have %d, and this would make %d more",
 			client.MaxKeys, held, len(run.Labels)+beside)
@@ -98,6 +98,39 @@ func (k *Maker) withinOwnLimit(v *store.View, count keyCount, run *dkg.Run, besi
 			"(docs/moving-keys.md#if-it-fails-half-way)", client.MaxKeys, held, stuck, len(run.Labels))
 	}
 	return nil
+}
+
+var errCrowded = errors.New("other keys have taken this import's room under a cap on keys while it was withdrawn; " +
+	"the operators can raise the cap with `oncesig policy limit`")
+
+// Weigh notes whether a certified import has room under its client's caps, unless the keys cannot be counted just now.
+func (k *Maker) Weigh(r *store.Run, done func()) {
+	var query store.Query
+	count := k.beginCount(r.Client, &query)
+	k.store.Look(query, func(v *store.View, err error) {
+		if err == nil && slices.Equal(k.caps(r.Client), count.caps) && k.store.Count() == count.inAll {
+			r.SetCrowded(k.crowded(v, count, r))
+		}
+		done()
+	})
+}
+
+// crowded reports whether a run would pass a cap, with the rest of its import.
+func (k *Maker) crowded(v *store.View, count keyCount, r *store.Run) bool {
+	return slices.ContainsFunc(count.caps, func(client *policy.Client) bool {
+		keys := k.charged(v, count, client) + k.underWayFor(client, nil)
+		for _, other := range k.store.Unsettled() {
+			if other.Dormant() && client.Creates(other.Group) && other.Import == r.Import {
+				keys += other.Keys
+			}
+		}
+		return client.Creates(r.Group) && keys > client.MaxKeys
+	})
+}
+
+// charged is how many of the keys that the party holds count against a client's cap.
+func (k *Maker) charged(v *store.View, count keyCount, client *policy.Client) int {
+	return count.held(v, client) - k.unlabelledFor(client)
 }
 
 // unlabelledFor counts the keys in a client's groups whose runs have ended without giving them labels (rule 38).
