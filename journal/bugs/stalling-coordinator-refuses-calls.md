@@ -2,7 +2,7 @@
 
 **Found by** a model tester.
 
-**How it showed.** One far coordinator took 10,000 calls a second, and was frozen for 100 ms in every 250. It told 22 to 26% of them "the cluster is overloaded", with three cores idle. On a faster machine that showed only once the nodes were held to four cores.
+**How it showed.** One far coordinator took 10,000 calls a second, and was frozen for 100 ms in every 250. It told 22 to 26% of them "the cluster is overloaded", with three cores idle. On a faster machine it showed in one run, while the host withheld CPU. In three quiet runs there, neither version refused a call.
 
 **Cause.** A batch's time included the coordinator's own stall. The window then shrank, which cannot shorten a stall, and so it stayed small.
 

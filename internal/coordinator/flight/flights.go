@@ -43,10 +43,11 @@ func newFlights() flights {
 
 func (f *flights) add(b *batch, weight int, now time.Duration) {
 	f.byTicket[b.ticket], f.list = b, append(f.list, b)
-	if b.SentAt = now; !b.isScout() { // those are sent only while the load is light, and must leave it its room
-		weight = max(weight, window.Least)
+	send := f.window.Send
+	if b.SentAt = now; b.isScout() {
+		send = f.window.Scout
 	}
-	b.Batch = f.window.Send(now, b.lane.Network+b.lane.Disk, weight)
+	b.Batch = send(now, b.lane.Network+b.lane.Disk, weight)
 	f.rate.Add(now, float64(len(b.requests)))
 }
 

@@ -31,7 +31,7 @@ const (
 	paceGain = 1.15
 )
 
-// Least is what a small batch should weigh, since its packets, wakes and syncs cost about as much as so many
+// Least is what a small batch weighs, since its packets, wakes and syncs cost about as much as so many
 // requests. The smallest window then has one batch in flight, which takes all the calls that have come since the last.
 const Least = least
 
@@ -142,6 +142,11 @@ func (w *Window) Longest() time.Duration { return w.latency + 4*w.deviation }
 
 // Send counts a batch on a lane whose trips take the given time. End must follow.
 func (w *Window) Send(now, network time.Duration, weight int) Batch {
+	return w.Scout(now, network, max(weight, Least))
+}
+
+// Scout is Send for one of many small batches that go out only while there is no overload, and must leave the load its room.
+func (w *Window) Scout(now, network time.Duration, weight int) Batch {
 	w.load, w.network = w.load+weight, network
 	if w.Relax(now); now-w.pressedAt < timing.Calm && w.Size()-w.load < w.Size()/8 {
 		w.pressedAt = now // the overload is not over
