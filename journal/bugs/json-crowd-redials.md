@@ -16,6 +16,8 @@ In the first, handshakes were 55% of the coordinator's CPU, and dialling was 78%
 
 **What failed.** We had guessed that fewer turns for handshakes, while calls are late, would end it. The second row is the most that this could gain. Callers pay for each hello before the coordinator can hold it back, and the calls behind those hellos still wait. The cure is for calls to share a connection, as they do by gRPC or the SDK, or for callers to keep the connections that they dial. We have not tried callers on machines of their own.
 
+A hello that has waited a quarter of a second could be closed, and [a patch](json-crowd-redials.patch) does so. It has not been run. It would turn the wait into a failed dial, which is no answer either, and would turn away most of a crowd that reconnects after a failover.
+
 **Test.** `TestSessionsWhoseCallsOverlapAreAnsweredWithinASecond` in `internal/node/apiserver` shows the line of handshakes, on virtual time.
 
 State: open

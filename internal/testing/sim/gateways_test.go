@@ -157,7 +157,12 @@ func TestAHundredCoordinatorsThatLeapTogetherStayInTime(t *testing.T) {
 	}
 	withGateways(t, 1, 100, func(w *world) {
 		l := w.leap(100, 300, 2*promise)
-		t.Logf("%.2f%% were in time", 100*l.shareInTime())
+		batches := 0
+		for _, c := range l.homes {
+			batches += int(c.coordinator.Local().BatchesTotal)
+		}
+		t.Logf("%.2f%% were in time, and %d requests took %d batches", 100*l.shareInTime(), l.offered, batches)
+		w.require(batches < l.offered/6, "the batches are as small as if one left on every beat")
 		w.require(l.shareInTime() >= 0.9, "%.1f%% were in time, and it refused %v", 100*l.shareInTime(), l.refusals)
 	})
 }
