@@ -13,6 +13,8 @@
 | Moved calls reach the far standby 16 ms before it knows that the farthest party is dead. They fly on that party's lane, and are hedged 11 ms after the others. | Hedge as soon as a member is doubtful | [Tried](../three-failures-hedge-doubtful.patch) on six seeds: a mean of 39 late calls in place of 41, where 28 may be. Three brief stalls would cost more hedges. |
 | Small packets on the 20 ms links have no parity, and two a second were resent | Send each twice | It doubles those links' packets |
 
+At 3% of their load on four cores, one run of `power-losses.json` through its first fault kept 99.78%. One of `udp-shut.json` kept 90% as UDP was shut, and fell to almost none from 28 s on, with 3.4 cores busy on a shared machine. That was not traced.
+
 **Test**, expected to fail: `TestCallsStayInTimeWhenThreeBusyMachinesLosePower` in `internal/testing/sim`. Its messages cost no CPU, so it takes parties that are nine tenths busy to show the miss. [Ratifying](../ratifying.md#what-it-costs) made it worse: when parties 5, 6 and 7 are lost, `TestCallsStayInTimeWhenAnyThreeMachinesLosePower` now has 32 late calls where 28 may be, so that case is expected to fail too.
 
 State: open
