@@ -81,6 +81,8 @@ func (m *Machine) hurry(l *link) {
 			return
 		case l.grade != Unready && m.jammed() && m.now-c.since <= limit+2*m.lag: // its word waits in the same queue
 			return
+		case l.grade > Unready && m.jammed() && m.now-c.since <= overdue: // the last lag may be of a link with a shorter queue
+			return
 		default:
 			m.handOver(c)
 		}

@@ -1,8 +1,11 @@
 package caller
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 // uplink is a model whose connections share one thin way out.
@@ -95,6 +98,36 @@ func (u *sharedUplink) Ping(conn *Conn) { u.queue(conn, 100, func() { u.model.Pi
 func (u *sharedUplink) Conclude(t *Try, taken bool) {
 	said := u.time
 	u.queue(t.Conn, 20, func() { u.model.Conclude(t, taken && u.time-said < time.Second) })
+}
+
+// afterStall stalls a shared uplink that is so many percent full, and counts the hand-overs that follow and the calls that are late a minute on.
+func afterStall(seed uint64, percent int) (handedOver, lateCalls int) {
+	const perSecond = 180
+	u := &sharedUplink{model: newModel(seed, 20*ms, 20*ms, 70*ms), parcels: map[*Conn][]*parcel{}}
+	whole := perSecond * u.size / 10 / percent
+	u.driver, u.perMS = u, whole
+	u.flow()
+	u.run(5*time.Second, perSecond)
+	u.perMS = 0
+	u.run(time.Second, perSecond)
+	u.perMS = whole
+	u.run(time.Minute, perSecond)
+	after := u.run(5*time.Second, perSecond)
+	u.run(3*time.Second, 0)
+	return len(u.handedOver), late(after)
+}
+
+func TestACallerRecoversFromAStallOfItsSharedUplink(t *testing.T) {
+	var fault error
+	tenSeeds(t, func(t *testing.T, seed uint64) {
+		if handed, late := afterStall(seed, 75); late > 0 {
+			t.Errorf("seed %d: %d calls are late, after %d hand-overs", seed, late, handed)
+		}
+		if handed, late := afterStall(seed, 85); late > 0 {
+			fault = fmt.Errorf("seed %d: 85%% full, %d calls are late, after %d hand-overs", seed, late, handed)
+		}
+	})
+	known.Bug(t, "sdk-stays-late-on-a-full-uplink", fault)
 }
 
 // A message may have to go three times: in a try that moves before the jam shows, in the next, and in a hand-over.
