@@ -62,6 +62,7 @@ func (d *Dispatcher) Shares(from ident.Peer, m *wire.Shares) {
 		d.faulted(b, i)
 		return
 	}
+	d.flights.answeredUpTo[from.Party] = max(d.flights.answeredUpTo[from.Party], b.SentAt)
 	if b.replied == len(b.replies) {
 		b.lane.answeredUpTo = max(b.lane.answeredUpTo, b.SentAt)
 		d.flights.remove(b)
@@ -143,7 +144,7 @@ func (d *Dispatcher) conclude(b *batch, signings []frost.Reply, verified []frost
 	if bad := slices.IndexFunc(verified, func(v frost.Verified) bool { return !v.Valid }); bad >= 0 {
 		d.blame(b, signings[bad])
 	} else if len(signings) > 0 {
-		b.lane.Worked()
+		d.worked(b)
 		d.flights.window.Signed(b.Batch, d.Host.Now())
 	}
 	parcel := call.NewParcel(b.ticket, b.lane.peers, len(b.requests))
