@@ -142,3 +142,8 @@ All three parties lost a key, and a lookup with it got `retry` for ever. That is
 ## `TestARecordedClusterCanHaveASuccessor`
 
 It kills three parties just after their start, and hands over with the other four. Under the race detector they died before they had been heard, so the handover [rightly waited](bugs/handover-ends-without-some-keys.md). The test now names them with `--gone`, as the manual says.
+
+## `TestAuditCatchesAFork`
+
+It once found no `disowned-claim`, under load. That finding takes a synced receipt from the clone, and a party whose disk is over 10 ms late, and slower than two others', gives only unsynced ones. With the clone's writes delayed by 40 ms for its first 8 s, the test failed in that way three times of three.
+It now signs until a co-signer's export shows such a receipt, and demands the same findings. With that delay it passed four times of four. So a fork whose disk is always slow leaves no such finding; the alarm and its own export still show it.

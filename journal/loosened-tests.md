@@ -1,0 +1,73 @@
+# Tests that were loosened
+
+**Stands.** A test is as strict as it was, or this page says which fix it gave way to.
+
+## The problem
+
+A review listed the tests that were loosened before 0.6.0, and the fixes since then changed more. A model that wrote none of those changes read every hunk that removes a line of a test, a planted break or a checker, from 0.6.0 to f8736ed2. Of the changes to files that are newer than 0.6.0, it read only some.
+Where there was doubt, it put the old form back, or planted the fault, to see what happened.
+
+## Before 0.6.0
+
+| Test | What had changed | Outcome |
+|---|---|---|
+| `missed` in `test/promises` | A repeat in doubt was no miss, and through the SDK not even if late. | Narrowed. Doubt is a miss unless the record shows its cause. For an unsigned ID that is a fault in its life, a rival, a cancel, or a stamp that may be closing. For a signed one, faults must have touched its holders. The old rule would count right answers as misses, since the SDK waits in doubt until its deadline. Of 218 such doubts in three records, one had no cause, on a starved machine. |
+| The referee's `awaitsKey` | It excuses doubt about a key that only absent parties have. | Kept: a party without the key cannot check the client's right to it, so the old demand was wrong. `TestDoubtAboutAKeyEndsOnceAPartyWithItIsBack` now pins that state. It demands a final answer for another key meanwhile, and for this one once a holder is back. |
+| `results/room_test.go` | 100 bytes became 110, and 9,000 signatures 8,000. | Tightened to 109 and 8,400; it takes 108.7, and 8,400 fit. The rest is the cost of [copying signatures](copying-signatures.md), for which each row has 12 more bytes. |
+| `keys/spares_test.go`, indexed | Two to four messages, for two | Restored: exactly two tell of runs. The other two have only the party's state, and are counted apart. |
+| `keys/disk_test.go`, indexed | 26 stuck workers, for 10 | Tightened to the 18 that it takes. Searches of the index have 16 workers, which is the cost of keeping keys on disk. |
+| `keys/alarms_test.go`, indexed | 20 runs, and one loss seen at once | The full number of runs is back. The first answer still says only that some are lost, since to count them takes a pass over the disk. The next tick must count all. |
+| The break "a failing lane takes every lease" | It moved to a unit test. | Restored beside that one. The simulator's test catches it again, on eight seeds of eight. |
+| The break "an export leaves out what the log holds" | It moved to a narrower test. | Kept. The old test caught it too when tried, but races with a writer. The new one forces the state. |
+| `make test` | No vet | Restored |
+| Seed 1924 of the index | It failed. | [The bound was no property of the index](bugs/index-has-seven-segments.md). The old seeds keep it, and all now check the rule of merging. |
+
+## Since 0.6.0
+
+| Test | Outcome |
+|---|---|
+| The referee excused a cloned caller's ID for good. | **This was a hole.** It compared only the signatures that a keeper was told were synced, so two plain answers could differ. Now every answer but an offer is compared, and a hand-over may be refused only once two attempts are complete. |
+| The referee's `Illegible` | Narrowed. Damage excused all that a party would ever sign. It now excuses only what was signed before it, or by the process that it hit. |
+| `TestAPeerThatKeepsReconnectingDoesNotStopListings` restarts the parties in turn. | It still fails without its fix. The old form restarted all at once beside a silent party, which now stops listings: the cost of [hearing every party](bugs/rolled-back-quorum-calls-key-unknown.md). |
+| `listIn` asked a cell only as one of two. | Restored. It asks both ways, and the answers must agree. |
+| `TestRollbackOfAllSeven` | As strict. It wants the same findings, and exactly its 21 notes. |
+| `--gone` in `test/upgrade` | The cost of [a handover's wait](bugs/handover-ends-without-some-keys.md). Every key must still sign. `test/e2e/import_test.go` hands over with three dead and no flag. |
+| `TestAFinishedJobsCancelNeedsNoCluster` | The cost of [asking about freezes](bugs/signjob-answers-for-frozen-key.md). It had stopped repeating `SignJob`. That must now give nothing without the cluster, and the same signature with it. |
+| The break "hand-overs keep a jammed uplink full" | Kept on the narrower test. The old one is unchanged, and catches it only at loads at which the product failed too. That showed [a bug](bugs/sdk-stays-late-on-a-full-uplink.md). |
+| The break "a beat from before a crash counts as a rollback" removes two checks. | The first check alone has a break again, and a test that catches it. |
+| `TestCallsStayInTimeWhenAnyThreeMachinesLosePower` | **Still looser:** one triple may have 37 late calls, for 28. It is the cost of [ratifying](ratifying.md), and [an expected failure](bugs/triple-failure-makes-calls-late.md). |
+| Tests that wanted `not_found` or `never_signed` with a seat unheard, or beside an unfinished attempt, and the referee's `Owed` | They demanded [a bug](bugs/lying-signer-denies-signature.md). The simulator's now want doubt that names exactly the unheard. |
+| Tests that listed keys with a party or the second cell away | The cost of that same hearing, and of [asking the second cell](bugs/cut-off-cell-lists-too-few.md). They want each key found, and a refusal that names the absent. |
+| The checker lets Transit's calls share an R. | Only for one key, message and signature, which is one job |
+| `TestAFileThatIsLostOrDamagedIsNoFreshStart` accepts the loss after it puts a deleted file back. | The cost of taking a copy for a restore. It wants the same job afterwards. |
+| `TestAFloodsOpenStampsCostNothingToClientsThatAllButFillTheRoom` | It was an expected failure, and now passes, but **with a gentler flood**, which pauses for 2 s and stops when refused. So it does not show that [the old flood](bugs/flood-still-costs-others.md) is harmless. |
+| Two breaks in `keys-whole.toml` also remove a newer check that masked them. | Their tests are unchanged, but no longer show that the older check is needed by itself. |
+| The other changed tests and breaks | They follow moved code or formats, are stricter, or replace a test that demanded a bug. Three breaks, and `TestAGroupsRefusalIsNoOthers`, went with their code. |
+
+The testers' adapted scripts were compared with their originals, but not run again. Most follow a new format, or take a step that the manual now asks for. These demand less than they did:
+
+| Script | What it gave way to |
+|---|---|
+| `dead-cells-last-key-unlisted`, `restore-one-cell-of-two`, `restore-run-twice-leaves-keys-unconfirmed`, `stranded-key-stops-listing-seven-up` | The two costs to listings above. Each first demands the refusal that names the absent, and then the listing. |
+| `old-id-with-successors-key-called-unknown` | A cancel that got only `retry` promised nothing, so the original was wrong to fault a later signature. |
+| `paused-seat-undoes-never-signed` | The early cancel may be in doubt. |
+| `await-of-a-group-needs-all-seven` | It adds a flag when the command asks for it. |
+| `shared-job-file-stops-during-upgrade` | It follows new steps. [The old order still stops jobs](bugs/shared-job-file-stops-during-upgrade.md). |
+
+## Tests that had never been seen to fail
+
+Each fix was taken out, and its test run.
+
+| Fix taken out | Caught |
+|---|---|
+| Passing over a database's silent hosts; refusing its standbys; reading its password anew; placing its files | All four |
+| At the balancer: the jobs' own room; their lower priority; one try while the store is slow | All three |
+| A party says that its disk hangs. | Yes |
+| A cell counts as behind; it ranks last; a request there is in doubt. | All three |
+| A party looks at its seat for a successor's key; such a cancel has no outcome. | Both |
+| The router passes over a hung cell; it compares the cells' keys at all. | **Neither,** by the router's tests. `TestNewIDsLeaveAnUnfitCellAndReturn` now catches both, and they are planted breaks. |
+
+## A timed run
+
+One minute of `deck nodes` on three cores, with the new `missed`, broke `sdk-retries-250-ms` (3 of 520 missed) and `races-250-ms` (5 of 1,251). None of those calls ended in doubt, so the rule before counted them too.
+The SDK's three were repeats of cancelled IDs, which got `cancelled` after 0.6 to 1.1 s while parties were failing. Most likely they waited for [every seat](bugs/lying-signer-denies-signature.md). The races were not traced. The gate does not time its decks.
