@@ -176,5 +176,6 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [The harness explains misses from its links, and puts callers at sites](honest-harness.md) | Marks in the nodes; a TCP proxy | Argued: no cost to the nodes, and real TCP. Its own sends went from 158 ms late to 4 to 13. | Yes |
 | [The harness's sessions find failures for themselves](measuring-sticks.md) | Tell them | Argued: real callers have only silence to go by | Yes |
 | [A check excuses only what the manual does](excuses.md) | Excuse what failed | The checks had passed with 101 bugs present | Yes |
+| [Restore each loosened test, or record what forced it](loosened-tests.md) | Leave them | One excuse could have hidden two answers for a cloned caller's ID | Yes |
 | [Treat a test that fails on a slow machine as a finding](slow-machines.md) | Blame the machine | Several such failures were faults of the product | Yes |
 | [Mend the cause of each test that fails now and then](flaky-tests.md) | Retry, or wait longer | Three of the causes were faults of the product, and one was a deadlock among the tests | Yes |

@@ -8,15 +8,19 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](unsigned-id-ends-in-doubt.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
-- [The start of a flood makes some calls of other clients late](flood-makes-others-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
-- [A coordinator takes its own stalls for overload, and refuses calls](stalling-coordinator-refuses-calls.md)
 - [A job store that is restored where no note shows it can sign its latest jobs again](job-store-restored-with-no-witness.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
 - [The Go SDK's calls are late if their fourth party is over about 110 ms away](ratifying-makes-far-calls-late.md)
+- [After any short pause, the supplied balancer sends calls to the revoked gateway again](balancer-falls-back-to-revoked-gateway.md)
+- [While one gateway's link to PostgreSQL is silent, up to a quarter of the jobs through the balancer take a second](balancer-waits-at-gateway-with-silent-store.md)
+- [Calls that come faster than a coordinator can read them are answered after more than a second](calls-outrun-reading.md)
+- [After a restart, a coordinator's copy of the freezes fills its thin link, and it signs nothing](copy-of-freezes-fills-thin-link.md)
+- [With one request ID or one bad label in it, a batch still fails at the gateway that has lost its job store](one-odd-row-keeps-batch-at-storeless-gateway.md)
+- [The SDK stays late on an uplink that is nearly full](sdk-stays-late-on-a-full-uplink.md)
 
 ## Shown to have no fix
 
@@ -47,7 +51,6 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 - [After a crash, the audit cannot say whether a share was released](audit-leaves-release-unrecorded.md)
 - [Can one party block an ID by reporting a false result?](false-result-blocks-an-id.md)
-- [`/readyz` can say "too slow" while the coordinator's calls are in time](ready-says-too-slow.md)
 - [A call on a raw stream can go unanswered at a coordinator's planned stop](stream-call-crosses-stop.md)
 - [Three leads about disks and `Signer` that break no promise](three-leads-on-disks-and-signers.md)
 - [Three leads about keys that were no bugs](three-leads-on-keys.md)
@@ -113,6 +116,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`Client.Close` took three seconds just after a coordinator was cut off](close-waits-for-cut-coordinator.md)
 - [A closed ID was briefly in doubt, with all seven parties up and unheard](closed-id-in-doubt-while-stamp-opens.md)
 - [After a long cut, a coordinator handed out a stamp that had closed](closed-stamp-handed-out.md)
+- [With a cold cache, a party read keys only after their requests had been refused](cold-keys-are-read-too-late.md)
 - [A cold snapshot that started at a new address signed lost jobs again](cold-snapshot-at-new-address-signs-again.md)
 - [After a crash just past a compaction, an offline export called a whole log of freezes damaged](compacted-freezes-called-damaged.md)
 - [A power cut just after a key was confirmed could keep the last disk from refilling its cell](confirmed-lock-counts-as-lost.md)
@@ -137,6 +141,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A dump that was restored with `--data-only` passed for the store](data-only-dump-signs-again.md)
 - [A relative `passfile` was not sought beside the configuration, and was silently skipped](database-files-not-beside-configuration.md)
 - [When a worker's machine died, some of its jobs were locked for two hours](dead-worker-locks-its-jobs.md)
+- [A call's deadline left out its wait for the coordinator's turn](deadline-began-after-the-wait.md)
 - [Audit records that were deleted unexported failed no command](deleted-audit-records-pass-unseen.md)
 - [A party whose log of freezes was deleted or replaced never stored a freeze again](deleted-freeze-log-is-never-mended.md)
 - [A running party whose `keys/index/` is deleted loads every key into RAM](deleted-index-outgrows-memory.md)
@@ -200,6 +205,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Beside an unfinished run, distant parties never called a key unknown](far-parties-never-call-key-unknown.md)
 - [One party on a slow link makes every unsigned ID of a closed stamp get `retry`](far-party-blocks-final-answer.md)
 - [A party over 400 ms away never got a seat, though the manual allows 700 ms](far-party-never-seated.md)
+- [With the fourth party 500 ms away, one disabled key kept a batch of jobs from being signed](far-refused-job-never-ends.md)
 - [One party 650 ms away left every cancel and lookup of an unsigned ID in doubt](far-seat-leaves-every-cancel-in-doubt.md)
 - [With a synchronous standby 140 ms away, a gateway ended almost no job](far-standby-ends-no-job.md)
 - [After one failed write, the file store said `never_signed`, and later signed the job](file-store-trusts-failed-sync.md)
@@ -212,6 +218,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](fips-only-blames-manifest.md)
 - [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](first-cell-not-zero-never-refills.md)
 - [Five leads on stored keys](five-leads-on-stored-keys.md)
+- [The start of a flood made some calls of other clients late](flood-makes-others-late.md)
 - [One client's flood deleted other clients' signatures](flood-shortens-retention.md)
 - [A coordinator that signed IDs of another's stamps stopped signing once `names_memory` was full](foreign-stamps-bar-coordinator.md)
 - [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](fork-passes-for-ended-signer.md)
@@ -237,6 +244,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Four old parties that had lost a key ended a handover without it](handover-ends-without-some-keys.md)
 - [`succession run` waited for ever for an old cell that had been removed](handover-stuck-after-old-cell-removed.md)
 - [10,000 JSON or gRPC callers seemed to collapse a busy coordinator, and the harness was to blame](harness-caps-calls-of-a-crowd.md)
+- [The harness's sessions multiplied an overload](harness-multiplies-an-overload.md)
 - [A `HEAD` with a gRPC content type got a body, which broke other callers' requests behind a proxy](head-reply-has-body.md)
 - [A gRPC health watch over HTTP/1.1 was never ended, so the coordinator's memory grew without bound](health-watch-leaks.md)
 - [One address's flood of TLS hellos delayed everyone's new connections](hello-flood-delays-others.md)
@@ -400,6 +408,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With a coordinator's neighbour down, ratifying and then storing made its SDK calls late](ratifying-then-storing-makes-calls-late.md)
 - [A damaged page of signatures raised no alarm, even when a request needed it](read-damage-no-alarm.md)
 - [One failed read at a party's start made it invent a successor](read-error-invents-successor.md)
+- [One stall made `/readyz` say "too slow" for a second, while calls were in time](ready-says-too-slow.md)
 - [A withdrawn import that was allowed again took its client past its cap](reallowed-import-passes-cap.md)
 - [An empty first cell whose second cell was removed gave confirmed labels new keys](rebuilt-first-cell-makes-second-key.md)
 - [A first cell that was rebuilt listed without a key that a create had returned](rebuilt-first-cell-omits-key.md)
@@ -434,6 +443,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A repeated handover brought a frozen key without its freeze](repeated-handover-leaves-freeze-behind.md)
 - [Repeating a failed import hid the loss of other keys](repeated-import-hides-lost-keys.md)
 - [Repeated batches of jobs over many groups hardly ever ended, and made other calls late](repeated-jobs-of-many-groups-never-end.md)
+- [Repeating finished `SignJob`s was far slower than signing them, and made new jobs late too](repeated-signjobs-make-calls-late.md)
 - [Replies about a derived key named neither its path nor the key that verifies](replies-hide-derived-key.md)
 - [A party filled its own volume with its reserve, and then signed nothing](reserve-fills-volume.md)
 - [Holders whose links to a coordinator were reset passed for ended](reset-holders-pass-for-ended.md)
@@ -524,6 +534,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A slow job store refused every job, while the log was silent and `doctor` said ok](slow-job-store-is-not-reported.md)
 - [A slow job store made the supplied balancer refuse most calls with request IDs](slow-job-store-makes-balancer-refuse-all.md)
 - [During a succession, a slow read of a key gave a signed ID `outcome_unknown`](slow-key-read-gives-outcome-unknown.md)
+- [Many coordinators on few cores signed next to nothing](small-batches-swamp-starved-parties.md)
 - [The Solana approver could not start on a ledger of over 512 MB](solana-ledger-too-large-to-load.md)
 - [The Solana worker paid a finished job again once the node had pruned its history](solana-pays-again-after-pruning.md)
 - [The Solana worker paid twice when one status came from a node that was behind](solana-pays-twice-behind-a-lagging-node.md)
@@ -536,6 +547,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A `first-start` mark that kept coming back was taken without a word](stale-first-start-mark-unreported.md)
 - [Calls stayed late for a moment after one of the last four parties woke](stall-of-last-four-lingers.md)
 - [After a stall of the disks, the Go SDK's repeated IDs stayed in doubt with every node up](stalled-disks-leave-sdk-ids-in-doubt.md)
+- [A coordinator took its own stalls for overload, and refused calls](stalling-coordinator-refuses-calls.md)
 - [One party in a crash loop made the other six drop signatures that had just been returned](stamp-quota-loses-signatures.md)
 - [A standby that took over without being promoted signed lost jobs again](standby-at-same-port-signs-again.md)
 - [`sqlstore` read digits in a standby's name as the number of standbys](standby-name-read-as-count.md)
@@ -606,6 +618,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A `volume_note` on the data volume was accepted, and guarded nothing](volume-note-on-its-own-volume.md)
 - [A steady flood of calls for vouchers, or about freezes, shut out signing](voucher-flood-stops-signing.md)
 - [Many large calls for vouchers made signing late at other coordinators](vouchers-stall-signing.md)
+- [After an overload, calls for stored signatures stayed refused](window-stays-shut-after-overload.md)
 - [A successor that had lost its disks asked for a second handover, which gave its labels second keys](wiped-successor-told-to-hand-over-again.md)
 - [`keys create` brought in an import that all seven operators had withdrawn](withdrawn-import-gives-label-old-key.md)
 - [A withdrawn import let a handover end without a lost key](withdrawn-import-hides-lost-key.md)

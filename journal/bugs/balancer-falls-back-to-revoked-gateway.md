@@ -1,0 +1,13 @@
+# After any short pause, the supplied balancer sends calls to the revoked gateway again
+
+**Found by** a model tester.
+
+**Steps.** Put three gateways behind deploy/haproxy.cfg. Give one a client that the policies do not list. Send 40 jobs a second. Pause the other two for 0.3 s.
+
+**Result.** Before the pause, 200 of 200 were signed, and that gateway's `/readyz` gave 503. After it, 37 of 200 were `denied`. In a variant, run once, four parties paused for 1 s instead, and 47 of 300 were `denied`.
+
+**Cause.** One missed check empties `quick`, for at least two seconds. Calls then go to `running`, which checks `/healthz`, and a revoked gateway passes that. Its 403 is not retried.
+
+**Test.** `balancer-falls-back-to-revoked-gateway.mjs`, for `test/open/run`.
+
+State: open
