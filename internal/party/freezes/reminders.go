@@ -2,6 +2,7 @@ package freezes
 
 import (
 	"errors"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -28,9 +29,27 @@ func (k *Keeper) serveReminder(from ident.Peer, m *wire.FreezeCall) {
 	switch {
 	case m.Step == wire.FreezeRemind:
 		k.take(m.Records, reply.with(wire.FreezeReply{}))
+	case m.Step == wire.FreezeNames:
+		k.give(m, func(page wire.FreezeReply) {
+			for i, record := range page.Records {
+				page.Records[i] = []byte(wire.RecordName(record))
+			}
+			reply(page)
+		})
 	case k.cfg.Gate() == nil: // the coordinator may have been removed
 		reply.refuse(wire.FreezeLater, errNoGate)
 	default:
-		k.give(m, reply)
+		k.give(m, func(page wire.FreezeReply) {
+			page.Records = wire.FirstFewRecords(named(page.Records, m.Records))
+			reply(page)
+		})
 	}
+}
+
+func named(records, names [][]byte) [][]byte {
+	wanted := map[string]bool{}
+	for _, name := range names {
+		wanted[string(name)] = true
+	}
+	return slices.DeleteFunc(records, func(record []byte) bool { return !wanted[wire.RecordName(record)] })
 }

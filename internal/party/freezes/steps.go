@@ -64,7 +64,7 @@ func (reply replier) with(answer wire.FreezeReply) func(error) {
 }
 
 func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
-	if m.Step == wire.FreezeCopy || m.Step == wire.FreezeRemind {
+	if m.Step == wire.FreezeNames || m.Step == wire.FreezeCopy || m.Step == wire.FreezeRemind {
 		k.serveReminder(from, m)
 		return
 	}

@@ -9,6 +9,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/freeze"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -31,7 +32,8 @@ type Memo struct {
 // contents has its table under no group, since a request to sign names none.
 type contents struct {
 	table   *freeze.Table
-	records [][]byte // in the order that they came
+	records [][]byte  // in the order that they came
+	names   *sync.Map // of those
 	bytes   int
 	version uint64
 }
@@ -40,7 +42,7 @@ func (m *Memo) contents() contents {
 	if c := m.held.Load(); c != nil {
 		return *c
 	}
-	return contents{table: new(freeze.Table)}
+	return contents{table: new(freeze.Table), names: new(sync.Map)}
 }
 
 // Records returns those that it holds, which must not be changed, and a number that changes with them.
@@ -52,6 +54,29 @@ func (m *Memo) Records() (_ [][]byte, version uint64) {
 func (m *Memo) stops(key ident.Key, path string) bool {
 	c := m.held.Load()
 	return c != nil && c.table.Stops("", key, path)
+}
+
+func (m *Memo) has(name []byte) (found bool) {
+	if c := m.held.Load(); c != nil {
+		_, found = c.names.Load(string(name))
+	}
+	return found
+}
+
+type namedRecord struct {
+	name    string
+	encoded []byte
+}
+
+// inForce leaves out what a party may have compacted away. It is too slow for a step.
+func (m *Memo) inForce() (records []namedRecord) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	c := m.contents()
+	c.eachInForce(func(encoded []byte, _ *freeze.Record) {
+		records = append(records, namedRecord{wire.RecordName(encoded), encoded})
+	})
+	return records
 }
 
 // Add takes some records, up to the first that no epoch of a manifest has certified. It is too slow for a step.
@@ -103,6 +128,7 @@ func ungrouped(r *freeze.Record) *freeze.Change {
 func (c *contents) take(encoded []byte, change *freeze.Change) {
 	c.table.Apply(change)
 	c.records = append(c.records, encoded)
+	c.names.Store(wire.RecordName(encoded), nil)
 	c.bytes += len(encoded)
 	c.version++
 }
@@ -112,7 +138,7 @@ func (c *contents) pruned() contents {
 	sizes := map[string]int{}
 	c.eachInForce(func(encoded []byte, r *freeze.Record) { sizes[r.Group] += len(encoded) })
 	most := fairShare(slices.Sorted(maps.Values(sizes)), MaxBytes*3/4)
-	rest := contents{table: new(freeze.Table), version: c.version}
+	rest := contents{table: new(freeze.Table), names: new(sync.Map), version: c.version}
 	c.eachInForce(func(encoded []byte, r *freeze.Record) {
 		if sizes[r.Group] > most {
 			sizes[r.Group] -= len(encoded)

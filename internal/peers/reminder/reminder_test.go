@@ -1,7 +1,9 @@
 package reminder
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -39,13 +41,91 @@ func newRig(memo *Memo) rig {
 	return rig{New(h, cluster.Manifest.Cluster(), memo, func() *manifest.Manifest { return cluster.Manifest }), h}
 }
 
-// answer replies to the last call.
-func (r rig) answer(reply wire.FreezeReply) {
-	sent := r.h.Outbox[len(r.h.Outbox)-1]
-	reply.Ticket = sent.Message.(*wire.FreezeCall).Ticket
-	r.Receive(sent.To, &reply)
-	r.h.Advance(firstWait)
+// party has a log in which a place is a count of records.
+type party struct {
+	log     [][]byte
+	refuses bool
+}
+
+func (p *party) head() ident.Edition { return ident.Edition{Version: uint64(len(p.log))} }
+
+func (p *party) answer(m *wire.FreezeCall) *wire.FreezeReply {
+	reply := &wire.FreezeReply{Ticket: m.Ticket, Last: p.head()}
+	switch {
+	case p.refuses:
+		reply.Verdict = wire.FreezeLater
+	case m.Step == wire.FreezeRemind:
+		p.log = append(p.log, m.Records...)
+	default:
+		for _, record := range p.log[m.After.Version:] {
+			if name := wire.RecordName(record); m.Step == wire.FreezeNames {
+				reply.Records = append(reply.Records, []byte(name))
+			} else if slices.ContainsFunc(m.Records, func(wanted []byte) bool { return string(wanted) == name }) {
+				reply.Records = wire.FirstFewRecords(append(reply.Records, record))
+			}
+		}
+	}
+	return reply
+}
+
+// answer lets some time pass, and then has p reply to the calls made before it. It returns the bytes of names and records.
+func (r rig) answer(p *party, after time.Duration) (bytes int) {
+	calls := r.h.Outbox
+	r.h.Outbox = nil
+	r.h.Advance(after)
 	r.Tick()
+	for _, sent := range calls {
+		call := sent.Message.(*wire.FreezeCall)
+		reply := p.answer(call)
+		bytes += size(call.Records) + size(reply.Records)
+		r.Receive(sent.To, reply)
+	}
+	return bytes
+}
+
+func TestOnlyWhatOneSideLacksCrossesTheLinkAndSlowly(t *testing.T) {
+	var all [][]byte
+	for i := range 20 {
+		all = append(all, record("g", i*freeze.MaxItems, freeze.MaxItems, false, 4)...)
+	}
+	for _, c := range []struct{ noted, logged int }{{20, 20}, {19, 20}, {20, 19}, {0, 20}, {20, 0}} {
+		r, cell := newRig(new(Memo)), &party{log: slices.Clone(all[:c.logged])}
+		if err := r.memo.Recall(all[:c.noted]); err != nil {
+			t.Fatal(err)
+		}
+		total := 0
+		for range 30 {
+			second := 0
+			for range 100 {
+				for p := range r.cluster.Everyone().All() {
+					r.LinkUp(ident.Peer{Party: p})
+					r.Listed(ident.Peer{Party: p}, cell.head())
+				}
+				second += r.answer(cell, 10*time.Millisecond)
+			}
+			if total += second; second > 128<<10 {
+				t.Errorf("%+v: %d bytes in a second", c, second)
+			}
+		}
+		if lacked := (2*len(all) - c.noted - c.logged) * len(all[0]); total > lacked+16<<10 {
+			t.Errorf("%+v: %d bytes crossed, where %d were lacked", c, total, lacked)
+		}
+		if noted, _ := r.memo.Records(); !r.Done() || len(noted) != len(all) || len(cell.log) != len(all) {
+			t.Errorf("%+v: it ends with %d noted and %d logged", c, len(noted), len(cell.log))
+		}
+	}
+}
+
+func TestALateAnswerCounts(t *testing.T) {
+	r, peer, p := newRig(new(Memo)), ident.Peer{Party: 1}, &party{log: record("g", 1, 1, false, 4)}
+	r.LinkUp(peer)
+	r.Listed(peer, p.head())
+	for range 5 {
+		r.answer(p, longestWait)
+	}
+	if !r.memo.stops(key(1), "") {
+		t.Error("nothing was copied")
+	}
 }
 
 func TestOnlyAFrozenKeyWaitsUntilEveryLaneHasBeenTold(t *testing.T) {
@@ -58,11 +138,15 @@ func TestOnlyAFrozenKeyWaitsUntilEveryLaneHasBeenTold(t *testing.T) {
 	r := newRig(memo)
 	for p := range ident.Party(4) {
 		r.LinkUp(ident.Peer{Party: p + 1})
-		for _, verdict := range []wire.FreezeVerdict{wire.FreezeLater, wire.FreezeDone, wire.FreezeDone} {
+		for i, told := 0, new(party); len(told.log) <= wire.MaxFreezeRecords; i++ {
 			if !r.Withholds(key(1), "child") || r.Withholds(key(9999), "") {
 				t.Fatalf("it is wrong once %d parties have every page", p)
 			}
-			r.answer(wire.FreezeReply{Verdict: verdict})
+			if i == 100 {
+				t.Fatalf("a party has only %d records", len(told.log))
+			}
+			told.refuses = i%5 < 2
+			r.answer(told, pause)
 		}
 	}
 	if r.Withholds(key(1), "") {
@@ -76,13 +160,17 @@ func TestOnlyAFrozenKeyWaitsUntilEveryLaneHasBeenTold(t *testing.T) {
 func TestOnlyCertifiedRecordsAreCopied(t *testing.T) {
 	r, peer := newRig(new(Memo)), ident.Peer{Party: 1}
 	r.LinkUp(peer)
-	r.Listed(peer, ident.Edition{Version: 9})
 	for i, c := range []struct {
 		thaw    bool
 		signers int
 		frozen  bool
 	}{{false, 3, false}, {false, 4, true}, {true, 3, true}, {true, 4, false}} {
-		if r.answer(wire.FreezeReply{Records: record("g", 1, 1, c.thaw, c.signers)}); r.Withholds(key(1), "") != c.frozen {
+		p := &party{log: slices.Repeat(record("g", 1, 1, c.thaw, c.signers), i+1)}
+		r.Listed(peer, p.head())
+		for range 10 {
+			r.answer(p, time.Second)
+		}
+		if r.Withholds(key(1), "") != c.frozen {
 			t.Errorf("after record %d, frozen is %t", i, !c.frozen)
 		}
 	}

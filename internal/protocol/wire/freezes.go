@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"crypto/sha256"
+
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/freeze"
@@ -32,10 +34,29 @@ const (
 	FreezeSum                           // nothing; Digest and Signature
 	FreezeCarried                       // the Party of a successor, with its sum's Digest and Signature; nothing
 	FreezeVouch                         // a revision, in After; nothing, if no freeze has passed the party's cell over up to that one
-	FreezeCopy                          // as FreezeFetch, for a coordinator's own copy
+	FreezeCopy                          // After, and in Records some names from that page; the first few of those Records
 	FreezeRemind                        // Records from that copy; nothing
 	FreezeVouchToFill                   // as FreezeVouch, from a removed cell that has seen no other get the keys, or a new one that was restored
+	FreezeNames                         // as FreezeFetch, for a coordinator, with a RecordName in place of each record
 )
+
+// RecordName stands for an encoded record of freezes.
+func RecordName(record []byte) string {
+	sum := sha256.Sum256(record)
+	return string(sum[:16])
+}
+
+// FewRecordsBytes is about the most of a coordinator's copy that one message carries, since signing shares its link.
+const FewRecordsBytes = 16 << 10
+
+// FirstFewRecords returns those for one such message.
+func FirstFewRecords(records [][]byte) [][]byte {
+	count := 0
+	for bytes := 0; count < min(len(records), MaxFreezeRecords) && bytes < FewRecordsBytes; count++ {
+		bytes += len(records[count])
+	}
+	return records[:count]
+}
 
 // FreezeCall asks a party to take one step.
 type FreezeCall struct {
