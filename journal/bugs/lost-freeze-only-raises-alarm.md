@@ -10,7 +10,7 @@ A key is frozen, and every party is then restored from an older backup. The coor
 
 Stopping every key on a lower weight was the small rival. It would stop four parties signing, and any new freeze would make the weight up. A coordinator that only refused by its own copy would refuse for ever if it had missed a thaw.
 
-**Cost.** Every coordinator can now read which keys and paths were ever frozen, in every group. Before, it could only during a succession. It reads each party's log at its start, and sends its copy over each new link. The copy holds 4 MiB for an epoch, which is 12,000 freezes of one key, or 90,000 keys in large calls. Beyond that, the largest groups' oldest records go, and their loss only raises the alarm. If a thaw is lost too, and no coordinator saw it, its key is frozen again. Nothing was measured.
+**Cost.** Every coordinator can now read which keys and paths were ever frozen, in every group. Before, it could only during a succession. It read each party's log at its start, and sent its copy over each new link, which [filled a thin one](copy-of-freezes-fills-thin-link.md). The copy holds 4 MiB for an epoch, which is 12,000 freezes of one key, or 90,000 keys in large calls. Beyond that, the largest groups' oldest records go, and their loss only raises the alarm. If a thaw is lost too, and no coordinator saw it, its key is frozen again. Nothing was measured.
 
 **Test.** `TestACoordinatorGivesBackAFreezeThatEveryPartyHasLost` and `TestAHandoverCarriesAFreezeThatEveryPartyHasLost` in test/e2e, and internal/peers/reminder. The test of the alarm now deletes the copies first.
 
