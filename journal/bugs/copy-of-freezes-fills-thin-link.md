@@ -1,13 +1,19 @@
-# After a restart, a coordinator's copy of the freezes fills its thin link, and it signs nothing
+# A coordinator's copy of the freezes fills its thin link
 
-**Found by** a model tester.
+**Found by** a model tester, in [an earlier fix](lost-freeze-only-raises-alarm.md).
 
-**Steps.** Freeze 99,000 paths, within the default limit. Give the coordinator 5 Mbit/s each way, with 100 ms of buffer. Sign 20 requests a second, which takes 1 Mbit/s, with a key that is not frozen. Restart the coordinator.
+With 99,000 paths frozen, a coordinator on a link of 5 Mbit/s is restarted. It says that it is ready, and then 599 of 600 requests get `retry`.
 
-**Result.** It passed `/readyz`, and then 599 and 600 of 600 requests got `retry` in 30 s, with the uplink full. It had not recovered when the runs ended. Before the restart, 100 of 100 were in time. With MBIT=20, it sent 30 MB in 15 s, and 20 of 300 were late (once, on busy cores).
+**Cause.** It sent its whole copy over each new link, and read each party's whole log again, on all seven links at once. A page with no answer in 2 s was sent again under a new ticket, so the first answer was ignored.
 
-**Cause.** (by reading) `Reminder.LinkUp` (peers/reminder/reminder.go) owes every new link the whole memo, up to 4 MiB, even if the party has it all: 28 MiB for a cell. All seven links send pages of 192 KiB or more at once, unpaced. A page with no answer in 2 s is sent again under a new ticket, and the first answer is then ignored; seven pages take over 2 s at 5 Mbit/s. Each new link then also reads the party's whole log, since the cursor is not kept.
+**Fix.** It first reads the names of a party's records, which are hashes of 16 bytes. It sends only the records in force that the party lacks, and asks only for those that it lacks itself. A cell's links take turns at 64 KiB a second, in pages that end with the record that passes 16 KiB. A repeated call keeps its ticket.
 
-**Test.** `copy-of-freezes-fills-thin-link.mjs`, for `test/open/run`.
+One digest of the whole table was the smaller rival. It would differ whenever the party had more than the copy.
 
-State: open
+**Cost.** A whole copy takes over a minute to make or to give back, and a new freeze is copied behind it. A courier hears no listings, so it may send a record to several parties. If the freezes outgrow the copy's 4 MiB, a new link reads the log again, at that pace. A record is never split, and may have 192 KiB.
+
+On busy cores, the case signed 570 to 597 of 600 in four runs. The rest got `retry` in the first 10 s. A start with no freezes also takes in about 2 MB then, and had 21 late requests but no `retry`.
+
+**Test.** `TestOnlyWhatOneSideLacksCrossesTheLinkAndSlowly` and `TestALateAnswerCounts` in internal/peers/reminder, and `TestACoordinatorIsGivenOnlyTheRecordsThatItNames` in internal/party/freezes. Two older tests of the reminder now talk to a model of a party, in place of fixed replies.
+
+State: fixed
