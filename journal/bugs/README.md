@@ -18,7 +18,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After any short pause, the supplied balancer sends calls to the revoked gateway again](balancer-falls-back-to-revoked-gateway.md)
 - [While one gateway's link to PostgreSQL is silent, up to a quarter of the jobs through the balancer take a second](balancer-waits-at-gateway-with-silent-store.md)
 - [Calls that come faster than a coordinator can read them are answered after more than a second](calls-outrun-reading.md)
-- [After a restart, a coordinator's copy of the freezes fills its thin link, and it signs nothing](copy-of-freezes-fills-thin-link.md)
 - [With one request ID or one bad label in it, a batch still fails at the gateway that has lost its job store](one-odd-row-keeps-batch-at-storeless-gateway.md)
 - [The SDK stays late on an uplink that is nearly full](sdk-stays-late-on-a-full-uplink.md)
 
@@ -122,6 +121,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A power cut just after a key was confirmed could keep the last disk from refilling its cell](confirmed-lock-counts-as-lost.md)
 - [A dishonest coordinator could block a request ID for good](coordinator-blocks-an-id.md)
 - [A coordinator ran as the same user as a party on its host](coordinator-shares-partys-user.md)
+- [A coordinator's copy of the freezes fills its thin link](copy-of-freezes-fills-thin-link.md)
 - [`--count 0100` made 64 keys](count-read-as-octal.md)
 - [Killing all nodes lost signatures that callers had been given](crash-forgets-signatures.md)
 - [A restart of the party with the lowest cap let a client have twice as many keys](crash-lets-client-pass-cap.md)
