@@ -63,3 +63,12 @@ Those 131 ms were two trips in turn: to the farthest member, and then to the sec
 | The members tell the far holder, which has the sum already | Chosen. By the triangle's sides, its word that it has synced comes with the farthest member's ratification. |
 
 In the simulator, with machine 6 down, the slowest call fell from 213 to 165 ms.
+
+At the peak, the same workload ran three times on each commit, in turns, on a slow and noisy 32-core machine, where a verification took 82 to 88 µs. Every run missed its bars by far, so these show no gain. The commits also differ by other fixes.
+
+| Commit | The SDK's worst 10 s, % in time | Stolen CPU, s | 99% were sent within, ms |
+|---|---|---|---|
+| 856a98e8 | 4.7, 55.1, 79.7 | 191, 113, 20 | 114, 89, 27 |
+| f8736ed2 | 33.5, 85.0, 40.6 | 101, 9, 47 | 492, 20, 82 |
+
+One run of 3c1c2cd6 on the first machine had 99.20% in its worst 10 s, and a p99 of 231 ms. A verification took 56 µs, 141 s of CPU were stolen, and 99% were sent within 6.5 ms.
