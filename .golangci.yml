@@ -19,7 +19,7 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
-    # The rooms of docs/architecture.md. None imports one above it.
+    # The rooms of CONTRIBUTING.md. None imports one above it.
     depguard:
       rules:
         ops:

@@ -31,7 +31,7 @@ bench: build
 attack: build
 	bin/oncesig-harness attack
 
-# It follows docs/setup.md, docs/access.md and docs/succession.md under separate users, so it needs root.
+# It follows docs/operate/install.md, docs/operate/access.md and docs/operate/moving-keys.md under separate users, so it needs root.
 succession: build
 	SUCCESSION=1 test/guide.sh $(PORT)
 
@@ -49,7 +49,7 @@ campaign:
 check: lint
 	go mod tidy -diff
 	go run ./cmd/oncesig-harness mutants --check
-	go test ./test/manual
+	go test ./test/manual ./test/size
 
 # The TypeScript and Python packages. .ci/install has their tools.
 PYTHON ?= /usr/bin/python3
@@ -88,7 +88,7 @@ install:
 	$(BUILD) -o $(DESTDIR)$(PREFIX)/bin/ ./cmd/oncesig
 
 # The manual, and everything that it links to.
-PAGES = LICENSE README.md CHANGELOG.md SECURITY.md docs deploy journal workloads examples packages $(wildcard api/*.json) api/openapi.yaml api/oncesig/v1/signer.proto
+PAGES = LICENSE README.md CHANGELOG.md CONTRIBUTING.md SECURITY.md docs deploy journal workloads examples packages $(wildcard api/*.json) api/openapi.yaml api/oncesig/v1/signer.proto
 PAGES_DIR = dist/pages
 pages:
 	mkdir -p $(PAGES_DIR)

@@ -13,7 +13,7 @@ import (
 	"keelway.example/oncesig/internal/caller/line"
 )
 
-// Jobs follow the same rule as the packages do. docs/request-ids.md has it, and packages/routes.json its cases.
+// Jobs follow the same rule as the packages do. docs/use/request-ids.md has it, and packages/routes.json its cases.
 const (
 	// hedgeAfter is the least wait for one gateway before a job goes to the next too.
 	hedgeAfter = 120 * time.Millisecond

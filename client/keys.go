@@ -29,7 +29,7 @@ const createsAtOnce = 16
 
 // CreateKeys returns a key for each label, in order, making those that do not
 // exist yet. After any failure, call it again: a label keeps its key, unless every
-// copy of that key is lost (docs/keys.md).
+// copy of that key is lost (docs/use/keys.md).
 // A label whose key is disabled gets ErrDenied.
 // A new key needs every party, and labels that all exist need four.
 // A list of over 1,000 waits out a gateway's rate limit, for as long as ctx allows.

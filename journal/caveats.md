@@ -22,7 +22,7 @@ A model's reading of the manual at 4d75b8c5 found 30 places where documents disa
 | Any user of the host drains the party | [any-user-drains-a-party](bugs/any-user-drains-a-party.md) |
 | `status` and `audit verify` exit with 0 regardless | [status](bugs/status-exits-with-zero.md), [audit](bugs/find-misses-gap-after-new-disks.md) |
 
-What is left of any of these is among the [known issues](../docs/known-issues.md).
+What is left of any of these is among the [known issues](../docs/guarantees.md#known-issues).
 
 ## The caller or the operator asks for it
 

@@ -72,7 +72,7 @@ A stamp whose sums differ is fetched whole. If callers keep a trickle of late ID
 | | |
 |---|---|
 | What is copied | The signature, and 12 bytes of hashes of its request. Keys and messages are not. |
-| What a copy serves | A repeat, a cancel, and a lookup with key and message. A lookup by ID alone needs four parties that had the signature when it was made, and [otherwise gets `message_needed`](../docs/request-ids.md#when-a-signature-can-be-lost). |
+| What a copy serves | A repeat, a cancel, and a lookup with key and message. A lookup by ID alone needs four parties that had the signature when it was made, and [otherwise gets `message_needed`](../docs/use/request-ids.md#when-a-signature-can-be-lost). |
 | How long it is kept | Until its signature is `retention` old, and 1/256 of that more |
 | The pace | At most 200,000 signatures a second, which is 15 MB of network and 22 MB of files. It slows down while signing is delayed. A day of 30,000 a second takes 3.6 hours or more, and a day of 300 a second two minutes. |
 | When nothing is missing | 40 bytes and a small read for each stamp, from each peer |

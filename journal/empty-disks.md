@@ -53,7 +53,7 @@ To say that a key does not exist, a party in another cell first asks its twin in
 
 ## After a restore
 
-A [backup](../docs/backup.md) records which runs are confirmed, and a restore confirms no other. It needs no ballots.
+A [backup](../docs/operate/backup.md) records which runs are confirmed, and a restore confirms no other. It needs no ballots.
 
 A run from an older backup that does not say is **presumed**. It is confirmed once the party has copied all that its peers and its twin in the second cell list, and has found no rival. A stranded rival is passed over while no peer is whole, since the backup is then the only record.
 

@@ -96,9 +96,9 @@ The lists of jobs before and after differ only in the ten timing jobs, and in ne
 | `release`, `race`, `portable` | Every test, three times: on the binary that ships, under the race detector, and without vector code. The last two leave out the long simulations. |
 | `release timing` | 29 simulated cases of load and faults, each of which must meet its bar on ten seeds |
 | `storms` | The simulator's seeds 1 to 5,000 |
-| `breaks`, `control`, `races` | Every [planted break](../docs/testing.md), every [attack](../docs/testing.md#attacks), and two safety workloads at a twentieth of the peak |
-| `deck`, `workload ci` | A minute of each of six [decks](../docs/testing.md#the-independent-checker), and one workload with every kind of fault |
-| The rest | `make check`, `make check-packages`, `make test`, `make demo`, the [operators' drills](../docs/testing.md#operators-drills), and whether generated code is current |
+| `breaks`, `control`, `races` | Every [planted break](../CONTRIBUTING.md#testing), every [attack](../CONTRIBUTING.md#attacks), and two safety workloads at a twentieth of the peak |
+| `deck`, `workload ci` | A minute of each of six [decks](../CONTRIBUTING.md#the-independent-checker), and one workload with every kind of fault |
+| The rest | `make check`, `make check-packages`, `make test`, `make demo`, the [operators' drills](../CONTRIBUTING.md#operators-drills), and whether generated code is current |
 
 A job that keeps real time gets cores, a network namespace and a temporary directory in memory, all its own. The demo, the install, `make succession` and the tests of `internal/host/disk` use the real disk. The other jobs run at the lowest priority on whatever is idle. A new package is taken to keep real time until `test/gate/gate.go` lists it as `timeless`.
 

@@ -20,7 +20,7 @@ These rivals were argued, not built.
 | Rows in the log, sorted by stamp and sealed again behind it | Full pages at any load. But each row is sealed twice, and a replay must work out which rows a file already has. |
 | **A log of bytes for named files, in front of the journal and of one file for all stamps** | Kept. A page is sealed once, for its final place. A replay writes the same bytes again, so it can be cut short any number of times. |
 
-[Stored formats](../docs/formats.md#a-partys-data-directory) has the layout. Nothing migrates: the journal's format is unchanged, and older files of results are read until they expire.
+[Stored formats](../docs/reference/configuration.md#a-partys-data-directory) has the layout. Nothing migrates: the journal's format is unchanged, and older files of results are read until they expire.
 
 Keys and messages do not pass through the log. They are three quarters of the bytes, and were never promised to outlast a power cut.
 

@@ -8,7 +8,7 @@ Signing, takeovers, lookups and cancels each asked in their own way whether a pa
 
 ## What we built
 
-`ballot.Case.Rule` takes the replies to one question, and how the parties that gave none stand. It returns a final answer, or a reason to wait and the parties to wait for. The code that steers a request says only `retry`. [The protocol](../docs/request-protocol.md#whose-word-each-answer-takes) has the outcome as two tables.
+`ballot.Case.Rule` takes the replies to one question, and how the parties that gave none stand. It returns a final answer, or a reason to wait and the parties to wait for. The code that steers a request says only `retry`. [The protocol](../docs/design/protocol.md#whose-word-each-answer-takes) has the outcome as two tables.
 
 Its tests go through every combination of 14 states for each of seven parties, with one attempt. They check each final answer against the lanes, hear each awaited party in every state, and require an end once nobody is awaited. They found two slips in the first draft, in which a lookup said `outcome_unknown` and later `not_found`.
 

@@ -19,7 +19,7 @@ Our wrong guess was the rule itself: that with four parties up, every call must 
 | **The same, and a `retry` that may last says so** | Kept. The caller has the patience, since only it knows what a second signature of its message would cost. |
 | A new code in place of a field on `retry` | A program that does not know it would treat it as final or as fatal. With a field it stays safe, and waits. |
 
-[The protocol](../docs/request-protocol.md#whose-word-each-answer-takes) lists the proofs. The ruling now reads only the replies to one question. The coordinator's counts of waiting, its guesses about ended processes, and the seats' timer for hand-overs are gone.
+[The protocol](../docs/design/protocol.md#whose-word-each-answer-takes) lists the proofs. The ruling now reads only the replies to one question. The coordinator's counts of waiting, its guesses about ended processes, and the seats' timer for hand-overs are gone.
 
 ## What the first draft missed
 

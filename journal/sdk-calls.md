@@ -122,7 +122,7 @@ A coordinator that was left gets its calls back gradually. After a single hiccup
 
 A quiet client stays connected to two coordinators, and a busy one to four, so that it can lose three at once. Under heavy load it opens up to 32 connections to a distant one, because one TCP connection cannot carry so much. At the first sign of a failure, a busy client pings its standbys, and prefers those that answer.
 
-### When a call moves
+### When a call moves, in detail
 
 | The coordinator | The call moves |
 |---|---|

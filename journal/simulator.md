@@ -114,4 +114,4 @@ Healing now also demands a final answer for every old ID. In 3,000 seeds it fail
 
 ## What a seed must show
 
-A seed picks a cluster (2-of-3 to 5-of-9) and a [threat](../docs/threat-model.md): accidents, hostile hosts, a dishonest coordinator, or liars and memory clones. Faults strike, then heal, and every coordinator must sign again within 3 s. From as few as four parties, an ID must then be signed if four of its seats can do it, every other call must get a final answer or doubt within 10 s, and every job must end. No final answer may be taken back. A referee checks each promise that holds against that threat, from messages, answers and alarms alone. A liar or a dishonest coordinator excuses only the refusals that the threat model lists, and those of the known issues. The package's tests script the attacks that break simpler designs.
+A seed picks a cluster (2-of-3 to 5-of-9) and a [threat](../docs/guarantees.md): accidents, hostile hosts, a dishonest coordinator, or liars and memory clones. Faults strike, then heal, and every coordinator must sign again within 3 s. From as few as four parties, an ID must then be signed if four of its seats can do it, every other call must get a final answer or doubt within 10 s, and every job must end. No final answer may be taken back. A referee checks each promise that holds against that threat, from messages, answers and alarms alone. A liar or a dishonest coordinator excuses only the refusals that the threat model lists, and those of the known issues. The package's tests script the attacks that break simpler designs.

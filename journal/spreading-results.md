@@ -50,7 +50,7 @@ The price: the three parties that did not sign get a signature up to 96 ms late,
 |---|---|
 | Send the sums at once to only two members | The other two would hear of a signature after its caller did, which rule 12 was written to prevent. It would save two packets. |
 | Ask only one lane about a repeat | Rule 13 has every seat asked, and the other questions now cost no packet. |
-| Let [copying](../docs/storage.md#a-new-or-old-disk) replace the news | A copy rests on one party's word, and vouches for no lookup by ID alone. One signer's absence would then fail those. |
+| Let [copying](../docs/operate/routine.md#a-new-or-old-disk) replace the news | A copy rests on one party's word, and vouches for no lookup by ID alone. One signer's absence would then fail those. |
 | Let copying replace orphans or hand-overs | It moves only what some party has stored. Those two store what none has. |
 
 So a coordinator has one way to replicate a signature, but there are still two ways to rebuild one.

@@ -100,6 +100,6 @@ We meant the SDK to forget a signature at two copies. But the nearest two partie
 
 If two replies have not come after about 300 ms, the coordinator publishes the signature again and asks every party whether it has it. A signature that is found at a party, and that fewer than two call synced, is treated in the same way.
 
-If one party has it and the others do not store it, as under a closed stamp, the coordinator has that party send them copies. They are the same as those that [refill a new disk](../docs/storage.md#a-new-or-old-disk). A copy changes no seat, and vouches for no lookup by ID alone. It shows that two parties have synced the signature. A party may have several under one name, and shows the first. If the coordinator disputes that, the party verifies them, and shows a valid one or answers as though it had none.
+If one party has it and the others do not store it, as under a closed stamp, the coordinator has that party send them copies. They are the same as those that [refill a new disk](../docs/operate/routine.md#a-new-or-old-disk). A copy changes no seat, and vouches for no lookup by ID alone. It shows that two parties have synced the signature. A party may have several under one name, and shows the first. If the coordinator disputes that, the party verifies them, and shows a valid one or answers as though it had none.
 
 A stream hears that a signature is `stored` once four parties have synced it. For the first half second that word also waits for every other party that is on time, since a lookup by ID must still find four copies after some parties have failed.

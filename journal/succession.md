@@ -107,7 +107,7 @@ change or a quieter moment ended the misses, these few runs cannot say.
 
 The certificate of that last transcript shows that the handover has ended, and a retirement must carry it. The transcript also **holds back** the labels of the old runs that could not be finished. Calls for those labels get `retry` until their keys are handed over or the old epoch is retired. If one old party has more than 2,000 such labels, every new label is held back.
 
-A new party signs once it has that certificate, a key that its epoch made, or the retirement. Until the retirement, it makes no key, lists none and calls none unknown while it has fewer inherited keys than the certificate counts, as after a restore of a [damaged backup](../docs/backup.md#a-successors-backup).
+A new party signs once it has that certificate, a key that its epoch made, or the retirement. Until the retirement, it makes no key, lists none and calls none unknown while it has fewer inherited keys than the certificate counts, as after a restore of a [damaged backup](../docs/operate/backup.md#a-successors-backup).
 
 A party that knows of a successor calls no key unknown and lists none, since the successor may have more. It confirms no run that was unfinished when it heard.
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Follows docs/setup.md and then docs/access.md word for word, with an OS user for
+# Follows docs/operate/install.md and then docs/operate/access.md word for word, with an OS user for
 # each operator, the assembler, the coordinator's owner and the client.
 # Usage: test/guide.sh [FIRST_PORT], after make build. It uses 60 loopback ports.
-# With SUCCESSION=1 it goes on to docs/succession.md, and follows it three times.
+# With SUCCESSION=1 it goes on to docs/operate/moving-keys.md, and follows it three times.
 # With SYSTEMD=1, which is for test/systemd/vm.sh, it goes on to install the units.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -93,12 +93,17 @@ run_block() {
 	sed 's/^/    /' "$top/output"
 }
 
-# blocks LANGUAGE FILE... prints the code blocks, each ended by a zero byte.
-blocks() { awk -v fence='```'"$1" '$0 == fence { on = 1; next } on && /^```$/ { on = 0; printf "%c", 0 } on' "${@:2}"; }
+# blocks LANGUAGE PAGE HEADING prints the code blocks below that heading, each ended by a zero byte.
+blocks() {
+	awk -v fence='```'"$1" -v heading="$3" '
+		/^```/ { if (on) printf "%c", 0; on = within && $0 == fence; code = !code; next }
+		!code && /^#+ / { if ($0 == heading) within = length($1); else if (length($1) <= within) within = 0 }
+		on' "$2"
+}
 
 while IFS= read -r -d '' block; do
 	run_block "$block"
-done < <(blocks sh docs/setup.md docs/access.md)
+done < <(blocks sh docs/operate/install.md '## Setting up a cluster' && blocks sh docs/operate/access.md '# Clients, groups and policy')
 
 # The guide must have ended in a signature, with no secret in the shared folder
 # and no admin key on a host.

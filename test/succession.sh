@@ -1,5 +1,5 @@
 # Sourced by test/guide.sh, for `make succession`. Operator 7 vanishes with its
-# secrets, and the rest and a newcomer follow docs/succession.md word for word. Then all
+# secrets, and the rest and a newcomer follow docs/operate/moving-keys.md word for word. Then all
 # seven follow it again, and a third time with a new party lost on the way. The shared folder keeps every leftover,
 # is given hostile files, and the result is put to the test.
 
@@ -221,7 +221,7 @@ follow_page() {
 		try_forgeries "$block"
 		if [ "${1:-}" = rescuing ]; then rescuing "$block"; else run_block "$block"; fi
 		confirm "$block"
-	done < <(blocks sh docs/succession.md)
+	done < <(blocks sh docs/operate/moving-keys.md '## Succession')
 	after_each_succession
 }
 

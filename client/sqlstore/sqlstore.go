@@ -6,7 +6,7 @@
 // commit, and sees for itself that the synchronous standbys have each one. It cannot tell
 // whether a promoted one was still synchronous. So after any promotion or a restored dump, it refuses jobs
 // until you call [Store.AcceptLoss]. The rows whose job is over 100 bytes long are for that, so neither change nor delete them.
-// It keeps no note as a gateway does, so it notices only the restores for which docs/jobs.md needs none.
+// It keeps no note as a gateway does, so it notices only the restores for which docs/use/signing.md needs none.
 //
 // A job whose ID is not ASCII needs a database and connections in UTF8, or a database in SQL_ASCII. A
 // call ends at its deadline even if the server is silent, but with lib/pq also set connect_timeout, or

@@ -1,4 +1,4 @@
-# One coordinator or gateway. docs/containers.md says how to make the ConfigMap and the Secret.
+# One coordinator or gateway. docs/operate/install.md#containers-and-kubernetes says how to make the ConfigMap and the Secret.
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata:

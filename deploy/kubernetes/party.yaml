@@ -1,4 +1,4 @@
-# One operator's party. docs/containers.md says how to make the ConfigMap and the Secret.
+# One operator's party. docs/operate/install.md#containers-and-kubernetes says how to make the ConfigMap and the Secret.
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata:

@@ -1,4 +1,4 @@
-// Approves requests with a client secret, as docs/approvals.md specifies, so that
+// Approves requests with a client secret, as docs/reference/api.md#signing-without-a-gateway-and-second-approvers specifies, so that
 // a caller needs no gateway.
 import { createCipheriv, createHash, createHmac, createPrivateKey, createPublicKey, diffieHellman, randomBytes } from "node:crypto";
 

@@ -1,5 +1,5 @@
 // Makes one try at signing with a client secret, and so with no gateway. It prints the signature.
-// docs/request-ids.md says how to make, store and retry the request ID.
+// docs/use/request-ids.md says how to make, store and retry the request ID.
 //
 //   ONCESIG_URL=... ONCESIG_CLIENT=... ONCESIG_MANIFEST_JSON=... node dist/direct.js KEY ID MESSAGE
 //

@@ -175,7 +175,7 @@ func (b *backedUp) handOverAgain() {
 	b.pass(time.Second)
 }
 
-// loseAllAndRecover restores a backup in which some files were spoilt, and then does as docs/backup.md says.
+// loseAllAndRecover restores a backup in which some files were spoilt, and then does as docs/operate/backup.md says.
 // Only the keys of those files may be lost, and each command's verdict must be what the cluster then does.
 func (b *backedUp) loseAllAndRecover(dir string, spoilt ...string) {
 	t, ctx := b.t, b.t.Context()

@@ -2,7 +2,7 @@
 // about them, and joins the packages below this one: store holds keys, create makes them,
 // catchup copies them between parties and cells, and succession hands them to the next epoch.
 //
-// Package desk is a coordinator's side. docs/key-generation.md describes the protocol.
+// Package desk is a coordinator's side. docs/design/protocol.md#key-generation describes the protocol.
 package keys
 
 import (

@@ -3,7 +3,7 @@
 // an incarnation belongs to. Short of those, any order of calls, with any
 // arguments, may waste nonces and cannot reuse one.
 //
-// Its types are the steps of the proof in docs/protocol.md:
+// Its types are the steps of the proof in docs/design/protocol.md:
 //
 //	Incarnation  has new seats and keys at every start          incarnation.go
 //	Seat         grants each serial to one claim                seats.go, grants.go

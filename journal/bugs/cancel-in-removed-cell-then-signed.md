@@ -14,7 +14,7 @@
 | Coordinators stop signing in a cell as soon as it is removed | The calls under way at a removal would fail, and a coordinator that lacks the revision would still sign. |
 | **For those 15 minutes the cancel is [in doubt](../only-proofs-are-final.md)** | Kept. The outcome rests on the signed removal, the timer can only withhold it, and a job ends meanwhile. |
 
-**What has no fix.** Only the cell's own seats can stop an ID, and a coordinator that starts after the removal does not know where they are. So a removed cell that runs on, with a coordinator that lacks the revision, can contradict `outcome_unknown`. The [threat model](../../docs/threat-model.md#what-is-not) says so.
+**What has no fix.** Only the cell's own seats can stop an ID, and a coordinator that starts after the removal does not know where they are. So a removed cell that runs on, with a coordinator that lacks the revision, can contradict `outcome_unknown`. The [threat model](../../docs/guarantees.md#what-is-not) says so.
 
 **Test.** `TestACoordinatorThatLacksANewCellGivesNoFinalAnswerForItsIDs` in test/e2e.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The withdrawal also leaves the empty mark `keys/restore-unfinished`, which a restore with no problem removes. A party with the mark is not whole, and refuses to deal for or commit to a free label. Making a key needs every party of the lowest cell, so none is made.
 
-**Cost.** A failed restore in the lowest cell stops the making of keys until [the operator acts](../../docs/backup.md#if-a-restore-fails), even if no key is missing. Data without the mark opens as before, and earlier releases ignore it.
+**Cost.** A failed restore in the lowest cell stops the making of keys until [the operator acts](../../docs/operate/backup.md#if-a-restore-fails), even if no key is missing. Data without the mark opens as before, and earlier releases ignore it.
 
 **Limits.** The mark binds only its party. In another cell it does not stop the lowest from making keys, and peers that are whole still answer listings. They go by the stale restore, which [passes for the latest](old-restore-passes-for-latest.md).
 

@@ -35,6 +35,6 @@ The last four rows were not measured again, and only the first has a test.
 
 **Tests** in `internal/testing/sim`: `TestBatchesThatAreLostInASurgeAreSignedInTime`. Expected to fail: `TestABatchThatIsLostAsTheLoadLeapsIsHedgedInTime`.
 
-[The manual](../../docs/performance-sites.md#three-sites-on-one-machine) has the latest runs.
+[The manual](../../docs/performance.md#three-sites-on-one-machine) has the latest runs.
 
 State: open

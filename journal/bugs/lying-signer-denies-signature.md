@@ -19,7 +19,7 @@ This page once said that there was no fix, since the replies are the same as for
 
 **Cost.** While a seat is away, cancels and lookups of its stamps' unsigned IDs get `retry` with `in_doubt`, at once, and with the party's number. So a job that is cancelled then ends as `withdrawn` at a gateway, and as `outcome_unknown` in `CancelJob`, where it ended as `never_signed`. A party that is lost for good has no seat in the stamps that are handed out 30 s later. A lookup of an attempt that never finished is in doubt until the request is sent again or its stamp closes. Signing is untouched.
 
-**What is left.** A seat that has ended counts as heard once its party says that it has no result. So a liar can still deny a signature that no honest party has any more: every honest signer has restarted, and none stored it or kept its disk. Closing that too would take every seat to be *open*, so that one restart would leave every unsigned ID of the last ten minutes in doubt for good. The [threat model](../../docs/threat-model.md#what-is-not) states the case.
+**What is left.** A seat that has ended counts as heard once its party says that it has no result. So a liar can still deny a signature that no honest party has any more: every honest signer has restarted, and none stored it or kept its disk. Closing that too would take every seat to be *open*, so that one restart would leave every unsigned ID of the last ten minutes in doubt for good. The [threat model](../../docs/guarantees.md#what-is-not) states the case.
 
 **Test.** `TestSignersCannotDenyASignature`, with one liar and with three, `TestOneLiarCannotCallASignedIDAConflict` and `TestNoIDIsCalledUnsignedUntilEverySeatIsHeard` in `internal/testing/sim`, and `TestEveryFinalAnswerIsTrue` in `internal/coordinator/ballot`. `TestCancelJobEndsWhileThreeSeatsAreDown` in `test/e2e` and `TestAnUnsignedJobIsWithdrawnWhileThreeOfItsSeatsAreDown` in `test/interop` show that jobs end. The simulator's referee used to excuse these answers once any party had lied. It now fails them while a sound party keeps a share or the signature, and fails any share that a sound party releases after them.
 

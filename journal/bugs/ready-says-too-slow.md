@@ -8,7 +8,7 @@
 
 **Fix.** No more than a heartbeat counts between two looks.
 
-**Cost.** A coordinator that stalls again and again says so a few looks later. One that expects its callers to wait 200 ms, while others are 75 ms quicker, still gives 503 before its calls are late, as [the manual](../../docs/operations.md#the-admin-listener) says. `ready-true` counts that as untrue, and has not been run again.
+**Cost.** A coordinator that stalls again and again says so a few looks later. One that expects its callers to wait 200 ms, while others are 75 ms quicker, still gives 503 before its calls are late, as [the manual](../../docs/operate/routine.md#the-admin-listener) says. `ready-true` counts that as untrue, and has not been run again.
 
 **Test.** `TestOneStallMakesNoCoordinatorSayThatItIsBehind` in `internal/testing/sim`.
 

@@ -1,6 +1,6 @@
 # The trip that stores a signature makes calls late where the first trip was already long
 
-**Found by** the timed tests, when [rule 30](../stored-before-given.md) was built. Earlier runs on separate machines had already missed when three of them failed at the peak: [84% on 4 cores](../../docs/performance-sites.md), and [92% on 8](../runs/promise-runs.md#at-the-peak-on-8-core-machines) with one fault after another.
+**Found by** the timed tests, when [rule 30](../stored-before-given.md) was built. Earlier runs on separate machines had already missed when three of them failed at the peak: [84% on 4 cores](../../docs/performance.md#performance-across-sites), and [92% on 8](../runs/promise-runs.md#at-the-peak-on-8-core-machines) with one fault after another.
 
 A signature goes back to two parties before it is given, and the SDK's goes back to its coordinator first.
 
@@ -58,7 +58,7 @@ We tried having a coordinator that is behind [refuse new calls](../behind-refuse
 
 The broken connection makes 12 calls late, of 43,000 in ten seconds. Only sending every try twice could save them, which was not built.
 
-[The manual](../../docs/performance-sites.md#three-sites-on-one-machine) has the latest runs.
+[The manual](../../docs/performance.md#three-sites-on-one-machine) has the latest runs.
 
 [Ratifying](../ratifying.md#what-it-costs) adds a third trip to the Go SDK's calls. With it, `workloads/network/far.json` kept 87% in time, with no fault.
 

@@ -6,6 +6,6 @@
 
 That is no reason to collapse. These faults made starved runs worse: [a coordinator's stalls](stalling-coordinator-refuses-calls.md), [small batches](small-batches-swamp-starved-parties.md), [a window that stayed shut](window-stays-shut-after-overload.md) and [floods that cannot be read](calls-outrun-reading.md). The first may explain [the run that kept 28.5% with CPU idle](../runs/seven-machines-lose-power.md), which we could not repeat. Where all nodes share saturated cores, the calls that are signed in an overload still mostly take over 250 ms.
 
-[The sizing guide](../../docs/performance-sites.md#sizing) says how many cores leave room for a failure.
+[The sizing guide](../../docs/performance.md#sizing) says how many cores leave room for a failure.
 
 State: no fix

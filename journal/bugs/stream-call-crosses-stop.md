@@ -2,7 +2,7 @@
 
 **Found by** a model tester, in one call of 573. That run was not traced.
 
-A stopping coordinator answers every call that it has read, and then ends the stream. A call that is on its way just then is never read, and no protocol can have it answered on a stream that has ended. The [stream's protocol](../../docs/stream.md) counts that end as `retry`, and the SDK sends it to another coordinator.
+A stopping coordinator answers every call that it has read, and then ends the stream. A call that is on its way just then is never read, and no protocol can have it answered on a stream that has ended. The [stream's protocol](../../docs/reference/api.md#the-stream-protocol) counts that end as `retry`, and the SDK sends it to another coordinator.
 
 Test: `TestAStoppingStreamTakesNoCallAndHearsWhatWasTaken` in `internal/node/apiserver`.
 

@@ -36,7 +36,7 @@ Below, a figure that names no commit is of release 0.4.0, which did not wait for
 
 | | |
 |---|---|
-| Command | `bin/oncesig-harness run workloads/peak.json --connections 1 --seconds 10`. `roofline` in place of `run` [adds the hardware's limit](../../docs/harness.md#the-roofline). |
+| Command | `bin/oncesig-harness run workloads/peak.json --connections 1 --seconds 10`. `roofline` in place of `run` [adds the hardware's limit](../../CONTRIBUTING.md#the-roofline). |
 | Machine | We ran on 16 cores of an AMD EPYC with AVX-512, while other work shared the machine. Nothing was timed on Arm. |
 | Peak load | 30,000 requests a second in an open loop, over seven coordinators and 60,000 keys (Zipf), with 2% retries |
 | Sessions | They share one stream to each coordinator, unless a row says otherwise. |
@@ -53,7 +53,7 @@ Over half of the cost at the peak is [arithmetic that the protocol requires](cpu
 |---|---|
 | One saturated 8-core signer (`go run ./bench/signer`) | 510,000 to 570,000 shares a second, which is 49 to 56% of what its cryptography alone allows |
 | A caller's own CPU through `Client.Sign`, at the peak | 0.83 to 0.95 V under a plain `go build`, and 0.67 to 0.78 V with `GOEXPERIMENT=simd` |
-| A [second approver](../../docs/approvals.md) | The cluster's cost changed by -0.4%. With 95% confidence, it rises by under 1.4%. |
+| A [second approver](../../docs/reference/api.md#signing-without-a-gateway-and-second-approvers) | The cluster's cost changed by -0.4%. With 95% confidence, it rises by under 1.4%. |
 
 ## Many connections
 
@@ -66,13 +66,13 @@ Over half of the cost at the peak is [arithmetic that the protocol requires](cpu
 | 10,000 JSON connections | 100% | 0.8 GiB |
 | 10,000 gRPC connections | 100% | 1.0 GiB |
 | 10,000 JSON connections, with `memory = "512 MiB"` | 100% | 0.4 GiB |
-| 10,000 gRPC connections, with the same | **36%**, since it has no [room](../../docs/api.md#limits) for the others. | 0.4 GiB |
+| 10,000 gRPC connections, with the same | **36%**, since it has no [room](../../docs/reference/api.md#limits) for the others. | 0.4 GiB |
 
-On an overloaded machine the JSON and gRPC runs missed, for [a reason in the harness](../bugs/harness-caps-calls-of-a-crowd.md). The JSON run [now collapses](../../docs/known-issues.md) on 16 cores, as it does in release 0.5.0.
+On an overloaded machine the JSON and gRPC runs missed, for [a reason in the harness](../bugs/harness-caps-calls-of-a-crowd.md). The JSON run [now collapses](../../docs/guarantees.md#known-issues) on 16 cores, as it does in release 0.5.0.
 
 ## Beside Vault
 
-`go -C bench/vault run . -keys 5000 -duration 5s` sends the same [Transit](../../docs/vault.md) calls to each in turn. Vault 2.0.1 holds whole keys on one node, in memory, with no audit log. oncesig's CPU is that of all its processes. This is the later of two runs.
+`go -C bench/vault run . -keys 5000 -duration 5s` sends the same [Transit](../../docs/use/signing.md#vault-transits-api) calls to each in turn. Vault 2.0.1 holds whole keys on one node, in memory, with no audit log. oncesig's CPU is that of all its processes. This is the later of two runs.
 
 | Offered each second | Vault: signed, p99, CPU | oncesig: signed, p99, CPU |
 |---|---|---|
@@ -94,5 +94,5 @@ The journal gives [the command for each](one-machine-runs.md#single-calls-and-op
 | 60,000 keys made in bulk | 2 s |
 | Keys made one to a call, by 64 callers at the peak | 2,800 to 2,900 a second |
 | A wiped party recovers those 60,000 keys | 1.5 to 1.6 s, or 8.6 s if each has a group of its own |
-| A [succession](../../docs/succession.md) of 60,000 keys at the peak | 2.0 to 2.3 s. The worst ten seconds kept 100% within 250 ms in one run, and **98.0%** in the other. |
+| A [succession](../../docs/operate/moving-keys.md) of 60,000 keys at the peak | 2.0 to 2.3 s. The worst ten seconds kept 100% within 250 ms in one run, and **98.0%** in the other. |
 | A succession of 1,000,000 keys, at 1,000 signatures a second | 21 to 26 s |

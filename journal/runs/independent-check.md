@@ -1,6 +1,6 @@
 # The independent check
 
-`test/promises` was written from the requirements and the user documents, apart from the system and its harness. [docs/testing.md](../../docs/testing.md#the-independent-checker) describes it, and [promise-runs.md](promise-runs.md) has the results. This page is about what it found. All runs were on a shared AMD EPYC virtual machine, with the clients on the same cores as the cluster.
+`test/promises` was written from the requirements and the user documents, apart from the system and its harness. [docs/testing.md](../../CONTRIBUTING.md#the-independent-checker) describes it, and [promise-runs.md](promise-runs.md) has the results. This page is about what it found. All runs were on a shared AMD EPYC virtual machine, with the clients on the same cores as the cluster.
 
 ## Seed 5
 
@@ -113,7 +113,7 @@ The new checks found two wrong answers on one machine. A client that four operat
 
 That alone was not enough. At a steady 200 jobs a second `f6f2fef` lost none of 10,150, because it delayed publishing only under load. With batches of 5 around each stop it lost none of 4,951. With batches of 25 it lost 170 of 27,953, so the deck `stops` now strikes in the middle of such a burst. Those runs left out cancels and lookups with a message, which `f6f2fef` lacks.
 
-The manual did not say when a signature can be lost, so the list in [request-ids.md](../../docs/request-ids.md#when-a-signature-can-be-lost) was written for this check. The verdict says how many losses the list allowed. In decks that wipe disks that is over half of all signatures, since the checker cannot see which four parties signed. In `stops` it is under 3%.
+The manual did not say when a signature can be lost, so the list in [request-ids.md](../../docs/use/request-ids.md#when-a-signature-can-be-lost) was written for this check. The verdict says how many losses the list allowed. In decks that wipe disks that is over half of all signatures, since the checker cannot see which four parties signed. In `stops` it is under 3%.
 
 Cells have a deck that is played alone. The other way was to give every fault and every rule about what is owed a cell. That would also judge time while cells change, but it meant rewriting every check, so no service is owed during those cards.
 

@@ -11,7 +11,7 @@ This release did not wait for a signature to be stored. Another page has [what t
 | Machines | Seven, each with a party and a coordinator, in sites of three, two and two. They are AMD EPYC on shared hosts, where V was 67 to 74 µs. Network tunnels take about one core of each machine, and the host at times takes nearly two more. |
 | Network | 1,500-byte packets, 0.1% loss, CUBIC. Round trips of 20, 50 and 70 ms. |
 | Load | Open loop, 30,000 requests a second from about 200 SDK clients, and a few hundred through JSON. 60,000 keys (Zipf), 32 to 900 bytes, 2% retries. |
-| Command | [The harness's many-machine mode](../../docs/harness.md#many-machines), with faults made from outside |
+| Command | [The harness's many-machine mode](../../CONTRIBUTING.md#many-machines), with faults made from outside |
 | Checks | Every signature is verified, and no ID may get two. These runs did not record the parties' shares; the [independent check](promise-runs.md) looks for reused nonces. |
 
 "Worst window" is the share of requests signed within 250 ms in the worst sliding 10 s. A refusal is a miss. Each figure is one run, and bold marks a figure under the promised 99%.
@@ -32,7 +32,7 @@ With no fault, the median is 70 ms and the p99 115. With faults the median is up
 | UDP is shut on three machines (first tries, fixed windows) | 99.79% | **89.4%** |
 | Three machines lose 30% of UDP (first tries) | **98.24%** | **74.9%** |
 
-Each run with power losses left 2 to 10 of 2.1 million requests unsigned. On four cores, the machines that are left run short of CPU for some seconds, and refuse calls with `retry`. For a gateway that fails behind a balancer, see [balancer.md](../../docs/balancer.md).
+Each run with power losses left 2 to 10 of 2.1 million requests unsigned. On four cores, the machines that are left run short of CPU for some seconds, and refuse calls with `retry`. For a gateway that fails behind a balancer, see [balancer.md](../../docs/operate/install.md#gateways-behind-a-balancer).
 
 ## The capacity of 0.4.0
 
@@ -51,7 +51,7 @@ At 170,000 a second a signature costs the cluster 1.66 V, and the signers are id
 
 When the load on 4-core signers rises to 450,000 a second, they peak at 254,000 and go on signing about 230,000. The worst later second has 216,000.
 
-The five-minute run filled 4 GiB of results and 1 GiB of journal at each party. A request ID could then be signed for 135 s, and a signature was kept for about 180 s. See [storage.md](../../docs/storage.md#size).
+The five-minute run filled 4 GiB of results and 1 GiB of journal at each party. A request ID could then be signed for 135 s, and a signature was kept for about 180 s. See [storage.md](../../docs/operate/routine.md#size).
 
 Four cells with 1,000,000 keys, one of which had a third of the traffic, signed 527,000 of 540,000 a second. The worst window was **89.5%**, while a machine that sent the load was starved.
 

@@ -25,6 +25,7 @@ import (
 	"keelway.example/oncesig/internal/testing/harness/leaks"
 	"keelway.example/oncesig/internal/testing/harness/stage"
 	"keelway.example/oncesig/internal/testing/harness/workload"
+	"keelway.example/oncesig/internal/testing/manual"
 	"keelway.example/oncesig/internal/testing/rig"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
@@ -351,7 +352,7 @@ func TestTheManualConvertsZcashKeyPackages(t *testing.T) {
 		t.Skip("install jq first")
 	}
 	d := splitElsewhere(t, 2, 3, 2)
-	page, err := os.ReadFile("../../docs/moving-keys.md")
+	page, err := manual.Read("../../docs/operate/moving-keys.md#importing-keys")
 	d.must(err)
 	const pack = `
 		header='{header: {version: 0, ciphersuite: "FROST-ED25519-SHA512-v1"}}'
@@ -361,8 +362,8 @@ func TestTheManualConvertsZcashKeyPackages(t *testing.T) {
 			jq "$header"' + {verifying_shares, verifying_key}' <<<"$line" >"$name.public.json"
 		done
 	`
-	convert := regexp.MustCompile("(?s)for file in [^`]*").Find(page)
-	cmd := exec.CommandContext(t.Context(), "bash", "-euc", pack+string(convert)+"cat shares.jsonl")
+	convert := regexp.MustCompile("(?s)for file in [^`]*").FindString(page)
+	cmd := exec.CommandContext(t.Context(), "bash", "-euc", pack+convert+"cat shares.jsonl")
 	cmd.Dir = t.TempDir()
 	cmd.Stdin = bytes.NewReader(d.shares[1])
 	got, err := d.run(cmd)

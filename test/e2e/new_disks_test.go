@@ -12,7 +12,7 @@ import (
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
-// replaceDisk does as docs/operations.md says.
+// replaceDisk does as docs/operate/routine.md says.
 func (c *cluster) replaceDisk(n *dev.Node, whileDown func()) {
 	c.t.Helper()
 	c.awaitSafeToRestart()

@@ -4,13 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/url"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/testing/manual"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -22,13 +22,13 @@ func (s shell) deriveByNoble(parent client.KeyID, path string) string {
 func TestTheVectorsOfDerivedKeys(t *testing.T) {
 	t.Parallel()
 	s := shell{T: t}
-	page, _ := os.ReadFile("../../docs/derived-keys.md")
-	parentText := regexp.MustCompile("parent `([0-9a-f]{64})`").FindSubmatch(page)
-	rows := regexp.MustCompile("\\| `(.+)`.* \\| `([0-9a-f]{64})` \\|").FindAllStringSubmatch(string(page), -1)
+	page, _ := manual.Read("../../docs/use/keys.md#derived-keys")
+	parentText := regexp.MustCompile("parent `([0-9a-f]{64})`").FindStringSubmatch(page)
+	rows := regexp.MustCompile("\\| `(.+)`.* \\| `([0-9a-f]{64})` \\|").FindAllStringSubmatch(page, -1)
 	if parentText == nil || len(rows) < 3 {
 		t.Fatal("the page has lost its vectors")
 	}
-	parent, _ := client.ParseKeyID(string(parentText[1]))
+	parent, _ := client.ParseKeyID(parentText[1])
 	for _, row := range rows {
 		if child, err := parent.Derive(row[1]); err != nil || child.String() != row[2] || s.deriveByNoble(parent, row[1]) != row[2] {
 			t.Errorf("%s gives %v: %v", row[1], child, err)

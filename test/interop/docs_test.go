@@ -1,17 +1,25 @@
 package interop_test
 
 import (
-	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/manual"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 var shellBlock = regexp.MustCompile("(?s)```sh\n(.*?)```")
+
+// manual returns a page or a section of docs.
+func (s shell) manual(citation string) string {
+	text, err := manual.Read("../../docs/" + citation)
+	if err != nil {
+		s.Fatal(err)
+	}
+	return text
+}
 
 func TestTheDocsWorkAsPasted(t *testing.T) {
 	t.Parallel()
@@ -20,23 +28,19 @@ func TestTheDocsWorkAsPasted(t *testing.T) {
 		programs []string
 		ending   string
 	}{
-		"api.md":          {[]string{"curl", "jq", "grpcurl"}, `"signature": `},
-		"jobs.md":         {[]string{"curl"}, `"outcome":"never_signed"`},
-		"derived-keys.md": {nil, "valid\n"},
-		"vault.md":        {[]string{"vault"}, "valid    true"},
-		"cli.md":          {[]string{"openssl"}, "valid\nSignature Verified Successfully"},
+		"reference/api.md#the-api":          {[]string{"curl", "jq", "grpcurl"}, `"signature": `},
+		"use/signing.md#jobs":               {[]string{"curl"}, `"outcome":"never_signed"`},
+		"use/keys.md#derived-keys":          {nil, "valid\n"},
+		"use/signing.md#vault-transits-api": {[]string{"vault"}, "valid    true"},
+		"use/signing.md#the-command-line":   {[]string{"openssl"}, "valid\nSignature Verified Successfully"},
 	} {
 		t.Run(page, func(t *testing.T) {
 			s := newShell(t, cluster)
 			for _, program := range c.programs {
 				s.needProgram(program)
 			}
-			text, err := os.ReadFile(filepath.Join("../../docs", page))
-			if err != nil {
-				t.Fatal(err)
-			}
 			script := `cd "$SCRATCH"; oncesig() { "$BINARY" "$@"; }` + "\n"
-			for _, block := range shellBlock.FindAllStringSubmatch(string(text), -1) {
+			for _, block := range shellBlock.FindAllStringSubmatch(s.manual(page), -1) {
 				script += block[1]
 			}
 			s.env = append(s.env, "SCRATCH="+s.dir, "BINARY="+testcluster.Binary(t), "URL="+cluster.Coordinators[0].URL(), "TOKEN="+cluster.Token)

@@ -60,7 +60,7 @@ func TestBothPackagesInstallAndGiveTheSameSignatures(t *testing.T) {
 	space := s.run("", "bash", "-c", `curl -sf -H "Authorization: Bearer $ONCESIG_TOKEN" "$0/v1/coordinator" | jq -j .job_space`, cluster.Coordinators[0].URL())
 	s.env = append(s.env, "ONCESIG_JOB_SPACE="+space)
 	cluster.Kill(cluster.Coordinators[0])
-	blocks := regexp.MustCompile("(?s)```ts\n(.*?)```.*?```python\n(.*?)```").FindStringSubmatch(string(s.read("../../docs/packages.md")))
+	blocks := regexp.MustCompile("(?s)```ts\n(.*?)```.*?```python\n(.*?)```").FindStringSubmatch(s.manual("use/signing.md#typescript-and-python"))
 	s.write("manual.mjs", blocks[1])
 	s.write("manual.py", blocks[2])
 	agree("manual")

@@ -6,16 +6,17 @@ import (
 	"strings"
 	"testing"
 
+	"keelway.example/oncesig/internal/testing/manual"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 // It sets the environment that the nodes inherit, so it runs alone.
 func TestPartiesRunOnSecretsThatVaultSeals(t *testing.T) {
-	page, err := os.ReadFile("../../docs/sealed-secret.md")
+	page, err := manual.Read("../../docs/operate/install.md#keeping-a-partys-secret-sealed")
 	if err != nil {
 		t.Fatal(err)
 	}
-	steps := shellBlock.FindStringSubmatch(string(page))[1]
+	steps := shellBlock.FindStringSubmatch(page)[1]
 	v := realVault(shell{t, os.Environ(), t.TempDir()}, testcluster.Open(t, t.TempDir(), testcluster.Options{}.Plan))
 	v.env = append(v.env, "N=3", "SCRATCH="+v.dir, "BINARY="+testcluster.Binary(t))
 	if out := v.run("", "bash", "-euo", "pipefail", "-c", `cd "$SCRATCH"; oncesig() { "$BINARY" "$@"; }; `+steps); !strings.HasSuffix(out, "vault:v1:") {

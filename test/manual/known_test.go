@@ -42,7 +42,7 @@ func expectedFailures(t *testing.T) map[string]bool {
 // A bug that has no fix is among the README's limits, and may have such a test too.
 func TestEachOpenBugHasAFailingTestAndIsAKnownIssue(t *testing.T) {
 	t.Chdir("../..")
-	issues := prose(t, "docs/known-issues.md")
+	issues := prose(t, "docs/guarantees.md#known-issues")
 	tested := expectedFailures(t)
 	for _, page := range pages(t, "journal/bugs/*.md") {
 		name := strings.TrimSuffix(filepath.Base(page), ".md")

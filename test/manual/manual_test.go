@@ -10,30 +10,23 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"keelway.example/oncesig/internal/testing/manual"
 )
 
 var (
-	fenced      = regexp.MustCompile("(?s)```.*?```")
-	localLink   = regexp.MustCompile(`\]\(([^):#\s]*)(?:#([^)\s]+))?\)`)
-	heading     = regexp.MustCompile(`(?m)^#+ (.+)$`)
-	citation    = regexp.MustCompile(`\bjournal/[a-z0-9./-]+\.md\b`)
-	standing    = regexp.MustCompile(`^# .+\n\n\*\*(Stands|Replaced)\b`)
-	punctuation = regexp.MustCompile(`[^\pL\pN_ -]`)
+	fenced    = regexp.MustCompile("(?s)```.*?```")
+	localLink = regexp.MustCompile(`\]\(([^):#\s]*)(?:#([^)\s]+))?\)`)
+	citation  = regexp.MustCompile(`\b(journal|docs)/[a-z0-9./-]+\.md(#[a-z0-9_-]+)?`)
+	standing  = regexp.MustCompile(`^# .+\n\n\*\*(Stands|Replaced)\b`)
 )
 
 func prose(t *testing.T, page string) string {
-	text, err := os.ReadFile(page)
+	text, err := manual.Read(page)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return fenced.ReplaceAllString(string(text), "")
-}
-
-func anchors(t *testing.T, page string) (all []string) {
-	for _, h := range heading.FindAllStringSubmatch(prose(t, page), -1) {
-		all = append(all, strings.ReplaceAll(punctuation.ReplaceAllString(strings.ToLower(h[1]), ""), " ", "-"))
-	}
-	return all
+	return fenced.ReplaceAllString(text, "")
 }
 
 func pages(t *testing.T, pattern string) []string {
@@ -59,7 +52,7 @@ func TestAReleaseHasEveryPageThatItLinksTo(t *testing.T) {
 }
 
 func checkLinks(t *testing.T) {
-	for _, page := range slices.Concat(pages(t, "*.md"), pages(t, "docs/*.md"), pages(t, "journal/*.md"), pages(t, "journal/*/*.md")) {
+	for _, page := range slices.Concat(pages(t, "*.md"), pages(t, "docs/*.md"), pages(t, "docs/*/*.md"), pages(t, "journal/*.md"), pages(t, "journal/*/*.md")) {
 		for _, link := range localLink.FindAllStringSubmatch(prose(t, page), -1) {
 			target, anchor := page, link[2]
 			if link[1] != "" {
@@ -67,8 +60,8 @@ func checkLinks(t *testing.T) {
 			}
 			if _, err := os.Stat(target); err != nil {
 				t.Errorf("%s: %v", page, err)
-			} else if anchor != "" && !slices.Contains(anchors(t, target), anchor) {
-				t.Errorf("%s: %s has no heading #%s", page, target, anchor)
+			} else if _, err := manual.Read(target + "#" + anchor); anchor != "" && err != nil {
+				t.Errorf("%s: %v", page, err)
 			}
 		}
 	}
@@ -77,7 +70,7 @@ func checkLinks(t *testing.T) {
 func TestTheReadmeListsEveryPage(t *testing.T) {
 	t.Chdir("../..")
 	readme := prose(t, "README.md")
-	for _, page := range pages(t, "docs/*.md") {
+	for _, page := range slices.Concat(pages(t, "docs/*.md"), pages(t, "docs/*/*.md")) {
 		if !strings.Contains(readme, "]("+page) {
 			t.Errorf("README.md has no link to %s", page)
 		}
@@ -104,16 +97,16 @@ func TestEveryDecisionSaysWhetherItStands(t *testing.T) {
 	}
 }
 
-func TestEveryEntryThatTheCodeCitesExists(t *testing.T) {
+func TestEveryPageThatTheCodeCitesExists(t *testing.T) {
 	t.Chdir("../..")
-	for _, root := range []string{"Makefile", "client", "cmd", "internal"} {
+	for _, root := range []string{"Makefile", "client", "cmd", "deploy", "internal"} {
 		err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
-			if err != nil || path != "Makefile" && filepath.Ext(path) != ".go" {
+			if err != nil || path != "Makefile" && !slices.Contains([]string{".go", ".cfg", ".service", ".yaml", ".yml"}, filepath.Ext(path)) {
 				return err
 			}
 			text, err := os.ReadFile(path)
 			for _, entry := range citation.FindAllString(string(text), -1) {
-				if _, err := os.Stat(entry); err != nil {
+				if _, err := manual.Read(entry); err != nil {
 					t.Errorf("%s: %v", path, err)
 				}
 			}

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"keelway.example/oncesig/internal/testing/manual"
 )
 
 // A later epoch's units must keep every protection of the first's, and share no user or directory with them.
@@ -43,7 +45,7 @@ func TestACoordinatorSharesNoUserWithAParty(t *testing.T) {
 	if user == userOf("oncesig-party.service") {
 		t.Errorf("both run as %s", user)
 	}
-	if guide, err := os.ReadFile("docs/setup.md"); err != nil || !strings.Contains(string(guide), "chown "+user+": /etc/oncesig/coordinator.secret") {
+	if guide, err := os.ReadFile("docs/operate/install.md"); err != nil || !strings.Contains(string(guide), "chown "+user+": /etc/oncesig/coordinator.secret") {
 		t.Errorf("the guide does not give %s its secret: %v", user, err)
 	}
 }
@@ -51,11 +53,11 @@ func TestACoordinatorSharesNoUserWithAParty(t *testing.T) {
 // A KMS's client needs the network, and Vault's fails if it may not search its user's home.
 func TestTheUnitsThatReadASecretCanUnsealIt(t *testing.T) {
 	t.Chdir("../..")
-	page, err := os.ReadFile("docs/sealed-secret.md")
+	page, err := manual.Read("docs/operate/install.md#keeping-a-partys-secret-sealed")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, dropIn, _ := strings.Cut(string(page), "[Service]\n")
+	_, dropIn, _ := strings.Cut(page, "[Service]\n")
 	dropIn, _, _ = strings.Cut(dropIn, "```")
 	for _, unit := range []string{"oncesig-party", "oncesig-audit-export"} {
 		settings := map[string]string{}
@@ -72,7 +74,7 @@ func TestTheUnitsThatReadASecretCanUnsealIt(t *testing.T) {
 // They are made with mode 600, by another user.
 func TestTheStepsForSystemdGiveAGatewayItsFiles(t *testing.T) {
 	t.Chdir("../..")
-	guide, err := os.ReadFile("docs/setup.md")
+	guide, err := os.ReadFile("docs/operate/install.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -86,14 +88,14 @@ func TestTheStepsForSystemdGiveAGatewayItsFiles(t *testing.T) {
 // The unit tells the party that it has waited for the mounts.
 func TestThePartysUnitAwaitsEachDirectoryOfItsData(t *testing.T) {
 	t.Chdir("../..")
-	page, err := os.ReadFile("docs/formats.md")
-	dirs := regexp.MustCompile("(?m)^\\| `([a-z]+)/` \\|").FindAllSubmatch(page, -1)
+	page, err := manual.Read("docs/reference/configuration.md#stored-formats")
+	dirs := regexp.MustCompile("(?m)^\\| `([a-z]+)/` \\|").FindAllStringSubmatch(page, -1)
 	if err != nil || len(dirs) == 0 {
 		t.Fatalf("the manual lists no directory: %v", err)
 	}
 	unit := prose(t, "deploy/oncesig-party.service")
 	for _, dir := range dirs {
-		if !regexp.MustCompile(`(?m)^RequiresMountsFor=.*/var/lib/oncesig/` + string(dir[1]) + `\b`).MatchString(unit) {
+		if !regexp.MustCompile(`(?m)^RequiresMountsFor=.*/var/lib/oncesig/` + dir[1] + `\b`).MatchString(unit) {
 			t.Errorf("the unit does not wait for %s", dir[1])
 		}
 	}

@@ -1,4 +1,4 @@
-// A second implementation of docs/derived-keys.md, on @noble/curves.
+// A second implementation of docs/use/keys.md#derived-keys, on @noble/curves.
 //
 //   node derive.js PARENT PATH...   prints each child's ID
 import { createHash } from 'node:crypto';

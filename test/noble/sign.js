@@ -2,7 +2,7 @@
 // standard input and writes one JSON answer; all bytes are hex.
 //
 // Both bindings' tests use it: "rfc9591" runs @noble/curves' own FROST, and
-// "frost3" is a second implementation of docs/frost3.md on noble's arithmetic.
+// "frost3" is a second implementation of docs/design/frost3.md on noble's arithmetic.
 import { readFileSync } from 'node:fs';
 import { createHash } from 'node:crypto';
 import { ed25519, ed25519_FROST as frost } from '@noble/curves/ed25519.js';

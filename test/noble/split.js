@@ -3,7 +3,7 @@
 //   node split.js DIR T N FIRST COUNT
 //
 // @noble/curves splits the keys "old-FIRST" and on, T-of-N. Each holder's shares go to DIR/holderI.jsonl,
-// in the format of docs/moving-keys.md. The whole keys go to DIR/whole, 32 bytes each, for tests to search for.
+// in the format of docs/operate/moving-keys.md#importing-keys. The whole keys go to DIR/whole, 32 bytes each, for tests to search for.
 import { writeFileSync } from 'node:fs';
 import { ed25519_FROST as frost } from '@noble/curves/ed25519.js';
 import { bytesToHex as hex } from '@noble/curves/utils.js';

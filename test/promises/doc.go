@@ -64,7 +64,7 @@
 //   - stamp-lasts, signs-on: Parties that are short of room close stamps early, but none in its first
 //     30 s, and go on signing
 //   - results-outlive, stamp-closes: Stamps close, and every returned signature is still given, unless
-//     docs/request-ids.md allows its loss
+//     docs/use/request-ids.md allows its loss
 //   - every-cell: Every cell finds every confirmed label, and signs with its key
 //   - refusal-form, refusal-true, bad-input, stamp-given: Refusals are well formed and true; answers
 //     carry the stamp

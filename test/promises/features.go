@@ -10,7 +10,7 @@ import (
 	"filippo.io/edwards25519"
 )
 
-// derive follows the specification in docs/derived-keys.md, for a path in NFC. It gives nil for a bad key.
+// derive follows the specification in docs/use/keys.md#derived-keys, for a path in NFC. It gives nil for a bad key.
 func derive(id, path string) ed25519.PublicKey {
 	parent, err := hex.DecodeString(id)
 	if err != nil || len(parent) != ed25519.PublicKeySize {

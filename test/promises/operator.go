@@ -125,7 +125,7 @@ func (h *host) gently(restart func()) {
 	h.gentle = span{from, h.rec.now()}
 }
 
-// restartGently is the rolling restart of docs/operations.md.
+// restartGently is the rolling restart of docs/operate/routine.md.
 func (h *host) restartGently(order []node) {
 	h.gently(func() {
 		for _, n := range order {

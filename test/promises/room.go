@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// signatureBytes is what docs/storage.md gives for a light load.
+	// signatureBytes is what docs/operate/routine.md#the-data-directory gives for a light load.
 	signatureBytes = 120
 	crowdRate      = 400 // signatures a second, beside the usual load
 	roomFor        = 80 * time.Second

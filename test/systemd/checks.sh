@@ -30,7 +30,7 @@ check_units() {
 	for who in 1 coordinator; do as "$who" 'kill "$(cat node.pid)" && rm node.pid'; done
 	while IFS= read -r -d '' block; do
 		holds "${block%%$'\n'*}" sh -eu -c "$block"
-	done < <(blocks console docs/setup.md)
+	done < <(blocks console docs/operate/install.md '## Setting up a cluster')
 	holds "systemd finds no fault in the units" test -z "$(systemd-analyze verify /etc/systemd/system/oncesig-*.service 2>&1)"
 	systemd-analyze security --no-pager | grep oncesig
 	holds "the cluster signs" signs
@@ -87,10 +87,10 @@ exports() {
 	holds "the exports verify" oncesig audit verify --manifest /etc/oncesig/manifest.toml "$2"
 }
 
-# check_later_units moves party 1 to the units of a second epoch, by the steps of docs/succession.md.
+# check_later_units moves party 1 to the units of a second epoch, by the steps of docs/operate/moving-keys.md.
 check_later_units() {
 	local block
-	{ IFS= read -r -d '' block; } < <(blocks console docs/succession.md)
+	{ IFS= read -r -d '' block; } < <(blocks console docs/operate/moving-keys.md '## Succession')
 	install -d /etc/oncesig-2
 	cp -p /etc/oncesig/{party.secret,party.toml,policy.toml,manifest.toml} /etc/oncesig-2/
 	sed -i -E 's,/(etc|lib)/oncesig,&-2,' /etc/oncesig-2/party.toml

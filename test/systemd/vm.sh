@@ -13,7 +13,7 @@ trap 'rm -rf "$work"' EXIT
 	--include=systemd,systemd-sysv,udev,dbus,kmod,linux-image-cloud-amd64,curl,openssl,jq bookworm "$root"
 rm -rf "$root/opt/oncesig"
 mkdir -p "$root/opt/oncesig"
-cp -R --parents bin/oncesig docs/*.md deploy test/guide.sh test/systemd "$root/opt/oncesig"
+cp -R --parents bin/oncesig docs deploy test/guide.sh test/systemd "$root/opt/oncesig"
 install bin/oncesig "$root/usr/local/bin/"
 echo '127.0.0.1 localhost' >"$root/etc/hosts"
 cat >"$root/etc/systemd/system/guide.service" <<END

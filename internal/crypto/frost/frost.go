@@ -25,7 +25,7 @@ type Binding uint8
 // The bindings. Their numbers appear in stored and signed data.
 const (
 	RFC9591 Binding = 1 // FROST(Ed25519, SHA-512): a binding factor for each signer
-	FROST3  Binding = 2 // summed commitments and one factor: see docs/frost3.md
+	FROST3  Binding = 2 // summed commitments and one factor: see docs/design/frost3.md
 )
 
 // Reasons for refusing an input.

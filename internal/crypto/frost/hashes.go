@@ -26,7 +26,7 @@ func challenge(h *curve.Hasher, dst *curve.Scalar, r, key *curve.Encoded, messag
 	h.Add(dst, r[:], key[:], message)
 }
 
-// frost3Factor queues the binding factor of docs/frost3.md.
+// frost3Factor queues the binding factor of docs/design/frost3.md.
 func frost3Factor(h *curve.Hasher, dst *curve.Scalar, signers []identifier, sums []curve.Encoded, req *Request) {
 	var room [64]byte
 	head := append(room[:0], frost3Context...)

@@ -154,8 +154,8 @@ func TestFROST3Vector(t *testing.T) {
 		line(fmt.Sprint("z_", id), shares[s][:])
 	}
 	line("z", new(finishOne(round, req, shares))[32:])
-	if doc := must(os.ReadFile("../../../docs/frost3.md")); !bytes.Contains(doc, []byte(text.String())) {
-		t.Errorf("docs/frost3.md does not hold this vector:\n%s", &text)
+	if doc := must(os.ReadFile("../../../docs/design/frost3.md")); !bytes.Contains(doc, []byte(text.String())) {
+		t.Errorf("docs/design/frost3.md does not hold this vector:\n%s", &text)
 	}
 }
 

@@ -125,7 +125,7 @@ func (r *Report) Err() error {
 		return fmt.Errorf("the backup is not whole (bad or missing files: %d); `backup export` at a party that has every key mends it", len(r.Problems))
 	case r.Unended:
 		return errors.New("the backup lacks the end of the handover to its epoch, so a party that is restored from it makes no key, and may not sign; " +
-			"export again once `oncesig succession run` has ended (docs/backup.md#a-successors-backup)")
+			"export again once `oncesig succession run` has ended (docs/operate/backup.md#a-successors-backup)")
 	case r.InDoubt > 0:
 		return fmt.Errorf("%d labels have two keys each, and the backup does not say which was confirmed; export again from a party that has kept its disk, "+
 			"or if every disk was lost, restore with --keys", r.InDoubt)
@@ -139,7 +139,7 @@ func (r *Report) Short() error {
 		return nil
 	}
 	return fmt.Errorf("the backup lacks %d of the keys that the last epoch handed over; until `oncesig succession run` has brought them again, "+
-		"parties that are restored from it sign, but make and list no key (docs/backup.md#a-successors-backup)", r.Uninherited)
+		"parties that are restored from it sign, but make and list no key (docs/operate/backup.md#a-successors-backup)", r.Uninherited)
 }
 
 // Succeeded reports whether the backup says that its epoch has a successor.

@@ -16,7 +16,7 @@ import (
 const examinedAtOnce = 16
 
 var errWithheld = errors.New("an import was withdrawn, and a disk or a cell that is lost may have confirmed it; " +
-	"allow it again, with room under any cap, and disable its keys (docs/moving-keys.md#if-it-fails-half-way)")
+	"allow it again, with room under any cap, and disable its keys (docs/operate/moving-keys.md#if-it-fails-half-way)")
 
 // unclaimed reports whether only the party's own judgement speaks for confirming a run.
 func unclaimed(r *store.Run) bool {

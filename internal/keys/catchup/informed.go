@@ -56,7 +56,7 @@ func (c *Copier) reviewInformed() {
 
 // Doubt says whom the party waits for, if that is why it has just been unsure of a question.
 func (c *Copier) Doubt(q Question) (why string, unheard ident.PartySet) {
-	const cure = "; start them, on empty disks if theirs are lost (docs/keys.md#when-a-key-is-called-unknown)"
+	const cure = "; start them, on empty disks if theirs are lost (docs/use/keys.md#when-a-key-is-called-unknown)"
 	switch both := c.areLowest(q.Lowest); {
 	case c.succeeded() && c.Informed():
 	case !c.succeeded() && !c.Makes() && (!both || c.self.Cell != q.Lowest[1]):

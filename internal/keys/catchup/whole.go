@@ -247,7 +247,7 @@ func (c *Copier) Unfilled() error {
 	case c.Whole():
 		return nil
 	case c.store.Marked(store.RestoreUnfinished):
-		return errors.New("its last restore failed or was interrupted; stop it, and " + restore + " (docs/backup.md#if-a-restore-fails)")
+		return errors.New("its last restore failed or was interrupted; stop it, and " + restore + " (docs/operate/backup.md#if-a-restore-fails)")
 	case c.store.Missing() > 0:
 		return fmt.Errorf("it has lost %d transcripts of confirmed keys; if no other party has them, %s", c.store.Missing(), restore)
 	case c.founder && c.Makes() && c.store.WholeAt() == 0:

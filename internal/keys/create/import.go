@@ -57,7 +57,7 @@ func heldByImport(t *dkg.Transcript, request *service.CreateKeys) error {
 			break
 		}
 	}
-	return fmt.Errorf("%s is already held by an unfinished import, which only a repeat of that import finishes, and which ends once every operator has withdrawn it (docs/moving-keys.md#if-it-fails-half-way)", what)
+	return fmt.Errorf("%s is already held by an unfinished import, which only a repeat of that import finishes, and which ends once every operator has withdrawn it (docs/operate/moving-keys.md#if-it-fails-half-way)", what)
 }
 
 func (k *Maker) serialOf(x *service.Import) uint64 {

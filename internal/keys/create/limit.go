@@ -69,7 +69,7 @@ func (k *Maker) withinLimit(v *store.View, count keyCount, run *dkg.Run, beside 
 	case dryRun || !k.mayPassCap(v, count, run, 1):
 		return wire.KeyDone, nil
 	case slices.ContainsFunc(count.caps, func(client *policy.Client) bool { return k.importsLeftFor(client) > 0 }):
-		return later, errors.New("a failed import holds the room under this client's cap on keys; repeat or withdraw it (docs/moving-keys.md#if-it-fails-half-way)")
+		return later, errors.New("a failed import holds the room under this client's cap on keys; repeat or withdraw it (docs/operate/moving-keys.md#if-it-fails-half-way)")
 	}
 	return later, errors.New("other calls are making the last keys that this client's groups may have")
 }
@@ -95,7 +95,7 @@ func (k *Maker) withinOwnLimit(v *store.View, count keyCount, run *dkg.Run, besi
 	}
 	if stuck := k.importsLeftFor(client); held+stuck+len(run.Labels) > client.MaxKeys {
 		return fmt.Errorf("its policy lets this client's groups have %d keys; they have %d, unfinished imports hold %d, and this would make %d more "+
-			"(docs/moving-keys.md#if-it-fails-half-way)", client.MaxKeys, held, stuck, len(run.Labels))
+			"(docs/operate/moving-keys.md#if-it-fails-half-way)", client.MaxKeys, held, stuck, len(run.Labels))
 	}
 	return nil
 }

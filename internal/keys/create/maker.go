@@ -1,4 +1,4 @@
-// Package create is a party's side of making keys (rule 19). docs/key-generation.md
+// Package create is a party's side of making keys (rule 19). docs/design/protocol.md#key-generation
 // describes the steps of a run, and why a label has one key.
 //
 // Under load, parties deal and check spare keys, which have no labels yet and stay in RAM. A Deal then

@@ -1,6 +1,6 @@
 // Package sharefile reads and writes one holder's FROST(Ed25519, SHA-512) shares in the plain format
 // by which keys come and go (rule 35): a JSON object on each line, with RFC 9591's encodings in hex.
-// docs/moving-keys.md describes it. No error quotes a share.
+// docs/operate/moving-keys.md#importing-keys describes it. No error quotes a share.
 package sharefile
 
 import (

@@ -83,11 +83,11 @@ func (p *Party) Lacking() error {
 	case p.hasEstate() || p.Manifest.Retired && (p.closing != nil || p.Store.Made() > 0):
 		return nil
 	case p.Manifest.Retired:
-		return errors.New("it has lost the end of the handover, and maybe keys; restore the latest backup (docs/backup.md#a-successors-backup)")
+		return errors.New("it has lost the end of the handover, and maybe keys; restore the latest backup (docs/operate/backup.md#a-successors-backup)")
 	case p.closing == nil:
 		return errors.New("it has lost the end of the handover; run `oncesig succession run` again")
 	}
-	return fmt.Errorf("it has only %d of the %d keys that were handed over; run `oncesig succession run` again (docs/backup.md#a-successors-backup)",
+	return fmt.Errorf("it has only %d of the %d keys that were handed over; run `oncesig succession run` again (docs/operate/backup.md#a-successors-backup)",
 		p.Store.Count()-p.Store.Made(), p.closing.Estate)
 }
 

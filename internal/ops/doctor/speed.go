@@ -48,6 +48,6 @@ func (b build) finding() Finding {
 func (e *exam) ways(cell int, links []status.Link) {
 	if parties := status.OnTCP(links); len(parties) > 0 {
 		e.add(Warn, "udp", fmt.Sprintf("the links to parties %v of cell %d use TCP, because UDP does not pass or loses too much", parties, cell),
-			"open each party's port for UDP as well as TCP, at both ends (for Docker, also -p PORT:PORT/udp); see docs/network.md")
+			"open each party's port for UDP as well as TCP, at both ends (for Docker, also -p PORT:PORT/udp); see docs/operate/install.md#the-network-between-nodes")
 	}
 }

@@ -32,7 +32,7 @@ func Print(w io.Writer, c *status.Cluster) error {
 	}
 	for _, epoch := range c.Unseen {
 		fmt.Fprintf(&out, "\nEpoch %d is not retired, and can sign. It does not list this coordinator, which can neither see it nor show it a revision "+
-			"(docs/succession.md#changing-cells-or-coordinators-meanwhile).\n", epoch)
+			"(docs/operate/moving-keys.md#changing-cells-or-coordinators-meanwhile).\n", epoch)
 	}
 	_, err := io.WriteString(w, out.String())
 	return err

@@ -20,7 +20,7 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the test vector")
 
-// The bytes are put together as docs/vouchers.md says, with none of the product's encoders.
+// The bytes are put together as docs/reference/api.md#checking-a-key-in-another-language says, with none of the product's encoders.
 func TestAVoucherSignsWhatTheManualSays(t *testing.T) {
 	checkVector(t, "../../../api/voucher-vector.json", "vouch for keys", nil)
 	checkVector(t, "../../../api/voucher-challenge-vector.json", "vouch for keys now", bytes.Repeat([]byte{3}, 32))

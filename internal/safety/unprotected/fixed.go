@@ -1,7 +1,7 @@
 //go:build !unprotected
 
 // Package unprotected holds the switches of the control experiment, which shows
-// that each protection is needed by taking it away (docs/testing.md).
+// that each protection is needed by taking it away (CONTRIBUTING.md#testing).
 //
 // Without the build tag of the same name they are constants, so the compiler
 // removes every trace of them. With it, only cmd/oncesig-unprotected sets them.

@@ -1,6 +1,6 @@
 // Package known marks the tests of open bugs as expected to fail. Such a test
 // runs its whole case, and passes what it saw to Bug. It fails in the
-// usual way only if it could not run the case. docs/known-issues.md lists
+// usual way only if it could not run the case. docs/guarantees.md#known-issues lists
 // each bug by the name that is given here.
 package known
 
@@ -16,7 +16,7 @@ type Test interface {
 func Bug(t Test, name string, fault error) {
 	t.Helper()
 	if fault == nil {
-		t.Errorf("the known bug %s did not show: if it is mended, make this an ordinary test and take it off docs/known-issues.md", name)
+		t.Errorf("the known bug %s did not show: if it is mended, make this an ordinary test and take it off docs/guarantees.md#known-issues", name)
 		return
 	}
 	t.Logf("expected failure, %s: %v", name, fault)

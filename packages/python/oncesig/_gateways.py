@@ -1,4 +1,4 @@
-"""Sends each call to one gateway after another, as docs/request-ids.md says. Times are in seconds."""
+"""Sends each call to one gateway after another, as docs/use/request-ids.md says. Times are in seconds."""
 
 import contextlib
 import itertools

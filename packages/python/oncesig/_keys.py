@@ -57,7 +57,7 @@ def key_bytes(key: str) -> bytes:
 
 
 def derive(parent: str, path: str) -> str:
-    """Follows docs/derived-keys.md."""
+    """Follows docs/use/keys.md#derived-keys."""
     point = key_bytes(parent)
     text = normalize(path).encode()
     digest = hashlib.sha512(b"oncesig child key v1" + point + bytes([len(text)]) + text).digest()

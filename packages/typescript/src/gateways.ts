@@ -1,4 +1,4 @@
-// Sends each call to one gateway after another, as docs/request-ids.md says. Times are in milliseconds.
+// Sends each call to one gateway after another, as docs/use/request-ids.md says. Times are in milliseconds.
 import { addAbortListener, setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import pLimit, { type LimitFunction } from "p-limit";

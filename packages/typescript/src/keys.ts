@@ -32,7 +32,7 @@ export function keyBytes(key: string): Buffer {
   return Buffer.from(key, "hex");
 }
 
-/** A path as docs/derived-keys.md encodes it, with its length first. */
+/** A path as docs/use/keys.md#derived-keys encodes it, with its length first. */
 export function pathBytes(path: string): Buffer {
   const text = Buffer.from(normalize(path));
   return Buffer.concat([Buffer.of(text.length), text]);

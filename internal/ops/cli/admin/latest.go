@@ -115,7 +115,7 @@ func (l *operatorLink) vetRevision(draft *manifest.Manifest) error {
 	for _, earlier := range draft.Signing()[1:] {
 		if !slices.ContainsFunc(draft.Coordinators, earlier.Lists) {
 			fmt.Fprintf(l.cmd.ErrOrStderr(), "note: this leaves no coordinator that epoch %d lists, so its parties serve the removed ones until you "+
-				"install this revision on them too (docs/succession.md#changing-cells-or-coordinators-meanwhile)\n", earlier.Epoch())
+				"install this revision on them too (docs/operate/moving-keys.md#changing-cells-or-coordinators-meanwhile)\n", earlier.Epoch())
 		}
 	}
 	if l.offline || !l.where.Located() {

@@ -36,7 +36,7 @@ func newKeysDealCmd() *cobra.Command {
 		Short: "Deal an old holder's shares to the parties, offline, for 'keys import'",
 		Long: `Deal an old holder's shares to the parties, offline, for 'keys import'.
 
-SHARES is that holder's file (docs/moving-keys.md), or - for standard input. Get the
+SHARES is that holder's file (docs/operate/moving-keys.md#importing-keys), or - for standard input. Get the
 cluster's ID from its operators themselves, and not with the manifest: whoever has the
 secrets of that cluster's parties gets these shares.`,
 		Example: "  oncesig keys deal shares.jsonl --cluster $ID --group retail --dealers 1,2,4,7 --out holder1.dealing",

@@ -203,7 +203,7 @@ nobody:
     one of them.
   - shorter-export: Only the clock says that a shorter export is the later.
 
-docs/audit.md says what to do about each finding.`,
+docs/operate/audit.md says what to do about each finding.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			m, err := manifest.Load(manifestPath)

@@ -18,7 +18,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-// Rules is how many rules docs/protocol.md numbers.
+// Rules is how many rules docs/design/protocol.md numbers.
 const Rules = 36
 
 // The ways in which a list of breaks fails.

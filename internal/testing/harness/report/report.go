@@ -83,7 +83,7 @@ type Evidence struct {
 	Callers      []callers.Result
 }
 
-// Report is the outcome of a run. docs/harness.md explains its main fields.
+// Report is the outcome of a run. CONTRIBUTING.md#the-harness explains its main fields.
 type Report struct {
 	Passed   bool     `json:"passed"`
 	Failures []string `json:"failures"`

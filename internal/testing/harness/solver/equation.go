@@ -31,7 +31,7 @@ type Inputs struct {
 type Equation struct{ Rho, Weight, Z curve.Scalar }
 
 // Equation works out what a party's share says about its secrets. It follows
-// RFC 9591 and docs/frost3.md by itself and calls nothing in package frost, so
+// RFC 9591 and docs/design/frost3.md by itself and calls nothing in package frost, so
 // that a mistake there cannot hide itself.
 func (in *Inputs) Equation(party ident.Party, share frost.Share) (Equation, error) {
 	var eq Equation
@@ -66,7 +66,7 @@ func tweak(parent ident.Key, path string) *curve.Scalar {
 	return hashToScalar([]byte("oncesig child key v1"), parent[:], []byte{byte(len(path))}, []byte(path))
 }
 
-// Child follows docs/derived-keys.md by itself. With no path, or a parent that is
+// Child follows docs/use/keys.md#derived-keys by itself. With no path, or a parent that is
 // no point, it returns the parent.
 func Child(parent ident.Key, path string) ident.Key {
 	if path == "" {

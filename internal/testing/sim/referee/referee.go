@@ -1,6 +1,6 @@
 // Package referee judges a run of the simulator from outside: it sees messages,
 // answers and alarms, and none of the machines' state. Which promises it holds a
-// run to depends on the [Threat], as in docs/threat-model.md.
+// run to depends on the [Threat], as in docs/guarantees.md.
 package referee
 
 import (
