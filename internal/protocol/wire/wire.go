@@ -9,7 +9,7 @@ import (
 )
 
 // Version is agreed when two processes connect.
-const Version = 7
+const Version = 8
 
 // MaxMessage is the largest encoded message, in bytes.
 const MaxMessage = 8 << 20
