@@ -47,7 +47,7 @@ const Schema = `DO $$ BEGIN
 	END IF;
 	IF current_setting('transaction_isolation') = 'read committed' AND NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + `) THEN
 		` + addMark + `
-		UPDATE oncesig_jobs SET request_id = ` + durable.PresentMark + ` WHERE ` + isMark + ` AND request_id = '';
+		UPDATE oncesig_jobs SET request_id = ` + presentMark + ` WHERE ` + isMark + ` AND request_id = '';
 	END IF;
 END $$`
 
@@ -80,14 +80,6 @@ SELECT concat(` + markPrefix + `, (extract(epoch FROM clock_timestamp()) * 1e6):
 WHERE NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + `) ON CONFLICT DO NOTHING;`
 )
 
-var mark = durable.Mark{Table: "oncesig_jobs", Column: "request_id", Type: "text", Row: isMark}
-
-// guard also refuses a table that has a dump's mark beside its own.
-var guard = `DO $$ BEGIN IF NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + `) THEN ` + addMark + ` END IF; END $$;` +
-	mark.Guard(`(SELECT count(*) > 1 FROM oncesig_jobs WHERE `+isMark+`)`,
-		"oncesig_jobs was restored, or its standby promoted, and it may lack the latest jobs; go back to the server that has them, "+
-			"or stop whatever could send the lost jobs again, and call sqlstore's AcceptLoss")
-
 // A message of several statements takes no parameters, so its values are written in hex.
 // Text is then decoded as a parameter would be.
 func bytesLiteral(b []byte) string { return fmt.Sprintf("decode('%x', 'hex')", b) }
@@ -115,9 +107,9 @@ func New(db *sql.DB) *Store { return &Store{db} }
 func (s *Store) Swap(ctx context.Context, job string, was client.RequestID, next client.JobState) (client.JobState, error) {
 	state, err := s.swap(ctx, job, was, next)
 	var coded interface{ SQLState() string }
-	if errors.As(err, &coded) && coded.SQLState() == durable.Lost {
+	if errors.As(err, &coded) && coded.SQLState() == lostState {
 		_, failed := inSession(ctx, s.db, func(ctx context.Context, conn *sql.Conn) (sql.Result, error) {
-			return conn.ExecContext(ctx, durable.Begin+mark.Remember("false"))
+			return conn.ExecContext(ctx, remember)
 		})
 		return state, errors.Join(err, failed)
 	}

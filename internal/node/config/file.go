@@ -73,7 +73,7 @@ func parse(data []byte, dir string, into File) error {
 		}
 	}
 	if c, ok := into.(*Coordinator); ok && c.Jobs != nil {
-		c.Jobs.place(dir, c.Secret)
+		c.Jobs.place(dir)
 	}
 	return nil
 }

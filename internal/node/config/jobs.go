@@ -20,24 +20,19 @@ type Jobs struct {
 	// Postgres is a connection URL, or a list of keyword=value. File is an embedded store instead.
 	Postgres string `toml:"postgres,omitempty"`
 	File     string `toml:"file,omitempty"`
-	// Note is the file in which this gateway remembers the store's last commit.
+	// Note has no effect. Release 0.7.0 kept the store's last commit there.
 	Note string `toml:"note,omitempty"`
 }
 
-// place puts the note beside the secret unless it has a place, and starts relative paths at dir.
-func (j *Jobs) place(dir, secret string) {
-	inDir := func(_, path string) string {
+// place starts relative paths at dir. An identity has neither capitals nor spaces, however it was typed.
+func (j *Jobs) place(dir string) {
+	j.ID = strings.ToLower(strings.Join(strings.Fields(j.ID), ""))
+	j.Postgres = withFiles(j.Postgres, func(_, path string) string {
 		if filepath.IsAbs(path) {
 			return path
 		}
 		return filepath.Join(dir, path)
-	}
-	j.Postgres = withFiles(j.Postgres, inDir)
-	if j.Note == "" {
-		j.Note = secret + ".jobs.note"
-	} else {
-		j.Note = inDir("note", j.Note)
-	}
+	})
 }
 
 // CheckFiles names the files in the address of PostgreSQL that cannot be read.

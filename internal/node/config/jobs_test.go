@@ -72,8 +72,18 @@ func TestTheDatabasesFilesAreSoughtBesideTheConfiguration(t *testing.T) {
 	} {
 		var c Coordinator
 		err := parse([]byte(gateway+"namespace = 'n'\n[jobs]\nid = 'x'\npostgres = "+strconv.Quote(address)), "/a b", &c)
-		if err != nil || c.Jobs.Postgres != want || c.Jobs.Note != c.Secret+".jobs.note" {
+		if err != nil || c.Jobs.Postgres != want {
 			t.Errorf("want %s, got %+v and %v", want, c.Jobs, err)
+		}
+	}
+}
+
+func TestAStoresIdentityMayBeTypedInCapitalsOrWithSpaces(t *testing.T) {
+	for _, id := range []string{"AB2CD7", " ab2cd7\n", "ab2 cd7", "Ab2cd7\u00a0"} {
+		var c Coordinator
+		err := parse([]byte(gateway+"namespace = 'n'\n[jobs]\nfile = 'f'\nnote = 'of release 0.7.0'\nid = "+strconv.Quote(id)), "/", &c)
+		if err != nil || c.Jobs.ID != "ab2cd7" {
+			t.Errorf("%q gave %+v and %v", id, c.Jobs, err)
 		}
 	}
 }

@@ -42,12 +42,15 @@ func (l *Layout) openJobs() error {
 	return disk.WriteFile(l.jobsIDPath(), []byte(l.Jobs.ID+"\n"))
 }
 
-// checkJobs explains a store that would give every job retry.
+// checkJobs migrates the store if it must, and explains one that would give every job retry.
 func (l *Layout) checkJobs(ctx context.Context) error {
 	if l.Jobs == nil {
 		return nil
 	}
 	err := store.Check(ctx, *l.Jobs)
+	if errors.Is(err, store.ErrEarlier) {
+		return store.Migrate(ctx, l.Jobs.Postgres)
+	}
 	if errors.Is(err, store.ErrSlow) { // which may pass, and the gateways log it
 		return nil
 	}

@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/url"
+	"os"
 	"strings"
+	"time"
 
 	"github.com/ncruces/go-sqlite3"
-
-	"keelway.example/oncesig/internal/base/codec"
 )
 
 // chain is one transaction on a sorted map in an SQLite file, whose pages have checksums.
@@ -20,8 +20,8 @@ import (
 // Those pass a page that is sound but stale, and whatever a damaged journal rolls back. So each entry
 // has a checksum too, and names the next key: a key is absent only if a sound entry says so.
 type chain struct {
-	conn                   *sqlite3.Conn
-	floor, replace, delete *sqlite3.Stmt
+	conn     *sqlite3.Conn
+	prepared map[string]*sqlite3.Stmt
 }
 
 const (
@@ -29,31 +29,64 @@ const (
 	// pageChecksum is the bytes of each page that, once reserved, have the library keep a checksum there.
 	pageChecksum = 8
 
+	// rewriteRate is roughly how many bytes of a file are written anew in a second.
+	rewriteRate = 20 << 20
+
 	// journaled has a rollback journal, which is empty after each commit. Damage to a write-ahead log would drop
 	// commits without an error. Deleted entries are wiped, so that neither damage nor salvage can bring one back.
 	//
 	// Setting the version makes every transaction write. After a kill or a failed sync, the last commit may be
 	// readable while its journal on disk would still undo it, and only writing that again makes it durable.
 	journaled = `PRAGMA journal_mode = PERSIST; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
-BEGIN IMMEDIATE; PRAGMA user_version = 2`
+BEGIN IMMEDIATE; PRAGMA user_version = 3; SELECT 1 FROM ages LIMIT 0`
 	// unjournaled begins a new file, which its maker syncs. No page gets a checksum until a first commit has written the header.
 	unjournaled = `PRAGMA page_size = 4096; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
-CREATE TABLE jobs (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID; PRAGMA user_version = 2; BEGIN IMMEDIATE`
+CREATE TABLE jobs (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID; CREATE TABLE ages (key BLOB PRIMARY KEY) WITHOUT ROWID;
+PRAGMA user_version = 3; BEGIN IMMEDIATE`
+	// unchecked only reads, and believes no page, since another program may have written some.
+	unchecked = `PRAGMA checksum_verification = OFF; BEGIN`
 )
 
+// errUnfit means that a file cannot be used as it is, though all its jobs may be there. It is of an earlier
+// release, or sqlite3 has written to it, which spoils the first page's checksum, or is keeping it locked.
+var errUnfit = errors.New("the file of jobs must be written anew")
+
 // inChain returns once all that do has read or written is on disk.
-func inChain[T any](path string, do func(*chain) (T, error)) (result T, _ error) {
-	err := runChain(path, journaled, func(t *chain) (err error) {
-		result, err = do(t)
+func inChain(path string, do func(*chain) error) error {
+	begun := false
+	err := runChain(path, journaled, func(t *chain) error {
+		// Damage to this one byte of the file turns the checksums off.
+		if reserved, err := t.conn.FileControl("", sqlite3.FCNTL_RESERVE_BYTES); reserved != pageChecksum {
+			return cmp.Or(err, ErrDamaged)
+		}
+		begun = true
+		path := t.conn.Filename("").String()
+		shareLike(path+"-journal", path)
+		return do(t)
+	})
+	if errors.Is(err, sqlite3.BUSY) || !begun && errors.Is(err, ErrDamaged) {
+		return errUnfit
+	}
+	return err
+}
+
+// readChain adds the head and then each other entry. Success means that it has added all.
+func readChain(path string, add adder) error {
+	return runChain(path, unchecked, func(t *chain) error {
+		next := headKey
+		err := t.run("SELECT key, value FROM jobs ORDER BY key", func(row *sqlite3.Stmt) error {
+			e, sound := readEntry(row.ColumnBlob(0, nil), row.ColumnBlob(1, nil))
+			if !sound || !bytes.Equal(e.key, next) {
+				return ErrDamaged
+			}
+			next = e.next
+			return add(e.key, e.body)
+		})
+		if err == nil && len(next) > 0 {
+			return ErrDamaged
+		}
 		return err
 	})
-	switch {
-	case errors.Is(err, sqlite3.CORRUPT), errors.Is(err, sqlite3.NOTADB), errors.Is(err, sqlite3.IOERR_DATA):
-		err = fmt.Errorf("%w (%w)", ErrDamaged, err)
-	case errors.Is(err, sqlite3.READONLY), errors.Is(err, sqlite3.CANTOPEN):
-		err = needsDirectory(path, err)
-	}
-	return result, err
 }
 
 func needsDirectory(path string, err error) error {
@@ -61,10 +94,15 @@ func needsDirectory(path string, err error) error {
 }
 
 func runChain(path, begin string, do func(*chain) error) (err error) {
-	// The library panics if it runs out of memory, which must not end the calls that need no store.
 	defer func() {
-		if recover() != nil {
+		switch is := func(code error) bool { return errors.Is(err, code) }; {
+		case recover() != nil: // the library panics if it runs out of memory, which must not end the calls that need no store
 			err = errors.New("SQLite could not go on")
+		case is(ErrDamaged):
+		case is(sqlite3.CORRUPT), is(sqlite3.NOTADB), is(sqlite3.IOERR_DATA), is(sqlite3.ERROR):
+			err = fmt.Errorf("%w (%w)", ErrDamaged, err)
+		case is(sqlite3.READONLY), is(sqlite3.CANTOPEN):
+			err = needsDirectory(path, err)
 		}
 	}()
 	// modeof gives the journal the file's mode and owner.
@@ -73,9 +111,18 @@ func runChain(path, begin string, do func(*chain) error) (err error) {
 	if err != nil {
 		return err
 	}
-	t := &chain{conn: conn}
+	t := &chain{conn, map[string]*sqlite3.Stmt{}}
 	defer t.close()
-	if err := t.begin(begin); err != nil {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	// It waits for sqlite3 about as long as writing the file anew would take.
+	err = conn.BusyTimeout(patience + time.Duration(info.Size())*(time.Second/rewriteRate))
+	if err == nil && begin == unjournaled {
+		_, err = conn.FileControl("", sqlite3.FCNTL_RESERVE_BYTES, pageChecksum)
+	}
+	if err := cmp.Or(err, conn.Exec(begin)); err != nil {
 		return err
 	}
 	if err := do(t); err != nil {
@@ -84,29 +131,30 @@ func runChain(path, begin string, do func(*chain) error) (err error) {
 	return conn.Exec("COMMIT")
 }
 
-func (t *chain) begin(statements string) (err error) {
-	if statements == unjournaled {
-		_, err = t.conn.FileControl("", sqlite3.FCNTL_RESERVE_BYTES, pageChecksum)
-	}
-	if err := cmp.Or(err, t.conn.Exec(statements)); err != nil {
-		return err
-	}
-	// Damage to this one byte of the file turns the checksums off.
-	if reserved, err := t.conn.FileControl("", sqlite3.FCNTL_RESERVE_BYTES); reserved != pageChecksum {
-		return cmp.Or(err, ErrDamaged)
-	}
-	path := t.conn.Filename("").String()
-	shareLike(path+"-journal", path)
-	var errs [3]error
-	t.floor, _, errs[0] = t.conn.Prepare("SELECT key, value FROM jobs WHERE key <= ? ORDER BY key DESC LIMIT 1")
-	t.replace, _, errs[1] = t.conn.Prepare("REPLACE INTO jobs VALUES (?, ?)")
-	t.delete, _, errs[2] = t.conn.Prepare("DELETE FROM jobs WHERE key = ?")
-	return cmp.Or(errs[:]...)
-}
-
 // close rolls back what was not committed. If that fails, the next transaction does it.
 func (t *chain) close() {
-	_ = errors.Join(t.floor.Close(), t.replace.Close(), t.delete.Close(), t.conn.Close())
+	for _, statement := range t.prepared {
+		_ = statement.Close()
+	}
+	_ = t.conn.Close()
+}
+
+// run gives each row of a statement to each, which must not change the file.
+func (t *chain) run(sql string, each func(*sqlite3.Stmt) error, values ...[]byte) (err error) {
+	statement := t.prepared[sql]
+	if statement == nil {
+		if statement, _, err = t.conn.Prepare(sql); err != nil {
+			return err
+		}
+		t.prepared[sql] = statement
+	}
+	for i, value := range values {
+		err = cmp.Or(err, statement.BindBlob(i+1, value))
+	}
+	for err == nil && statement.Step() {
+		err = each(statement)
+	}
+	return cmp.Or(err, statement.Reset())
 }
 
 // entry has no next key if it is the last.
@@ -149,18 +197,22 @@ func readEntry(before, value []byte) (_ entry, sound bool) {
 
 // find returns a key's entry, or else the one before it, which shows that it has none.
 func (t *chain) find(key []byte) (entry, error) {
-	var e entry
-	sound := false
-	err := t.floor.BindBlob(1, key)
-	if err == nil && t.floor.Step() {
-		e, sound = readEntry(t.floor.ColumnBlob(0, nil), t.floor.ColumnBlob(1, nil))
-	}
-	if err := cmp.Or(err, t.floor.Reset()); err != nil {
-		return entry{}, err
-	}
+	e, err := t.floor("SELECT key, value FROM jobs WHERE key <= ? ORDER BY key DESC LIMIT 1", key)
 	covers := bytes.Compare(e.key, key) <= 0 && (len(e.next) == 0 || bytes.Compare(key, e.next) < 0)
-	if !sound || !covers {
+	if err == nil && !covers {
 		return entry{}, ErrDamaged
+	}
+	return e, err
+}
+
+func (t *chain) floor(sql string, key []byte) (e entry, _ error) {
+	sound := false
+	err := t.run(sql, func(row *sqlite3.Stmt) error {
+		e, sound = readEntry(row.ColumnBlob(0, nil), row.ColumnBlob(1, nil))
+		return nil
+	}, key)
+	if err != nil || !sound {
+		return entry{}, cmp.Or(err, ErrDamaged)
 	}
 	return e, nil
 }
@@ -175,37 +227,13 @@ func (t *chain) set(at entry, key, body []byte) error {
 	return t.put(entry{key, at.next, body})
 }
 
-func (t *chain) remove(previous *entry, e entry) error {
+func (t *chain) remove(e entry) error {
+	previous, err := t.floor("SELECT key, value FROM jobs WHERE key < ? ORDER BY key DESC LIMIT 1", e.key)
+	if err != nil || !bytes.Equal(previous.next, e.key) {
+		return cmp.Or(err, ErrDamaged)
+	}
 	previous.next = e.next
-	if err := t.put(*previous); err != nil {
-		return err
-	}
-	return execute(t.delete, e.key)
+	return cmp.Or(t.put(previous), t.run("DELETE FROM jobs WHERE key = ?", nil, e.key))
 }
 
-func (t *chain) put(e entry) error { return execute(t.replace, e.key, e.value()) }
-
-func execute(statement *sqlite3.Stmt, values ...[]byte) error {
-	for i, value := range values {
-		if err := statement.BindBlob(i+1, value); err != nil {
-			return err
-		}
-	}
-	return statement.Exec()
-}
-
-func (t *chain) head() (h head, _ error) {
-	e, err := t.find(headKey)
-	if err == nil && codec.Decode(e.body, h.fields) != nil {
-		err = ErrDamaged
-	}
-	return h, err
-}
-
-func (t *chain) setHead(h head) error {
-	e, err := t.find(headKey)
-	if err != nil {
-		return err
-	}
-	return t.set(e, headKey, codec.Append(nil, h.fields))
-}
+func (t *chain) put(e entry) error { return t.run("REPLACE INTO jobs VALUES (?, ?)", nil, e.key, e.value()) }

@@ -16,7 +16,7 @@ import (
 // hostLimit keeps a silent host from taking all of a transaction's time from the next ones.
 const hostLimit = 2 * time.Second
 
-// dialer makes connections to whichever of PostgreSQL's addresses has the primary.
+// dialer makes connections to whichever of PostgreSQL's addresses takes writes.
 type dialer struct {
 	cfg config.Jobs
 
@@ -33,7 +33,7 @@ func (d *dialer) parse() (*pgconn.Config, error) {
 			errors.New("the address of PostgreSQL is neither a URL nor a list of keyword=value, or a file that it names cannot be read"))
 	}
 	if settings.ValidateConnect == nil {
-		settings.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+		settings.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 	}
 	return settings, nil
 }

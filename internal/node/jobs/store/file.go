@@ -4,37 +4,38 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync/atomic"
 	"time"
 
+	"github.com/ncruces/go-sqlite3"
 	"golang.org/x/sys/unix"
 
 	"keelway.example/oncesig/internal/base/codec"
-	"keelway.example/oncesig/internal/caller/job"
+	"keelway.example/oncesig/internal/trust/mark"
 )
 
 // file is a chain that the gateways of one machine share. They take turns under a lock, and each
 // transaction opens it anew, so that none goes on with a file that has been replaced or deleted.
 //
-// It maps <namespace> 0 <name> to a record. No namespace is empty, so headKey comes before every job.
+// It maps <namespace> 0 <name> to a record. Before those come the head, each writer's number, and two times.
+// The table ages, which the chain does not cover, has <namespace> 0 <when it was written> <name> for each job.
 type file struct {
 	path, id string
-	witness  *witness
 	locking  atomic.Bool // it is waiting for another process
 
 	turn      chan struct{} // held for a transaction, and guards the rest
-	unmoved   error         // why a file of the earlier format was not migrated
-	unmovedAt time.Time
+	unwritten error         // why the file could not be written anew
+	restUntil time.Time
 }
 
-func newFile(path string, w *witness) *file {
-	return &file{path: path, id: w.store, witness: w, turn: make(chan struct{}, 1)}
-}
+func newFile(path, id string) *file { return &file{path: path, id: id, turn: make(chan struct{}, 1)} }
 
 const (
 	// longestField bounds what a damaged record can make a reader allocate.
@@ -43,26 +44,41 @@ const (
 	pruneGap = 2 * time.Millisecond
 )
 
-var headKey = []byte("\x00identity")
+// numbers begins the keys whose bodies are numbers.
+const numbers = "\x01"
 
-// tallySpace has a record for each gateway, whose written is the head's count as that last saw it.
-// The head's own would not do, since other gateways could take a restored file past a note.
-const tallySpace = "#"
+var (
+	headKey = []byte("\x00identity")
+	// lackedKey has the time of the latest mark that was not found, and acceptedKey the time before which none need be.
+	lackedKey, acceptedKey = []byte(numbers + "lacked"), []byte(numbers + "accepted")
+)
 
-// head is about the whole store.
+func markKey(w mark.Writer) []byte { return append([]byte(numbers), w[:]...) }
+
+// head is about the whole store. Its body is a zero and the identity, so that no earlier release finds its own there.
 type head struct {
-	id       string
-	progress        // which counts the transactions that have changed a job
-	doubted  bool   // a gateway has seen it go back
-	born     uint64 // of the file that it was written to
+	id      string
+	earlier bool // it is of version 1 or 2
+	doubted bool // release 0.7.0 had seen it go back
 }
 
-func (h *head) fields(c *codec.Codec) {
-	c.String(&h.id, longestField)
-	codec.Uint(c, &h.accepted)
-	codec.Uint(c, &h.commits)
-	c.Bool(&h.doubted)
-	codec.Uint(c, &h.born)
+func headBody(id string) []byte { return append([]byte{0}, id...) }
+
+func readHead(body []byte) head {
+	if id, current := bytes.CutPrefix(body, headBody("")); current {
+		return head{id: string(id)}
+	}
+	h, unused := head{earlier: true}, uint64(0)
+	if codec.Decode(body, func(c *codec.Codec) {
+		c.String(&h.id, longestField)
+		codec.Uint(c, &unused)
+		codec.Uint(c, &unused)
+		c.Bool(&h.doubted)
+		codec.Uint(c, &unused)
+	}) != nil {
+		return head{id: string(body), earlier: true}
+	}
+	return h
 }
 
 type record struct {
@@ -70,7 +86,8 @@ type record struct {
 	written uint64 // in Unix milliseconds
 }
 
-func (r *record) fields(c *codec.Codec) {
+// earlierFields are all that versions 1 and 2 have.
+func (r *record) earlierFields(c *codec.Codec) {
 	codec.Uint(c, &r.written)
 	c.Fixed(r.Digest[:])
 	c.Fixed(r.Key[:])
@@ -79,8 +96,14 @@ func (r *record) fields(c *codec.Codec) {
 	c.Bytes(&r.End, longestField)
 }
 
+func (r *record) fields(c *codec.Codec) {
+	r.earlierFields(c)
+	c.String(&r.Refusal, longestField)
+	c.Bytes(&r.Approval, longestField)
+}
+
 func readRecord(body []byte) (r record, _ error) {
-	if codec.Decode(body, r.fields) != nil || r.ID == "" {
+	if codec.Decode(body, r.fields) != nil && codec.Decode(body, r.earlierFields) != nil || r.ID == "" {
 		return r, ErrDamaged
 	}
 	return r, nil
@@ -88,53 +111,111 @@ func readRecord(body []byte) (r record, _ error) {
 
 func keyOf(namespace, name string) []byte { return []byte(namespace + "\x00" + name) }
 
-// offer stores a record if it replaces the job's present one, which has no ID if there is none. It returns the job's row.
-func (t *chain) offer(key []byte, next record, replaces func(*record) bool) (_ Row, changed bool, _ error) {
-	var r record
-	at, err := t.find(key)
-	if err == nil && bytes.Equal(at.key, key) {
+func ageOf(key []byte, written uint64) []byte {
+	name := bytes.IndexByte(key, 0) + 1
+	return append(binary.BigEndian.AppendUint64(key[:name:name], written), key[name:]...)
+}
+
+// job returns what find does, and the job's record, which has no ID if there is none.
+func (t *chain) job(key []byte) (at entry, r record, err error) {
+	if at, err = t.find(key); err == nil && bytes.Equal(at.key, key) {
 		r, err = readRecord(at.body)
 	}
+	return at, r, err
+}
+
+// offer stores a record if it replaces the job's present one, and returns the job's row.
+func (t *chain) offer(key []byte, next record, replaces func(*record) bool) (Row, error) {
+	at, r, err := t.job(key)
 	if err != nil || !replaces(&r) {
-		return r.Row, false, err
+		return r.Row, err
 	}
-	return next.Row, true, t.set(at, key, codec.Append(nil, next.fields))
+	if r.ID != "" {
+		err = t.run(deleteAge, nil, ageOf(key, r.written))
+	}
+	return next.Row, cmp.Or(err, t.run("REPLACE INTO ages VALUES (?)", nil, ageOf(key, next.written)), t.set(at, key, codec.Append(nil, next.fields)))
+}
+
+const deleteAge = "DELETE FROM ages WHERE key = ?"
+
+// number returns what find does, and the key's number, which is -1 if it has none.
+func (t *chain) number(key []byte) (at entry, _ int64, _ error) {
+	at, err := t.find(key)
+	if !bytes.Equal(at.key, key) || len(at.body) != 8 {
+		return at, -1, err
+	}
+	return at, int64(binary.BigEndian.Uint64(at.body)), nil
+}
+
+func (t *chain) raise(key []byte, to int64) error {
+	at, number, err := t.number(key)
+	if err != nil || number >= to {
+		return err
+	}
+	return t.set(at, key, numberOf(to))
+}
+
+func (t *chain) times() (accepted, lacked int64, _ error) {
+	_, accepted, acceptedErr := t.number(acceptedKey)
+	_, lacked, lackedErr := t.number(lackedKey)
+	return max(accepted, 0), lacked, cmp.Or(acceptedErr, lackedErr)
+}
+
+// admit stores a transaction's mark, unless the file lacks a required one, or has been found to. It then records that.
+func (t *chain) admit(own *mark.Mark, required []mark.Mark) (bool, error) {
+	accepted, lacked, err := t.times()
+	for _, m := range required {
+		_, number, findErr := t.number(markKey(m.Writer))
+		if err = cmp.Or(err, findErr); number < int64(m.Number) {
+			lacked = max(lacked, m.Time)
+		}
+	}
+	switch {
+	case err != nil:
+		return false, err
+	case lacked >= accepted:
+		return false, t.raise(lackedKey, lacked)
+	}
+	own.Time = max(time.Now().UnixMicro(), accepted)
+	return true, t.raise(markKey(own.Writer), int64(own.Number))
+}
+
+func (f *file) acceptLoss(ctx context.Context) error {
+	if _, err := inTurn(ctx, f, 0, func(locked *os.File, _ int64) (any, error) { return nil, f.mend(locked) }); err != nil {
+		return err
+	}
+	_, err := transact(ctx, f, func(t *chain) (any, error) {
+		accepted, lacked, err := t.times()
+		if err != nil {
+			return nil, err
+		}
+		return nil, t.raise(acceptedKey, max(time.Now().UnixMicro(), accepted+1, lacked+1))
+	})
+	return err
 }
 
 func (f *file) create(ctx context.Context, id string) (string, error) {
 	return inTurn(ctx, f, os.O_CREATE, func(locked *os.File, size int64) (string, error) {
-		switch {
-		case size == 0:
-			return id, rebuild(locked, head{id: id}, func(adder) error { return nil })
-		case isLegacy(locked):
-			return legacyIdentity(locked)
+		if size == 0 {
+			return id, rebuild(locked, id, func(adder) error { return nil })
 		}
-		h, err := headOf(f.path)
+		h, err := headOf(locked)
 		return h.id, err
 	})
 }
 
-// headOf commits nothing.
-func headOf(path string) (head, error) {
-	h, err := inChain(path, func(t *chain) (head, error) {
-		h, err := t.head()
-		return h, cmp.Or(err, errEnough)
-	})
-	if errors.Is(err, errEnough) {
-		return h, nil
-	}
-	return head{}, err
-}
-
-var errEnough = errors.New("there is no need to read on")
-
-func (f *file) check(ctx context.Context, thorough bool) error {
+// check migrates no file, since gateways of its own release may be using it.
+func (f *file) check(ctx context.Context, w *writer, thorough bool) error {
 	_, err := inTurn(ctx, f, 0, func(locked *os.File, _ int64) (_ []Row, err error) {
-		// Gateways of the earlier release may be using its file, unless that has been migrated and put back.
-		if _, seen := f.witness.furthest(); !isLegacy(locked) || seen != (sight{}) {
-			_, err = withJobs(f, locked, func(*chain, *head) ([]Row, error) { return nil, nil })
-		} else if err = f.checkLegacyIdentity(locked); err == nil && thorough {
-			err = readLegacy(locked, func(_, _ []byte) error { return ctx.Err() })
+		switch h, _ := headOf(locked); { // if that fails, so does a transaction
+		case !h.earlier:
+			_, err = f.witnessed(locked, w, nil)
+		case h.id != f.id:
+			err = ErrForeign
+		case h.doubted:
+			err = ErrLost
+		case thorough:
+			err = readAll(locked, func(_, _ []byte) error { return ctx.Err() })
 		}
 		if err == nil && thorough {
 			err = checkRoom(f.path)
@@ -157,103 +238,99 @@ func checkRoom(path string) error {
 	return nil
 }
 
-func (f *file) swap(ctx context.Context, writes []Write) ([]Row, error) {
-	return transact(ctx, f, func(t *chain, h *head) ([]Row, error) {
-		rows := make([]Row, len(writes))
-		now, before := uint64(time.Now().UnixMilli()), h.commits
-		for i := range writes {
-			w := &writes[i]
-			row, changed, err := t.offer(keyOf(w.namespace, w.Name), record{w.Next, now}, func(r *record) bool { return w.replaces(&r.Row) })
-			if err != nil {
-				return nil, err
+func (f *file) swap(ctx context.Context, w *writer, writes []Write) ([]Row, error) {
+	return inTurn(ctx, f, 0, func(locked *os.File, _ int64) ([]Row, error) { return f.witnessed(locked, w, writes) })
+}
+
+func (f *file) witnessed(locked *os.File, w *writer, writes []Write) ([]Row, error) {
+	rows, now := make([]Row, len(writes)), uint64(time.Now().UnixMilli())
+	return rows, w.try(len(writes) > 0, func(own *mark.Mark, required []mark.Mark) error {
+		admitted := false
+		err := f.withJobs(locked, func(t *chain) (err error) {
+			if admitted, err = t.admit(own, required); !admitted || err != nil {
+				return err
 			}
-			if rows[i] = row; changed {
-				h.commits = before + 1
+			for i := range writes {
+				write := &writes[i]
+				rows[i], err = t.offer(keyOf(write.namespace, write.Name), record{write.Next, now}, func(r *record) bool { return write.replaces(&r.Row) })
+				if err != nil {
+					return err
+				}
 			}
+			return nil
+		})
+		if err == nil && !admitted {
+			return ErrLost
 		}
-		return rows, nil
+		return err
 	})
 }
 
-func (f *file) prune(ctx context.Context, namespace, after string, age time.Duration) (string, int, error) {
-	type progress struct {
-		last    string
-		deleted int
-	}
+// prune needs no place, since the oldest jobs come first in ages.
+func (f *file) prune(ctx context.Context, namespace, _ string, age time.Duration) (string, int, error) {
 	time.Sleep(pruneGap)
-	cutoff := time.Now().Add(-age).UnixMilli()
 	prefix := keyOf(namespace, "")
-	p, err := transact(ctx, f, func(t *chain, _ *head) (p progress, _ error) {
-		kept, err := t.find(keyOf(namespace, after))
-		for n := 0; err == nil && n < rowsInTransaction && bytes.HasPrefix(kept.next, prefix); n++ {
-			p.last = string(kept.next[len(prefix):])
-			next, findErr := t.find(kept.next)
-			r, readErr := readRecord(next.body)
-			switch {
-			case findErr != nil || readErr != nil:
-				return p, cmp.Or(findErr, readErr)
-			case int64(r.written) > cutoff:
-				kept = next
-			default:
-				err = t.remove(&kept, next)
-				p.deleted++
+	young := ageOf(prefix, uint64(max(time.Now().Add(-age).UnixMilli()+1, 0)))
+	deleted, err := transact(ctx, f, func(t *chain) (int, error) {
+		var ages [][]byte
+		err := t.run("SELECT key FROM ages WHERE key > ? AND key < ? ORDER BY key LIMIT "+strconv.Itoa(rowsInTransaction), func(row *sqlite3.Stmt) error {
+			ages = append(ages, row.ColumnBlob(0, nil))
+			return nil
+		}, prefix, young)
+		for _, age := range ages {
+			key := keyOf(namespace, string(age[min(len(young), len(age)):]))
+			at, r, err := t.job(key)
+			if err != nil || r.ID == "" || !bytes.Equal(age, ageOf(key, r.written)) {
+				return 0, cmp.Or(err, ErrDamaged)
+			}
+			if err := cmp.Or(t.remove(at), t.run(deleteAge, nil, age)); err != nil {
+				return 0, err
 			}
 		}
-		return p, err
+		return len(ages), err
 	})
-	return p.last, p.deleted, err
+	if deleted == 0 {
+		return "", 0, err
+	}
+	return namespace, deleted, err
 }
 
 func (f *file) close() {}
 
-func transact[T any](ctx context.Context, f *file, do func(*chain, *head) (T, error)) (T, error) {
-	return inTurn(ctx, f, 0, func(locked *os.File, _ int64) (T, error) { return withJobs(f, locked, do) })
-}
-
-// withJobs commits what do has done to the chain and its head, if the store is ours and has not gone back.
-func withJobs[T any](f *file, locked *os.File, do func(*chain, *head) (T, error)) (none T, _ error) {
-	if isLegacy(locked) {
-		return none, cmp.Or(f.migrate(locked), errReplaced)
-	}
-	var h head
-	name, seen := f.witness.furthest()
-	result, err := inChain(f.path, func(t *chain) (result T, err error) {
-		if h, err = t.head(); err != nil {
-			return none, err
-		}
-		if h.id != f.id {
-			return none, ErrForeign
-		}
-		if isCopy(f.path, h.born) {
-			return none, errCopied
-		}
-		tally := keyOf(tallySpace, name)
-		if _, _, err = t.offer(tally, record{}, func(r *record) bool {
-			h.doubted = h.doubted || progress{h.accepted, r.written}.precedes(seen[0])
-			return false
-		}); err == nil && !h.doubted {
-			result, err = do(t, &h)
-		}
-		if err == nil && !h.doubted && !f.witness.command {
-			_, _, err = t.offer(tally, record{Row{State: job.State{ID: tallySpace}}, h.commits}, func(r *record) bool { return r.written != h.commits })
-		}
-		if err != nil {
-			return none, err
-		}
-		return result, t.setHead(h)
+func transact[T any](ctx context.Context, f *file, do func(*chain) (T, error)) (T, error) {
+	return inTurn(ctx, f, 0, func(locked *os.File, _ int64) (result T, _ error) {
+		err := f.withJobs(locked, func(t *chain) (err error) {
+			result, err = do(t)
+			return err
+		})
+		return result, err
 	})
-	switch {
-	case err != nil:
-		return none, err
-	case h.doubted:
-		return none, ErrLost
-	case !f.witness.command:
-		f.witness.see(name, 0, h.progress)
-	}
-	return result, nil
 }
 
-var errCopied = fmt.Errorf("the file of jobs is a copy, or has been moved to another file system: %w", ErrLost)
+// withJobs commits what do has done to the chain, if the store is ours.
+func (f *file) withJobs(locked *os.File, do func(*chain) error) error {
+	err := errUnfit
+	if !isLegacy(locked) {
+		err = inChain(f.path, func(t *chain) error {
+			e, err := t.find(headKey)
+			if err != nil || !bytes.Equal(e.body, headBody(f.id)) {
+				return cmp.Or(err, ErrForeign)
+			}
+			return do(t)
+		})
+	}
+	if !errors.Is(err, errUnfit) {
+		return err
+	}
+	// It rests after a failure, since each try may read the whole file.
+	if began := time.Now(); began.After(f.restUntil) {
+		if f.unwritten = f.rewrite(locked); f.unwritten == nil {
+			return errReplaced
+		}
+		f.restUntil = time.Now().Add(min(10*time.Since(began), transactionLimit))
+	}
+	return fmt.Errorf("writing %s anew: %w", f.path, f.unwritten)
+}
 
 // errReplaced means that the path now names another file than the one that is locked.
 var errReplaced = errors.New("the file of jobs has been replaced")
@@ -286,7 +363,7 @@ func inTurn[T any](ctx context.Context, f *file, flags int, do func(locked *os.F
 	if f.locking.Load() {
 		return none, fmt.Errorf("another process holds the lock on %s; `lslocks` names it, and if it is paused, resume or end it: %w", f.path, ctx.Err())
 	}
-	return none, fmt.Errorf("%s is being migrated, or its disk is slow: %w", f.path, ctx.Err())
+	return none, fmt.Errorf("%s is being written anew, or sqlite3 has it locked, or its disk is slow: %w", f.path, ctx.Err())
 }
 
 func (f *file) whileLocked(ctx context.Context, flags int, do func(locked *os.File, size int64) error) error {

@@ -22,7 +22,7 @@ const (
 )
 
 // ErrSlow means that the store works, but too slowly for a job to end in one call.
-var ErrSlow = errors.New("the job store is too slow; look at its disk and load, its synchronous standbys, the network, and the disk of jobs.note")
+var ErrSlow = errors.New("the job store is too slow; look at its disk and load, its synchronous standbys, and the network")
 
 // timely returns ErrSlow for a transaction that began too long ago.
 func timely(began time.Time) error {
@@ -75,17 +75,12 @@ func (s *Store) Failing() error {
 }
 
 // Watch tries the store whenever it has been idle or failing for a second, until ctx ends. So even
-// a gateway that has no callers keeps its note fresh, and stops the others if the store goes back.
+// a gateway that has no callers finds out if the store has gone back, and stops the others.
 func (s *Store) Watch(ctx context.Context) {
 	for ctx.Err() == nil {
 		since, _ := s.health.latest()
 		if since >= probeGap {
-			probing, cancel := context.WithTimeout(ctx, 2*transactionLimit)
-			_, _ = s.queue.Do(probing, "", nil) // the transaction notes its outcome, unless the note's disk hangs
-			if errors.Is(probing.Err(), context.DeadlineExceeded) {
-				s.health.note(ErrSlow)
-			}
-			cancel()
+			_, _ = s.queue.Do(ctx, "", nil) // the transaction notes its outcome
 			since = 0
 		}
 		select {

@@ -31,27 +31,13 @@ func isLegacy(file *os.File) bool {
 	return meta.pages > 0
 }
 
-// retireLegacy shuts out the earlier release's gateways, even one that has the file open and waits for its lock.
-func retireLegacy(file *os.File) error {
+// markLegacy with retiredMagic shuts out that release's gateways, even one that has the file open and waits for its lock.
+func markLegacy(file *os.File, magic uint32) error {
 	if !isLegacy(file) {
 		return nil
 	}
-	_, err := file.WriteAt(native.AppendUint32(nil, retiredMagic), legacyHeader)
+	_, err := file.WriteAt(native.AppendUint32(nil, magic), legacyHeader)
 	return cmp.Or(err, file.Sync())
-}
-
-func legacyIdentity(file *os.File) (id string, _ error) {
-	err := readLegacy(file, func(key, body []byte) error {
-		if !bytes.Equal(key, headKey) {
-			return ErrDamaged
-		}
-		id = string(body)
-		return errEnough
-	})
-	if errors.Is(err, errEnough) {
-		return id, nil
-	}
-	return "", cmp.Or(err, ErrForeign)
 }
 
 type legacyMeta struct{ pageSize, root, freelist, pages, commit uint64 }

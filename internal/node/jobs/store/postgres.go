@@ -1,128 +1,152 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"keelway.example/oncesig/internal/caller/job"
 	"keelway.example/oncesig/internal/caller/job/durable"
 	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/trust/mark"
 )
 
 // connections is how many transactions a gateway runs at once.
 const connections = 4
 
-// undefinedTable is the SQLSTATE that an empty database gives.
-const undefinedTable = "42P01"
+// postgres is the table of schema.go, and the routines of routines.go.
+type postgres struct{ pool }
 
-type postgres struct {
-	dialer
-	id      string
-	witness *witness
-	slots   chan int      // that are free
-	settled atomic.Uint64 // the latest start of the server that the other gateways have had their time to check
-
-	mu     sync.Mutex
-	idle   []*pgconn.PgConn
-	closed bool
+func newPostgres(cfg config.Jobs) *postgres {
+	return &postgres{pool{dialer: dialer{cfg: cfg, failed: map[string]bool{}}}}
 }
 
-// selected is the rows that one statement gave.
-type selected = [][][]byte
+func literal(value string) string {
+	return "decode('" + hex.EncodeToString([]byte(value)) + "', 'hex')"
+}
 
-func newPostgres(cfg config.Jobs, w *witness) (*postgres, error) {
-	p := &postgres{dialer: dialer{cfg: cfg, failed: map[string]bool{}}, id: cfg.ID, witness: w}
-	p.slots = make(chan int, connections)
-	for slot := range connections {
-		p.slots <- slot
+// send returns the first row of the last statement that has one.
+func (p *postgres) send(ctx context.Context, message string) (row [][]byte, _ error) {
+	err := p.use(ctx, func(conn *pgconn.PgConn) error {
+		results, err := conn.Exec(ctx, message).ReadAll()
+		for _, result := range results {
+			if len(result.Rows) > 0 {
+				row = result.Rows[0]
+			}
+		}
+		return err
+	})
+	return row, err
+}
+
+// administer commits a command's statement, if the store is ours.
+func (p *postgres) administer(ctx context.Context, statement string) ([][]byte, error) {
+	row, err := p.send(ctx, durable.Begin+`SELECT `+checkStore+`(`+literal(p.cfg.ID)+`);`+statement+`;`+commit)
+	return row, p.explain(ctx, err)
+}
+
+// explain tells a store of an earlier release from a database that has none of ours.
+func (p *postgres) explain(ctx context.Context, err error) error {
+	if errors.Is(err, ErrEarlier) {
+		if row, err := p.send(ctx, identity); err != nil || len(row) == 0 || string(row[0]) != p.cfg.ID {
+			return cmp.Or(err, ErrForeign)
+		}
 	}
-	_, err := p.parse()
-	return p, err
+	return err
 }
 
 func (p *postgres) create(ctx context.Context, id string) (string, error) {
-	const identity = ` FROM ` + table + ` WHERE namespace = ''`
-	results, err := p.send(ctx, fixed(begin+schema+`INSERT INTO `+table+` (`+columns+`) SELECT '', `+literal(id)+`, '', '', '', '', ''
-WHERE NOT EXISTS (SELECT`+identity+`); SELECT encode(name, 'escape')`+identity+`;`+end))
+	row, err := p.send(ctx, create(id))
 	if err != nil {
-		return "", err
+		return "", needsRights(err)
 	}
-	p.id = string(results[len(results)-1][0][0])
-	_, err = p.run(ctx, newQuery(p.id))
-	return p.id, err
+	p.cfg.ID = string(row[0])
+	if _, err = p.administer(ctx, ""); errors.Is(err, ErrEarlier) { // whose gateways may be running
+		err = nil
+	}
+	return p.cfg.ID, err
 }
 
-// trialJobs fill some pages of the table and of its index, so that a full volume shows.
+func (p *postgres) migrate(ctx context.Context) error {
+	_, err := p.send(ctx, migrate)
+	return needsRights(err)
+}
+
+func needsRights(err error) error {
+	const insufficientPrivilege, noSchema = "42501", "3F000"
+	if state := stateOf(err); state == insufficientPrivilege || state == noSchema {
+		return fmt.Errorf("run this as a user that may create tables, such as the database's owner, and that owns %s if that exists: %w", table, err)
+	}
+	return err
+}
+
+// trialJobs fill some pages of the table and of its indexes, so that a full volume shows.
 const trialJobs = 256
 
-func (p *postgres) check(ctx context.Context, thorough bool) error {
-	q := newQuery(p.id)
+func (p *postgres) check(ctx context.Context, w *writer, thorough bool) error {
 	if thorough {
 		writes := make([]*Write, trialJobs)
 		for i := range writes {
 			name := strings.Repeat(rand.Text(), 4)
-			writes[i] = &Write{namespace: "?", Name: name, Next: Row{Path: name}}
+			writes[i] = &Write{namespace: "?", Name: name, Next: Row{State: job.State{ID: name, End: []byte(name)}}}
 		}
-		q.add(`SAVEPOINT trial;`)
-		q.insert(writes)
-		q.update(writes)
-		q.add(`ROLLBACK TO trial;`)
+		if _, err := p.call(ctx, w, writes, true); err != nil {
+			return err
+		}
 	}
-	_, err := p.run(ctx, q)
+	_, err := p.call(ctx, w, nil, false)
 	return err
 }
 
 func (p *postgres) acceptLoss(ctx context.Context) error {
-	if err := p.check(ctx, false); !errors.Is(err, ErrLost) && err != nil {
-		return err
-	}
-	mark := markOf(p.id)
-	_, err := p.send(ctx, fixed(begin+`UPDATE `+table+` SET path = '',
-	request_id = greatest((extract(epoch FROM now()) * 1e6)::bigint, `+acceptedAt+` + 1, `+strconv.FormatUint(p.witness.lastAccepted()+1, 10)+`)::text::bytea WHERE `+mark.Row+`;`+
-		mark.Guard("false", "")+`UPDATE `+table+` SET path = `+thisRun+` WHERE namespace = '#' AND path <> `+thisRun+`;`+end))
+	_, err := p.administer(ctx, `INSERT INTO `+table+` (kind, namespace, name)
+VALUES ('accepted', '#', int8send(greatest(`+clock+`, `+timeOf("accepted")+` + 1, `+timeOf("lacked")+` + 1)))`)
 	return err
 }
 
-// swap needs another round only for a job that has several writes, of which the first changed nothing.
-func (p *postgres) swap(ctx context.Context, writes []Write) ([]Row, error) {
+// swap needs another round only for a job that has several writes, or that has changed or gone just now.
+func (p *postgres) swap(ctx context.Context, w *writer, writes []Write) ([]Row, error) {
 	rows := make([]Row, len(writes))
 	left := make([]int, len(writes))
 	for i := range left {
 		left[i] = i
 	}
-	// All gateways lock jobs in this order, so they cannot deadlock.
+	// All gateways lock jobs in this order, so they do not deadlock.
 	slices.SortFunc(left, func(a, b int) int { return cmp.Or(compareJobs(&writes[a], &writes[b]), a-b) })
 	for len(left) > 0 {
-		firsts := make([]*Write, len(left)) // for each write, the first to its job
+		var firsts []*Write // for each job
+		places := make([]int, len(left))
 		for n, i := range left {
-			firsts[n] = &writes[i]
-			if n > 0 && compareJobs(firsts[n-1], firsts[n]) == 0 {
-				firsts[n] = firsts[n-1]
+			if n == 0 || compareJobs(firsts[len(firsts)-1], &writes[i]) != 0 {
+				firsts = append(firsts, &writes[i])
 			}
+			places[n] = len(firsts) - 1
 		}
-		found, err := p.swapDistinct(ctx, slices.Compact(slices.Clone(firsts)))
+		unchanged, err := p.call(ctx, w, firsts, false)
 		if err != nil {
 			return nil, err
 		}
 		var again []int
 		for n, i := range left {
-			row, read := found[firsts[n]]
+			first := firsts[places[n]]
+			row, read := unchanged[first]
 			if !read {
-				row = firsts[n].Next
+				row = first.Next
 			}
-			rows[i] = row
-			if firsts[n] != &writes[i] && writes[i].replaces(&row) {
+			if rows[i] = row; (read || first != &writes[i]) && !row.damaged && writes[i].replaces(&row) {
+				writes[i].Was = row.ID
 				again = append(again, i)
 			}
 		}
@@ -135,227 +159,120 @@ func compareJobs(a, b *Write) int {
 	return cmp.Or(strings.Compare(a.namespace, b.namespace), strings.Compare(a.Name, b.Name))
 }
 
-// swapDistinct makes writes to different jobs. It reads back and returns only the rows of those that changed nothing.
-func (p *postgres) swapDistinct(ctx context.Context, writes []*Write) (map[*Write]Row, error) {
-	var reads, inserts, updates []*Write
-	for _, w := range writes {
-		switch {
-		case w.Next.ID == "":
-			reads = append(reads, w)
-		case w.Was == "":
-			inserts = append(inserts, w)
-		default:
-			updates = append(updates, w)
+const (
+	callSwap = `CALL ` + swapJobs + `($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, NULL, NULL)`
+	// A write has three values that name it, and then those of its row. A row that is found has its place before those.
+	rowValues, writeValues = 8, 3 + rowValues
+)
+
+var inBinary = []int16{1}
+
+// call makes writes to different jobs, and returns the rows of those that changed nothing. A trial is rolled back.
+func (p *postgres) call(ctx context.Context, w *writer, writes []*Write, trial bool) (map[*Write]Row, error) {
+	arrays := make([][]byte, writeValues)
+	for i := range arrays {
+		arrays[i] = newArray(len(writes))
+	}
+	for _, write := range writes {
+		values := valuesOf(write, &write.Next)
+		for i, value := range append([][]byte{[]byte(write.namespace), []byte(write.Name), []byte(write.Was)}, values[:]...) {
+			arrays[i] = appendElement(arrays[i], value)
 		}
 	}
-	lost, err := p.write(ctx, inserts, updates)
-	if err != nil {
-		return nil, err
+	isTrial := []byte{0}
+	if trial {
+		isTrial[0] = 1
 	}
-	return p.read(ctx, append(reads, lost...))
-}
-
-// write returns the writes that changed nothing.
-func (p *postgres) write(ctx context.Context, inserts, updates []*Write) (lost []*Write, _ error) {
-	// Inserts go first. They may wait for another's update, but hold no row that an update waits for.
-	q := newQuery(p.id)
-	var statements [][]*Write
-	if len(inserts) > 0 {
-		q.insert(inserts)
-		statements = append(statements, inserts)
-	}
-	if len(updates) > 0 {
-		q.update(updates)
-		statements = append(statements, updates)
-	}
-	if len(statements) == 0 {
-		return nil, nil
-	}
-	results, err := p.run(ctx, q)
-	if err != nil {
-		return nil, err
-	}
-	for i, writes := range statements {
-		for text := range strings.FieldsSeq(string(results[i][0][0])) {
-			place, err := strconv.Atoi(text)
-			if err != nil {
-				return nil, err
+	var found [][]byte
+	err := p.use(ctx, func(conn *pgconn.PgConn) error {
+		return w.try(len(writes) > 0 && !trial, func(own *mark.Mark, required []mark.Mark) error {
+			marks := newArray(len(required))
+			for _, m := range required {
+				marks = appendElement(marks, slices.Concat(m.Writer[:], numberOf(m.Number), numberOf(m.Time)))
 			}
-			lost = append(lost, writes[place-1])
-		}
-	}
-	return lost, nil
-}
-
-func (p *postgres) read(ctx context.Context, writes []*Write) (map[*Write]Row, error) {
-	if len(writes) == 0 {
-		return nil, nil
-	}
-	q := newQuery(p.id)
-	q.read(writes)
-	results, err := p.run(ctx, q)
+			head := [][]byte{[]byte(p.cfg.ID), own.Writer[:], numberOf(w.stored), numberOf(own.Number), marks, isTrial}
+			result := conn.ExecParams(ctx, callSwap, append(head, arrays...), nil, inBinary, inBinary).Read()
+			if result.Err == nil && !trial {
+				found, own.Time = elementsOf(result.Rows[0][0]), int64(binary.BigEndian.Uint64(result.Rows[0][1]))
+			}
+			return result.Err
+		})
+	})
 	if err != nil {
-		return nil, err
+		return nil, p.explain(ctx, err)
 	}
-	rows := make(map[*Write]Row, len(writes))
-	for i, w := range writes {
-		rows[w], err = readRow(results[0][i])
-		if err != nil {
-			return nil, err
-		}
+	unchanged := map[*Write]Row{}
+	for values := range slices.Chunk(found, 1+rowValues) {
+		write := writes[binary.BigEndian.Uint32(values[0])-1]
+		unchanged[write] = readRow(write, [rowValues][]byte(values[1:]))
 	}
-	return rows, nil
+	return unchanged, nil
 }
 
+// valuesOf ends with a checksum of the job's name and the others.
+func valuesOf(w *Write, r *Row) [rowValues][]byte {
+	values := [rowValues][]byte{r.Digest[:], r.Key[:], []byte(r.Path), []byte(r.ID), r.End, []byte(r.Refusal), r.Approval}
+	all := appendElement(appendElement(make([]byte, 0, 512), []byte(w.namespace)), []byte(w.Name))
+	for _, value := range values[:rowValues-1] {
+		all = appendElement(all, value)
+	}
+	values[rowValues-1] = binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(all))
+	return values
+}
+
+// readRow takes a row with no values for that of an unknown job, and a twin by itself for a damaged one.
+func readRow(w *Write, values [rowValues][]byte) (r Row) {
+	if values[0] == nil && values[3] == nil {
+		return r
+	}
+	r = Row{State: job.State{ID: string(values[3]), End: values[4]}, Path: string(values[2]), Refusal: string(values[5]), Approval: values[6]}
+	whole := copy(r.Digest[:], values[0]) == len(r.Digest) && copy(r.Key[:], values[1]) == len(r.Key) && r.ID != ""
+	if sum := values[rowValues-1]; !whole || len(sum) > 0 && !bytes.Equal(sum, valuesOf(w, &r)[rowValues-1]) {
+		return Row{damaged: true}
+	}
+	return r
+}
+
+// An array in PostgreSQL's binary form has its number of dimensions, a flag, and the type of its elements; a length
+// and a lower bound for each dimension; and each element after its size, which is negative for a null.
+func newArray(length int) (array []byte) {
+	const bytea = 17
+	for _, word := range []int{1, 0, bytea, length, 1} {
+		array = binary.BigEndian.AppendUint32(array, uint32(word))
+	}
+	return array
+}
+
+func appendElement(array, element []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(array, uint32(len(element))), element...)
+}
+
+func elementsOf(array []byte) (elements [][]byte) {
+	if array == nil {
+		return nil
+	}
+	for rest := array[12+8*binary.BigEndian.Uint32(array):]; len(rest) > 0; {
+		var element []byte
+		if size := int32(binary.BigEndian.Uint32(rest)); size >= 0 {
+			element = rest[4 : 4+size : 4+size]
+		}
+		elements, rest = append(elements, element), rest[4+len(element):]
+	}
+	return elements
+}
+
+// prune takes for a place the time at which a job was written, in microseconds.
 func (p *postgres) prune(ctx context.Context, namespace, after string, age time.Duration) (string, int, error) {
-	q := newQuery(p.id)
-	fmt.Fprintf(q, `WITH page AS (SELECT name FROM %[1]s WHERE namespace = %[2]s AND name > %[3]s AND %[4]s ORDER BY name LIMIT %[5]d),
-gone AS (DELETE FROM %[1]s WHERE namespace = %[2]s AND name = ANY (ARRAY(TABLE page)) AND written <= now() - make_interval(secs => %[6]f) RETURNING 1)
-SELECT (SELECT encode(name, 'hex') FROM page ORDER BY name DESC LIMIT 1), count(*) FROM gone;`,
-		table, literal(namespace), literal(after), q.isOurs, rowsInTransaction, age.Seconds())
-	results, err := p.run(ctx, q)
+	row, err := p.administer(ctx, fmt.Sprintf(`WITH page AS (
+	SELECT name, written FROM %[1]s WHERE %[2]s AND request_id <> '' AND written >= timestamptz 'epoch' + interval '%[3]s microseconds' ORDER BY written LIMIT %[4]d),
+gone AS (DELETE FROM %[1]s WHERE %[2]s AND name = ANY (ARRAY(SELECT name FROM page)) RETURNING name),
+twins AS (DELETE FROM %[1]s WHERE kind = 'twin' AND namespace = %[5]s AND name = ANY (ARRAY(TABLE gone)))
+SELECT (extract(epoch FROM max(written)) * 1e6)::bigint - 1, (SELECT count(*) FROM gone) FROM page`, table,
+		fmt.Sprintf(`kind IN ('open', 'ended') AND namespace = %s AND written <= now() - make_interval(secs => %f)`, literal(namespace), age.Seconds()),
+		cmp.Or(after, "0"), rowsInTransaction, literal(namespace)))
 	if err != nil {
 		return "", 0, err
 	}
-	last, nameErr := hex.AppendDecode(nil, results[0][0][0])
-	deleted, countErr := strconv.Atoi(string(results[0][0][1]))
-	return string(last), deleted, errors.Join(nameErr, countErr)
-}
-
-// run commits a query, and returns what its own statements gave, if the server is to be trusted with jobs.
-func (p *postgres) run(ctx context.Context, q *query) ([]selected, error) {
-	name, _ := p.witness.furthest()
-	mark, slot := markOf(p.id), <-p.slots
-	defer func() { p.slots <- slot }()
-	results, err := p.send(ctx, func() string {
-		message := begin + mark.Guard(undone(p.witness), ErrLost.Error()) + `SELECT ` + q.isOurs + `, NOT pg_is_in_recovery(), ` + durable.Settings(table) + `;`
-		if !p.witness.command {
-			return message + q.String() + p.count(name, slot) + end
-		}
-		return message + q.String() + end
-	})
-	if refused, ok := errors.AsType[*pgconn.PgError](err); ok {
-		switch refused.Code {
-		case undefinedTable:
-			return nil, p.leave(ErrForeign)
-		case durable.Lost:
-			if p.witness.command { // whose doubt must stop no gateway
-				return nil, p.leave(ErrLost)
-			}
-			_, err := p.send(ctx, fixed(begin+mark.Remember(undone(p.witness))))
-			return nil, p.leave(errors.Join(ErrLost, err))
-		}
-	}
-	if err != nil && ctx.Err() != nil {
-		return nil, p.leave(err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if err := checkServer(results[1][0]); err != nil {
-		return nil, p.leave(err)
-	}
-	if !p.witness.command {
-		err = p.noteCount(name, slot, results[len(results)-1])
-	}
-	return results[2:], err
-}
-
-// leave has the next transaction try the other addresses first, since one may lead to the right server.
-func (p *postgres) leave(why error) error {
-	p.dropIdle()
-	if address := p.passOver(); address != "" {
-		return &leftError{address, why}
-	}
-	return why
-}
-
-// leftError is the fault of the server at one address.
-type leftError struct {
-	address string
-	why     error
-}
-
-func (e *leftError) Error() string { return fmt.Sprintf("at %s: %v", e.address, e.why) }
-func (e *leftError) Unwrap() error { return e.why }
-
-func fixed(message string) func() string { return func() string { return message } }
-
-// send returns the rows of each SELECT in a message. After a restart of the server, every idle
-// connection is broken, so it then sends the message again on a new one. All are safe to repeat.
-// A message is made once it has a connection, so that it knows of all that the previous server has confirmed.
-func (p *postgres) send(ctx context.Context, message func() string) ([]selected, error) {
-	if conn := p.takeIdle(); conn != nil {
-		results, broken, err := p.sendOn(ctx, conn, message())
-		if !broken {
-			return results, err
-		}
-		p.dropIdle()
-		if ctx.Err() != nil {
-			return nil, err
-		}
-	}
-	conn, err := p.connect(ctx)
-	if err != nil {
-		return nil, err
-	}
-	results, _, err := p.sendOn(ctx, conn, message())
-	return results, err
-}
-
-// sendOn keeps the connection for the next message. After an error it closes it, which rolls back.
-func (p *postgres) sendOn(ctx context.Context, conn *pgconn.PgConn, message string) (rows []selected, broken bool, _ error) {
-	results, err := conn.Exec(ctx, message).ReadAll()
-	if err != nil {
-		broken = conn.IsClosed()
-		hangUp(conn)
-		return nil, broken, err
-	}
-	p.putIdle(conn)
-	for _, result := range results {
-		if result.CommandTag.Select() {
-			rows = append(rows, result.Rows)
-		}
-	}
-	return rows, false, nil
-}
-
-func hangUp(conn *pgconn.PgConn) {
-	ctx, cancel := context.WithTimeout(context.Background(), stall)
-	defer cancel()
-	_ = conn.Close(ctx) // the socket is closed either way
-}
-
-func (p *postgres) takeIdle() *pgconn.PgConn {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.idle) == 0 {
-		return nil
-	}
-	conn := p.idle[len(p.idle)-1]
-	p.idle = p.idle[:len(p.idle)-1]
-	return conn
-}
-
-func (p *postgres) putIdle(conn *pgconn.PgConn) {
-	p.mu.Lock()
-	p.idle = append(p.idle, conn)
-	closed := p.closed
-	p.mu.Unlock()
-	if closed {
-		p.dropIdle()
-	}
-}
-
-func (p *postgres) dropIdle() {
-	for conn := p.takeIdle(); conn != nil; conn = p.takeIdle() {
-		hangUp(conn)
-	}
-}
-
-func (p *postgres) close() {
-	p.mu.Lock()
-	p.closed = true
-	p.mu.Unlock()
-	p.dropIdle()
+	deleted, err := strconv.Atoi(string(row[1]))
+	return string(row[0]), deleted, err
 }

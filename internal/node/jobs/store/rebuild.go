@@ -3,24 +3,23 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
+	"syscall"
 
-	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/host/disk"
 )
 
-// adder takes a job's key and its record's body. It keeps neither.
+// adder takes an entry's key and body. It keeps neither.
 type adder func(key, body []byte) error
 
 // rebuild puts a new file, with the jobs that fill adds, in the locked one's place. After a kill it can be done again.
-func rebuild(locked *os.File, h head, fill func(adder) error) error {
+func rebuild(locked *os.File, id string, fill func(adder) error) error {
 	path, pathErr := filepath.EvalSymlinks(locked.Name())
 	info, err := locked.Stat()
 	if err := cmp.Or(pathErr, err); err != nil {
@@ -32,44 +31,57 @@ func rebuild(locked *os.File, h head, fill func(adder) error) error {
 		return needsDirectory(path, err)
 	}
 	defer made.Close()
-	h.born = birthOf(made.Name())
 	for _, step := range []func() error{
 		func() error {
 			defer shareLike(made.Name(), path)
 			return made.Chmod(info.Mode())
 		},
 		func() error {
-			return runChain(made.Name(), unjournaled, func(t *chain) error { return t.load(h, fill) })
+			return runChain(made.Name(), unjournaled, func(t *chain) error { return t.load(id, fill) })
 		},
 		made.Sync,
-		func() error { return retireLegacy(locked) },
+		func() error { return markLegacy(locked, retiredMagic) },
 		func() error { return removeJournal(path) },
 		func() error { return os.Rename(made.Name(), path) },
 	} {
 		if err := step(); err != nil {
-			return errors.Join(err, os.Remove(made.Name()))
+			if errors.Is(err, syscall.EBUSY) {
+				err = fmt.Errorf("the file of jobs is mounted by itself, and so cannot be replaced; mount its directory: %w", err)
+			}
+			return errors.Join(err, markLegacy(locked, legacyMagic), os.Remove(made.Name()))
 		}
 	}
 	return disk.SyncDir(filepath.Dir(path)) // as each commit does too, for its journal's sake
 }
 
-// removeJournal keeps the old file's journal from being rolled back into the new one.
+// removeJournal keeps the old file's journal from being rolled back into the new one. sqlite3 may have given it a log instead.
 func removeJournal(path string) error {
-	if err := os.Remove(path + "-journal"); !errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or(err, disk.SyncDir(filepath.Dir(path)))
+	for _, suffix := range []string{"-journal", "-wal", "-shm"} {
+		if err := os.Remove(path + suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	return nil
+	return disk.SyncDir(filepath.Dir(path))
 }
 
-// load keeps, of several records for a job, the one that has got furthest. If the name was pruned and used again, that is the later.
-func (t *chain) load(h head, fill func(adder) error) error {
-	if err := t.put(entry{key: headKey, body: codec.Append(nil, h.fields)}); err != nil {
+// load takes the entries of any release. Of several records for a job, it keeps the one
+// that has got furthest. If the name was pruned and used again, that is the later.
+func (t *chain) load(id string, fill func(adder) error) error {
+	if err := t.put(entry{key: headKey, body: headBody(id)}); err != nil {
 		return err
 	}
 	return fill(func(key, body []byte) error {
+		switch {
+		case bytes.Equal(key, headKey) && readHead(body).doubted:
+			return t.raise(lackedKey, 1)
+		case bytes.HasPrefix(key, []byte(numbers)) && len(body) == 8:
+			return t.raise(key, int64(binary.BigEndian.Uint64(body)))
+		case !isJob(key):
+			return nil
+		}
 		next, err := readRecord(body)
 		if err == nil {
-			_, _, err = t.offer(key, next, func(r *record) bool {
+			_, err = t.offer(key, next, func(r *record) bool {
 				if next.Digest != r.Digest {
 					return next.written >= r.written
 				}
@@ -80,76 +92,64 @@ func (t *chain) load(h head, fill func(adder) error) error {
 	})
 }
 
-// migrate rests after a failure, since each try may read the whole file.
-func (f *file) migrate(locked *os.File) error {
-	if err := f.checkLegacyIdentity(locked); err != nil {
+// isJob leaves out the namespace #, in which version 2 counted each gateway's commits.
+func isJob(key []byte) bool { return len(key) > 0 && key[0] > '#' }
+
+// readAll adds the head and then each other entry, from a file of any release. Success means that it has added all.
+func readAll(locked *os.File, add adder) error {
+	if isLegacy(locked) {
+		return readLegacy(locked, add)
+	}
+	return readChain(locked.Name(), add)
+}
+
+func headOf(locked *os.File) (h head, _ error) {
+	err := readAll(locked, func(key, body []byte) error {
+		if !bytes.Equal(key, headKey) {
+			return ErrDamaged
+		}
+		h = readHead(body)
+		return errEnough
+	})
+	if errors.Is(err, errEnough) {
+		return h, nil
+	}
+	return h, cmp.Or(err, ErrForeign)
+}
+
+var errEnough = errors.New("there is no need to read on")
+
+// rewrite puts a file of this release in the place of one that still has all its entries.
+func (f *file) rewrite(locked *os.File) error {
+	if h, err := headOf(locked); err != nil || h.id != f.id {
+		return cmp.Or(err, ErrForeign)
+	}
+	return rebuild(locked, f.id, func(add adder) error { return readAll(locked, add) })
+}
+
+// mend writes the file anew, from the entries that can still be read. If its identity cannot, there must be some jobs.
+func (f *file) mend(locked *os.File) error {
+	if err := f.rewrite(locked); !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	if f.unmoved == nil || time.Since(f.unmovedAt) > transactionLimit {
-		f.unmoved = rebuild(locked, head{id: f.id}, func(add adder) error { return readLegacy(locked, skipHead(add)) })
-		f.unmovedAt = time.Now()
+	find := entryAt
+	if isLegacy(locked) {
+		find = legacyEntryAt
 	}
-	if f.unmoved != nil {
-		return fmt.Errorf("migrating %s: %w", f.path, f.unmoved)
-	}
-	return nil
-}
-
-func skipHead(add adder) adder {
-	return func(key, body []byte) error {
-		if bytes.Equal(key, headKey) {
-			return nil
-		}
-		return add(key, body)
-	}
-}
-
-func (f *file) checkLegacyIdentity(locked *os.File) error {
-	id, err := legacyIdentity(locked)
-	if err == nil && id != f.id {
-		return ErrForeign
-	}
-	return err
-}
-
-// acceptLoss rebuilds the file from the jobs that can still be read. If its identity cannot, there must be some.
-func (f *file) acceptLoss(ctx context.Context) error {
-	_, err := inTurn(ctx, f, 0, func(locked *os.File, _ int64) (none struct{}, _ error) {
-		find, identity := entryAt, headIdentity
-		accepted := max(uint64(time.Now().UnixNano()), f.witness.lastAccepted()+1)
-		if isLegacy(locked) {
-			find = legacyEntryAt
-			identity = func(body []byte) string { return string(body) }
-		} else {
-			h, _ := headOf(f.path) // which rolls back a commit that was cut short, if the file allows
-			accepted = max(accepted, h.accepted+1)
-		}
-		return none, rebuild(locked, head{id: f.id, progress: progress{accepted: accepted}}, func(add adder) error {
-			var ours, others, jobs bool
-			err := salvage(locked, find, func(key, body []byte) error {
-				if bytes.Equal(key, headKey) {
-					ours, others = ours || identity(body) == f.id, others || identity(body) != f.id
-					return nil
-				}
-				if bytes.HasPrefix(key, keyOf(tallySpace, "")) { // the count begins anew
-					return nil
-				}
-				jobs = true
-				return add(key, body)
-			})
-			if err == nil && !ours && (others || !jobs) {
-				return ErrForeign
+	return rebuild(locked, f.id, func(add adder) error {
+		var ours, others, jobs bool
+		err := salvage(locked, find, func(key, body []byte) error {
+			if bytes.Equal(key, headKey) {
+				ours, others = ours || readHead(body).id == f.id, others || readHead(body).id != f.id
 			}
-			return err
+			jobs = jobs || isJob(key)
+			return add(key, body)
 		})
+		if err == nil && !ours && (others || !jobs) {
+			return ErrForeign
+		}
+		return err
 	})
-	return err
-}
-
-func headIdentity(body []byte) string {
-	var h head
-	_ = codec.Decode(body, h.fields) // it then has another identity
-	return h.id
 }
 
 // finder reads the entry, if any, to which some place in a part of a file leads.

@@ -1,17 +1,14 @@
-// Package store keeps the jobs of gateways, in PostgreSQL or in a file (rule 34).
+// Package store keeps the jobs of gateways, in PostgreSQL or in a file (rules 34 and 40).
 //
 // A store's identity is kept among its jobs, and every transaction looks for it. So a database that
 // is absent, empty or another gives an error, even if it takes the right one's place under a running gateway.
-// So does one that is short of the gateway's note, whose layout is in witness.go.
 //
-// In PostgreSQL, oncesig_gateway_jobs has a row for each namespace and name. Text is kept as bytes.
-// earlier_request_ids has what request_id held before. The one row with no namespace has the store's
-// identity as its name, a durable.Mark as its path, and when a loss was last accepted as its request_id. The
-// namespace # has rows for each gateway, which tally.go describes. The name of the table gives the version.
+// Every transaction also stores its writer's mark, and looks for those that its [Witness] requires. A copy of the
+// store that lacks one records that, and serves no gateway until [AcceptLoss].
 //
-// A file has the same, but for the earlier IDs. It is SQLite's, with user_version 2, a checksum on each page
-// and a journal beside it. Its one table has a key and a value for each job; chain.go and file.go have their
-// layouts. The first job or prune migrates a file of version 1, which was bbolt's.
+// schema.go has the layout in PostgreSQL, which [Migrate] brings up to date. A file is SQLite's, with user_version 3,
+// a checksum on each page and a journal beside it. chain.go and file.go have its layout. The first job or prune
+// migrates a file of version 2, or of version 1, which was bbolt's.
 //
 // A job has the SHA-256 of its key, its path's length, its path and its message; its key and path; its
 // request ID; and an outcome, which is empty, a signature, or cancelled: and a word. The ID has ! for
@@ -54,15 +51,21 @@ const (
 // ErrForeign means that the database does not hold the store that the configuration names.
 var ErrForeign = errors.New("the database is empty, or is not the one that jobs.id names")
 
-const acceptLoss = "stop whatever could send the lost jobs again, and run `oncesig jobs accept-loss`"
+const (
+	acceptLoss = "stop whatever could send the lost jobs again, and run `oncesig jobs accept-loss`"
+	runMigrate = "have the table's owner run `oncesig jobs migrate`"
+)
 
 var (
-	// ErrLost means that the store may lack jobs that it has taken.
-	ErrLost = errors.New("the store was restored, or its standby promoted, and it may lack the latest jobs; go back to the one that has them, or " + acceptLoss)
-	// ErrNoNote means that the gateway could not tell later whether the store had gone back.
-	ErrNoNote = errors.New("the gateway cannot note the store's last commit; set jobs.note to a file in a directory that it may write, and that outlasts a restart")
+	// ErrLost means that the store lacks a commit that it, or another copy of it, has confirmed.
+	ErrLost = errors.New("the store lacks commits that were confirmed, as after a restore or a failover, or beside a second primary; " +
+		"go back to the copy that has them, or stop the other copies, " + acceptLoss)
+	// ErrEarlier means that a store in PostgreSQL needs [Migrate].
+	ErrEarlier = errors.New("the store is of an earlier release, or lacks its routines; " + runMigrate)
 	// ErrDamaged means that some part of a file of jobs cannot be believed.
 	ErrDamaged = errors.New("the file of jobs is damaged; keep a copy, " + acceptLoss)
+	// ErrDamagedRow means that PostgreSQL has lost or changed the row of a job that was asked for.
+	ErrDamagedRow = errors.New("a job's row is damaged; if `REINDEX TABLE " + table + "` does not mend it, restore the database, or give up that name")
 )
 
 // Row is what is kept for one job. That of an unknown job has no ID.
@@ -71,6 +74,11 @@ type Row struct {
 	// Key and Path say whose leave it takes to read the row.
 	Key  ident.Key
 	Path string
+	// Refusal is the code with which the parties last refused an unfinished job. Approval is a second approver's. Each has up to 256 bytes.
+	Refusal  string
+	Approval []byte
+
+	damaged bool
 }
 
 // Write offers Next for a job. It is stored if the job has no row, or an unfinished one whose
@@ -92,14 +100,14 @@ type database interface {
 	// create makes the store with this identity unless there is one, and returns the identity that it has.
 	create(ctx context.Context, id string) (string, error)
 	// check commits a transaction that changes no job. If it is thorough, it also sees that the store could take some.
-	check(ctx context.Context, thorough bool) error
-	acceptLoss(ctx context.Context) error
+	check(ctx context.Context, w *writer, thorough bool) error
 	// swap makes each write atomically, and returns each job's row as it was at some time after that. All
 	// that it returns is durable, whoever wrote it. After an error, any of the writes may have been made.
-	swap(ctx context.Context, writes []Write) ([]Row, error)
-	// prune looks at some jobs whose names follow after, and deletes those that were last written over
-	// age ago. It returns the last name that it looked at, which is empty if there was none.
+	swap(ctx context.Context, w *writer, writes []Write) ([]Row, error)
+	// prune deletes the oldest of the jobs that were last written over age ago. It
+	// goes on from a place that it has returned, and returns none once there is no such job.
 	prune(ctx context.Context, namespace, after string, age time.Duration) (last string, deleted int, _ error)
+	acceptLoss(ctx context.Context) error
 	close()
 }
 
@@ -107,29 +115,30 @@ type database interface {
 type Store struct {
 	id      string
 	db      database
-	witness *witness
+	writers chan *writer // that are free
 	queue   gather.Queue[Write, Row]
 	health  health
 }
 
 // Open is for a gateway. It does not reach the database, so that one starts and serves request IDs while that is down.
-func Open(cfg config.Jobs, log *slog.Logger) (*Store, error) { return open(cfg, log, true) }
-
-func open(cfg config.Jobs, log *slog.Logger, gateway bool) (s *Store, err error) {
-	s = &Store{id: cfg.ID, witness: &witness{path: cfg.Note, store: cfg.ID, name: rand.Text(), command: !gateway}, health: health{log: cmp.Or(log, slog.New(slog.DiscardHandler))}}
+func Open(cfg config.Jobs, witness Witness, log *slog.Logger) (s *Store, err error) {
+	s = &Store{id: cfg.ID, health: health{log: cmp.Or(log, slog.New(slog.DiscardHandler))}}
 	s.queue = gather.Queue[Write, Row]{Serve: s.commit, Rounds: 1, Batch: rowsInTransaction, Gap: commitGap, Backlog: backlog, Stall: stall, Patience: patience}
-	if cfg.File != "" {
-		s.db = newFile(cfg.File, s.witness)
-		return s, nil
+	if s.db = newFile(cfg.File, cfg.ID); cfg.File == "" {
+		p := newPostgres(cfg)
+		_, err = p.parse()
+		s.db, s.queue.Rounds = p, connections
 	}
-	s.queue.Rounds = connections
-	s.db, err = newPostgres(cfg, s.witness)
+	s.writers = make(chan *writer, s.queue.Rounds)
+	for range s.queue.Rounds {
+		s.writers <- newWriter(witness)
+	}
 	return s, err
 }
 
-// asCommand uses a store with no effect on a gateway's note, which the command's user may not own.
+// asCommand uses a store with no witness.
 func asCommand(cfg config.Jobs, do func(*Store) error) error {
-	s, err := open(cfg, nil, false)
+	s, err := Open(cfg, nil, nil)
 	if err != nil {
 		return err
 	}
@@ -147,6 +156,13 @@ func Create(ctx context.Context, cfg config.Jobs) (id string, err error) {
 	return id, err
 }
 
+// Migrate brings a store in PostgreSQL up to date, after which no earlier release can use it. It is safe to kill and to repeat.
+func Migrate(ctx context.Context, address string) error {
+	p := newPostgres(config.Jobs{Postgres: address})
+	defer p.close()
+	return p.migrate(ctx)
+}
+
 // Close does not wait for the transactions under way.
 func (s *Store) Close() { s.db.close() }
 
@@ -162,23 +178,26 @@ func (s *Store) Swap(ctx context.Context, namespace string, writes []Write) ([]R
 	for i := range writes {
 		writes[i].namespace = namespace
 	}
+	wait := s.queue.Do
 	if slices.ContainsFunc(writes, func(w Write) bool { return w.Was != "" }) {
-		return s.queue.Resume(ctx, namespace, writes)
+		wait = s.queue.Resume
 	}
-	return s.queue.Do(ctx, namespace, writes)
+	rows, err := wait(ctx, namespace, writes)
+	if slices.ContainsFunc(rows, func(r Row) bool { return r.damaged }) { // which fails no other caller
+		s.health.note(ErrDamagedRow)
+		return nil, ErrDamagedRow
+	}
+	return rows, err
 }
 
-// Check returns nil if the database can be reached, holds the store with all that the note has seen, and could take jobs in time.
+// Check returns nil if the database can be reached, holds the store, has been found to lack nothing, and could take jobs in time.
 func Check(ctx context.Context, cfg config.Jobs) error {
 	return asCommand(cfg, func(s *Store) error {
-		if err := s.witness.load(); err != nil {
-			return err
-		}
 		try := func(thorough bool) error {
 			ctx, cancel := context.WithTimeout(ctx, transactionLimit)
 			defer cancel()
 			began := time.Now()
-			return cmp.Or(s.db.check(ctx, thorough), timely(began))
+			return cmp.Or(s.db.check(ctx, newWriter(nil), thorough), timely(began))
 		}
 		err := atAnyHost(func() error { return try(true) })
 		for again := 0; again < 3 && errors.Is(err, ErrSlow); again++ { // the first also connects, and any may meet a passing delay
@@ -204,35 +223,25 @@ func atAnyHost(try func() error) (first error) {
 	}
 }
 
-// AcceptLoss has a store that gives ErrLost, ErrUnwitnessed or ErrDamaged go on with the jobs that it still has.
+// AcceptLoss has a store that gives ErrLost or ErrDamaged go on with the jobs that it still has. It excuses only the marks made so far.
 func AcceptLoss(ctx context.Context, cfg config.Jobs) error {
 	return asCommand(cfg, func(s *Store) error { return s.db.acceptLoss(ctx) })
 }
 
-func (s *Store) commit(writes []Write) ([]Row, error) {
+// commit with no write only tries the store.
+func (s *Store) commit(writes []Write) (rows []Row, err error) {
+	w := <-s.writers
+	defer func() { s.writers <- w }()
 	ctx, cancel := context.WithTimeout(context.Background(), transactionLimit)
 	defer cancel()
 	began := time.Now()
-	rows, err := s.witnessed(ctx, writes)
+	if _, fault := s.health.latest(); len(writes) == 0 {
+		err = s.db.check(ctx, w, fault != nil && !errors.Is(fault, ErrSlow))
+	} else {
+		rows, err = s.db.swap(ctx, w, writes)
+	}
 	s.health.note(cmp.Or(err, timely(began)))
 	return rows, err
-}
-
-// witnessed returns no row that the store could lose unnoticed. With no write, it only tries the store.
-func (s *Store) witnessed(ctx context.Context, writes []Write) (rows []Row, err error) {
-	if err := s.witness.load(); err != nil {
-		return nil, err
-	}
-	name, _ := s.witness.furthest()
-	if _, fault := s.health.latest(); len(writes) == 0 {
-		err = s.db.check(ctx, fault != nil && !errors.Is(fault, ErrSlow))
-	} else {
-		rows, err = s.db.swap(ctx, writes)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return rows, s.witness.keep(name)
 }
 
 // Prune forgets a namespace's jobs that were last written over age ago, and counts them.

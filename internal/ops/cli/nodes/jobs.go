@@ -14,9 +14,10 @@ import (
 
 func init() {
 	command.Register("", func() *cobra.Command {
-		return command.Group("jobs", "Make, prune and recover the store in which gateways keep jobs")
+		return command.Group("jobs", "Make, migrate, prune and recover the store in which gateways keep jobs")
 	})
 	command.Register("jobs", newJobsInitCmd)
+	command.Register("jobs", newJobsMigrateCmd)
 	command.Register("jobs", newJobsPruneCmd)
 	command.Register("jobs", newJobsAcceptLossCmd)
 }
@@ -32,7 +33,7 @@ func newJobsAcceptLossCmd() *cobra.Command {
 A file is rebuilt from the jobs that can still be read, so keep a copy of it first.
 
 A job that was lost is signed again if anyone sends it again. So first stop whatever
-could send one. Gateways may run meanwhile.`,
+could send one, and every other copy of the store. Gateways may run meanwhile.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if cfg.Jobs == nil {
 				return errNoJobs
@@ -47,7 +48,8 @@ func newJobsInitCmd() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init (--postgres ADDRESS | --file FILE)",
 		Short: "Make a job store, and print its identity",
-		Long: `Make a job store, and print its identity. Give that to each gateway as jobs.id.
+		Long: `Make a job store, and print its identity. Give that to each gateway as jobs.id,
+and to nobody else. In PostgreSQL, this takes a user that may create tables.
 
 If the store exists, this changes nothing, and prints the identity that it has.
 A new store always has a new identity, so gateways never take it for one that was lost.`,
@@ -66,6 +68,23 @@ A new store always has a new identity, so gateways never take it for one that wa
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), id)
 		return err
 	}
+	return cmd
+}
+
+func newJobsMigrateCmd() *cobra.Command {
+	var address string
+	cmd := &cobra.Command{
+		Use:   "migrate --postgres ADDRESS",
+		Short: "Bring a job store in PostgreSQL up to date",
+		Long: `Bring a job store in PostgreSQL up to date. Run it as the table's owner.
+
+Jobs get retry meanwhile, and gateways of an earlier release cannot use the store afterwards.
+It is one transaction, so it is safe to kill and to repeat. A file is migrated by its first job.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return store.Migrate(cmd.Context(), address) },
+	}
+	cmd.Flags().StringVar(&address, "postgres", "", "the database's `ADDRESS`: a URL, or a list of keyword=value")
+	cobra.CheckErr(cmd.MarkFlagRequired("postgres"))
 	return cmd
 }
 

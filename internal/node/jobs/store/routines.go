@@ -1,0 +1,138 @@
+package store
+
+import (
+	"errors"
+
+	"keelway.example/oncesig/internal/caller/job/durable"
+)
+
+// The routines run with their caller's rights. A release that changes one gives it another name.
+const (
+	checkStore = "oncesig_check_store_1"
+	raiseMark  = "oncesig_raise_mark_1"
+	swapJobs   = "oncesig_swap_jobs_1"
+)
+
+// The SQLSTATEs that they raise.
+const (
+	lostState      = "OS001"
+	foreignState   = "OS002"
+	noFsyncState   = "OS003"
+	unloggedState  = "OS004"
+	uncheckedState = "OS005"
+)
+
+var errUnchecked = errors.New("PostgreSQL has no data_checksums, which it had when the store was made, so damage could have a job signed again; " + runMigrate)
+
+// causes are the errors that some SQLSTATEs stand for.
+var causes = map[string]error{
+	lostState: ErrLost, foreignState: ErrForeign, noFsyncState: durable.ErrNoFsync, unloggedState: durable.ErrUnlogged, uncheckedState: errUnchecked,
+	"42P01": ErrForeign, // no such table
+	"42883": ErrEarlier, // no such routine
+	"42703": ErrEarlier, // no such column
+}
+
+// written is a table w, with a row for each write and its place from 1.
+const written = `unnest(namespaces, names, wases, digests, keys, paths, ids, outcomes, refusals, approvals, checksums) WITH ORDINALITY
+	AS w (namespace, name, was, digest, public_key, path, request_id, outcome, refusal, approval, checksum, place)`
+
+// known is a condition on w: that job has ended, or has been begun and has a twin.
+const known = `(SELECT true FROM ` + table + ` WHERE kind IN ('ended', 'twin') AND namespace = w.namespace AND name = w.name LIMIT 1) IS NOT NULL`
+
+// timeOf is the time, in microseconds, of the rows lacked or accepted. It is null if there is none.
+func timeOf(kind string) string {
+	return `(SELECT ('x' || encode(name, 'hex'))::bit(64)::bigint FROM ` + table + ` WHERE kind = '` + kind + `' AND namespace = '#' ORDER BY name DESC LIMIT 1)`
+}
+
+const clock = `(extract(epoch FROM clock_timestamp()) * 1e6)::bigint`
+
+// routines has a whole transaction as one call, which commits before it replies. So no row is locked while the
+// server waits for a gateway that may be paused or dead, and a pooler cannot change servers within it.
+//
+// The writes are to different jobs, and come in the order in which all gateways lock them. A required mark is its writer,
+// its number and its time. found_rows has one for each write that changed nothing, of nulls if the store lacks that job.
+// Each plan is made once for a connection, perhaps on an empty table, so the planner is left no choice but the keys.
+var routines = `
+CREATE OR REPLACE FUNCTION ` + checkStore + `(id bytea) RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE
+	twinned boolean := (SELECT path <> '' FROM ` + table + ` WHERE kind = 'store' AND namespace = '' AND name = id LIMIT 1);
+	syncs boolean; logged boolean;
+BEGIN
+	SELECT ` + durable.Settings(table) + ` INTO syncs, logged;
+	IF twinned IS NULL THEN RAISE SQLSTATE '` + foreignState + `'; END IF;
+	IF NOT syncs THEN RAISE SQLSTATE '` + noFsyncState + `'; END IF;
+	IF NOT logged THEN RAISE SQLSTATE '` + unloggedState + `'; END IF;
+	IF NOT twinned AND current_setting('data_checksums') <> 'on' THEN RAISE SQLSTATE '` + uncheckedState + `'; END IF;
+	RETURN twinned;
+END $$;
+
+-- The number is in the key, so the index leads straight to the latest row, however many old ones a long transaction keeps.
+CREATE OR REPLACE FUNCTION ` + raiseMark + `(of_kind text, writer bytea, was bytea, number bytea) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+	UPDATE ` + table + ` SET name = number, written = now() WHERE kind = of_kind AND kind IN ('mark', 'lacked') AND namespace = writer AND name BETWEEN was AND number;
+	IF NOT FOUND THEN INSERT INTO ` + table + ` (kind, namespace, name) VALUES (of_kind, writer, number); END IF;
+END $$;
+
+CREATE OR REPLACE PROCEDURE ` + swapJobs + `(id bytea, writer bytea, stored bytea, number bytea, required bytea[], trial boolean,
+	namespaces bytea[], names bytea[], wases bytea[], digests bytea[], keys bytea[], paths bytea[], ids bytea[], outcomes bytea[],
+	refusals bytea[], approvals bytea[], checksums bytea[], INOUT found_rows bytea[], INOUT mark_time bigint) LANGUAGE plpgsql AS $$ DECLARE
+	twinned boolean; accepted bigint; recorded bigint; lacked bytea; begun_namespaces bytea[]; begun_names bytea[]; made bytea[];
+BEGIN
+	IF current_setting('transaction_isolation') <> 'read committed' THEN COMMIT; SET TRANSACTION ISOLATION LEVEL READ COMMITTED; END IF;
+	PERFORM ` + durable.Synchronously + `, set_config('lock_timeout', '5s', true),
+		set_config('plan_cache_mode', 'force_generic_plan', true), set_config('jit', 'off', true),
+		set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true), set_config('enable_indexscan', 'on', true);
+	twinned := ` + checkStore + `(id);
+
+	SELECT coalesce(` + timeOf("accepted") + `, 0), coalesce(` + timeOf("lacked") + `, -1) INTO accepted, recorded;
+	SELECT substr(m, 25) INTO lacked FROM unnest(required) AS m WHERE substr(m, 25) >= int8send(accepted) AND
+		(SELECT true FROM ` + table + ` WHERE kind = 'mark' AND namespace = substr(m, 1, 16) AND name >= substr(m, 17, 8) LIMIT 1) IS NULL ORDER BY 1 DESC;
+	IF lacked IS NOT NULL OR recorded >= accepted THEN
+		IF recorded < 0 OR lacked > int8send(recorded) THEN PERFORM ` + raiseMark + `('lacked', '#', '', lacked); END IF;
+		SET LOCAL synchronous_commit = local; -- it may have no standby left
+		COMMIT;
+		RAISE SQLSTATE '` + lostState + `';
+	END IF;
+
+	-- Inserts go first. They may wait for another's update, but hold no row that an update waits for.
+	-- A job that ends as it begins has no ID until the update, which thus finds it.
+	IF '' = ANY (wases) THEN
+		WITH begun AS (
+			INSERT INTO ` + table + ` (kind, namespace, name, digest, public_key, path, request_id, refusal, approval, checksum)
+			SELECT 'open', namespace, name, digest, public_key, path, CASE outcome WHEN '' THEN request_id ELSE '' END, refusal, approval, checksum
+			FROM ` + written + ` WHERE CASE WHEN was = '' AND request_id <> '' THEN NOT ` + known + ` END
+			ON CONFLICT DO NOTHING RETURNING namespace, name, request_id)
+		SELECT array_agg(namespace), array_agg(name), array_agg(namespace || ' ' || name) FILTER (WHERE request_id <> '')
+		INTO begun_namespaces, begun_names, made FROM begun;
+	END IF;
+	IF begun_names IS NOT NULL THEN
+		-- One may have ended while the insert ran. None can now, since this transaction has its open row.
+		IF EXISTS (SELECT FROM unnest(begun_namespaces, begun_names) AS w (namespace, name) WHERE ` + known + `) THEN RAISE serialization_failure; END IF;
+		IF twinned THEN
+			INSERT INTO ` + table + ` (kind, namespace, name) SELECT 'twin', * FROM unnest(begun_namespaces, begun_names);
+		END IF;
+	END IF;
+	IF '' <> ANY (wases) OR '' <> ANY (outcomes) THEN
+		WITH changed AS (
+			UPDATE ` + table + ` AS j SET kind = CASE w.outcome WHEN '' THEN 'open' ELSE 'ended' END, written = now(),
+				digest = w.digest, public_key = w.public_key, path = w.path, request_id = w.request_id, outcome = w.outcome,
+				refusal = w.refusal, approval = w.approval, checksum = w.checksum,
+				earlier_request_ids = CASE WHEN w.was IN ('', w.request_id) THEN j.earlier_request_ids ELSE j.earlier_request_ids || w.was END
+			FROM (SELECT *, (SELECT ctid FROM ` + table + ` WHERE kind = 'open' AND namespace = w.namespace AND name = w.name) AS at
+				FROM ` + written + ` WHERE request_id <> '' AND (was <> '' OR outcome <> '') OFFSET 0) AS w
+			WHERE j.kind = 'open' AND j.ctid = w.at AND j.request_id = w.was RETURNING j.namespace || ' ' || j.name AS job)
+		SELECT made || array_agg(job) INTO made FROM changed;
+	END IF;
+	IF trial THEN ROLLBACK; RETURN; END IF;
+	IF cardinality(names) > coalesce(cardinality(made), 0) THEN
+		found_rows := ARRAY(
+			SELECT ARRAY[int4send(place::int), j.digest, j.public_key, j.path, j.request_id, j.outcome, j.refusal, j.approval, j.checksum]
+			FROM unnest(namespaces, names) WITH ORDINALITY AS w (namespace, name, place)
+				LEFT JOIN LATERAL (SELECT * FROM ` + table + ` WHERE kind IN ('ended', 'open', 'twin') AND namespace = w.namespace AND name = w.name ORDER BY kind LIMIT 1) AS j ON true
+			WHERE (w.namespace || ' ' || w.name) NOT IN (SELECT unnest(made)));
+	END IF;
+
+	-- Even a read stores a mark, which then covers the commits that it has seen.
+	PERFORM ` + raiseMark + `('mark', writer, stored, number);
+	mark_time := greatest(` + clock + `, accepted);
+	COMMIT;
+	` + durable.Standbys + `;
+END $$;`

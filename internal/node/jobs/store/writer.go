@@ -1,0 +1,53 @@
+package store
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+
+	"keelway.example/oncesig/internal/trust/mark"
+)
+
+// Witness carries marks between a gateway's store and the parties (rule 40). It is safe for concurrent use.
+type Witness interface {
+	// Required is what a transaction that begins now must find: the marks that the parties have shown, and the gateway's own.
+	Required() []mark.Mark
+	// Confirmed takes the mark of a durable transaction, and those that it had to find.
+	Confirmed(own mark.Mark, had []mark.Mark)
+}
+
+// writer makes one transaction at a time. A store has a mark if it has that writer's with the same number or a higher
+// one, which is sound because each transaction requires the writer's last confirmed mark. It also counts as having
+// those from before a loss that its owner has accepted. No later mark of that store has an earlier time, whatever its clock says.
+type writer struct {
+	witness Witness // nil for a command, whose marks are all zero
+	last    mark.Mark
+	stored  uint64 // the number that its row had when it last knew
+}
+
+func newWriter(witness Witness) *writer {
+	w := &writer{witness: witness}
+	if witness != nil {
+		rand.Read(w.last.Writer[:])
+	}
+	return w
+}
+
+// try makes one try of a transaction, which gives its mark a time. No two share a number, since
+// each may reach another copy of the store. One that shows no job confirms nothing, so that its loss stops nobody.
+func (w *writer) try(showsJobs bool, commit func(own *mark.Mark, required []mark.Mark) error) error {
+	if w.witness == nil {
+		return commit(&w.last, nil)
+	}
+	w.last.Number++
+	required := w.witness.Required()
+	if err := commit(&w.last, required); err != nil {
+		return err
+	}
+	if w.stored = w.last.Number; showsJobs {
+		w.witness.Confirmed(w.last, required)
+	}
+	return nil
+}
+
+// numberOf is a mark's number or time as both stores keep it, which sorts as bytes.
+func numberOf[N int64 | uint64](n N) []byte { return binary.BigEndian.AppendUint64(nil, uint64(n)) }
