@@ -13,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/party/freezes"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/lane"
+	"keelway.example/oncesig/internal/party/marks"
 	"keelway.example/oncesig/internal/party/requests"
 	"keelway.example/oncesig/internal/party/reserve"
 	"keelway.example/oncesig/internal/party/results"
@@ -72,6 +73,7 @@ type Party struct {
 	space   *space.Keeper
 	keys    *keys.Holder
 	freezes *freezes.Keeper
+	marks   *marks.Keeper
 
 	draining, finishing bool
 }
@@ -108,6 +110,7 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 		Unstored:       p.unstored,
 	})
 	p.openFreezes(d, box)
+	p.marks = marks.Open(marks.Config{Host: h, Disk: d, Box: box, Self: p.self, Threshold: p.cluster.Threshold, Serving: func() bool { return p.unready() == "" }})
 	p.limitBacklog()
 	p.watch = watch{journalStart: presence.Unread, known: map[ident.Peer]*incarnation{}}
 	p.serveRequests()
@@ -132,6 +135,7 @@ func (p *Party) tick() {
 	p.book.Tick()
 	p.copier.Tick()
 	p.freezes.Tick()
+	p.marks.Tick()
 	p.reserve.Tick()
 	p.pump()
 	p.listLanes()
@@ -142,6 +146,7 @@ func (p *Party) tick() {
 // LinkUp implements host.Machine.
 func (p *Party) LinkUp(peer ident.Peer) {
 	p.keys.LinkUp(peer)
+	p.marks.LinkUp(peer)
 	p.policies.LinkUp(peer)
 	if peer.Cell == p.self.Cell && peer.Party != p.self.Party {
 		p.links.Up(peer)
@@ -151,6 +156,7 @@ func (p *Party) LinkUp(peer ident.Peer) {
 // LinkDown implements host.Machine.
 func (p *Party) LinkDown(peer ident.Peer) {
 	p.keys.LinkDown(peer)
+	p.marks.LinkDown(peer)
 	p.policies.LinkDown(peer)
 	p.freezes.LinkDown(peer)
 	p.links.Down(peer)
@@ -168,7 +174,7 @@ func (p *Party) Receive(from ident.Peer, m wire.Message) {
 		p.receiveAboutKeys(from, m)
 		return
 	}
-	if p.policies.Receive(from, m) || link == nil {
+	if p.policies.Receive(from, m) || p.marks.Receive(from, m) || link == nil {
 		return
 	}
 	switch m := m.(type) {

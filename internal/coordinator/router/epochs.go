@@ -28,6 +28,7 @@ type Epochs struct {
 	// Guarded by the lock: the epoch that got new IDs before a restart, until a later one has been able to sign.
 	former      *epoch
 	formerSince time.Time
+	carried     time.Time // when carryMarks last did
 }
 
 type epoch struct {
@@ -142,6 +143,7 @@ func (e *Epochs) tendOnce(now time.Time) {
 	for _, x := range c.epochs {
 		x.tendOnce(now)
 	}
+	e.carryMarks(c, now)
 	if c.stamping.Ready() || !slices.Contains(c.epochs, e.former) {
 		e.former = nil
 	} else if now.Sub(e.formerSince) > settling && e.former.Ready() {

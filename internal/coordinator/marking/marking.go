@@ -1,0 +1,145 @@
+// Package marking is a coordinator's side of witnessing job stores in one cell (rule 40).
+package marking
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/mark"
+)
+
+const (
+	// patience is how long a poll waits for parties that are linked and silent.
+	patience = 900 * time.Millisecond
+	// disks is how many parties must have synced the marks, as for a signature (rule 30).
+	disks = 2
+)
+
+// Desk shows marks to all the linked parties of a cell. Its methods are steps.
+type Desk struct {
+	host      host.Host
+	threshold int
+	parties   func() []ident.Peer
+	polls     map[wire.Ticket]*poll
+	// carry gets the pages that Collect asks for, and places says which that is for each party.
+	carry  func(*wire.MarkCopy)
+	places map[ident.Peer]uint64
+}
+
+type poll struct {
+	awaited                []ident.Peer
+	held, synced, overflow ident.PartySet
+	lists                  [][]mark.Signed
+	done                   func([][]mark.Signed, *service.Refusal)
+}
+
+// New returns a desk with no poll under way.
+func New(h host.Host, threshold int, parties func() []ident.Peer) *Desk {
+	return &Desk{host: h, threshold: threshold, parties: parties, polls: map[wire.Ticket]*poll{}, places: map[ident.Peer]uint64{}}
+}
+
+// Show succeeds once t parties hold the marks, and two have synced them. So of any two polls, one
+// hears of the other's marks. Either way done gets the parties' lists, whose signatures it must check.
+func (d *Desk) Show(store mark.Store, marks []mark.Signed, done func([][]mark.Signed, *service.Refusal)) {
+	m := &wire.ShowMarks{Ticket: host.NewTicket(d.host), Store: store, Marks: marks}
+	p := &poll{awaited: d.parties(), done: done}
+	d.polls[m.Ticket] = p
+	for _, peer := range p.awaited {
+		d.host.Send(peer, m)
+	}
+	d.host.After(patience, func() { d.finish(m.Ticket) })
+	d.review(m.Ticket, p)
+}
+
+// Kept takes a party's reply.
+func (d *Desk) Kept(from ident.Peer, m *wire.MarksKept) {
+	p := d.polls[m.Ticket]
+	if p == nil || !slices.Contains(p.awaited, from) || m.Keeping == wire.MarksHeld && p.held.Has(from.Party) {
+		return
+	}
+	p.lists = append(p.lists, m.Marks)
+	switch m.Keeping {
+	case wire.MarksHeld:
+		p.held = p.held.With(from.Party)
+	case wire.MarksSynced:
+		p.held, p.synced = p.held.With(from.Party), p.synced.With(from.Party)
+	case wire.MarksOverflow:
+		p.overflow = p.overflow.With(from.Party)
+	}
+	if m.Keeping != wire.MarksHeld {
+		p.awaited = slices.DeleteFunc(p.awaited, func(peer ident.Peer) bool { return peer == from })
+	}
+	d.review(m.Ticket, p)
+}
+
+// LinkDown waits no more for a party.
+func (d *Desk) LinkDown(peer ident.Peer) {
+	delete(d.places, peer)
+	for _, ticket := range slices.Sorted(maps.Keys(d.polls)) {
+		d.Kept(peer, &wire.MarksKept{Ticket: ticket, Keeping: wire.MarksRefused})
+	}
+}
+
+func (d *Desk) enough(p *poll) bool { return p.held.Len() >= d.threshold && p.synced.Len() >= disks }
+
+func (d *Desk) review(ticket wire.Ticket, p *poll) {
+	if d.enough(p) || len(p.awaited) == 0 {
+		d.finish(ticket)
+	}
+}
+
+func (d *Desk) finish(ticket wire.Ticket) {
+	p := d.polls[ticket]
+	if p == nil {
+		return
+	}
+	delete(d.polls, ticket)
+	if d.enough(p) {
+		p.done(p.lists, nil)
+		return
+	}
+	why := fmt.Sprintf("only %d parties have witnessed the job store, and %d have synced that; try again shortly", p.held.Len(), p.synced.Len())
+	if p.overflow != 0 {
+		why = fmt.Sprintf("parties %v witness no more job stores for this gateway; if this lasts, give it a new coordinator's card", p.overflow)
+	}
+	p.done(p.lists, &service.Refusal{Code: service.Retry, Message: why})
+}
+
+// Collect passes carry each party's whole list, page by page. It abandons the last collection.
+func (d *Desk) Collect(carry func(*wire.MarkCopy)) {
+	d.carry = carry
+	for _, peer := range d.parties() {
+		d.fetch(peer, 0)
+	}
+}
+
+func (d *Desk) fetch(peer ident.Peer, after uint64) {
+	d.places[peer] = after
+	d.host.Send(peer, &wire.FetchMarks{After: after})
+}
+
+// Copied takes a page of a party's list.
+func (d *Desk) Copied(from ident.Peer, m *wire.MarkCopy) {
+	if after, asked := d.places[from]; !asked || after != m.After {
+		return
+	}
+	if delete(d.places, from); len(m.Marks) > 0 {
+		d.carry(m)
+	}
+	if m.More {
+		d.fetch(from, m.Upto)
+	}
+}
+
+// Deliver gives the parties a page that was collected in an earlier epoch.
+func (d *Desk) Deliver(m *wire.MarkCopy) {
+	for _, peer := range d.parties() {
+		d.host.Send(peer, m)
+	}
+}
