@@ -72,9 +72,9 @@ func (e *Epochs) carryMarks(c *chain, now time.Time) {
 	}
 	e.carried = now
 	newest := c.epochs[0].view.Load().listed()
-	deliver := func(page *wire.MarkCopy) { // an earlier epoch's step may wait for a later one's
+	deliver := func(page *wire.MarkCopy) {
 		for _, to := range newest {
-			to.Step(func() { to.machine.Marking().Deliver(page) })
+			go to.Step(func() { to.machine.Marking().Deliver(page) })
 		}
 	}
 	for _, x := range c.epochs[1:] {

@@ -14,7 +14,7 @@ import (
 )
 
 // MaxFound is the most marks that one may name.
-const MaxFound = 32
+const MaxFound = 16
 
 // Writer is the random name of one connection slot, in one run of a gateway. It has one transaction at a time.
 type Writer [16]byte
@@ -23,11 +23,14 @@ type Writer [16]byte
 type Mark struct {
 	Writer Writer
 	Number uint64
+	// Time is the store's, in microseconds. It only says whether the mark is older than a loss that the store's owner has accepted.
+	Time int64
 }
 
 func (m *Mark) fields(c *codec.Codec) {
 	c.Fixed(m.Writer[:])
 	codec.Uint(c, &m.Number)
+	codec.Uint(c, &m.Time)
 }
 
 func (m Mark) reaches(other Mark) bool { return m.Writer == other.Writer && m.Number >= other.Number }
