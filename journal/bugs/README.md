@@ -161,6 +161,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`doctor` said ok for a job store that took no write](doctor-passes-store-that-cannot-be-written.md)
 - [After a crash of PostgreSQL, `doctor` at another of its addresses stopped all jobs](doctor-spoils-sound-job-store.md)
 - [`doctor` failed while the first listed host was a deposed primary](doctor-stays-at-deposed-primary.md)
+- [An `Idempotency-Key` that was sent twice on one line was another job](doubled-idempotency-key-signs-twice.md)
 - [`party drain` passed while the party held the only way to rebuild some signatures](drain-passes-with-orphans.md)
 - [A gRPC reply that was dropped unread came out as `INTERNAL`](dropped-reply-is-internal.md)
 - [A dump that was taken before the upgrade passed for the store](dump-from-before-upgrade-signs-again.md)
@@ -170,6 +171,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Results that were truncated raised no alarm](emptied-results-no-alarm.md)
 - [The command line read `--group ""` as the group `default`](empty-group-is-default.md)
 - [An empty `jobSpace` turned the packages' check of the job store off](empty-job-space-signs-twice.md)
+- [An empty `label` was refused as a malformed key](empty-label-blames-key.md)
 - [The only listed cell vouched for a removed one from empty disks](empty-only-cell-vouches-for-removed-cell.md)
 - [Empty disks in a relisted cell vouched for its old ones](empty-peers-vouch-for-relisted-party.md)
 - [Twins on empty disks vouched for a cell that was listed again](empty-twins-vouch-for-relisted-cell.md)
@@ -578,6 +580,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A flood left two tiny files for each that was thinned](thinning-leaves-tiny-files.md)
 - [Three more gaps that the guards passed over](three-gaps-that-guards-missed.md)
 - [Three leads on damaged disks](three-leads-on-damaged-disks.md)
+- [A heading in a token file was a bearer token](token-file-heading-signs.md)
 - [The gateway's token was printed by fmt and slog for a `Client`, and by slog's JSON for settings that hold an `Access`](token-printed-by-fmt-and-slog.md)
 - [Transit decoded a long list before it counted it, and the gateway outgrew `memory`](transit-long-list-passes-memory.md)
 - [Transit took `INPUT` for `input`, and signed its value](transit-reads-names-in-any-case.md)

@@ -33,7 +33,7 @@ func withGuests(t *testing.T, dir string, namespaces ...string) dev.Plan {
 	return dev.Plan{Jobs: true, Coordinator: func(_ *dev.Node, cfg *config.Coordinator) { cfg.Gateways = gateways }}
 }
 
-func guestToken(namespace string) string { return "the-token-of-the-guest-in-" + namespace }
+func guestToken(namespace string) string { return "9f2c41d07be35a68-of-the-guest-in-" + namespace }
 
 func (c *cluster) jobsOf(token string) *client.GatewayJobs {
 	return c.connect(c.Coordinators[0], client.Access{Token: token}).GatewayJobs("")

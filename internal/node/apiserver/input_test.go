@@ -228,3 +228,12 @@ func TestVaultsHealthSaysSealedWhileNothingCanBeSigned(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyLabelIsNamedAsTheCause(t *testing.T) {
+	r := newRig(t, apitest.NewJobStore().In("ours"))
+	for _, fields := range []string{`"label":""`, `"label":null,"job":"a"`, `"label":"","group":"ours","request_id":"` + r.id("a") + `"`} {
+		for _, path := range []string{"/v1/sign", "/v1/lookup", "/v1/cancel"} {
+			r.wantIn(r.do("POST", path, `{"message":"",`+fields+`}`), `"code":"invalid"`, "label; both are empty")
+		}
+	}
+}

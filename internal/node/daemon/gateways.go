@@ -7,17 +7,14 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"strings"
 	"sync/atomic"
-	"unicode"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/base/tokenfile"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/trust/secret"
 )
-
-const minToken = 16
 
 // LoadTokens reads a file of bearer tokens, one on each line. It leaves comments out.
 func LoadTokens(path string) ([]string, error) {
@@ -29,25 +26,11 @@ func LoadTokens(path string) ([]string, error) {
 }
 
 func parseTokens(path string, text []byte) ([]string, error) {
-	var tokens []string
-	for line := range strings.Lines(strings.TrimPrefix(string(text), "\uFEFF")) {
-		if token := strings.TrimSpace(line); !isComment(token) {
-			tokens = append(tokens, token)
-		}
-	}
-	if len(tokens) == 0 || slices.ContainsFunc(tokens, func(token string) bool {
-		return len(token) < minToken || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' })
-	}) {
-		return nil, fmt.Errorf("%s: a token is one word of %d or more ASCII characters, on a line of its own that is not a comment; try `openssl rand -hex 32`", path, minToken)
+	tokens, err := tokenfile.Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return tokens, nil
-}
-
-// isComment reports whether a line is blank, a ruler, or commented out in any usual way.
-// Whoever puts a mark before a leaked token means it to be dead.
-func isComment(line string) bool {
-	return !strings.ContainsFunc(line, func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }) ||
-		slices.ContainsFunc([]string{"#", ";", "//", "--"}, func(mark string) bool { return strings.HasPrefix(line, mark) })
 }
 
 // gateways keeps the API's tokens in step with their files. A token is replaced

@@ -34,7 +34,7 @@ func TestARoundOfChangesSetsTheTokensOnce(t *testing.T) {
 	}
 	write := func(word string) {
 		for i, g := range cfg.Gateways {
-			must(t, os.WriteFile(g.TokenFile, fmt.Appendf(nil, "%s-%016d", word, i), 0o600))
+			must(t, os.WriteFile(g.TokenFile, fmt.Appendf(nil, "%s-%d-%s", word, i, tokenTail), 0o600))
 		}
 	}
 	write("first")

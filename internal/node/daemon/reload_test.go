@@ -19,9 +19,12 @@ import (
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
+// tokenTail makes a token of a word.
+const tokenTail = "9f2c41d07be35a68"
+
 func TestTokensFollowTheirFiles(t *testing.T) {
 	dir := t.TempDir()
-	a, b, c := strings.Repeat("a", 16), strings.Repeat("b", 16), strings.Repeat("c", 16)
+	a, b, c := "a"+tokenTail, "b"+tokenTail, "c"+tokenTail
 	cfg := &config.Coordinator{TokenFile: filepath.Join(dir, "own"), Gateways: []config.Gateway{{Client: filepath.Join(dir, "client"), TokenFile: filepath.Join(dir, "theirs")}}}
 	client, err := secret.NewClient(rand.Reader)
 	if err := errors.Join(err, client.Save(cfg.Gateways[0].Client), os.WriteFile(cfg.TokenFile, []byte(a), 0o600), os.WriteFile(cfg.Gateways[0].TokenFile, []byte(c), 0o600)); err != nil {
@@ -40,7 +43,7 @@ func TestTokensFollowTheirFiles(t *testing.T) {
 	}{
 		{"\uFEFF" + a + "\r\n\r\n" + b + "\r\n", []string{a, b}}, {b, []string{b}}, {"short", nil}, {a, []string{a}}, {c, nil}, {b, []string{b}},
 		{strings.Repeat("#", 20) + "\n#" + a + "\n" + b, []string{b}}, {strings.Repeat("=", 20) + "\n;" + a + "\n //" + a + "\n--" + a + "\n# was leaked\n" + b, []string{b}},
-		{"#" + a, nil}, {"removed", nil},
+		{"#" + a, nil}, {"payments-workers\n" + a, nil}, {a + "\r" + b, []string{a, b}}, {"removed", nil},
 	} {
 		if err := os.WriteFile(cfg.TokenFile, []byte(step.text), 0o600); err != nil || step.text == "removed" && os.Remove(cfg.TokenFile) != nil {
 			t.Fatal(err)
@@ -66,7 +69,7 @@ func TestATokenCanBeMovedBetweenFilesInAnyOrder(t *testing.T) {
 		for i, path := range []string{cfg.TokenFile, cfg.Gateways[0].TokenFile} {
 			var text strings.Builder
 			for _, letter := range lists[i] {
-				text.WriteString(strings.Repeat(string(letter), minToken) + "\n")
+				text.WriteString(string(letter) + tokenTail + "\n")
 			}
 			if err := os.WriteFile(path, []byte(text.String()), 0o600); err != nil {
 				t.Fatal(err)

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -73,13 +75,13 @@ func tapCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 		rank = admission.StandingBy
 	}
 	open := Public(info.FullMethodName)
-	p, no := m.session.port.admission.Admit(m.session.conn, *cmp.Or(first(info.Header, "authorization"), new(string)), open, rank)
+	p, no := m.session.port.admission.Admit(m.session.conn, *cmp.Or(header(info.Header, "authorization"), new(string)), open, rank)
 	a := &Arrival{pass: p, stream: ctx, most: pb.MaxRequestBytes + messagePrefix, whole: make(chan struct{}), leave: func() {}}
 	if a.ctx, a.refuse = context.WithCancelCause(ctx); no != nil {
 		a.refuse(no)
 		return context.WithValue(ctx, arrivalKey{}, a), nil
 	}
-	p.IdempotencyKey = first(info.Header, "idempotency-key", "x-idempotency-key")
+	p.IdempotencyKey = header(info.Header, "idempotency-key", "x-idempotency-key")
 	switch {
 	case open:
 		a.most = admission.FreeBytes
@@ -100,11 +102,12 @@ func tapCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	return context.WithValue(ctx, arrivalKey{}, a), nil
 }
 
-// first returns the value of the first of some headers that is there, even if it is empty.
-func first(headers map[string][]string, names ...string) *string {
+// header returns the value of the first of some headers that is there, even if it is empty.
+// Lines that differ are joined, as any hop may have done, so that none is silently preferred.
+func header(headers map[string][]string, names ...string) *string {
 	for _, name := range names {
 		if values := headers[name]; len(values) > 0 {
-			return &values[0]
+			return new(strings.Join(slices.Compact(slices.Clone(values)), ", "))
 		}
 	}
 	return nil

@@ -48,7 +48,7 @@ func (s *Port) dispatch(x *Exchange) {
 		x.Finish(no)
 		return
 	}
-	x.Pass.IdempotencyKey = first(r.Header, "Idempotency-Key", "X-Idempotency-Key")
+	x.Pass.IdempotencyKey = header(r.Header, "Idempotency-Key", "X-Idempotency-Key")
 	var body []byte
 	if !to.Public {
 		if to.Borrows && x.hasCome() {

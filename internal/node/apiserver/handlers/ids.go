@@ -36,14 +36,18 @@ func hasStrayStamp(text string) bool {
 }
 
 // idOfHeader reads an Idempotency-Key. No ID begins with a quotation mark, so only a value that does is quoted.
+// Any hop may join a repeated header's lines with a comma, and "K, K" must not be signed beside K.
 func idOfHeader(value string) (string, *refusal.Refusal) {
 	if !strings.HasPrefix(value, `"`) {
+		if strings.Contains(value, ",") {
+			return value, refusal.Invalid("request_id", "the Idempotency-Key header was sent more than once, or has a comma; send it once, in quotes if it has one")
+		}
 		return value, nil
 	}
 	match := quotedKey.FindStringSubmatch(value)
 	if match == nil {
 		return value, refusal.Invalid("request_id",
-			`the Idempotency-Key header begins with ", so it must end with one, and each " or \ between them must follow a \; or send the ID with no quotes`)
+			`the Idempotency-Key header begins with ", so it must be sent once and end with one, and each " or \ between them must follow a \; or send the ID with no quotes`)
 	}
 	return unescape.Replace(match[1]), nil
 }

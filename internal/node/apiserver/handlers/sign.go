@@ -202,6 +202,8 @@ func (a *API) callOf(p *admission.Pass, labels *search, op service.Op, r *pb.Sig
 			return in, no
 		}
 		in.Key = key.String()
+	case r.Key == "":
+		return in, refusal.Invalid("key", "give this or label; both are empty or left out")
 	case r.GetGroup() != "":
 		return in, refusal.Invalid("group", "goes only with label")
 	}

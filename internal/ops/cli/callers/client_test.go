@@ -184,7 +184,7 @@ func TestWaysToConnect(t *testing.T) {
 	t.Setenv("ONCESIG_DEV", dev)
 	u.fails("token is wrong", "keys", "list")
 	u.run("keys", "list", "--dev", dev)
-	u.run("keys", "list", "--token-file", u.file("token", "\ufeff"+apitest.Token+"\r\n"))
+	u.run("keys", "list", "--token-file", u.file("token", "\ufeff# the workers\r"+apitest.Token+"\r\n"))
 	u.run("keys", "list", "--url", shared.URL+"/", "--client", secret, "--manifest", manifest)
 	u.fails("should hold a token", "keys", "list", "--token-file", u.file("empty", "\n"))
 	u.fails("--manifest", "keys", "list", "--client", secret)

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/base/tokenfile"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
@@ -128,12 +129,11 @@ func readDevFile(dir string) (urls []string, token string, err error) {
 
 func (c *ConnectFlags) access(devToken string) (client.Access, error) {
 	if c.tokenFile != "" {
-		token, err := os.ReadFile(c.tokenFile)
-		text := strings.TrimSpace(strings.TrimPrefix(string(token), "\ufeff"))
-		if err == nil && text == "" {
-			err = fmt.Errorf("%s is empty, and should hold a token", c.tokenFile)
+		text, err := os.ReadFile(c.tokenFile)
+		for _, token := range tokenfile.Lines(text) {
+			return client.Access{Token: token}, err
 		}
-		return client.Access{Token: text}, err
+		return client.Access{}, cmp.Or(err, fmt.Errorf("%s is empty but for comments, and should hold a token", c.tokenFile))
 	}
 	secret, manifest := c.secret, cmp.Or(c.manifest, os.Getenv("ONCESIG_MANIFEST"))
 	if secret == "" {
