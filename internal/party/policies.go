@@ -134,15 +134,19 @@ func (p *Party) loadPolicies(d host.Disk, box *seal.Box) {
 			}
 		}
 	}
+	if given, known := p.cfg.Policy.Version(), ps.Version(p.self.Party); given < known {
+		p.raiseStale(p.self.Party, given, known)
+	}
 	p.SetPolicy(p.cfg.Policy)
 }
 
-// SetPolicy adopts the party's own signed policy, unless it knows a newer one.
+// SetPolicy adopts the party's own signed policy, unless it knows a newer one. That is no fault
+// while it runs, since another cell's host may be given each version first.
 func (p *Party) SetPolicy(signed *policy.Signed) {
-	if known := p.policies.Newest(p.self.Party); known != nil && signed.Version() <= known.Version() && signed.Edition() != known.Edition() {
+	if known := p.policies.Newest(p.self.Party); known != nil && signed.Version() == known.Version() && signed.Edition() != known.Edition() {
 		p.raiseStale(p.self.Party, signed.Version(), known.Version())
 	}
-	p.policies.given = signed.Version()
+	p.policies.given = max(p.policies.given, signed.Version())
 	p.policies.Adopt(signed)
 }
 

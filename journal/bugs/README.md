@@ -344,6 +344,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Under a rate limit, `keys create` of some thousand keys never ended](many-keys-never-fit-rate-limit.md)
 - [A lookup was told that a message is no longer kept, while a signer had it](message-dropped-while-a-member-has-it.md)
 - [`message_needed` is taken back when a late publication reaches open seats](message-needed-taken-back.md)
+- [A mirror of a backup stayed damaged after an export had mended the backup](mirror-keeps-damaged-files.md)
 - [A mirror of a backup stayed doubted after an export had passed](mirror-stays-doubted.md)
 - [After one seat missed a cancel, the ID never got `cancelled`, and its sender was told to sign it under a new ID](missed-cancel-tells-caller-to-sign-anew.md)
 - [Operators who differed on two groups stopped a client's listings](mixed-policies-block-sdk-listing.md)
@@ -545,6 +546,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`sqlstore` took a promoted standby that was once synchronous, and signed the lost jobs again](sqlstore-trusts-once-synchronous-standby.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](stale-address-hides-party.md)
 - [A `first-start` mark that kept coming back was taken without a word](stale-first-start-mark-unreported.md)
+- [Installing two policies in order, one cell after the other, raised `stale_policy`](stale-policy-raised-by-orderly-install.md)
 - [Calls stayed late for a moment after one of the last four parties woke](stall-of-last-four-lingers.md)
 - [After a stall of the disks, the Go SDK's repeated IDs stayed in doubt with every node up](stalled-disks-leave-sdk-ids-in-doubt.md)
 - [A coordinator took its own stalls for overload, and refused calls](stalling-coordinator-refuses-calls.md)

@@ -40,6 +40,28 @@ func TestAPolicyThatWasRelayedToARunningPartyRaisesNoAlarm(t *testing.T) {
 	})
 }
 
+func TestPoliciesThatAHostInstallsInOrderBehindTheRelayRaiseNoAlarm(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.open()
+		amended := *w.fixture
+		amended.Policies = slices.Clone(amended.Policies)
+		twin := w.fork(1, w.snapshot(1), 0)
+		var installed []*policy.Signed
+		for range 2 {
+			w.require(amended.Amend(1, func(*policy.Rules) {}) == nil, "the policy cannot be amended")
+			installed = append(installed, amended.Policies[0])
+			twin.step(func(p *process) { p.party.SetPolicy(amended.Policies[0]) })
+			w.run(3000 * ms)
+		}
+		w.kill(twin)
+		w.first(1).step(func(p *process) { p.party.SetPolicy(installed[0]) })
+		witness := w.restart(w.first(2))
+		w.run(3000 * ms)
+		w.require(episodes(w.first(1), status.StalePolicy) == 0, "the party accuses its host")
+		w.require(episodes(witness, status.StalePolicy) == 0, "a peer that starts meanwhile accuses it")
+	})
+}
+
 func TestAnOldDiskThatIsPutBackAfterAWipeIsARollback(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()
