@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,6 +25,12 @@ import (
 var freezesName = regexp.MustCompile("^freezes-[0-9a-f]{64}$")
 
 func freezesFile(hash ident.Digest) string { return fmt.Sprintf("freezes-%x", hash[:]) }
+
+// freezesHash undoes freezesFile.
+func freezesHash(name string) (hash ident.Digest) {
+	_, _ = hex.Decode(hash[:], []byte(name[len("freezes-"):]))
+	return hash
+}
 
 const freezesPerFile = 4 << 20 // bytes
 
@@ -103,9 +110,13 @@ func (f *freezes) take(encoded []byte) (news bool, _ error) {
 }
 
 // problems names the files that are unsound, or listed and gone, and says if the index has counted more freezes.
+// A mirror keeps the damaged files that an export removes, so one that the index does not list counts as gone.
 func (f *freezes) problems(inv *inventory) (problems []error) {
+	listsAll := inv.index != nil && inv.index.version >= indexVersion
 	for _, name := range slices.Sorted(maps.Keys(f.unsound)) {
-		problems = append(problems, f.unsound[name])
+		if why := f.unsound[name]; !listsAll || !looksDamaged(why) || slices.Contains(inv.freezeFiles, freezesHash(name)) {
+			problems = append(problems, why)
+		}
 	}
 	if f.Weight() < inv.freezes {
 		problems = append(problems, errors.New("the backup has lost some of its freezes; export again, or after a restore repeat them"))
@@ -169,6 +180,9 @@ func (f *freezes) export(to directory, inv *inventory) error {
 	f.removeSuperseded(to, inv)
 	inv.freezes = max(inv.freezes, f.Weight())
 	inv.freezeFiles = f.sound
+	for _, name := range slices.Sorted(maps.Keys(f.unsound)) {
+		inv.freezeFiles = append(inv.freezeFiles, freezesHash(name))
+	}
 	return nil
 }
 

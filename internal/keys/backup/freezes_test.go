@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"io/fs"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -121,5 +123,49 @@ func TestASuccessorsFreezesAreInTheOldBackup(t *testing.T) {
 	}
 	if r := must(blank.Restore(t.Context(), os.DirFS(s.dir), memdisk.New(nil), nil)); r.Err() != nil || restored != 1 {
 		t.Errorf("%d freezes are restored, with %v", restored, r.Problems)
+	}
+}
+
+func TestAMirrorThatDeletesNothingIsMendedWithItsBackup(t *testing.T) {
+	for _, pattern := range []string{copyPrefix + "*", "freezes-*"} {
+		for _, inMirrorAlone := range []bool{false, true} {
+			if inMirrorAlone && pattern == "freezes-*" {
+				continue // the backup still has that file, so it is for the copying tool to mend
+			}
+			s, mirror := newSite(t, 1), t.TempDir()
+			update := func(changes ...freeze.Change) {
+				s.check(s.exportWith(changes...).Err())
+				s.check(exec.CommandContext(t.Context(), "cp", "-R", s.dir+"/.", mirror).Run())
+			}
+			s.makeKeys("a")
+			update(freezing(1))
+			name := must(fs.Glob(os.DirFS(s.dir), pattern))[0]
+			damaged := s.read(name)[:100]
+			if s.check(os.WriteFile(filepath.Join(mirror, name), damaged, 0o600)); !inMirrorAlone {
+				s.write(name, damaged)
+			}
+			if must(s.operator(1).Verify(t.Context(), os.DirFS(mirror))).Err() == nil {
+				t.Errorf("damage to %s goes unnoticed", name)
+			}
+			update(freezing(1), freezing(2))
+			blank := s.operator(2)
+			blank.AddFreezes = func(host.Disk, [][]byte) error { return nil }
+			if r := must(blank.Restore(t.Context(), os.DirFS(mirror), memdisk.New(nil), nil)); r.Err() != nil || r.frozen.Weight() != 2 {
+				t.Errorf("after damage to %s, the mirror restores %d freezes, with %v", name, r.frozen.Weight(), r.Problems)
+			}
+		}
+	}
+}
+
+func TestAnExportWithoutAnIndexHidesNoDamagedFileOfFreezes(t *testing.T) {
+	s := newSite(t, 1)
+	s.makeKeys("a")
+	s.exportWith(freezing(1))
+	for _, name := range must(fs.Glob(os.DirFS(s.dir), indexName+"*")) {
+		s.remove(name)
+	}
+	s.write(must(fs.Glob(os.DirFS(s.dir), "freezes-*"))[0], nil)
+	if exported, verified := s.export().Err(), s.verify().Err(); exported == nil || verified == nil {
+		t.Errorf("an export gives %v, and a verify %v", exported, verified)
 	}
 }

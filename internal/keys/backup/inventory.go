@@ -23,6 +23,8 @@ import (
 // copy under a name of its own, and removes only the copies that it has read. Readers add all of them up.
 // That needs no lock, which a share may lack and a paused export would hold. It also leaves all that the
 // index says in two files, so that damage to one loses nothing.
+//
+// A mirror keeps the copies that an export removes. So while the index has its twin, a damaged copy counts as one that is gone.
 
 const copyPrefix = indexName + "-"
 
@@ -76,6 +78,7 @@ type inventory struct {
 func (o Operator) takeInventory(backup fs.FS) *inventory {
 	inv := &inventory{files: map[fileName]*file{}}
 	var sound []*index
+	var damaged []error // of copies
 	for _, name := range inv.list(backup, ".") {
 		if freezesName.MatchString(name) {
 			inv.freezesFound = append(inv.freezesFound, name)
@@ -89,14 +92,23 @@ func (o Operator) takeInventory(backup fs.FS) *inventory {
 			sound = append(sound, x)
 			inv.copies = append(inv.copies, name)
 		case errors.Is(err, fs.ErrNotExist): // a later copy has just taken its place
-		case errors.Is(err, ErrDamaged) || isForeign(err):
+		case looksDamaged(err):
 			inv.copies = append(inv.copies, name)
-			inv.fault(err)
+			if _, odd := sizeOf(backup, name, maxEnvelope); odd != nil { // no export wrote that
+				inv.fault(err)
+			} else {
+				damaged = append(damaged, err)
+			}
 		default: // it may know more than the rest, so it stays
 			inv.fault(fmt.Errorf("%w; let this user read that file, or export once as its owner", err))
 		}
 	}
 	inv.index, inv.indexErr = o.readIndex(backup, indexName)
+	if inv.index == nil || !slices.ContainsFunc(sound, func(x *index) bool { return x.signature == inv.index.signature }) {
+		for _, err := range damaged {
+			inv.fault(err)
+		}
+	}
 	switch {
 	case inv.indexErr == nil:
 		sound = append(sound, inv.index)
@@ -137,6 +149,8 @@ func (inv *inventory) list(backup fs.FS, dir string) (names []string) {
 }
 
 func isForeign(err error) bool { return errors.Is(err, ErrCluster) || errors.Is(err, ErrVersion) }
+
+func looksDamaged(err error) bool { return errors.Is(err, ErrDamaged) || isForeign(err) }
 
 func (inv *inventory) fault(err error) {
 	inv.problems = append(inv.problems, err)
