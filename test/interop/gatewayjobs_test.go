@@ -73,8 +73,10 @@ func (c jobCluster) shares() (total uint64) {
 	return total
 }
 
-// endsAJob is true of the message that stores a signature.
-func endsAJob(sent []byte) bool { return bytes.Contains(sent, []byte("DO UPDATE")) }
+// endsAJob is true of the message that stores one signature: it has an array of one value, of 64 bytes.
+func endsAJob(sent []byte) bool {
+	return bytes.Contains(sent, []byte("\x00\x00\x00\x01\x00\x00\x00\x01\x00\x00\x00\x40"))
+}
 
 func TestAJobOutlastsARollbackOfEveryParty(t *testing.T) {
 	t.Parallel()
@@ -126,7 +128,7 @@ func TestAnUnsignedJobIsWithdrawnWhileThreeOfItsSeatsAreDown(t *testing.T) {
 		c.refused(name, "the gateway's log says why")
 	}
 	d.execute("ALTER TABLE oncesig_gateway_jobs DROP CONSTRAINT unsigned")
-	d.execute("UPDATE oncesig_gateway_jobs SET request_id = request_id || 'x' WHERE request_id <> ''")
+	d.execute("UPDATE oncesig_gateway_jobs SET request_id = request_id || 'x', checksum = '' WHERE request_id <> ''")
 
 	jobs := c.Client().GatewayJobs("")
 	if end, err := jobs.Cancel(t.Context(), c.job("early")); end.Outcome != client.NeverSigned {
@@ -144,7 +146,7 @@ func TestACommitWhoseReplyIsLostGivesNoSecondSignature(t *testing.T) {
 	d := startPostgres(t)
 	var losesIDs, losesSignatures atomic.Bool
 	d.loseReplies(1, func(sent []byte) bool {
-		return losesIDs.Load() && bytes.Contains(sent, []byte("DO NOTHING")) || losesSignatures.Load() && endsAJob(sent)
+		return losesIDs.Load() && bytes.Contains(sent, []byte("payout")) || losesSignatures.Load() && endsAJob(sent)
 	})
 	c := d.startGateways(t, 1)
 	admin := d.admin()

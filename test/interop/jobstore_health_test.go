@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
@@ -60,7 +61,7 @@ func TestACheckFailsForADatabaseWithNoRoom(t *testing.T) {
 	d := startPostgres(t)
 	cfg := d.makeStore(postgresPort).cfg
 	d.must(store.Check(t.Context(), cfg))
-	d.await(d.admin(), "count(*) = 1 FROM oncesig_gateway_jobs")
+	d.await(d.admin(), "count(*) = 0 FROM oncesig_gateway_jobs WHERE kind NOT IN ('store', 'mark')")
 	d.execute("CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END'",
 		"CREATE TRIGGER no_room BEFORE INSERT ON oncesig_gateway_jobs FOR EACH ROW EXECUTE FUNCTION refuse()")
 	if err := store.Check(t.Context(), cfg); !strings.Contains(fmt.Sprint(err), "disk_full") {
@@ -110,4 +111,30 @@ func TestACheckFailsForADatabaseThatWritesSlowly(t *testing.T) {
 	if store.Check(t.Context(), cfg) == nil {
 		t.Error("it passed")
 	}
+}
+
+func TestAGatewayLeavesAPrimaryThatWasMadeReadOnly(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	s := d.makeStore(postgresPort)
+	s.cfg.Postgres += fmt.Sprintf(" host=%[1]s,%[1]s port=%d,1", d.dir, postgresPort)
+	s = s.another()
+	s.want("1:", "ours", offer("a", "", "1", ""))
+	d.execute("ALTER SYSTEM SET default_transaction_read_only = on")
+	d.copyFiles()
+	d.execute("SELECT pg_reload_conf()")
+	d.await(d.admin(), "current_setting('default_transaction_read_only') = 'on'")
+	d.startBeside("standby", 1)
+	s.soon("1:", offer("a", "", "2", ""))
+}
+
+// Some managed services keep no log of the usual kind.
+func TestAGatewayNeedsNoFunctionAboutTheLog(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	d.execute(`DO $$ DECLARE f regprocedure; BEGIN FOR f IN SELECT oid FROM pg_proc WHERE proname ~ '^pg_.*(wal|control)' LOOP
+	EXECUTE format('REVOKE EXECUTE ON FUNCTION %s FROM PUBLIC', f); END LOOP; END $$`, "CREATE ROLE gateway LOGIN", "CREATE DATABASE oncesig OWNER gateway")
+	s := makeStore(t, config.Jobs{Postgres: d.address(postgresPort) + " user=gateway dbname=oncesig"})
+	s.want("1:", "ours", offer("a", "", "1", ""))
+	s.must(store.AcceptLoss(t.Context(), s.cfg))
 }

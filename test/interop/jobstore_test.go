@@ -21,6 +21,7 @@ import (
 	"keelway.example/oncesig/internal/caller/job/durable"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/jobs/store"
+	"keelway.example/oncesig/internal/trust/mark"
 )
 
 // address is for a gateway that reaches the database at a port.
@@ -44,13 +45,25 @@ func (d *database) execute(statements ...string) {
 type jobStore struct {
 	testing.TB
 	*store.Store
-	cfg config.Jobs
+	cfg     config.Jobs
+	witness *witness
 }
+
+// witness is parties that learn each mark at once.
+type witness struct{ marks sync.Map }
+
+func (w *witness) Required() (marks []mark.Mark) {
+	for _, m := range w.marks.Range {
+		marks = append(marks, m.(mark.Mark)) //nolint:forcetypeassert // it holds nothing else
+	}
+	return marks
+}
+
+func (w *witness) Confirmed(own mark.Mark, _ []mark.Mark) { w.marks.Store(own.Writer, own) }
 
 func makeStore(t testing.TB, cfg config.Jobs) jobStore {
 	t.Helper()
 	var err error
-	cfg.Note = filepath.Join(t.TempDir(), "note")
 	cfg.ID, err = store.Create(t.Context(), cfg)
 	if err != nil {
 		t.Fatal(err)
@@ -58,19 +71,24 @@ func makeStore(t testing.TB, cfg config.Jobs) jobStore {
 	return openStore(t, cfg)
 }
 
+// openStore is a gateway that knows of no mark.
 func openStore(t testing.TB, cfg config.Jobs) jobStore {
-	s, err := store.Open(cfg, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(s.Close)
-	return jobStore{t, s, cfg}
+	return jobStore{TB: t, cfg: cfg, witness: &witness{}}.another()
 }
 
-// another is a new gateway, which has no note yet.
+// another is a new gateway, with the same parties.
 func (s jobStore) another() jobStore {
-	s.cfg.Note = filepath.Join(s.TempDir(), "note")
-	return openStore(s.TB, s.cfg)
+	opened, err := store.Open(s.cfg, s.witness, nil)
+	s.must(err)
+	s.Cleanup(opened.Close)
+	s.Store = opened
+	return s
+}
+
+func (s jobStore) must(err error) {
+	if s.Helper(); err != nil {
+		s.Fatal(err)
+	}
 }
 
 func (d *database) makeStore(port int) jobStore {
@@ -85,6 +103,7 @@ func makeFileStore(t testing.TB) jobStore {
 func inEachStore(t *testing.T, test func(*testing.T, jobStore)) {
 	t.Parallel()
 	t.Run("file", func(t *testing.T) { test(t, makeFileStore(t)) })
+	t.Run("postgres with checksums", func(t *testing.T) { test(t, startCheckedPostgres(t).makeStore(postgresPort)) })
 	t.Run("postgres behind a pooler", func(t *testing.T) {
 		d := startPostgres(t, "default_transaction_isolation=serializable", "standard_conforming_strings=off", "bytea_output=escape")
 		d.startPooler(3)
@@ -144,6 +163,29 @@ func TestTheFirstWriteToAJobWins(t *testing.T) {
 	})
 }
 
+func TestAJobMayEndAsItBeginsOrAfterItWasPruned(t *testing.T) {
+	inEachStore(t, func(_ *testing.T, s jobStore) {
+		s.want("1:", "ours", offer("begun", "", "1", ""))
+		s.want("1: 2:end", "ours", offer("begun", "", "1", "end"), offer("new", "", "2", "end"))
+		s.want("2:end", "ours", offer("new", "", "2", "another"))
+		s.want("3:end 4:", "ours", offer("pruned", "3", "3", "end"), offer("pruned too", "3", "4", ""))
+		s.want("3:end 4:", "ours", store.Write{Name: "pruned"}, store.Write{Name: "pruned too"})
+	})
+}
+
+func TestAJobKeepsItsRefusalAndApprovalUntilItsNextWrite(t *testing.T) {
+	inEachStore(t, func(t *testing.T, s jobStore) {
+		for _, w := range []store.Write{offer("a", "", "1", ""), offer("a", "1", "1", ""), offer("a", "1", "1", "end")} {
+			w.Next.Refusal, w.Next.Approval = rand.Text(), []byte(strings.Repeat(rand.Text(), 10)[:256])
+			s.want("1:"+string(w.Next.End), "ours", w)
+			rows, err := s.Swap(t.Context(), "ours", []store.Write{{Name: "a"}})
+			if s.must(err); rows[0].Refusal != w.Next.Refusal || !bytes.Equal(rows[0].Approval, w.Next.Approval) {
+				t.Errorf("got %+v", rows[0])
+			}
+		}
+	})
+}
+
 func TestGatewaysThatRaceInAnyOrderAgree(t *testing.T) {
 	inEachStore(t, func(t *testing.T, first jobStore) {
 		const jobs = 500
@@ -191,10 +233,11 @@ func TestPruningForgetsOnlyOneNamespacesOldJobs(t *testing.T) {
 		const jobs = 2500 // which takes several transactions
 		s.race("old", jobs, false)
 		s.want("kept:", "ours2", offer("0", "", "kept", ""))
+		s.want("1:", "ours", offer("unfinished", "", "1", ""))
 		for _, c := range []struct {
 			age  time.Duration
 			want int
-		}{{time.Hour, 0}, {0, jobs}, {0, 0}} {
+		}{{time.Hour, 0}, {0, jobs + 1}, {0, 0}} {
 			if got, err := store.Prune(t.Context(), s.cfg, "ours", c.age); got != c.want || err != nil {
 				t.Errorf("pruning at the age %v forgot %d: %v", c.age, got, err)
 			}
@@ -207,7 +250,7 @@ func TestPruningForgetsOnlyOneNamespacesOldJobs(t *testing.T) {
 		if _, err := store.Prune(t.Context(), foreign, "ours2", 0); !errors.Is(err, store.ErrForeign) {
 			t.Errorf("pruning another's store gave %v", err)
 		}
-		s.want(":", "ours", store.Write{Name: "0"})
+		s.want(": 2:", "ours", store.Write{Name: "0"}, offer("unfinished", "", "2", ""))
 		s.want("kept:", "ours2", store.Write{Name: "0"})
 	})
 }
@@ -279,11 +322,6 @@ func TestAFileThatIsLostOrDamagedIsNoFreshStart(t *testing.T) {
 		if err := os.WriteFile(s.cfg.File, whole, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if what == "deleted" || what == "made anew" { // so it is now a copy, which may be an old one
-			if err := store.AcceptLoss(t.Context(), s.cfg); err != nil {
-				t.Fatal(err)
-			}
-		}
 		s.want("first:first", "ours", store.Write{Name: "0"})
 	}
 }
@@ -305,9 +343,11 @@ func TestAGatewayRefusesADatabaseThatMayForget(t *testing.T) {
 	t.Parallel()
 	d := startPostgres(t)
 	s := d.makeStore(postgresPort)
-	d.execute("ALTER TABLE oncesig_gateway_jobs SET UNLOGGED")
-	s.refuses("an unlogged table", durable.ErrUnlogged.Error())
-	d.execute("ALTER TABLE oncesig_gateway_jobs SET LOGGED")
+	for _, part := range []string{"open", "ended", "twins", "marks"} {
+		d.execute("ALTER TABLE oncesig_gateway_jobs_" + part + " SET UNLOGGED")
+		s.refuses("an unlogged table", durable.ErrUnlogged.Error())
+		d.execute("ALTER TABLE oncesig_gateway_jobs_" + part + " SET LOGGED")
+	}
 	d.crash()
 	d.start("fsync=off")
 	d.admin()
@@ -400,7 +440,8 @@ func (d *database) loseReplies(port int, loses func(sent []byte) bool) {
 func BenchmarkJobStore(b *testing.B) {
 	stores := map[string]jobStore{
 		"file":     makeFileStore(b),
-		"postgres": startPostgres(b, "shared_buffers=1GB", "max_wal_size=8GB").makeStore(postgresPort),
+		"postgres": startCheckedPostgres(b, "shared_buffers=1GB", "max_wal_size=8GB").makeStore(postgresPort),
+		"twins":    startPostgres(b, "shared_buffers=1GB", "max_wal_size=8GB").makeStore(postgresPort),
 	}
 	for kind, s := range stores {
 		b.Run(kind+"/alone", func(b *testing.B) { timeStore(b, s.Store, 1, 1) })

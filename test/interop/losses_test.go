@@ -1,19 +1,19 @@
 package interop_test
 
 import (
+	"database/sql"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/client/sqlstore"
-	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/jobs/store"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
+	"keelway.example/oncesig/internal/trust/mark"
 )
 
 func (d *database) tool(name string, args ...string) {
@@ -25,10 +25,17 @@ func (d *database) tool(name string, args ...string) {
 // startFrom replaces the server. It turns fsync on only after recovery, which would sync a thousand files.
 func (d *database) startFrom(data, host string, port int) {
 	d.crash()
+	d.crash = d.startAt(data, host, port)
+}
+
+func (d *database) startBeside(data string, port int) { d.startAt(data, "", port) }
+
+func (d *database) startAt(data, host string, port int) (crash func()) {
 	d.must(os.WriteFile(d.dir+"/"+data+"/postgresql.auto.conf", []byte("fsync = off\n"), 0o600))
-	d.crash = d.launch(d.bin+"/postgres", "-h", host, "-k", d.dir, "-p", fmt.Sprint(port), "-D", data)
+	crash = d.launch(d.bin+"/postgres", "-h", host, "-k", d.dir, "-p", fmt.Sprint(port), "-D", data)
 	d.open("postgres", port, "ALTER SYSTEM RESET fsync")
 	d.await(d.open("postgres", port, "SELECT pg_reload_conf()"), "current_setting('fsync') = 'on'")
+	return crash
 }
 
 // takeOver puts the copy in the server's place, at its address.
@@ -79,40 +86,72 @@ func TestADatabaseThatMayHaveLostJobsWaitsForItsOwner(t *testing.T) {
 	}
 }
 
-func TestOnlyAServerThatRecoversAtANewAddressIsDoubted(t *testing.T) {
+func TestOnlyAServerThatRecoversAtANewAddressIsDoubtedBySQLStore(t *testing.T) {
 	t.Parallel()
 	port := testcluster.Ports(t)
 	d := startPostgres(t, fmt.Sprint("port=", port), "listen_addresses=127.0.0.1")
-	cfg := d.makeStore(port).cfg
-	at := func(host string) jobStore {
-		d.open("postgres", port, "SELECT")
-		return openStore(t, config.Jobs{ID: cfg.ID, Note: cfg.Note, Postgres: cfg.Postgres + " host=" + host})
+	d.open("postgres", port)
+	swapAt := func(host string) error {
+		db, err := sql.Open("postgres", d.address(port)+" host="+host)
+		d.must(err)
+		defer db.Close()
+		_, err = d.swap(db, "job", "", "first")
+		return err
 	}
-	start := func(data, host string) jobStore {
-		d.startFrom(data, host, port)
-		return at(host)
-	}
-	at("127.0.0.1").want("1:", "ours", offer("kept", "", "1", ""))
-	start("data", "127.0.0.1,127.0.0.9")
-	_ = store.Check(t.Context(), at("127.0.0.9").cfg) // as doctor does, which must stop nobody
-	at("127.0.0.1").want("1:", "ours", offer("kept", "", "2", ""))
+	d.must(swapAt("127.0.0.1"))
+	d.startFrom("data", "127.0.0.1", port)
+	d.must(swapAt("127.0.0.1"))
 	d.must(d.command(d.bin+"/pg_ctl", "stop", "-D", "data").Run())
-	s := start("data", "127.0.0.2")
-	s.want("1:", "ours", offer("kept", "", "2", ""))
+	d.startFrom("data", "127.0.0.2", port)
+	d.must(swapAt("127.0.0.2"))
 
-	files := shell{T: t}
-	note := string(files.read(cfg.Note))
 	d.copyForStandby(port)
 	d.must(os.Remove(d.dir + "/standby/standby.signal"))
-	s.want("1:", "ours", offer("new", "", "1", ""))
-	files.write(cfg.Note, note) // so that only the address shows the loss
-	s = start("standby", "127.0.0.3")
-	s.refuses("a standby that was not promoted", store.ErrLost.Error())
-	d.must(d.command(d.bin+"/pg_ctl", "stop", "-D", "standby").Run())
-	s = start("standby", "127.0.0.3")
-	s.refuses("that standby after a clean restart", store.ErrLost.Error())
-	d.must(store.AcceptLoss(t.Context(), s.cfg))
-	s.want("1:", "ours", offer("kept", "", "2", ""))
+	for _, when := range []string{"at first", "after a clean restart"} {
+		d.startFrom("standby", "127.0.0.3", port)
+		if err := swapAt("127.0.0.3"); !strings.Contains(fmt.Sprint(err), "AcceptLoss") {
+			t.Errorf("%s, a standby that was not promoted gave %v", when, err)
+		}
+		d.must(d.command(d.bin+"/pg_ctl", "stop", "-D", "standby").Run())
+	}
+}
+
+func TestADatabaseThatHasLostNothingGoesOnByItself(t *testing.T) {
+	t.Parallel()
+	port := testcluster.Ports(t)
+	d := startPostgres(t, fmt.Sprint("port=", port), "listen_addresses=127.0.0.1")
+	s := d.makeStore(port)
+	s.cfg.Postgres += " host=127.0.0.1,127.0.0.2,127.0.0.3"
+	s = s.another()
+	s.want("1:", "ours", offer("kept", "", "1", ""))
+	goesOn := func() {
+		t.Helper()
+		s.want("1:", "ours", offer("kept", "", "2", ""))
+		s.another().want("1:", "ours", offer("kept", "", "2", ""))
+	}
+	d.startFrom("data", "127.0.0.2", port) // a crash, and a new address
+	goesOn()
+
+	d.copyForStandby(port) // a switchover, after which an idle gateway has gone on trying the old server
+	s.watch()
+	d.await(d.open("postgres", port, "SELECT"), "max(written) > '"+time.Now().Format(time.RFC3339Nano)+"' FROM oncesig_gateway_jobs_marks")
+	d.startFrom("standby", "127.0.0.3", port)
+	d.open("postgres", port, "SELECT pg_promote()")
+	goesOn()
+
+	d.tool("pg_dump", "-p", fmt.Sprint(port), "--clean", "-f", "dump") // as pg_upgrade does
+	d.tool("psql", "-p", fmt.Sprint(port), "-f", "dump")
+	s.soon("1:", offer("kept", "", "2", ""))
+}
+
+func TestAFileThatHasLostNothingMayBeCopiedElsewhere(t *testing.T) {
+	t.Parallel()
+	s, files := makeFileStore(t), shell{T: t}
+	s.want("1:", "ours", offer("kept", "", "1", ""))
+	whole := files.read(s.cfg.File)
+	s.cfg.File += ".copy"
+	files.write(s.cfg.File, string(whole))
+	s.another().want("1:", "ours", offer("kept", "", "2", ""))
 }
 
 // inEachRestoredStore gives a gateway's store a job, and then puts back the files that it had before.
@@ -138,41 +177,99 @@ func inEachRestoredStore(t *testing.T, test func(*testing.T, jobStore)) {
 
 func TestAGatewayThatSeesItsStoreGoBackStopsThemAll(t *testing.T) {
 	inEachRestoredStore(t, func(t *testing.T, s jobStore) {
-		s.refuses("the gateway that ran throughout", store.ErrLost.Error())
-		s.another().refuses("one that starts later", store.ErrLost.Error())
-		if err := store.AcceptLoss(t.Context(), s.cfg); err != nil {
-			t.Fatal(err)
+		for range 2 { // since a refusal must not take the store past the mark
+			s.refuses("the gateway that ran throughout", store.ErrLost.Error())
 		}
-		s.want("2:", "ours", offer("later", "", "2", ""))
-	})
-}
-
-func TestAStoreWhoseFilesAreRestoredWithNoGatewayRunningTakesNoLostJob(t *testing.T) {
-	inEachRestoredStore(t, func(t *testing.T, s jobStore) {
+		openStore(t, s.cfg).refuses("one that has heard no party", store.ErrLost.Error())
 		if err := store.Check(t.Context(), s.cfg); !errors.Is(err, store.ErrLost) {
 			t.Errorf("the check gave %v", err)
 		}
-		s = openStore(t, s.cfg)
-		s.refuses("a gateway that has been restarted", store.ErrLost.Error())
-		if err := store.AcceptLoss(t.Context(), s.cfg); err != nil {
-			t.Fatal(err)
-		}
-		s.want("2:", "ours", offer("later", "", "2", ""))
-		openStore(t, s.cfg).want("2:", "ours", offer("later", "", "3", ""))
+		s.must(store.AcceptLoss(t.Context(), s.cfg))
+		s.want(": 2:", "ours", store.Write{Name: "new"}, offer("later", "", "2", ""))
 	})
 }
 
-func TestADumpFromBeforeTheUpgradeTakesNoLostJob(t *testing.T) {
+func TestAStoreThatIsRestoredWithItsGatewaysTakesNoLostJob(t *testing.T) {
+	inEachRestoredStore(t, func(t *testing.T, s jobStore) {
+		openStore(t, s.cfg).race("a gateway that has heard no party, whose commits must hide no loss", 1, false)
+		s = s.another()
+		s.refuses("a gateway that has only the parties' word", store.ErrLost.Error())
+		s.must(store.AcceptLoss(t.Context(), s.cfg))
+		s.want("2:", "ours", offer("later", "", "2", ""))
+		s.another().want("2:", "ours", offer("later", "", "3", ""))
+	})
+}
+
+func TestALossMayBeAcceptedBeforeAnyGatewayHasSeenIt(t *testing.T) {
+	inEachRestoredStore(t, func(t *testing.T, s jobStore) {
+		s.must(store.AcceptLoss(t.Context(), s.cfg))
+		s.another().want("2:", "ours", offer("later", "", "2", ""))
+	})
+}
+
+func TestAnAcceptedLossExcusesNoLaterOneWhateverTheClockSays(t *testing.T) {
+	inEachStore(t, func(t *testing.T, s jobStore) {
+		ahead := mark.Mark{Writer: mark.Writer{1}, Number: 1, Time: time.Now().Add(time.Hour).UnixMicro()}
+		s.witness.Confirmed(ahead, nil)
+		s.refuses("with a mark from a clock that was ahead", store.ErrLost.Error())
+		s.must(store.AcceptLoss(t.Context(), s.cfg))
+		s.want("1:", "ours", offer("a", "", "1", ""))
+
+		for _, m := range s.witness.Required() {
+			if m != ahead {
+				m.Number++ // as another copy would have made it
+				s.witness.Confirmed(m, nil)
+			}
+		}
+		s.another().refuses("with a mark from after the acceptance", store.ErrLost.Error())
+	})
+}
+
+func TestAStoreThatLacksWhatAGatewayOnlyReadIsRefused(t *testing.T) {
 	t.Parallel()
 	d := startPostgres(t)
 	writer := d.makeStore(postgresPort)
-	d.execute("UPDATE oncesig_gateway_jobs SET path = ''") // as 0.6.0 leaves it
 	d.tool("pg_dump", "--clean", "-f", "dump")
 	writer.want("1:", "ours", offer("new", "", "1", ""))
-	reader := writer.another()
+	reader := openStore(t, writer.cfg)
 	reader.want("1:", "ours", store.Write{Name: "new"})
 	d.tool("psql", "-f", "dump")
-	openStore(t, reader.cfg).refuses("a gateway that has only read the job", store.ErrLost.Error())
+	reader.another().refuses("a gateway that has only read the job", store.ErrLost.Error())
+}
+
+// The first copy takes a transaction, whose reply is lost. The gateway sends it again, and reaches the second.
+func TestNoTwoCopiesGetOneMark(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	s := d.makeStore(postgresPort)
+	var loses atomic.Bool
+	d.loseReplies(1, func([]byte) bool { return loses.Load() })
+	s.cfg.Postgres += fmt.Sprintf(" host=%[1]s,%[1]s port=1,2", d.dir)
+	s = s.another()
+	s.want(":", "ours", store.Write{Name: "so that it has a connection"})
+	d.copyFiles()
+	d.startBeside("standby", 2)
+	loses.Store(true)
+	s.want("1:", "ours", offer("a", "", "1", ""))
+	s.cfg.Postgres = d.address(postgresPort)
+	s.another().refuses("the first copy", store.ErrLost.Error())
+}
+
+func TestOfTwoPrimariesTheOneWhoseLossIsAcceptedFencesTheOther(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	first := d.makeStore(postgresPort)
+	d.copyFiles()
+	d.startBeside("standby", 2)
+	second := first
+	second.cfg.Postgres = d.address(2)
+	second = second.another()
+	first.want("1:", "ours", offer("new", "", "1", ""))
+	second.refuses("the copy that came second", store.ErrLost.Error())
+	first.want("1:", "ours", offer("new", "", "2", ""))
+	d.must(store.AcceptLoss(t.Context(), second.cfg))
+	second.want("2:", "ours", offer("new", "", "2", ""))
+	first.refuses("the other", store.ErrLost.Error())
 }
 
 func TestADumpLoadsIntoATableThatHasJustBeenMade(t *testing.T) {
@@ -194,19 +291,6 @@ func TestADumpLoadsIntoATableThatHasJustBeenMade(t *testing.T) {
 	}
 }
 
-func TestAnUpdateOfEveryRowStopsJobsUntilItIsAccepted(t *testing.T) {
-	t.Parallel()
-	d := startPostgres(t)
-	s := d.makeStore(postgresPort)
-	s.want("1:", "ours", offer("kept", "", "1", ""))
-	d.execute("UPDATE oncesig_gateway_jobs SET earlier_request_ids = NULL WHERE namespace <> ''")
-	s.want("1:", "ours", offer("kept", "", "2", ""))
-	d.execute("UPDATE oncesig_gateway_jobs SET earlier_request_ids = NULL")
-	s.refuses("after the update", "accept-loss")
-	d.must(store.AcceptLoss(t.Context(), s.cfg))
-	s.want("1: 2:", "ours", offer("kept", "", "2", ""), offer("later", "", "2", ""))
-}
-
 // soon is want, once the store answers.
 func (s jobStore) soon(want string, w store.Write) {
 	s.Helper()
@@ -218,60 +302,16 @@ func (s jobStore) soon(want string, w store.Write) {
 	s.want(want, "ours", w)
 }
 
-func TestAServerThatHasStartedAnewWaitsForTheGatewaysThatKnewIt(t *testing.T) {
-	t.Parallel()
-	d := startPostgres(t)
-	first := d.makeStore(postgresPort)
-	second, kept := first.another(), offer("kept", "", "1", "")
-	first.want("1:", "ours", kept)
-	second.want("1:", "ours", kept)
-
-	d.startFrom("data", "", postgresPort)
-	first.another().refuses("a gateway with no note", store.ErrUnwitnessed.Error())
-	if got, err := first.try("ours", kept); err == nil {
-		t.Errorf("it gave %q before the other gateway could object", got)
-	}
-	second.want("1:", "ours", kept)
-	first.want("1:", "ours", kept)
-	first.another().want("1:", "ours", kept)
-
-	d.startFrom("data", "", postgresPort)
-	first.soon("1:", kept) // though the others never come
-
-	d.startFrom("data", "", postgresPort)
-	d.must(store.AcceptLoss(t.Context(), first.cfg))
-	first.another().want("1:", "ours", kept)
-}
-
 func TestAnIdleGatewayStopsAStoreThatHasGoneBack(t *testing.T) {
 	inEachRestoredStore(t, func(t *testing.T, s jobStore) {
-		s = openStore(t, s.cfg)
+		s = s.another()
 		s.watch()
 		s.awaitHealth(store.ErrLost)
-		s.another().refuses("a gateway that saw nothing", store.ErrLost.Error())
+		openStore(t, s.cfg).refuses("a gateway that saw nothing", store.ErrLost.Error())
 	})
 }
 
-func TestAGatewayGivesNoRowThatItCannotNote(t *testing.T) {
-	t.Parallel()
-	cfg, files := makeFileStore(t).cfg, shell{T: t}
-	dir := t.TempDir() + "/later"
-	cfg.Note = dir + "/note"
-	s := openStore(t, cfg)
-	s.refuses("with nowhere to write", "jobs.note")
-	if err := os.Mkdir(dir, 0o700); err != nil {
-		t.Fatal(err)
-	}
-	s.want("1:", "ours", offer("a", "", "1", ""))
-	note := string(files.read(cfg.Note))
-	files.write(cfg.Note, strings.Replace(note, "commits 0", "commits 1", 1))
-	s = openStore(t, cfg)
-	s.refuses("with a damaged note", "damaged")
-	files.write(cfg.Note, note)
-	s.want("1:", "ours", offer("a", "", "2", ""))
-}
-
-func TestRefusedTransactionsTakeNoStorePastANote(t *testing.T) {
+func TestRefusedTransactionsTakeNoStorePastAMark(t *testing.T) {
 	t.Parallel()
 	d := startPostgres(t)
 	s := d.makeStore(postgresPort)
@@ -287,37 +327,6 @@ func TestRefusedTransactionsTakeNoStorePastANote(t *testing.T) {
 	s.refuses("with fsync on again", store.ErrLost.Error())
 }
 
-func TestAnotherGatewaysJobsTakeNoFilePastANote(t *testing.T) {
-	t.Parallel()
-	s, files := makeFileStore(t), shell{T: t}
-	earlier := files.read(s.cfg.File)
-	s.want("1:", "ours", offer("new", "", "1", ""))
-	files.write(s.cfg.File, string(earlier))
-	s.another().race("another", 1, false)
-	s.refuses("the gateway that noted the job", store.ErrLost.Error())
-}
-
-func TestANoteCountsThoughItComesLateOrAnotherStoreWasUsed(t *testing.T) {
-	t.Parallel()
-	s, files := makeFileStore(t), shell{T: t}
-	earlier := string(files.read(s.cfg.File))
-	s.want("1:", "ours", offer("new", "", "1", ""))
-	note := string(files.read(s.cfg.Note))
-
-	files.write(s.cfg.File, earlier)
-	early := s.another()
-	early.want(":", "ours", store.Write{Name: "before its volume is mounted"})
-	files.write(early.cfg.Note, note)
-	early.refuses("as the note appears", "")
-	early.refuses("after that", store.ErrLost.Error())
-
-	files.write(s.cfg.File, earlier)
-	other := makeFileStore(t).cfg
-	other.Note = s.cfg.Note
-	openStore(t, other).want("1:", "ours", offer("elsewhere", "", "1", ""))
-	openStore(t, s.cfg).refuses("back from another store", store.ErrLost.Error())
-}
-
 func TestAGatewayLeavesAHostThatLacksItsJobs(t *testing.T) {
 	t.Parallel()
 	d := startPostgres(t)
@@ -327,84 +336,8 @@ func TestAGatewayLeavesAHostThatLacksItsJobs(t *testing.T) {
 	d.launch(d.bin+"/postgres", "-F", "-h", "", "-k", d.dir, "-p", "1", "-D", "standby")
 	d.open("postgres", 1, "SELECT")
 	s.cfg.Postgres += fmt.Sprintf(" host=%[1]s,%[1]s port=1,%d", d.dir, postgresPort)
-	openStore(t, s.cfg).soon("1:", offer("new", "", "2", ""))
+	s.another().soon("1:", offer("new", "", "2", ""))
 	if err := store.Check(t.Context(), s.cfg); err != nil && !errors.Is(err, store.ErrSlow) {
 		t.Errorf("the gateway signs, and the check gives %v", err)
 	}
-}
-
-// restoreLater backs some files up, and returns a function that puts them back as an archiver does.
-func restoreLater(t *testing.T, paths ...string) func() {
-	if born, _ := exec.Command("stat", "-c", "%W", paths[0]).Output(); len(born) < 4 {
-		t.Skip("this file system does not say when a file was made")
-	}
-	archive := t.TempDir() + "/backup.tar"
-	tar := func(args ...string) {
-		if out, err := exec.Command("tar", append([]string{"-P", "-f", archive}, args...)...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
-	}
-	tar(append([]string{"-c"}, paths...)...)
-	return func() {
-		time.Sleep(20 * time.Millisecond) // files' times go by the kernel's tick
-		tar("-x")
-	}
-}
-
-func TestAFileFromABackupTakesNoLostJobWhateverTheNotes(t *testing.T) {
-	t.Parallel()
-	s := makeFileStore(t)
-	s.want("1:", "ours", offer("kept", "", "1", ""))
-	restore := restoreLater(t, s.cfg.File, s.cfg.Note)
-	s.want("1:", "ours", offer("new", "", "1", ""))
-	restore()
-	s.another().refuses("a gateway with no note", store.ErrLost.Error())
-	s = openStore(t, s.cfg)
-	s.refuses("one whose note went back too", store.ErrLost.Error())
-	moved := s.cfg
-	moved.File += ".moved"
-	if err := errors.Join(store.AcceptLoss(t.Context(), s.cfg), os.Rename(s.cfg.File, moved.File)); err != nil {
-		t.Fatal(err)
-	}
-	openStore(t, moved).want("1: 2:", "ours", offer("kept", "", "2", ""), offer("later", "", "2", ""))
-}
-
-func TestANoteFromABackupVouchesForNoServer(t *testing.T) {
-	t.Parallel()
-	d := startPostgres(t)
-	s := d.makeStore(postgresPort)
-	s.want("1:", "ours", offer("kept", "", "1", ""))
-	restoreLater(t, s.cfg.Note)()
-	s = openStore(t, s.cfg)
-	s.want("1:", "ours", offer("kept", "", "2", "")) // a gateway may move while the server runs
-
-	d.copyFiles()
-	restore := restoreLater(t, s.cfg.Note)
-	s.want("1:", "ours", offer("new", "", "1", ""))
-	d.takeOver()
-	restore()
-	for range 2 {
-		s = openStore(t, s.cfg)
-		s.refuses("with the note and the server from one backup", store.ErrUnwitnessed.Error())
-	}
-	d.must(store.AcceptLoss(t.Context(), s.cfg))
-	s.want("1: 2:", "ours", offer("kept", "", "2", ""), offer("later", "", "2", ""))
-	d.takeOver()
-	openStore(t, s.cfg).want("2:", "ours", offer("later", "", "3", ""))
-}
-
-// The files are overwritten in place, which leaves them as a snapshot of their volume would.
-func TestAStoreThatIsRestoredWithEveryNoteTakesNoLostJob(t *testing.T) {
-	t.Parallel()
-	s, files := makeFileStore(t), shell{T: t}
-	s.want("1:", "ours", offer("kept", "", "1", ""))
-	jobs, note := files.read(s.cfg.File), files.read(s.cfg.Note)
-	s.want("1:", "ours", offer("new", "", "1", ""))
-	files.write(s.cfg.File, string(jobs))
-	files.write(s.cfg.Note, string(note))
-	var fault error
-	if got, err := openStore(t, s.cfg).try("ours", offer("new", "", "2", "")); err == nil {
-		fault = fmt.Errorf("the job has begun again as %q", got)
-	}
-	known.Bug(t, "job-store-restored-with-no-witness", fault)
 }

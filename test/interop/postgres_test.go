@@ -38,7 +38,16 @@ func (d *database) must(err error) {
 	}
 }
 
+// startPostgres has no checksums before version 18.
 func startPostgres(t testing.TB, settings ...string) *database {
+	return startPostgresWith(t, "--no-sync", settings)
+}
+
+func startCheckedPostgres(t testing.TB, settings ...string) *database {
+	return startPostgresWith(t, "--data-checksums", settings)
+}
+
+func startPostgresWith(t testing.TB, option string, settings []string) *database {
 	servers, _ := filepath.Glob("/usr/lib/postgresql/*/bin/postgres")
 	if len(servers) == 0 {
 		need(t, "install Debian's postgresql", exec.ErrNotFound)
@@ -51,7 +60,7 @@ func startPostgres(t testing.TB, settings ...string) *database {
 		d.owner = &syscall.Credential{Uid: 65534, Gid: 65534}
 		d.must(os.Chown(dir, int(d.owner.Uid), int(d.owner.Gid)))
 	}
-	if out, err := d.command(d.bin+"/initdb", "--no-sync", "-E", "UTF8", "--locale", "C", "-U", "test", "-D", "data").CombinedOutput(); err != nil {
+	if out, err := d.command(d.bin+"/initdb", "--no-sync", option, "-E", "UTF8", "--locale", "C", "-U", "test", "-D", "data").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	d.start(settings...)

@@ -84,5 +84,5 @@ func TestAStandbyThatWasOnceSynchronousTakesNoLostJob(t *testing.T) {
 	}
 	d.must(sqlstore.New(db).AcceptLoss(t.Context()))
 	d.must(d.startSwap(t.Context(), db, "later")())
-	s.soon("1:", offer("kept", "", "2", "")) // its note shows that it has lost nothing
+	s.soon("1:", offer("kept", "", "2", "")) // it has every mark
 }

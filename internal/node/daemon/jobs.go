@@ -15,7 +15,7 @@ func openJobs(ctx context.Context, cfg *config.Jobs, api *apiserver.Config, log 
 	if cfg == nil {
 		return func() {}, nil
 	}
-	s, err := store.Open(*cfg, log)
+	s, err := store.Open(*cfg, nil, log)
 	if err != nil {
 		return nil, fmt.Errorf("jobs.postgres: %w", err)
 	}

@@ -236,4 +236,6 @@ func (t *chain) remove(e entry) error {
 	return cmp.Or(t.put(previous), t.run("DELETE FROM jobs WHERE key = ?", nil, e.key))
 }
 
-func (t *chain) put(e entry) error { return t.run("REPLACE INTO jobs VALUES (?, ?)", nil, e.key, e.value()) }
+func (t *chain) put(e entry) error {
+	return t.run("REPLACE INTO jobs VALUES (?, ?)", nil, e.key, e.value())
+}

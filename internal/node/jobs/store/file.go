@@ -244,7 +244,7 @@ func (f *file) swap(ctx context.Context, w *writer, writes []Write) ([]Row, erro
 
 func (f *file) witnessed(locked *os.File, w *writer, writes []Write) ([]Row, error) {
 	rows, now := make([]Row, len(writes)), uint64(time.Now().UnixMilli())
-	return rows, w.try(len(writes) > 0, func(own *mark.Mark, required []mark.Mark) error {
+	err := w.try(len(writes) > 0, func(own *mark.Mark, required []mark.Mark) error {
 		admitted := false
 		err := f.withJobs(locked, func(t *chain) (err error) {
 			if admitted, err = t.admit(own, required); !admitted || err != nil {
@@ -264,6 +264,10 @@ func (f *file) witnessed(locked *os.File, w *writer, writes []Write) ([]Row, err
 		}
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	return rows, nil
 }
 
 // prune needs no place, since the oldest jobs come first in ages.

@@ -36,13 +36,13 @@ func FuzzARecord(f *testing.F) {
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, value []byte) {
 		r, err := readRecord(value)
-		if err == nil && (r.ID == "" || !bytes.Equal(codec.Append(nil, r.fields), value)) {
+		if err == nil && (r.ID == "" || !bytes.Equal(codec.Append(nil, r.fields), value) && !bytes.Equal(codec.Append(nil, r.earlierFields), value)) {
 			t.Errorf("%x was read as %+v", value, r)
 		}
 	})
 }
 
-// rig is a file whose jobs are as in testdata, which release 0.6.0 wrote and pruned.
+// rig is a file whose jobs are as in testdata, which earlier releases wrote and pruned.
 type rig struct {
 	*testing.T
 	*file
@@ -55,15 +55,27 @@ func newRig(t *testing.T) rig {
 		dir = t.TempDir()
 	}
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	r := rig{t, newFile(filepath.Join(dir, "jobs #1?%+.db"), &witness{store: "ours", name: "gateway"})}
+	r := rig{t, newFile(filepath.Join(dir, "jobs #1?%+.db"), "ours")}
 	_, err = r.create(t.Context(), r.id)
 	r.must(err)
 	return r
 }
 
+func (r rig) swap(ctx context.Context, writes []Write) ([]Row, error) {
+	return r.file.swap(ctx, newWriter(nil), writes)
+}
+
+func (r rig) check(ctx context.Context, thorough bool) error {
+	return r.file.check(ctx, newWriter(nil), thorough)
+}
+
 func newLegacyRig(t *testing.T, jobs int) rig {
+	return newEarlierRig(t, fmt.Sprint("0.6.0-", jobs), nil)
+}
+
+func newEarlierRig(t *testing.T, name string, checked error) rig {
 	r := newRig(t)
-	packed, err := os.ReadFile(fmt.Sprintf("testdata/0.6.0-%d.db.gz", jobs))
+	packed, err := os.ReadFile("testdata/" + name + ".db.gz")
 	r.must(err)
 	unpacking, err := gzip.NewReader(bytes.NewReader(packed))
 	r.must(err)
@@ -71,7 +83,10 @@ func newLegacyRig(t *testing.T, jobs int) rig {
 	r.must(err)
 	r.restore(whole)
 	r.id, err = r.create(t.Context(), "another")
-	r.must(errors.Join(err, r.check(t.Context(), true)))
+	r.must(err)
+	if err := r.check(t.Context(), true); !errors.Is(err, checked) {
+		t.Fatalf("the check gave %v", err)
+	}
 	if !bytes.Equal(r.bytes(), whole) {
 		t.Fatal("making or checking the store changed it")
 	}
@@ -93,24 +108,7 @@ func (r rig) bytes() []byte {
 // restore replaces the file, as if no gateway were running.
 func (r rig) restore(whole []byte) {
 	r.must(os.WriteFile(r.path, whole, 0o600))
-	r.witness.seen, r.unmoved = sight{}, nil
-}
-
-func TestAnAcceptedLossCountsThoughTheClockHasGoneBack(t *testing.T) {
-	for _, restored := range []bool{false, true} {
-		r := newRig(t)
-		earlier := r.bytes()
-		_, err := transact(t.Context(), r.file, func(_ *chain, h *head) (int, error) {
-			h.accepted = uint64(time.Now().Add(time.Hour).UnixNano())
-			return 0, nil
-		})
-		if r.must(err); restored { // so that only the note knows of that
-			r.witness.path = r.path + ".note"
-			r.must(errors.Join(r.witness.keep(r.witness.name), os.WriteFile(r.path, earlier, 0o600)))
-		}
-		r.must(r.acceptLoss(t.Context()))
-		r.add(0, 1)
-	}
+	r.restUntil = time.Time{}
 }
 
 func payout(n int) Write {
@@ -140,7 +138,7 @@ func (r rig) readable(jobs, atOnce int) (count int) {
 		}
 		rows, _ := r.swap(r.Context(), reads)
 		for i, row := range rows {
-			if row.End = append([]byte(nil), row.End...); !reflect.DeepEqual(row, payout(first+i).Next) {
+			if row.End, row.Approval = append([]byte(nil), row.End...), append([]byte(nil), row.Approval...); !reflect.DeepEqual(row, payout(first+i).Next) {
 				r.Fatalf("job %d is now %+v", first+i, row)
 			}
 		}
@@ -211,27 +209,26 @@ func TestAcceptingALossKeepsEveryJobThatCanBeRead(t *testing.T) {
 	t.Parallel()
 	current := newRig(t)
 	current.add(0, 100)
-	for _, r := range []rig{current, newLegacyRig(t, 100)} {
+	for _, r := range []rig{current, newLegacyRig(t, 100), newEarlierRig(t, "0.7.0-100", nil)} {
 		whole := r.bytes()
-		if err := newFile(r.path, &witness{store: "another"}).acceptLoss(t.Context()); !errors.Is(err, ErrForeign) || !bytes.Equal(whole, r.bytes()) {
+		if err := newFile(r.path, "another").acceptLoss(t.Context()); !errors.Is(err, ErrForeign) || !bytes.Equal(whole, r.bytes()) {
 			t.Fatalf("another's store gave %v", err)
 		}
 		r.restore(bytes.ReplaceAll(whole, []byte("id-99"), []byte("id-9X")))
 		if _, err := r.swap(t.Context(), []Write{payout(99)}); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("the damaged job gave %v", err)
 		}
-		if _, _, err := r.prune(t.Context(), "n", "", 1<<62); !errors.Is(err, ErrDamaged) {
+		if _, _, err := r.prune(t.Context(), "n", "", -time.Hour); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("pruning gave %v", err)
 		}
 		r.must(r.acceptLoss(t.Context()))
-		_, _, err := r.prune(t.Context(), "n", "", 1<<62)
-		r.must(err)
+		r.must(r.check(t.Context(), true))
 		r.add(99, 101)
 		if got := r.readable(101, 101); got != 101 {
 			t.Errorf("%d jobs can be read", got)
 		}
 	}
-	for _, r := range []rig{current, newLegacyRig(t, 100)} {
+	for _, r := range []rig{current, newLegacyRig(t, 100), newEarlierRig(t, "0.7.0-100", nil)} {
 		for at, whole := 0, r.bytes(); at < len(whole); at += pageSize {
 			damaged := bytes.Clone(whole)
 			damaged[at] ^= 1
@@ -257,8 +254,7 @@ func TestTheJournalHasTheFilesGroupWhoeverMakesIt(t *testing.T) {
 	go func() {
 		runtime.LockOSThread() // for good, so that the thread ends with this goroutine
 		_, _ = unix.Setfsgid(group), unix.Setfsuid(member)
-		_, err := inChain(r.path, (*chain).head)
-		done <- err
+		done <- inChain(r.path, func(*chain) error { return nil })
 	}()
 	var journal unix.Stat_t
 	if r.must(errors.Join(<-done, unix.Stat(r.path+"-journal", &journal))); journal.Gid != group {
@@ -285,8 +281,7 @@ func TestAnOwnerOutsideTheFilesGroupSharesItWithAMember(t *testing.T) {
 					err := errReplaced
 					for errors.Is(err, errReplaced) {
 						err = r.whileLocked(t.Context(), 0, func(locked *os.File, _ int64) error {
-							_, err := withJobs(r.file, locked, func(*chain, *head) (bool, error) { return true, nil })
-							return err
+							return r.withJobs(locked, func(*chain) error { return nil })
 						})
 					}
 					if user == stranger && err != nil {
@@ -309,7 +304,7 @@ func TestAFileOfVersion1IsMigratedWhole(t *testing.T) {
 			waiting, err := os.OpenFile(r.path, os.O_RDWR, 0) // as a gateway of that release has it
 			r.must(errors.Join(err, os.Chmod(r.path, 0o660)))
 			if killed {
-				r.must(errors.Join(os.WriteFile(r.path+"-new", []byte("half"), 0o600), retireLegacy(waiting)))
+				r.must(errors.Join(os.WriteFile(r.path+"-new", []byte("half"), 0o600), markLegacy(waiting, retiredMagic)))
 			}
 			r.add(jobs, jobs+1)
 			info, err := os.Stat(r.path)
@@ -383,7 +378,60 @@ func TestAJobWritesNoMoreAfterPruning(t *testing.T) {
 			changed++
 		}
 	}
-	if changed > 2 || len(after) != len(before) || bytes.Count(after, []byte("payout-")) > 2 {
+	if changed > 3 || len(after) != len(before) || bytes.Count(after, []byte("payout-")) > 3 { // the job, the entry before it, and its age
 		t.Errorf("it wrote %d pages, or pruned jobs are left in the file", changed)
+	}
+}
+
+func TestAFileOfVersion2IsMigratedWhole(t *testing.T) {
+	r := newEarlierRig(t, "0.7.0-100", nil)
+	r.must(os.WriteFile(r.path+"-new", []byte("half"), 0o600)) // as a kill leaves it
+	if got := r.readable(100, 1); got != 100 {
+		t.Errorf("%d jobs can be read", got)
+	}
+	// Release 0.7.0 takes the first field of the head for the identity.
+	r.must(readChain(r.path, func(key, body []byte) error {
+		var id string
+		if _ = codec.Decode(body, func(c *codec.Codec) { c.String(&id, longestField) }); bytes.Equal(key, headKey) && id != "" || key[0] == '#' {
+			t.Errorf("the earlier release finds %q under %q", id, key)
+		}
+		return nil
+	}))
+	if _, deleted, err := r.prune(t.Context(), "n", "", -100*365*24*time.Hour); deleted != 100 {
+		t.Errorf("pruning forgot %d jobs: %v", deleted, err)
+	}
+}
+
+func TestAFileOfVersion2ThatHadGoneBackWaitsForItsOwner(t *testing.T) {
+	r := newEarlierRig(t, "0.7.0-lost", ErrLost)
+	if _, err := r.swap(t.Context(), []Write{payout(0)}); !errors.Is(err, ErrLost) {
+		t.Errorf("got %v", err)
+	}
+	r.must(r.acceptLoss(t.Context()))
+	r.add(0, 1)
+}
+
+func TestADamagedFileOfVersion2IsNotMigratedInPart(t *testing.T) {
+	t.Parallel()
+	r := newEarlierRig(t, "0.7.0-100", nil)
+	r.flipBits(func(int) { r.readable(100, 100) })
+}
+
+func TestAFileThatCannotBeReplacedIsLeftAsItWas(t *testing.T) {
+	for _, r := range []rig{newLegacyRig(t, 100), newEarlierRig(t, "0.7.0-100", nil)} {
+		whole := r.bytes()
+		r.must(os.MkdirAll(r.path+"-shm/in the way", 0o700)) // of the last steps, as a mount point is
+		if _, err := r.swap(t.Context(), []Write{payout(0)}); err == nil || !bytes.Equal(whole, r.bytes()) {
+			t.Errorf("it was changed, or gave %v", err)
+		}
+	}
+}
+
+func TestPruningReadsNoYoungJob(t *testing.T) {
+	r := newRig(t)
+	r.add(0, 100)
+	r.restore(bytes.ReplaceAll(r.bytes(), []byte("id-50"), []byte("id-5X")))
+	if last, _, err := r.prune(t.Context(), "n", "", time.Hour); last != "" || err != nil {
+		t.Errorf("got %q and %v", last, err)
 	}
 }

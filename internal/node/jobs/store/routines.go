@@ -34,7 +34,7 @@ var causes = map[string]error{
 
 // written is a table w, with a row for each write and its place from 1.
 const written = `unnest(namespaces, names, wases, digests, keys, paths, ids, outcomes, refusals, approvals, checksums) WITH ORDINALITY
-	AS w (namespace, name, was, digest, public_key, path, request_id, outcome, refusal, approval, checksum, place)`
+	AS w (namespace, name, was, digest, key, path, request_id, outcome, refusal, approval, checksum, place)`
 
 // known is a condition on w: that job has ended, or has been begun and has a twin.
 const known = `(SELECT true FROM ` + table + ` WHERE kind IN ('ended', 'twin') AND namespace = w.namespace AND name = w.name LIMIT 1) IS NOT NULL`
@@ -54,7 +54,7 @@ const clock = `(extract(epoch FROM clock_timestamp()) * 1e6)::bigint`
 // Each plan is made once for a connection, perhaps on an empty table, so the planner is left no choice but the keys.
 var routines = `
 CREATE OR REPLACE FUNCTION ` + checkStore + `(id bytea) RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE
-	twinned boolean := (SELECT path <> '' FROM ` + table + ` WHERE kind = 'store' AND namespace = '' AND name = id LIMIT 1);
+	twinned boolean := (SELECT path <> '' FROM ` + table + ` WHERE kind = 'store' AND namespace = '!' AND name = id LIMIT 1);
 	syncs boolean; logged boolean;
 BEGIN
 	SELECT ` + durable.Settings(table) + ` INTO syncs, logged;
@@ -96,8 +96,8 @@ BEGIN
 	-- A job that ends as it begins has no ID until the update, which thus finds it.
 	IF '' = ANY (wases) THEN
 		WITH begun AS (
-			INSERT INTO ` + table + ` (kind, namespace, name, digest, public_key, path, request_id, refusal, approval, checksum)
-			SELECT 'open', namespace, name, digest, public_key, path, CASE outcome WHEN '' THEN request_id ELSE '' END, refusal, approval, checksum
+			INSERT INTO ` + table + ` (kind, namespace, name, digest, key, path, request_id, refusal, approval, checksum)
+			SELECT 'open', namespace, name, digest, key, path, CASE outcome WHEN '' THEN request_id ELSE '' END, refusal, approval, checksum
 			FROM ` + written + ` WHERE CASE WHEN was = '' AND request_id <> '' THEN NOT ` + known + ` END
 			ON CONFLICT DO NOTHING RETURNING namespace, name, request_id)
 		SELECT array_agg(namespace), array_agg(name), array_agg(namespace || ' ' || name) FILTER (WHERE request_id <> '')
@@ -113,7 +113,7 @@ BEGIN
 	IF '' <> ANY (wases) OR '' <> ANY (outcomes) THEN
 		WITH changed AS (
 			UPDATE ` + table + ` AS j SET kind = CASE w.outcome WHEN '' THEN 'open' ELSE 'ended' END, written = now(),
-				digest = w.digest, public_key = w.public_key, path = w.path, request_id = w.request_id, outcome = w.outcome,
+				digest = w.digest, key = w.key, path = w.path, request_id = w.request_id, outcome = w.outcome,
 				refusal = w.refusal, approval = w.approval, checksum = w.checksum,
 				earlier_request_ids = CASE WHEN w.was IN ('', w.request_id) THEN j.earlier_request_ids ELSE j.earlier_request_ids || w.was END
 			FROM (SELECT *, (SELECT ctid FROM ` + table + ` WHERE kind = 'open' AND namespace = w.namespace AND name = w.name) AS at
@@ -124,7 +124,7 @@ BEGIN
 	IF trial THEN ROLLBACK; RETURN; END IF;
 	IF cardinality(names) > coalesce(cardinality(made), 0) THEN
 		found_rows := ARRAY(
-			SELECT ARRAY[int4send(place::int), j.digest, j.public_key, j.path, j.request_id, j.outcome, j.refusal, j.approval, j.checksum]
+			SELECT ARRAY[int4send(place::int), j.digest, j.key, j.path, j.request_id, j.outcome, j.refusal, j.approval, j.checksum]
 			FROM unnest(namespaces, names) WITH ORDINALITY AS w (namespace, name, place)
 				LEFT JOIN LATERAL (SELECT * FROM ` + table + ` WHERE kind IN ('ended', 'open', 'twin') AND namespace = w.namespace AND name = w.name ORDER BY kind LIMIT 1) AS j ON true
 			WHERE (w.namespace || ' ' || w.name) NOT IN (SELECT unnest(made)));

@@ -18,8 +18,8 @@ import "keelway.example/oncesig/internal/caller/job/durable"
 // checksum is empty in a row that was migrated.
 const table = "oncesig_gateway_jobs"
 
-// identity selects the store's, in the layout of any release.
-const identity = `SELECT encode(name, 'escape') FROM ` + table + ` WHERE namespace = ''`
+// identity selects the store's, in the layout of any release. Earlier ones look for it in the empty namespace, and so refuse this layout.
+const identity = `SELECT encode(name, 'escape') FROM ` + table + ` WHERE namespace IN ('', '!')`
 
 // exclusively begins a change of the layout, which is one transaction, and so is made whole or not at all.
 const exclusively = durable.Begin + `SET LOCAL statement_timeout = 0; SELECT pg_advisory_xact_lock(hashtext('` + table + `'));`
@@ -33,7 +33,7 @@ IF to_regclass('` + table + `') IS NULL THEN CREATE TABLE ` + table + ` (
 	path bytea NOT NULL, request_id bytea NOT NULL, outcome bytea NOT NULL, earlier_request_ids bytea[], PRIMARY KEY (namespace, name));
 END IF;
 IF EXISTS (` + identity + `) THEN RETURN; END IF;` + layout + `
-INSERT INTO ` + table + ` (kind, namespace, name) VALUES ('store', '', ` + literal(id) + `);` + twins + `
+INSERT INTO ` + table + ` (kind, namespace, name) VALUES ('store', '!', ` + literal(id) + `);` + twins + `
 END $do$;` + identity + `;` + commit
 }
 
@@ -43,8 +43,7 @@ END $do$;` + commit
 
 const commit = `COMMIT; ` + durable.AwaitStandbys
 
-// layout makes the earlier table the partition of ended jobs, so it copies only the others. The new table has its
-// schema, owner and grants. Each statement of an earlier release names the column key, or written with no kind.
+// layout makes the earlier table the partition of ended jobs, so it copies only the others. The new table has its schema, owner and grants.
 var layout = `
 DECLARE
 	old record; granted record; made text;
@@ -53,11 +52,10 @@ BEGIN
 	PERFORM set_config('search_path', old.schema::text, true);
 	IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass('` + table + `') AND attname = 'kind') THEN
 		ALTER TABLE ` + table + ` RENAME TO ` + table + `_ended;
-		ALTER TABLE ` + table + `_ended RENAME key TO public_key;
 		ALTER TABLE ` + table + `_ended ADD refusal bytea NOT NULL DEFAULT '', ADD approval bytea NOT NULL DEFAULT '',
 			ADD checksum bytea NOT NULL DEFAULT '', ADD kind text COLLATE "C" NOT NULL DEFAULT 'ended';
 		CREATE TABLE ` + table + ` (LIKE ` + table + `_ended INCLUDING DEFAULTS) PARTITION BY LIST (kind);
-		ALTER TABLE ` + table + ` ALTER kind DROP DEFAULT, ALTER digest SET DEFAULT '', ALTER public_key SET DEFAULT '',
+		ALTER TABLE ` + table + ` ALTER kind DROP DEFAULT, ALTER digest SET DEFAULT '', ALTER key SET DEFAULT '',
 			ALTER path SET DEFAULT '', ALTER request_id SET DEFAULT '', ALTER outcome SET DEFAULT '';
 		CREATE TABLE ` + table + `_open PARTITION OF ` + table + ` (PRIMARY KEY (namespace, name)) FOR VALUES IN ('open') WITH (vacuum_truncate = off);
 		CREATE TABLE ` + table + `_twins PARTITION OF ` + table + ` (PRIMARY KEY (namespace, name)) FOR VALUES IN ('twin');
@@ -68,13 +66,13 @@ BEGIN
 		-- A store that release 0.7.0 has found to be restored stays so.
 		INSERT INTO ` + table + ` (kind, namespace, name) SELECT 'lacked', '#', int8send(1) FROM ` + table + `_ended WHERE namespace = '' AND path = 'lost';
 		WITH moved AS (DELETE FROM ` + table + `_ended WHERE outcome = '' RETURNING *)
-		INSERT INTO ` + table + ` (kind, written, namespace, name, digest, public_key, path, request_id, earlier_request_ids)
-		SELECT 'open', written, namespace, name, digest, public_key, path, request_id, earlier_request_ids FROM moved WHERE namespace NOT IN ('', '#')
-		UNION ALL SELECT 'store', written, namespace, name, '', '', '', '', NULL FROM moved WHERE namespace = '';
+		INSERT INTO ` + table + ` (kind, written, namespace, name, digest, key, path, request_id, earlier_request_ids)
+		SELECT 'open', written, namespace, name, digest, key, path, request_id, earlier_request_ids FROM moved WHERE namespace NOT IN ('', '#')
+		UNION ALL SELECT 'store', written, '!', name, '', '', '', '', NULL FROM moved WHERE namespace = '';
 		ALTER TABLE ` + table + ` ATTACH PARTITION ` + table + `_ended FOR VALUES IN ('ended');
 		-- The conditions also keep the planner from seeking a name in these while the table is small.
 		CREATE INDEX ` + table + `_by_time ON ` + table + ` (namespace, written) WHERE request_id <> '';
-		CREATE INDEX ` + table + `_by_key ON ` + table + ` (namespace, public_key, written) WHERE outcome <> '';
+		CREATE INDEX ` + table + `_by_key ON ` + table + ` (namespace, key, written) WHERE outcome <> '';
 
 		FOREACH made IN ARRAY ARRAY['', '_open', '_twins', '_marks'] LOOP
 			EXECUTE format('ALTER TABLE ` + table + `%s OWNER TO %s', made, old.owner);
