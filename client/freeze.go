@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
@@ -24,8 +23,12 @@ type Target struct {
 	Path string
 }
 
-// freezesAtOnce keeps within what a party allows one coordinator.
-const freezesAtOnce = 4
+const (
+	// freezesAtOnce keeps within what a party allows one coordinator.
+	freezesAtOnce = 4
+	// freezeTry is how long a coordinator gets to read a batch's states and change them.
+	freezeTry = 2*service.FreezePatience + time.Second
+)
 
 // Freeze stops targets signing, for every client and in every cell. The policies must name this
 // client as an owner of their group. It returns how many parties could be rolled back without
@@ -37,9 +40,7 @@ func (c *Client) Freeze(ctx context.Context, group string, targets ...Target) (w
 	if c.cfg.Identity != nil {
 		at = time.Now()
 	}
-	return eachChange(group, targets, func(q freeze.Query) (*pb.FreezeResponse, error) {
-		return c.freeze(ctx, q, nonce, at)
-	})
+	return c.eachChange(ctx, group, targets, func(q freeze.Query) batchTry[pb.FreezeResponse] { return c.freezing(q, nonce, at) })
 }
 
 // Thaw first asks which freezes the targets have, and then ends those and no later one. If a target is frozen again
@@ -49,14 +50,14 @@ func (c *Client) Thaw(ctx context.Context, group string, targets ...Target) (wit
 	if err != nil {
 		return 0, err
 	}
-	return eachChange(group, targets, func(q freeze.Query) (*pb.FreezeResponse, error) {
+	return c.eachChange(ctx, group, targets, func(q freeze.Query) batchTry[pb.FreezeResponse] {
 		states := make(freeze.States, len(q.Targets))
 		for i, t := range q.Targets {
 			states[i] = seen[t]
 		}
-		return unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
+		return func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
 			return c.sendChange(ctx, api, q.Thawing(states))
-		})
+		}
 	})
 }
 
@@ -81,19 +82,16 @@ func (c *Client) Frozen(ctx context.Context, group string, targets ...Target) ([
 }
 
 func (c *Client) statesOf(ctx context.Context, group string, targets []Target) (map[freeze.Target]freeze.State, error) {
-	var mu sync.Mutex
 	seen := map[freeze.Target]freeze.State{}
-	return seen, eachQuery(group, targets, func(q freeze.Query) error {
-		now, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*freeze.States, error) {
+	return seen, eachQuery(ctx, c, group, targets, func(q freeze.Query) batchTry[freeze.States] {
+		return func(ctx context.Context, api pb.SignerClient) (*freeze.States, error) {
 			now, err := c.freezeStates(ctx, api, q)
 			return &now, err
-		})
-		mu.Lock()
-		defer mu.Unlock()
-		for i := 0; i < len(q.Targets) && err == nil; i++ {
-			seen[q.Targets[i]] = (*now)[i]
 		}
-		return err
+	}, func(q freeze.Query, now *freeze.States) {
+		for i, t := range q.Targets {
+			seen[t] = (*now)[i]
+		}
 	})
 }
 
@@ -101,40 +99,68 @@ func (t Target) inner() freeze.Target {
 	return freeze.Target{Key: ident.Key(t.Key), Path: pb.Label(t.Path)}
 }
 
-// eachQuery checks all the targets, and then does something with each batch. One that fails stops no other.
-func eachQuery(group string, targets []Target, do func(freeze.Query) error) error {
-	if len(targets) == 0 {
-		return invalid("keys", errors.New("none was given"))
+// batchTry is one try of a batch, at one coordinator.
+type batchTry[Reply any] func(context.Context, pb.SignerClient) (*Reply, error)
+
+// eachQuery checks all the targets, tries each batch until it has a reply, and passes those to take, one at a time. One that fails stops no other.
+// It keeps only as many under way as should end in half of a coordinator's patience. More would all be late together on slow parties, at every try (rule 33).
+func eachQuery[Reply any](ctx context.Context, c *Client, group string, targets []Target,
+	begin func(freeze.Query) batchTry[Reply], take func(freeze.Query, *Reply),
+) error {
+	distinct, err := distinctTargets(targets)
+	if err != nil {
+		return err
 	}
-	var distinct []freeze.Target
+	var mu sync.Mutex
+	var calls errgroup.Group
+	underWay, room := 0, 1
+	ended := make(chan int, freezesAtOnce) // with the room that its pace allows
+	for some := range slices.Chunk(distinct, freeze.MaxItems) {
+		for ; underWay >= room; underWay-- {
+			room = <-ended
+		}
+		underWay++
+		q, sharing := freeze.Query{Group: pb.Group(group), Targets: some}, time.Duration(room)
+		calls.Go(func() error {
+			try, longest := begin(q), time.Millisecond
+			reply, err := unaryInTurn(ctx, c, 0, freezeTry, func(ctx context.Context, api pb.SignerClient) (*Reply, error) {
+				defer func(began time.Time) { longest = max(longest, time.Since(began)) }(time.Now())
+				return try(ctx, api)
+			})
+			ended <- min(max(int(sharing*service.FreezePatience/2/longest), 1), freezesAtOnce)
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				take(q, reply)
+			}
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+func distinctTargets(targets []Target) (distinct []freeze.Target, _ error) {
+	if len(targets) == 0 {
+		return nil, invalid("keys", errors.New("none was given"))
+	}
 	seen := make(map[freeze.Target]bool, len(targets))
 	for _, given := range targets {
 		t := given.inner()
 		if no := service.CheckPath(t.Path); given.Path != "" && no != nil {
-			return invalid("path", errors.New(no.Message))
+			return nil, invalid("path", errors.New(no.Message))
 		}
 		if !seen[t] {
 			seen[t] = true
 			distinct = append(distinct, t)
 		}
 	}
-	var calls errgroup.Group
-	calls.SetLimit(freezesAtOnce)
-	for some := range slices.Chunk(distinct, freeze.MaxItems) {
-		calls.Go(func() error { return do(freeze.Query{Group: pb.Group(group), Targets: some}) })
-	}
-	return calls.Wait()
+	return distinct, nil
 }
 
-func eachChange(group string, targets []Target, change func(freeze.Query) (*pb.FreezeResponse, error)) (int, error) {
-	var mu sync.Mutex
+func (c *Client) eachChange(ctx context.Context, group string, targets []Target, begin func(freeze.Query) batchTry[pb.FreezeResponse]) (int, error) {
 	withstands := ident.MaxParties
-	err := eachQuery(group, targets, func(q freeze.Query) error {
-		reply, err := change(q)
-		mu.Lock()
-		defer mu.Unlock()
-		withstands = min(withstands, int(reply.GetWithstands()))
-		return err
+	err := eachQuery(ctx, c, group, targets, begin, func(_ freeze.Query, reply *pb.FreezeResponse) {
+		withstands = min(withstands, int(reply.Withstands))
 	})
 	if err != nil {
 		return 0, err
@@ -142,9 +168,9 @@ func eachChange(group string, targets []Target, change func(freeze.Query) (*pb.F
 	return withstands, nil
 }
 
-func (c *Client) freeze(ctx context.Context, q freeze.Query, nonce freeze.Nonce, at time.Time) (*pb.FreezeResponse, error) {
+func (c *Client) freezing(q freeze.Query, nonce freeze.Nonce, at time.Time) batchTry[pb.FreezeResponse] {
 	var now freeze.States
-	return unaryInTurn(ctx, c, 0, freezeTry, func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
+	return func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
 		if now == nil {
 			read, err := c.freezeStates(ctx, api, q)
 			if err != nil {
@@ -161,7 +187,7 @@ func (c *Client) freeze(ctx context.Context, q freeze.Query, nonce freeze.Nonce,
 			return nil, errors.New("the keys were thawed meanwhile") // this try is not late, so another follows
 		}
 		return reply, err
-	})
+	}
 }
 
 func (c *Client) sendChange(ctx context.Context, api pb.SignerClient, change freeze.Change) (*pb.FreezeResponse, error) {
@@ -173,28 +199,11 @@ func (c *Client) sendChange(ctx context.Context, api pb.SignerClient, change fre
 	if change.Thaw {
 		call = api.Thaw
 	}
-	reply, err := seeThrough(ctx, call, request, cover)
+	reply, err := call(ctx, request, cover)
 	if err != nil {
 		return nil, err
 	}
 	return reply, c.cfg.Identity.inner().CheckReceipts(&change, reply.Receipts)
-}
-
-// seeThrough repeats a call, as part of one try, while its coordinator is still at work on it. Another would start afresh.
-func seeThrough[Reply any](ctx context.Context, call func(context.Context, *pb.FreezeRequest, ...grpc.CallOption) (*Reply, error),
-	request *pb.FreezeRequest, cover line.Covering,
-) (*Reply, error) {
-	for {
-		reply, err := call(ctx, request, cover)
-		if no, ok := errors.AsType[*Refusal](line.Explain("", err)); !ok || no.Message != service.StillUnderWay {
-			return reply, err
-		}
-		select {
-		case <-ctx.Done():
-			return nil, err
-		case <-time.After(minBackoff):
-		}
-	}
 }
 
 func (c *Client) freezeRequest(q freeze.Query, digest func(ident.ClusterID) ident.Digest) (*pb.FreezeRequest, line.Covering) {
@@ -212,7 +221,7 @@ func (c *Client) freezeRequest(q freeze.Query, digest func(ident.ClusterID) iden
 
 func (c *Client) freezeStates(ctx context.Context, api pb.SignerClient, q freeze.Query) (now freeze.States, _ error) {
 	request, cover := c.freezeRequest(q, q.Digest)
-	reply, err := seeThrough(ctx, api.GetFreezes, request, cover)
+	reply, err := api.GetFreezes(ctx, request, cover)
 	if err != nil {
 		return nil, err
 	}

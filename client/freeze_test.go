@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -127,7 +129,6 @@ func TestAFreezeAtDistantPartiesEndsAsItsFirstTryDoes(t *testing.T) {
 	for _, bearer := range []bool{false, true} {
 		for _, cutOff := range []bool{false, true} {
 			apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
-				defer time.Sleep(6 * distantTrip)
 				d := &distant{showing: showing{cluster: cluster, signers: 4}, cutOff: cutOff}
 				mode, access := apitest.Shared, client.Access{Identity: cluster.Identity(t, cluster.Client)}
 				if bearer {
@@ -141,6 +142,47 @@ func TestAFreezeAtDistantPartiesEndsAsItsFirstTryDoes(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// starved parties serve one question at a time, and go on with those whose callers have been refused.
+type starved struct {
+	service.Freezer
+	each           time.Duration
+	mu             sync.Mutex
+	freeAt         time.Time
+	underWay, most int
+}
+
+func (s *starved) States(ctx context.Context, q freeze.Query, _ service.Approval) (service.Shown, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.freeAt = time.Now().Add(max(time.Until(s.freeAt), 0) + s.each)
+	s.underWay++
+	s.most = max(s.most, s.underWay)
+	wait, patience := time.Until(s.freeAt), service.FreezePatience-time.Since(service.Began(ctx))
+	s.mu.Unlock()
+	time.Sleep(min(wait, patience))
+	s.mu.Lock()
+	if s.underWay--; wait > patience {
+		return service.Shown{}, &service.Refusal{Code: service.Retry, Message: "too few parties"}
+	}
+	return service.Shown{States: make(freeze.States, len(q.Targets))}, nil
+}
+
+func TestALargeCallAboutFreezesGoesAtThePartiesPace(t *testing.T) {
+	targets := make([]client.Target, 12*freeze.MaxItems)
+	for i := range targets {
+		binary.BigEndian.PutUint32(targets[i].Key[:], uint32(i))
+	}
+	for each, atOnce := range map[time.Duration]int{100 * time.Millisecond: 4, 2 * time.Second: 2, 7 * time.Second: 1} {
+		apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+			s := &starved{each: each}
+			c := connect(t, gateway, cluster.Start(t, 1, func(cfg *apiserver.Config) { cfg.Freezer = s }))
+			if _, err := c.Frozen(t.Context(), "g", targets...); err != nil || s.most < atOnce {
+				t.Errorf("at %v a batch, with at most %d under way: %v", each, s.most, err)
+			}
+		})
 	}
 }
 

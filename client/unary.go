@@ -20,7 +20,6 @@ import (
 // How long one coordinator gets for a unary call.
 const (
 	readTry   = 5 * time.Second
-	freezeTry = 8 * time.Second // six round trips to slow parties
 	createTry = time.Minute
 )
 

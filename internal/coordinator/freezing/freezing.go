@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	// patience is how long a poll waits for parties that are linked and silent.
-	patience = 900 * time.Millisecond
-	// Once its call is hurryAfter old, a poll waits only for parties that are alive, as it finds them every watchEvery.
+	// patience is how long a call's polls wait, in all, for parties that are alive.
+	patience = service.FreezePatience
+	// Once its call is hurryAfter old, a poll waits only for answers that can come and matter, as it finds every watchEvery.
 	hurryAfter, watchEvery = 600 * time.Millisecond, 50 * time.Millisecond
 	// grace is how much longer a change that is done waits, since each further party makes it withstand one more host.
 	grace = 250 * time.Millisecond
@@ -57,7 +57,8 @@ func New(h host.Host, epoch *manifest.Manifest, cell ident.Cell, parties func() 
 // Call is the client's call that a step belongs to.
 type Call struct {
 	service.Approval
-	Age time.Duration // that its earlier steps took, in any cell
+	Age     time.Duration // that its earlier steps took, in any cell
+	Reserve time.Duration // of the rest of its time, for other cells
 }
 
 type poll struct {
@@ -71,9 +72,9 @@ type poll struct {
 	client   ident.Client
 	awaited  []ident.Peer
 	heard    ident.PartySet
+	agreed   ident.PartySet // those that did not refuse
 	refusals [ident.MaxParties + 1]*wire.FreezeReply
 	enough   bool
-	graceBy  time.Duration // so that no call is refused for waiting when it is done
 }
 
 // Read passes done the states on which t parties agree.
@@ -139,7 +140,7 @@ func (d *Desk) start(m wire.FreezeCall, call *Call, p *poll) {
 	}
 	m.Ticket = host.NewTicket(d.host)
 	m.Client = call.Client
-	p.awaited, p.graceBy = d.parties(), d.host.Now()+patience-call.Age
+	p.awaited = d.parties()
 	d.polls[m.Ticket] = p
 	for _, peer := range p.awaited {
 		m.Tag = call.Tags[peer.Party-1]
@@ -149,19 +150,45 @@ func (d *Desk) start(m wire.FreezeCall, call *Call, p *poll) {
 		d.finish(m.Ticket)
 		return
 	}
-	d.finishAfter(patience, m.Ticket)
+	d.finishAfter(max(patience-call.Age-call.Reserve, watchEvery), m.Ticket)
 	d.watchAfter(max(hurryAfter-call.Age, watchEvery), m.Ticket)
 }
 
-// watchAfter ends a poll once no party that it awaits is alive. A flat deadline for the call would let no change succeed on slow links.
+// watchAfter ends a poll once it is no longer worth waiting for.
 func (d *Desk) watchAfter(wait time.Duration, ticket wire.Ticket) {
 	d.host.After(wait, func() {
-		if p := d.polls[ticket]; p != nil && slices.ContainsFunc(p.awaited, func(peer ident.Peer) bool { return d.Alive().Has(peer.Party) }) {
+		if p := d.polls[ticket]; p != nil && d.undecided(p) {
 			d.watchAfter(watchEvery, ticket)
 			return
 		}
 		d.finish(ticket)
 	})
+}
+
+// undecided reports whether a party that is alive owes an answer, and the answers that are owed could still give more than a retry.
+func (d *Desk) undecided(p *poll) bool {
+	var awaited ident.PartySet
+	for _, peer := range p.awaited {
+		awaited = awaited.With(peer.Party)
+	}
+	most := p.agreed.Len()
+	for verdict := range finalCodes {
+		if p.alike(verdict) >= d.epoch.Threshold {
+			return false
+		}
+		most = max(most, p.alike(verdict))
+	}
+	return awaited&d.Alive() != 0 && most+awaited.Len() >= d.epoch.Threshold
+}
+
+// alike counts the parties that have refused with a verdict.
+func (p *poll) alike(verdict wire.FreezeVerdict) (parties int) {
+	for _, m := range p.refusals {
+		if m != nil && m.Verdict == verdict {
+			parties++
+		}
+	}
+	return parties
 }
 
 // Receive takes a party's reply.
@@ -174,9 +201,9 @@ func (d *Desk) Receive(from ident.Peer, m *wire.FreezeReply) {
 	p.heard = p.heard.With(from.Party)
 	if m.Verdict != wire.FreezeDone {
 		p.refusals[from.Party] = m
-	} else if p.hear(from.Party, m) && !p.enough {
+	} else if p.agreed = p.agreed.With(from.Party); p.hear(from.Party, m) && !p.enough {
 		p.enough = true
-		d.finishAfter(min(p.grace, p.graceBy-d.host.Now()), m.Ticket)
+		d.finishAfter(p.grace, m.Ticket)
 	}
 	if len(p.awaited) == 0 {
 		d.finish(m.Ticket)
@@ -224,8 +251,7 @@ func (d *Desk) refusal(p *poll) *service.Refusal {
 		if m == nil {
 			continue
 		}
-		alike := count(p.refusals[:], func(other *wire.FreezeReply) bool { return other != nil && other.Verdict == m.Verdict })
-		if code, final := finalCodes[m.Verdict]; final && alike >= d.epoch.Threshold {
+		if code, final := finalCodes[m.Verdict]; final && p.alike(m.Verdict) >= d.epoch.Threshold {
 			if code == service.UnknownKey && d.DoubtKeys != nil && d.DoubtKeys() != nil {
 				return d.DoubtKeys()
 			}
@@ -237,13 +263,4 @@ func (d *Desk) refusal(p *poll) *service.Refusal {
 		reason = cmp.Or(reason, fmt.Sprintf("parties %v have not answered", unheard))
 	}
 	return &service.Refusal{Code: service.Retry, Message: fmt.Sprintf("too few parties of cell %d agree: %s", d.cell, cmp.Or(reason, "they are merging their freezes"))}
-}
-
-func count[T any](all []T, match func(T) bool) (n int) {
-	for _, one := range all {
-		if match(one) {
-			n++
-		}
-	}
-	return n
 }

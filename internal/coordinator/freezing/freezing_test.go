@@ -134,7 +134,34 @@ func TestWithThePartiesOfFourCellsPausedACallIsRefusedWithinASecond(t *testing.T
 		t.Errorf("it took %v", all)
 	}
 	d.Alive = cluster.Manifest.Cluster().Everyone
-	if one := waited(); one < patience {
-		t.Errorf("parties that are only slow had %v", one)
+	if waited(); h.Now()-began != service.FreezePatience {
+		t.Errorf("parties that are only slow had until %v", h.Now()-began)
+	}
+}
+
+func TestOnlyAnAnswerThatCouldMatterIsWaitedFor(t *testing.T) {
+	q := &freeze.Query{Targets: make([]freeze.Target, 1)}
+	shown, later, denied := wire.FreezeReply{States: make(freeze.States, 1)}, wire.FreezeReply{Verdict: wire.FreezeLater}, wire.FreezeReply{Verdict: wire.FreezeDenied}
+	for name, c := range map[string]struct {
+		replies       []wire.FreezeReply // the other parties are alive, and slow
+		reserve, want time.Duration
+	}{
+		"three agree":             {replies: []wire.FreezeReply{shown, shown, shown, later, later, later}, want: patience},
+		"three deny":              {replies: []wire.FreezeReply{denied, denied, denied, later, later, later}, want: patience},
+		"four deny":               {replies: []wire.FreezeReply{denied, denied, denied, denied}, want: hurryAfter},
+		"four are not ready":      {replies: []wire.FreezeReply{later, later, later, later}, want: hurryAfter},
+		"another cell is to come": {reserve: patience / 2, want: patience / 2},
+	} {
+		d, h := newDesk()
+		began, took := h.Now(), time.Duration(0)
+		d.Read(q, &Call{Reserve: c.reserve}, func(service.Shown, *service.Refusal) { took = h.Now() - began })
+		for _, sent := range h.Outbox[:2*len(c.replies)] {
+			reply := signed(q, c.replies...)[sent.To.Party-1]
+			reply.Ticket = sent.Message.(*wire.FreezeCall).Ticket
+			d.Receive(sent.To, &reply)
+		}
+		if h.Advance(2 * patience); took != c.want {
+			t.Errorf("%s: it took %v", name, took)
+		}
 	}
 }

@@ -19,10 +19,10 @@ type outcome[T any] struct {
 	no    *service.Refusal
 }
 
-// timed gives a call, with the age that it has at each step.
-func timed(ctx context.Context, a service.Approval) func() *freezing.Call {
-	began := service.Began(ctx)
-	return func() *freezing.Call { return &freezing.Call{Approval: a, Age: time.Since(began)} }
+// step is a call as it stands, for the first of some tries that share the rest of its time.
+func step(ctx context.Context, a service.Approval, tries int) *freezing.Call {
+	age := time.Since(service.Began(ctx))
+	return &freezing.Call{Approval: a, Age: age, Reserve: max(service.FreezePatience-age, 0) / time.Duration(tries) * time.Duration(tries-1)}
 }
 
 // listed leaves out the removed cells that are still served. Changes succeed without them, so they may lack any.
@@ -32,7 +32,7 @@ func (v *view) listed() []*cell {
 
 // inAnyCell tries one listed cell after another until one gives more than a retry. It starts with
 // those that can sign, and of those with the lowest, which has new keys first.
-func inAnyCell[T any](ctx context.Context, v *view, step func(*freezing.Desk, func(T, *service.Refusal))) (none T, _ error) {
+func inAnyCell[T any](ctx context.Context, v *view, a service.Approval, ask func(*freezing.Desk, *freezing.Call, func(T, *service.Refusal))) (none T, _ error) {
 	var ready, others []*cell
 	for _, c := range v.listed() {
 		if c.machine.Ready() {
@@ -42,9 +42,10 @@ func inAnyCell[T any](ctx context.Context, v *view, step func(*freezing.Desk, fu
 		}
 	}
 	var first *service.Refusal
-	for _, c := range append(ready, others...) {
+	cells := append(ready, others...)
+	for i, c := range cells {
 		got, err := gather(ctx, []*cell{c}, func(c *cell, answer func(outcome[T])) {
-			step(c.machine.Freezing(), func(value T, no *service.Refusal) { answer(outcome[T]{value, no}) })
+			ask(c.machine.Freezing(), step(ctx, a, len(cells)-i), func(value T, no *service.Refusal) { answer(outcome[T]{value, no}) })
 		})
 		switch {
 		case err != nil:
@@ -61,22 +62,23 @@ func inAnyCell[T any](ctx context.Context, v *view, step func(*freezing.Desk, fu
 
 // States implements service.Freezer.
 func (e *Epochs) States(ctx context.Context, q freeze.Query, a service.Approval) (service.Shown, error) {
-	call := timed(ctx, a)
-	return inAnyCell(ctx, e.chain.Load().of(a.Epoch).view.Load(), func(d *freezing.Desk, done func(service.Shown, *service.Refusal)) {
-		d.Read(&q, call(), done)
+	return inAnyCell(ctx, e.chain.Load().of(a.Epoch).view.Load(), a, func(d *freezing.Desk, call *freezing.Call, done func(service.Shown, *service.Refusal)) {
+		d.Read(&q, call, done)
 	})
 }
 
 // Certify implements service.Freezer. It takes any cell for a freeze, but every cell for a thaw, since each must first have the freeze that it ends. A cell
 // that is cut off could otherwise thaw a higher mark than the others will give a freeze once it is removed.
 func (e *Epochs) Certify(ctx context.Context, ch freeze.Change, a service.Approval) (*freeze.Record, error) {
-	call, v := timed(ctx, a), e.chain.Load().of(a.Epoch).view.Load()
+	v := e.chain.Load().of(a.Epoch).view.Load()
 	if !ch.Thaw {
-		return inAnyCell(ctx, v, func(d *freezing.Desk, done func(*freeze.Record, *service.Refusal)) { d.Certify(&ch, call(), done) })
+		return inAnyCell(ctx, v, a, func(d *freezing.Desk, call *freezing.Call, done func(*freeze.Record, *service.Refusal)) {
+			d.Certify(&ch, call, done)
+		})
 	}
 	cells := v.listed()
 	got, err := gather(ctx, cells, func(c *cell, answer func(outcome[*freeze.Record])) {
-		c.machine.Freezing().Certify(&ch, call(), func(r *freeze.Record, no *service.Refusal) {
+		c.machine.Freezing().Certify(&ch, step(ctx, a, 1), func(r *freeze.Record, no *service.Refusal) {
 			answer(outcome[*freeze.Record]{r, cmp.Or(no, c.unasked(cells))})
 		})
 	})
@@ -98,14 +100,14 @@ func (e *Epochs) Certify(ctx context.Context, ch freeze.Change, a service.Approv
 
 // Store implements service.Freezer. It takes the word of every cell of every epoch that can sign (rule 31).
 func (e *Epochs) Store(ctx context.Context, record *freeze.Record, seen freeze.Seen, a service.Approval) (service.Changed, error) {
-	call, chain := timed(ctx, a), e.chain.Load()
+	chain := e.chain.Load()
 	own := chain.of(a.Epoch)
 	var cells []*cell
 	for _, x := range chain.epochs {
 		cells = append(cells, x.view.Load().all...)
 	}
 	got, err := gather(ctx, cells, func(c *cell, answer func(outcome[service.Changed])) {
-		c.storeFreeze(record, seen, call(), cells, answer)
+		c.storeFreeze(record, seen, step(ctx, a, 1), cells, answer)
 	})
 	if err != nil {
 		return service.Changed{}, err

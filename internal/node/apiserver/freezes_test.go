@@ -73,50 +73,27 @@ func (s *slowParties) Store(_ context.Context, r *freeze.Record, seen freeze.See
 	return service.Changed{}, nil
 }
 
-// insist repeats a call until it succeeds, and wants each answer within a second.
-func (r *rig) insist(path string, target *pb.FreezeTarget) reply {
-	r.Helper()
-	for range 10 {
-		if got := r.inASecond("POST", path, protojson.Format(&pb.FreezeRequest{Keys: []*pb.FreezeTarget{target}})); got.status == http.StatusOK {
-			return got
-		}
-	}
-	r.Fatalf("%s never succeeds", path)
-	return reply{}
-}
-
-func (r *rig) inASecond(method, path, body string) reply {
-	r.Helper()
-	began := time.Now()
-	got := r.do(method, path, body)
-	if took := time.Since(began); took >= time.Second {
-		r.Errorf("%s took %v", path, took)
-	}
-	return got
-}
-
-func withSlowParties(t *testing.T, test func(*rig, *slowParties)) {
+func TestWithSlowPartiesTheFirstTryOfACallAboutFreezesSucceeds(t *testing.T) {
 	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
 		parties := &slowParties{Keys: cluster}
-		defer time.Sleep(6 * slowTrip)
-		test(rigOf(t, cluster, func(cfg *apiserver.Config) { cfg.Keys, cfg.Freezer = parties, parties }), parties)
-	})
-}
-
-func TestWithSlowPartiesEachCallEndsInASecondAndARepeatSucceeds(t *testing.T) {
-	withSlowParties(t, func(r *rig, parties *slowParties) {
+		r := rigOf(t, cluster, func(cfg *apiserver.Config) { cfg.Keys, cfg.Freezer = parties, parties })
 		target := &pb.FreezeTarget{Label: "first", Path: new("p")}
-		r.insist("/v1/freeze", target)
-		r.wantIn(r.insist("/v1/frozen", target), `"frozen":true`)
-		first := parties.held().Mark
-		target.Mark = first[:]
-		r.insist("/v1/freeze", target)
-		second := parties.held().Mark
-		target.Mark = second[:]
-		if r.insist("/v1/thaw", target); first == second || !parties.held().Thawed {
-			r.Errorf("after %v, the state is %+v", first, parties.held())
+		send := func(path, want string) {
+			r.wantIn(r.do("POST", path, protojson.Format(&pb.FreezeRequest{Keys: []*pb.FreezeTarget{target}})), want)
 		}
-		r.wantRefusal(r.inASecond("GET", "/v1/keys/"+r.key.String(), ""), http.StatusServiceUnavailable, service.Retry, "")
+		send("/v1/freeze", `"marks"`)
+		send("/v1/frozen", `"frozen":true`)
+		mark := parties.held().Mark
+		target.Mark = mark[:]
+		if send("/v1/thaw", `"marks"`); !parties.held().Thawed {
+			t.Errorf("after %v, the state is %+v", mark, parties.held())
+		}
+
+		began := time.Now()
+		r.wantRefusal(r.do("GET", "/v1/keys/"+r.key.String(), ""), http.StatusServiceUnavailable, service.Retry, "")
+		if took := time.Since(began); took >= time.Second {
+			t.Errorf("reading a key took %v", took)
+		}
 	})
 }
 
@@ -127,50 +104,8 @@ func TestAFreezesMarkIsFromWhenItsCallArrived(t *testing.T) {
 		r := rigOf(t, cluster, func(cfg *apiserver.Config) { cfg.Freezer = parties })
 		repeat := freeze.Query{}.Freezing(make(freeze.States, 1), freeze.Nonce{}, time.Now().Add(slowTrip/2)).Marks[0]
 		r.do("POST", "/v1/freeze", fmt.Sprintf(`{"keys": [{"key": "%v"}]}`, r.key))
-		time.Sleep(6 * slowTrip)
 		if held := parties.held(); !held.Frozen() || !repeat.After(held.Mark) {
 			t.Errorf("the state is %+v, and a repeat at another gateway would get %v", held, repeat)
-		}
-	})
-}
-
-// The gateway cannot tell a bearer's repeat from a new freeze.
-func TestNoThawOfALateFreezeEndsItsRepeat(t *testing.T) {
-	withSlowParties(t, func(r *rig, parties *slowParties) {
-		for _, thawFirst := range []bool{false, true} {
-			r.wantRefusal(r.do("POST", "/v1/freeze", fmt.Sprintf(`{"keys":[{"key":"%v"}]}`, r.key)), http.StatusServiceUnavailable, service.Retry, "")
-			if time.Sleep(5 * slowTrip); !parties.held().Frozen() {
-				r.Error("the refused freeze did not go on")
-			}
-			thaw := freeze.State{Mark: parties.held().Mark, Thawed: true}
-			if thawFirst {
-				parties.merge(thaw)
-			}
-			r.insist("/v1/freeze", &pb.FreezeTarget{Key: r.key.String()})
-			if parties.merge(thaw); !parties.held().Frozen() {
-				r.Errorf("the freeze succeeded, and the key signs (thawed first: %v)", thawFirst)
-			}
-		}
-	})
-}
-
-func TestARepeatOutranksTriesAtOtherGatewaysAndNoneOutlivesTheThaw(t *testing.T) {
-	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
-		time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)))
-		parties := &slowParties{Keys: cluster}
-		slow := func(cfg *apiserver.Config) { cfg.Freezer = parties }
-		one, two := rigOf(t, cluster, slow), rigOf(t, cluster, slow)
-		body := protojson.Format(&pb.FreezeRequest{Keys: []*pb.FreezeTarget{{Key: one.key.String(), Mark: make([]byte, len(freeze.Mark{}))}}})
-		try := func(at *rig) bool {
-			defer time.Sleep(3 * slowTrip)
-			return at.do("POST", "/v1/freeze", body).status == http.StatusOK
-		}
-		if try(one) || try(two) || !try(one) {
-			t.Error("the third try was not the first to succeed")
-		}
-		parties.merge(freeze.State{Mark: parties.held().Mark, Thawed: true})
-		if try(two) || parties.held().Frozen() {
-			t.Error("a late copy froze the key again")
 		}
 	})
 }

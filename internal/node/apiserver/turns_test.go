@@ -73,7 +73,7 @@ func (h *heldStates) States(context.Context, freeze.Query, service.Approval) (se
 	return service.Shown{}, &service.Refusal{Code: service.Retry}
 }
 
-func TestShortListsTakeTurnsAndLateWorkKeepsOne(t *testing.T) {
+func TestShortListsTakeTurns(t *testing.T) {
 	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
 		parties := &heldStates{release: make(chan struct{})}
 		r := rigOf(t, cluster, func(cfg *apiserver.Config) { cfg.Freezer = parties })
@@ -85,14 +85,17 @@ func TestShortListsTakeTurnsAndLateWorkKeepsOne(t *testing.T) {
 			}
 			_, _ = api.Freeze(ctx, &request)
 		}
+		var flood sync.WaitGroup
 		for n := range 20 {
-			send(n)
+			flood.Go(func() { send(n) })
 		}
+		time.Sleep(time.Second)
 		held := parties.held.Load()
-		if held != 2*admission.TurnsAtOnce {
+		if held != admission.TurnsAtOnce {
 			t.Errorf("%d are with the parties", held)
 		}
 		close(parties.release)
+		flood.Wait()
 		if send(20); parties.held.Load() != held+1 {
 			t.Error("the turns did not come back")
 		}

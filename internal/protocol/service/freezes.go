@@ -36,8 +36,11 @@ func Began(ctx context.Context) time.Time {
 // Prompt is how long a call may take, if its refusal is to come within a second.
 const Prompt = 950 * time.Millisecond
 
-// Deadline is when a client's call must be answered.
+// Deadline is when a client's call must be answered, unless it is about freezes.
 func Deadline(ctx context.Context) time.Time { return Began(ctx).Add(Prompt) }
+
+// FreezePatience is how long a call about freezes waits for parties that are slow. It does not wait for silent ones.
+const FreezePatience = 8 * time.Second
 
 // Shown is states that t parties have signed for.
 type Shown struct {
@@ -63,9 +66,6 @@ func CheckTargets(q *freeze.Query) *Refusal {
 	}
 	return checkGroup(q.Group)
 }
-
-// StillUnderWay is the message of a Retry for a call about freezes that goes on, and that a repeat can finish.
-const StillUnderWay = "the parties are slow, and the call is still under way; send it again"
 
 // WhyFrozen is the message with which a request to sign is denied for a freeze.
 const WhyFrozen = "the group's owner has frozen this key"

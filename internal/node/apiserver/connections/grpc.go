@@ -13,6 +13,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -66,18 +67,29 @@ func Enter(method string, handler grpc.MethodHandler) grpc.MethodHandler {
 		if !slices.Contains(listing, method) {
 			return handler(api, ctx, receive, nil)
 		}
-		ctx, place := admission.WithPlace(ctx, method)
-		defer place.Leave()
-		if admission.PassOf(ctx).Unread() > shortList {
-			if no := place.Await(); no != nil {
+		pass := admission.PassOf(ctx)
+		var endTurn func()
+		defer func() {
+			if endTurn != nil {
+				endTurn()
+			}
+		}()
+		await := func() (no *refusal.Refusal) {
+			if endTurn, no = pass.Turn(method); no != nil {
+				return no
+			}
+			return pass.Lapsed()
+		}
+		if pass.Unread() > shortList {
+			if no := await(); no != nil {
 				return nil, no
 			}
 		}
 		return handler(api, ctx, func(request any) error {
-			if err := receive(request); err != nil || keysIn(request) <= fewKeys {
+			if err := receive(request); err != nil || keysIn(request) <= fewKeys || endTurn != nil {
 				return err
 			}
-			if no := place.Await(); no != nil {
+			if no := await(); no != nil {
 				return no
 			}
 			return nil

@@ -53,7 +53,6 @@ type API struct {
 	crew       *paced.Crew
 	intake     intake
 	finder     finder
-	late       lateCalls
 	refusals   refusalLog
 	successors successorReader
 	streams    *streams
@@ -86,7 +85,6 @@ func New(closing context.Context, crew *paced.Crew, cfg Config) *API {
 	a.intake.backlog.Size = maxBacklog
 	a.jobStore = cfg.Jobs
 	a.freezer = cfg.Freezer
-	a.late.calls, a.late.room.Size = map[callName]*lateCall{}, headwayRoom
 	a.refusals.log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	a.identity = &pb.Coordinator{
 		Cluster: hex.EncodeToString(a.origin[:]),

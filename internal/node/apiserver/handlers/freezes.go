@@ -28,12 +28,10 @@ func (a *API) Thaw(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse
 
 // GetFreezes implements pb.SignerServer.
 func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreezesResponse, error) {
-	return promptly(ctx, a, pb.Signer_GetFreezes_FullMethodName, r, func(ctx context.Context, made *headway, _ func() bool) (*pb.GetFreezesResponse, error) {
-		return a.showFreezes(ctx, r, *made.query)
-	})
-}
-
-func (a *API) showFreezes(ctx context.Context, r *pb.FreezeRequest, q freeze.Query) (*pb.GetFreezesResponse, error) {
+	q, err := a.targetsOf(ctx, r)
+	if err != nil {
+		return nil, err
+	}
 	var meanwhile errgroup.Group
 	frozenKeys := map[ident.Key]bool{}
 	if parents := parentsOf(q); len(r.Tags) == 0 && len(parents.Targets) > 0 {
@@ -88,42 +86,21 @@ func seenIn(method string, r *pb.FreezeRequest) freeze.Seen {
 }
 
 func (a *API) changeFreezes(ctx context.Context, method string, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
-	return promptly(ctx, a, method, r, func(ctx context.Context, made *headway, kept func() bool) (*pb.FreezeResponse, error) {
-		record, err := a.recordOf(ctx, method, r, made)
-		if made.record = nil; err != nil {
-			return nil, err
-		}
-		done, err := askPaid(ctx, a, record.Change, r.Tags, func(ctx context.Context, _ freeze.Change, by service.Approval) (service.Changed, error) {
-			return a.freezer.Store(ctx, record, seenIn(method, r), by)
-		})
-		if err != nil {
-			return nil, err
-		}
-		if !gatewayChooses(method, r) {
-			made.record = record
-		} else if kept() {
-			made.record = a.spareAfter(ctx, &record.Change)
-		}
-		reply := &pb.FreezeResponse{Withstands: uint32(done.Withstands), Receipts: vouchersFor(r, &done.Synced)}
-		for _, mark := range record.Marks {
-			reply.Marks = append(reply.Marks, mark[:])
-		}
-		return reply, nil
-	})
-}
-
-// spareAfter has the next freeze certified, or returns nil. What seems a bearer's repeat may be a
-// new freeze, so it needs marks that nobody has seen, and that no thaw under way can name.
-// They are dated to the last moment at which the repeat can come, so that it outranks every try before it, at any gateway.
-func (a *API) spareAfter(ctx context.Context, stored *freeze.Change) *freeze.Record {
-	now := make(freeze.States, len(stored.Marks))
-	for i := range now {
-		now[i] = stored.State(i)
+	record, err := a.recordOf(ctx, method, r)
+	if err != nil {
+		return nil, err
 	}
-	var nonce freeze.Nonce
-	rand.Read(nonce[:])
-	spare, _ := askPaid(ctx, a, stored.Freezing(now, nonce, service.Deadline(ctx).Add(headwayLife)), nil, a.freezer.Certify) // without one, the repeat starts afresh
-	return spare
+	done, err := askPaid(ctx, a, record.Change, r.Tags, func(ctx context.Context, _ freeze.Change, by service.Approval) (service.Changed, error) {
+		return a.freezer.Store(ctx, record, seenIn(method, r), by)
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply := &pb.FreezeResponse{Withstands: uint32(done.Withstands), Receipts: vouchersFor(r, &done.Synced)}
+	for _, mark := range record.Marks {
+		reply.Marks = append(reply.Marks, mark[:])
+	}
+	return reply, nil
 }
 
 // vouchersFor gives none to a bearer, which trusts its gateway.
@@ -139,8 +116,12 @@ func vouchersFor(r *pb.FreezeRequest, all *freeze.Signatures) (vouchers []*pb.Vo
 
 // recordOf has a change certified. It takes the request's marks, but chooses those of a bearer's freeze. It never
 // chooses a thaw's: the call may have been sent, and given up, before the freeze that now holds.
-func (a *API) recordOf(ctx context.Context, method string, r *pb.FreezeRequest, made *headway) (*freeze.Record, error) {
-	q, thaw, choose := *made.query, method == pb.Signer_Thaw_FullMethodName, gatewayChooses(method, r)
+func (a *API) recordOf(ctx context.Context, method string, r *pb.FreezeRequest) (*freeze.Record, error) {
+	q, err := a.targetsOf(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	thaw, choose := method == pb.Signer_Thaw_FullMethodName, gatewayChooses(method, r)
 	marks := make([]freeze.Mark, len(r.Keys))
 	for i, target := range r.Keys {
 		if len(target.Mark) != len(freeze.Mark{}) && (!choose || len(target.Mark) > 0) {
@@ -150,9 +131,6 @@ func (a *API) recordOf(ctx context.Context, method string, r *pb.FreezeRequest, 
 		if !thaw && !choose && marks[i] == (freeze.Mark{}) {
 			return nil, refusal.Invalid("keys", "key %d: with tags, a freeze needs a new mark, and zeros name none", i)
 		}
-	}
-	if made.record != nil {
-		return made.record, nil
 	}
 	if !choose {
 		return askPaid(ctx, a, freeze.Change{Query: q, Thaw: thaw, Marks: marks}, r.Tags, a.freezer.Certify)
@@ -179,30 +157,33 @@ func chargeForTargets(p *admission.Pass, r *pb.FreezeRequest) *refusal.Refusal {
 	return cmp.Or(p.Charge(1), p.Work(len(r.Keys)*itemCost))
 }
 
-// targetsOf reads a call about freezes.
-func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest) (*freeze.Query, error) {
+// targetsOf charges for a call about freezes, and reads it.
+func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest) (q freeze.Query, _ error) {
 	p := admission.PassOf(ctx)
-	q := &freeze.Query{Group: groupOf(p.Caller, r.Group)}
+	if no := chargeForTargets(p, r); no != nil {
+		return q, no
+	}
+	q.Group = groupOf(p.Caller, r.Group)
 	for i, given := range r.Keys {
 		path, no := pathOf(given.Path)
 		key, err := ident.ParseKey(given.Key)
 		switch {
 		case no != nil:
-			return nil, no
+			return q, no
 		case (given.Key == "") == (given.Label == ""):
-			return nil, refusal.Invalid("keys", "key %d: give either its key or its label", i)
+			return q, refusal.Invalid("keys", "key %d: give either its key or its label", i)
 		case given.Label != "" && p.Tagger == nil:
-			return nil, refusal.Invalid("keys", "key %d: only the bearer of a gateway's token may give a label", i)
+			return q, refusal.Invalid("keys", "key %d: only the bearer of a gateway's token may give a label", i)
 		case given.Label == "" && err != nil:
-			return nil, refusal.Invalid("keys", "key %d: %v", i, err)
+			return q, refusal.Invalid("keys", "key %d: %v", i, err)
 		}
 		q.Targets = append(q.Targets, freeze.Target{Key: key, Path: path})
 	}
-	if err := a.findTargets(ctx, r, q); err != nil {
-		return nil, err
+	if err := a.findTargets(ctx, r, &q); err != nil {
+		return q, err
 	}
-	if no := service.CheckTargets(q); no != nil {
-		return nil, refusal.Of(no)
+	if no := service.CheckTargets(&q); no != nil {
+		return q, refusal.Of(no)
 	}
 	return q, nil
 }
