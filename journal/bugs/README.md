@@ -293,6 +293,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](labels-file-takes-invisible-spaces.md)
 - [A lane's count of blocks could wrap](lane-serials-wrap.md)
 - [A party's bound on large replies watched the wrong connection](large-findings-pass-their-bound.md)
+- [On slow parties a large freeze got `retry` until it gave up](large-freeze-never-ends-on-slow-parties.md)
 - [With a slow job store, large jobs held up request IDs at the balancer, and every job waited three seconds](large-jobs-fill-the-balancer.md)
 - [A burst of lookups of large messages cut the coordinator off from its parties](large-lookups-break-links.md)
 - [Steady lookups of large messages filled a thin link with answers that came too late](large-lookups-collapse.md)

@@ -12,4 +12,6 @@ It came from [the deadline of one second](freeze-refused-after-over-a-second.md)
 
 **Test.** `TestAFreezeAtDistantPartiesEndsAsItsFirstTryDoes` in `client`.
 
+**Since replaced.** A call about freezes now [waits for its answer](../waiting-for-freezes.md), and the SDK makes no such repeat. The test stays.
+
 State: fixed

@@ -12,4 +12,6 @@ With four parties 340 ms from three gateways behind the balancer, one caller of 
 
 **Test.** `TestARepeatOutranksTriesAtOtherGatewaysAndNoneOutlivesTheThaw` in `internal/node/apiserver`.
 
+**Since replaced.** A call about freezes now [waits for its answer](../waiting-for-freezes.md), and that test went with the repeat. `TestWithSlowPartiesTheFirstTryOfACallAboutFreezesSucceeds` takes its place.
+
 State: fixed

@@ -18,4 +18,6 @@ Three calls have no such deadline. A page of keys [would never arrive](late-refu
 
 **Test.** `TestWithSlowPartiesEachCallEndsInASecondAndARepeatSucceeds` and `TestNoThawOfALateFreezeEndsItsRepeat` in `internal/node/apiserver`, and `TestWithThePartiesOfFourCellsPausedACallIsRefusedWithinASecond` in `internal/coordinator/freezing`.
 
+**Since replaced.** A call about freezes now [waits for its answer](../waiting-for-freezes.md), and the first two of those tests went with its repeat. Silent parties still give `retry` within a second.
+
 State: fixed

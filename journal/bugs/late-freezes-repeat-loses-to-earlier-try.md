@@ -16,4 +16,6 @@ No fix without state was found: a request has nothing that tells a repeat from a
 
 **Test.** `TestARepeatOutranksTriesAtOtherGatewaysAndNoneOutlivesTheThaw` in `internal/node/apiserver`, and `TestACertifiedFreezeIsKeptOutOnceItsBearersMarkIsOutdated` in `internal/party/freezes`.
 
+**Since replaced.** A call about freezes now [waits for its answer](../waiting-for-freezes.md), and no spare record is made. The first of those tests went with it.
+
 State: fixed

@@ -12,4 +12,6 @@ Beside 200 calls of `/v1/frozen`, each of 220 labels, about 230 of 255 signature
 
 **Test.** `TestShortListsTakeTurnsAndLateWorkKeepsOne` in `internal/node/apiserver`.
 
+**Since replaced.** A call about freezes now [waits for its answer](../waiting-for-freezes.md), and no work is late. The test is now `TestShortListsTakeTurns`.
+
 State: fixed
