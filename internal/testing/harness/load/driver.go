@@ -217,7 +217,9 @@ func (d *Driver) lacking() error {
 
 // Close ends the connections.
 func (d *Driver) Close() {
+	d.mu.Lock() // so that the clerk adds no keeper from here on
 	d.stop()
+	d.mu.Unlock()
 	d.keepers.Wait()
 	d.dismiss()
 }

@@ -521,3 +521,19 @@ func TestClosingALeftConnectionHoldsUpNoSend(t *testing.T) {
 		t.Errorf("%d sessions left, and %d of %d links were closed under the senders' lock", r.Left, underLock.Load(), closed.Load())
 	}
 }
+
+// The clerk may tick between the end of the last keeper and its own dismissal. A probe that
+// it began then would wait for it for ever, which the bubble reports as a deadlock.
+func TestAClosingDriverBeginsNoProbe(t *testing.T) {
+	c := &fakeCluster{paused: 1, answer: func(l *fakeLink, _ client.Request, _ *client.Answer) bool { return l.number != 1 }}
+	c.begin = func(d *Driver) {
+		dismiss := d.dismiss
+		d.dismiss = func() {
+			time.Sleep(probeAfter / 2)
+			dismiss()
+		}
+	}
+	if r := c.run(t, steady, patient); r.Left == 0 {
+		t.Fatal("no session left the paused coordinator")
+	}
+}

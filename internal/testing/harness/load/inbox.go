@@ -63,7 +63,7 @@ func (d *Driver) clerk(dismissed <-chan struct{}) {
 			return
 		}
 		d.mu.Lock()
-		if d.collect(); ticked && !d.start.IsZero() {
+		if d.collect(); ticked && !d.start.IsZero() && d.stopped.Err() == nil {
 			d.noticeSilence()
 		}
 		d.mu.Unlock()
