@@ -27,7 +27,8 @@ start() {
 stop() { sleep 3 && kill "${pid[@]}" && wait; }
 crash() { kill -9 "${pid[@]}" && wait 2>/dev/null; }
 save_keys() { mkdir -p "saved/$1" && for n in "${parties[@]}"; do cp -a "$n/keys" "saved/$1/$n"; done; }
-roll_back() { for n in "${parties[@]}"; do rm -r "$n/keys" && cp -a "saved/$1/$n" "$n/keys"; done; }
+# The coordinator loses its notes too, or it would notice.
+roll_back() { rm -rf cluster/c1.secret.keys-note* && for n in "${parties[@]}"; do rm -r "$n/keys" && cp -a "saved/$1/$n" "$n/keys"; done; }
 create() { "$oncesig" keys create --json --timeout 1m "$@"; }
 export_to() { "$oncesig" backup export --offline --config p2.toml "$1"; }
 
