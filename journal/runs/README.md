@@ -5,6 +5,8 @@
 | [The baseline](baseline.md) | The first version that signed, and another FROST library, for comparison |
 | [What the cheaper paths save together](cpu-against-0.5.0.md) | CPU and latency in turns with release 0.5.0 |
 | [The manual's earlier figures](earlier-figures.md) | Single calls, operations on keys, many connections and Vault, mostly at release 0.4.0 |
+| [The manual's figures at 0.7.0](figures-of-0.7.0.md) | The page on performance before it was shortened |
+| [What each release changed](changes-to-0.7.0.md) | The whole changelog up to 0.7.0 |
 | [Measurements](measurements.md) | The runs behind the manual's figures, with those that failed |
 | [The runs on one machine](one-machine-runs.md) | The runs behind the manual's page for one machine, with those that failed, and the figures that it held before |
 | [The runs across sites](sites-runs.md) | The runs behind the manual's page on sites, and the workloads that did not run |

@@ -36,7 +36,7 @@ Below, a figure that names no commit is of release 0.4.0, which did not wait for
 
 | | |
 |---|---|
-| Command | `bin/oncesig-harness run workloads/peak.json --connections 1 --seconds 10`. `roofline` in place of `run` [adds the hardware's limit](../../CONTRIBUTING.md#the-roofline). |
+| Command | `bin/oncesig-harness run workloads/peak.json --connections 1 --seconds 10`. `roofline` in place of `run` [adds the hardware's limit](../../CONTRIBUTING.md#the-harness). |
 | Machine | We ran on 16 cores of an AMD EPYC with AVX-512, while other work shared the machine. Nothing was timed on Arm. |
 | Peak load | 30,000 requests a second in an open loop, over seven coordinators and 60,000 keys (Zipf), with 2% retries |
 | Sessions | They share one stream to each coordinator, unless a row says otherwise. |

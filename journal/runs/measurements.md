@@ -11,7 +11,7 @@ This release did not wait for a signature to be stored. Another page has [what t
 | Machines | Seven, each with a party and a coordinator, in sites of three, two and two. They are AMD EPYC on shared hosts, where V was 67 to 74 µs. Network tunnels take about one core of each machine, and the host at times takes nearly two more. |
 | Network | 1,500-byte packets, 0.1% loss, CUBIC. Round trips of 20, 50 and 70 ms. |
 | Load | Open loop, 30,000 requests a second from about 200 SDK clients, and a few hundred through JSON. 60,000 keys (Zipf), 32 to 900 bytes, 2% retries. |
-| Command | [The harness's many-machine mode](../../CONTRIBUTING.md#many-machines), with faults made from outside |
+| Command | [The harness's many-machine mode](../../CONTRIBUTING.md#the-harness), with faults made from outside |
 | Checks | Every signature is verified, and no ID may get two. These runs did not record the parties' shares; the [independent check](promise-runs.md) looks for reused nonces. |
 
 "Worst window" is the share of requests signed within 250 ms in the worst sliding 10 s. A refusal is a miss. Each figure is one run, and bold marks a figure under the promised 99%.

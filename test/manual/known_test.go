@@ -39,7 +39,7 @@ func expectedFailures(t *testing.T) map[string]bool {
 	return names
 }
 
-// A bug that has no fix is among the README's limits, and may have such a test too.
+// A bug that has no fix is among the manual's limits, and may have such a test too.
 func TestEachOpenBugHasAFailingTestAndIsAKnownIssue(t *testing.T) {
 	t.Chdir("../..")
 	issues := prose(t, "docs/guarantees.md#known-issues")
