@@ -268,11 +268,7 @@ func (t logTap) Handle(_ context.Context, r slog.Record) error {
 	if p.replaying || !p.honest() {
 		return nil
 	}
-	attrs := map[string]slog.Value{}
-	r.Attrs(func(a slog.Attr) bool {
-		attrs[a.Key] = a.Value
-		return true
-	})
+	attrs := attrsOf(r)
 	w.say("%v logs %s %v", p, r.Message, attrs)
 	switch r.Message {
 	case "alarm":
@@ -288,4 +284,13 @@ func (t logTap) Handle(_ context.Context, r slog.Record) error {
 		w.mark(ReserveTrimmed)
 	}
 	return nil
+}
+
+func attrsOf(r slog.Record) map[string]slog.Value {
+	attrs := map[string]slog.Value{}
+	r.Attrs(func(a slog.Attr) bool {
+		attrs[a.Key] = a.Value
+		return true
+	})
+	return attrs
 }

@@ -37,6 +37,8 @@ type network struct {
 	dealt    int // spends that were dealt to one of several memory clones
 	// filter, if set, may take a message out of the network by returning false.
 	filter func(parcel) bool
+	// related reports whether two processes dial each other.
+	related func(a, b *process) bool
 }
 
 // cut loses what one process sends to another.
@@ -71,7 +73,7 @@ func (w *world) reconnect() {
 	for i, a := range w.processes {
 		down = down.Without(a.peer.Party)
 		for _, b := range w.processes[:i] {
-			if a.peer.Party == b.peer.Party || slices.ContainsFunc(a.ends, func(e *end) bool { return e.far.owner == b && !e.closing }) {
+			if !w.related(a, b) || slices.ContainsFunc(a.ends, func(e *end) bool { return e.far.owner == b && !e.closing }) {
 				continue
 			}
 			if a.paused || b.paused || w.blocked(a, b) || w.blocked(b, a) {

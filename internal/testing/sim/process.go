@@ -31,6 +31,7 @@ type process struct {
 	liar        *hostile.Liar
 	cheat       *hostile.Coordinator
 	drained     bool // so its end excuses no loss
+	unjudged    bool // by the referee, which knows one cell
 
 	seed     [32]byte
 	stream   *rand.ChaCha8
@@ -112,6 +113,8 @@ func (p *process) name() capture.Process { return capture.Process{Peer: p.peer, 
 
 func (p *process) honest() bool { return p.liar == nil && p.cheat == nil }
 
+func (p *process) judged() bool { return p.peer.IsParty() && p.honest() && !p.unjudged }
+
 // step runs an input now, or when the process is resumed.
 func (p *process) step(in input) {
 	switch {
@@ -150,7 +153,7 @@ func (p *process) receive(from ident.Peer, encoded []byte) {
 	switch {
 	case err != nil:
 		p.w.fail(ErrGarbled, "from %v: %v", from, err)
-	case p.peer.IsParty() && p.honest():
+	case p.judged():
 		p.w.referee.Deliver(from, p.name(), m, func() { p.machine.Receive(from, m) })
 	default:
 		p.machine.Receive(from, m)
@@ -180,7 +183,7 @@ func (p *process) Log() *slog.Logger { return p.log }
 
 // Send implements host.Host.
 func (p *process) Send(to ident.Peer, m wire.Message) {
-	if p.peer.IsParty() && p.honest() {
+	if p.judged() {
 		p.w.referee.Sent(p.name(), to, m)
 	}
 	if !p.replaying {

@@ -68,6 +68,8 @@ type world struct {
 	events   uint64
 	trace    uint64
 	failure  error
+	// afterEvent runs between events.
+	afterEvent func()
 
 	processes []*process // alive, oldest first
 	started   int
@@ -86,6 +88,8 @@ func newWorld(seed uint64, im *image) *world {
 	w := &world{image: im, seed: seed, rand: rand.New(rand.NewPCG(seed, 0x6f6e6365736967)), clients: newClients(im), lookout: newLookout()}
 	w.appoint(sampleEvery)
 	w.latency = ms
+	w.related = func(a, b *process) bool { return a.peer.Party != b.peer.Party }
+	w.afterEvent = func() {}
 	w.size(2, 8)
 	for p := range im.cluster.Everyone().All() {
 		w.disks[p] = w.newDisk(im.files[p], keySet(1)<<len(im.keys)-1)
@@ -158,6 +162,7 @@ func (w *world) run(d time.Duration) {
 		e := heap.Pop(&w.agenda).(*event)
 		w.now = e.at
 		e.run()
+		w.afterEvent()
 	}
 	if !w.failed() {
 		w.now = end

@@ -1,0 +1,374 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/testing/sim/ledger"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+const (
+	// restTime is how long what one node knows may take to reach every other.
+	restTime = 3 * time.Second
+	// handoverLimit is how long a handover may take, with every party up.
+	handoverLimit = 8 * time.Second
+)
+
+// script is what happens in a saga. Its text is the shape, a seed and the steps, as in "2-of-3 7; freeze first c1; stop c1".
+// A step that cannot be taken does nothing, so any may be left out. NODES is a list such as "c2,e1.2.3,e2": a
+// coordinator, party 3 of the first epoch's second cell, and all the second epoch's parties. A name is one letter.
+//
+//	start NODES, stop NODES, cut NODES    cut is a power cut
+//	isolate NODES, join                   a partition, and its end
+//	save NAME                             copies every disk
+//	rollback NODES NAME                   stops them, and puts those disks and policy files back
+//	restore NODES NAME                    stops them, and restores the backup that party 1 exported then
+//	wipe NODES                            stops them, and empties their disks
+//	create, freeze, thaw, revoke LABEL c1 a call; with "&" after it, the next step does not wait for its answer
+//	grow                                  adds a second cell to the newest epoch
+//	succeed                               signs a successor, and starts its parties
+//	handover c1                           `succession run`; it takes "&" too
+//	obey                                  the new operators disable what the old ones have
+//	install NODES                         gives coordinators the successor's manifest, if a handover has ended
+//	wait 20ms, rest                       after a rest, every node must know what those that it reaches knew
+//	check                                 asks every coordinator about every key, in every cell
+type script struct {
+	shape shape
+	seed  uint64
+	steps []string
+}
+
+func (sc script) String() string {
+	return strings.Join(append([]string{fmt.Sprintf("%d-of-%d %d", sc.shape.t, sc.shape.n, sc.seed)}, sc.steps...), "; ")
+}
+
+func parseScript(text string) (sc script, err error) {
+	steps := strings.FieldsFunc(text, func(r rune) bool { return r == ';' || r == '\n' })
+	for i := range steps {
+		steps[i] = strings.TrimSpace(steps[i])
+	}
+	if steps = slices.DeleteFunc(steps, func(step string) bool { return step == "" }); len(steps) == 0 {
+		return sc, fmt.Errorf("%w: the script is empty", errScript)
+	}
+	sc.shape.binding, sc.steps = frost.FROST3, steps[1:]
+	_, err = fmt.Sscanf(steps[0], "%d-of-%d %d", &sc.shape.t, &sc.shape.n, &sc.seed)
+	return sc, err
+}
+
+// named lists the nodes that some names stand for.
+func (s *saga) named(names string) []*node {
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
+		return !slices.ContainsFunc(strings.Split(names, ","), func(name string) bool {
+			return name == "all" || strings.HasPrefix(n.String()+".", name+".")
+		})
+	})
+}
+
+func (s *saga) take(step string) {
+	step, hurried := strings.CutSuffix(step, " &")
+	words := append(strings.Fields(step), "", "")
+	switch verb, first, second := words[0], words[1], words[2]; verb {
+	case "start", "stop", "cut", "isolate", "rollback", "restore", "wipe", "install":
+		for _, n := range s.named(first) {
+			s.treat(n, verb, second)
+		}
+	case "create", "freeze", "thaw", "revoke":
+		if n := s.named(second)[0]; n.running() {
+			s.askFor(verb, first, n)
+		}
+		s.runUntil(2*callLimit, func() bool { return hurried || s.pending == 0 })
+	case "handover":
+		s.handOver(s.named(first)[0])
+		s.runUntil(handoverLimit, func() bool { return hurried || s.courier == nil })
+	case "wait":
+		d, err := time.ParseDuration(first)
+		s.check(err)
+		s.run(d)
+	case "save":
+		for _, n := range s.nodes {
+			s.save(n, first)
+		}
+	default:
+		act := map[string]func(){"join": s.join, "grow": s.grow, "succeed": s.succeed, "obey": s.obey, "rest": s.rest, "check": s.checkAll}[verb]
+		if s.require(act != nil, "there is no step %q", step); act != nil {
+			act()
+		}
+	}
+}
+
+func (s *saga) treat(n *node, verb, name string) {
+	switch verb {
+	case "start":
+		s.start(n)
+	case "stop":
+		s.halt(n, s.kill)
+	case "cut":
+		s.halt(n, s.cutPower)
+	case "isolate":
+		s.isolate(n)
+	case "wipe":
+		s.wipe(n)
+	case "rollback":
+		s.putBack(n, cmp.Or(n.saved[name], n.saved[""]))
+	case "restore":
+		s.restoreFrom(n, name)
+	case "install":
+		if newest := s.eras[len(s.eras)-1]; newest.arrived && !n.IsParty() {
+			s.install(n, newest.Manifest)
+		}
+	}
+}
+
+func (s *saga) restoreFrom(n *node, name string) {
+	if !n.IsParty() {
+		return
+	}
+	exporter := s.named(fmt.Sprintf("e%d.1.1", n.Cell.Epoch))[0]
+	if c := cmp.Or(exporter.saved[name], exporter.saved[""]); s.export(exporter, c) {
+		s.mark(Mark(fmt.Sprint("party restored in epoch ", n.Cell.Epoch)))
+		s.restore(n, c)
+	}
+}
+
+func (s *saga) askFor(verb, label string, n *node) {
+	switch key, made := s.keyOf[label]; {
+	case verb == "create":
+		s.createKey(n, label)
+	case !made:
+	case verb == "freeze":
+		s.freezeKey(n, key)
+	case verb == "thaw":
+		s.thawKey(n, key)
+	default:
+		s.revokeKey(n, key)
+	}
+}
+
+func (s *saga) isolate(far *node) {
+	for _, n := range s.nodes {
+		n.side = max(n.side, 1)
+	}
+	far.side = 2
+	s.takeSides()
+}
+
+func (s *saga) join() {
+	for _, n := range s.nodes {
+		n.side = 0
+	}
+	s.takeSides()
+}
+
+// takeSides breaks the links that a partition crosses, as their keepalives would in the end.
+func (s *saga) takeSides() {
+	for _, p := range s.processes {
+		if n := s.owners[p]; n != nil {
+			p.side = n.side
+		}
+	}
+	for _, p := range s.processes {
+		for _, e := range p.ends {
+			if s.blocked(p, e.far.owner) {
+				s.close(e, s.upTo(time.Second))
+			}
+		}
+	}
+}
+
+func (s *saga) grow() {
+	e := s.eras[len(s.eras)-1]
+	old := e.Manifest
+	if len(old.Cells) > 1 {
+		return
+	}
+	cell := manifest.Cell{Number: old.Cells[0].Number + 1}
+	for p := range s.n {
+		cell.Addresses = append(cell.Addresses, fmt.Sprintf("party%d.invalid:%d", p+1, 7400+cell.Number))
+	}
+	if !s.check(e.SetCells(old.Cells[0], cell)) {
+		return
+	}
+	for _, n := range s.nodes {
+		if n.manifest == old {
+			s.install(n, e.Manifest)
+		}
+	}
+	s.launch(s.addCell(e))
+}
+
+func (s *saga) launch(nodes []*node) {
+	for _, n := range nodes {
+		s.save(n, "")
+		s.start(n)
+	}
+}
+
+func (s *saga) succeed() {
+	old := s.eras[0]
+	if len(s.eras) > 1 {
+		return
+	}
+	next, err := old.Succeed(rand.NewChaCha8(s.newSeed()), s.t, s.n, s.cluster.Everyone())
+	if !s.check(err) {
+		return
+	}
+	for p := range s.cluster.Everyone().All() {
+		carried, err := policy.Carry(s.cluster, p, old.Policies...)
+		s.check(cmp.Or(err, next.Amend(p, func(r *policy.Rules) { *r = carried })))
+	}
+	nodes := s.addCell(s.addEra(*next))
+	for _, n := range nodes {
+		s.check(store.FirstStart.Put(n.disk))
+	}
+	s.launch(nodes)
+}
+
+func (s *saga) obey() {
+	for _, key := range s.eras[0].Policies[0].Rules().Disabled {
+		s.disable(s.eras[len(s.eras)-1], key)
+	}
+}
+
+// handOver starts a courier in the place of any other. That is dismissed when it has ended.
+func (s *saga) handOver(n *node) {
+	if s.dismissCourier(); len(s.eras) == 1 {
+		return
+	}
+	next := s.eras[1]
+	c, ended := s.sendCourier(n, next.Manifest), s.ledger.HandOver(ledger.Cell{Epoch: 1, Number: 1}, ledger.Cell{Epoch: 2, Number: 1})
+	s.courier = c
+	var watch func()
+	watch = func() {
+		switch {
+		case s.courier != c:
+		case c.machine.Progress().Ended:
+			s.say("the handover has ended")
+			s.mark(Mark(fmt.Sprint("handover ended, with an earlier one ended: ", next.arrived)))
+			next.arrived = true
+			ended()
+			s.dismissCourier()
+		default:
+			s.after(100*ms, watch)
+		}
+	}
+	watch()
+}
+
+func (s *saga) rest() {
+	s.runUntil(2*callLimit, func() bool { return s.pending == 0 })
+	s.run(restTime)
+	var links []ledger.Link
+	for i, a := range s.processes {
+		for _, b := range s.processes[:i] {
+			if a.resident() && b.resident() && s.dial(a, b) && !s.blocked(a, b) {
+				links = append(links, ledger.Link{A: s.owners[a].Node, B: s.owners[b].Node})
+			}
+		}
+	}
+	s.ledger.Rest(links)
+}
+
+// resident is false for a courier.
+func (p *process) resident() bool { return p.party != nil || p.coordinator != nil }
+
+func (s *saga) labelsMade() []string { return slices.Sorted(maps.Keys(s.keyOf)) }
+
+func (s *saga) checkAll() {
+	waiting := 0
+	for _, n := range s.runningCoordinators() {
+		for _, label := range s.labelsMade() {
+			key := s.keyOf[label]
+			s.findKey(n, label)
+			if slices.Contains(s.stopped, key) {
+				s.showFreeze(n, key)
+			}
+			for _, stamp := range stampsOf(n) {
+				waiting++
+				s.sign(n, stamp, key, func(bool) { waiting-- })
+			}
+		}
+	}
+	if !s.runUntil(2*callLimit, func() bool { return waiting+s.pending == 0 }) {
+		s.fail(ErrStuck, "%d calls have no answer", waiting+s.pending)
+	}
+}
+
+// healAll starts every node, finishes any succession, and demands signatures: of all parties, and then of t alone.
+func (s *saga) healAll() {
+	for _, step := range []string{"join", "start all", "rest", "check", "obey"} {
+		s.take(step)
+	}
+	serving := s.eras[len(s.eras)-1]
+	if serving.number > 1 {
+		lost := s.ledger.MayHaveLostKeys(1)
+		if s.take(pick(s.world, "handover c1", "handover c2")); s.courier != nil {
+			if !lost {
+				s.fail(ErrStuck, "the handover does not end: %s", s.courier.machine.Progress().Trouble)
+			}
+			return
+		}
+		for _, step := range []string{"install all", "rest", "check"} {
+			s.take(step)
+		}
+	}
+	s.demandKeys(serving)
+	cell, up := ledger.Cell{Epoch: serving.number, Number: 1 + s.rand.IntN(len(serving.Manifest.Cells))}, s.someParties(s.cluster.Everyone(), s.t)
+	restart := s.chance(0.3)
+	s.say("only %v of %v stay up; restart %v", up, cell, restart)
+	for _, n := range s.nodes {
+		stays := !n.IsParty() || n.Cell == cell && up.Has(ident.Party(n.Number))
+		if !stays || restart {
+			s.halt(n, s.kill)
+		}
+		if stays {
+			s.start(n)
+		}
+	}
+	s.demandKeys(serving)
+}
+
+// demandKeys requires each coordinator to sign with every key that an epoch has kept, and that nothing may stop.
+func (s *saga) demandKeys(e *era) {
+	var owed []string
+	for _, n := range s.runningCoordinators() {
+		for _, label := range s.labelsMade() {
+			key := s.keyOf[label]
+			if !s.ledger.Keeps(e.number, key.String()) || !s.ledger.Call(n.Node, s.cellsOf(e.Manifest)...).Free(key.String()) {
+				continue
+			}
+			debt := fmt.Sprint(label, " through ", n)
+			owed = append(owed, debt)
+			s.persistIn(e, n, key, func() { owed = slices.DeleteFunc(owed, func(d string) bool { return d == debt }) })
+		}
+	}
+	if !s.runUntil(2*recovery, func() bool { return len(owed) == 0 }) {
+		s.fail(ErrStuck, "no signature for %s", strings.Join(owed, ", "))
+	}
+}
+
+// persistIn asks for a signature of an epoch, under the coordinator's new IDs, until it gets one.
+func (s *saga) persistIn(e *era, n *node, key ident.Key, done func()) {
+	again := func() { s.after(100*ms, func() { s.persistIn(e, n, key, done) }) }
+	stamp, ok := n.run.Stamp()
+	if !ok || s.cellOf(stamp.Cell).Epoch != e.number {
+		again()
+		return
+	}
+	s.sign(n, stamp, key, func(signed bool) {
+		if signed {
+			done()
+		} else {
+			again()
+		}
+	})
+}
