@@ -10,7 +10,7 @@ PLATFORMS ?= linux-amd64 linux-arm64
 LINT = ./...
 BIN = bin
 
-.PHONY: build succession races profile attack bench demo test campaign check check-packages simulate mutants lint generate install pages dist clean
+.PHONY: build succession races profile attack bench demo test campaign check check-packages simulate sagas mutants lint generate install pages dist clean
 
 build:
 	$(BUILD) -o $(BIN)/ ./cmd/...
@@ -71,6 +71,11 @@ SEED ?= 1
 SEEDS ?= 1000
 simulate:
 	go run ./internal/testing/sim/cmd/simulate -seed $(SEED) -count $(SEEDS)
+
+# A saga needs a process to itself, so the seeds are dealt out a hundred at a time.
+sagas:
+	go test -c -o bin/sim.test ./internal/testing/sim
+	seq $(SEED) 100 $$(($(SEED) + $(SEEDS) - 1)) | xargs -P $$(nproc) -I{} bin/sim.test -test.run '^TestSagas$$' -test.timeout 0 -first-saga {} -sagas 100 -shrink
 
 bin/golangci-lint: tools/go.mod
 	GOEXPERIMENT= go -C tools build -o ../$@ github.com/golangci/golangci-lint/v2/cmd/golangci-lint

@@ -20,8 +20,8 @@ import (
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
-// callLimit is how long a client waits for a call that blocks.
-const callLimit = 3 * time.Second
+// callLimit is how long a client waits for a call that blocks. It ends at no other timer's moment, since timers that tie fire in any order.
+const callLimit = 3*time.Second + ms/2
 
 // lastFreeze is what an owner keeps, to thaw a key later.
 type lastFreeze struct {

@@ -312,8 +312,10 @@ func (s *saga) healAll() {
 	if serving.number > 1 {
 		lost := s.ledger.MayHaveLostKeys(1)
 		if s.take(pick(s.world, "handover c1", "handover c2")); s.courier != nil {
-			if !lost {
-				s.fail(ErrStuck, "the handover does not end: %s", s.courier.machine.Progress().Trouble)
+			// A new party that lost its disk before it had met the others needs its operator, as the command says.
+			why := s.courier.machine.Progress().Trouble
+			if !lost && (!strings.Contains(why, "first-start file") || !s.ledger.LostADisk(2)) {
+				s.fail(ErrStuck, "the handover does not end: %s", why)
 			}
 			return
 		}

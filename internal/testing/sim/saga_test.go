@@ -133,8 +133,8 @@ func (s *saga) begin() {
 		s.nodes = append(s.nodes, &node{Node: ledger.Node{Number: number + 1}, manifest: first.Manifest, saved: map[string]*saved{}})
 	}
 	for i, label := range []string{"first", "second"} {
-		s.keyOf[label] = s.image.keys[i]
-		s.ledger.Made(s.ledger.Ask(ledger.Fact{Kind: ledger.Label, Epoch: 1, Label: label}), s.image.keys[i].String(), ledger.Node{}, s.nodes[0].Cell)
+		s.keyOf[label] = s.keys[i]
+		s.ledger.Made(s.ledger.Ask(ledger.Fact{Kind: ledger.Label, Epoch: 1, Label: label}), s.keys[i].String(), ledger.Node{}, s.nodes[0].Cell)
 	}
 	for _, n := range s.nodes {
 		s.save(n, "")

@@ -215,9 +215,10 @@ func (l *Ledger) Rest(links []Link) {
 	}
 	for _, f := range l.facts {
 		for n := range linked {
-			// Any t include a party that knows. The cell must not be split.
-			if l.count(n.Cell, func(o Node) bool { return o == n || slices.Contains(links, Link{n, o}) || slices.Contains(links, Link{o, n}) }) >= l.t &&
-				l.holds(f, n.Cell) {
+			reached := func(o Node) bool {
+				return o == n || slices.Contains(links, Link{n, o}) || slices.Contains(links, Link{o, n})
+			}
+			if l.count(n.Cell, reached) >= l.t && l.holds(f, n.Cell) {
 				l.disk(n).knows[f] = true
 			}
 		}
@@ -285,4 +286,9 @@ func (l *Ledger) MayHaveLostKeys(epoch int) bool {
 	return slices.ContainsFunc(l.facts, func(f *Fact) bool {
 		return f.Kind == Label && f.Epoch <= epoch && !l.Keeps(epoch, f.Key) && slices.ContainsFunc(slices.Collect(maps.Values(l.replaced)), f.asked.before)
 	})
+}
+
+// LostADisk reports whether some party of an epoch has had its disk replaced.
+func (l *Ledger) LostADisk(epoch int) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(l.replaced)), func(n Node) bool { return n.Cell.Epoch == epoch })
 }
