@@ -6,7 +6,8 @@
 // commit, and sees for itself that the synchronous standbys have each one. It cannot tell
 // whether a promoted one was still synchronous. So after any promotion or a restored dump, it refuses jobs
 // until you call [Store.AcceptLoss]. The rows whose job is over 100 bytes long are for that, so neither change nor delete them.
-// It keeps no note as a gateway does, so it notices only the restores for which docs/use/signing.md needs none.
+// The parties do not witness it, as they do a gateway's store, so it misses a snapshot that is restored in place.
+// On a server with no data_checksums, it keeps each job's name in oncesig_jobs_twins too, so that damage hides none.
 //
 // A job whose ID is not ASCII needs a database and connections in UTF8, or a database in SQL_ASCII. A
 // call ends at its deadline even if the server is silent, but with lib/pq also set connect_timeout, or
@@ -45,6 +46,7 @@ const Schema = `DO $$ BEGIN
 	IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = 'oncesig_jobs'::regclass AND attname = 'earlier_request_ids') THEN
 		ALTER TABLE oncesig_jobs ADD IF NOT EXISTS earlier_request_ids text[] NOT NULL DEFAULT '{}';
 	END IF;
+	` + addTwins + `
 	IF current_setting('transaction_isolation') = 'read committed' AND NOT EXISTS (SELECT FROM oncesig_jobs WHERE ` + isMark + `) THEN
 		` + addMark + `
 		UPDATE oncesig_jobs SET request_id = ` + presentMark + ` WHERE ` + isMark + ` AND request_id = '';
@@ -56,7 +58,7 @@ END $$`
 // The second transaction keeps a pooler from changing servers, and its
 // timeout frees the server of a worker that dies. Outside UTF8, drivers spell a name that is not ASCII
 // in different ways, so such a job is not begun.
-const swap = durable.Begin + `%[7]s
+const swap = durable.Begin + swapping + `%[7]s
 INSERT INTO oncesig_jobs AS j (job, digest, request_id, signature) SELECT %[1]s, %[3]s, %[4]s, %[5]s
 WHERE %[6]t OR getdatabaseencoding() = 'SQL_ASCII' OR getdatabaseencoding() = 'UTF8' AND pg_client_encoding() = 'UTF8'
 	OR EXISTS (SELECT FROM oncesig_jobs WHERE job = %[1]s)
@@ -88,13 +90,15 @@ func textLiteral[T ~string](text T) string {
 	return "convert_from(" + bytesLiteral([]byte(text)) + ", pg_client_encoding())"
 }
 
-var read = `SELECT digest, request_id, signature, ` + durable.Settings("oncesig_jobs") + ` FROM oncesig_jobs WHERE job = $1`
+var read = `SELECT digest, request_id, signature, ` + durable.Settings("oncesig_jobs") + `, ` + guarded + ` FROM oncesig_jobs WHERE job = $1`
 
 // commit sees that the standbys have what was read.
 const commit = "COMMIT; " + durable.AwaitStandbys
 
 // undefinedColumn is the SQLSTATE that the table of an earlier release gives.
 const undefinedColumn = "42703"
+
+var errUnguarded = errors.New("PostgreSQL has no data_checksums, and oncesig_jobs no twins; have its owner run sqlstore.Schema")
 
 // Store is a client.JobStore. It takes no transaction of the caller's, since a request
 // ID must be committed before it is sent.
@@ -113,10 +117,12 @@ func (s *Store) Swap(ctx context.Context, job string, was client.RequestID, next
 		})
 		return state, errors.Join(err, failed)
 	}
-	if coded == nil || coded.SQLState() != undefinedColumn {
+	if !errors.Is(err, errUnguarded) && (coded == nil || coded.SQLState() != undefinedColumn) {
 		return state, err
 	}
-	migrate := func(ctx context.Context, conn *sql.Conn) (sql.Result, error) { return conn.ExecContext(ctx, Schema) }
+	migrate := func(ctx context.Context, conn *sql.Conn) (sql.Result, error) {
+		return conn.ExecContext(ctx, durable.Begin+Schema+"; COMMIT")
+	}
 	if _, err := inSession(ctx, s.db, migrate); err != nil {
 		return state, fmt.Errorf("oncesig_jobs is of an earlier release; have its owner run sqlstore.Schema: %w", err)
 	}
@@ -158,8 +164,8 @@ func readIn(ctx context.Context, conn *sql.Conn, job string) (state client.JobSt
 	}
 	defer func() { err = errors.Join(err, statement.Close()) }()
 	var digest []byte
-	var fsync, logged bool
-	err = statement.QueryRowContext(ctx, job).Scan(&digest, &state.RequestID, &state.Signature, &fsync, &logged)
+	var fsync, logged, checked bool
+	err = statement.QueryRowContext(ctx, job).Scan(&digest, &state.RequestID, &state.Signature, &fsync, &logged, &checked)
 	if err == nil { // which unlocks the table, since the server runs no timer while lib/pq closes a statement
 		_, err = conn.ExecContext(ctx, "ROLLBACK TO reading")
 	}
@@ -171,6 +177,8 @@ func readIn(ctx context.Context, conn *sql.Conn, job string) (state client.JobSt
 		err = durable.ErrNoFsync
 	case !logged:
 		err = durable.ErrUnlogged
+	case !checked:
+		err = errUnguarded
 	case copy(state.Digest[:], digest) != len(state.Digest):
 		err = errors.New("the job's row is damaged")
 	}

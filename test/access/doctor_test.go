@@ -30,17 +30,17 @@ func (c *cluster) diagnoses(path string, healthy bool, patterns ...string) {
 }
 
 func TestDoctorAsksTheRunningGatewayWhatWouldStopItsCallers(t *testing.T) {
-	plan, notes := withGuests(t, t.TempDir(), "guests"), t.TempDir()+"/notes"
+	plan, link := withGuests(t, t.TempDir(), "guests"), t.TempDir()+"/jobs.db"
 	addGuests := plan.Coordinator
 	plan.Coordinator = func(n *dev.Node, cfg *config.Coordinator) {
 		addGuests(n, cfg)
-		cfg.Jobs.Note = notes + "/" + n.Name
+		cfg.Jobs = &config.Jobs{ID: cfg.Jobs.ID, File: link}
 	}
 	c := start(t, plan)
 	gateway := c.Coordinators[0].Config
 	c.guest(client.DefaultGroup)
-	c.diagnoses(gateway, false, `^FAIL +jobs +the running gateway .*set jobs.note`)
-	c.Must(os.Mkdir(notes, 0o700))
+	c.diagnoses(gateway, false, `^FAIL +jobs +the running gateway .*no such file`)
+	c.Must(os.Symlink(c.Jobs.File, link))
 	c.diagnoses(gateway, true, `^ok +jobs`)
 	c.amend(c.Parties[:4], c.revokeGuest)
 	c.diagnoses(gateway, false, `^FAIL +client +the parties refuse`)

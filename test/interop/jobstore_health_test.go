@@ -61,7 +61,7 @@ func TestACheckFailsForADatabaseWithNoRoom(t *testing.T) {
 	d := startPostgres(t)
 	cfg := d.makeStore(postgresPort).cfg
 	d.must(store.Check(t.Context(), cfg))
-	d.await(d.admin(), "count(*) = 0 FROM oncesig_gateway_jobs WHERE kind NOT IN ('store', 'mark')")
+	d.await(d.admin(), "count(*) = 0 FROM oncesig_gateway_jobs WHERE request_id <> ''")
 	d.execute("CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END'",
 		"CREATE TRIGGER no_room BEFORE INSERT ON oncesig_gateway_jobs FOR EACH ROW EXECUTE FUNCTION refuse()")
 	if err := store.Check(t.Context(), cfg); !strings.Contains(fmt.Sprint(err), "disk_full") {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"io"
@@ -51,7 +52,7 @@ func TestAStoreOfEachReleaseIsMigratedWhole(t *testing.T) {
 			}
 			s.wantEarlierJobs()
 			d.await(d.admin(), `earlier_request_ids = '{1}' FROM oncesig_gateway_jobs WHERE kind = 'ended' AND name = 'replaced'`)
-			d.await(d.admin(), `count(*) = 5 FROM oncesig_gateway_jobs_twins`)
+			d.await(d.admin(), `count(*) = 5 FROM oncesig_gateway_jobs_twins WHERE namespace <> '!'`)
 		})
 	}
 }
@@ -142,10 +143,27 @@ func TestMakingAStoreTakesTheRightsThatTheManualNames(t *testing.T) {
 	}
 }
 
-// spoil stops the server, and changes the file of one of the store's tables or indexes.
+func TestAStoreThatIsRestoredInPartTakesNoJob(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	s := d.makeStore(postgresPort)
+	s.want("1: 1:end", "ours", offer("open", "", "1", ""), offer("ended", "", "1", "end"))
+	d.tool("pg_dump", "--clean", "-f", "whole")
+	for _, part := range [][]string{
+		{"--exclude-table-data=*_open"}, {"--exclude-table-data=*_ended"}, {"--exclude-table-data=*_twins"}, {"--section=pre-data", "--section=data"},
+	} {
+		d.tool("pg_dump", append(part, "--clean", "-f", "part")...)
+		d.tool("psql", "-f", "part")
+		s.refuses(fmt.Sprint(part), store.ErrForeign.Error())
+		d.tool("psql", "-f", "whole")
+	}
+	s.want("1: 1:end", "ours", offer("open", "", "2", ""), offer("ended", "", "2", ""))
+}
+
+// spoil stops the server, and changes the file of a table or index.
 func (d *database) spoil(relation string, change func([]byte) []byte) {
 	var path string
-	d.must(d.admin().QueryRow("SELECT pg_relation_filepath('oncesig_gateway_jobs" + relation + "')").Scan(&path))
+	d.must(d.admin().QueryRow("SELECT pg_relation_filepath('" + relation + "')").Scan(&path))
 	d.must(d.command(d.bin+"/pg_ctl", "stop", "-D", "data").Run())
 	pages, err := os.ReadFile(d.dir + "/data/" + path)
 	d.must(err)
@@ -164,8 +182,8 @@ func TestDamageInAServerWithNoChecksumsHidesAndChangesNoJob(t *testing.T) {
 		flipped[len(flipped)-1] ^= 2
 		return func(pages []byte) []byte { return bytes.ReplaceAll(pages, []byte(text), flipped) }
 	}
-	dropRow := func(pages []byte) []byte { // the flags of the first row's pointer
-		pages[25] ^= 0x80
+	dropRow := func(pages []byte) []byte { // the flags of the pointer to the row after the identity's
+		pages[29] ^= 0x80
 		return pages
 	}
 	for name, c := range map[string]struct {
@@ -181,7 +199,7 @@ func TestDamageInAServerWithNoChecksumsHidesAndChangesNoJob(t *testing.T) {
 			d := startPostgres(t)
 			s := d.makeStore(postgresPort)
 			s.want("stamp#1:"+c.end, "ours", offer("payout", "", "stamp#1", c.end))
-			d.spoil(c.relation, c.change)
+			d.spoil("oncesig_gateway_jobs"+c.relation, c.change)
 			for _, w := range []store.Write{offer("payout", "", "2", ""), {Name: "payout"}} {
 				if got, err := s.try("ours", w); err == nil {
 					t.Errorf("it gave %q", got)
@@ -193,6 +211,31 @@ func TestDamageInAServerWithNoChecksumsHidesAndChangesNoJob(t *testing.T) {
 				s.want("stamp#1:"+c.end, "ours", offer("payout", "", "2", ""))
 			}
 		})
+	}
+}
+
+func TestDamageInAServerWithNoChecksumsHidesNoJobOfSQLStore(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	db := d.open("postgres", postgresPort)
+	d.must(d.startSwap(t.Context(), db, "payout-before-the-upgrade")())
+	d.execute("DROP FUNCTION oncesig_jobs_twin CASCADE", "DROP TABLE oncesig_jobs_twins")
+	d.must(d.startSwap(t.Context(), db, "pruned")())
+	d.execute("CREATE ROLE worker LOGIN", "GRANT SELECT, INSERT, UPDATE, DELETE ON oncesig_jobs TO worker")
+	worker, err := sql.Open("pgx", d.address(postgresPort)+" user=worker")
+	d.must(err)
+	defer worker.Close()
+	d.must(d.startSwap(t.Context(), worker, "payout-after")())
+	_, err = worker.Exec("DELETE FROM oncesig_jobs WHERE job = 'pruned'")
+	d.must(err)
+	d.spoil("oncesig_jobs_pkey", func(pages []byte) []byte { return bytes.ReplaceAll(pages, []byte("payout"), []byte("payouv")) })
+	for _, job := range []string{"payout-before-the-upgrade", "payout-after"} {
+		if id, err := d.swap(worker, job, "", "second"); !strings.Contains(fmt.Sprint(err), "damaged") {
+			t.Errorf("%s got the ID %q and %v", job, id, err)
+		}
+	}
+	if id, err := d.swap(worker, "pruned", "", "second"); id != "second" {
+		t.Errorf("a pruned job got the ID %q and %v", id, err)
 	}
 }
 
@@ -208,7 +251,7 @@ func TestAStoreThatLosesItsChecksumsWaitsForTwins(t *testing.T) {
 	}
 	migrate := func(twins int) {
 		d.must(store.Migrate(t.Context(), s.cfg.Postgres))
-		d.await(d.admin(), fmt.Sprintf("count(*) = %d FROM oncesig_gateway_jobs_twins", twins))
+		d.await(d.admin(), fmt.Sprintf("count(*) = %d FROM oncesig_gateway_jobs_twins WHERE namespace <> '!'", twins))
 		s.want("1:", "ours", offer("a", "", "2", ""))
 	}
 	turn("--disable")
@@ -273,7 +316,7 @@ func TestNoTransactionReadsMoreRowsAsTheTableGrows(t *testing.T) {
 		}
 	}
 	s.Close() // so that the server publishes its counts
-	d.await(d.admin(), fmt.Sprintf("n_tup_ins = %d FROM pg_stat_user_tables WHERE relname = 'oncesig_gateway_jobs_ended'", rounds*jobs))
+	d.await(d.admin(), fmt.Sprintf("n_tup_ins >= %d FROM pg_stat_user_tables WHERE relname = 'oncesig_gateway_jobs_ended'", rounds*jobs))
 	var read int
 	d.must(d.admin().QueryRow("SELECT (SELECT sum(seq_tup_read) FROM pg_stat_user_tables) + sum(idx_tup_read) FROM pg_stat_user_indexes").Scan(&read))
 	if read > 8*rounds*jobs {

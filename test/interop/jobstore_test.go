@@ -173,13 +173,13 @@ func TestAJobMayEndAsItBeginsOrAfterItWasPruned(t *testing.T) {
 	})
 }
 
-func TestAJobKeepsItsRefusalAndApprovalUntilItsNextWrite(t *testing.T) {
+func TestAJobKeepsItsApprovalUntilItsNextWrite(t *testing.T) {
 	inEachStore(t, func(t *testing.T, s jobStore) {
 		for _, w := range []store.Write{offer("a", "", "1", ""), offer("a", "1", "1", ""), offer("a", "1", "1", "end")} {
-			w.Next.Refusal, w.Next.Approval = rand.Text(), []byte(strings.Repeat(rand.Text(), 10)[:256])
+			w.Next.Approval = []byte(strings.Repeat(rand.Text(), 10)[:256])
 			s.want("1:"+string(w.Next.End), "ours", w)
 			rows, err := s.Swap(t.Context(), "ours", []store.Write{{Name: "a"}})
-			if s.must(err); rows[0].Refusal != w.Next.Refusal || !bytes.Equal(rows[0].Approval, w.Next.Approval) {
+			if s.must(err); !bytes.Equal(rows[0].Approval, w.Next.Approval) {
 				t.Errorf("got %+v", rows[0])
 			}
 		}

@@ -98,7 +98,6 @@ func (r *record) earlierFields(c *codec.Codec) {
 
 func (r *record) fields(c *codec.Codec) {
 	r.earlierFields(c)
-	c.String(&r.Refusal, longestField)
 	c.Bytes(&r.Approval, longestField)
 }
 

@@ -160,9 +160,9 @@ func compareJobs(a, b *Write) int {
 }
 
 const (
-	callSwap = `CALL ` + swapJobs + `($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, NULL, NULL)`
+	callSwap = `CALL ` + swapJobs + `($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, NULL, NULL)`
 	// A write has three values that name it, and then those of its row. A row that is found has its place before those.
-	rowValues, writeValues = 8, 3 + rowValues
+	rowValues, writeValues = 7, 3 + rowValues
 )
 
 var inBinary = []int16{1}
@@ -211,7 +211,7 @@ func (p *postgres) call(ctx context.Context, w *writer, writes []*Write, trial b
 
 // valuesOf ends with a checksum of the job's name and the others.
 func valuesOf(w *Write, r *Row) [rowValues][]byte {
-	values := [rowValues][]byte{r.Digest[:], r.Key[:], []byte(r.Path), []byte(r.ID), r.End, []byte(r.Refusal), r.Approval}
+	values := [rowValues][]byte{r.Digest[:], r.Key[:], []byte(r.Path), []byte(r.ID), r.End, r.Approval}
 	all := appendElement(appendElement(make([]byte, 0, 512), []byte(w.namespace)), []byte(w.Name))
 	for _, value := range values[:rowValues-1] {
 		all = appendElement(all, value)
@@ -225,7 +225,7 @@ func readRow(w *Write, values [rowValues][]byte) (r Row) {
 	if values[0] == nil && values[3] == nil {
 		return r
 	}
-	r = Row{State: job.State{ID: string(values[3]), End: values[4]}, Path: string(values[2]), Refusal: string(values[5]), Approval: values[6]}
+	r = Row{State: job.State{ID: string(values[3]), End: values[4]}, Path: string(values[2]), Approval: values[5]}
 	whole := copy(r.Digest[:], values[0]) == len(r.Digest) && copy(r.Key[:], values[1]) == len(r.Key) && r.ID != ""
 	if sum := values[rowValues-1]; !whole || len(sum) > 0 && !bytes.Equal(sum, valuesOf(w, &r)[rowValues-1]) {
 		return Row{damaged: true}

@@ -33,11 +33,13 @@ var causes = map[string]error{
 }
 
 // written is a table w, with a row for each write and its place from 1.
-const written = `unnest(namespaces, names, wases, digests, keys, paths, ids, outcomes, refusals, approvals, checksums) WITH ORDINALITY
-	AS w (namespace, name, was, digest, key, path, request_id, outcome, refusal, approval, checksum, place)`
+const written = `unnest(namespaces, names, wases, digests, keys, paths, ids, outcomes, approvals, checksums) WITH ORDINALITY
+	AS w (namespace, name, was, digest, key, path, request_id, outcome, approval, checksum, place)`
 
-// known is a condition on w: that job has ended, or has been begun and has a twin.
-const known = `(SELECT true FROM ` + table + ` WHERE kind IN ('ended', 'twin') AND namespace = w.namespace AND name = w.name LIMIT 1) IS NOT NULL`
+// hasRow is a condition on w: that job has a row of one of some kinds.
+func hasRow(kinds string) string {
+	return `(SELECT true FROM ` + table + ` WHERE kind IN (` + kinds + `) AND namespace = w.namespace AND name = w.name LIMIT 1) IS NOT NULL`
+}
 
 // timeOf is the time, in microseconds, of the rows lacked or accepted. It is null if there is none.
 func timeOf(kind string) string {
@@ -58,7 +60,10 @@ CREATE OR REPLACE FUNCTION ` + checkStore + `(id bytea) RETURNS boolean LANGUAGE
 	syncs boolean; logged boolean;
 BEGIN
 	SELECT ` + durable.Settings(table) + ` INTO syncs, logged;
-	IF twinned IS NULL THEN RAISE SQLSTATE '` + foreignState + `'; END IF;
+	IF NOT ARRAY(SELECT kind FROM ` + table + ` WHERE kind = ANY (` + parts + `) AND namespace = '!' AND name = id) @> ` + parts + `
+		OR NOT EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass('` + table + `_open') AND indisprimary) THEN
+		RAISE SQLSTATE '` + foreignState + `';
+	END IF;
 	IF NOT syncs THEN RAISE SQLSTATE '` + noFsyncState + `'; END IF;
 	IF NOT logged THEN RAISE SQLSTATE '` + unloggedState + `'; END IF;
 	IF NOT twinned AND current_setting('data_checksums') <> 'on' THEN RAISE SQLSTATE '` + uncheckedState + `'; END IF;
@@ -73,7 +78,7 @@ END $$;
 
 CREATE OR REPLACE PROCEDURE ` + swapJobs + `(id bytea, writer bytea, stored bytea, number bytea, required bytea[], trial boolean,
 	namespaces bytea[], names bytea[], wases bytea[], digests bytea[], keys bytea[], paths bytea[], ids bytea[], outcomes bytea[],
-	refusals bytea[], approvals bytea[], checksums bytea[], INOUT found_rows bytea[], INOUT mark_time bigint) LANGUAGE plpgsql AS $$ DECLARE
+	approvals bytea[], checksums bytea[], INOUT found_rows bytea[], INOUT mark_time bigint) LANGUAGE plpgsql AS $$ DECLARE
 	twinned boolean; accepted bigint; recorded bigint; lacked bytea; begun_namespaces bytea[]; begun_names bytea[]; made bytea[];
 BEGIN
 	IF current_setting('transaction_isolation') <> 'read committed' THEN COMMIT; SET TRANSACTION ISOLATION LEVEL READ COMMITTED; END IF;
@@ -96,16 +101,18 @@ BEGIN
 	-- A job that ends as it begins has no ID until the update, which thus finds it.
 	IF '' = ANY (wases) THEN
 		WITH begun AS (
-			INSERT INTO ` + table + ` (kind, namespace, name, digest, key, path, request_id, refusal, approval, checksum)
-			SELECT 'open', namespace, name, digest, key, path, CASE outcome WHEN '' THEN request_id ELSE '' END, refusal, approval, checksum
-			FROM ` + written + ` WHERE CASE WHEN was = '' AND request_id <> '' THEN NOT ` + known + ` END
+			INSERT INTO ` + table + ` (kind, namespace, name, digest, key, path, request_id, approval, checksum)
+			SELECT 'open', namespace, name, digest, key, path, CASE outcome WHEN '' THEN request_id ELSE '' END, approval, checksum
+			FROM ` + written + ` WHERE CASE WHEN was = '' AND request_id <> '' THEN NOT ` + hasRow("'ended', 'twin'") + ` END
 			ON CONFLICT DO NOTHING RETURNING namespace, name, request_id)
 		SELECT array_agg(namespace), array_agg(name), array_agg(namespace || ' ' || name) FILTER (WHERE request_id <> '')
 		INTO begun_namespaces, begun_names, made FROM begun;
 	END IF;
 	IF begun_names IS NOT NULL THEN
 		-- One may have ended while the insert ran. None can now, since this transaction has its open row.
-		IF EXISTS (SELECT FROM unnest(begun_namespaces, begun_names) AS w (namespace, name) WHERE ` + known + `) THEN RAISE serialization_failure; END IF;
+		IF EXISTS (SELECT FROM unnest(begun_namespaces, begun_names) AS w (namespace, name) WHERE ` + hasRow("'ended'") + `) THEN
+			RAISE serialization_failure;
+		END IF;
 		IF twinned THEN
 			INSERT INTO ` + table + ` (kind, namespace, name) SELECT 'twin', * FROM unnest(begun_namespaces, begun_names);
 		END IF;
@@ -114,7 +121,7 @@ BEGIN
 		WITH changed AS (
 			UPDATE ` + table + ` AS j SET kind = CASE w.outcome WHEN '' THEN 'open' ELSE 'ended' END, written = now(),
 				digest = w.digest, key = w.key, path = w.path, request_id = w.request_id, outcome = w.outcome,
-				refusal = w.refusal, approval = w.approval, checksum = w.checksum,
+				approval = w.approval, checksum = w.checksum,
 				earlier_request_ids = CASE WHEN w.was IN ('', w.request_id) THEN j.earlier_request_ids ELSE j.earlier_request_ids || w.was END
 			FROM (SELECT *, (SELECT ctid FROM ` + table + ` WHERE kind = 'open' AND namespace = w.namespace AND name = w.name) AS at
 				FROM ` + written + ` WHERE request_id <> '' AND (was <> '' OR outcome <> '') OFFSET 0) AS w
@@ -124,7 +131,7 @@ BEGIN
 	IF trial THEN ROLLBACK; RETURN; END IF;
 	IF cardinality(names) > coalesce(cardinality(made), 0) THEN
 		found_rows := ARRAY(
-			SELECT ARRAY[int4send(place::int), j.digest, j.key, j.path, j.request_id, j.outcome, j.refusal, j.approval, j.checksum]
+			SELECT ARRAY[int4send(place::int), j.digest, j.key, j.path, j.request_id, j.outcome, j.approval, j.checksum]
 			FROM unnest(namespaces, names) WITH ORDINALITY AS w (namespace, name, place)
 				LEFT JOIN LATERAL (SELECT * FROM ` + table + ` WHERE kind IN ('ended', 'open', 'twin') AND namespace = w.namespace AND name = w.name ORDER BY kind LIMIT 1) AS j ON true
 			WHERE (w.namespace || ' ' || w.name) NOT IN (SELECT unnest(made)));

@@ -10,13 +10,19 @@ import "keelway.example/oncesig/internal/caller/job/durable"
 //     so that partition can be split by time or by hash, with no change to anything else.
 //   - twin has a job's namespace and name again, on a server with no checksums. Damage that hides one of the two
 //     rows leaves the other, which keeps the job from being a new one.
-//   - store has the identity as its name, and twins as its path if every job has one.
+//   - store has twins as its path if every job has one.
 //   - mark has a writer as its namespace, and a number as its name.
 //   - lacked has as its name the time of the latest mark that was not found, and accepted the time before which none need be.
+//
+// A restore loads each partition by itself, and makes the keys last. So each has a row with the identity, in the
+// namespace !, and a transaction looks for them all, and for the key of open. Only a job's row has a request_id.
 //
 // Text is kept as bytes, which no encoding or collation can change. earlier_request_ids has what request_id held before.
 // checksum is empty in a row that was migrated.
 const table = "oncesig_gateway_jobs"
+
+// parts has a kind from each partition.
+const parts = `'{store, open, ended, twin}'::text[]`
 
 // identity selects the store's, in the layout of any release. Earlier ones look for it in the empty namespace, and so refuse this layout.
 const identity = `SELECT encode(name, 'escape') FROM ` + table + ` WHERE namespace IN ('', '!')`
@@ -33,7 +39,7 @@ IF to_regclass('` + table + `') IS NULL THEN CREATE TABLE ` + table + ` (
 	path bytea NOT NULL, request_id bytea NOT NULL, outcome bytea NOT NULL, earlier_request_ids bytea[], PRIMARY KEY (namespace, name));
 END IF;
 IF EXISTS (` + identity + `) THEN RETURN; END IF;` + layout + `
-INSERT INTO ` + table + ` (kind, namespace, name) VALUES ('store', '!', ` + literal(id) + `);` + twins + `
+INSERT INTO ` + table + ` (kind, namespace, name) SELECT unnest(` + parts + `), '!', ` + literal(id) + `;` + twins + `
 END $do$;` + identity + `;` + commit
 }
 
@@ -52,8 +58,8 @@ BEGIN
 	PERFORM set_config('search_path', old.schema::text, true);
 	IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass('` + table + `') AND attname = 'kind') THEN
 		ALTER TABLE ` + table + ` RENAME TO ` + table + `_ended;
-		ALTER TABLE ` + table + `_ended ADD refusal bytea NOT NULL DEFAULT '', ADD approval bytea NOT NULL DEFAULT '',
-			ADD checksum bytea NOT NULL DEFAULT '', ADD kind text COLLATE "C" NOT NULL DEFAULT 'ended';
+		ALTER TABLE ` + table + `_ended ADD approval bytea NOT NULL DEFAULT '', ADD checksum bytea NOT NULL DEFAULT '',
+			ADD kind text COLLATE "C" NOT NULL DEFAULT 'ended';
 		CREATE TABLE ` + table + ` (LIKE ` + table + `_ended INCLUDING DEFAULTS) PARTITION BY LIST (kind);
 		ALTER TABLE ` + table + ` ALTER kind DROP DEFAULT, ALTER digest SET DEFAULT '', ALTER key SET DEFAULT '',
 			ALTER path SET DEFAULT '', ALTER request_id SET DEFAULT '', ALTER outcome SET DEFAULT '';
@@ -62,14 +68,14 @@ BEGIN
 		CREATE TABLE ` + table + `_marks PARTITION OF ` + table + ` FOR VALUES IN ('store', 'mark', 'lacked', 'accepted') WITH (vacuum_truncate = off);
 		CREATE INDEX ON ` + table + `_marks (kind, namespace, name);
 		ALTER TABLE ` + table + `_marks REPLICA IDENTITY FULL;
+		ALTER TABLE ` + table + ` ATTACH PARTITION ` + table + `_ended FOR VALUES IN ('ended');
 
 		-- A store that release 0.7.0 has found to be restored stays so.
 		INSERT INTO ` + table + ` (kind, namespace, name) SELECT 'lacked', '#', int8send(1) FROM ` + table + `_ended WHERE namespace = '' AND path = 'lost';
 		WITH moved AS (DELETE FROM ` + table + `_ended WHERE outcome = '' RETURNING *)
 		INSERT INTO ` + table + ` (kind, written, namespace, name, digest, key, path, request_id, earlier_request_ids)
 		SELECT 'open', written, namespace, name, digest, key, path, request_id, earlier_request_ids FROM moved WHERE namespace NOT IN ('', '#')
-		UNION ALL SELECT 'store', written, '!', name, '', '', '', '', NULL FROM moved WHERE namespace = '';
-		ALTER TABLE ` + table + ` ATTACH PARTITION ` + table + `_ended FOR VALUES IN ('ended');
+		UNION ALL SELECT unnest(` + parts + `), written, '!', name, '', '', '', '', NULL FROM moved WHERE namespace = '';
 		-- The conditions also keep the planner from seeking a name in these while the table is small.
 		CREATE INDEX ` + table + `_by_time ON ` + table + ` (namespace, written) WHERE request_id <> '';
 		CREATE INDEX ` + table + `_by_key ON ` + table + ` (namespace, key, written) WHERE outcome <> '';
@@ -94,7 +100,7 @@ BEGIN
 	IF EXISTS (SELECT FROM ` + table + ` WHERE kind = 'store' AND path <> needed) THEN
 		LOCK ` + table + `;
 		TRUNCATE ` + table + `_twins;
-		INSERT INTO ` + table + ` (kind, namespace, name) SELECT 'twin', namespace, name FROM ` + table + ` WHERE kind IN ('open', 'ended') AND needed <> '';
+		INSERT INTO ` + table + ` (kind, namespace, name) SELECT 'twin', namespace, name FROM ` + table + ` WHERE request_id <> '' AND needed <> '' OR kind = 'store';
 		UPDATE ` + table + ` SET path = needed WHERE kind = 'store';
 	END IF;
 END;`

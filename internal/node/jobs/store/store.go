@@ -49,7 +49,7 @@ const (
 )
 
 // ErrForeign means that the database does not hold the store that the configuration names.
-var ErrForeign = errors.New("the database is empty, or is not the one that jobs.id names")
+var ErrForeign = errors.New("the database is empty or incomplete, or is not the one that jobs.id names")
 
 const (
 	acceptLoss = "stop whatever could send the lost jobs again, and run `oncesig jobs accept-loss`"
@@ -74,8 +74,7 @@ type Row struct {
 	// Key and Path say whose leave it takes to read the row.
 	Key  ident.Key
 	Path string
-	// Refusal is the code with which the parties last refused an unfinished job. Approval is a second approver's. Each has up to 256 bytes.
-	Refusal  string
+	// Approval is a second approver's, of up to 256 bytes.
 	Approval []byte
 
 	damaged bool
