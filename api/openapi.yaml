@@ -232,6 +232,25 @@ paths:
         default:
           $ref: '#/components/responses/Refusal'
       summary: Returns the coordinator's manifest, from which a client learns of a successor.
+  /v1/may-sign:
+    post:
+      operationId: MaySign
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/MaySignRequest'
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/MaySignResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Says whether the policies and the freezes let this client sign with some keys now, apart from any approver. A program that stores signatures asks before it uses one. It never signs.
   /v1/requests/{request_id}:
     get:
       operationId: Lookup
@@ -773,6 +792,35 @@ components:
       required:
         - text
       type: object
+    MaySignRequest:
+      description: A question about some keys. A client that may use no group is denied the whole call.
+      properties:
+        earlier_tags:
+          description: The same for each earlier epoch that is not retired, since one may still be signing in its successor's place.
+          items:
+            format: byte
+            type: string
+          type: array
+        keys:
+          description: Up to 128 keys.
+          items:
+            $ref: '#/components/schemas/SigningKey'
+          type: array
+        tags:
+          description: Omit it with a bearer token.
+          format: byte
+          type: string
+      type: object
+    MaySignResponse:
+      description: A verdict on each key, in the same order.
+      properties:
+        verdicts:
+          items:
+            $ref: '#/components/schemas/SigningVerdict'
+          type: array
+      required:
+        - verdicts
+      type: object
     PartyFile:
       description: Something that a party or its operator has signed.
       properties:
@@ -818,6 +866,9 @@ components:
         suggested_request_id:
           description: For an ID with no stamp, a stamped one to store and use.
           type: string
+        unfinished:
+          description: 'For a job''s lookup: it has been begun, has no signature, and gets none until somebody signs or cancels it. The code is denied while its key is frozen, and otherwise retry.'
+          type: boolean
         unheard:
           description: With in_doubt, the parties whose word is missing. It is empty if all have answered.
           items:
@@ -966,6 +1017,26 @@ components:
         - acknowledgements
         - policies
         - manifests
+      type: object
+    SigningKey:
+      description: A key or, with a path, its child.
+      properties:
+        key:
+          description: The ID of a stored key. Required.
+          type: string
+        path:
+          type: string
+      required:
+        - key
+      type: object
+    SigningVerdict:
+      description: Whether a client may sign with one key.
+      properties:
+        key:
+          $ref: '#/components/schemas/SigningKey'
+        refusal:
+          $ref: '#/components/schemas/Refusal'
+          description: Present only if it may not, or if the parties cannot tell yet.
       type: object
     VouchKeysRequest:
       description: A request for the parties' word on some keys.

@@ -29,6 +29,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/caller"
+	"keelway.example/oncesig/internal/caller/job/rights"
 	"keelway.example/oncesig/internal/caller/line"
 )
 
@@ -93,6 +94,7 @@ type Client struct {
 	redials spacer
 	dones   sync.Pool // of channels, for calls
 	jobs    jobRoute
+	rights  *rights.Asker
 
 	mu        sync.Mutex // taken by lock
 	machine   *caller.Machine
@@ -137,6 +139,7 @@ func newClient(cfg Config, dial line.Dialer, redials spacer) (*Client, error) {
 	c := &Client{cfg: settle(cfg), clock: clock{last: time.Now()}, change: make(chan struct{}), lobby: make(chan struct{}, lobbySize)}
 	c.cfg.access.Dial = dial
 	c.redials = redials
+	c.rights = rights.NewAsker(c.askRights, readTry)
 	c.machine = caller.New(caller.Config{
 		Links: len(cfg.Coordinators), Failover: cfg.Failover, ColdStandbys: cfg.ColdStandbys, Seed: randomID(),
 	}, (*driver)(c), 0)

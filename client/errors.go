@@ -49,6 +49,9 @@ var (
 	// the same ID for as long as you care to wait. Then cancel it, and unless that gives a
 	// signature, sign the same message under a new ID. SignJob does so by itself.
 	ErrInDoubt = line.ErrInDoubt
+	// ErrUnfinished means that a job which was looked up has been begun, has no signature, and gets none until
+	// somebody signs or cancels it. It comes together with ErrDenied while the key is frozen, and otherwise with ErrRetry.
+	ErrUnfinished = line.ErrUnfinished
 	// ErrBadSignature means that a coordinator returned a signature that does not verify.
 	ErrBadSignature = errors.New("the coordinator returned an invalid signature")
 )
@@ -56,12 +59,13 @@ var (
 // Refusal is an explicit no. A coordinator that cannot be reached counts as a refusal
 // with ErrRetry, and Unwrap then gives the local failure. Its fields are:
 //
-//	Code    Code
-//	Message string
-//	Field   string    // with ErrInvalid, the field at fault
-//	Suggest RequestID // for an ID with no stamp, a stamped one to store and use
-//	InDoubt bool      // it matches ErrInDoubt
-//	Unheard []int     // with InDoubt, the parties whose word is missing
+//	Code       Code
+//	Message    string
+//	Field      string    // with ErrInvalid, the field at fault
+//	Suggest    RequestID // for an ID with no stamp, a stamped one to store and use
+//	InDoubt    bool      // it matches ErrInDoubt
+//	Unheard    []int     // with InDoubt, the parties whose word is missing
+//	Unfinished bool      // it matches ErrUnfinished
 type Refusal = line.Refusal
 
 func invalid(field string, cause error) *Refusal {

@@ -143,39 +143,3 @@ func TestAFreezeAtDistantPartiesEndsAsItsFirstTryDoes(t *testing.T) {
 		}
 	}
 }
-
-func TestAFinishedJobGivesNoSignatureWhileItsKeyIsFrozen(t *testing.T) {
-	apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
-		s, store := &showing{cluster: cluster, signers: 4}, &jobs{states: map[string]client.JobState{}}
-		co := cluster.Start(t, 1, func(cfg *apiserver.Config) { cfg.Freezer = s })
-		c := connect(t, gateway, co)
-		job := client.Job{ID: "payout", Key: keyOf(cluster)}
-		signature := must[[]byte](t)(c.SignJob(t.Context(), store, job))
-
-		s.state.Mark = freeze.Mark{3: 9}
-		co.Handle(apitest.Refuse(service.Denied))
-		want(t, second(c.SignJob(t.Context(), store, job)), client.ErrDenied)
-		co.Handle(apitest.Refuse(service.OutcomeUnknown))
-		want(t, second(c.SignJob(t.Context(), store, job)), client.ErrDenied)
-		if end, err := c.CancelJob(t.Context(), store, job); string(end.Signature) != string(signature) {
-			t.Errorf("its cancel got %+v, %v", end, err)
-		}
-		s.state.Thawed = true
-		if again, err := c.SignJob(t.Context(), store, job); string(again) != string(signature) {
-			t.Errorf("after the thaw it got %x, %v", again, err)
-		}
-	})
-}
-
-// Those calls are not batched, and the parties sign their answers.
-func TestRepeatingARecentJobAsksNothingAboutFreezes(t *testing.T) {
-	apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
-		d, store := &distant{showing: showing{cluster: cluster, signers: 4}}, &jobs{states: map[string]client.JobState{}}
-		c := connect(t, gateway, cluster.Start(t, 1, func(cfg *apiserver.Config) { cfg.Freezer = d }))
-		job := client.Job{ID: "payout", Key: keyOf(cluster)}
-		signature, began := must[[]byte](t)(c.SignJob(t.Context(), store, job)), time.Now()
-		if again, err := c.SignJob(t.Context(), store, job); string(again) != string(signature) || time.Since(began) >= distantTrip {
-			t.Errorf("after %v it got %x, %v", time.Since(began), again, err)
-		}
-	})
-}

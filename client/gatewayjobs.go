@@ -73,7 +73,7 @@ func (g *GatewayJobs) Cancel(ctx context.Context, j Job) (Cancellation, error) {
 }
 
 // Lookup returns a job's signature, or ErrNotFound or ErrCancelled. It never signs, so
-// it gives ErrRetry for a job that has been begun and that nobody finishes.
+// it gives ErrUnfinished for a job that has been begun and that nobody finishes.
 func (g *GatewayJobs) Lookup(ctx context.Context, j Job) ([]byte, error) {
 	r, err := j.request()
 	if err != nil {

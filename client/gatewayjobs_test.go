@@ -2,12 +2,14 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 func TestJobsAtAGateway(t *testing.T) {
@@ -101,4 +103,22 @@ func TestAWorkerThatStartsAtAForeignGatewayGetsOneSignature(t *testing.T) {
 	if again, err := jobs.Sign(t.Context(), job); !slices.Equal(again, signature) || foreign.Calls.Load() != 0 {
 		t.Errorf("got %x and %v, and the foreign gateway made %d calls", again, err, foreign.Calls.Load())
 	}
+}
+
+func TestALookupDoesNotWaitForAJobThatNobodyFinishes(t *testing.T) {
+	apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		parties := new(judging)
+		co := cluster.Start(t, 1, apitest.NewJobStore().In("ours"), parties.serve)
+		jobs, job := connect(t, gateway, co).GatewayJobs(""), client.Job{ID: "payout", Key: keyOf(cluster)}
+		co.Handle(apitest.Refuse(service.Denied))
+		want(t, second(jobs.Sign(t.Context(), job)), client.ErrDenied)
+		time.Sleep(time.Minute)
+		for code, word := range map[client.Code]*service.Finding{client.ErrDenied: {Unsignable: &service.Refusal{Code: service.Denied}}, client.ErrRetry: nil} {
+			parties.word.Store(word)
+			began := time.Now()
+			if _, err := jobs.Lookup(t.Context(), job); !errors.Is(err, client.ErrUnfinished) || !errors.Is(err, code) || time.Since(began) > 2*judgingTrip {
+				t.Errorf("want %s at once, and after %v got %v", code, time.Since(began), err)
+			}
+		}
+	})
 }

@@ -50,8 +50,8 @@ type JobStore interface {
 // with any threshold of the ID's cell up. It also replaces an ID whose outcome is unknown.
 //
 // The same job ID with another key, path or message gives ErrConflict, and a job that
-// was cancelled gives ErrCancelled. A frozen key gives ErrDenied, even for a job that has
-// its signature, so that needs the parties too. After ErrRetry or a failure of the store, call it again.
+// was cancelled gives ErrCancelled. A frozen or disabled key or a revoked client gives ErrDenied, even for a job
+// that has its signature, so that needs the parties too. After ErrRetry or a failure of the store, call it again.
 func (c *Client) SignJob(ctx context.Context, store JobStore, j Job) ([]byte, error) {
 	ctx, cancel := bound(ctx, c.cfg.Timeout)
 	defer cancel()

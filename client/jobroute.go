@@ -119,7 +119,9 @@ func (j *jobCall) served(link int, took time.Duration, paid bool) {
 }
 
 // doubtful reports whether a refusal may be one gateway's own fault, as when the policies do not list its client.
-func doubtful(err error) bool { return errors.Is(err, ErrDenied) || errors.Is(err, ErrInvalid) }
+func doubtful(err error) bool {
+	return errors.Is(err, ErrDenied) && !errors.Is(err, ErrUnfinished) || errors.Is(err, ErrInvalid)
+}
 
 // refusal returns a doubtful one if it is the favourite's. Another's counts
 // only once those that are awaited have failed too, and none says retry.
@@ -199,7 +201,7 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 			}
 			switch {
 			case doubtful(end.err), errors.Is(end.err, errAbandoned):
-			case !errors.Is(end.err, ErrRetry):
+			case !errors.Is(end.err, ErrRetry), errors.Is(end.err, ErrUnfinished):
 				j.served(end.link, end.took, end.paid)
 				return end.reply, end.err
 			case last == nil || !expired(ctx):

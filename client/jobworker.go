@@ -67,7 +67,7 @@ func (c *Client) runJob(ctx context.Context, goal job.Goal, store JobStore, j Jo
 		case job.Done:
 			end := endOf(w.State())
 			if goal == job.ToSign && end.Outcome == Signed && !w.allowed {
-				err = w.checkUnfrozen(ctx)
+				err = c.maySign(ctx, service.GetKey{ID: ident.Key(r.Key), Path: r.Path})
 			}
 			if err == nil {
 				return end, nil
@@ -75,37 +75,6 @@ func (c *Client) runJob(ctx context.Context, goal job.Goal, store JobStore, j Jo
 		}
 	}
 	return Cancellation{}, err
-}
-
-// checkUnfrozen keeps a signature that came from the store from getting past a freeze (rule 36).
-func (w *worker) checkUnfrozen(ctx context.Context) error {
-	if w.repeats(ctx) {
-		return nil
-	}
-	key, err := w.client.GetKey(ctx, w.request.Key)
-	if err != nil {
-		return err
-	}
-	if key.Disabled {
-		return &Refusal{Code: ErrDenied, Message: "the operators have disabled this key"}
-	}
-	frozen, err := w.client.Frozen(ctx, key.Group, Target{Key: key.ID, Path: w.request.Path})
-	if err == nil && frozen[0] {
-		return &Refusal{Code: ErrDenied, Message: service.WhyFrozen}
-	}
-	return err
-}
-
-// repeats reports whether the parties still answer a finished job's request to sign. That costs far less than
-// asking about freezes, but it takes an ID that they remember, and no approver is to be troubled for it.
-func (w *worker) repeats(ctx context.Context) bool {
-	if w.job.Approve != nil {
-		return false
-	}
-	half, cancel := firstHalf(ctx)
-	defer cancel()
-	_, err := w.client.sign(half, w.request, cancel)
-	return err == nil
 }
 
 // firstHalf is half of the time that a context has left.

@@ -39,6 +39,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [One function gives every final answer about a request ID](one-ruling.md) | Each kind of call judges for itself | Model testers found twelve answers that came too soon or never | Yes, but [proofs](only-proofs-are-final.md) replaced its waits |
 | [Only proofs are final, and doubt is a prompt `retry`](only-proofs-are-final.md) | Wait 30 s for parties that are away, and then guess | The guess was taken back for 101 of 35,630 IDs | Yes |
 | [A job gives up an ID in doubt, and stores that before it cancels](jobs-in-doubt.md) | Replace any ID that is cancelled | Argued: a cancel by hand would be followed by a signature | Yes |
+| [One question says what a client may do with a key and a path](may-this-client-sign.md) | Repeat the request, or work the policy out from its parts | Three of the five ways to ask each had a fault | Yes |
 | [The TypeScript and Python packages sign only jobs](packages.md) | Request IDs too | Argued: their logic would exist in three languages | Yes |
 | [Members rebuild a signature that nobody published](orphans.md) | A coordinator sweeps for them | Three restarts lost 180 of 9,980 signatures; three kills now lose none of 6,780 | Yes |
 | [Verify a published signature only when it is disputed](invalid-results.md) | The signers verify all, in batches | That would cost 0.34 to 0.68 V | Yes |

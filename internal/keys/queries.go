@@ -73,8 +73,9 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 		gate.MaySee(m.Client, find.Group):
 		q := store.Query{Names: []store.Name{store.Name(find)}}
 		k.lookUp(q, m.Lowest, answer, func(l look) wire.KeyAnswer { return k.find(gate, m.Client, find, l) })
-	case m.Kind == wire.QueryFindAll && codec.Decode(m.Request, findAll.Fields) == nil && approved(findAll.Digest(cluster)):
-		k.lookUp(toFind(findAll), m.Lowest, k.unlessFrozen(findAll, answer), func(l look) wire.KeyAnswer { return k.findAll(gate, m.Client, findAll, l) })
+	case m.Kind == wire.QueryFindAll && codec.Decode(m.Request, findAll.Fields) == nil && approved(findAll.Digest(cluster)) &&
+		mayAsk(gate, m.Client, findAll):
+		k.lookUp(toFind(findAll), m.Lowest, k.markFrozen(findAll, answer), func(l look) wire.KeyAnswer { return k.findAll(gate, m.Client, findAll, l) })
 	case m.Kind == wire.QueryList && codec.Decode(m.Request, list.Fields) == nil && approved(list.Digest(cluster)):
 		k.list(gate, m.Client, list, m.Lowest, answer)
 	case m.Kind == wire.QueryVouch && codec.Decode(m.Request, vouch.Fields) == nil && approved(vouch.Digest(cluster)):
@@ -229,10 +230,17 @@ func (k *Holder) findAll(gate *policy.Gate, client ident.Client, r service.FindK
 	return a
 }
 
-// unlessFrozen takes what is frozen out of the answer to a request to sign.
-func (k *Holder) unlessFrozen(r service.FindKeys, answer answerer) answerer {
+func mayAsk(gate *policy.Gate, client ident.Client, r service.FindKeys) bool {
+	if r.AsUser {
+		return gate.UsesAny(client)
+	}
+	return len(r.Names) > 0 || gate.HasAny(client) // an operator has no right, and may find labels
+}
+
+// markFrozen adds to an answer which of its readable keys may not sign.
+func (k *Holder) markFrozen(r service.FindKeys, answer answerer) answerer {
 	return func(a wire.KeyAnswer) {
-		if !r.ToSign || a.Verdict != wire.KeyDone {
+		if len(r.Readable) == 0 || a.Verdict != wire.KeyDone {
 			answer(a)
 			return
 		}
@@ -242,13 +250,13 @@ func (k *Holder) unlessFrozen(r service.FindKeys, answer answerer) answerer {
 			groups[i], targets[i] = keys[i].Group, freeze.Target{Key: key.ID, Path: key.Path}
 		}
 		k.cfg.Frozen(groups, targets, func(frozen []bool, err error) {
-			if err != nil {
-				answer(wire.KeyAnswer{Verdict: wire.KeyLater})
-				return
-			}
-			for i := range frozen {
-				if frozen[i] && keys[i] != (wire.KeyEntry{}) {
-					keys[i], each[i] = wire.KeyEntry{}, wire.KeyFrozen
+			for i := range keys {
+				switch {
+				case keys[i] == wire.KeyEntry{}:
+				case err != nil:
+					each[i] = wire.KeyUnchecked
+				case frozen[i]:
+					each[i] = wire.KeyFrozen
 				}
 			}
 			answer(a)
@@ -257,11 +265,7 @@ func (k *Holder) unlessFrozen(r service.FindKeys, answer answerer) answerer {
 }
 
 // readable describes a key only to a client that would be shown its stored signatures.
-// It calls one unknown only to a client that may use some group, for a gateway then lets that bind a job's name.
 func (k *Holder) readable(gate *policy.Gate, client ident.Client, r service.GetKey, l look) wire.KeyAnswer {
-	if !gate.UsesAny(client) {
-		return wire.KeyAnswer{Verdict: wire.KeyDenied}
-	}
 	a := k.describe(gate, client, l.Find(r.ID), l.sure)
 	if len(a.Keys) == 0 {
 		return a
@@ -271,7 +275,10 @@ func (k *Holder) readable(gate *policy.Gate, client ident.Client, r service.GetK
 	if r.Path != "" && gate.DisablesAny() {
 		signer, err = service.SigningKey(r.ID, r.Path)
 	}
-	if err != nil || gate.MayRead(client, r.ID, signer, a.Keys[0].Group) != policy.Allowed {
+	switch cause := gate.MayRead(client, r.ID, signer, a.Keys[0].Group); {
+	case cause == policy.Disabled:
+		return wire.KeyAnswer{Verdict: wire.KeyDisabled}
+	case cause != policy.Allowed, err != nil:
 		return wire.KeyAnswer{Verdict: wire.KeyDenied}
 	}
 	return a

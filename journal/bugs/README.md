@@ -148,6 +148,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`--safe-to-restart` said safe for a minute after transcripts were deleted](deleted-transcripts-pass-for-safe.md)
 - [When another program took the margin, a party deleted records far below its promised floor](deletes-below-floor.md)
 - [A client that the parties refused could bind job names](denied-client-binds-names.md)
+- [While one of two cells was down, a quiet gateway said `retry` for a job that was denied](denied-job-gets-retry-while-a-cell-is-down.md)
+- [A job that a freeze had denied looked up as `retry` for ever](denied-job-looks-up-as-retry.md)
 - [`outcome_unknown` is said while the parties that hold the signature deny the request](denying-holder-counts-as-empty.md)
 - [After a standby was promoted, a gateway at the old primary called signed jobs `not_found`](deposed-primary-calls-signed-job-not-found.md)
 - [`doctor` called a drained party ready](doctor-calls-drained-party-ready.md)
@@ -217,6 +219,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`audit find` exited with 0 for a time that a cell's exports did not reach](find-silent-after-lost-cell.md)
 - [After four disks were restored from snapshots, `audit find` left a signature out and exited with 0](find-silent-after-restored-snapshots.md)
 - [An audit export from a snapshot passed for current, so `audit find --until` denied a signature](find-trusts-export-of-a-snapshot.md)
+- [A finished `SignJob` waited half of its deadline for a dead cell](finished-signjob-waits-for-dead-cell.md)
 - [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](fips-only-blames-manifest.md)
 - [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](first-cell-not-zero-never-refills.md)
 - [Five leads on stored keys](five-leads-on-stored-keys.md)
@@ -274,6 +277,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After the database's password changed, jobs stopped at its next restart](jobs-keep-old-database-password.md)
 - [When the database's first host lost power, gateways never reached the promoted standby](jobs-never-reach-second-database-host.md)
 - [If the successor could not sign yet, the old epoch served request IDs but no job](jobs-stop-while-the-old-epoch-signs.md)
+- [Jobs that a cell's failure caught got `retry` for two seconds, though their gateway had left it](jobs-wait-for-cell-that-is-known-dead.md)
 - [A party went on syncing into a journal file that had been deleted or replaced](journal-deleted-while-running.md)
 - [A party behind a thin link never finishes copying the keys](key-catch-up-livelock.md)
 - [A few listings at once stalled all signing at the coordinator](key-listings-stall-signing.md)
@@ -529,6 +533,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A file of results that lost one byte hid up to a megabyte of signatures](shortened-file-hides-sound-pages.md)
 - [One odd job made `signBatch` call the later jobs `Invalid`, though they were signed](signbatch-calls-signed-jobs-invalid.md)
 - [A request for an ID that was signed and then cancelled got `cancelled`](signed-id-called-cancelled.md)
+- [`SignJob` gave a finished job's signature after its child key was disabled](signjob-answers-for-disabled-child.md)
 - [`SignJob` gave a finished job's signature after its key was frozen](signjob-answers-for-frozen-key.md)
 - [With `lib/pq`, `SignJob` ignored its deadline while PostgreSQL was silent](signjob-hangs-on-silent-database.md)
 - [Damage deep in a file of results went unnoticed until a caller needed it](silent-damage-uses-up-copies.md)

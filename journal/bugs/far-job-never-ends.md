@@ -10,6 +10,8 @@ A job and a Transit call got `retry` at all 11 tries, while a lookup gave the si
 
 **Cost.** That question is wasted on a new job. A far job may take three tries.
 
+**Since then** [one question](../may-this-client-sign.md) has replaced that.
+
 **Test.** `TestAJobEndsThoughACallHasTimeForOnlyOneTrip` in `internal/node/jobs`.
 
 State: fixed

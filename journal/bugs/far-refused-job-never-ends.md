@@ -10,6 +10,8 @@ At an idle gateway, a batch whose first key was disabled got `retry` for every j
 
 **Cost.** None.
 
+**Since then** [one question](../may-this-client-sign.md) has replaced that.
+
 **Test.** `TestARefusedJobEndsThoughACallHasTimeForOnlyOneTrip` in `internal/node/jobs`.
 
 State: fixed

@@ -10,6 +10,8 @@ One `retry` from that cell, an hour later, made the cancel give up at once. It w
 
 **Cost.** One call every two seconds for each such cell and client.
 
+**Since then** [the router times each outage](jobs-wait-for-cell-that-is-known-dead.md), and nothing is repeated.
+
 **Test.** `TestAnOutageThatHasEndedCostsNoLaterCancelItsProof` in `internal/node/jobs`.
 
 State: fixed

@@ -10,6 +10,6 @@ Beside 32 batches of 1,000 jobs, 160 of a quiet tenant's 200 missed 250 ms.
 
 **Cost.** Calls of over 512 jobs each have a transaction of their own.
 
-**Test.** `TestOneOwnersBulkHoldsAnotherUpForOneRound` in `internal/node/jobs/gather`.
+**Test.** `TestOneOwnersBulkHoldsAnotherUpForOneRound` in `internal/base/gather`.
 
 State: fixed

@@ -10,6 +10,8 @@ The manual promised that the first call binds a name even if it is refused. Anot
 
 **Cost.** A second question for a refused job at an idle gateway. While the parties can call no key unknown, that job gets `retry`.
 
+**Since then** [one question](../may-this-client-sign.md) has replaced that.
+
 **Test.** `TestARefusedJobBindsItsNameAtAnIdleGateway` and `TestAClientThatMayNotSignBindsNoName` in `test/access`.
 
 State: fixed

@@ -10,6 +10,8 @@ Of 9,000 repeats at 1,500 a second, 8,626 were late, and so were half of the new
 
 **Cost.** Jobs with an approver, and those whose IDs the parties have forgotten, still take the slow way.
 
-**Test.** `TestRepeatingARecentJobAsksNothingAboutFreezes` in `client`.
+**Since then** [one batched question](../may-this-client-sign.md) has replaced both ways.
+
+**Test.** `TestFinishedJobsShareQuestionsAndWaitForNoRequestID` in `client`.
 
 State: fixed

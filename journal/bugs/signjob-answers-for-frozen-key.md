@@ -10,6 +10,6 @@ A worker that had crashed before its broadcast would have paid from a frozen acc
 
 **Cost.** Repeating a finished job takes [up to four more calls](repeated-signjobs-make-calls-late.md), and gets `ErrRetry` while the cluster is down, or `ErrDenied` once the client is revoked. `CancelJob` still gives its signature then, so the test of [that](stored-job-needs-stamp.md) now cancels.
 
-**Test.** `TestAFinishedJobGivesNoSignatureWhileItsKeyIsFrozen` in `client`.
+**Test.** `TestAFinishedJobGivesItsSignatureOnlyWhileItsClientMaySign` in `client`.
 
 State: fixed

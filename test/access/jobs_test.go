@@ -2,17 +2,22 @@ package access
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 	"keelway.example/oncesig/internal/trust/policy"
 )
@@ -188,4 +193,54 @@ func TestAClientThatMayNotSignBindsNoName(t *testing.T) {
 	bindsNothing("a client that only reads")
 	c.amend(c.Parties[:4], c.revokeGuest)
 	bindsNothing("a revoked client")
+}
+
+// workerStore keeps the jobs of one goroutine.
+type workerStore map[string]client.JobState
+
+func (s workerStore) Swap(_ context.Context, job string, was client.RequestID, next client.JobState) (client.JobState, error) {
+	if now, begun := s[job]; !begun || now.RequestID == was && len(now.Signature) == 0 {
+		s[job] = next
+	}
+	return s[job], nil
+}
+
+func TestWhatIsRevokedGetsNoFinishedSignJob(t *testing.T) {
+	c := start(t, dev.Plan{Threshold: 2, Parties: 3})
+	worker, store := c.as(c.guest(client.DefaultGroup), c.Coordinators[0]), workerStore{}
+	sign := func(path string) error {
+		return second(worker.SignJob(t.Context(), store, client.Job{ID: path, Key: c.Keys[0].ID, Path: &path, Message: message}))
+	}
+	c.Must(errors.Join(sign("alice"), sign("bob")))
+	child, err := c.Keys[0].ID.Derive("alice")
+	c.Must(err)
+	c.amend(c.Parties, disable(client.Key{ID: child}))
+	c.denied("a disabled child", sign("alice"))
+	c.Must(sign("bob"))
+	c.amend(c.Parties, func(r *policy.Rules) {
+		guest := &r.Clients[slices.IndexFunc(r.Clients, func(c policy.Client) bool { return c.Name == "guest" })]
+		guest.Use, guest.Read = []string{"another"}, guest.Use
+	})
+	c.denied("a client that may only read the group", sign("bob"))
+}
+
+func second[T any](_ T, err error) error { return err }
+
+func TestJobsGetTheirAnswersFromAnyCell(t *testing.T) {
+	c := start(t, dev.Plan{Threshold: 2, Parties: 3, Cells: 2, Coordinators: 1, Jobs: true})
+	worker, store := c.Client(), workerStore{}
+	finished := client.Job{ID: "finished", Key: c.Keys[0].ID, Message: message}
+	c.Must(second(worker.SignJob(t.Context(), store, finished)))
+	id, err := ident.ParseRequestID(string(store[finished.ID].RequestID))
+	c.Must(err)
+	c.amend(c.Parties, disable(c.Keys[1]))
+	c.Kill(slices.DeleteFunc(slices.Clone(c.Parties), func(n *dev.Node) bool { return n.Peer.Cell != id.Stamp.Cell })...)
+
+	long, cancel := context.WithTimeout(t.Context(), 10*testcluster.Patience) // half of which would be too long
+	defer cancel()
+	defer time.AfterFunc(testcluster.Patience, cancel).Stop()
+	if _, err := worker.SignJob(long, store, finished); err != nil {
+		t.Errorf("a finished job of the dead cell got %v", err)
+	}
+	c.denied("a disabled key, at a gateway that has had no job", second(c.jobsOf(c.Token).Sign(t.Context(), client.Job{ID: "new", Key: c.Keys[1].ID})))
 }

@@ -275,11 +275,21 @@ func TestAFrozenKeyAnswersNoRepeatedJob(t *testing.T) {
 	}
 	each("/v1/sign", `"signature":"`)
 	targets := []client.Target{{Key: c.Keys[0].ID}, {Key: c.Keys[1].ID, Path: "x"}}
-	_, err := c.api.Freeze(t.Context(), "", targets...)
+	var store oneJob
+	own := client.Job{ID: "the SDK's", Key: c.Keys[1].ID, Path: new("x")}
+	_, err := c.api.SignJob(t.Context(), &store, own)
+	c.Must(err)
+	_, err = c.api.Freeze(t.Context(), "", targets...)
 	c.Must(err)
 	each("/v1/sign", "has frozen this key")
 	each("/v1/lookup", `"signature":"`)
 	each("/v1/cancel", `"signed"`)
+	if _, err := c.api.SignJob(t.Context(), &store, own); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("SignJob got %v", err)
+	}
+	c.postJSON("/v1/sign", `{"job": "too late", "label": "key-1", "message": "cGF5"}`, "has frozen this key")
+	c.postJSON("/v1/lookup", `{"job": "too late"}`, `"unfinished":true`)
+	c.postJSON("/v1/lookup", `{"job": "too late"}`, `"denied"`)
 	_, err = c.api.Thaw(t.Context(), "", targets...)
 	c.Must(err)
 	each("/v1/sign", `"signature":"`)

@@ -47,7 +47,10 @@ type Refusal struct {
 	// With in_doubt, the parties whose word is missing. It is empty if all have answered.
 	Unheard []uint32 `protobuf:"varint,8,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
 	// The job that the request named, if it named one.
-	Job           string `protobuf:"bytes,9,opt,name=job,proto3" json:"job,omitempty"`
+	Job string `protobuf:"bytes,9,opt,name=job,proto3" json:"job,omitempty"`
+	// For a job's lookup: it has been begun, has no signature, and gets none until somebody signs or
+	// cancels it. The code is denied while its key is frozen, and otherwise retry.
+	Unfinished    bool `protobuf:"varint,10,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +146,13 @@ func (x *Refusal) GetJob() string {
 		return x.Job
 	}
 	return ""
+}
+
+func (x *Refusal) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
 }
 
 // A request for one signature.
@@ -2474,6 +2484,223 @@ func (x *Voucher) GetSignature() []byte {
 	return nil
 }
 
+// A key or, with a path, its child.
+type SigningKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of a stored key. Required.
+	Key           string  `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Path          *string `protobuf:"bytes,2,opt,name=path,proto3,oneof" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SigningKey) Reset() {
+	*x = SigningKey{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SigningKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SigningKey) ProtoMessage() {}
+
+func (x *SigningKey) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SigningKey.ProtoReflect.Descriptor instead.
+func (*SigningKey) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SigningKey) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SigningKey) GetPath() string {
+	if x != nil && x.Path != nil {
+		return *x.Path
+	}
+	return ""
+}
+
+// A question about some keys. A client that may use no group is denied the whole call.
+type MaySignRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 128 keys.
+	Keys []*SigningKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Omit it with a bearer token.
+	Tags []byte `protobuf:"bytes,2,opt,name=tags,proto3" json:"tags,omitempty"`
+	// The same for each earlier epoch that is not retired, since one may still be signing in its successor's place.
+	EarlierTags   [][]byte `protobuf:"bytes,3,rep,name=earlier_tags,json=earlierTags,proto3" json:"earlier_tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaySignRequest) Reset() {
+	*x = MaySignRequest{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaySignRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaySignRequest) ProtoMessage() {}
+
+func (x *MaySignRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaySignRequest.ProtoReflect.Descriptor instead.
+func (*MaySignRequest) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *MaySignRequest) GetKeys() []*SigningKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *MaySignRequest) GetTags() []byte {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *MaySignRequest) GetEarlierTags() [][]byte {
+	if x != nil {
+		return x.EarlierTags
+	}
+	return nil
+}
+
+// A verdict on each key, in the same order.
+type MaySignResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Verdicts      []*SigningVerdict      `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaySignResponse) Reset() {
+	*x = MaySignResponse{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaySignResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaySignResponse) ProtoMessage() {}
+
+func (x *MaySignResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaySignResponse.ProtoReflect.Descriptor instead.
+func (*MaySignResponse) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *MaySignResponse) GetVerdicts() []*SigningVerdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+// Whether a client may sign with one key.
+type SigningVerdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *SigningKey            `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Present only if it may not, or if the parties cannot tell yet.
+	Refusal       *Refusal `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SigningVerdict) Reset() {
+	*x = SigningVerdict{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SigningVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SigningVerdict) ProtoMessage() {}
+
+func (x *SigningVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SigningVerdict.ProtoReflect.Descriptor instead.
+func (*SigningVerdict) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *SigningVerdict) GetKey() *SigningKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *SigningVerdict) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
 // A key with all its children or, with a path, one child.
 type FreezeTarget struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2491,7 +2718,7 @@ type FreezeTarget struct {
 
 func (x *FreezeTarget) Reset() {
 	*x = FreezeTarget{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2730,7 @@ func (x *FreezeTarget) String() string {
 func (*FreezeTarget) ProtoMessage() {}
 
 func (x *FreezeTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2743,7 @@ func (x *FreezeTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeTarget.ProtoReflect.Descriptor instead.
 func (*FreezeTarget) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{30}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FreezeTarget) GetKey() string {
@@ -2562,7 +2789,7 @@ type FreezeRequest struct {
 
 func (x *FreezeRequest) Reset() {
 	*x = FreezeRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2801,7 @@ func (x *FreezeRequest) String() string {
 func (*FreezeRequest) ProtoMessage() {}
 
 func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2814,7 @@ func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeRequest.ProtoReflect.Descriptor instead.
 func (*FreezeRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{31}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FreezeRequest) GetKeys() []*FreezeTarget {
@@ -2626,7 +2853,7 @@ type FreezeResponse struct {
 
 func (x *FreezeResponse) Reset() {
 	*x = FreezeResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2865,7 @@ func (x *FreezeResponse) String() string {
 func (*FreezeResponse) ProtoMessage() {}
 
 func (x *FreezeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2878,7 @@ func (x *FreezeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeResponse.ProtoReflect.Descriptor instead.
 func (*FreezeResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{32}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FreezeResponse) GetWithstands() uint32 {
@@ -2687,7 +2914,7 @@ type GetFreezesResponse struct {
 
 func (x *GetFreezesResponse) Reset() {
 	*x = GetFreezesResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2926,7 @@ func (x *GetFreezesResponse) String() string {
 func (*GetFreezesResponse) ProtoMessage() {}
 
 func (x *GetFreezesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2939,7 @@ func (x *GetFreezesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFreezesResponse.ProtoReflect.Descriptor instead.
 func (*GetFreezesResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{33}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetFreezesResponse) GetStates() []*FreezeState {
@@ -2744,7 +2971,7 @@ type FreezeState struct {
 
 func (x *FreezeState) Reset() {
 	*x = FreezeState{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2983,7 @@ func (x *FreezeState) String() string {
 func (*FreezeState) ProtoMessage() {}
 
 func (x *FreezeState) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2996,7 @@ func (x *FreezeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeState.ProtoReflect.Descriptor instead.
 func (*FreezeState) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{34}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FreezeState) GetFrozen() bool {
@@ -2802,7 +3029,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +3041,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +3054,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{35}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{39}
 }
 
 // A request for the coordinator's public identity.
@@ -2839,7 +3066,7 @@ type GetCoordinatorRequest struct {
 
 func (x *GetCoordinatorRequest) Reset() {
 	*x = GetCoordinatorRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +3078,7 @@ func (x *GetCoordinatorRequest) String() string {
 func (*GetCoordinatorRequest) ProtoMessage() {}
 
 func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +3091,7 @@ func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoordinatorRequest.ProtoReflect.Descriptor instead.
 func (*GetCoordinatorRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{36}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{40}
 }
 
 // A coordinator's public identity.
@@ -2883,7 +3110,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +3122,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3135,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{37}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Coordinator) GetCluster() string {
@@ -2941,7 +3168,7 @@ type GetManifestRequest struct {
 
 func (x *GetManifestRequest) Reset() {
 	*x = GetManifestRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[38]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3180,7 @@ func (x *GetManifestRequest) String() string {
 func (*GetManifestRequest) ProtoMessage() {}
 
 func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[38]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3193,7 @@ func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManifestRequest.ProtoReflect.Descriptor instead.
 func (*GetManifestRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{38}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{42}
 }
 
 // A signed manifest. Check that it follows from your own before you use it.
@@ -2980,7 +3207,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[39]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3219,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[39]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3232,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{39}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Manifest) GetText() string {
@@ -3032,7 +3259,7 @@ type GetSignedStateRequest struct {
 
 func (x *GetSignedStateRequest) Reset() {
 	*x = GetSignedStateRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[40]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3271,7 @@ func (x *GetSignedStateRequest) String() string {
 func (*GetSignedStateRequest) ProtoMessage() {}
 
 func (x *GetSignedStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[40]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3284,7 @@ func (x *GetSignedStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSignedStateRequest.ProtoReflect.Descriptor instead.
 func (*GetSignedStateRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{40}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetSignedStateRequest) GetEpoch() []byte {
@@ -3103,7 +3330,7 @@ type SignedState struct {
 
 func (x *SignedState) Reset() {
 	*x = SignedState{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3342,7 @@ func (x *SignedState) String() string {
 func (*SignedState) ProtoMessage() {}
 
 func (x *SignedState) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3355,7 @@ func (x *SignedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedState.ProtoReflect.Descriptor instead.
 func (*SignedState) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{41}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SignedState) GetAcknowledgements() []*PartyFile {
@@ -3167,7 +3394,7 @@ type PartyFile struct {
 
 func (x *PartyFile) Reset() {
 	*x = PartyFile{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3406,7 @@ func (x *PartyFile) String() string {
 func (*PartyFile) ProtoMessage() {}
 
 func (x *PartyFile) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3419,7 @@ func (x *PartyFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartyFile.ProtoReflect.Descriptor instead.
 func (*PartyFile) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{42}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PartyFile) GetCell() uint32 {
@@ -3221,7 +3448,7 @@ var File_oncesig_v1_signer_proto protoreflect.FileDescriptor
 const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\n" +
 	"\x17oncesig/v1/signer.proto\x12\n" +
-	"oncesig.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xfb\x01\n" +
+	"oncesig.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1cgoogle/protobuf/struct.proto\"\x9b\x02\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
@@ -3232,7 +3459,11 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x05stamp\x18\x06 \x01(\tR\x05stamp\x12\x19\n" +
 	"\bin_doubt\x18\a \x01(\bR\ainDoubt\x12\x18\n" +
 	"\aunheard\x18\b \x03(\rR\aunheard\x12\x10\n" +
-	"\x03job\x18\t \x01(\tR\x03job\"\xfc\x02\n" +
+	"\x03job\x18\t \x01(\tR\x03job\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\n" +
+	" \x01(\bR\n" +
+	"unfinished\"\xfc\x02\n" +
 	"\vSignRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\"\n" +
 	"\n" +
@@ -3469,7 +3700,21 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\bvouchers\x18\x01 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"=\n" +
 	"\aVoucher\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\rR\x05party\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"l\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"@\n" +
+	"\n" +
+	"SigningKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x17\n" +
+	"\x04path\x18\x02 \x01(\tH\x00R\x04path\x88\x01\x01B\a\n" +
+	"\x05_path\"s\n" +
+	"\x0eMaySignRequest\x12*\n" +
+	"\x04keys\x18\x01 \x03(\v2\x16.oncesig.v1.SigningKeyR\x04keys\x12\x12\n" +
+	"\x04tags\x18\x02 \x01(\fR\x04tags\x12!\n" +
+	"\fearlier_tags\x18\x03 \x03(\fR\vearlierTags\"I\n" +
+	"\x0fMaySignResponse\x126\n" +
+	"\bverdicts\x18\x01 \x03(\v2\x1a.oncesig.v1.SigningVerdictR\bverdicts\"i\n" +
+	"\x0eSigningVerdict\x12(\n" +
+	"\x03key\x18\x01 \x01(\v2\x16.oncesig.v1.SigningKeyR\x03key\x12-\n" +
+	"\arefusal\x18\x02 \x01(\v2\x13.oncesig.v1.RefusalR\arefusal\"l\n" +
 	"\fFreezeTarget\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x17\n" +
@@ -3517,7 +3762,7 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\tPartyFile\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05party\x18\x02 \x01(\rR\x05party\x12\x16\n" +
-	"\x06signed\x18\x03 \x01(\fR\x06signed2\xdc\r\n" +
+	"\x06signed\x18\x03 \x01(\fR\x06signed2\xb9\x0e\n" +
 	"\x06Signer\x12N\n" +
 	"\x04Sign\x12\x17.oncesig.v1.SignRequest\x1a\x18.oncesig.v1.SignResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/sign\x12c\n" +
 	"\tSignBatch\x12\x1c.oncesig.v1.SignBatchRequest\x1a\x1d.oncesig.v1.SignBatchResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/sign/batch\x12@\n" +
@@ -3536,7 +3781,8 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\bListKeys\x12\x1b.oncesig.v1.ListKeysRequest\x1a\x1c.oncesig.v1.ListKeysResponse\"\x10\x82\xd3\xe4\x93\x02\n" +
 	"\x12\b/v1/keys\x12K\n" +
 	"\x06GetKey\x12\x19.oncesig.v1.GetKeyRequest\x1a\x0f.oncesig.v1.Key\"\x15\x82\xd3\xe4\x93\x02\x0f\x12\r/v1/keys/{id}\x12a\n" +
-	"\tVouchKeys\x12\x1c.oncesig.v1.VouchKeysRequest\x1a\x1d.oncesig.v1.VouchKeysResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/vouchers\x12V\n" +
+	"\tVouchKeys\x12\x1c.oncesig.v1.VouchKeysRequest\x1a\x1d.oncesig.v1.VouchKeysResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/vouchers\x12[\n" +
+	"\aMaySign\x12\x1a.oncesig.v1.MaySignRequest\x1a\x1b.oncesig.v1.MaySignResponse\"\x17\x82\xd3\xe4\x93\x02\x11:\x01*\"\f/v1/may-sign\x12V\n" +
 	"\x06Freeze\x12\x19.oncesig.v1.FreezeRequest\x1a\x1a.oncesig.v1.FreezeResponse\"\x15\x82\xd3\xe4\x93\x02\x0f:\x01*\"\n" +
 	"/v1/freeze\x12R\n" +
 	"\x04Thaw\x12\x19.oncesig.v1.FreezeRequest\x1a\x1a.oncesig.v1.FreezeResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/thaw\x12^\n" +
@@ -3561,7 +3807,7 @@ func file_oncesig_v1_signer_proto_rawDescGZIP() []byte {
 	return file_oncesig_v1_signer_proto_rawDescData
 }
 
-var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*Refusal)(nil),               // 0: oncesig.v1.Refusal
 	(*SignRequest)(nil),           // 1: oncesig.v1.SignRequest
@@ -3593,20 +3839,24 @@ var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*VouchKeysRequest)(nil),      // 27: oncesig.v1.VouchKeysRequest
 	(*VouchKeysResponse)(nil),     // 28: oncesig.v1.VouchKeysResponse
 	(*Voucher)(nil),               // 29: oncesig.v1.Voucher
-	(*FreezeTarget)(nil),          // 30: oncesig.v1.FreezeTarget
-	(*FreezeRequest)(nil),         // 31: oncesig.v1.FreezeRequest
-	(*FreezeResponse)(nil),        // 32: oncesig.v1.FreezeResponse
-	(*GetFreezesResponse)(nil),    // 33: oncesig.v1.GetFreezesResponse
-	(*FreezeState)(nil),           // 34: oncesig.v1.FreezeState
-	(*GetStatusRequest)(nil),      // 35: oncesig.v1.GetStatusRequest
-	(*GetCoordinatorRequest)(nil), // 36: oncesig.v1.GetCoordinatorRequest
-	(*Coordinator)(nil),           // 37: oncesig.v1.Coordinator
-	(*GetManifestRequest)(nil),    // 38: oncesig.v1.GetManifestRequest
-	(*Manifest)(nil),              // 39: oncesig.v1.Manifest
-	(*GetSignedStateRequest)(nil), // 40: oncesig.v1.GetSignedStateRequest
-	(*SignedState)(nil),           // 41: oncesig.v1.SignedState
-	(*PartyFile)(nil),             // 42: oncesig.v1.PartyFile
-	(*structpb.Struct)(nil),       // 43: google.protobuf.Struct
+	(*SigningKey)(nil),            // 30: oncesig.v1.SigningKey
+	(*MaySignRequest)(nil),        // 31: oncesig.v1.MaySignRequest
+	(*MaySignResponse)(nil),       // 32: oncesig.v1.MaySignResponse
+	(*SigningVerdict)(nil),        // 33: oncesig.v1.SigningVerdict
+	(*FreezeTarget)(nil),          // 34: oncesig.v1.FreezeTarget
+	(*FreezeRequest)(nil),         // 35: oncesig.v1.FreezeRequest
+	(*FreezeResponse)(nil),        // 36: oncesig.v1.FreezeResponse
+	(*GetFreezesResponse)(nil),    // 37: oncesig.v1.GetFreezesResponse
+	(*FreezeState)(nil),           // 38: oncesig.v1.FreezeState
+	(*GetStatusRequest)(nil),      // 39: oncesig.v1.GetStatusRequest
+	(*GetCoordinatorRequest)(nil), // 40: oncesig.v1.GetCoordinatorRequest
+	(*Coordinator)(nil),           // 41: oncesig.v1.Coordinator
+	(*GetManifestRequest)(nil),    // 42: oncesig.v1.GetManifestRequest
+	(*Manifest)(nil),              // 43: oncesig.v1.Manifest
+	(*GetSignedStateRequest)(nil), // 44: oncesig.v1.GetSignedStateRequest
+	(*SignedState)(nil),           // 45: oncesig.v1.SignedState
+	(*PartyFile)(nil),             // 46: oncesig.v1.PartyFile
+	(*structpb.Struct)(nil),       // 47: google.protobuf.Struct
 }
 var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	1,  // 0: oncesig.v1.SignBatchRequest.requests:type_name -> oncesig.v1.SignRequest
@@ -3625,55 +3875,61 @@ var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	19, // 13: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
 	19, // 14: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
 	29, // 15: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
-	30, // 16: oncesig.v1.FreezeRequest.keys:type_name -> oncesig.v1.FreezeTarget
-	29, // 17: oncesig.v1.FreezeResponse.receipts:type_name -> oncesig.v1.Voucher
-	34, // 18: oncesig.v1.GetFreezesResponse.states:type_name -> oncesig.v1.FreezeState
-	29, // 19: oncesig.v1.GetFreezesResponse.vouchers:type_name -> oncesig.v1.Voucher
-	42, // 20: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
-	42, // 21: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
-	1,  // 22: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
-	3,  // 23: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
-	14, // 24: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
-	6,  // 25: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
-	8,  // 26: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
-	9,  // 27: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
-	17, // 28: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
-	20, // 29: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
-	22, // 30: oncesig.v1.Signer.ImportKeys:input_type -> oncesig.v1.ImportKeysRequest
-	24, // 31: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
-	26, // 32: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
-	27, // 33: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
-	31, // 34: oncesig.v1.Signer.Freeze:input_type -> oncesig.v1.FreezeRequest
-	31, // 35: oncesig.v1.Signer.Thaw:input_type -> oncesig.v1.FreezeRequest
-	31, // 36: oncesig.v1.Signer.GetFreezes:input_type -> oncesig.v1.FreezeRequest
-	35, // 37: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
-	36, // 38: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
-	38, // 39: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
-	40, // 40: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
-	2,  // 41: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
-	4,  // 42: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
-	16, // 43: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
-	7,  // 44: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
-	7,  // 45: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
-	10, // 46: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
-	18, // 47: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
-	21, // 48: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
-	23, // 49: oncesig.v1.Signer.ImportKeys:output_type -> oncesig.v1.ImportKeysResponse
-	25, // 50: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
-	19, // 51: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
-	28, // 52: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
-	32, // 53: oncesig.v1.Signer.Freeze:output_type -> oncesig.v1.FreezeResponse
-	32, // 54: oncesig.v1.Signer.Thaw:output_type -> oncesig.v1.FreezeResponse
-	33, // 55: oncesig.v1.Signer.GetFreezes:output_type -> oncesig.v1.GetFreezesResponse
-	43, // 56: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
-	37, // 57: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
-	39, // 58: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
-	41, // 59: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
-	41, // [41:60] is the sub-list for method output_type
-	22, // [22:41] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	30, // 16: oncesig.v1.MaySignRequest.keys:type_name -> oncesig.v1.SigningKey
+	33, // 17: oncesig.v1.MaySignResponse.verdicts:type_name -> oncesig.v1.SigningVerdict
+	30, // 18: oncesig.v1.SigningVerdict.key:type_name -> oncesig.v1.SigningKey
+	0,  // 19: oncesig.v1.SigningVerdict.refusal:type_name -> oncesig.v1.Refusal
+	34, // 20: oncesig.v1.FreezeRequest.keys:type_name -> oncesig.v1.FreezeTarget
+	29, // 21: oncesig.v1.FreezeResponse.receipts:type_name -> oncesig.v1.Voucher
+	38, // 22: oncesig.v1.GetFreezesResponse.states:type_name -> oncesig.v1.FreezeState
+	29, // 23: oncesig.v1.GetFreezesResponse.vouchers:type_name -> oncesig.v1.Voucher
+	46, // 24: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
+	46, // 25: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
+	1,  // 26: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
+	3,  // 27: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
+	14, // 28: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
+	6,  // 29: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
+	8,  // 30: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
+	9,  // 31: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
+	17, // 32: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
+	20, // 33: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
+	22, // 34: oncesig.v1.Signer.ImportKeys:input_type -> oncesig.v1.ImportKeysRequest
+	24, // 35: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
+	26, // 36: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
+	27, // 37: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
+	31, // 38: oncesig.v1.Signer.MaySign:input_type -> oncesig.v1.MaySignRequest
+	35, // 39: oncesig.v1.Signer.Freeze:input_type -> oncesig.v1.FreezeRequest
+	35, // 40: oncesig.v1.Signer.Thaw:input_type -> oncesig.v1.FreezeRequest
+	35, // 41: oncesig.v1.Signer.GetFreezes:input_type -> oncesig.v1.FreezeRequest
+	39, // 42: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
+	40, // 43: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
+	42, // 44: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
+	44, // 45: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
+	2,  // 46: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
+	4,  // 47: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
+	16, // 48: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
+	7,  // 49: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
+	7,  // 50: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
+	10, // 51: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
+	18, // 52: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
+	21, // 53: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
+	23, // 54: oncesig.v1.Signer.ImportKeys:output_type -> oncesig.v1.ImportKeysResponse
+	25, // 55: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
+	19, // 56: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
+	28, // 57: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
+	32, // 58: oncesig.v1.Signer.MaySign:output_type -> oncesig.v1.MaySignResponse
+	36, // 59: oncesig.v1.Signer.Freeze:output_type -> oncesig.v1.FreezeResponse
+	36, // 60: oncesig.v1.Signer.Thaw:output_type -> oncesig.v1.FreezeResponse
+	37, // 61: oncesig.v1.Signer.GetFreezes:output_type -> oncesig.v1.GetFreezesResponse
+	47, // 62: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
+	41, // 63: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
+	43, // 64: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
+	45, // 65: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
+	46, // [46:66] is the sub-list for method output_type
+	26, // [26:46] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_oncesig_v1_signer_proto_init() }
@@ -3696,15 +3952,16 @@ func file_oncesig_v1_signer_proto_init() {
 	file_oncesig_v1_signer_proto_msgTypes[26].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[27].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[30].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[31].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[37].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[34].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[35].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_oncesig_v1_signer_proto_rawDesc), len(file_oncesig_v1_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -32,6 +32,7 @@ const (
 	Signer_ListKeys_FullMethodName       = "/oncesig.v1.Signer/ListKeys"
 	Signer_GetKey_FullMethodName         = "/oncesig.v1.Signer/GetKey"
 	Signer_VouchKeys_FullMethodName      = "/oncesig.v1.Signer/VouchKeys"
+	Signer_MaySign_FullMethodName        = "/oncesig.v1.Signer/MaySign"
 	Signer_Freeze_FullMethodName         = "/oncesig.v1.Signer/Freeze"
 	Signer_Thaw_FullMethodName           = "/oncesig.v1.Signer/Thaw"
 	Signer_GetFreezes_FullMethodName     = "/oncesig.v1.Signer/GetFreezes"
@@ -81,6 +82,9 @@ type SignerClient interface {
 	// Returns the parties' signatures on some keys, so that a client need not
 	// take a coordinator's word for them.
 	VouchKeys(ctx context.Context, in *VouchKeysRequest, opts ...grpc.CallOption) (*VouchKeysResponse, error)
+	// Says whether the policies and the freezes let this client sign with some keys now, apart from any
+	// approver. A program that stores signatures asks before it uses one. It never signs.
+	MaySign(ctx context.Context, in *MaySignRequest, opts ...grpc.CallOption) (*MaySignResponse, error)
 	// Stops keys or derived paths signing, in every cell, for an owner of their group.
 	// After a retry they may be frozen in some cells. It is safe to repeat.
 	Freeze(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*FreezeResponse, error)
@@ -230,6 +234,16 @@ func (c *signerClient) VouchKeys(ctx context.Context, in *VouchKeysRequest, opts
 	return out, nil
 }
 
+func (c *signerClient) MaySign(ctx context.Context, in *MaySignRequest, opts ...grpc.CallOption) (*MaySignResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MaySignResponse)
+	err := c.cc.Invoke(ctx, Signer_MaySign_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *signerClient) Freeze(ctx context.Context, in *FreezeRequest, opts ...grpc.CallOption) (*FreezeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FreezeResponse)
@@ -340,6 +354,9 @@ type SignerServer interface {
 	// Returns the parties' signatures on some keys, so that a client need not
 	// take a coordinator's word for them.
 	VouchKeys(context.Context, *VouchKeysRequest) (*VouchKeysResponse, error)
+	// Says whether the policies and the freezes let this client sign with some keys now, apart from any
+	// approver. A program that stores signatures asks before it uses one. It never signs.
+	MaySign(context.Context, *MaySignRequest) (*MaySignResponse, error)
 	// Stops keys or derived paths signing, in every cell, for an owner of their group.
 	// After a retry they may be frozen in some cells. It is safe to repeat.
 	Freeze(context.Context, *FreezeRequest) (*FreezeResponse, error)
@@ -401,6 +418,9 @@ func (UnimplementedSignerServer) GetKey(context.Context, *GetKeyRequest) (*Key, 
 }
 func (UnimplementedSignerServer) VouchKeys(context.Context, *VouchKeysRequest) (*VouchKeysResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method VouchKeys not implemented")
+}
+func (UnimplementedSignerServer) MaySign(context.Context, *MaySignRequest) (*MaySignResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MaySign not implemented")
 }
 func (UnimplementedSignerServer) Freeze(context.Context, *FreezeRequest) (*FreezeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Freeze not implemented")
@@ -649,6 +669,24 @@ func _Signer_VouchKeys_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Signer_MaySign_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MaySignRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SignerServer).MaySign(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Signer_MaySign_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SignerServer).MaySign(ctx, req.(*MaySignRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Signer_Freeze_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FreezeRequest)
 	if err := dec(in); err != nil {
@@ -825,6 +863,10 @@ var Signer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "VouchKeys",
 			Handler:    _Signer_VouchKeys_Handler,
+		},
+		{
+			MethodName: "MaySign",
+			Handler:    _Signer_MaySign_Handler,
 		},
 		{
 			MethodName: "Freeze",

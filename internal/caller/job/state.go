@@ -3,6 +3,7 @@ package job
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
@@ -83,6 +84,12 @@ func (s *State) Cancelled() bool {
 	}
 	_, mark := readStoredID(s.ID)
 	return mark == closed
+}
+
+// Age is how long ago a worker with that prefix made the ID.
+func (s *State) Age(prefix string, now time.Time) time.Duration {
+	id, _ := readStoredID(s.ID)
+	return ageOf(prefix, id, now)
 }
 
 // Check returns ErrConflict or ErrDamaged unless the state is that of a job with this content.

@@ -29,6 +29,8 @@ var (
 	ErrClosed = errors.New("the client is closed")
 	// ErrInDoubt matches a refusal that has InDoubt set.
 	ErrInDoubt = errors.New("the request ID is in doubt")
+	// ErrUnfinished matches a refusal that has Unfinished set.
+	ErrUnfinished = errors.New("the job is unfinished")
 	// ErrEnded means that the coordinator ended a stream in good order.
 	ErrEnded = errors.New("it has ended the stream")
 	// ErrOtherKeys means that a coordinator's answer is not to the question.
@@ -54,20 +56,24 @@ type Refusal struct {
 	// InDoubt goes only with ErrRetry. The parties in reach can neither sign the ID nor show that it has no signature.
 	InDoubt bool
 	Unheard []int // with InDoubt, the parties whose word is missing
-	cause   error
+	// Unfinished is for a job's lookup. The job gets no outcome until somebody signs or cancels it.
+	Unfinished bool
+	cause      error
 }
 
 func (r *Refusal) Error() string { return string(r.Code) + ": " + r.Message }
 
-// Is matches the refusal's code, and ErrInDoubt.
-func (r *Refusal) Is(target error) bool { return target == r.Code || target == ErrInDoubt && r.InDoubt }
+// Is matches the refusal's code, ErrInDoubt and ErrUnfinished.
+func (r *Refusal) Is(target error) bool {
+	return target == r.Code || target == ErrInDoubt && r.InDoubt || target == ErrUnfinished && r.Unfinished
+}
 
 // Unwrap returns the local failure behind an ErrRetry, if any.
 func (r *Refusal) Unwrap() error { return r.cause }
 
 // RefusalOf reads a coordinator's refusal.
 func RefusalOf(r *pb.Refusal) *Refusal {
-	refusal := &Refusal{Code: Code(r.Code), Message: r.Message, Field: r.Field, Suggest: RequestID(r.SuggestedRequestId)}
+	refusal := &Refusal{Code: Code(r.Code), Message: r.Message, Field: r.Field, Suggest: RequestID(r.SuggestedRequestId), Unfinished: r.Unfinished}
 	if refusal.Code == ErrRetry && r.InDoubt {
 		refusal.InDoubt = true
 		for _, party := range r.Unheard {

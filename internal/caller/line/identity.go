@@ -71,6 +71,17 @@ func (id *Identity) Approve(digest func(ident.ClusterID) ident.Digest) ([]byte, 
 	return tags, Covering{Subject: credential.KeyCall(digest(m.Origin().Cluster().ID), tags)}
 }
 
+// ApproveEarlier returns the same tags for each epoch before that one which may still sign.
+func (id *Identity) ApproveEarlier(digest func(ident.ClusterID) ident.Digest) (tags [][]byte) {
+	if id == nil {
+		return nil
+	}
+	for _, m := range id.keyEpoch().Signing()[1:] {
+		tags = append(tags, id.tagger.AppendTags(nil, m, digest(m.Cluster().ID)))
+	}
+	return tags
+}
+
 // AppendRequestTags adds nothing for a malformed ID, which the coordinator will explain.
 func (id *Identity) AppendRequestTags(dst []byte, op service.Op, r *Request) []byte {
 	if id == nil {

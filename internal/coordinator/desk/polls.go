@@ -218,55 +218,6 @@ func denied() *service.Refusal {
 	return refuse(service.Denied, "the parties' policies do not let this client see that")
 }
 
-// FindAll looks up many labels with one question.
-func (d *Desk) FindAll(r service.FindKeys, a service.Approval, done func([]service.Finding, *service.Refusal)) {
-	if refusal := r.Check(); refusal != nil {
-		done(nil, refusal)
-		return
-	}
-	p := new(poll)
-	p = d.ask(wire.QueryFindAll, codec.Append(nil, r.Fields), a, func(answers []*wire.KeyAnswer, _ bool, refusal *service.Refusal) {
-		if refusal != nil {
-			done(nil, refusal)
-			return
-		}
-		answers = slices.DeleteFunc(answers, func(a *wire.KeyAnswer) bool { return len(a.Keys) != r.Len() || len(a.Each) != r.Len() })
-		found := make([]service.Finding, r.Len())
-		undecided := p.explain(refuse(service.Retry, "the parties cannot tell yet, or do not agree, which key that is"))
-		for i := range found {
-			found[i] = cmp.Or(d.tally(answers, r, i), service.Finding{Refusal: undecided})
-		}
-		done(found, nil)
-	})
-}
-
-// tally judges the i-th name of the answers by itself, so that a key which is being made holds up no other.
-// It returns zero if they do not decide.
-func (d *Desk) tally(answers []*wire.KeyAnswer, r service.FindKeys, i int) service.Finding {
-	for _, one := range answers {
-		agree := 0
-		for _, other := range answers {
-			if other.Each[i] == one.Each[i] && other.Keys[i] == one.Keys[i] {
-				agree++
-			}
-		}
-		switch {
-		case one.Each[i] == wire.KeyDenied && agree > d.cluster.Parties-d.cluster.Threshold:
-			return service.Finding{Refusal: denied()}
-		case one.Each[i] == wire.KeyFrozen && agree > d.cluster.Parties-d.cluster.Threshold:
-			return service.Finding{Refusal: refuse(service.Denied, service.WhyFrozen)}
-		case one.Each[i] != wire.KeyDone || agree < d.cluster.Threshold:
-		case one.Keys[i] != wire.KeyEntry{}:
-			return service.Finding{Key: service.KeyInfo(one.Keys[i])}
-		case i < len(r.Names):
-			return service.Finding{Refusal: cmp.Or(d.Doubt(), unlabelled(r.Names[i]))}
-		default:
-			return service.Finding{Refusal: cmp.Or(d.Doubt(), unknown(r.Readable[i-len(r.Names)]))}
-		}
-	}
-	return service.Finding{}
-}
-
 // Get looks up the key with an ID.
 func (d *Desk) Get(r service.GetKey, a service.Approval, done func(service.KeyInfo, *service.Refusal)) {
 	d.lookUp(wire.QueryGet, codec.Append(nil, r.Fields), a, unknown(r), done)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -46,7 +47,7 @@ var (
 // read puts the question to the best cell. If that cannot tell, it asks the two lowest.
 func (q question[Request, Result]) read(ctx context.Context, v *view, r Request, a service.Approval) (Result, error) {
 	began := time.Now()
-	result, err := q.ask(cmp.Or(v.serving(), v.stamps[0]).keys, ctx, r, a)
+	result, err := q.askServing(ctx, v, r, a)
 	settled := !isRetry(err) && (q.unsettled == nil || !q.unsettled(result))
 	if settled || !v.bothReady() {
 		return result, err
@@ -62,6 +63,26 @@ func (q question[Request, Result]) read(ctx context.Context, v *view, r Request,
 		return result, err
 	}
 	return again, againErr
+}
+
+// askServing asks the best cell. If that fails meanwhile, it does not wait for it, but asks the one that takes its place.
+func (q question[Request, Result]) askServing(ctx context.Context, v *view, r Request, a service.Approval) (Result, error) {
+	c := cmp.Or(v.serving(), v.stamps[0])
+	replaced := func() bool { return !c.able() && v.serving() != nil }
+	there, leave := context.WithCancel(ctx)
+	defer leave()
+	go func() {
+		for range loop.Beats(there, tendInterval) {
+			if replaced() {
+				leave()
+			}
+		}
+	}()
+	result, err := q.ask(c.keys, there, r, a)
+	if isRetry(err) && replaced() && ctx.Err() == nil {
+		return q.ask(cmp.Or(v.serving(), c).keys, ctx, r, a)
+	}
+	return result, err
 }
 
 var errCellsDiffer = &service.Refusal{Code: service.Retry, Message: "the two lowest cells do not agree on which keys there are yet"}

@@ -3,15 +3,18 @@ package router
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/desk"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // shelf is a cell that has a key for each letter of a word, and is sure that it has no other.
 type shelf struct {
-	service.Keys
+	desk.Service
 	labels string
 	silent bool
 }
@@ -105,4 +108,31 @@ func TestAPageLeavesOutOnlyWhatBothCellsLack(t *testing.T) {
 			t.Errorf("pages of %d from %q and %q give %v, %v", c.limit, c.first.labels, c.second.labels, page, err)
 		}
 	}
+}
+
+// dying is a cell that loses power as it is asked.
+type dying struct {
+	shelf
+	readyCell
+	dead atomic.Bool
+}
+
+func (d *dying) Ready() bool { return !d.dead.Load() }
+
+func (d *dying) Find(ctx context.Context, _ service.FindKey, _ service.Approval) (service.KeyInfo, error) {
+	d.dead.Store(true)
+	<-ctx.Done()
+	return service.KeyInfo{}, &service.Refusal{Code: service.Retry}
+}
+
+func TestAQuestionLeavesACellThatFailsUnderIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*tendInterval)
+		defer cancel()
+		first := new(dying)
+		v := &view{stamps: []*cell{{fitness: first, keys: first}, {fitness: readyCell{}, keys: shelf{labels: "a"}}}}
+		if key, err := finding.read(ctx, v, service.FindKey{Label: "a"}, service.Approval{}); key != keyFor("a") {
+			t.Errorf("it got %v, %v", key, err)
+		}
+	})
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -65,4 +66,25 @@ func TestNewIDsLeaveAnUnfitCellAndReturn(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnOutageCountsFromWhenItsCellLastCouldSign(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, listing := idleRouter(t)
+		r.Adopt(listing(0, 1))
+		first := r.view.Load().all[0]
+		for _, step := range []struct {
+			hung bool
+			want time.Duration
+		}{{true, 1}, {false, 0}, {true, 1}, {true, 2}, {false, 0}} {
+			first.fitness = readyCell{hung: step.hung}
+			time.Sleep(time.Minute)
+			if r.tendOnce(time.Now()); r.Outage(0) != step.want*time.Minute {
+				t.Errorf("the outage is %v, not %d minutes", r.Outage(0), step.want)
+			}
+		}
+		if r.Outage(7) == 0 {
+			t.Error("a cell that is not listed can sign")
+		}
+	})
 }

@@ -205,6 +205,9 @@ func (e *Epochs) Stamp() (ident.Stamp, bool) { return e.chain.Load().stamping.St
 // Ready implements service.Signer.
 func (e *Epochs) Ready() bool { return e.chain.Load().stamping.Ready() }
 
+// Outage implements service.Signer.
+func (e *Epochs) Outage(cell ident.Cell) time.Duration { return e.chain.Load().of(cell).Outage(cell) }
+
 // Unready is [Router.Unready] for the epoch that gets new IDs.
 func (e *Epochs) Unready() string { return e.chain.Load().stamping.Unready() }
 

@@ -195,6 +195,20 @@ func (r *Router) Stamp() (ident.Stamp, bool) {
 // Ready implements service.Signer.
 func (r *Router) Ready() bool { return r.Unready() == "" }
 
+// Outage implements service.Signer. It counts no time from before the router's start.
+func (r *Router) Outage(number ident.Cell) time.Duration {
+	c, since := r.view.Load().find(number), r.started
+	if c != nil && c.able() {
+		return 0
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c != nil && c.ready.After(since) {
+		since = c.ready
+	}
+	return max(time.Since(since), 1)
+}
+
 // Drain makes the router report itself unready. It goes on serving.
 func (r *Router) Drain() { r.stopping.Store(true) }
 

@@ -19,10 +19,8 @@ const (
 	idPrefix = "job"
 	// maxRounds lets a call replace a job's ID twice. A job that needs more goes on at its caller's pace.
 	maxRounds = 5
-	// otherCellPatience is how long a job keeps an ID that another cell cannot serve.
+	// otherCellPatience is how long a job keeps an ID that another cell is too busy to sign, or a cancel waits for a cell that is down.
 	otherCellPatience = 2 * time.Second
-	// slowScreen is a wait for the parties after which a call may have no time for a second question.
-	slowScreen = 150 * time.Millisecond
 )
 
 var unfinished = refused(service.Retry, "the job is not finished yet; send it again")
@@ -33,8 +31,6 @@ type batch struct {
 	goal    job.Goal
 	tasks   []task
 	storing atomic.Bool // it is waiting for the store
-	// foreseen has the parties' word on every task's key, if that was asked for beside a slow screen.
-	foreseen func() []*service.Refusal
 
 	mu      sync.Mutex
 	results []Result // zero until a task has ended
@@ -47,9 +43,9 @@ type task struct {
 	ended bool
 	// allowed means that during this call, the parties have let the client use the key.
 	allowed bool
+	// barred is their final word against that, which the task gets once its name is bound.
+	barred *service.Refusal
 }
-
-func (t *task) signer() service.GetKey { return service.GetKey{ID: t.Key, Path: t.Path} }
 
 // run answers on time with what it has. The round that is then with the parties still has its
 // replies stored, or a job whose every step is slow would never get further.
@@ -64,9 +60,7 @@ func (g *Gateway) run(arrived time.Time, goal job.Goal, requests []Request) []Re
 		defer finish()
 		b.makeIDs()
 		b.screen(ctx)
-		if b.record(ctx); b.foreseen != nil {
-			go b.foretell(b.at(job.Sign))
-		}
+		b.record(ctx)
 		for round := 0; round < maxRounds && ctx.Err() == nil; round++ {
 			b.ask()
 			b.record(ctx)
@@ -110,58 +104,24 @@ func (b *batch) end(t *task, result Result) {
 }
 
 // screen ends the tasks if the client may not write. Otherwise all bind their names, even those that will be refused.
+// The answer also serves those that the store then ends, since distant parties leave a call no time for a second question.
 func (b *batch) screen(ctx context.Context) {
 	tasks := b.at(job.Store)
 	if len(tasks) == 0 || b.standing.good() {
 		return
 	}
-	keys := make([]service.GetKey, len(b.tasks)+1) // the last is no key, so it is denied only to a client that may use none
-	for i := range b.tasks {
-		keys[i] = b.tasks[i].signer()
-	}
-	var answers []*service.Refusal
-	answered := make(chan struct{})
-	hedge := time.AfterFunc(slowScreen, func() {
-		answers = b.mayGive(ctx, keys)
-		close(answered)
-	})
-	refusals := b.mayRead(ctx, keys[:1]) // one usually does
-	if !hedge.Stop() {
-		b.foreseen = func() []*service.Refusal {
-			<-answered
-			return answers
-		}
-	}
-	switch {
-	case showsAUser(refusals[0]):
-	case b.foreseen != nil:
-		refusals = b.foreseen()
-	default:
-		refusals = b.mayRead(ctx, keys[1:])
-	}
-	if slices.ContainsFunc(refusals, showsAUser) {
-		return
-	}
-	for _, t := range tasks {
-		b.end(t, Result{Refusal: refusals[len(refusals)-1]})
-	}
-}
-
-// foretell gives the tasks that the parties are about to refuse that answer, in case the call cannot wait for it.
-func (b *batch) foretell(tasks []*task) {
-	refusals := b.foreseen()
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, t := range tasks {
-		no, result := refusals[t.place], &b.results[t.place]
-		if no != nil && no.Code != service.Retry && result.Outcome == "" && result.Refusal == nil {
-			result.Refusal = no
+	refusals, no := b.mayGive(ctx, tasks)
+	for i, t := range tasks {
+		switch {
+		case no != nil:
+			b.end(t, Result{Refusal: no})
+		case refusals[i] == nil:
+			t.allowed = true
+		case refusals[i].Code != service.Retry:
+			t.barred = refusals[i]
 		}
 	}
 }
-
-// showsAUser reports whether mayRead's answer is one that the parties give only to a client that may use some group.
-func showsAUser(no *service.Refusal) bool { return no == nil || no.Code == service.UnknownKey }
 
 // record takes each task as far as the store can, so that it has ended or needs the parties.
 func (b *batch) record(ctx context.Context) {
@@ -207,18 +167,21 @@ func (b *batch) swap(ctx context.Context, tasks []*task) {
 		return
 	}
 	b.storing.Store(false)
-	var held []heldResult
+	var held []*task
+	var results []Result
 	for i, t := range tasks {
 		result, final := b.takeUp(t, &rows[i])
 		switch {
+		case t.barred != nil:
+			b.end(t, Result{Refusal: t.barred})
 		case !final:
 		case t.allowed:
 			b.end(t, result)
 		default:
-			held = append(held, heldResult{t, result})
+			held, results = append(held, t), append(results, result)
 		}
 	}
-	b.release(ctx, held)
+	b.release(ctx, held, results)
 }
 
 // takeUp shows a task its row, and returns its result if that ends it.
@@ -238,40 +201,34 @@ func (b *batch) takeUp(t *task, row *store.Row) (_ Result, final bool) {
 	return outcomeOf(t.State()), true
 }
 
-// heldResult has come from the store alone.
-type heldResult struct {
-	task   *task
-	result Result
-}
-
-// release gives those of the results that the parties let the client see.
-func (b *batch) release(ctx context.Context, held []heldResult) {
-	if len(held) == 0 {
+// release gives those of the results, which have come from the store alone, that the parties let the client see.
+func (b *batch) release(ctx context.Context, tasks []*task, results []Result) {
+	if len(tasks) == 0 {
 		return
 	}
-	keys := make([]service.GetKey, len(held))
-	var refusals []*service.Refusal
-	for i, h := range held {
-		if keys[i] = h.task.signer(); b.foreseen != nil {
-			refusals = append(refusals, b.foreseen()[h.task.place])
-		}
-	}
-	if refusals == nil {
-		refusals = b.mayGive(ctx, keys)
-	}
+	refusals, _ := b.mayGive(ctx, tasks)
 	for i, no := range refusals {
 		if no != nil {
-			held[i].result = Result{Refusal: no}
+			results[i] = Result{Refusal: no}
 		}
-		b.end(held[i].task, held[i].result)
+		b.end(tasks[i], results[i])
 	}
 }
 
-func (b *batch) mayGive(ctx context.Context, keys []service.GetKey) []*service.Refusal {
-	if b.goal == job.ToSign {
-		return b.maySign(ctx, keys)
+// mayGive is consult for some tasks. A cancel goes past a freeze.
+func (b *batch) mayGive(ctx context.Context, tasks []*task) (each []*service.Refusal, all *service.Refusal) {
+	keys := make([]service.GetKey, len(tasks))
+	for i, t := range tasks {
+		keys[i] = service.GetKey{ID: t.Key, Path: t.Path}
 	}
-	return b.mayRead(ctx, keys)
+	found, all := b.consult(ctx, keys...)
+	for _, f := range found {
+		if b.goal == job.ToSign {
+			f.Refusal = f.ToSign()
+		}
+		each = append(each, f.Refusal)
+	}
+	return each, all
 }
 
 // round waits for some calls.
@@ -316,7 +273,6 @@ func (b *batch) ask() {
 	for i, t := range tasks {
 		if !t.ended {
 			b.standing.note(asked, calls[i].Refusal)
-			b.noteCell(&calls[i])
 			b.hear(t, &calls[i])
 		}
 	}
@@ -340,48 +296,15 @@ func (b *batch) hear(t *task, call *service.Call) {
 	}
 }
 
-// noteCell repeats a cancel that has found its cell down until that answers, so that one outage does not count towards the next.
-func (g *Gateway) noteCell(call *service.Call) {
-	cell, since := call.ID.Stamp.Cell, time.Now()
-	if !unserved(call) {
-		g.unserved.Delete(cell)
-		return
-	}
-	if call.Op != service.Cancel {
-		return
-	}
-	if _, known := g.unserved.LoadOrStore(cell, since); known {
-		return
-	}
-	cancel := service.Call{Op: call.Op, ID: call.ID, Key: call.Key, Path: call.Path, Message: call.Message, MessageHash: call.MessageHash}
-	var repeat func()
-	repeat = func() {
-		if noted, _ := g.unserved.Load(cell); noted != since {
-			return
-		}
-		again := cancel
-		if g.submit([]*service.Call{&again}); unserved(&again) {
-			time.AfterFunc(otherCellPatience, repeat)
-		} else {
-			g.unserved.CompareAndDelete(cell, since)
-		}
-	}
-	time.AfterFunc(otherCellPatience/2, repeat)
-}
-
-func unserved(call *service.Call) bool {
-	return call.Refusal != nil && call.Refusal.Code == service.Retry && !call.Refusal.InDoubt
-}
-
-// stranded reports whether a job has waited long enough for a cell that this gateway does not use, and that may be down.
-// A cancel that gives up can no longer be never_signed, so one retry is not enough for that, however old the ID.
+// stranded reports whether a job should leave a cell that has said retry, for the one that this gateway uses.
+// A cancel that gives up can no longer be never_signed, so it outwaits a short outage.
 func (b *batch) stranded(t *task, call *service.Call) bool {
-	if stamp, open := b.parties.Stamp(); !open || stamp.Cell == call.ID.Stamp.Cell {
+	cell := call.ID.Stamp.Cell
+	if stamp, open := b.parties.Stamp(); !open || stamp.Cell == cell {
 		return false
 	}
 	if b.goal == job.ToSign {
-		return t.Age(time.Now()) > otherCellPatience
+		return b.parties.Outage(cell) > 0 || t.Age(time.Now()) > otherCellPatience
 	}
-	since, unserved := b.unserved.Load(call.ID.Stamp.Cell)
-	return unserved && time.Since(since.(time.Time)) > otherCellPatience
+	return b.parties.Outage(cell) > otherCellPatience
 }

@@ -12,12 +12,12 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
-	"sync"
 	"time"
 
+	"keelway.example/oncesig/internal/base/gather"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/caller/job"
-	"keelway.example/oncesig/internal/node/jobs/gather"
+	"keelway.example/oncesig/internal/caller/job/rights"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
 )
@@ -25,10 +25,15 @@ import (
 // answerWithin keeps the promise that a coordinator answers in a second.
 const answerWithin = 950 * time.Millisecond
 
+// underWayFor is the longest from a call's making an ID until it has stored the signature.
+const underWayFor = 2 * answerWithin
+
 // Parties is the cluster, in the name of one client. It is safe for concurrent use.
 type Parties interface {
 	// Stamp is the stamp for new request IDs, if one is open.
 	Stamp() (ident.Stamp, bool)
+	// Outage is how long a cell has been unable to sign, or zero if it can.
+	Outage(cell ident.Cell) time.Duration
 	// Submit adds the client and its tags to the calls, and starts them.
 	Submit(calls []*service.Call)
 	// FindAll asks the parties a fresh question.
@@ -74,20 +79,12 @@ type Gateway struct {
 	space     string
 	parties   Parties
 	standing  standing
-	unserved  sync.Map // of each ident.Cell that gives cancels retry, to the time.Time of the first
-	readers   questions
-	signers   questions
+	rights    *rights.Asker
 }
 
 // New returns a gateway, which holds nothing that needs closing.
 func New(s Store, namespace string, parties Parties) *Gateway {
-	g := &Gateway{store: s, namespace: namespace, space: s.Space(namespace), parties: parties}
-	g.readers = newQuestions(parties.FindAll)
-	g.signers = newQuestions(func(ctx context.Context, r service.FindKeys) ([]service.Finding, error) {
-		r.ToSign = true
-		return parties.FindAll(ctx, r)
-	})
-	return g
+	return &Gateway{store: s, namespace: namespace, space: s.Space(namespace), parties: parties, rights: rights.NewAsker(parties.FindAll, answerWithin)}
 }
 
 // Space names the database and the namespace.
@@ -103,8 +100,8 @@ func (g *Gateway) Cancel(arrived time.Time, r Request) Result {
 	ctx, cancel := context.WithDeadline(context.Background(), arrived.Add(answerWithin))
 	defer cancel()
 	// The store would close the job for a client that the parties have revoked.
-	if no := g.mayRead(ctx, []service.GetKey{{ID: r.Key, Path: r.Path}})[0]; no != nil {
-		return Result{Refusal: no}
+	if found, _ := g.consult(ctx, service.GetKey{ID: r.Key, Path: r.Path}); found[0].Refusal != nil {
+		return Result{Refusal: found[0].Refusal}
 	}
 	return g.run(arrived, job.ToWithdraw, []Request{r})[0]
 }
@@ -123,19 +120,20 @@ func (g *Gateway) Lookup(arrived time.Time, name string, content *job.Content) (
 	if content != nil {
 		key = service.GetKey{ID: content.Key, Path: content.Path}
 	}
-	var no *service.Refusal
+	var word service.Finding
 	if row.ID == "" && content == nil {
-		no = g.isListed(ctx)
+		_, word.Refusal = g.consult(ctx)
 	} else {
-		no = g.mayRead(ctx, []service.GetKey{key})[0]
+		words, _ := g.consult(ctx, key)
+		word = words[0]
 	}
-	if no != nil {
-		return Result{Refusal: no}, service.GetKey{}
+	if word.Refusal != nil {
+		return Result{Refusal: word.Refusal}, service.GetKey{}
 	}
-	return found(&row.State, content), key
+	return found(&row.State, content, word.Unsignable), key
 }
 
-func found(state *job.State, content *job.Content) Result {
+func found(state *job.State, content *job.Content, unsignable *service.Refusal) Result {
 	if state.ID == "" {
 		return refused(service.NotFound, "there is no such job")
 	}
@@ -145,9 +143,24 @@ func found(state *job.State, content *job.Content) Result {
 		}
 	}
 	if state.Outcome() == "" && !state.Cancelled() {
-		return refused(service.Retry, "the job has been begun, and has no signature yet; to finish it, sign or cancel it")
+		return begun(state, unsignable)
 	}
 	return signatureOf(state)
+}
+
+// begun is a lookup's answer for a job that has no outcome. It has the caller wait only while a call may be about to give it one.
+func begun(state *job.State, unsignable *service.Refusal) Result {
+	no := &service.Refusal{Code: service.Retry, Unfinished: true}
+	switch {
+	case unsignable != nil && unsignable.Code == service.Denied:
+		no.Code = service.Denied
+		no.Message = "the job has been begun, and has no signature: " + unsignable.Message + "; cancel the job, or sign it after a thaw"
+	case state.Age(idPrefix, time.Now()) < underWayFor:
+		return refused(service.Retry, "the job has just been begun, and has no signature yet")
+	default:
+		no.Message = "the job has been begun, and has no signature; to finish it, sign or cancel it"
+	}
+	return Result{Refusal: no}
 }
 
 // signatureOf is the answer to a request for the signature of a job that is signed or cancelled.

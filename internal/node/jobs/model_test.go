@@ -36,7 +36,9 @@ type world struct {
 	trip      time.Duration                        // to the parties and back
 	refuses   func(*service.Call) *service.Refusal // if set, it is asked first
 	revoked   bool
-	disabled  bool // every key is
+	disabled  bool      // every key is
+	frozen    bool      // likewise
+	downSince time.Time // of cell 0, unless zero
 	questions int
 	row       store.Row
 	stored    map[string]bool // the IDs that the row has had
@@ -97,6 +99,25 @@ func (w *world) Stamp() (stamp ident.Stamp, _ bool) {
 	return stamp, true
 }
 
+func (w *world) Outage(cell ident.Cell) (outage time.Duration) {
+	w.locked(func() {
+		if cell == 0 && !w.downSince.IsZero() {
+			outage = time.Since(w.downSince)
+		}
+	})
+	return outage
+}
+
+// setDown fails cell 0, or brings it back.
+func (w *world) setDown(down bool) {
+	w.refuse(service.Refusal{Code: service.Retry}, func(call *service.Call) bool { return down && call.ID.Stamp.Cell == 0 })
+	w.locked(func() {
+		if w.downSince = (time.Time{}); down {
+			w.downSince = time.Now()
+		}
+	})
+}
+
 func (w *world) FindAll(_ context.Context, r service.FindKeys) (found []service.Finding, err error) {
 	time.Sleep(w.trip)
 	w.travel()
@@ -108,8 +129,13 @@ func (w *world) FindAll(_ context.Context, r service.FindKeys) (found []service.
 	}
 	found = make([]service.Finding, r.Len())
 	for i, key := range r.Readable {
-		if w.disabled && key.ID != (ident.Key{}) {
+		switch {
+		case key.ID != payout.Key:
+			found[i].Refusal = &service.Refusal{Code: service.Retry} // as for an unknown key, while a cell is down
+		case w.disabled:
 			found[i].Refusal = &service.Refusal{Code: service.Denied}
+		case w.frozen:
+			found[i].Unsignable = &service.Refusal{Code: service.Denied}
 		}
 	}
 	return found, nil
@@ -322,6 +348,19 @@ func TestAJobLeavesACellThatIsDown(t *testing.T) {
 	})
 }
 
+func TestAJobLeavesADeadCellAtOnceAndABusyOneLater(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		first := w.begin(g)
+		w.refuse(service.Refusal{Code: service.Retry}, func(call *service.Call) bool { return call.ID.Stamp.Cell == 0 })
+		w.cell = 1
+		if w.want("retry", sign(g)); w.row.ID != first {
+			t.Error("the job gave up its ID for one retry from a cell that can sign")
+		}
+		w.setDown(true)
+		w.want("signed", sign(g))
+	})
+}
+
 func TestACancelEndsWithoutACellThatStaysDown(t *testing.T) {
 	for outcome, returns := range map[string]bool{"withdrawn": false, "never_signed": true} {
 		inWorld(t, func(w *world, g *jobs.Gateway) {
@@ -329,11 +368,11 @@ func TestACancelEndsWithoutACellThatStaysDown(t *testing.T) {
 			w.refuse(service.Refusal{Code: service.UnknownKey}, always) // which shows that the cell is up
 			w.want("unknown_key", sign(g))
 			time.Sleep(time.Minute)
-			w.refuse(service.Refusal{Code: service.Retry}, always)
+			w.setDown(true)
 			w.cell = 1
 			w.want("retry", cancel(g))
 			if time.Sleep(3 * time.Second); returns {
-				w.locked(func() { w.refuses = nil })
+				w.setDown(false)
 			}
 			w.want(outcome, cancel(g))
 		})
@@ -345,9 +384,9 @@ func TestAnOutageThatHasEndedCostsNoLaterCancelItsProof(t *testing.T) {
 		w.begin(g)
 		w.cell = 1
 		for range 2 {
-			w.refuse(service.Refusal{Code: service.Retry}, always)
+			w.setDown(true)
 			w.want("retry", cancel(g))
-			w.locked(func() { w.refuses = nil })
+			w.setDown(false)
 			time.Sleep(time.Hour)
 		}
 		w.want("never_signed", cancel(g))
@@ -390,6 +429,50 @@ func TestALookupWritesAndSignsNothing(t *testing.T) {
 		w.want("retry", lookUp(g))
 		if len(w.stored) != 1 || len(w.signed) != 0 {
 			t.Errorf("%d IDs were stored, and %d signed", len(w.stored), len(w.signed))
+		}
+	})
+}
+
+func TestALookupSaysThatNobodyIsFinishingAJob(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		looksUpAs := func(code string, unfinished bool) {
+			t.Helper()
+			result := lookUp(g)
+			if w.want(code, result); result.Refusal.Unfinished != unfinished {
+				t.Errorf("it got %+v", *result.Refusal)
+			}
+		}
+		w.begin(g)
+		looksUpAs("retry", false)
+		w.frozen = true
+		looksUpAs("denied", true)
+		time.Sleep(2 * time.Second)
+		w.frozen = false
+		looksUpAs("retry", true)
+		w.disabled = true
+		looksUpAs("denied", false)
+	})
+}
+
+func TestAFreezeStopsOnlyRequestsToSign(t *testing.T) {
+	for _, idle := range []time.Duration{0, time.Minute} {
+		inWorld(t, func(w *world, g *jobs.Gateway) {
+			w.want("signed", sign(g))
+			time.Sleep(idle)
+			w.frozen = true
+			w.want("denied", sign(g))
+			w.want("signed", lookUp(g))
+			w.want("signed", cancel(g))
+		})
+	}
+}
+
+func TestAnIdleGatewayDeniesAJobThoughNoKeyCanBeCalledUnknown(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		w.disabled = true
+		w.refuse(service.Refusal{Code: service.Denied}, always)
+		if w.want("denied", sign(g)); w.row.ID == "" || w.questions != 1 {
+			t.Errorf("after %d questions the job has ID %q", w.questions, w.row.ID)
 		}
 	})
 }

@@ -1,6 +1,8 @@
 package service
 
 import (
+	"cmp"
+
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/approval"
@@ -15,10 +17,10 @@ const MaxReadable = 128
 // FindKeys asks for the keys with up to MaxFinds labels, and then for up to MaxReadable by their IDs.
 type FindKeys struct {
 	Names []FindKey
-	// Readable are denied unless the client may read the signatures of that key and path.
+	// Readable are denied unless the client may read the signatures of that key and path, and say whether it may sign too.
 	Readable []GetKey
-	// ToSign has those denied too while they are frozen (rule 36).
-	ToSign bool
+	// AsUser has the whole request denied unless the client may use some group. Otherwise any right will do.
+	AsUser bool
 }
 
 // Len is how many keys it asks for.
@@ -28,13 +30,19 @@ func (r FindKeys) Len() int { return len(r.Names) + len(r.Readable) }
 type Finding struct {
 	Key     KeyInfo
 	Refusal *Refusal
+	// Unsignable is for a readable key that is frozen (rule 36), or of whose freezes too few parties are sure.
+	Unsignable *Refusal
 }
+
+// ToSign is the refusal for a request to sign with a readable key, or nil. It leaves an approver out,
+// so it is for a signature that has been made.
+func (f Finding) ToSign() *Refusal { return cmp.Or(f.Refusal, f.Unsignable) }
 
 // Fields codes the request.
 func (r *FindKeys) Fields(c *codec.Codec) {
 	codec.List(c, &r.Names, MaxFinds, (*FindKey).Fields)
 	codec.List(c, &r.Readable, MaxReadable, (*GetKey).Fields)
-	c.Bool(&r.ToSign)
+	c.Bool(&r.AsUser)
 }
 
 // Digest is what the client tags.

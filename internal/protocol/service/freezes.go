@@ -67,5 +67,9 @@ func CheckTargets(q *freeze.Query) *Refusal {
 // StillUnderWay is the message of a Retry for a call about freezes that goes on, and that a repeat can finish.
 const StillUnderWay = "the parties are slow, and the call is still under way; send it again"
 
-// WhyFrozen is the message with which a request to sign is denied for a freeze.
-const WhyFrozen = "the group's owner has frozen this key"
+// The messages with which a request to sign is denied.
+const (
+	WhyFrozen    = "the group's owner has frozen this key"
+	WhyDisabled  = "the operators have disabled this key"
+	WhyForbidden = "the parties' policies do not let this client use this key"
+)

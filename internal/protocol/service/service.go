@@ -39,6 +39,8 @@ type Refusal struct {
 	InDoubt bool
 	// Unheard goes with InDoubt. It is the parties whose word is missing, and may be empty.
 	Unheard ident.PartySet
+	// Unfinished is for a job's lookup. The job has no outcome, and gets none until somebody signs or cancels it.
+	Unfinished bool
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s", r.Code, r.Message) }
@@ -141,6 +143,8 @@ type Signer interface {
 	Stamp() (ident.Stamp, bool)
 	// Ready reports whether a signature would succeed now.
 	Ready() bool
+	// Outage is how long a cell has been unable to sign through this coordinator, or zero if it can.
+	Outage(cell ident.Cell) time.Duration
 	// Status asks every party how it is.
 	Status(ctx context.Context) (*status.Cluster, error)
 }

@@ -65,10 +65,12 @@ const (
 	KeyLater             // worth asking again in a moment
 	KeyFailed            // something is broken
 	KeyDenied
-	KeyAlone   // done, but the party cannot confirm the keys yet, or cannot vouch that the labels are free
-	KeyClosed  // the party makes no keys, because of a succession
-	KeyCrowded // KeyLater for an import near a cap, unless another party has it unfinished
-	KeyFrozen  // KeyDenied, since the owner has frozen the key or the path
+	KeyAlone     // done, but the party cannot confirm the keys yet, or cannot vouch that the labels are free
+	KeyClosed    // the party makes no keys, because of a succession
+	KeyCrowded   // KeyLater for an import near a cap, unless another party has it unfinished
+	KeyFrozen    // KeyDone for reading alone, since the owner has frozen the key or the path
+	KeyUnchecked // KeyDone for reading alone, since the party cannot tell whether it is frozen
+	KeyDisabled  // KeyDenied, since the operators have disabled the key or the child
 )
 
 // QueryKind says what a KeyQuery's Request encodes.

@@ -236,6 +236,11 @@ func (g *Gate) UsesAny(client ident.Client) bool {
 	return g.grants(client, func(c *Client) bool { return c != nil && len(c.Use) > 0 })
 }
 
+// HasAny reports whether the client has any right in any group.
+func (g *Gate) HasAny(client ident.Client) bool {
+	return g.grants(client, func(c *Client) bool { return c != nil && c.hasAny() })
+}
+
 // MaySee reports whether the client may list the group's keys, disabled or not.
 func (g *Gate) MaySee(client ident.Client, group string) bool {
 	return g.grants(client, func(c *Client) bool { return c.Has(group) }) || g.observers[client] != nil

@@ -189,6 +189,9 @@ func (co *Coordinator) Outlook() service.Outlook {
 	return service.Outlook{Expected: time.Duration(co.Expected.Load()), Behind: co.Behind.Load()}
 }
 
+// Outage implements service.Signer.
+func (co *Coordinator) Outage(ident.Cell) time.Duration { return 0 }
+
 // Pace implements service.Signer.
 func (co *Coordinator) Pace() (next, period time.Duration) {
 	period = time.Duration(co.Period.Load())

@@ -48,7 +48,10 @@ func Public(method string) bool {
 }
 
 // listing is the methods that put a caller's list of keys to every party.
-var listing = []string{pb.Signer_VouchKeys_FullMethodName, pb.Signer_GetFreezes_FullMethodName, pb.Signer_Freeze_FullMethodName, pb.Signer_Thaw_FullMethodName}
+var listing = []string{
+	pb.Signer_VouchKeys_FullMethodName, pb.Signer_MaySign_FullMethodName,
+	pb.Signer_GetFreezes_FullMethodName, pb.Signer_Freeze_FullMethodName, pb.Signer_Thaw_FullMethodName,
+}
 
 // Such a call needs a turn if it has more bytes or keys than these.
 const shortList, fewKeys = 4 << 10, 8
@@ -56,7 +59,8 @@ const shortList, fewKeys = 4 << 10, 8
 func keysIn(request any) int {
 	vouch, _ := request.(*pb.VouchKeysRequest)
 	freeze, _ := request.(*pb.FreezeRequest)
-	return len(vouch.GetKeys()) + len(freeze.GetKeys())
+	signers, _ := request.(*pb.MaySignRequest)
+	return len(vouch.GetKeys()) + len(freeze.GetKeys()) + len(signers.GetKeys())
 }
 
 // Enter starts each call's clock, and has one with a list of keys wait for a turn. A long one waits before it is decoded.

@@ -3,6 +3,7 @@ package handlers
 import (
 	"context"
 	"slices"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
@@ -42,6 +43,8 @@ type onBehalf struct {
 
 func (o *onBehalf) Stamp() (ident.Stamp, bool) { return o.api.signer.Stamp() }
 
+func (o *onBehalf) Outage(cell ident.Cell) time.Duration { return o.api.signer.Outage(cell) }
+
 func (o *onBehalf) Submit(calls []*service.Call) {
 	m := o.api.manifest.Load()
 	for _, call := range calls {
@@ -56,18 +59,21 @@ func (o *onBehalf) FindAll(ctx context.Context, r service.FindKeys) ([]service.F
 	return o.findToSign(ctx, r, o.approve(r, o.api.manifest.Load().Manifest))
 }
 
-// findToSign first asks an earlier epoch that still gets the new IDs, since its successor may be unable to answer.
-// Only the successor can call a key unknown, since it may have made some.
 func (o *onBehalf) findToSign(ctx context.Context, r service.FindKeys, newest service.Approval) ([]service.Finding, error) {
-	epoch := o.stillSigning()
-	if epoch == nil {
-		return o.api.keys.FindAll(ctx, r, newest)
+	if epoch := o.api.stillSigning(); epoch != nil {
+		return o.api.findInEither(ctx, r, o.approve(r, epoch), newest)
 	}
-	found, oldErr := o.api.keys.FindAll(ctx, r, o.approve(r, epoch))
+	return o.api.keys.FindAll(ctx, r, newest)
+}
+
+// findInEither first asks an earlier epoch that still gets the new IDs, since its successor may be unable to answer.
+// Only the successor can call a key unknown, since it may have made some.
+func (a *API) findInEither(ctx context.Context, r service.FindKeys, earlier, newest service.Approval) ([]service.Finding, error) {
+	found, oldErr := a.keys.FindAll(ctx, r, earlier)
 	if oldErr == nil && !slices.ContainsFunc(found, func(f service.Finding) bool { return f.Refusal != nil }) {
 		return found, nil
 	}
-	if latest, err := o.api.keys.FindAll(ctx, r, newest); err == nil || oldErr != nil {
+	if latest, err := a.keys.FindAll(ctx, r, newest); err == nil || oldErr != nil {
 		return latest, err
 	}
 	for i, f := range found {
@@ -86,7 +92,7 @@ func readKey[Request keyRequest](ctx context.Context, a *API, r Request, tags []
 	o := &onBehalf{a, p.Client, p.Tagger}
 	return askKeys(ctx, a, r, tags, func(ctx context.Context, r Request, newest service.Approval) (service.KeyInfo, error) {
 		key, err := read(ctx, r, newest)
-		if epoch := o.stillSigning(); err != nil && epoch != nil && o.tagger != nil && refusal.Of(err).Has(service.Retry) {
+		if epoch := a.stillSigning(); err != nil && epoch != nil && o.tagger != nil && refusal.Of(err).Has(service.Retry) {
 			if key, err := read(ctx, r, o.approve(r, epoch)); err == nil {
 				return key, nil
 			}
@@ -96,9 +102,9 @@ func readKey[Request keyRequest](ctx context.Context, a *API, r Request, tags []
 }
 
 // stillSigning is the epoch that gets new IDs, or nil if that is the newest.
-func (o *onBehalf) stillSigning() *manifest.Manifest {
-	m := o.api.manifest.Load()
-	if stamp, open := o.Stamp(); open && stamp.Cell < m.FirstCell {
+func (a *API) stillSigning() *manifest.Manifest {
+	m := a.manifest.Load()
+	if stamp, open := a.signer.Stamp(); open && stamp.Cell < m.FirstCell {
 		return m.EpochOf(stamp.Cell)
 	}
 	return nil
@@ -110,7 +116,7 @@ func (o *onBehalf) approve(r keyRequest, epoch *manifest.Manifest) service.Appro
 	return consent
 }
 
-// CheckClient asks the parties whether their policies list a client.
+// CheckClient asks the parties whether their policies give a client any right.
 func (a *API) CheckClient(ctx context.Context, client *secret.Client) error {
 	_, err := (&onBehalf{a, client.ID(), approval.NewTagger(client, a.manifest.Load().Manifest)}).FindAll(ctx, service.FindKeys{})
 	return err

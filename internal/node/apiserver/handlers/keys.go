@@ -32,7 +32,7 @@ func askKeys[Request keyRequest, Reply any](ctx context.Context, a *API, r Reque
 		return none, no
 	}
 	switch any(r).(type) {
-	case service.GetKey, service.FindKey, service.VouchKeys: // a page or a ceremony takes as long as its size demands
+	case service.GetKey, service.FindKey, service.FindKeys, service.VouchKeys: // a page or a ceremony takes as long as its size demands
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, service.Deadline(ctx))
 		defer cancel()

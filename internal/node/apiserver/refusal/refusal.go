@@ -109,6 +109,7 @@ func Of(err error) *Refusal {
 	}
 	r := New(cause.Code, cause.Message)
 	r.Body.InDoubt = cause.InDoubt
+	r.Body.Unfinished = cause.Unfinished
 	for party := range cause.Unheard.All() {
 		r.Body.Unheard = append(r.Body.Unheard, uint32(party))
 	}

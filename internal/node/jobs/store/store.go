@@ -31,10 +31,10 @@ import (
 	"strings"
 	"time"
 
+	"keelway.example/oncesig/internal/base/gather"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/caller/job"
 	"keelway.example/oncesig/internal/node/config"
-	"keelway.example/oncesig/internal/node/jobs/gather"
 )
 
 const (

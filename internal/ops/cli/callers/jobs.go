@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/cli/command"
 )
 
 // subject is the job or request ID that a command is about, as its JSON names it.
@@ -71,9 +72,15 @@ func (f *jobFlags) lookUp(cmd *cobra.Command, request *requestFlags, withMessage
 	return f.at(c).LookupUnverified(cmd.Context(), pasted(f.name))
 }
 
+// statusUnfinished is for the lookup of a job that has been begun, and that nobody is finishing.
+const statusUnfinished = 6
+
 // afterJob adds what to do about a job's refusal.
 func afterJob(err error) error {
-	if errors.Is(err, client.ErrRetry) {
+	switch {
+	case errors.Is(err, client.ErrUnfinished):
+		return command.ExitStatus{Err: err, Status: statusUnfinished}
+	case errors.Is(err, client.ErrRetry):
 		return fmt.Errorf("%w\nIt is safe to run the same command again", err)
 	}
 	return err

@@ -37,6 +37,10 @@ func TestCommandsTakeAJob(t *testing.T) {
 
 	u.gateway.Handle(apitest.Refuse(service.Denied))
 	u.fails("denied", about("sign", "doubtful")...)
+	_, _, err := u.try("", "lookup", "--job", "doubtful") // which waits out the job's first two seconds
+	if exit, _ := errors.AsType[command.ExitStatus](err); exit.Status != statusUnfinished {
+		t.Errorf("a job that was denied looks up as %v", err)
+	}
 	u.gateway.Handle(apitest.Doubt(7))
 	for job, want := range map[string]struct {
 		out    string

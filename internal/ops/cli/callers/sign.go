@@ -235,7 +235,9 @@ func newLookupCmd() *cobra.Command {
 		Long: `Print the signature stored for a job or request ID, without signing.
 
 By ID alone, a threshold of parties must hold it. With the key and the message, one is enough.
-By job alone, the signature is not verified, since a gateway keeps no message.`,
+By job alone, the signature is not verified, since a gateway keeps no message.
+
+Status 6 means that the job has been begun, and gets no signature until somebody signs it.`,
 	}
 	request, printer := addRequestFlags(cmd), addSignaturePrinter(cmd)
 	job := addJobFlags(cmd)

@@ -65,6 +65,8 @@ func (c *cheat) Conclude(client ident.Client, taken, abandoned []ident.Try) {
 
 func (c *cheat) Flush(context.Context) { c.step(c.Coordinator.Flush) }
 
+func (*cheat) Outage(ident.Cell) time.Duration { return 0 }
+
 func (*cheat) Pace() (next, period time.Duration) { return 0, 0 }
 
 func (*cheat) Status(context.Context) (*status.Cluster, error) { return nil, errors.ErrUnsupported }

@@ -12,7 +12,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/node/jobs/gather"
+	"keelway.example/oncesig/internal/base/gather"
 )
 
 // All sessions of one gateway share so many batches at once, as the threads of a worker would.
