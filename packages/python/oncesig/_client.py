@@ -87,7 +87,7 @@ class Client:
         return self._ask("/v1/sign", job, _signature_in)
 
     def lookup(self, job: Job) -> bytes:
-        """Returns the job's signature, or raises NotFound. It never signs."""
+        """Returns the job's signature, or raises NotFound, or an error that is `unfinished`. It never signs."""
         return self._ask("/v1/lookup", job, _signature_in)
 
     def cancel(self, job: Job) -> Cancellation:

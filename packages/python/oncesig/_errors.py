@@ -4,6 +4,12 @@ class OncesigError(Exception):
     `code` is the API's, such as "id_conflict". `field` is the part of the request that is wrong, if one was named.
     """
 
+    unfinished = False
+    """The job that was looked up has been begun, and has no signature until somebody signs it.
+
+    It comes with Retry, or with Denied while the key is frozen.
+    """
+
     def __init__(self, code: str, message: str, field: str | None = None) -> None:
         super().__init__(code, message, field)
         self.code = code

@@ -186,6 +186,8 @@ class Gateways:
                         _doubt_batch(path, ended.result())
                     result = self._take(kind, sent, ended.result())
                 except (OncesigError, _Unreachable) as error:
+                    if isinstance(error, OncesigError) and error.unfinished:
+                        raise
                     passing = isinstance(error, Retry | WrongJobSpace | _Unreachable)
                     if not passing and (sent.gateway == favourite or not _doubtful(error)):
                         raise

@@ -37,4 +37,6 @@ class Reply:
             return None
         if named != job and (named or code not in _ABOUT_ANY_CALL):
             return failure("bad_reply", "the reply refuses another call")
-        return failure(code, self.text("message"), self.text("field"))
+        error = failure(code, self.text("message"), self.text("field"))
+        error.unfinished = self.flag("unfinished")
+        return error

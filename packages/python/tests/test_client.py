@@ -88,6 +88,16 @@ def test_a_call_goes_on_at_once_after_a_failure_and_the_next_begins_where_it_end
     assert [len(g.got) for g in (busy, balancer, sound)] == [1, 1, 2]
 
 
+@pytest.mark.parametrize(("code", "kind"), [("retry", oncesig.Retry), ("denied", oncesig.Denied)])
+def test_a_lookup_ends_at_once_if_its_job_is_unfinished(gateway, code, kind):
+    refusal = {"code": code, "job": JOB.job, "unfinished": True}
+    gateways = gateway(lambda _: 502), gateway(lambda _: refusal), gateway()
+    with pytest.raises(kind) as caught:
+        client_of(*gateways, job_space="ours").lookup(JOB)
+    assert caught.value.unfinished
+    assert [len(g.got) for g in gateways] == [1, 1, 0]
+
+
 def test_calls_return_to_an_earlier_gateway_once_it_serves_again(gateway, monkeypatch):
     dead, near, far = gateway(lambda _: 502), gateway(lambda _: 502), gateway()
     client = client_of(dead, near, far, job_space="ours")

@@ -73,7 +73,7 @@ export class Client {
     return this.#ask("/v1/sign", job, signatureIn, options);
   }
 
-  /** Returns the job's signature, or throws `NotFound`. It never signs. */
+  /** Returns the job's signature, or throws `NotFound`, or an error that is `unfinished`. It never signs. */
   lookup(job: Job, options: Options = {}): Promise<Uint8Array> {
     return this.#ask("/v1/lookup", job, signatureIn, options);
   }

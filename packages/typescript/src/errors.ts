@@ -1,5 +1,8 @@
 /** Why a call gave no result. Codes that this version does not know have no subclass. */
 export class OncesigError extends Error {
+  /** The job that was looked up has been begun, and has no signature until somebody signs it. It comes with `Retry`, or `Denied` while the key is frozen. */
+  unfinished = false;
+
   constructor(
     /** The API's code, such as `id_conflict`. */
     readonly code: string,

@@ -171,6 +171,7 @@ export class Gateways {
         const needed = Math.min(performance.now() - sent, allowance);
         if (timedOut && needed > usual()) learn(needed);
         if (ended.aborted) return;
+        if (error instanceof OncesigError && error.unfinished) throw error;
         if (error instanceof Retry || error instanceof WrongJobSpace || error instanceof Unreachable) misses.set(gateway, { error });
         else if (error instanceof OncesigError && doubtful.has(error.code) && gateway !== favourite) misses.set(gateway, { error, accept: accept ?? (() => reject(error)) });
         else throw error;

@@ -38,6 +38,6 @@ export class Reply {
     if (!code) return undefined;
     const named = this.text("job");
     if (named !== job && (named || !aboutAnyCall.has(code))) return failure("bad_reply", "the reply refuses another call");
-    return failure(code, this.text("message"), this.text("field"));
+    return Object.assign(failure(code, this.text("message"), this.text("field")), { unfinished: this.flag("unfinished") });
   }
 }

@@ -23,6 +23,14 @@ test("a call goes on at once after a failure, and the next begins where it ended
   assert.deepEqual([busy, balancer, sound].map((g) => g.got.length), [1, 1, 2]);
 });
 
+test("a lookup ends at once if its job is unfinished", async (t) => {
+  for (const [code, Class] of [["retry", oncesig.Retry], ["denied", oncesig.Denied]]) {
+    const all = await Promise.all([gateway(t, () => 502), gateway(t, () => ({ code, job: job.job, unfinished: true })), gateway(t)]);
+    await assert.rejects(clientOf(all, { jobSpace: "ours" }).lookup(job), (error) => error instanceof Class && error.unfinished);
+    assert.deepEqual(all.map((g) => g.got.length), [1, 1, 0]);
+  }
+});
+
 test("calls return to an earlier gateway once it serves again", async (t) => {
   let [now, down] = [0, true];
   t.mock.method(performance, "now", () => now);
