@@ -24,7 +24,7 @@ func (s shell) installPackages() {
 	s.run("", "bash", "-euc", `
 		cp -r packages/* ../../packages/python "$0"
 		cd "$1"
-		npm pack --ignore-scripts --pack-destination "$0" . ./node_modules/@noble/{curves,hashes}
+		npm pack --ignore-scripts --pack-destination "$0" . ./node_modules/{@noble/{curves,hashes},p-limit,yocto-queue}
 		cd "$0"
 		npm install --offline --no-audit --legacy-peer-deps ./*.tgz
 		$2 -m build --wheel --no-isolation --outdir . python >/dev/null
