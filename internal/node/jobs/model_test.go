@@ -486,7 +486,9 @@ func TestARevokedClientLearnsAndClosesNothing(t *testing.T) {
 		w.begin(g)
 		w.revoked = true
 		w.want("denied", cancel(g))
-		w.revoked = false
+		w.revoked, w.disabled = false, true
+		w.want("denied", cancel(g))
+		w.disabled = false
 		w.want("signed", sign(g))
 		w.want("signed", sign(g))
 		w.revoked = true
