@@ -161,6 +161,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`doctor` said ok for a job store that took no write](doctor-passes-store-that-cannot-be-written.md)
 - [After a crash of PostgreSQL, `doctor` at another of its addresses stopped all jobs](doctor-spoils-sound-job-store.md)
 - [`doctor` failed while the first listed host was a deposed primary](doctor-stays-at-deposed-primary.md)
+- [An `Idempotency-Key` that was sent twice on one line was another job](doubled-idempotency-key-signs-twice.md)
 - [`party drain` passed while the party held the only way to rebuild some signatures](drain-passes-with-orphans.md)
 - [A gRPC reply that was dropped unread came out as `INTERNAL`](dropped-reply-is-internal.md)
 - [A dump that was taken before the upgrade passed for the store](dump-from-before-upgrade-signs-again.md)
@@ -170,6 +171,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Results that were truncated raised no alarm](emptied-results-no-alarm.md)
 - [The command line read `--group ""` as the group `default`](empty-group-is-default.md)
 - [An empty `jobSpace` turned the packages' check of the job store off](empty-job-space-signs-twice.md)
+- [An empty `label` was refused as a malformed key](empty-label-blames-key.md)
 - [The only listed cell vouched for a removed one from empty disks](empty-only-cell-vouches-for-removed-cell.md)
 - [Empty disks in a relisted cell vouched for its old ones](empty-peers-vouch-for-relisted-party.md)
 - [Twins on empty disks vouched for a cell that was listed again](empty-twins-vouch-for-relisted-cell.md)
@@ -344,6 +346,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Under a rate limit, `keys create` of some thousand keys never ended](many-keys-never-fit-rate-limit.md)
 - [A lookup was told that a message is no longer kept, while a signer had it](message-dropped-while-a-member-has-it.md)
 - [`message_needed` is taken back when a late publication reaches open seats](message-needed-taken-back.md)
+- [A mirror of a backup stayed damaged after an export had mended the backup](mirror-keeps-damaged-files.md)
 - [A mirror of a backup stayed doubted after an export had passed](mirror-stays-doubted.md)
 - [After one seat missed a cancel, the ID never got `cancelled`, and its sender was told to sign it under a new ID](missed-cancel-tells-caller-to-sign-anew.md)
 - [Operators who differed on two groups stopped a client's listings](mixed-policies-block-sdk-listing.md)
@@ -545,6 +548,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`sqlstore` took a promoted standby that was once synchronous, and signed the lost jobs again](sqlstore-trusts-once-synchronous-standby.md)
 - [If a name's first address accepted connections but was not the party, the others were never tried](stale-address-hides-party.md)
 - [A `first-start` mark that kept coming back was taken without a word](stale-first-start-mark-unreported.md)
+- [Installing two policies in order, one cell after the other, raised `stale_policy`](stale-policy-raised-by-orderly-install.md)
 - [Calls stayed late for a moment after one of the last four parties woke](stall-of-last-four-lingers.md)
 - [After a stall of the disks, the Go SDK's repeated IDs stayed in doubt with every node up](stalled-disks-leave-sdk-ids-in-doubt.md)
 - [A coordinator took its own stalls for overload, and refused calls](stalling-coordinator-refuses-calls.md)
@@ -578,6 +582,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A flood left two tiny files for each that was thinned](thinning-leaves-tiny-files.md)
 - [Three more gaps that the guards passed over](three-gaps-that-guards-missed.md)
 - [Three leads on damaged disks](three-leads-on-damaged-disks.md)
+- [A heading in a token file was a bearer token](token-file-heading-signs.md)
 - [The gateway's token was printed by fmt and slog for a `Client`, and by slog's JSON for settings that hold an `Access`](token-printed-by-fmt-and-slog.md)
 - [Transit decoded a long list before it counted it, and the gateway outgrew `memory`](transit-long-list-passes-memory.md)
 - [Transit took `INPUT` for `input`, and signed its value](transit-reads-names-in-any-case.md)
