@@ -17,8 +17,9 @@ import (
 const (
 	// patience is how long a poll waits for parties that are linked and silent.
 	patience = 900 * time.Millisecond
-	// disks is how many parties must have synced the marks, as for a signature (rule 30).
-	disks = 2
+	// A poll that t parties have answered waits lateDisks for t to sync, so that any t have its marks after a power
+	// cut. Then it makes do with as many disks as a signature has (rule 30), or one slow disk could make all jobs late.
+	lateDisks, disks = 40 * time.Millisecond, 2
 )
 
 // Desk shows marks to all the linked parties of a cell. Its methods are steps.
@@ -35,6 +36,7 @@ type Desk struct {
 type poll struct {
 	awaited                []ident.Peer
 	held, synced, overflow ident.PartySet
+	timed, late            bool // as to lateDisks
 	lists                  [][]mark.Signed
 	done                   func([][]mark.Signed, *service.Refusal)
 }
@@ -44,7 +46,7 @@ func New(h host.Host, threshold int, parties func() []ident.Peer) *Desk {
 	return &Desk{host: h, threshold: threshold, parties: parties, polls: map[wire.Ticket]*poll{}, places: map[ident.Peer]uint64{}}
 }
 
-// Show succeeds once t parties hold the marks, and two have synced them. So of any two polls, one
+// Show succeeds once t parties hold the marks, and enough have synced them. So of any two polls, one
 // hears of the other's marks. Either way done gets the parties' lists, whose signatures it must check.
 func (d *Desk) Show(store mark.Store, marks []mark.Signed, done func([][]mark.Signed, *service.Refusal)) {
 	m := &wire.ShowMarks{Ticket: host.NewTicket(d.host), Store: store, Marks: marks}
@@ -89,8 +91,15 @@ func (d *Desk) LinkDown(peer ident.Peer) {
 func (d *Desk) enough(p *poll) bool { return p.held.Len() >= d.threshold && p.synced.Len() >= disks }
 
 func (d *Desk) review(ticket wire.Ticket, p *poll) {
-	if d.enough(p) || len(p.awaited) == 0 {
+	switch {
+	case p.synced.Len() >= d.threshold || p.late && d.enough(p) || len(p.awaited) == 0:
 		d.finish(ticket)
+	case p.held.Len() >= d.threshold && !p.timed:
+		p.timed = true
+		d.host.After(lateDisks, func() {
+			p.late = true
+			d.review(ticket, p)
+		})
 	}
 }
 

@@ -179,7 +179,7 @@ func (k *Keeper) take(l *link, class host.Class, entries []entry, done func(vali
 	})
 }
 
-// answer does not wait for the disk, so that two slow ones in a quorum delay no job.
+// answer does not wait for the disk, so that the coordinator can do without a slow one.
 func (k *Keeper) answer(l *link) {
 	if k.heard.Len() < k.Threshold-1 {
 		return
