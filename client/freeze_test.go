@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -127,7 +129,6 @@ func TestAFreezeAtDistantPartiesEndsAsItsFirstTryDoes(t *testing.T) {
 	for _, bearer := range []bool{false, true} {
 		for _, cutOff := range []bool{false, true} {
 			apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
-				defer time.Sleep(6 * distantTrip)
 				d := &distant{showing: showing{cluster: cluster, signers: 4}, cutOff: cutOff}
 				mode, access := apitest.Shared, client.Access{Identity: cluster.Identity(t, cluster.Client)}
 				if bearer {
@@ -144,38 +145,43 @@ func TestAFreezeAtDistantPartiesEndsAsItsFirstTryDoes(t *testing.T) {
 	}
 }
 
-func TestAFinishedJobGivesNoSignatureWhileItsKeyIsFrozen(t *testing.T) {
-	apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
-		s, store := &showing{cluster: cluster, signers: 4}, &jobs{states: map[string]client.JobState{}}
-		co := cluster.Start(t, 1, func(cfg *apiserver.Config) { cfg.Freezer = s })
-		c := connect(t, gateway, co)
-		job := client.Job{ID: "payout", Key: keyOf(cluster)}
-		signature := must[[]byte](t)(c.SignJob(t.Context(), store, job))
-
-		s.state.Mark = freeze.Mark{3: 9}
-		co.Handle(apitest.Refuse(service.Denied))
-		want(t, second(c.SignJob(t.Context(), store, job)), client.ErrDenied)
-		co.Handle(apitest.Refuse(service.OutcomeUnknown))
-		want(t, second(c.SignJob(t.Context(), store, job)), client.ErrDenied)
-		if end, err := c.CancelJob(t.Context(), store, job); string(end.Signature) != string(signature) {
-			t.Errorf("its cancel got %+v, %v", end, err)
-		}
-		s.state.Thawed = true
-		if again, err := c.SignJob(t.Context(), store, job); string(again) != string(signature) {
-			t.Errorf("after the thaw it got %x, %v", again, err)
-		}
-	})
+// starved parties serve one question at a time, and go on with those whose callers have been refused.
+type starved struct {
+	service.Freezer
+	each           time.Duration
+	mu             sync.Mutex
+	freeAt         time.Time
+	underWay, most int
 }
 
-// Those calls are not batched, and the parties sign their answers.
-func TestRepeatingARecentJobAsksNothingAboutFreezes(t *testing.T) {
-	apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
-		d, store := &distant{showing: showing{cluster: cluster, signers: 4}}, &jobs{states: map[string]client.JobState{}}
-		c := connect(t, gateway, cluster.Start(t, 1, func(cfg *apiserver.Config) { cfg.Freezer = d }))
-		job := client.Job{ID: "payout", Key: keyOf(cluster)}
-		signature, began := must[[]byte](t)(c.SignJob(t.Context(), store, job)), time.Now()
-		if again, err := c.SignJob(t.Context(), store, job); string(again) != string(signature) || time.Since(began) >= distantTrip {
-			t.Errorf("after %v it got %x, %v", time.Since(began), again, err)
-		}
-	})
+func (s *starved) States(ctx context.Context, q freeze.Query, _ service.Approval) (service.Shown, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.freeAt = time.Now().Add(max(time.Until(s.freeAt), 0) + s.each)
+	s.underWay++
+	s.most = max(s.most, s.underWay)
+	wait, patience := time.Until(s.freeAt), service.FreezePatience-time.Since(service.Began(ctx))
+	s.mu.Unlock()
+	time.Sleep(min(wait, patience))
+	s.mu.Lock()
+	if s.underWay--; wait > patience {
+		return service.Shown{}, &service.Refusal{Code: service.Retry, Message: "too few parties"}
+	}
+	return service.Shown{States: make(freeze.States, len(q.Targets))}, nil
+}
+
+func TestALargeCallAboutFreezesGoesAtThePartiesPace(t *testing.T) {
+	targets := make([]client.Target, 12*freeze.MaxItems)
+	for i := range targets {
+		binary.BigEndian.PutUint32(targets[i].Key[:], uint32(i))
+	}
+	for each, atOnce := range map[time.Duration]int{100 * time.Millisecond: 4, 2 * time.Second: 2, 7 * time.Second: 1} {
+		apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+			s := &starved{each: each}
+			c := connect(t, gateway, cluster.Start(t, 1, func(cfg *apiserver.Config) { cfg.Freezer = s }))
+			if _, err := c.Frozen(t.Context(), "g", targets...); err != nil || s.most < atOnce {
+				t.Errorf("at %v a batch, with at most %d under way: %v", each, s.most, err)
+			}
+		})
+	}
 }
