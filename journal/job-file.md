@@ -1,6 +1,6 @@
 # The file of jobs is SQLite's, with a chain of its own
 
-**Stands.**
+**Stands.** [Version 3](job-store-layout.md) adds marks and ages, and lets `sqlite3` be used on it.
 
 ## The problem
 

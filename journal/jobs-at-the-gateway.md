@@ -1,6 +1,6 @@
 # Jobs at the gateway
 
-**Stands.** The code is in `internal/node/jobs`.
+**Stands.** The code is in `internal/node/jobs`. Its table and its SQL have been [replaced](job-store-layout.md).
 
 ## The problem
 

@@ -242,6 +242,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After a rescue, a signed ID got `outcome_unknown` at a coordinator that was a moment behind](further-successor-id-outcome-unknown.md)
 - [Changing a gateway's client or default group denied calls with a valid token](gateway-change-denies-sdk-calls.md)
 - [With two hosts, a gateway stayed at a deposed primary that had come back](gateway-stays-at-deposed-primary.md)
+- [Going back to 0.6.0 with the kept file of jobs signed the newer jobs again](going-back-with-kept-job-file-signs-again.md)
 - [The guard let a disk go that others waited to copy from](guard-lets-last-copy-go.md)
 - [A hand-over of another ID's signature, during a signing, gives one ID two signatures](hand-over-race-gives-two-signatures.md)
 - [A hand-over gives a `never_signed` ID a signature that was made under another ID](hand-over-takes-another-ids-signature.md)
@@ -273,9 +274,13 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A job could be signed twice after a failover to an asynchronous standby](job-lost-by-asynchronous-failover.md)
 - [In a database that is not UTF8, two drivers gave one job two signatures](job-name-depends-on-driver.md)
 - [A 0.5.0 gateway signed the Go SDK's jobs anew at every try](job-signed-anew-by-older-gateway.md)
+- [A `jobs.id` in capitals or with a space was called another store's](jobs-id-in-capitals-is-called-another-store.md)
+- [`jobs init` failed with the manual's grants on PostgreSQL 15](jobs-init-fails-with-documented-grants.md)
 - [`jobs init` could hide a store behind a new, empty one](jobs-init-hides-the-store.md)
 - [After the database's password changed, jobs stopped at its next restart](jobs-keep-old-database-password.md)
+- [A PostgreSQL without `pg_current_wal_lsn()` took no job](jobs-need-wal-functions.md)
 - [When the database's first host lost power, gateways never reached the promoted standby](jobs-never-reach-second-database-host.md)
+- [After a switchover, gateways stayed with the old primary if it was made read-only](jobs-stay-at-read-only-primary.md)
 - [If the successor could not sign yet, the old epoch served request IDs but no job](jobs-stop-while-the-old-epoch-signs.md)
 - [Jobs that a cell's failure caught got `retry` for two seconds, though their gateway had left it](jobs-wait-for-cell-that-is-known-dead.md)
 - [A party went on syncing into a journal file that had been deleted or replaced](journal-deleted-while-running.md)
@@ -355,6 +360,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A mirror of a backup stayed doubted after an export had passed](mirror-stays-doubted.md)
 - [After one seat missed a cancel, the ID never got `cancelled`, and its sender was told to sign it under a new ID](missed-cancel-tells-caller-to-sign-anew.md)
 - [Operators who differed on two groups stopped a client's listings](mixed-policies-block-sdk-listing.md)
+- [A migration that failed at its last step left a file of jobs that neither release could use](mounted-job-file-fits-neither-release.md)
 - [Moving a token between two clients' files shut the second client out for good](moved-token-kills-file.md)
 - [A cancel says `never_signed`, and its repeat says `outcome_unknown`](never-signed-turns-unknown.md)
 - [An export to a new directory passes after every party has lost a key](new-backup-passes-after-loss.md)
@@ -403,6 +409,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With the job space set, one foreign gateway on the list failed every job](pinned-jobs-fail-at-a-foreign-gateway.md)
 - [A planned stop lost returned signatures while a fellow signer was frozen](planned-stop-loses-orphans.md)
 - [With `lib/pq` behind PgBouncer, one cancelled `SignJob` made other processes' jobs fail](pooler-keeps-cancelled-statement.md)
+- [In a stock PostgreSQL, one flipped bit gave a job a second signature](postgres-without-checksums-signs-again.md)
 - [A file that a power cut had left blank raised `storage_damaged` a day later](power-cut-false-damage-later.md)
 - [A power cut could bring back the mark of a restore](power-cut-revives-restored-mark.md)
 - [Pruning a large file store made jobs late, and they stayed slow](prune-makes-file-store-slow.md)
@@ -520,6 +527,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After a second's outage, an SDK client whose uplink was two thirds full never signed again](sdk-uplink-never-recovers.md)
 - [A party that was sealed with Vault never started under the supplied unit](sealed-party-cannot-start-under-systemd.md)
 - [With a secret sealed by a KMS, every export of the audit's timer failed](sealed-secret-stops-audit-timer.md)
+- [After a crash, one PostgreSQL with two addresses was briefly called restored](second-address-of-store-looks-restored.md)
 - [Ordinary policy commands did without a client's approver, and did not say so](second-approver-replaces-first.md)
 - [Starting the Solana approver a second time erased approvals from the running one's ledger](second-approver-start-erases-ledger.md)
 - [An empty second cell of a cluster's first revision gave confirmed labels new keys](second-cell-of-first-revision-passes-for-whole.md)
@@ -621,6 +629,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One unreadable file stopped all copying at a party](unreadable-file-stops-copying.md)
 - [`outcome_unknown` is said while the parties that hold the signature are up but not ready](unready-holder-not-awaited.md)
 - [During an upgrade from 0.3.0, the SDK could be told that signatures were stored when they were not](upgrade-sample-confirms-batch.md)
+- [`VACUUM` on the file of jobs stopped all jobs as damage](vacuum-calls-job-file-damaged.md)
 - [Vault's `sys/health` said unsealed while the job store was down](vault-health-ignores-the-job-store.md)
 - [Vault's `LIST transit/keys` got 503 for ever on an idle gateway with 60,000 keys](vault-list-never-fits.md)
 - [`backup verify` passed against a cluster that had lost its keys](verify-passes-though-keys-are-lost.md)

@@ -6,4 +6,6 @@ A store notices a restored dump because another transaction has written the row 
 
 A trigger could tell the two apart, but a dump of the table alone would then not load without its function, and an `UPDATE` from a backup would pass.
 
+[Marks](../job-store-layout.md) have since replaced that guess at gateways, and the test went with it.
+
 State: no bug

@@ -1,0 +1,63 @@
+# A job store keeps open and ended jobs apart, in one table with its marks
+
+**Stands.** The code is in `internal/node/jobs/store`. It replaces the table and the SQL of [jobs at the gateway](jobs-at-the-gateway.md), and version 2 of [the file](job-file.md).
+
+## The problem
+
+Rule 40 needed marks in the store, and so a migration. Users should migrate once, so the layout also had to allow what comes next: cheap commits, random names with little log, pruning in proportion, listings by key and time, approvals, and a second curve. At `5ab77c87` a transaction was 11 KB of SQL, and `jobs prune` read every row.
+
+## The layouts
+
+`job-layouts.sh` gave each three million ended jobs and a checkpoint, and then 300,000 more in batches of 200, with random names and 60,000 keys. It ran once, on PostgreSQL 15 with checksums and no vacuum, on a busy machine. So the log's figures are exact, and the CPU's rough. The first three rows are two bare statements; the others call the real procedure, and so include its checks and its mark.
+
+| For one job | CPU, µs | Log, bytes |
+|---|---|---|
+| One table, as before, with no index for listings | 52 | 4,502 |
+| One table, with those indexes | 56 | 4,889 |
+| 16 partitions by hash | 61 | 3,520 |
+| **Open and ended** | 83 | 1,909 |
+| The same, with twins | 121 | 2,838 |
+| The same, with ended split by time, and no twins | 89 | 1,278 |
+
+We had blamed the index for the log. `pg_waldump` showed that in one table, 3,000 of the 4,500 bytes were images of old heap pages: an unsigned job's row is short, so it fills the gap in some old page. The index's images were 520. Rows of one size exaggerate that. Partitions by hash mend neither.
+
+Open and ended costs more CPU, since it seeks a name among the ended jobs twice, and moves the row. It was chosen because ended rows are written once and need no key over all of them. So they can be split by time later, with no copying, which `TestEndedJobsMayBeSplitByTime` does. Each such part costs every new job two more look-ups, so random names cannot have many.
+
+A job that was denied is an open job. The parties say why when it is looked up, so a column for that was built and taken out again. Keys, paths and signatures are bytes, and those of BIP 340 have the same sizes.
+
+## Other choices
+
+| Question | Chosen | Rival, and why it lost |
+|---|---|---|
+| Where marks are | In the jobs' table | A table of their own. A restore of the jobs alone would keep every mark, and gateways would need new grants. |
+| A transaction | One `CALL` with binary arrays, which commits and then replies | A function between `BEGIN` and `COMMIT`. Its reply could fill the socket of a paused gateway, with rows locked. |
+| Ending a job | An `UPDATE` that moves the row | `DELETE` and `INSERT`, a right that gateways were never asked for. The price is a repeated transaction when two gateways end one job at once. |
+| Migration | The old table becomes the ended partition, in one transaction | Copying it, which takes twice the disk. |
+| Who migrates PostgreSQL | `jobs migrate`, by the table's owner | The first gateway, whose user may not; or `jobs init`, which deploy scripts run beside old gateways. |
+| A server with no checksums | A twin row for each job, and a checksum in each row | Refusing it, which stops every stock server before version 18 until `pg_checksums` has run. A second index, which misses damage to the heap. |
+| `accept-loss` | Excuses marks by the store's time | Built first: gateways record each mark that is missing, and the command adopts those. It did nothing with the gateways stopped, and a party that returned late with another mark stopped jobs a second time. |
+| `sqlite3` on the file | Check the whole chain, and write the file anew | No checksums on pages. Writes to a damaged page could then destroy its other jobs. |
+
+The file gains a table of ages, for pruning and for listing by time. An index by key can be built from that, with no migration. Random names still dirty a page each there.
+
+## The store alone
+
+`BenchmarkJobStore`, on four busy cores, with a witness that takes no time. FIGURES
+
+## Wrong guesses
+
+- That one table is restored as one. `pg_restore` loads each partition by itself, and the small one with the marks may come first. So each partition has the identity. An old dump of one partition, put back by itself, still passes, as a `DELETE` does.
+- That renaming a column would shut the earlier release out. Its guard ran first, and would have called the store restored. The identity now has another namespace.
+- That a plan for an empty table would use the primary key. It may take any index that begins with the namespace, and keep it. The listings' indexes have conditions that no look-up by name implies.
+
+## Tests that went with the notes
+
+`TestAServerThatHasStartedAnewWaitsForTheGatewaysThatKnewIt`, `TestAGatewayGivesNoRowThatItCannotNote`, `TestANoteCountsThoughItComesLateOrAnotherStoreWasUsed`, `TestANoteFromABackupVouchesForNoServer` and `TestAnUpdateOfEveryRowStopsJobsUntilItIsAccepted` went, with three planted breaks about notes.
+
+| Was | Is |
+|---|---|
+| `TestAStoreWhoseFilesAreRestoredWithNoGatewayRunningTakesNoLostJob`, `TestAFileFromABackupTakesNoLostJobWhateverTheNotes`, `TestAnotherGatewaysJobsTakeNoFilePastANote`, `TestAStoreThatIsRestoredWithEveryNoteTakesNoLostJob` | `TestAStoreThatIsRestoredWithItsGatewaysTakesNoLostJob` |
+| `TestAnAcceptedLossCountsThoughTheClockHasGoneBack` | `TestAnAcceptedLossExcusesNoLaterOneWhateverTheClockSays` |
+| `TestOnlyAServerThatRecoversAtANewAddressIsDoubted` | The same for `sqlstore`, which keeps those guesses |
+| `TestAJobWritesNoMoreAfterPruning` allowed two pages | It allows three, for the job's age |
+| `TestAcceptingALossKeepsEveryJobThatCanBeRead` had a prune of no job find damage | A prune of that job does, since none reads a young one |
