@@ -63,14 +63,15 @@ type mark string
 const (
 	inUse   mark = "."
 	givenUp mark = "!" // it is to be replaced
-	closed  mark = "#" // the job takes no other ID, and no signature
+	closing mark = "$" // the job takes no other ID
+	closed  mark = "#" // nor a signature; release 0.7.0 wrote this, and has told callers so
 )
 
 func (m mark) on(id string) string { return strings.Replace(id, ".", string(m), 1) }
 
 // readStoredID returns the ID that a stored text stands for.
 func readStoredID(stored string) (id string, _ mark) {
-	at := strings.IndexAny(stored, string(inUse+givenUp+closed))
+	at := strings.IndexAny(stored, string(inUse+givenUp+closing+closed))
 	if at < 0 || mark(stored[at:at+1]) == inUse {
 		return stored, inUse
 	}

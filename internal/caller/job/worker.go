@@ -9,12 +9,12 @@
 //	           sign: outcome_unknown                   a new ID
 //	           sign: in doubt, past the patience       given up
 //	           cancel, or sign: cancelled              ended
-//	           withdraw                                closed
+//	           withdraw                                closing
 //	given up   sign, which cancels: a signature        ended
 //	           sign, which cancels: no signature       a new ID
 //	           cancel                                  ended
-//	           withdraw                                closed
-//	closed     withdraw, which cancels                 ended, with no signature
+//	           withdraw                                closing
+//	closing    either, which cancels                   ended
 //	ended      none
 //
 // So no ID is left behind before it has been cancelled or has lost its seats. A forked party may sign
@@ -43,7 +43,8 @@ const (
 	ToSign Goal = iota
 	// ToCancel ends the job with the signature that the parties have, if they have one.
 	ToCancel
-	// ToWithdraw first closes the job, so that only a signature that is stored already counts.
+	// ToWithdraw does that too, but first closes the job to new IDs. It cannot ignore the parties'
+	// signature, which a copy of the store that has lost only its last commit has given (rule 40).
 	ToWithdraw
 )
 
@@ -111,6 +112,9 @@ func (w *Worker) Age(now time.Time) time.Duration { return ageOf(w.prefix, w.id,
 // Replacing reports whether the ID is being cancelled only to make way for another.
 func (w *Worker) Replacing() bool { return w.goal == ToSign && w.mark == givenUp }
 
+// Withdrawing reports whether it is being cancelled to end the job.
+func (w *Worker) Withdrawing() bool { return w.mark == closing || w.mark == closed }
+
 // NewName makes a name for the job's next request ID.
 func (w *Worker) NewName(now time.Time) string { return newName(w.prefix, w.earlier, now) }
 
@@ -143,8 +147,8 @@ func (w *Worker) Stored(state State) error {
 	switch {
 	case len(state.End) > 0, w.mark == closed && w.goal == ToSign:
 		w.step = Done
-	case w.goal == ToWithdraw && w.mark != closed:
-		w.offer(closed.on(w.id), nil)
+	case w.goal == ToWithdraw && !w.Withdrawing():
+		w.offer(closing.on(w.id), nil)
 	case state.ID == BlankID:
 		w.newID(noneSigned)
 	case w.goal == ToSign && w.mark == inUse:
@@ -191,7 +195,7 @@ func (w *Worker) cancelled(reply Reply, signature []byte) {
 		w.newID(all)
 	case all == noneSigned:
 		w.offer(w.id, []byte(cancelledAs+NeverSigned))
-	case w.mark == closed:
+	case w.Withdrawing():
 		w.offer(w.id, []byte(cancelledAs+Withdrawn))
 	default:
 		w.offer(w.id, []byte(cancelledAs+Unknown))

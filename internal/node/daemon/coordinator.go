@@ -47,11 +47,6 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 	if err != nil {
 		return err
 	}
-	closeJobs, err := openJobs(ctx, cfg.Jobs, &api, log)
-	if err != nil {
-		return err
-	}
-	defer closeJobs()
 	watchers := []*watcher{gateways.watchConfig(path, asWritten)}
 	if cfg.TLSCert != "" {
 		certificate, err := loadCertificate(cfg, log)
@@ -82,6 +77,11 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 	defer r.Close()
 	api.Signer, api.Keys, api.Poller = timedSigner{r, latency}, r.Keys(), r
 	api.Freezer = r
+	closeJobs, err := openJobs(ctx, cfg.Jobs, r, &api, log)
+	if err != nil {
+		return err
+	}
+	defer closeJobs()
 	server := apiserver.New(api)
 	watchers = append(watchers, watchManifest(cfg.Manifest, api.Manifest, log, api.Secret.Check, func(m *manifest.Manifest) {
 		r.Adopt(m)

@@ -60,6 +60,7 @@ func (g *Gateway) run(arrived time.Time, goal job.Goal, requests []Request) []Re
 		defer finish()
 		b.makeIDs()
 		b.screen(ctx)
+		b.refresh(ctx)
 		b.record(ctx)
 		for round := 0; round < maxRounds && ctx.Err() == nil; round++ {
 			b.ask()
@@ -123,6 +124,21 @@ func (b *batch) screen(ctx context.Context) {
 	}
 }
 
+// refresh ends the tasks unless the store is about to be held to what the parties have lately witnessed.
+func (b *batch) refresh(ctx context.Context) {
+	if tasks := b.at(job.Store); len(tasks) > 0 {
+		b.endUnwitnessed(tasks, b.store.Refresh(ctx))
+	}
+}
+
+func (b *batch) endUnwitnessed(tasks []*task, err error) {
+	if err != nil {
+		for _, t := range tasks {
+			b.end(t, unwitnessed(err))
+		}
+	}
+}
+
 // record takes each task as far as the store can, so that it has ended or needs the parties.
 func (b *batch) record(ctx context.Context) {
 	b.makeIDs()
@@ -169,19 +185,22 @@ func (b *batch) swap(ctx context.Context, tasks []*task) {
 	b.storing.Store(false)
 	var held []*task
 	var results []Result
+	var verdicts []verdict
 	for i, t := range tasks {
 		result, final := b.takeUp(t, &rows[i])
 		switch {
 		case t.barred != nil:
 			b.end(t, Result{Refusal: t.barred})
 		case !final:
+		case needsSettling(result):
+			held, results, verdicts = append(held, t), append(results, result), append(verdicts, verdictOn(t.Name, &rows[i].State))
 		case t.allowed:
 			b.end(t, result)
 		default:
 			held, results = append(held, t), append(results, result)
 		}
 	}
-	b.release(ctx, held, results)
+	b.release(ctx, held, results, b.settle(ctx, verdicts...))
 }
 
 // takeUp shows a task its row, and returns its result if that ends it.
@@ -202,16 +221,23 @@ func (b *batch) takeUp(t *task, row *store.Row) (_ Result, final bool) {
 }
 
 // release gives those of the results, which have come from the store alone, that the parties let the client see.
-func (b *batch) release(ctx context.Context, tasks []*task, results []Result) {
-	if len(tasks) == 0 {
-		return
-	}
-	refusals, _ := b.mayGive(ctx, tasks)
-	for i, no := range refusals {
-		if no != nil {
-			results[i] = Result{Refusal: no}
+func (b *batch) release(ctx context.Context, tasks []*task, results []Result, settle func() *Result) {
+	if unasked := slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool { return t.allowed }); len(unasked) > 0 {
+		refusals, _ := b.mayGive(ctx, unasked)
+		for i, no := range refusals {
+			if no != nil {
+				b.end(unasked[i], Result{Refusal: no})
+			}
 		}
-		b.end(tasks[i], results[i])
+	}
+	for i, t := range tasks {
+		if t.ended {
+			continue
+		}
+		if needsSettling(results[i]) && settle() != nil {
+			results[i] = *settle()
+		}
+		b.end(t, results[i])
 	}
 }
 
@@ -268,13 +294,16 @@ func (b *batch) ask() {
 		}
 		sent = append(sent, &calls[i])
 	}
-	asked := time.Now()
+	asked, shown := time.Now(), b.show(len(tasks))
 	b.submit(sent)
 	for i, t := range tasks {
 		if !t.ended {
 			b.standing.note(asked, calls[i].Refusal)
 			b.hear(t, &calls[i])
 		}
+	}
+	if tasks = b.at(job.MakeID, job.Store); len(tasks) > 0 {
+		b.endUnwitnessed(tasks, shown())
 	}
 }
 
@@ -303,7 +332,7 @@ func (b *batch) stranded(t *task, call *service.Call) bool {
 	if stamp, open := b.parties.Stamp(); !open || stamp.Cell == cell {
 		return false
 	}
-	if b.goal == job.ToSign {
+	if !t.Withdrawing() {
 		return b.parties.Outage(cell) > 0 || t.Age(time.Now()) > otherCellPatience
 	}
 	return b.parties.Outage(cell) > otherCellPatience

@@ -1,8 +1,8 @@
 // Package jobs signs under callers' own names, at a gateway (rule 34). A new job takes this path:
 //
 //  1. If the parties have just accepted the client, the store binds its name to its content and a request ID.
-//  2. The parties sign that ID.
-//  3. The store takes the signature.
+//  2. The parties sign that ID. Meanwhile they witness the store (rule 40).
+//  3. The store takes the signature, if it has all that they have witnessed.
 //  4. The caller gets what the store then holds, which may be another worker's.
 //
 // Package job decides each step, and the detours. This one takes the steps, for a whole call's jobs at once.
@@ -12,6 +12,7 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"sync"
 	"time"
 
 	"keelway.example/oncesig/internal/base/gather"
@@ -40,8 +41,10 @@ type Parties interface {
 	FindAll(ctx context.Context, r service.FindKeys) ([]service.Finding, error)
 }
 
-// Store is [store.Store].
+// Store is a [store.Store] and its [witness.Witness].
 type Store interface {
+	Show(ctx context.Context, jobs int) error
+	Refresh(ctx context.Context) error
 	Swap(ctx context.Context, namespace string, writes []store.Write) ([]store.Row, error)
 	Space(namespace string) string
 	Failing() error
@@ -80,6 +83,7 @@ type Gateway struct {
 	parties   Parties
 	standing  standing
 	rights    *rights.Asker
+	settled   sync.Map // of the verdicts that took longer to settle than their calls had
 }
 
 // New returns a gateway, which holds nothing that needs closing.
@@ -111,11 +115,18 @@ func (g *Gateway) Cancel(arrived time.Time, r Request) Result {
 func (g *Gateway) Lookup(arrived time.Time, name string, content *job.Content) (Result, service.GetKey) {
 	ctx, cancel := context.WithDeadline(context.Background(), arrived.Add(answerWithin))
 	defer cancel()
+	if err := g.store.Refresh(ctx); err != nil {
+		return unwitnessed(err), service.GetKey{}
+	}
 	rows, err := g.store.Swap(ctx, g.namespace, []store.Write{{Name: name}})
 	if err != nil {
 		return Result{Refusal: storeFailed(err)}, service.GetKey{}
 	}
 	row := &rows[0]
+	settle := func() *Result { return nil }
+	if needsSettling(found(&row.State, content, nil)) {
+		settle = g.settle(ctx, verdictOn(name, &row.State))
+	}
 	key := service.GetKey{ID: row.Key, Path: row.Path}
 	if content != nil {
 		key = service.GetKey{ID: content.Key, Path: content.Path}
@@ -129,6 +140,9 @@ func (g *Gateway) Lookup(arrived time.Time, name string, content *job.Content) (
 	}
 	if word.Refusal != nil {
 		return Result{Refusal: word.Refusal}, service.GetKey{}
+	}
+	if failure := settle(); failure != nil {
+		return Result{Refusal: failure.Refusal}, service.GetKey{}
 	}
 	return found(&row.State, content, word.Unsignable), key
 }
@@ -193,7 +207,7 @@ func mismatched(err error) Result {
 // storeFailed keeps the database's own words for the log, since they name its host and user.
 func storeFailed(err error) *service.Refusal {
 	why := "the gateway's log says why"
-	for _, known := range []error{store.ErrForeign, store.ErrLost, store.ErrDamaged} {
+	for _, known := range []error{store.ErrForeign, store.ErrLost, store.ErrDamaged, store.ErrDamagedRow, store.ErrEarlier} {
 		if errors.Is(err, known) {
 			why = known.Error()
 		}

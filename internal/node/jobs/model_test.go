@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -75,6 +76,19 @@ func (w *world) travel() {
 func (w *world) Space(string) string { return "" }
 
 func (w *world) Failing() error { return nil }
+
+func (w *world) Refresh(context.Context) error { return nil }
+
+func (w *world) Show(context.Context, int) (err error) {
+	time.Sleep(w.trip)
+	w.travel()
+	w.locked(func() {
+		if w.fault() {
+			err = errors.New("too few parties answered")
+		}
+	})
+	return err
+}
 
 func (w *world) Swap(_ context.Context, _ string, writes []store.Write) (rows []store.Row, err error) {
 	w.travel()
@@ -175,11 +189,15 @@ func (w *world) decide(call *service.Call) *service.Refusal {
 	if w.fault() {
 		return &service.Refusal{Code: service.Retry, InDoubt: true}
 	}
+	w.signAnew(call)
+	return nil
+}
+
+func (w *world) signAnew(call *service.Call) {
 	nonce := scalarOf(fmt.Append(nil, w.random.Uint64()))
 	r := new(edwards25519.Point).ScalarBaseMult(nonce).Bytes()
 	challenge := scalarOf(slices.Concat(r, call.Key[:], call.Message))
 	call.Signature = [64]byte(append(r, nonce.Add(nonce, challenge).Bytes()...))
-	return nil
 }
 
 func scalarOf(text []byte) *edwards25519.Scalar {
@@ -312,15 +330,37 @@ func (w *world) begin(g *jobs.Gateway) (id string) {
 	return id
 }
 
-func TestACancelClosesTheJobBeforeItAsksTheParties(t *testing.T) {
+func TestACancelClosesTheJobToNewIDsAndEndsWithThePartiesSignature(t *testing.T) {
+	for outcome, signed := range map[string]bool{"signed": true, "never_signed": false} {
+		inWorld(t, func(w *world, g *jobs.Gateway) {
+			w.signed[w.begin(g)] = signed
+			w.refuse(service.Refusal{Code: service.Retry}, func(call *service.Call) bool { return call.Op == service.Cancel })
+			for _, call := range []func(*jobs.Gateway) jobs.Result{cancel, sign, lookUp} {
+				w.want("retry", call(g))
+			}
+			w.refuses = nil
+			w.want(map[bool]string{true: "signed", false: "cancelled"}[signed], sign(g))
+			w.want(outcome, cancel(g))
+		})
+	}
+}
+
+func TestAJobThatAnEarlierReleaseClosedGivesNoSignature(t *testing.T) {
 	inWorld(t, func(w *world, g *jobs.Gateway) {
 		w.signed[w.begin(g)] = true
-		w.refuse(service.Refusal{Code: service.Retry}, func(call *service.Call) bool { return call.Op == service.Cancel })
-		w.want("retry", cancel(g))
+		w.row.ID = strings.Replace(w.row.ID, ".", "#", 1)
 		w.want("cancelled", sign(g))
 		w.want("cancelled", lookUp(g))
-		w.refuses = nil
 		w.want("withdrawn", cancel(g))
+	})
+}
+
+func TestACancelEndsThoughACallHasTimeForOnlyOneTrip(t *testing.T) {
+	inWorld(t, func(w *world, g *jobs.Gateway) {
+		w.trip = 700 * time.Millisecond
+		w.want("retry", cancel(g))
+		w.want("never_signed", cancel(g))
+		w.want("cancelled", lookUp(g))
 	})
 }
 

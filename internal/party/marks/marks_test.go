@@ -282,7 +282,9 @@ func TestMarksOutlastEveryDiskInTurnWithNoGateway(t *testing.T) {
 	c := n.coordinator(0, 1)
 	for i := range 3 * wire.MaxCopiedMarks {
 		other := mark.NewKey(strconv.Itoa(i))
-		n.poll(c, other.Store(), other.Sign(markOf(1, 1), nil))
+		if _, no := n.poll(c, other.Store(), other.Sign(markOf(1, 1), nil)); no != nil {
+			t.Fatal(no)
+		}
 	}
 	n.show(c, signed(1, 1))
 	for p := range ident.Party(7) {

@@ -33,6 +33,12 @@ func (s *JobStore) Space(namespace string) string { return s.id + namespace }
 // Failing implements jobs.Store.
 func (s *JobStore) Failing() error { return nil }
 
+// Show implements jobs.Store. No copy of this one can be made, so it needs no witness.
+func (s *JobStore) Show(context.Context, int) error { return nil }
+
+// Refresh implements jobs.Store.
+func (s *JobStore) Refresh(context.Context) error { return nil }
+
 // Swap implements jobs.Store.
 func (s *JobStore) Swap(_ context.Context, namespace string, writes []store.Write) (rows []store.Row, _ error) {
 	s.mu.Lock()

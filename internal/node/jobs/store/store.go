@@ -12,7 +12,7 @@
 //
 // A job has the SHA-256 of its key, its path's length, its path and its message; its key and path; its
 // request ID; and an outcome, which is empty, a signature, or cancelled: and a word. The ID has ! for
-// its dot while it is being replaced, and # once a cancel has closed the job. The name of a Transit
+// its dot while it is being replaced, and $ once a cancel has closed the job, or # if that was under 0.7.0 or earlier. The name of a Transit
 // call is the byte 1 and its digest.
 package store
 

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"keelway.example/oncesig/internal/node/jobs/gather"
+	"keelway.example/oncesig/internal/base/gather"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/mark"
 )
@@ -42,8 +42,9 @@ type Witness struct {
 	mu    sync.Mutex
 	own   mark.Set
 	known mark.Set // which implies own
-	shown bool     // whether a poll that has begun carries own
 	heard time.Time
+	// These count the transactions: all, those that the latest poll to begin carries, and those that the parties have.
+	confirmed, sent, witnessed uint64
 }
 
 // New returns the witness of the store that has an identity.
@@ -73,7 +74,7 @@ func (w *Witness) Confirmed(own mark.Mark, had []mark.Mark) {
 	defer w.mu.Unlock()
 	w.own, _ = w.own.With(signed)
 	w.known, _ = w.known.With(signed)
-	w.shown = false
+	w.confirmed++
 	select {
 	case w.unshown <- struct{}{}:
 	default:
@@ -99,31 +100,39 @@ func (w *Witness) Refresh(ctx context.Context) error {
 	return w.Show(ctx, 1)
 }
 
-// Run shows the marks that no job waits for, such as those of outcomes, and asks the parties while there are none, until ctx ends.
+// Run shows the marks that no job waits for, such as those of outcomes, and asks the parties while there are none.
+// Once ctx has ended it shows those that are left, and returns.
 func (w *Witness) Run(ctx context.Context) {
-	for ctx.Err() == nil {
-		_ = w.Show(ctx, 1) // a job that needs the parties says why they fail
-		for idle, due := time.After(heartbeat), false; !due; {
-			select {
-			case <-w.unshown:
-				w.mu.Lock()
-				due = !w.shown
-				w.mu.Unlock()
-			case <-idle:
-				due = true
-			case <-ctx.Done():
-				return
+	for idle := time.NewTimer(0); ctx.Err() == nil; {
+		select {
+		case <-w.unshown:
+			if w.reached(&w.sent) {
+				continue
 			}
+		case <-idle.C:
+		case <-ctx.Done():
+			continue
 		}
+		_ = w.Show(ctx, 1) // a job that needs the parties says why they fail
+		idle.Reset(heartbeat)
 	}
+	if !w.reached(&w.witnessed) {
+		_, _ = w.poll(nil)
+	}
+}
+
+func (w *Witness) reached(count *uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return *count == w.confirmed
 }
 
 func (w *Witness) poll(waiting []struct{}) ([]struct{}, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), pollLimit)
 	defer cancel()
 	w.mu.Lock()
-	own := w.own
-	w.shown = true
+	own, count := w.own, w.confirmed
+	w.sent = count
 	w.mu.Unlock()
 	if len(own) > wire.MaxShownMarks {
 		panic("a store has more writers than a poll can carry")
@@ -133,7 +142,7 @@ func (w *Witness) poll(waiting []struct{}) ([]struct{}, error) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.heard = time.Now()
+	w.heard, w.witnessed = time.Now(), max(w.witnessed, count)
 	return waiting, nil
 }
 

@@ -1,0 +1,276 @@
+package jobs_test
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keelway.example/oncesig/internal/caller/job"
+	"keelway.example/oncesig/internal/node/jobs"
+	"keelway.example/oncesig/internal/node/jobs/store"
+	"keelway.example/oncesig/internal/node/jobs/witness"
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/mark"
+)
+
+// copies is a world whose store has been copied, with real witnesses. Its parties give an ID one signature, and never lose it.
+type copies struct {
+	*world
+	stores     [2]database
+	lists      [7]mark.Set // the parties'
+	signatures map[string][64]byte
+	writers    byte
+}
+
+type database struct {
+	row   store.Row
+	marks map[mark.Writer]uint64
+}
+
+func newCopies(t *testing.T, seed uint64) *copies {
+	c := &copies{world: newWorld(t, seed), signatures: map[string][64]byte{}}
+	c.stores[0].marks = map[mark.Writer]uint64{}
+	c.copy()
+	return c
+}
+
+func (c *copies) copy() {
+	c.locked(func() { c.stores[1] = database{c.stores[0].row, maps.Clone(c.stores[0].marks)} })
+}
+
+// run is one run of a gateway. It shows its marks only when a call needs that, as if it always died just after its answer.
+type run struct {
+	*copies
+	*witness.Witness
+	at   func() int // the copy that a transaction reaches
+	slot chan mark.Mark
+}
+
+func (c *copies) start(at func() int) (*jobs.Gateway, *witness.Witness) {
+	r := &run{copies: c, Witness: witness.New("ours", c), at: at, slot: make(chan mark.Mark, 2)}
+	c.locked(func() {
+		for range cap(r.slot) {
+			c.writers++
+			r.slot <- mark.Mark{Writer: mark.Writer{c.writers}}
+		}
+	})
+	return jobs.New(r, "ours", c), r.Witness
+}
+
+func (c *copies) gatewayAt(copy int) *jobs.Gateway {
+	g, _ := c.start(func() int { return copy })
+	return g
+}
+
+func (r *run) Swap(_ context.Context, _ string, writes []store.Write) (rows []store.Row, err error) {
+	own := <-r.slot
+	own.Number++
+	defer func() { r.slot <- own }()
+	required := r.Required()
+	r.travel()
+	r.locked(func() {
+		db := &r.stores[r.at()]
+		if slices.ContainsFunc(required, func(m mark.Mark) bool { return db.marks[m.Writer] < m.Number }) {
+			err = store.ErrLost
+			return
+		}
+		if write := writes[0]; write.Next.ID != "" && (db.row.ID == "" || db.row.Yields(write.Was)) {
+			db.row = write.Next
+		}
+		if db.marks[own.Writer], rows = own.Number, []store.Row{db.row}; r.fault() {
+			err = errors.New("the commit's reply was lost")
+		}
+	})
+	if r.travel(); err == nil {
+		r.Confirmed(own, required)
+	}
+	return rows, err
+}
+
+func (c *copies) ShowMarks(_ context.Context, _ mark.Store, marks []mark.Signed, hear func([]mark.Signed)) (err error) {
+	var quorum []int
+	c.locked(func() {
+		if quorum = c.random.Perm(7)[:4]; c.fault() {
+			quorum, err = quorum[:c.random.IntN(4)], &service.Refusal{Code: service.Retry}
+		}
+	})
+	for _, p := range quorum {
+		var list mark.Set
+		c.travel()
+		c.locked(func() {
+			for _, s := range marks {
+				c.lists[p], _ = c.lists[p].With(s)
+			}
+			list = c.lists[p]
+		})
+		hear(list)
+	}
+	return err
+}
+
+func (c *copies) Submit(calls []*service.Call) {
+	for _, call := range calls {
+		go func() {
+			c.travel()
+			c.locked(func() { call.Refusal = c.decide(call) })
+			c.travel()
+			call.Caller.Answer(call)
+		}()
+	}
+}
+
+func (c *copies) decide(call *service.Call) *service.Refusal {
+	id, doubt := call.ID.String(), c.fault()
+	signature, signed := c.signatures[id]
+	switch {
+	case signed:
+		call.Signature = signature
+	case call.Op == service.Cancel && !doubt:
+		c.cancelled[id] = true
+		return &service.Refusal{Code: service.NeverSigned}
+	case doubt:
+		c.cancelled[id] = c.cancelled[id] || call.Op == service.Cancel
+		return &service.Refusal{Code: service.Retry, InDoubt: true}
+	case c.cancelled[id]:
+		return &service.Refusal{Code: service.Cancelled}
+	default:
+		c.signAnew(call)
+		c.signatures[id] = call.Signature
+	}
+	return nil
+}
+
+func signAnother(g *jobs.Gateway) jobs.Result {
+	other := payout
+	other.Message = []byte("pay 5000")
+	return g.Sign(time.Now(), []jobs.Request{other})[0]
+}
+
+// history is what callers were told of the job.
+type history struct {
+	*copies
+	signature, outcome, message string
+}
+
+func (h *history) agree(what string, known *string, now string) {
+	if *known = cmp.Or(*known, now); *known != now {
+		h.Errorf("the job's %s was %q, and then %q", what, *known, now)
+	}
+}
+
+func (h *history) call(g *jobs.Gateway, which int) {
+	var told bool
+	h.locked(func() { told = h.message != "" })
+	r := []func(*jobs.Gateway) jobs.Result{sign, sign, cancel, lookUp, signAnother}[which](g)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var code service.Code
+	if r.Refusal != nil {
+		code = r.Refusal.Code
+	}
+	switch {
+	case code == service.NotFound && told:
+		h.Error("the job was not found after a caller was told of it")
+	case code == service.Cancelled, r.Outcome != "":
+		h.agree("signature", &h.signature, fmt.Sprintf("[%x]", r.Signature))
+	}
+	if r.Outcome != "" {
+		h.agree("outcome", &h.outcome, string(r.Outcome))
+	}
+	if which != 3 && code != service.Retry {
+		h.agree("message", &h.message, map[bool]string{true: "another", false: "the first"}[(which == 4) != (code == service.Conflict)])
+	}
+}
+
+func TestTwoCopiesOfAStoreGiveAJobOneOutcome(t *testing.T) {
+	outcomes := map[string]int{}
+	for seed := uint64(0); seed < 600 && !t.Failed(); seed++ {
+		synctest.Test(t, func(t *testing.T) {
+			h := &history{copies: newCopies(t, seed)}
+			h.faults = []float64{0, 0.1, 0.3}[seed%3]
+			copied, wait := false, time.Duration(h.random.IntN(400))*time.Millisecond
+			var callers sync.WaitGroup
+			for side := range 3 {
+				calls, first := h.random.Perm(5)[:3], time.Duration(h.random.IntN(300))*time.Millisecond
+				at := func() int { // the third gateway moves between them
+					if copied && (side == 1 || side == 2 && h.random.IntN(2) == 0) {
+						return 1
+					}
+					return 0
+				}
+				callers.Go(func() {
+					time.Sleep(first)
+					g, _ := h.start(at)
+					for i, which := range calls {
+						if h.call(g, which); i == int(seed%4) {
+							g, _ = h.start(at)
+						}
+					}
+				})
+			}
+			time.Sleep(wait)
+			h.locked(func() { h.stores[1], copied = database{h.stores[0].row, maps.Clone(h.stores[0].marks)}, true })
+			if callers.Wait(); t.Failed() {
+				t.Errorf("that was seed %d", seed)
+			}
+			outcomes[h.outcome]++
+		})
+	}
+	if min(outcomes[string(job.Signed)], outcomes[string(job.NeverSigned)], outcomes[string(job.Withdrawn)], outcomes[""]) == 0 {
+		t.Errorf("the outcomes were %v", outcomes)
+	}
+}
+
+func TestAGatewayThatStartsAtAStaleCopyStopsNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCopies(t, 0)
+		sound := c.gatewayAt(0)
+		c.want("signed", sign(sound))
+		for _, call := range []func(*jobs.Gateway) jobs.Result{sign, cancel, lookUp} {
+			c.want("retry", call(c.gatewayAt(1)))
+			c.want("signed", cancel(c.gatewayAt(0)))
+		}
+	})
+}
+
+func TestAnOutcomesOwnCommitIsWitnessedAtOnceOrAtTheStop(t *testing.T) {
+	for _, stops := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCopies(t, 0)
+			g, w := c.start(func() int { return 0 })
+			running, stop := context.WithCancel(t.Context())
+			defer stop()
+			if !stops {
+				go w.Run(running)
+			}
+			c.want("signed", sign(g))
+			if stops {
+				stop()
+				w.Run(running)
+			}
+			time.Sleep(170 * time.Millisecond) // two polls
+			c.locked(func() {
+				if !slices.ContainsFunc(c.lists[:], func(list mark.Set) bool { return list.Implies(w.Required()[0]) }) {
+					t.Error("no party has its mark")
+				}
+			})
+		})
+	}
+}
+
+func TestAPartyThatMakesUpAMarkStopsNoStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCopies(t, 0)
+		for p := range c.lists {
+			c.lists[p] = mark.Set{mark.NewKey("theirs").Sign(mark.Mark{Number: 1}, nil)}
+		}
+		c.want("signed", sign(c.gatewayAt(0)))
+	})
+}
