@@ -318,7 +318,7 @@ func TestNoJobHasTwoOutcomesWhateverHappensToItsDatabase(t *testing.T) {
 	lacking := func(port int) (lacks bool) {
 		db := s.open("postgres", port, "SELECT")
 		defer db.Close()
-		s.must(db.QueryRow("SELECT (SELECT max(name) FROM oncesig_gateway_jobs WHERE kind = 'lacked') >= max(name) FROM oncesig_gateway_jobs WHERE kind = 'accepted'").Scan(&lacks))
+		s.must(db.QueryRow("SELECT kind = 'lacked' FROM oncesig_gateway_jobs WHERE kind IN ('lacked', 'accepted') ORDER BY name DESC, kind DESC LIMIT 1").Scan(&lacks))
 		return lacks
 	}
 	c.Await(func() error {
