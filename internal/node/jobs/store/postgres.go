@@ -264,7 +264,7 @@ func elementsOf(array []byte) (elements [][]byte) {
 // prune takes for a place the time at which a job was written, in microseconds.
 func (p *postgres) prune(ctx context.Context, namespace, after string, age time.Duration) (string, int, error) {
 	row, err := p.administer(ctx, fmt.Sprintf(`WITH page AS (
-	SELECT name, written FROM %[1]s WHERE %[2]s AND request_id <> '' AND written >= timestamptz 'epoch' + interval '%[3]s microseconds' ORDER BY written LIMIT %[4]d),
+	SELECT name, written FROM %[1]s WHERE %[2]s AND request_id <> '' AND written >= timestamptz 'epoch' + %[3]s * interval '1 microsecond' ORDER BY written LIMIT %[4]d),
 gone AS (DELETE FROM %[1]s WHERE %[2]s AND name = ANY (ARRAY(SELECT name FROM page)) RETURNING name),
 twins AS (DELETE FROM %[1]s WHERE kind = 'twin' AND namespace = %[5]s AND name = ANY (ARRAY(TABLE gone)))
 SELECT (extract(epoch FROM max(written)) * 1e6)::bigint - 1, (SELECT count(*) FROM gone) FROM page`, table,
