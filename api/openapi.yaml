@@ -564,10 +564,15 @@ components:
           description: The 12 bytes that name its own latest freeze; zeros if it has had none.
           format: byte
           type: string
+        next_mark:
+          description: A fresh mark for its next freeze.
+          format: byte
+          type: string
       required:
         - frozen
         - mark
         - inherited
+        - next_mark
       type: object
     FreezeTarget:
       description: A key with all its children or, with a path, one child.
@@ -579,7 +584,11 @@ components:
           description: The key's label, for the bearer of a gateway's token.
           type: string
         mark:
-          description: The target's latest mark, as Freeze or GetFreezes gave it. A thaw needs it. A freeze need not have it; one that does gets id_conflict if a later freeze has been thawed. With tags, a freeze gives its new mark instead.
+          description: The target's latest mark, as Freeze or GetFreezes gave it. A thaw needs it. A freeze that has it gets id_conflict if a later freeze has been thawed. With tags, a freeze gives its new mark instead.
+          format: byte
+          type: string
+        next_mark:
+          description: For a bearer's freeze, the next_mark that GetFreezes gave, for every target or none. All its tries are then one freeze, which a thaw ends for good. It gets id_conflict once it is thawed, or a later one is made.
           format: byte
           type: string
         path:

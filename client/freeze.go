@@ -2,9 +2,9 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -34,13 +34,7 @@ const (
 // client as an owner of their group. It returns how many parties could be rolled back without
 // undoing that, which is n-t if all are up. After an error some may be frozen, so call it again.
 func (c *Client) Freeze(ctx context.Context, group string, targets ...Target) (withstands int, _ error) {
-	var nonce freeze.Nonce
-	rand.Read(nonce[:])
-	var at time.Time // a gateway goes by its own clock, and takes the marks only to see whether a try is late
-	if c.cfg.Identity != nil {
-		at = time.Now()
-	}
-	return c.eachChange(ctx, group, targets, func(q freeze.Query) batchTry[pb.FreezeResponse] { return c.freezing(q, nonce, at) })
+	return c.eachChange(ctx, group, targets, c.freezing)
 }
 
 // Thaw first asks which freezes the targets have, and then ends those and no later one. If a target is frozen again
@@ -85,7 +79,7 @@ func (c *Client) statesOf(ctx context.Context, group string, targets []Target) (
 	seen := map[freeze.Target]freeze.State{}
 	return seen, eachQuery(ctx, c, group, targets, func(q freeze.Query) batchTry[freeze.States] {
 		return func(ctx context.Context, api pb.SignerClient) (*freeze.States, error) {
-			now, err := c.freezeStates(ctx, api, q)
+			now, _, err := c.freezeStates(ctx, api, q)
 			return &now, err
 		}
 	}, func(q freeze.Query, now *freeze.States) {
@@ -168,32 +162,47 @@ func (c *Client) eachChange(ctx context.Context, group string, targets []Target,
 	return withstands, nil
 }
 
-func (c *Client) freezing(q freeze.Query, nonce freeze.Nonce, at time.Time) batchTry[pb.FreezeResponse] {
-	var now freeze.States
+// freezing keeps each target's new mark for as long as that can win. So all the tries are one freeze, and no late one outlasts its thaw.
+func (c *Client) freezing(q freeze.Query) batchTry[pb.FreezeResponse] {
+	var planned []freeze.Mark
+	mustRead := true
 	return func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
-		if now == nil {
-			read, err := c.freezeStates(ctx, api, q)
+		if mustRead {
+			now, next, err := c.freezeStates(ctx, api, q)
 			if err != nil {
 				return nil, err
 			}
-			now = read
+			for i := range min(len(planned), len(next)) {
+				if now[i].Admits(planned[i]) {
+					next[i] = planned[i]
+				}
+			}
+			planned = next
 		}
-		reply, err := c.sendChange(ctx, api, q.Freezing(now, nonce, at))
+		reply, err := c.sendChange(ctx, api, freeze.Change{Query: q, Marks: planned})
 		refusal := line.Explain("", err)
-		if !overRateLimit(refusal) { // or reading again could take each request that the limit allows
-			now = nil
-		}
-		if errors.Is(refusal, ErrConflict) {
-			return nil, errors.New("the keys were thawed meanwhile") // this try is not late, so another follows
+		mustRead = !overRateLimit(refusal) // or reading again could take each request that the limit allows
+		switch {
+		case errors.Is(refusal, ErrConflict):
+			return nil, errors.New("the keys were frozen or thawed since they were read") // this try is not late, so another follows
+		case refusal != nil && c.cfg.Identity != nil && strings.HasSuffix(refusal.Error(), refusalOfMarksIn060):
+			return nil, errors.New("the parties run oncesig 0.6.0, which refuses this release's marks; upgrade them, or freeze with a gateway's token or with 0.6.0")
 		}
 		return reply, err
 	}
 }
 
+// refusalOfMarksIn060 is in other words in every later release.
+const refusalOfMarksIn060 = `says "the keys were frozen or thawed meanwhile"`
+
 func (c *Client) sendChange(ctx context.Context, api pb.SignerClient, change freeze.Change) (*pb.FreezeResponse, error) {
 	request, cover := c.freezeRequest(change.Query, change.Digest)
 	for i := range change.Marks {
-		request.Keys[i].Mark = change.Marks[i][:]
+		if change.Thaw || c.cfg.Identity != nil {
+			request.Keys[i].Mark = change.Marks[i][:]
+		} else {
+			request.Keys[i].NextMark = change.Marks[i][:]
+		}
 	}
 	call := api.Freeze
 	if change.Thaw {
@@ -219,20 +228,27 @@ func (c *Client) freezeRequest(q freeze.Query, digest func(ident.ClusterID) iden
 	return request, cover
 }
 
-func (c *Client) freezeStates(ctx context.Context, api pb.SignerClient, q freeze.Query) (now freeze.States, _ error) {
+// freezeStates also gives a fresh mark for each target. With a token those are the gateway's, or none if it is older than they are.
+func (c *Client) freezeStates(ctx context.Context, api pb.SignerClient, q freeze.Query) (now freeze.States, next []freeze.Mark, _ error) {
 	request, cover := c.freezeRequest(q, q.Digest)
 	reply, err := api.GetFreezes(ctx, request, cover)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, s := range reply.States {
 		if len(s.Mark) == len(freeze.Mark{}) {
 			mark := freeze.Mark(s.Mark)
 			now = append(now, freeze.State{Mark: mark, Thawed: (!s.Frozen || s.Inherited) && mark != freeze.Mark{}})
 		}
+		if len(s.NextMark) == len(freeze.Mark{}) {
+			next = append(next, freeze.Mark(s.NextMark))
+		}
 	}
-	if len(now) != len(q.Targets) {
-		return nil, line.ErrOtherKeys
+	if len(now) != len(q.Targets) || len(next) > len(now) {
+		return nil, nil, line.ErrOtherKeys
 	}
-	return now, c.cfg.Identity.inner().CheckStates(&q, now, reply.Vouchers)
+	if c.cfg.Identity != nil { // no coordinator may choose what the owner tags
+		next = q.Freezing(now, freeze.NewNonce(), time.Now()).Marks
+	}
+	return now, next, c.cfg.Identity.inner().CheckStates(&q, now, reply.Vouchers)
 }

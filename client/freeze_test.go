@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -98,6 +100,72 @@ func TestAThawThatTriesAgainEndsNoLaterFreeze(t *testing.T) {
 			t.Errorf("the later freeze was thawed: %v; %v", o.tagged.Load(), err)
 		}
 	})
+}
+
+// stranding keeps a table. It refuses the first few changes after they are certified, and keeps their records.
+type stranding struct {
+	showing
+	table    freeze.Table
+	refusals int
+	stranded []*freeze.Record
+}
+
+func (s *stranding) States(ctx context.Context, q freeze.Query, a service.Approval) (service.Shown, error) {
+	s.state = s.table.States(&q)[0]
+	return s.showing.States(ctx, q, a)
+}
+
+func (s *stranding) Store(ctx context.Context, r *freeze.Record, seen freeze.Seen, a service.Approval) (service.Changed, error) {
+	if len(s.stranded) < s.refusals {
+		s.stranded = append(s.stranded, r)
+		return service.Changed{}, &service.Refusal{Code: service.Retry}
+	}
+	s.table.Apply(&r.Change)
+	return s.showing.Store(ctx, r, seen, a)
+}
+
+// The test's clock is before 2020, so it orders no marks.
+func TestNoTryOfAFreezeOutlastsItsThaw(t *testing.T) {
+	for _, bearer := range []bool{false, true} {
+		apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+			s := &stranding{showing: showing{cluster: cluster, signers: 4}, refusals: 40}
+			mode, access := apitest.Shared, client.Access{Identity: cluster.Identity(t, cluster.Client)}
+			if bearer {
+				mode, access = func(*apiserver.Config) {}, gateway
+			}
+			c := configure(t, client.Config{Access: access, Timeout: time.Minute}, cluster.Start(t, 1, mode, func(cfg *apiserver.Config) { cfg.Freezer = s }))
+			want(t, second(c.Freeze(t.Context(), "g", client.Target{})), nil)
+			want(t, second(c.Thaw(t.Context(), "g", client.Target{})), nil)
+			for i, r := range s.stranded {
+				if s.table.Lacks(&r.Change) {
+					t.Fatalf("bearer %v: try %d would freeze the key again", bearer, i)
+				}
+			}
+		})
+	}
+}
+
+// refusing gives one refusal to every change.
+type refusing struct {
+	showing
+	why string
+}
+
+func (r *refusing) Certify(context.Context, freeze.Change, service.Approval) (*freeze.Record, error) {
+	return nil, &service.Refusal{Code: service.Retry, Message: fmt.Sprintf("too few parties of cell 0 agree: party 1 says %q", r.why)}
+}
+
+func TestAFreezeThatPartiesAreTooOldForNamesTheUpgrade(t *testing.T) {
+	const moved = "the keys were frozen or thawed meanwhile"
+	for why, old := range map[string]bool{moved: true, moved + ", or the marks are not theirs": false} {
+		apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+			co := cluster.Start(t, 1, apitest.Shared, func(cfg *apiserver.Config) { cfg.Freezer = &refusing{showing{cluster: cluster, signers: 4}, why} })
+			_, err := connect(t, client.Access{Identity: cluster.Identity(t, cluster.Client)}, co).Freeze(t.Context(), "g", client.Target{})
+			if err == nil || strings.Contains(err.Error(), "upgrade them") != old {
+				t.Errorf("%s: %v", why, err)
+			}
+		})
+	}
 }
 
 // distant takes a round trip for each step. If it is cut off, it can certify nothing.

@@ -2482,9 +2482,12 @@ type FreezeTarget struct {
 	// The key's label, for the bearer of a gateway's token.
 	Label string  `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
 	Path  *string `protobuf:"bytes,3,opt,name=path,proto3,oneof" json:"path,omitempty"`
-	// The target's latest mark, as Freeze or GetFreezes gave it. A thaw needs it. A freeze need not have it; one that
-	// does gets id_conflict if a later freeze has been thawed. With tags, a freeze gives its new mark instead.
-	Mark          []byte `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The target's latest mark, as Freeze or GetFreezes gave it. A thaw needs it. A freeze that has it
+	// gets id_conflict if a later freeze has been thawed. With tags, a freeze gives its new mark instead.
+	Mark []byte `protobuf:"bytes,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	// For a bearer's freeze, the next_mark that GetFreezes gave, for every target or none. All its tries are then
+	// one freeze, which a thaw ends for good. It gets id_conflict once it is thawed, or a later one is made.
+	NextMark      []byte `protobuf:"bytes,5,opt,name=next_mark,json=nextMark,proto3" json:"next_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2543,6 +2546,13 @@ func (x *FreezeTarget) GetPath() string {
 func (x *FreezeTarget) GetMark() []byte {
 	if x != nil {
 		return x.Mark
+	}
+	return nil
+}
+
+func (x *FreezeTarget) GetNextMark() []byte {
+	if x != nil {
+		return x.NextMark
 	}
 	return nil
 }
@@ -2737,7 +2747,9 @@ type FreezeState struct {
 	// The 12 bytes that name its own latest freeze; zeros if it has had none.
 	Mark []byte `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Whether it is a path that is frozen only because its key is.
-	Inherited     bool `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Inherited bool `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// A fresh mark for its next freeze.
+	NextMark      []byte `protobuf:"bytes,4,opt,name=next_mark,json=nextMark,proto3" json:"next_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2791,6 +2803,13 @@ func (x *FreezeState) GetInherited() bool {
 		return x.Inherited
 	}
 	return false
+}
+
+func (x *FreezeState) GetNextMark() []byte {
+	if x != nil {
+		return x.NextMark
+	}
+	return nil
 }
 
 // A request for the cluster's state.
@@ -3469,12 +3488,13 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\bvouchers\x18\x01 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"=\n" +
 	"\aVoucher\x12\x14\n" +
 	"\x05party\x18\x01 \x01(\rR\x05party\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"l\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x89\x01\n" +
 	"\fFreezeTarget\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x17\n" +
 	"\x04path\x18\x03 \x01(\tH\x00R\x04path\x88\x01\x01\x12\x12\n" +
-	"\x04mark\x18\x04 \x01(\fR\x04markB\a\n" +
+	"\x04mark\x18\x04 \x01(\fR\x04mark\x12\x1b\n" +
+	"\tnext_mark\x18\x05 \x01(\fR\bnextMarkB\a\n" +
 	"\x05_path\"v\n" +
 	"\rFreezeRequest\x12,\n" +
 	"\x04keys\x18\x01 \x03(\v2\x18.oncesig.v1.FreezeTargetR\x04keys\x12\x19\n" +
@@ -3489,11 +3509,12 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x05marks\x18\x03 \x03(\fR\x05marks\"v\n" +
 	"\x12GetFreezesResponse\x12/\n" +
 	"\x06states\x18\x01 \x03(\v2\x17.oncesig.v1.FreezeStateR\x06states\x12/\n" +
-	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"W\n" +
+	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"t\n" +
 	"\vFreezeState\x12\x16\n" +
 	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\fR\x04mark\x12\x1c\n" +
-	"\tinherited\x18\x03 \x01(\bR\tinherited\"\x12\n" +
+	"\tinherited\x18\x03 \x01(\bR\tinherited\x12\x1b\n" +
+	"\tnext_mark\x18\x04 \x01(\fR\bnextMark\"\x12\n" +
 	"\x10GetStatusRequest\"\x17\n" +
 	"\x15GetCoordinatorRequest\"o\n" +
 	"\vCoordinator\x12\x18\n" +

@@ -109,3 +109,36 @@ func TestAFreezesMarkIsFromWhenItsCallArrived(t *testing.T) {
 		}
 	})
 }
+
+func TestAllTriesWithANextMarkAreOneFreeze(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		parties := &slowParties{Keys: cluster}
+		r := rigOf(t, cluster, func(cfg *apiserver.Config) { cfg.Freezer = parties })
+		ctx, api := r.dial()
+		read := func() *pb.FreezeRequest {
+			request := &pb.FreezeRequest{Keys: []*pb.FreezeTarget{{Key: r.key.String()}}}
+			shown, err := api.GetFreezes(ctx, request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			request.Keys[0].NextMark = shown.States[0].NextMark
+			return request
+		}
+		send := func(request *pb.FreezeRequest) reply { return r.do("POST", "/v1/freeze", protojson.Format(request)) }
+		first := read()
+		for range 2 {
+			if r.wantIn(send(first), `"marks"`); parties.held() != (freeze.State{Mark: freeze.Mark(first.Keys[0].NextMark)}) {
+				t.Errorf("the state is %+v", parties.held())
+			}
+		}
+		parties.merge(freeze.State{Mark: parties.held().Mark, Thawed: true})
+		r.wantRefusal(send(first), http.StatusConflict, service.Conflict, "")
+
+		second := read()
+		r.wantIn(send(second), `"marks"`)
+		r.wantIn(send(read()), `"marks"`)
+		r.wantRefusal(send(second), http.StatusConflict, service.Conflict, "")
+		second.Keys = append(second.Keys, &pb.FreezeTarget{Key: r.key.String(), Path: new("p")})
+		r.wantRefusal(send(second), http.StatusBadRequest, service.Invalid, "keys")
+	})
+}

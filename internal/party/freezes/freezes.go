@@ -86,6 +86,7 @@ type Keeper struct {
 	compacting
 	serving
 	pacing
+	levelling
 	membership
 }
 

@@ -267,11 +267,10 @@ func overtaken(ch *freeze.Change, now freeze.States) bool {
 	return false
 }
 
-// follows reports whether a change is the next for each target, or a repeat.
+// follows reports whether a change that is not overtaken is the next for each target, or a repeat.
 func follows(ch *freeze.Change, now freeze.States) bool {
 	for i, held := range now {
-		next := ch.Thaw && ch.Marks[i] == held.Mark || !ch.Thaw && ch.Marks[i].Follows(held.Mark)
-		if !next && !obeys(ch, i, held) {
+		if ch.Thaw && ch.Marks[i].After(held.Mark) || !ch.Thaw && !held.Admits(ch.Marks[i]) {
 			return false
 		}
 	}
@@ -285,23 +284,6 @@ func obeys(ch *freeze.Change, i int, held freeze.State) bool {
 		return !held.Frozen() && !ch.Marks[i].After(held.Mark)
 	}
 	return held.Frozen() && held.Mark == ch.Marks[i]
-}
-
-// storeUnlessLate keeps out a bearer's freeze that a thaw has overtaken since its gateway read the states.
-func (k *Keeper) storeUnlessLate(m *wire.FreezeCall, reply replier) {
-	var r freeze.Record
-	var seen freeze.Seen
-	if len(m.Records) != 1 || codec.Decode(m.Records[0], r.Fields) != nil || codec.Decode(m.Request, seen.Fields) != nil {
-		reply.refuse(wire.FreezeDenied, errMalformed)
-		return
-	}
-	k.look(&r.Query, reply, func(now freeze.States, _ int) {
-		if _, late := seen.Outdated(now); late {
-			reply.refuse(wire.FreezeLater, errMoved)
-			return
-		}
-		k.store(m, reply)
-	})
 }
 
 // store takes records in. It signs only for one that came alone.

@@ -69,7 +69,9 @@ func Behind(peers ...int) []status.Gap {
 }
 
 // Refresh passes done whether the party has synced the logs of t-1 peers as they were after the call, and so every change that was done by then.
-func (k *Keeper) Refresh(done func(level bool)) {
+func (k *Keeper) Refresh(done func(level bool)) { k.refreshWithin(refreshWait, done) }
+
+func (k *Keeper) refreshWithin(wait time.Duration, done func(level bool)) {
 	var level ident.PartySet
 	end := func(level bool) {
 		done(level)
@@ -85,7 +87,7 @@ func (k *Keeper) Refresh(done func(level bool)) {
 			}
 		})
 	}
-	k.cfg.Host.After(refreshWait, func() { end(false) })
+	k.cfg.Host.After(wait, func() { end(false) })
 }
 
 // logged is what the log has.

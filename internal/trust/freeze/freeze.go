@@ -8,6 +8,7 @@ package freeze
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/rand"
 	"encoding/binary"
 	"time"
 
@@ -30,6 +31,12 @@ type Mark [12]byte
 
 // Nonce is random bytes of the owner's, so that nobody can get it to thaw a freeze that is yet to come.
 type Nonce [6]byte
+
+// NewNonce draws one.
+func NewNonce() (n Nonce) {
+	rand.Read(n[:])
+	return n
+}
 
 // A count may leap as far as lastLeap, and then goes up by one, or a thief could use them all up.
 // Owners count the seconds since countFrom, which are past firstTime, and last until 2088.
@@ -92,6 +99,9 @@ func (s *State) Fields(c *codec.Codec) {
 
 // Frozen reports whether the freeze holds.
 func (s State) Frozen() bool { return s.Mark != Mark{} && !s.Thawed }
+
+// Admits reports whether a freeze under a mark would be the next one, or repeat the one that holds.
+func (s State) Admits(m Mark) bool { return m.Follows(s.Mark) || s.Frozen() && m == s.Mark }
 
 func (s State) beats(other State) bool {
 	if s.Mark != other.Mark {
@@ -162,16 +172,11 @@ func (ch Change) Digest(cluster ident.ClusterID) ident.Digest {
 // State is what the change makes of its ith target.
 func (ch *Change) State(i int) State { return State{Mark: ch.Marks[i], Thawed: ch.Thaw} }
 
-// Freezing gives even a frozen target a new mark, so that no thaw that is being held back
-// can end the freeze. A call that tries again with its nonce and time gets the same change.
+// Freezing gives even a frozen target a new mark, so that no thaw that is being held back can end the freeze.
 func (q Query) Freezing(now States, nonce Nonce, at time.Time) Change {
 	ch := Change{Query: q}
 	for _, s := range now {
-		mark := s.Mark
-		if !s.Frozen() || Nonce(mark[6:]) != nonce {
-			mark = mark.next(nonce, at)
-		}
-		ch.Marks = append(ch.Marks, mark)
+		ch.Marks = append(ch.Marks, s.Mark.next(nonce, at))
 	}
 	return ch
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"runtime"
 	"strings"
 	"testing"
@@ -52,8 +51,8 @@ func TestOnlyAThawThatNamesAFreezeEndsIt(t *testing.T) {
 	first := freezeIn(&table, q, 9)
 	heldBack := q.Thawing(table.States(&q))
 	second := freezeIn(&table, q, 1)
-	if again := freezeIn(&table, q, 1); !reflect.DeepEqual(again, second) {
-		t.Error("a retry is another freeze")
+	if held := table.States(&q)[0]; !held.Admits(second.Marks[0]) || held.Admits(first.Marks[0]) {
+		t.Error("only the freeze that holds may be repeated")
 	}
 	table.Apply(&heldBack)
 	if !table.States(&q)[0].Frozen() {

@@ -3,8 +3,8 @@ package handlers
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,12 +18,12 @@ import (
 
 // Freeze implements pb.SignerServer.
 func (a *API) Freeze(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
-	return a.changeFreezes(ctx, pb.Signer_Freeze_FullMethodName, r)
+	return a.changeFreezes(ctx, r, false)
 }
 
 // Thaw implements pb.SignerServer.
 func (a *API) Thaw(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
-	return a.changeFreezes(ctx, pb.Signer_Thaw_FullMethodName, r)
+	return a.changeFreezes(ctx, r, true)
 }
 
 // GetFreezes implements pb.SignerServer.
@@ -48,9 +48,10 @@ func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreez
 		return nil, err
 	}
 	reply := &pb.GetFreezesResponse{Vouchers: vouchersFor(r, &shown.By)}
+	next := q.Freezing(shown.States, freeze.NewNonce(), service.Began(ctx)).Marks
 	for i, s := range shown.States {
 		inherited := !s.Frozen() && frozenKeys[q.Targets[i].Key]
-		reply.States = append(reply.States, &pb.FreezeState{Frozen: s.Frozen() || inherited, Mark: s.Mark[:], Inherited: inherited})
+		reply.States = append(reply.States, &pb.FreezeState{Frozen: s.Frozen() || inherited, Mark: s.Mark[:], Inherited: inherited, NextMark: next[i][:]})
 	}
 	return reply, nil
 }
@@ -68,30 +69,26 @@ func parentsOf(q freeze.Query) freeze.Query {
 	return parents
 }
 
-// gatewayChooses reports whether a call is a bearer's freeze, whose marks are the gateway's.
-func gatewayChooses(method string, r *pb.FreezeRequest) bool {
-	return method == pb.Signer_Freeze_FullMethodName && len(r.Tags) == 0
-}
-
-// seenIn returns the marks of a bearer's freeze, and nil for any other call.
-func seenIn(method string, r *pb.FreezeRequest) freeze.Seen {
-	if !gatewayChooses(method, r) {
-		return nil
-	}
-	seen := make(freeze.Seen, len(r.Keys))
-	for i, target := range r.Keys {
-		seen[i].Given = copy(seen[i].Mark[:], target.Mark) > 0
-	}
-	return seen
-}
-
-func (a *API) changeFreezes(ctx context.Context, method string, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
-	record, err := a.recordOf(ctx, method, r)
+func (a *API) changeFreezes(ctx context.Context, r *pb.FreezeRequest, thaw bool) (*pb.FreezeResponse, error) {
+	q, err := a.targetsOf(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	done, err := askPaid(ctx, a, record.Change, r.Tags, func(ctx context.Context, _ freeze.Change, by service.Approval) (service.Changed, error) {
-		return a.freezer.Store(ctx, record, seenIn(method, r), by)
+	change, seen := freeze.Change{Query: q, Thaw: thaw}, freeze.Seen(nil)
+	if thaw || len(r.Tags) > 0 { // a gateway never chooses a thaw's marks: it may have been sent, and given up, before the freeze that now holds
+		change.Marks, err = marksOf(r, thaw)
+	} else {
+		change, seen, err = a.bearersFreeze(ctx, r, q)
+	}
+	if err != nil {
+		return nil, err
+	}
+	record, err := askPaid(ctx, a, change, r.Tags, a.freezer.Certify)
+	if err != nil {
+		return nil, err
+	}
+	done, err := askPaid(ctx, a, change, r.Tags, func(ctx context.Context, _ freeze.Change, by service.Approval) (service.Changed, error) {
+		return a.freezer.Store(ctx, record, seen, by)
 	})
 	if err != nil {
 		return nil, err
@@ -114,37 +111,60 @@ func vouchersFor(r *pb.FreezeRequest, all *freeze.Signatures) (vouchers []*pb.Vo
 	return vouchers
 }
 
-// recordOf has a change certified. It takes the request's marks, but chooses those of a bearer's freeze. It never
-// chooses a thaw's: the call may have been sent, and given up, before the freeze that now holds.
-func (a *API) recordOf(ctx context.Context, method string, r *pb.FreezeRequest) (*freeze.Record, error) {
-	q, err := a.targetsOf(ctx, r)
-	if err != nil {
-		return nil, err
-	}
-	thaw, choose := method == pb.Signer_Thaw_FullMethodName, gatewayChooses(method, r)
-	marks := make([]freeze.Mark, len(r.Keys))
+const markBytes = len(freeze.Mark{})
+
+func badMark(i int) error {
+	return refusal.Invalid("keys", "key %d needs the mark of its freeze, the %d bytes that /v1/freeze and /v1/frozen give", i, markBytes)
+}
+
+// marksOf reads a thaw, or a freeze with tags.
+func marksOf(r *pb.FreezeRequest, thaw bool) (marks []freeze.Mark, _ error) {
 	for i, target := range r.Keys {
-		if len(target.Mark) != len(freeze.Mark{}) && (!choose || len(target.Mark) > 0) {
-			return nil, refusal.Invalid("keys", "key %d needs the mark of its freeze, the %d bytes that /v1/freeze and /v1/frozen give", i, len(freeze.Mark{}))
+		if len(target.Mark) != markBytes {
+			return nil, badMark(i)
 		}
-		copy(marks[i][:], target.Mark)
-		if !thaw && !choose && marks[i] == (freeze.Mark{}) {
+		if marks = append(marks, freeze.Mark(target.Mark)); !thaw && marks[i] == (freeze.Mark{}) {
 			return nil, refusal.Invalid("keys", "key %d: with tags, a freeze needs a new mark, and zeros name none", i)
 		}
 	}
-	if !choose {
-		return askPaid(ctx, a, freeze.Change{Query: q, Thaw: thaw, Marks: marks}, r.Tags, a.freezer.Certify)
+	return marks, nil
+}
+
+// bearersFreeze takes the request's next marks. Without those it chooses some, and also returns any marks that the bearer has seen.
+func (a *API) bearersFreeze(ctx context.Context, r *pb.FreezeRequest, q freeze.Query) (none freeze.Change, _ freeze.Seen, _ error) {
+	change, seen := freeze.Change{Query: q}, make(freeze.Seen, len(r.Keys))
+	named := slices.ContainsFunc(r.Keys, func(target *pb.FreezeTarget) bool { return len(target.NextMark) > 0 })
+	for i, target := range r.Keys {
+		switch {
+		case len(target.Mark) > 0 && len(target.Mark) != markBytes:
+			return none, nil, badMark(i)
+		case named && len(target.NextMark) != markBytes:
+			return none, nil, refusal.Invalid("keys", "key %d: give every key its next_mark, the %d bytes that /v1/frozen gives, or give none", i, markBytes)
+		case named:
+			change.Marks = append(change.Marks, freeze.Mark(target.NextMark))
+		default:
+			seen[i].Given = copy(seen[i].Mark[:], target.Mark) > 0
+		}
 	}
 	now, err := askPaid(ctx, a, q, nil, a.freezer.States)
 	if err != nil {
-		return nil, err
+		return none, nil, err
 	}
-	if i, late := seenIn(method, r).Outdated(now.States); late {
-		return nil, refusal.New(service.Conflict, fmt.Sprintf("key %d has been frozen and thawed since that mark, so nothing was frozen; leave the marks out to freeze in any case", i))
+	for i, mark := range change.Marks {
+		if !now.States[i].Admits(mark) {
+			return none, nil, refusal.New(service.Conflict, fmt.Sprintf("key %d has been frozen or thawed since that next_mark, so this try froze nothing; get fresh ones from /v1/frozen", i))
+		}
 	}
-	var nonce freeze.Nonce
-	rand.Read(nonce[:])
-	return askPaid(ctx, a, q.Freezing(now.States, nonce, service.Began(ctx)), nil, a.freezer.Certify)
+	if i, late := seen.Outdated(now.States); late {
+		return none, nil, refusal.New(service.Conflict, fmt.Sprintf("key %d has been frozen and thawed since that mark, so nothing was frozen; leave the marks out to freeze in any case", i))
+	}
+	if !named {
+		change = q.Freezing(now.States, freeze.NewNonce(), service.Began(ctx)) // so a try that was held up here loses to its repeat
+	}
+	if !slices.ContainsFunc(seen, func(s freeze.SeenMark) bool { return s.Given }) {
+		seen = nil
+	}
+	return change, seen, nil
 }
 
 func chargeForTargets(p *admission.Pass, r *pb.FreezeRequest) *refusal.Refusal {
