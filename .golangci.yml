@@ -173,6 +173,8 @@ linters:
           msg: it freezes the process while any thread waits for the disk
         - pattern: curve\.Memoize
           msg: only a simulation may let its time depend on secrets
+        - pattern: ^os\.Create$
+          msg: the umask would decide who reads the file; give it a mode
     revive:
       rules:
         - name: context-as-argument
@@ -186,6 +188,8 @@ linters:
         - name: unreachable-code
   exclusions:
     presets: [std-error-handling]
+    rules:
+      - { path: '^(bench|test|internal/testing)/|_test\.go$', text: 'os\.Create', linters: [forbidigo] }
 
 formatters:
   enable: [gofmt]

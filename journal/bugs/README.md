@@ -14,6 +14,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
+- [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
+- [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
 - [The Go SDK's calls are late if their fourth party is over about 110 ms away](ratifying-makes-far-calls-late.md)
 - [After any short pause, the supplied balancer sends calls to the revoked gateway again](balancer-falls-back-to-revoked-gateway.md)
 - [While one gateway's link to PostgreSQL is silent, up to a quarter of the jobs through the balancer take a second](balancer-waits-at-gateway-with-silent-store.md)
@@ -169,6 +171,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A dump that was taken before the upgrade passed for the store](dump-from-before-upgrade-signs-again.md)
 - [The thaw of a successful freeze got `id_conflict`](earlier-try-takes-a-freezes-mark.md)
 - [A new party that lost its disk early left a successor that listed and made no key](early-lost-disk-strands-successor.md)
+- [A freeze at parties of 0.6.0 was refused for a false reason](early-upgraded-owner-cannot-freeze.md)
 - [A lone added cell on empty disks vouches for a removed one](emptied-added-cell-forgets-freezes.md)
 - [Results that were truncated raised no alarm](emptied-results-no-alarm.md)
 - [The command line read `--group ""` as the group `default`](empty-group-is-default.md)
@@ -305,6 +308,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](large-message-bounces-between-coordinators.md)
 - [A party behind a thin link did not finish fetching large policies](large-policy-thin-link.md)
 - [The only cell that had the keys on disk could be removed](last-cell-with-keys-on-disk-removed.md)
+- [A late copy of a freeze undid a thaw, through one party that had missed it](late-freeze-spreads-from-party-without-thaw.md)
 - [A late freeze's repeat lost to an earlier try, which came back after the thaw](late-freezes-repeat-loses-to-earlier-try.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](late-hand-over-follows-doubt.md)
 - [A coordinator that started before its note's volume overwrote the note](late-keys-note-is-overwritten-unread.md)
@@ -363,6 +367,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A new cell took its keys from a removed cell, and signed with keys that were frozen since](new-cell-takes-keys-from-removed-cell.md)
 - [A coordinator that only the successor lists answered old IDs with `outcome_unknown`](new-coordinator-old-ids-outcome-unknown.md)
 - [A key from a coordinator with no note hides a lost key](new-key-hides-lost-key.md)
+- [A coordinator's copy of the freezes could be read by every user of its host](note-of-freezes-open-to-all.md)
 - [`backup export --offline` passed over a damaged log of freezes](offline-export-hides-damaged-freezes.md)
 - [With `--offline`, operators whose copies were stale could sign a rival revision](offline-signers-sign-rivals.md)
 - [A restored party that first started with no network made `audit find` silent](offline-start-hides-rollback.md)

@@ -12,7 +12,7 @@ A key is frozen and thawed after a backup, which is then restored. The key is fr
 
 No other rule for merging these records can do it, even if each freeze names its predecessor. Here they are two first freezes, and a thaw of the higher. [A stranded try and its thawed repeat](repeated-freeze-returns-after-thaw.md) leave just the same three, and must end thawed. Only whether the lower freeze succeeded tells them apart, and no record says that.
 
-**To try.** A second record for each freeze, which says that it has succeeded, together with predecessors.
+**Weighed.** A second record that says that a freeze succeeded, together with predecessors, would mend it. But [that keeps every mark for ever](../identity-of-freezes.md#an-old-thaw), which rule 33 forbids.
 
 **Test.** `TestAFreezeByASlowClockOutlastsAThawFromBeforeARestore` in internal/trust/freeze.
 

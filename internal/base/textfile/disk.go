@@ -13,8 +13,8 @@ import (
 // ErrExposed means that others than its owner may use a secret file.
 var ErrExposed = errors.New("a secret must be private to its owner")
 
-// privateMode is that of a secret, and of any file that [os.CreateTemp] makes.
-const privateMode = 0o600
+// publicMode holds under any umask, since a node's user must read what its operator has written. [os.CreateTemp] gives the rest 0600.
+const publicMode = 0o644
 
 // unfinished follows the name of a secret while it is written. A killed
 // writer leaves that copy behind, so it must not be hidden from whoever shreds the rest.
@@ -81,28 +81,21 @@ func (f Format) Replace(path string, text []byte) error {
 	return f.write(path, text, os.Rename)
 }
 
-// CreateWith is [Format.Create] for a file of any kind and size, which fill writes.
-func CreateWith(path string, mode fs.FileMode, fill func(io.Writer) error) error {
-	return create(path, kind{mode: mode}, fill)
+// CreateWith is [Format.Create] for a private file of any kind and size, which fill writes.
+func CreateWith(path string, fill func(io.Writer) error) error {
+	return create(path, Format{}, fill)
 }
 
 // CreateSecretWith is [CreateWith] for a secret.
 func CreateSecretWith(path string, fill func(io.Writer) error) error {
-	return create(path, secretKind, fill)
+	return create(path, Format{Secret: true}, fill)
 }
 
-type kind struct {
-	mode   fs.FileMode
-	secret bool
-}
-
-var secretKind = kind{mode: privateMode, secret: true}
-
-func create(path string, k kind, fill func(io.Writer) error) error {
+func create(path string, f Format, fill func(io.Writer) error) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s: %w, and is never overwritten; choose another path", path, fs.ErrExist)
 	}
-	return write(path, k, fill, link)
+	return write(path, f, fill, link)
 }
 
 // link gives a file a second name that must be new. Where the file system has no
@@ -119,24 +112,20 @@ func link(from, to string) error {
 }
 
 func (f Format) write(path string, text []byte, publish func(from, to string) error) error {
-	k := kind{mode: 0o644}
-	if f.Secret {
-		k = secretKind
-	}
-	return write(path, k, func(w io.Writer) error {
+	return write(path, f, func(w io.Writer) error {
 		_, err := w.Write(text)
 		return err
 	}, publish)
 }
 
-func write(path string, k kind, fill func(io.Writer) error, publish func(from, to string) error) error {
+func write(path string, f Format, fill func(io.Writer) error, publish func(from, to string) error) error {
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	defer dir.Close()
 	pattern := "." + filepath.Base(path) + ".*"
-	if k.secret {
+	if f.Secret {
 		pattern = filepath.Base(path) + unfinished + "*"
 	}
 	temp, err := os.CreateTemp(dir.Name(), pattern)
@@ -145,13 +134,13 @@ func write(path string, k kind, fill func(io.Writer) error, publish func(from, t
 	}
 	defer os.Remove(temp.Name())
 	err = fill(temp)
-	if err == nil && k.mode != privateMode {
-		err = temp.Chmod(k.mode)
+	if err == nil && f.Public {
+		err = temp.Chmod(publicMode)
 	}
 	if err = errors.Join(err, temp.Sync(), temp.Close()); err == nil {
 		err = publish(temp.Name(), path)
 	}
-	if err == nil && k.secret {
+	if err == nil && f.Secret {
 		err = removeUnfinished(dir, path)
 	}
 	if err != nil {

@@ -49,7 +49,8 @@ type Format struct {
 	Version  int
 	MaxBytes int
 	Comment  string // what a person who finds the file should know
-	Secret   bool   // only its owner may read it
+	Secret   bool   // it is refused if others may read it
+	Public   bool   // it is passed around, so all may read it; any other is for its owner alone
 }
 
 // Header starts every file. A file's struct embeds it.

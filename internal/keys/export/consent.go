@@ -38,7 +38,7 @@ func (c *Consent) By(card *manifest.Card) bool {
 	return ed25519.Verify(card.Admin, c.statement(), c.admin[:]) && ed25519.Verify(card.Identity, c.statement(), c.seal[:])
 }
 
-var consentFormat = textfile.Format{Name: "export signature", Version: 1, MaxBytes: 4 << 10, Comment: "One signer's consent to an export order."}
+var consentFormat = textfile.Format{Name: "export signature", Public: true, Version: 1, MaxBytes: 4 << 10, Comment: "One signer's consent to an export order."}
 
 type consentFile struct {
 	textfile.Header

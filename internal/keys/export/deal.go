@@ -37,7 +37,7 @@ type Stored struct {
 const dealingMagic = "oncesig export dealing v1\n"
 
 // A dealing is binary, so its format serves only to read and write it.
-var dealingFormat = textfile.Format{Name: "dealing", MaxBytes: MaxKeys << 10}
+var dealingFormat = textfile.Format{Name: "dealing", Public: true, MaxBytes: MaxKeys << 10}
 
 // parts is one dealer's dealing, with a part for each batch.
 type parts []dkg.Exported

@@ -30,7 +30,7 @@ type Folder struct {
 
 // Create starts an order's folder.
 func Create(dir string, o *Order) (*Folder, error) {
-	if err := os.MkdirAll(dir, 0o777); err != nil {
+	if err := os.MkdirAll(dir, 0o775); err != nil {
 		return nil, err
 	}
 	return &Folder{Order: o, dir: dir}, orderFormat.Create(filepath.Join(dir, orderName), o.Text())

@@ -172,7 +172,7 @@ func roster(id ident.ClusterID, threshold int, cards []manifest.Card) *dkg.Roste
 }
 
 var orderFormat = textfile.Format{
-	Name: "export order", Version: 1, MaxBytes: 64 << 20,
+	Name: "export order", Public: true, Version: 1, MaxBytes: 64 << 20,
 	Comment: "Keys that are to leave a cluster, and who gets them. Read it with `oncesig keys export show`.",
 }
 

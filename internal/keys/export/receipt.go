@@ -17,7 +17,7 @@ var (
 	ErrSplit      = errors.New("the receivers were given different dealings, so their shares do not sign together")
 )
 
-var receiptFormat = textfile.Format{Name: "export receipt", Version: 1, MaxBytes: 4 << 10, Comment: "One receiver's word that it has checked and stored its shares."}
+var receiptFormat = textfile.Format{Name: "export receipt", Public: true, Version: 1, MaxBytes: 4 << 10, Comment: "One receiver's word that it has checked and stored its shares."}
 
 type receiptFile struct {
 	textfile.Header

@@ -78,7 +78,7 @@ func (f *File) Bytes() []byte {
 
 // Create durably writes a new file, whole or not at all.
 func (f *File) Create(path string) error {
-	return textfile.CreateWith(path, 0o600, func(w io.Writer) error {
+	return textfile.CreateWith(path, func(w io.Writer) error {
 		_, err := w.Write(f.Bytes())
 		return err
 	})

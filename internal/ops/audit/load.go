@@ -107,7 +107,7 @@ func (v *verifier) load(ctx context.Context, x *export, read *meter) error {
 			return nil
 		}
 	}
-	partial, err := os.Create(filepath.Join(v.dir, fmt.Sprint(x.index, ".partial")))
+	partial, err := os.OpenFile(filepath.Join(v.dir, fmt.Sprint(x.index, ".partial")), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ import (
 const receiptLife = time.Hour
 
 var receiptFormat = textfile.Format{
-	Name: "cell check", Version: 1, MaxBytes: 4 << 10,
+	Name: "cell check", Public: true, Version: 1, MaxBytes: 4 << 10,
 	Comment: "These parties have passed `oncesig succession check`. Give this file to the check in another cell, with --twin.",
 }
 

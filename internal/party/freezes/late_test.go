@@ -1,11 +1,13 @@
 package freezes
 
 import (
+	"errors"
 	"testing"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/freeze"
 )
 
@@ -46,6 +48,18 @@ func TestALateCopyIsKeptOutByAPartyThatMissedTheThaw(t *testing.T) {
 	if c.gossip(); c.nodes[0].stops(1) || n.stops(1) {
 		t.Error("the thaw is undone")
 	}
+}
+
+func TestALateCopyThatOnePartyStoresDuringTheThawDoesNotUndoIt(t *testing.T) {
+	c := newCell(t)
+	c.make(c.freezing(1))
+	c.call(c.nodes[6], storing(c.certify(c.freezing(1)), freeze.Mark{}))
+	c.make(c.thawing(1))
+	var fault error
+	if c.gossip(); c.nodes[0].stops(1) {
+		fault = errors.New("the key is frozen again")
+	}
+	known.Bug(t, "late-freeze-meets-its-thaw", fault)
 }
 
 func TestManyFreezesWithSeenMarksShareTheirQuestionsToPeers(t *testing.T) {

@@ -66,7 +66,7 @@ const (
 )
 
 var cardFormat = textfile.Format{
-	Name: "card", Version: 1, MaxBytes: 16 << 10,
+	Name: "card", Public: true, Version: 1, MaxBytes: 16 << 10,
 	Comment: "The public keys of one node. Send this to whoever assembles the manifest.",
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 var format = textfile.Format{
-	Name: "manifest", Version: 1, MaxBytes: MaxBytes,
+	Name: "manifest", Public: true, Version: 1, MaxBytes: MaxBytes,
 	Comment: "Who is in the cluster, and where. Public. Change it with `oncesig manifest`:\nan edit by hand voids the signatures.",
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 var format = textfile.Format{
-	Name: "policy", Version: 1, MaxBytes: 8 * MaxBytes, // text is longer than the encoding
+	Name: "policy", Public: true, Version: 1, MaxBytes: 8 * MaxBytes, // text is longer than the encoding
 	Comment: "Who may use this party's key shares. Change it with `oncesig policy`:\nan edit by hand voids the signature.",
 }
 

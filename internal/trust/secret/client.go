@@ -89,7 +89,7 @@ func (k ClientKey) ID() ident.Client {
 func (k ClientKey) String() string { return hex.EncodeToString(k[:]) }
 
 var clientCardFormat = textfile.Format{
-	Name: "client card", Version: 1, MaxBytes: 16 << 10,
+	Name: "client card", Public: true, Version: 1, MaxBytes: 16 << 10,
 	Comment: "A client's public key. Send this to each operator, for `oncesig policy add-client`.",
 }
 

@@ -98,7 +98,7 @@ func LoadCursor(path string, m *manifest.Manifest) (*audit.Cursor, error) {
 // ExportFile never replaces a file: an earlier export may be the only evidence of a rollback. It leaves
 // none half written, which would be a finding. The file belongs to its directory's owner, who exports next.
 func ExportFile(ctx context.Context, path string, src audit.Source, o audit.Options) (sum audit.Exported, err error) {
-	err = textfile.CreateWith(path, 0o600, func(w io.Writer) (err error) {
+	err = textfile.CreateWith(path, func(w io.Writer) (err error) {
 		if file, ok := w.(*os.File); ok {
 			_ = file.Chown(audit.OwnerOf(filepath.Dir(path)), -1) // only root may, and only root needs to
 		}
