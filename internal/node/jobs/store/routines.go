@@ -32,9 +32,8 @@ var causes = map[string]error{
 	"42703": ErrEarlier, // no such column
 }
 
-// written is a table w, with a row for each write and its place from 1.
-const written = `unnest(namespaces, names, wases, digests, keys, paths, ids, outcomes, approvals, checksums) WITH ORDINALITY
-	AS w (namespace, name, was, digest, key, path, request_id, outcome, approval, checksum, place)`
+// itsWrite is a table whose column i has the place of the write for the row j.
+const itsWrite = `(SELECT places[width_bucket(j.ctid, tids)] OFFSET 0) AS w (i)`
 
 // hasRow is a condition on w: that job has a row of one of some kinds.
 func hasRow(kinds string) string {
@@ -79,7 +78,7 @@ END $$;
 CREATE OR REPLACE PROCEDURE ` + swapJobs + `(id bytea, writer bytea, stored bytea, number bytea, required bytea[], trial boolean,
 	namespaces bytea[], names bytea[], wases bytea[], digests bytea[], keys bytea[], paths bytea[], ids bytea[], outcomes bytea[],
 	approvals bytea[], checksums bytea[], INOUT found_rows bytea[], INOUT mark_time bigint) LANGUAGE plpgsql AS $$ DECLARE
-	twinned boolean; accepted bigint; recorded bigint; lacked bytea; begun_namespaces bytea[]; begun_names bytea[]; made bytea[];
+	twinned boolean; accepted bigint; recorded bigint; lacked bytea; begun_namespaces bytea[]; begun_names bytea[]; made bytea[]; tids tid[]; places int[];
 BEGIN
 	IF current_setting('transaction_isolation') <> 'read committed' THEN COMMIT; SET TRANSACTION ISOLATION LEVEL READ COMMITTED; END IF;
 	PERFORM ` + durable.Synchronously + `, set_config('lock_timeout', '5s', true),
@@ -103,7 +102,9 @@ BEGIN
 		WITH begun AS (
 			INSERT INTO ` + table + ` (kind, namespace, name, digest, key, path, request_id, approval, checksum)
 			SELECT 'open', namespace, name, digest, key, path, CASE outcome WHEN '' THEN request_id ELSE '' END, approval, checksum
-			FROM ` + written + ` WHERE CASE WHEN was = '' AND request_id <> '' THEN NOT ` + hasRow("'ended', 'twin'") + ` END
+			FROM unnest(namespaces, names, wases, digests, keys, paths, ids, outcomes, approvals, checksums)
+				AS w (namespace, name, was, digest, key, path, request_id, outcome, approval, checksum)
+			WHERE CASE WHEN was = '' AND request_id <> '' THEN NOT ` + hasRow("'ended', 'twin'") + ` END
 			ON CONFLICT DO NOTHING RETURNING namespace, name, request_id)
 		SELECT array_agg(namespace), array_agg(name), array_agg(namespace || ' ' || name) FILTER (WHERE request_id <> '')
 		INTO begun_namespaces, begun_names, made FROM begun;
@@ -118,14 +119,18 @@ BEGIN
 		END IF;
 	END IF;
 	IF '' <> ANY (wases) OR '' <> ANY (outcomes) THEN
+		SELECT array_agg(at ORDER BY at), array_agg(place ORDER BY at) INTO tids, places FROM (
+			SELECT place, (SELECT ctid FROM ` + table + ` WHERE kind = 'open' AND namespace = w.namespace AND name = w.name) AS at
+			FROM unnest(namespaces, names, wases) WITH ORDINALITY AS w (namespace, name, was, place)
+			WHERE ids[place] <> '' AND (was <> '' OR outcomes[place] <> '') OFFSET 0) AS w WHERE at IS NOT NULL;
+		-- A join would leave the planner a choice. By now a ctid may be another job's, so the name is compared again.
 		WITH changed AS (
-			UPDATE ` + table + ` AS j SET kind = CASE w.outcome WHEN '' THEN 'open' ELSE 'ended' END, written = now(),
-				digest = w.digest, key = w.key, path = w.path, request_id = w.request_id, outcome = w.outcome,
-				approval = w.approval, checksum = w.checksum,
-				earlier_request_ids = CASE WHEN w.was IN ('', w.request_id) THEN j.earlier_request_ids ELSE j.earlier_request_ids || w.was END
-			FROM (SELECT *, (SELECT ctid FROM ` + table + ` WHERE kind = 'open' AND namespace = w.namespace AND name = w.name) AS at
-				FROM ` + written + ` WHERE request_id <> '' AND (was <> '' OR outcome <> '') OFFSET 0) AS w
-			WHERE j.kind = 'open' AND j.ctid = w.at AND j.request_id = w.was RETURNING j.namespace || ' ' || j.name AS job)
+			UPDATE ` + table + ` AS j SET (kind, written, digest, key, path, request_id, outcome, approval, checksum, earlier_request_ids) = (
+				SELECT CASE outcomes[i] WHEN '' THEN 'open' ELSE 'ended' END, now(), digests[i], keys[i], paths[i], ids[i], outcomes[i], approvals[i], checksums[i],
+					CASE WHEN j.request_id IN ('', ids[i]) THEN j.earlier_request_ids ELSE j.earlier_request_ids || j.request_id END
+				FROM ` + itsWrite + `)
+			WHERE kind = 'open' AND ctid = ANY (tids) AND (SELECT j.namespace = namespaces[i] AND j.name = names[i] AND j.request_id = wases[i] FROM ` + itsWrite + `)
+			RETURNING namespace || ' ' || name AS job)
 		SELECT made || array_agg(job) INTO made FROM changed;
 	END IF;
 	IF trial THEN ROLLBACK; RETURN; END IF;
