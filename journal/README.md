@@ -158,6 +158,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Verify in batches, with hints from the coordinator](sdk-calls.md#the-callers-cpu) | One at a time | 26 to 39 µs a signature, against 85 | Yes |
 | [Keep a job's state in one transaction](job-store.md) | One statement outside a transaction | Behind PgBouncer, up to 44% of those failed | Yes |
 | [Keep the file of jobs in SQLite, with a chain of checksums](job-file.md) | More checks around bbolt, or a tree of our own | One flipped bit made bbolt forget jobs or crash | Yes |
+| [The parties witness the job store, in a poll beside the spend](job-witness.md) | A note for each gateway; marks inside the spend | Notes let two primaries both sign. A poll costs request IDs nothing, and serves cancels and lookups too. | Yes |
 | [Keep open and ended jobs apart, in one table with the marks](job-store-layout.md) | One table, or partitions by hash | 1.9 KB of log for a job with a random name, against 4.9 and 3.5, for more CPU | Yes |
 | [An empty value is refused](api-input.md) | It means the default | A worker with an unset variable signed anew on each try | Yes |
 | [A token must look random](tokens.md) | Only RFC 6750's characters, and a warning | `payments-workers` would still sign. Of 500,000 tokens from `openssl rand -hex 16`, none was refused. | Yes |

@@ -10,7 +10,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
-- [A job store that is restored where no note shows it can sign its latest jobs again](job-store-restored-with-no-witness.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
@@ -277,6 +276,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A job could be signed twice after a failover to an asynchronous standby](job-lost-by-asynchronous-failover.md)
 - [In a database that is not UTF8, two drivers gave one job two signatures](job-name-depends-on-driver.md)
 - [A 0.5.0 gateway signed the Go SDK's jobs anew at every try](job-signed-anew-by-older-gateway.md)
+- [A job store that was restored where no note showed it signed its latest jobs again](job-store-restored-with-no-witness.md)
 - [A `jobs.id` in capitals or with a space was called another store's](jobs-id-in-capitals-is-called-another-store.md)
 - [`jobs init` failed with the manual's grants on PostgreSQL 15](jobs-init-fails-with-documented-grants.md)
 - [`jobs init` could hide a store behind a new, empty one](jobs-init-hides-the-store.md)
@@ -388,6 +388,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Retrying a batch of old IDs froze the coordinator for up to 24 s](old-ids-hang-coordinator.md)
 - [During a handover from two cells, a listing left out keys that the one before it had returned](old-listing-omits-late-key.md)
 - [A cell's outage that had long ended made a later cancel `withdrawn`](old-outage-withdraws-job.md)
+- [An old primary that returned with a second standby signed jobs again](old-primary-with-second-standby-signs-again.md)
 - [A restore that was out of date passed for the latest](old-restore-passes-for-latest.md)
 - [After a handover, the old epoch's second cell could go on to make keys](old-second-cell-never-closes.md)
 - [A coordinator could hide that a stored key is disabled, by repeating old vouchers](old-vouchers-hide-a-disabled-key.md)

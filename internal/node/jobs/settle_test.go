@@ -274,3 +274,19 @@ func TestAPartyThatMakesUpAMarkStopsNoStore(t *testing.T) {
 		c.want("signed", sign(c.gatewayAt(0)))
 	})
 }
+
+// unwitnessed is a store whose polls fail.
+type unwitnessed struct{ *world }
+
+func (unwitnessed) Show(context.Context, int) error { return errors.New("too few parties answered") }
+
+func TestAJobGetsNoAnswerWhileThePartiesWitnessNothing(t *testing.T) {
+	for _, first := range []func(*jobs.Gateway) jobs.Result{sign, cancel} {
+		inWorld(t, func(w *world, _ *jobs.Gateway) {
+			g := jobs.New(unwitnessed{w}, "ours", w)
+			for _, call := range []func(*jobs.Gateway) jobs.Result{lookUp, first, signAnother, cancel, lookUp} {
+				w.want("retry", call(g))
+			}
+		})
+	}
+}

@@ -449,3 +449,16 @@ func TestTheFileStaysSmall(t *testing.T) {
 	}
 	n.wantShown(c, signed(1, 2000))
 }
+
+func TestAMarkDropsOnlyThoseThatItsTransactionFound(t *testing.T) {
+	n := newNetwork(t, 0)
+	c := n.coordinator(0, 1)
+	n.show(c, signed(1, 5), signed(2, 5))
+	var left []mark.Mark
+	for _, s := range n.show(c, signed(3, 1, markOf(1, 5), markOf(2, 4))) {
+		left = append(left, s.Mark)
+	}
+	if !slices.Equal(left, []mark.Mark{markOf(2, 5), markOf(3, 1)}) {
+		t.Errorf("the list is %v", left)
+	}
+}

@@ -1,0 +1,3 @@
+# The parties witness the job store, in a poll beside the spend
+
+**Stands.**
