@@ -294,7 +294,7 @@ func (b *batch) ask() {
 		}
 		sent = append(sent, &calls[i])
 	}
-	asked, shown := time.Now(), b.show(len(tasks))
+	asked, shown := time.Now(), b.show()
 	b.submit(sent)
 	for i, t := range tasks {
 		if !t.ended {

@@ -43,7 +43,7 @@ type Parties interface {
 
 // Store is a [store.Store] and its [witness.Witness].
 type Store interface {
-	Show(ctx context.Context, jobs int) error
+	Show(ctx context.Context) error
 	Refresh(ctx context.Context) error
 	Swap(ctx context.Context, namespace string, writes []store.Write) ([]store.Row, error)
 	Space(namespace string) string

@@ -79,7 +79,7 @@ func (w *world) Failing() error { return nil }
 
 func (w *world) Refresh(context.Context) error { return nil }
 
-func (w *world) Show(context.Context, int) (err error) {
+func (w *world) Show(context.Context) (err error) {
 	time.Sleep(w.trip)
 	w.travel()
 	w.locked(func() {

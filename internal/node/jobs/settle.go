@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,30 +38,24 @@ func needsSettling(r Result) bool {
 }
 
 // show has the parties witness the store, and returns a function that waits for that.
-func (g *Gateway) show(jobs int) func() error {
+func (g *Gateway) show() func() error {
 	shown := make(chan error, 1)
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), answerWithin)
 		defer cancel()
-		shown <- g.store.Show(ctx, jobs)
+		shown <- g.store.Show(ctx)
 	}()
 	return sync.OnceValue(func() error { return <-shown })
 }
 
 // settle begins to settle some verdicts. Its function waits while the call lasts, and returns nil if they may be given.
 func (g *Gateway) settle(call context.Context, verdicts ...verdict) func() *Result {
-	unsettled := 0
-	for _, v := range verdicts {
-		if _, settled := g.settled.Load(v); !settled {
-			unsettled++
-		}
-	}
-	if unsettled == 0 {
+	if !slices.ContainsFunc(verdicts, func(v verdict) bool { _, settled := g.settled.Load(v); return !settled }) {
 		return func() *Result { return nil }
 	}
 	settled := make(chan *Result, 1)
 	go func() {
-		failure := g.check(unsettled, verdicts[0].name)
+		failure := g.check(verdicts[0].name)
 		for _, v := range verdicts {
 			if failure == nil && call.Err() != nil && v.id != "" { // or with distant parties, every call would be late
 				g.settled.Store(v, nil)
@@ -79,8 +74,8 @@ func (g *Gateway) settle(call context.Context, verdicts ...verdict) func() *Resu
 	})
 }
 
-func (g *Gateway) check(jobs int, anyName string) *Result {
-	if err := g.show(jobs)(); err != nil {
+func (g *Gateway) check(anyName string) *Result {
+	if err := g.show()(); err != nil {
 		return new(unwitnessed(err))
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), answerWithin)

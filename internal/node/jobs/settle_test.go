@@ -278,7 +278,7 @@ func TestAPartyThatMakesUpAMarkStopsNoStore(t *testing.T) {
 // unwitnessed is a store whose polls fail.
 type unwitnessed struct{ *world }
 
-func (unwitnessed) Show(context.Context, int) error { return errors.New("too few parties answered") }
+func (unwitnessed) Show(context.Context) error { return errors.New("too few parties answered") }
 
 func TestAJobGetsNoAnswerWhileThePartiesWitnessNothing(t *testing.T) {
 	for _, first := range []func(*jobs.Gateway) jobs.Result{sign, cancel} {
@@ -289,4 +289,21 @@ func TestAJobGetsNoAnswerWhileThePartiesWitnessNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPollServesOnlyTheTransactionsBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCopies(t, 0)
+		w, later := witness.New("ours", c), mark.Mark{Number: 2}
+		w.Confirmed(mark.Mark{Number: 1}, nil)
+		go func() { _ = w.Show(t.Context()) }()
+		synctest.Wait()
+		w.Confirmed(later, nil)
+		err := w.Show(t.Context())
+		c.locked(func() {
+			if holders := slices.DeleteFunc(slices.Clone(c.lists[:]), func(list mark.Set) bool { return !list.Implies(later) }); len(holders) != 4 || err != nil {
+				t.Errorf("%d parties have the later mark: %v", len(holders), err)
+			}
+		})
+	})
 }

@@ -34,7 +34,7 @@ func (s *JobStore) Space(namespace string) string { return s.id + namespace }
 func (s *JobStore) Failing() error { return nil }
 
 // Show implements jobs.Store. No copy of this one can be made, so it needs no witness.
-func (s *JobStore) Show(context.Context, int) error { return nil }
+func (s *JobStore) Show(context.Context) error { return nil }
 
 // Refresh implements jobs.Store.
 func (s *JobStore) Refresh(context.Context) error { return nil }

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"keelway.example/oncesig/internal/base/gather"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/mark"
 )
@@ -21,10 +20,9 @@ const (
 	heartbeat = 500 * time.Millisecond
 	// freshness is how long their answer lets a gateway take jobs up. It decides no outcome.
 	freshness = 2 * time.Second
-	// pollsAtOnce lets a busy gateway begin one every pollGap, where a trip to the parties takes 80 ms.
-	pollsAtOnce, pollGap = 8, 10 * time.Millisecond
+	// A busy gateway begins a poll every pollGap, even where a trip to the parties takes 80 ms.
+	pollGap, pollsAtOnce = 5 * time.Millisecond, 16
 	pollLimit            = time.Second
-	backlog              = 1 << 20
 )
 
 // Parties is [router.Epochs].
@@ -36,22 +34,28 @@ type Parties interface {
 type Witness struct {
 	key     mark.Key
 	parties Parties
-	polls   gather.Queue[struct{}, struct{}]
 	unshown chan struct{} // has a token once there is a new mark
+	polling chan struct{} // has one for each poll under way
 
-	mu    sync.Mutex
-	own   mark.Set
-	known mark.Set // which implies own
-	heard time.Time
-	// These count the transactions: all, those that the latest poll to begin carries, and those that the parties have.
-	confirmed, sent, witnessed uint64
+	mu                   sync.Mutex
+	own                  mark.Set
+	known                mark.Set // which implies own
+	confirmed, witnessed uint64   // counts of transactions
+	heard, began         time.Time
+	latest               *poll // unless it has ended
+}
+
+// poll is one trip to the parties, which all the transactions before it share.
+type poll struct {
+	begun   bool
+	carries uint64 // as Witness.confirmed
+	done    chan struct{}
+	err     error
 }
 
 // New returns the witness of the store that has an identity.
 func New(identity string, parties Parties) *Witness {
-	w := &Witness{key: mark.NewKey(identity), parties: parties, unshown: make(chan struct{}, 1)}
-	w.polls = gather.Queue[struct{}, struct{}]{Serve: w.poll, Rounds: pollsAtOnce, Batch: backlog, Gap: pollGap, Backlog: backlog, Stall: pollLimit}
-	return w
+	return &Witness{key: mark.NewKey(identity), parties: parties, unshown: make(chan struct{}, 1), polling: make(chan struct{}, pollsAtOnce)}
 }
 
 // Required is the marks that a transaction must find in the store. This gateway's come first, so that its next mark names them.
@@ -81,69 +85,84 @@ func (w *Witness) Confirmed(own mark.Mark, had []mark.Mark) {
 	}
 }
 
-// Show returns nil once the parties have witnessed every transaction that was confirmed before it was called, and
-// Required has their marks. The number of jobs that wait for it sets how long the next poll lets others gather.
-func (w *Witness) Show(ctx context.Context, jobs int) error {
-	_, err := w.polls.Do(ctx, "", make([]struct{}, jobs))
-	return err
-}
+// Show returns nil once the parties have witnessed every transaction that was confirmed before it was called, and Required has their marks.
+func (w *Witness) Show(ctx context.Context) error { return w.pollUnless(w.allShown).wait(ctx) }
 
-// Refresh is Show, unless the parties have just been heard. It comes before a call's first transaction. Otherwise a
-// gateway that has been away could leave a mark in a stale copy, which would stop the sound one too.
+func (w *Witness) allShown() bool { return w.witnessed == w.confirmed }
+
+// Refresh asks the parties, unless they have just been heard. It comes before a call's first transaction. Otherwise
+// a gateway that has been away could leave a mark in a stale copy, which would stop the sound one too.
 func (w *Witness) Refresh(ctx context.Context) error {
-	w.mu.Lock()
-	fresh := time.Since(w.heard) < freshness
-	w.mu.Unlock()
-	if fresh {
-		return nil
-	}
-	return w.Show(ctx, 1)
+	return w.pollUnless(func() bool { return time.Since(w.heard) < freshness }).wait(ctx)
 }
 
-// Run shows the marks that no job waits for, such as those of outcomes, and asks the parties while there are none.
-// Once ctx has ended it shows those that are left, and returns.
+// Run shows the marks that no job waits for, such as those of outcomes, and keeps asking
+// the parties while there are none. Once ctx has ended it shows those that are left, and returns.
 func (w *Witness) Run(ctx context.Context) {
-	for idle := time.NewTimer(0); ctx.Err() == nil; {
+	for beats := time.Tick(heartbeat); ; {
 		select {
 		case <-w.unshown:
-			if w.reached(&w.sent) {
-				continue
-			}
-		case <-idle.C:
+			w.pollUnless(w.allShown)
+		case <-beats:
+			w.pollUnless(func() bool { return time.Since(w.began) < heartbeat/2 })
 		case <-ctx.Done():
-			continue
+			_ = w.Show(context.WithoutCancel(ctx)) // nothing more can be done for them
+			return
 		}
-		_ = w.Show(ctx, 1) // a job that needs the parties says why they fail
-		idle.Reset(heartbeat)
-	}
-	if !w.reached(&w.witnessed) {
-		_, _ = w.poll(nil)
 	}
 }
 
-func (w *Witness) reached(count *uint64) bool {
+// pollUnless returns a poll that carries all the marks so far, or nil. It calls needless with the lock.
+func (w *Witness) pollUnless(needless func() bool) *poll {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return *count == w.confirmed
+	if needless() {
+		return nil
+	}
+	if p := w.latest; p == nil || p.begun && p.carries < w.confirmed {
+		w.latest = &poll{done: make(chan struct{})}
+		go w.run(w.latest, w.began.Add(pollGap))
+	}
+	return w.latest
 }
 
-func (w *Witness) poll(waiting []struct{}) ([]struct{}, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), pollLimit)
-	defer cancel()
+func (p *poll) wait(ctx context.Context) error {
+	if p == nil {
+		return nil
+	}
+	select {
+	case <-p.done:
+		return p.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (w *Witness) run(p *poll, notBefore time.Time) {
+	defer close(p.done)
+	time.Sleep(time.Until(notBefore))
+	w.polling <- struct{}{}
+	defer func() { <-w.polling }()
+
 	w.mu.Lock()
-	own, count := w.own, w.confirmed
-	w.sent = count
+	own := w.own
+	p.begun, p.carries, w.began = true, w.confirmed, time.Now()
 	w.mu.Unlock()
 	if len(own) > wire.MaxShownMarks {
 		panic("a store has more writers than a poll can carry")
 	}
-	if err := w.parties.ShowMarks(ctx, w.key.Store(), own, w.hear); err != nil {
-		return nil, err
-	}
+	ctx, cancel := context.WithTimeout(context.Background(), pollLimit)
+	defer cancel()
+	p.err = w.parties.ShowMarks(ctx, w.key.Store(), own, w.hear)
+
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.heard, w.witnessed = time.Now(), max(w.witnessed, count)
-	return waiting, nil
+	if w.latest == p {
+		w.latest = nil
+	}
+	if p.err == nil {
+		w.heard, w.witnessed = time.Now(), max(w.witnessed, p.carries)
+	}
 }
 
 // hear takes a party's list, up to the first mark that it has made up.
