@@ -1,3 +1,45 @@
 # The parties witness the job store, in a poll beside the spend
 
 **Stands.**
+
+## The problem
+
+A job has one signature only while its store keeps its commits. Up to 0.7.0 a gateway guessed at that: a note of its last commit, PostgreSQL's timeline and address, and files' birth times. Each guess had a hole or a false alarm. [An old primary with a second standby](bugs/old-primary-with-second-standby-signs-again.md) and [a snapshot of store and gateways](bugs/job-store-restored-with-no-witness.md) both signed jobs again, while a planned switchover or a moved file stopped them all. Nothing beside the store can tell such a snapshot from a power cut. The parties can, as they do for each other's disks. Rule 40 is the result, and [the store's half](job-store-layout.md) has its own entry.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One counter or chain for a namespace | All gateways would take turns at one row, through the standby's trip. |
+| The store numbers the marks | The model breaks it: commits whose replies were lost take a stale copy past the mark. |
+| The place in PostgreSQL's log | Any other writer takes a copy past it. |
+| Marks inside the spend, and in the party's log with the claim | This was the plan. It saves a message and a sync at each party. But cancels, lookups and repeats have no spend, a batch mixes stores and clients, and every path of hedges and takeovers would have to carry them. Not built. |
+| **A poll of its own, beside the spend** | The proof needs only that two polls share a party. The signing path is untouched, a cluster with no store sends and writes nothing, and the poll ends before the signature does. |
+| A poll after the outcome's commit too, before the answer | It would narrow the last limit below, for one more trip in every job. The mark goes out at once instead, and at a stop. |
+| A random key, kept in the store | A copy from before the migration would get another key, and pass. So the key comes from the store's identity. |
+| `accept-loss` copies the parties' marks into the store | It would need a coordinator's links. Worse, a site that returns hours later brings marks that no survivor saw, and stops jobs a second time. So a mark has its store's time, and an acceptance excuses all earlier ones. A wrong clock cannot excuse a later mark of that copy. |
+| Evict the least used store when a quota is full | A coordinator could then bring another's mark first, and evict it. Nothing is evicted. A mark that replaces another takes over its account, so a store in use never overflows. |
+| One cell as a store's witness | It would close the limit of two cells, but that cell's outage would stop jobs. |
+
+## The model
+
+`internal/node/jobs/witness/model_test.go` searches every order of steps for one job, two gateways, three parties, a restart, a lost reply and one copy of the store. It has cancels, replaced IDs and dropped marks. With `-deeper 1` the rule holds for four transactions at two gateways (3.5 million states), and seven at one (0.8 million). Each of six slips breaks it, and so does each of the three limits. `TestTwoCopiesOfAStoreGiveAJobOneOutcome` runs the real gateway and witness on two copies, with lookups and changed messages too.
+
+What cancels changed:
+
+- **A cancel must take the parties' signature.** Copy A stores a signature and gives it. Copy B lacks only that commit, and used to say `withdrawn`. So a job that a cancel has closed (`$`) may still end as `signed`. One that 0.7.0 closed (`#`) may not, since its callers were told `cancelled`.
+- **An answer with no signature must be settled.** A job that was never begun is cancelled in one commit, which no party has seen. The plan gave such a cancel a second commit. One step serves better for every `cancelled`, `id_conflict` and `not_found`: a poll, and then any transaction.
+- **Every request ID needs its own poll.** With one for each call, two copies replaced the same ID differently.
+
+## What is left
+
+- **The last commit.** The gateway dies between its answer and the next poll, the store loses only that commit, and the ID is then in doubt or has expired.
+- **Two cells that are cut apart,** each beside a copy. `TestCellsThatAreCutApartEachServeACopyUntilTheyMeet` shows it. The plan only passed marks on now and then. Every poll now goes to every cell, since a site tends to lose its cell, gateway and primary together.
+- **A party that forgets or lies,** in the moment before a mark has reached the others. A broken party can also fill the room for marks that come from peers, though not that for those which gateways bring.
+- **The store and all the parties put back together,** as with a copy of `oncesig dev`'s directory. No backup has the marks.
+
+## Wrong guesses
+
+- That two synced parties were enough, as for a signature. In the first test of a power cut, the first four parties to answer were among the other five. A poll now waits up to 40 ms for four.
+- That a queue of callers should pace the polls. A lone job then made three, since the gateway also shows each commit unasked. They now share one for each transaction.
+- That the model would stay small. Its first form had 15 million states for four transactions, until it forgot marks that nobody held and sorted the parties.

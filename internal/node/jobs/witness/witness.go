@@ -39,10 +39,10 @@ type Witness struct {
 
 	mu                   sync.Mutex
 	own                  mark.Set
-	known                mark.Set // which implies own
-	confirmed, witnessed uint64   // counts of transactions
-	heard, began         time.Time
-	latest               *poll // unless it has ended
+	known                mark.Set  // which implies own
+	confirmed, witnessed uint64    // counts of transactions
+	heard, began         time.Time // when the latest poll that succeeded began, and the latest of all
+	latest               *poll     // unless it has ended
 }
 
 // poll is one trip to the parties, which all the transactions before it share.
@@ -145,8 +145,8 @@ func (w *Witness) run(p *poll, notBefore time.Time) {
 	defer func() { <-w.polling }()
 
 	w.mu.Lock()
-	own := w.own
-	p.begun, p.carries, w.began = true, w.confirmed, time.Now()
+	own, began := w.own, time.Now()
+	p.begun, p.carries, w.began = true, w.confirmed, began
 	w.mu.Unlock()
 	if len(own) > wire.MaxShownMarks {
 		panic("a store has more writers than a poll can carry")
@@ -160,8 +160,8 @@ func (w *Witness) run(p *poll, notBefore time.Time) {
 	if w.latest == p {
 		w.latest = nil
 	}
-	if p.err == nil {
-		w.heard, w.witnessed = time.Now(), max(w.witnessed, p.carries)
+	if p.err == nil && began.After(w.heard) {
+		w.heard, w.witnessed = began, p.carries
 	}
 }
 
