@@ -4,6 +4,7 @@ package party
 
 import (
 	"encoding/json"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
@@ -73,6 +74,8 @@ type Party struct {
 	keys    *keys.Holder
 	freezes *freezes.Keeper
 
+	unadmitted []*unadmitted
+
 	draining, finishing bool
 }
 
@@ -132,6 +135,9 @@ func (p *Party) tick() {
 	p.book.Tick()
 	p.copier.Tick()
 	p.freezes.Tick()
+	for _, u := range slices.Clone(p.unadmitted) {
+		p.admit(u)
+	}
 	p.reserve.Tick()
 	p.pump()
 	p.listLanes()
@@ -141,6 +147,9 @@ func (p *Party) tick() {
 
 // LinkUp implements host.Machine.
 func (p *Party) LinkUp(peer ident.Peer) {
+	if p.forgetUnadmitted(peer); !peer.IsParty() {
+		p.unadmitted = append(p.unadmitted, &unadmitted{Peer: peer})
+	}
 	p.keys.LinkUp(peer)
 	p.policies.LinkUp(peer)
 	if peer.Cell == p.self.Cell && peer.Party != p.self.Party {
@@ -150,6 +159,7 @@ func (p *Party) LinkUp(peer ident.Peer) {
 
 // LinkDown implements host.Machine.
 func (p *Party) LinkDown(peer ident.Peer) {
+	p.forgetUnadmitted(peer)
 	p.keys.LinkDown(peer)
 	p.policies.LinkDown(peer)
 	p.freezes.LinkDown(peer)
@@ -158,8 +168,7 @@ func (p *Party) LinkDown(peer ident.Peer) {
 	p.lanes.Forget(peer)
 }
 
-// Receive implements host.Machine.
-func (p *Party) Receive(from ident.Peer, m wire.Message) {
+func (p *Party) receive(from ident.Peer, m wire.Message) {
 	link := p.links.Find(from)
 	if p.freezes.Receive(from, m) {
 		return

@@ -77,7 +77,7 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 		}
 		return b
 	}
-	b.Hung = p.spends.Hung()
+	b.Ready, b.Hung = b.Ready && p.unadmittedLink(to.Peer) == nil, p.spends.Hung()
 	b.Awaited, b.Felt, b.KeyRuns = p.spends.Awaited(to.Peer), p.links.Felt(), p.keys.RecordedRuns()
 	b.LastRun, b.Freezes = p.keys.LastRun(), p.freezes.Table.Weight()
 	b.Senders = uint16(p.links.Senders())

@@ -126,6 +126,7 @@ func (r *Router) startCell(number ident.Cell, standby bool) *cell {
 	c.Step(func() {
 		c.machine = coordinator.New(c.Station, coordinator.Config{
 			Manifest: r.manifest, Self: self, Standby: standby, AskLowest: r.askLowest(c), Seen: r.cfg.Note.Epoch(r.manifest.Cluster().ID),
+			Facts: r.cfg.Note.Memo(),
 		})
 	})
 	c.fitness = c.machine

@@ -134,13 +134,7 @@ const noteWait = 100 * time.Millisecond
 
 // remember notes a change that is done, in case every party loses it before it is copied.
 func (e *Epochs) remember(ctx context.Context, chain *chain, record *freeze.Record) {
-	if e.cfg.Note == nil {
-		return
-	}
-	records := [][]byte{codec.Append(nil, record.Fields)}
-	for _, x := range chain.epochs {
-		_ = e.cfg.Note.Epoch(x.id).Freezes.Add(records, chain.epochs[0].view.Load().manifest) // a repeat needs no certificate
-	}
+	_ = e.cfg.Note.Memo().AddFreezes([][]byte{codec.Append(nil, record.Fields)}, chain.epochs[0].view.Load().manifest) // a repeat needs no certificate
 	ctx, cancel := context.WithTimeout(ctx, noteWait)
 	defer cancel()
 	_ = e.cfg.Note.Sync(ctx) // a failure is logged

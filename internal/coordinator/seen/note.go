@@ -18,7 +18,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/base/textfile"
-	"keelway.example/oncesig/internal/peers/reminder"
+	"keelway.example/oncesig/internal/peers/facts"
 )
 
 const (
@@ -59,9 +59,12 @@ type landmarkText struct {
 
 // Note keeps epochs in a file. It is safe for concurrent use. A nil one keeps nothing.
 type Note struct {
+	// Facts is kept beside it.
+	Facts *facts.Memo
+
 	path        string
 	due, wanted chan struct{}
-	freezes     freezesFile
+	besides     []*beside
 	known       []byte      // what the file held when it was last read or written
 	blind       atomic.Bool // there may be a file that it has never been able to read
 
@@ -82,18 +85,20 @@ func Load(path string) (*Note, error) {
 		path: path, due: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
 		epochs: map[ident.ClusterID]*Epoch{}, next: &write{done: make(chan struct{})},
 	}
+	n.Facts = &facts.Memo{Changed: func() { signal(n.due) }}
+	n.besides = besides(path, n.Facts)
 	n.blind.Store(true)
 	if err := n.read(); err != nil {
 		return nil, fmt.Errorf("keys_note: %w; copy another coordinator's, or delete it once `oncesig backup verify` passes", err)
-	}
-	if n.known == nil {
-		n.loadFreezes()
 	}
 	return n, nil
 }
 
 // read merges in what this process did not write, since the note's volume may be mounted after the start.
 func (n *Note) read() error {
+	for _, b := range n.besides {
+		b.read()
+	}
 	_, err := textfile.Load(format, n.path, func(text []byte) (*Note, error) {
 		if n.known != nil && bytes.Equal(text, n.known) {
 			return n, nil
@@ -101,7 +106,6 @@ func (n *Note) read() error {
 		_, err := n.parse(text)
 		if err == nil {
 			n.known = bytes.Clone(text)
-			n.loadFreezes()
 		}
 		return n, err
 	})
@@ -163,6 +167,14 @@ func (n *Note) parse(text []byte) (*Note, error) {
 	return n, nil
 }
 
+// Memo is Facts, or an empty one.
+func (n *Note) Memo() *facts.Memo {
+	if n == nil {
+		return new(facts.Memo)
+	}
+	return n.Facts
+}
+
 // Epoch returns the part of the note that is about one epoch.
 func (n *Note) Epoch(id ident.ClusterID) *Epoch {
 	if n == nil {
@@ -172,7 +184,7 @@ func (n *Note) Epoch(id ident.ClusterID) *Epoch {
 	defer n.mu.Unlock()
 	if n.epochs[id] == nil {
 		changed := func() { signal(n.due) }
-		n.epochs[id] = &Epoch{changed: changed, blind: &n.blind, Freezes: &reminder.Memo{Changed: changed}}
+		n.epochs[id] = &Epoch{changed: changed, blind: &n.blind}
 	}
 	return n.epochs[id]
 }
@@ -221,8 +233,10 @@ func (n *Note) Keep(ctx context.Context, log *slog.Logger) {
 		if err != nil && !failing {
 			log.Error("cannot write the note of keys, so no key can be made here; set keys_note to a file that it can write", "err", err)
 		}
-		if !n.blind.Load() {
-			n.writeFreezes(log)
+		for _, b := range n.besides {
+			if !n.blind.Load() {
+				b.write(log)
+			}
 		}
 		n.mu.Lock()
 		w.err, n.err = err, err

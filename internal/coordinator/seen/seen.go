@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/peers/reminder"
 )
 
 // Counts has a number for each party of a cell.
@@ -49,9 +48,6 @@ func (c *Cell) Raise(p ident.Party, runs, freezes uint64) {
 // Epoch is the most that each party of an epoch has had. It is safe for concurrent
 // use, and never waits for a disk. The zero value is kept in RAM only.
 type Epoch struct {
-	// Freezes is the records of its freezes. It is nil unless the epoch is in a [Note].
-	Freezes *reminder.Memo
-
 	changed func()       // may be nil
 	blind   *atomic.Bool // likewise
 

@@ -33,7 +33,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/peers/reminder"
+	"keelway.example/oncesig/internal/peers/facts"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -62,8 +62,8 @@ type Old struct {
 	Runs  uint64                            // of keys, that t of its parties have had
 	Noted [ident.MaxParties + 1]wire.RunIDs // some that each operator has had
 
-	Weight  uint64         // of the freezes that t of its parties have had
-	Freezes *reminder.Memo // or nil
+	Weight uint64      // of the freezes that t of its parties have had
+	Facts  *facts.Memo // or nil
 }
 
 // Courier is a host.Machine with links to the first cell of both epochs, which
@@ -78,7 +78,6 @@ type Courier struct {
 	faults    [ident.MaxParties + 1]int // of each old party
 	finished  map[ident.Digest]bool     // old runs whose certificates it has put together
 	freezes   freezeCarrier
-	reminder  *reminder.Reminder
 }
 
 type epoch struct {
@@ -93,7 +92,7 @@ func New(h host.Host, successor *manifest.Manifest, known Old) *Courier {
 		calls: calls{host: h, open: map[wire.Ticket]*call{}}, text: successor.Bytes(), revision: successor.Revision, finished: map[ident.Digest]bool{},
 		old: epoch{old.Cluster(), old.Cells[0].Number}, next: epoch{successor.Cluster(), successor.Cells[0].Number}, known: known,
 	}
-	c.reminder = reminder.New(h, c.old.Cluster, known.Freezes, func() *manifest.Manifest { return successor })
+	c.known.Facts = cmp.Or(known.Facts, new(facts.Memo))
 	h.After(pause, c.begin)
 	return c
 }
@@ -151,7 +150,6 @@ func (c *Courier) begin() {
 	case len(old) < c.old.Threshold:
 		c.again(fmt.Sprintf("%d old parties are needed, and %v cannot be reached", c.old.Threshold, gone))
 	default:
-		c.reminder.Tick()
 		c.carryFreezes()
 		(&pass{Courier: c, receivers: receivers, filling: map[string]*batch{}}).survey(old)
 	}
@@ -167,7 +165,6 @@ func (p *pass) survey(old []ident.Peer) {
 	will := func(t wire.Ticket, to ident.Peer) wire.Message {
 		return &wire.Will{Ticket: t, Successor: p.text, Gone: p.known.Gone, Noted: p.known.Noted[to.Party]}
 	}
-	reminded := p.reminder.Done()
 	x := p.ask(old, will, func(replies []*wire.HandoverReply) {
 		if p.finishRuns(old, replies) {
 			return
@@ -180,7 +177,7 @@ func (p *pass) survey(old []ident.Peer) {
 			return
 		}
 		if estate, found := p.agreed(replies); found {
-			if why := p.lostFreezes(replies, reminded); why != "" {
+			if why := p.lostFreezes(replies); why != "" {
 				p.again(why)
 				return
 			}

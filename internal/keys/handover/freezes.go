@@ -62,10 +62,12 @@ func (c *Courier) stepOfCopy(party ident.Peer, m wire.FreezeCall) {
 func (c *Courier) Receive(from ident.Peer, message wire.Message) {
 	m, ours := message.(*wire.FreezeReply)
 	f := &c.freezes
-	switch {
+	switch listing, is := message.(*wire.Listing); {
+	case is && listing.Ask:
+		c.list(from)
+	case c.known.Facts.Answer(c.host, from, message):
 	case !ours:
 		c.calls.Receive(from, message)
-	case c.reminder.Receive(from, m):
 	case m.Ticket == f.sumTicket && m.Verdict == wire.FreezeDone:
 		c.takeSum(from, m)
 	case m.Ticket != f.ticket:
@@ -98,29 +100,24 @@ func (c *Courier) showSum(from ident.Peer, m *wire.FreezeReply) {
 }
 
 // lostFreezes says why the old parties, when they answered a Will, may have lacked a freeze that the courier's owner knows of.
-func (c *Courier) lostFreezes(replies []*wire.HandoverReply, reminded bool) string {
+func (c *Courier) lostFreezes(replies []*wire.HandoverReply) string {
 	forgetful := func(r *wire.HandoverReply) bool {
 		return r != nil && r.Verdict == wire.KeyDone && r.Freezes < c.known.Weight
 	}
-	switch {
-	case !reminded:
-		return "the old parties have yet to take this coordinator's copy of the freezes"
-	case count(replies, forgetful) >= c.old.Threshold:
+	if count(replies, forgetful) >= c.old.Threshold {
 		return "the old parties have fewer freezes than the cluster had; restore the latest backup (docs/runbook.md#keys-lost)"
 	}
 	return ""
 }
 
-// LinkUp implements host.Machine.
-func (c *Courier) LinkUp(peer ident.Peer) {
-	if c.calls.LinkUp(peer); peer.Cell == c.old.cell {
-		c.reminder.LinkUp(peer)
-	}
+// list tells a party of the freezes that the courier's owner has kept, which it takes before it serves this link (rule 41).
+func (c *Courier) list(to ident.Peer) {
+	_, head := c.known.Facts.Freezes()
+	c.host.Send(to, &wire.Listing{Freezes: head, FreezeWeight: head.Version})
 }
 
 // LinkDown implements host.Machine. It takes back what a new party has signed for, since that may return without its disk.
 func (c *Courier) LinkDown(peer ident.Peer) {
-	c.reminder.LinkDown(peer)
 	c.calls.LinkDown(peer)
 	c.showSum(peer, new(wire.FreezeReply))
 }

@@ -14,7 +14,6 @@ import (
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/keys/handover"
 	"keelway.example/oncesig/internal/node/config"
-	"keelway.example/oncesig/internal/peers/reminder"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -89,16 +88,14 @@ func noted(cfg *config.Coordinator, epoch ident.Cluster) (known handover.Old, _ 
 		return known, err
 	}
 	ofUnit, _ := seen.Load(cfg.KeysNoteIn(unitState)) // which may be another user's
-	known.Freezes = new(reminder.Memo)
+	known.Facts = note.Facts
+	records, _ := ofUnit.Memo().Freezes()
+	if err := known.Facts.RecallFreezes(records); err != nil {
+		return known, err
+	}
 	for _, e := range []*seen.Epoch{note.Epoch(epoch.ID), ofUnit.Epoch(epoch.ID)} {
 		known.Runs = max(known.Runs, e.Runs(epoch.Threshold))
 		known.Weight = max(known.Weight, e.Weight(epoch.Threshold))
-		if e.Freezes != nil {
-			records, _ := e.Freezes.Records()
-			if err := known.Freezes.Recall(records); err != nil {
-				return known, err
-			}
-		}
 		for p := range epoch.Everyone().All() {
 			known.Noted[p] = append(known.Noted[p], e.Landmarks(p)...)
 		}
@@ -129,7 +126,7 @@ func (b *bridge) LinkUp(peer ident.Peer)   { b.Step(func() { b.courier.LinkUp(pe
 func (b *bridge) LinkDown(peer ident.Peer) { b.Step(func() { b.courier.LinkDown(peer) }) }
 
 func (b *bridge) Receive(from ident.Peer, m wire.Message) {
-	if m.Type().AboutKeys() {
+	if m.Type().AboutKeys() || m.Type() == wire.TypeListing {
 		b.Step(func() { b.courier.Receive(from, m) })
 	}
 }

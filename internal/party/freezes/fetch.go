@@ -15,8 +15,8 @@ import (
 
 const (
 	cursorsName    = "policies/freezes.cursors"
-	cursorsVersion = 2 // adds fileSize and compacted
-	maxCursors     = 1 << 12
+	cursorsVersion = 3 // 2 added fileSize and compacted, and 3 coordinators
+	maxCursors     = 1 << 17
 	saveEvery      = time.Second
 
 	// A peer has firstWait to give a page, and twice as long after each that it has not.
@@ -52,7 +52,7 @@ type source struct {
 	wait, askAt time.Duration
 }
 
-// cursor is the place in another party's log up to which this one has synced everything.
+// cursor is the place in another node's log up to which this one has synced everything.
 type cursor struct {
 	party ident.Peer
 	place ident.Edition
@@ -70,6 +70,7 @@ func (k *Keeper) Hindrance() error { return cmp.Or(k.unsure(), k.passedOver(), e
 // LinkDown forgets a peer.
 func (k *Keeper) LinkDown(peer ident.Peer) {
 	delete(k.carried, peer)
+	k.reader.LinkDown(peer)
 	k.sources = slices.DeleteFunc(k.sources, func(s *source) bool { return s.Peer == peer })
 }
 
@@ -100,6 +101,8 @@ func (k *Keeper) cursor(peer ident.Peer) *ident.Edition {
 
 func (k *Keeper) takeListing(from ident.Peer, m *wire.Listing) {
 	if !from.IsParty() {
+		k.followEpochs()
+		k.reader.Listed(from, m.Freezes, *k.cursor(from))
 		return
 	}
 	s := k.follow(from)
@@ -190,7 +193,9 @@ func (s *savedCursors) fieldsOf(version int, c *codec.Codec) {
 	}
 	codec.List(c, &s.cursors, maxCursors, func(at *cursor, c *codec.Codec) {
 		codec.Uint(c, &at.party.Cell)
-		codec.Uint(c, &at.party.Party)
+		if codec.Uint(c, &at.party.Party); version > 2 {
+			codec.Uint(c, &at.party.Coordinator)
+		}
 		at.place.Fields(c)
 	})
 }

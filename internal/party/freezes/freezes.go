@@ -1,6 +1,7 @@
 // Package freezes is a party's side of freezing keys (rule 36). It certifies owners' changes
 // (steps.go), takes certified records in (intake.go), keeps them in a log (log.go), and
-// fetches those that its peers and twins have (fetch.go), even if its cell was removed (cells.go).
+// fetches those that its peers and twins have (fetch.go), even if its cell was removed (cells.go),
+// and those that coordinators have kept (coordinators.go).
 //
 // The table that signing reads has just what the log has synced.
 //
@@ -8,7 +9,7 @@
 //
 //   - policies/freezes.log (version 1): each freeze and thaw, with four parties' signatures. If lost
 //     or damaged: fetched from a peer or a backup.
-//   - policies/freezes.cursors (version 1 or 2): how far it has copied each peer's log of those, and where its own
+//   - policies/freezes.cursors (version 1 to 3): how far it has copied each peer's and coordinator's log of those, and where its own
 //     then ended. If lost or damaged: they are read again.
 //   - policies/freezes.listed (version 1): the revision up to which no freeze passed its cell over. If lost or
 //     damaged: the last stored revision that lists the cell.
@@ -87,6 +88,7 @@ type Keeper struct {
 	serving
 	pacing
 	membership
+	coordinators
 }
 
 // Open reads the party's freezes. It blocks. What is damaged comes back from its peers.
@@ -95,14 +97,15 @@ func Open(cfg Config) *Keeper {
 	sweep(cfg.Disk, remainsDir)
 	k.Table = newTable(&k.cfg, tableDir)
 	k.charged = map[ident.Peer]int{}
-	k.reminding = map[ident.Peer]bool{}
 	k.paidUntil = map[account]time.Duration{}
 	k.level = map[ident.Peer]bool{}
 	k.carried = map[ident.Peer]carriages{}
 	k.calls = map[wire.Ticket]call{}
+	k.openCoordinators()
 	k.loadListed()
 	saved := k.loadCursors()
-	damaged, err := k.log.load(func(ch *freeze.Change) {
+	damaged, err := k.log.loadEach(func(ch *freeze.Change, encoded []byte) {
+		k.covered.add(encoded)
 		k.Table.Apply(ch)
 		if k.log.end == saved.end {
 			k.cursors = saved.cursors
@@ -130,6 +133,8 @@ func (k *Keeper) Tick() {
 	for _, s := range k.sources {
 		k.fetch(s)
 	}
+	k.followEpochs()
+	k.reader.Advance()
 	k.saveCursors()
 	k.check()
 	k.work()
@@ -145,6 +150,7 @@ func (k *Keeper) Receive(from ident.Peer, message wire.Message) bool {
 		k.serve(from, m)
 		return true
 	case *wire.FreezeReply:
+		k.reader.Receive(from, m)
 		k.takePage(from, m)
 		k.endCall(from, m)
 		return true

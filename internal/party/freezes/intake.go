@@ -207,7 +207,11 @@ func (k *Keeper) write(r *round) {
 
 func (k *Keeper) endRound(r *round, err error) {
 	for _, a := range r.arrivals {
-		a.done(cmp.Or(a.err, err, k.Table.Err()))
+		failure := cmp.Or(a.err, err, k.Table.Err())
+		for i := 0; i < len(a.records) && failure == nil; i++ {
+			k.covered.add(a.records[i])
+		}
+		a.done(failure)
 	}
 	k.busy = false
 	k.work()

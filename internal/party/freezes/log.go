@@ -79,6 +79,10 @@ func (l *log) advance(offset int64, record []byte) {
 }
 
 func (l *log) load(visit func(*freeze.Change)) (damaged int64, _ error) {
+	return l.loadEach(func(ch *freeze.Change, _ []byte) { visit(ch) })
+}
+
+func (l *log) loadEach(visit func(_ *freeze.Change, encoded []byte)) (damaged int64, _ error) {
 	size, err := l.fileSize()
 	if err != nil {
 		return 0, err
@@ -90,7 +94,7 @@ func (l *log) load(visit func(*freeze.Change)) (damaged int64, _ error) {
 		}
 		l.advance(offset, encoded)
 		l.unsynced = true
-		visit(&r.Change)
+		visit(&r.Change, encoded)
 		return nil
 	})
 }

@@ -29,7 +29,6 @@ var (
 type serving struct {
 	charged      map[ident.Peer]int // by identity
 	chargedInAll int
-	reminding    map[ident.Peer]bool // by identity
 
 	audited audits
 	carried map[ident.Peer]carriages // by the courier that showed them
@@ -64,8 +63,8 @@ func (reply replier) with(answer wire.FreezeReply) func(error) {
 }
 
 func (k *Keeper) serve(from ident.Peer, m *wire.FreezeCall) {
-	if m.Step == wire.FreezeNames || m.Step == wire.FreezeCopy || m.Step == wire.FreezeRemind {
-		k.serveReminder(from, m)
+	if m.Step == wire.FreezeNames || m.Step == wire.FreezeCopy {
+		k.serveReader(from, m)
 		return
 	}
 	cost := m.Cost()

@@ -161,7 +161,8 @@ func (k *Keeper) loaded(l log) {
 }
 
 func (k *Keeper) fetchAgain() {
-	k.cursors = nil
+	k.cursors, k.covered = nil, names{}
+	k.reader.Restart()
 	for i, s := range k.sources { // anew, so that no page that is under way moves a cursor
 		k.sources[i] = &source{Peer: s.Peer, head: s.head, listed: s.listed, ahead: s.ahead}
 	}

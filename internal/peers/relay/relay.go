@@ -64,6 +64,7 @@ type Relay struct {
 type peer struct {
 	ident.Peer
 	has    *policy.Holding // nil until it has said
+	level  bool
 	tellAt time.Duration
 	owes   [ident.MaxParties + 1]bool // by topic
 	sent   [ident.MaxParties + 1]delivery
@@ -174,7 +175,7 @@ func (r *Relay) NoteSucceeded() {
 	}
 }
 
-// SetFreezes changes what the listings say of this party's freezes, and tells its peers.
+// SetFreezes changes what the listings say of this node's freezes, and tells its peers.
 func (r *Relay) SetFreezes(head ident.Edition, weight uint64) {
 	r.freezes = head
 	r.freezeWeight = weight
@@ -306,7 +307,7 @@ func (r *Relay) lacks(p *peer, topic ident.Party) ident.Edition {
 }
 
 func (r *Relay) noteLevel(p *peer) {
-	if p.has == nil || !p.IsParty() {
+	if p.has == nil {
 		return
 	}
 	for topic := range ident.Party(len(r.epoch.Parties) + 1) {
@@ -314,7 +315,15 @@ func (r *Relay) noteLevel(p *peer) {
 			return
 		}
 	}
-	r.level[p.Cell] = r.level[p.Cell].With(p.Party)
+	if p.level = true; p.IsParty() {
+		r.level[p.Cell] = r.level[p.Cell].With(p.Party)
+	}
+}
+
+// HasAllOf reports whether the relay has every file of some listing that came over a link.
+func (r *Relay) HasAllOf(id ident.Peer) bool {
+	p := r.find(id)
+	return p != nil && p.level
 }
 
 func (r *Relay) give(p *peer, asked *wire.Listing) {

@@ -35,9 +35,8 @@ const (
 	FreezeCarried                       // the Party of a successor, with its sum's Digest and Signature; nothing
 	FreezeVouch                         // a revision, in After; nothing, if no freeze has passed the party's cell over up to that one
 	FreezeCopy                          // After, and in Records some names from that page; the first few of those Records
-	FreezeRemind                        // Records from that copy; nothing
 	FreezeVouchToFill                   // as FreezeVouch, from a removed cell that has seen no other get the keys, or a new one that was restored
-	FreezeNames                         // as FreezeFetch, for a coordinator, with a RecordName in place of each record
+	FreezeNames                         // as FreezeFetch, between a party and a coordinator, with a RecordName in place of each record
 )
 
 // RecordName stands for an encoded record of freezes.

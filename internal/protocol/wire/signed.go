@@ -16,7 +16,7 @@ type Listing struct {
 	WantedManifest ident.Edition
 	// Echo, unless it is zero, asks for an empty PolicyCopy that repeats it.
 	Echo uint64
-	// Freezes is where a party's log of freezes ends, and FreezeWeight how many its table has had (rule 36).
+	// Freezes is where the sender's log of freezes ends, and FreezeWeight how many its table has had (rule 36).
 	Freezes      ident.Edition
 	FreezeWeight uint64
 }

@@ -1,0 +1,97 @@
+package facts
+
+import (
+	"cmp"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/relay"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/policy"
+)
+
+// Teller is a [relay.Relay] between a memo and the parties of one cell. Its methods are steps.
+type Teller struct {
+	*relay.Relay
+	host   host.Host
+	memo   *Memo
+	reader Reader
+
+	// What the relay has been given of the memo.
+	filesVersion uint64
+	head         ident.Edition
+}
+
+// NewTeller returns one with no links.
+func NewTeller(h host.Host, m *manifest.Manifest, memo *Memo) *Teller {
+	t := &Teller{host: h, memo: memo}
+	note := func() { memo.AddFiles(t.History().Files(), t.All()) }
+	t.Relay = relay.New(h, m, func(*policy.Signed) { note() })
+	t.Revised = note
+	t.reader = Reader{Host: h, Has: memo.has, Take: t.take}
+	t.Tick()
+	return t
+}
+
+// Latest is the furthest manifest that is known.
+func (t *Teller) Latest() *manifest.Manifest {
+	return cmp.Or(t.History().Successor(), t.History().Latest())
+}
+
+func (t *Teller) take(records [][]byte, done func(error)) {
+	latest := t.Latest()
+	var err error
+	t.host.Work(host.Refill, func() { err = t.memo.AddFreezes(records, latest) }, func() { done(err) })
+}
+
+// Tick should be called a few times a second, or more.
+func (t *Teller) Tick() {
+	if all, version := t.memo.Files(); version != t.filesVersion {
+		t.filesVersion = version
+		for i := range all {
+			t.adopt(&all[i])
+		}
+	}
+	if _, head := t.memo.Freezes(); head != t.head {
+		t.head = head
+		t.SetFreezes(head, head.Version)
+	}
+	t.reader.Advance()
+}
+
+func (t *Teller) adopt(f *Files) {
+	for _, m := range f.History.Files() {
+		if !t.Examined(m.Edition()) {
+			t.AdoptManifest(m)
+		}
+	}
+	for _, s := range f.Policies {
+		if s != nil && f.Epoch() == t.History().Latest().Cluster().ID {
+			t.Adopt(s)
+		}
+	}
+}
+
+// LinkUp lists all that the memo has now.
+func (t *Teller) LinkUp(peer ident.Peer) {
+	t.Tick()
+	t.Relay.LinkUp(peer)
+}
+
+// LinkDown forgets a party.
+func (t *Teller) LinkDown(peer ident.Peer) {
+	t.Relay.LinkDown(peer)
+	t.reader.LinkDown(peer)
+}
+
+// Receive reports whether a linked party's message was for the teller alone.
+func (t *Teller) Receive(from ident.Peer, message wire.Message) bool {
+	switch m := message.(type) {
+	case *wire.Listing:
+		t.reader.Listed(from, m.Freezes, ident.Edition{})
+	case *wire.FreezeReply:
+		return t.reader.Receive(from, m)
+	}
+	return t.memo.Answer(t.host, from, message) || t.Relay.Receive(from, message)
+}
