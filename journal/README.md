@@ -69,6 +69,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Every operator allows the exact list of an import](importing-keys.md) | A client's right to import | Argued: one stolen token could give labels keys that it knows. 60,000 keys come in within 15 s. | Yes |
 | [Operators deal an export, and running parties never do](exporting-keys.md) | A courier, as in a succession | Argued: no message can then make a party give shares away. Reading the rule first found seven flaws. | Yes |
 | [Parties certify a freeze, and the certificate is the record](freezing-keys.md) | The owner signs it | Argued: nobody can tell when an owner signed. A million frozen paths add 1 to 2% to the parties' CPU. | Yes |
+| [A call about freezes waits for its answer](waiting-for-freezes.md) | Refuse it after a second, and let it go on for its repeat | That caused four more bugs. On starved parties 9,000 paths failed 3 times of 3, and now take 7 to 31 s. | Yes |
 | [Pin the cluster's ID in the party's secret](setup-and-policy.md) | Trust any manifest that the operator signed | Argued: a host could choose its own witnesses | Yes |
 | [Parties pass on every operator's policy](revocation.md) | Each sends only its own | One host undid a revocation, and 10 of 10 requests were signed | Yes, as part of the next row |
 | [Relay all signed files, and have commands ask the parties](signed-state.md) | Believe the file at hand | Old files were believed in five places, each with a failing case | Yes |
@@ -156,6 +157,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Keep a job's state in one transaction](job-store.md) | One statement outside a transaction | Behind PgBouncer, up to 44% of those failed | Yes |
 | [Keep the file of jobs in SQLite, with a chain of checksums](job-file.md) | More checks around bbolt, or a tree of our own | One flipped bit made bbolt forget jobs or crash | Yes |
 | [An empty value is refused](api-input.md) | It means the default | A worker with an unset variable signed anew on each try | Yes |
+| [A token must look random](tokens.md) | Only RFC 6750's characters, and a warning | `payments-workers` would still sign. Of 500,000 tokens from `openssl rand -hex 16`, none was refused. | Yes |
 | [A balancer's checks use no TLS](balancer.md) | Checks under TLS | With 9,500 connections, none of 160,000 calls was signed | Yes |
 | [400 connections from the balancer to each gateway](balancer.md#the-collapse-was-the-configurations) | 2,000 | At 10,000 calls a second, none was in time after a fault; now 99.97% or more | Yes |
 | [A client's rate limit takes a batch whole, on credit](gateway-clients.md) | A token bucket that takes the rows that fit | Argued: a batch that is sent again whole would never finish | Yes |
