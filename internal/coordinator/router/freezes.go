@@ -131,12 +131,17 @@ func (e *Epochs) Store(ctx context.Context, record *freeze.Record, seen freeze.S
 	return total, nil
 }
 
-// noteWait is for this coordinator's own disk, which must not hold a freeze up.
+// noteWait is for this coordinator's own disk, which must not hold up a freeze or a revocation.
 const noteWait = 100 * time.Millisecond
 
 // remember notes a change that is done, in case every party loses it before it is copied.
 func (e *Epochs) remember(ctx context.Context, chain *chain, record *freeze.Record) {
 	_ = e.cfg.Note.Memo().AddFreezes([][]byte{codec.Append(nil, record.Fields)}, chain.epochs[0].view.Load().manifest) // a repeat needs no certificate
+	e.syncNote(ctx)
+}
+
+// syncNote comes before an answer that says that a fact holds.
+func (e *Epochs) syncNote(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, noteWait)
 	defer cancel()
 	_ = e.cfg.Note.Sync(ctx) // a failure is logged

@@ -44,6 +44,7 @@ func (e *Epochs) Poll(ctx context.Context, id ident.ClusterID, fresh policy.Chal
 			}
 		}
 	}
+	e.syncNote(ctx)
 	all.Policies = policy.Latest(all.Policies)
 	return all, err
 }
