@@ -67,5 +67,9 @@ func CheckTargets(q *freeze.Query) *Refusal {
 	return checkGroup(q.Group)
 }
 
-// WhyFrozen is the message with which a request to sign is denied for a freeze.
-const WhyFrozen = "the group's owner has frozen this key"
+// The messages with which a request to sign is denied.
+const (
+	WhyFrozen    = "the group's owner has frozen this key"
+	WhyDisabled  = "the operators have disabled this key"
+	WhyForbidden = "the parties' policies do not let this client use this key"
+)
