@@ -59,6 +59,7 @@ func (c *Copier) Doubt(q Question) (why string, unheard ident.PartySet) {
 	const cure = "; start them, on empty disks if theirs are lost (docs/use/keys.md#when-a-key-is-called-unknown)"
 	switch both := c.areLowest(q.Lowest); {
 	case c.succeeded() && c.Informed():
+		why = "its epoch has a successor, which may have more keys; once the handover has ended, install the successor's manifest on the coordinator"
 	case !c.succeeded() && !c.Makes() && (!both || c.self.Cell != q.Lowest[1]):
 		why = fmt.Sprintf("only cell %d, which makes keys, can tell; mend that, or remove the cell", c.Maker())
 		if !c.twinIn(c.Maker(), func(*source) bool { return true }) {

@@ -22,7 +22,7 @@ import (
 const closedFile = "keys/succession/closed"
 
 var (
-	errClosed    = errors.New("its epoch has a successor, which will make keys once the handover has ended")
+	errClosed    = errors.New("its epoch has a successor, which makes the keys; once the handover has ended, install the successor's manifest on the coordinator")
 	errUnsigned  = errors.New("its operator has not signed the successor")
 	errUncarried = errors.New("the new parties have yet to take all its freezes")
 )
