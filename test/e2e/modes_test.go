@@ -9,11 +9,12 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
-var passedAround = regexp.MustCompile(`(?m)^format = ['"]oncesig (card|client card|manifest|policy)['"]$`)
+var passedAround = regexp.MustCompile(`(?m)\A(#.*\n)*format = ['"]oncesig (card|client card|manifest|policy)['"]$`)
 
 func TestOnlyFilesThatArePassedAroundAreOpenToOthers(t *testing.T) {
 	c := start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3, Jobs: true}}).own()
@@ -55,7 +56,7 @@ func TestOnlyFilesThatArePassedAroundAreOpenToOthers(t *testing.T) {
 
 // nothingBeside is an error until a note has its copy of the freezes.
 func nothingBeside(note string) error {
-	if beside, _ := filepath.Glob(note + ".*"); len(beside) == 0 {
+	if beside, _ := filepath.Glob(note + seen.FreezesSuffix); len(beside) == 0 {
 		return fs.ErrNotExist
 	}
 	return nil

@@ -24,7 +24,6 @@ const (
 	SignedSuffix  = ".signed"  // an epoch's part has its manifests, an empty item, and its policies
 )
 
-// besideFormat is for reading, since release 0.7.0 let everyone read the freezes.
 var besideFormat = textfile.Format{Name: "copy of signed facts", Version: 1, MaxBytes: 64 * facts.MaxBytes}
 
 type part struct {
@@ -147,9 +146,8 @@ func (b *beside) write(log *slog.Logger) {
 	}
 	all := b.gather()
 	data := codec.Append(nil, all.fields)
-	sum, private := sha256.Sum256(data), besideFormat
-	private.Secret = true // since a path may be all that hides a derived key
-	err := private.Replace(b.path, append(data, sum[:]...))
+	sum := sha256.Sum256(data)
+	err := besideFormat.Replace(b.path, append(data, sum[:]...))
 	if err != nil && !b.failing {
 		log.Error("cannot write beside the note of keys; set keys_note to a file in a directory that it can write", "err", err)
 	}
