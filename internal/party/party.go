@@ -4,6 +4,7 @@ package party
 
 import (
 	"encoding/json"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
@@ -75,6 +76,8 @@ type Party struct {
 	freezes *freezes.Keeper
 	marks   *marks.Keeper
 
+	unadmitted []*unadmitted
+
 	draining, finishing bool
 }
 
@@ -136,6 +139,9 @@ func (p *Party) tick() {
 	p.copier.Tick()
 	p.freezes.Tick()
 	p.marks.Tick()
+	for _, u := range slices.Clone(p.unadmitted) {
+		p.admit(u)
+	}
 	p.reserve.Tick()
 	p.pump()
 	p.listLanes()
@@ -145,6 +151,9 @@ func (p *Party) tick() {
 
 // LinkUp implements host.Machine.
 func (p *Party) LinkUp(peer ident.Peer) {
+	if p.forgetUnadmitted(peer); !peer.IsParty() {
+		p.unadmitted = append(p.unadmitted, &unadmitted{Peer: peer})
+	}
 	p.keys.LinkUp(peer)
 	p.marks.LinkUp(peer)
 	p.policies.LinkUp(peer)
@@ -155,6 +164,7 @@ func (p *Party) LinkUp(peer ident.Peer) {
 
 // LinkDown implements host.Machine.
 func (p *Party) LinkDown(peer ident.Peer) {
+	p.forgetUnadmitted(peer)
 	p.keys.LinkDown(peer)
 	p.marks.LinkDown(peer)
 	p.policies.LinkDown(peer)
@@ -164,8 +174,7 @@ func (p *Party) LinkDown(peer ident.Peer) {
 	p.lanes.Forget(peer)
 }
 
-// Receive implements host.Machine.
-func (p *Party) Receive(from ident.Peer, m wire.Message) {
+func (p *Party) receive(from ident.Peer, m wire.Message) {
 	link := p.links.Find(from)
 	if p.freezes.Receive(from, m) {
 		return
