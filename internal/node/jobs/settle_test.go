@@ -235,7 +235,7 @@ func TestAGatewayThatStartsAtAStaleCopyStopsNoOther(t *testing.T) {
 		c.want("signed", sign(sound))
 		for _, call := range []func(*jobs.Gateway) jobs.Result{sign, cancel, lookUp} {
 			c.want("retry", call(c.gatewayAt(1)))
-			c.want("signed", cancel(c.gatewayAt(0)))
+			c.want("id_conflict", signAnother(sound)) // which takes a poll
 		}
 	})
 }
