@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -195,10 +196,11 @@ func TestTwoCopiesOfAStoreGiveAJobOneOutcome(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			h := &history{copies: newCopies(t, seed)}
 			h.faults = []float64{0, 0.1, 0.3}[seed%3]
-			copied, wait := false, time.Duration(h.random.IntN(400))*time.Millisecond
+			plan := rand.New(rand.NewPCG(seed, 1))
+			copied, wait := false, time.Duration(plan.IntN(400))*time.Millisecond
 			var callers sync.WaitGroup
 			for side := range 3 {
-				calls, first := h.random.Perm(5)[:3], time.Duration(h.random.IntN(300))*time.Millisecond
+				calls, first := plan.Perm(5)[:3], time.Duration(plan.IntN(300))*time.Millisecond
 				at := func() int { // the third gateway moves between them
 					if copied && (side == 1 || side == 2 && h.random.IntN(2) == 0) {
 						return 1
