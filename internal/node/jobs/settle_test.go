@@ -28,6 +28,7 @@ type copies struct {
 	lists      [7]mark.Set // the parties'
 	signatures map[string][64]byte
 	writers    byte
+	doubts     float64 // the chance that an unsigned ID is in doubt
 }
 
 type database struct {
@@ -128,7 +129,7 @@ func (c *copies) Submit(calls []*service.Call) {
 }
 
 func (c *copies) decide(call *service.Call) *service.Refusal {
-	id, doubt := call.ID.String(), c.fault()
+	id, doubt := call.ID.String(), c.random.Float64() < c.doubts
 	signature, signed := c.signatures[id]
 	switch {
 	case signed:
@@ -195,7 +196,7 @@ func TestTwoCopiesOfAStoreGiveAJobOneOutcome(t *testing.T) {
 	for seed := uint64(0); seed < 600 && !t.Failed(); seed++ {
 		synctest.Test(t, func(t *testing.T) {
 			h := &history{copies: newCopies(t, seed)}
-			h.faults = []float64{0, 0.1, 0.3}[seed%3]
+			h.faults, h.doubts = []float64{0, 0, 0.2}[seed%3], []float64{0, 0.3, 0.9, 0.9, 1}[seed%5]
 			plan := rand.New(rand.NewPCG(seed, 1))
 			copied, wait := false, time.Duration(plan.IntN(400))*time.Millisecond
 			var callers sync.WaitGroup
@@ -226,8 +227,9 @@ func TestTwoCopiesOfAStoreGiveAJobOneOutcome(t *testing.T) {
 		})
 	}
 	if min(outcomes[string(job.Signed)], outcomes[string(job.NeverSigned)], outcomes[string(job.Withdrawn)], outcomes[""]) == 0 {
-		t.Errorf("the outcomes were %v", outcomes)
+		t.Error("some outcome never came")
 	}
+	t.Log(outcomes)
 }
 
 func TestAGatewayThatStartsAtAStaleCopyStopsNoOther(t *testing.T) {
