@@ -2,14 +2,13 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
@@ -24,22 +23,18 @@ type Target struct {
 	Path string
 }
 
-// freezesAtOnce keeps within what a party allows one coordinator.
-const freezesAtOnce = 4
+const (
+	// freezesAtOnce keeps within what a party allows one coordinator.
+	freezesAtOnce = 4
+	// freezeTry is how long a coordinator gets to read a batch's states and change them.
+	freezeTry = 2*service.FreezePatience + time.Second
+)
 
 // Freeze stops targets signing, for every client and in every cell. The policies must name this
 // client as an owner of their group. It returns how many parties could be rolled back without
 // undoing that, which is n-t if all are up. After an error some may be frozen, so call it again.
 func (c *Client) Freeze(ctx context.Context, group string, targets ...Target) (withstands int, _ error) {
-	var nonce freeze.Nonce
-	rand.Read(nonce[:])
-	var at time.Time // a gateway goes by its own clock, and takes the marks only to see whether a try is late
-	if c.cfg.Identity != nil {
-		at = time.Now()
-	}
-	return eachChange(group, targets, func(q freeze.Query) (*pb.FreezeResponse, error) {
-		return c.freeze(ctx, q, nonce, at)
-	})
+	return c.eachChange(ctx, group, targets, c.freezing)
 }
 
 // Thaw first asks which freezes the targets have, and then ends those and no later one. If a target is frozen again
@@ -49,14 +44,14 @@ func (c *Client) Thaw(ctx context.Context, group string, targets ...Target) (wit
 	if err != nil {
 		return 0, err
 	}
-	return eachChange(group, targets, func(q freeze.Query) (*pb.FreezeResponse, error) {
+	return c.eachChange(ctx, group, targets, func(q freeze.Query) batchTry[pb.FreezeResponse] {
 		states := make(freeze.States, len(q.Targets))
 		for i, t := range q.Targets {
 			states[i] = seen[t]
 		}
-		return unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
+		return func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
 			return c.sendChange(ctx, api, q.Thawing(states))
-		})
+		}
 	})
 }
 
@@ -81,19 +76,16 @@ func (c *Client) Frozen(ctx context.Context, group string, targets ...Target) ([
 }
 
 func (c *Client) statesOf(ctx context.Context, group string, targets []Target) (map[freeze.Target]freeze.State, error) {
-	var mu sync.Mutex
 	seen := map[freeze.Target]freeze.State{}
-	return seen, eachQuery(group, targets, func(q freeze.Query) error {
-		now, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*freeze.States, error) {
-			now, err := c.freezeStates(ctx, api, q)
+	return seen, eachQuery(ctx, c, group, targets, func(q freeze.Query) batchTry[freeze.States] {
+		return func(ctx context.Context, api pb.SignerClient) (*freeze.States, error) {
+			now, _, err := c.freezeStates(ctx, api, q)
 			return &now, err
-		})
-		mu.Lock()
-		defer mu.Unlock()
-		for i := 0; i < len(q.Targets) && err == nil; i++ {
-			seen[q.Targets[i]] = (*now)[i]
 		}
-		return err
+	}, func(q freeze.Query, now *freeze.States) {
+		for i, t := range q.Targets {
+			seen[t] = (*now)[i]
+		}
 	})
 }
 
@@ -101,40 +93,68 @@ func (t Target) inner() freeze.Target {
 	return freeze.Target{Key: ident.Key(t.Key), Path: pb.Label(t.Path)}
 }
 
-// eachQuery checks all the targets, and then does something with each batch. One that fails stops no other.
-func eachQuery(group string, targets []Target, do func(freeze.Query) error) error {
-	if len(targets) == 0 {
-		return invalid("keys", errors.New("none was given"))
+// batchTry is one try of a batch, at one coordinator.
+type batchTry[Reply any] func(context.Context, pb.SignerClient) (*Reply, error)
+
+// eachQuery checks all the targets, tries each batch until it has a reply, and passes those to take, one at a time. One that fails stops no other.
+// It keeps only as many under way as should end in half of a coordinator's patience. More would all be late together on slow parties, at every try (rule 33).
+func eachQuery[Reply any](ctx context.Context, c *Client, group string, targets []Target,
+	begin func(freeze.Query) batchTry[Reply], take func(freeze.Query, *Reply),
+) error {
+	distinct, err := distinctTargets(targets)
+	if err != nil {
+		return err
 	}
-	var distinct []freeze.Target
+	var mu sync.Mutex
+	var calls errgroup.Group
+	underWay, room := 0, 1
+	ended := make(chan int, freezesAtOnce) // with the room that its pace allows
+	for some := range slices.Chunk(distinct, freeze.MaxItems) {
+		for ; underWay >= room; underWay-- {
+			room = <-ended
+		}
+		underWay++
+		q, sharing := freeze.Query{Group: pb.Group(group), Targets: some}, time.Duration(room)
+		calls.Go(func() error {
+			try, longest := begin(q), time.Millisecond
+			reply, err := unaryInTurn(ctx, c, 0, freezeTry, func(ctx context.Context, api pb.SignerClient) (*Reply, error) {
+				defer func(began time.Time) { longest = max(longest, time.Since(began)) }(time.Now())
+				return try(ctx, api)
+			})
+			ended <- min(max(int(sharing*service.FreezePatience/2/longest), 1), freezesAtOnce)
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				take(q, reply)
+			}
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+func distinctTargets(targets []Target) (distinct []freeze.Target, _ error) {
+	if len(targets) == 0 {
+		return nil, invalid("keys", errors.New("none was given"))
+	}
 	seen := make(map[freeze.Target]bool, len(targets))
 	for _, given := range targets {
 		t := given.inner()
 		if no := service.CheckPath(t.Path); given.Path != "" && no != nil {
-			return invalid("path", errors.New(no.Message))
+			return nil, invalid("path", errors.New(no.Message))
 		}
 		if !seen[t] {
 			seen[t] = true
 			distinct = append(distinct, t)
 		}
 	}
-	var calls errgroup.Group
-	calls.SetLimit(freezesAtOnce)
-	for some := range slices.Chunk(distinct, freeze.MaxItems) {
-		calls.Go(func() error { return do(freeze.Query{Group: pb.Group(group), Targets: some}) })
-	}
-	return calls.Wait()
+	return distinct, nil
 }
 
-func eachChange(group string, targets []Target, change func(freeze.Query) (*pb.FreezeResponse, error)) (int, error) {
-	var mu sync.Mutex
+func (c *Client) eachChange(ctx context.Context, group string, targets []Target, begin func(freeze.Query) batchTry[pb.FreezeResponse]) (int, error) {
 	withstands := ident.MaxParties
-	err := eachQuery(group, targets, func(q freeze.Query) error {
-		reply, err := change(q)
-		mu.Lock()
-		defer mu.Unlock()
-		withstands = min(withstands, int(reply.GetWithstands()))
-		return err
+	err := eachQuery(ctx, c, group, targets, begin, func(_ freeze.Query, reply *pb.FreezeResponse) {
+		withstands = min(withstands, int(reply.Withstands))
 	})
 	if err != nil {
 		return 0, err
@@ -142,59 +162,57 @@ func eachChange(group string, targets []Target, change func(freeze.Query) (*pb.F
 	return withstands, nil
 }
 
-func (c *Client) freeze(ctx context.Context, q freeze.Query, nonce freeze.Nonce, at time.Time) (*pb.FreezeResponse, error) {
-	var now freeze.States
-	return unaryInTurn(ctx, c, 0, freezeTry, func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
-		if now == nil {
-			read, err := c.freezeStates(ctx, api, q)
+// freezing keeps each target's new mark for as long as that can win. So all the tries are one freeze, and no late one outlasts its thaw.
+func (c *Client) freezing(q freeze.Query) batchTry[pb.FreezeResponse] {
+	var planned []freeze.Mark
+	mustRead := true
+	return func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
+		if mustRead {
+			now, next, err := c.freezeStates(ctx, api, q)
 			if err != nil {
 				return nil, err
 			}
-			now = read
+			for i := range min(len(planned), len(next)) {
+				if now[i].Admits(planned[i]) {
+					next[i] = planned[i]
+				}
+			}
+			planned = next
 		}
-		reply, err := c.sendChange(ctx, api, q.Freezing(now, nonce, at))
+		reply, err := c.sendChange(ctx, api, freeze.Change{Query: q, Marks: planned})
 		refusal := line.Explain("", err)
-		if !overRateLimit(refusal) { // or reading again could take each request that the limit allows
-			now = nil
-		}
-		if errors.Is(refusal, ErrConflict) {
-			return nil, errors.New("the keys were thawed meanwhile") // this try is not late, so another follows
+		mustRead = !overRateLimit(refusal) // or reading again could take each request that the limit allows
+		switch {
+		case errors.Is(refusal, ErrConflict):
+			return nil, errors.New("the keys were frozen or thawed since they were read") // this try is not late, so another follows
+		case refusal != nil && c.cfg.Identity != nil && strings.HasSuffix(refusal.Error(), refusalOfMarksIn060):
+			return nil, errors.New("the parties run oncesig 0.6.0, which refuses this release's marks; upgrade them, or freeze with a gateway's token or with 0.6.0")
 		}
 		return reply, err
-	})
+	}
 }
+
+// refusalOfMarksIn060 is in other words in every later release.
+const refusalOfMarksIn060 = `says "the keys were frozen or thawed meanwhile"`
 
 func (c *Client) sendChange(ctx context.Context, api pb.SignerClient, change freeze.Change) (*pb.FreezeResponse, error) {
 	request, cover := c.freezeRequest(change.Query, change.Digest)
 	for i := range change.Marks {
-		request.Keys[i].Mark = change.Marks[i][:]
+		if change.Thaw || c.cfg.Identity != nil {
+			request.Keys[i].Mark = change.Marks[i][:]
+		} else {
+			request.Keys[i].NextMark = change.Marks[i][:]
+		}
 	}
 	call := api.Freeze
 	if change.Thaw {
 		call = api.Thaw
 	}
-	reply, err := seeThrough(ctx, call, request, cover)
+	reply, err := call(ctx, request, cover)
 	if err != nil {
 		return nil, err
 	}
 	return reply, c.cfg.Identity.inner().CheckReceipts(&change, reply.Receipts)
-}
-
-// seeThrough repeats a call, as part of one try, while its coordinator is still at work on it. Another would start afresh.
-func seeThrough[Reply any](ctx context.Context, call func(context.Context, *pb.FreezeRequest, ...grpc.CallOption) (*Reply, error),
-	request *pb.FreezeRequest, cover line.Covering,
-) (*Reply, error) {
-	for {
-		reply, err := call(ctx, request, cover)
-		if no, ok := errors.AsType[*Refusal](line.Explain("", err)); !ok || no.Message != service.StillUnderWay {
-			return reply, err
-		}
-		select {
-		case <-ctx.Done():
-			return nil, err
-		case <-time.After(minBackoff):
-		}
-	}
 }
 
 func (c *Client) freezeRequest(q freeze.Query, digest func(ident.ClusterID) ident.Digest) (*pb.FreezeRequest, line.Covering) {
@@ -210,20 +228,27 @@ func (c *Client) freezeRequest(q freeze.Query, digest func(ident.ClusterID) iden
 	return request, cover
 }
 
-func (c *Client) freezeStates(ctx context.Context, api pb.SignerClient, q freeze.Query) (now freeze.States, _ error) {
+// freezeStates also gives a fresh mark for each target. With a token those are the gateway's, or none if it is older than they are.
+func (c *Client) freezeStates(ctx context.Context, api pb.SignerClient, q freeze.Query) (now freeze.States, next []freeze.Mark, _ error) {
 	request, cover := c.freezeRequest(q, q.Digest)
-	reply, err := seeThrough(ctx, api.GetFreezes, request, cover)
+	reply, err := api.GetFreezes(ctx, request, cover)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, s := range reply.States {
 		if len(s.Mark) == len(freeze.Mark{}) {
 			mark := freeze.Mark(s.Mark)
 			now = append(now, freeze.State{Mark: mark, Thawed: (!s.Frozen || s.Inherited) && mark != freeze.Mark{}})
 		}
+		if len(s.NextMark) == len(freeze.Mark{}) {
+			next = append(next, freeze.Mark(s.NextMark))
+		}
 	}
-	if len(now) != len(q.Targets) {
-		return nil, line.ErrOtherKeys
+	if len(now) != len(q.Targets) || len(next) > len(now) {
+		return nil, nil, line.ErrOtherKeys
 	}
-	return now, c.cfg.Identity.inner().CheckStates(&q, now, reply.Vouchers)
+	if c.cfg.Identity != nil { // no coordinator may choose what the owner tags
+		next = q.Freezing(now, freeze.NewNonce(), time.Now()).Marks
+	}
+	return now, next, c.cfg.Identity.inner().CheckStates(&q, now, reply.Vouchers)
 }

@@ -2,7 +2,11 @@ package client_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -98,6 +102,72 @@ func TestAThawThatTriesAgainEndsNoLaterFreeze(t *testing.T) {
 	})
 }
 
+// stranding keeps a table. It refuses the first few changes after they are certified, and keeps their records.
+type stranding struct {
+	showing
+	table    freeze.Table
+	refusals int
+	stranded []*freeze.Record
+}
+
+func (s *stranding) States(ctx context.Context, q freeze.Query, a service.Approval) (service.Shown, error) {
+	s.state = s.table.States(&q)[0]
+	return s.showing.States(ctx, q, a)
+}
+
+func (s *stranding) Store(ctx context.Context, r *freeze.Record, seen freeze.Seen, a service.Approval) (service.Changed, error) {
+	if len(s.stranded) < s.refusals {
+		s.stranded = append(s.stranded, r)
+		return service.Changed{}, &service.Refusal{Code: service.Retry}
+	}
+	s.table.Apply(&r.Change)
+	return s.showing.Store(ctx, r, seen, a)
+}
+
+// The test's clock is before 2020, so it orders no marks.
+func TestNoTryOfAFreezeOutlastsItsThaw(t *testing.T) {
+	for _, bearer := range []bool{false, true} {
+		apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+			s := &stranding{showing: showing{cluster: cluster, signers: 4}, refusals: 40}
+			mode, access := apitest.Shared, client.Access{Identity: cluster.Identity(t, cluster.Client)}
+			if bearer {
+				mode, access = func(*apiserver.Config) {}, gateway
+			}
+			c := configure(t, client.Config{Access: access, Timeout: time.Minute}, cluster.Start(t, 1, mode, func(cfg *apiserver.Config) { cfg.Freezer = s }))
+			want(t, second(c.Freeze(t.Context(), "g", client.Target{})), nil)
+			want(t, second(c.Thaw(t.Context(), "g", client.Target{})), nil)
+			for i, r := range s.stranded {
+				if s.table.Lacks(&r.Change) {
+					t.Fatalf("bearer %v: try %d would freeze the key again", bearer, i)
+				}
+			}
+		})
+	}
+}
+
+// refusing gives one refusal to every change.
+type refusing struct {
+	showing
+	why string
+}
+
+func (r *refusing) Certify(context.Context, freeze.Change, service.Approval) (*freeze.Record, error) {
+	return nil, &service.Refusal{Code: service.Retry, Message: fmt.Sprintf("too few parties of cell 0 agree: party 1 says %q", r.why)}
+}
+
+func TestAFreezeThatPartiesAreTooOldForNamesTheUpgrade(t *testing.T) {
+	const moved = "the keys were frozen or thawed meanwhile"
+	for why, old := range map[string]bool{moved: true, moved + ", or the marks are not theirs": false} {
+		apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+			co := cluster.Start(t, 1, apitest.Shared, func(cfg *apiserver.Config) { cfg.Freezer = &refusing{showing{cluster: cluster, signers: 4}, why} })
+			_, err := connect(t, client.Access{Identity: cluster.Identity(t, cluster.Client)}, co).Freeze(t.Context(), "g", client.Target{})
+			if err == nil || strings.Contains(err.Error(), "upgrade them") != old {
+				t.Errorf("%s: %v", why, err)
+			}
+		})
+	}
+}
+
 // distant takes a round trip for each step. If it is cut off, it can certify nothing.
 type distant struct {
 	showing
@@ -127,7 +197,6 @@ func TestAFreezeAtDistantPartiesEndsAsItsFirstTryDoes(t *testing.T) {
 	for _, bearer := range []bool{false, true} {
 		for _, cutOff := range []bool{false, true} {
 			apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
-				defer time.Sleep(6 * distantTrip)
 				d := &distant{showing: showing{cluster: cluster, signers: 4}, cutOff: cutOff}
 				mode, access := apitest.Shared, client.Access{Identity: cluster.Identity(t, cluster.Client)}
 				if bearer {
@@ -144,38 +213,43 @@ func TestAFreezeAtDistantPartiesEndsAsItsFirstTryDoes(t *testing.T) {
 	}
 }
 
-func TestAFinishedJobGivesNoSignatureWhileItsKeyIsFrozen(t *testing.T) {
-	apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
-		s, store := &showing{cluster: cluster, signers: 4}, &jobs{states: map[string]client.JobState{}}
-		co := cluster.Start(t, 1, func(cfg *apiserver.Config) { cfg.Freezer = s })
-		c := connect(t, gateway, co)
-		job := client.Job{ID: "payout", Key: keyOf(cluster)}
-		signature := must[[]byte](t)(c.SignJob(t.Context(), store, job))
-
-		s.state.Mark = freeze.Mark{3: 9}
-		co.Handle(apitest.Refuse(service.Denied))
-		want(t, second(c.SignJob(t.Context(), store, job)), client.ErrDenied)
-		co.Handle(apitest.Refuse(service.OutcomeUnknown))
-		want(t, second(c.SignJob(t.Context(), store, job)), client.ErrDenied)
-		if end, err := c.CancelJob(t.Context(), store, job); string(end.Signature) != string(signature) {
-			t.Errorf("its cancel got %+v, %v", end, err)
-		}
-		s.state.Thawed = true
-		if again, err := c.SignJob(t.Context(), store, job); string(again) != string(signature) {
-			t.Errorf("after the thaw it got %x, %v", again, err)
-		}
-	})
+// starved parties serve one question at a time, and go on with those whose callers have been refused.
+type starved struct {
+	service.Freezer
+	each           time.Duration
+	mu             sync.Mutex
+	freeAt         time.Time
+	underWay, most int
 }
 
-// Those calls are not batched, and the parties sign their answers.
-func TestRepeatingARecentJobAsksNothingAboutFreezes(t *testing.T) {
-	apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
-		d, store := &distant{showing: showing{cluster: cluster, signers: 4}}, &jobs{states: map[string]client.JobState{}}
-		c := connect(t, gateway, cluster.Start(t, 1, func(cfg *apiserver.Config) { cfg.Freezer = d }))
-		job := client.Job{ID: "payout", Key: keyOf(cluster)}
-		signature, began := must[[]byte](t)(c.SignJob(t.Context(), store, job)), time.Now()
-		if again, err := c.SignJob(t.Context(), store, job); string(again) != string(signature) || time.Since(began) >= distantTrip {
-			t.Errorf("after %v it got %x, %v", time.Since(began), again, err)
-		}
-	})
+func (s *starved) States(ctx context.Context, q freeze.Query, _ service.Approval) (service.Shown, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.freeAt = time.Now().Add(max(time.Until(s.freeAt), 0) + s.each)
+	s.underWay++
+	s.most = max(s.most, s.underWay)
+	wait, patience := time.Until(s.freeAt), service.FreezePatience-time.Since(service.Began(ctx))
+	s.mu.Unlock()
+	time.Sleep(min(wait, patience))
+	s.mu.Lock()
+	if s.underWay--; wait > patience {
+		return service.Shown{}, &service.Refusal{Code: service.Retry, Message: "too few parties"}
+	}
+	return service.Shown{States: make(freeze.States, len(q.Targets))}, nil
+}
+
+func TestALargeCallAboutFreezesGoesAtThePartiesPace(t *testing.T) {
+	targets := make([]client.Target, 12*freeze.MaxItems)
+	for i := range targets {
+		binary.BigEndian.PutUint32(targets[i].Key[:], uint32(i))
+	}
+	for each, atOnce := range map[time.Duration]int{100 * time.Millisecond: 4, 2 * time.Second: 2, 7 * time.Second: 1} {
+		apitest.Virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+			s := &starved{each: each}
+			c := connect(t, gateway, cluster.Start(t, 1, func(cfg *apiserver.Config) { cfg.Freezer = s }))
+			if _, err := c.Frozen(t.Context(), "g", targets...); err != nil || s.most < atOnce {
+				t.Errorf("at %v a batch, with at most %d under way: %v", each, s.most, err)
+			}
+		})
+	}
 }

@@ -69,7 +69,9 @@ func Behind(peers ...int) []status.Gap {
 }
 
 // Refresh passes done whether the party has synced the logs of t-1 peers as they were after the call, and so every change that was done by then.
-func (k *Keeper) Refresh(done func(level bool)) {
+func (k *Keeper) Refresh(done func(level bool)) { k.refreshWithin(refreshWait, done) }
+
+func (k *Keeper) refreshWithin(wait time.Duration, done func(level bool)) {
 	var level ident.PartySet
 	end := func(level bool) {
 		done(level)
@@ -85,7 +87,7 @@ func (k *Keeper) Refresh(done func(level bool)) {
 			}
 		})
 	}
-	k.cfg.Host.After(refreshWait, func() { end(false) })
+	k.cfg.Host.After(wait, func() { end(false) })
 }
 
 // logged is what the log has.
@@ -161,7 +163,8 @@ func (k *Keeper) loaded(l log) {
 }
 
 func (k *Keeper) fetchAgain() {
-	k.cursors = nil
+	k.cursors, k.covered = nil, names{}
+	k.reader.Restart()
 	for i, s := range k.sources { // anew, so that no page that is under way moves a cursor
 		k.sources[i] = &source{Peer: s.Peer, head: s.head, listed: s.listed, ahead: s.ahead}
 	}
