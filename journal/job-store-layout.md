@@ -42,13 +42,23 @@ The file gains a table of ages, for pruning and for listing by time. An index by
 
 ## The store alone
 
-`BenchmarkJobStore`, on four busy cores, with a witness that takes no time. FIGURES
+`BenchmarkJobStore`, on four busy cores, with a witness that takes no time. These are jobs a second, in three runs in turn with `5ab77c87`.
+
+| | Before | Now | With twins |
+|---|---|---|---|
+| PostgreSQL, one at a time | 106, 100, 96 | 430, 433, 475 | 435, 324, 297 |
+| In batches of 200 | 30,500, 27,500, 25,400 | 25,300, 23,500, 27,500 | 21,700, 22,000, 22,200 |
+| A file, one at a time | 135, 123, 195 | 180, 165, 169 | |
+| In batches | 7,400, 6,800, 7,800 | 6,400, 7,700, 7,400 | |
+
+So batches on a small table are about a tenth slower, and a fifth on a server with no checksums. Through three gateways, 600 single jobs a second took 0.58 cores of PostgreSQL, where they had taken 3.2 to 3.5.
 
 ## Wrong guesses
 
 - That one table is restored as one. `pg_restore` loads each partition by itself, and the small one with the marks may come first. So each partition has the identity. An old dump of one partition, put back by itself, still passes, as a `DELETE` does.
 - That renaming a column would shut the earlier release out. Its guard ran first, and would have called the store restored. The identity now has another namespace.
 - That a plan for an empty table would use the primary key. It may take any index that begins with the namespace, and keep it. The listings' indexes have conditions that no look-up by name implies.
+- That turning sequential scans off would settle a join. PostgreSQL 18 still ended jobs by scanning all the open ones for each, which only a run of the tests on that version showed. The statement now has no join. The table of layouts was measured before that. On version 13 the tests passed but for `REINDEX`, which cannot take a partitioned table there.
 
 ## Tests that went with the notes
 
