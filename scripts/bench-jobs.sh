@@ -11,6 +11,7 @@ if [ "$(id -u)" = 0 ]; then # which PostgreSQL refuses to run as
 fi
 server() { (cd "$dir" && "${as_owner[@]}" "$bin/$1" -D data "${@:2}" >/dev/null); }
 ask() { "$bin/psql" -h "$dir" -U bench -At -c "$1" postgres; }
+size() { ask "SELECT sum($1(relid)) FROM pg_stat_user_tables"; }
 trap 'server pg_ctl stop -m immediate; rm -rf "$dir"' EXIT
 
 server initdb -A trust -U bench
@@ -21,6 +22,6 @@ status=0
 parent=$(head -1 "$dir/data/postmaster.pid")
 ticks=$(for pid in "$parent" $(pgrep -P "$parent"); do cat "/proc/$pid/stat" || true; done | awk '{sum += $14 + $15 + $16 + $17} END {print sum}')
 ask "SELECT format('postgres %s jobs; for each, %s us of CPU, %s bytes stored (%s of index) and %s of log', count(*),
-	$ticks::bigint * 1000000 / $(getconf CLK_TCK) / count(*), pg_total_relation_size('oncesig_gateway_jobs') / count(*),
-	pg_indexes_size('oncesig_gateway_jobs') / count(*), round((pg_current_wal_lsn() - '0/0') / count(*))) FROM oncesig_gateway_jobs"
+	$ticks::bigint * 1000000 / $(getconf CLK_TCK) / count(*), $(size pg_total_relation_size) / count(*),
+	$(size pg_indexes_size) / count(*), round((pg_current_wal_lsn() - '0/0') / count(*))) FROM oncesig_gateway_jobs WHERE request_id <> ''"
 exit $status

@@ -1,9 +1,9 @@
-// Three gateways are behind deploy/haproxy.cfg. One loses its job store: here, the volume of its jobs.note goes. Callers send small batches, in some of which one row
+// Three gateways are behind deploy/haproxy.cfg. One loses its job store: here, the link by which it reaches the file goes. Callers send small batches, in some of which one row
 // is not a sound job. The balancer should get the sound jobs signed. CONTROL=1 kills that gateway instead. Needs haproxy.
 await start("--coordinators", "3");
 const front = `http://127.0.0.1:${PORT + 37}`, bad = c.coordinators[2];
-await halt(bad, "SIGTERM"); fs.mkdirSync(`${dir}/volume`);
-fs.writeFileSync(bad.config, fs.readFileSync(bad.config, "utf8").replace(/^jobs = \{/m, `jobs = {note = '${dir}/volume/jobs.note', `)); revive(bad);
+await halt(bad, "SIGTERM"); fs.symlinkSync(home, `${dir}/volume`);
+fs.writeFileSync(bad.config, fs.readFileSync(bad.config, "utf8").replace(`${home}/jobs.db`, `${dir}/volume/jobs.db`)); revive(bad);
 if (!(await until(20, async () => (await sign({ job: "probe" }, bad.url)).signature))) throw new Error("the gateway did not come back");
 // The shipped file is changed only in its addresses and its TLS.
 fs.writeFileSync(`${dir}/haproxy.cfg`, fs.readFileSync("deploy/haproxy.cfg", "utf8").replace(/bind :443 .*/, `bind ${new URL(front).host}`).replace(/ssl verify required ca-file \S+/, "")
