@@ -53,6 +53,8 @@ The file gains a table of ages, for pruning and for listing by time. An index by
 
 So batches on a small table are about a tenth slower, and a fifth on a server with no checksums. Through three gateways, 600 single jobs a second took 0.58 cores of PostgreSQL, where they had taken 3.2 to 3.5.
 
+A prune of 250,000 jobs out of 1.5 million took 4.2 and 4.3 s when it deleted by name, and 1.8 and 2.2 s by `ctid`; with twins, 6.6 and 6.8 against 4.4 and 4.1. One that finds nothing to forget among a million takes 50 ms. On cores that were shared, a million jobs took 13 s to migrate in PostgreSQL, twins included, and half a million took 13 s in a file. That file was unchanged after kills at 0.5, 2 and 4 s. The program of `5ab77c87` then refused to prune, make or accept either store.
+
 ## Wrong guesses
 
 - That one table is restored as one. `pg_restore` loads each partition by itself, and the small one with the marks may come first. So each partition has the identity. An old dump of one partition, put back by itself, still passes, as a `DELETE` does.

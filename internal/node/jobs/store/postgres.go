@@ -261,11 +261,12 @@ func elementsOf(array []byte) (elements [][]byte) {
 	return elements
 }
 
-// prune takes for a place the time at which a job was written, in microseconds.
+// prune takes for a place the time at which a job was written, in microseconds. A ctid may also be that of a job
+// in another partition, which goes only if it is old enough too.
 func (p *postgres) prune(ctx context.Context, namespace, after string, age time.Duration) (string, int, error) {
 	row, err := p.administer(ctx, fmt.Sprintf(`WITH page AS (
-	SELECT name, written FROM %[1]s WHERE %[2]s AND request_id <> '' AND written >= timestamptz 'epoch' + %[3]s * interval '1 microsecond' ORDER BY written LIMIT %[4]d),
-gone AS (DELETE FROM %[1]s WHERE %[2]s AND name = ANY (ARRAY(SELECT name FROM page)) RETURNING name),
+	SELECT ctid AS at, written FROM %[1]s WHERE %[2]s AND request_id <> '' AND written >= timestamptz 'epoch' + %[3]s * interval '1 microsecond' ORDER BY written LIMIT %[4]d),
+gone AS (DELETE FROM %[1]s WHERE %[2]s AND ctid = ANY (ARRAY(SELECT at FROM page)) RETURNING name),
 twins AS (DELETE FROM %[1]s WHERE kind = 'twin' AND namespace = %[5]s AND name = ANY (ARRAY(TABLE gone)))
 SELECT (extract(epoch FROM max(written)) * 1e6)::bigint - 1, (SELECT count(*) FROM gone) FROM page`, table,
 		fmt.Sprintf(`kind IN ('open', 'ended') AND namespace = %s AND written <= now() - make_interval(secs => %f)`, literal(namespace), age.Seconds()),
