@@ -110,6 +110,7 @@ func (p *Party) applyManifests() {
 		p.keys.SetSuccessor(successor) // first, since the revision may let this cell make keys
 	}
 	p.keys.SetManifest(m)
+	p.reviewEarlier()
 	if p.retired() {
 		p.spends.Abandon()
 		p.host.Log().Warn("this epoch is retired, and the party serves nobody again: end it, and destroy its secret")

@@ -120,6 +120,7 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 	})
 	host.Every(h, presence.Period, p.tick)
 	p.loadManifests()
+	p.reviewEarlier()
 	p.awaitEnding()
 	return p
 }

@@ -35,6 +35,7 @@ type policies struct {
 
 	copies    [ident.MaxParties + 1]keeping
 	manifests keeping
+	earlier   earlier
 	listing   *manifest.Manifest // the latest revision that lists the party's cell
 	synced    policy.Holding
 	ending    []byte // the certificate of the handover to this epoch
@@ -86,7 +87,7 @@ func (p *Party) keep(k *keeping, name string, take func() snapshot) {
 	})
 }
 
-func (ps *policies) kept() []keeping { return append(ps.copies[:], ps.manifests) }
+func (ps *policies) kept() []keeping { return append(ps.copies[:], ps.manifests, ps.earlier.keeping) }
 
 func (ps *policies) written() (copies []*space.Copy) {
 	for _, k := range ps.kept() {
@@ -138,6 +139,7 @@ func (p *Party) loadPolicies(d host.Disk, box *seal.Box) {
 		p.raiseStale(p.self.Party, given, known)
 	}
 	p.SetPolicy(p.cfg.Policy)
+	p.loadEarlier()
 }
 
 // SetPolicy adopts the party's own signed policy, unless it knows a newer one. That is no fault
@@ -159,6 +161,10 @@ func (p *Party) raiseStale(party ident.Party, has, known uint64) {
 }
 
 func (p *Party) adoptPolicy(signed *policy.Signed) {
+	if !signed.Of(p.cfg.Manifest) {
+		p.adoptEarlier(signed)
+		return
+	}
 	ps, party := &p.policies, signed.Party()
 	gate := ps.gate.Load()
 	if party == p.self.Party {
@@ -172,7 +178,7 @@ func (p *Party) adoptPolicy(signed *policy.Signed) {
 		p.host.Log().Warn("a policy cannot be read, and counts as forbidding everything; upgrade this party", "of_party", int(party), "cause", err)
 	}
 	if gate != nil {
-		ps.gate.Store(gate.Among(p.cfg.Manifest, ps.All()))
+		ps.gate.Store(gate.Among(p.cfg.Manifest, ps.All()).After(ps.earlier.Earlier))
 	}
 	if p.spends != nil && signed.Narrows(ps.applied[party]) {
 		p.spends.Abandon()
@@ -181,7 +187,9 @@ func (p *Party) adoptPolicy(signed *policy.Signed) {
 		p.recordPolicy(signed, ps.applied[party])
 		ps.learned[party] = p.host.Now()
 	}
-	ps.applied[party] = signed
+	if ps.applied[party] = signed; party == p.self.Party {
+		p.reviewEarlier()
+	}
 	p.keep(&ps.copies[party], policyFile(party), func() snapshot {
 		signed, box := ps.Newest(party), ps.box
 		return snapshot{

@@ -70,6 +70,7 @@ func (p *Party) Status() status.Party {
 	for _, cell := range p.Manifest().Cells {
 		s.Cells = append(s.Cells, int(cell.Number))
 	}
+	s.Revoked = p.policies.earlier.revoked
 	s.HandoverEnd, s.Succeeded = p.policies.ending, p.keys.Succeeded()
 	s.Storage.CopyingFrom = numbers(p.copier.Uncopied())
 	s.Storage.CopiedTotal = p.copier.Copied

@@ -35,18 +35,31 @@ func (a Admin) CoordinatorReady(ctx context.Context) error {
 
 // PartyReady returns nil if the party takes work, or else the reason. Its /readyz says so a little later, to pace restarts.
 func (a Admin) PartyReady(ctx context.Context) error {
-	text, err := a.Status(ctx)
-	if err != nil {
-		return err
-	}
-	var s status.Party
-	if err := json.Unmarshal(text, &s); err != nil {
-		return fmt.Errorf("%s gave no party's status: %w", a, err)
-	}
-	if !s.Ready || s.Draining {
+	s, err := a.Party(ctx)
+	if err == nil && (!s.Ready || s.Draining) {
 		return errors.New(s.Unready())
 	}
-	return nil
+	return err
+}
+
+// Party returns a party's status.
+func (a Admin) Party(ctx context.Context) (s status.Party, _ error) {
+	text, err := a.Status(ctx)
+	if err != nil {
+		return s, err
+	}
+	if err := json.Unmarshal(text, &s); err != nil {
+		return s, fmt.Errorf("%s gave no party's status: %w", a, err)
+	}
+	return s, nil
+}
+
+// KeepsRevocations is an error if retiring the epoch before a party's would undo a revocation (rule 41).
+func KeepsRevocations(s *status.Party) error {
+	if s.Revoked == "" {
+		return nil
+	}
+	return fmt.Errorf("the policy of new party %d would undo a revocation of the old epoch: %s; revoke that in the successor too", s.Party, s.Revoked)
 }
 
 // Status returns a status.Party, or a coordinator's list of status.Coordinator, as JSON.

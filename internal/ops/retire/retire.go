@@ -120,6 +120,8 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	}
 	unready := oncall.Admin(next.cfg.Admin).PartyReady(ctx)
 	add("the handover has ended, and the new party is ready", unready)
+	running, err := oncall.Admin(next.cfg.Admin).Party(ctx)
+	add("the new policy keeps the old epoch's revocations", cmp.Or(err, oncall.KeepsRevocations(&running)))
 	compare := next.covered
 	if unready == nil { // the lists are compared with the backup, so the party must have all of that
 		holding := oncall.AskHolding(ctx, next.Operator, &next.cfg, x.Gone...)

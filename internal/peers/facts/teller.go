@@ -26,7 +26,11 @@ type Teller struct {
 // NewTeller returns one with no links.
 func NewTeller(h host.Host, m *manifest.Manifest, memo *Memo) *Teller {
 	t := &Teller{host: h, memo: memo}
-	note := func() { memo.AddFiles(t.History().Files(), t.All()) }
+	note := func() {
+		if memo.AddFiles(t.History().Files(), t.All()); t.Source() != nil {
+			memo.AddFiles([]*manifest.Manifest{t.Source()}, t.Earlier())
+		}
+	}
 	t.Relay = relay.New(h, m, func(*policy.Signed) { note() })
 	t.Revised = note
 	t.reader = Reader{Host: h, Has: memo.has, Take: t.take}
@@ -67,7 +71,7 @@ func (t *Teller) adopt(f *Files) {
 		}
 	}
 	for _, s := range f.Policies {
-		if s != nil && f.Epoch() == t.History().Latest().Cluster().ID {
+		if s != nil {
 			t.Adopt(s)
 		}
 	}

@@ -15,9 +15,9 @@ import (
 
 // errand is what a peer has been asked. Questions are known by the relay's turns.
 type errand struct {
-	asked  [ident.MaxParties + 1]uint64 // the last for each topic
-	probed uint64                       // the last for an echo
-	open   uint64                       // whose copy may be on its way, or zero
+	asked  [topics]uint64 // the last for each topic
+	probed uint64         // the last for an echo
+	open   uint64         // whose copy may be on its way, or zero
 	due    time.Duration
 }
 
@@ -38,13 +38,13 @@ func (e *errand) settle(turn uint64) {
 // fetch goes round the peers that list a file, so a liar costs one turn.
 func (r *Relay) fetch() {
 	now := r.host.Now()
-	var topics []ident.Party
-	for topic := range ident.Party(len(r.epoch.Parties) + 1) {
-		topics = append(topics, topic)
+	var order [topics]ident.Party
+	for topic := range topics {
+		order[topic] = topic
 	}
 	// What nobody has been asked for goes before what may be on its way.
-	slices.SortStableFunc(topics, func(a, b ident.Party) int { return cmp.Compare(r.askAt[a], r.askAt[b]) })
-	for _, topic := range topics {
+	slices.SortStableFunc(order[:], func(a, b ident.Party) int { return cmp.Compare(r.askAt[a], r.askAt[b]) })
+	for _, topic := range order {
 		if now < r.askAt[topic] {
 			continue
 		}
@@ -55,9 +55,12 @@ func (r *Relay) fetch() {
 		r.turns++
 		r.askAt[topic], p.owes[topic] = now+patience, true
 		p.asked[topic], p.open, p.due = r.turns, r.turns, now+patience
-		if topic == manifests {
+		switch {
+		case topic == manifests:
 			r.tell(p, wire.Listing{WantedManifest: r.lacks(p, topic)})
-		} else {
+		case topic > earlier:
+			r.tell(p, wire.Listing{WantedEarlier: ident.PartySet(0).With(topic - earlier)})
+		default:
 			r.tell(p, wire.Listing{Wanted: ident.PartySet(0).With(topic)})
 		}
 	}

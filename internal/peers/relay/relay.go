@@ -9,6 +9,7 @@
 // The files, in a party's data directory:
 //
 //   - policies/N (version 1): party N's latest policy. If lost or damaged: fetched from a peer.
+//   - policies/earlier (version 1): in a successor, those of the epoch before, until that is retired. If lost or damaged: the same.
 //   - policies/manifests (version 1): the latest revision, any rival that removes more, the last that
 //     lists the party's cell, and the epoch's successor and retirement. If lost or damaged: the same.
 package relay
@@ -31,8 +32,12 @@ const (
 	repeatEvery = 2 * time.Second
 )
 
-// manifests is the topic of the manifests. Every other is a party's number, for its policy.
-const manifests ident.Party = 0
+// A topic is a party's number, for its policy, or one of these.
+const (
+	manifests ident.Party = 0
+	earlier   ident.Party = ident.MaxParties // plus a party's number, for its policy in the epoch before
+	topics                = earlier + ident.MaxParties + 1
+)
 
 // Relay is one node's copies.
 type Relay struct {
@@ -49,11 +54,12 @@ type Relay struct {
 	history  manifest.History
 	examined map[ident.Edition]bool // valid manifests, kept or not
 	has      policy.Holding
+	earlier  []*policy.Signed // party p's at index p-1, or nil; empty unless there is a source
 
 	freezes      ident.Edition
 	freezeWeight uint64
 
-	askAt   [ident.MaxParties + 1]time.Duration // by topic
+	askAt   [topics]time.Duration
 	probeAt time.Duration
 	turns   uint64 // numbers each question
 	peers   []*peer
@@ -63,11 +69,12 @@ type Relay struct {
 
 type peer struct {
 	ident.Peer
-	has    *policy.Holding // nil until it has said
-	level  bool
-	tellAt time.Duration
-	owes   [ident.MaxParties + 1]bool // by topic
-	sent   [ident.MaxParties + 1]delivery
+	has     *policy.Holding // nil until it has said
+	earlier []ident.Edition
+	level   bool
+	tellAt  time.Duration
+	owes    [topics]bool
+	sent    [topics]delivery
 	errand
 }
 
@@ -81,6 +88,9 @@ func New(h host.Host, m *manifest.Manifest, adopted func(*policy.Signed)) *Relay
 	r := &Relay{
 		host: h, epoch: m, adopted: adopted, history: manifest.NewHistory(m), level: map[ident.Cell]ident.PartySet{},
 		has: policy.Holding{Manifests: []ident.Edition{m.Edition()}}, examined: map[ident.Edition]bool{m.Edition(): true},
+	}
+	if source := m.Source(); source != nil && !m.Retired {
+		r.earlier = make([]*policy.Signed, len(source.Parties))
 	}
 	host.Every(h, patience, r.tend)
 	return r
@@ -99,7 +109,20 @@ func (r *Relay) All() []*policy.Signed {
 	return slices.DeleteFunc(slices.Clone(r.policies[:]), func(s *policy.Signed) bool { return s == nil })
 }
 
-// Listed reports whether t of those name a client.
+// Source is the epoch that this one took its keys from, or nil if there is none or it is retired.
+func (r *Relay) Source() *manifest.Manifest {
+	if r.earlier == nil {
+		return nil
+	}
+	return r.epoch.Source()
+}
+
+// Earlier is All for that epoch.
+func (r *Relay) Earlier() []*policy.Signed {
+	return slices.DeleteFunc(slices.Clone(r.earlier), func(s *policy.Signed) bool { return s == nil })
+}
+
+// Listed reports whether t of this epoch's policies name a client.
 func (r *Relay) Listed(client ident.Client) bool {
 	naming := 0
 	for _, s := range r.policies {
@@ -138,17 +161,35 @@ func (r *Relay) Outbid(id ident.Peer) bool {
 	return listed.Version == known.Version && listed.Compare(known) < 0
 }
 
-// Adopt keeps a policy and passes it on, if it is later than any seen.
+// Adopt keeps a policy and passes it on, if it is of this epoch or its source, and later than any seen.
 func (r *Relay) Adopt(s *policy.Signed) {
-	party := s.Party()
-	if s.Edition().Compare(r.has.Policies[party]) <= 0 {
+	switch party := s.Party(); {
+	case s.Of(r.epoch) && s.Edition().Compare(r.has.Policies[party]) > 0:
+		r.policies[party], r.has.Policies[party], r.askAt[party] = s, s.Edition(), 0
+	case s.Of(r.Source()) && s.Edition().Compare(editionOf(r.earlier[party-1])) > 0:
+		r.earlier[party-1], r.askAt[earlier+party] = s, 0
+	default:
 		return
 	}
-	r.policies[party], r.has.Policies[party], r.askAt[party] = s, s.Edition(), 0
 	if r.adopted != nil {
 		r.adopted(s)
 	}
 	r.announce()
+}
+
+func editionOf(s *policy.Signed) ident.Edition {
+	if s == nil {
+		return ident.Edition{}
+	}
+	return s.Edition()
+}
+
+// parse reads the policy of a topic. It may be called outside a step.
+func (r *Relay) parse(topic ident.Party, signed []byte) (*policy.Signed, error) {
+	if topic > earlier { // which was asked for, so there is such an epoch
+		return policy.Parse(r.epoch.Source(), topic-earlier, signed)
+	}
+	return policy.Parse(r.epoch, topic, signed)
 }
 
 // AdoptManifest keeps a signed manifest and passes it on, if it adds to the history.
@@ -160,6 +201,9 @@ func (r *Relay) AdoptManifest(m *manifest.Manifest) {
 	r.examined[m.Edition()], r.askAt[manifests] = true, 0
 	if r.history, kept = r.history.With(m); !kept {
 		return
+	}
+	if r.earlier != nil && r.history.InForce().Retired {
+		r.earlier = nil
 	}
 	if r.has.Manifests = manifest.Editions(r.history.Files()); r.Revised != nil {
 		r.Revised()
@@ -223,7 +267,7 @@ func (r *Relay) Receive(from ident.Peer, message wire.Message) bool {
 		if m.Echo != 0 {
 			r.takeEcho(from, m.Echo)
 		} else if m.Party != manifests && r.collect(from, m.Party) {
-			examine(r, func() (*policy.Signed, error) { return policy.Parse(r.epoch, m.Party, m.Signed) }, r.Adopt)
+			examine(r, func() (*policy.Signed, error) { return r.parse(m.Party, m.Signed) }, r.Adopt)
 		}
 	case *wire.ManifestCopy:
 		if r.collect(from, manifests) {
@@ -242,7 +286,7 @@ func (r *Relay) Receive(from ident.Peer, message wire.Message) bool {
 }
 
 func (r *Relay) takeListing(p *peer, m *wire.Listing) {
-	if p.has = &m.Has; m.Ask {
+	if p.has, p.earlier = &m.Has, m.Earlier; m.Ask {
 		r.tell(p, wire.Listing{})
 	}
 	r.give(p, m)
@@ -287,6 +331,9 @@ func (r *Relay) tend() {
 // tell sends the listing, with what m asks for.
 func (r *Relay) tell(p *peer, m wire.Listing) {
 	m.Has, m.Ask, p.tellAt = r.has, p.has == nil, r.host.Now()+repeatEvery
+	for _, s := range r.earlier {
+		m.Earlier = append(m.Earlier, editionOf(s))
+	}
 	m.Freezes = r.freezes
 	m.FreezeWeight = r.freezeWeight
 	r.host.Send(p.Peer, &m)
@@ -300,7 +347,11 @@ func (r *Relay) lacks(p *peer, topic ident.Party) ident.Edition {
 		if i := slices.IndexFunc(p.has.Manifests, func(e ident.Edition) bool { return !r.examined[e] }); i >= 0 {
 			return p.has.Manifests[i]
 		}
-	case p.has.Policies[topic].Compare(r.has.Policies[topic]) > 0:
+	case topic > earlier:
+		if i := int(topic - earlier - 1); i < min(len(p.earlier), len(r.earlier)) && p.earlier[i].Compare(editionOf(r.earlier[i])) > 0 {
+			return p.earlier[i]
+		}
+	case int(topic) <= len(r.epoch.Parties) && p.has.Policies[topic].Compare(r.has.Policies[topic]) > 0:
 		return p.has.Policies[topic]
 	}
 	return ident.Edition{}
@@ -310,7 +361,7 @@ func (r *Relay) noteLevel(p *peer) {
 	if p.has == nil {
 		return
 	}
-	for topic := range ident.Party(len(r.epoch.Parties) + 1) {
+	for topic := range topics {
 		if r.lacks(p, topic).Version != 0 {
 			return
 		}
@@ -330,6 +381,11 @@ func (r *Relay) give(p *peer, asked *wire.Listing) {
 	for party := range (asked.Wanted & r.epoch.Cluster().Everyone()).All() {
 		if s := r.policies[party]; s != nil && r.due(&p.sent[party], s.Edition()) {
 			r.host.Send(p.Peer, &wire.PolicyCopy{Party: party, Signed: s.Bytes()})
+		}
+	}
+	for _, s := range r.earlier {
+		if s != nil && asked.WantedEarlier.Has(s.Party()) && r.due(&p.sent[earlier+s.Party()], s.Edition()) {
+			r.host.Send(p.Peer, &wire.PolicyCopy{Party: earlier + s.Party(), Signed: s.Bytes()})
 		}
 	}
 	// Manifests have no order in which a peer must ask, so each one waits its turn.

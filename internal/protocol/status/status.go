@@ -82,7 +82,9 @@ type Party struct {
 	Succeeded bool `json:"succeeded,omitempty"`
 	// HandoverEnd is, in a successor, the certificate that the handover to it has ended.
 	HandoverEnd []byte `json:"handover_end,omitempty"`
-	Links       []Link `json:"links"`
+	// Revoked says what its policy allows that the epoch before has revoked. It refuses that, until the retirement.
+	Revoked string `json:"revoked,omitempty"`
+	Links   []Link `json:"links"`
 
 	Lanes           int     `json:"lanes"`
 	LaneNonces      int     `json:"lane_nonces"` // unspent, leased ones included

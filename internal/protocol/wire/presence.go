@@ -118,7 +118,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 
 // PolicyCopy hands a party's signed policy to a peer that asked for it.
 type PolicyCopy struct {
-	Party  ident.Party
+	Party  ident.Party // plus ident.MaxParties, if it is of the epoch before
 	Signed []byte
 	// Echo is a Listing's, in place of a policy. It waits behind the copies that were sent before it.
 	Echo uint64

@@ -10,9 +10,12 @@ import (
 // Listing says which signed files the sender has (rule 27), and asks for copies.
 type Listing struct {
 	Has policy.Holding
+	// Earlier is the policies that it has of the epoch before, while that is not retired. Party p's is at index p-1.
+	Earlier []ident.Edition
 	// Ask is set while the sender has had no listing from the recipient.
 	Ask            bool
 	Wanted         ident.PartySet // policies
+	WantedEarlier  ident.PartySet
 	WantedManifest ident.Edition
 	// Echo, unless it is zero, asks for an empty PolicyCopy that repeats it.
 	Echo uint64
@@ -28,7 +31,9 @@ func (*Listing) Type() Type { return TypeListing }
 func (m *Listing) Fields(c *codec.Codec) {
 	m.Has.Fields(c)
 	c.Bool(&m.Ask)
+	codec.List(c, &m.Earlier, ident.MaxParties, (*ident.Edition).Fields)
 	codec.Uint(c, &m.Wanted)
+	codec.Uint(c, &m.WantedEarlier)
 	m.WantedManifest.Fields(c)
 	codec.Uint(c, &m.Echo)
 	codec.Uint(c, &m.FreezeWeight)

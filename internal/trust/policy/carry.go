@@ -164,7 +164,7 @@ func (g *Gate) Upheld(by *Signed) error {
 			return fmt.Errorf("it lets client %q %w", c.Name, err)
 		}
 	}
-	for _, s := range g.held {
+	for _, s := range slices.Concat(g.held, g.earlier.Held) {
 		for _, key := range s.rules.Disabled {
 			if len(by.rules.Clients) > 0 && !by.Disables(key) && g.Stopped(key) {
 				return fmt.Errorf("it does not disable key %v", key)
@@ -180,7 +180,7 @@ func (g *Gate) upheldFor(c *Client) error {
 		against := g.whose(func(s *Signed) bool { return forbids(s.clients[id]) })
 		return against != 0 && against.Len() >= g.revokers
 	}
-	for _, s := range g.held {
+	for _, s := range slices.Concat(g.held, g.earlier.Held) {
 		groups = append(groups, s.clients[id].named()...)
 	}
 	for _, group := range sortedSet(groups, strings.Compare) {

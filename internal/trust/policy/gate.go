@@ -52,6 +52,7 @@ type Gate struct {
 
 	revokers  int
 	held      []*Signed
+	earlier   Earlier
 	recent    *standings
 	approvers *sync.Map // of tagKey, by secret.ClientKey
 	observers map[ident.Client]tagKey
@@ -116,14 +117,22 @@ func (g *Gate) approver(public secret.ClientKey) tagKey {
 	return key.(tagKey)
 }
 
-// whose returns the operators whose policies pass a test.
-func (g *Gate) whose(test func(*Signed) bool) (operators ident.PartySet) {
+// whose returns the operators whose policies forbid something. What the last epoch has revoked, they all do.
+func (g *Gate) whose(forbids func(*Signed) bool) (operators ident.PartySet) {
+	if g.earlier.revokes(forbids) {
+		return ^operators
+	}
 	for _, s := range g.held {
-		if test(s) {
+		if forbids(s) {
 			operators = operators.With(s.party)
 		}
 	}
 	return operators
+}
+
+// some reports whether any policy that the party holds, of either epoch, passes a test.
+func (g *Gate) some(test func(*Signed) bool) bool {
+	return slices.ContainsFunc(g.held, test) || slices.ContainsFunc(g.earlier.Held, test)
 }
 
 func (g *Gate) disablers(key ident.Key) ident.PartySet {
@@ -223,7 +232,7 @@ func (g *Gate) Stopped(key ident.Key) bool {
 // DisablesAny reports whether any policy that the party holds disables a key.
 // If none does, a request can be judged without deriving its child.
 func (g *Gate) DisablesAny() bool {
-	return g.whose(func(s *Signed) bool { return len(s.rules.Disabled) > 0 }) != 0
+	return g.some(func(s *Signed) bool { return len(s.rules.Disabled) > 0 })
 }
 
 // MayCreate reports whether the client may make keys in the group.

@@ -142,6 +142,11 @@ func (s *Signed) Narrows(earlier *Signed) bool {
 	})
 }
 
+// Of reports whether the policy is of an epoch, which may be nil.
+func (s *Signed) Of(epoch *manifest.Manifest) bool {
+	return epoch != nil && s.cluster == epoch.Cluster().ID
+}
+
 // Version rises with each change.
 func (s *Signed) Version() uint64 { return s.version }
 

@@ -33,14 +33,14 @@ func (g *Gate) standing(client ident.Client, group string) *standing {
 	if st := slot.Load(); st != nil && st.client == client && st.group == group {
 		return st
 	}
-	supervisors := g.whose(func(s *Signed) bool {
+	supervised := g.some(func(s *Signed) bool {
 		_, needed := s.clients[client].ApproverFor(group)
 		return needed
 	})
 	st := &standing{
 		client: client, group: group, listed: true,
 		against:    g.whose(func(s *Signed) bool { return !s.clients[client].Uses(group) }),
-		supervised: supervisors != 0,
+		supervised: supervised,
 		byKey:      g.DisablesAny(),
 
 		againstReading: g.whose(func(s *Signed) bool { return !s.clients[client].reads(group) }),
