@@ -203,15 +203,24 @@ func (s *saga) thawKey(n *node, key ident.Key) {
 	}, func(err error) { s.conclude(fact, err, v.via, done.Withstands, v.all) })
 }
 
-// disable has every operator of an epoch disable a key, and install that policy.
 func (s *saga) disable(e *era, key ident.Key) {
+	s.amend(e, func(r *policy.Rules) { r.Disabled = append(r.Disabled, key) })
+}
+
+func (s *saga) enable(e *era, key ident.Key) {
+	s.ledger.Lift(func(f *ledger.Fact) bool { return f.Key == key.String() })
+	s.amend(e, func(r *policy.Rules) {
+		r.Disabled = slices.DeleteFunc(r.Disabled, func(k ident.Key) bool { return k == key })
+	})
+}
+
+// amend has every operator of an epoch change its policy, and install that.
+func (s *saga) amend(e *era, edit func(*policy.Rules)) {
 	for p := range s.cluster.Everyone().All() {
-		if !e.Policies[p-1].Disables(key) {
-			s.check(e.Amend(p, func(r *policy.Rules) { r.Disabled = append(r.Disabled, key) }))
-		}
+		s.check(e.Amend(p, edit))
 	}
 	for _, n := range s.nodes {
-		if n.Cell.Epoch == e.number && n.policy != e.Policies[n.Number-1] {
+		if n.Cell.Epoch == e.number {
 			s.installPolicy(n, e.Policies[n.Number-1])
 		}
 	}
@@ -285,8 +294,8 @@ type probe struct {
 // Answer implements service.Caller.
 func (p *probe) Answer(*service.Call) { p.answer() }
 
-// sign asks for a signature under a new ID with a stamp, and tells then whether it got one.
-func (s *saga) sign(n *node, stamp ident.Stamp, key ident.Key, then func(signed bool)) {
+// sign asks for a signature under a new ID with a stamp, and passes then any refusal.
+func (s *saga) sign(n *node, stamp ident.Stamp, key ident.Key, then func(*service.Refusal)) {
 	cell := s.cellOf(stamp.Cell)
 	e, call := s.eras[cell.Epoch-1], s.ledger.Call(n.Node, cell)
 	s.names++
@@ -308,7 +317,7 @@ func (s *saga) sign(n *node, stamp ident.Stamp, key ident.Key, then func(signed 
 		case p.Refusal.Code == service.UnknownKey:
 			s.judge(call.Unknown(key.String()))
 		}
-		then(p.Refusal == nil)
+		then(p.Refusal)
 	}
 	s.outside(func() { n.run.Submit([]*service.Call{&p.Call}) })
 }
@@ -330,7 +339,7 @@ func (s *saga) probeOften() {
 	s.after(s.upTo(200*ms), s.probeOften)
 	for _, n := range s.runningCoordinators() {
 		if stamps := stampsOf(n); len(stamps) > 0 && len(s.stopped) > 0 {
-			s.sign(n, pick(s.world, stamps...), pick(s.world, s.stopped...), func(bool) {})
+			s.sign(n, pick(s.world, stamps...), pick(s.world, s.stopped...), func(*service.Refusal) {})
 		}
 	}
 }

@@ -22,7 +22,6 @@ import (
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/party"
-	"keelway.example/oncesig/internal/peers/reminder"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
@@ -308,9 +307,7 @@ func (s *saga) noted(n *node, old ident.Cluster) (known handover.Old) {
 	note, err := s.loadNote(n)
 	s.check(err)
 	e := note.Epoch(old.ID)
-	known = handover.Old{Runs: e.Runs(old.Threshold), Weight: e.Weight(old.Threshold), Freezes: new(reminder.Memo)}
-	records, _ := e.Freezes.Records()
-	s.check(known.Freezes.Recall(records))
+	known = handover.Old{Runs: e.Runs(old.Threshold), Weight: e.Weight(old.Threshold), Facts: note.Facts}
 	for p := range old.Everyone().All() {
 		known.Noted[p] = slices.Clone(e.Landmarks(p))
 	}

@@ -12,6 +12,8 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/testing/sim/ledger"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -40,6 +42,9 @@ const (
 //	handover c1                           `succession run`; it takes "&" too
 //	obey                                  the new operators disable what the old ones have
 //	install NODES                         gives coordinators the successor's manifest, if a handover has ended
+//	enable LABEL                          the newest epoch's operators alone enable a key again
+//	retire                                retires the old epoch, if every node is up and the operators' checks pass
+//	signs, denies LABEL c1                demands that answer of the newest epoch
 //	wait 20ms, rest                       after a rest, every node must know what those that it reaches knew
 //	check                                 asks every coordinator about every key, in every cell
 type script struct {
@@ -87,6 +92,10 @@ func (s *saga) take(step string) {
 			s.askFor(verb, first, n)
 		}
 		s.runUntil(2*callLimit, func() bool { return hurried || s.pending == 0 })
+	case "enable":
+		s.enable(s.eras[len(s.eras)-1], s.keyOf[first])
+	case "signs", "denies":
+		s.demandAnswer(s.named(second)[0], s.keyOf[first], verb == "signs")
 	case "handover":
 		s.handOver(s.named(first)[0])
 		s.runUntil(handoverLimit, func() bool { return hurried || s.courier == nil })
@@ -99,7 +108,9 @@ func (s *saga) take(step string) {
 			s.save(n, first)
 		}
 	default:
-		act := map[string]func(){"join": s.join, "grow": s.grow, "succeed": s.succeed, "obey": s.obey, "rest": s.rest, "check": s.checkAll}[verb]
+		act := map[string]func(){
+			"join": s.join, "grow": s.grow, "succeed": s.succeed, "obey": s.obey, "retire": s.retire, "rest": s.rest, "check": s.checkAll,
+		}[verb]
 		if s.require(act != nil, "there is no step %q", step); act != nil {
 			act()
 		}
@@ -239,9 +250,41 @@ func (s *saga) obey() {
 	}
 }
 
+func (s *saga) retire() {
+	next := s.eras[len(s.eras)-1]
+	if !next.arrived || next.Manifest.Retired || s.ledger.MayHaveLostKeys(1) || s.ledger.MayHaveLostKeys(2) {
+		return
+	}
+	var ending []byte
+	for _, n := range s.nodes {
+		if !n.running() || n.side != 0 || !n.IsParty() && n.manifest != next.Manifest {
+			return
+		}
+		if n.Cell.Epoch == 2 {
+			state := n.process.party.Status()
+			if ending = state.HandoverEnd; ending == nil || oncall.KeepsRevocations(&state) != nil {
+				return
+			}
+		}
+	}
+	if !s.check(next.Revise(func(c *manifest.Contents) { c.Retired, c.Ending = true, string(ending) })) {
+		return
+	}
+	s.mark("old epoch retired")
+	s.dismissCourier()
+	s.ledger.Lift(func(f *ledger.Fact) bool { return f.Epoch == 1 }) // they now rest on the new policies, which nobody has awaited
+	for _, n := range s.named("e1") {
+		s.halt(n, s.kill)
+	}
+	s.nodes = s.named("c1,c2,e2")
+	for _, n := range s.nodes {
+		s.install(n, next.Manifest)
+	}
+}
+
 // handOver starts a courier in the place of any other. That is dismissed when it has ended.
 func (s *saga) handOver(n *node) {
-	if s.dismissCourier(); len(s.eras) == 1 {
+	if s.dismissCourier(); len(s.eras) == 1 || s.eras[1].Manifest.Retired {
 		return
 	}
 	next := s.eras[1]
@@ -294,7 +337,7 @@ func (s *saga) checkAll() {
 			}
 			for _, stamp := range stampsOf(n) {
 				waiting++
-				s.sign(n, stamp, key, func(bool) { waiting-- })
+				s.sign(n, stamp, key, func(*service.Refusal) { waiting-- })
 			}
 		}
 	}
@@ -358,6 +401,17 @@ func (s *saga) demandKeys(e *era) {
 	}
 }
 
+func (s *saga) demandAnswer(n *node, key ident.Key, signature bool) {
+	stamp, _ := n.run.Stamp()
+	s.require(s.cellOf(stamp.Cell).Epoch == len(s.eras), "%v has no stamp of the newest epoch", n)
+	answered := false
+	s.sign(n, stamp, key, func(no *service.Refusal) {
+		answered = true
+		s.require(signature && no == nil || !signature && no != nil && no.Code == service.Denied, "a request to sign gets %v", no)
+	})
+	s.require(s.runUntil(recovery, func() bool { return answered }), "a request to sign has no answer")
+}
+
 // persistIn asks for a signature of an epoch, under the coordinator's new IDs, until it gets one.
 func (s *saga) persistIn(e *era, n *node, key ident.Key, done func()) {
 	again := func() { s.after(100*ms, func() { s.persistIn(e, n, key, done) }) }
@@ -366,8 +420,8 @@ func (s *saga) persistIn(e *era, n *node, key ident.Key, done func()) {
 		again()
 		return
 	}
-	s.sign(n, stamp, key, func(signed bool) {
-		if signed {
+	s.sign(n, stamp, key, func(no *service.Refusal) {
+		if no == nil {
 			done()
 		} else {
 			again()

@@ -54,7 +54,10 @@ func compose(seed uint64) script {
 		a.add("install %s", next)
 	}
 	a.add("wait 500ms")
-	a.chapter(0.1)
+	if a.chapter(0.1); a.maybe(0.25) {
+		a.steps = append(a.steps, "start all", "obey", "rest", "retire")
+		a.chapter(0.1)
+	}
 	return a.script
 }
 

@@ -130,15 +130,7 @@ var retold = []struct {
 func TestSagasThatOnceFailed(t *testing.T) {
 	alone(t)
 	for _, c := range retold {
-		t.Run(c.name, func(t *testing.T) {
-			sc, err := parseScript(c.script)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if err := tell(t, sc, nil).Err; !errors.Is(err, c.open) {
-				t.Errorf("got %v, and expected %v\n-saga '%v'", err, c.open, sc)
-			}
-		})
+		t.Run(c.name, func(t *testing.T) { retell(t, c.script, c.open) })
 	}
 }
 
@@ -148,5 +140,34 @@ func TestASagaReplaysExactly(t *testing.T) {
 		if first, second := tell(t, compose(seed), nil), tell(t, compose(seed), nil); first.Trace != second.Trace {
 			t.Errorf("seed %d gave traces %x and %x", seed, first.Trace, second.Trace)
 		}
+	}
+}
+
+func TestASuccessorObeysWhatItsPredecessorRevokesAndNoMore(t *testing.T) {
+	alone(t)
+	const moved, restart = "succeed; handover c1; install c1,c2; rest;", "rest; cut e2; start e2; rest;"
+	const forgotten = "save A; succeed; handover c1; wipe c1,c2; restore e1 A; start all; rest; revoke first c1; install c1,c2; rest;"
+	for name, text := range map[string]string{
+		"the new operators enable what was disabled before": "revoke first c1;" + moved + "denies first c1; enable first; rest; signs first c1;" +
+			restart + "signs first c1; retire; rest; signs first c1",
+		"they do so before any coordinator has moved": "revoke first c1; succeed; handover c1; rest; enable first; install c1,c2; rest; signs first c1",
+		"they enable what both have disabled since":   moved + "revoke first c1; rest; enable first; rest; signs first c1",
+		"they cannot enable what they never disabled": forgotten + "enable first; rest; denies first c1; signs second c1",
+		"their disks keep it":                         forgotten + "stop all; wipe c1,c2; start e2,c1; rest; denies first c1",
+		"a new disk gets it from the peers":           forgotten + "stop all; wipe c1,c2,e2.1.1,e2.1.2; start e2,c1; rest; stop e2.1.3; rest; denies first c1",
+		"no retirement ends it":                       forgotten + "retire; rest; denies first c1; obey; rest; retire; rest; denies first c1",
+		"the retirement frees the new operators":      forgotten + "obey; rest; retire; rest; enable first; rest; signs first c1",
+	} {
+		t.Run(name, func(t *testing.T) { retell(t, "2-of-3 1;"+text, nil) })
+	}
+}
+
+func retell(t *testing.T, text string, expected error) {
+	sc, err := parseScript(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := tell(t, sc, nil).Err; !errors.Is(err, expected) {
+		t.Errorf("got %v, and expected %v\n-saga '%v'", err, expected, sc)
 	}
 }

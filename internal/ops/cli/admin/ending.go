@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,7 +17,7 @@ import (
 var errUnended = errors.New("no party shows that the handover to this epoch has ended, so the epoch before may be the last that has every key; " +
 	"finish `oncesig succession run`, and install this manifest on the coordinator")
 
-// ending gets from the parties the certificate that the handover to m's epoch has ended.
+// ending gets from the parties the certificate that the handover to m's epoch has ended. It fails if a retirement would undo a revocation.
 func (l *operatorLink) ending(m *manifest.Manifest) (string, error) {
 	if m.Predecessor == nil {
 		return "", errors.New("the first epoch has no predecessor to retire")
@@ -29,16 +30,21 @@ func (l *operatorLink) ending(m *manifest.Manifest) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	var certificate string
+	var undone error
 	for _, epoch := range cluster.Epochs() {
 		for _, cell := range epoch.Cells {
 			for _, p := range cell.Parties {
 				if m.CheckEnding(string(p.HandoverEnd)) == nil {
-					return string(p.HandoverEnd), nil
+					certificate, undone = string(p.HandoverEnd), cmp.Or(undone, oncall.KeepsRevocations(&p))
 				}
 			}
 		}
 	}
-	return "", errUnended
+	if certificate == "" {
+		return "", errUnended
+	}
+	return certificate, undone
 }
 
 func errEnded(m *manifest.Manifest) error {

@@ -173,6 +173,13 @@ func (l *Ledger) Confirm(f *Fact, via Node, withstands int, cells ...Cell) {
 	}
 }
 
+// Lift is for operators who may have ended the revocations that pass a test.
+func (l *Ledger) Lift(test func(*Fact) bool) {
+	for _, f := range l.facts {
+		f.confirmed = f.confirmed && (f.Kind != Revocation || !test(f))
+	}
+}
+
 // Made is Confirm for a label, which every party of a cell has stored.
 func (l *Ledger) Made(f *Fact, key string, via Node, c Cell) {
 	f.Key = key
