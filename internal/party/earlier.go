@@ -14,16 +14,23 @@ const earlierFile, earlierKind = "policies/earlier", "earlier policies v1"
 type earlier struct {
 	policy.Earlier
 	keeping
+	ended          bool   // the handover has, though the keys' store may need a moment to show that after a power cut
 	revoked        string // as in the status
 	reviewing, due bool   // a review is under way; another is due
 }
 
-// earlierCopies is what earlierFile holds. Party p's policy is at index p, and the carried one at index 0.
-type earlierCopies [ident.MaxParties + 1][]byte
+// earlierCopies is what earlierFile holds.
+type earlierCopies struct {
+	ended   bool
+	carried []byte
+	held    [ident.MaxParties][]byte // party p's at index p-1
+}
 
 func (all *earlierCopies) fields(c *codec.Codec) {
-	for i := range all {
-		c.Bytes(&all[i], wire.MaxMessage)
+	c.Bool(&all.ended)
+	c.Bytes(&all.carried, wire.MaxMessage)
+	for i := range all.held {
+		c.Bytes(&all.held[i], wire.MaxMessage)
 	}
 }
 
@@ -39,12 +46,13 @@ func (p *Party) loadEarlier() {
 			_ = codec.Decode(text, copies.fields) // the party itself sealed it
 		}
 	}
+	ps.earlier.ended = copies.ended
 	ps.earlier.Revokers, ps.earlier.Carried = policy.Revokers(source.Cluster()), ps.Newest(p.self.Party)
-	if carried, err := policy.Parse(p.cfg.Manifest, p.self.Party, copies[0]); err == nil {
+	if carried, err := policy.Parse(p.cfg.Manifest, p.self.Party, copies.carried); err == nil {
 		ps.earlier.Carried = carried
 	}
 	for party := range source.Cluster().Everyone().All() {
-		if signed, err := policy.Parse(source, party, copies[party]); err == nil {
+		if signed, err := policy.Parse(source, party, copies.held[party-1]); err == nil {
 			ps.Adopt(signed)
 		}
 	}
@@ -72,7 +80,7 @@ func (p *Party) reviewEarlier() {
 	own, source := ps.Newest(p.self.Party), ps.Source()
 	if e.Held = ps.Earlier(); source == nil {
 		e.Carried, e.revoked = nil, ""
-	} else if p.keys.Unended() {
+	} else if e.ended = e.ended || !p.keys.Unended(); !e.ended {
 		e.Carried = own
 	}
 	p.applyEarlier()
@@ -102,12 +110,12 @@ func (p *Party) applyEarlier() {
 	ps := &p.policies
 	ps.gate.Store(ps.gate.Load().After(ps.earlier.Earlier))
 	p.keep(&ps.earlier.keeping, earlierFile, func() snapshot {
-		var copies earlierCopies
+		copies := earlierCopies{ended: ps.earlier.ended}
 		if ps.earlier.Carried != nil {
-			copies[0] = ps.earlier.Carried.Bytes()
+			copies.carried = ps.earlier.Carried.Bytes()
 		}
 		for _, signed := range ps.earlier.Held {
-			copies[signed.Party()] = signed.Bytes()
+			copies.held[signed.Party()-1] = signed.Bytes()
 		}
 		box := ps.box
 		return snapshot{text: func() []byte { return box.Seal(nil, earlierKind, nil, codec.Append(nil, copies.fields)) }, synced: func() {}}

@@ -137,6 +137,10 @@ const noteWait = 100 * time.Millisecond
 // remember notes a change that is done, in case every party loses it before it is copied.
 func (e *Epochs) remember(ctx context.Context, chain *chain, record *freeze.Record) {
 	_ = e.cfg.Note.Memo().AddFreezes([][]byte{codec.Append(nil, record.Fields)}, chain.epochs[0].view.Load().manifest) // a repeat needs no certificate
+	e.syncNote(ctx)
+}
+
+func (e *Epochs) syncNote(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, noteWait)
 	defer cancel()
 	_ = e.cfg.Note.Sync(ctx) // a failure is logged

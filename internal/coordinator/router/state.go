@@ -45,5 +45,6 @@ func (e *Epochs) Poll(ctx context.Context, id ident.ClusterID, fresh policy.Chal
 		}
 	}
 	all.Policies = policy.Latest(all.Policies)
+	e.syncNote(ctx) // since this answer may confirm a revocation
 	return all, err
 }

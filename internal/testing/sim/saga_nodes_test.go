@@ -286,7 +286,7 @@ func (c *courierRun) LinkUp(peer ident.Peer)   { c.step(func(*process) { c.machi
 func (c *courierRun) LinkDown(peer ident.Peer) { c.step(func(*process) { c.machine.LinkDown(peer) }) }
 
 func (c *courierRun) Receive(from ident.Peer, m wire.Message) {
-	if m.Type().AboutKeys() {
+	if m.Type().AboutKeys() || m.Type() == wire.TypeListing {
 		c.step(func(*process) { c.machine.Receive(from, m) })
 	}
 }

@@ -77,32 +77,32 @@ var retold = []struct {
 	{
 		"restored-old-epoch-confirms-freeze",
 		"4-of-7 1; save A; succeed; handover c1; rest; stop c1,c2; restore e1 A; start e1,c1; rest; freeze first c1; install c1; rest; check",
-		ledger.ErrFrozenSigns,
+		nil,
 	},
 	{
 		"restored-old-epoch-confirms-freeze, with no note",
 		"2-of-3 1; save A; succeed; handover c1; wipe c1,c2; restore e1 A; start e1,c1; rest; freeze first c1; install c1; rest; check",
-		ledger.ErrFrozenSigns,
+		nil,
 	},
 	{
 		"restored-old-epoch-confirms-revocation",
 		"4-of-7 1; save A; succeed; handover c1; rest; stop c1,c2; restore e1 A; start e1,c1; rest; revoke first c1; handover c1; install c1; rest; check",
-		ledger.ErrRevokedSigns,
+		nil,
 	},
 	{
 		"restored-old-epoch-confirms-revocation, with no note",
 		"2-of-3 1; save A; succeed; handover c1; wipe c1,c2; restore e1 A; start e1,c1; rest; revoke first c1; install c1; rest; check",
-		ledger.ErrRevokedSigns,
+		nil,
 	},
 	{
 		"successor-lacks-freeze-that-coordinator-kept",
 		"4-of-7 1; save A; stop c1; freeze first c2; stop c2; restore e1 A; start e1,c1; succeed; handover c1; install c1,c2; start c2; rest; check",
-		ledger.ErrFrozenSigns,
+		nil,
 	},
 	{
 		"rolled-back-successor-ignores-old-epochs-freeze",
 		"4-of-7 1; succeed; handover c1; install c1,c2; rest; save A; stop c2; freeze first c1; stop c1; rollback e2 A; start e2,c2; rest; check",
-		ledger.ErrFrozenSigns,
+		nil,
 	},
 	{
 		"handover-ignores-other-coordinators-note",
@@ -117,14 +117,14 @@ var retold = []struct {
 	{
 		"a revocation that only a coordinator's disk has",
 		"2-of-3 1; save A; stop c2; revoke first c1; stop c1; rollback e1 A; start e1,c1; rest; check",
-		ledger.ErrRevokedSigns,
+		nil,
 	},
 	{
 		"a thaw in an old epoch that is restored after its handover",
 		"2-of-3 1; freeze first c1; rest; save A; succeed; handover c1; wipe c1,c2; restore e1 A; start e1,c1; rest; thaw first c1; install c1; rest; check",
-		ledger.ErrThawUndone,
+		nil,
 	},
-	{"a power cut in a new cell", "2-of-3 1253; grow; wait 34ms; cut e1.2", ledger.ErrFalseAlarm},
+	{"a power cut in a new cell", "2-of-3 1253; grow; wait 34ms; cut e1.2", nil},
 }
 
 func TestSagasThatOnceFailed(t *testing.T) {
