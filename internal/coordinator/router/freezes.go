@@ -131,7 +131,7 @@ func (e *Epochs) Store(ctx context.Context, record *freeze.Record, seen freeze.S
 	return total, nil
 }
 
-// noteWait is for this coordinator's own disk, which must not hold a freeze up.
+// noteWait is for this coordinator's own disk, which must not hold up a freeze or a revocation.
 const noteWait = 100 * time.Millisecond
 
 // remember notes a change that is done, in case every party loses it before it is copied.
@@ -140,6 +140,7 @@ func (e *Epochs) remember(ctx context.Context, chain *chain, record *freeze.Reco
 	e.syncNote(ctx)
 }
 
+// syncNote comes before an answer that says that a fact holds.
 func (e *Epochs) syncNote(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, noteWait)
 	defer cancel()
