@@ -67,6 +67,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Fix the Unicode version of paths](derived-keys.md#unicode-versions) | Refuse paths that change between versions | Argued: that would lock their funds | Yes |
 | [A successor is a plain new cluster](succession.md) | One process holds both epochs' secrets | Argued. 60,000 keys moved in 2.7 s at the peak, with no request late. | Yes |
 | [Each guard of a revision or succession takes a quorum's word, and a stale successor is refused](whose-word.md) | New parties follow the old epoch's revisions | Argued: they would obey the admin keys that a succession is held to be rid of | Yes |
+| [A successor obeys what its predecessor revokes](revocations-across-epochs.md) | The old policies bind it wholly until the retirement | Argued: the new operators could grant nothing by themselves for a day | Yes |
 | [Every operator allows the exact list of an import](importing-keys.md) | A client's right to import | Argued: one stolen token could give labels keys that it knows. 60,000 keys come in within 15 s. | Yes |
 | [Operators deal an export, and running parties never do](exporting-keys.md) | A courier, as in a succession | Argued: no message can then make a party give shares away. Reading the rule first found seven flaws. | Yes |
 | [Parties certify a freeze, and the certificate is the record](freezing-keys.md) | The owner signs it | Argued: nobody can tell when an owner signed. A million frozen paths add 1 to 2% to the parties' CPU. | Yes |

@@ -46,6 +46,5 @@ func (e *Epochs) Poll(ctx context.Context, id ident.ClusterID, fresh policy.Chal
 	}
 	e.syncNote(ctx)
 	all.Policies = policy.Latest(all.Policies)
-	e.syncNote(ctx) // since this answer may confirm a revocation
 	return all, err
 }
