@@ -77,6 +77,7 @@ func (s *saga) converse(v visit, what string, call func(context.Context) error, 
 					err = v.ctx.Err()
 				}
 				s.say("%v answers %s: %v", v.via, what, err)
+				s.refusal = err
 				note(err)
 			})
 		}()

@@ -11,6 +11,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/ops/oncall"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -32,6 +33,7 @@ const (
 //
 //	start NODES, stop NODES, cut NODES    cut is a power cut
 //	isolate NODES, join                   a partition, and its end
+//	foul, slow NODES, pause NODES         until the next rest: a network that loses, repeats and reorders; slow disks; paused parties
 //	save NAME                             copies every disk
 //	rollback NODES NAME                   stops them, and puts those disks and policy files back
 //	restore NODES NAME                    stops them, and restores the backup that party 1 exported then
@@ -83,7 +85,7 @@ func (s *saga) take(step string) {
 	step, hurried := strings.CutSuffix(step, " &")
 	words := append(strings.Fields(step), "", "")
 	switch verb, first, second := words[0], words[1], words[2]; verb {
-	case "start", "stop", "cut", "isolate", "rollback", "restore", "wipe", "install":
+	case "start", "stop", "cut", "isolate", "slow", "pause", "rollback", "restore", "wipe", "install":
 		for _, n := range s.named(first) {
 			s.treat(n, verb, second)
 		}
@@ -110,6 +112,7 @@ func (s *saga) take(step string) {
 	default:
 		act := map[string]func(){
 			"join": s.join, "grow": s.grow, "succeed": s.succeed, "obey": s.obey, "retire": s.retire, "rest": s.rest, "check": s.checkAll,
+			"foul": func() { s.weather = weather{loss: 0.1, duplication: 0.05, reordering: 0.05} },
 		}[verb]
 		if s.require(act != nil, "there is no step %q", step); act != nil {
 			act()
@@ -127,6 +130,13 @@ func (s *saga) treat(n *node, verb, name string) {
 		s.halt(n, s.cutPower)
 	case "isolate":
 		s.isolate(n)
+	case "slow", "pause":
+		if n.process == nil {
+			return
+		}
+		if n.process.slowness[host.IO] = s.upTo(400 * ms); verb == "pause" {
+			n.process.pause()
+		}
 	case "wipe":
 		s.wipe(n)
 	case "rollback":
@@ -308,6 +318,14 @@ func (s *saga) handOver(n *node) {
 }
 
 func (s *saga) rest() {
+	if s.weather != (weather{}) { // what was lost is sent again within seconds
+		s.weather = weather{}
+		s.run(restTime)
+	}
+	for _, p := range s.parties() {
+		p.hurry()
+		p.resume()
+	}
 	s.runUntil(2*callLimit, func() bool { return s.pending == 0 })
 	s.run(restTime)
 	var links []ledger.Link
@@ -367,6 +385,7 @@ func (s *saga) healAll() {
 		}
 	}
 	s.demandKeys(serving)
+	s.demandChanges(serving)
 	cell, up := ledger.Cell{Epoch: serving.number, Number: 1 + s.rand.IntN(len(serving.Manifest.Cells))}, s.someParties(s.cluster.Everyone(), s.t)
 	restart := s.chance(0.3)
 	s.say("only %v of %v stay up; restart %v", up, cell, restart)
@@ -380,6 +399,25 @@ func (s *saga) healAll() {
 		}
 	}
 	s.demandKeys(serving)
+}
+
+// demandChanges requires a whole cluster to make, freeze and thaw a key, unless it may rightly miss others.
+func (s *saga) demandChanges(e *era) {
+	if s.ledger.MayHaveLostKeys(1) || s.ledger.MayHaveLostKeys(e.number) {
+		return
+	}
+	for _, verb := range []string{"create", "freeze", "thaw"} {
+		before := s.ledger.Confirmed()
+		for range 10 {
+			if s.take(fmt.Sprint(verb, " last ", pick(s.world, "c1", "c2"))); s.ledger.Confirmed() > before {
+				break
+			}
+			s.run(500 * ms)
+		}
+		if s.ledger.Confirmed() == before {
+			s.fail(ErrStuck, "a call to %s gets %v", verb, s.refusal)
+		}
+	}
 }
 
 // demandKeys requires each coordinator to sign with every key that an epoch has kept, and that nothing may stop.

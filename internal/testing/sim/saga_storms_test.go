@@ -72,6 +72,9 @@ func (a *author) chapter(growth float64) {
 		if a.maybe(0.4) {
 			a.save()
 		}
+		if a.maybe(0.15) {
+			a.add("%s", a.oneOf("foul", "slow "+a.parties(), "slow "+a.parties(), "pause "+a.parties()))
+		}
 		switch a.IntN(10) {
 		case 0, 1, 2:
 			a.change(a.coordinator(), "")

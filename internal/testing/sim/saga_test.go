@@ -45,6 +45,7 @@ type saga struct {
 
 	keyOf   map[string]ident.Key // the last that each label was given
 	frozen  map[ident.Key]lastFreeze
+	refusal error       // of the last call that blocked
 	stopped []ident.Key // the keys that were ever frozen or revoked
 }
 

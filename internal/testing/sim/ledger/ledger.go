@@ -299,3 +299,8 @@ func (l *Ledger) MayHaveLostKeys(epoch int) bool {
 func (l *Ledger) LostADisk(epoch int) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(l.replaced)), func(n Node) bool { return n.Cell.Epoch == epoch })
 }
+
+// Confirmed counts the facts that are.
+func (l *Ledger) Confirmed() int {
+	return len(slices.DeleteFunc(slices.Clone(l.facts), func(f *Fact) bool { return !f.confirmed }))
+}
