@@ -170,6 +170,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | Decision | Rival | What decided it | Stands? |
 |---|---|---|---|
 | [Simulate the real code from a seed](simulator.md) | A few thousand seeds | 46 of the first 100,000 seeds failed, none on safety | Yes |
+| [Simulate whole coordinators, cells and epochs, from scripts](sagas.md) | A copy of the router in the simulator | 74 of 800 seeds failed on 0.7.0, among them five faults that testers had found by hand | Yes |
 | [Run the gate's jobs side by side](gate.md) | One step after another | That took 55 minutes, on a quarter of the cores | Yes |
 | [Judge each timing case over ten seeds](ten-seeds.md) | One seed | 14 of 29 cases missed their bars on some seed | Yes |
 | [Each attack must rob a build that lacks one protection](control.md) | A flag in the product | Argued: a hostile host sets flags. Each attack stole 3 to 12 key shares from that build. | Yes |

@@ -40,13 +40,20 @@ func compose(seed uint64) script {
 		a.chapter(0)
 		return a.script
 	}
+	a.add("save Y")
 	a.add("succeed")
 	a.cells = append(a.cells, 1)
 	if a.maybe(0.3) {
 		a.chapter(0.2)
 		a.add("obey")
 	}
-	a.handOver()
+	if a.handOver(); a.maybe(0.2) { // the old epoch forgets its successor
+		a.add("stop c1,c2")
+		a.loseTo("Y", "e1")
+		a.add("start c1,c2")
+		a.pause()
+		a.change(a.coordinator(), "")
+	}
 	for _, next := range []string{a.oneOf("c1", "c2", "c1,c2"), "c1,c2"} {
 		if a.maybe(0.6) {
 			a.chapter(0.1)
@@ -101,7 +108,7 @@ func (a *author) chapter(growth float64) {
 }
 
 func (a *author) save() {
-	a.saves = append(a.saves, string(rune('A'+len(a.saves)%26)))
+	a.saves = append(a.saves, string(rune('A'+len(a.saves)%24)))
 	a.add("save %s", a.saves[len(a.saves)-1])
 }
 
