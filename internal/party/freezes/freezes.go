@@ -87,6 +87,7 @@ type Keeper struct {
 	compacting
 	serving
 	pacing
+	levelling
 	membership
 	coordinators
 }
