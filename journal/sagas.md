@@ -16,7 +16,7 @@ The [simulator](simulator.md) had one cell, one epoch and no router. About 190 o
 
 Such a run is a *saga*. It has real parties, routers, notes on real files, couriers, exports and restores. It has no API, no transport, no liar and no third epoch. It mirrors `policy await` and the daemon's wiring in about 100 lines.
 
-- **A seed writes a script, and never sees the run.** So a seed's steps outlast a change to the product, and a failure can be cut down by leaving steps out. Scripts of 30 to 50 steps shrink to between 2 and 12, in a few seconds.
+- **A seed writes a script, and never sees the run.** So a seed's steps outlast a change to the product, and a failure can be cut down by leaving steps out. Scripts of 30 to 50 steps shrink to between 2 and 12.
 - **The ledger keeps a lower bound of what each disk must know,** from the script and the clients' answers alone. A first idea was to watch which parties acknowledge a record, which would have tied it to the messages that were being redesigned.
 - **One thread.** With it, 58 of 60 seeds replayed exactly. In the other two a client's deadline fell on the same nanosecond as a timer, and the bubble fires such timers in any order. The deadline is now half a millisecond off.
 
@@ -39,7 +39,7 @@ The second did not show in the first 1,000 seeds, since few of them had an old e
 It also found faults that nobody had reported:
 
 - One coordinator gave a label a second key, or called its key unknown, while another that ran beside it knew better.
-- A thaw was lost across epochs in each way that a freeze was.
+- A thaw could be lost across epochs, as a freeze could.
 - A confirmed revocation was on no coordinator's disk.
 - A power cut soon after a cell was added raised `rolled_back`.
 
@@ -47,4 +47,4 @@ It also found faults that nobody had reported:
 
 ## Left as it was
 
-The simulated network in `keys/network_test.go` stays. Its tests send single forged or withheld messages to the keys' state machines, and make thousands of keys, and a saga does neither.
+The simulated network in `keys/network_test.go` stays. Its tests send single forged or withheld messages to the keys' state machines, which a saga cannot.

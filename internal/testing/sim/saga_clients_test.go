@@ -20,7 +20,7 @@ import (
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
-// callLimit is how long a client waits for a call that blocks. It ends at no other timer's moment, since timers that tie fire in any order.
+// callLimit is how long a client waits for a call that blocks. It ends at no other timer's moment.
 const callLimit = 3*time.Second + ms/2
 
 // lastFreeze is what an owner keeps, to thaw a key later.
@@ -67,6 +67,7 @@ func (v visit) approve(r interface {
 // converse makes a call that blocks, and then has its outcome noted. The answer of a coordinator that has died is lost.
 func (s *saga) converse(v visit, what string, call func(context.Context) error, note func(error)) {
 	s.pending++
+	s.outside(func() { time.Sleep(time.Microsecond) }) // so that no two calls' timers tie, since those fire in any order
 	ctx, cancel := context.WithTimeout(service.Begin(v.ctx), callLimit)
 	s.outside(func() {
 		go func() {
