@@ -18,7 +18,7 @@ Such a run is a *saga*. It has real parties, routers, notes on real files, couri
 
 - **A seed writes a script, and never sees the run.** So a seed's steps outlast a change to the product, and a failure can be cut down by leaving steps out. Scripts of 30 to 50 steps shrink to between 2 and 12.
 - **The ledger keeps a lower bound of what each disk must know,** from the script and the clients' answers alone. A first idea was to watch which parties acknowledge a record, which would have tied it to the messages that were being redesigned.
-- **One thread.** With it, 58 of 60 seeds replayed exactly. In the other two a client's deadline fell on the same nanosecond as a timer, and the bubble fires such timers in any order. The deadline is now half a millisecond off.
+- **One thread.** With it, 58 of 60 seeds replayed exactly. In the other two a client's deadline fell on the same nanosecond as a timer, and the bubble fires such timers in any order. The deadline is now half a millisecond off. Later the router began to look at a failing cell on a common beat, so two calls that wait there go on in either order, and seed 2 had two traces. The test of replays, which had used seeds 0 to 2, now has a script with one call at a time.
 
 A saga costs about 0.5 s. Three quarters are 2-of-3, and one in sixteen is 4-of-7.
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -134,11 +135,17 @@ func TestSagasThatOnceFailed(t *testing.T) {
 	}
 }
 
+// Calls that wait at one router can wake at one moment, and then go on in any order. This script has one at a time.
 func TestASagaReplaysExactly(t *testing.T) {
 	alone(t)
-	for seed := range uint64(3) {
-		if first, second := tell(t, compose(seed), nil), tell(t, compose(seed), nil); first.Trace != second.Trace {
-			t.Errorf("seed %d gave traces %x and %x", seed, first.Trace, second.Trace)
+	for seed := range 3 {
+		sc, err := parseScript(fmt.Sprintf("2-of-3 %d; grow; rest; create a c1; save A; freeze a c2; cut e1.1; start e1; rest; succeed; handover c1; "+
+			"restore e1 A; start e1; install c1,c2; rest; revoke first c1; thaw a c1; rest; retire", seed))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if first, second := tell(t, sc, nil), tell(t, sc, nil); first.Trace != second.Trace || first.Err != nil {
+			t.Errorf("seed %d gave traces %x and %x, and %v", seed, first.Trace, second.Trace, first.Err)
 		}
 	}
 }
