@@ -96,6 +96,8 @@ func (r *run) Swap(_ context.Context, _ string, writes []store.Write) (rows []st
 	return rows, err
 }
 
+func (*copies) Pace() (_, _ time.Duration) { return 0, 0 }
+
 func (c *copies) ShowMarks(_ context.Context, _ mark.Store, marks []mark.Signed, hear func([]mark.Signed)) (err error) {
 	var quorum []int
 	c.locked(func() {

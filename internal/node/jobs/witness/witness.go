@@ -20,7 +20,7 @@ const (
 	heartbeat = 500 * time.Millisecond
 	// freshness is how long their answer lets a gateway take jobs up. It decides no outcome.
 	freshness = 2 * time.Second
-	// A busy gateway begins a poll every pollGap, even where a trip to the parties takes 80 ms.
+	// A gateway may begin a poll every pollGap, even where a trip to the parties takes 80 ms.
 	pollGap, pollsAtOnce = 5 * time.Millisecond, 16
 	pollLimit            = time.Second
 )
@@ -28,6 +28,8 @@ const (
 // Parties is [router.Epochs].
 type Parties interface {
 	ShowMarks(ctx context.Context, store mark.Store, marks []mark.Signed, hear func([]mark.Signed)) error
+	// Pace says when batches next go to the parties. Polls go with them, so that all gateways' share a sync.
+	Pace() (next, period time.Duration)
 }
 
 // Witness is safe for concurrent use.
@@ -121,7 +123,8 @@ func (w *Witness) pollUnless(needless func() bool) *poll {
 	}
 	if p := w.latest; p == nil || p.begun && p.carries < w.confirmed {
 		w.latest = &poll{done: make(chan struct{})}
-		go w.run(w.latest, w.began.Add(pollGap))
+		next, _ := w.parties.Pace()
+		go w.run(w.latest, max(next, pollGap-time.Since(w.began)))
 	}
 	return w.latest
 }
@@ -138,9 +141,9 @@ func (p *poll) wait(ctx context.Context) error {
 	}
 }
 
-func (w *Witness) run(p *poll, notBefore time.Time) {
+func (w *Witness) run(p *poll, after time.Duration) {
 	defer close(p.done)
-	time.Sleep(time.Until(notBefore))
+	time.Sleep(after)
 	w.polling <- struct{}{}
 	defer func() { <-w.polling }()
 

@@ -1,0 +1,111 @@
+package router
+
+import (
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+	"keelway.example/oncesig/internal/trust/mark"
+)
+
+// scripted is a station whose parties the test plays.
+type scripted struct {
+	unlinked
+	mu *sync.Mutex
+}
+
+func (s scripted) Step(f func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f()
+}
+
+type able struct{ fitness }
+
+func (able) Ready() bool { return true }
+func (able) Hung() bool  { return false }
+
+// linkedEpochs returns the cells too, with the newest epoch's first.
+func linkedEpochs(m *manifest.Manifest) (e *Epochs, cells []*cell) {
+	open := func(ident.Peer, *manifest.Manifest) Station {
+		return scripted{unlinked{hosttest.New(1)}, new(sync.Mutex)}
+	}
+	e = NewEpochs(Config{Number: 1, Open: open, Log: slog.New(slog.DiscardHandler)})
+	e.Adopt(m)
+	for _, x := range e.chain.Load().epochs {
+		v := x.view.Load()
+		for _, c := range v.all {
+			for p := range ident.Party(v.cluster.Parties) {
+				c.machine.LinkUp(ident.Peer{Cell: c.number, Party: p + 1})
+			}
+			c.fitness, cells = able{c.fitness}, append(cells, c)
+		}
+	}
+	return e, cells
+}
+
+// answerAll has a cell's parties reply to the messages of one type, unless reply gives nil, and counts those.
+func answerAll[M wire.Message](c *cell, reply func(M) wire.Message) (asked int) {
+	synctest.Wait()
+	c.Step(func() {
+		h := c.Station.(scripted).Host
+		outbox := h.Outbox
+		h.Outbox = nil
+		for _, sent := range outbox {
+			if m, ok := sent.Message.(M); ok {
+				if asked++; reply != nil {
+					c.machine.Receive(sent.To, reply(m))
+				}
+			}
+		}
+	})
+	synctest.Wait()
+	return asked
+}
+
+func TestAnEarlierEpochsMarksAreCarriedToItsSuccessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, cells := linkedEpochs(successorOf(t, fixture.Seeded(1)).Manifest)
+		e.tendOnce(time.Now())
+		answerAll(cells[1], func(*wire.FetchMarks) wire.Message { return &wire.MarkCopy{Upto: 1, Marks: make([]wire.KeptMark, 1)} })
+		if answerAll[*wire.MarkCopy](cells[0], nil) == 0 {
+			t.Error("the successor was given none")
+		}
+	})
+}
+
+func TestMarksGoToEveryCellAndWaitAWhileForTheHomeCell(t *testing.T) {
+	two := fixture.Seeded(1)
+	if err := two.Revise(func(c *manifest.Contents) {
+		c.Cells = append(c.Cells, manifest.Cell{Number: 1, Addresses: []string{"a:1", "a:2", "a:3", "a:4", "a:5", "a:6", "a:7"}})
+	}); err != nil {
+		t.Fatal(err)
+	}
+	synced := func(m *wire.ShowMarks) wire.Message {
+		return &wire.MarksKept{Ticket: m.Ticket, Keeping: wire.MarksSynced}
+	}
+	for _, homeAnswers := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			e, cells := linkedEpochs(two.Manifest)
+			ended := make(chan error, 1)
+			go func() { ended <- e.ShowMarks(t.Context(), mark.Store{}, nil, func([]mark.Signed) {}) }()
+			if answerAll(cells[1], synced) == 0 || len(ended) > 0 {
+				t.Fatal("the other cell was not asked, or was enough at once")
+			}
+			began := time.Now()
+			if homeAnswers {
+				answerAll(cells[0], synced)
+			}
+			if err := <-ended; err != nil || homeAnswers == (time.Since(began) == homeWait) {
+				t.Errorf("after %v: %v", time.Since(began), err)
+			}
+		})
+	}
+}
