@@ -11,7 +11,10 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/testing/sim/ledger"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -30,6 +33,7 @@ const (
 //
 //	start NODES, stop NODES, cut NODES    cut is a power cut
 //	isolate NODES, join                   a partition, and its end
+//	foul, slow NODES, pause NODES         until the next rest: a network that loses, repeats and reorders; slow disks; paused parties
 //	save NAME                             copies every disk
 //	rollback NODES NAME                   stops them, and puts those disks and policy files back
 //	restore NODES NAME                    stops them, and restores the backup that party 1 exported then
@@ -40,6 +44,9 @@ const (
 //	handover c1                           `succession run`; it takes "&" too
 //	obey                                  the new operators disable what the old ones have
 //	install NODES                         gives coordinators the successor's manifest, if a handover has ended
+//	enable LABEL                          the newest epoch's operators alone enable a key again
+//	retire                                retires the old epoch, if every node is up and the operators' checks pass
+//	signs, denies LABEL c1                demands that answer of the newest epoch
 //	wait 20ms, rest                       after a rest, every node must know what those that it reaches knew
 //	check                                 asks every coordinator about every key, in every cell
 type script struct {
@@ -78,7 +85,7 @@ func (s *saga) take(step string) {
 	step, hurried := strings.CutSuffix(step, " &")
 	words := append(strings.Fields(step), "", "")
 	switch verb, first, second := words[0], words[1], words[2]; verb {
-	case "start", "stop", "cut", "isolate", "rollback", "restore", "wipe", "install":
+	case "start", "stop", "cut", "isolate", "slow", "pause", "rollback", "restore", "wipe", "install":
 		for _, n := range s.named(first) {
 			s.treat(n, verb, second)
 		}
@@ -87,6 +94,10 @@ func (s *saga) take(step string) {
 			s.askFor(verb, first, n)
 		}
 		s.runUntil(2*callLimit, func() bool { return hurried || s.pending == 0 })
+	case "enable":
+		s.enable(s.eras[len(s.eras)-1], s.keyOf[first])
+	case "signs", "denies":
+		s.demandAnswer(s.named(second)[0], s.keyOf[first], verb == "signs")
 	case "handover":
 		s.handOver(s.named(first)[0])
 		s.runUntil(handoverLimit, func() bool { return hurried || s.courier == nil })
@@ -99,7 +110,10 @@ func (s *saga) take(step string) {
 			s.save(n, first)
 		}
 	default:
-		act := map[string]func(){"join": s.join, "grow": s.grow, "succeed": s.succeed, "obey": s.obey, "rest": s.rest, "check": s.checkAll}[verb]
+		act := map[string]func(){
+			"join": s.join, "grow": s.grow, "succeed": s.succeed, "obey": s.obey, "retire": s.retire, "rest": s.rest, "check": s.checkAll,
+			"foul": func() { s.weather = weather{loss: 0.1, duplication: 0.05, reordering: 0.05} },
+		}[verb]
 		if s.require(act != nil, "there is no step %q", step); act != nil {
 			act()
 		}
@@ -116,6 +130,13 @@ func (s *saga) treat(n *node, verb, name string) {
 		s.halt(n, s.cutPower)
 	case "isolate":
 		s.isolate(n)
+	case "slow", "pause":
+		if n.process == nil {
+			return
+		}
+		if n.process.slowness[host.IO] = s.upTo(400 * ms); verb == "pause" {
+			n.process.pause()
+		}
 	case "wipe":
 		s.wipe(n)
 	case "rollback":
@@ -239,9 +260,41 @@ func (s *saga) obey() {
 	}
 }
 
+func (s *saga) retire() {
+	next := s.eras[len(s.eras)-1]
+	if !next.arrived || next.Manifest.Retired || s.ledger.MayHaveLostKeys(1) || s.ledger.MayHaveLostKeys(2) {
+		return
+	}
+	var ending []byte
+	for _, n := range s.nodes {
+		if !n.running() || n.side != 0 || !n.IsParty() && n.manifest != next.Manifest {
+			return
+		}
+		if n.Cell.Epoch == 2 {
+			state := n.process.party.Status()
+			if ending = state.HandoverEnd; ending == nil || oncall.KeepsRevocations(&state) != nil {
+				return
+			}
+		}
+	}
+	if !s.check(next.Revise(func(c *manifest.Contents) { c.Retired, c.Ending = true, string(ending) })) {
+		return
+	}
+	s.mark("old epoch retired")
+	s.dismissCourier()
+	s.ledger.Lift(func(f *ledger.Fact) bool { return f.Epoch == 1 }) // they now rest on the new policies, which nobody has awaited
+	for _, n := range s.named("e1") {
+		s.halt(n, s.kill)
+	}
+	s.nodes = s.named("c1,c2,e2")
+	for _, n := range s.nodes {
+		s.install(n, next.Manifest)
+	}
+}
+
 // handOver starts a courier in the place of any other. That is dismissed when it has ended.
 func (s *saga) handOver(n *node) {
-	if s.dismissCourier(); len(s.eras) == 1 {
+	if s.dismissCourier(); len(s.eras) == 1 || s.eras[1].Manifest.Retired {
 		return
 	}
 	next := s.eras[1]
@@ -265,6 +318,14 @@ func (s *saga) handOver(n *node) {
 }
 
 func (s *saga) rest() {
+	if s.weather != (weather{}) { // what was lost is sent again within seconds
+		s.weather = weather{}
+		s.run(restTime)
+	}
+	for _, p := range s.parties() {
+		p.hurry()
+		p.resume()
+	}
 	s.runUntil(2*callLimit, func() bool { return s.pending == 0 })
 	s.run(restTime)
 	var links []ledger.Link
@@ -294,7 +355,7 @@ func (s *saga) checkAll() {
 			}
 			for _, stamp := range stampsOf(n) {
 				waiting++
-				s.sign(n, stamp, key, func(bool) { waiting-- })
+				s.sign(n, stamp, key, func(*service.Refusal) { waiting-- })
 			}
 		}
 	}
@@ -324,6 +385,7 @@ func (s *saga) healAll() {
 		}
 	}
 	s.demandKeys(serving)
+	s.demandChanges(serving)
 	cell, up := ledger.Cell{Epoch: serving.number, Number: 1 + s.rand.IntN(len(serving.Manifest.Cells))}, s.someParties(s.cluster.Everyone(), s.t)
 	restart := s.chance(0.3)
 	s.say("only %v of %v stay up; restart %v", up, cell, restart)
@@ -337,6 +399,25 @@ func (s *saga) healAll() {
 		}
 	}
 	s.demandKeys(serving)
+}
+
+// demandChanges requires a whole cluster to make, freeze and thaw a key, unless it may rightly miss others.
+func (s *saga) demandChanges(e *era) {
+	if s.ledger.MayHaveLostKeys(1) || s.ledger.MayHaveLostKeys(e.number) {
+		return
+	}
+	for _, verb := range []string{"create", "freeze", "thaw"} {
+		before := s.ledger.Confirmed()
+		for range 10 {
+			if s.take(fmt.Sprint(verb, " last ", pick(s.world, "c1", "c2"))); s.ledger.Confirmed() > before {
+				break
+			}
+			s.run(500 * ms)
+		}
+		if s.ledger.Confirmed() == before {
+			s.fail(ErrStuck, "a call to %s gets %v", verb, s.refusal)
+		}
+	}
 }
 
 // demandKeys requires each coordinator to sign with every key that an epoch has kept, and that nothing may stop.
@@ -358,6 +439,17 @@ func (s *saga) demandKeys(e *era) {
 	}
 }
 
+func (s *saga) demandAnswer(n *node, key ident.Key, signature bool) {
+	stamp, _ := n.run.Stamp()
+	s.require(s.cellOf(stamp.Cell).Epoch == len(s.eras), "%v has no stamp of the newest epoch", n)
+	answered := false
+	s.sign(n, stamp, key, func(no *service.Refusal) {
+		answered = true
+		s.require(signature && no == nil || !signature && no != nil && no.Code == service.Denied, "a request to sign gets %v", no)
+	})
+	s.require(s.runUntil(recovery, func() bool { return answered }), "a request to sign has no answer")
+}
+
 // persistIn asks for a signature of an epoch, under the coordinator's new IDs, until it gets one.
 func (s *saga) persistIn(e *era, n *node, key ident.Key, done func()) {
 	again := func() { s.after(100*ms, func() { s.persistIn(e, n, key, done) }) }
@@ -366,8 +458,8 @@ func (s *saga) persistIn(e *era, n *node, key ident.Key, done func()) {
 		again()
 		return
 	}
-	s.sign(n, stamp, key, func(signed bool) {
-		if signed {
+	s.sign(n, stamp, key, func(no *service.Refusal) {
+		if no == nil {
 			done()
 		} else {
 			again()
