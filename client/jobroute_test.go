@@ -117,14 +117,31 @@ func (s *flakyStore) Swap(ctx context.Context, namespace string, writes []store.
 	return s.JobStore.Swap(ctx, namespace, writes)
 }
 
+// revocable is the parties as one gateway meets them. While it is revoked, it may read no finished job either.
+type revocable struct {
+	service.Keys
+	revoked, refused atomic.Bool
+}
+
+func (k *revocable) FindAll(ctx context.Context, r service.FindKeys, a service.Approval) ([]service.Finding, error) {
+	if k.revoked.Load() {
+		k.refused.Store(true)
+		return nil, &service.Refusal{Code: service.Denied}
+	}
+	return k.Keys.FindAll(ctx, r, a)
+}
+
 func followRoute(t *testing.T, cluster *apitest.Cluster, steps []routeStep) {
 	t.Helper()
 	db := apitest.NewJobStore()
 	stores := make([]flakyStore, len(steps[0].Gateways))
 	gateways, down := make([]*apitest.Coordinator, len(stores)), make([]bool, len(stores))
-	flaky := func(i int) func(*apiserver.Config) { return func(cfg *apiserver.Config) { cfg.Jobs = &stores[i] } }
+	keys := make([]revocable, len(stores))
+	flaky := func(i int) func(*apiserver.Config) {
+		return func(cfg *apiserver.Config) { cfg.Jobs, cfg.Keys = &stores[i], &keys[i] }
+	}
 	for i := range stores {
-		stores[i].JobStore = db
+		stores[i].JobStore, keys[i].Keys = db, cluster
 		gateways[i] = cluster.Start(t, i%3+1, db.In("ours"), flaky(i))
 	}
 	jobs := configure(t, client.Config{Access: gateway}, gateways...).GatewayJobs(db.Space("ours"))
@@ -137,6 +154,8 @@ func followRoute(t *testing.T, cluster *apitest.Cluster, steps []routeStep) {
 			gateways[i].Handle(cluster.Serve)
 			gateways[i].Calls.Store(0)
 			stores[i].asked.Store(false)
+			keys[i].refused.Store(false)
+			keys[i].revoked.Store(manner == "denies")
 			switch down[i] = manner == "down"; manner {
 			case "down":
 				gateways[i].Kill()
@@ -152,7 +171,7 @@ func followRoute(t *testing.T, cluster *apitest.Cluster, steps []routeStep) {
 		_, err := jobs.Sign(t.Context(), client.Job{ID: fmt.Sprint("job-", n), Key: keyOf(cluster)})
 		want(t, err, map[bool]error{true: client.ErrDenied}[step.Denied])
 		for i := range stores {
-			if asked := stores[i].asked.Load() || gateways[i].Calls.Load() > 0; step.Only != nil && asked != (i == *step.Only) {
+			if asked := stores[i].asked.Load() || keys[i].refused.Load() || gateways[i].Calls.Load() > 0; step.Only != nil && asked != (i == *step.Only) {
 				t.Errorf("step %d: that gateway %d was asked is %v", n, i, asked)
 			}
 		}

@@ -152,3 +152,7 @@ It now signs until a co-signer's export shows such a receipt, and demands the sa
 
 It once deadlocked under the race detector. The load driver's `Close` waited for its goroutines and then dismissed its clerk, which could tick in between and begin one more probe of a silent coordinator. That probe waited for the clerk for ever. The clerk now begins nothing once the driver has stopped.
 `TestAClosingDriverBeginsNoProbe` holds that gap open, and deadlocked at once without the fix. Both tests then passed 100 times under the race detector.
+
+## `TestJobsTakeTheSameRoutesAsThePackages`
+
+Its case of a hedge's denial failed in 2 to 4% of runs on a busy machine, at 0.7.0 too. The stand-in that "denies" refused only to sign. When a repeat reached it at the very instant at which the slow gateway finished the job, it served that job from the store, and rightly became the favourite. A revoked gateway can read no job either, and now nor can the stand-in. The test's demands are unchanged, and 800 runs then passed.

@@ -69,7 +69,7 @@ func TestNodesSayWhyTheyCannotStart(t *testing.T) {
 		{"party", coordinator, "unknown field"},
 		{"coordinator", coordinator, "address already in use"},
 		{"coordinator", strings.Replace(coordinator, c.Coordinators[0].Address, "192.0.2.1:443", 1), "needs tls_cert"},
-		{"coordinator", strings.Replace(coordinator, c.TokenPath(), "short", 1), "16 or more"},
+		{"coordinator", strings.Replace(coordinator, c.TokenPath(), "short", 1), "a token has 16 to 4096"},
 	} {
 		path := filepath.Join(c.Dir, "edited.toml")
 		c.Must(os.WriteFile(path, []byte(e.text), 0o600))
