@@ -65,6 +65,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ## Fixed
 
+- [A power cut could lose a little over a second of messages](power-cut-loses-over-a-second-of-details.md)
 - [A party that started before its volume was mounted lost signatures](../missed-mounts.md)
 - [A lookup of a call that its caller had abandoned waited about 3 s](abandoned-lookup-waits.md)
 - [A party whose volume was away for seconds deleted its records when it returned](absent-volume-deletes-records.md)

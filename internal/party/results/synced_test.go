@@ -95,3 +95,19 @@ func TestAPublicationWaitsForAllItsStampsAndNoLaterWrite(t *testing.T) {
 		t.Errorf("once it had ended, both were synced: %v; all were: %v", both, flushed)
 	}
 }
+
+// The tenth of a second that is left is for the result's way to the store, and for the sync.
+func TestDetailsOutlastAPowerCutWithinASecondOfTheirShare(t *testing.T) {
+	r := newRig(t, 1<<30)
+	table := r.store.Begin(stamp(1))
+	for i := range 5 {
+		put(table, 1, i, i+1)
+		r.host.Run()
+		r.host.Advance(900 * time.Millisecond)
+		after := newRig(t, 1<<30)
+		after.disk = r.disk.Snapshot()
+		after.disk.LoseUnsynced(nil)
+		after.restart(2)
+		after.expect("after a power cut", 1, 0, i+1, i+1)
+	}
+}

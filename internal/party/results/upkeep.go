@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	tickInterval = time.Second // between syncs, and between checks of age
+	tickInterval = time.Second // between checks of age
 	indexPause   = 5 * time.Second
 	// A part is finished at this age, which is longer than a stamp is handed out. So a
 	// crash leaves little unindexed, and a stamp has few parts.
@@ -49,7 +49,16 @@ type partFile struct {
 func (s *Store) wake() {
 	if !s.ticking {
 		s.ticking = true
+		s.host.After(tickInterval/2, s.syncDetails)
 		s.host.After(tickInterval, s.tick)
+	}
+}
+
+// syncDetails runs between ticks, so that a power cut loses less than a second of them.
+func (s *Store) syncDetails() {
+	if len(s.dirty) > 0 {
+		s.syncDue = true
+		s.startSweep()
 	}
 }
 
