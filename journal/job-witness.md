@@ -14,7 +14,7 @@ A job has one signature only while its store keeps its commits. Up to 0.7.0 a ga
 | The store numbers the marks | The model breaks it: commits whose replies were lost take a stale copy past the mark. |
 | The place in PostgreSQL's log | Any other writer takes a copy past it. |
 | Marks inside the spend, and in the party's log with the claim | This was the plan. It saves a message and a sync at each party. But cancels, lookups and repeats have no spend, a batch mixes stores and clients, and every path of hedges and takeovers would have to carry them. Not built. |
-| **A poll of its own, beside the spend** | The proof needs only that two polls share a party. The signing path is untouched, a cluster with no store sends and writes nothing, and the poll ends before the signature does. |
+| **A poll of its own, beside the spend** | The proof needs only that two polls share a party. The signing path is untouched, a cluster with no store sends nothing outside a succession, and the poll's one trip runs beside the signature's 2.5. |
 | A poll after the outcome's commit too, before the answer | It would narrow the last limit below, for one more trip in every job. The mark goes out at once instead, and at a stop. |
 | A random key, kept in the store | A copy from before the migration would get another key, and pass. So the key comes from the store's identity. |
 | `accept-loss` copies the parties' marks into the store | It would need a coordinator's links. Worse, a site that returns hours later brings marks that no survivor saw, and stops jobs a second time. So a mark has its store's time, and an acceptance excuses all earlier ones. A wrong clock cannot excuse a later mark of that copy. |
@@ -31,6 +31,25 @@ What cancels changed:
 - **An answer with no signature must be settled.** A job that was never begun is cancelled in one commit, which no party has seen. The plan gave such a cancel a second commit. One step serves better for every `cancelled`, `id_conflict` and `not_found`: a poll, and then any transaction.
 - **Every request ID needs its own poll.** With one for each call, two copies replaced the same ID differently.
 
+## What it costs
+
+`scripts/bench-jobs.sh workloads/peak.json --connections 1 --seconds 25`, and the same at a hundredth of the rate for 12 s with 1,000 keys. Seven gateways, seven parties and PostgreSQL share 32 AMD cores and a disk, in a virtual machine. Each row has three runs, in turns with `5ab77c87`. Both versions with the witness also have the store's new layout, which accounts for PostgreSQL's CPU, and no notes. So only the parties' columns are the witness's alone.
+
+| | p50, ms | p99, ms | Worst 10 s in time, % | Parties' µs a job | A signer's syncs a second | Gateways' µs | PostgreSQL's µs |
+|---|---|---|---|---|---|---|---|
+| 30,000 a second: `5ab77c87` | 105, 72, 91 | 266, 101, 154 | 97.9, 100, 100 | 223, 197, 216 | 151 to 158 | 138, 128, 141 | 205, 195, 211 |
+| A poll every 5 ms | 75, 66, 70 | 135, 141, 130 | 100, 100, 100 | 270, 264, 264 | 601 to 699 | 164, 159, 161 | 124 to 128 |
+| `5ab77c87` again | 107, 81, 77 | 307, 124, 166 | 90.8, 100, 100 | 223, 215, 209 | 151 to 158 | 140, 143, 138 | 209, 214, 207 |
+| **Polls on the batches' beat** | 67, 71, 89 | 111, 199, 934 | 100, 99.7, 27.5 | 237, 245, 249 | 330 to 383 | 150, 156, 153 | 126, 132, 132 |
+| 300 a second: `5ab77c87` | 20, 20, 20 | 35, 35, 35 | 100 | 5,200 to 5,500 | 475 to 479 | 3,100 to 3,300 | 7,500 to 7,800 |
+| With the witness | 12, 13, 13 | 28, 28, 30 | 100 | 9,300 to 9,800 | 966 to 972 | 4,000 to 4,300 | 2,400 to 2,600 |
+
+So at the peak the witness adds 14% to the parties' CPU, and the beat by itself halved that cost. At 300 a second each job has two polls of its own, which add 80%, or a fifth of a core for each party.
+
+**One run with the witness missed badly,** with 4,981 answers after more than a second. The machine's cores waited 100 s for their host in that run, and 46 and 66 s in the two that `5ab77c87` missed. Those that passed waited 2 to 64 s. It was not traced further, so the witness is not cleared.
+
+Not tried: leaving an outcome's own mark to the next sync, and putting marks in the log with the claims. Each should save most of the extra syncs.
+
 ## What is left
 
 - **The last commit.** The gateway dies between its answer and the next poll, the store loses only that commit, and the ID is then in doubt or has expired.
@@ -41,5 +60,6 @@ What cancels changed:
 ## Wrong guesses
 
 - That two synced parties were enough, as for a signature. In the first test of a power cut, the first four parties to answer were among the other five. A poll now waits up to 40 ms for four.
-- That a queue of callers should pace the polls. A lone job then made three, since the gateway also shows each commit unasked. They now share one for each transaction.
+- That a queue of callers should pace the polls. A lone job would make three, since the gateway also shows each commit unasked. They now share one for each transaction.
+- That the router's timer could start the carrying to a successor. Two coordinators' timers fire together, so the simulator's runs no longer replayed. Each cell's own step does it.
 - That the model would stay small. Its first form had 15 million states for four transactions, until it forgot marks that nobody held and sorted the parties.

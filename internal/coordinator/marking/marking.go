@@ -20,17 +20,20 @@ const (
 	// A poll that t parties have answered waits lateDisks for t to sync, so that any t have its marks after a power
 	// cut. Then it makes do with as many disks as a signature has (rule 30), or one slow disk could make all jobs late.
 	lateDisks, disks = 40 * time.Millisecond, 2
+	carryEvery       = time.Second
 )
 
 // Desk shows marks to all the linked parties of a cell. Its methods are steps.
 type Desk struct {
+	// Carry, if set, is passed each party's whole list, page by page, again and again.
+	Carry func(*wire.MarkCopy)
+
 	host      host.Host
 	threshold int
 	parties   func() []ident.Peer
 	polls     map[wire.Ticket]*poll
-	// carry gets the pages that Collect asks for, and places says which that is for each party.
-	carry  func(*wire.MarkCopy)
-	places map[ident.Peer]uint64
+	carryAt   time.Duration
+	places    map[ident.Peer]uint64 // of the page that each party has been asked for
 }
 
 type poll struct {
@@ -120,9 +123,12 @@ func (d *Desk) finish(ticket wire.Ticket) {
 	p.done(p.lists, &service.Refusal{Code: service.Retry, Message: why})
 }
 
-// Collect passes carry each party's whole list, page by page. It abandons the last collection.
-func (d *Desk) Collect(carry func(*wire.MarkCopy)) {
-	d.carry = carry
+// Tick must be called several times a second.
+func (d *Desk) Tick() {
+	if d.Carry == nil || d.host.Now() < d.carryAt {
+		return
+	}
+	d.carryAt = d.host.Now() + carryEvery
 	for _, peer := range d.parties() {
 		d.fetch(peer, 0)
 	}
@@ -139,7 +145,7 @@ func (d *Desk) Copied(from ident.Peer, m *wire.MarkCopy) {
 		return
 	}
 	if delete(d.places, from); len(m.Marks) > 0 {
-		d.carry(m)
+		d.Carry(m)
 	}
 	if m.More {
 		d.fetch(from, m.Upto)

@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -28,7 +29,6 @@ type Epochs struct {
 	// Guarded by the lock: the epoch that got new IDs before a restart, until a later one has been able to sign.
 	former      *epoch
 	formerSince time.Time
-	carried     time.Time // when carryMarks last did
 }
 
 type epoch struct {
@@ -72,7 +72,7 @@ func (e *Epochs) Adopt(m *manifest.Manifest) {
 			x.Adopt(living)
 		}
 		if living != m {
-			x.show(m)
+			x.show(m, e.carryMarks)
 		}
 		next.epochs = append(next.epochs, x)
 	}
@@ -95,10 +95,13 @@ func (e *Epochs) listedIn(earlier, m *manifest.Manifest) bool {
 	return card != nil && card.Fingerprint() == m.Coordinator(e.cfg.Number).Fingerprint()
 }
 
-// show tells an epoch's cells of a successor.
-func (x *epoch) show(successor *manifest.Manifest) {
+// show tells an epoch's cells of a successor, and how their marks reach it.
+func (x *epoch) show(successor *manifest.Manifest, carry func(*wire.MarkCopy)) {
 	for _, c := range x.view.Load().all {
-		c.Step(func() { c.machine.SetSuccessor(successor) })
+		c.Step(func() {
+			c.machine.SetSuccessor(successor)
+			c.machine.Marking().Carry = carry
+		})
 	}
 }
 
@@ -143,7 +146,6 @@ func (e *Epochs) tendOnce(now time.Time) {
 	for _, x := range c.epochs {
 		x.tendOnce(now)
 	}
-	e.carryMarks(c, now)
 	if c.stamping.Ready() || !slices.Contains(c.epochs, e.former) {
 		e.former = nil
 	} else if now.Sub(e.formerSince) > settling && e.former.Ready() {

@@ -10,12 +10,8 @@ import (
 	"keelway.example/oncesig/internal/trust/mark"
 )
 
-const (
-	// homeWait is how long a poll about marks prefers the cell that gets new IDs. Gateways that share it then share a party.
-	homeWait = 150 * time.Millisecond
-	// carryEvery is how often earlier epochs' marks are taken to the newest.
-	carryEvery = time.Second
-)
+// homeWait is how long a poll about marks prefers the cell that gets new IDs. Gateways that share it then share a party.
+const homeWait = 150 * time.Millisecond
 
 // ShowMarks shows a store's marks to every cell of every epoch, and returns once one has witnessed them (rule 40).
 // It passes hear each party's list, unchecked, from any goroutine: that cell's before it returns, and the others' when they come.
@@ -64,22 +60,11 @@ func (e *Epochs) ShowMarks(ctx context.Context, store mark.Store, marks []mark.S
 	return nil
 }
 
-// carryMarks takes the earlier epochs' marks to the newest, so that they outlast a succession during which their gateways are stopped.
-// It needs the lock.
-func (e *Epochs) carryMarks(c *chain, now time.Time) {
-	if len(c.epochs) < 2 || now.Sub(e.carried) < carryEvery {
-		return
-	}
-	e.carried = now
-	newest := c.epochs[0].view.Load().listed()
-	deliver := func(page *wire.MarkCopy) {
-		for _, to := range newest {
-			go to.Step(func() { to.machine.Marking().Deliver(page) })
-		}
-	}
-	for _, x := range c.epochs[1:] {
-		for _, from := range x.view.Load().all {
-			from.Step(func() { from.machine.Marking().Collect(deliver) })
+// carryMarks takes an earlier epoch's marks to the newest, so that they outlast a succession during which their gateways are stopped. It is called in a step.
+func (e *Epochs) carryMarks(page *wire.MarkCopy) {
+	if epochs := e.chain.Load().epochs; len(epochs) > 1 {
+		for _, c := range epochs[0].view.Load().listed() {
+			go c.Step(func() { c.machine.Marking().Deliver(page) })
 		}
 	}
 }

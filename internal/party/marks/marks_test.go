@@ -320,10 +320,11 @@ func TestACoordinatorCarriesMarksToALaterEpoch(t *testing.T) {
 	for writer := range 2 * wire.MaxCopiedMarks {
 		old.show(from, signed(writer, 1))
 	}
-	from.desk.Collect(func(page *wire.MarkCopy) {
+	from.desk.Carry = func(page *wire.MarkCopy) {
 		to.desk.Deliver(page)
 		successor.settle()
-	})
+	}
+	from.desk.Tick()
 	old.settle()
 	successor.restartAll()
 	if set := successor.show(to); len(set) != 2*wire.MaxCopiedMarks {
