@@ -58,7 +58,7 @@ const (
 
 var (
 	// ErrLost means that the store lacks a commit that it, or another copy of it, has confirmed.
-	ErrLost = errors.New("the store lacks commits that were confirmed, as after a restore or a failover, or beside a second primary; " +
+	ErrLost = errors.New("the store was restored, or failed over, or has a second primary, and lacks commits that were confirmed; " +
 		"go back to the copy that has them, or stop the other copies, " + acceptLoss)
 	// ErrEarlier means that a store in PostgreSQL needs [Migrate].
 	ErrEarlier = errors.New("the store is of an earlier release, or lacks its routines; " + runMigrate)
