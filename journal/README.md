@@ -162,6 +162,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [An empty value is refused](api-input.md) | It means the default | A worker with an unset variable signed anew on each try | Yes |
 | [A token must look random](tokens.md) | Only RFC 6750's characters, and a warning | `payments-workers` would still sign. Of 500,000 tokens from `openssl rand -hex 16`, none was refused. | Yes |
 | [A balancer's checks use no TLS](balancer.md) | Checks under TLS | With 9,500 connections, none of 160,000 calls was signed | Yes |
+| [Each of the balancer's backends checks what its calls need](balancer-checks.md) | `/readyz` fails with the store | Argued: request IDs would stop with the database | Yes |
 | [400 connections from the balancer to each gateway](balancer.md#the-collapse-was-the-configurations) | 2,000 | At 10,000 calls a second, none was in time after a fault; now 99.97% or more | Yes |
 | [A client's rate limit takes a batch whole, on credit](gateway-clients.md) | A token bucket that takes the rows that fit | Argued: a batch that is sent again whole would never finish | Yes |
 | [The Solana worker reads every block before it pays again](solana-proof.md) | Take a node's "not found" | Argued: a node says that too when it is behind or pruned | Yes |

@@ -17,10 +17,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
 - [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
 - [The Go SDK's calls are late if their fourth party is over about 110 ms away](ratifying-makes-far-calls-late.md)
-- [After any short pause, the supplied balancer sends calls to the revoked gateway again](balancer-falls-back-to-revoked-gateway.md)
-- [While one gateway's link to PostgreSQL is silent, up to a quarter of the jobs through the balancer take a second](balancer-waits-at-gateway-with-silent-store.md)
 - [Calls that come faster than a coordinator can read them are answered after more than a second](calls-outrun-reading.md)
-- [With one request ID or one bad label in it, a batch still fails at the gateway that has lost its job store](one-odd-row-keeps-batch-at-storeless-gateway.md)
 - [The SDK stays late on an uplink that is nearly full](sdk-stays-late-on-a-full-uplink.md)
 
 ## Shown to have no fix
@@ -88,13 +85,19 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One export as root left a backup whose restore was not whole](backup-export-by-root-spoils-restore.md)
 - [`backup export` succeeded at a party that lacked the freezes](backup-passes-before-freezes-arrive.md)
 - [Export and verify passed over a damaged log of freezes](backup-passes-without-freezes.md)
+- [The supplied balancer gave tokens to any server with a certificate from the same authority](balancer-checks-no-gateway-name.md)
 - [The balancer still closed a call of 8 to 16 KB with no reply](balancer-closes-mid-sized-call.md)
 - [The balancer closed a caller's connection with no reply](balancer-closes-without-reply.md)
+- [With HAProxy 3.3 or later, the supplied balancer signed nothing](balancer-fails-on-haproxy-3-3.md)
+- [After any short pause, the supplied balancer sends calls to the revoked gateway again](balancer-falls-back-to-revoked-gateway.md)
+- [The supplied balancer had no log or statistics, and warned at its start](balancer-has-no-log.md)
 - [Behind the shipped HAProxy, a read of one key hung for a minute when a gateway froze](balancer-holds-key-reads-a-minute.md)
 - [After one slow call, the shipped HAProxy refused most of every burst for good](balancer-refuses-bursts-for-good.md)
 - [A reload of the balancer with `-sf` reset callers' new connections](balancer-reload-resets-connections.md)
+- [The supplied balancer sent a request with neither a job nor an ID to three gateways](balancer-resends-unnamed-calls.md)
 - [The balancer gave half of all batches to the one gateway that had lost its job store](balancer-sends-batches-to-gateway-without-store.md)
 - [The shipped HAProxy answered a stalled request with an HTML page](balancer-timeout-is-html.md)
+- [While one gateway's link to PostgreSQL is silent, up to a quarter of the jobs through the balancer take a second](balancer-waits-at-gateway-with-silent-store.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](busy-machine-one-thread.md)
 - [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](cancel-gives-up-on-paused-seat.md)
 - [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](cancel-in-removed-cell-then-signed.md)
@@ -387,6 +390,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A coordinator could hide that a stored key is disabled, by repeating old vouchers](old-vouchers-hide-a-disabled-key.md)
 - [After one short cut, `/readyz` failed for five seconds while calls were quick](one-cut-keeps-gateway-out.md)
 - [Taking one group from a client gave `denied` to its repeated jobs in other groups](one-denied-group-denies-other-jobs.md)
+- [With one request ID or one bad label in it, a batch still fails at the gateway that has lost its job store](one-odd-row-keeps-batch-at-storeless-gateway.md)
 - [One old disk hid a key that had been returned](one-old-disk-hides-new-key.md)
 - [One operator's policy ended `never_signed`, `not_found` and `cancelled` for good, with all seven parties up](one-operators-policy-ends-never-signed.md)
 - [One tenant's bulk of jobs made another tenant's jobs late or refused](one-tenants-jobs-hold-up-anothers.md)
@@ -394,11 +398,13 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Another gateway's new jobs took a restored file past a note](other-gateway-takes-file-past-note.md)
 - [An oversized batch on a stream sometimes got gRPC's own error](oversized-batch-gets-no-code.md)
 - [After restarts, a later cell's own stranded key stops its listings](own-stranded-key-stops-listing.md)
+- [The packages could not list keys at a gateway with a thin link](packages-cannot-list-keys-on-thin-link.md)
 - [Both packages gave out a disabled child's address](packages-give-disabled-childs-address.md)
 - [On a thin uplink, the clients filled the link with repeats of their jobs](packages-never-sign-over-a-thin-uplink.md)
 - [Both packages gave `BadReply` for a sound signature under a path that has no address](packages-refuse-unstable-paths-signature.md)
 - [One slow batch sent all later jobs of both packages to a gateway that denied them](packages-stay-at-denying-gateway.md)
 - [Both packages stayed at a far gateway after the near one had come back](packages-stay-at-far-gateway.md)
+- [A reply that was cut short could end a package's call with `BadReply`](packages-stop-at-cut-reply.md)
 - [An ID that was padded with spaces got a second signature](padded-id-signs-twice.md)
 - [After a thin spell, parity kept a coordinator's uplink full](parity-keeps-uplink-full.md)
 - [A cell that had been paused was said to have lost keys](paused-cell-is-called-rolled-back.md)
@@ -414,6 +420,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`jobs prune --older-than 6m` forgot all but the last six minutes' jobs](prune-takes-months-for-minutes.md)
 - [On Python 3.11, a path with a Unicode 15 mark gave `BadReply` for a sound signature](python-derives-another-child.md)
 - [The Python package could not reach a gateway that was set up by the manual](python-package-trusts-no-own-certificate.md)
+- [The Python package waited on idle connections that a firewall had dropped](python-reuses-dropped-connections.md)
 - [During a succession, `policy quarantine` took a run of the other epoch](quarantine-accepts-other-epochs-run.md)
 - [Repeated freezes ran a mark ahead of the clock](quick-freezes-outrun-the-clock.md)
 - [A quick rolling restart closed request IDs before they were signed](quick-roll-closes-fresh-ids.md)
@@ -527,6 +534,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With a secret sealed by a KMS, every export of the audit's timer failed](sealed-secret-stops-audit-timer.md)
 - [Ordinary policy commands did without a client's approver, and did not say so](second-approver-replaces-first.md)
 - [Starting the Solana approver a second time erased approvals from the running one's ledger](second-approver-start-erases-ledger.md)
+- [A second HAProxy on the host took half of the first one's calls](second-balancer-takes-firsts-calls.md)
 - [An empty second cell of a cluster's first revision gave confirmed labels new keys](second-cell-of-first-revision-passes-for-whole.md)
 - [A second `party drain` said that the party could be stopped, without looking](second-drain-checks-nothing.md)
 - [With three slow disks among the last four parties, the second sync made signing uneven](second-sync-slows-slow-disks.md)

@@ -8,6 +8,8 @@
 
 **Cause.** One missed check empties `quick`, for at least two seconds. Calls then go to `running`, which checks `/healthz`, and a revoked gateway passes that. Its 403 is not retried.
 
-**Test.** `balancer-falls-back-to-revoked-gateway.mjs`, for `test/open/run`.
+**Fix.** `running` checks `/healthz?listed`, which a revoked gateway fails. If no other gateway answers, callers get `retry`. [The rivals](../balancer-checks.md).
 
-State: open
+**Test.** `TestTheBalancerNeverFallsBackToARevokedGateway` in `test/interop` replaces the script. Its pause lasts until both other gateways are out.
+
+State: fixed

@@ -8,6 +8,8 @@
 
 **Cause.** The balancer's checks ignore the store. A gateway whose `Store.Failing()` has been set for long still holds a job for 950 ms, unless all four rounds of its queue are stuck (`gather.join`). Rounds end after 5 s, so it keeps taking new ones. Only then does HAProxy try another.
 
-**Test.** `balancer-waits-at-gateway-with-silent-store.mjs`, for `test/open/run`.
+**Fix.** Jobs have [a backend of their own](../balancer-checks.md), which checks `/readyz?jobs`.
 
-State: open
+**Test.** `TestTheBalancerSendsNoJobToAGatewayThatHasLostItsStore` in `test/interop` replaces the script. Once the gateway is out, no job may reach it.
+
+State: fixed

@@ -8,6 +8,8 @@
 
 **Cause.** `signWithJobs` in handlers/jobs.go gives 503 only if `len(ended) == len(results)`. A row that was refused before the store, or is no job, is not in `ended`.
 
-**Test.** `one-odd-row-keeps-batch-at-storeless-gateway.mjs`, for `test/open/run`.
+**Fix.** A batch with any job goes to [the gateways whose store works](../balancer-checks.md). A 503 for such a batch would have hidden its other rows' answers.
 
-State: open
+**Test.** `TestTheBalancerSendsNoJobToAGatewayThatHasLostItsStore` in `test/interop` replaces the script. It sends both kinds of batch.
+
+State: fixed

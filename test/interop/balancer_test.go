@@ -1,14 +1,18 @@
 package interop_test
 
 import (
+	"bufio"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +25,7 @@ import (
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
 // balanced is three gateways under TLS, behind HAProxy with the shipped configuration.
@@ -34,7 +39,11 @@ type balanced struct {
 // newBalanced can put a detour before the first gateway, which stands for its network.
 func newBalanced(t testing.TB, pool int, detour bool) *balanced {
 	needHAProxy(t)
-	b := &balanced{Cluster: testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Coordinators: 3}, Pool: pool})}
+	return balance(t, testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Coordinators: 3}, Pool: pool}), detour)
+}
+
+func balance(t testing.TB, cluster *testcluster.Cluster, detour bool) *balanced {
+	b := &balanced{Cluster: cluster}
 	b.AwaitSeated(b.Parties...)
 	id, err := b.Client().NewRequestID(t.Context(), "x")
 	b.Must(err)
@@ -46,10 +55,7 @@ func newBalanced(t testing.TB, pool int, detour bool) *balanced {
 	pair := writePair(t, donor)
 	var gateways []string
 	for i, n := range b.Coordinators {
-		var cfg config.Coordinator
-		b.Must(config.Load(n.Config, &cfg))
-		cfg.TLSCert, cfg.TLSKey = pair, pair
-		b.Must(config.Save(n.Config, &cfg))
+		b.configure(n, func(cfg *config.Coordinator) { cfg.TLSCert, cfg.TLSKey = pair, pair })
 		address := n.Address
 		if i == 0 && detour {
 			address = b.detour(t, address)
@@ -62,6 +68,14 @@ func newBalanced(t testing.TB, pool int, detour bool) *balanced {
 	first := b.caller()
 	b.Await(func() error { return b.sign(first, "first") })
 	return b
+}
+
+// configure changes a gateway, from its next start.
+func (b *balanced) configure(n *dev.Node, change func(*config.Coordinator)) {
+	var cfg config.Coordinator
+	b.Must(config.Load(n.Config, &cfg))
+	change(&cfg)
+	b.Must(config.Save(n.Config, &cfg))
 }
 
 // detour returns an address that leads to another, and holds up what comes back.
@@ -133,6 +147,105 @@ func TestTheBalancerHidesAFrozenAndADeadGateway(t *testing.T) {
 	b.Signal(syscall.SIGCONT, b.Coordinators[0])
 }
 
+// The third gateway was missed in a change of secret, and then the others pause.
+func TestTheBalancerNeverFallsBackToARevokedGateway(t *testing.T) {
+	t.Parallel()
+	needHAProxy(t)
+	b := balance(t, testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Coordinators: 3, Jobs: true}}), false)
+	unlisted := filepath.Join(t.TempDir(), "client.secret")
+	b.Must(fixture.Seeded(201).Client.Save(unlisted))
+	b.configure(b.Coordinators[2], func(cfg *config.Coordinator) { cfg.Client = unlisted })
+	b.Restart(b.Coordinators[2])
+	b.Await(func() error {
+		if got := b.probe(2, "/readyz"); !strings.Contains(got, "client") || b.probe(2, "/healthz") != "ok\n" {
+			return errors.New(got)
+		}
+		return nil
+	})
+	b.awaitState(t, "DOWN", 3, "quick", "jobs", "running")
+	b.awaitState(t, "UP", 1, "quick", "jobs", "running")
+	b.Signal(syscall.SIGSTOP, b.Coordinators[:2]...)
+	defer b.Signal(syscall.SIGCONT, b.Coordinators[:2]...)
+	b.awaitState(t, "DOWN", 1, "quick", "jobs", "running")
+	b.awaitState(t, "DOWN", 2, "quick", "jobs", "running")
+	for _, name := range []string{`"job":"a"`, fmt.Sprintf(`"request_id":%q`, b.stamp.ID("a"))} {
+		if got := b.call("/v1/sign", b.row(name)); !strings.Contains(got, `"code":"retry"`) {
+			t.Errorf("%s got %s", name, got)
+		}
+	}
+}
+
+// probe returns the body of a gateway's answer to a check.
+func (b *balanced) probe(gateway int, path string) string {
+	response, err := http.Get("http://" + b.Coordinators[gateway].Address + path)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return string(text)
+}
+
+func (b *balanced) row(name string) string {
+	return fmt.Sprintf(`{%s,"key":"%s","message":"aGk="}`, name, b.Keys[0].ID)
+}
+
+func (b *balanced) call(path, body string) string {
+	caller := b.caller()
+	defer caller.CloseIdleConnections()
+	return b.post(caller, path, body, "Authorization", "Bearer "+b.Token)
+}
+
+// The third gateway's link to PostgreSQL goes silent. It would hold a job for a second, and answer a batch that has an odd row with 200.
+func TestTheBalancerSendsNoJobToAGatewayThatHasLostItsStore(t *testing.T) {
+	t.Parallel()
+	needHAProxy(t)
+	d := startPostgres(t)
+	d.admin()
+	var silent atomic.Bool
+	d.relay(1, postgresPort, func([]byte) bool { return !silent.Load() })
+	b := balance(t, testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Coordinators: 3, Postgres: d.address(postgresPort)}}), false)
+	b.configure(b.Coordinators[2], func(cfg *config.Coordinator) { cfg.Jobs.Postgres = d.address(1) })
+	b.Restart(b.Coordinators[2])
+	b.Await(func() error {
+		if got := b.probe(2, "/readyz?jobs"); got != "ok\n" {
+			return errors.New(got)
+		}
+		return nil
+	})
+	b.awaitState(t, "UP", 3, "jobs")
+	silent.Store(true)
+	b.awaitState(t, "DOWN", 3, "jobs")
+	b.awaitState(t, "UP", 3, "quick", "running") // it still serves request IDs
+
+	sent := func() (counts string) {
+		for _, backend := range []string{"quick", "jobs", "running"} {
+			counts += b.metric("sessions_total", backend, 3, "") + " "
+		}
+		return counts
+	}
+	// On a busy machine the other two may miss a check, and then any gateway gets the jobs.
+	b.Await(func() error {
+		before := sent()
+		for range 4 {
+			job := b.row(fmt.Sprintf(`"job":%q`, rand.Text()))
+			for _, c := range [][2]string{
+				{"/v1/sign", job},
+				{"/v1/sign/batch", `{"requests":[` + job + `,{"job":"odd","label":"nobody","message":""}]}`},
+				{"/v1/sign/batch", `{"requests":[` + b.row(fmt.Sprintf(`"request_id":%q`, b.stamp.ID(rand.Text()))) + "," + job + `]}`},
+			} {
+				if got := b.call(c[0], c[1]); !strings.Contains(got, `"signature"`) || strings.Contains(got, `"retry"`) {
+					return errors.New(got)
+				}
+			}
+		}
+		if after := sent(); after != before {
+			return fmt.Errorf("its calls rose from %s to %s", before, after)
+		}
+		return nil
+	})
+}
+
 // No gateway answers, so the call ends only when the balancer has tried three and lost patience with each.
 func TestTheBalancerWaitsNoMinuteForOneKey(t *testing.T) {
 	t.Parallel()
@@ -155,7 +268,10 @@ func TestTheBalancerTellsAStalledRequestToRetry(t *testing.T) {
 	defer conn.Close()
 	_, err = io.WriteString(conn, "POST /v1/sign HTTP/1.1\r\nHost: x\r\nContent-Length: 100\r\n\r\n{")
 	b.Must(err)
-	if reply, _ := io.ReadAll(conn); !strings.Contains(string(reply), `{"code":"retry"`) {
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	b.Must(err)
+	defer response.Body.Close()
+	if reply, _ := io.ReadAll(response.Body); !strings.Contains(string(reply), `{"code":"retry"`) {
 		t.Errorf("it got %s", reply)
 	}
 }

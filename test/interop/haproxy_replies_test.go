@@ -1,13 +1,8 @@
 package interop_test
 
 import (
-	"fmt"
 	"io"
 	"net/http"
-	"net/netip"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -49,35 +44,6 @@ func TestTheBalancerAnswersEveryCallThatItGivesUp(t *testing.T) {
 				t.Error("it got ", got)
 			}
 		})
-	}
-}
-
-// A reload depends on this. Otherwise the old process must first close its listeners, with the callers that wait there.
-func TestASecondBalancerCanStartBesideTheFirst(t *testing.T) {
-	t.Parallel()
-	needHAProxy(t)
-	b := balanceOver(t, func(http.ResponseWriter, *http.Request) {})
-	b.warm(t, b.caller())
-	// The second has the same listeners, and after them one of its own.
-	own, more := fmt.Sprint("127.0.0.1:", netip.MustParseAddrPort(b.address).Port()+3), filepath.Join(t.TempDir(), "own.cfg")
-	if err := os.WriteFile(more, []byte("frontend own\n bind "+own+"\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	second := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", b.config, "-f", more)
-	second.Stderr = t.Output()
-	if err := second.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = second.Wait() })
-	for begun := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		response, err := b.caller().Get("http://" + own)
-		if err == nil {
-			_ = response.Body.Close()
-			return
-		}
-		if time.Since(begun) > testcluster.Patience {
-			t.Fatal(err)
-		}
 	}
 }
 

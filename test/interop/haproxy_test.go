@@ -12,9 +12,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -26,6 +28,9 @@ type balancer struct {
 	address string
 	trust   *tls.Config
 	config  string
+	stats   string // its URL
+	log     string // the file of all that it prints
+	process *os.Process
 }
 
 func needHAProxy(t testing.TB) {
@@ -52,15 +57,24 @@ func startBalancer(t testing.TB, donor *httptest.Server, pair string, gateways [
 	b := &balancer{address: fmt.Sprint("127.0.0.1:", port), trust: donor.Client().Transport.(*http.Transport).TLSClientConfig}
 	b.trust.ClientSessionCache = tls.NewLRUClientSessionCache(1) // to open thousands of connections sooner
 	edits = append(edits, "bind :443", "bind "+b.address, "/etc/oncesig/ca.pem", pair, "/etc/oncesig/balancer.pem", pair)
-	edits = append(edits, ":1021", fmt.Sprint(":", port+1), ":1022", fmt.Sprint(":", port+2))
+	edits = append(edits, ":1021", fmt.Sprint(":", port+1), ":1022", fmt.Sprint(":", port+2), ":1023", fmt.Sprint(":", port+3))
+	edits = append(edits, "user haproxy", fmt.Sprint("uid ", os.Geteuid()), "group haproxy", "")
+	b.stats, b.log = fmt.Sprint("http://127.0.0.1:", port+3), filepath.Join(t.TempDir(), "log")
 	for i, address := range gateways {
 		edits = append(edits, fmt.Sprintf("c%d.example.com:8443", i+1), address)
 	}
-	haproxy := exec.CommandContext(t.Context(), "haproxy", "-db", "-f", filepath.Join(t.TempDir(), "haproxy.cfg"))
-	haproxy.Stderr, b.config = t.Output(), haproxy.Args[3]
+	b.config = filepath.Join(t.TempDir(), "haproxy.cfg")
+	haproxy := exec.CommandContext(t.Context(), "haproxy", "-W", "-db", "-f", b.config)
+	haproxy.Cancel = func() error { return haproxy.Process.Signal(syscall.SIGTERM) } // which the master passes on
+	output, err := os.OpenFile(b.log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer output.Close()
+	haproxy.Stdout, haproxy.Stderr = output, output
 	shipped, err := os.ReadFile("../../deploy/haproxy.cfg")
 	if err == nil {
-		err = os.WriteFile(haproxy.Args[3], []byte("global\n nbthread 4\n"+strings.NewReplacer(edits...).Replace(string(shipped))), 0o600)
+		err = os.WriteFile(b.config, []byte("global\n nbthread 4\n"+strings.NewReplacer(edits...).Replace(string(shipped))), 0o600)
 	}
 	if err == nil {
 		err = haproxy.Start()
@@ -68,8 +82,39 @@ func startBalancer(t testing.TB, donor *httptest.Server, pair string, gateways [
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = haproxy.Wait() })
+	b.process = haproxy.Process
+	t.Cleanup(func() {
+		if _ = haproxy.Wait(); t.Failed() {
+			t.Logf("%.20000s", b.logged())
+		}
+	})
 	return b
+}
+
+func (b *balancer) logged() string {
+	text, _ := os.ReadFile(b.log)
+	return string(text)
+}
+
+// metric returns one of a gateway's figures in a backend, or nothing if the balancer does not answer.
+func (b *balancer) metric(name, backend string, gateway int, labels string) string {
+	response, err := http.Get(b.stats + "/metrics")
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	_, rest, _ := strings.Cut(string(text), fmt.Sprintf(`haproxy_server_%s{proxy=%q,server="c%d.example.com"%s} `, name, backend, gateway, labels))
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
+}
+
+func (b *balancer) awaitState(t *testing.T, state string, gateway int, backends ...string) {
+	for _, backend := range backends {
+		b.await(t, fmt.Sprint("gateway ", gateway, " was ", state, " in ", backend), func() bool {
+			return b.metric("status", backend, gateway, fmt.Sprintf(",state=%q", state)) == "1"
+		})
+	}
 }
 
 // caller has one connection.
@@ -78,8 +123,13 @@ func (b *balancer) caller() *http.Client {
 }
 
 // post returns a call's status and body, or its error.
-func (b *balancer) post(caller *http.Client, path, body string) string {
-	response, err := caller.Post("https://"+b.address+path, "", strings.NewReader(body))
+// The headers are names and values by turns.
+func (b *balancer) post(caller *http.Client, path, body string, headers ...string) string {
+	request, _ := http.NewRequest(http.MethodPost, "https://"+b.address+path, strings.NewReader(body))
+	for pair := range slices.Chunk(headers, 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
+	response, err := caller.Do(request)
 	if err != nil {
 		return err.Error()
 	}
@@ -205,26 +255,36 @@ func TestAJobIsSentToOneGatewayWhileItsStoreIsSlow(t *testing.T) {
 }
 
 // Each gateway has one connection here, and the calls make keys, since the balancer waits a minute for those.
+// No gateway is ready, so jobs and request IDs share their connections.
 func TestARequestIDPassesTheJobsThatWaitForAConnection(t *testing.T) {
 	t.Parallel()
 	needHAProxy(t)
 	const jobs = 12
+	var held atomic.Int32
 	turns, passed := make(chan struct{}), make(chan struct{})
-	b := balanceOver(t, func(_ http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/v1/keys" {
+	b := balanceOver(t, func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/v1/keys":
+			held.Add(1)
 			<-turns
+		case "/readyz":
+			w.WriteHeader(http.StatusServiceUnavailable)
 		}
-	}, "maxconn 400", "maxconn 1", "timeout connect 3s", "timeout connect 60s", "timeout check 100ms", "timeout check 60s", "inter 100ms", "inter 60s",
-		"    maxconn 12000\n", "    http-request return status 200 content-type text/plain lf-string %[queue(quick)] if { path /queue }\n")
+	}, "maxconn 400", "maxconn 1", "timeout connect 3s", "timeout connect 60s", "timeout check 2s", "timeout check 60s", "inter 1s", "inter 60s",
+		"    maxconn 12000\n", "    http-request return status 200 content-type text/plain lf-string %[queue(running)] if { path /queue }\n")
 	awaitQueue := func(n int) {
 		b.await(t, "the calls had come", func() bool { return b.post(b.caller(), "/queue", "") == fmt.Sprint("200 ", n) })
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer close(turns)
-	awaitQueue(0)
-	for range jobs {
+	for gateway := 1; gateway <= 3; gateway++ {
+		b.awaitState(t, "DOWN", gateway, "quick", "jobs")
+	}
+	for i := range int32(jobs) {
 		calls.Go(func() { b.post(b.caller(), "/v1/keys", `{"job":"`+strings.Repeat("large", 4000)+`"}`) })
+		// Two of HAProxy's threads may both take a connection that is free.
+		b.await(t, "a job had taken a free connection", func() bool { return held.Load() == min(i+1, 3) })
 	}
 	awaitQueue(jobs - 3)
 	calls.Go(func() {

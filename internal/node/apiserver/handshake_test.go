@@ -88,6 +88,7 @@ func TestOnlyProbesAreAnsweredWithoutTLS(t *testing.T) {
 	if first, second := c.ask(get, "/readyz", ""), c.stamp(r.auth); first.status != 200 || second.status != 0 {
 		t.Errorf("a probe got %d, and a call behind it %d", first.status, second.status)
 	}
+	r.wantRefusal(r.connect().ask(get, "/readyz?jobs", ""), 503, service.Retry, "")
 	r.Behind.Store(true)
 	r.wantRefusal(r.connect().ask(get, "/readyz", ""), 503, service.Retry, "")
 	for _, path := range []string{"/v1/stamp", "/v1/coordinator", "/v1/sys/health", "/readyz/../v1/stamp"} {

@@ -298,13 +298,14 @@ func TestHealthAndStatus(t *testing.T) {
 	r.wantRefusal(r.get("/v1/stamp"), 503, service.Retry, "")
 	r.wantRefusal(r.do("POST", "/v1/sign", fmt.Sprintf(`{"key":"%s","message":""}`, r.key)), 503, service.Retry, "")
 	r.auth = ""
-	if healthy, ready := r.get("/healthz").status, r.get("/readyz").status; healthy != 200 || ready != 503 {
+	if healthy, ready := r.get("/healthz").status, r.get("/readyz").status; healthy != 200 || ready != 503 || r.get("/healthz?listed").status != 200 {
 		t.Errorf("not ready: healthz %d, readyz %d", healthy, ready)
 	}
 	r.Unready.Store(false)
 	if ready := r.get("/readyz").status; ready != 200 {
 		t.Errorf("ready: readyz %d", ready)
 	}
+	r.wantIn(r.get("/readyz?jobs"), `"code":"retry"`, "no job store")
 }
 
 func TestEveryPathNeedsTheToken(t *testing.T) {

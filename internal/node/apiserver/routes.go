@@ -68,9 +68,9 @@ func asJSON(a *handlers.API, start unary, path, field string) func(*connections.
 
 // probeRoutes answer any method, since balancers probe with HEAD and OPTIONS too.
 func (s *Server) probeRoutes() []connections.Route {
-	probe := func(path string, trouble func() string) connections.Route {
+	probe := func(path string, ready bool) connections.Route {
 		return connections.Route{Path: path, Public: true, Probe: true, Dialect: native, Serve: func(x *connections.Exchange, _ []byte) {
-			if why := trouble(); why != "" {
+			if why := s.api.Unhealthy(ready, x.Request.URL.Query()); why != "" {
 				x.Finish(refusal.New(service.Retry, why))
 				return
 			}
@@ -79,7 +79,7 @@ func (s *Server) probeRoutes() []connections.Route {
 			x.Finish(nil)
 		}}
 	}
-	return []connections.Route{probe("/healthz", func() string { return "" }), probe("/readyz", s.api.Unready)}
+	return []connections.Route{probe("/healthz", false), probe("/readyz", true)}
 }
 
 func writeRefusal(w *connections.Reply, no *refusal.Refusal) {

@@ -2,6 +2,7 @@ package handlers
 
 import (
 	"context"
+	"net/url"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,6 +15,21 @@ import (
 )
 
 const healthPeriod = 250 * time.Millisecond
+
+// Unhealthy says why /healthz, or with ready /readyz, fails. A balancer's query adds conditions: "jobs" that
+// the job store works, and "listed" that the parties accept a client of this gateway.
+func (a *API) Unhealthy(ready bool, query url.Values) string {
+	jobs := query.Has("jobs")
+	switch {
+	case jobs && a.jobStore == nil:
+		return "this gateway has no job store"
+	case jobs && a.jobStore.Failing() != nil: // whose cause is not for strangers
+		return "the job store is failing; see the gateway's log, or `oncesig doctor`"
+	case ready || query.Has("listed") && a.revoked.Load():
+		return a.Unready()
+	}
+	return ""
+}
 
 // health is grpc.health.v1. The server as a whole, and its one service, are
 // serving when /readyz says so.
