@@ -1,7 +1,9 @@
 import base64
 import functools
 import json
+import math
 import re
+import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal, Self, TypeVar
@@ -18,6 +20,10 @@ T = TypeVar("T")
 _BATCH_JOBS = 1024
 _BATCH_BYTES = 500_000
 _KEYS_IN_CALL = 1000
+# Every party sends the gateway the whole of a page of keys. So pages grow only while they are quick, and shrink after a
+# try that is slow to fail.
+_LEAST_PAGE, _FIRST_PAGE = 25, 250
+_QUICK_PAGE, _SLOW_PAGE = 0.5, 2.0
 
 
 @dataclass(frozen=True)
@@ -128,9 +134,21 @@ class Client:
 
     def list_keys(self, *, group: str | None = None) -> Iterator[Key]:
         """Yields the keys of a group, or all that the token may use."""
-        cursor = None
+        cursor: str | None = None
+        limit, sent = _FIRST_PAGE, math.inf
+
+        def prepare() -> Try[Reply]:
+            nonlocal limit, sent
+            if time.monotonic() - sent > _SLOW_PAGE:
+                limit = max(limit // 4, _LEAST_PAGE)
+            sent = time.monotonic()
+            return Try(None, lambda reply: reply, query=_query(limit=limit, group=group, cursor=cursor))
+
         while cursor != "":
-            page = self._get("/v1/keys", limit=_KEYS_IN_CALL, group=group, cursor=cursor)
+            sent = math.inf
+            page = self._gateways.call("/v1/keys", prepare, page=True)
+            if time.monotonic() - sent < _QUICK_PAGE:
+                limit = min(2 * limit, _KEYS_IN_CALL)
             yield from _keys_in(page, group)
             cursor = page.text("next")
 
@@ -159,10 +177,7 @@ class Client:
         return self._gateways.call("/v1/keys", lambda: what, slow=60)
 
     def _get(self, url: str, **query: object) -> Reply:
-        for field, text in query.items():
-            if re.search("[\ud800-\udfff]", str(text)):
-                raise failure("invalid", f"the {field} has half of a surrogate pair", field)
-        return self._gateways.call(f"{url}?{urlencode(_given(**query))}", lambda: Try(None, lambda reply: reply))
+        return self._gateways.call(url + _query(**query), lambda: Try(None, lambda reply: reply))
 
     def _ask(self, path: str, given: Job, read: Callable[[Reply, Job], T]) -> T:
         job = _take(given)
@@ -185,6 +200,13 @@ class Client:
         self._space = self._space or spaces.pop() or None
         # No gateway takes "none", and its refusal will say whether the token or the store is missing.
         return self._space or "none"
+
+
+def _query(**fields: object) -> str:
+    for field, text in fields.items():
+        if re.search("[\ud800-\udfff]", str(text)):
+            raise failure("invalid", f"the {field} has half of a surrogate pair", field)
+    return "?" + urlencode(_given(**fields))
 
 
 def _given(**fields: object) -> dict[str, object]:

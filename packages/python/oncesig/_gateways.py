@@ -5,23 +5,26 @@ import itertools
 import json
 import os
 import re
-import ssl
 import threading
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from dataclasses import dataclass, field
-from typing import Generic, TypeVar
+from typing import Generic, ParamSpec, TypeVar
 
 import urllib3
 
+from ._connections import Connections
 from ._errors import OncesigError, Retry, WrongJobSpace, failure
 from ._reply import Reply
 
 T = TypeVar("T")
+P = ParamSpec("P")
 
 # A gateway answers within a second, if only with `retry`.
 TRY_TIME = 2.0
+# It has five seconds for a page of keys.
+PAGE_TIME = 7.0
 # A try has more time for its bytes, which may share a thin uplink with many others. A gateway reads for only so long.
 BYTES_IN_SECOND = 4000
 READ_TIME = 10.0
@@ -42,6 +45,7 @@ class Try(Generic[T]):
     read: Callable[[Reply], T]
     job: str = ""
     """The one job that the call is about, which its refusal must name."""
+    query: str = ""
 
 
 @dataclass(frozen=True)
@@ -70,7 +74,7 @@ class _Miss(Generic[T]):
 class _Process:
     """What a forked process must not inherit. On its parent's connections, it would read other processes' replies."""
 
-    pool: urllib3.PoolManager
+    connections: Connections = field(default_factory=Connections)
     repeated: int = 0
     lock: threading.Lock = field(default_factory=threading.Lock)
 
@@ -106,46 +110,46 @@ class Gateways:
         self._usual: dict[str, float] = {}
 
     def close(self) -> None:
-        self._process().pool.clear()
+        self._process().connections.close()
 
     def _process(self) -> _Process:
         process = self._processes.get(os.getpid())
         if process is None:
-            # Left to itself, Debian's urllib3 ignores SSL_CERT_FILE and SSL_CERT_DIR.
-            trusted = ssl.get_default_verify_paths()
-            pool = urllib3.PoolManager(
-                num_pools=len(self._urls),
-                headers=self._headers,
-                maxsize=256,
-                retries=False,
-                ca_certs=trusted.cafile,
-                ca_cert_dir=trusted.capath,
-            )
-            process = _Process(pool)
+            process = _Process()
             self._processes = {os.getpid(): process}
         return process
 
     def call_each(self, path: str, prepare: Callable[[], Try[T]]) -> list[T]:
         """Returns every gateway's answer."""
         deadline = time.monotonic() + self._timeout
-        return [self._call_any([gateway], deadline, path, prepare, 0) for gateway in range(len(self._urls))]
+        return [self._call_any([gateway], deadline, path, prepare) for gateway in range(len(self._urls))]
 
-    def call(self, path: str, prepare: Callable[[], Try[T]], slow: float = 0) -> T:
+    def call(self, path: str, prepare: Callable[[], Try[T]], slow: float = 0, page: bool = False) -> T:
         """Returns the first answer. Slow tries are left running meanwhile, since every call is safe to repeat.
 
         For a call that may take longer than a signature, `slow` is how long one try may last.
+        Every party sends a `page` of keys whole, so a second try at one gateway would only slow the first.
         """
         order = [(self._favourite + i) % len(self._urls) for i in range(len(self._urls))]
         if order[0] > 0 and not slow and time.monotonic() > self._return_at:
             self._return_at = time.monotonic() + RETURN_EVERY
             order = list(dict.fromkeys([next(self._returns) % order[0], *order]))
-        return self._call_any(order, time.monotonic() + max(self._timeout, slow), path, prepare, slow)
+        return self._call_any(order, time.monotonic() + max(self._timeout, slow), path, prepare, slow, page)
 
-    def _call_any(self, order: list[int], deadline: float, path: str, prepare: Callable[[], Try[T]], slow: float) -> T:
-        kind = "query" if "?" in path else path
+    def _call_any(
+        self,
+        order: list[int],
+        deadline: float,
+        path: str,
+        prepare: Callable[[], Try[T]],
+        slow: float = 0,
+        page: bool = False,
+    ) -> T:
+        kind = "page" if page else "query" if "?" in path else path
         began = time.monotonic()
         # However slow answers have been, every gateway gets its turn in time.
-        pause = max(self._hedge_after, min(1.5 * self._usual.get(kind, 0), self._timeout / len(order)))
+        usual = TRY_TIME if page else 1.5 * self._usual.get(kind, 0)
+        pause = max(self._hedge_after, min(usual, self._timeout / len(order)))
         pause = TRY_TIME if slow else pause
         running: dict[Future[Reply], _Sent[T]] = {}
         misses: dict[int, _Miss[T]] = {}
@@ -160,17 +164,20 @@ class Gateways:
                         data = None if what.body is None else json.dumps(what.body).encode()
                     gateway, size, next_at = order[tries % len(order)], len(data or b""), now + ROOM_PAUSE
                     repeated = size if tries else 0
+                    busy = page and any(sent.gateway == gateway for sent in running.values())
                     # A call's own repeats never keep it from a gateway that may be quick.
-                    if not process.take_room(repeated, 0 if gateway in slow_at else _repeated(running)):
+                    if busy or not process.take_room(repeated, 0 if gateway in slow_at else _repeated(running)):
                         tries += gateway in slow_at
                     else:
+                        # If a firewall has dropped the last try's connection, it has dropped the idle ones too.
+                        since = began if gateway in slow_at else 0
                         slow_at.add(gateway)
                         tries, next_at = tries + 1, now + pause
                         # The longer a call has lasted, the thinner its share of the uplink may be.
                         within = slow or TRY_TIME + min(size / BYTES_IN_SECOND * (1 + now - began), READ_TIME)
-                        newest = Future[Reply]()
+                        within = PAGE_TIME if page else within
+                        newest = _start(self._send, gateway, path + what.query, data, what.job, within, since)
                         running[newest] = _Sent(gateway, now, what, repeated)
-                        self._start(newest, self._urls[gateway] + path, data, what.job, within)
                         # Each round waits twice as long, or the tries would add to an overload.
                         if tries % len(order) == 0:
                             pause = max(pause, min(2 * pause, TRY_TIME))
@@ -217,23 +224,31 @@ class Gateways:
         self._usual[kind] = 0.8 * self._usual.get(kind, 0) + 0.2 * took
         return result
 
-    def _start(self, future: Future[Reply], url: str, data: bytes | None, job: str, within: float) -> None:
-        def run() -> None:
-            try:
-                future.set_result(self._send(url, data, job, within))
-            except Exception as error:  # noqa: BLE001 - the caller's thread raises it
-                future.set_exception(error)
-
-        # An executor's threads would keep the program from ending while a frozen gateway holds a try.
-        threading.Thread(target=run, daemon=True).start()
-
-    def _send(self, url: str, data: bytes | None, job: str, within: float) -> Reply:
-        method = "GET" if data is None else "POST"
+    def _send(self, gateway: int, path: str, data: bytes | None, job: str, within: float, since: float) -> Reply:
+        method, url = "GET" if data is None else "POST", self._urls[gateway]
         try:
-            response = self._process().pool.request(method, url, body=data, timeout=within, redirect=False)
+            with self._process().connections.take(url, since) as line:
+                response = line.request(
+                    method, url + path, body=data, headers=self._headers, timeout=within, redirect=False
+                )
         except urllib3.exceptions.HTTPError as error:
             raise _Unreachable(f"{type(error).__name__}: {error}") from error
-        return _parse(response.status, response.data, url, job)
+        whole = response.length_remaining is not None or response.chunked
+        return _parse(response.status, response.data, whole, url + path, job)
+
+
+def _start(send: Callable[P, Reply], *args: P.args, **kwargs: P.kwargs) -> Future[Reply]:
+    future = Future[Reply]()
+
+    def run() -> None:
+        try:
+            future.set_result(send(*args, **kwargs))
+        except Exception as error:  # noqa: BLE001 - the caller's thread raises it
+            future.set_exception(error)
+
+    # An executor's threads would keep the program from ending while a frozen gateway holds a try.
+    threading.Thread(target=run, daemon=True).start()
+    return future
 
 
 def _repeated(running: dict[Future[Reply], _Sent[T]]) -> int:
@@ -269,7 +284,7 @@ def _first_to_end(tries: list[Future[Reply]], until: float) -> Future[Reply] | N
     return next(iter(done), None)
 
 
-def _parse(status: int, data: bytes, url: str, job: str) -> Reply:
+def _parse(status: int, data: bytes, whole: bool, url: str, job: str) -> Reply:
     refusal = None
     # If it is not from a gateway, only the status says anything.
     with contextlib.suppress(ValueError, OncesigError):
@@ -279,6 +294,8 @@ def _parse(status: int, data: bytes, url: str, job: str) -> Reply:
         refusal = reply.refusal(job)
     if refusal:
         raise refusal
+    if not whole:
+        raise _Unreachable("the reply may have been cut short")
     if status >= 500 or status in (408, 429):
         raise _Unreachable(f"HTTP status {status}")
     raise failure("bad_reply", f"{url} gave HTTP status {status}, and no reply of oncesig's")

@@ -1,9 +1,12 @@
 import base64
 import copy
+import io
 import json
 import os
 import pickle
+import socket
 import ssl
+import struct
 import subprocess
 import threading
 import time
@@ -344,7 +347,69 @@ def test_keys_are_listed_page_by_page_with_the_query_encoded(gateway):
     a, b = ({"id": name, "group": "a b"} for name in "ab")
     pages = gateway(lambda c: {"keys": [b]} if "cursor" in c.path else {"keys": [a], "next": "+/"})
     assert [key.id for key in client_of(pages).list_keys(group="a b")] == ["a", "b"]
-    assert pages.got[1].path == "/v1/keys?limit=1000&group=a+b&cursor=%2B%2F"
+    assert pages.got[1].path == "/v1/keys?limit=500&group=a+b&cursor=%2B%2F"
+
+
+def test_a_page_has_one_try_at_a_time_and_shrinks_when_that_is_slow_to_fail(gateway):
+    began = []
+
+    def thin(call):
+        began.append(time.monotonic())
+        return time.sleep(2.5) or {"code": "retry"} if len(began) == 1 else {"keys": [{"id": "a"}]}
+
+    pages = gateway(thin)
+    assert [key.id for key in client_of(pages, hedge_after=0.12).list_keys()] == ["a"]
+    assert [call.path for call in pages.got] == ["/v1/keys?limit=250", "/v1/keys?limit=62"]
+    assert began[1] - began[0] >= 2.5
+
+
+def test_a_listing_leaves_a_frozen_gateway(gateway):
+    thaw = threading.Event()
+    frozen, sound = gateway(lambda _: thaw.wait() and 502), gateway(lambda _: {"keys": [{"id": "a"}]})
+    assert [key.id for key in client_of(frozen, sound, hedge_after=0.12, timeout=6).list_keys()] == ["a"]
+    thaw.set()
+
+
+def test_a_connection_is_used_again_only_while_it_is_recent(gateway, monkeypatch):
+    sound = gateway()
+    client = client_of(sound, job_space="ours")
+    for now in (0, 15, 30, 90):
+        monkeypatch.setattr(time, "monotonic", lambda now=now: now)
+        client.sign(JOB)
+    first, *later = (call.connection for call in sound.got)
+    assert [connection is first for connection in later] == [True, True, False]
+
+
+def test_a_repeat_takes_no_connection_that_was_dropped_with_the_first_trys(gateway):
+    together, end, dropped = threading.Barrier(4), threading.Event(), set()
+    behind = gateway(lambda call: (together.wait(), sign_all(call))[1])
+    client = client_of(behind, job_space="ours")
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(client.sign, [JOB] * 4))
+    dropped.update(call.connection for call in behind.got)
+    behind.answer, behind.got = lambda call: end.wait() and 502 if call.connection in dropped else sign_all(call), []
+    client._gateways._hedge_after = 0.12
+    client.sign(JOB)
+    end.set()
+    assert sum(call.connection in dropped for call in behind.got) == 1
+
+
+@pytest.mark.parametrize("reset", [False, True])
+@pytest.mark.parametrize("length", ["Content-Length: 17\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\n11\r\n", "\r\n"])
+def test_a_reply_that_is_cut_at_any_byte_sends_the_call_on(gateway, length, reset):
+    reply = f'HTTP/1.1 200 OK\r\n{length}{{"job":"payout-1"'.encode()
+
+    def cut(call):
+        call.wfile.write(reply[:at])
+        call.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
+        os.close(call.connection.detach())
+        call.wfile, call.close_connection = io.BytesIO(), True
+        return 502
+
+    failing, sound = gateway(cut), gateway()
+    for at in range(len(reply)):
+        with client_of(failing, sound, job_space="ours") as client:
+            assert client.sign(JOB) == signature_of(JOB.message), reply[:at]
 
 
 def test_settings_are_taken_as_people_type_them_or_refused_without_showing_the_token(gateway):

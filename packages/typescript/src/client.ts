@@ -56,6 +56,9 @@ type Results = Map<Taken, Uint8Array | OncesigError>;
 const batchJobs = 1024;
 const batchBytes = 500_000;
 const keysInCall = 1000;
+// Every party sends the gateway the whole of a page of keys. So pages grow only while they are quick, and shrink after a try that is slow to fail.
+const [leastPage, firstPage] = [25, 250];
+const [quickPage, slowPage] = [500, 2000];
 
 /** Signs jobs through a cluster's gateways, and verifies every signature that it returns. */
 export class Client {
@@ -122,8 +125,16 @@ export class Client {
   /** Yields the keys of a group, or all that the token may use. */
   async *listKeys({ group, signal }: KeyOptions = {}): AsyncGenerator<Key> {
     let cursor: string | undefined;
+    let limit = firstPage;
     do {
-      const page = await this.#get("/v1/keys", { limit: String(keysInCall), group, cursor }, signal);
+      let sent = Infinity;
+      const prepare = () => {
+        if (performance.now() - sent > slowPage) limit = Math.max(limit >> 2, leastPage);
+        sent = performance.now();
+        return { query: queryOf({ limit: String(limit), group, cursor }), read: (reply: Reply) => reply };
+      };
+      const page = await this.#gateways.call({ path: "/v1/keys", prepare, page: true, signal });
+      if (performance.now() - sent < quickPage) limit = Math.min(2 * limit, keysInCall);
       yield* keysIn(page, group);
       cursor = page.text("next");
     } while (cursor);
@@ -149,10 +160,7 @@ export class Client {
   }
 
   #get(path: string, query: Record<string, string | undefined>, signal?: AbortSignal): Promise<Reply> {
-    const given = Object.entries(query).filter((entry): entry is [string, string] => entry[1] !== undefined);
-    // A URL would carry U+FFFD in its place, and so ask about another name.
-    for (const [field, text] of given) if (/\p{Surrogate}/u.test(text)) throw failure("invalid", `the ${field} has half of a surrogate pair`, field);
-    return this.#gateways.call({ path: `${path}?${new URLSearchParams(given).toString()}`, prepare: () => ({ read: (reply) => reply }), signal });
+    return this.#gateways.call({ path: path + queryOf(query), prepare: () => ({ read: (reply) => reply }), signal });
   }
 
   async #ask<Result>(path: string, given: Job, read: (reply: Reply, job: Taken) => Result, { signal }: Options): Promise<Result> {
@@ -183,6 +191,13 @@ export class Client {
     this.#space = undefined;
     return "none";
   }
+}
+
+function queryOf(query: Record<string, string | undefined>): string {
+  const given = Object.entries(query).filter((entry): entry is [string, string] => entry[1] !== undefined);
+  // A URL would carry U+FFFD in its place, and so ask about another name.
+  for (const [field, text] of given) if (/\p{Surrogate}/u.test(text)) throw failure("invalid", `the ${field} has half of a surrogate pair`, field);
+  return `?${new URLSearchParams(given).toString()}`;
 }
 
 // A job whose signature could not be checked is not sent.

@@ -7,6 +7,8 @@ import { Reply } from "./reply.js";
 
 // A gateway answers within a second, if only with `retry`.
 const tryTime = 2000;
+// It has five seconds for a page of keys.
+const pageTime = 7000;
 // A try has more time for its bytes, which may share a thin uplink with many others. A gateway reads for only so long.
 const bytesInMs = 4;
 const readTime = 10_000;
@@ -29,7 +31,9 @@ export interface Call<Result> {
   /** The one job that the call is about, which its refusal must name. */
   job?: string;
   /** Makes each try. If its `read` throws `Retry` or `WrongJobSpace`, the call goes on. */
-  prepare: () => { body?: object; read: (reply: Reply) => Result };
+  prepare: () => { query?: string; body?: object; read: (reply: Reply) => Result };
+  /** Every party sends a page of keys whole, so a second try at one gateway would only slow the first. */
+  page?: boolean;
   /** For a call that may take longer than a signature, how long one try may last. */
   slow?: number;
   signal?: AbortSignal;
@@ -54,15 +58,16 @@ interface Miss {
 }
 
 interface Prepared<Result> {
+  query: string;
   text: string | undefined;
   size: number;
   read: (reply: Reply) => Result;
 }
 
 function prepare<Result>(call: Call<Result>): Prepared<Result> {
-  const { body, read } = call.prepare();
+  const { query = "", body, read } = call.prepare();
   const text = body && JSON.stringify(body);
-  return { text, size: text?.length ?? 0, read };
+  return { query, text, size: text?.length ?? 0, read };
 }
 
 export class Gateways {
@@ -122,12 +127,13 @@ export class Gateways {
   }
 
   async #tryInTurn<Result>(order: number[], call: Call<Result>, ended: AbortSignal, resolve: (result: Result) => void, reject: (error: unknown) => void) {
-    const kind = call.path.includes("?") ? "query" : call.path;
+    const kind = call.page ? "page" : call.path.includes("?") ? "query" : call.path;
     const began = performance.now();
     const favourite = this.#favourite;
     const timeout = Math.max(this.#timeout, call.slow ?? 0);
     const misses = new Map<number, Miss>();
     const slowAt = new Set<number>(); // the gateways where a try is running, or took long to fail
+    const running = new Set<number>(); // the gateways that have a try for a page
     let repeated = 0;
     let prepared: Prepared<Result> | undefined;
     let timedOut = false;
@@ -147,16 +153,17 @@ export class Gateways {
     };
     sleep(Math.min(timeout, longestTimer), undefined, { signal: ended }).then(giveUp).catch(reject);
 
-    const attempt = async (gateway: number, { text, size, read }: Prepared<Result>, room: number, allowance: number) => {
+    const attempt = async (gateway: number, { query, text, size, read }: Prepared<Result>, room: number, allowance: number) => {
       const sent = performance.now();
       slowAt.add(gateway);
+      if (call.page) running.add(gateway);
       repeated += room;
       this.#repeated += room;
       let accept: Miss["accept"];
       try {
         // The longer a call has lasted, the thinner its share of the uplink may be.
-        const within = call.slow ?? Math.round(tryTime + Math.min((size / bytesInMs) * (1 + (sent - began) / 1000), readTime));
-        const reply = await this.#send(this.#urls[gateway], call, text, within, ended);
+        const within = call.page ? pageTime : call.slow ?? Math.round(tryTime + Math.min((size / bytesInMs) * (1 + (sent - began) / 1000), readTime));
+        const reply = await this.#send(this.#urls[gateway], { path: call.path + query, job: call.job }, text, within, ended);
         const refusal = gateway === favourite ? undefined : refusalOfBatch(call.path, reply);
         if (refusal) {
           accept = () => resolve(read(reply));
@@ -180,14 +187,16 @@ export class Gateways {
         acceptRefusal();
       } finally {
         if (performance.now() - sent < tryTime) slowAt.delete(gateway);
+        running.delete(gateway);
         repeated -= room;
         this.#repeated -= room;
         prepared = undefined;
       }
     };
 
-    // Returns nothing if the try must wait for room.
+    // Returns nothing if the try must wait for room, or for an earlier one.
     const takeTurn = (gateway: number, first: boolean, queued: number) => {
+      if (running.has(gateway)) return undefined;
       const now = performance.now();
       // Under lasting overload, every try would otherwise be sent too late for its answer. One that has hardly waited is always sent.
       const allowance = 4 * (now - queued);
@@ -219,7 +228,7 @@ export class Gateways {
         continue;
       }
       // However slow answers have been, every gateway gets its turn in time.
-      const hedgeAfter = call.slow ? tryTime : Math.max(this.#hedgeAfter, Math.min(1.5 * usual(), timeout / order.length));
+      const hedgeAfter = call.slow ? tryTime : Math.max(this.#hedgeAfter, Math.min(call.page ? tryTime : 1.5 * usual(), timeout / order.length));
       // Each round waits twice as long, or the tries would add to an overload.
       const waited = pause(Math.min(hedgeAfter * 2 ** round, Math.max(hedgeAfter, tryTime)));
       // A failure cuts the wait short, unless every gateway has now had its turn.
@@ -228,7 +237,7 @@ export class Gateways {
     }
   }
 
-  async #send(url: string, { path, job }: Call<unknown>, body: string | undefined, within: number, ended: AbortSignal): Promise<Reply> {
+  async #send(url: string, { path, job }: { path: string; job?: string }, body: string | undefined, within: number, ended: AbortSignal): Promise<Reply> {
     const stop = new AbortController();
     const timer = setTimeout(() => stop.abort(new Error(`no reply in ${within} ms`)), Math.min(within, longestTimer));
     const abort = () => stop.abort();
@@ -244,7 +253,7 @@ export class Gateways {
       clearTimeout(timer);
       ended.removeEventListener("abort", abort);
     }
-    return parse(response.status, text, url, job);
+    return parse(response, text, url, job);
   }
 }
 
@@ -257,7 +266,7 @@ function refusalOfBatch(path: string, reply: Reply): OncesigError | undefined {
   return failure(chief.text("code"), chief.text("message"));
 }
 
-function parse(status: number, text: string, url: string, job?: string): Reply {
+function parse({ status, headers }: Response, text: string, url: string, job?: string): Reply {
   let refusal: OncesigError | undefined;
   try {
     const reply = new Reply(JSON.parse(text));
@@ -267,6 +276,7 @@ function parse(status: number, text: string, url: string, job?: string): Reply {
     // It is not from a gateway, so only the status says anything.
   }
   if (refusal) throw refusal;
+  if (!headers.has("content-length") && !headers.has("transfer-encoding")) throw new Unreachable("the reply may have been cut short");
   const fromBalancer = status >= 500 || status === 408 || status === 429;
   throw fromBalancer ? new Unreachable(`HTTP status ${status}`) : failure("bad_reply", `${url} gave HTTP status ${status}, and no reply of oncesig's`);
 }

@@ -271,7 +271,40 @@ test("keys are listed page by page, with the query encoded", async (t) => {
   const ids = [];
   for await (const found of clientOf([pages]).listKeys({ group: "a b" })) ids.push(found.id);
   assert.deepEqual(ids, ["a", "b"]);
-  assert.equal(pages.got[1].url, "/v1/keys?limit=1000&group=a+b&cursor=%2B%2F");
+  assert.equal(pages.got[1].url, "/v1/keys?limit=500&group=a+b&cursor=%2B%2F");
+});
+
+const listed = async (client) => {
+  const ids = [];
+  for await (const found of client.listKeys()) ids.push(found.id);
+  return ids;
+};
+
+test("a page has one try at a time, and shrinks when that is slow to fail", async (t) => {
+  const began = [];
+  const thin = await gateway(t, () => (began.push(performance.now()) === 1 ? sleep(2500, { code: "retry" }) : { keys: [{ id: "a" }] }));
+  assert.deepEqual(await listed(clientOf([thin], { hedgeAfter: 120 })), ["a"]);
+  assert.deepEqual(thin.got.map(({ url }) => url), ["/v1/keys?limit=250", "/v1/keys?limit=62"]);
+  assert.ok(began[1] - began[0] > 2400);
+});
+
+test("a listing leaves a frozen gateway", async (t) => {
+  const [frozen, sound] = await Promise.all([gateway(t, never), gateway(t, () => ({ keys: [{ id: "a" }] }))]);
+  assert.deepEqual(await listed(clientOf([frozen, sound], { hedgeAfter: 120, timeout: 6000 })), ["a"]);
+});
+
+test("a reply that is cut at any byte sends the call on", async (t) => {
+  const sound = await gateway(t);
+  let cut;
+  const failing = await gateway(t, (_, { socket }) => cut(socket) && never());
+  for (const length of ["Content-Length: 17\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\n11\r\n", "\r\n"]) {
+    const reply = `HTTP/1.1 200 OK\r\n${length}{"job":"payout-1"`;
+    for (let at = 0; at < reply.length; at++) {
+      for (cut of [(socket) => socket.end(reply.slice(0, at)), (socket) => socket.write(reply.slice(0, at), () => socket.resetAndDestroy())]) {
+        assert.deepEqual(await clientOf([failing, sound], { jobSpace: "ours" }).sign(job), signatureOf(job.message), reply.slice(0, at));
+      }
+    }
+  }
 });
 
 test("settings are taken as people type them, or refused without showing the token", async (t) => {

@@ -1,0 +1,45 @@
+"""Keeps connections between calls. urllib3's own pool keeps them for ever, though a firewall may forget them."""
+
+import collections
+import contextlib
+import ssl
+import threading
+import time
+from collections.abc import Iterator
+
+import urllib3
+
+# Seconds. Firewalls and NAT commonly allow a minute or more.
+MAX_IDLE = 20.0
+MOST_IDLE = 256
+
+
+class Connections:
+    """Each connection is in a PoolManager of its own, which opens it again if it has been closed."""
+
+    def __init__(self) -> None:
+        # For each gateway, with when each was last used, the oldest first.
+        self._idle: dict[str, collections.deque[tuple[float, urllib3.PoolManager]]] = {}
+        self._lock = threading.Lock()
+        # Left to itself, Debian's urllib3 ignores SSL_CERT_FILE and SSL_CERT_DIR.
+        self._trusted = ssl.get_default_verify_paths()
+
+    @contextlib.contextmanager
+    def take(self, gateway: str, since: float) -> Iterator[urllib3.PoolManager]:
+        """Lends the connection that served last, if that was since a time, or a new one. One that fails is not kept."""
+        with self._lock:
+            idle = self._idle.setdefault(gateway, collections.deque())
+            while idle and (time.monotonic() - idle[0][0] > MAX_IDLE or len(idle) > MOST_IDLE):
+                idle.popleft()[1].clear()
+            line = idle.pop()[1] if idle and idle[-1][0] >= since else None
+        if line is None:
+            line = urllib3.PoolManager(retries=False, ca_certs=self._trusted.cafile, ca_cert_dir=self._trusted.capath)
+        yield line
+        with self._lock:
+            idle.append((time.monotonic(), line))
+
+    def close(self) -> None:
+        with self._lock:
+            for idle in self._idle.values():
+                while idle:
+                    idle.pop()[1].clear()
