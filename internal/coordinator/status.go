@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/ask"
 	"keelway.example/oncesig/internal/peers/presence"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -20,15 +20,17 @@ const (
 	statusPause = 25 * time.Millisecond
 )
 
-// poll gathers the parties' accounts of themselves. There is one at a time. Who
+// polling gathers the parties' accounts of themselves, one poll at a time. Who
 // asks meanwhile waits for the next, and so never gets news older than the call.
-type poll struct {
-	ticket  wire.Ticket
-	waiting []ident.Peer
-	parties []status.Party
-	callers []func(status.Cell)
+type polling struct {
+	open    ask.Book[*poll]
 	later   []func(status.Cell)
 	pausing bool
+}
+
+type poll struct {
+	ask.Poll
+	parties []status.Party
 }
 
 // Local is the coordinator's account of itself.
@@ -51,49 +53,37 @@ func (c *Coordinator) Status(done func(status.Cell)) {
 
 func (c *Coordinator) startPoll() {
 	p := &c.poll
-	if p.pausing || p.callers != nil || p.later == nil {
+	if p.pausing || len(p.open) > 0 || p.later == nil {
 		return
 	}
-	ticket := host.NewTicket(c.host)
-	*p = poll{ticket: ticket, callers: p.later, pausing: true}
+	var alive []ident.Peer
 	for _, l := range c.links.All() {
 		if l.Alive(c.host.Now()) {
-			p.waiting = append(p.waiting, l.Peer)
-			c.host.Send(l.Peer, &wire.StatusQuery{Ticket: ticket})
+			alive = append(alive, l.Peer)
 		}
 	}
+	q, callers := new(poll), p.later
+	*p = polling{open: ask.Book[*poll]{}, pausing: true}
 	c.host.After(statusPause, func() {
 		p.pausing = false
 		c.startPoll()
 	})
-	c.host.After(statusPatience, func() { c.endPoll(ticket) })
+	p.open.Ask(c.host, q, alive, statusPatience, func(t wire.Ticket, _ ident.Peer) wire.Message { return &wire.StatusQuery{Ticket: t} }, func() {
+		slices.SortStableFunc(q.parties, func(a, b status.Party) int { return a.Party - b.Party })
+		cell := status.Cell{Coordinator: c.Local(), Parties: q.parties}
+		for _, done := range callers {
+			done(cell)
+		}
+		c.startPoll()
+	})
 }
 
 func (c *Coordinator) takeStatus(from ident.Peer, m *wire.StatusReply) {
-	p := &c.poll
-	if m.Ticket != p.ticket || !slices.Contains(p.waiting, from) {
-		return
-	}
-	var s status.Party
-	if json.Unmarshal(m.JSON, &s) == nil {
-		s.Party, s.Cell, s.Incarnation = int(from.Party), int(from.Cell), from.Incarnation.String()
-		p.parties = append(p.parties, s)
-	}
-	if p.waiting = slices.DeleteFunc(p.waiting, func(o ident.Peer) bool { return o == from }); len(p.waiting) == 0 {
-		c.endPoll(m.Ticket)
-	}
-}
-
-func (c *Coordinator) endPoll(ticket wire.Ticket) {
-	p := &c.poll
-	if ticket != p.ticket || p.callers == nil {
-		return
-	}
-	slices.SortStableFunc(p.parties, func(a, b status.Party) int { return a.Party - b.Party })
-	cell, callers := status.Cell{Coordinator: c.Local(), Parties: p.parties}, p.callers
-	p.waiting, p.callers = nil, nil
-	for _, done := range callers {
-		done(cell)
-	}
-	c.startPoll()
+	c.poll.open.Hear(m.Ticket, from, func(q *poll) {
+		var s status.Party
+		if json.Unmarshal(m.JSON, &s) == nil {
+			s.Party, s.Cell, s.Incarnation = int(from.Party), int(from.Cell), from.Incarnation.String()
+			q.parties = append(q.parties, s)
+		}
+	})
 }

@@ -4,7 +4,6 @@ package desk
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/ask"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -40,7 +40,7 @@ type Desk struct {
 	running     []*creation
 	spares      []*spareSet // oldest first
 	sparesAfter time.Duration
-	polls       map[wire.Ticket]*poll
+	polls       ask.Book[*poll]
 
 	ordering, asking admit.Pool // of labels and of questions under way
 	holdings
@@ -50,7 +50,7 @@ type Desk struct {
 // New returns the desk for one cell.
 func New(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
 	d := &Desk{
-		host: h, manifest: m, cluster: m.Cluster(), cell: cell, polls: map[wire.Ticket]*poll{},
+		host: h, manifest: m, cluster: m.Cluster(), cell: cell, polls: ask.Book[*poll]{},
 		Clients: admit.Roll{}, Seen: new(seen.Epoch), ordering: admit.Pool{Size: maxQueuedLabels}, asking: admit.Pool{Size: maxPolls},
 	}
 	d.Alive, d.unasked = d.linked, map[ident.Key]*Search{}
@@ -89,9 +89,7 @@ func (d *Desk) LinkDown(peer ident.Peer) {
 			d.retry(c, fmt.Sprintf("party %d went away", peer.Party))
 		}
 	}
-	for _, ticket := range slices.Sorted(maps.Keys(d.polls)) {
-		d.review(ticket)
-	}
+	d.polls.LinkDown(peer, nil)
 }
 
 // Receive implements host.Machine.
@@ -110,7 +108,7 @@ func (d *Desk) Receive(from ident.Peer, m wire.Message) {
 			d.takeLandmarks(from, m)
 		}
 		d.NoteLastRun(from, m.KeyRuns, m.LastRun)
-		d.answer(from.Party, m)
+		d.polls.Hear(m.Ticket, from, func(p *poll) { d.answer(p, from.Party, m) })
 	}
 }
 

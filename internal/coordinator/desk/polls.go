@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/ask"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -31,17 +32,15 @@ var ownShare = ident.Client{1}
 // poll is one question put to every party. Nothing is believed on the word of
 // fewer than t, since a false key for a label would send money to a thief.
 type poll struct {
-	waiting ident.PartySet
+	ask.Poll
 	denials int
 	doubts  [ident.MaxParties + 1]*wire.KeyAnswer // those that give a reason, by party
 	answers []*wire.KeyAnswer
+	same    []*wire.KeyAnswer // t of those, once there are so many
 	// sound, if set, judges each voucher in a job, and an answer with a bad one is ignored.
 	sound    func(service.Voucher) bool
 	vouchers []service.Voucher // that are sound
 	unjudged []offered
-	judging  int
-	// done gets t answers that are the same, or else all that came, if t did.
-	done func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal)
 }
 
 type offered struct {
@@ -49,63 +48,50 @@ type offered struct {
 	answer *wire.KeyAnswer
 }
 
-// ask returns the poll, to which no answer can come before the step ends.
+// ask returns the poll, to which no answer can come before the step ends. Done gets t answers that are the same, or else all that came, if t did.
 func (d *Desk) ask(kind wire.QueryKind, request []byte, a service.Approval, done func([]*wire.KeyAnswer, bool, *service.Refusal)) *poll {
 	share := d.share(a)
 	if kind == wire.QueryShares {
 		share = ownShare
 	}
 	weight := 1 + len(request)/bytesPerPoll
-	p := &poll{waiting: d.linked(), done: func(answers []*wire.KeyAnswer, same bool, refusal *service.Refusal) {
-		if d.asking.Give(share, weight); refusal == nil {
-			d.Clients.Accept(a.Client)
-		}
-		done(answers, same, refusal)
-	}}
+	p := &poll{Poll: ask.Poll{ByParty: true}}
 	switch {
-	case p.waiting.Len() < d.cluster.Threshold:
+	case d.linked().Len() < d.cluster.Threshold:
 		done(nil, false, refuse(service.Retry, "fewer than %d parties can be reached", d.cluster.Threshold))
 		return p
 	case !d.asking.Take(share, weight):
 		done(nil, false, refuse(service.Retry, "too many questions about keys are in flight"))
 		return p
 	}
-	ticket, timeout := host.NewTicket(d.host), pollTimeout
+	timeout := pollTimeout
 	if kind == wire.QueryList {
 		timeout = listTimeout
-		d.host.After(pollTimeout, func() { d.watch(ticket) })
 	}
-	d.polls[ticket] = p
-	for _, peer := range d.links {
-		d.host.Send(peer, &wire.KeyQuery{Ticket: ticket, Kind: kind, Client: a.Client, Tag: a.Tags[peer.Party-1], Request: request, Lowest: a.Lowest})
+	d.polls.Ask(d.host, p, d.links, timeout, func(t wire.Ticket, peer ident.Peer) wire.Message {
+		return &wire.KeyQuery{Ticket: t, Kind: kind, Client: a.Client, Tag: a.Tags[peer.Party-1], Request: request, Lowest: a.Lowest}
+	}, func() {
+		answers, refusal := d.outcome(p)
+		if d.asking.Give(share, weight); refusal == nil {
+			d.Clients.Accept(a.Client)
+		}
+		done(answers, p.same != nil, refusal)
+	})
+	if kind == wire.QueryList {
+		p.Watch(pollTimeout, listWatch, func() bool { return len(p.answers)+(p.Awaited()&d.Alive()).Len() >= d.cluster.Threshold })
 	}
-	d.host.After(timeout, func() { d.close(ticket) })
 	return p
 }
 
-// watch closes a poll once the parties that are alive cannot complete it.
-func (d *Desk) watch(ticket wire.Ticket) {
-	switch p := d.polls[ticket]; {
-	case p == nil:
-	case len(p.answers)+(p.waiting&d.Alive()).Len() < d.cluster.Threshold:
-		d.close(ticket)
-	default:
-		d.host.After(listWatch, func() { d.watch(ticket) })
-	}
-}
-
-func (d *Desk) answer(from ident.Party, m *wire.KeyAnswer) {
-	p := d.polls[m.Ticket]
-	if p == nil || !p.waiting.Has(from) {
-		return
-	}
-	p.waiting = p.waiting.Without(from)
+func (d *Desk) answer(p *poll, from ident.Party, m *wire.KeyAnswer) {
 	if m.Doubt != "" {
 		p.doubts[from] = m
 	}
 	switch {
 	case m.Verdict == wire.KeyDenied:
-		p.denials++
+		if p.denials++; d.denied(p) {
+			p.End()
+		}
 	case m.Verdict != wire.KeyDone:
 	case p.sound != nil && len(m.Voucher) > 0:
 		o := offered{service.Voucher{Party: from}, m}
@@ -114,7 +100,7 @@ func (d *Desk) answer(from ident.Party, m *wire.KeyAnswer) {
 	default:
 		d.count(p, m)
 	}
-	d.review(m.Ticket)
+	d.judge(p)
 }
 
 // count ends the poll if m makes t answers the same.
@@ -125,45 +111,39 @@ func (d *Desk) count(p *poll, m *wire.KeyAnswer) {
 			!slices.Equal(o.Keys, m.Keys) || !slices.Equal(o.Each, m.Each) || !slices.Equal(o.Shares, m.Shares)
 	})
 	if len(same) >= d.cluster.Threshold {
-		delete(d.polls, m.Ticket)
-		p.done(same, true, nil)
+		p.same = same
+		p.End()
 	}
 }
 
-// review has as many vouchers judged as may still be needed, and closes a poll that can get no further.
-func (d *Desk) review(ticket wire.Ticket) {
-	p := d.polls[ticket]
-	if p == nil {
-		return
-	}
-	for len(p.unjudged) > 0 && len(p.vouchers)+p.judging < d.cluster.Threshold {
+// judge has as many vouchers judged as may still be needed.
+func (d *Desk) judge(p *poll) {
+	for p.Open() && len(p.unjudged) > 0 && len(p.vouchers)+p.Jobs < d.cluster.Threshold {
 		o, sound := p.unjudged[0], false
-		p.unjudged, p.judging = p.unjudged[1:], p.judging+1
+		p.unjudged, p.Jobs = p.unjudged[1:], p.Jobs+1
 		d.host.Work(host.Refill, func() { sound = p.sound(o.Voucher) }, func() {
-			if p.judging--; sound && d.polls[ticket] == p {
+			if p.Jobs--; sound && p.Open() {
 				p.vouchers = append(p.vouchers, o.Voucher)
 				d.count(p, o.answer)
 			}
-			d.review(ticket)
+			d.judge(p)
+			p.Review()
 		})
-	}
-	if p.waiting&d.linked() == 0 && p.judging == 0 || p.denials > d.cluster.Parties-d.cluster.Threshold {
-		d.close(ticket)
 	}
 }
 
-func (d *Desk) close(ticket wire.Ticket) {
-	p := d.polls[ticket]
-	delete(d.polls, ticket)
+func (d *Desk) denied(p *poll) bool { return p.denials > d.cluster.Parties-d.cluster.Threshold }
+
+func (d *Desk) outcome(p *poll) ([]*wire.KeyAnswer, *service.Refusal) {
 	switch {
-	case p == nil:
-	case p.denials > d.cluster.Parties-d.cluster.Threshold:
-		p.done(nil, false, denied())
+	case p.same != nil:
+		return p.same, nil
+	case d.denied(p):
+		return nil, denied()
 	case len(p.answers) < d.cluster.Threshold:
-		p.done(nil, false, p.explain(refuse(service.Retry, "fewer than %d parties can answer yet; some may be down or catching up", d.cluster.Threshold)))
-	default:
-		p.done(p.answers, false, nil)
+		return nil, p.explain(refuse(service.Retry, "fewer than %d parties can answer yet; some may be down or catching up", d.cluster.Threshold))
 	}
+	return p.answers, nil
 }
 
 // explain adds to a refusal the reason that most parties give for being unsure, if any does.

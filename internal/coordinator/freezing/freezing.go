@@ -4,8 +4,6 @@ package freezing
 import (
 	"cmp"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +11,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/ask"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/freeze"
@@ -42,7 +41,7 @@ type Desk struct {
 	epoch   *manifest.Manifest
 	cell    ident.Cell
 	parties func() []ident.Peer
-	polls   map[wire.Ticket]*poll
+	polls   ask.Book[*poll]
 	room    admit.Pool // for what they cost the parties
 }
 
@@ -50,7 +49,7 @@ type Desk struct {
 func New(h host.Host, epoch *manifest.Manifest, cell ident.Cell, parties func() []ident.Peer) *Desk {
 	return &Desk{
 		Clients: admit.Roll{}, Alive: epoch.Cluster().Everyone,
-		host: h, epoch: epoch, cell: cell, parties: parties, polls: map[wire.Ticket]*poll{}, room: admit.Pool{Size: wire.FreezeQuota},
+		host: h, epoch: epoch, cell: cell, parties: parties, polls: ask.Book[*poll]{}, room: admit.Pool{Size: wire.FreezeQuota},
 	}
 }
 
@@ -62,15 +61,12 @@ type Call struct {
 }
 
 type poll struct {
+	ask.Poll
 	// hear takes a party's reply, unless that is a refusal, and reports whether there are enough.
 	hear  func(ident.Party, *wire.FreezeReply) bool
 	grace time.Duration
 	done  func(*service.Refusal)
 
-	share    ident.Client
-	cost     int
-	client   ident.Client
-	awaited  []ident.Peer
 	heard    ident.PartySet
 	agreed   ident.PartySet // those that did not refuse
 	refusals [ident.MaxParties + 1]*wire.FreezeReply
@@ -130,47 +126,30 @@ func (d *Desk) collect(s freeze.Statement, id ident.Digest, into *freeze.Signatu
 }
 
 func (d *Desk) start(m wire.FreezeCall, call *Call, p *poll) {
-	p.client, p.share, p.cost = call.Client, d.Clients.Share(call.Client), m.Cost()
+	share, cost := d.Clients.Share(call.Client), m.Cost()
 	if call.Unproven && m.Step != wire.FreezeStore { // a certificate is proof
-		p.share = admit.Strangers
+		share = admit.Strangers
 	}
-	if !d.room.Take(p.share, p.cost) {
+	if !d.room.Take(share, cost) {
 		p.done(&service.Refusal{Code: service.Retry, Message: "too many calls about freezes are in flight"})
 		return
 	}
-	m.Ticket = host.NewTicket(d.host)
-	m.Client = call.Client
-	p.awaited = d.parties()
-	d.polls[m.Ticket] = p
-	for _, peer := range p.awaited {
-		m.Tag = call.Tags[peer.Party-1]
-		d.host.Send(peer, &m)
-	}
-	if len(p.awaited) == 0 {
-		d.finish(m.Ticket)
-		return
-	}
-	d.finishAfter(max(patience-call.Age-call.Reserve, watchEvery), m.Ticket)
-	d.watchAfter(max(hurryAfter-call.Age, watchEvery), m.Ticket)
-}
-
-// watchAfter ends a poll once it is no longer worth waiting for.
-func (d *Desk) watchAfter(wait time.Duration, ticket wire.Ticket) {
-	d.host.After(wait, func() {
-		if p := d.polls[ticket]; p != nil && d.undecided(p) {
-			d.watchAfter(watchEvery, ticket)
+	d.polls.Ask(d.host, p, d.parties(), max(patience-call.Age-call.Reserve, watchEvery), func(t wire.Ticket, peer ident.Peer) wire.Message {
+		m.Ticket, m.Client, m.Tag = t, call.Client, call.Tags[peer.Party-1]
+		return &m
+	}, func() {
+		if d.room.Give(share, cost); !p.enough {
+			p.done(d.refusal(p))
 			return
 		}
-		d.finish(ticket)
+		d.Clients.Accept(call.Client)
+		p.done(nil)
 	})
+	p.Watch(max(hurryAfter-call.Age, watchEvery), watchEvery, func() bool { return d.undecided(p) })
 }
 
 // undecided reports whether a party that is alive owes an answer, and the answers that are owed could still give more than a retry.
 func (d *Desk) undecided(p *poll) bool {
-	var awaited ident.PartySet
-	for _, peer := range p.awaited {
-		awaited = awaited.With(peer.Party)
-	}
 	most := p.agreed.Len()
 	for verdict := range finalCodes {
 		if p.alike(verdict) >= d.epoch.Threshold {
@@ -178,7 +157,7 @@ func (d *Desk) undecided(p *poll) bool {
 		}
 		most = max(most, p.alike(verdict))
 	}
-	return awaited&d.Alive() != 0 && most+awaited.Len() >= d.epoch.Threshold
+	return p.Awaited()&d.Alive() != 0 && most+p.Awaited().Len() >= d.epoch.Threshold
 }
 
 // alike counts the parties that have refused with a verdict.
@@ -193,51 +172,30 @@ func (p *poll) alike(verdict wire.FreezeVerdict) (parties int) {
 
 // Receive takes a party's reply.
 func (d *Desk) Receive(from ident.Peer, m *wire.FreezeReply) {
-	p := d.polls[m.Ticket]
-	if p == nil || !slices.Contains(p.awaited, from) {
-		return
-	}
-	p.awaited = slices.DeleteFunc(p.awaited, func(peer ident.Peer) bool { return peer == from })
-	p.heard = p.heard.With(from.Party)
-	if m.Verdict != wire.FreezeDone {
-		p.refusals[from.Party] = m
-	} else if p.agreed = p.agreed.With(from.Party); p.hear(from.Party, m) && !p.enough {
-		p.enough = true
-		d.finishAfter(p.grace, m.Ticket)
-	}
-	if len(p.awaited) == 0 {
-		d.finish(m.Ticket)
-	}
+	d.polls.Hear(m.Ticket, from, func(p *poll) { p.take(from.Party, m) })
 }
 
 // LinkDown waits no more for a party.
 func (d *Desk) LinkDown(peer ident.Peer) {
-	for _, ticket := range slices.Sorted(maps.Keys(d.polls)) {
-		d.Receive(peer, &wire.FreezeReply{Ticket: ticket, Verdict: wire.FreezeLater, Detail: "its link was lost"})
-	}
+	d.polls.LinkDown(peer, func(p *poll) {
+		p.take(peer.Party, &wire.FreezeReply{Verdict: wire.FreezeLater, Detail: "its link was lost"})
+	})
 }
 
-func (d *Desk) finishAfter(wait time.Duration, ticket wire.Ticket) {
-	if wait <= 0 {
-		d.finish(ticket)
+func (p *poll) take(from ident.Party, m *wire.FreezeReply) {
+	p.heard = p.heard.With(from)
+	if m.Verdict != wire.FreezeDone {
+		p.refusals[from] = m
 		return
 	}
-	d.host.After(wait, func() { d.finish(ticket) })
-}
-
-func (d *Desk) finish(ticket wire.Ticket) {
-	p := d.polls[ticket]
-	if p == nil {
+	if p.agreed = p.agreed.With(from); !p.hear(from, m) || p.enough {
 		return
 	}
-	delete(d.polls, ticket)
-	d.room.Give(p.share, p.cost)
-	if p.enough {
-		d.Clients.Accept(p.client)
-		p.done(nil)
+	if p.enough = true; p.grace == 0 {
+		p.End()
 		return
 	}
-	p.done(d.refusal(p))
+	p.EndAfter(p.grace)
 }
 
 var finalCodes = map[wire.FreezeVerdict]service.Code{

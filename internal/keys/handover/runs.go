@@ -8,6 +8,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/ask"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -145,7 +146,7 @@ func (p *pass) confirm(store func(wire.Ticket) wire.Message, fail func(string), 
 
 // askAll needs every peer to do as asked. An old party that does not, or whom a
 // new one blames, goes to the back of the line.
-func (p *pass) askAll(peers []ident.Peer, compose composer, fail func(string), done func([]*wire.HandoverReply)) {
+func (p *pass) askAll(peers []ident.Peer, compose ask.Composer, fail func(string), done func([]*wire.HandoverReply)) {
 	p.ask(peers, compose, func(replies []*wire.HandoverReply) {
 		age, trouble := "new", ""
 		if peers[0].Cell == p.old.cell {

@@ -19,6 +19,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/ask"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -58,7 +59,7 @@ type Relay struct {
 	turns   uint64 // numbers each question
 	peers   []*peer
 	level   map[ident.Cell]ident.PartySet
-	polls   polls
+	polls   ask.Book[*poll]
 }
 
 type peer struct {
@@ -78,7 +79,7 @@ type delivery struct {
 // New starts a relay, which calls adopted, unless that is nil, with each policy later than it had.
 func New(h host.Host, m *manifest.Manifest, adopted func(*policy.Signed)) *Relay {
 	r := &Relay{
-		host: h, epoch: m, adopted: adopted, history: manifest.NewHistory(m), level: map[ident.Cell]ident.PartySet{},
+		host: h, epoch: m, adopted: adopted, history: manifest.NewHistory(m), level: map[ident.Cell]ident.PartySet{}, polls: ask.Book[*poll]{},
 		has: policy.Holding{Manifests: []ident.Edition{m.Edition()}}, examined: map[ident.Edition]bool{m.Edition(): true},
 	}
 	host.Every(h, patience, r.tend)
@@ -209,6 +210,7 @@ func (r *Relay) LinkUp(id ident.Peer) {
 // LinkDown forgets a peer.
 func (r *Relay) LinkDown(id ident.Peer) {
 	r.peers = slices.DeleteFunc(r.peers, func(p *peer) bool { return p.Peer == id })
+	r.polls.LinkDown(id, nil)
 }
 
 // Receive reports whether the message was one of the relay's.
