@@ -71,6 +71,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Operators deal an export, and running parties never do](exporting-keys.md) | A courier, as in a succession | Argued: no message can then make a party give shares away. Reading the rule first found seven flaws. | Yes |
 | [Parties certify a freeze, and the certificate is the record](freezing-keys.md) | The owner signs it | Argued: nobody can tell when an owner signed. A million frozen paths add 1 to 2% to the parties' CPU. | Yes |
 | [A freeze's mark is chosen before its first try](identity-of-freezes.md) | A record that says which try succeeded | Argued: a fourth round trip and a new format, and it would not free marks of the clock | Yes |
+| [One package asks several parties](asking-several-parties.md) | Each caller keeps its own tickets and deadlines | Two of five went on waiting for a lost link. It saved hardly a line. | Yes |
 | [A call about freezes waits for its answer](waiting-for-freezes.md) | Refuse it after a second, and let it go on for its repeat | That caused four more bugs. On starved parties 9,000 paths failed 3 times of 3, and now take 7 to 31 s. | Yes |
 | [Pin the cluster's ID in the party's secret](setup-and-policy.md) | Trust any manifest that the operator signed | Argued: a host could choose its own witnesses | Yes |
 | [Parties pass on every operator's policy](revocation.md) | Each sends only its own | One host undid a revocation, and 10 of 10 requests were signed | Yes, as part of the next row |

@@ -25,7 +25,7 @@ A longer limit only moves the cliff. So the SDK begins with one batch, and then 
 | Cores | 0.7.0 | Now |
 |---|---|---|
 | One | Failed at that freeze | It took 6.7 s |
-| Three, beside 12 busy loops | Failed there twice of twice | It took 31 s |
+| Three, beside 12 busy loops | Failed there twice of twice | It took 7 to 31 s, and the test passed four times of four |
 
 ## What went
 

@@ -10,6 +10,6 @@ With a client's own secret, a newer `keys freeze` got "the keys were frozen or t
 
 **Cost.** None.
 
-**Test.** `TestAFreezeThatPartiesAreTooOldForNamesTheUpgrade` in `client`.
+**Test.** `TestAFreezeThatPartiesAreTooOldForNamesTheUpgrade` in `client`. The command also gave that refusal at a real cluster of 0.6.0.
 
 State: fixed
