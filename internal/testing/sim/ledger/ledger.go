@@ -173,6 +173,13 @@ func (l *Ledger) Confirm(f *Fact, via Node, withstands int, cells ...Cell) {
 	}
 }
 
+// Lift is for operators who may have ended the revocations that pass a test.
+func (l *Ledger) Lift(test func(*Fact) bool) {
+	for _, f := range l.facts {
+		f.confirmed = f.confirmed && (f.Kind != Revocation || !test(f))
+	}
+}
+
 // Made is Confirm for a label, which every party of a cell has stored.
 func (l *Ledger) Made(f *Fact, key string, via Node, c Cell) {
 	f.Key = key
@@ -291,4 +298,9 @@ func (l *Ledger) MayHaveLostKeys(epoch int) bool {
 // LostADisk reports whether some party of an epoch has had its disk replaced.
 func (l *Ledger) LostADisk(epoch int) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(l.replaced)), func(n Node) bool { return n.Cell.Epoch == epoch })
+}
+
+// Confirmed counts the facts that are.
+func (l *Ledger) Confirmed() int {
+	return len(slices.DeleteFunc(slices.Clone(l.facts), func(f *Fact) bool { return !f.confirmed }))
 }
