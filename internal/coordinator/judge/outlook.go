@@ -29,6 +29,8 @@ type outlook struct {
 	behind    bool
 	agreedAt  time.Duration // when the measurements last bore behind out
 	lookedAt  time.Duration
+	// excusedUntil follows a silence of the parties. Their word on the others is then out of date, and those may have been held up too.
+	excusedUntil time.Duration
 }
 
 // Look takes the latency of the lane that a request would get now, or zero if there is
@@ -37,7 +39,11 @@ func (j *Judge) Look(latency time.Duration) (behind bool) {
 	o, now := &j.outlook, j.host.Now()
 	// Just after a stall here every link looks late. That is one look, and shows nothing of the time before it.
 	o.agreedAt += max(0, now-o.lookedAt-timing.Heartbeat)
+	stalled := now-o.lookedAt > 2*timing.Heartbeat || j.Stalled()
 	o.lookedAt = now
+	if !stalled && j.parties(func(l *presence.Link) bool { return l.Quiet(now) <= timing.Heartbeat }).Len() < j.cluster.Threshold {
+		o.excusedUntil = now + timing.Promise
+	}
 	if o.felt = 0; latency == 0 {
 		return false // it is not ready, which says more
 	}
@@ -49,7 +55,9 @@ func (j *Judge) Look(latency time.Duration) (behind bool) {
 
 	others := j.ranked(func(alive int) int { return alive / 2 }, func(l *presence.Link) time.Duration { return l.Beat.Felt })
 	limit, patience := behindFrom, fallsWithin
-	if o.behind {
+	if o.behind && o.agreedAt < o.excusedUntil {
+		patience = 0
+	} else if o.behind {
 		limit, patience = caughtUpAt, recoversWithin
 	}
 	if others >= behindFrom {

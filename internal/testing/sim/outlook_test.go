@@ -130,3 +130,40 @@ func TestACoordinatorExpectsTheWorstOnceItsNeighbourIsLate(t *testing.T) {
 		t.Error(r.Err)
 	}
 }
+
+func TestNoCoordinatorStaysBehindAfterThePartiesStall(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.sendLate(&roundTrips)
+		w.boot(maxCoordinators)
+		w.fill()
+		w.run(2 * time.Second)
+		for _, some := range [][]*process{w.parties()[3:], w.parties()} {
+			for _, stall := range []time.Duration{230 * ms, 400 * ms, 900 * ms} {
+				for _, p := range some {
+					p.pause()
+					w.after(stall, p.resume)
+				}
+				w.run(stall + 250*ms)
+				behind := w.behind(3 * time.Second)
+				w.require(behind == nil, "%d parties stalled for %v, and coordinators %v stay behind", len(some), stall, behind)
+			}
+		}
+	})
+}
+
+func TestACoordinatorThatKeepsStallingStaysBehindInBetween(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.sendLate(&roundTrips)
+		w.boot(maxCoordinators)
+		w.fill()
+		w.run(2 * time.Second)
+		c := w.coordinators()[0]
+		for range 12 {
+			c.pause()
+			w.after(300*ms, c.resume)
+			w.run(320 * ms)
+		}
+		w.run(500 * ms)
+		w.require(c.coordinator.Outlook().Behind, "%v is not behind", c)
+	})
+}
