@@ -68,6 +68,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`jobs accept-loss` dropped intact jobs of a damaged 0.6.0 file](accept-loss-drops-intact-old-jobs.md)
 - [After a clock had gone back, `jobs accept-loss` did not bring jobs back](accept-loss-trusts-the-clock.md)
 - [After all seven parties started on empty directories, a label got a second key](all-disks-lost-label-moves.md)
+- [After the parties had stalled for a moment, every gateway failed `/readyz` for a second more](all-gateways-stay-unready-after-parties-stall.md)
 - [Any user of a host could drain its party](any-user-drains-a-party.md)
 - [One operator's policy with many approvers stopped all seven parties for seconds, and again at each later change](approver-list-stalls-all-parties.md)
 - [A burst of calls about freezes cut a coordinator off from its parties](asking-about-freezes-breaks-links.md)
@@ -512,6 +513,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A revocation in the old epoch, after the new policies were made, was not carried over](revocation-not-carried-over.md)
 - [Any change of policy restarted the wait to retire](revocation-restarts-wait-to-retire.md)
 - [A gateway whose client was revoked passed `/readyz` and Vault's `sys/health`](revoked-gateway-passes-health-checks.md)
+- [A revoked gateway still passed `/readyz` in three cases](revoked-gateway-still-passes-readyz.md)
 - [After four operators denied a group, one party being down stopped the client's listings and turned `denied` into `retry`](revoked-group-blocks-listing.md)
 - [Two `manifest sign` commands at once each signed a rival revision](rival-revisions-at-once.md)
 - [Two rival revisions gave a label a second key](rival-revisions-second-key.md)

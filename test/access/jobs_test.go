@@ -151,23 +151,43 @@ func TestARefusedJobBindsItsNameAtAnIdleGateway(t *testing.T) {
 	}
 }
 
-func TestAGatewayIsUnhealthyWhileAllItsClientsAreRevoked(t *testing.T) {
-	c := start(t, withGuests(t, t.TempDir(), "guests"))
-	await := func(status int) {
-		for _, path := range []string{"/readyz", "/v1/sys/health"} {
-			c.Await(func() error {
-				reply, err := http.Get(c.Coordinators[0].URL() + path)
-				if err == nil && (reply.Body.Close() != nil || reply.StatusCode != status) {
-					err = fmt.Errorf("%s gives %s", path, reply.Status)
-				}
-				return err
-			})
+// health is an error unless the first gateway's checks give a status.
+func (c *cluster) health(status int) error {
+	for _, path := range []string{"/readyz", "/v1/sys/health"} {
+		reply, err := http.Get(c.Coordinators[0].URL() + path)
+		if err != nil {
+			return err
+		}
+		if reply.Body.Close() != nil || reply.StatusCode != status {
+			return fmt.Errorf("%s gives %s", path, reply.Status)
 		}
 	}
+	return nil
+}
+
+func TestAGatewayIsUnhealthyWhileAllItsClientsAreRevoked(t *testing.T) {
+	c := start(t, withGuests(t, t.TempDir(), "guests"))
+	await := func(status int) { c.Await(func() error { return c.health(status) }) }
 	c.amend(c.Parties, func(r *policy.Rules) { c.Must(r.Revoke(r.Clients[0].Name)) })
 	await(http.StatusServiceUnavailable)
 	c.guest(client.DefaultGroup)
 	await(http.StatusOK)
+	c.editGuest(c.Parties, func(guest *policy.Client) { guest.Use = nil })
+	await(http.StatusServiceUnavailable)
+}
+
+// Of the parties that are up, only one has revoked the client itself.
+func TestARevokedGatewayDoesNotStartHealthy(t *testing.T) {
+	c := start(t, dev.Plan{Coordinators: 1})
+	c.Kill(c.Coordinators...)
+	c.amend(c.Parties[:4], func(r *policy.Rules) { c.Must(r.Revoke(r.Clients[0].Name)) })
+	for _, witness := range c.Parties[4:] {
+		c.Await(func() error { return c.remembers(witness, c.Parties[:4]) })
+	}
+	c.Kill(c.Parties[:3]...)
+	c.Start(c.Coordinators...)
+	c.AwaitReady(c.Coordinators...)
+	c.Must(c.health(http.StatusServiceUnavailable))
 }
 
 func TestAClientThatMayNotSignBindsNoName(t *testing.T) {

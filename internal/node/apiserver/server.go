@@ -105,7 +105,7 @@ func (s *Server) CheckClient(ctx context.Context, client *secret.Client) error {
 	return s.api.CheckClient(ctx, client)
 }
 
-// SetRevoked says whether the parties refuse every client that has a token.
+// SetRevoked says whether the parties refuse every client that has a token, or have yet to accept one.
 func (s *Server) SetRevoked(revoked bool) { s.api.SetRevoked(revoked) }
 
 // Usage is the totals of each client that has a token.

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,6 +26,8 @@ const (
 	clientsAtOnce = 32
 	// standingPeriod is how often a gateway asks whether the parties still serve any of its clients.
 	standingPeriod = 2 * time.Second
+	// firstStandingPeriod takes its place until they have answered.
+	firstStandingPeriod = 50 * time.Millisecond
 )
 
 // GatewayChecks is what would stop a running gateway's callers, though it is ready.
@@ -58,27 +59,52 @@ func isDenied(err error) bool {
 	return ok && no.Code == service.Denied
 }
 
-// watchStanding tells the server whether the parties refuse all of its clients, until ctx ends.
-func (gs *gateways) watchStanding(ctx context.Context, server *apiserver.Server) {
-	var served ident.Client // is asked about first, so that one question usually does
-	for range loop.Beats(ctx, standingPeriod) {
-		clients := *cmp.Or(gs.clients.Load(), new(map[ident.Client]*secret.Client))
-		var err error
-		for _, id := range slices.AppendSeq([]ident.Client{served}, maps.Keys(clients)) {
-			if clients[id] == nil {
-				continue
-			}
-			asking, cancel := context.WithTimeout(ctx, checksWait)
-			err = server.CheckClient(asking, clients[id])
-			if cancel(); !isDenied(err) {
-				served = id
-				break
-			}
+// watchStanding tells the server whether the parties refuse all of its clients, until ctx ends. The server
+// takes that to be so until they have answered, or a restart would make a revoked gateway pass for a sound one.
+func (gs *gateways) watchStanding(ctx context.Context, server *apiserver.Server, ready func() bool) {
+	var served ident.Client
+	for range loop.Beats(ctx, firstStandingPeriod) {
+		wasReady := ready()
+		heard := gs.askStanding(ctx, server, &served)
+		if heard || wasReady {
+			gs.asked.Store(true)
 		}
-		if err == nil || isDenied(err) {
-			server.SetRevoked(err != nil)
+		if heard {
+			break
 		}
 	}
+	for range loop.Beats(ctx, standingPeriod) {
+		gs.askStanding(ctx, server, &served)
+	}
+}
+
+// askStanding reports whether the parties have answered. It begins with the client that they last served, so one question usually does.
+func (gs *gateways) askStanding(ctx context.Context, server *apiserver.Server, served *ident.Client) (heard bool) {
+	clients := *gs.clients.Load()
+	var err error
+	for _, id := range slices.AppendSeq([]ident.Client{*served}, maps.Keys(clients)) {
+		if clients[id] == nil {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, checksWait)
+		err = server.CheckClient(asking, clients[id])
+		if cancel(); !isDenied(err) {
+			*served = id
+			break
+		}
+	}
+	if heard = err == nil || isDenied(err); heard {
+		server.SetRevoked(err != nil)
+	}
+	return heard
+}
+
+// unasked keeps a gateway from calling itself ready before its API does.
+func (gs *gateways) unasked() string {
+	if gs.asked.Load() {
+		return ""
+	}
+	return "it has yet to ask the parties about its clients"
 }
 
 func (gs *gateways) checks(note *seen.Note, server *apiserver.Server, store jobs.Store) http.HandlerFunc {

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -87,8 +88,10 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 		r.Adopt(m)
 		server.SetManifest(m)
 	}))
+	server.SetRevoked(gateways.holdClient())
+	unready := func() string { return cmp.Or(r.Unready(), gateways.unasked()) }
 	stopAdmin, err := admin[[]status.Coordinator]{
-		status: r.Local, unready: r.Unready, metrics: metrics.Coordinator(r, latency, api.Refused, server.Usage, anyRefused(watchers)),
+		status: r.Local, unready: unready, metrics: metrics.Coordinator(r, latency, api.Refused, server.Usage, anyRefused(watchers)),
 		checks: gateways.checks(note, server, api.Jobs),
 	}.serve(&cfg.Node)
 	if err != nil {
@@ -109,7 +112,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 		serveErr = server.Serve(callers)
 	})
 	running.Go(func() { r.Tend(ctx) })
-	running.Go(func() { gateways.watchStanding(ctx, server) })
+	running.Go(func() { gateways.watchStanding(ctx, server, r.Ready) })
 	go noteWaiting(ctx, r, cfg.KeysNote()+waitingSuffix, log) // its disk may hang
 	log.Info("coordinator started", "version", status.Version, "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "tls", api.TLS != nil,
 		"holds_client_key", gateways.holdClient(), "memory", limits.Memory, "max_connections", limits.Connections, "manifest_revision", api.Manifest.Revision)

@@ -42,6 +42,7 @@ type gateways struct {
 	log     *slog.Logger
 	set     func([]apiserver.Bearer)
 	clients atomic.Pointer[map[ident.Client]*secret.Client] // as last published
+	asked   atomic.Bool                                     // the parties, about those
 }
 
 type gateway struct {

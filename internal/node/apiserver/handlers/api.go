@@ -139,12 +139,12 @@ func (a *API) Unready() string {
 	case a.signer.Outlook().Behind:
 		return "this coordinator is too slow, though its parties are not; use another"
 	case a.revoked.Load():
-		return "the parties refuse every client whose secret this gateway holds; give it a listed one, or see `oncesig doctor`"
+		return "the parties have accepted no client whose secret this gateway holds; give it a listed one, or see `oncesig doctor`"
 	}
 	return ""
 }
 
-// SetRevoked says whether the parties refuse every client that has a token.
+// SetRevoked says whether the parties refuse every client that has a token, or have yet to accept one.
 func (a *API) SetRevoked(revoked bool) { a.revoked.Store(revoked) }
 
 // GetStamp implements pb.SignerServer.
