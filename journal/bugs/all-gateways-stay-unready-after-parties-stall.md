@@ -18,6 +18,6 @@
 
 **Cost.** A gateway that was cut off for a moment also returns as soon as it is quick again.
 
-**Tests.** `TestNoCoordinatorStaysBehindAfterThePartiesStall` and `TestACoordinatorThatKeepsStallingStaysBehindInBetween` in `internal/testing/sim`.
+**Tests.** `TestNoCoordinatorStaysBehindAfterThePartiesStall` in `internal/testing/sim`, and `TestACoordinatorThatStallsStaysBehindInBetween` in `internal/coordinator/judge`.
 
 State: fixed

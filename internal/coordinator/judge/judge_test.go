@@ -197,6 +197,25 @@ func TestCoordinatorsThatAreSlowInTurnAreNeverAllBehind(t *testing.T) {
 	}
 }
 
+func TestACoordinatorThatStallsStaysBehindInBetween(t *testing.T) {
+	c := newCell()
+	look := func(latency time.Duration) bool {
+		for _, l := range c.links.All() {
+			l.Beat.Felt = timing.Promise / 5
+		}
+		return c.Look(latency)
+	}
+	for range 5 {
+		c.run(timing.Heartbeat, 0, 0)
+		look(timing.Promise)
+	}
+	c.run(4*timing.Heartbeat, parties(1, 7), 0) // it neither reads nor looks
+	look(timing.Promise)
+	if c.run(timing.Heartbeat, 0, 0); !look(timing.Promise / 5) {
+		t.Error("it put its own stall down to the parties")
+	}
+}
+
 func TestAPartyThatHasFallenSilentIsNotNear(t *testing.T) {
 	c := newCell()
 	near := func() time.Duration {

@@ -150,20 +150,3 @@ func TestNoCoordinatorStaysBehindAfterThePartiesStall(t *testing.T) {
 		}
 	})
 }
-
-func TestACoordinatorThatKeepsStallingStaysBehindInBetween(t *testing.T) {
-	scenario(t, func(w *world) {
-		w.sendLate(&roundTrips)
-		w.boot(maxCoordinators)
-		w.fill()
-		w.run(2 * time.Second)
-		c := w.coordinators()[0]
-		for range 12 {
-			c.pause()
-			w.after(300*ms, c.resume)
-			w.run(320 * ms)
-		}
-		w.run(500 * ms)
-		w.require(c.coordinator.Outlook().Behind, "%v is not behind", c)
-	})
-}
