@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"slices"
 	"sync/atomic"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/ballot"
 )
 
@@ -20,7 +22,9 @@ func (c *Coordinator) KeyRuns() uint64 { return c.keyRuns.Load() }
 
 func (c *Coordinator) reviewFitness() {
 	hung, sound := 0, 0
+	var runs [ident.MaxParties + 1]uint64
 	for _, l := range c.links.All() {
+		runs[l.Peer.Party] = max(runs[l.Peer.Party], l.Beat.KeyRuns)
 		switch {
 		case !l.Alive(c.host.Now()):
 		case l.Beat.Hung:
@@ -30,5 +34,6 @@ func (c *Coordinator) reviewFitness() {
 		}
 	}
 	c.hung.Store(hung > 0 && sound < ballot.Copies)
-	c.keyRuns.Store(c.desk.Runs())
+	slices.Sort(runs[:])
+	c.keyRuns.Store(runs[len(runs)-c.relay.History().Latest().Threshold])
 }

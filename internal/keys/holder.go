@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +58,8 @@ type Config struct {
 	Record func(event.Event)
 	// Frozen tells done, perhaps at once, which of some keys and paths are frozen, each in its group.
 	Frozen func(groups []string, targets []freeze.Target, done func([]bool, error))
+	// Freezes, if not nil, is for the tally of those.
+	Freezes func() Freezes
 	// Shown and TwinKnows are as in [succession.Config].
 	Shown     func(successor *manifest.Manifest)
 	TwinKnows func(ident.Cell) bool
@@ -83,6 +86,7 @@ type Holder struct {
 
 	requests map[ident.Peer]int // unanswered, for each identity
 	listing
+	tallying
 
 	lost     int           // transcripts, at the last tick
 	mendedAt time.Duration // when that number was last zero, or fell
@@ -136,7 +140,7 @@ func (k *Holder) use(st *store.Store) {
 		Self: cfg.Self, Manifest: k.revision, Member: k.member, Store: k.store, Roster: NewRoster, BeforeDealing: cfg.BeforeDealing,
 		Gate: cfg.Gate, Closing: func() { k.maker.AbandonAll() },
 		Shown: cfg.Shown, TwinKnows: cfg.TwinKnows, FreezesCarried: cfg.FreezesCarried,
-		FreezesUnheard: cfg.FreezesUnheard, Unstored: cfg.Unstored, Stalled: k.stalled,
+		FreezesUnheard: cfg.FreezesUnheard, Unstored: cfg.Unstored, Stalled: k.stalled, MayLeave: k.mayLeave,
 	})
 	k.copier = catchup.New(h, catchup.Config{
 		Self: cfg.Self, Manifest: k.revision, Store: k.store, Edition: k.edition, Busy: k.busy, Awaiting: k.Awaiting,
@@ -146,7 +150,7 @@ func (k *Holder) use(st *store.Store) {
 	k.succession.Copier = k.copier
 	k.maker = create.New(h, create.Config{
 		Self: cfg.Self, Member: k.member, Store: k.store, Copier: k.copier, Gate: cfg.Gate, Closed: k.closed, Voucher: k.voucherFor,
-		Full: k.noRoom, Record: cfg.Record,
+		Full: k.noRoom, Record: cfg.Record, Forgotten: func() error { return k.forgotten(wire.OfKeys) },
 	})
 	k.forJobs.Store(&forJobs{k.store, k.copier})
 }
@@ -288,6 +292,7 @@ func (k *Holder) Missing(key ident.Key) wire.Verdict {
 		return wire.Unsure
 	}
 	switch k.copier.Missed(); {
+	case k.forgotten(wire.OfKeys) != nil:
 	case k.copier.Certain(), k.copier.CertainButForLocks() && !k.store.LocksAny(byKey(key)):
 		return wire.UnknownKey
 	case k.Succeeded() && k.InStep() && k.copier.Informed() && !k.store.LocksAny(byKey(key)):
@@ -363,11 +368,14 @@ func (k *Holder) Bytes() int64 { return k.store.Bytes() }
 func (k *Holder) LinkUp(peer ident.Peer) {
 	if peer.IsParty() {
 		k.copier.LinkUp(peer)
+	} else if k.shownBy(peer) == nil {
+		k.shown = append(k.shown, &shown{by: peer, blind: true})
 	}
 }
 
 // LinkDown implements host.Machine.
 func (k *Holder) LinkDown(peer ident.Peer) {
+	k.shown = slices.DeleteFunc(k.shown, func(s *shown) bool { return s.by == peer })
 	k.maker.LinkDown(peer)
 	k.copier.LinkDown(peer)
 }
@@ -416,8 +424,7 @@ func (k *Holder) takeStep(from ident.Peer, ticket wire.Ticket, m wire.Message, s
 		return
 	}
 	step(func(reply wire.RunReply) {
-		reply.Ticket, reply.Step, reply.KeyRuns = ticket, m.Type(), k.RecordedRuns()
-		reply.HeldRuns, reply.LastRun = k.store.HeldRuns(), k.LastRun()
+		reply.Ticket, reply.Step, reply.Tallies = ticket, m.Type(), k.tallyOfKeys()
 		k.respond(from, &reply)
 	})
 	k.copier.Progressed()

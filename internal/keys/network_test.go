@@ -12,7 +12,6 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/desk"
-	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
@@ -20,6 +19,7 @@ import (
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys/handover"
 	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/peers/facts"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -59,6 +59,7 @@ type node struct {
 
 	gaps           []status.Gap // in what it stores besides keys
 	freezesUnheard ident.PartySet
+	weight         uint64 // of its freezes
 
 	searched   map[ident.Key]bool
 	writesHang bool // its disk answers only reads
@@ -110,21 +111,16 @@ type network struct {
 	tagger  *approval.Tagger
 	later   map[ident.Cell]*fixture.Cluster // the epoch of each cell that is not of the first
 	begun   []*fixture.Cluster              // the epochs that have started a cell
-	notes   map[noteOf]*seen.Epoch
+	notes   map[uint16]*facts.Memo          // by coordinator
 	nodes   []*node
 	flying  []packet
 	now     time.Duration
 	limits  store.Limits
+	proofs  bool         // tallies keep their signatures
 	ofOld   handover.Old // what couriers are told
 	relayed bool         // whether parties hold each other's policies
 	// meddle sees each packet as it is sent, may change it, and says whether it arrives.
 	meddle func(p *packet) bool
-}
-
-// noteOf names a coordinator's note of an epoch, which outlasts its desks.
-type noteOf struct {
-	coordinator uint16
-	epoch       ident.ClusterID
 }
 
 func newNetwork(tb testing.TB, threshold, parties int, seed uint64) *network {
@@ -134,7 +130,7 @@ func newNetwork(tb testing.TB, threshold, parties int, seed uint64) *network {
 func newLimitedNetwork(tb testing.TB, threshold, parties int, seed uint64, limits store.Limits) *network {
 	n := &network{
 		Cluster: must(fixture.New(rand.NewChaCha8([32]byte{}), threshold, parties, 2, frost.FROST3)),
-		notes:   map[noteOf]*seen.Epoch{},
+		notes:   map[uint16]*facts.Memo{},
 		later:   map[ident.Cell]*fixture.Cluster{},
 		t:       tb, rng: rand.New(rand.NewPCG(seed, 1)), limits: limits,
 	}
@@ -216,7 +212,7 @@ func (n *network) startParty(cell ident.Cell, p ident.Party, d *memdisk.Disk) *n
 			}
 		}
 		return gate
-	}, Unstored: func() []status.Gap { return x.gaps }, FreezesUnheard: func() ident.PartySet { return x.freezesUnheard }})
+	}, Freezes: func() Freezes { return Freezes{Weight: x.weight, Synced: true, CaughtUp: true} }, Unstored: func() []status.Gap { return x.gaps }, FreezesUnheard: func() ident.PartySet { return x.freezesUnheard }})
 	x.machine = x.Holder
 	x.follow()
 	return n.join(x)
@@ -230,10 +226,10 @@ func (n *network) startDesk(cell ident.Cell, number uint16) *node {
 
 func (n *network) openDesk(x *node) {
 	m := n.epochOf(x.peer.Cell).Manifest
-	of := noteOf{x.peer.Coordinator, m.Cluster().ID}
-	n.notes[of] = cmp.Or(n.notes[of], new(seen.Epoch))
+	of := x.peer.Coordinator
+	n.notes[of] = cmp.Or(n.notes[of], new(facts.Memo))
 	x.desk = desk.New(x.Host, m, x.peer.Cell)
-	x.desk.Seen, x.machine = n.notes[of], x.desk
+	x.desk.Facts, x.machine = n.notes[of], x.desk
 }
 
 // giveUpLost gives every coordinator a new desk, and no note.
@@ -243,8 +239,12 @@ func (n *network) giveUpLost() {
 		if x.desk == nil {
 			continue
 		}
+		old := x.desk
 		n.openDesk(x)
 		for _, p := range n.parties() {
+			old.LinkDown(p.peer)
+			p.Holder.LinkDown(x.peer)
+			p.Holder.LinkUp(x.peer)
 			x.desk.LinkUp(p.peer)
 		}
 	}
@@ -330,7 +330,7 @@ func (n *network) step() bool {
 	for _, x := range n.nodes {
 		for _, sent := range x.Outbox {
 			p := packet{x, n.find(func(o ident.Peer) bool { return o == sent.To }), sent.Message}
-			if p.to != nil && (n.meddle == nil || n.meddle(&p)) {
+			if n.unsign(&p); p.to != nil && (n.meddle == nil || n.meddle(&p)) {
 				n.flying = append(n.flying, p)
 			}
 		}

@@ -35,7 +35,7 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	}
 	answer := answerer(func(a wire.KeyAnswer) {
 		respond := func() {
-			a.Ticket, a.KeyRuns, a.LastRun = m.Ticket, k.RecordedRuns(), k.LastRun()
+			a.Ticket, a.Tallies = m.Ticket, k.tallyOfKeys()
 			k.respond(from, &a)
 		}
 		// A power cut must not make the party forget that it has shown a key.
@@ -54,12 +54,12 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	var vouch service.VouchKeys
 	var create service.CreateKeys
 	var cell ident.Cell
-	var runs wire.RunIDs
+	var noted wire.Noted
 	switch {
 	case m.Kind == wire.QueryShares && len(m.Request) == len(ident.Key{}):
 		k.verificationShares(ident.Key(m.Request), answer)
-	case m.Kind == wire.QueryRuns && codec.Decode(m.Request, runs.Fields) == nil:
-		k.hasRuns(runs, answer)
+	case m.Kind == wire.QueryTallies && codec.Decode(m.Request, noted.Fields) == nil:
+		k.compare(from, noted, answer)
 	case gate == nil:
 		answer(wire.KeyAnswer{Verdict: wire.KeyLater})
 	case m.Kind == wire.QueryNoCell && codec.Decode(m.Request, func(c *codec.Codec) { codec.Uint(c, &cell) }) == nil:
@@ -87,15 +87,6 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 	default:
 		answer(wire.KeyAnswer{Verdict: wire.KeyDenied})
 	}
-}
-
-func (k *Holder) hasRuns(runs wire.RunIDs, answer answerer) {
-	k.look(store.Query{Runs: runs}, false, answer, func(l look) wire.KeyAnswer {
-		if l.LacksAny(runs) {
-			return wire.KeyAnswer{Verdict: wire.KeyFailed}
-		}
-		return wire.KeyAnswer{}
-	})
 }
 
 // noCell says whether the IDs of a cell that a coordinator does not list may be refused for good.
@@ -167,6 +158,9 @@ func (k *Holder) lookUp(q store.Query, lowest [2]ident.Cell, answer answerer, re
 // doubting adds to an answer why the party is unsure.
 func (k *Holder) doubting(q catchup.Question, answer answerer) answerer {
 	why, unheard := k.copier.Doubt(q)
+	if err := k.forgotten(wire.OfKeys); err != nil && why == "" {
+		why = err.Error()
+	}
 	return func(a wire.KeyAnswer) {
 		a.Doubt, a.Unheard = cmp.Or(a.Doubt, why), unheard
 		answer(a)
@@ -188,7 +182,7 @@ func (k *Holder) makeSure(first wire.KeyAnswer, q catchup.Question, answer answe
 	if slices.Contains(first.Each, wire.KeyDone) {
 		k.host.After(foundWait, func() { once(false) })
 	}
-	k.copier.AssureFor(q, func(a wire.Assurance) {
+	k.assure(q, func(a wire.Assurance) {
 		if a != wire.Certain {
 			k.copier.Missed()
 		}
@@ -397,7 +391,7 @@ func (k *Holder) list(gate *policy.Gate, client ident.Client, r service.ListKeys
 	}
 	listed := func(group string) bool { return (r.Group == "" || r.Group == group) && gate.MaySee(client, group) }
 	q := catchup.Question{Lowest: lowest, Unfinished: func() bool { return k.store.UnfinishedIn(listed) }}
-	k.copier.AssureFor(q, func(a wire.Assurance) {
+	k.assure(q, func(a wire.Assurance) {
 		if a < wire.Listable {
 			k.doubting(q, answer)(wire.KeyAnswer{Verdict: wire.KeyLater})
 			return

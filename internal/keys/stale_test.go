@@ -100,7 +100,7 @@ func (n *network) beat() {
 	for _, x := range n.nodes {
 		for _, p := range n.parties() {
 			if x.desk != nil {
-				x.desk.NoteCounts(p.peer, p.RecordedRuns(), 0)
+				x.desk.NoteTallies(p.peer, p.Tallies())
 			}
 		}
 	}
@@ -179,6 +179,7 @@ func TestACoordinatorSeesTheRollbackOfAPartyThatItNeverHeard(t *testing.T) {
 func TestNoKeyIsMadeOverOneThatEveryPartyHasLost(t *testing.T) {
 	t.Parallel()
 	n, old, late, _ := rollBackTwo(t)
+	n.proofs = true
 	n.startParty(0, 3, memdisk.New(nil))
 	n.restart(n.coordinator(1))
 	n.beat()
@@ -189,9 +190,9 @@ func TestNoKeyIsMadeOverOneThatEveryPartyHasLost(t *testing.T) {
 		if o := call(n, x.create, wanting("late")); o.code() != service.Retry || !strings.Contains(o.refusal.Message, "restore the latest backup") {
 			t.Fatalf("its label gets %v, %v", o.value, o.refusal)
 		}
-		if ofKeys, _ := x.desk.Losers(n.Manifest.Cluster().Everyone()); ofKeys.Len() != 3 {
-			t.Errorf("only %v are said to have lost keys", ofKeys)
-		}
+	}
+	if losers := n.losers(); losers.Len() != 3 {
+		t.Errorf("only %v are said to have lost keys", losers)
 	}
 	if n.create("old")[0] != old {
 		t.Error("an older label has another key")

@@ -15,7 +15,7 @@ func (k *Holder) Stranger(group string, ids []ident.Key, done func(key *ident.Ke
 			return
 		}
 		k.copier.Missed()
-		k.copier.Assure(func(a wire.Assurance) { k.stranger(group, ids, a == wire.Certain, done) })
+		k.copier.Assure(func(a wire.Assurance) { k.stranger(group, ids, k.unlessForgotten(a) == wire.Certain, done) })
 	})
 }
 

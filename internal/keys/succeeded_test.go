@@ -131,7 +131,7 @@ func TestAHandoverWaitsForAKeyThatEveryOldPartyHasLost(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	lost, latest := n.makeAndLose("a")
 	base := n.create("base")
-	n.ofOld.Runs = 2
+	n.tellCourierOfRuns(2)
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
 	n.checkWaits(next, "restore the latest backup")
 	n.restoreOn(n.party(1), latest, n.party(1).disk)

@@ -370,7 +370,8 @@ func TestAWithdrawnImportMakesUpForNoLostKeyInAHandover(t *testing.T) {
 	n := newTwoCells(t, 1)
 	n.withdrawCertified(n.allowed("g", "a=A"))
 	n.loseAKey("lost")
-	n.ofOld.Runs = 1
+	n.giveUpLost()
+	n.tellCourierOfRuns(1)
 	n.checkWaits(n.succeed(n.Cluster, 2, 3, partySet(1, 2)), "restore the latest backup")
 }
 
@@ -412,6 +413,7 @@ func TestAWithdrawnImportHidesNoRunThatReplacesIt(t *testing.T) {
 func TestAKeyFromACoordinatorWithNoNoteMakesUpForNoLostKey(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)
+	n.proofs = true
 	n.kill(n.coordinator(2))
 	latest := n.party(1)
 	n.loseAKey("lost")
@@ -420,19 +422,19 @@ func TestAKeyFromACoordinatorWithNoNoteMakesUpForNoLostKey(t *testing.T) {
 	}
 	other := n.startDesk(0, 3)
 	for _, label := range []string{"as-many", "more"} {
+		n.kill(n.coordinator(1))
 		if o := call(n, other.create, wanting(label)); o.refusal != nil {
 			t.Fatal(o.refusal)
 		}
+		n.startDesk(0, 1)
 		n.pass(time.Second)
 		if o := n.tryCreate("lost"); o.refusal == nil {
 			t.Fatalf("the coordinator that noticed the loss gives the label a second key, %v", o.value[0].ID)
 		}
-		n.kill(n.coordinator(1))
-		n.startDesk(0, 1)
 	}
 	n.pass(time.Second)
 	everyone := n.Manifest.Cluster().Everyone()
-	if losers, _ := n.coordinator(1).desk.Losers(everyone); losers != everyone {
+	if losers := n.losers(); losers != everyone {
 		t.Errorf("the alarm names parties %v", losers)
 	}
 	if o := call(n, n.coordinator(1).desk.List, service.ListKeys{}); o.code() != service.Retry {
@@ -452,11 +454,11 @@ func TestANewKeyMakesUpForNoLostKeyInAHandover(t *testing.T) {
 	n := newNetwork(t, 2, 3, 1)
 	n.kill(n.coordinator(2))
 	n.loseAKey("lost")
-	call(n, n.startDesk(0, 3).create, wanting("other"))
-	n.ofOld.Runs = 1
-	for p := range n.Manifest.Cluster().Everyone().All() {
-		n.ofOld.Noted[p] = n.coordinator(1).desk.Seen.Landmarks(p)
+	n.kill(n.coordinator(1))
+	if o := call(n, n.startDesk(0, 3).create, wanting("other")); o.refusal != nil {
+		t.Fatal(o.refusal)
 	}
+	n.ofOld.Facts = n.notes[1]
 	n.checkWaits(n.succeed(n.Cluster, 2, 3, partySet(1, 2)), "restore the latest backup")
 }
 

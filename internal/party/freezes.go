@@ -59,9 +59,6 @@ func (h keysHost) Send(to ident.Peer, m wire.Message) {
 		}
 		fetched.Freezes, fetched.Behind = h.party.freezes.Head(), h.party.freezes.Behind()
 	}
-	if reply, ok := m.(*wire.HandoverReply); ok {
-		reply.Freezes = h.party.freezes.Table.Weight()
-	}
 	h.Host.Send(to, m)
 }
 

@@ -108,7 +108,10 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 			p.freezes.Frozen(groups, targets, done)
 		},
 		FreezesUnheard: func() ident.PartySet { return p.freezes.Unheard() },
-		Unstored:       p.unstored,
+		Freezes: func() keys.Freezes {
+			return keys.Freezes{Weight: p.freezes.Table.Weight(), Synced: p.freezes.Synced(), CaughtUp: p.freezes.CaughtUp()}
+		},
+		Unstored: p.unstored,
 	})
 	p.openFreezes(d, box)
 	p.limitBacklog()

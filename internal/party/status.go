@@ -1,13 +1,11 @@
 package party
 
 import (
-	"fmt"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/party/freezes"
 	"keelway.example/oncesig/internal/protocol/status"
-	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -80,19 +78,9 @@ func (p *Party) Status() status.Party {
 
 // compared is what the linked coordinators say of the cell's keys and freezes.
 func (p *Party) compared() (none bool, lost string) {
+	some, lost := p.keys.Compared(func(peer ident.Peer) bool { return p.links.Find(peer).Alive(p.host.Now()) })
 	// No coordinator need serve an epoch that is on its way out, or one that has only inherited.
-	none = !p.keys.Succeeded() && (p.Manifest().Predecessor == nil || p.keys.LastRun() != ident.Digest{})
-	for _, l := range p.links.All() {
-		if l.Peer.IsParty() || !l.Alive(p.host.Now()) || l.Beat.Holdings == wire.Unjudged {
-			continue
-		}
-		if none = false; l.Beat.Holdings == wire.KeysLost {
-			lost = fmt.Sprintf("coordinator %d says that the cluster has lost keys", l.Peer.Coordinator)
-		} else if l.Beat.Holdings == wire.FreezesLost {
-			lost = fmt.Sprintf("coordinator %d says that the cluster has lost freezes", l.Peer.Coordinator)
-		}
-	}
-	return none, lost
+	return !some && !p.keys.Succeeded() && (p.Manifest().Predecessor == nil || p.keys.LastRun() != ident.Digest{}), lost
 }
 
 // StatusOfKeys passes done the party's status, in which what it says of keys and freezes rests on word from the others that is newer than the call.

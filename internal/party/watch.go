@@ -79,7 +79,9 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	}
 	b.Ready, b.Hung = b.Ready && p.unadmittedLink(to.Peer) == nil, p.spends.Hung()
 	b.Awaited, b.Felt, b.KeyRuns = p.spends.Awaited(to.Peer), p.links.Felt(), p.keys.RecordedRuns()
-	b.LastRun, b.Freezes = p.keys.LastRun(), p.freezes.Table.Weight()
+	if own := p.keys.Tallies(); own.Mark() != to.Beat.Tallied {
+		b.Tallies = own
+	}
 	b.Senders = uint16(p.links.Senders())
 	b.Reach = p.reach()
 	return b

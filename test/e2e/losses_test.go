@@ -17,6 +17,7 @@ import (
 	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -268,16 +269,20 @@ func TestANewCellThatIsFilledByARestoreWaitsForAnOlderOne(t *testing.T) {
 	c.tries(c.Client(c.Coordinators[1]), 1, c.Keys[0], "", false)
 }
 
-// awaitNoted waits until every coordinator's file says something of the first cell.
-func (c *cluster) awaitNoted(says func(seen.Cell) bool) {
+// awaitNoted waits until every coordinator's file has each party's tally of something, above some count.
+func (c *cluster) awaitNoted(of wire.TallyOf, above uint64) {
 	c.t.Helper()
 	for _, n := range c.Coordinators {
 		c.Await(func() error {
 			note, err := seen.Load(c.keysNote(n))
-			if err == nil && !says(note.Epoch(c.Cluster.Cluster.Manifest.Cluster().ID).Of(0)) {
+			if err != nil {
+				return err
+			}
+			noted := note.Facts.Noted(c.Cluster.Cluster.Manifest).Tallies
+			if len(slices.DeleteFunc(noted, func(t wire.Tally) bool { return t.Of != of || t.Count <= above })) < len(c.Parties) {
 				return fmt.Errorf("the note of %s is behind", n.Name)
 			}
-			return err
+			return nil
 		})
 	}
 }
@@ -295,7 +300,7 @@ func (c *cluster) freezeAfterBackup() (older string) {
 	older = c.file("older")
 	c.awaitOutput(true, "3 keys", 1, "backup", "export", "--config", c.Party(1).Config, older)
 	c.awaitOutput(true, "", 1, "keys", "freeze", c.Keys[0].ID.String())
-	c.awaitNoted(func(cell seen.Cell) bool { return cell.Freezes.Attested(len(c.Parties)) > 0 })
+	c.awaitNoted(wire.OfFreezes, 0)
 	for _, n := range c.Coordinators {
 		c.Await(func() error {
 			_, err := os.Stat(c.keysNote(n) + seen.FreezesSuffix)
@@ -382,7 +387,7 @@ func TestAnExportToANewDirectoryNoticesThatEveryPartyHasLostAKey(t *testing.T) {
 	older := c.file("older")
 	c.awaitOutput(true, "3 keys", 1, "backup", "export", "--config", c.Party(1).Config, older)
 	c.awaitOutput(true, "late", 1, "keys", "create", "late")
-	c.awaitNoted(func(cell seen.Cell) bool { return cell.Runs.Attested(len(c.Parties)) > 1 })
+	c.awaitNoted(wire.OfKeys, 1)
 	c.restoreAll(older)
 	c.awaitOutput(true, "it has lost keys", 1, "status", "--json")
 	export := []string{"backup", "export", "--config", c.Party(1).Config, c.file("new")}
@@ -439,7 +444,7 @@ func TestANoteCountsThoughItsVolumeComesLate(t *testing.T) {
 	c.keepNotesIn(mounted)
 	older := c.freezeAfterBackup()
 	c.awaitOutput(true, "late", 1, "keys", "create", "late")
-	c.awaitNoted(func(cell seen.Cell) bool { return cell.Runs.Attested(len(c.Parties)) > 1 })
+	c.awaitNoted(wire.OfKeys, 1)
 	c.Stop(c.Coordinators...)
 	c.Must(os.Rename(mounted, unmounted))
 	c.restoreAll(older)

@@ -436,7 +436,7 @@ func (c *creation) alone() (replies []*wire.RunReply) {
 }
 
 func (d *Desk) dealt(c *creation) {
-	doubt := d.doubtAboutLabels(c.replies)
+	doubt := d.Doubt()
 	for i, m := range c.replies {
 		switch {
 		case len(m.Unfinished.Transcript) == 0:

@@ -10,8 +10,8 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/admit"
-	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/facts"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -27,8 +27,8 @@ type Desk struct {
 	Alive func() ident.PartySet
 	// AskLowest, if set, passes done, in a step, whether the two lowest cells both lack a key. It must not block.
 	AskLowest func(key ident.Key, done func(absent bool))
-	// Seen is the most that the epoch's parties have had. Unless it is set, that is since the start, in this cell.
-	Seen *seen.Epoch
+	// Facts is what this process knows. Unless it is set, that is what this desk has heard.
+	Facts *facts.Memo
 
 	host     host.Host
 	manifest *manifest.Manifest // for the parties' cards, which no revision changes
@@ -43,7 +43,7 @@ type Desk struct {
 	polls       map[wire.Ticket]*poll
 
 	ordering, asking admit.Pool // of labels and of questions under way
-	holdings
+	comparing
 	searches
 }
 
@@ -51,7 +51,7 @@ type Desk struct {
 func New(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
 	d := &Desk{
 		host: h, manifest: m, cluster: m.Cluster(), cell: cell, polls: map[wire.Ticket]*poll{},
-		Clients: admit.Roll{}, Seen: new(seen.Epoch), ordering: admit.Pool{Size: maxQueuedLabels}, asking: admit.Pool{Size: maxPolls},
+		Clients: admit.Roll{}, Facts: new(facts.Memo), ordering: admit.Pool{Size: maxQueuedLabels}, asking: admit.Pool{Size: maxPolls},
 	}
 	d.Alive, d.unasked = d.linked, map[ident.Key]*Search{}
 	d.debts = map[ident.Peer]*debt{}
@@ -71,7 +71,7 @@ func (d *Desk) LinkUp(peer ident.Peer) {
 	if d.serves(peer) && !slices.Contains(d.links, peer) {
 		d.followNote()
 		d.links = append(d.links, peer)
-		d.demandLandmarks(peer)
+		d.demandTallies(peer)
 	}
 }
 
@@ -101,16 +101,11 @@ func (d *Desk) Receive(from ident.Peer, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.RunReply:
-		d.NoteLastRun(from, m.KeyRuns, m.LastRun)
-		if d.NoteCounts(from, m.KeyRuns, 0); !d.sparesReply(from, m) {
+		if d.NoteTallies(from, m.Tallies); !d.sparesReply(from, m) {
 			d.runReply(from, m)
 		}
 	case *wire.KeyAnswer:
-		if d.NoteCounts(from, m.KeyRuns, 0); m.Ticket == landmarksTicket {
-			d.takeLandmarks(from, m)
-		}
-		d.NoteLastRun(from, m.KeyRuns, m.LastRun)
-		d.answer(from.Party, m)
+		d.takeAnswer(from, m)
 	}
 }
 

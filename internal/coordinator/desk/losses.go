@@ -1,122 +1,149 @@
 package desk
 
 import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/coordinator/seen"
+	"keelway.example/oncesig/internal/peers/facts"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// holdings is what each party has now.
-type holdings struct {
-	latest    seen.Cell
-	speaking  [ident.MaxParties + 1]ident.Peer
-	owed      seen.Counts // the runs that some cell had when that incarnation was first heard
-	debts     map[ident.Peer]*debt
-	merges    uint64 // of the note, that the debts allow for
-	succeeded bool   // this process has the manifest of a successor
+// Each party that links up is shown the tallies that have been kept, until it meets them (rule 41).
+
+// A party is asked again after talliesPause, or after talliesWait if it has not answered.
+const talliesPause, talliesWait = 250 * time.Millisecond, 2 * time.Second
+
+const maxEarly = 8
+
+type comparing struct {
+	comparison facts.Comparison
+	showings   wire.Ticket          // numbers each debt; the tickets of other questions are random
+	debts      map[ident.Peer]*debt // of each linked party
 }
 
-// NoteCounts takes the counts in a party's heartbeat or answer, so that no key is shown before it is counted.
-func (d *Desk) NoteCounts(from ident.Peer, runs, freezes uint64) {
-	if p := from.Party; d.speaking[p] != from {
-		d.speaking[p], d.owed[p] = from, d.Seen.Runs(d.cluster.Threshold)
-		d.latest.Runs[p], d.latest.Freezes[p] = 0, 0
-	}
-	if x := d.debts[from]; x != nil && x.denied && runs > d.latest.Runs[from.Party] {
-		x.denied = false
-		d.askForLandmarks(from, x)
-	}
-	d.latest.Raise(from.Party, runs, freezes)
-	d.Seen.Raise(from, runs, freezes)
+// debt is how a party stands with the tallies of one comparison.
+type debt struct {
+	ticket wire.Ticket
+	noted  wire.Noted
+	asked  int // how often
+	owes   [wire.TallyKinds]bool
+	// early is the answers that have overtaken its first to that question, which they would otherwise be doubted for.
+	early    []*wire.KeyAnswer
+	answered bool
+	mark     uint64 // of its own tallies, as last taken
 }
 
-// NoteSuccessor is for a signed successor, which this process passes on to the parties.
-func (d *Desk) NoteSuccessor() {
-	d.succeeded = true
-	d.Seen.NoteSuccessor()
+func (d *Desk) demandTallies(peer ident.Peer) {
+	d.showings++
+	x := &debt{ticket: d.showings, noted: d.Facts.Noted(d.manifest)}
+	for _, t := range x.noted.Tallies {
+		x.owes[t.Of] = true
+	}
+	if last := d.debts[peer]; last != nil {
+		x.early = last.early
+	}
+	d.debts[peer] = x
+	d.showTallies(peer, x)
 }
 
-// Runs is how many confirmed runs t of the linked parties have.
-func (d *Desk) Runs() uint64 {
-	var counts seen.Counts
-	for p := range d.linked().All() {
-		counts[p] = d.latest.Runs[p]
-	}
-	return counts.Attested(d.cluster.Threshold)
-}
-
-// Losers is those among t or more parties that have lost keys, and freezes, which t had and none of them has.
-func (d *Desk) Losers(among ident.PartySet) (ofKeys, ofFreezes ident.PartySet) {
-	if among.Len() < d.cluster.Threshold {
-		return 0, 0
-	}
-	losers := func(latest, most seen.Counts) (parties ident.PartySet) {
-		attested := most.Attested(d.cluster.Threshold)
-		for p := range among.All() {
-			if latest[p] >= attested {
-				return 0
-			}
-			if latest[p] < most[p] {
-				parties = parties.With(p)
-			}
-		}
-		return parties
-	}
-	most := d.Seen.Of(d.cell)
-	return losers(d.latest.Runs, most.Runs) | d.madeUp(among), losers(d.latest.Freezes, most.Freezes)
-}
-
-// Holdings judges the parties that are ready.
-func (d *Desk) Holdings(ready ident.PartySet) wire.Holdings {
-	switch _, ofFreezes := d.Losers(ready); {
-	case ready.Len() < d.cluster.Threshold || d.Seen.Blind():
-		return wire.Unjudged
-	case (d.forgetful() & ready).Len() >= d.cluster.Threshold:
-		return wire.KeysLost
-	case ofFreezes != 0:
-		return wire.FreezesLost
-	}
-	return wire.NothingLost
-}
-
-// madeUp is those among some parties that have as many runs as they had and lack a landmark, if there are t.
-func (d *Desk) madeUp(among ident.PartySet) (parties ident.PartySet) {
-	_, lacking := d.debtors()
-	for p := range (among & lacking).All() {
-		if d.latest.Runs[p] >= d.owed[p] {
-			parties = parties.With(p)
+// followNote compares every party again with a note that has come late, or with an earlier epoch that has gained keys.
+func (d *Desk) followNote() {
+	if c := d.Facts.Comparison(d.manifest); c != d.comparison {
+		d.comparison = c
+		for _, peer := range d.links {
+			d.demandTallies(peer)
 		}
 	}
-	if parties.Len() < d.cluster.Threshold {
-		return 0
-	}
-	return parties
 }
 
-// forgetful is the linked parties that owe a landmark, or have fewer runs than they had, or than t parties had, for the desk may not have
-// heard each at its most. Fewer than t can merely lag behind t others.
+func (d *Desk) showTallies(peer ident.Peer, x *debt) {
+	x.asked++
+	d.host.Send(peer, &wire.KeyQuery{Ticket: x.ticket, Kind: wire.QueryTallies, Request: codec.Append(nil, x.noted.Fields)})
+	d.showAgainAfter(talliesWait, peer, x)
+}
+
+func (d *Desk) showAgainAfter(wait time.Duration, peer ident.Peer, x *debt) {
+	asked := x.asked
+	d.host.After(wait, func() {
+		if d.debts[peer] == x && x.asked == asked {
+			d.showTallies(peer, x)
+		}
+	})
+}
+
+func (d *Desk) takeAnswer(from ident.Peer, m *wire.KeyAnswer) {
+	switch x := d.debts[from]; {
+	case x != nil && m.Ticket == x.ticket:
+		d.takeComparison(from, x, m)
+	case x != nil && x.owes[wire.OfKeys] && !x.answered && len(x.early) < maxEarly:
+		x.early = append(x.early, m)
+	default:
+		d.NoteTallies(from, m.Tallies)
+		d.answer(from.Party, m)
+	}
+}
+
+func (d *Desk) takeComparison(from ident.Peer, x *debt, m *wire.KeyAnswer) {
+	early := x.early
+	x.asked, x.answered, x.early = x.asked+1, true, nil
+	for of := range min(len(m.Each), len(x.owes)) {
+		x.owes[of] = x.owes[of] && m.Each[of] != wire.KeyDone
+	}
+	if m.Verdict != wire.KeyDone || slices.Contains(m.Each, wire.KeyFailed) {
+		d.showAgainAfter(talliesPause, from, x)
+	}
+	d.NoteTallies(from, m.Tallies)
+	for _, m := range early {
+		d.takeAnswer(from, m)
+	}
+}
+
+// NoteTallies takes those in a party's heartbeat or answer, so that no key is shown before it is counted.
+// They replace none that the party has yet to meet.
+func (d *Desk) NoteTallies(from ident.Peer, own wire.Tallies) {
+	d.followNote()
+	x := d.debts[from]
+	if x == nil || len(own) == 0 {
+		return
+	}
+	x.mark = own.Mark()
+	for _, t := range own {
+		if t.Cell, t.Party = from.Cell, from.Party; t.Of >= wire.TallyKinds || x.owes[t.Of] {
+			x.mark = 0
+		} else {
+			d.Facts.Raise(d.cluster.ID, t, d.comparison)
+		}
+	}
+}
+
+// Tallied is the mark of a party's tallies that its heartbeats need not repeat.
+func (d *Desk) Tallied(peer ident.Peer) (mark uint64) {
+	if x := d.debts[peer]; x != nil {
+		mark = x.mark
+	}
+	return mark
+}
+
 func (d *Desk) forgetful() (parties ident.PartySet) {
-	parties, _ = d.debtors()
-	most := d.Seen.Of(d.cell).Runs
-	attested := most.Attested(d.cluster.Threshold)
-	for p := range d.linked().All() {
-		if d.latest.Runs[p] < max(most[p], attested, d.owed[p]) {
-			parties = parties.With(p)
+	for peer, x := range d.debts {
+		if x.owes[wire.OfKeys] {
+			parties = parties.With(peer.Party)
 		}
 	}
 	return parties
 }
 
-// Doubt is a refusal while t parties have lost keys, and otherwise nil. They cannot tell that themselves, so it
+// Doubt is a refusal while t parties have yet to meet the tallies of keys, and otherwise nil. It
 // takes the place of their word that a key is unknown, that a list is whole, or that a label is free (rule 31).
 func (d *Desk) Doubt() *service.Refusal {
-	blind := d.Seen.Blind()
 	d.followNote()
 	switch forgetful, away := d.forgetful(), d.away(); {
-	case blind:
+	case d.comparison.Blind:
 		return refuse(service.Retry, "this coordinator cannot read its note of the keys; its owner must mount that disk, or set keys_note to a file that it can write")
-	case d.successorForgotten():
+	case d.Facts.LostSuccessor(d.cluster.ID):
 		return refuse(service.Retry, "the parties have forgotten that their epoch has a successor, which may have more keys; "+
 			"install the successor's manifest on this coordinator (docs/runbook.md#keys-lost)")
 	case forgetful.Len() < d.cluster.Threshold:
@@ -127,21 +154,6 @@ func (d *Desk) Doubt() *service.Refusal {
 		return refuse(service.Retry, "parties %v have fewer keys than the cluster had; "+
 			"unless they are copying them, restore the latest backup (docs/runbook.md#keys-lost)", forgetful)
 	}
-}
-
-func (d *Desk) successorForgotten() bool { return !d.succeeded && d.Seen.Succeeded() }
-
-// doubtAboutLabels is Doubt for the answers to a Deal. A run that has yet to be confirmed again keeps its labels meanwhile.
-func (d *Desk) doubtAboutLabels(replies []*wire.RunReply) *service.Refusal {
-	var held seen.Counts
-	for i, m := range replies {
-		held[i+1] = m.HeldRuns
-	}
-	owing, _ := d.debtors()
-	if t := d.cluster.Threshold; held.Attested(t) >= d.Seen.Runs(t) && owing.Len() < t && !d.successorForgotten() && !d.Seen.Blind() {
-		return nil
-	}
-	return d.Doubt()
 }
 
 // DoubtAboutID is Doubt for a call about a request ID. Parties that lack its key can neither sign it nor

@@ -1,3 +1,7 @@
+// Package seen keeps a coordinator's [facts.Memo] across its restarts (rule 41).
+//
+// The note is a TOML file with the tallies of each epoch. Two binary files beside it have the freezes, and
+// the manifests and policies. Losing those files costs nothing but what they protect against.
 package seen
 
 import (
@@ -8,15 +12,11 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/peers/facts"
 )
@@ -27,37 +27,7 @@ const (
 	syncWait  = 10 * time.Second // for a disk that hangs
 )
 
-var format = textfile.Format{
-	Name: "keys note", Version: 1, MaxBytes: 16 << 20,
-	Comment: "The most keys and freezes that this coordinator has seen. Delete it only to give up lost keys (docs/runbook.md#keys-lost).",
-}
-
-type body struct {
-	textfile.Header
-	Epochs []epochText `toml:"epoch"`
-}
-
-type epochText struct {
-	ID        textfile.Hex `toml:"id"`
-	Succeeded bool         `toml:"succeeded"`
-	Cells     []cellText   `toml:"cell"`
-}
-
-// cellText has party p at index p-1.
-type cellText struct {
-	Number  ident.Cell     `toml:"number"`
-	Runs    []uint64       `toml:"transcripts"`
-	Freezes []uint64       `toml:"freezes"`
-	Last    []landmarkText `toml:"last"`
-}
-
-type landmarkText struct {
-	Party ident.Party  `toml:"party"`
-	Runs  uint64       `toml:"of"`
-	ID    textfile.Hex `toml:"transcript"`
-}
-
-// Note keeps epochs in a file. It is safe for concurrent use. A nil one keeps nothing.
+// Note keeps a memo in its files. It is safe for concurrent use. A nil one keeps nothing.
 type Note struct {
 	// Facts is kept beside it.
 	Facts *facts.Memo
@@ -65,13 +35,11 @@ type Note struct {
 	path        string
 	due, wanted chan struct{}
 	besides     []*beside
-	known       []byte      // what the file held when it was last read or written
-	blind       atomic.Bool // there may be a file that it has never been able to read
+	known       []byte // what the file held when it was last read or written
 
-	mu     sync.Mutex
-	epochs map[ident.ClusterID]*Epoch
-	next   *write // that has yet to begin
-	err    error  // of the last
+	mu   sync.Mutex
+	next *write // that has yet to begin
+	err  error  // of the last
 }
 
 type write struct {
@@ -83,15 +51,20 @@ type write struct {
 func Load(path string) (*Note, error) {
 	n := &Note{
 		path: path, due: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
-		epochs: map[ident.ClusterID]*Epoch{}, next: &write{done: make(chan struct{})},
+		next: &write{done: make(chan struct{})},
 	}
 	n.Facts = &facts.Memo{Changed: func() { signal(n.due) }}
 	n.besides = besides(path, n.Facts)
-	n.blind.Store(true)
+	n.Facts.Blind.Store(true)
 	if err := n.read(); err != nil {
 		return nil, fmt.Errorf("keys_note: %w; copy another coordinator's, or delete it once `oncesig backup verify` passes", err)
 	}
 	return n, nil
+}
+
+// Merge takes in what another note has now.
+func (n *Note) Merge(path string) error {
+	return (&Note{Facts: n.Facts, path: path, besides: besides(path, n.Facts)}).read()
 }
 
 // read merges in what this process did not write, since the note's volume may be mounted after the start.
@@ -103,7 +76,7 @@ func (n *Note) read() error {
 		if n.known != nil && bytes.Equal(text, n.known) {
 			return n, nil
 		}
-		_, err := n.parse(text)
+		err := recall(n.Facts, text)
 		if err == nil {
 			n.known = bytes.Clone(text)
 		}
@@ -111,11 +84,11 @@ func (n *Note) read() error {
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := os.Stat(filepath.Dir(n.path)); err == nil {
-			n.blind.Store(false)
+			n.Facts.Blind.Store(false)
 		}
 		return nil
 	}
-	n.blind.Store(n.blind.Load() && err != nil)
+	n.Facts.Blind.Store(n.Facts.Blind.Load() && err != nil)
 	return err
 }
 
@@ -128,43 +101,10 @@ func (n *Note) Err() error {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.err == nil && n.blind.Load() {
+	if n.err == nil && n.Facts.Blind.Load() {
 		return errNoDirectory(n.path)
 	}
 	return n.err
-}
-
-func (n *Note) parse(text []byte) (*Note, error) {
-	var b body
-	if err := format.Decode(text, &b); err != nil {
-		return nil, err
-	}
-	for _, x := range b.Epochs {
-		var id ident.ClusterID
-		if err := x.ID.Into(id[:], "id"); err != nil {
-			return nil, err
-		}
-		e := n.Epoch(id)
-		if x.Succeeded {
-			e.NoteSuccessor()
-		}
-		for _, c := range x.Cells {
-			var cell Cell
-			copy(cell.Runs[1:], c.Runs)
-			copy(cell.Freezes[1:], c.Freezes)
-			for _, l := range c.Last {
-				if int(l.Party) >= len(cell.Last) {
-					return nil, fmt.Errorf("there is no party %d", l.Party)
-				}
-				cell.Last[l.Party].Runs = l.Runs
-				if err := l.ID.Into(cell.Last[l.Party].ID[:], "transcript"); err != nil {
-					return nil, err
-				}
-			}
-			e.merge(c.Number, cell)
-		}
-	}
-	return n, nil
 }
 
 // Memo is Facts, or an empty one.
@@ -173,20 +113,6 @@ func (n *Note) Memo() *facts.Memo {
 		return new(facts.Memo)
 	}
 	return n.Facts
-}
-
-// Epoch returns the part of the note that is about one epoch.
-func (n *Note) Epoch(id ident.ClusterID) *Epoch {
-	if n == nil {
-		return new(Epoch)
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.epochs[id] == nil {
-		changed := func() { signal(n.due) }
-		n.epochs[id] = &Epoch{changed: changed, blind: &n.blind}
-	}
-	return n.epochs[id]
 }
 
 func signal(c chan<- struct{}) {
@@ -223,7 +149,7 @@ func (n *Note) Keep(ctx context.Context, log *slog.Logger) {
 		failing, unread := err != nil, n.read()
 		w, text := n.begin()
 		switch {
-		case n.blind.Load():
+		case n.Facts.Blind.Load():
 			err = cmp.Or(unread, errNoDirectory(n.path))
 		case failing || !bytes.Equal(text, written) || !bytes.Equal(text, n.known):
 			if written, err = text, format.Replace(n.path, text); err == nil {
@@ -234,7 +160,7 @@ func (n *Note) Keep(ctx context.Context, log *slog.Logger) {
 			log.Error("cannot write the note of keys, so no key can be made here; set keys_note to a file that it can write", "err", err)
 		}
 		for _, b := range n.besides {
-			if !n.blind.Load() {
+			if !n.Facts.Blind.Load() {
 				b.write(log)
 			}
 		}
@@ -272,26 +198,5 @@ func (n *Note) begin() (*write, []byte) {
 	defer n.mu.Unlock()
 	w := n.next
 	n.next = &write{done: make(chan struct{})}
-	var b body
-	for _, id := range slices.SortedFunc(maps.Keys(n.epochs), func(a, b ident.ClusterID) int { return bytes.Compare(a[:], b[:]) }) {
-		b.Epochs = append(b.Epochs, n.epochs[id].text(id))
-	}
-	return w, format.Encode(&b)
-}
-
-func (e *Epoch) text(id ident.ClusterID) epochText {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	x := epochText{ID: textfile.ToHex(id[:]), Succeeded: e.succeeded}
-	for _, number := range slices.Sorted(maps.Keys(e.cells)) {
-		cell := e.cells[number]
-		var last []landmarkText
-		for p, l := range cell.Last {
-			if l.Runs > 0 {
-				last = append(last, landmarkText{ident.Party(p), l.Runs, textfile.ToHex(l.ID[:])})
-			}
-		}
-		x.Cells = append(x.Cells, cellText{number, cell.Runs[1:], cell.Freezes[1:], last})
-	}
-	return x
+	return w, encode(n.Facts)
 }

@@ -134,6 +134,10 @@ func (k *Maker) deal(v *store.View, count keyCount, from ident.Peer, m *wire.Dea
 		reply.Refuse(wire.KeyClosed, err)
 		return
 	}
+	if err := k.Forgotten(); err != nil { // the coordinator hears the others out, since one may have the key in a lock
+		reply.Refuse(wire.KeyCrowded, cmp.Or(k.Copier.Unfilled(), err))
+		return
+	}
 	run := dkg.Run{Serial: uint64(m.Ticket), Client: m.Client, Group: request.Group, Labels: free, Revision: answer.Revision, Imported: imported}
 	dryRun := m.DryRun && request.Import != nil
 	if verdict, err := k.withinLimit(v, count, &run, int(m.Beside), dryRun); err != nil {

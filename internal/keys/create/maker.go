@@ -57,6 +57,8 @@ type Config struct {
 	Store  *store.Store
 	Copier *catchup.Copier
 	Gate   func() *policy.Gate // the current policy, or nil while it may be an old one
+	// Forgotten is an error while a coordinator proves that the party lacks keys, whose labels would seem free (rule 41).
+	Forgotten func() error
 	// Closed says why a succession lets those labels, or with none any label, have no new key.
 	Closed func(group string, labels []string) error
 	// Full says why the party has no room for a new key. It never stops a run that some party has stored.

@@ -58,12 +58,8 @@ type Progress struct {
 
 // Old is what the courier's owner knows of the old epoch.
 type Old struct {
-	Gone  ident.PartySet                    // for good
-	Runs  uint64                            // of keys, that t of its parties have had
-	Noted [ident.MaxParties + 1]wire.RunIDs // some that each operator has had
-
-	Weight uint64      // of the freezes that t of its parties have had
-	Facts  *facts.Memo // or nil
+	Gone  ident.PartySet // for good
+	Facts *facts.Memo    // or nil
 }
 
 // Courier is a host.Machine with links to the first cell of both epochs, which
@@ -74,6 +70,7 @@ type Courier struct {
 	revision  uint64 // likewise
 	old, next epoch
 	known     Old
+	noted     wire.Tallies
 	progress  Progress
 	faults    [ident.MaxParties + 1]int // of each old party
 	finished  map[ident.Digest]bool     // old runs whose certificates it has put together
@@ -93,6 +90,7 @@ func New(h host.Host, successor *manifest.Manifest, known Old) *Courier {
 		old: epoch{old.Cluster(), old.Cells[0].Number}, next: epoch{successor.Cluster(), successor.Cells[0].Number}, known: known,
 	}
 	c.known.Facts = cmp.Or(known.Facts, new(facts.Memo))
+	c.noted = c.known.Facts.Noted(old).Tallies
 	h.After(pause, c.begin)
 	return c
 }
@@ -162,25 +160,14 @@ func (p *pass) survey(old []ident.Peer) {
 		old[i], old[j] = old[j], old[i]
 	}
 	slices.SortStableFunc(old, func(a, b ident.Peer) int { return cmp.Compare(p.faults[a.Party], p.faults[b.Party]) })
-	will := func(t wire.Ticket, to ident.Peer) wire.Message {
-		return &wire.Will{Ticket: t, Successor: p.text, Gone: p.known.Gone, Noted: p.known.Noted[to.Party]}
+	will := func(t wire.Ticket, _ ident.Peer) wire.Message {
+		return &wire.Will{Ticket: t, Successor: p.text, Gone: p.known.Gone, Noted: p.noted}
 	}
 	x := p.ask(old, will, func(replies []*wire.HandoverReply) {
 		if p.finishRuns(old, replies) {
 			return
 		}
-		forgetful := func(r *wire.HandoverReply) bool {
-			return r != nil && r.Verdict == wire.KeyDone && (r.HeldRuns < p.known.Runs || r.Lacks)
-		}
-		if count(replies, forgetful) >= p.old.Threshold {
-			p.again("the old parties have fewer keys than the cluster had; restore the latest backup (docs/runbook.md#keys-lost)")
-			return
-		}
 		if estate, found := p.agreed(replies); found {
-			if why := p.lostFreezes(replies); why != "" {
-				p.again(why)
-				return
-			}
 			if why := guessing(replies, estate); why != "" {
 				p.faults[old[0].Party]++ // so that the next pass waits longer for a party that is sure
 				p.again(why)

@@ -99,17 +99,6 @@ func (c *Courier) showSum(from ident.Peer, m *wire.FreezeReply) {
 	}
 }
 
-// lostFreezes says why the old parties, when they answered a Will, may have lacked a freeze that the courier's owner knows of.
-func (c *Courier) lostFreezes(replies []*wire.HandoverReply) string {
-	forgetful := func(r *wire.HandoverReply) bool {
-		return r != nil && r.Verdict == wire.KeyDone && r.Freezes < c.known.Weight
-	}
-	if count(replies, forgetful) >= c.old.Threshold {
-		return "the old parties have fewer freezes than the cluster had; restore the latest backup (docs/runbook.md#keys-lost)"
-	}
-	return ""
-}
-
 // list tells a party of the freezes that the courier's owner has kept, which it takes before it serves this link (rule 41).
 func (c *Courier) list(to ident.Peer) {
 	_, head := c.known.Facts.Freezes()

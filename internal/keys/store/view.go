@@ -158,11 +158,6 @@ func (v *View) Run(id ident.Digest) *Run {
 	return cmp.Or(v.st.byID[id], v.st.current(answer(v.runs, id).Run))
 }
 
-// LacksAny reports whether the party lacks one of some runs.
-func (v *View) LacksAny(runs []ident.Digest) bool {
-	return slices.ContainsFunc(runs, func(id ident.Digest) bool { return v.Run(id) == nil })
-}
-
 // Shares returns those of a run.
 func (v *View) Shares(r *Run) []Share {
 	if len(r.shares) == r.Keys {

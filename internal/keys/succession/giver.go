@@ -156,7 +156,7 @@ func (p *Party) readSuccessor(text []byte, reply create.Responder, then func(*dk
 }
 
 // declare says which keys the party leaves to a successor, and which labels may yet get one.
-func (p *Party) declare(m *wire.Will, reply replier) {
+func (p *Party) declare(from ident.Peer, m *wire.Will, reply replier) {
 	if m.Last {
 		p.onceCarried(m.Successor, reply.run(), func(*dkg.Roster) { reply(wire.HandoverReply{}) })
 		return
@@ -177,16 +177,20 @@ func (p *Party) declare(m *wire.Will, reply replier) {
 				"start them, or name those that are lost for good with --gone", unheard))
 			return
 		}
-		p.Store.Look(store.Query{Runs: m.Noted}, reply.run().Having(func(v *store.View) { p.leave(successor, v.LacksAny(m.Noted), reply) }))
+		p.MayLeave(from, m.Noted, func(err error) {
+			if err != nil {
+				create.Responder(refuse).Refuse(wire.KeyLater, err)
+				return
+			}
+			p.leave(successor, reply)
+		})
 	})
 }
 
-func (p *Party) leave(successor *dkg.Roster, lacksNoted bool, reply replier) {
-	runs := p.Store.HeldRuns()
+func (p *Party) leave(successor *dkg.Roster, reply replier) {
 	p.uncertified(func(answer wire.HandoverReply) { // first, so that a run that is certified meanwhile is not missed
-		answer.Lacks = lacksNoted
 		p.sumUp(successor, reply.run(), func(e dkg.Estate) {
-			if answer.Estate, answer.HeldRuns = e, runs; p.upheld(successor.Cluster) {
+			if answer.Estate = e; p.upheld(successor.Cluster) {
 				answer.Endorsement = p.Member.Endorse(dkg.Left, successor.Closing(e, answer.HeldBack...).ID)
 			}
 			if gate := p.Gate(); gate != nil && p.Store.AnyGuessed(gate.Stopped) {

@@ -47,6 +47,8 @@ type Config struct {
 	FreezesCarried func(successor ident.Cluster) bool
 	// FreezesUnheard, if not nil, is the peers whose freezes the party has not had since it started.
 	FreezesUnheard func() ident.PartySet
+	// MayLeave passes done an error if a courier's tallies, or any coordinator's, show that the party has lost keys or freezes (rule 41).
+	MayLeave func(courier ident.Peer, noted wire.Tallies, done func(error))
 	// Unstored, if not nil, is all that the party's disk may lack (rule 37).
 	Unstored func() []status.Gap
 }
@@ -105,7 +107,7 @@ func (r replier) run() create.Responder {
 func (p *Party) Receive(from ident.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Will:
-		p.step(from, m.Ticket, func(r replier) { p.declare(m, r) })
+		p.step(from, m.Ticket, func(r replier) { p.declare(from, m, r) })
 	case *wire.Vet:
 		p.step(from, m.Ticket, func(r replier) { p.vet(m, r) })
 	case *wire.Bequeath:

@@ -47,11 +47,11 @@ func HandOver(ctx context.Context, cfg *config.Coordinator, successor *manifest.
 	if err != nil {
 		return err
 	}
-	known, err := noted(cfg, successor.Source().Cluster())
+	note, err := seen.Load(cfg.KeysNote())
 	if err != nil {
 		return err
 	}
-	known.Gone = gone
+	_ = note.Merge(cfg.KeysNoteIn(unitState)) // which may be another user's
 	open := func(m *manifest.Manifest) *station {
 		peer := ident.Peer{Cell: m.Cells[0].Number, Coordinator: self.Number}
 		rand.Read(peer.Incarnation[:])
@@ -60,7 +60,7 @@ func HandOver(ctx context.Context, cfg *config.Coordinator, successor *manifest.
 	b := &bridge{old: open(successor.Source()), station: open(successor)}
 	defer b.close()
 	defer b.old.close()
-	b.Step(func() { b.courier = handover.New(b, successor, known) })
+	b.Step(func() { b.courier = handover.New(b, successor, handover.Old{Gone: gone, Facts: note.Facts}) })
 	b.net.Start(b, b.courier)
 	b.old.net.Start(b.old, b)
 	b.follow(successor)
@@ -80,28 +80,6 @@ func HandOver(ctx context.Context, cfg *config.Coordinator, successor *manifest.
 
 // unitState is the STATE_DIRECTORY of the supplied unit, which a command that is run by hand does not get.
 const unitState = "/var/lib/oncesig-coordinator"
-
-// noted is what the coordinator has noted of an epoch.
-func noted(cfg *config.Coordinator, epoch ident.Cluster) (known handover.Old, _ error) {
-	note, err := seen.Load(cfg.KeysNote())
-	if err != nil {
-		return known, err
-	}
-	ofUnit, _ := seen.Load(cfg.KeysNoteIn(unitState)) // which may be another user's
-	known.Facts = note.Facts
-	records, _ := ofUnit.Memo().Freezes()
-	if err := known.Facts.RecallFreezes(records); err != nil {
-		return known, err
-	}
-	for _, e := range []*seen.Epoch{note.Epoch(epoch.ID), ofUnit.Epoch(epoch.ID)} {
-		known.Runs = max(known.Runs, e.Runs(epoch.Threshold))
-		known.Weight = max(known.Weight, e.Weight(epoch.Threshold))
-		for p := range epoch.Everyone().All() {
-			known.Noted[p] = append(known.Noted[p], e.Landmarks(p)...)
-		}
-	}
-	return known, nil
-}
 
 // bridge is the courier's host, and the old station's machine. A step of the old
 // station may wait for one of the new, so never the reverse.

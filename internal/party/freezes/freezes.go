@@ -116,7 +116,9 @@ func Open(cfg Config) *Keeper {
 	if damaged > 0 || err != nil {
 		cfg.Host.Log().Warn("part of the log of freezes is unreadable; peers will be asked for it", "bytes", damaged, "err", err)
 	}
-	k.Tick()
+	if k.Tick(); k.log.unsynced {
+		k.keep(nil, func(error) {}) // a failure is tried again with the next record
+	}
 	return k
 }
 
@@ -140,6 +142,9 @@ func (k *Keeper) Tick() {
 	k.check()
 	k.work()
 }
+
+// Synced reports whether the table has nothing that a power cut could take from the log.
+func (k *Keeper) Synced() bool { return !k.log.unsynced }
 
 // Memory is the most that the freezes take.
 func (k *Keeper) Memory() int64 { return min(k.Table.Memory(), k.cfg.Memory) }

@@ -21,6 +21,8 @@ import (
 type Memo struct {
 	// Changed, if set, is called when it has gained something.
 	Changed func()
+	// Blind is set while there may be a note that has yet to be read into it.
+	Blind atomic.Bool
 
 	adding  sync.Mutex // for those that add freezes
 	freezes atomic.Pointer[freezes]
@@ -28,6 +30,8 @@ type Memo struct {
 	mu           sync.Mutex
 	files        []Files
 	filesVersion uint64
+	tallied      []Tallied // by epoch
+	recalls      uint64    // of tallies that it lacked
 }
 
 // Files is the signed files of one epoch (rule 27).

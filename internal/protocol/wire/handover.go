@@ -37,7 +37,7 @@ type Will struct {
 	List      bool   // whether to send a page of the catalog
 	From      int
 	Gone      ident.PartySet // old parties that are lost for good, and need not be heard
-	Noted     RunIDs         // that a coordinator has seen this operator have
+	Noted     Tallies        // that the courier's owner has kept
 }
 
 // Type implements Message.
@@ -191,10 +191,9 @@ type HandoverReply struct {
 	Estate      dkg.Estate
 	Uncertified []StoredRun
 	HeldBack    []dkg.LabelHash // the labels of those runs
-	Lacks       bool            // some of the noted runs
-	Freezes     uint64          // as in a Beat
-	Lots        []Lot
-	More        bool
+
+	Lots []Lot
+	More bool
 
 	// After a Bequeath, with the Dealing.
 	Sources    []dkg.Record
@@ -214,8 +213,6 @@ func (*HandoverReply) Type() Type { return TypeHandoverReply }
 func (m *HandoverReply) Fields(c *codec.Codec) {
 	m.RunReply.Fields(c)
 	codec.Uint(c, &m.Blame)
-	c.Bool(&m.Lacks)
-	codec.Uint(c, &m.Freezes)
 	m.Estate.Fields(c)
 	codec.List(c, &m.Uncertified, MaxFetch, func(r *StoredRun, c *codec.Codec) {
 		c.Fixed(r.ID[:])

@@ -67,7 +67,7 @@ const (
 	KeyDenied
 	KeyAlone     // done, but the party cannot confirm the keys yet, or cannot vouch that the labels are free
 	KeyClosed    // the party makes no keys, because of a succession
-	KeyCrowded   // KeyLater for an import near a cap, unless another party has it unfinished
+	KeyCrowded   // KeyLater for an import near a cap, or for a party that lacks keys, unless another party has the run unfinished
 	KeyFrozen    // KeyDone for reading alone, since the owner has frozen the key or the path
 	KeyUnchecked // KeyDone for reading alone, since the party cannot tell whether it is frozen
 	KeyDisabled  // KeyDenied, since the operators have disabled the key or the child
@@ -87,24 +87,8 @@ const (
 	QueryNoCell                       // a cell's number, and no approval; KeyDone if neither the manifest nor a successor can have it
 	QueryFindAll                      // service.FindKeys
 	QueryNoKey                        // a key ID, and no approval; KeyDone if there is no such key
-	QueryRuns                         // RunIDs, and no approval; KeyDone if the party has them all, and KeyFailed if it does not
+	QueryTallies                      // Noted, and no approval; for each kind of tally, KeyFailed if the party falls short of t, and else KeyDone
 )
-
-// RunIDs names some runs of keys.
-type RunIDs []ident.Digest
-
-// Fields codes them.
-func (ids *RunIDs) Fields(c *codec.Codec) {
-	codec.List(c, (*[]ident.Digest)(ids), MaxCatalogPage, func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
-}
-
-// lastRun takes a single byte if there is none.
-func lastRun(c *codec.Codec, id *ident.Digest) {
-	some := *id != ident.Digest{}
-	if c.Bool(&some); some {
-		c.Fixed(id[:])
-	}
-}
 
 // KeyQuery asks a party about its keys.
 type KeyQuery struct {
@@ -157,8 +141,7 @@ type KeyAnswer struct {
 	More    bool           // the listing goes on
 	Shares  []curve.Eighth // verification shares, by party
 	Voucher []byte         // the party's signature; empty if one of the keys is not as described
-	KeyRuns uint64         // as in a Beat
-	LastRun ident.Digest   // likewise
+	Tallies Tallies        // the party's own, of keys
 	// Doubt, if not empty, is why the party cannot say that a key is absent. Unheard is the peers that it waits for,
 	// with its own number for a twin that is out of reach.
 	Doubt   string
@@ -180,8 +163,7 @@ func (m *KeyAnswer) Fields(c *codec.Codec) {
 	c.Bool(&m.More)
 	codec.List(c, &m.Shares, ident.MaxParties, func(p *curve.Eighth, c *codec.Codec) { c.Fixed(p[:]) })
 	c.Bytes(&m.Voucher, len(dkg.Endorsement{}))
-	codec.Uint(c, &m.KeyRuns)
-	lastRun(c, &m.LastRun)
+	m.Tallies.Fields(c)
 	c.String(&m.Doubt, MaxDetail)
 	codec.Uint(c, &m.Unheard)
 }

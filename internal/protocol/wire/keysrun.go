@@ -145,9 +145,7 @@ type RunReply struct {
 	Revision   uint64 // of the manifest, which goes into the transcript
 	// Vouchers are for the keys of each part, if every label has one and the party would vouch for it.
 	Vouchers []dkg.Endorsement
-	KeyRuns  uint64       // as in a Beat
-	LastRun  ident.Digest // likewise
-	HeldRuns uint64       // unconfirmed ones too, unless they are void
+	Tallies  Tallies // the party's own, of keys
 }
 
 // Type implements Message.
@@ -166,7 +164,5 @@ func (m *RunReply) Fields(c *codec.Codec) {
 	c.Bytes(&m.Dealing, dkg.MaxTranscript)
 	codec.Uint(c, &m.Revision)
 	codec.List(c, &m.Vouchers, dkg.MaxKeys, (*dkg.Endorsement).Fields)
-	codec.Uint(c, &m.KeyRuns)
-	lastRun(c, &m.LastRun)
-	codec.Uint(c, &m.HeldRuns)
+	m.Tallies.Fields(c)
 }

@@ -25,8 +25,8 @@ type Beat struct {
 	Resting bool
 	// AsksAbout is the mark of an earlier run of the party, whose records its journal must have, or zero.
 	AsksAbout uint32
-	// Holdings is, from a coordinator, how what the parties have compares with its note.
-	Holdings Holdings
+	// Tallied is, from a coordinator, the mark of the party's tallies that it has.
+	Tallied uint64
 
 	// The rest is from parties only.
 	Leaving       bool // it asks to be used only as a last resort
@@ -37,8 +37,7 @@ type Beat struct {
 	JournalLacks  bool   // that run never had that journal
 	JournalLength uint64
 	KeyRuns       uint64         // the confirmed runs that it has recorded; to coordinators only
-	LastRun       ident.Digest   // the one of those that came last, unless it is inherited
-	Freezes       uint64         // that it has had, thawed ones too; to coordinators only
+	Tallies       Tallies        // its own, to a coordinator that lacks them
 	Policy        uint64         // version of its own policy
 	GivenPolicy   uint64         // version that its host last gave it, which a peer's copy may have replaced
 	Delay         time.Duration  // its recent time from spend to receipt
@@ -49,17 +48,6 @@ type Beat struct {
 	Uncopied      ident.PartySet // whose signatures it has yet to copy
 	Reach         []Reach
 }
-
-// Holdings is a coordinator's word on whether a cell has lost keys or freezes.
-type Holdings uint8
-
-// Those words.
-const (
-	Unjudged Holdings = iota // too few parties are ready
-	NothingLost
-	KeysLost
-	FreezesLost
-)
 
 // Reach is a party's round trip to a peer that it hears from.
 type Reach struct {
@@ -86,7 +74,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	c.Bool(&m.Ready)
 	c.Bool(&m.Resting)
 	codec.Uint(c, &m.AsksAbout)
-	codec.Uint(c, &m.Holdings)
+	codec.Uint(c, &m.Tallied)
 	c.Bool(&m.Leaving)
 	c.Bool(&m.Hung)
 	codec.Uint(c, &m.JournalStart)
@@ -95,8 +83,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	c.Bool(&m.JournalLacks)
 	codec.Uint(c, &m.JournalLength)
 	codec.Uint(c, &m.KeyRuns)
-	lastRun(c, &m.LastRun)
-	codec.Uint(c, &m.Freezes)
+	m.Tallies.Fields(c)
 	codec.Uint(c, &m.Policy)
 	codec.Uint(c, &m.GivenPolicy)
 	codec.Uint(c, &m.Delay)

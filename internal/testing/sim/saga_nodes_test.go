@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing/fstest"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -294,22 +293,12 @@ func (s *saga) sendCourier(n *node, successor *manifest.Manifest) *courierRun {
 		return s.spawn(n, ident.Peer{Cell: m.Cells[0].Number, Coordinator: uint16(n.Number), Incarnation: s.newSeed()})
 	}
 	c := &courierRun{process: open(successor), old: open(successor.Source()), owner: n}
-	known := s.noted(n, successor.Source().Cluster())
-	c.step(func(*process) { c.machine = handover.New(c, successor, known) })
+	note, err := s.loadNote(n)
+	s.check(err)
+	c.step(func(*process) { c.machine = handover.New(c, successor, handover.Old{Facts: note.Memo()}) })
 	c.process.machine, c.old.machine = c.machine, c
 	s.reconnect()
 	return c
-}
-
-func (s *saga) noted(n *node, old ident.Cluster) (known handover.Old) {
-	note, err := s.loadNote(n)
-	s.check(err)
-	e := note.Epoch(old.ID)
-	known = handover.Old{Runs: e.Runs(old.Threshold), Weight: e.Weight(old.Threshold), Facts: note.Facts}
-	for p := range old.Everyone().All() {
-		known.Noted[p] = slices.Clone(e.Landmarks(p))
-	}
-	return known
 }
 
 func (s *saga) dismissCourier() {

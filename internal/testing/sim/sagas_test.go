@@ -107,12 +107,12 @@ var retold = []struct {
 	{
 		"handover-ignores-other-coordinators-note",
 		"4-of-7 1; save A; stop c1; create a c2; rest; restore e1 A; start e1,c1; rest; succeed; handover c1; install c1,c2; rest; create a c2",
-		ledger.ErrSecondKey,
+		nil,
 	},
 	{
 		"a label that another coordinator has confirmed",
 		"2-of-3 1; save A; stop c1; create a c2; restore e1 A; start e1,c1; rest; create a c1",
-		ledger.ErrSecondKey,
+		nil,
 	},
 	{
 		"a revocation that only a coordinator's disk has",

@@ -1,0 +1,208 @@
+package keys
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/keys/catchup"
+	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// Parties that all go back to older disks cannot tell what they have lost. So each signs tallies of its keys and freezes,
+// which coordinators keep and show again, to a successor too (rule 41). One of any t operators' tallies is honest. So
+// while a linked coordinator has t that the party falls short of, it gives no coordinator a new key, a whole list, an
+// unknown key or an estate. Without their signatures, that only tells the one coordinator.
+
+// Freezes is what a Holder knows of its party's.
+type Freezes struct {
+	Weight   uint64
+	Synced   bool // no power cut can lower that
+	CaughtUp bool
+}
+
+type tallying struct {
+	own   [wire.TallyKinds]wire.Tally // as last signed
+	shown []*shown                    // by each linked coordinator that has
+}
+
+// shown is how the party compares with a coordinator's tallies.
+type shown struct {
+	by            ident.Peer
+	blind         bool
+	unmet         wire.Tallies
+	short, proven [wire.TallyKinds]bool
+}
+
+// Tallies is the party's own. It is a step.
+func (k *Holder) Tallies() wire.Tallies {
+	all := wire.Tallies{k.tally(wire.OfKeys, k.RecordedRuns(), k.LastRun())}
+	if f := k.freezes(); f.Synced && f.Weight > 0 {
+		all = append(all, k.tally(wire.OfFreezes, f.Weight, ident.Digest{}))
+	}
+	return all
+}
+
+func (k *Holder) tallyOfKeys() wire.Tallies { return k.Tallies()[:1] }
+
+func (k *Holder) freezes() (f Freezes) {
+	if k.cfg.Freezes != nil {
+		f = k.cfg.Freezes()
+	}
+	return f
+}
+
+func (k *Holder) tally(of wire.TallyOf, count uint64, last ident.Digest) wire.Tally {
+	if t := &k.own[of]; t.Party == 0 || t.Count != count || t.Last != last {
+		*t = wire.Tally{Of: of, Cell: k.cfg.Self.Cell, Party: k.cfg.Self.Party, Count: count, Last: last}
+		t.Sign(k.member.Cluster.ID, k.cfg.Secret.Identity())
+	}
+	return k.own[of]
+}
+
+// epochOf is that of a tally: the party's own, or the one whose keys it took, or nil.
+func (k *Holder) epochOf(t wire.Tally) *manifest.Manifest {
+	if t.Cell >= k.revision.FirstCell {
+		return k.revision
+	}
+	return k.revision.Source()
+}
+
+// unmet passes done the tallies that the party falls short of.
+func (k *Holder) unmet(all wire.Tallies, done func(wire.Tallies, error)) {
+	var q store.Query
+	for _, t := range all {
+		if t.Last != (ident.Digest{}) {
+			q.Runs, q.Sources = append(q.Runs, t.Last), append(q.Sources, t.Last)
+		}
+	}
+	k.store.Look(q, func(v *store.View, err error) {
+		if k.store.Rebuilding() { // as it is after a power cut
+			err = store.ErrUnread
+		}
+		done(slices.DeleteFunc(all, func(t wire.Tally) bool { return err != nil || k.meets(t, v.Run, v.Heir) }), err)
+	})
+}
+
+// meets counts unconfirmed runs too, since they keep their labels.
+func (k *Holder) meets(t wire.Tally, run, heir func(ident.Digest) *store.Run) bool {
+	switch named := t.Last != (ident.Digest{}); {
+	case t.Of == wire.OfFreezes:
+		return k.freezes().Weight >= t.Count
+	case k.epochOf(t) != k.revision: // a handover regroups runs
+		return !named || heir(t.Last) != nil
+	default:
+		return max(k.store.HeldRuns(), k.RecordedRuns()) >= t.Count && (!named || run(t.Last) != nil)
+	}
+}
+
+// attested reports whether t operators of one epoch are among some tallies of a kind. With signed, it checks one of each's.
+func (k *Holder) attested(all wire.Tallies, of wire.TallyOf, signed bool) bool {
+	for _, epoch := range []*manifest.Manifest{k.revision, k.revision.Source()} {
+		var checked, operators ident.PartySet
+		for _, t := range all {
+			if epoch == nil || t.Of != of || k.epochOf(t) != epoch || checked.Has(t.Party) || signed && t.Signature == (wire.Tally{}).Signature {
+				continue
+			}
+			if checked = checked.With(t.Party); !signed || t.SignedIn(epoch) {
+				operators = operators.With(t.Party)
+			}
+			if operators.Len() == epoch.Threshold {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// compare answers a coordinator that shows its tallies. That asks again until the party has met them.
+func (k *Holder) compare(from ident.Peer, noted wire.Noted, answer answerer) {
+	k.unmet(noted.Tallies, func(unmet wire.Tallies, err error) {
+		s := k.shownBy(from)
+		if err != nil || s == nil {
+			answer(wire.KeyAnswer{Verdict: wire.KeyLater})
+			return
+		}
+		a := wire.KeyAnswer{Each: make([]wire.KeyVerdict, wire.TallyKinds)}
+		s.blind, s.unmet = noted.Blind, unmet
+		for of := range wire.TallyKinds {
+			s.short[of] = k.attested(unmet, of, false)
+			if s.proven[of] = s.short[of] && (s.proven[of] || k.attested(unmet, of, true)); s.short[of] {
+				a.Each[of] = wire.KeyFailed
+			}
+			// Another cell may only be ahead, and so may a peer.
+			hadThem := slices.ContainsFunc(unmet, func(t wire.Tally) bool { return t.Of == of && t.Cell == k.cfg.Self.Cell })
+			if s.proven[of] && hadThem && k.InStep() && k.freezes().CaughtUp {
+				k.alarm(status.RolledBack, fmt.Sprintf("it has lost %v that no party in reach has; %s", of, restore))
+			}
+		}
+		answer(a)
+	})
+}
+
+const restore = "restore the latest backup (docs/runbook.md#keys-lost)"
+
+func (k *Holder) shownBy(peer ident.Peer) *shown {
+	if i := slices.IndexFunc(k.shown, func(s *shown) bool { return s.by == peer }); i >= 0 {
+		return k.shown[i]
+	}
+	return nil
+}
+
+func errShort(of wire.TallyOf, by ident.Peer) error {
+	return fmt.Errorf("it has fewer %v than the cluster had, as coordinator %d shows; unless it is copying them, %s", of, by.Coordinator, restore)
+}
+
+// forgotten is an error while a linked coordinator proves that the party lacks something.
+func (k *Holder) forgotten(of wire.TallyOf) error {
+	for _, s := range k.shown {
+		if !s.proven[of] {
+			continue
+		}
+		// What has come since is mostly still in RAM.
+		s.unmet = slices.DeleteFunc(s.unmet, func(t wire.Tally) bool { return k.meets(t, k.store.Resident, k.store.ResidentHeir) })
+		if s.proven[of] = k.attested(s.unmet, of, false); s.proven[of] {
+			return errShort(of, s.by)
+		}
+	}
+	return nil
+}
+
+// mayLeave passes done nil unless a courier's tallies, or any coordinator's, show that the party's estate would lack something.
+func (k *Holder) mayLeave(courier ident.Peer, noted wire.Tallies, done func(error)) {
+	k.unmet(noted, func(unmet wire.Tallies, err error) {
+		for of := range wire.TallyKinds {
+			if err = cmp.Or(err, k.forgotten(of)); err == nil && k.attested(unmet, of, false) {
+				err = errShort(of, courier)
+			}
+		}
+		done(err)
+	})
+}
+
+// assure is [catchup.Copier.AssureFor], which goes by the other parties alone.
+func (k *Holder) assure(q catchup.Question, done func(wire.Assurance)) {
+	k.copier.AssureFor(q, func(a wire.Assurance) { done(k.unlessForgotten(a)) })
+}
+
+func (k *Holder) unlessForgotten(a wire.Assurance) wire.Assurance {
+	if k.forgotten(wire.OfKeys) != nil {
+		return wire.Unassured
+	}
+	return a
+}
+
+// Compared reports whether a coordinator that is alive has shown all its tallies, and says what any such one misses. It is a step.
+func (k *Holder) Compared(alive func(ident.Peer) bool) (some bool, lost string) {
+	for _, s := range k.shown {
+		some = some || !s.blind && alive(s.by)
+		if of := slices.Index(s.short[:], true); of >= 0 && alive(s.by) {
+			lost = fmt.Sprintf("coordinator %d says that the cluster has lost %v", s.by.Coordinator, wire.TallyOf(of))
+		}
+	}
+	return some, lost
+}

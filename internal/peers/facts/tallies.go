@@ -1,0 +1,108 @@
+package facts
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest"
+)
+
+// A coordinator cannot give keys back, nor more freezes than it has room for. So it also keeps each operator's highest
+// tally of those, from any cell. A party that is shown t which it falls short of knows that the cluster has lost some.
+
+// Tallied is the tallies of one epoch.
+type Tallied struct {
+	Epoch   ident.ClusterID
+	Tallies wire.Tallies
+	// Succeeded is from a note of release 0.7.0 or before, which did not keep the successor's manifest.
+	Succeeded bool
+
+	rises uint64 // of the tallies of keys
+}
+
+// Comparison changes whenever an epoch's parties must be shown the tallies again.
+type Comparison struct {
+	recalls, sourceRises uint64
+	Blind                bool // there may be a note that has yet to be read
+}
+
+// of needs the lock.
+func (m *Memo) of(epoch ident.ClusterID) *Tallied {
+	i, found := slices.BinarySearchFunc(m.tallied, epoch, func(t Tallied, id ident.ClusterID) int { return bytes.Compare(t.Epoch[:], id[:]) })
+	if !found {
+		m.tallied = slices.Insert(m.tallied, i, Tallied{Epoch: epoch})
+	}
+	return &m.tallied[i]
+}
+
+// Tallied returns those of every epoch, which must not be changed.
+func (m *Memo) Tallied() []Tallied {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.tallied)
+}
+
+// RecallTallies merges in what [Memo.Tallied] once returned. It displaces none, since no party has been shown these.
+func (m *Memo) RecallTallies(read Tallied) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	e := m.of(read.Epoch)
+	e.Succeeded = e.Succeeded || read.Succeeded
+	for _, t := range read.Tallies {
+		if t.Count > 0 && !slices.Contains(e.Tallies, t) && len(e.Tallies) < wire.MaxTallies/2 {
+			e.Tallies = append(slices.Clip(e.Tallies), t)
+			m.recalls++
+		}
+	}
+}
+
+// Comparison is the present one for an epoch.
+func (m *Memo) Comparison(epoch *manifest.Manifest) Comparison {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	c := Comparison{recalls: m.recalls, Blind: m.Blind.Load()}
+	if source := epoch.Source(); source != nil {
+		c.sourceRises = m.of(source.Cluster().ID).rises
+	}
+	return c
+}
+
+// Noted is what an epoch's parties are to be shown.
+func (m *Memo) Noted(epoch *manifest.Manifest) wire.Noted {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	noted := wire.Noted{Blind: m.Blind.Load(), Tallies: slices.Clone(m.of(epoch.Cluster().ID).Tallies)}
+	if source := epoch.Source(); source != nil {
+		noted.Tallies = append(noted.Tallies, m.of(source.Cluster().ID).Tallies...)
+	}
+	return noted
+}
+
+// Raise takes a tally in the place of its operator's lower ones. Its party must have met those of some comparison.
+func (m *Memo) Raise(epoch ident.ClusterID, t wire.Tally, met Comparison) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	e := m.of(epoch)
+	alike := func(held wire.Tally) bool { return held.Of == t.Of && held.Party == t.Party }
+	stands := func(held wire.Tally) bool {
+		return alike(held) && (held.Count > t.Count || held.Count == t.Count && held.Signature != wire.Tally{}.Signature)
+	}
+	if met.recalls != m.recalls || t.Count == 0 || t.Count > math.MaxInt64 || slices.ContainsFunc(e.Tallies, stands) { // TOML holds no more
+		return
+	}
+	e.Tallies = append(slices.DeleteFunc(slices.Clone(e.Tallies), alike), t)
+	if t.Of == wire.OfKeys {
+		e.rises++
+	}
+	m.announce()
+}
+
+// LostSuccessor reports whether an epoch is known to have a successor whose manifest nobody has.
+func (m *Memo) LostSuccessor(epoch ident.ClusterID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.of(epoch).Succeeded && !slices.ContainsFunc(m.files, func(f Files) bool { return f.Epoch() == epoch && f.History.Successor() != nil })
+}
