@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -208,6 +207,7 @@ func (k *Holder) alarm(kind status.AlarmKind, detail string) {
 // SetManifest takes a later revision. It is a step.
 func (k *Holder) SetManifest(m *manifest.Manifest) {
 	k.revision = m
+	k.dropShown(func(s *shown) bool { return s.gone && m.Coordinator(s.by.Coordinator) == nil })
 	k.succession.SetManifest(m)
 	k.copier.SetManifest(m)
 }
@@ -375,7 +375,7 @@ func (k *Holder) LinkUp(peer ident.Peer) {
 
 // LinkDown implements host.Machine.
 func (k *Holder) LinkDown(peer ident.Peer) {
-	k.shown = slices.DeleteFunc(k.shown, func(s *shown) bool { return s.by == peer })
+	k.unlinkShown(peer)
 	k.maker.LinkDown(peer)
 	k.copier.LinkDown(peer)
 }

@@ -15,7 +15,7 @@ import (
 
 // Parties that all go back to older disks cannot tell what they have lost. So each signs tallies of its keys and freezes,
 // which coordinators keep and show again, to a successor too (rule 41). One of any t operators' tallies is honest. So
-// while a linked coordinator has t that the party falls short of, it gives no coordinator a new key, a whole list, an
+// while a coordinator has t that the party falls short of, it gives no coordinator a new key, a whole list, an
 // unknown key or an estate. Without their signatures, that only tells the one coordinator.
 
 // Freezes is what a Holder knows of its party's.
@@ -27,13 +27,13 @@ type Freezes struct {
 
 type tallying struct {
 	own   [wire.TallyKinds]wire.Tally // as last signed
-	shown []*shown                    // by each linked coordinator that has
+	shown []*shown
 }
 
-// shown is how the party compares with a coordinator's tallies.
+// shown is how the party compares with a coordinator's tallies. A proof outlasts its link, until that coordinator comes with another note.
 type shown struct {
 	by            ident.Peer
-	blind         bool
+	blind, gone   bool
 	unmet         wire.Tallies
 	short, proven [wire.TallyKinds]bool
 }
@@ -128,7 +128,9 @@ func (k *Holder) compare(from ident.Peer, noted wire.Noted, answer answerer) {
 			return
 		}
 		a := wire.KeyAnswer{Each: make([]wire.KeyVerdict, wire.TallyKinds)}
-		s.blind, s.unmet = noted.Blind, unmet
+		if s.blind, s.unmet = noted.Blind, unmet; !s.blind {
+			k.dropShown(func(old *shown) bool { return old.gone && old.by.Identity() == from.Identity() })
+		}
 		for of := range wire.TallyKinds {
 			s.short[of] = k.attested(unmet, of, false)
 			if s.proven[of] = s.short[of] && (s.proven[of] || k.attested(unmet, of, true)); s.short[of] {
@@ -147,17 +149,29 @@ func (k *Holder) compare(from ident.Peer, noted wire.Noted, answer answerer) {
 const restore = "restore the latest backup (docs/runbook.md#keys-lost)"
 
 func (k *Holder) shownBy(peer ident.Peer) *shown {
-	if i := slices.IndexFunc(k.shown, func(s *shown) bool { return s.by == peer }); i >= 0 {
+	if i := slices.IndexFunc(k.shown, func(s *shown) bool { return s.by == peer && !s.gone }); i >= 0 {
 		return k.shown[i]
 	}
 	return nil
+}
+
+func (k *Holder) dropShown(which func(*shown) bool) { k.shown = slices.DeleteFunc(k.shown, which) }
+
+func (k *Holder) unlinkShown(peer ident.Peer) {
+	s := k.shownBy(peer)
+	if s == nil {
+		return
+	}
+	s.gone = true
+	proves := slices.Contains(s.proven[:], true)
+	k.dropShown(func(old *shown) bool { return old.gone && old.by.Identity() == peer.Identity() && (old == s) != proves })
 }
 
 func errShort(of wire.TallyOf, by ident.Peer) error {
 	return fmt.Errorf("it has fewer %v than the cluster had, as coordinator %d shows; unless it is copying them, %s", of, by.Coordinator, restore)
 }
 
-// forgotten is an error while a linked coordinator proves that the party lacks something.
+// forgotten is an error while a coordinator proves that the party lacks something.
 func (k *Holder) forgotten(of wire.TallyOf) error {
 	for _, s := range k.shown {
 		if !s.proven[of] {

@@ -56,6 +56,7 @@ func TestWhatOneCoordinatorHasSeenHoldsForAnother(t *testing.T) {
 	n.create("base")
 	n.pass(time.Second)
 	n.loseAKey("lost")
+	n.kill(n.coordinator(1))
 	other := n.startDesk(0, 3)
 	if o := call(n, other.create, wanting("lost")); o.code() != service.Retry || !strings.Contains(o.refusal.Message, "as coordinator 1 shows") {
 		t.Errorf("the label gets %v, %v", o.value, o.refusal)
@@ -78,6 +79,9 @@ func TestWhatACoordinatorHasSeenHoldsInTheSuccessor(t *testing.T) {
 	n.pass(time.Second)
 	n.loseAKey("lost")
 	n.kill(n.coordinator(1))
+	for _, x := range n.parties() { // so that no running node knows
+		n.restart(x)
+	}
 	next := n.succeed(n.Cluster, 2, 3, partySet(1, 2))
 	n.handOver(next)
 	n.retire(next)

@@ -423,6 +423,10 @@ func TestAKeyFromACoordinatorWithNoNoteMakesUpForNoLostKey(t *testing.T) {
 	other := n.startDesk(0, 3)
 	for _, label := range []string{"as-many", "more"} {
 		n.kill(n.coordinator(1))
+		for _, x := range n.parties() { // which remember what it has shown them
+			n.restart(x)
+		}
+		n.pass(time.Second)
 		if o := call(n, other.create, wanting(label)); o.refusal != nil {
 			t.Fatal(o.refusal)
 		}
