@@ -455,6 +455,7 @@ func (k *Holder) tick() {
 	k.store.Tick()
 	k.succession.Tick()
 	k.copier.Tick()
+	k.reviewShown()
 	k.watchLosses()
 	k.watchRoom()
 }

@@ -26,8 +26,9 @@ type Freezes struct {
 }
 
 type tallying struct {
-	own   [wire.TallyKinds]wire.Tally // as last signed
-	shown []*shown
+	own       [wire.TallyKinds]wire.Tally // as last signed
+	shown     []*shown
+	reviewing bool
 }
 
 // shown is how the party compares with a coordinator's tallies. A proof outlasts its link, until that coordinator comes with another note.
@@ -84,19 +85,19 @@ func (k *Holder) unmet(all wire.Tallies, done func(wire.Tallies, error)) {
 		if k.store.Rebuilding() { // as it is after a power cut
 			err = store.ErrUnread
 		}
-		done(slices.DeleteFunc(all, func(t wire.Tally) bool { return err != nil || k.meets(t, v.Run, v.Heir) }), err)
+		done(slices.DeleteFunc(slices.Clone(all), func(t wire.Tally) bool { return err != nil || k.meets(v, t) }), err)
 	})
 }
 
 // meets counts unconfirmed runs too, since they keep their labels.
-func (k *Holder) meets(t wire.Tally, run, heir func(ident.Digest) *store.Run) bool {
+func (k *Holder) meets(v *store.View, t wire.Tally) bool {
 	switch named := t.Last != (ident.Digest{}); {
 	case t.Of == wire.OfFreezes:
 		return k.freezes().Weight >= t.Count
 	case k.epochOf(t) != k.revision: // a handover regroups runs
-		return !named || heir(t.Last) != nil
+		return !named || v.Heir(t.Last) != nil
 	default:
-		return max(k.store.HeldRuns(), k.RecordedRuns()) >= t.Count && (!named || run(t.Last) != nil)
+		return max(k.store.HeldRuns(), k.RecordedRuns()) >= t.Count && (!named || v.Run(t.Last) != nil)
 	}
 }
 
@@ -167,21 +168,36 @@ func (k *Holder) unlinkShown(peer ident.Peer) {
 	k.dropShown(func(old *shown) bool { return old.gone && old.by.Identity() == peer.Identity() && (old == s) != proves })
 }
 
+// reviewShown drops the proofs of absent coordinators, one after another, once the party has what it lacked.
+func (k *Holder) reviewShown() {
+	i := slices.IndexFunc(k.shown, func(s *shown) bool { return s.gone })
+	if i < 0 || k.reviewing {
+		return
+	}
+	s := k.shown[i]
+	k.reviewing = true
+	k.unmet(s.unmet, func(unmet wire.Tallies, err error) {
+		k.reviewing = false
+		for of := range wire.TallyKinds {
+			s.proven[of] = s.proven[of] && (err != nil || k.attested(unmet, of, false))
+		}
+		held := slices.Contains(k.shown, s)
+		if k.dropShown(func(other *shown) bool { return other == s }); held && slices.Contains(s.proven[:], true) {
+			k.shown = append(k.shown, s)
+		} else {
+			k.reviewShown()
+		}
+	})
+}
+
 func errShort(of wire.TallyOf, by ident.Peer) error {
 	return fmt.Errorf("it has fewer %v than the cluster had, as coordinator %d shows; unless it is copying them, %s", of, by.Coordinator, restore)
 }
 
 // forgotten is an error while a coordinator proves that the party lacks something.
 func (k *Holder) forgotten(of wire.TallyOf) error {
-	for _, s := range k.shown {
-		if !s.proven[of] {
-			continue
-		}
-		// What has come since is mostly still in RAM.
-		s.unmet = slices.DeleteFunc(s.unmet, func(t wire.Tally) bool { return k.meets(t, k.store.Resident, k.store.ResidentHeir) })
-		if s.proven[of] = k.attested(s.unmet, of, false); s.proven[of] {
-			return errShort(of, s.by)
-		}
+	if i := slices.IndexFunc(k.shown, func(s *shown) bool { return s.proven[of] }); i >= 0 {
+		return errShort(of, k.shown[i].by)
 	}
 	return nil
 }

@@ -70,6 +70,22 @@ func TestWhatOneCoordinatorHasSeenHoldsForAnother(t *testing.T) {
 	n.checkWaits(n.succeed(n.Cluster, 2, 3, partySet(1, 2)), "restore the latest backup")
 }
 
+func TestAnAbsentCoordinatorsProofEndsWhenTheKeysAreBack(t *testing.T) {
+	t.Parallel()
+	n, _, _, keeper := rollBackTwo(t)
+	n.proofs = true
+	n.pass(2 * time.Second)
+	n.killAll([]*node{n.coordinator(1), n.coordinator(2)})
+	if n.party(1).forgotten(wire.OfKeys) == nil {
+		t.Fatal("the party has no proof")
+	}
+	n.revive([]*node{keeper})
+	n.pass(time.Second)
+	if o := call(n, n.startDesk(0, 3).create, wanting("new")); o.refusal != nil {
+		t.Error(o.refusal)
+	}
+}
+
 func TestWhatACoordinatorHasSeenHoldsInTheSuccessor(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2, 3, 1)

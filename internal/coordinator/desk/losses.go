@@ -13,7 +13,7 @@ import (
 
 // Each party that links up is shown the tallies that have been kept, until it meets them (rule 41).
 
-// A party is asked again after talliesPause, or after talliesWait if it has not answered.
+// A party is asked again after up to four times talliesPause, or after talliesWait if it has not answered.
 const talliesPause, talliesWait = 250 * time.Millisecond, 2 * time.Second
 
 const maxEarly = 8
@@ -93,7 +93,7 @@ func (d *Desk) takeComparison(from ident.Peer, x *debt, m *wire.KeyAnswer) {
 		x.owes[of] = x.owes[of] && m.Each[of] != wire.KeyDone
 	}
 	if m.Verdict != wire.KeyDone || slices.Contains(m.Each, wire.KeyFailed) {
-		d.showAgainAfter(talliesPause, from, x)
+		d.showAgainAfter(talliesPause*time.Duration(min(x.asked/2, 4)), from, x)
 	}
 	d.NoteTallies(from, m.Tallies)
 	for _, m := range early {
