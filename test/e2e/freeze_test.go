@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -150,7 +152,7 @@ func TestAFreezeOutlastsASuccession(t *testing.T) {
 	c.freezeSome(c.api)
 	next := c.successor(testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3}}).own()
 	c.handOver(next)
-	c.awaitOutput(false, "has a successor", 1, "keys", "freeze", c.Keys[2].ID.String(), "--timeout", "1s")
+	c.awaitOutput(false, "has a successor", 1, "keys", "thaw", c.Keys[0].ID.String(), "--timeout", "1s")
 	moved, behind := c.Coordinators[0], c.Coordinators[1]
 	c.MoveTo(next.Cluster, moved)
 	cell := next.Cluster.Cluster.Manifest.FirstCell
@@ -164,6 +166,39 @@ func TestAFreezeOutlastsASuccession(t *testing.T) {
 	c.tries(api, cell, c.Keys[2], "", true)
 	c.tries(c.Client(behind), 0, c.Keys[2], "", true)
 	c.tries(api, cell, c.Keys[0], "", false)
+}
+
+func TestFreezesSucceedThroughoutAHandover(t *testing.T) {
+	c := start(t, twoOfThree(1)).separate().own()
+	next, api := c.successor(twoOfThree(1)).own(), c.Client(c.Coordinators[0])
+	handing, ended := context.WithCancel(t.Context())
+	var freezing sync.WaitGroup
+	var last string
+	freezing.Go(func() {
+		for i := 0; handing.Err() == nil; i++ {
+			last = fmt.Sprint(i)
+			if _, err := api.Freeze(t.Context(), "", client.Target{Key: c.Keys[1].ID, Path: last}); err != nil {
+				t.Error(err)
+				return
+			}
+		}
+	})
+	t.Cleanup(freezing.Wait)
+	defer ended()
+	c.handOver(next)
+	ended()
+	freezing.Wait()
+	_, err := api.Freeze(t.Context(), "", client.Target{Key: c.Keys[0].ID})
+	c.Must(err)
+
+	c.Kill(c.Parties...)
+	c.dropCopiesOfFreezes()
+	c.Start(c.Coordinators...)
+	c.MoveTo(next.Cluster, c.Coordinators[0])
+	api, cell := c.Client(c.Coordinators[0]), next.Cluster.Cluster.Manifest.FirstCell
+	c.tries(api, cell, c.Keys[2], "", false)
+	c.tries(api, cell, c.Keys[0], "", true)
+	c.tries(api, cell, c.Keys[1], last, true)
 }
 
 func TestAFreezeComesBackFromABackup(t *testing.T) {

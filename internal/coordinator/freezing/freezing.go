@@ -57,8 +57,9 @@ func New(h host.Host, epoch *manifest.Manifest, cell ident.Cell, parties func() 
 // Call is the client's call that a step belongs to.
 type Call struct {
 	service.Approval
-	Age     time.Duration // that its earlier steps took, in any cell
-	Reserve time.Duration // of the rest of its time, for other cells
+	Age     time.Duration     // that its earlier steps took, in any cell
+	Reserve time.Duration     // of the rest of its time, for other cells
+	Taken   freeze.Signatures // a successor's word that it has synced the record to be stored, if that is known
 }
 
 type poll struct {
@@ -107,6 +108,9 @@ func (d *Desk) Store(r *freeze.Record, seen freeze.Seen, call *Call, done func(s
 	var result service.Changed
 	cluster := d.epoch.Cluster()
 	m := wire.FreezeCall{Step: wire.FreezeStore, Records: [][]byte{codec.Append(nil, r.Fields)}}
+	if call.Taken.Present() != 0 {
+		m.Taken = call.Taken[:]
+	}
 	if len(seen) > 0 {
 		m.Request = codec.Append(nil, seen.Fields)
 	}

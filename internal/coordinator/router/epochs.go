@@ -18,7 +18,7 @@ import (
 )
 
 // Epochs implements service.Signer with a [Router] for each epoch that is neither retired nor
-// passed over. They share nothing (rule 23): an ID goes to the epoch of its stamp's
+// passed over. They share only facts (rules 23 and 41): an ID goes to the epoch of its stamp's
 // cell, and new IDs to the newest epoch, once that has been able to sign or if it was there from the start.
 type Epochs struct {
 	cfg   Config
@@ -41,6 +41,7 @@ type epoch struct {
 type chain struct {
 	epochs   []*epoch // newest first
 	stamping *epoch
+	ahead    ahead
 	lookouts []*lookout
 	foreign  []*manifest.Manifest // living epochs that do not list this coordinator
 }
@@ -57,6 +58,7 @@ func (e *Epochs) Adopt(m *manifest.Manifest) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	old, next := e.chain.Load(), new(chain)
+	old.ahead.close()
 	for _, living := range m.Signing() {
 		i := slices.IndexFunc(old.epochs, func(x *epoch) bool { return x.id == living.Cluster().ID })
 		if i < 0 && !e.listedIn(living, m) {
@@ -83,7 +85,7 @@ func (e *Epochs) Adopt(m *manifest.Manifest) {
 	e.chain.Store(next)
 	for _, x := range old.epochs {
 		if !slices.Contains(next.epochs, x) {
-			x.dismiss()
+			x.dismiss("forgot a cell of a retired epoch")
 		}
 	}
 }
@@ -102,11 +104,11 @@ func (x *epoch) show(successor *manifest.Manifest) {
 }
 
 // dismiss gives each cell's machine the time to refuse what it still holds.
-func (x *epoch) dismiss() {
+func (x *epoch) dismiss(why string) {
 	for _, c := range x.view.Load().all {
 		c.Disconnect()
 		time.AfterFunc(lastAnswers, c.Stop)
-		c.Log().Info("forgot a cell of a retired epoch")
+		c.Log().Info(why)
 	}
 }
 
@@ -138,6 +140,7 @@ func (e *Epochs) WasWaiting(cell ident.Cell) {
 func (e *Epochs) tendOnce(now time.Time) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.lookAhead()
 	c := e.chain.Load()
 	for _, x := range c.epochs {
 		x.tendOnce(now)
@@ -256,7 +259,7 @@ func (e *Epochs) Drain() {
 
 // Close is [Router.Close] for every epoch.
 func (e *Epochs) Close() {
-	for _, x := range e.chain.Load().epochs {
+	for _, x := range e.chain.Load().signing() {
 		x.Close()
 	}
 	for _, l := range e.chain.Load().lookouts {

@@ -101,34 +101,54 @@ func (e *Epochs) Certify(ctx context.Context, ch freeze.Change, a service.Approv
 // Store implements service.Freezer. It takes the word of every cell of every epoch that can sign (rule 31).
 func (e *Epochs) Store(ctx context.Context, record *freeze.Record, seen freeze.Seen, a service.Approval) (service.Changed, error) {
 	chain := e.chain.Load()
-	own := chain.of(a.Epoch)
-	var cells []*cell
-	for _, x := range chain.epochs {
-		cells = append(cells, x.view.Load().all...)
+	epochs := chain.signing()
+	stored, err := storeIn(ctx, epochs, record, seen, a, freeze.Signatures{})
+	if err == nil && record.Epoch != epochs[0].id && stored[0].no == nil { // old parties sign only on their successor's word
+		stored, err = storeIn(ctx, epochs, record, seen, a, stored[0].value.Synced)
 	}
-	got, err := gather(ctx, cells, func(c *cell, answer func(outcome[service.Changed])) {
-		c.storeFreeze(record, seen, step(ctx, a, 1), cells, answer)
-	})
 	if err != nil {
 		return service.Changed{}, err
 	}
-	total := service.Changed{Withstands: ident.MaxParties}
+	total := stored[slices.Index(epochs, chain.of(a.Epoch))].value
 	var no *service.Refusal
 	if len(chain.foreign) > 0 {
 		no = &service.Refusal{Message: "an earlier epoch does not list this coordinator; ask another"}
 	}
-	for i, one := range got {
+	for _, one := range stored {
 		no = cmp.Or(no, one.no)
 		total.Withstands = min(total.Withstands, one.value.Withstands)
-		if chain.of(cells[i].number) == own && one.value.Synced.Present() != 0 {
-			total.Synced = one.value.Synced
-		}
 	}
 	if no != nil {
 		return service.Changed{}, &service.Refusal{Code: service.Retry, Message: "the change may hold in only some cells: " + no.Message}
 	}
 	e.remember(ctx, chain, record)
 	return total, nil
+}
+
+// storeIn asks every cell of some epochs at once, and gives an outcome for each epoch.
+func storeIn(ctx context.Context, epochs []*epoch, record *freeze.Record, seen freeze.Seen, a service.Approval, taken freeze.Signatures,
+) ([]outcome[service.Changed], error) {
+	var cells []*cell
+	var epochOf []int
+	all := make([]outcome[service.Changed], len(epochs))
+	for i, x := range epochs {
+		own := x.view.Load().all
+		cells, epochOf = append(cells, own...), append(epochOf, slices.Repeat([]int{i}, len(own))...)
+		all[i].value.Withstands = ident.MaxParties
+	}
+	got, err := gather(ctx, cells, func(c *cell, answer func(outcome[service.Changed])) {
+		call := step(ctx, a, 1)
+		call.Taken = taken
+		c.storeFreeze(record, seen, call, cells, answer)
+	})
+	for i, one := range got {
+		total := &all[epochOf[i]]
+		total.no, total.value.Withstands = cmp.Or(total.no, one.no), min(total.value.Withstands, one.value.Withstands)
+		if one.no == nil && one.value.Synced.Present() != 0 {
+			total.value.Synced = one.value.Synced
+		}
+	}
+	return all, err
 }
 
 // noteWait is for this coordinator's own disk, which must not hold up a freeze or a revocation.

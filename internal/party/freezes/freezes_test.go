@@ -575,7 +575,8 @@ func TestAnOldPartyLetsNoFreezeFallBetweenTwoEpochs(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.successor = next.Manifest
-	c.expect(c.ask(n, c.freezing(3)), wire.FreezeLater, "successor")
+	q := paths("a", 1)
+	c.expect(c.ask(n, q.Thawing(n.Table.States(&q))), wire.FreezeLater, "successor")
 
 	show := func(p, signer ident.Party, sum ident.Digest) bool {
 		c.call(n, wire.FreezeCall{Step: wire.FreezeCarried, Party: p, Digest: sum, Signature: freeze.Holds.Sign(next.Parties[signer-1].Identity(), sum)})

@@ -169,8 +169,8 @@ func (k *Keeper) write(r *round) {
 		return
 	}
 	k.sum = nil
-	if slices.ContainsFunc(r.news, func(n news) bool { return k.cfg.Revision().Find(n.Epoch) != nil }) {
-		k.sumToCarry = nil
+	if slices.ContainsFunc(r.news, k.mustCarry) {
+		k.carryAgain()
 	}
 	written, logged := k.log, k.logged()
 	var err error

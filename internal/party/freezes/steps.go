@@ -23,7 +23,7 @@ var (
 	errNoGate    = errors.New("it is catching up with its peers")
 	errMoved     = errors.New("the keys were frozen or thawed meanwhile, or the marks are not theirs")
 	errOvertaken = errors.New("a key was frozen again after the freeze that this thaw names; to end the later one too, thaw afresh, with its mark")
-	errSucceeded = errors.New("its epoch has a successor; freezing goes on once the handover has ended and this coordinator has the new manifest")
+	errSucceeded = errors.New("its epoch has a successor; thawing goes on once the handover has ended and this coordinator has the new manifest")
 )
 
 type serving struct {
@@ -32,6 +32,8 @@ type serving struct {
 
 	audited audits
 	carried map[ident.Peer]carriages // by the courier that showed them
+	// afterSuccessor is the IDs of freezes that it has certified since it knew of one. No handover need wait for those.
+	afterSuccessor names
 }
 
 // carriages are by party of a successor.
@@ -41,6 +43,7 @@ type carriages [ident.MaxParties + 1]carriage
 type carriage struct {
 	epoch ident.ClusterID
 	sum   ident.Digest
+	level bool // some table of its has been this party's
 }
 
 // replier answers a call, and must be called exactly once.
@@ -214,6 +217,9 @@ func (k *Keeper) certify(m *wire.FreezeCall, reply replier) {
 			reply.refuse(verdict, err)
 			return
 		}
+		if k.cfg.Succeeded() {
+			k.afterSuccessor.add(id[:])
+		}
 		sign := reply.with(wire.FreezeReply{Signature: freeze.Certified.Sign(k.cfg.Secret.Identity(), id)})
 		if k.audited.has(asked) {
 			sign(nil)
@@ -234,7 +240,7 @@ func (k *Keeper) promise(ch *freeze.Change, now freeze.States, added int, asked 
 		added = 0
 	}
 	switch {
-	case k.cfg.Succeeded():
+	case ch.Thaw && k.cfg.Succeeded(): // whose policies may name another owner
 		return wire.FreezeLater, errSucceeded
 	case overtaken(ch, now):
 		return wire.FreezeOvertaken, errOvertaken
@@ -302,8 +308,8 @@ func (k *Keeper) store(m *wire.FreezeCall, reply replier) {
 
 func (k *Keeper) acknowledge(m *wire.FreezeCall, r *freeze.Record, now freeze.States, reply replier) {
 	switch {
-	case k.cfg.Succeeded() && r.Epoch == k.cfg.Cluster.ID: // it may have signed the estate without this one
-		reply.refuse(wire.FreezeLater, errSucceeded)
+	case k.mayMissSuccessor(r, m.Taken):
+		reply.refuse(wire.FreezeLater, errUntaken)
 	case !obeysAll(&r.Change, now):
 		reply.refuse(wire.FreezeLater, errMoved)
 	default:

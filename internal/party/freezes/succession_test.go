@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/freeze"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
@@ -37,6 +38,25 @@ func TestASuccessorsOwnFreezeHoldsUpNoHandover(t *testing.T) {
 		r.Certificate[i] = freeze.Certified.Sign(party.Identity(), r.ID())
 	}
 	if c.expect(c.store(n, r), wire.FreezeDone, ""); !n.Carried(next.Manifest.Cluster()) {
+		t.Error("the freezes no longer count as carried")
+	}
+}
+
+func TestAFreezeDuringAHandoverIsDoneOnTheSuccessorsWordAndHoldsNothingUp(t *testing.T) {
+	c := newCell(t)
+	c.make(c.freezing(1))
+	n, next := c.nodes[0], c.succeed(c.Cluster)
+	c.carry(n, next)
+	r := c.certify(c.freezing(2))
+	store := wire.FreezeCall{Step: wire.FreezeStore, Records: [][]byte{codec.Append(nil, r.Fields)}}
+	for _, party := range next.Parties[:2] {
+		if c.expect(c.call(n, store), wire.FreezeLater, "successor"); !n.stops(2) {
+			t.Fatal("the key signs meanwhile")
+		}
+		store.Taken = append(store.Taken, freeze.Synced.Sign(party.Identity(), r.ID()))
+	}
+	c.expect(c.call(n, store), wire.FreezeDone, "")
+	if c.call(n, wire.FreezeCall{Step: wire.FreezeSum}); !n.Carried(next.Manifest.Cluster()) {
 		t.Error("the freezes no longer count as carried")
 	}
 }

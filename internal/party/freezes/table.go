@@ -173,7 +173,8 @@ func (k *Keeper) rebuild() {
 			}
 			k.hadWeight = max(k.hadWeight, k.Table.Weight())
 			k.loaded(left)
-			k.remains, k.sum, k.sumToCarry, k.Table.shelving = nil, nil, nil, t.shelving
+			k.remains, k.sum, k.Table.shelving = nil, nil, t.shelving
+			k.carryAgain()
 			k.Table.Become(&t.Table)
 			k.cfg.Announce(k.log.head, k.Table.Weight())
 			k.announced = k.log.head

@@ -56,6 +56,20 @@ func (m *Memo) Files() (_ []Files, version uint64) {
 	return slices.Clone(m.files), m.filesVersion
 }
 
+// Successor is the furthest manifest that is known to follow an epoch, or nil.
+func (m *Memo) Successor(epoch ident.ClusterID) *manifest.Manifest {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.successor(epoch)
+}
+
+func (m *Memo) successor(epoch ident.ClusterID) *manifest.Manifest {
+	if i := slices.IndexFunc(m.files, func(f Files) bool { return f.Epoch() == epoch }); i >= 0 {
+		return m.files[i].History.Successor()
+	}
+	return nil
+}
+
 // AddFiles merges in some of an epoch's signed files. The first manifest is one of its revisions.
 func (m *Memo) AddFiles(manifests []*manifest.Manifest, policies []*policy.Signed) {
 	m.mu.Lock()

@@ -104,5 +104,5 @@ func (m *Memo) Raise(epoch ident.ClusterID, t wire.Tally, met Comparison) {
 func (m *Memo) LostSuccessor(epoch ident.ClusterID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.of(epoch).Succeeded && !slices.ContainsFunc(m.files, func(f Files) bool { return f.Epoch() == epoch && f.History.Successor() != nil })
+	return m.of(epoch).Succeeded && m.successor(epoch) == nil
 }

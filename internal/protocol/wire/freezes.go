@@ -29,7 +29,7 @@ type FreezeStep uint8
 const (
 	FreezeRead        FreezeStep = iota // Client, Tag and Request; States
 	FreezeCertify                       // the same; Signature
-	FreezeStore                         // Records, and for a single one maybe Request; for a single one, Signature
+	FreezeStore                         // Records, and for a single one maybe Request and Taken; for a single one, Signature
 	FreezeFetch                         // After; Records, Last and More
 	FreezeSum                           // nothing; Digest and Signature
 	FreezeCarried                       // the Party of a successor, with its sum's Digest and Signature; nothing
@@ -66,7 +66,8 @@ type FreezeCall struct {
 	Tag     ident.Tag
 	Request []byte // a freeze.Query, a freeze.Change or a freeze.Seen
 	Records [][]byte
-	After   ident.Edition // a place in the party's log, or zero for its start
+	Taken   []freeze.Signature // by party of a successor: that it has synced the one record
+	After   ident.Edition      // a place in the party's log, or zero for its start
 
 	Party     ident.Party
 	Digest    ident.Digest
@@ -84,6 +85,7 @@ func (m *FreezeCall) Fields(c *codec.Codec) {
 	c.Fixed(m.Tag[:])
 	c.Bytes(&m.Request, freeze.MaxBytes)
 	freezeRecords(c, &m.Records)
+	codec.List(c, &m.Taken, ident.MaxParties, func(s *freeze.Signature, c *codec.Codec) { c.Fixed(s[:]) })
 	m.After.Fields(c)
 	codec.Uint(c, &m.Party)
 	c.Fixed(m.Digest[:])
