@@ -70,6 +70,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Every operator allows the exact list of an import](importing-keys.md) | A client's right to import | Argued: one stolen token could give labels keys that it knows. 60,000 keys come in within 15 s. | Yes |
 | [Operators deal an export, and running parties never do](exporting-keys.md) | A courier, as in a succession | Argued: no message can then make a party give shares away. Reading the rule first found seven flaws. | Yes |
 | [Parties certify a freeze, and the certificate is the record](freezing-keys.md) | The owner signs it | Argued: nobody can tell when an owner signed. A million frozen paths add 1 to 2% to the parties' CPU. | Yes |
+| [A coordinator keeps one memo for all epochs, and a party serves it only once it has that](facts.md) | A log of certified claims and waivers | Argued: no new certificate, and 4 MiB at a gateway in place of up to 400 MB. It ended eight wrong answers. | Yes |
 | [A freeze's mark is chosen before its first try](identity-of-freezes.md) | A record that says which try succeeded | Argued: a fourth round trip and a new format, and it would not free marks of the clock | Yes |
 | [A call about freezes waits for its answer](waiting-for-freezes.md) | Refuse it after a second, and let it go on for its repeat | That caused four more bugs. On starved parties 9,000 paths failed 3 times of 3, and now take 7 to 31 s. | Yes |
 | [Pin the cluster's ID in the party's secret](setup-and-policy.md) | Trust any manifest that the operator signed | Argued: a host could choose its own witnesses | Yes |

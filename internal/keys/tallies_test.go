@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -133,6 +134,40 @@ func TestTalliesThatTooFewHaveSignedHoldUpOnlyTheirCoordinator(t *testing.T) {
 	n.handOver(next)
 	if n.checkInherited(next, keys); n.losers() != 0 {
 		t.Errorf("parties %v raise an alarm", n.losers())
+	}
+}
+
+func TestAPartyThatRebuildsItsSharesDeniesNoKey(t *testing.T) {
+	t.Parallel()
+	for seed := range seedCount(8) {
+		n := newNetwork(t, 2, 3, seed)
+		n.proofs = true
+		for i := range 10 {
+			n.create(fmt.Sprint(i))
+		}
+		n.beat()
+		all := n.parties()
+		n.killAll(all)
+		n.meddle = func(p *packet) bool {
+			if m, is := p.m.(*wire.KeyAnswer); is && slices.Contains(m.Each, wire.KeyFailed) {
+				t.Errorf("seed %d: %v says that it lacks keys", seed, p.from.peer)
+			}
+			return true
+		}
+		n.revive(all)
+		if n.beat(); n.losers() != 0 {
+			t.Errorf("seed %d: parties %v raise the alarm", seed, n.losers())
+		}
+	}
+}
+
+func TestFreezesThatAreNotSyncedAreInNoTally(t *testing.T) {
+	t.Parallel()
+	x := newNetwork(t, 2, 3, 1).party(1)
+	for synced, tallies := range map[bool]int{false: 1, true: 2} {
+		if x.cfg.Freezes = func() Freezes { return Freezes{Weight: 1, Synced: synced} }; len(x.Tallies()) != tallies {
+			t.Errorf("with synced %t, it signs %v", synced, x.Tallies())
+		}
 	}
 }
 

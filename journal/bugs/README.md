@@ -235,9 +235,12 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A freeze called a key unknown that the coordinator knew to be lost](freeze-calls-lost-key-unknown.md)
 - [Under a rate limit of 2 or 3 a second, `keys freeze` never succeeded](freeze-never-fits-small-rate-limit.md)
 - [With too few parties, a freeze was refused after more than a second](freeze-refused-after-over-a-second.md)
+- [During a handover a freeze was refused, and the key signed](freeze-refused-during-handover.md)
 - [A freeze with the key's present mark succeeded, and froze nothing](freeze-succeeds-and-key-signs.md)
 - [After a further successor, no freeze or thaw succeeded until the retirement](freezes-fail-after-further-successor.md)
+- [Freezes that a coordinator learned before its note's volume was mounted never reached that volume](freezes-miss-late-volume-of-note.md)
 - [Freezes that other parties certify take a smaller party past its memory](freezes-pass-a-partys-memory.md)
+- [While lost freezes were given back, a frozen key's job got its signature](frozen-job-answered-while-freezes-return.md)
 - [A frozen key still answered a repeated job or Transit call](frozen-key-answers-repeated-job.md)
 - [A restored PostgreSQL that first ran with `fsync` off was taken past the gateway's note](fsync-off-takes-store-past-note.md)
 - [A full coordinator closed gRPC connections without a word, and so cut calls off](full-coordinator-cuts-calls-off.md)
@@ -250,6 +253,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A hand-over gives a `never_signed` ID a signature that was made under another ID](hand-over-takes-another-ids-signature.md)
 - [`succession run` succeeded for a successor that could list and make no key](handover-ends-in-blank-successor.md)
 - [Four old parties that had lost a key ended a handover without it](handover-ends-without-some-keys.md)
+- [A handover ended while another coordinator knew of lost keys, and a label got a second key](handover-ignores-other-coordinators-note.md)
 - [`succession run` waited for ever for an old cell that had been removed](handover-stuck-after-old-cell-removed.md)
 - [10,000 JSON or gRPC callers seemed to collapse a busy coordinator, and the harness was to blame](harness-caps-calls-of-a-crowd.md)
 - [The harness's sessions multiplied an overload](harness-multiplies-an-overload.md)
@@ -408,6 +412,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With the job space set, one foreign gateway on the list failed every job](pinned-jobs-fail-at-a-foreign-gateway.md)
 - [A planned stop lost returned signatures while a fellow signer was frozen](planned-stop-loses-orphans.md)
 - [With `lib/pq` behind PgBouncer, one cancelled `SignJob` made other processes' jobs fail](pooler-keeps-cancelled-statement.md)
+- [A crash and then a power cut raised `rolled_back` for a freeze that never succeeded](power-cut-after-crash-called-rollback.md)
+- [A power cut soon after keys were made raised `rolled_back`](power-cut-called-rollback.md)
 - [A file that a power cut had left blank raised `storage_damaged` a day later](power-cut-false-damage-later.md)
 - [A power cut could bring back the mark of a restore](power-cut-revives-restored-mark.md)
 - [Pruning a large file store made jobs late, and they stayed slow](prune-makes-file-store-slow.md)
@@ -482,6 +488,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Parties on old disks could skip a restored party's freezes for good](restored-freeze-never-spreads.md)
 - [A job store whose files were put back signed its latest jobs again](restored-job-store-signs-again.md)
 - [A new cell that was filled by a restore signed before any other knew of it](restored-new-cell-ids-called-unknown.md)
+- [An old epoch that was restored after its handover confirmed a freeze, and the successor signed](restored-old-epoch-confirms-freeze.md)
+- [`policy await` passed in an old epoch that was restored after its handover, and the successor signed](restored-old-epoch-confirms-revocation.md)
 - [An old epoch that was restored forgot its successor, and a label got two keys](restored-old-epoch-forgets-successor.md)
 - [A party that could not write its results signed on, and said that all was well](results-unwritable-no-alarm.md)
 - [`succession check` could not read a clear secret beside a sealed one](retire-check-cannot-read-clear-secret.md)
@@ -504,6 +512,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A coordinator that ran through a rollback called a key unknown, unless it had heard all four parties](rollback-doubt-needs-all-four-heard.md)
 - [After a rollback of all seven parties, labels got second keys in silence](rollback-of-all-goes-unseen.md)
 - [Four parties that were rolled back to before a key called it unknown](rolled-back-quorum-calls-key-unknown.md)
+- [A successor that was rolled back signed, though the old epoch and the coordinator had the freeze](rolled-back-successor-ignores-old-epochs-freeze.md)
 - [Restarts in turn beside an unfinished run stopped every group's listings](rolling-restart-stops-all-listings.md)
 - [Three parties that returned set off a rush of refill, which made calls late](rush-of-refill-after-restarts.md)
 - [During a succession, `--safe-to-restart` passed for an old party that was one of the last four](safe-to-restart-ignores-old-epoch.md)
@@ -585,9 +594,11 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A handover ended although the new policies lifted a cap](succession-lifts-cap-on-keys.md)
 - [A successor's backup was useless without one file that holds no key](successor-backup-lacks-ending.md)
 - [The old epoch called a key unknown that its successor had confirmed](successor-key-called-unknown.md)
+- [A coordinator gave a lost freeze back to the old epoch, and signed with that key in the successor](successor-lacks-freeze-that-coordinator-kept.md)
 - [For a signed ID with a stray first character, the refusal suggested a new ID](suggested-id-signs-twice.md)
 - [The steps for systemd gave a gateway no access to its client's secret or tokens](systemd-gateway-cannot-read-its-files.md)
 - [A removed cell answered for freezes that it never got](thaw-succeeds-and-key-stays-frozen.md)
+- [A thaw succeeded while lost freezes were given back, and the key then stayed frozen](thaw-undone-while-freezes-return.md)
 - [Behind a thin link, a restarted coordinator fetches commitments for ever](thin-link-never-recovers.md)
 - [Links without UDP stayed late after their uplink had overflowed](thin-uplink-without-udp-stays-late.md)
 - [A flood left two tiny files for each that was thinned](thinning-leaves-tiny-files.md)

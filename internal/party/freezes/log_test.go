@@ -2,8 +2,10 @@ package freezes
 
 import (
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
+	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/freeze"
 )
@@ -32,5 +34,24 @@ func TestAFreezeThatWasReadAtTheStartIsSyncedBeforeItIsAcknowledged(t *testing.T
 	n.disk.LoseUnsynced(func(int) int { return 0 })
 	if !c.restart(6, n.disk).stops(1) {
 		t.Error("a power cut lost the freeze")
+	}
+}
+
+func TestWhatAStartReadsCountsOnlyOnceItIsSynced(t *testing.T) {
+	c := newCell(t)
+	c.make(c.freezing(1))
+	data, _ := c.nodes[0].disk.Read(logName)
+	d := memdisk.New(time.Now)
+	if err := d.Append(logName, data, false); err != nil {
+		t.Fatal(err)
+	}
+	n := c.restart(0, d)
+	if n.Synced() {
+		t.Error("what was only read counts as synced")
+	}
+	n.host.Run()
+	d.LoseUnsynced(func(int) int { return 0 })
+	if !n.Synced() || !c.restart(0, d).stops(1) {
+		t.Error("the start does not sync the log")
 	}
 }
