@@ -92,7 +92,8 @@ func refusedWith(err error, code service.Code) bool {
 
 func (s *saga) createKey(n *node, label string) {
 	v, r := s.visit(n), service.CreateKeys{Group: service.DefaultGroup, Labels: []string{label}}
-	fact, call := s.ledger.Ask(ledger.Fact{Kind: ledger.Label, Epoch: v.era.number, Label: label}), s.ledger.Call(v.via, v.cells[0])
+	call := s.ledger.Call(v.via, v.cells[0])
+	fact := s.ledger.Ask(ledger.Fact{Kind: ledger.Label, Epoch: v.era.number, Label: label, Call: call})
 	var made service.Created
 	s.converse(v, "create "+label, func(ctx context.Context) (err error) {
 		made, err = v.Keys().Create(ctx, r, v.approve(r))

@@ -167,6 +167,7 @@ func (s *saga) halt(n *node, end func(*process)) {
 		s.dismissCourier()
 	}
 	n.process, n.run = nil, nil
+	s.ledger.Stop(n.Node)
 }
 
 // install gives a node a later manifest.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -11,8 +10,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"testing"
-
-	"keelway.example/oncesig/internal/testing/sim/ledger"
 )
 
 var (
@@ -70,68 +67,55 @@ func TestSagas(t *testing.T) {
 	t.Logf("%d sagas, %d failed", *sagaCount, failed)
 }
 
-// retold is faults that sagas have found. One that is still open gives the promise that it breaks.
-var retold = []struct {
-	name, script string
-	open         error
-}{
+// retold is faults that sagas have found.
+var retold = []struct{ name, script string }{
 	{
 		"restored-old-epoch-confirms-freeze",
 		"4-of-7 1; save A; succeed; handover c1; rest; stop c1,c2; restore e1 A; start e1,c1; rest; freeze first c1; install c1; rest; check",
-		nil,
 	},
 	{
 		"restored-old-epoch-confirms-freeze, with no note",
 		"2-of-3 1; save A; succeed; handover c1; wipe c1,c2; restore e1 A; start e1,c1; rest; freeze first c1; install c1; rest; check",
-		nil,
 	},
 	{
 		"restored-old-epoch-confirms-revocation",
 		"4-of-7 1; save A; succeed; handover c1; rest; stop c1,c2; restore e1 A; start e1,c1; rest; revoke first c1; handover c1; install c1; rest; check",
-		nil,
 	},
 	{
 		"restored-old-epoch-confirms-revocation, with no note",
 		"2-of-3 1; save A; succeed; handover c1; wipe c1,c2; restore e1 A; start e1,c1; rest; revoke first c1; install c1; rest; check",
-		nil,
 	},
 	{
 		"successor-lacks-freeze-that-coordinator-kept",
 		"4-of-7 1; save A; stop c1; freeze first c2; stop c2; restore e1 A; start e1,c1; succeed; handover c1; install c1,c2; start c2; rest; check",
-		nil,
 	},
 	{
 		"rolled-back-successor-ignores-old-epochs-freeze",
 		"4-of-7 1; succeed; handover c1; install c1,c2; rest; save A; stop c2; freeze first c1; stop c1; rollback e2 A; start e2,c2; rest; check",
-		nil,
 	},
 	{
 		"handover-ignores-other-coordinators-note",
 		"4-of-7 1; save A; stop c1; create a c2; rest; restore e1 A; start e1,c1; rest; succeed; handover c1; install c1,c2; rest; create a c2",
-		nil,
 	},
 	{
 		"a label that another coordinator has confirmed",
 		"2-of-3 1; save A; stop c1; create a c2; restore e1 A; start e1,c1; rest; create a c1",
-		nil,
 	},
 	{
 		"a revocation that only a coordinator's disk has",
 		"2-of-3 1; save A; stop c2; revoke first c1; stop c1; rollback e1 A; start e1,c1; rest; check",
-		nil,
 	},
 	{
 		"a thaw in an old epoch that is restored after its handover",
 		"2-of-3 1; freeze first c1; rest; save A; succeed; handover c1; wipe c1,c2; restore e1 A; start e1,c1; rest; thaw first c1; install c1; rest; check",
-		nil,
 	},
-	{"a power cut in a new cell", "2-of-3 1253; grow; wait 34ms; cut e1.2", nil},
+	{"a power cut in a new cell", "2-of-3 1253; grow; wait 34ms; cut e1.2"},
 }
 
 func TestSagasThatOnceFailed(t *testing.T) {
 	alone(t)
 	for _, c := range retold {
-		t.Run(c.name, func(t *testing.T) { retell(t, c.script, c.open) })
+		t.Run(c.name, func(t *testing.T) { retell(t, c.script) })
 	}
 }
 
@@ -165,16 +149,16 @@ func TestASuccessorObeysWhatItsPredecessorRevokesAndNoMore(t *testing.T) {
 		"no retirement ends it":                       forgotten + "retire; rest; denies first c1; obey; rest; retire; rest; denies first c1",
 		"the retirement frees the new operators":      forgotten + "obey; rest; retire; rest; enable first; rest; signs first c1",
 	} {
-		t.Run(name, func(t *testing.T) { retell(t, "2-of-3 1;"+text, nil) })
+		t.Run(name, func(t *testing.T) { retell(t, "2-of-3 1;"+text) })
 	}
 }
 
-func retell(t *testing.T, text string, expected error) {
+func retell(t *testing.T, text string) {
 	sc, err := parseScript(text)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := tell(t, sc, nil).Err; !errors.Is(err, expected) {
-		t.Errorf("got %v, and expected %v\n-saga '%v'", err, expected, sc)
+	if err := tell(t, sc, nil).Err; err != nil {
+		t.Errorf("%v\n-saga '%v'", err, sc)
 	}
 }

@@ -88,9 +88,13 @@ func (c *Call) mayBeFrozen(key string) bool {
 
 // Named judges word that a label has a key.
 func (c *Call) Named(label, key string) error {
-	// Once a label has been forgotten and given again, either key may turn up.
-	given := slices.ContainsFunc(c.l.facts, func(f *Fact) bool { return f.confirmed && f.Label == label && f.Key == key })
-	if f := c.find(Label, func(f *Fact) bool { return f.Label == label }); f != nil && !given {
+	named := func(f *Fact) bool { return f.Label == label }
+	// Once a label has been forgotten and given again, either key may turn up. That call's answer may have been lost.
+	given := slices.ContainsFunc(c.l.facts, func(f *Fact) bool {
+		unheard := !f.confirmed && f.Call != nil && f.Call != c && len(c.l.replaced) > 0 && f.Call.find(Label, named) == nil
+		return named(f) && (unheard || f.confirmed && f.Key == key)
+	})
+	if f := c.find(Label, named); f != nil && !given {
 		return c.broke(ErrSecondKey, f)
 	}
 	return nil

@@ -9,6 +9,8 @@
 //   - at the end of a handover, what bound the old parties, if it is a new party;
 //   - after a rollback or a restore, what it knew when the copy was made.
 //
+// Word of a lost key comes from a coordinator alone, and a party need keep it only until it stops or that one loses its disk.
+//
 // A fact binds a call if the call's coordinator must know it, or any t parties of the call's cell include one
 // that must, or no more of them have lost their disks than the confirmation said that it withstands.
 package ledger
@@ -67,6 +69,7 @@ type Fact struct {
 	Label string // of a Label
 	Key   string // which a Label has once it is confirmed
 	Ends  *Fact  // the freeze that a Thaw names
+	Call  *Call  // that asks for a Label
 
 	asked, answered moment
 	confirmed       bool
@@ -93,10 +96,13 @@ func (m Memory) clone() Memory {
 	return c
 }
 
+// lacks reports whether a fact is the label of a key that the disk need not have.
+func (m Memory) lacks(f *Fact) bool { return f.Kind == Label && !m.has[f] }
+
 // Backup is the part that a backup of the disk must hold.
 func (m Memory) Backup() Memory {
 	b := m.clone()
-	maps.DeleteFunc(b.knows, func(f *Fact, _ bool) bool { return f.Kind == Revocation || f.Kind == Label && !m.has[f] })
+	maps.DeleteFunc(b.knows, func(f *Fact, _ bool) bool { return f.Kind == Revocation })
 	return b
 }
 
@@ -127,12 +133,31 @@ func (l *Ledger) disk(n Node) Memory {
 }
 
 // Save is for a copy of a node's disk.
-func (l *Ledger) Save(n Node) Memory { return l.disks[n].clone() }
+func (l *Ledger) Save(n Node) Memory {
+	m := l.disks[n].clone()
+	maps.DeleteFunc(m.knows, func(f *Fact, _ bool) bool { return n.IsParty() && m.lacks(f) })
+	return m
+}
 
 // Replace is for a node that gets another disk. The zero Memory is an empty one.
+// That is how the runbook has a coordinator's owner give up the lost keys that it knew of.
 func (l *Ledger) Replace(n Node, m Memory) {
+	old := l.disks[n]
 	if l.disks[n] = m.clone(); n.IsParty() {
 		l.replaced[n] = l.tick()
+		return
+	}
+	for other, d := range l.disks {
+		if other.IsParty() {
+			maps.DeleteFunc(d.knows, func(f *Fact, _ bool) bool { return d.lacks(f) && old.knows[f] })
+		}
+	}
+}
+
+// Stop is for a node that stops. A party keeps word of a key that it lacks in RAM alone.
+func (l *Ledger) Stop(n Node) {
+	if n.IsParty() {
+		l.disks[n] = l.Save(n)
 	}
 }
 
@@ -225,7 +250,7 @@ func (l *Ledger) Rest(links []Link) {
 			reached := func(o Node) bool {
 				return o == n || slices.Contains(links, Link{n, o}) || slices.Contains(links, Link{o, n})
 			}
-			if l.count(n.Cell, reached) >= l.t && l.holds(f, n.Cell) {
+			if l.count(n.Cell, reached) >= l.t && l.holds(f, n.Cell) && f.Kind != Label {
 				l.disk(n).knows[f] = true
 			}
 		}
@@ -244,7 +269,7 @@ func (l *Ledger) pass(from, to Node, epoch int) bool {
 	before := len(sink.knows) + len(sink.has)
 	peers := from.IsParty() && to.IsParty()
 	for f := range source.knows {
-		if peers || f.Epoch <= epoch {
+		if (peers || f.Epoch <= epoch) && (!from.IsParty() || !source.lacks(f)) {
 			sink.knows[f] = true
 		}
 	}
