@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/keys/catchup"
@@ -25,6 +26,9 @@ type Freezes struct {
 	CaughtUp bool
 }
 
+// checkEvery bounds the signatures that one link can have a party check in its steps (rule 33).
+const checkEvery = 100 * time.Millisecond
+
 type tallying struct {
 	own       [wire.TallyKinds]wire.Tally // as last signed
 	shown     []*shown
@@ -36,6 +40,7 @@ type shown struct {
 	by            ident.Peer
 	blind, gone   bool
 	unmet         wire.Tallies
+	checkAt       time.Duration
 	short, proven [wire.TallyKinds]bool
 }
 
@@ -132,9 +137,13 @@ func (k *Holder) compare(from ident.Peer, noted wire.Noted, answer answerer) {
 		if s.blind, s.unmet = noted.Blind, unmet; !s.blind {
 			k.dropShown(func(old *shown) bool { return old.gone && old.by.Identity() == from.Identity() })
 		}
+		check := k.host.Now() >= s.checkAt
+		if check && len(unmet) > 0 {
+			s.checkAt = k.host.Now() + checkEvery
+		}
 		for of := range wire.TallyKinds {
 			s.short[of] = k.attested(unmet, of, false)
-			if s.proven[of] = s.short[of] && (s.proven[of] || k.attested(unmet, of, true)); s.short[of] {
+			if s.proven[of] = s.short[of] && (s.proven[of] || check && k.attested(unmet, of, true)); s.short[of] {
 				a.Each[of] = wire.KeyFailed
 			}
 			// Another cell may only be ahead, and so may a peer.

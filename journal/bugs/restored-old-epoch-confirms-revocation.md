@@ -4,7 +4,7 @@
 
 **Cause.** It went by the parties' word, and they had forgotten their successor.
 
-**Fix.** A coordinator keeps the successor's manifest in [one memo](../facts.md), and the parties take that before they answer.
+**Fix.** A coordinator keeps the successor's manifest in [one memo](../facts.md), and the parties take that before they answer. If nobody knows of the successor, [it obeys the revocation](../revocations-across-epochs.md).
 
 **Test.** `TestSagasThatOnceFailed` in `internal/testing/sim`.
 

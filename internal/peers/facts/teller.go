@@ -2,6 +2,7 @@ package facts
 
 import (
 	"cmp"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host"
@@ -10,6 +11,9 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 )
+
+// tellEvery spaces the news of freezes, which the parties mostly have, and hear from every coordinator.
+const tellEvery = 500 * time.Millisecond
 
 // Teller is a [relay.Relay] between a memo and the parties of one cell. Its methods are steps.
 type Teller struct {
@@ -21,6 +25,7 @@ type Teller struct {
 	// What the relay has been given of the memo.
 	filesVersion uint64
 	head         ident.Edition
+	tellAt       time.Duration
 }
 
 // NewTeller returns one with no links.
@@ -57,8 +62,8 @@ func (t *Teller) Tick() {
 			t.adopt(&all[i])
 		}
 	}
-	if _, head := t.memo.Freezes(); head != t.head {
-		t.head = head
+	if _, head := t.memo.Freezes(); head != t.head && t.host.Now() >= t.tellAt {
+		t.head, t.tellAt = head, t.host.Now()+tellEvery
 		t.SetFreezes(head, head.Version)
 	}
 	t.reader.Advance()
@@ -79,6 +84,7 @@ func (t *Teller) adopt(f *Files) {
 
 // LinkUp lists all that the memo has now.
 func (t *Teller) LinkUp(peer ident.Peer) {
+	t.tellAt = 0
 	t.Tick()
 	t.Relay.LinkUp(peer)
 }
