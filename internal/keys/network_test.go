@@ -243,8 +243,8 @@ func (n *network) giveUpLost() {
 		n.openDesk(x)
 		for _, p := range n.parties() {
 			old.LinkDown(p.peer)
-			p.Holder.LinkDown(x.peer)
-			p.Holder.LinkUp(x.peer)
+			p.LinkDown(x.peer)
+			p.LinkUp(x.peer)
 			x.desk.LinkUp(p.peer)
 		}
 	}
