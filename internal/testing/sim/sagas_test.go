@@ -11,8 +11,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"testing"
-
-	"keelway.example/oncesig/internal/testing/sim/ledger"
 )
 
 var (
