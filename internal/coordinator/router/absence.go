@@ -72,7 +72,7 @@ func (q question[Request, Result]) askServing(ctx context.Context, v *view, r Re
 	there, leave := context.WithCancel(ctx)
 	defer leave()
 	go func() {
-		for range loop.Beats(there, tendInterval) {
+		for range loop.Beats(there, TendInterval) {
 			if replaced() {
 				leave()
 			}

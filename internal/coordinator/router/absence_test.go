@@ -127,7 +127,7 @@ func (d *dying) Find(ctx context.Context, _ service.FindKey, _ service.Approval)
 
 func TestAQuestionLeavesACellThatFailsUnderIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*tendInterval)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*TendInterval)
 		defer cancel()
 		first := new(dying)
 		v := &view{stamps: []*cell{{fitness: first, keys: first}, {fitness: readyCell{}, keys: shelf{labels: "a"}}}}

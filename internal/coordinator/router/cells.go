@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	tendInterval = 2 * host.Phase
+	// TendInterval is the period for [Epochs.Tend].
+	TendInterval = 2 * host.Phase
 	// settling is how long a new cell's stamps are held back, so that the other
 	// coordinators have read the manifest before a retry brings them one.
 	settling = 2 * time.Second
@@ -28,7 +29,7 @@ const (
 	retirement = 15 * time.Minute
 	// lastAnswers is longer than any call waits for its answer.
 	lastAnswers = 2 * time.Second
-	// busyCalls in one tendInterval keep a cell out of standby for busySpell.
+	// busyCalls in one TendInterval keep a cell out of standby for busySpell.
 	busyCalls = 100
 	busySpell = time.Second
 )

@@ -58,7 +58,7 @@ func TestNewIDsLeaveAnUnfitCellAndReturn(t *testing.T) {
 		}
 		for _, state := range []readyCell{fit, unfit, fit} {
 			home.fitness = state
-			for end := now.Add(2 * warming); now.Before(end); now = now.Add(tendInterval) {
+			for end := now.Add(2 * warming); now.Before(end); now = now.Add(TendInterval) {
 				r.tendOnce(now)
 			}
 			if serving := r.view.Load().serving(); serving == nil || (serving == home) != (state == fit) {

@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -112,9 +112,9 @@ func (x *epoch) dismiss(why string) {
 	}
 }
 
-// Tend follows the passing of time and the cells' health until ctx ends.
-func (e *Epochs) Tend(ctx context.Context) {
-	for now := range loop.Beats(ctx, tendInterval) {
+// Tend follows the passing of time and the cells' health, at each beat.
+func (e *Epochs) Tend(beats iter.Seq[time.Time]) {
+	for now := range beats {
 		e.tendOnce(now)
 	}
 }

@@ -6,9 +6,11 @@ import (
 	"os"
 	"sync"
 
+	"keelway.example/oncesig/internal/coordinator/router"
 	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/host/console"
+	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/config"
@@ -108,7 +110,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 		defer cancel()
 		serveErr = server.Serve(callers)
 	})
-	running.Go(func() { r.Tend(ctx) })
+	running.Go(func() { r.Tend(loop.Beats(ctx, router.TendInterval)) })
 	running.Go(func() { gateways.watchStanding(ctx, server) })
 	go noteWaiting(ctx, r, cfg.KeysNote()+waitingSuffix, log) // its disk may hang
 	log.Info("coordinator started", "version", status.Version, "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "tls", api.TLS != nil,

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing/fstest"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator"
@@ -16,6 +17,7 @@ import (
 	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/keys/handover"
 	"keelway.example/oncesig/internal/node/config"
@@ -148,7 +150,14 @@ func (s *saga) runCoordinator(n *node) {
 	s.outside(func() { go note.Keep(run.ctx, log) })
 	s.outside(func() {
 		run.Adopt(n.manifest)
-		go run.Tend(run.ctx)
+		go run.Tend(func(tend func(time.Time) bool) {
+			for range loop.Beats(run.ctx, router.TendInterval) {
+				time.Sleep(time.Duration(n.Number)) // or two coordinators would link to a successor in any order
+				if run.ctx.Err() != nil || !tend(time.Now()) {
+					return
+				}
+			}
+		})
 	})
 }
 
