@@ -55,4 +55,4 @@ The plan expected about 900 fewer lines. There are more than before: LINES. The 
 
 ## Tests and planted breaks that went
 
-`TestOnlyAFrozenKeyWaitsUntilEveryLaneHasBeenTold` and the break "a key signs before the parties have its freeze back" went with the reminder; the gate's tests and breaks take their place. `TestAPartyThatLinksUpAgainIsOnlyBehind` and `TestAnAnswerThatAHeartbeatHasOvertakenRaisesNoAlarm` went with the coordinator's alarm. `TestAKeyFromACoordinatorWithNoNoteMakesUpForNoLostKey` and its twin for a handover now stop the coordinator that knows, since no key can be made while it runs.
+`TestOnlyAFrozenKeyWaitsUntilEveryLaneHasBeenTold` and the break "a key signs before the parties have its freeze back" went with the reminder; the gate's tests and breaks take their place. `TestAPartyThatLinksUpAgainIsOnlyBehind` and `TestAnAnswerThatAHeartbeatHasOvertakenRaisesNoAlarm` went with the coordinator's alarm. `TestAKeyFromACoordinatorWithNoNoteMakesUpForNoLostKey` and its twin for a handover now stop the coordinator that knows, since no key can be made while it runs. The break that has a coordinator call a lost key unknown now also takes the parties' proof away, since either guard alone stops that.
