@@ -147,7 +147,9 @@ func (k *Holder) compare(from ident.Peer, noted wire.Noted, answer answerer) {
 				a.Each[of] = wire.KeyFailed
 			}
 			// Another cell may only be ahead, and so may a peer.
-			hadThem := slices.ContainsFunc(unmet, func(t wire.Tally) bool { return t.Of == of && t.Cell == k.cfg.Self.Cell })
+			hadThem := slices.ContainsFunc(unmet, func(t wire.Tally) bool {
+				return t.Of == of && t.Cell == k.cfg.Self.Cell && t.Party == k.cfg.Self.Party
+			})
 			if s.proven[of] && hadThem && k.InStep() && k.freezes().CaughtUp {
 				k.alarm(status.RolledBack, fmt.Sprintf("it has lost %v that no party in reach has; %s", of, restore))
 			}

@@ -109,6 +109,11 @@ var retold = []struct{ name, script string }{
 		"a thaw in an old epoch that is restored after its handover",
 		"2-of-3 1; freeze first c1; rest; save A; succeed; handover c1; wipe c1,c2; restore e1 A; start e1,c1; rest; thaw first c1; install c1; rest; check",
 	},
+	{"parties that were cut off during a freeze", "2-of-3 1274; grow; rest; isolate e1.2.2,e1.2.3; freeze first c1"},
+	{
+		"a party that was paused during a freeze",
+		"2-of-3 1169; succeed; handover c2; pause e2.1.3; install c1,c2; wait 500ms; freeze first c1 &; wait 20ms; isolate e1,e2; join; wait 600ms",
+	},
 	{"a power cut in a new cell", "2-of-3 1253; grow; wait 34ms; cut e1.2"},
 }
 
