@@ -126,6 +126,7 @@ func TestACoordinatorWithNoNoteHidesNoLossFromAnother(t *testing.T) {
 	c.Stop(c.Coordinators...)
 	c.Must(os.Remove(c.keysNote(blank)))
 	c.Start(blank)
+	c.Restart(c.Parties...) // which remember what the other has shown them
 	api := c.Client(blank)
 	for _, label := range []string{"as-many", "more"} {
 		c.Await(func() error {
