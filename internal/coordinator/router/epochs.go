@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -73,7 +74,7 @@ func (e *Epochs) Adopt(m *manifest.Manifest) {
 			x.Adopt(living)
 		}
 		if living != m {
-			x.show(m)
+			x.show(m, e.carryMarks)
 		}
 		next.epochs = append(next.epochs, x)
 	}
@@ -96,10 +97,13 @@ func (e *Epochs) listedIn(earlier, m *manifest.Manifest) bool {
 	return card != nil && card.Fingerprint() == m.Coordinator(e.cfg.Number).Fingerprint()
 }
 
-// show tells an epoch's cells of a successor.
-func (x *epoch) show(successor *manifest.Manifest) {
+// show tells an epoch's cells of a successor, and how their marks reach it.
+func (x *epoch) show(successor *manifest.Manifest, carry func(*wire.MarkCopy)) {
 	for _, c := range x.view.Load().all {
-		c.Step(func() { c.machine.SetSuccessor(successor) })
+		c.Step(func() {
+			c.machine.SetSuccessor(successor)
+			c.machine.Marking().Carry = carry
+		})
 	}
 }
 
