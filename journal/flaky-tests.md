@@ -156,3 +156,7 @@ It once deadlocked under the race detector. The load driver's `Close` waited for
 ## `TestJobsTakeTheSameRoutesAsThePackages`
 
 Its case of a hedge's denial failed in 2 to 4% of runs on a busy machine, at 0.7.0 too. The stand-in that "denies" refused only to sign. When a repeat reached it at the very instant at which the slow gateway finished the job, it served that job from the store, and rightly became the favourite. A revoked gateway can read no job either, and now nor can the stand-in. The test's demands are unchanged, and 800 runs then passed.
+
+## A break that ten seeds had caught by luck
+
+The break "a signature is called stored before the parties that did not make it have it" rested on a site's failure meeting such a signature in one of ten seeds. A new timer in the store of results moved those runs, and none did. `TestASignatureIsNotCalledStoredWhileOnlyItsSignersHaveIt` now holds those parties' copies back, and always catches it. The older test stays.

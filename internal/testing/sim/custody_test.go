@@ -93,6 +93,28 @@ func TestOneStampsSignatureDoesNotSpeakForAnothers(t *testing.T) {
 	})
 }
 
+// A caller forgets a signature that is called stored, and three of its four signers may then fail together.
+func TestASignatureIsNotCalledStoredWhileOnlyItsSignersHaveIt(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, _ := w.open()
+		for p := range set(5, 6, 7).All() {
+			w.first(p).lag = 5 * ms // so that the first four are the best lane
+		}
+		w.run(3 * time.Second)
+		stored, c := keeper{}, w.newCall(c1, w.fresh(c1))
+		c.Try, c.Keeper = ident.Try{Call: 1, Number: 1}, stored
+		w.await(w.deliverCalls(c1, c)...)
+		release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypePublish && pc.to.owner.peer.Party > 4 })
+		w.takeSilently(c)
+		c1.step(func(p *process) { p.coordinator.Conclude(c.Client, []ident.Try{c.Try}, nil) })
+		w.run(200 * ms)
+		early := stored[&c.Call]
+		release()
+		w.run(time.Second)
+		w.require(!early && stored[&c.Call], "called stored before the others had it: %v; afterwards: %v", early, stored[&c.Call])
+	})
+}
+
 // Its caller may bring no try, and so keep nothing. A busy coordinator holds other news back for a few batches.
 func TestARebuiltSignatureLeavesForThePartiesFirst(t *testing.T) {
 	for name, ask := range map[string]func(request) request{"a repeat": func(r request) request { return r }, "a cancel": cancelOf} {
