@@ -14,7 +14,7 @@ import (
 
 var (
 	firstSaga   = flag.Uint64("first-saga", 1, "the first seed of TestSagas")
-	sagaCount   = flag.Uint64("sagas", 0, "how many seeds TestSagas runs; a single one is narrated")
+	sagaCount   = flag.Uint64("sagas", 30, "how many seeds TestSagas runs; a single one is narrated")
 	sagaScript  = flag.String("saga", "", "a script for TestSagas to narrate, in the place of seeds")
 	shrinkSagas = flag.Bool("shrink", false, "shorten the script of each saga that fails")
 )
