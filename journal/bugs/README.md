@@ -396,6 +396,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One operator's policy ended `never_signed`, `not_found` and `cancelled` for good, with all seven parties up](one-operators-policy-ends-never-signed.md)
 - [One tenant's bulk of jobs made another tenant's jobs late or refused](one-tenants-jobs-hold-up-anothers.md)
 - [Of seven `succession policy` commands at once, one failed](operators-crowd-out-each-others-successor.md)
+- [One coordinator gave a label a second key, while another that ran beside it knew the first](other-coordinator-moves-label.md)
 - [Another gateway's new jobs took a restored file past a note](other-gateway-takes-file-past-note.md)
 - [An oversized batch on a stream sometimes got gRPC's own error](oversized-batch-gets-no-code.md)
 - [After restarts, a later cell's own stranded key stops its listings](own-stranded-key-stops-listing.md)
@@ -406,6 +407,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Both packages stayed at a far gateway after the near one had come back](packages-stay-at-far-gateway.md)
 - [An ID that was padded with spaces got a second signature](padded-id-signs-twice.md)
 - [After a thin spell, parity kept a coordinator's uplink full](parity-keeps-uplink-full.md)
+- [A party that was cut off or paused during a freeze raised `rolled_back`](party-behind-called-rolled-back.md)
 - [A cell that had been paused was said to have lost keys](paused-cell-is-called-rolled-back.md)
 - [A freeze at a paused gateway came back after its repeat was thawed](paused-gateway-freezes-after-thaw.md)
 - [After a coordinator's pause, a paused seat passed for one that had ended](paused-seat-passes-for-ended.md)
