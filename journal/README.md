@@ -73,6 +73,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Parties certify a freeze, and the certificate is the record](freezing-keys.md) | The owner signs it | Argued: nobody can tell when an owner signed. A million frozen paths add 1 to 2% to the parties' CPU. | Yes |
 | [A coordinator keeps one memo for all epochs, and a party serves it only once it has that](facts.md) | A log of certified claims and waivers | Argued: no new certificate, and 4 MiB at a gateway in place of up to 400 MB. It ended eight wrong answers. | Yes |
 | [A freeze's mark is chosen before its first try](identity-of-freezes.md) | A record that says which try succeeded | Argued: a fourth round trip and a new format, and it would not free marks of the clock | Yes |
+| [One package asks several parties](asking-several-parties.md) | Each caller keeps its own tickets and deadlines | Two of five went on waiting for a lost link. It saved hardly a line. | Yes |
 | [A call about freezes waits for its answer](waiting-for-freezes.md) | Refuse it after a second, and let it go on for its repeat | That caused four more bugs. On starved parties 9,000 paths failed 3 times of 3, and now take 7 to 31 s. | Yes |
 | [Pin the cluster's ID in the party's secret](setup-and-policy.md) | Trust any manifest that the operator signed | Argued: a host could choose its own witnesses | Yes |
 | [Parties pass on every operator's policy](revocation.md) | Each sends only its own | One host undid a revocation, and 10 of 10 requests were signed | Yes, as part of the next row |
@@ -160,9 +161,12 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [Verify in batches, with hints from the coordinator](sdk-calls.md#the-callers-cpu) | One at a time | 26 to 39 µs a signature, against 85 | Yes |
 | [Keep a job's state in one transaction](job-store.md) | One statement outside a transaction | Behind PgBouncer, up to 44% of those failed | Yes |
 | [Keep the file of jobs in SQLite, with a chain of checksums](job-file.md) | More checks around bbolt, or a tree of our own | One flipped bit made bbolt forget jobs or crash | Yes |
+| [The parties witness the job store, in a poll beside the spend](job-witness.md) | A note for each gateway; marks inside the spend | Notes let two primaries both sign. A poll costs request IDs nothing, and serves cancels and lookups too. | Yes |
+| [Keep open and ended jobs apart, in one table with the marks](job-store-layout.md) | One table, or partitions by hash | 1.9 KB of log for a job with a random name, against 4.9 and 3.5, for more CPU | Yes |
 | [An empty value is refused](api-input.md) | It means the default | A worker with an unset variable signed anew on each try | Yes |
 | [A token must look random](tokens.md) | Only RFC 6750's characters, and a warning | `payments-workers` would still sign. Of 500,000 tokens from `openssl rand -hex 16`, none was refused. | Yes |
 | [A balancer's checks use no TLS](balancer.md) | Checks under TLS | With 9,500 connections, none of 160,000 calls was signed | Yes |
+| [Each of the balancer's backends checks what its calls need](balancer-checks.md) | `/readyz` fails with the store | Argued: request IDs would stop with the database | Yes |
 | [400 connections from the balancer to each gateway](balancer.md#the-collapse-was-the-configurations) | 2,000 | At 10,000 calls a second, none was in time after a fault; now 99.97% or more | Yes |
 | [A client's rate limit takes a batch whole, on credit](gateway-clients.md) | A token bucket that takes the rows that fit | Argued: a batch that is sent again whole would never finish | Yes |
 | [The Solana worker reads every block before it pays again](solana-proof.md) | Take a node's "not found" | Argued: a node says that too when it is behind or pruned | Yes |

@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/party/freezes"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/lane"
+	"keelway.example/oncesig/internal/party/marks"
 	"keelway.example/oncesig/internal/party/requests"
 	"keelway.example/oncesig/internal/party/reserve"
 	"keelway.example/oncesig/internal/party/results"
@@ -73,6 +74,7 @@ type Party struct {
 	space   *space.Keeper
 	keys    *keys.Holder
 	freezes *freezes.Keeper
+	marks   *marks.Keeper
 
 	unadmitted []*unadmitted
 
@@ -114,6 +116,7 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 		Unstored: p.unstored,
 	})
 	p.openFreezes(d, box)
+	p.marks = marks.Open(marks.Config{Host: h, Disk: d, Box: box, Self: p.self, Threshold: p.cluster.Threshold, Serving: func() bool { return p.unready() == "" }})
 	p.limitBacklog()
 	p.watch = watch{journalStart: presence.Unread, known: map[ident.Peer]*incarnation{}}
 	p.serveRequests()
@@ -139,6 +142,7 @@ func (p *Party) tick() {
 	p.book.Tick()
 	p.copier.Tick()
 	p.freezes.Tick()
+	p.marks.Tick()
 	for _, u := range slices.Clone(p.unadmitted) {
 		p.admit(u)
 	}
@@ -155,6 +159,7 @@ func (p *Party) LinkUp(peer ident.Peer) {
 		p.unadmitted = append(p.unadmitted, &unadmitted{Peer: peer})
 	}
 	p.keys.LinkUp(peer)
+	p.marks.LinkUp(peer)
 	p.policies.LinkUp(peer)
 	if peer.Cell == p.self.Cell && peer.Party != p.self.Party {
 		p.links.Up(peer)
@@ -165,6 +170,7 @@ func (p *Party) LinkUp(peer ident.Peer) {
 func (p *Party) LinkDown(peer ident.Peer) {
 	p.forgetUnadmitted(peer)
 	p.keys.LinkDown(peer)
+	p.marks.LinkDown(peer)
 	p.policies.LinkDown(peer)
 	p.freezes.LinkDown(peer)
 	p.links.Down(peer)
@@ -181,7 +187,7 @@ func (p *Party) receive(from ident.Peer, m wire.Message) {
 		p.receiveAboutKeys(from, m)
 		return
 	}
-	if p.policies.Receive(from, m) || link == nil {
+	if p.policies.Receive(from, m) || p.marks.Receive(from, m) || link == nil {
 		return
 	}
 	switch m := m.(type) {

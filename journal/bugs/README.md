@@ -10,17 +10,13 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
-- [A job store that is restored where no note shows it can sign its latest jobs again](job-store-restored-with-no-witness.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
 - [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
 - [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
 - [The Go SDK's calls are late if their fourth party is over about 110 ms away](ratifying-makes-far-calls-late.md)
-- [After any short pause, the supplied balancer sends calls to the revoked gateway again](balancer-falls-back-to-revoked-gateway.md)
-- [While one gateway's link to PostgreSQL is silent, up to a quarter of the jobs through the balancer take a second](balancer-waits-at-gateway-with-silent-store.md)
 - [Calls that come faster than a coordinator can read them are answered after more than a second](calls-outrun-reading.md)
-- [With one request ID or one bad label in it, a batch still fails at the gateway that has lost its job store](one-odd-row-keeps-batch-at-storeless-gateway.md)
 - [The SDK stays late on an uplink that is nearly full](sdk-stays-late-on-a-full-uplink.md)
 
 ## Shown to have no fix
@@ -89,13 +85,19 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One export as root left a backup whose restore was not whole](backup-export-by-root-spoils-restore.md)
 - [`backup export` succeeded at a party that lacked the freezes](backup-passes-before-freezes-arrive.md)
 - [Export and verify passed over a damaged log of freezes](backup-passes-without-freezes.md)
+- [The supplied balancer gave tokens to any server with a certificate from the same authority](balancer-checks-no-gateway-name.md)
 - [The balancer still closed a call of 8 to 16 KB with no reply](balancer-closes-mid-sized-call.md)
 - [The balancer closed a caller's connection with no reply](balancer-closes-without-reply.md)
+- [With HAProxy 3.3 or later, the supplied balancer signed nothing](balancer-fails-on-haproxy-3-3.md)
+- [After any short pause, the supplied balancer sends calls to the revoked gateway again](balancer-falls-back-to-revoked-gateway.md)
+- [The supplied balancer had no log or statistics, and warned at its start](balancer-has-no-log.md)
 - [Behind the shipped HAProxy, a read of one key hung for a minute when a gateway froze](balancer-holds-key-reads-a-minute.md)
 - [After one slow call, the shipped HAProxy refused most of every burst for good](balancer-refuses-bursts-for-good.md)
 - [A reload of the balancer with `-sf` reset callers' new connections](balancer-reload-resets-connections.md)
+- [The supplied balancer sent a request with neither a job nor an ID to three gateways](balancer-resends-unnamed-calls.md)
 - [The balancer gave half of all batches to the one gateway that had lost its job store](balancer-sends-batches-to-gateway-without-store.md)
 - [The shipped HAProxy answered a stalled request with an HTML page](balancer-timeout-is-html.md)
+- [While one gateway's link to PostgreSQL is silent, up to a quarter of the jobs through the balancer take a second](balancer-waits-at-gateway-with-silent-store.md)
 - [On a busy machine a coordinator stayed on one thread, and collapsed](busy-machine-one-thread.md)
 - [A cancel says `outcome_unknown` at once when one of a stamp's last four parties is paused](cancel-gives-up-on-paused-seat.md)
 - [A cancel of a removed cell's ID gave an outcome, and the ID was then signed](cancel-in-removed-cell-then-signed.md)
@@ -249,6 +251,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After a rescue, a signed ID got `outcome_unknown` at a coordinator that was a moment behind](further-successor-id-outcome-unknown.md)
 - [Changing a gateway's client or default group denied calls with a valid token](gateway-change-denies-sdk-calls.md)
 - [With two hosts, a gateway stayed at a deposed primary that had come back](gateway-stays-at-deposed-primary.md)
+- [Going back to 0.6.0 with the kept file of jobs signed the newer jobs again](going-back-with-kept-job-file-signs-again.md)
 - [The guard let a disk go that others waited to copy from](guard-lets-last-copy-go.md)
 - [A hand-over of another ID's signature, during a signing, gives one ID two signatures](hand-over-race-gives-two-signatures.md)
 - [A hand-over gives a `never_signed` ID a signature that was made under another ID](hand-over-takes-another-ids-signature.md)
@@ -281,9 +284,14 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A job could be signed twice after a failover to an asynchronous standby](job-lost-by-asynchronous-failover.md)
 - [In a database that is not UTF8, two drivers gave one job two signatures](job-name-depends-on-driver.md)
 - [A 0.5.0 gateway signed the Go SDK's jobs anew at every try](job-signed-anew-by-older-gateway.md)
+- [A job store that was restored where no note showed it signed its latest jobs again](job-store-restored-with-no-witness.md)
+- [A `jobs.id` in capitals or with a space was called another store's](jobs-id-in-capitals-is-called-another-store.md)
+- [`jobs init` failed with the manual's grants on PostgreSQL 15](jobs-init-fails-with-documented-grants.md)
 - [`jobs init` could hide a store behind a new, empty one](jobs-init-hides-the-store.md)
 - [After the database's password changed, jobs stopped at its next restart](jobs-keep-old-database-password.md)
+- [A PostgreSQL without `pg_current_wal_lsn()` took no job](jobs-need-wal-functions.md)
 - [When the database's first host lost power, gateways never reached the promoted standby](jobs-never-reach-second-database-host.md)
+- [After a switchover, gateways stayed with the old primary if it was made read-only](jobs-stay-at-read-only-primary.md)
 - [If the successor could not sign yet, the old epoch served request IDs but no job](jobs-stop-while-the-old-epoch-signs.md)
 - [Jobs that a cell's failure caught got `retry` for two seconds, though their gateway had left it](jobs-wait-for-cell-that-is-known-dead.md)
 - [A party went on syncing into a journal file that had been deleted or replaced](journal-deleted-while-running.md)
@@ -364,6 +372,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A mirror of a backup stayed doubted after an export had passed](mirror-stays-doubted.md)
 - [After one seat missed a cancel, the ID never got `cancelled`, and its sender was told to sign it under a new ID](missed-cancel-tells-caller-to-sign-anew.md)
 - [Operators who differed on two groups stopped a client's listings](mixed-policies-block-sdk-listing.md)
+- [A migration that failed at its last step left a file of jobs that neither release could use](mounted-job-file-fits-neither-release.md)
 - [Moving a token between two clients' files shut the second client out for good](moved-token-kills-file.md)
 - [A cancel says `never_signed`, and its repeat says `outcome_unknown`](never-signed-turns-unknown.md)
 - [An export to a new directory passes after every party has lost a key](new-backup-passes-after-loss.md)
@@ -387,11 +396,13 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Retrying a batch of old IDs froze the coordinator for up to 24 s](old-ids-hang-coordinator.md)
 - [During a handover from two cells, a listing left out keys that the one before it had returned](old-listing-omits-late-key.md)
 - [A cell's outage that had long ended made a later cancel `withdrawn`](old-outage-withdraws-job.md)
+- [An old primary that returned with a second standby signed jobs again](old-primary-with-second-standby-signs-again.md)
 - [A restore that was out of date passed for the latest](old-restore-passes-for-latest.md)
 - [After a handover, the old epoch's second cell could go on to make keys](old-second-cell-never-closes.md)
 - [A coordinator could hide that a stored key is disabled, by repeating old vouchers](old-vouchers-hide-a-disabled-key.md)
 - [After one short cut, `/readyz` failed for five seconds while calls were quick](one-cut-keeps-gateway-out.md)
 - [Taking one group from a client gave `denied` to its repeated jobs in other groups](one-denied-group-denies-other-jobs.md)
+- [With one request ID or one bad label in it, a batch still fails at the gateway that has lost its job store](one-odd-row-keeps-batch-at-storeless-gateway.md)
 - [One old disk hid a key that had been returned](one-old-disk-hides-new-key.md)
 - [One operator's policy ended `never_signed`, `not_found` and `cancelled` for good, with all seven parties up](one-operators-policy-ends-never-signed.md)
 - [One tenant's bulk of jobs made another tenant's jobs late or refused](one-tenants-jobs-hold-up-anothers.md)
@@ -400,11 +411,13 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Another gateway's new jobs took a restored file past a note](other-gateway-takes-file-past-note.md)
 - [An oversized batch on a stream sometimes got gRPC's own error](oversized-batch-gets-no-code.md)
 - [After restarts, a later cell's own stranded key stops its listings](own-stranded-key-stops-listing.md)
+- [The packages could not list keys at a gateway with a thin link](packages-cannot-list-keys-on-thin-link.md)
 - [Both packages gave out a disabled child's address](packages-give-disabled-childs-address.md)
 - [On a thin uplink, the clients filled the link with repeats of their jobs](packages-never-sign-over-a-thin-uplink.md)
 - [Both packages gave `BadReply` for a sound signature under a path that has no address](packages-refuse-unstable-paths-signature.md)
 - [One slow batch sent all later jobs of both packages to a gateway that denied them](packages-stay-at-denying-gateway.md)
 - [Both packages stayed at a far gateway after the near one had come back](packages-stay-at-far-gateway.md)
+- [A reply that was cut short could end a package's call with `BadReply`](packages-stop-at-cut-reply.md)
 - [An ID that was padded with spaces got a second signature](padded-id-signs-twice.md)
 - [After a thin spell, parity kept a coordinator's uplink full](parity-keeps-uplink-full.md)
 - [A party that was cut off or paused during a freeze raised `rolled_back`](party-behind-called-rolled-back.md)
@@ -417,12 +430,14 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With `lib/pq` behind PgBouncer, one cancelled `SignJob` made other processes' jobs fail](pooler-keeps-cancelled-statement.md)
 - [A crash and then a power cut raised `rolled_back` for a freeze that never succeeded](power-cut-after-crash-called-rollback.md)
 - [A power cut soon after keys were made raised `rolled_back`](power-cut-called-rollback.md)
+- [In a stock PostgreSQL, one flipped bit gave a job a second signature](postgres-without-checksums-signs-again.md)
 - [A file that a power cut had left blank raised `storage_damaged` a day later](power-cut-false-damage-later.md)
 - [A power cut could bring back the mark of a restore](power-cut-revives-restored-mark.md)
 - [Pruning a large file store made jobs late, and they stayed slow](prune-makes-file-store-slow.md)
 - [`jobs prune --older-than 6m` forgot all but the last six minutes' jobs](prune-takes-months-for-minutes.md)
 - [On Python 3.11, a path with a Unicode 15 mark gave `BadReply` for a sound signature](python-derives-another-child.md)
 - [The Python package could not reach a gateway that was set up by the manual](python-package-trusts-no-own-certificate.md)
+- [The Python package waited on idle connections that a firewall had dropped](python-reuses-dropped-connections.md)
 - [During a succession, `policy quarantine` took a run of the other epoch](quarantine-accepts-other-epochs-run.md)
 - [Repeated freezes ran a mark ahead of the clock](quick-freezes-outrun-the-clock.md)
 - [A quick rolling restart closed request IDs before they were signed](quick-roll-closes-fresh-ids.md)
@@ -537,8 +552,10 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After a second's outage, an SDK client whose uplink was two thirds full never signed again](sdk-uplink-never-recovers.md)
 - [A party that was sealed with Vault never started under the supplied unit](sealed-party-cannot-start-under-systemd.md)
 - [With a secret sealed by a KMS, every export of the audit's timer failed](sealed-secret-stops-audit-timer.md)
+- [After a crash, one PostgreSQL with two addresses was briefly called restored](second-address-of-store-looks-restored.md)
 - [Ordinary policy commands did without a client's approver, and did not say so](second-approver-replaces-first.md)
 - [Starting the Solana approver a second time erased approvals from the running one's ledger](second-approver-start-erases-ledger.md)
+- [A second HAProxy on the host took half of the first one's calls](second-balancer-takes-firsts-calls.md)
 - [An empty second cell of a cluster's first revision gave confirmed labels new keys](second-cell-of-first-revision-passes-for-whole.md)
 - [A second `party drain` said that the party could be stopped, without looking](second-drain-checks-nothing.md)
 - [With three slow disks among the last four parties, the second sync made signing uneven](second-sync-slows-slow-disks.md)
@@ -640,6 +657,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One unreadable file stopped all copying at a party](unreadable-file-stops-copying.md)
 - [`outcome_unknown` is said while the parties that hold the signature are up but not ready](unready-holder-not-awaited.md)
 - [During an upgrade from 0.3.0, the SDK could be told that signatures were stored when they were not](upgrade-sample-confirms-batch.md)
+- [`VACUUM` on the file of jobs stopped all jobs as damage](vacuum-calls-job-file-damaged.md)
 - [Vault's `sys/health` said unsealed while the job store was down](vault-health-ignores-the-job-store.md)
 - [Vault's `LIST transit/keys` got 503 for ever on an idle gateway with 60,000 keys](vault-list-never-fits.md)
 - [`backup verify` passed against a cluster that had lost its keys](verify-passes-though-keys-are-lost.md)

@@ -82,7 +82,7 @@ func (d *Desk) takeAnswer(from ident.Peer, m *wire.KeyAnswer) {
 		x.early = append(x.early, m)
 	default:
 		d.NoteTallies(from, m.Tallies)
-		d.answer(from.Party, m)
+		d.polls.Hear(m.Ticket, from, func(p *poll) { d.answer(p, from.Party, m) })
 	}
 }
 

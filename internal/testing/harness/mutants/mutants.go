@@ -18,8 +18,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-// Rules is how many rules docs/design/protocol.md numbers.
-const Rules = 36
+// Rules is the highest number of a rule in docs/design/protocol.md, which has none from firstUnused to lastUnused.
+const Rules, firstUnused, lastUnused = 40, 37, 39
 
 // The ways in which a list of breaks fails.
 var (
@@ -61,7 +61,7 @@ func Load(dir string) ([]Break, error) {
 		breaks = append(breaks, file.Break...)
 	}
 	for rule := 1; rule <= Rules; rule++ {
-		if !slices.ContainsFunc(breaks, func(b Break) bool { return b.Rule == rule }) {
+		if (rule < firstUnused || rule > lastUnused) && !slices.ContainsFunc(breaks, func(b Break) bool { return b.Rule == rule }) {
 			return nil, fmt.Errorf("%s: %w: %d", dir, ErrUnbroken, rule)
 		}
 	}

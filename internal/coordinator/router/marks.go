@@ -1,0 +1,70 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/mark"
+)
+
+// homeWait is how long a poll about marks prefers the cell that gets new IDs. Gateways that share it then share a party.
+const homeWait = 150 * time.Millisecond
+
+// ShowMarks shows a store's marks to every cell of every epoch, and returns once one has witnessed them (rule 40).
+// It passes hear each party's list, unchecked, from any goroutine: that cell's before it returns, and the others' when they come.
+func (e *Epochs) ShowMarks(ctx context.Context, store mark.Store, marks []mark.Signed, hear func([]mark.Signed)) error {
+	type verdict struct {
+		cell *cell
+		no   *service.Refusal
+	}
+	var cells []*cell
+	chain := e.chain.Load()
+	for _, x := range chain.epochs {
+		cells = append(cells, x.view.Load().listed()...)
+	}
+	verdicts := make(chan verdict, len(cells))
+	for _, c := range cells {
+		c.Step(func() {
+			c.machine.Marking().Show(store, marks, func(lists [][]mark.Signed, no *service.Refusal) {
+				go func() {
+					for _, list := range lists {
+						hear(list)
+					}
+					verdicts <- verdict{c, no}
+				}()
+			})
+		})
+	}
+	var refusal *service.Refusal
+	home, witnessed, impatient := chain.stamping.view.Load().serving(), false, time.After(homeWait)
+	for left := len(cells); left > 0 && (home != nil || !witnessed); {
+		select {
+		case v := <-verdicts:
+			left--
+			witnessed, refusal = witnessed || v.no == nil, cmp.Or(refusal, v.no)
+			if v.cell == home {
+				home = nil
+			}
+		case <-impatient:
+			home = nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if !witnessed {
+		return refusal
+	}
+	return nil
+}
+
+// carryMarks takes an earlier epoch's marks to the newest, so that they outlast a succession during which their gateways are stopped. It is called in a step.
+func (e *Epochs) carryMarks(page *wire.MarkCopy) {
+	if epochs := e.chain.Load().epochs; len(epochs) > 1 {
+		for _, c := range epochs[0].view.Load().listed() {
+			go c.Step(func() { c.machine.Marking().Deliver(page) })
+		}
+	}
+}
