@@ -148,6 +148,8 @@ It kills three parties just after their start, and hands over with the other fou
 It once found no `disowned-claim`, under load. That finding takes a synced receipt from the clone, and a party whose disk is over 10 ms late, and slower than two others', gives only unsynced ones. With the clone's writes delayed by 40 ms for its first 8 s, the test failed in that way three times of three.
 It now signs until a co-signer's export shows such a receipt, and demands the same findings. With that delay it passed four times of four. So a fork whose disk is always slow leaves no such finding; the alarm and its own export still show it.
 
+It later failed in 1 of 7 starved runs, at 0.7.0 too, whenever the clone's journal was the shorter. That wait had added exports of party 1, so the clone's only export had the lower number, and the audit rightly saw no rollback in it. The clone is now exported as often. With the clone made shorter on purpose, the test failed before and passes now, with the same demands.
+
 ## `TestSessionsKeepToTheNearestCoordinatorsThatAreUp`
 
 It once deadlocked under the race detector. The load driver's `Close` waited for its goroutines and then dismissed its clerk, which could tick in between and begin one more probe of a silent coordinator. That probe waited for the clerk for ever. The clerk now begins nothing once the driver has stopped.

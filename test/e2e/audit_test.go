@@ -253,6 +253,7 @@ func TestAuditCatchesAFork(t *testing.T) {
 				c.Await(func() error { return c.post(via, "", "hello").err() })
 			}
 		}
+		c.export(clone) // as party 1 is next, since only an export with as high a number accuses
 		return c.cloneIsOnRecord()
 	})
 	c.Stop(append(c.Parties[:4:4], clone)...)
