@@ -27,9 +27,13 @@ A job has one signature only while its store keeps its commits. Up to 0.7.0 a ga
 
 What cancels changed:
 
-- **A cancel must take the parties' signature.** Copy A stores a signature and gives it. Copy B lacks only that commit, and used to say `withdrawn`. So a job that a cancel has closed (`$`) may still end as `signed`. One that 0.7.0 closed (`#`) may not, since its callers were told `cancelled`.
+- **A cancel must take the parties' signature.** Copy A stores a signature and gives it. Copy B lacks only that commit, and used to say `withdrawn`. So a job that a cancel has closed (`$`) may still end as `signed`. One that 0.7.0 closed (`#`) may not, since its callers were told `cancelled`. `TestACancelClosesTheJobBeforeItAsksTheParties` held the old rule, and became one test for each.
 - **An answer with no signature must be settled.** A job that was never begun is cancelled in one commit, which no party has seen. The plan gave such a cancel a second commit. One step serves better for every `cancelled`, `id_conflict` and `not_found`: a poll, and then any transaction.
 - **Every request ID needs its own poll.** With one for each call, two copies replaced the same ID differently.
+
+## On real processes
+
+`TestNoJobHasTwoOutcomesWhateverHappensToItsDatabase` has three gateways sign, cancel and look up shared names, while PostgreSQL crashes, goes back to a snapshot, switches over, fails over with a loss and runs as two primaries, and all seven parties restart. No job had two outcomes. With gateways that ignore the parties' lists, four did. Jobs went on 0.03 to 0.3 s after the database. In one run, with 900 threads waiting for 32 cores, that took up to 5.8 s, and the test failed its limit of five.
 
 ## What it costs
 
