@@ -93,7 +93,7 @@ install:
 	$(BUILD) -o $(DESTDIR)$(PREFIX)/bin/ ./cmd/oncesig
 
 # The manual, and everything that it links to.
-PAGES = LICENSE README.md CHANGELOG.md CONTRIBUTING.md SECURITY.md docs deploy journal workloads examples packages $(wildcard api/*.json) api/openapi.yaml api/oncesig/v1/signer.proto
+PAGES = LICENSE README.md CHANGELOG.md CONTRIBUTING.md SECURITY.md docs deploy workloads examples packages $(wildcard api/*.json) api/openapi.yaml api/oncesig/v1/signer.proto
 PAGES_DIR = dist/pages
 pages:
 	mkdir -p $(PAGES_DIR)

@@ -52,7 +52,7 @@ func TestEachOpenBugHasAFailingTestAndIsAKnownIssue(t *testing.T) {
 		state := bugState.FindStringSubmatch(prose(t, page))
 		if state == nil {
 			t.Errorf("%s has no line that gives its state", page)
-		} else if open, listed := state[1] == "open", strings.Contains(issues, "](../"+page+")"); open != listed || open != tested[name] && state[1] != "no fix" {
+		} else if open, listed := state[1] == "open", strings.Contains(issues, "| `"+name+"` |"); open != listed || open != tested[name] && state[1] != "no fix" {
 			t.Errorf("%s is %s; among the known issues: %v; a test is expected to fail: %v", name, state[1], listed, tested[name])
 		}
 		delete(tested, name)

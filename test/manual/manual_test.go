@@ -39,9 +39,10 @@ func pages(t *testing.T, pattern string) []string {
 
 func TestNoLinkIsDead(t *testing.T) {
 	t.Chdir("../..")
-	checkLinks(t)
+	checkLinks(t, slices.Concat(pages(t, "journal/*.md"), pages(t, "journal/*/*.md"))...)
 }
 
+// A release has no journal, so the manual must stand without it.
 func TestAReleaseHasEveryPageThatItLinksTo(t *testing.T) {
 	dir := t.TempDir()
 	if out, err := exec.CommandContext(t.Context(), "make", "-C", "../..", "pages", "PAGES_DIR="+dir).CombinedOutput(); err != nil {
@@ -51,8 +52,9 @@ func TestAReleaseHasEveryPageThatItLinksTo(t *testing.T) {
 	checkLinks(t)
 }
 
-func checkLinks(t *testing.T) {
-	for _, page := range slices.Concat(pages(t, "*.md"), pages(t, "docs/*.md"), pages(t, "docs/*/*.md"), pages(t, "journal/*.md"), pages(t, "journal/*/*.md")) {
+// checkLinks checks the manual, and any further pages.
+func checkLinks(t *testing.T, more ...string) {
+	for _, page := range slices.Concat(pages(t, "*.md"), pages(t, "docs/*.md"), pages(t, "docs/*/*.md"), more) {
 		for _, link := range localLink.FindAllStringSubmatch(prose(t, page), -1) {
 			target, anchor := page, link[2]
 			if link[1] != "" {
