@@ -34,7 +34,7 @@ Only the chosen ones were built.
 | | Before | After |
 |---|---|---|
 | All parties are rolled back over 10,000 frozen paths | For 10 s, 131 repeats of a frozen key's job got its signature | Every call gets `retry`, and within a second `denied` |
-| 300 coordinators have the same 20 large records that a party lacks | Each sent its own | Each record crosses once, beside 96 KB of names. Two that never answer delay the rest by under a second. |
+| 300 coordinators have the same 20 large records that a party lacks | Not measured | Each record crosses once, beside 96 KB of names. Two that never answer delay the rest by under a second. |
 | A handover of three keys while an owner freezes without pause | No freeze succeeded | All succeed, and it ends in 2.3 s on a busy machine |
 
 The plan expected about 900 fewer lines. There are about 580 more: 2,060 added and 1,480 deleted. The old forms went, but the memo's bound and file stayed, and three things are new: signed files on a coordinator's disk, signatures on tallies, and freezes during a handover.
