@@ -82,6 +82,8 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b.LastRun, b.Freezes = p.keys.LastRun(), p.freezes.Table.Weight()
 	b.Senders = uint16(p.links.Senders())
 	b.Reach = p.reach()
+	refused := p.results.Refused()
+	b.NoRoomFor = refused[:min(len(refused), wire.MaxNoRoomFor)]
 	return b
 }
 

@@ -1,10 +1,14 @@
 package access
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/node/config"
@@ -43,4 +47,66 @@ func TestOneClientsFloodDeletesNoSignatureOfAnother(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+func TestAClientOverItsShareIsRefusedBeforeItsNoncesAreSpent(t *testing.T) {
+	c := start(t, dev.Plan{Party: func(_ *dev.Node, cfg *config.Party) { cfg.ResultsQuota = 256 << 10 }})
+	guest, flooder, key := c.as(c.guest(client.DefaultGroup), c.Coordinators[0]), c.Client(c.Coordinators[0]), c.Keys[0]
+	burst := func(api *client.Client) (ids []client.RequestID, refusal error) {
+		var calls sync.WaitGroup
+		var mu sync.Mutex
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // or the SDK would outwait the refusal
+		defer cancel()
+		for range 50 {
+			calls.Go(func() {
+				id, err := attempt(ctx, api, key)
+				mu.Lock()
+				defer mu.Unlock()
+				if err == nil {
+					ids = append(ids, id)
+				} else {
+					refusal = err
+				}
+			})
+		}
+		calls.Wait()
+		return ids, refusal
+	}
+	var guests, floods []client.RequestID
+	for len(guests) < 1300 { // over half of the room
+		ids, _ := burst(guest)
+		guests = append(guests, ids...)
+	}
+	c.Restart(c.Parties...) // which closes the stamps
+	c.AwaitReady(c.Parties...)
+	burned := func() (n uint64) {
+		for _, p := range c.Parties {
+			n += c.Status(p).BurnedTotal
+		}
+		return n
+	}
+	c.Await(func() error { // again, if a stamp has closed in between
+		for refusal := error(nil); refusal == nil; {
+			var ids []client.RequestID
+			ids, refusal = burst(flooder)
+			floods = append(floods, ids...)
+		}
+		before := burned()
+		ids, refusal := burst(flooder)
+		if len(ids) > 0 || !errors.Is(refusal, client.ErrRetry) || !strings.Contains(refusal.Error(), "filled its share") || burned() > before {
+			return errors.Join(fmt.Errorf("%d are signed, and %d nonces burned", len(ids), burned()-before), refusal)
+		}
+		return nil
+	})
+	c.signs(guest, key)
+	repeats := func(api *client.Client, ids []client.RequestID) {
+		for _, id := range ids {
+			c.Await(func() error {
+				_, err := api.Sign(t.Context(), id, key.ID, message)
+				return err
+			})
+		}
+	}
+	repeats(flooder, floods[len(floods)-1:])
+	repeats(guest, guests[:100])
 }

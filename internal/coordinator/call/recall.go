@@ -96,6 +96,8 @@ func (t *Table) obstacle(r *Request, s Standing) *service.Refusal {
 		return errStampApart
 	case !r.Stamp.Described():
 		return nil
+	case r.Objectors != 0 && (s.reachable&^t.Judge.NoRoomFor(&r.Call.Client)).Len() < quorum:
+		return errNoRoom
 	case (s.reachable &^ r.Objectors).Len() < quorum:
 		return errDivided
 	case (s.reachable&s.ready).Len() < quorum && r.Age(t.Host.Now()) > timing.Heartbeat:

@@ -3,8 +3,8 @@ package results
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
+	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/host"
@@ -12,11 +12,13 @@ import (
 	"keelway.example/oncesig/internal/party/results/page"
 )
 
-// When signatures must go before their time, they are the oldest of the largest clients (rule 33).
-// So each finished part has a census of its clients, which its index keeps.
+// Each part has a census of its clients, which its index keeps.
 
 // maxCensus bounds a part's memory. A client that fills the room is among the first in any case.
 const maxCensus = 64
+
+// journalBytes is the most of the journal that a signature is charged for.
+const journalBytes = 256
 
 // census is a part's largest clients, the largest first. It is nil if they are not known.
 type census []clientRows
@@ -59,31 +61,20 @@ func (c census) yields(clients map[page.Tag]bool) bool {
 
 // clients is who fills the store.
 type clients struct {
-	rowsOf, copiesOf map[page.Tag]int64 // by the censuses of the store's own parts, and of those vouched for
-
-	// At the last tick: the largest clients, and the bytes of copies within their share and of closed parts without those clients.
-	largest map[page.Tag]bool
-	modest  int64
+	shares
+	journaled map[page.Tag]int64 // bytes of room; nil unless the journal is taking some
+	lastCut   time.Duration      // when the newest part was made from which a payer has paid
 	// A job is reading censuses, or thinning a part. No signature is given up meanwhile.
 	sorting bool
 }
 
-func (s *Store) setCensus(p *part, c census) {
-	old := p.census
-	p.census = c
-	rowsOf := s.rowsOf
-	if p.vouched {
-		rowsOf = s.copiesOf
-	} else if p.source != 0 {
-		return
-	}
-	for _, r := range old {
-		if rowsOf[r.client] -= r.rows; rowsOf[r.client] == 0 {
-			delete(rowsOf, r.client)
+// charge counts the rows that a write has added to a part.
+func (s *Store) charge(p *part, rowsOf map[page.Tag]int64) {
+	for client, rows := range rowsOf {
+		p.draft.rowsOf[client] += rows
+		if s.journaled != nil && p.source == 0 {
+			s.journaled[client] += rows * journalBytes
 		}
-	}
-	for _, r := range c {
-		rowsOf[r.client] += r.rows
 	}
 }
 
@@ -102,64 +93,6 @@ func (s *Store) charged(yield func(*part) bool) {
 				return
 			}
 		}
-	}
-}
-
-// largest is the clients whose own rows, and whose copies, are the first to go.
-type largest struct{ own, copied map[page.Tag]bool }
-
-func (l largest) in(p *part) map[page.Tag]bool {
-	if p.source != 0 {
-		return l.copied
-	}
-	return l.own
-}
-
-// largestClients takes a client's own rows only if it is among the largest by those alone too, since a peer may lie about whose a copy is.
-func (s *Store) largestClients() largest {
-	all := maps.Clone(s.rowsOf)
-	if s.copiesCount() {
-		for client, rows := range s.copiesOf {
-			all[client] += rows
-		}
-	}
-	l := largest{own: nearlyLargest(s.rowsOf), copied: nearlyLargest(all)}
-	maps.DeleteFunc(l.own, func(client page.Tag, _ bool) bool { return !l.copied[client] })
-	return l
-}
-
-// nearlyLargest takes in those that are close to the largest, so that a part is not thinned once for each.
-func nearlyLargest(rowsOf map[page.Tag]int64) map[page.Tag]bool {
-	var most int64
-	for _, rows := range rowsOf {
-		most = max(most, rows)
-	}
-	found := map[page.Tag]bool{}
-	for client, rows := range rowsOf {
-		if rows >= most-most/4 {
-			found[client] = true
-		}
-	}
-	return found
-}
-
-// weighClients finds how much of the room open stamps are to leave to the smaller clients.
-func (s *Store) weighClients() {
-	if !s.Crowded() {
-		s.modest = 0
-	} else if s.knowsClients() {
-		largest := s.largestClients()
-		var own, copied int64
-		for p := range s.charged {
-			switch {
-			case p.pins > 0 || p.census.yields(largest.in(p)):
-			case p.source == 0:
-				own += p.signatureBytes()
-			default:
-				copied += p.signatureBytes()
-			}
-		}
-		s.largest, s.modest = largest.own, own+min(s.copiedBytes(), copied+s.limit/copiesShare)
 	}
 }
 
@@ -205,7 +138,7 @@ func (s *Store) readCensuses(parts []*part) {
 		s.sorting = false
 		for i, p := range parts {
 			if p.census == nil && !p.evicted() {
-				s.setCensus(p, all[i].found)
+				p.census = all[i].found
 			}
 		}
 		s.evict()

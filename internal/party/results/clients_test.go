@@ -73,11 +73,11 @@ func TestAFloodsOpenStampsLeaveOthersTheirRoom(t *testing.T) {
 	r := newRig(t, 1<<20)
 	r.fill(100, 3000) // three tenths of the room, with no client's tag, as in an earlier release
 	var open []*results.Table
-	for s := 0; r.store.Full() == ""; s++ {
+	for s := 0; r.store.Full() == "" && !r.store.Refuses(page.Tag{2}); s++ {
 		open = slices.Insert(open, 0, r.mixed(s))
 	}
-	if r.store.Bytes() > r.quota {
-		t.Fatalf("it has taken work up to %d bytes", r.store.Bytes())
+	if r.store.Bytes() > r.quota || r.store.Full() != "" || r.store.Refuses(page.Tag{1}) {
+		t.Fatalf("it has taken work up to %d bytes, or refuses others than the flood: %q", r.store.Bytes(), r.store.Full())
 	}
 	for table := range r.store.Crowding(slices.Values(open)) {
 		table.Close()
@@ -235,20 +235,23 @@ func TestAFloodsOpenStampsCostNothingToClientsThatAllButFillTheRoom(t *testing.T
 	}
 	r.expectSignatures("before the flood", 0, 0, each, each)
 	next := clients
-	for range 5 {
+	for round := range 6 {
 		var open []*results.Table
-		for ; r.store.Full() == "" && !r.store.Refuses(page.Tag{2}); next++ {
+		heeded := round > 0 // the first flood goes on though it is refused, as when other parties sign it
+		for ; r.store.Full() == "" && (!heeded || !r.store.Refuses(page.Tag{2})); next++ {
 			open = slices.Insert(open, 0, r.mixed(next))
-			put(open[0], next, 5000, 5001) // which ends the flood's part, and so counts it
-			r.host.Advance(2 * time.Second)
 		}
-		if len(open) == 0 || r.store.Full() != "" || r.store.Refuses(page.Tag{1}) {
+		if len(open) == 0 || heeded && r.store.Full() != "" || r.store.Refuses(page.Tag{1}) {
 			t.Fatalf("the flood has filled %d stamps, and others are refused: %q", len(open), r.store.Full())
 		}
-		for table := range r.store.Crowding(slices.Values(open)) {
-			table.Close()
+		for range 3 {
+			crowding := r.store.Crowding(slices.Values(open))
+			for table := range crowding {
+				table.Close()
+			}
+			open = slices.DeleteFunc(open, func(table *results.Table) bool { return crowding[table] })
+			r.host.Advance(time.Second)
 		}
-		r.host.Advance(2 * time.Second)
 	}
 	for s := range clients {
 		r.expectSignatures("after the flood", s, 0, each, each)

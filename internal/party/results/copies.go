@@ -38,7 +38,7 @@ type source struct {
 func (s *Store) addCopies(p *part) {
 	p.dropped[detailsKind] = true
 	p.dropped[largeKind] = true
-	p.expires = (time.Duration(p.number)-time.Duration(p.older))*time.Millisecond + s.retention
+	p.expires = p.made() + s.retention
 	s.sources[p.source].parts = append(s.sources[p.source].parts, p)
 	h := s.section(p, p.stamp).holding
 	if len(h.copies) == 1 || p.expires > h.expiry {
@@ -122,7 +122,7 @@ func (s *Store) Takes(stamp ident.PanelID, from ident.Party, age time.Duration) 
 }
 
 func (s *Store) hasRoom() bool {
-	return s.bytes[logKind]+s.bytes[indexKind] < s.limit-min(s.limit/detailsShare, s.detailBytes())
+	return s.signatureBytes() < s.limit-min(s.limit/detailsShare, s.detailBytes())
 }
 
 // LeftOut is the peers with signatures that this run has had no room for, and that have yet to expire.

@@ -94,7 +94,7 @@ func (s *Store) counted(p *part, c *contents) {
 		s.weighCopies(section.holding)
 	}
 	if p.version == version && c.census != nil {
-		s.setCensus(p, c.census)
+		p.census = c.census
 	}
 	p.buckets = c.buckets
 	p.flawed = c.logSize != p.good
@@ -105,7 +105,7 @@ func (s *Store) counted(p *part, c *contents) {
 func (s *Store) cannotRead(p *part, err error) {
 	s.readErr = err
 	if p.census == nil {
-		s.setCensus(p, anonymous(p))
+		p.census = anonymous(p)
 	}
 	if p.version == version {
 		opaque := p.shelved != nil || slices.Contains(s.opaque, p)

@@ -20,7 +20,7 @@ type draft struct {
 	size     [kinds]int64
 	entries  []index.Entry
 	sections map[*section]*sectionDraft
-	rowsOf   map[page.Tag]int64
+	rowsOf   map[page.Tag]int64 // belongs to the steps, and has the writes that are done
 }
 
 type sectionDraft struct {
@@ -187,7 +187,7 @@ func (p *pager) endPage() {
 	tags := make([]page.Tag, 0, page.Rows)
 	for i := range p.details {
 		tags = append(tags, p.records[i].Client)
-		d.rowsOf[tags[i]]++
+		p.growth.rowsOf[tags[i]]++
 	}
 	p.page = page.AppendTags(p.page, tags)
 	d.size[logKind] = p.record.Add(d.files[logKind], d.size[logKind], p.page)

@@ -30,7 +30,7 @@ func (s *Store) Forecast() (signatures, messages time.Duration) {
 
 // Crowded reports whether signatures take a quarter of the room, and so a short
 // Forecast is more than a burst on an empty disk.
-func (s *Store) Crowded() bool { return s.bytes[logKind]+s.bytes[indexKind] >= s.limit/4 }
+func (s *Store) Crowded() bool { return s.signatureBytes() >= s.limit/4 }
 
 // due is when p's newest result should expire. The store keeps a part of an earlier run for a
 // grain longer, to be safe, but knows that it was written for no more than a part's life.

@@ -1,7 +1,6 @@
 package results
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -11,8 +10,9 @@ import (
 )
 
 // Details may keep this part of the limit while signatures of closed stamps go,
-// so that a full store still serves lookups of what was just signed.
-const detailsShare = 16
+// so that a full store still serves lookups of what was just signed. Before a client that is not
+// filling the room loses a signature, they shrink to the second.
+const detailsShare, lastDetailsShare = 16, 64
 
 // A light table has no more than this part of the limit.
 const lightShare = 1024
@@ -34,13 +34,17 @@ type room struct {
 }
 
 // Bytes is the store's size on disk.
-func (s *Store) Bytes() int64 { return s.detailBytes() + s.bytes[logKind] + s.bytes[indexKind] }
+func (s *Store) Bytes() int64 { return s.detailBytes() + s.signatureBytes() }
+
+func (s *Store) signatureBytes() int64 { return s.bytes[logKind] + s.bytes[indexKind] }
 
 func (s *Store) detailBytes() int64 { return s.bytes[detailsKind] + s.bytes[largeKind] }
 
 // SetRoom says how much the disk has for the store, which keeps within that and its quota.
 func (s *Store) SetRoom(bytes int64) {
-	s.limit = min(s.quota, bytes)
+	limit := min(s.quota, bytes)
+	s.moved += max(limit-s.limit, s.limit-limit)
+	s.limit = limit
 	s.evict()
 }
 
@@ -50,7 +54,7 @@ func (s *Store) SetCramped(cramped bool) { s.cramped = cramped }
 // spares reports whether the store does without records that others signed. Those
 // keep coming when a party has stopped for want of a disk, and their signers have them.
 func (s *Store) spares(b batch) bool {
-	return (s.cramped || s.pinned > s.limit || s.behind() || s.syncErr != nil) && !b.signed()
+	return (s.cramped || s.pinned > s.limit || s.overrun() || s.behind() || s.syncErr != nil) && !b.signed()
 }
 
 // Limit is the size that the store keeps within.
@@ -65,35 +69,20 @@ func (t *Table) light() bool {
 	return !t.heavy
 }
 
-// mostModest is how much copies and the smaller clients' closed parts may keep from the smaller clients' open stamps.
-func (s *Store) mostModest() int64 { return s.limit - s.limit/4 }
-
-// openRoom is the room for the signatures of open stamps.
-func (s *Store) openRoom() int64 { return s.limit - min(s.modest, s.mostModest()) }
-
-// squeezed reports whether the smaller clients leave open stamps less than that room, and then how much.
-func (s *Store) squeezed() (left int64, ok bool) {
-	return max(s.limit-s.modest, 0), s.modest > s.mostModest()
-}
-
-// Refuses reports whether more of a client's signatures would cost smaller clients theirs, until some stamps have closed.
-func (s *Store) Refuses(client page.Tag) bool {
-	left, squeezed := s.squeezed()
-	return squeezed && s.pinned > left/2 && s.largest[client]
-}
-
-// outgrown reports whether the store is well past its limit, and waits for the thinner.
+// outgrown reports whether the store is well past its limit, and waits for the thinner or for stamps to close.
 func (s *Store) outgrown() bool {
-	return (s.sorting || s.unthinnable) && s.Bytes()-s.limit > s.limit/16
+	return (s.sorting || s.unthinnable || len(s.refused) > 0) && s.Bytes()-s.limit > s.limit/16
 }
+
+// overrun reports whether clients that the store refuses have taken it well past its limit, with work
+// that was under way or that other parties signed.
+func (s *Store) overrun() bool { return len(s.refused) > 0 && s.outgrown() }
 
 // Crowding returns the open tables that should close, so that the rest hold on to no more than three quarters
-// of their room, or half of what has a client refused. It is given them newest first, and chooses the oldest, and the light ones last.
+// of their room. It is given them newest first, and chooses the oldest, and the light ones last.
 func (s *Store) Crowding(open iter.Seq[*Table]) map[*Table]bool {
-	room := s.openRoom() - s.openRoom()/4
-	if left, squeezed := s.squeezed(); squeezed {
-		room = left / 4
-	}
+	s.weigh()
+	room := s.openRoom - s.openRoom/4
 	if s.pinned <= room {
 		return nil
 	}
@@ -140,14 +129,15 @@ func (s *Store) pin(p *part, change int) {
 	p.pins += change
 	if p.pins == 0 {
 		s.pinned -= p.signatureBytes()
+		s.moved += p.signatureBytes()
 	}
 }
 
 // Full says why the party should take no new work, or nothing if it may: more
 // would cost signatures of open stamps. It leaves a margin for work under way.
 func (s *Store) Full() string {
-	switch {
-	case s.pinned > s.openRoom()-s.openRoom()/8:
+	switch room := s.limit - min(s.copiedBytes(), s.limit/copiesShare); {
+	case s.pinned > room-room/8 || s.overrun():
 		return "the signatures of open stamps fill its room for results"
 	case s.unthinnable && s.outgrown():
 		return "its disk fails to rewrite results, which have outgrown their room"
@@ -166,6 +156,9 @@ func (s *Store) resize(p *part, k kind, size int64) {
 	if p.source != 0 {
 		*s.bytesLike(p) += grown
 	}
+	if k >= logKind {
+		s.moved += max(grown, -grown)
+	}
 	if k >= logKind && p.pins > 0 {
 		s.pinned += grown
 	}
@@ -173,7 +166,7 @@ func (s *Store) resize(p *part, k kind, size int64) {
 }
 
 // evict gives up what has expired, and then what does not fit: details first, then
-// copies beyond their share that are not vouched for, then the largest clients' signatures, and never a signature of an open stamp.
+// copies beyond their share that are not vouched for, then the payers' signatures, and never a signature of an open stamp.
 func (s *Store) evict() {
 	for p := s.oldestClosed(); p != nil && p.expires <= s.age(); p = s.oldestClosed() {
 		s.remove(p)
@@ -189,6 +182,7 @@ func (s *Store) evict() {
 	if s.Bytes() <= s.limit {
 		s.thinner = thinner{}
 	}
+	s.weigh()
 	s.startSweep()
 }
 
@@ -203,33 +197,31 @@ func (s *Store) makeRoom() bool {
 	if s.giveUpCopies(s.limit / copiesShare) {
 		return true
 	}
-	if s.sorting || s.host.Now() < s.thinAfter || !s.knowsClients() {
+	if s.weigh(); !s.weighed || s.sorting || s.host.Now() < s.thinAfter {
 		return false
 	}
-	largest := s.largestClients()
-	switch p := s.nextToYield(largest); {
-	case p != nil && p.census.onlyOf(largest.in(p)):
-		s.giveUp(p)
+	payers := s.payers
+	p := s.nextToYield(payers)
+	switch {
 	case p != nil:
-		s.thin(p, largest)
-		return false
-	case s.dropOldestDetails():
-	case s.Bytes()-s.pinned <= s.mostModest():
-		return false
-	case s.giveUpCopies(0):
-	default:
-		return s.giveUpOldest()
+		s.lastCut = max(s.lastCut, p.made(), time.Millisecond)
+	case s.stuck || s.detailBytes() > s.limit/lastDetailsShare:
+		return s.dropOldestDetails()
+	case s.moved > 0:
+		s.weighed = false
+		return true
+	default: // only clients within their shares are filling the room
+		payers = s.largest
+		if p = s.nextToYield(payers); p == nil {
+			return s.dropOldestDetails()
+		}
 	}
+	if !p.census.onlyOf(payers.in(p)) {
+		s.thin(p, payers)
+		return false
+	}
+	s.giveUp(p)
 	return true
-}
-
-// giveUpOldest gives up the closed part that would expire first, whoever's it is.
-func (s *Store) giveUpOldest() bool {
-	closed := slices.DeleteFunc(s.allParts(), func(p *part) bool { return !p.closed() })
-	if len(closed) > 0 {
-		s.giveUp(slices.MinFunc(closed, func(a, b *part) int { return cmp.Compare(s.due(a), s.due(b)) }))
-	}
-	return len(closed) > 0
 }
 
 // closed reports whether no open stamp or intake needs the part.

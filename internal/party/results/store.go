@@ -6,7 +6,7 @@
 // the pages of one stamp in a part are a section. While a stamp is open, its Table maps each
 // name to its page. When a part is finished it gets an index on disk, which serves it after the
 // table has closed or the process has restarted. Room is made by deleting files (room.go),
-// at the cost of the largest clients (clients.go, thinning.go).
+// at the cost of the client that fills it (shares.go, clients.go, thinning.go).
 // The sections of old parts are not kept in memory (shelves.go).
 //
 // Signatures that came from other parties go to parts of their own (copies.go, vouching.go), and
@@ -21,7 +21,7 @@
 //   - results/*.v3.log (version 3): half a minute of signatures of all stamps, in pages of one stamp
 //     and up to 25, each with the handle by which other parties find it. If lost or damaged: copied
 //     from the peers.
-//   - results/*.v3-0-N.log (version 3): what is left of one of those, after the largest clients'
+//   - results/*.v3-0-N.log (version 3): what is left of one of those, after some clients'
 //     signatures were taken out N times. With -MS after that, it also has what is left of those begun up
 //     to so many milliseconds earlier. If lost or damaged: the same.
 //   - results/*.v3-P-AGE.log (version 3): one stamp's copies from party P, which were AGE milliseconds
@@ -181,7 +181,7 @@ func Open(h host.Host, log *wal.Log, box *seal.Box, k Keys, quotaBytes int64, re
 	s.keys = newKeys(k)
 	s.pager.store = s
 	s.holdings = map[ident.PanelID]*holding{}
-	s.rowsOf, s.copiesOf = map[page.Tag]int64{}, map[page.Tag]int64{}
+	s.openRoom = quotaBytes
 	s.mostSections = closedSections
 	s.backlog.limit = MaxBacklog
 	s.log = log.Join(wal.Owner{Dir: Dir, Take: s.take, Changed: s.review, Overwritten: s.overwritten})
@@ -244,7 +244,7 @@ func (s *Store) load(files []host.File, err error) {
 			continue
 		}
 		if p.version < version {
-			s.setCensus(p, anonymous(p))
+			p.census = anonymous(p)
 		}
 		s.wantIndex(p)
 		s.wantCount(p)

@@ -11,7 +11,7 @@ import (
 	"keelway.example/oncesig/internal/party/results/page"
 )
 
-// A part that also has smaller clients' signatures is thinned: those are written to its next edition,
+// A part that also has other clients' signatures is thinned: those are written to its next edition,
 // which has its number and expiry, and takes its place once it is durable.
 
 const (
@@ -44,7 +44,7 @@ type thinned struct {
 	size, sound int64
 }
 
-func (s *Store) thin(p *part, clients largest) {
+func (s *Store) thin(p *part, clients payers) {
 	t := &thinning{from: []*thinned{{part: p, size: p.good}}, to: p.partID, without: clients.in(p)}
 	t.to.edition++
 	if before := s.smallBefore(p); before != nil {
@@ -88,7 +88,7 @@ func (s *Store) smallBefore(p *part) *part {
 }
 
 // nextToYield is the oldest closed part with rows of some clients. One that could not be thinned holds up no other.
-func (s *Store) nextToYield(clients largest) (next *part) {
+func (s *Store) nextToYield(clients payers) (next *part) {
 	for p := range s.charged {
 		sooner := next == nil || p.unthinned < next.unthinned || p.unthinned == next.unthinned && p.source != 0 && s.due(p) < s.due(next)
 		if sooner && p.closed() && p.census.yields(clients.in(p)) && (p.source == 0 || len(p.census) > 0) {
@@ -98,8 +98,8 @@ func (s *Store) nextToYield(clients largest) (next *part) {
 	return next
 }
 
-// cannotThin deletes what it can for the next try, if the volume stays too full. That is never a smaller client's signature.
-func (s *Store) cannotThin(p *part, clients largest, err error) {
+// cannotThin deletes what it can for the next try, if the volume stays too full. That is never another client's signature.
+func (s *Store) cannotThin(p *part, clients payers, err error) {
 	s.host.Log().Warn("cannot rewrite stored results to make room; will try again", "error", err)
 	s.thinAfter = s.host.Now() + failurePause
 	s.unthinnable = false
@@ -114,7 +114,7 @@ func (s *Store) cannotThin(p *part, clients largest, err error) {
 }
 
 // giveUpUnshared gives up a part that has only some clients' rows, if there is one.
-func (s *Store) giveUpUnshared(clients largest) bool {
+func (s *Store) giveUpUnshared(clients payers) bool {
 	for p := range s.charged {
 		if p.closed() && p.census.onlyOf(clients.in(p)) {
 			s.giveUp(p)

@@ -69,7 +69,7 @@ func (s *Store) tick() {
 	s.expireCopies()
 	s.keepVouched()
 	s.recount()
-	s.weighClients()
+	s.weighed = false
 	s.evict()
 	s.noteAge()
 	s.startSweep()
@@ -89,7 +89,7 @@ func (s *Store) finish(p *part) {
 	p.full = true
 	if p.writes == 0 {
 		if !p.evicted() {
-			s.setCensus(p, newCensus(p.draft.rowsOf))
+			p.census = newCensus(p.draft.rowsOf)
 		}
 		p.draft = nil
 		s.wantIndex(p)

@@ -93,12 +93,10 @@ func (s *Store) weighCopies(h *holding) {
 		p := c.part
 		vouched := allowed && s.age()-time.Duration(p.number)*time.Millisecond < 2*s.retention
 		if vouched != p.vouched {
-			census := p.census
-			s.setCensus(p, nil)
 			*s.bytesLike(p) -= p.signatureBytes()
 			p.vouched = vouched
 			*s.bytesLike(p) += p.signatureBytes()
-			s.setCensus(p, census)
+			s.moved += p.signatureBytes()
 		}
 	}
 }

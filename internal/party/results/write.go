@@ -72,6 +72,7 @@ type growth struct {
 	// The job sets these, as they are after the write.
 	size    [kinds]int64
 	entries []index.Entry
+	rowsOf  map[page.Tag]int64 // that it adds
 }
 
 // portion is what a write adds to one section.
@@ -197,7 +198,7 @@ func (w *write) growthOf(t *Table) *growth {
 	}
 	p.jobs++
 	p.writes++
-	g := &growth{part: p, draft: p.draft, skip: p.dropped}
+	g := &growth{part: p, draft: p.draft, skip: p.dropped, rowsOf: map[page.Tag]int64{}}
 	w.parts = append(w.parts, g)
 	return g
 }
@@ -312,6 +313,7 @@ func (s *Store) grown(g *growth) {
 	s.count(g, detailsKind, largeKind, logKind)
 	p.good = g.size[logKind]
 	p.entries = g.entries
+	s.charge(p, g.rowsOf)
 	for _, o := range g.portions {
 		o.table.recent.Add(&s.ring, o.recent)
 		o.section.tally = o.after.tally

@@ -183,6 +183,11 @@ func (k *Keeper) divide(forJournal, forResults host.Volume, exported journal.Mar
 		budget := k.held.journal.budget(forJournal, journalBytes+resultBytes)
 		unexported, _ := k.Journal.Unexported()
 		k.Results.SetRoom(budget - min(unexported, budget/2))
+		if unexported < budget/2 {
+			k.Results.SetJournal(budget)
+		} else {
+			k.Results.SetJournal(0)
+		}
 		given.Spare = budget - k.Results.Bytes()
 		given.Most, k.journalRoom = max(given.Spare, budget/2), min(budget/2, k.JournalQuota)
 	} else {

@@ -12,6 +12,7 @@ import (
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/results"
+	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/status"
@@ -102,22 +103,27 @@ func (v *volume) startOn(d *memdisk.Disk, retention time.Duration) *party {
 const perSecond = 200
 
 // sign records a second's work, and stores it.
-func (p *party) sign() {
+func (p *party) sign() { p.signFor(page.Tag{}) }
+
+func (p *party) signFor(client page.Tag) {
 	e := new(journal.Entry)
 	for range perSecond {
 		e.Items = append(e.Items, journal.Item{Subject: wire.Subject{Name: strings.Repeat("n", 26)}})
 	}
 	p.Journal.Append(e, func(uint64, error) {})
-	p.store()
+	p.storeFor(client)
 }
 
 // store puts a second's results under a stamp of its own, which closes.
-func (p *party) store() {
+func (p *party) store() { p.storeFor(page.Tag{}) }
+
+func (p *party) storeFor(client page.Tag) {
 	var stamp ident.PanelID
 	p.volume.host.Random(stamp[:])
 	records := make([]results.Record, perSecond)
 	for i := range records {
 		p.volume.host.Random(records[i].Name[:])
+		records[i].Client = client
 		records[i].Result = wire.Result{HasMessage: true, Message: make([]byte, 250)}
 	}
 	table := p.Results.Begin(stamp)
@@ -179,6 +185,32 @@ func TestADiskThatCanHoldTheRetentionDoes(t *testing.T) {
 	}
 	if s.MessageRetentionSeconds > retention/4 {
 		t.Errorf("messages are said to last %v s", s.MessageRetentionSeconds)
+	}
+}
+
+func TestAFloodsJournalCostsNoOtherClientASignature(t *testing.T) {
+	for _, clients := range []int{1, 30} {
+		v, flood := newVolume(t, 6<<20), page.Tag{2}
+		p := v.start(time.Hour)
+		for i := range 180 { // two thirds of the room
+			p.signFor(page.Tag{1, byte(i % clients)})
+			v.host.Advance(time.Second)
+			p.export()
+		}
+		before := p.signed
+		for range 200 {
+			if v.host.Advance(time.Second); !p.Results.Refuses(flood) {
+				p.signFor(flood)
+			}
+		}
+		p.signed = before
+		if p.kept() != len(before) || p.Full() != "" || p.Results.Refuses(page.Tag{1}) || p.Status().UnexportedLostBytes > 0 {
+			t.Errorf("%d s of %d are kept, with %q and %+v", p.kept(), len(before), p.Full(), p.Status())
+		}
+		p.export()
+		if v.host.Advance(3 * time.Second); p.Results.Refuses(flood) {
+			t.Error("the flood is still refused after an export")
+		}
 	}
 }
 

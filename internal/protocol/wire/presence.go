@@ -48,7 +48,11 @@ type Beat struct {
 	Awaited       ident.PartySet // whose receipts hold up the recipient's batches
 	Uncopied      ident.PartySet // whose signatures it has yet to copy
 	Reach         []Reach
+	NoRoomFor     [][3]byte // the starts of the IDs of clients whose new names it refuses; to coordinators only
 }
+
+// MaxNoRoomFor bounds that list.
+const MaxNoRoomFor = 64
 
 // Holdings is a coordinator's word on whether a cell has lost keys or freezes.
 type Holdings uint8
@@ -114,6 +118,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 		codec.Uint(c, &r.Repair)
 		codec.Uint(c, &r.LossPermille)
 	})
+	codec.List(c, &m.NoRoomFor, MaxNoRoomFor, func(client *[3]byte, c *codec.Codec) { c.Fixed(client[:]) })
 }
 
 // PolicyCopy hands a party's signed policy to a peer that asked for it.

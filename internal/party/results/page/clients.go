@@ -4,7 +4,7 @@ package page
 // Together they are shorter than a row, so they pass for none.
 
 // Tag is the start of a client's ID. It is zero if that is not known, as in the pages of releases up to 0.6.0.
-type Tag [3]byte
+type Tag = [3]byte
 
 // AppendTags ends a page with the tags of its rows.
 func AppendTags(page []byte, tags []Tag) []byte {
