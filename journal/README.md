@@ -49,6 +49,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 | [One log for the journal and the results of all stamps](one-log.md) | A file and a sync for each stamp; results inside the journal | A signer at the peak made about 500 syncs a second, and now under 170 with any number of coordinators | Yes |
 | [A party pulls the signatures that it lacks, by comparing each stamp with each peer](copying-signatures.md) | Copy rows under their owners' keys; follow each peer's log | Seven disks in turn lost 50 of 50 signatures, and now none. Argued: either rival moves or stores each row six times | Yes |
 | [Close stamps early when their results fill the disk](full-results.md) | Stop signing until they grow old | A cell signed nothing for 229 s | Yes |
+| [The client that fills the room pays for it, or is refused](paying-for-room.md) | The largest client pays; refuse without ever rewriting a file | Earlier clients lost signatures in 17 of 24 floods, and now in none of 600 | Yes |
 | [A party does not start without its volumes](missed-mounts.md) | Make it safe to run on a bare mount point | One such start lost 93 of 1,140 signatures, and two fixes of that kind failed | Yes |
 | [Give each of Vault's calls a new ID](transit-and-jobs.md) | Derive the ID from the message | Argued: that would repeat only while one stamp is open | No. Vault's API now needs a job store. |
 | [A gateway keeps jobs in a database, with two shared commits for each](jobs-at-the-gateway.md) | One transaction for each write; sign first, and commit once | The first stored 3,760 jobs a second, against 48,000. The second could not prove `never_signed`. | Yes |

@@ -40,7 +40,7 @@ Where there was doubt, it put the old form back, or planted the fault, to see wh
 | Tests that listed keys with a party or the second cell away | The cost of that same hearing, and of [asking the second cell](bugs/cut-off-cell-lists-too-few.md). They want each key found, and a refusal that names the absent. |
 | The checker lets Transit's calls share an R. | Only for one key, message and signature, which is one job |
 | `TestAFileThatIsLostOrDamagedIsNoFreshStart` accepts the loss after it puts a deleted file back. | The cost of taking a copy for a restore. It wants the same job afterwards. It does not demand a refusal before that, which takes a file system that keeps birth times; one came when tried. |
-| `TestAFloodsOpenStampsCostNothingToClientsThatAllButFillTheRoom` | It was an expected failure, and now passes, but **with a gentler flood**, which pauses for 2 s and stops when refused. So it does not show that [the old flood](bugs/flood-still-costs-others.md) is harmless. |
+| `TestAFloodsOpenStampsCostNothingToClientsThatAllButFillTheRoom` | Restored. It had passed only with a gentler flood, which paused for 2 s and stopped when refused, and that hid [a bug](bugs/flood-outruns-the-count-of-clients.md). Its first flood is the original again, and five more follow without the pause. |
 | Two breaks in `keys-whole.toml` also remove a newer check that masked them. | Their tests are unchanged, but no longer show that the older check is needed by itself. |
 | The other changed tests and breaks | They follow moved code or formats, are stricter, or replace a test that demanded a bug. Three breaks, and `TestAGroupsRefusalIsNoOthers`, went with their code. |
 

@@ -221,6 +221,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](first-cell-not-zero-never-refills.md)
 - [Five leads on stored keys](five-leads-on-stored-keys.md)
 - [The start of a flood made some calls of other clients late](flood-makes-others-late.md)
+- [A flood's open stamps cost other clients their signatures](flood-outruns-the-count-of-clients.md)
 - [One client's flood deleted other clients' signatures](flood-shortens-retention.md)
 - [A coordinator that signed IDs of another's stamps stopped signing once `names_memory` was full](foreign-stamps-bar-coordinator.md)
 - [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](fork-passes-for-ended-signer.md)

@@ -6,10 +6,10 @@
 
 | Effect and cause | Fix | Cost | Test |
 |---|---|---|---|
-| Smaller clients that together filled over three quarters of the room lost their oldest, since open stamps could always have a quarter. | A party then withholds its share for the largest clients' new names while open stamps take half of what is left, and closes stamps at a quarter. It serves the rest. It learns of a flood when a file is finished, so one of about two seconds and a thirty-second of the room still gets in. | The flood gets `retry` for up to 30 s at a time, and its refused calls burn nonces. | `TestAFloodsOpenStampsCostNothingToClientsThatAllButFillTheRoom`, and `TestOnlyAFloodIsRefusedWhenSmallClientsAllButFillTheDisk` in `internal/party/requests` |
+| Smaller clients that together filled over three quarters of the room lost their oldest, since open stamps could always have a quarter. | The flood is refused. The first fix [counted too late](flood-outruns-the-count-of-clients.md), and [has been replaced](../paying-for-room.md). | The flood gets `retry` for up to 30 s at a time. | `TestAFloodsOpenStampsCostNothingToClientsThatAllButFillTheRoom`, and `TestOnlyAFloodIsRefusedWhenSmallClientsAllButFillTheDisk` in `internal/party/requests` |
 | On a volume that another program had filled, the oldest shared files went whole, since a rewrite needs room. | The file's index goes first, and the remainder is written in its place. If that fails for every file, the party deletes nothing more. | It then signs nothing until there is space. | `TestAFullVolumeCostsNoOtherClientASignature`, `TestAProgramThatTakesAllThatIsFreedCostsNoOtherClientASignature` |
 
-**Two are left,** whose tests are expected to fail. Neither loses a signature, and no fix has been tried.
+**Two are left,** whose tests are expected to fail. Neither loses a signature. Refusing the flood [would end them only by stopping a main client](../paying-for-room.md#what-is-left) on a disk that the manual allows.
 
 | Effect | Cause | Test |
 |---|---|---|

@@ -7,9 +7,9 @@
 
 **Cause.** A copy has no key or message, so nothing can verify it until a caller brings its request. Any room that a rule gave true copies, one lying party could take from true signatures at all its peers. Peers' agreement proved nothing, since honest ones pass a liar's rows on.
 
-**Fix, for both.** Rows cannot be verified, but their number can be bounded. A party now lists how many of a stamp's rows it *vouches* for: its own, and as many copies as four of its peers vouched for. One of any four is honest, so by induction that number never passes what an honest party really stored. It outlasts restarts in `results/vouched`, and any number of new disks. A copy now has its client's tag. While a stamp's copies stay within that number and an eighth, they count as their clients' own: a full party takes them, and only the largest client's go, oldest first.
+**Fix, for both.** Rows cannot be verified, but their number can be bounded. A party now lists how many of a stamp's rows it *vouches* for: its own, and as many copies as four of its peers vouched for. One of any four is honest, so by induction that number never passes what an honest party really stored. It outlasts restarts in `results/vouched`, and any number of new disks. A copy now has its client's tag. While a stamp's copies stay within that number and an eighth, they count as their clients' own: a full party takes them, and only [a payer's](../paying-for-room.md) go, oldest first.
 
-A liar may give a false tag. So a client's own rows go only if it is among the largest by those alone.
+A liar may give a false tag. So a client's own rows go only if it would pay by those alone.
 
 | Other option | Why not |
 |---|---|
@@ -18,7 +18,7 @@ A liar may give a false tag. So a client's own rows go only if it is among the l
 
 **Cost.** Three bytes on the wire for each copy. A party with less room than its peers now fetches at each start all that it has given up, and gives it up again.
 
-**What is left.** Copies keep only the sixteenth if fewer than four peers vouch for them, as when four disks are lost at once, or if a liar adds rows to their stamp. The party raises `short_retention`, and `--safe-to-restart` lets no other disk go. No rule for eviction can fix the first: three honest peers with true rows, and three liars with made-up ones, send a party the same messages. It would take copies that can be verified.
+**What is left.** Copies keep only the sixteenth if fewer than four peers vouch for them, as when four disks are lost at once, or if a liar adds rows to their stamp. The party raises `short_retention`, and `--safe-to-restart` lets no other disk go. No rule for eviction can fix the first: three honest peers with true rows, and three liars with made-up ones, send a party the same messages. Nor can refusing a flood: the liars' rows would then have true clients refused. It would take copies that can be verified.
 
 **Test.** In `internal/party/copying`: `TestAFloodEvictsNoOtherClientsCopyOnceEveryDiskIsNew`, `TestAFullPartyPrefersFreshCopiesToItsOldestResults` and `TestThreeLiarsGainNoRoomThoughHonestPeersPassTheirRowsOn`. `TestAFloodEvictsNoCopy` has one holder, and is expected to fail.
 

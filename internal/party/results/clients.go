@@ -63,7 +63,7 @@ func (c census) yields(clients map[page.Tag]bool) bool {
 type clients struct {
 	shares
 	journaled map[page.Tag]int64 // bytes of room; nil unless the journal is taking some
-	lastCut   time.Duration      // when the newest part was made from which a payer has paid
+	lastCut   time.Duration      // when the newest part was made at which the signatures of a payer or a refused client began
 	// A job is reading censuses, or thinning a part. No signature is given up meanwhile.
 	sorting bool
 }

@@ -204,7 +204,7 @@ func (s *Store) makeRoom() bool {
 	p := s.nextToYield(payers)
 	switch {
 	case p != nil:
-		s.lastCut = max(s.lastCut, p.made(), time.Millisecond)
+		s.cutAt(p.made())
 	case s.stuck || s.detailBytes() > s.limit/lastDetailsShare:
 		return s.dropOldestDetails()
 	case s.moved > 0:

@@ -48,8 +48,10 @@ type usage struct {
 	held    int64
 	open    int64 // cannot go yet
 	newest  int64
-	earlier int64 // are older than any that have gone early
+	earlier int64 // are from before the last cut
 	journal int64 // the room that its unexported records have taken
+
+	first time.Duration // when its oldest were made
 }
 
 func (u *usage) size() int64 { return u.held + u.journal }
@@ -58,7 +60,8 @@ func (u *usage) size() int64 { return u.held + u.journal }
 type usages struct {
 	of    map[page.Tag]*usage
 	total usage
-	cut   bool // signatures have gone that would not yet have expired
+	// The time since the last cut, over that which the newest signatures took. It is zero if no cut is within the retention.
+	sinceCut float64
 }
 
 func (us *usages) client(c page.Tag) *usage {
@@ -72,20 +75,28 @@ func (us *usages) overShare(u *usage) bool {
 	return u.size() > us.total.held/max(2*int64(len(us.of)), mostAssured)
 }
 
-// filling reports whether a client is over its share, and has half as large a part in the newest signatures as in all.
-// A flood that has stopped counts too: while its stamps are open, or if it has next to nothing older than what went early.
-func (us *usages) filling(u *usage) bool {
+// blame is zero unless a client is over its share and is filling the room: it has half as large a part in the newest
+// signatures as in all. A flood that has stopped counts too, if it has next to nothing from before the last cut. A client
+// that does have such signatures is blamed for no more than it would have added since that cut, at its present rate.
+func (us *usages) blame(u *usage) int64 {
 	growing := 2*float64(u.newest)*float64(us.total.held) >= float64(u.held)*float64(us.total.newest)
-	return us.overShare(u) && (growing || u.open == u.held || us.cut && u.earlier <= u.held/16)
+	switch {
+	case !us.overShare(u):
+	case u.open == u.held, us.sinceCut > 0 && u.earlier <= u.held/16, growing && us.sinceCut == 0:
+		return u.size()
+	case growing:
+		return min(u.size(), int64(float64(u.newest)*us.sinceCut))
+	}
+	return 0
 }
 
-// largest takes in those that are close to the largest, so that a part is not thinned once for each.
-func (us *usages) largest(among func(*usages, *usage) bool) map[page.Tag]bool {
+// most takes in those that are close to the first, so that a part is not thinned once for each.
+func (us *usages) most(of func(*usages, *usage) int64) map[page.Tag]bool {
 	sizes := map[page.Tag]int64{}
 	var most int64
 	for client, u := range us.of {
-		if u.held > 0 && among(us, u) {
-			sizes[client], most = u.size(), max(most, u.size())
+		if size := of(us, u); size > 0 && u.held > 0 {
+			sizes[client], most = size, max(most, size)
 		}
 	}
 	found := map[page.Tag]bool{}
@@ -98,8 +109,8 @@ func (us *usages) largest(among func(*usages, *usage) bool) map[page.Tag]bool {
 }
 
 // choose takes a client's own rows only if those alone would have it chosen too, since a peer may lie about whose a copy is.
-func choose(own, all *usages, among func(*usages, *usage) bool) payers {
-	l := payers{own: own.largest(among), copied: all.largest(among)}
+func choose(own, all *usages, by func(*usages, *usage) int64) payers {
+	l := payers{own: own.most(by), copied: all.most(by)}
 	maps.DeleteFunc(l.own, func(client page.Tag, _ bool) bool { return !l.copied[client] })
 	return l
 }
@@ -122,8 +133,10 @@ func (s *Store) newestFrom() time.Duration {
 
 // measure shares out the bytes of the store's own parts, and if asked of the copies that count.
 func (s *Store) measure(copies bool) *usages {
-	us := &usages{of: map[page.Tag]*usage{}, cut: s.lastCut > 0 && s.lastCut+s.retention > s.age()}
-	newestFrom := s.newestFrom()
+	us, newestFrom := &usages{of: map[page.Tag]*usage{}}, s.newestFrom()
+	if since := s.age() - s.lastCut; s.lastCut > 0 && since < s.retention {
+		us.sinceCut = max(float64(since)/float64(max(s.age()-newestFrom, 1)), 1)
+	}
 	for p := range s.charged {
 		if p.source != 0 && !copies {
 			break
@@ -138,6 +151,9 @@ func (s *Store) measure(copies bool) *usages {
 		for _, r := range c {
 			size := p.signatureBytes() * r.rows / max(rows, 1)
 			for _, u := range [...]*usage{us.client(r.client), &us.total} {
+				if u.held == 0 {
+					u.first = p.made()
+				}
 				u.held += size
 				if !p.closed() {
 					u.open += size
@@ -177,8 +193,8 @@ func (s *Store) weigh() {
 		all = s.measure(true)
 	}
 	s.shares = shares{
-		payers:   choose(own, all, (*usages).filling),
-		largest:  choose(own, all, func(*usages, *usage) bool { return true }),
+		payers:   choose(own, all, (*usages).blame),
+		largest:  choose(own, all, func(_ *usages, u *usage) int64 { return u.held }),
 		openRoom: s.limit, weighed: true,
 	}
 	var held, open int64
@@ -201,14 +217,17 @@ func (s *Store) refuse(own, all *usages) {
 		switch {
 		case !own.overShare(o):
 		case u.held == u.open && (s.stuck || s.payers.own[client]),
-			s.stuck && s.signatureBytes() > s.limit && all.filling(u),
+			s.stuck && s.signatureBytes() > s.limit && all.blame(u) > 0,
 			// Paying does not give back what a client's journal takes, so it must stop while it has something to pay with.
 			u.held < u.journal/4 && all.total.held-u.held > s.limit/2:
 			s.refused = append(s.refused, client)
+			s.cutAt(o.first)
 		}
 	}
 	slices.SortFunc(s.refused, func(a, b page.Tag) int { return bytes.Compare(a[:], b[:]) })
 }
+
+func (s *Store) cutAt(made time.Duration) { s.lastCut = max(s.lastCut, made, time.Millisecond) }
 
 // Refused is the clients that are over their shares of a full room, and have no signature that can go. They
 // may sign again once a stamp has closed, or there is more room. The caller must not change the list.

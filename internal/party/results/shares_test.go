@@ -44,6 +44,13 @@ func equal(kind byte, clients, rows int) (l load) {
 	return l
 }
 
+func (l load) total() (rows int) {
+	for _, c := range l {
+		rows += c.rows
+	}
+	return rows
+}
+
 func newTenancy(t *testing.T) *tenancy {
 	return &tenancy{rig: newRig(t, 1<<20), given: map[page.Tag][]results.Query{}, refused: map[page.Tag]int{}}
 }
@@ -165,6 +172,28 @@ func TestNoFloodCostsThoseWhoCameBeforeASignature(t *testing.T) {
 	}
 }
 
+func TestFloodsThatComeAndGoCostNothingToClientsThatSignOn(t *testing.T) {
+	for seed := range uint64(16) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		clients, percent := []int{1, 2, 5, 30}[seed%4], 50+random.Int64N(25)
+		flood := equal(2, 1+random.IntN(3), []int{30, 200, 1000}[seed%3])
+		t.Run(fmt.Sprintf("%d fill %d%%, and %d flood at %d", clients, percent, len(flood), flood[0].rows), func(t *testing.T) {
+			y, before, active := newTenancy(t), equal(1, clients, 60/clients), equal(1, min(clients, 2), 1)
+			y.fillTo(percent, before)
+			for range 3 {
+				if random.IntN(2) == 0 {
+					y.reopen()
+				}
+				y.run(60+random.IntN(60), flood, active)
+				y.run(random.IntN(40), active)
+			}
+			if y.keepsAll(before); flood[0].rows < 1000 { // a second of those can overrun the room, which stops everyone
+				y.neverRefused(active)
+			}
+		})
+	}
+}
+
 func TestAFloodCostsALargerClientNothingWhileThatSignsOn(t *testing.T) {
 	y, main, flood := newTenancy(t), equal(1, 1, 3), equal(2, 1, 50)
 	y.fillTo(60, main)
@@ -199,14 +228,16 @@ func TestClientsThatOutgrowTheRoomTogetherSignOn(t *testing.T) {
 	for name, l := range map[string]load{
 		"one":     equal(1, 1, 60),
 		"equal":   equal(1, 30, 2),
-		"unequal": slices.Concat(equal(1, 1, 30), equal(2, 1, 15), equal(3, 3, 3), equal(4, 6, 1)),
+		"unequal": slices.Concat(equal(1, 1, 16), equal(2, 1, 8), equal(3, 3, 2), equal(4, 2, 1)),
 		"many":    equal(1, 80, 1),
 	} {
 		t.Run(name, func(t *testing.T) {
 			y := newTenancy(t)
-			y.quota *= 4 // ten minutes' worth
+			y.quota *= 4 // so that each client's share holds a stamp's least life
 			y.reopen()
-			y.run(1500, l)
+			for rows := 0; rows < 10*roomRows; rows += l.total() {
+				y.run(1, l)
+			}
 			y.neverRefused(l)
 			if left, _ := y.kept(l); left < 3*roomRows || y.store.Bytes() > y.quota {
 				t.Errorf("%d signatures are left, in %d bytes", left, y.store.Bytes())
