@@ -14,6 +14,8 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
+- [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
+- [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
 - [The Go SDK's calls are late if their fourth party is over about 110 ms away](ratifying-makes-far-calls-late.md)
 - [After any short pause, the supplied balancer sends calls to the revoked gateway again](balancer-falls-back-to-revoked-gateway.md)
 - [While one gateway's link to PostgreSQL is silent, up to a quarter of the jobs through the balancer take a second](balancer-waits-at-gateway-with-silent-store.md)
@@ -148,6 +150,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`--safe-to-restart` said safe for a minute after transcripts were deleted](deleted-transcripts-pass-for-safe.md)
 - [When another program took the margin, a party deleted records far below its promised floor](deletes-below-floor.md)
 - [A client that the parties refused could bind job names](denied-client-binds-names.md)
+- [While one of two cells was down, a quiet gateway said `retry` for a job that was denied](denied-job-gets-retry-while-a-cell-is-down.md)
+- [A job that a freeze had denied looked up as `retry` for ever](denied-job-looks-up-as-retry.md)
 - [`outcome_unknown` is said while the parties that hold the signature deny the request](denying-holder-counts-as-empty.md)
 - [After a standby was promoted, a gateway at the old primary called signed jobs `not_found`](deposed-primary-calls-signed-job-not-found.md)
 - [`doctor` called a drained party ready](doctor-calls-drained-party-ready.md)
@@ -167,6 +171,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A dump that was taken before the upgrade passed for the store](dump-from-before-upgrade-signs-again.md)
 - [The thaw of a successful freeze got `id_conflict`](earlier-try-takes-a-freezes-mark.md)
 - [A new party that lost its disk early left a successor that listed and made no key](early-lost-disk-strands-successor.md)
+- [A freeze at parties of 0.6.0 was refused for a false reason](early-upgraded-owner-cannot-freeze.md)
 - [A lone added cell on empty disks vouches for a removed one](emptied-added-cell-forgets-freezes.md)
 - [Results that were truncated raised no alarm](emptied-results-no-alarm.md)
 - [The command line read `--group ""` as the group `default`](empty-group-is-default.md)
@@ -217,6 +222,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`audit find` exited with 0 for a time that a cell's exports did not reach](find-silent-after-lost-cell.md)
 - [After four disks were restored from snapshots, `audit find` left a signature out and exited with 0](find-silent-after-restored-snapshots.md)
 - [An audit export from a snapshot passed for current, so `audit find --until` denied a signature](find-trusts-export-of-a-snapshot.md)
+- [A finished `SignJob` waited half of its deadline for a dead cell](finished-signjob-waits-for-dead-cell.md)
 - [Under `GODEBUG=fips140=only`, a sound manifest was said to have an unusable key](fips-only-blames-manifest.md)
 - [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](first-cell-not-zero-never-refills.md)
 - [Five leads on stored keys](five-leads-on-stored-keys.md)
@@ -275,6 +281,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After the database's password changed, jobs stopped at its next restart](jobs-keep-old-database-password.md)
 - [When the database's first host lost power, gateways never reached the promoted standby](jobs-never-reach-second-database-host.md)
 - [If the successor could not sign yet, the old epoch served request IDs but no job](jobs-stop-while-the-old-epoch-signs.md)
+- [Jobs that a cell's failure caught got `retry` for two seconds, though their gateway had left it](jobs-wait-for-cell-that-is-known-dead.md)
 - [A party went on syncing into a journal file that had been deleted or replaced](journal-deleted-while-running.md)
 - [A party behind a thin link never finishes copying the keys](key-catch-up-livelock.md)
 - [A few listings at once stalled all signing at the coordinator](key-listings-stall-signing.md)
@@ -294,6 +301,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A labels file with a narrow no-break space or a word joiner made a second key for what reads as one label](labels-file-takes-invisible-spaces.md)
 - [A lane's count of blocks could wrap](lane-serials-wrap.md)
 - [A party's bound on large replies watched the wrong connection](large-findings-pass-their-bound.md)
+- [On slow parties a large freeze got `retry` until it gave up](large-freeze-never-ends-on-slow-parties.md)
 - [With a slow job store, large jobs held up request IDs at the balancer, and every job waited three seconds](large-jobs-fill-the-balancer.md)
 - [A burst of lookups of large messages cut the coordinator off from its parties](large-lookups-break-links.md)
 - [Steady lookups of large messages filled a thin link with answers that came too late](large-lookups-collapse.md)
@@ -301,6 +309,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Over a thin uplink, the SDK sent a large message to and fro until its time was up](large-message-bounces-between-coordinators.md)
 - [A party behind a thin link did not finish fetching large policies](large-policy-thin-link.md)
 - [The only cell that had the keys on disk could be removed](last-cell-with-keys-on-disk-removed.md)
+- [A late copy of a freeze undid a thaw, through one party that had missed it](late-freeze-spreads-from-party-without-thaw.md)
 - [A late freeze's repeat lost to an earlier try, which came back after the thaw](late-freezes-repeat-loses-to-earlier-try.md)
 - [A repeat was told `outcome_unknown`, and the signature was handed over later](late-hand-over-follows-doubt.md)
 - [A coordinator that started before its note's volume overwrote the note](late-keys-note-is-overwritten-unread.md)
@@ -359,6 +368,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A new cell took its keys from a removed cell, and signed with keys that were frozen since](new-cell-takes-keys-from-removed-cell.md)
 - [A coordinator that only the successor lists answered old IDs with `outcome_unknown`](new-coordinator-old-ids-outcome-unknown.md)
 - [A key from a coordinator with no note hides a lost key](new-key-hides-lost-key.md)
+- [A coordinator's copy of the freezes could be read by every user of its host](note-of-freezes-open-to-all.md)
 - [`backup export --offline` passed over a damaged log of freezes](offline-export-hides-damaged-freezes.md)
 - [With `--offline`, operators whose copies were stale could sign a rival revision](offline-signers-sign-rivals.md)
 - [A restored party that first started with no network made `audit find` silent](offline-start-hides-rollback.md)
@@ -530,6 +540,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A file of results that lost one byte hid up to a megabyte of signatures](shortened-file-hides-sound-pages.md)
 - [One odd job made `signBatch` call the later jobs `Invalid`, though they were signed](signbatch-calls-signed-jobs-invalid.md)
 - [A request for an ID that was signed and then cancelled got `cancelled`](signed-id-called-cancelled.md)
+- [`SignJob` gave a finished job's signature after its child key was disabled](signjob-answers-for-disabled-child.md)
 - [`SignJob` gave a finished job's signature after its key was frozen](signjob-answers-for-frozen-key.md)
 - [With `lib/pq`, `SignJob` ignored its deadline while PostgreSQL was silent](signjob-hangs-on-silent-database.md)
 - [Damage deep in a file of results went unnoticed until a caller needed it](silent-damage-uses-up-copies.md)

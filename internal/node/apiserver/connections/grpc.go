@@ -13,6 +13,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
+	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -48,7 +49,10 @@ func Public(method string) bool {
 }
 
 // listing is the methods that put a caller's list of keys to every party.
-var listing = []string{pb.Signer_VouchKeys_FullMethodName, pb.Signer_GetFreezes_FullMethodName, pb.Signer_Freeze_FullMethodName, pb.Signer_Thaw_FullMethodName}
+var listing = []string{
+	pb.Signer_VouchKeys_FullMethodName, pb.Signer_MaySign_FullMethodName,
+	pb.Signer_GetFreezes_FullMethodName, pb.Signer_Freeze_FullMethodName, pb.Signer_Thaw_FullMethodName,
+}
 
 // Such a call needs a turn if it has more bytes or keys than these.
 const shortList, fewKeys = 4 << 10, 8
@@ -56,7 +60,8 @@ const shortList, fewKeys = 4 << 10, 8
 func keysIn(request any) int {
 	vouch, _ := request.(*pb.VouchKeysRequest)
 	freeze, _ := request.(*pb.FreezeRequest)
-	return len(vouch.GetKeys()) + len(freeze.GetKeys())
+	signers, _ := request.(*pb.MaySignRequest)
+	return len(vouch.GetKeys()) + len(freeze.GetKeys()) + len(signers.GetKeys())
 }
 
 // Enter starts each call's clock, and has one with a list of keys wait for a turn. A long one waits before it is decoded.
@@ -66,18 +71,29 @@ func Enter(method string, handler grpc.MethodHandler) grpc.MethodHandler {
 		if !slices.Contains(listing, method) {
 			return handler(api, ctx, receive, nil)
 		}
-		ctx, place := admission.WithPlace(ctx, method)
-		defer place.Leave()
-		if admission.PassOf(ctx).Unread() > shortList {
-			if no := place.Await(); no != nil {
+		pass := admission.PassOf(ctx)
+		var endTurn func()
+		defer func() {
+			if endTurn != nil {
+				endTurn()
+			}
+		}()
+		await := func() (no *refusal.Refusal) {
+			if endTurn, no = pass.Turn(method); no != nil {
+				return no
+			}
+			return pass.Lapsed()
+		}
+		if pass.Unread() > shortList {
+			if no := await(); no != nil {
 				return nil, no
 			}
 		}
 		return handler(api, ctx, func(request any) error {
-			if err := receive(request); err != nil || keysIn(request) <= fewKeys {
+			if err := receive(request); err != nil || keysIn(request) <= fewKeys || endTurn != nil {
 				return err
 			}
-			if no := place.Await(); no != nil {
+			if no := await(); no != nil {
 				return no
 			}
 			return nil

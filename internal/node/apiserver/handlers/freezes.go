@@ -3,8 +3,8 @@ package handlers
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,22 +18,20 @@ import (
 
 // Freeze implements pb.SignerServer.
 func (a *API) Freeze(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
-	return a.changeFreezes(ctx, pb.Signer_Freeze_FullMethodName, r)
+	return a.changeFreezes(ctx, r, false)
 }
 
 // Thaw implements pb.SignerServer.
 func (a *API) Thaw(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
-	return a.changeFreezes(ctx, pb.Signer_Thaw_FullMethodName, r)
+	return a.changeFreezes(ctx, r, true)
 }
 
 // GetFreezes implements pb.SignerServer.
 func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreezesResponse, error) {
-	return promptly(ctx, a, pb.Signer_GetFreezes_FullMethodName, r, func(ctx context.Context, made *headway, _ func() bool) (*pb.GetFreezesResponse, error) {
-		return a.showFreezes(ctx, r, *made.query)
-	})
-}
-
-func (a *API) showFreezes(ctx context.Context, r *pb.FreezeRequest, q freeze.Query) (*pb.GetFreezesResponse, error) {
+	q, err := a.targetsOf(ctx, r)
+	if err != nil {
+		return nil, err
+	}
 	var meanwhile errgroup.Group
 	frozenKeys := map[ident.Key]bool{}
 	if parents := parentsOf(q); len(r.Tags) == 0 && len(parents.Targets) > 0 {
@@ -50,9 +48,10 @@ func (a *API) showFreezes(ctx context.Context, r *pb.FreezeRequest, q freeze.Que
 		return nil, err
 	}
 	reply := &pb.GetFreezesResponse{Vouchers: vouchersFor(r, &shown.By)}
+	next := q.Freezing(shown.States, freeze.NewNonce(), service.Began(ctx)).Marks
 	for i, s := range shown.States {
 		inherited := !s.Frozen() && frozenKeys[q.Targets[i].Key]
-		reply.States = append(reply.States, &pb.FreezeState{Frozen: s.Frozen() || inherited, Mark: s.Mark[:], Inherited: inherited})
+		reply.States = append(reply.States, &pb.FreezeState{Frozen: s.Frozen() || inherited, Mark: s.Mark[:], Inherited: inherited, NextMark: next[i][:]})
 	}
 	return reply, nil
 }
@@ -70,60 +69,35 @@ func parentsOf(q freeze.Query) freeze.Query {
 	return parents
 }
 
-// gatewayChooses reports whether a call is a bearer's freeze, whose marks are the gateway's.
-func gatewayChooses(method string, r *pb.FreezeRequest) bool {
-	return method == pb.Signer_Freeze_FullMethodName && len(r.Tags) == 0
-}
-
-// seenIn returns the marks of a bearer's freeze, and nil for any other call.
-func seenIn(method string, r *pb.FreezeRequest) freeze.Seen {
-	if !gatewayChooses(method, r) {
-		return nil
+func (a *API) changeFreezes(ctx context.Context, r *pb.FreezeRequest, thaw bool) (*pb.FreezeResponse, error) {
+	q, err := a.targetsOf(ctx, r)
+	if err != nil {
+		return nil, err
 	}
-	seen := make(freeze.Seen, len(r.Keys))
-	for i, target := range r.Keys {
-		seen[i].Given = copy(seen[i].Mark[:], target.Mark) > 0
+	change, seen := freeze.Change{Query: q, Thaw: thaw}, freeze.Seen(nil)
+	if thaw || len(r.Tags) > 0 { // a gateway never chooses a thaw's marks: it may have been sent, and given up, before the freeze that now holds
+		change.Marks, err = marksOf(r, thaw)
+	} else {
+		change, seen, err = a.bearersFreeze(ctx, r, q)
 	}
-	return seen
-}
-
-func (a *API) changeFreezes(ctx context.Context, method string, r *pb.FreezeRequest) (*pb.FreezeResponse, error) {
-	return promptly(ctx, a, method, r, func(ctx context.Context, made *headway, kept func() bool) (*pb.FreezeResponse, error) {
-		record, err := a.recordOf(ctx, method, r, made)
-		if made.record = nil; err != nil {
-			return nil, err
-		}
-		done, err := askPaid(ctx, a, record.Change, r.Tags, func(ctx context.Context, _ freeze.Change, by service.Approval) (service.Changed, error) {
-			return a.freezer.Store(ctx, record, seenIn(method, r), by)
-		})
-		if err != nil {
-			return nil, err
-		}
-		if !gatewayChooses(method, r) {
-			made.record = record
-		} else if kept() {
-			made.record = a.spareAfter(ctx, &record.Change)
-		}
-		reply := &pb.FreezeResponse{Withstands: uint32(done.Withstands), Receipts: vouchersFor(r, &done.Synced)}
-		for _, mark := range record.Marks {
-			reply.Marks = append(reply.Marks, mark[:])
-		}
-		return reply, nil
+	if err != nil {
+		return nil, err
+	}
+	record, err := askPaid(ctx, a, change, r.Tags, a.freezer.Certify)
+	if err != nil {
+		return nil, err
+	}
+	done, err := askPaid(ctx, a, change, r.Tags, func(ctx context.Context, _ freeze.Change, by service.Approval) (service.Changed, error) {
+		return a.freezer.Store(ctx, record, seen, by)
 	})
-}
-
-// spareAfter has the next freeze certified, or returns nil. What seems a bearer's repeat may be a
-// new freeze, so it needs marks that nobody has seen, and that no thaw under way can name.
-// They are dated to the last moment at which the repeat can come, so that it outranks every try before it, at any gateway.
-func (a *API) spareAfter(ctx context.Context, stored *freeze.Change) *freeze.Record {
-	now := make(freeze.States, len(stored.Marks))
-	for i := range now {
-		now[i] = stored.State(i)
+	if err != nil {
+		return nil, err
 	}
-	var nonce freeze.Nonce
-	rand.Read(nonce[:])
-	spare, _ := askPaid(ctx, a, stored.Freezing(now, nonce, service.Deadline(ctx).Add(headwayLife)), nil, a.freezer.Certify) // without one, the repeat starts afresh
-	return spare
+	reply := &pb.FreezeResponse{Withstands: uint32(done.Withstands), Receipts: vouchersFor(r, &done.Synced)}
+	for _, mark := range record.Marks {
+		reply.Marks = append(reply.Marks, mark[:])
+	}
+	return reply, nil
 }
 
 // vouchersFor gives none to a bearer, which trusts its gateway.
@@ -137,36 +111,60 @@ func vouchersFor(r *pb.FreezeRequest, all *freeze.Signatures) (vouchers []*pb.Vo
 	return vouchers
 }
 
-// recordOf has a change certified. It takes the request's marks, but chooses those of a bearer's freeze. It never
-// chooses a thaw's: the call may have been sent, and given up, before the freeze that now holds.
-func (a *API) recordOf(ctx context.Context, method string, r *pb.FreezeRequest, made *headway) (*freeze.Record, error) {
-	q, thaw, choose := *made.query, method == pb.Signer_Thaw_FullMethodName, gatewayChooses(method, r)
-	marks := make([]freeze.Mark, len(r.Keys))
+const markBytes = len(freeze.Mark{})
+
+func badMark(i int) error {
+	return refusal.Invalid("keys", "key %d needs the mark of its freeze, the %d bytes that /v1/freeze and /v1/frozen give", i, markBytes)
+}
+
+// marksOf reads a thaw, or a freeze with tags.
+func marksOf(r *pb.FreezeRequest, thaw bool) (marks []freeze.Mark, _ error) {
 	for i, target := range r.Keys {
-		if len(target.Mark) != len(freeze.Mark{}) && (!choose || len(target.Mark) > 0) {
-			return nil, refusal.Invalid("keys", "key %d needs the mark of its freeze, the %d bytes that /v1/freeze and /v1/frozen give", i, len(freeze.Mark{}))
+		if len(target.Mark) != markBytes {
+			return nil, badMark(i)
 		}
-		copy(marks[i][:], target.Mark)
-		if !thaw && !choose && marks[i] == (freeze.Mark{}) {
+		if marks = append(marks, freeze.Mark(target.Mark)); !thaw && marks[i] == (freeze.Mark{}) {
 			return nil, refusal.Invalid("keys", "key %d: with tags, a freeze needs a new mark, and zeros name none", i)
 		}
 	}
-	if made.record != nil {
-		return made.record, nil
-	}
-	if !choose {
-		return askPaid(ctx, a, freeze.Change{Query: q, Thaw: thaw, Marks: marks}, r.Tags, a.freezer.Certify)
+	return marks, nil
+}
+
+// bearersFreeze takes the request's next marks. Without those it chooses some, and also returns any marks that the bearer has seen.
+func (a *API) bearersFreeze(ctx context.Context, r *pb.FreezeRequest, q freeze.Query) (none freeze.Change, _ freeze.Seen, _ error) {
+	change, seen := freeze.Change{Query: q}, make(freeze.Seen, len(r.Keys))
+	named := slices.ContainsFunc(r.Keys, func(target *pb.FreezeTarget) bool { return len(target.NextMark) > 0 })
+	for i, target := range r.Keys {
+		switch {
+		case len(target.Mark) > 0 && len(target.Mark) != markBytes:
+			return none, nil, badMark(i)
+		case named && len(target.NextMark) != markBytes:
+			return none, nil, refusal.Invalid("keys", "key %d: give every key its next_mark, the %d bytes that /v1/frozen gives, or give none", i, markBytes)
+		case named:
+			change.Marks = append(change.Marks, freeze.Mark(target.NextMark))
+		default:
+			seen[i].Given = copy(seen[i].Mark[:], target.Mark) > 0
+		}
 	}
 	now, err := askPaid(ctx, a, q, nil, a.freezer.States)
 	if err != nil {
-		return nil, err
+		return none, nil, err
 	}
-	if i, late := seenIn(method, r).Outdated(now.States); late {
-		return nil, refusal.New(service.Conflict, fmt.Sprintf("key %d has been frozen and thawed since that mark, so nothing was frozen; leave the marks out to freeze in any case", i))
+	for i, mark := range change.Marks {
+		if !now.States[i].Admits(mark) {
+			return none, nil, refusal.New(service.Conflict, fmt.Sprintf("key %d has been frozen or thawed since that next_mark, so this try froze nothing; get fresh ones from /v1/frozen", i))
+		}
 	}
-	var nonce freeze.Nonce
-	rand.Read(nonce[:])
-	return askPaid(ctx, a, q.Freezing(now.States, nonce, service.Began(ctx)), nil, a.freezer.Certify)
+	if i, late := seen.Outdated(now.States); late {
+		return none, nil, refusal.New(service.Conflict, fmt.Sprintf("key %d has been frozen and thawed since that mark, so nothing was frozen; leave the marks out to freeze in any case", i))
+	}
+	if !named {
+		change = q.Freezing(now.States, freeze.NewNonce(), service.Began(ctx)) // so a try that was held up here loses to its repeat
+	}
+	if !slices.ContainsFunc(seen, func(s freeze.SeenMark) bool { return s.Given }) {
+		seen = nil
+	}
+	return change, seen, nil
 }
 
 func chargeForTargets(p *admission.Pass, r *pb.FreezeRequest) *refusal.Refusal {
@@ -179,30 +177,33 @@ func chargeForTargets(p *admission.Pass, r *pb.FreezeRequest) *refusal.Refusal {
 	return cmp.Or(p.Charge(1), p.Work(len(r.Keys)*itemCost))
 }
 
-// targetsOf reads a call about freezes.
-func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest) (*freeze.Query, error) {
+// targetsOf charges for a call about freezes, and reads it.
+func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest) (q freeze.Query, _ error) {
 	p := admission.PassOf(ctx)
-	q := &freeze.Query{Group: groupOf(p.Caller, r.Group)}
+	if no := chargeForTargets(p, r); no != nil {
+		return q, no
+	}
+	q.Group = groupOf(p.Caller, r.Group)
 	for i, given := range r.Keys {
 		path, no := pathOf(given.Path)
 		key, err := ident.ParseKey(given.Key)
 		switch {
 		case no != nil:
-			return nil, no
+			return q, no
 		case (given.Key == "") == (given.Label == ""):
-			return nil, refusal.Invalid("keys", "key %d: give either its key or its label", i)
+			return q, refusal.Invalid("keys", "key %d: give either its key or its label", i)
 		case given.Label != "" && p.Tagger == nil:
-			return nil, refusal.Invalid("keys", "key %d: only the bearer of a gateway's token may give a label", i)
+			return q, refusal.Invalid("keys", "key %d: only the bearer of a gateway's token may give a label", i)
 		case given.Label == "" && err != nil:
-			return nil, refusal.Invalid("keys", "key %d: %v", i, err)
+			return q, refusal.Invalid("keys", "key %d: %v", i, err)
 		}
 		q.Targets = append(q.Targets, freeze.Target{Key: key, Path: path})
 	}
-	if err := a.findTargets(ctx, r, q); err != nil {
-		return nil, err
+	if err := a.findTargets(ctx, r, &q); err != nil {
+		return q, err
 	}
-	if no := service.CheckTargets(q); no != nil {
-		return nil, refusal.Of(no)
+	if no := service.CheckTargets(&q); no != nil {
+		return q, refusal.Of(no)
 	}
 	return q, nil
 }
