@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,14 +12,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
+	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
 // Epochs implements service.Signer with a [Router] for each epoch that is neither retired nor
-// passed over. They share nothing (rule 23): an ID goes to the epoch of its stamp's
+// passed over. They share only facts (rules 23 and 41): an ID goes to the epoch of its stamp's
 // cell, and new IDs to the newest epoch, once that has been able to sign or if it was there from the start.
 type Epochs struct {
 	cfg   Config
@@ -41,6 +42,7 @@ type epoch struct {
 type chain struct {
 	epochs   []*epoch // newest first
 	stamping *epoch
+	ahead    ahead
 	lookouts []*lookout
 	foreign  []*manifest.Manifest // living epochs that do not list this coordinator
 }
@@ -57,6 +59,7 @@ func (e *Epochs) Adopt(m *manifest.Manifest) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	old, next := e.chain.Load(), new(chain)
+	old.ahead.close()
 	for _, living := range m.Signing() {
 		i := slices.IndexFunc(old.epochs, func(x *epoch) bool { return x.id == living.Cluster().ID })
 		if i < 0 && !e.listedIn(living, m) {
@@ -71,7 +74,7 @@ func (e *Epochs) Adopt(m *manifest.Manifest) {
 			x.Adopt(living)
 		}
 		if living != m {
-			x.show(m)
+			x.show(m, e.carryMarks)
 		}
 		next.epochs = append(next.epochs, x)
 	}
@@ -83,7 +86,7 @@ func (e *Epochs) Adopt(m *manifest.Manifest) {
 	e.chain.Store(next)
 	for _, x := range old.epochs {
 		if !slices.Contains(next.epochs, x) {
-			x.dismiss()
+			x.dismiss("forgot a cell of a retired epoch")
 		}
 	}
 }
@@ -94,25 +97,28 @@ func (e *Epochs) listedIn(earlier, m *manifest.Manifest) bool {
 	return card != nil && card.Fingerprint() == m.Coordinator(e.cfg.Number).Fingerprint()
 }
 
-// show tells an epoch's cells of a successor.
-func (x *epoch) show(successor *manifest.Manifest) {
+// show tells an epoch's cells of a successor, and how their marks reach it.
+func (x *epoch) show(successor *manifest.Manifest, carry func(*wire.MarkCopy)) {
 	for _, c := range x.view.Load().all {
-		c.Step(func() { c.machine.SetSuccessor(successor) })
+		c.Step(func() {
+			c.machine.SetSuccessor(successor)
+			c.machine.Marking().Carry = carry
+		})
 	}
 }
 
 // dismiss gives each cell's machine the time to refuse what it still holds.
-func (x *epoch) dismiss() {
+func (x *epoch) dismiss(why string) {
 	for _, c := range x.view.Load().all {
 		c.Disconnect()
 		time.AfterFunc(lastAnswers, c.Stop)
-		c.Log().Info("forgot a cell of a retired epoch")
+		c.Log().Info(why)
 	}
 }
 
-// Tend follows the passing of time and the cells' health until ctx ends.
-func (e *Epochs) Tend(ctx context.Context) {
-	for now := range loop.Beats(ctx, tendInterval) {
+// Tend follows the passing of time and the cells' health, at each beat.
+func (e *Epochs) Tend(beats iter.Seq[time.Time]) {
+	for now := range beats {
 		e.tendOnce(now)
 	}
 }
@@ -138,6 +144,7 @@ func (e *Epochs) WasWaiting(cell ident.Cell) {
 func (e *Epochs) tendOnce(now time.Time) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.lookAhead()
 	c := e.chain.Load()
 	for _, x := range c.epochs {
 		x.tendOnce(now)
@@ -256,7 +263,7 @@ func (e *Epochs) Drain() {
 
 // Close is [Router.Close] for every epoch.
 func (e *Epochs) Close() {
-	for _, x := range e.chain.Load().epochs {
+	for _, x := range e.chain.Load().signing() {
 		x.Close()
 	}
 	for _, l := range e.chain.Load().lookouts {

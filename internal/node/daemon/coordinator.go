@@ -1,14 +1,17 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"sync"
 
+	"keelway.example/oncesig/internal/coordinator/router"
 	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/host/console"
+	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/config"
@@ -47,11 +50,6 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 	if err != nil {
 		return err
 	}
-	closeJobs, err := openJobs(ctx, cfg.Jobs, &api, log)
-	if err != nil {
-		return err
-	}
-	defer closeJobs()
 	watchers := []*watcher{gateways.watchConfig(path, asWritten)}
 	if cfg.TLSCert != "" {
 		certificate, err := loadCertificate(cfg, log)
@@ -82,13 +80,20 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 	defer r.Close()
 	api.Signer, api.Keys, api.Poller = timedSigner{r, latency}, r.Keys(), r
 	api.Freezer = r
+	closeJobs, err := openJobs(ctx, cfg.Jobs, r, &api, log)
+	if err != nil {
+		return err
+	}
+	defer closeJobs()
 	server := apiserver.New(api)
 	watchers = append(watchers, watchManifest(cfg.Manifest, api.Manifest, log, api.Secret.Check, func(m *manifest.Manifest) {
 		r.Adopt(m)
 		server.SetManifest(m)
 	}))
+	server.SetRevoked(gateways.holdClient())
+	unready := func() string { return cmp.Or(r.Unready(), gateways.unasked()) }
 	stopAdmin, err := admin[[]status.Coordinator]{
-		status: r.Local, unready: r.Unready, metrics: metrics.Coordinator(r, latency, api.Refused, server.Usage, anyRefused(watchers)),
+		status: r.Local, unready: unready, metrics: metrics.Coordinator(r, latency, api.Refused, server.Usage, anyRefused(watchers)),
 		checks: gateways.checks(note, server, api.Jobs),
 	}.serve(&cfg.Node)
 	if err != nil {
@@ -108,8 +113,8 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 		defer cancel()
 		serveErr = server.Serve(callers)
 	})
-	running.Go(func() { r.Tend(ctx) })
-	running.Go(func() { gateways.watchStanding(ctx, server) })
+	running.Go(func() { r.Tend(loop.Beats(ctx, router.TendInterval)) })
+	running.Go(func() { gateways.watchStanding(ctx, server, r.Ready) })
 	go noteWaiting(ctx, r, cfg.KeysNote()+waitingSuffix, log) // its disk may hang
 	log.Info("coordinator started", "version", status.Version, "listen", listener.Addr().String(), "arithmetic", curve.Backend(), "tls", api.TLS != nil,
 		"holds_client_key", gateways.holdClient(), "memory", limits.Memory, "max_connections", limits.Connections, "manifest_revision", api.Manifest.Revision)

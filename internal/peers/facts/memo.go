@@ -21,6 +21,8 @@ import (
 type Memo struct {
 	// Changed, if set, is called when it has gained something.
 	Changed func()
+	// Blind is set while there may be a note that has yet to be read into it.
+	Blind atomic.Bool
 
 	adding  sync.Mutex // for those that add freezes
 	freezes atomic.Pointer[freezes]
@@ -28,6 +30,8 @@ type Memo struct {
 	mu           sync.Mutex
 	files        []Files
 	filesVersion uint64
+	tallied      []Tallied // by epoch
+	recalls      uint64    // of tallies that it lacked
 }
 
 // Files is the signed files of one epoch (rule 27).
@@ -50,6 +54,20 @@ func (m *Memo) Files() (_ []Files, version uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.Clone(m.files), m.filesVersion
+}
+
+// Successor is the furthest manifest that is known to follow an epoch, or nil.
+func (m *Memo) Successor(epoch ident.ClusterID) *manifest.Manifest {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.successor(epoch)
+}
+
+func (m *Memo) successor(epoch ident.ClusterID) *manifest.Manifest {
+	if i := slices.IndexFunc(m.files, func(f Files) bool { return f.Epoch() == epoch }); i >= 0 {
+		return m.files[i].History.Successor()
+	}
+	return nil
 }
 
 // AddFiles merges in some of an epoch's signed files. The first manifest is one of its revisions.

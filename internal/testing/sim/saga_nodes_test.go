@@ -8,8 +8,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing/fstest"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator"
@@ -17,6 +17,7 @@ import (
 	"keelway.example/oncesig/internal/coordinator/seen"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/keys/handover"
 	"keelway.example/oncesig/internal/node/config"
@@ -149,7 +150,14 @@ func (s *saga) runCoordinator(n *node) {
 	s.outside(func() { go note.Keep(run.ctx, log) })
 	s.outside(func() {
 		run.Adopt(n.manifest)
-		go run.Tend(run.ctx)
+		go run.Tend(func(tend func(time.Time) bool) {
+			for range loop.Beats(run.ctx, router.TendInterval) {
+				time.Sleep(time.Duration(n.Number)) // or two coordinators would link to a successor in any order
+				if run.ctx.Err() != nil || !tend(time.Now()) {
+					return
+				}
+			}
+		})
 	})
 }
 
@@ -168,6 +176,7 @@ func (s *saga) halt(n *node, end func(*process)) {
 		s.dismissCourier()
 	}
 	n.process, n.run = nil, nil
+	s.ledger.Stop(n.Node)
 }
 
 // install gives a node a later manifest.
@@ -294,22 +303,12 @@ func (s *saga) sendCourier(n *node, successor *manifest.Manifest) *courierRun {
 		return s.spawn(n, ident.Peer{Cell: m.Cells[0].Number, Coordinator: uint16(n.Number), Incarnation: s.newSeed()})
 	}
 	c := &courierRun{process: open(successor), old: open(successor.Source()), owner: n}
-	known := s.noted(n, successor.Source().Cluster())
-	c.step(func(*process) { c.machine = handover.New(c, successor, known) })
+	note, err := s.loadNote(n)
+	s.check(err)
+	c.step(func(*process) { c.machine = handover.New(c, successor, handover.Old{Facts: note.Memo()}) })
 	c.process.machine, c.old.machine = c.machine, c
 	s.reconnect()
 	return c
-}
-
-func (s *saga) noted(n *node, old ident.Cluster) (known handover.Old) {
-	note, err := s.loadNote(n)
-	s.check(err)
-	e := note.Epoch(old.ID)
-	known = handover.Old{Runs: e.Runs(old.Threshold), Weight: e.Weight(old.Threshold), Facts: note.Facts}
-	for p := range old.Everyone().All() {
-		known.Noted[p] = slices.Clone(e.Landmarks(p))
-	}
-	return known
 }
 
 func (s *saga) dismissCourier() {
