@@ -68,6 +68,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`jobs accept-loss` dropped intact jobs of a damaged 0.6.0 file](accept-loss-drops-intact-old-jobs.md)
 - [After a clock had gone back, `jobs accept-loss` did not bring jobs back](accept-loss-trusts-the-clock.md)
 - [After all seven parties started on empty directories, a label got a second key](all-disks-lost-label-moves.md)
+- [After the parties had stalled for a moment, every gateway failed `/readyz` for a second more](all-gateways-stay-unready-after-parties-stall.md)
 - [Any user of a host could drain its party](any-user-drains-a-party.md)
 - [One operator's policy with many approvers stopped all seven parties for seconds, and again at each later change](approver-list-stalls-all-parties.md)
 - [A burst of calls about freezes cut a coordinator off from its parties](asking-about-freezes-breaks-links.md)
@@ -230,6 +231,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [In a cluster whose first cell was not number 0, lost disks stopped listing and creating](first-cell-not-zero-never-refills.md)
 - [Five leads on stored keys](five-leads-on-stored-keys.md)
 - [The start of a flood made some calls of other clients late](flood-makes-others-late.md)
+- [A flood's open stamps cost other clients their signatures](flood-outruns-the-count-of-clients.md)
 - [One client's flood deleted other clients' signatures](flood-shortens-retention.md)
 - [A coordinator that signed IDs of another's stamps stopped signing once `names_memory` was full](foreign-stamps-bar-coordinator.md)
 - [Under a fork, `outcome_unknown` is said of a signature that is rebuilt seconds later](fork-passes-for-ended-signer.md)
@@ -407,6 +409,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [One operator's policy ended `never_signed`, `not_found` and `cancelled` for good, with all seven parties up](one-operators-policy-ends-never-signed.md)
 - [One tenant's bulk of jobs made another tenant's jobs late or refused](one-tenants-jobs-hold-up-anothers.md)
 - [Of seven `succession policy` commands at once, one failed](operators-crowd-out-each-others-successor.md)
+- [One coordinator gave a label a second key, while another that ran beside it knew the first](other-coordinator-moves-label.md)
 - [Another gateway's new jobs took a restored file past a note](other-gateway-takes-file-past-note.md)
 - [An oversized batch on a stream sometimes got gRPC's own error](oversized-batch-gets-no-code.md)
 - [After restarts, a later cell's own stranded key stops its listings](own-stranded-key-stops-listing.md)
@@ -419,6 +422,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A reply that was cut short could end a package's call with `BadReply`](packages-stop-at-cut-reply.md)
 - [An ID that was padded with spaces got a second signature](padded-id-signs-twice.md)
 - [After a thin spell, parity kept a coordinator's uplink full](parity-keeps-uplink-full.md)
+- [A party that was cut off or paused during a freeze raised `rolled_back`](party-behind-called-rolled-back.md)
 - [A cell that had been paused was said to have lost keys](paused-cell-is-called-rolled-back.md)
 - [A freeze at a paused gateway came back after its repeat was thawed](paused-gateway-freezes-after-thaw.md)
 - [After a coordinator's pause, a paused seat passed for one that had ended](paused-seat-passes-for-ended.md)
@@ -520,6 +524,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A revocation in the old epoch, after the new policies were made, was not carried over](revocation-not-carried-over.md)
 - [Any change of policy restarted the wait to retire](revocation-restarts-wait-to-retire.md)
 - [A gateway whose client was revoked passed `/readyz` and Vault's `sys/health`](revoked-gateway-passes-health-checks.md)
+- [A revoked gateway still passed `/readyz` in three cases](revoked-gateway-still-passes-readyz.md)
 - [After four operators denied a group, one party being down stopped the client's listings and turned `denied` into `retry`](revoked-group-blocks-listing.md)
 - [Two `manifest sign` commands at once each signed a rival revision](rival-revisions-at-once.md)
 - [Two rival revisions gave a label a second key](rival-revisions-second-key.md)
