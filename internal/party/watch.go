@@ -84,6 +84,8 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	}
 	b.Senders = uint16(p.links.Senders())
 	b.Reach = p.reach()
+	refused := p.results.Refused()
+	b.NoRoomFor = refused[:min(len(refused), wire.MaxNoRoomFor)]
 	return b
 }
 
