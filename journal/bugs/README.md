@@ -4,6 +4,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ## Open
 
+- [Jobs are signed again if only the partition of ended jobs is restored](one-old-partition-signs-again.md)
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](unsigned-id-ends-in-doubt.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)

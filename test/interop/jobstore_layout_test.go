@@ -15,6 +15,7 @@ import (
 
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/jobs/store"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 // earlierStore loads a store of release 0.7.0, for a gateway that has only the rights that the manual named.
@@ -158,6 +159,22 @@ func TestAStoreThatIsRestoredInPartTakesNoJob(t *testing.T) {
 		d.tool("psql", "-f", "whole")
 	}
 	s.want("1: 1:end", "ours", offer("open", "", "2", ""), offer("ended", "", "2", ""))
+}
+
+func TestEndedJobsThatAreRestoredByThemselvesTakeNoLostJob(t *testing.T) {
+	t.Parallel()
+	d := startCheckedPostgres(t)
+	s := d.makeStore(postgresPort)
+	s.want("1:end", "ours", offer("kept", "", "1", "end"))
+	d.tool("pg_dump", "--data-only", "-t", "oncesig_gateway_jobs_ended", "-f", "ended")
+	s.want("1:end", "ours", offer("new", "", "1", "end"))
+	d.execute("TRUNCATE oncesig_gateway_jobs_ended")
+	d.tool("psql", "-f", "ended")
+	var fault error
+	if got, err := s.try("ours", offer("new", "", "2", "")); err == nil {
+		fault = fmt.Errorf("the job has begun again as %q", got)
+	}
+	known.Bug(t, "one-old-partition-signs-again", fault)
 }
 
 // spoil stops the server, and changes the file of a table or index.
