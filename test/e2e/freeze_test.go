@@ -19,6 +19,7 @@ import (
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/dev"
+	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/policy"
 )
@@ -199,6 +200,51 @@ func TestFreezesSucceedThroughoutAHandover(t *testing.T) {
 	c.tries(api, cell, c.Keys[2], "", false)
 	c.tries(api, cell, c.Keys[0], "", true)
 	c.tries(api, cell, c.Keys[1], last, true)
+}
+
+// No running node has heard of the successor when the key is frozen. The old parties then run throughout.
+func TestAStartingCoordinatorSignsWithNoKeyThatOnlyTheOldEpochHasFrozen(t *testing.T) {
+	const paths = 15000 // which take it half a minute to copy
+	c := start(t, twoOfThree(1)).separate().ownUpTo(2 * paths)
+	moved, behind, older := c.Coordinators[0], c.Coordinators[1], c.file("older")
+	c.awaitOutput(true, "3 keys", 1, "backup", "export", "--config", c.Party(1).Config, older)
+	c.Stop(behind)
+	next := c.successor(twoOfThree(1))
+	c.handOver(next)
+	c.MoveTo(next.Cluster, moved)
+	c.awaitMove(c.Client(moved))
+	c.Stop(moved)
+	for _, p := range c.Parties {
+		c.Wipe(p)
+	}
+	c.does("backup", "restore", "--config", c.Party(1).Config, older)
+	c.Start(c.Parties...)
+	c.Start(behind)
+
+	var others []client.Target
+	for i := range paths {
+		others = append(others, client.Target{Key: c.Keys[1].ID, Path: fmt.Sprintf("%0128d", i)})
+	}
+	for _, targets := range [][]client.Target{others, {{Key: c.Keys[0].ID}}} {
+		_, err := c.Client(behind).Freeze(t.Context(), "", targets...)
+		c.Must(err)
+	}
+	c.Stop(behind)
+	c.Start(moved)
+
+	api := c.Client(moved)
+	var fault error
+	c.Await(func() error {
+		_, err := api.Sign(t.Context(), c.idIn(next.Cluster.Cluster.Manifest.FirstCell, api), c.Keys[0].ID, []byte("pay"))
+		switch {
+		case err == nil:
+			fault = errors.New("the successor signs with the frozen key")
+		case !errors.Is(err, client.ErrDenied):
+			return err
+		}
+		return nil
+	})
+	known.Bug(t, "successor-signs-while-freezes-are-copied", fault)
 }
 
 func TestAFreezeComesBackFromABackup(t *testing.T) {
