@@ -9,6 +9,7 @@ import (
 
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/results/page"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 // roomRows is about how many signatures a tenancy has room for.
@@ -192,6 +193,18 @@ func TestFloodsThatComeAndGoCostNothingToClientsThatSignOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestManySlowFloodsCostThoseWhoCameBeforeNoSignature(t *testing.T) {
+	y, before := newTenancy(t), equal(1, 3, 20)
+	y.fillTo(84, before)
+	y.reopen()
+	y.run(120, equal(2, 8, 10))
+	var fault error
+	if left, given := y.kept(before); left < given {
+		fault = fmt.Errorf("%d of %d signatures are left", left, given)
+	}
+	known.Bug(t, "many-floods-cost-others-signatures", fault)
 }
 
 func TestAFloodCostsALargerClientNothingWhileThatSignsOn(t *testing.T) {
