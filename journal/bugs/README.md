@@ -15,6 +15,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
 - [A successor signs with a frozen key while a coordinator copies the old epoch's freezes](successor-signs-while-freezes-are-copied.md)
+- [A party that has lost its place in a coordinator's freezes reads all their names before it serves it](gate-reads-all-names-again.md)
 - [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
 - [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
 - [The Go SDK's calls are late if their fourth party is over about 110 ms away](ratifying-makes-far-calls-late.md)

@@ -1,6 +1,7 @@
 package facts
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/freeze"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
@@ -144,6 +146,29 @@ func TestALogIsLevelOnlyOnceEveryPageIsTaken(t *testing.T) {
 	if got, _ := r.memo.Freezes(); len(got) != len(all) {
 		t.Errorf("it is level with %d records of %d", len(got), len(all))
 	}
+}
+
+func TestALogThatHasLostItsLastRecordIsNotReadAgain(t *testing.T) {
+	var all [][]byte
+	for i := range 10 * wire.MaxFreezeRecords {
+		all = append(all, record("g", i, 1, false, 0)...)
+	}
+	r := newRig(memoOf(t, all), memoOf(t, all[:len(all)-1]))
+	r.Hurried = true
+	_, place := r.memo.Freezes()
+	_, head := r.peers[0].Freezes()
+	r.Listed(peer(0), head, place)
+	trips := 0
+	for ; !r.Level(peer(0)); trips++ {
+		if r.answer(pause); trips == 100 {
+			t.Fatal("it is never level")
+		}
+	}
+	var fault error
+	if trips > 3 {
+		fault = fmt.Errorf("it takes %d round trips", trips)
+	}
+	known.Bug(t, "gate-reads-all-names-again", fault)
 }
 
 func TestALateAnswerCounts(t *testing.T) {
