@@ -54,7 +54,7 @@ Nothing is weighed until signatures near nine tenths of the room. It is then don
 - **Open stamps as the measure of who is signing.** In a small room they reach so far back that a steady client always seemed to grow.
 - **Blaming a growing client for all that it holds.** Once a flood paused, a client that signed once a second was the one growing, and the larger. It paid in at least 38 of 200 runs, and now in none.
 - **Refusing any client over its share whose signatures are all open.** That refused a newcomer while an ended flood could have paid.
-- **A test that no client is refused when all outgrow the room together** failed where 30 s of the busiest one's load was more than its share. It gets `retry` there, and the test's room is now larger.
+- **A test that no client is refused when all outgrow the room together** failed where 30 s of the busiest one's load was more than its share. It gets `retry` there, and the test's busiest client is now slower.
 
 ## What is left
 

@@ -47,6 +47,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`unknown_key` in a succession under faults](successor-key-called-unknown.md)
 - [Lookups that went on getting `retry`](lookup-in-doubt-never-ends.md)
 - [Four stalls of early builds](old-stalls-never-traced.md)
+- [A reset during a reload of HAProxy 3.5.0](reload-reset-on-haproxy-3-5.md), which has no fix
 
 ## Shown to be no bug
 

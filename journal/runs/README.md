@@ -13,6 +13,7 @@
 | [Failover runs](failover-runs.md) | The runs behind the decisions on failover |
 | [The independent check](independent-check.md), and [its runs](promise-runs.md) | What a checker that shares no code with the harness found, and where it was wrong itself |
 | [Checking the new features](checking-the-new-features.md) | A model's record of jobs, imports, freezes, cells, power cuts and keys on disk, with its misses |
+| [Checking the witness and the facts](witness-and-facts.md) | Two models' attempts to break rules 40 and 41, the testers' scripts, and the lines by layer |
 | [Checking the release](release-check.md) | The upgrade from 0.5.0, the archive, the old bugs' cases, and the lines of code |
 | [A review of the cryptography](crypto-review.md) | The faults that a language model found by reading. It is not an outside review. |
 | [Operating it](operating.md) | What went wrong when the manual was followed from start to end |
