@@ -9,9 +9,14 @@ These ran on `3fe857a9`, on a 32-core machine that other work shared. Models wro
 | The 36 cases that failed at 0.7.0 | 34 hold, two of them as [adapted copies](../cases). `concurrent-freezes-pass-limit` is [open](../bugs/concurrent-freezes-pass-limit.md). So is `file-store-late-on-slower-disk`, which is about speed. |
 | The three balancer cases that were in `test/open` | All hold |
 | The controls of those 39 | All hold |
-| `audit-misses-two-paths`, which 0.7.0 had mended | It could no longer set its scene. Its cloned party began with an empty disk, so the new gate admitted its coordinators later than the original's, and the two fell out of step. With a copy of the disk it held six times of six. Nobody else has checked that change. |
+| The 223 cases that 0.7.0 had mended | 222 hold, twelve of them as adapted copies |
+| The other one, `audit-misses-two-paths` | It could no longer set its scene. Its cloned party began with an empty disk, so the new gate admitted its coordinators later than the original's, and the two fell out of step. With a copy of the disk it held six times of six. Nobody else has checked that change. |
 
 Two older scripts, `hex-message-signed-as-base64` and `vault-health-ignores-the-job-store`, excuse the product when a sentence of the manual is gone. Those sentences were gone at 0.7.0 too, so neither can fail.
+
+## Sagas
+
+5,100 seeds ran, and one failed. In seed 3412 every party of the successor is wiped before the handover, and no key can then be made. `succession run` reports that state and exits with 1, as the manual says. The saga does not read that report, and goes on to demand a key. So by reading the fault is the checker's, which is unchanged: `-saga '2-of-3 3412; succeed; wipe e2.1.3; wipe e2.1.1,e2.1.2'`.
 
 ## On real processes
 
