@@ -162,3 +162,5 @@ Its case of a hedge's denial failed in 2 to 4% of runs on a busy machine, at 0.7
 ## A break that ten seeds had caught by luck
 
 The break "a signature is called stored before the parties that did not make it have it" rested on a site's failure meeting such a signature in one of ten seeds. A new timer in the store of results moved those runs, and none did. `TestASignatureIsNotCalledStoredWhileOnlyItsSignersHaveIt` now holds those parties' copies back, and always catches it. The older test stays.
+
+The break "signatures go before messages" stopped being caught when no client paid below nine tenths of the room. `TestMessagesGoBeforeSignatures` now has a second case above that.

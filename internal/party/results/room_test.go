@@ -25,7 +25,12 @@ func sized(s, from, to, size int) (recs []results.Record) {
 }
 
 func TestMessagesGoBeforeSignatures(t *testing.T) {
-	const quota, stamps = 1 << 20, 40
+	t.Run("before clients are weighed", func(t *testing.T) { messagesGoFirst(t, 40) })
+	t.Run("with nine tenths of the room in signatures", func(t *testing.T) { messagesGoFirst(t, 44) })
+}
+
+func messagesGoFirst(t *testing.T, stamps int) {
+	const quota = 1 << 20
 	r := newRig(t, quota)
 	for s := range stamps {
 		r.fill(s, 200) // 108 bytes each, without their details
@@ -34,7 +39,7 @@ func TestMessagesGoBeforeSignatures(t *testing.T) {
 			t.Fatalf("stamp %d: %d bytes on disk, %d counted", s, r.disk.Used(), r.store.Bytes())
 		}
 	}
-	if signatures, messages := r.store.Retention(); signatures != retention || messages >= stamps*time.Second || messages < 2*time.Second {
+	if signatures, messages := r.store.Retention(); signatures != retention || messages >= time.Duration(stamps)*time.Second || messages < 2*time.Second {
 		t.Errorf("retention is %v for signatures and %v for messages", signatures, messages)
 	}
 	r.restart(2)
