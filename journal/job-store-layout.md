@@ -29,7 +29,9 @@ A job that was denied is an open job. The parties say why when it is looked up, 
 
 | Question | Chosen | Rival, and why it lost |
 |---|---|---|
-| Where marks are | In the jobs' table | A table of their own. A restore of the jobs alone would keep every mark, and gateways would need new grants. |
+| Where marks are | In each of the two partitions that have jobs | A table of their own. A restore of the jobs alone would keep every mark, and gateways would need new grants. Built first: a partition of their own, which [had the same fault](bugs/one-old-partition-signs-again.md). Twins everywhere would mend that, for half as much again of the CPU. |
+| Which transactions mark the ended partition | All that show a job | Only those that end one. A mark stands for the others that its transaction found, so a reader's must be there too. An idle gateway's check marks only the open partition. |
+| Where a mark's number is | In the key | A column with no index, which would leave no dead entry in the large index. A long transaction would have every look-up walk all the old versions. Not measured. |
 | A transaction | One `CALL` with binary arrays, which commits and then replies | A function between `BEGIN` and `COMMIT`. Its reply could fill the socket of a paused gateway, with rows locked. |
 | Ending a job | An `UPDATE` that moves the row | `DELETE` and `INSERT`, a right that gateways were never asked for. The price is a repeated transaction when two gateways end one job at once. |
 | Migration | The old table becomes the ended partition, in one transaction | Copying it, which takes twice the disk. |
@@ -53,11 +55,13 @@ The file gains a table of ages, for pruning and for listing by time. An index by
 
 So batches on a small table are about a tenth slower, and a fifth on a server with no checksums. Through three gateways, 600 single jobs a second took 0.58 cores of PostgreSQL, where they had taken 3.2 to 3.5.
 
+Those figures are from before the marks moved in with the jobs. In two short runs in turn, on busy cores, that took batches from 26,100 and 26,100 to 23,700 and 25,900, and single jobs from 358 and 318 to 270 and 522. So its cost is within the noise there. It leaves a dead row in the ended partition for each transaction, until a vacuum; that was not measured on a large table.
+
 A prune of 250,000 jobs out of 1.5 million took 4.2 and 4.3 s when it deleted by name, and 1.8 and 2.2 s by `ctid`; with twins, 6.6 and 6.8 against 4.4 and 4.1. One that finds nothing to forget among a million takes 50 ms. On cores that were shared, a million jobs took 13 s to migrate in PostgreSQL, twins included, and half a million took 13 s in a file. That file was unchanged after kills at 0.5, 2 and 4 s. The program of `5ab77c87` then refused to prune, make or accept either store.
 
 ## Wrong guesses
 
-- That one table is restored as one. `pg_restore` loads each partition by itself, and the small one with the marks may come first. So each partition has the identity. An old dump of one partition, put back by itself, still passes, as a `DELETE` does.
+- That one table is restored as one. `pg_restore` loads each partition by itself, and a small one may come first. So each partition has the identity. That did not show an old dump of one partition, put back by itself, so the marks moved in with the jobs. A `DELETE` of some jobs still passes. So would one old part of the ended jobs, if they were split, since a writer's mark is only in the youngest.
 - That renaming a column would shut the earlier release out. Its guard ran first, and would have called the store restored. The identity now has another namespace.
 - That a plan for an empty table would use the primary key. It may take any index that begins with the namespace, and keep it. The listings' indexes have conditions that no look-up by name implies.
 - That turning sequential scans off would settle a join. PostgreSQL 18 still ended jobs by scanning all the open ones for each, which only a run of the tests on that version showed. The statement now has no join. The table of layouts was measured before that. On version 13 the tests passed but for `REINDEX`, which cannot take a partitioned table there.

@@ -4,7 +4,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 
 ## Open
 
-- [Jobs are signed again if only the partition of ended jobs is restored](one-old-partition-signs-again.md)
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
 - [An ID that nobody was given a signature for can end as `outcome_unknown`](unsigned-id-ends-in-doubt.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
@@ -191,6 +190,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A cell's outage that had long ended made a later cancel `withdrawn`](old-outage-withdraws-job.md)
 - [An old primary that returned with a second standby signed jobs again](old-primary-with-second-standby-signs-again.md)
 - [Taking one group from a client gave `denied` to its repeated jobs in other groups](one-denied-group-denies-other-jobs.md)
+- [Jobs were signed again if only the partition of ended jobs was restored](one-old-partition-signs-again.md)
 - [One tenant's bulk of jobs made another tenant's jobs late or refused](one-tenants-jobs-hold-up-anothers.md)
 - [With `lib/pq`, a worker that was paused still locked a job](paused-worker-locks-job.md)
 - [With the job space set, one foreign gateway on the list failed every job](pinned-jobs-fail-at-a-foreign-gateway.md)

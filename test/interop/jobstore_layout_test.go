@@ -15,7 +15,6 @@ import (
 
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/jobs/store"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // earlierStore loads a store of release 0.7.0, for a gateway that has only the rights that the manual named.
@@ -161,20 +160,47 @@ func TestAStoreThatIsRestoredInPartTakesNoJob(t *testing.T) {
 	s.want("1: 1:end", "ours", offer("open", "", "2", ""), offer("ended", "", "2", ""))
 }
 
+// Each partition goes back in turn, past a job that is open and past one that has ended. Only two have jobs to lose.
 func TestEndedJobsThatAreRestoredByThemselvesTakeNoLostJob(t *testing.T) {
+	t.Parallel()
+	for server, start := range map[string]func() *database{
+		"checksums": func() *database { return startCheckedPostgres(t) }, "twins": func() *database { return startPostgres(t) },
+	} {
+		d := start()
+		s := d.makeStore(postgresPort)
+		d.await(d.admin(), "count(*) = 4 FROM pg_partition_tree('oncesig_gateway_jobs') WHERE isleaf")
+		for part, hasJobs := range map[string]bool{"open": true, "ended": true, "twins": false, "state": false} {
+			for _, end := range []string{"", "end"} {
+				name, partition := server+" "+part+" "+end, "oncesig_gateway_jobs_"+part
+				s.want("1:end", "ours", offer("before "+name, "", "1", "end"))
+				d.tool("pg_dump", "--data-only", "-t", partition, "-f", "part")
+				s.want("1:"+end, "ours", offer(name, "", "1", end))
+				d.execute("TRUNCATE " + partition)
+				d.tool("psql", "-f", "part")
+				if !hasJobs {
+					s.want("1:"+end, "ours", offer(name, "", "2", ""))
+					continue
+				}
+				if got, err := s.another().try("ours", offer(name, "", "2", "")); !errors.Is(err, store.ErrLost) {
+					t.Fatalf("%s: the job gave %q and %v", name, got, err)
+				}
+				d.must(store.AcceptLoss(t.Context(), s.cfg))
+			}
+		}
+		d.crash()
+	}
+}
+
+// A try whose reply was lost may commit after a later one, and so leave its writer a second row.
+func TestAWriterWithTwoRowsGoesOn(t *testing.T) {
 	t.Parallel()
 	d := startCheckedPostgres(t)
 	s := d.makeStore(postgresPort)
-	s.want("1:end", "ours", offer("kept", "", "1", "end"))
-	d.tool("pg_dump", "--data-only", "-t", "oncesig_gateway_jobs_ended", "-f", "ended")
-	s.want("1:end", "ours", offer("new", "", "1", "end"))
-	d.execute("TRUNCATE oncesig_gateway_jobs_ended")
-	d.tool("psql", "-f", "ended")
-	var fault error
-	if got, err := s.try("ours", offer("new", "", "2", "")); err == nil {
-		fault = fmt.Errorf("the job has begun again as %q", got)
+	for n := range 12 {
+		s.want("1:end", "ours", offer(fmt.Sprint("job", n), "", "1", "end"))
+		d.execute(`INSERT INTO oncesig_gateway_jobs (kind, namespace, name) SELECT DISTINCT ON (kind, namespace) kind, namespace, name || '\x00'
+FROM oncesig_gateway_jobs WHERE length(namespace) = 16 ORDER BY kind, namespace, name DESC`)
 	}
-	known.Bug(t, "one-old-partition-signs-again", fault)
 }
 
 // spoil stops the server, and changes the file of a table or index.
@@ -309,7 +335,7 @@ CREATE TABLE young PARTITION OF generations (PRIMARY KEY (namespace, name)) DEFA
 	if second := s.race("second", 200, false); second[99] != first[99] || second[100] != "second:second" {
 		t.Errorf("got %q and %q", second[99], second[100])
 	}
-	d.await(d.admin(), "count(*) = 100 FROM young")
+	d.await(d.admin(), "count(*) = 100 FROM young WHERE request_id <> ''")
 	if pruned, err := store.Prune(t.Context(), s.cfg, "ours", 0); pruned != 200 {
 		t.Errorf("pruning forgot %d jobs: %v", pruned, err)
 	}

@@ -343,7 +343,7 @@ func TestAGatewayRefusesADatabaseThatMayForget(t *testing.T) {
 	t.Parallel()
 	d := startPostgres(t)
 	s := d.makeStore(postgresPort)
-	for _, part := range []string{"open", "ended", "twins", "marks"} {
+	for _, part := range []string{"open", "ended", "twins", "state"} {
 		d.execute("ALTER TABLE oncesig_gateway_jobs_" + part + " SET UNLOGGED")
 		s.refuses("an unlogged table", durable.ErrUnlogged.Error())
 		d.execute("ALTER TABLE oncesig_gateway_jobs_" + part + " SET LOGGED")

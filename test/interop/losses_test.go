@@ -134,7 +134,7 @@ func TestADatabaseThatHasLostNothingGoesOnByItself(t *testing.T) {
 
 	d.copyForStandby(port) // a switchover, after which an idle gateway has gone on trying the old server
 	s.watch()
-	d.await(d.open("postgres", port, "SELECT"), "max(written) > '"+time.Now().Format(time.RFC3339Nano)+"' FROM oncesig_gateway_jobs_marks")
+	d.await(d.open("postgres", port, "SELECT"), "max(written) > '"+time.Now().Format(time.RFC3339Nano)+"' FROM oncesig_gateway_jobs_open")
 	d.startFrom("standby", "127.0.0.3", port)
 	d.open("postgres", port, "SELECT pg_promote()")
 	goesOn()

@@ -9,7 +9,6 @@ import (
 // The routines run with their caller's rights. A release that changes one gives it another name.
 const (
 	checkStore = "oncesig_check_store_1"
-	raiseMark  = "oncesig_raise_mark_1"
 	swapJobs   = "oncesig_swap_jobs_1"
 )
 
@@ -45,6 +44,20 @@ func timeOf(kind string) string {
 	return `(SELECT ('x' || encode(name, 'hex'))::bit(64)::bigint FROM ` + table + ` WHERE kind = '` + kind + `' AND namespace = '#' ORDER BY name DESC LIMIT 1)`
 }
 
+// hasMark is a condition on the required mark m: the partition of that kind has it.
+func hasMark(kind string) string {
+	return `(SELECT true FROM ` + table + ` WHERE kind = '` + kind + `' AND namespace = substr(m, 1, 16) AND name >= substr(m, 17, 8) LIMIT 1) IS NOT NULL`
+}
+
+// raise has statements that move a namespace's latest row from was on to a number, or make one. The number
+// is in the key, so the index leads straight to that row, however many old ones a long transaction keeps.
+func raise(kind, namespace, was, number string) string {
+	its := ` WHERE kind = '` + kind + `' AND namespace = ` + namespace
+	return `UPDATE ` + table + ` SET name = ` + number + `, written = now()` + its + `
+		AND name = (SELECT name FROM ` + table + its + ` AND name BETWEEN ` + was + ` AND ` + number + ` ORDER BY name DESC LIMIT 1);
+	IF NOT FOUND THEN INSERT INTO ` + table + ` (kind, namespace, name) VALUES ('` + kind + `', ` + namespace + `, ` + number + `) ON CONFLICT DO NOTHING; END IF;`
+}
+
 const clock = `(extract(epoch FROM clock_timestamp()) * 1e6)::bigint`
 
 // routines has a whole transaction as one call, which commits before it replies. So no row is locked while the
@@ -69,12 +82,6 @@ BEGIN
 	RETURN twinned;
 END $$;
 
--- The number is in the key, so the index leads straight to the latest row, however many old ones a long transaction keeps.
-CREATE OR REPLACE FUNCTION ` + raiseMark + `(of_kind text, writer bytea, was bytea, number bytea) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
-	UPDATE ` + table + ` SET name = number, written = now() WHERE kind = of_kind AND kind IN ('mark', 'lacked') AND namespace = writer AND name BETWEEN was AND number;
-	IF NOT FOUND THEN INSERT INTO ` + table + ` (kind, namespace, name) VALUES (of_kind, writer, number); END IF;
-END $$;
-
 CREATE OR REPLACE PROCEDURE ` + swapJobs + `(id bytea, writer bytea, stored bytea, number bytea, required bytea[], trial boolean,
 	namespaces bytea[], names bytea[], wases bytea[], digests bytea[], keys bytea[], paths bytea[], ids bytea[], outcomes bytea[],
 	approvals bytea[], checksums bytea[], INOUT found_rows bytea[], INOUT mark_time bigint) LANGUAGE plpgsql AS $$ DECLARE
@@ -88,9 +95,9 @@ BEGIN
 
 	SELECT coalesce(` + timeOf("accepted") + `, 0), coalesce(` + timeOf("lacked") + `, -1) INTO accepted, recorded;
 	SELECT substr(m, 25) INTO lacked FROM unnest(required) AS m WHERE substr(m, 25) >= int8send(accepted) AND
-		(SELECT true FROM ` + table + ` WHERE kind = 'mark' AND namespace = substr(m, 1, 16) AND name >= substr(m, 17, 8) LIMIT 1) IS NULL ORDER BY 1 DESC;
+		NOT (` + hasMark("open") + ` AND ` + hasMark("ended") + `) ORDER BY 1 DESC;
 	IF lacked IS NOT NULL OR recorded >= accepted THEN
-		IF recorded < 0 OR lacked > int8send(recorded) THEN PERFORM ` + raiseMark + `('lacked', '#', '', lacked); END IF;
+		IF recorded < 0 OR lacked > int8send(recorded) THEN ` + raise("lacked", "'#'", "''", "lacked") + ` END IF;
 		SET LOCAL synchronous_commit = local; -- it may have no standby left
 		COMMIT;
 		RAISE SQLSTATE '` + lostState + `';
@@ -142,8 +149,9 @@ BEGIN
 			WHERE (w.namespace || ' ' || w.name) NOT IN (SELECT unnest(made)));
 	END IF;
 
-	-- Even a read stores a mark, which then covers the commits that it has seen.
-	PERFORM ` + raiseMark + `('mark', writer, stored, number);
+	-- Even a read stores a mark, which then covers the commits that it has seen. Nobody requires that of a check, which leaves the large partition alone.
+	` + raise("open", "writer", "stored", "number") + `
+	IF cardinality(names) > 0 THEN ` + raise("ended", "writer", "stored", "number") + ` END IF;
 	mark_time := greatest(` + clock + `, accepted);
 	COMMIT;
 	` + durable.Standbys + `;

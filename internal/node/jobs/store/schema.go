@@ -2,17 +2,18 @@ package store
 
 import "keelway.example/oncesig/internal/caller/job/durable"
 
-// One table has the jobs and the marks, so that no dump, restore or grant can take the one without the other.
-// Its partitions go by the column kind:
+// One table has the whole store. Its partitions go by the column kind:
 //
 //   - open is a job with no outcome. Every job begins there, so that small partition's key decides all races.
 //   - ended is a job with an outcome. Its row is written once, and nothing rests on a unique key over all of them,
-//     so that partition can be split by time or by hash, with no change to anything else.
+//     so that partition can be split by time, with no change to anything else.
 //   - twin has a job's namespace and name again, on a server with no checksums. Damage that hides one of the two
 //     rows leaves the other, which keeps the job from being a new one.
 //   - store has twins as its path if every job has one.
-//   - mark has a writer as its namespace, and a number as its name.
 //   - lacked has as its name the time of the latest mark that was not found, and accepted the time before which none need be.
+//
+// A mark has a writer as its namespace, and a number as its name. It has a row in open and another in ended,
+// and both must be found, so that no dump, restore or grant can take any jobs without their marks.
 //
 // A restore loads each partition by itself, and makes the keys last. So each has a row with the identity, in the
 // namespace !, and a transaction looks for them all, and for the key of open. Only a job's row has a request_id.
@@ -65,9 +66,9 @@ BEGIN
 			ALTER path SET DEFAULT '', ALTER request_id SET DEFAULT '', ALTER outcome SET DEFAULT '';
 		CREATE TABLE ` + table + `_open PARTITION OF ` + table + ` (PRIMARY KEY (namespace, name)) FOR VALUES IN ('open') WITH (vacuum_truncate = off);
 		CREATE TABLE ` + table + `_twins PARTITION OF ` + table + ` (PRIMARY KEY (namespace, name)) FOR VALUES IN ('twin');
-		CREATE TABLE ` + table + `_marks PARTITION OF ` + table + ` FOR VALUES IN ('store', 'mark', 'lacked', 'accepted') WITH (vacuum_truncate = off);
-		CREATE INDEX ON ` + table + `_marks (kind, namespace, name);
-		ALTER TABLE ` + table + `_marks REPLICA IDENTITY FULL;
+		CREATE TABLE ` + table + `_state PARTITION OF ` + table + ` FOR VALUES IN ('store', 'lacked', 'accepted') WITH (vacuum_truncate = off);
+		CREATE INDEX ON ` + table + `_state (kind, namespace, name);
+		ALTER TABLE ` + table + `_state REPLICA IDENTITY FULL;
 		ALTER TABLE ` + table + ` ATTACH PARTITION ` + table + `_ended FOR VALUES IN ('ended');
 
 		-- A store that release 0.7.0 has found to be restored stays so.
@@ -80,14 +81,14 @@ BEGIN
 		CREATE INDEX ` + table + `_by_time ON ` + table + ` (namespace, written) WHERE request_id <> '';
 		CREATE INDEX ` + table + `_by_key ON ` + table + ` (namespace, key, written) WHERE outcome <> '';
 
-		FOREACH made IN ARRAY ARRAY['', '_open', '_twins', '_marks'] LOOP
+		FOREACH made IN ARRAY ARRAY['', '_open', '_twins', '_state'] LOOP
 			EXECUTE format('ALTER TABLE ` + table + `%s OWNER TO %s', made, old.owner);
 		END LOOP;
 		FOR granted IN SELECT * FROM aclexplode(old.rights) LOOP
 			EXECUTE format('GRANT %s ON ` + table + ` TO %s', granted.privilege_type, CASE granted.grantee WHEN 0 THEN 'PUBLIC' ELSE granted.grantee::regrole::text END);
 		END LOOP;
 	END IF;` + routines + `
-	FOREACH made IN ARRAY ARRAY['` + checkStore + `', '` + raiseMark + `', '` + swapJobs + `'] LOOP
+	FOREACH made IN ARRAY ARRAY['` + checkStore + `', '` + swapJobs + `'] LOOP
 		EXECUTE format('ALTER ROUTINE %1$s OWNER TO %2$s; GRANT EXECUTE ON ROUTINE %1$s TO PUBLIC', made, old.owner);
 	END LOOP;
 END;`

@@ -21,7 +21,7 @@ type Witness interface {
 type writer struct {
 	witness Witness // nil for a command, whose marks are all zero
 	last    mark.Mark
-	stored  uint64 // the number that its row had when it last knew
+	stored  uint64 // the number that it last confirmed, below which it need not seek its rows
 }
 
 func newWriter(witness Witness) *writer {
@@ -43,7 +43,8 @@ func (w *writer) try(showsJobs bool, commit func(own *mark.Mark, required []mark
 	if err := commit(&w.last, required); err != nil {
 		return err
 	}
-	if w.stored = w.last.Number; showsJobs {
+	if showsJobs {
+		w.stored = w.last.Number
 		w.witness.Confirmed(w.last, required)
 	}
 	return nil
