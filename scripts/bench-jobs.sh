@@ -1,27 +1,79 @@
 #!/bin/bash
-# Runs a workload as jobs on a new PostgreSQL, and prints what that database spent.
+# Runs a workload as jobs on a new PostgreSQL with a synchronous standby, and prints what each spent.
 # Usage: scripts/bench-jobs.sh WORKLOAD [FLAG...], with the flags of `oncesig-harness run`.
+#
+#   STANDBY=no    has no standby.
+#   CHECKSUMS=no  makes the server without data_checksums, so that each job has a twin.
+#   POOLER=yes    puts PgBouncer before it, with that program's defaults.
+#   ROWS=N        first fills the table with N old jobs, and prunes them during the load.
 set -euo pipefail
 bin=$(printf '%s\n' /usr/lib/postgresql/*/bin | tail -1)
+harness=${HARNESS:-bin/oncesig-harness}
+oncesig=$(dirname "$harness")/oncesig
 dir=$(mktemp -d)
 as_owner=()
 if [ "$(id -u)" = 0 ]; then # which PostgreSQL refuses to run as
 	chown 65534 "$dir"
 	as_owner=(setpriv --reuid 65534 --regid 65534 --clear-groups)
 fi
-server() { (cd "$dir" && "${as_owner[@]}" "$bin/$1" -D data "${@:2}" >/dev/null); }
-ask() { "$bin/psql" -h "$dir" -U bench -At -c "$1" postgres; }
+owner() { (cd "$dir" && "${as_owner[@]}" "$@" >/dev/null); }
+ask() { "$bin/psql" -h "$dir" -U bench -qAt -c "$1" postgres; }
 size() { ask "SELECT sum($1(relid)) FROM pg_stat_user_tables"; }
-trap 'server pg_ctl stop -m immediate; rm -rf "$dir"' EXIT
+# ticks is the CPU that a server and its processes have used.
+ticks() {
+	[ -e "$dir/$1" ] || { echo 0 && return; }
+	parent=$(head -1 "$dir/$1/postmaster.pid")
+	for pid in "$parent" $(pgrep -P "$parent"); do cat "/proc/$pid/stat" 2>/dev/null || true; done | awk '{sum += $14 + $15 + $16 + $17} END {print sum}'
+}
+finish() {
+	[ ! -e "$dir/pooler.pid" ] || kill "$(cat "$dir/pooler.pid")"
+	for data in "$dir"/*/postmaster.pid; do owner "$bin/pg_ctl" stop -m immediate -D "$(dirname "$data")"; done
+	rm -rf "$dir"
+}
+trap finish EXIT
 
-server initdb -A trust -U bench
-server pg_ctl start -l log -o "-h '' -k $dir -c shared_buffers=1GB -c max_wal_size=8GB"
-status=0
-"${HARNESS:-bin/oncesig-harness}" run "$@" --gateway "host=$dir user=bench dbname=postgres" || status=$?
+checksums=(--data-checksums)
+[ "${CHECKSUMS:-yes}" = yes ] || checksums=()
+owner "$bin/initdb" -D primary -A trust -U bench --no-sync "${checksums[@]}"
+printf '%s\n' "listen_addresses = ''" "unix_socket_directories = '$dir'" "shared_buffers = ${BUFFERS:-1GB}" "max_wal_size = 8GB" >>"$dir/primary/postgresql.conf"
+owner "$bin/pg_ctl" start -D primary -l primary.log
+address="host=$dir user=bench dbname=postgres"
+id=$("$oncesig" jobs init --postgres "$address" | grep -oE '[a-z2-7]{26}' | head -1)
+if [ "${ROWS:-0}" != 0 ]; then
+	ask "INSERT INTO oncesig_gateway_jobs (kind, written, namespace, name, digest, key, path, request_id, outcome)
+SELECT 'ended', now() - interval '30 days' + n * interval '1 ms', 'dev', left(encode(sha256(int8send(n)), 'hex'), 36)::bytea, sha256(int8send(n)),
+	sha256(int4send(exp(random() * ln(60000))::int)), '', repeat('i', 84)::bytea, sha512(int8send(n)) FROM generate_series(1::bigint, $ROWS) AS n"
+	ask "VACUUM ANALYZE"
+fi
+if [ "${STANDBY:-yes}" = yes ]; then
+	owner "$bin/pg_basebackup" -h "$dir" -U bench -D standby -R -c fast
+	owner "$bin/pg_ctl" start -D standby -l standby.log -o "-p 5433"
+	ask "ALTER SYSTEM SET synchronous_standby_names = '*'"
+	ask "SELECT pg_reload_conf()" >/dev/null
+fi
+if [ "${POOLER:-no}" = yes ]; then
+	printf '%s\n' "[databases]" "postgres = host=$dir user=bench" "[pgbouncer]" "unix_socket_dir = $dir" "auth_type = any" \
+		"pool_mode = transaction" "pidfile = pooler.pid" "logfile = pooler.log" >"$dir/pooler.ini"
+	owner /usr/sbin/pgbouncer -q -d pooler.ini
+	address+=" port=6432"
+fi
+ask CHECKPOINT
+jobs="FROM oncesig_gateway_jobs WHERE namespace = 'dev' AND request_id <> '' AND written > now() - interval '1 day'"
+prune() {
+	until [ -n "$(ask "SELECT $jobs LIMIT 1" | tr '\n' y)" ]; do sleep 1; done
+	printf '[jobs]\nid = "%s"\npostgres = "%s"\n' "$id" "$address" >"$dir/prune.toml"
+	exec "$oncesig" jobs prune --config "$dir/prune.toml" --namespace dev --older-than 7d
+}
+[ "${ROWS:-0}" = 0 ] || prune &
+pruning=$!
 
-parent=$(head -1 "$dir/data/postmaster.pid")
-ticks=$(for pid in "$parent" $(pgrep -P "$parent"); do cat "/proc/$pid/stat" || true; done | awk '{sum += $14 + $15 + $16 + $17} END {print sum}')
-ask "SELECT format('postgres %s jobs; for each, %s us of CPU, %s bytes stored (%s of index) and %s of log', count(*),
-	$ticks::bigint * 1000000 / $(getconf CLK_TCK) / count(*), $(size pg_total_relation_size) / count(*),
-	$(size pg_indexes_size) / count(*), round((pg_current_wal_lsn() - '0/0') / count(*))) FROM oncesig_gateway_jobs WHERE request_id <> ''"
+primary=$(ticks primary) standby=$(ticks standby) log=$(ask "SELECT pg_current_wal_lsn()") status=0
+"$harness" run "$@" --gateway "$address" || status=$?
+kill "$pruning" 2>/dev/null || true
+primary=$(($(ticks primary) - primary)) standby=$(($(ticks standby) - standby)) tick=$((1000000 / $(getconf CLK_TCK)))
+ask "SELECT format('postgres %s jobs, %s of them unsigned; for each, %s us of CPU, %s at the standby, and %s bytes of log', count(*),
+	count(*) FILTER (WHERE outcome = ''), $primary::bigint * $tick / count(*), $standby::bigint * $tick / count(*),
+	round((pg_current_wal_lsn() - '$log') / count(*))) $jobs"
+ask "SELECT format('postgres %s rows; for each, %s bytes stored (%s of index)', count(*), $(size pg_total_relation_size) / count(*),
+	$(size pg_indexes_size) / count(*)) FROM oncesig_gateway_jobs WHERE request_id <> ''"
 exit $status

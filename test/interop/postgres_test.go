@@ -106,13 +106,17 @@ func (d *database) open(driver string, port int, schema ...string) *sql.DB {
 }
 
 func (d *database) startPooler(servers int) {
+	d.open("postgres", postgresPort)
+	d.startPoolerTo(postgresPort, servers)
+}
+
+func (d *database) startPoolerTo(port, servers int) (crash func()) {
 	const pooler = "/usr/sbin/pgbouncer"
 	_, err := os.Stat(pooler)
 	need(d, "install Debian's pgbouncer", err)
-	d.open("postgres", postgresPort)
-	d.must(os.WriteFile(d.dir+"/pooler.ini", fmt.Appendf(nil, "[databases]\npostgres = host=%[1]s user=test\n[pgbouncer]\nunix_socket_dir = %[1]s\n"+
-		"auth_type = any\npool_mode = transaction\ndefault_pool_size = %d\nignore_startup_parameters = extra_float_digits\n", d.dir, servers), 0o644))
-	d.launch(pooler, "-q", "pooler.ini")
+	d.must(os.WriteFile(d.dir+"/pooler.ini", fmt.Appendf(nil, "[databases]\npostgres = host=%[1]s port=%[2]d user=test\n[pgbouncer]\nunix_socket_dir = %[1]s\n"+
+		"auth_type = any\npool_mode = transaction\ndefault_pool_size = %[3]d\nignore_startup_parameters = extra_float_digits\n", d.dir, port, servers), 0o644))
+	return d.launch(pooler, "-q", "pooler.ini")
 }
 
 func (d *database) swap(db *sql.DB, job string, was, next client.RequestID) (client.RequestID, error) {

@@ -341,6 +341,47 @@ func TestNoJobHasTwoOutcomesWhateverHappensToItsDatabase(t *testing.T) {
 	t.Logf("%d jobs ended, and their outcomes were given %d more times", len(p.ends), p.repeats)
 }
 
+func TestJobsBehindAPoolerOutliveAFailoverToASynchronousStandby(t *testing.T) {
+	t.Parallel()
+	s := &servers{database: startCheckedPostgres(t), data: "data", port: postgresPort}
+	crashPooler := s.startPoolerTo(s.port, 2)
+	repoint := func() {
+		crashPooler()
+		crashPooler = s.startPoolerTo(s.port, 2)
+	}
+	s.admin()
+	s.open("postgres", poolerPort, "SELECT")
+	s.copy()
+	s.startCopy()
+	s.execute("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
+	s.await(s.admin(), "EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')")
+	p := startPayouts(jobCluster{testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Coordinators: 3, Postgres: s.address(poolerPort)}}), t})
+	p.awaitSigned(20)
+
+	t.Log("the standby dies, the commits that wait for it are cancelled, and the primary dies with them")
+	s.crashCopy()
+	for range 4 {
+		s.await(s.admin(), "coalesce((SELECT bool_or(pg_cancel_backend(pid)) FROM pg_stat_activity WHERE wait_event = 'SyncRep'), false)")
+	}
+	s.crash()
+	s.startCopy()
+	s.promote()
+	s.useCopy()
+	repoint()
+	p.awaitSigned(20)
+	p.resend(false)
+
+	t.Log("the pooler is pointed at a snapshot")
+	s.copy()
+	s.must(os.Remove(s.dir + "/" + s.copyData() + "/standby.signal"))
+	p.awaitSigned(20)
+	s.startCopy()
+	s.useCopy()
+	repoint()
+	p.acceptLoss()
+	p.resend(false)
+}
+
 // smallJobCluster has one gateway with a file, and returns a function that puts back the file as it is now.
 func smallJobCluster(t *testing.T, cells int) (c jobCluster, goBack func()) {
 	t.Parallel()

@@ -14,7 +14,8 @@ func TestALoadOfJobsRacesThroughGateways(t *testing.T) {
 	err := os.WriteFile(workload, []byte(`{"format": 1, "name": "jobs", "about": "Jobs that race through two gateways.", "seed": 17, "duration_s": 8,
 		"cluster": {"keys": 20, "pool": 20000},
 		"streams": [{"name": "payments", "sessions": 20, "rate": [[0, 100], [8, 100]], "keys": {"zipf": 1.0}, "bytes": [[1, 200, 300]],
-			"retries": [{"share": 0.5, "after_ms": [0, 5], "to": "other", "changed": 0.2}]}],
+			"retries": [{"share": 0.5, "after_ms": [0, 5], "to": "other", "changed": 0.2}]},
+			{"name": "singles", "api": "json", "sessions": 20, "rate": [[0, 50], [8, 50]], "keys": {"zipf": 1.0}, "bytes": [[1, 200, 300]]}],
 		"pass": {"always": ["valid", "one_signature"]}}`), 0o600)
 	if err != nil {
 		t.Fatal(err)

@@ -24,8 +24,9 @@ makes them share. The report says which it was.
 
 With several cells, a party's name in the workload stands for it in every cell.
 
-With --gateway, the sessions of each gateway share up to 32 JSON batches at a time. With
-jobs, no waiver of one_signature counts, and the database's CPU is not in cost_v.
+With --gateway, the sessions of each gateway share JSON batches, or with --api json make
+single calls. Jobs have random names. With jobs, no waiver of one_signature counts, and
+the database's CPU is not in cost_v.
 
 For millions of keys, give --reuse, and a later run with any workload makes only the
 keys that are lacking. Ten million take 70 GB. Past a million keys, the search for
@@ -71,7 +72,7 @@ func (f *runFlags) attach(cmd *cobra.Command) {
 	cmd.Flags().IntVar(&f.given.Coordinators, "coordinators", 0, "coordinators in all; a workload's c1 stands for every seventh (default seven for each cell)")
 	cmd.Flags().BoolVar(&f.given.Approver, "approver", false, "make every request need a second approver, and carry its approval")
 	cmd.Flags().BoolVar(&f.given.HarnessFirst, "harness-first", false, "run the harness ahead of the nodes, so that it sends on time when the cores are full (needs root)")
-	cmd.Flags().StringVar((*string)(&f.given.Gateway), "gateway", "", "send JSON batches through gateways, under request IDs (ids), or as jobs in a file (file) or in the PostgreSQL at this `address`")
+	cmd.Flags().StringVar((*string)(&f.given.Gateway), "gateway", "", "send JSON through gateways, under request IDs (ids), or as jobs in a file (file) or in the PostgreSQL at this `address`")
 	cmd.Flags().StringVar(&f.given.Profiles, "profile", "", "save profiles of a party, a coordinator and the harness in this `directory`")
 	cmd.Flags().StringVar(&f.given.Keep, "keep", "", "work in this new `directory`, and leave its disks and logs behind")
 	cmd.Flags().StringVar(&f.given.Reuse, "reuse", "", "like --keep, but go on with the keys and disks that an earlier run left in this `directory`")

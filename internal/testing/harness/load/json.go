@@ -3,6 +3,7 @@ package load
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -25,6 +26,7 @@ type jsonCaller struct {
 	address *url.URL
 	idle    chan net.Conn
 	token   string          // if set, idle is shared with the balancer's other callers
+	bearer  string          // a gateway's token, with connections of its own
 	h2      *http.Transport // if set, the calls go through it; it offers HTTP/2 as well, as curl does
 }
 
@@ -103,8 +105,8 @@ func (j *jsonCaller) close() {
 }
 
 func (j *jsonCaller) authorization(of credential.Subject) string {
-	if j.token != "" {
-		return "Bearer " + j.token
+	if token := cmp.Or(j.token, j.bearer); token != "" {
+		return "Bearer " + token
 	}
 	return j.client.authorization(of)
 }
@@ -160,7 +162,7 @@ func (j *jsonCaller) roundTrip(ctx context.Context, route string, subject creden
 	if err != nil {
 		return answer{}, err
 	}
-	request.Header = http.Header{"Authorization": {j.client.authorization(subject)}, "Content-Type": {"application/json"}}
+	request.Header = http.Header{"Authorization": {j.authorization(subject)}, "Content-Type": {"application/json"}}
 	response, err := j.h2.RoundTrip(request)
 	if err != nil {
 		return answer{}, err

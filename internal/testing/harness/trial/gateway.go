@@ -35,20 +35,26 @@ func (g Gateway) onStage() stage.Gateways {
 	return gateways
 }
 
-// fitGateway holds jobs to one signature even where request IDs are excused.
+// fitGateway holds jobs to one signature even where request IDs are excused. What the SDK would send goes in batches.
 func (o *Options) fitGateway() error {
 	if o.ByLabel && o.Gateway == "" {
 		o.Gateway = byRequestIDs
 	}
-	if o.Gateway != "" && (o.Approver || o.API != workload.Batches || o.Workload.Clients() > 1 || slices.ContainsFunc(o.Workload.Streams, usesSDK)) {
-		return errors.New("a load through gateways has one client, no approver and no API of its own")
+	if o.Gateway == "" {
+		return nil
+	}
+	if o.Approver || o.API == workload.SDK || o.API == workload.GRPC || o.Workload.Clients() > 1 {
+		return errors.New("a load through gateways has one client and no approver, and its API is JSON")
+	}
+	w := *o.Workload
+	o.Workload, w.Streams = &w, slices.Clone(w.Streams)
+	for i := range w.Streams {
+		if w.Streams[i].API == workload.SDK {
+			w.Streams[i].API = workload.Batches
+		}
 	}
 	if o.Gateway.hasJobs() {
-		w := *o.Workload
 		w.Pass.Waive = slices.DeleteFunc(slices.Clone(w.Pass.Waive), func(w workload.Waiver) bool { return w.Check == workload.OneSignature })
-		o.Workload = &w
 	}
 	return nil
 }
-
-func usesSDK(s workload.Stream) bool { return s.API == workload.SDK }
