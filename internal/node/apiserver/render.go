@@ -21,7 +21,7 @@ func appendJSON(b []byte, reply proto.Message) []byte {
 		text, _ := json.Marshal(free.AsMap()) // it was made from JSON
 		return append(b, text...)
 	}
-	if signed, ok := reply.(*pb.SignResponse); ok && signed.DerivedKey == nil && signed.Job == nil {
+	if signed, ok := reply.(*pb.SignResponse); ok && signed.DerivedKey == nil {
 		return appendSigned(b, signed)
 	}
 	return appendFields(b, reply)
@@ -32,7 +32,11 @@ func appendSigned(b []byte, r *pb.SignResponse) []byte {
 	b, _ = jsontext.AppendQuote(append(b, `{"request_id":`...), r.RequestId) // it replaces what is not UTF-8
 	b = base64.StdEncoding.AppendEncode(append(b, `,"signature":"`...), r.Signature)
 	// Stamps and keys have only letters and digits.
-	return append(append(append(append(append(b, `","stamp":"`...), r.Stamp...), `","key":"`...), r.Key...), `"}`...)
+	b = append(append(append(append(append(b, `","stamp":"`...), r.Stamp...), `","key":"`...), r.Key...), '"')
+	if r.Job != nil {
+		b, _ = jsontext.AppendQuote(append(b, `,"job":`...), *r.Job)
+	}
+	return append(b, '}')
 }
 
 func appendFields(b []byte, reply proto.Message) []byte {

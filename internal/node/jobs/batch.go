@@ -1,11 +1,11 @@
 package jobs
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -21,77 +21,71 @@ const (
 	maxRounds = 5
 	// otherCellPatience is how long a job keeps an ID that another cell is too busy to sign, or a cancel waits for a cell that is down.
 	otherCellPatience = 2 * time.Second
+	// stragglers is how long the jobs that the parties have answered wait for the others of their batch.
+	stragglers = 2 * time.Millisecond
 )
 
-var unfinished = refused(service.Retry, "the job is not finished yet; send it again")
-
-// batch takes the jobs of one call through their steps together.
+// batch takes some of an order's jobs through their steps together, on one goroutine. Those that would hold the others up go on in another.
 type batch struct {
 	*Gateway
-	goal    job.Goal
-	tasks   []task
-	storing atomic.Bool // it is waiting for the store
-
-	mu      sync.Mutex
-	results []Result // zero until a task has ended
+	*order
+	tasks  []*task // that have yet to give back their room
+	rounds int     // with the parties, so far
 }
 
-type task struct {
-	job.Worker
-	*Request
-	place int
-	ended bool
-	// allowed means that during this call, the parties have let the client use the key.
-	allowed bool
-	// barred is their final word against that, which the task gets once its name is bound.
-	barred *service.Refusal
-}
-
-// run answers on time with what it has. The round that is then with the parties still has its
-// replies stored, or a job whose every step is slow would never get further.
-func (g *Gateway) run(arrived time.Time, goal job.Goal, requests []Request) []Result {
-	b := &batch{Gateway: g, goal: goal, tasks: make([]task, len(requests)), results: make([]Result, len(requests))}
-	for i := range requests {
-		r := &requests[i]
-		b.tasks[i] = task{Worker: job.NewWorker(goal, idPrefix, &r.Content), Request: r, place: i, allowed: goal == job.ToWithdraw}
-	}
-	ctx, finish := context.WithDeadline(context.Background(), arrived.Add(answerWithin))
+func (g *Gateway) begin(o *order) {
 	go func() {
-		defer finish()
-		b.makeIDs()
-		b.screen(ctx)
-		b.refresh(ctx)
-		b.record(ctx)
-		for round := 0; round < maxRounds && ctx.Err() == nil; round++ {
-			b.ask()
-			b.record(ctx)
+		b := &batch{Gateway: g, order: o, tasks: make([]*task, len(o.tasks))}
+		for i := range o.tasks {
+			t := &o.tasks[i]
+			b.tasks[i], t.Worker, t.allowed = t, job.NewWorker(o.goal, idPrefix, &t.Content), o.goal == job.ToWithdraw
 		}
+		b.makeIDs()
+		b.screen(b.ctx)
+		b.refresh(b.ctx)
+		b.goOn()
 	}()
-	<-ctx.Done()
-	return b.resultsSoFar()
 }
 
-func (b *batch) resultsSoFar() []Result {
-	late := unfinished
-	if b.storing.Load() {
-		late = Result{Refusal: storeFailed(context.DeadlineExceeded), FromStore: true}
+// goOn ends the batch's tasks, or has them split off.
+func (b *batch) goOn() {
+	for b.record(); b.rounds < maxRounds && b.ctx.Err() == nil && len(b.at(job.Sign, job.Cancel)) > 0; b.record() {
+		b.rounds++
+		b.ask()
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	results := slices.Clone(b.results)
-	for i := range results {
-		if results[i].Outcome == "" && results[i].Refusal == nil {
-			results[i] = late
+	b.close()
+}
+
+func (b *batch) close() {
+	strained := 0
+	for _, t := range b.tasks {
+		if b.answer(t, unfinished); t.strained {
+			strained++
 		}
 	}
-	return results
+	if b.goal == job.ToSign && len(b.tasks) > 0 {
+		b.window.leave(len(b.tasks), strained)
+	}
+}
+
+// split moves some tasks, which are in the batch's order, to a batch of their own.
+func (b *batch) split(tasks []*task) *batch {
+	left := tasks
+	b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool {
+		goes := len(left) > 0 && left[0] == t
+		if goes {
+			left = left[1:]
+		}
+		return goes
+	})
+	return &batch{Gateway: b.Gateway, order: b.order, tasks: tasks, rounds: b.rounds}
 }
 
 // at lists the tasks that need one of some steps.
 func (b *batch) at(steps ...job.Step) (tasks []*task) {
-	for i := range b.tasks {
-		if t := &b.tasks[i]; !t.ended && slices.Contains(steps, t.Step()) {
-			tasks = append(tasks, t)
+	for i, t := range b.tasks {
+		if !t.ended && slices.Contains(steps, t.Step()) {
+			tasks = append(slices.Grow(tasks, len(b.tasks)-i), t)
 		}
 	}
 	return tasks
@@ -99,9 +93,7 @@ func (b *batch) at(steps ...job.Step) (tasks []*task) {
 
 func (b *batch) end(t *task, result Result) {
 	t.ended = true
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.results[t.place] = result
+	b.answer(t, result)
 }
 
 // screen ends the tasks if the client may not write. Otherwise all bind their names, even those that will be refused.
@@ -140,10 +132,10 @@ func (b *batch) endUnwitnessed(tasks []*task, err error) {
 }
 
 // record takes each task as far as the store can, so that it has ended or needs the parties.
-func (b *batch) record(ctx context.Context) {
+func (b *batch) record() {
 	b.makeIDs()
 	for tasks := b.at(job.Store); len(tasks) > 0; tasks = b.at(job.Store) {
-		b.swap(ctx, tasks)
+		b.swap(tasks)
 	}
 }
 
@@ -164,29 +156,32 @@ func (b *batch) makeIDs() {
 	}
 }
 
-func (b *batch) swap(ctx context.Context, tasks []*task) {
+func (b *batch) swap(tasks []*task) {
 	writes := make([]store.Write, len(tasks))
 	for i, t := range tasks {
 		was, next := t.Write()
 		writes[i] = store.Write{Name: t.Name, Was: was, Next: store.Row{State: next, Key: t.Key, Path: t.Path}}
+		t.storing.Store(true)
 	}
+	began := time.Now()
 	storing, cancel := context.WithTimeout(context.Background(), answerWithin)
 	defer cancel()
-	b.storing.Store(true)
-	defer b.storing.Store(false)
 	rows, err := b.store.Swap(storing, b.namespace, writes)
 	if err != nil {
 		failure := Result{Refusal: storeFailed(err), FromStore: true}
 		for _, t := range tasks {
+			t.strained = true
 			b.end(t, failure)
 		}
 		return
 	}
-	b.storing.Store(false)
+	queued := b.window.queued(time.Since(began), len(tasks))
 	var held []*task
 	var results []Result
 	var verdicts []verdict
 	for i, t := range tasks {
+		t.storing.Store(false)
+		t.strained = t.strained || queued
 		result, final := b.takeUp(t, &rows[i])
 		switch {
 		case t.barred != nil:
@@ -200,7 +195,9 @@ func (b *batch) swap(ctx context.Context, tasks []*task) {
 			held, results = append(held, t), append(results, result)
 		}
 	}
-	b.release(ctx, held, results, b.settle(ctx, verdicts...))
+	if len(held) > 0 {
+		go b.split(held).release(results, b.settle(b.ctx, verdicts...))
+	}
 }
 
 // takeUp shows a task its row, and returns its result if that ends it.
@@ -221,16 +218,17 @@ func (b *batch) takeUp(t *task, row *store.Row) (_ Result, final bool) {
 }
 
 // release gives those of the results, which have come from the store alone, that the parties let the client see.
-func (b *batch) release(ctx context.Context, tasks []*task, results []Result, settle func() *Result) {
-	if unasked := slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool { return t.allowed }); len(unasked) > 0 {
-		refusals, _ := b.mayGive(ctx, unasked)
+func (b *batch) release(results []Result, settle func() *Result) {
+	defer b.close()
+	if unasked := slices.DeleteFunc(slices.Clone(b.tasks), func(t *task) bool { return t.allowed }); len(unasked) > 0 {
+		refusals, _ := b.mayGive(b.ctx, unasked)
 		for i, no := range refusals {
 			if no != nil {
 				b.end(unasked[i], Result{Refusal: no})
 			}
 		}
 	}
-	for i, t := range tasks {
+	for i, t := range b.tasks {
 		if t.ended {
 			continue
 		}
@@ -257,52 +255,91 @@ func (b *batch) mayGive(ctx context.Context, tasks []*task) (each []*service.Ref
 	return each, all
 }
 
-// round waits for some calls.
-type round struct{ sync.WaitGroup }
+// round is some calls to the parties.
+type round struct {
+	news chan struct{} // has a token after the first answer that has not been taken, and after the last of all
 
-// Answer implements service.Caller.
-func (r *round) Answer(*service.Call) { r.Done() }
-
-// submit returns once the calls have their answers.
-func (g *Gateway) submit(calls []*service.Call) {
-	var answers round
-	for _, call := range calls {
-		call.Caller = &answers
-	}
-	answers.Add(len(calls))
-	g.parties.Submit(calls)
-	answers.Wait()
+	mu       sync.Mutex
+	answered []*service.Call
+	left     int
 }
 
-// ask has the parties sign or cancel each task's ID.
+// Answer implements service.Caller.
+func (r *round) Answer(call *service.Call) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.answered = append(r.answered, call)
+	if r.left--; len(r.answered) == 1 || r.left == 0 {
+		select {
+		case r.news <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// next waits for some answers, and returns them in the order of their Ref.
+func (r *round) next() (calls []*service.Call, last bool) {
+	<-r.news
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.left > 0 {
+		r.mu.Unlock()
+		select {
+		case <-r.news:
+		case <-time.After(stragglers):
+		}
+		r.mu.Lock()
+	}
+	calls, r.answered = r.answered, nil
+	slices.SortFunc(calls, func(a, b *service.Call) int { return cmp.Compare(a.Ref, b.Ref) })
+	return calls, r.left == 0
+}
+
+// ask has the parties sign or cancel each task's ID. It leaves the batch with those that were answered last.
 func (b *batch) ask() {
 	tasks := b.at(job.Sign, job.Cancel)
-	if len(tasks) == 0 {
-		return
-	}
 	calls := make([]service.Call, len(tasks))
 	sent := make([]*service.Call, 0, len(tasks))
+	r := &round{news: make(chan struct{}, 1), answered: make([]*service.Call, 0, len(tasks))}
 	for i, t := range tasks {
 		id, err := ident.ParseRequestID(t.ID())
 		if err != nil {
 			b.end(t, refused(service.Retry, "the job cannot go on: the store holds a damaged request ID for it"))
 			continue
 		}
-		calls[i] = service.Call{ID: id, Key: t.Key, Path: t.Path, Message: t.Message, MessageHash: sha256.Sum256(t.Message)}
+		calls[i] = service.Call{ID: id, Key: t.Key, Path: t.Path, Message: t.Message, MessageHash: sha256.Sum256(t.Message), Caller: r, Ref: uint64(i)}
 		if t.Step() == job.Cancel {
 			calls[i].Op = service.Cancel
 		}
 		sent = append(sent, &calls[i])
 	}
-	asked, shown := time.Now(), b.show()
-	b.submit(sent)
-	for i, t := range tasks {
-		if !t.ended {
-			b.standing.note(asked, calls[i].Refusal)
-			b.hear(t, &calls[i])
-		}
+	if r.left = len(sent); r.left == 0 {
+		return
 	}
-	if tasks = b.at(job.MakeID, job.Store); len(tasks) > 0 {
+	asked, shown := time.Now(), b.show()
+	b.parties.Submit(sent)
+	for {
+		answered, last := r.next()
+		heard := make([]*task, len(answered))
+		for i, call := range answered {
+			heard[i] = tasks[call.Ref]
+			b.standing.note(asked, call.Refusal)
+			b.hear(heard[i], call)
+		}
+		if last {
+			b.awaitWitness(shown)
+			return
+		}
+		ahead := b.split(heard)
+		go func() {
+			ahead.awaitWitness(shown)
+			ahead.goOn()
+		}()
+	}
+}
+
+func (b *batch) awaitWitness(shown func() error) {
+	if tasks := b.at(job.MakeID, job.Store); len(tasks) > 0 {
 		b.endUnwitnessed(tasks, shown())
 	}
 }
@@ -321,6 +358,7 @@ func (b *batch) hear(t *task, call *service.Call) {
 	case no.InDoubt, no.Code == service.Cancelled, no.Code == service.Conflict, no.Code == service.Retry && b.stranded(t, call):
 		t.Heard(job.InDoubt, nil)
 	default:
+		t.strained = t.strained || no.Code == service.Retry
 		b.end(t, Result{Refusal: no, FromParties: true})
 	}
 }

@@ -1,11 +1,11 @@
 // Package jobs signs under callers' own names, at a gateway (rule 34). A new job takes this path:
 //
-//  1. If the parties have just accepted the client, the store binds its name to its content and a request ID.
+//  1. If there is room, and the parties have just accepted the client, the store binds its name to its content and a request ID.
 //  2. The parties sign that ID. Meanwhile they witness the store (rule 40).
 //  3. The store takes the signature, if it has all that they have witnessed.
 //  4. The caller gets what the store then holds, which may be another worker's.
 //
-// Package job decides each step, and the detours. This one takes the steps, for a whole call's jobs at once.
+// Package job decides each step, and the detours. This one takes the steps, for many jobs at once.
 package jobs
 
 import (
@@ -83,12 +83,16 @@ type Gateway struct {
 	parties   Parties
 	standing  standing
 	rights    *rights.Asker
+	singles   singles
+	window    window
 	settled   sync.Map // of the verdicts that took longer to settle than their calls had
 }
 
 // New returns a gateway, which holds nothing that needs closing.
 func New(s Store, namespace string, parties Parties) *Gateway {
-	return &Gateway{store: s, namespace: namespace, space: s.Space(namespace), parties: parties, rights: rights.NewAsker(parties.FindAll, answerWithin)}
+	g := &Gateway{store: s, namespace: namespace, space: s.Space(namespace), parties: parties, rights: rights.NewAsker(parties.FindAll, answerWithin)}
+	g.window = window{begin: g.begin, born: time.Now(), size: mostWindow}
+	return g
 }
 
 // Space names the database and the namespace.
@@ -203,6 +207,8 @@ func mismatched(err error) Result {
 	}
 	return refused(service.Retry, "the job cannot go on: "+err.Error())
 }
+
+var tooSlow = Result{Refusal: storeFailed(context.DeadlineExceeded), FromStore: true}
 
 // storeFailed keeps the database's own words for the log, since they name its host and user.
 func storeFailed(err error) *service.Refusal {

@@ -23,8 +23,8 @@ type jobRoom struct {
 }
 
 // enter charges a call for its jobs. Unless it refuses, leave must be called.
-func (r *jobRoom) enter(p *admission.Pass, jobs int) (leave func(), _ *refusal.Refusal) {
-	cost := jobCallCost + jobs*jobCost
+func (r *jobRoom) enter(p *admission.Pass, jobs, stacks int) (leave func(), _ *refusal.Refusal) {
+	cost := stacks + jobs*jobCost
 	whole := cost + p.Held() + 2*p.Unread() // input may have only half as much room
 	r.mu.Lock()
 	r.pool.Size = p.WorkingRoom() / 2

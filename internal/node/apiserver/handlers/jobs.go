@@ -19,42 +19,87 @@ import (
 
 // This file has the API's methods as they serve jobs.
 
+// oneJob is a call of one job, which has its room.
+type oneJob struct {
+	api     *API
+	pass    *admission.Pass
+	gateway *jobs.Gateway
+	request jobs.Request
+	leave   func()
+	finish  func(proto.Message, error) // if it has no goroutine
+}
+
 // startJob is StartSign for a job.
 func (a *API) startJob(p *admission.Pass, r *pb.SignRequest, finish func(proto.Message, error)) {
-	a.crew.Go(func() {
-		reply, err := a.signJob(p, r)
-		p.Post(func() { finish(reply, err) })
+	if r.Label != "" && !knowsLabel(p, r) {
+		a.crew.Go(func() { // it will wait for the parties
+			reply, err := a.signJob(p, r)
+			p.Post(func() { finish(reply, err) })
+		})
+		return
+	}
+	j, err := a.enterJob(p, r, false, time.Now(), 0)
+	if err != nil {
+		p.Post(func() { finish(nil, err) })
+		return
+	}
+	j.finish = finish
+	j.gateway.Gather(j, a.crew.Add)
+}
+
+func (j *oneJob) Job() *jobs.Request { return &j.request }
+
+func (j *oneJob) Answer(result jobs.Result) {
+	j.pass.Post(func() {
+		if err := j.end(&result); err != nil {
+			j.finish(nil, err)
+		} else {
+			j.finish(j.api.signedJob(&j.request, &result), nil)
+		}
 	})
 }
 
-// serveJob reads a call of one job, and has serve do it. With byName, the call has no key or message, and serve may fill them in.
+// enterJob reads a call of one job, whose goroutines have stacks of some size. With byName, it has no key or message.
+func (a *API) enterJob(p *admission.Pass, r *pb.SignRequest, byName bool, arrived time.Time, stacks int) (*oneJob, error) {
+	j := &oneJob{api: a, pass: p, gateway: a.gatewayOf(p.Caller)}
+	no := p.Charge(1)
+	if no != nil {
+		return nil, a.Stamped(no)
+	}
+	if byName {
+		j.request.Name, no = jobName(p, j.gateway, r, jobOfHeader(p))
+	} else {
+		j.request, no = a.readJob(p, j.gateway, a.startSearch(p, arrived, r), r, jobOfHeader(p))
+	}
+	if no != nil {
+		return nil, a.Stamped(a.refuseJob(p, &j.request, p.Count(no, 1)))
+	}
+	if j.leave, no = a.jobRoom.enter(p, 1, stacks); no != nil {
+		return nil, a.Stamped(a.refuseJob(p, &j.request, no))
+	}
+	return j, nil
+}
+
+// end returns nil if the caller is to be given the job's outcome.
+func (j *oneJob) end(result *jobs.Result) error {
+	j.leave()
+	if no := j.api.jobRefusal(j.pass, &j.request, result); no != nil {
+		return j.api.Stamped(no)
+	}
+	return nil
+}
+
+// serveJob has serve do a call of one job. With byName, it may fill in the key and message.
 func (a *API) serveJob(p *admission.Pass, r *pb.SignRequest, byName bool,
 	serve func(*jobs.Gateway, time.Time, *jobs.Request) jobs.Result,
 ) (request jobs.Request, result jobs.Result, _ error) {
 	arrived := time.Now()
-	g := a.gatewayOf(p.Caller)
-	no := p.Charge(1)
-	if no != nil {
-		return request, result, a.Stamped(no)
+	j, err := a.enterJob(p, r, byName, arrived, jobCallCost)
+	if err != nil {
+		return request, result, err
 	}
-	if byName {
-		request.Name, no = jobName(p, g, r, jobOfHeader(p))
-	} else {
-		request, no = a.readJob(p, g, a.startSearch(p, arrived, r), r, jobOfHeader(p))
-	}
-	if no != nil {
-		return request, result, a.Stamped(a.refuseJob(p, &request, p.Count(no, 1)))
-	}
-	leave, no := a.jobRoom.enter(p, 1)
-	if no != nil {
-		return request, result, a.Stamped(a.refuseJob(p, &request, no))
-	}
-	defer leave()
-	result = serve(g, arrived, &request)
-	if no := a.jobRefusal(p, &request, &result); no != nil {
-		return request, result, a.Stamped(no)
-	}
-	return request, result, nil
+	result = serve(j.gateway, arrived, &j.request)
+	return j.request, result, j.end(&result)
 }
 
 func (a *API) signJob(p *admission.Pass, r *pb.SignRequest) (*pb.SignResponse, error) {
@@ -64,10 +109,14 @@ func (a *API) signJob(p *admission.Pass, r *pb.SignRequest) (*pb.SignResponse, e
 	if err != nil {
 		return nil, err
 	}
+	return a.signedJob(&request, &result), nil
+}
+
+func (a *API) signedJob(request *jobs.Request, result *jobs.Result) *pb.SignResponse {
 	return &pb.SignResponse{
 		Job: &request.Name, RequestId: result.RequestID, Signature: result.Signature, Stamp: a.stamp(),
-		Key: request.Key.String(), DerivedKey: derivedKeyOfJob(&request),
-	}, nil
+		Key: request.Key.String(), DerivedKey: derivedKeyOfJob(request),
+	}
 }
 
 // signWithJobs is SignRows for a batch that has jobs. Any other requests in it are signed meanwhile.
@@ -84,7 +133,7 @@ func (a *API) signWithJobs(ctx context.Context, r *pb.SignBatchRequest, unreadab
 			others.add(i, request, unreadable[i])
 		}
 	}
-	leave, no := a.jobRoom.enter(p, len(named.places))
+	leave, no := a.jobRoom.enter(p, len(named.places), jobCallCost)
 	if no != nil {
 		return nil, a.Stamped(no)
 	}

@@ -101,7 +101,7 @@ func (a forTransit) Sign(ctx context.Context, key ident.Key, messages [][]byte) 
 	if no := p.Charge(len(messages)); no != nil {
 		return nil, no.Cause()
 	}
-	leave, no := a.jobRoom.enter(p, len(messages))
+	leave, no := a.jobRoom.enter(p, len(messages), jobCallCost)
 	if no != nil {
 		return nil, no.Cause()
 	}

@@ -1,0 +1,90 @@
+package jobs
+
+import (
+	"sync"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+const (
+	leastWindow, mostWindow = 128, 16 << 10
+	// For so long after a strained job, each sound one adds only wary to the window. That is also the share of rows that an overload wastes.
+	waryFor, wary = timing.Burst, 0.04
+	// A write has queued if it took storeQueue longer than two of the quickest, and rowTime for each of its own rows.
+	storeQueue, rowTime = 40 * time.Millisecond, 100 * time.Microsecond
+)
+
+var noRoom = refused(service.Retry, "this gateway has more jobs than it can sign in time; send fewer, or use another")
+
+// window bounds the jobs that have been begun and have not ended, so that an overload is refused before anything is written (rule 15).
+// It shrinks by the share of them that were strained: the parties' door refused them, or they queued for the store.
+// Their time alone would not do, since a failover to distant parties lengthens it too.
+type window struct {
+	begin func(*order)
+
+	mu       sync.Mutex
+	born     time.Time
+	size     float64
+	load     int
+	strained time.Time
+	quickest time.Duration // of the writes since the load was last light
+	waiting  admit.Queue[*order]
+}
+
+// enter begins an order now or later, or refuses it. One that is larger than the window takes any room that there is.
+func (w *window) enter(o *order) {
+	w.mu.Lock()
+	w.waiting.Push(ident.Client{}, admit.Entry[*order]{Call: o, Weight: 1, At: time.Since(w.born)})
+	w.fill()
+}
+
+// leave takes back the room of some jobs.
+func (w *window) leave(jobs, strained int) {
+	w.mu.Lock()
+	growth := 1.0
+	if strained > 0 {
+		w.strained = time.Now()
+		w.size -= w.size * float64(strained) / float64(w.load+strained)
+	}
+	if time.Since(w.strained) < waryFor {
+		growth = wary
+	}
+	w.size = min(max(w.size+growth*float64(jobs-strained), leastWindow), mostWindow)
+	w.load -= jobs
+	w.fill()
+}
+
+// fill takes the lock over from its caller.
+func (w *window) fill() {
+	var begun, shed []*order
+	for w.waiting.Len() > 0 && float64(w.load) < w.size {
+		if o := w.waiting.Next(); o.ctx.Err() == nil {
+			begun = append(begun, o)
+			w.load += len(o.tasks)
+		}
+	}
+	w.waiting.Shed(time.Since(w.born), timing.Burst, func(o *order) { shed = append(shed, o) })
+	w.mu.Unlock()
+	for _, o := range begun {
+		w.begin(o)
+	}
+	for _, o := range shed {
+		for i := range o.tasks {
+			o.answer(&o.tasks[i], noRoom)
+		}
+	}
+}
+
+// queued takes the time of a write of so many rows, and reports whether the store's distance and disk fail to explain it.
+func (w *window) queued(took time.Duration, rows int) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if took < w.quickest || w.load <= leastWindow+rows {
+		w.quickest = took
+	}
+	return took > 2*w.quickest+storeQueue+time.Duration(rows)*rowTime
+}
