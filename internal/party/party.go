@@ -116,7 +116,6 @@ func New(h host.Host, disk host.Disk, cfg Config) *Party {
 		Unstored: p.unstored,
 	})
 	p.openFreezes(d, box)
-	p.marks = marks.Open(marks.Config{Host: h, Disk: d, Box: box, Self: p.self, Threshold: p.cluster.Threshold, Serving: func() bool { return p.unready() == "" }})
 	p.limitBacklog()
 	p.watch = watch{journalStart: presence.Unread, known: map[ident.Peer]*incarnation{}}
 	p.serveRequests()

@@ -7,6 +7,7 @@ import (
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/party/freezes"
 	"keelway.example/oncesig/internal/party/journal"
+	"keelway.example/oncesig/internal/party/marks"
 	"keelway.example/oncesig/internal/party/reserve"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/space"
@@ -14,13 +15,14 @@ import (
 	"keelway.example/oncesig/internal/protocol/status"
 )
 
-// openStores opens the journal and the results, and has them looked after.
+// openStores opens the journal, the results and the marks, and has them looked after.
 func (p *Party) openStores(jobs *space.Jobs, d *space.Faults, box *seal.Box) {
 	t := &p.cfg.Tuning
 	log := wal.Open(jobs, d, box)
 	p.journal = journal.Open(jobs, log, box, p.self, t.JournalQuota)
 	p.results = results.Open(jobs, log, box, p.resultKeys(), t.ResultsQuota, t.Retention)
 	p.results.LimitRecent(t.RecentMemory)
+	p.marks = marks.Open(marks.Config{Host: jobs, Log: log, Box: box, Self: p.self, Threshold: p.cluster.Threshold, Serving: func() bool { return p.unready() == "" }})
 	p.space = space.Keep(space.Config{
 		Host: jobs, Disk: d, Journal: p.journal, Results: p.results, JournalQuota: t.JournalQuota, Retention: t.Retention,
 		ReserveDir: reserve.Dir, ReserveBytes: func() int64 { return p.reserve.Bytes() },

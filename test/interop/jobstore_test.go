@@ -61,6 +61,8 @@ func (w *witness) Required() (marks []mark.Mark) {
 
 func (w *witness) Confirmed(own mark.Mark, _ []mark.Mark) { w.marks.Store(own.Writer, own) }
 
+func (w *witness) Crowd() int { return 0 }
+
 func makeStore(t testing.TB, cfg config.Jobs) jobStore {
 	t.Helper()
 	var err error

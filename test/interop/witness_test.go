@@ -402,7 +402,7 @@ func smallJobCluster(t *testing.T, cells int) (c jobCluster, goBack func()) {
 func (c jobCluster) awaitMarks(parties ...*dev.Node) {
 	c.t.Helper()
 	for _, n := range parties {
-		c.Await(func() error { _, err := os.Stat(n.DataDir + "/policies/marks"); return err })
+		c.Await(func() error { _, err := os.Stat(n.DataDir + "/journal/marks"); return err })
 	}
 }
 

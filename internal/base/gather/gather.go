@@ -14,8 +14,12 @@ import (
 // ErrBusy means that a caller was turned away without waiting.
 var ErrBusy = errors.New("it is too slow for the calls that wait for it")
 
-// busyRound is the number of items in a round that is followed by the whole Gap.
-const busyRound = 64
+const (
+	// busyRound is the number of items in a round that is followed by the whole Gap.
+	busyRound = 64
+	// A caller that finds another makes the queue count as shared for so many Gaps.
+	sharedFor = 10
+)
 
 // Queue gathers items. Set its fields before its first use.
 type Queue[Item, Result any] struct {
@@ -24,15 +28,14 @@ type Queue[Item, Result any] struct {
 	// Rounds is how many run at once, and Batch the most items in one, unless a single caller has more.
 	Rounds, Batch int
 	// Gap is the longest that a busy queue lets items gather, since each round has a fixed cost. A
-	// round is followed by a part of it for each of its items, so a few callers hardly wait.
+	// round is followed by a part of it for each of its items, and by half while callers overlap. So a lone caller hardly waits.
 	Gap time.Duration
+	// Crowded, if set, lowers Rounds and raises the gap, for a server that other queues use too.
+	Crowded func() (rounds int, gap time.Duration)
 	// Backlog is the most items that one owner may have waiting, so that none shuts the others out.
 	Backlog int
 	// Stall is how long all rounds may be stuck before new callers are turned away.
 	Stall time.Duration
-	// Patience, if set, is how long an owner's oldest new work may have waited before it may add no more, once
-	// it has a Batch waiting. Where rounds are slow, a full Backlog would make all its calls late.
-	Patience time.Duration
 
 	mu      sync.Mutex
 	owners  map[string]*owner // that have a caller waiting
@@ -41,6 +44,8 @@ type Queue[Item, Result any] struct {
 	running int
 	begun   time.Time // the latest round
 	next    time.Time // before which only a full round begins
+	shared  time.Time // until when callers count as overlapping
+	spared  int       // of Rounds, for the crowd
 	timed   bool      // a timer will call start
 }
 
@@ -55,7 +60,6 @@ type owner struct {
 type caller[Item, Result any] struct {
 	owner *owner
 	items []Item
-	since time.Time
 	line  *list.List
 	place *list.Element // nil once it has left its line
 
@@ -76,7 +80,7 @@ func (q *Queue[Item, Result]) Resume(ctx context.Context, owner string, items []
 }
 
 func (q *Queue[Item, Result]) wait(ctx context.Context, resumes bool, owner string, items []Item) ([]Result, error) {
-	c := &caller[Item, Result]{items: items, since: time.Now(), done: make(chan struct{})}
+	c := &caller[Item, Result]{items: items, done: make(chan struct{})}
 	if err := q.join(c, resumes, owner); err != nil {
 		return nil, err
 	}
@@ -98,9 +102,12 @@ func (q *Queue[Item, Result]) join(c *caller[Item, Result], resumes bool, name s
 	if o == nil {
 		o = &owner{name: name}
 	}
-	stalled := q.running == q.Rounds && time.Since(q.begun) > q.Stall
-	if stalled || o.items+len(c.items) > q.Backlog || !resumes && o.items >= q.Batch && q.behind(o) {
+	stalled := q.running >= q.Rounds-q.spared && time.Since(q.begun) > q.Stall
+	if stalled || o.items+len(c.items) > q.Backlog {
 		return ErrBusy
+	}
+	if q.running > 0 || q.turns.Len() > 0 {
+		q.shared = time.Now().Add(sharedFor * q.Gap)
 	}
 	if q.owners == nil {
 		q.owners = map[string]*owner{}
@@ -116,12 +123,6 @@ func (q *Queue[Item, Result]) join(c *caller[Item, Result], resumes bool, name s
 	c.place = c.line.PushBack(c)
 	q.start()
 	return nil
-}
-
-// behind needs the lock.
-func (q *Queue[Item, Result]) behind(o *owner) bool {
-	oldest := o.fresh.Front()
-	return q.Patience > 0 && oldest != nil && time.Since(oldest.Value.(*caller[Item, Result]).since) > q.Patience
 }
 
 // remove needs the lock.
@@ -142,7 +143,7 @@ func (q *Queue[Item, Result]) remove(c *caller[Item, Result]) {
 
 // start begins the rounds that are due. If callers are left, a timer or the end of a round calls it again. It needs the lock.
 func (q *Queue[Item, Result]) start() {
-	for q.turns.Len() > 0 && q.running < q.Rounds {
+	for q.turns.Len() > 0 && q.running < q.Rounds-q.spared {
 		now := time.Now()
 		if q.items < q.Batch && now.Before(q.next) {
 			q.startAfter(q.next.Sub(now))
@@ -151,9 +152,22 @@ func (q *Queue[Item, Result]) start() {
 		callers, items := q.take()
 		q.running++
 		q.begun = now
-		q.next = now.Add(q.Gap * time.Duration(min(items, busyRound)) / busyRound)
+		q.pace(items)
 		go q.serve(callers, items)
 	}
+}
+
+// pace follows the start of a round.
+func (q *Queue[Item, Result]) pace(items int) {
+	if q.begun.Before(q.shared) {
+		items = max(items, busyRound/2)
+	}
+	gap := q.Gap * time.Duration(min(items, busyRound)) / busyRound
+	if q.Crowded != nil {
+		rounds, least := q.Crowded()
+		q.spared, gap = max(q.Rounds-rounds, 0), max(gap, least)
+	}
+	q.next = q.begun.Add(gap)
 }
 
 func (q *Queue[Item, Result]) startAfter(wait time.Duration) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,38 +85,23 @@ func TestAStuckQueueHoldsNobodyAndNothing(t *testing.T) {
 	})
 }
 
-// The queue serves 2,000 items a second, and each call needs two rounds for its ten.
-func TestAFloodLeavesTheQueueFinishingCalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		e := newEcho(50 * time.Millisecond)
-		e.Backlog = 1600
-		e.Patience = 300 * time.Millisecond
-		call := func(owner string, finished *atomic.Int32) {
-			ctx, cancel := context.WithTimeout(t.Context(), 900*time.Millisecond)
-			defer cancel()
-			_, err := e.Do(ctx, owner, make([]int, 10))
-			if err == nil {
-				_, err = e.Resume(ctx, owner, make([]int, 10))
+func TestOnlyCallersThatOverlapOrAreInACrowdWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		apart, crowd time.Duration
+		rounds       int
+	}{"alone": {2 * time.Millisecond, 0, 100}, "overlapping": {500 * time.Microsecond, 0, 12}, "in a crowd": {2 * time.Millisecond, 50 * time.Millisecond, 5}} {
+		synctest.Test(t, func(t *testing.T) {
+			e := newEcho(time.Millisecond)
+			e.Rounds, e.Crowded = 4, func() (int, time.Duration) { return 4, c.crowd }
+			for range 100 {
+				go func() { _, _ = e.Do(t.Context(), "", make([]int, 1)) }()
+				time.Sleep(c.apart)
 			}
-			if err == nil {
-				finished.Add(1)
+			if time.Sleep(time.Second); len(e.sizes()) != c.rounds {
+				t.Errorf("%s, the rounds had %v", name, e.sizes())
 			}
-		}
-		var callers sync.WaitGroup
-		var greedy, modest atomic.Int32
-		for i := range 2000 {
-			callers.Go(func() { call("greedy", &greedy) })
-			if i%100 == 0 {
-				callers.Go(func() { call("modest", &modest) })
-			}
-			time.Sleep(5 * time.Millisecond)
-		}
-		callers.Wait()
-		time.Sleep(time.Second)
-		if greedy.Load() < 800 || modest.Load() < 20 {
-			t.Errorf("%d of the flood's calls ended, where 1,000 could, and %d of the other 20", greedy.Load(), modest.Load())
-		}
-	})
+		})
+	}
 }
 
 func TestOneOwnersBulkHoldsAnotherUpForOneRound(t *testing.T) {
@@ -153,20 +137,16 @@ func TestTwoOwnersLargeCallsShareRounds(t *testing.T) {
 	})
 }
 
-func TestResumedWorkGoesFirstAndIsNotTurnedAway(t *testing.T) {
+func TestResumedWorkGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := newEcho(500 * time.Millisecond)
-		e.Patience = 300 * time.Millisecond
 		for _, items := range []int{1, 100} {
 			go func() { _, _ = e.Do(t.Context(), "", make([]int, items)) }()
 			synctest.Wait()
 		}
-		time.Sleep(400 * time.Millisecond)
-		_, newErr := e.Do(t.Context(), "", make([]int, 1))
-		_, resumedErr := e.Resume(t.Context(), "", make([]int, 101))
-		time.Sleep(time.Second)
-		if !errors.Is(newErr, ErrBusy) || resumedErr != nil || !slices.Equal(e.sizes(), []int{1, 101, 100}) {
-			t.Errorf("new work got %v, and resumed work %v, in rounds of %v", newErr, resumedErr, e.sizes())
+		_, err := e.Resume(t.Context(), "", make([]int, 101))
+		if time.Sleep(time.Second); err != nil || !slices.Equal(e.sizes(), []int{1, 101, 100}) {
+			t.Errorf("it got %v, in rounds of %v", err, e.sizes())
 		}
 	})
 }

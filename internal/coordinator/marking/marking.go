@@ -19,7 +19,7 @@ const (
 	patience = 900 * time.Millisecond
 	// A poll that t parties have answered waits lateDisks for t to sync, so that any t have its marks after a power
 	// cut. Then it makes do with as many disks as a signature has (rule 30), or one slow disk could make all jobs late.
-	lateDisks, disks = 40 * time.Millisecond, 2
+	lateDisks, disks = 20 * time.Millisecond, 2
 	carryEvery       = time.Second
 )
 
@@ -34,32 +34,54 @@ type Desk struct {
 	polls     map[wire.Ticket]*poll
 	carryAt   time.Duration
 	places    map[ident.Peer]uint64 // of the page that each party has been asked for
+	readings  map[ident.Peer]*reading
+}
+
+// Gateway is a store's key, and the ear of the one who shows its marks.
+type Gateway struct {
+	*mark.Key
+	// Hear takes some marks of a party's list, whose tags it must check. It is called in a step.
+	Hear func([]mark.Tagged)
+}
+
+// reading is how far a gateway has heard the list of one run of a party.
+type reading struct {
+	gateway  *Gateway
+	password mark.Password
+	place    uint64
 }
 
 type poll struct {
 	awaited                []ident.Peer
 	held, synced, overflow ident.PartySet
 	timed, late            bool // as to lateDisks
-	lists                  [][]mark.Signed
-	done                   func([][]mark.Signed, *service.Refusal)
+	gateway                *Gateway
+	done                   func(*service.Refusal)
 }
 
 // New returns a desk with no poll under way.
 func New(h host.Host, threshold int, parties func() []ident.Peer) *Desk {
-	return &Desk{host: h, threshold: threshold, parties: parties, polls: map[wire.Ticket]*poll{}, places: map[ident.Peer]uint64{}}
+	return &Desk{
+		host: h, threshold: threshold, parties: parties,
+		polls: map[wire.Ticket]*poll{}, places: map[ident.Peer]uint64{}, readings: map[ident.Peer]*reading{},
+	}
 }
 
 // Show succeeds once t parties hold the marks, and enough have synced them. So of any two polls, one
-// hears of the other's marks. Either way done gets the parties' lists, whose signatures it must check.
-func (d *Desk) Show(store mark.Store, marks []mark.Signed, done func([][]mark.Signed, *service.Refusal)) {
-	m := &wire.ShowMarks{Ticket: host.NewTicket(d.host), Store: store, Marks: marks}
-	p := &poll{awaited: d.parties(), done: done}
-	d.polls[m.Ticket] = p
+// hears of the other's marks, if its gateway has not before.
+func (d *Desk) Show(g *Gateway, marks []mark.Signed, done func(*service.Refusal)) {
+	ticket, p := host.NewTicket(d.host), &poll{awaited: d.parties(), gateway: g, done: done}
+	d.polls[ticket] = p
 	for _, peer := range p.awaited {
-		d.host.Send(peer, m)
+		r := d.readings[peer]
+		if r == nil || r.gateway != g {
+			r = &reading{gateway: g, password: g.Password(peer)}
+			d.readings[peer] = r
+		}
+		d.host.Send(peer, &wire.ShowMarks{Ticket: ticket, Store: g.Store(), Password: r.password, After: r.place, Marks: marks})
 	}
-	d.host.After(patience, func() { d.finish(m.Ticket) })
-	d.review(m.Ticket, p)
+	d.host.After(patience, func() { d.finish(ticket) })
+	d.review(ticket, p)
 }
 
 // Kept takes a party's reply.
@@ -68,7 +90,10 @@ func (d *Desk) Kept(from ident.Peer, m *wire.MarksKept) {
 	if p == nil || !slices.Contains(p.awaited, from) || m.Keeping == wire.MarksHeld && p.held.Has(from.Party) {
 		return
 	}
-	p.lists = append(p.lists, m.Marks)
+	p.gateway.Hear(m.Marks)
+	if r := d.readings[from]; r != nil && r.gateway == p.gateway {
+		r.place = max(r.place, m.Upto)
+	}
 	switch m.Keeping {
 	case wire.MarksHeld:
 		p.held = p.held.With(from.Party)
@@ -86,6 +111,7 @@ func (d *Desk) Kept(from ident.Peer, m *wire.MarksKept) {
 // LinkDown waits no more for a party.
 func (d *Desk) LinkDown(peer ident.Peer) {
 	delete(d.places, peer)
+	delete(d.readings, peer)
 	for _, ticket := range slices.Sorted(maps.Keys(d.polls)) {
 		d.Kept(peer, &wire.MarksKept{Ticket: ticket, Keeping: wire.MarksRefused})
 	}
@@ -113,14 +139,14 @@ func (d *Desk) finish(ticket wire.Ticket) {
 	}
 	delete(d.polls, ticket)
 	if d.enough(p) {
-		p.done(p.lists, nil)
+		p.done(nil)
 		return
 	}
 	why := fmt.Sprintf("only %d parties have witnessed the job store, and %d have synced that; try again shortly", p.held.Len(), p.synced.Len())
 	if p.overflow != 0 {
 		why = fmt.Sprintf("parties %v witness no more job stores for this gateway; if this lasts, give it a new coordinator's card", p.overflow)
 	}
-	p.done(p.lists, &service.Refusal{Code: service.Retry, Message: why})
+	p.done(&service.Refusal{Code: service.Retry, Message: why})
 }
 
 // Tick must be called several times a second.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/marking"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/mark"
@@ -14,8 +15,8 @@ import (
 const homeWait = 150 * time.Millisecond
 
 // ShowMarks shows a store's marks to every cell of every epoch, and returns once one has witnessed them (rule 40).
-// It passes hear each party's list, unchecked, from any goroutine: that cell's before it returns, and the others' when they come.
-func (e *Epochs) ShowMarks(ctx context.Context, store mark.Store, marks []mark.Signed, hear func([]mark.Signed)) error {
+// The gateway has heard that cell's lists by then, and hears the others' when they come.
+func (e *Epochs) ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed) error {
 	type verdict struct {
 		cell *cell
 		no   *service.Refusal
@@ -28,14 +29,7 @@ func (e *Epochs) ShowMarks(ctx context.Context, store mark.Store, marks []mark.S
 	verdicts := make(chan verdict, len(cells))
 	for _, c := range cells {
 		c.Step(func() {
-			c.machine.Marking().Show(store, marks, func(lists [][]mark.Signed, no *service.Refusal) {
-				go func() {
-					for _, list := range lists {
-						hear(list)
-					}
-					verdicts <- verdict{c, no}
-				}()
-			})
+			c.machine.Marking().Show(g, marks, func(no *service.Refusal) { verdicts <- verdict{c, no} })
 		})
 	}
 	var refusal *service.Refusal

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/marking"
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -95,7 +96,7 @@ func TestMarksGoToEveryCellAndWaitAWhileForTheHomeCell(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			e, cells := linkedEpochs(two.Manifest)
 			ended := make(chan error, 1)
-			go func() { ended <- e.ShowMarks(t.Context(), mark.Store{}, nil, func([]mark.Signed) {}) }()
+			go func() { ended <- e.ShowMarks(t.Context(), &marking.Gateway{Key: mark.NewKey("ours"), Hear: func([]mark.Tagged) {}}, nil) }()
 			if answerAll(cells[1], synced) == 0 || len(ended) > 0 {
 				t.Fatal("the other cell was not asked, or was enough at once")
 			}

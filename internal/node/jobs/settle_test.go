@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/caller/job"
+	"keelway.example/oncesig/internal/coordinator/marking"
 	"keelway.example/oncesig/internal/node/jobs"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/node/jobs/witness"
@@ -25,11 +26,28 @@ import (
 type copies struct {
 	*world
 	stores     [2]database
-	lists      [7]mark.Set // the parties'
+	lists      [7]list // the parties'
 	signatures map[string][64]byte
 	writers    byte
 	doubts     float64 // the chance that an unsigned ID is in doubt
 }
+
+// list is a party's, as it keeps it.
+type list map[mark.Writer]mark.Tagged
+
+func (l list) add(s mark.Signed) {
+	if l.has(s.Mark) {
+		return
+	}
+	for _, found := range s.Found {
+		if found.Reaches(l[found.Writer].Mark) {
+			delete(l, found.Writer)
+		}
+	}
+	l[s.Writer] = s.Tagged
+}
+
+func (l list) has(m mark.Mark) bool { return l[m.Writer].Reaches(m) }
 
 type database struct {
 	row   store.Row
@@ -39,6 +57,9 @@ type database struct {
 func newCopies(t *testing.T, seed uint64) *copies {
 	c := &copies{world: newWorld(t, seed), signatures: map[string][64]byte{}}
 	c.stores[0].marks = map[mark.Writer]uint64{}
+	for p := range c.lists {
+		c.lists[p] = list{}
+	}
 	c.copy()
 	return c
 }
@@ -91,6 +112,7 @@ func (r *run) Swap(_ context.Context, _ string, writes []store.Write) (rows []st
 		}
 	})
 	if r.travel(); err == nil {
+		own.Time = time.Now().UnixMicro()
 		r.Confirmed(own, required)
 	}
 	return rows, err
@@ -98,7 +120,7 @@ func (r *run) Swap(_ context.Context, _ string, writes []store.Write) (rows []st
 
 func (*copies) Pace() (_, _ time.Duration) { return 0, 0 }
 
-func (c *copies) ShowMarks(_ context.Context, _ mark.Store, marks []mark.Signed, hear func([]mark.Signed)) (err error) {
+func (c *copies) ShowMarks(_ context.Context, g *marking.Gateway, marks []mark.Signed) (err error) {
 	var quorum []int
 	c.locked(func() {
 		if quorum = c.random.Perm(7)[:4]; c.fault() {
@@ -106,15 +128,15 @@ func (c *copies) ShowMarks(_ context.Context, _ mark.Store, marks []mark.Signed,
 		}
 	})
 	for _, p := range quorum {
-		var list mark.Set
+		var listed []mark.Tagged
 		c.travel()
 		c.locked(func() {
 			for _, s := range marks {
-				c.lists[p], _ = c.lists[p].With(s)
+				c.lists[p].add(s)
 			}
-			list = c.lists[p]
+			listed = slices.Collect(maps.Values(c.lists[p]))
 		})
-		hear(list)
+		g.Hear(listed)
 	}
 	return err
 }
@@ -263,7 +285,7 @@ func TestAnOutcomesOwnCommitIsWitnessedAtOnceOrAtTheStop(t *testing.T) {
 			}
 			time.Sleep(170 * time.Millisecond) // two polls
 			c.locked(func() {
-				if !slices.ContainsFunc(c.lists[:], func(list mark.Set) bool { return list.Implies(w.Required()[0]) }) {
+				if !slices.ContainsFunc(c.lists[:], func(l list) bool { return l.has(w.Required()[0]) }) {
 					t.Error("no party has its mark")
 				}
 			})
@@ -275,9 +297,47 @@ func TestAPartyThatMakesUpAMarkStopsNoStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCopies(t, 0)
 		for p := range c.lists {
-			c.lists[p] = mark.Set{mark.NewKey("theirs").Sign(mark.Mark{Number: 1}, nil)}
+			c.lists[p].add(mark.NewKey("theirs").Sign(mark.Mark{Number: 1}, nil))
 		}
 		c.want("signed", sign(c.gatewayAt(0)))
+	})
+}
+
+func TestThePartiesDropTheMarksOfGatewaysThatHaveEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCopies(t, 0)
+		for range 100 {
+			g := c.gatewayAt(0)
+			c.want("signed", sign(g))
+			c.want("id_conflict", signAnother(g))
+		}
+		c.locked(func() {
+			if longest := slices.MaxFunc(c.lists[:], func(a, b list) int { return len(a) - len(b) }); len(longest) > 2*mark.MaxFound {
+				t.Errorf("a party has %d marks", len(longest))
+			}
+		})
+	})
+}
+
+func TestATransactionNeedNotFindAgainWhatAnEarlierOneFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCopies(t, 0)
+		w, own := witness.New("ours", c), mark.Mark{Writer: mark.Writer{255}}
+		commit := func() (required int) {
+			own.Number++
+			had := w.Required()
+			w.Confirmed(own, had)
+			return len(had)
+		}
+		commit()
+		for p := range c.lists {
+			for writer := range byte(100) {
+				c.lists[p].add(mark.NewKey("ours").Sign(mark.Mark{Writer: mark.Writer{writer}, Number: 1}, nil))
+			}
+		}
+		if err := w.Show(t.Context()); err != nil || commit() != 101 || commit() != 1 || w.Crowd() != 100 {
+			t.Errorf("it requires %d marks, in a crowd of %d: %v", len(w.Required()), w.Crowd(), err)
+		}
 	})
 }
 
@@ -307,7 +367,7 @@ func TestAPollServesOnlyTheTransactionsBeforeIt(t *testing.T) {
 		w.Confirmed(later, nil)
 		err := w.Show(t.Context())
 		c.locked(func() {
-			if holders := slices.DeleteFunc(slices.Clone(c.lists[:]), func(list mark.Set) bool { return !list.Implies(later) }); len(holders) != 4 || err != nil {
+			if holders := slices.DeleteFunc(slices.Clone(c.lists[:]), func(l list) bool { return !l.has(later) }); len(holders) != 4 || err != nil {
 				t.Errorf("%d parties have the later mark: %v", len(holders), err)
 			}
 		})

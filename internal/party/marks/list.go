@@ -35,48 +35,67 @@ type writerKey struct {
 	writer mark.Writer
 }
 
+// entries are in the order of their places. They never change, but the slice does at the next add.
+type entries []*entry
+
+func (es entries) index(place uint64) int {
+	i, _ := slices.BinarySearchFunc(es, place, func(e *entry, place uint64) int { return cmp.Compare(e.place, place) })
+	return i
+}
+
+func (es entries) since(place uint64) entries { return es[es.index(max(place, place+1)):] }
+
+func (es entries) without(e *entry) entries {
+	i := es.index(e.place)
+	return slices.Delete(es, i, i+1)
+}
+
 // list is the marks of all stores. It drops one only for another that implies it, never to make room.
 type list struct {
-	stores   map[mark.Store]mark.Set
+	order    entries
+	stores   map[mark.Store]entries
 	byWriter map[writerKey]*entry
-	order    []*entry // by place
-	last     uint64   // place
+	last     uint64 // place
 	charged  map[account]int
 	hearsay  int
 }
 
 func newList() list {
-	return list{stores: map[mark.Store]mark.Set{}, byWriter: map[writerKey]*entry{}, charged: map[account]int{}}
+	return list{stores: map[mark.Store]entries{}, byWriter: map[writerKey]*entry{}, charged: map[account]int{}}
+}
+
+func (l *list) has(e *entry) bool {
+	kept := l.byWriter[writerKey{e.Store, e.Writer}]
+	return kept != nil && kept.Reaches(e.Mark)
 }
 
 // add takes a valid mark, and reports whether the list then implies it. One that
 // takes another's place takes over its account, so a store that is in use never overflows.
 func (l *list) add(e entry) bool {
-	if l.stores[e.Store].Implies(e.Mark) {
+	if l.has(&e) {
 		return true
 	}
-	set, dropped := l.stores[e.Store].With(e.Signed)
-	if len(dropped) == 0 && (len(set) > wire.MaxStoreMarks || l.charged[e.account()] >= quota || e.hearsay && l.hearsay >= hearsayQuota) {
-		return false
+	replaces := false
+	for _, m := range append([]mark.Mark{e.Mark}, e.Found...) {
+		if old := l.byWriter[writerKey{e.Store, m.Writer}]; old != nil && m.Reaches(old.Mark) {
+			l.remove(old)
+			e.Account, e.hearsay, replaces = old.Account, old.hearsay, true
+		}
 	}
-	for _, m := range dropped {
-		old := l.remove(writerKey{e.Store, m.Writer})
-		e.Account, e.hearsay = old.Account, old.hearsay
+	if !replaces && (len(l.stores[e.Store]) >= wire.MaxStoreMarks || l.charged[e.account()] >= quota || e.hearsay && l.hearsay >= hearsayQuota) {
+		return false
 	}
 	l.last++
 	e.place = l.last
-	l.stores[e.Store], l.byWriter[writerKey{e.Store, e.Writer}], l.order = set, &e, append(l.order, &e)
+	l.stores[e.Store], l.byWriter[writerKey{e.Store, e.Writer}], l.order = append(l.stores[e.Store], &e), &e, append(l.order, &e)
 	l.charge(&e, 1)
 	return true
 }
 
-func (l *list) remove(key writerKey) *entry {
-	e := l.byWriter[key]
-	delete(l.byWriter, key)
-	i := l.index(e.place)
-	l.order = slices.Delete(l.order, i, i+1)
+func (l *list) remove(e *entry) {
+	delete(l.byWriter, writerKey{e.Store, e.Writer})
+	l.order, l.stores[e.Store] = l.order.without(e), l.stores[e.Store].without(e)
 	l.charge(e, -1)
-	return e
 }
 
 func (l *list) charge(e *entry, n int) {
@@ -87,11 +106,3 @@ func (l *list) charge(e *entry, n int) {
 		l.hearsay += n
 	}
 }
-
-func (l *list) index(place uint64) int {
-	i, _ := slices.BinarySearchFunc(l.order, place, func(e *entry, place uint64) int { return cmp.Compare(e.place, place) })
-	return i
-}
-
-// since lists the entries after a place. They never change, but the slice does at the next add.
-func (l *list) since(place uint64) []*entry { return l.order[l.index(min(place, l.last)+1):] }

@@ -1,12 +1,12 @@
 // Package marks is how a party witnesses job stores (rule 40). It keeps the marks that gateways show it, and
-// answers each with all that it has of that store. It compares none, and never reads a store.
+// answers each with those of that store that are new to it. It compares none, and never reads a store.
 //
 // Marks are signed state (rule 27). A party fetches its peers' and its twins' every second, and answers
 // no gateway until it has had the lists of t-1 peers. One that has never heard of a mark or a gateway sends nothing.
 //
-// The file, in a party's data directory:
+// The files, in a party's data directory, are written through its log, so that marks share the syncs of claims and signatures:
 //
-//   - policies/marks (version 1): the list. If lost or damaged: fetched from the peers.
+//   - journal/marks/RUN-NUMBER (version 1): the list. If lost or damaged: fetched from the peers.
 package marks
 
 import (
@@ -16,12 +16,16 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/mark"
 )
 
 const (
-	// period is how often peers are asked, and a write that failed is tried again.
+	// period is how often peers are asked.
 	period = time.Second
+	// Marks wait so long for another writer's commit. A question waits lateDisk for its marks to be synced, and then has two replies.
+	shareFor, lateDisk = 5 * time.Millisecond, 20 * time.Millisecond
 	// maxChecks is how many of one peer's messages may have their signatures checked at once.
 	maxChecks = 16
 	// maxWaiting is how many of one coordinator's questions may wait for the peers or the disk.
@@ -31,7 +35,7 @@ const (
 // Config is what a keeper is built from.
 type Config struct {
 	Host      host.Host
-	Disk      host.Disk
+	Log       *wal.Log
 	Box       *seal.Box
 	Self      ident.Peer
 	Threshold int
@@ -42,20 +46,23 @@ type Config struct {
 // Keeper is a party's list of marks. Its methods are steps.
 type Keeper struct {
 	Config
+	files
 	list   list
-	file   file
+	writer *wal.Writer
 	saved  uint64 // the place up to which the list is durable
-	saving bool
 	awake  bool
 	tendAt time.Duration
 	links  []*link
 	heard  ident.PartySet // the peers whose whole lists it has had
+
+	sharing, awaiting bool // a timer is set for shareFor, or for lateDisk
 }
 
 type link struct {
 	ident.Peer
 	checks  int
-	fetched uint64 // of a party, the place up to which its list has been taken
+	fetched uint64      // of a party, the place up to which its list has been taken
+	opened  *mark.Store // whose password a coordinator has last given
 	waiting []question
 }
 
@@ -68,10 +75,9 @@ type question struct {
 
 // Open reads the list. It blocks.
 func Open(cfg Config) *Keeper {
-	k := &Keeper{Config: cfg, list: newList(), file: file{disk: cfg.Disk, box: cfg.Box}}
-	for _, e := range k.file.read() {
-		k.list.add(e)
-	}
+	k := &Keeper{Config: cfg, list: newList()}
+	k.writer = k.Log.Join(wal.Owner{Dir: dir, Take: k.takeUnsaved, Changed: k.save, Overwritten: func(string) {}})
+	k.read()
 	k.awake = k.list.last > 0
 	return k
 }
@@ -134,104 +140,122 @@ func (k *Keeper) Receive(from ident.Peer, message wire.Message) bool {
 }
 
 func (k *Keeper) show(l *link, m *wire.ShowMarks) {
-	refuse := func(why wire.Keeping) { k.Host.Send(l.Peer, &wire.MarksKept{Ticket: m.Ticket, Keeping: why}) }
-	if l.IsParty() || l.checks >= maxChecks {
-		refuse(wire.MarksRefused)
-		return
+	switch {
+	case l.IsParty() || l.checks >= maxChecks || !k.Serving():
+		k.refuse(l, m)
+	case l.opened == nil || *l.opened != m.Store:
+		k.open(l, m)
+	default:
+		k.keep(l, m)
 	}
-	k.wake()
-	shown := make([]entry, len(m.Marks))
-	for i, s := range m.Marks {
-		shown[i].KeptMark = wire.KeptMark{Store: m.Store, Account: wire.MarkAccount{Coordinator: l.Coordinator}, Signed: s}
-	}
-	k.take(l, host.Brief, shown, func(valid, kept bool) {
-		switch {
-		case !valid || !k.Serving():
-			refuse(wire.MarksRefused)
-		case !kept: // the gateway's next mark may then name some, and fit
-			k.Host.Send(l.Peer, &wire.MarksKept{Ticket: m.Ticket, Keeping: wire.MarksOverflow, Marks: k.list.stores[m.Store]})
-		default:
-			l.waiting = append(l.waiting[max(0, len(l.waiting)+1-maxWaiting):], question{ShowMarks: m, place: k.list.last})
-			k.answer(l)
-			k.save()
-		}
-	})
 }
 
-// take adds those of the entries that are valid, and then calls done.
-func (k *Keeper) take(l *link, class host.Class, entries []entry, done func(valid, kept bool)) {
-	entries = slices.DeleteFunc(entries, func(e entry) bool { return k.list.stores[e.Store].Implies(e.Mark) })
-	count := len(entries)
-	if count == 0 {
-		done(true, true)
-		return
-	}
+func (k *Keeper) refuse(l *link, m *wire.ShowMarks) {
+	k.Host.Send(l.Peer, &wire.MarksKept{Ticket: m.Ticket, Keeping: wire.MarksRefused})
+}
+
+func (k *Keeper) open(l *link, m *wire.ShowMarks) {
+	opens := false
 	l.checks++
-	k.Host.Work(class, func() {
-		entries = slices.DeleteFunc(entries, func(e entry) bool { return !e.Store.Made(&e.Signed) })
-	}, func() {
-		l.checks--
-		kept := true
-		for _, e := range entries {
-			kept = k.list.add(e) && kept
+	k.Host.Work(host.Brief, func() { opens = m.Store.Opens(k.Self, &m.Password) }, func() {
+		if l.checks--; !opens {
+			k.refuse(l, m)
+			return
 		}
-		done(len(entries) == count, kept)
+		l.opened = new(m.Store)
+		k.show(l, m)
 	})
 }
 
-// answer does not wait for the disk, so that the coordinator can do without a slow one.
-func (k *Keeper) answer(l *link) {
+// keep believes marks from one who could sign any.
+func (k *Keeper) keep(l *link, m *wire.ShowMarks) {
+	k.wake()
+	kept := true
+	for _, s := range m.Marks {
+		kept = k.list.add(entry{KeptMark: wire.KeptMark{Store: m.Store, Account: wire.MarkAccount{Coordinator: l.Coordinator}, Signed: s}}) && kept
+	}
+	if k.save(); !kept { // the gateway's next mark may then name some, and fit
+		k.Host.Send(l.Peer, k.reply(m, wire.MarksOverflow))
+		return
+	}
+	l.waiting = append(l.waiting[max(0, len(l.waiting)+1-maxWaiting):], question{ShowMarks: m, place: k.list.last})
+	k.answer(l, false)
+}
+
+func (k *Keeper) reply(to *wire.ShowMarks, keeping wire.Keeping) *wire.MarksKept {
+	news := k.list.stores[to.Store].since(to.After)
+	reply := &wire.MarksKept{Ticket: to.Ticket, Keeping: keeping, Marks: make([]mark.Tagged, len(news)), Upto: k.list.last}
+	for i, e := range news {
+		reply.Marks[i] = e.Tagged
+	}
+	return reply
+}
+
+// answer does not wait for a late disk, so that the coordinator can do without it.
+func (k *Keeper) answer(l *link, late bool) {
 	if k.heard.Len() < k.Threshold-1 {
 		return
 	}
 	left := l.waiting[:0]
 	for _, q := range l.waiting {
-		reply := wire.MarksKept{Ticket: q.Ticket, Keeping: wire.MarksSynced}
-		if !q.answered {
-			reply.Marks = k.list.stores[q.Store]
+		synced := q.place <= k.saved
+		switch {
+		case synced && q.answered:
+			k.Host.Send(l.Peer, &wire.MarksKept{Ticket: q.Ticket, Keeping: wire.MarksSynced})
+		case synced:
+			k.Host.Send(l.Peer, k.reply(q.ShowMarks, wire.MarksSynced))
+		case late && !q.answered:
+			k.Host.Send(l.Peer, k.reply(q.ShowMarks, wire.MarksHeld))
+			q.answered = true
+		case !q.answered:
+			k.once(&k.awaiting, lateDisk, func() { k.answerAll(true) })
 		}
-		if q.place > k.saved {
-			reply.Keeping = wire.MarksHeld
-			left = append(left, question{q.ShowMarks, q.place, true})
-		}
-		if !q.answered || q.place <= k.saved {
-			k.Host.Send(l.Peer, &reply)
+		if !synced {
+			left = append(left, q)
 		}
 	}
 	l.waiting = left
 }
 
-func (k *Keeper) answerAll() {
+func (k *Keeper) answerAll(late bool) {
 	for _, l := range k.links {
-		k.answer(l)
+		k.answer(l, late)
 	}
 }
 
-func (k *Keeper) save() {
-	if k.saving || k.saved == k.list.last {
-		return
+// once sets a timer, unless it is set.
+func (k *Keeper) once(set *bool, wait time.Duration, do func()) {
+	if !*set {
+		*set = true
+		k.Host.After(wait, func() {
+			*set = false
+			do()
+		})
 	}
-	k.saving = true
-	place, write := k.list.last, k.file.saver(&k.list, k.saved)
-	var err error
-	k.Host.Work(host.IO, func() { err = write() }, func() {
-		if k.saving = false; err == nil { // the disk reports its own failures
-			k.saved = place
-			k.answerAll()
-			k.save()
-		}
-	})
+}
+
+// save asks for a commit of its own only if no other takes the marks.
+func (k *Keeper) save() {
+	if place := k.list.last; k.taken < place {
+		k.once(&k.sharing, shareFor, func() {
+			if k.taken < place {
+				k.writer.Share(0)
+			} else {
+				k.save()
+			}
+		})
+	}
 }
 
 // give answers at once, or parties that start together would wait for each other.
 func (k *Keeper) give(to ident.Peer, after uint64) {
 	m := wire.MarkCopy{After: after, Upto: k.list.last}
-	entries := k.list.since(after)
-	if m.More = len(entries) > wire.MaxCopiedMarks; m.More {
-		entries = entries[:wire.MaxCopiedMarks]
-		m.Upto = entries[len(entries)-1].place
+	page := k.list.order.since(after)
+	if m.More = len(page) > wire.MaxCopiedMarks; m.More {
+		page = page[:wire.MaxCopiedMarks]
+		m.Upto = page[len(page)-1].place
 	}
-	for _, e := range entries {
+	for _, e := range page {
 		m.Marks = append(m.Marks, e.KeptMark)
 	}
 	k.Host.Send(to, &m)
@@ -245,20 +269,39 @@ func (k *Keeper) copy(l *link, m *wire.MarkCopy) {
 	if l.checks >= maxChecks || l.IsParty() && (l.checks > 0 || m.After != l.fetched) {
 		return
 	}
-	entries := make([]entry, len(m.Marks))
-	for i, kept := range m.Marks {
-		if entries[i] = (entry{KeptMark: kept, hearsay: l.IsParty()}); !l.IsParty() {
-			entries[i].Account = wire.MarkAccount{Coordinator: l.Coordinator, Carried: true}
+	var news []entry
+	for _, kept := range m.Marks {
+		e := entry{KeptMark: kept, hearsay: l.IsParty()}
+		if !l.IsParty() {
+			e.Account = wire.MarkAccount{Coordinator: l.Coordinator, Carried: true}
+		}
+		if !k.list.has(&e) {
+			news = append(news, e)
 		}
 	}
-	k.take(l, host.Sign, entries, func(_, _ bool) {
-		k.wake()
-		k.save()
-		if l.fetched = m.Upto; m.More {
-			k.fetch(l)
-		} else if l.IsParty() && l.Cell == k.Self.Cell && l.Party != k.Self.Party {
-			k.heard = k.heard.With(l.Party)
-			k.answerAll()
+	if len(news) == 0 {
+		k.copied(l, m)
+		return
+	}
+	l.checks++
+	k.Host.Work(host.Sign, func() {
+		news = slices.DeleteFunc(news, func(e entry) bool { return !e.Store.Made(&e.Signed) })
+	}, func() {
+		l.checks--
+		for _, e := range news {
+			k.list.add(e)
 		}
+		k.copied(l, m)
 	})
+}
+
+func (k *Keeper) copied(l *link, m *wire.MarkCopy) {
+	k.wake()
+	k.save()
+	if l.fetched = m.Upto; m.More {
+		k.fetch(l)
+	} else if l.IsParty() && l.Cell == k.Self.Cell && l.Party != k.Self.Party {
+		k.heard = k.heard.With(l.Party)
+		k.answerAll(false)
+	}
 }

@@ -1,8 +1,10 @@
 package marks_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -17,12 +19,13 @@ import (
 	"keelway.example/oncesig/internal/host/hosttest"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/party/marks"
+	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/mark"
 )
 
-const threshold, file = 4, "policies/marks"
+const threshold = 4
 
 var key = mark.NewKey("ours")
 
@@ -40,6 +43,7 @@ type node struct {
 	host    *hosttest.Host
 	disk    *memdisk.Disk
 	keeper  *marks.Keeper
+	log     *wal.Log
 	desk    *marking.Desk
 	unready bool
 }
@@ -78,9 +82,9 @@ func (n *network) link(a *node) *node {
 
 func (n *network) start(cell ident.Cell, party ident.Party, disk *memdisk.Disk) {
 	a := n.add(ident.Peer{Cell: cell, Party: party})
-	a.disk, a.keeper = disk, marks.Open(marks.Config{
-		Host: a.host, Disk: disk, Box: seal.NewBox(new(seal.Key), party, cell), Self: a.Peer, Threshold: threshold, Serving: func() bool { return !a.unready },
-	})
+	box := seal.NewBox(new(seal.Key), party, cell)
+	a.disk, a.log = disk, wal.Open(a.host, disk, box)
+	a.keeper = marks.Open(marks.Config{Host: a.host, Log: a.log, Box: box, Self: a.Peer, Threshold: threshold, Serving: func() bool { return !a.unready }})
 	host.Every(a.host, 100*time.Millisecond, a.keeper.Tick)
 	n.link(a)
 }
@@ -154,46 +158,63 @@ func (a *node) receive(from ident.Peer, m wire.Message) {
 	}
 }
 
-func (n *network) wait(d time.Duration) {
-	for ; d > 0; d -= 100 * time.Millisecond {
-		n.settle()
-		for _, a := range n.nodes {
-			a.host.Advance(100 * time.Millisecond)
-		}
+func (n *network) step(d time.Duration) {
+	for _, a := range n.nodes {
+		a.host.Advance(d)
 	}
 	n.settle()
 }
 
-// poll returns all that the parties show, and why the poll failed.
-func (n *network) poll(by *node, store mark.Store, shown ...mark.Signed) (set mark.Set, no *service.Refusal) {
-	ended := false
-	by.desk.Show(store, shown, func(lists [][]mark.Signed, refusal *service.Refusal) {
-		for _, s := range slices.Concat(lists...) {
-			set, _ = set.With(s)
-		}
-		no, ended = refusal, true
-	})
-	if n.settle(); !ended {
-		n.wait(time.Second)
+func (n *network) wait(d time.Duration) {
+	for n.settle(); d > 0; d -= 100 * time.Millisecond {
+		n.step(100 * time.Millisecond)
 	}
-	if !ended {
-		n.Fatal("a poll took over a second")
-	}
-	return set, no
 }
 
-func (n *network) show(by *node, shown ...mark.Signed) mark.Set {
+// heard is the latest mark of each writer that some parties have shown.
+type heard map[mark.Writer]mark.Mark
+
+func (h heard) has(m mark.Mark) bool { return h[m.Writer].Reaches(m) }
+
+func (h heard) gateway(key *mark.Key) *marking.Gateway {
+	return &marking.Gateway{Key: key, Hear: func(list []mark.Tagged) {
+		for _, t := range list {
+			if !h.has(t.Mark) {
+				h[t.Writer] = t.Mark
+			}
+		}
+	}}
+}
+
+// poll returns all that the parties show to a new gateway, and why the poll failed.
+func (n *network) poll(by *node, key *mark.Key, shown ...mark.Signed) (heard, *service.Refusal) {
+	h := heard{}
+	return h, n.pollAs(by, h.gateway(key), shown...)
+}
+
+func (n *network) pollAs(by *node, g *marking.Gateway, shown ...mark.Signed) (no *service.Refusal) {
+	ended, began := false, by.host.Now()
+	by.desk.Show(g, shown, func(refusal *service.Refusal) { no, ended = refusal, true })
+	for n.settle(); !ended; n.step(5 * time.Millisecond) {
+		if by.host.Now()-began > time.Second {
+			n.Fatal("a poll took over a second")
+		}
+	}
+	return no
+}
+
+func (n *network) show(by *node, shown ...mark.Signed) heard {
 	n.Helper()
-	set, no := n.poll(by, key.Store(), shown...)
+	h, no := n.poll(by, key, shown...)
 	if no != nil {
 		n.Fatal(no)
 	}
-	return set
+	return h
 }
 
 func (n *network) wantShown(by *node, s mark.Signed) {
 	n.Helper()
-	if !n.show(by).Implies(s.Mark) {
+	if !n.show(by).has(s.Mark) {
 		n.Fatal("the parties do not show the mark")
 	}
 }
@@ -235,7 +256,7 @@ func TestOfTwoPollsTheLaterHearsOfTheEarlier(t *testing.T) {
 	n.only(false, 4, 5, 6, 7)
 	n.wantShown(second, signed(1, 1))
 	n.only(false, 5, 6, 7)
-	if _, no := n.poll(second, key.Store()); no == nil {
+	if _, no := n.poll(second, key); no == nil {
 		t.Error("three parties made a poll")
 	}
 }
@@ -244,19 +265,20 @@ func TestAPollWaitsAWhileForFourDisksAndThenNeedsTwo(t *testing.T) {
 	n := newNetwork(t, 0)
 	c := n.coordinator(0, 1)
 	for p := range ident.Party(5) {
-		n.party(0, p+1).disk.SetReadOnly("policies")
+		n.party(0, p+1).disk.FailSyncs(errors.New("worn out"))
 	}
-	if n.show(c, signed(1, 1)); c.host.Now() == 0 {
+	if n.show(c, signed(1, 1)); c.host.Now() < 40*time.Millisecond {
 		t.Error("it did not wait")
 	}
 	n.restartAll()
 	n.settle()
 	n.wantShown(c, signed(1, 1))
 	n.party(0, 6).disk.FailSyncs(errors.New("worn out"))
-	if _, no := n.poll(c, key.Store(), signed(1, 2)); no == nil {
+	if _, no := n.poll(c, key, signed(1, 2)); no == nil {
 		t.Error("one disk was enough")
 	}
 	n.party(0, 6).disk.FailSyncs(nil)
+	n.wait(time.Second)
 	n.show(c, signed(1, 2))
 }
 
@@ -269,7 +291,7 @@ func TestAnEmptyDiskCatchesUpBeforeItAnswers(t *testing.T) {
 	n.stop(4)
 	n.start(0, 4, memdisk.New(nil))
 	n.only(false, 4, 5, 6, 7)
-	if _, no := n.poll(c, key.Store()); no == nil {
+	if _, no := n.poll(c, key); no == nil {
 		t.Error("a party answered before it had heard its peers")
 	}
 	n.only(true, 4, 5, 6, 7)
@@ -282,7 +304,7 @@ func TestMarksOutlastEveryDiskInTurnWithNoGateway(t *testing.T) {
 	c := n.coordinator(0, 1)
 	for i := range 3 * wire.MaxCopiedMarks {
 		other := mark.NewKey(strconv.Itoa(i))
-		if _, no := n.poll(c, other.Store(), other.Sign(markOf(1, 1), nil)); no != nil {
+		if _, no := n.poll(c, other, other.Sign(markOf(1, 1), nil)); no != nil {
 			t.Fatal(no)
 		}
 	}
@@ -290,7 +312,7 @@ func TestMarksOutlastEveryDiskInTurnWithNoGateway(t *testing.T) {
 	for p := range ident.Party(7) {
 		n.stop(p + 1)
 		n.start(0, p+1, memdisk.New(nil))
-		n.settle()
+		n.wait(100 * time.Millisecond)
 	}
 	n.restartAll()
 	n.wantShown(c, signed(1, 1))
@@ -309,7 +331,7 @@ func TestAPartyThatIsUnreadyIsNoWitness(t *testing.T) {
 	for p := range ident.Party(4) {
 		n.party(0, p+1).unready = true
 	}
-	if _, no := n.poll(n.coordinator(0, 1), key.Store()); no == nil {
+	if _, no := n.poll(n.coordinator(0, 1), key); no == nil {
 		t.Error("it answered")
 	}
 }
@@ -326,6 +348,7 @@ func TestACoordinatorCarriesMarksToALaterEpoch(t *testing.T) {
 	}
 	from.desk.Tick()
 	old.settle()
+	successor.wait(100 * time.Millisecond)
 	successor.restartAll()
 	if set := successor.show(to); len(set) != 2*wire.MaxCopiedMarks {
 		t.Errorf("it has %d marks", len(set))
@@ -338,13 +361,18 @@ func TestNobodyElseAddsOrDropsAStoresMarks(t *testing.T) {
 	n.show(c, signed(1, 1))
 	altered := signed(2, 1)
 	altered.Found = []mark.Mark{markOf(1, 1)}
-	for _, forged := range []mark.Signed{mark.NewKey("theirs").Sign(markOf(1, 2), nil), altered} {
-		if _, no := n.poll(stranger, key.Store(), forged); no == nil {
-			t.Error("a forged mark was witnessed")
+	theirs := mark.NewKey("theirs")
+	for _, forged := range []mark.Signed{theirs.Sign(markOf(1, 2), nil), altered} {
+		for _, to := range n.nodes[:7] {
+			another := n.party(0, to.Party%7+1) // which may be broken
+			for _, password := range []mark.Password{theirs.Password(to.Peer), key.Password(another.Peer)} {
+				n.poll(stranger, theirs)
+				stranger.host.Send(to.Peer, &wire.ShowMarks{Store: key.Store(), Password: password, Marks: []mark.Signed{forged}})
+			}
 		}
 		stranger.desk.Deliver(&wire.MarkCopy{Marks: []wire.KeptMark{{Store: key.Store(), Signed: forged}}})
 	}
-	if n.wait(time.Second); !slices.EqualFunc(n.show(c), []mark.Mark{markOf(1, 1)}, func(s mark.Signed, m mark.Mark) bool { return s.Mark == m }) {
+	if n.wait(time.Second); !slices.Equal(slices.Collect(maps.Values(n.show(c))), []mark.Mark{markOf(1, 1)}) {
 		t.Error("the list has changed")
 	}
 }
@@ -364,7 +392,7 @@ func TestACoordinatorFillsOnlyItsOwnQuota(t *testing.T) {
 		for writer := range wire.MaxShownMarks {
 			shown = append(shown, other.Sign(markOf(writer, 1), nil))
 		}
-		_, no = n.poll(flooder, other.Store(), shown...)
+		_, no = n.poll(flooder, other, shown...)
 	}
 	if !strings.Contains(no.Message, "no more job stores") {
 		t.Error(no)
@@ -381,11 +409,11 @@ func TestOldMarksThatAreReplayedStopNoStore(t *testing.T) {
 	for writer := range wire.MaxStoreMarks {
 		n.show(replayer, signed(writer, 1))
 	}
-	set, no := n.poll(c, key.Store(), signed(-1, 1))
+	set, no := n.poll(c, key, signed(-1, 1))
 	if no == nil || len(set) != wire.MaxStoreMarks {
 		t.Fatalf("the parties showed %d marks: %v", len(set), no)
 	}
-	n.show(c, signed(-1, 2, set[0].Mark))
+	n.show(c, signed(-1, 2, markOf(0, 1)))
 }
 
 func TestDamageCostsOnlyTheMarksThatItTouches(t *testing.T) {
@@ -394,43 +422,72 @@ func TestDamageCostsOnlyTheMarksThatItTouches(t *testing.T) {
 	for writer := range 10 {
 		n.show(c, signed(writer, 1))
 	}
+	n.wait(3 * time.Second)
 	for _, a := range n.nodes[:7] {
-		a.disk.Corrupt(file, 8)
+		listing, _ := a.disk.List("journal/marks")
+		a.disk.Corrupt("journal/marks/"+listing[0].Name, 40)
 	}
 	if n.restartAll(); len(n.show(c)) != 9 {
 		t.Errorf("%d of 10 marks are left", len(n.show(c)))
 	}
 }
 
-// Writers come and go, while parties restart and messages are lost.
-func TestTheListStaysShortAndImpliesAllThatWasWitnessed(t *testing.T) {
+// Writers come and go, while parties restart and messages are lost. The reader's polls bring only what is new to it.
+func TestAGatewayHearsAllThatWasWitnessedBeforeItsPoll(t *testing.T) {
 	n, random := newNetwork(t, 0), rand.New(rand.NewPCG(1, 0))
-	c := n.coordinator(0, 1)
-	var known mark.Set
+	c, reader, read := n.coordinator(0, 1), n.coordinator(0, 2), heard{}
+	known, reading := heard{}, read.gateway(key)
 	var last mark.Mark // that was witnessed
-	for i := range 1500 {
+	for i := range 500 {
 		if p := ident.Party(1 + random.IntN(70)); p <= 7 {
 			n.start(0, p, n.stop(p)[0])
 		}
-		n.lost = func(_, _ ident.Peer, _ wire.Message) bool { return random.IntN(5) == 0 }
-		if set, no := n.poll(c, key.Store()); no == nil && i > 0 && !slices.ContainsFunc(set, func(s mark.Signed) bool { return s.Number >= last.Number }) {
+		n.lost = func(_, _ ident.Peer, _ wire.Message) bool { return random.IntN(10) == 0 }
+		no := n.pollAs(reader, reading)
+		if no == nil && last.Number > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(read)), func(m mark.Mark) bool { return m.Number >= last.Number }) {
 			t.Fatalf("nothing as late as mark %d was shown", last.Number)
 		}
-		var found []mark.Mark
-		for _, s := range known {
-			found = append(found, s.Mark)
-		}
-		own := signed(i/10+random.IntN(4), uint64(i+1), found...)
-		set, no := n.poll(c, key.Store(), own)
-		if no == nil || i == 0 {
+		own := signed(i/10+random.IntN(4), uint64(i+1), slices.SortedFunc(maps.Values(known), func(a, b mark.Mark) int { return cmp.Compare(a.Number, b.Number) })...)
+		if known, no = n.poll(c, key, own); no == nil {
 			last = own.Mark
 		}
-		for _, s := range append(set, own) {
-			known, _ = known.With(s)
-		}
 		if len(known) > mark.MaxFound {
-			t.Fatalf("after %d transactions, the gateway knows %d marks", i, len(known))
+			t.Fatalf("after %d transactions, the parties have %d marks", i, len(known))
 		}
+	}
+}
+
+func TestAPartyRepeatsNoMarkToAGateway(t *testing.T) {
+	n, told := newNetwork(t, 0), 0
+	n.stop(5, 6, 7)
+	c, g := n.coordinator(0, 1), &marking.Gateway{Key: key, Hear: func(list []mark.Tagged) { told += len(list) }}
+	for writer := range 50 {
+		n.pollAs(c, g, signed(writer, 1))
+	}
+	if told != 4*50 {
+		t.Errorf("four parties told it of 50 marks %d times", told)
+	}
+}
+
+// claim is another writer's part of a commit.
+type claim struct{}
+
+func (claim) Stage(*wal.Record) {}
+func (claim) Done()             {}
+
+func TestMarksShareAnotherWritersCommit(t *testing.T) {
+	n := newNetwork(t, 0)
+	c, ended := n.coordinator(0, 1), false
+	n.show(c)
+	c.desk.Show(heard{}.gateway(key), []mark.Signed{signed(1, 1)}, func(no *service.Refusal) { ended = no == nil })
+	if n.settle(); ended {
+		t.Fatal("they had a commit of their own")
+	}
+	for _, a := range n.nodes[:threshold] {
+		a.log.Join(wal.Owner{Dir: "claims", Take: func() wal.Write { return claim{} }}).Commit()
+	}
+	if n.settle(); !ended {
+		t.Error("they were left out")
 	}
 }
 
@@ -438,12 +495,17 @@ func TestTheFileStaysSmall(t *testing.T) {
 	n := newNetwork(t, 0)
 	n.stop(5, 6, 7)
 	c := n.coordinator(0, 1)
-	found := slices.Repeat([]mark.Mark{{Number: 1 << 63, Time: 1 << 62}}, mark.MaxFound)
+	g := heard{}.gateway(key)
 	for i := range uint64(2000) {
-		n.show(c, signed(1, i+1, found...))
+		var shown []mark.Signed
+		for writer := range wire.MaxShownMarks {
+			shown = append(shown, signed(writer, i+1))
+		}
+		n.pollAs(c, g, shown...)
 	}
-	if size := n.party(0, 1).disk.Files()[0].Size; size > 1100<<10 {
-		t.Errorf("it has %d bytes", size)
+	n.wait(3 * time.Second)
+	if files := n.party(0, 1).disk.Files(); len(files) != 1 || files[0].Size > 1300<<10 {
+		t.Errorf("it has %v", files)
 	}
 	for i, disk := range n.stop(1, 2, 3, 4) {
 		n.start(0, ident.Party(i+1), disk)
@@ -455,11 +517,8 @@ func TestAMarkDropsOnlyThoseThatItsTransactionFound(t *testing.T) {
 	n := newNetwork(t, 0)
 	c := n.coordinator(0, 1)
 	n.show(c, signed(1, 5), signed(2, 5))
-	var left []mark.Mark
-	for _, s := range n.show(c, signed(3, 1, markOf(1, 5), markOf(2, 4))) {
-		left = append(left, s.Mark)
-	}
-	if !slices.Equal(left, []mark.Mark{markOf(2, 5), markOf(3, 1)}) {
+	left := n.show(c, signed(3, 1, markOf(1, 5), markOf(2, 4)))
+	if len(left) != 2 || !left.has(markOf(2, 5)) || !left.has(markOf(3, 1)) {
 		t.Errorf("the list is %v", left)
 	}
 }

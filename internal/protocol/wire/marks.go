@@ -27,11 +27,13 @@ const (
 	MaxCopiedMarks = 64
 )
 
-// ShowMarks gives a party a gateway's latest marks, and asks for all that it has of that store.
+// ShowMarks gives a party a gateway's latest marks, and asks for those of that store which it has taken since a place in its list.
 type ShowMarks struct {
-	Ticket Ticket
-	Store  mark.Store
-	Marks  []mark.Signed
+	Ticket   Ticket
+	Store    mark.Store
+	Password mark.Password
+	After    uint64
+	Marks    []mark.Signed
 }
 
 // Type implements Message.
@@ -41,6 +43,8 @@ func (*ShowMarks) Type() Type { return TypeShowMarks }
 func (m *ShowMarks) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	c.Fixed(m.Store[:])
+	c.Fixed(m.Password[:])
+	codec.Uint(c, &m.After)
 	codec.List(c, &m.Marks, MaxShownMarks, (*mark.Signed).Fields)
 }
 
@@ -51,7 +55,7 @@ type Keeping uint8
 const (
 	MarksRefused  Keeping = iota // it is busy or unready
 	MarksOverflow                // it has as many of this coordinator's, or of this store's, as it keeps
-	MarksHeld                    // in RAM; another reply follows
+	MarksHeld                    // in RAM, since its disk is late; another reply follows
 	MarksSynced
 )
 
@@ -59,8 +63,9 @@ const (
 type MarksKept struct {
 	Ticket  Ticket
 	Keeping Keeping
-	// Marks are the store's, as they were once the party had taken those that it was shown.
-	Marks []mark.Signed
+	// Marks are those that were asked for, up to a place. Only the first reply has them.
+	Marks []mark.Tagged
+	Upto  uint64
 }
 
 // Type implements Message.
@@ -70,7 +75,8 @@ func (*MarksKept) Type() Type { return TypeMarksKept }
 func (m *MarksKept) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	codec.Uint(c, &m.Keeping)
-	codec.List(c, &m.Marks, MaxStoreMarks, (*mark.Signed).Fields)
+	codec.List(c, &m.Marks, MaxStoreMarks, (*mark.Tagged).Fields)
+	codec.Uint(c, &m.Upto)
 }
 
 // FetchMarks asks a party for the marks of all stores that it has taken since a place in its list.

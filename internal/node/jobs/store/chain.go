@@ -31,6 +31,8 @@ const (
 
 	// rewriteRate is roughly how many bytes of a file are written anew in a second.
 	rewriteRate = 20 << 20
+	// patience leaves a job the rest of its second to be signed, and stored again.
+	patience = 300 * time.Millisecond
 
 	// journaled has a rollback journal, which is empty after each commit. Damage to a write-ahead log would drop
 	// commits without an error. Deleted entries are wiped, so that neither damage nor salvage can bring one back.

@@ -6,38 +6,48 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// pool keeps connections to PostgreSQL between transactions.
+// idleLimit is how long a gateway keeps a second connection that it does not need, or does without one that it was refused.
+const idleLimit = 3 * time.Second
+
+// pool keeps connections to PostgreSQL between transactions. One is enough, since another gateway may need the server's last.
 type pool struct {
 	dialer
 
-	mu     sync.Mutex
-	idle   []*pgconn.PgConn
-	closed bool
+	mu      sync.Mutex
+	idle    []idleConn // the last is the latest
+	busy    int        // those in use, or being made
+	freed   chan struct{}
+	refused time.Time // when it was last given none, though it had another
+	closed  bool
+}
+
+type idleConn struct {
+	*pgconn.PgConn
+	since time.Time
 }
 
 // use may run do several times. After a restart of the server every idle connection is broken, and a transaction
 // that has lost a race is rolled back. After any other failure, the next tries the other addresses first.
-func (p *pool) use(ctx context.Context, do func(*pgconn.PgConn) error) (err error) {
+func (p *pool) use(ctx context.Context, do func(*pgconn.PgConn) error) error {
 	const lostRace, deadlock = "40001", "40P01"
 	for {
-		conn := p.takeIdle()
-		wasIdle := conn != nil
-		if !wasIdle {
-			if conn, err = p.connect(ctx); err != nil {
-				return err
-			}
+		conn, wasIdle, err := p.take(ctx)
+		if err != nil {
+			return err
 		}
 		err = do(conn)
 		state, broken := stateOf(err), conn.IsClosed()
 		raced := state == lostRace || state == deadlock
 		if err == nil || raced && conn.TxStatus() == 'I' {
-			p.putIdle(conn)
+			p.give(conn)
 		} else {
 			hangUp(conn)
+			p.give(nil)
 		}
 		switch {
 		case err == nil:
@@ -82,30 +92,81 @@ func hangUp(conn *pgconn.PgConn) {
 	_ = conn.Close(ctx) // the socket is closed either way
 }
 
-func (p *pool) takeIdle() *pgconn.PgConn {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.idle) == 0 {
-		return nil
+// take must be followed by give, unless it fails.
+func (p *pool) take(ctx context.Context) (_ *pgconn.PgConn, wasIdle bool, _ error) {
+	for {
+		p.mu.Lock()
+		if last := len(p.idle) - 1; last >= 0 {
+			defer p.mu.Unlock()
+			conn := p.idle[last].PgConn
+			p.idle, p.busy = p.idle[:last], p.busy+1
+			return conn, true, nil
+		}
+		if p.busy == 0 || time.Since(p.refused) > idleLimit {
+			if conn, alone, err := p.add(ctx); err == nil || alone {
+				return conn, false, err
+			}
+			continue
+		}
+		if p.freed == nil {
+			p.freed = make(chan struct{})
+		}
+		freed := p.freed
+		p.mu.Unlock()
+		select {
+		case <-freed:
+		case <-ctx.Done():
+			return nil, false, ctx.Err()
+		}
 	}
-	conn := p.idle[len(p.idle)-1]
-	p.idle = p.idle[:len(p.idle)-1]
-	return conn
 }
 
-func (p *pool) putIdle(conn *pgconn.PgConn) {
+// add takes the lock over from its caller.
+func (p *pool) add(ctx context.Context) (conn *pgconn.PgConn, alone bool, err error) {
+	alone = p.busy == 0
+	p.busy++
+	p.mu.Unlock()
+	if conn, err = p.connect(ctx); err != nil {
+		p.mu.Lock()
+		p.refused = time.Now()
+		p.mu.Unlock()
+		p.give(nil)
+	}
+	return conn, alone, err
+}
+
+// give takes nil for a connection that has been closed.
+func (p *pool) give(conn *pgconn.PgConn) {
 	p.mu.Lock()
-	p.idle = append(p.idle, conn)
+	if p.busy--; conn != nil {
+		p.idle = append(p.idle, idleConn{conn, time.Now()})
+	}
+	if p.freed != nil {
+		close(p.freed)
+		p.freed = nil
+	}
 	closed := p.closed
 	p.mu.Unlock()
 	if closed {
 		p.dropIdle()
+	} else {
+		p.dropIdleSince(time.Now().Add(-idleLimit))
 	}
 }
 
-func (p *pool) dropIdle() {
-	for conn := p.takeIdle(); conn != nil; conn = p.takeIdle() {
-		hangUp(conn)
+func (p *pool) dropIdle() { p.dropIdleSince(time.Now()) }
+
+func (p *pool) dropIdleSince(at time.Time) {
+	p.mu.Lock()
+	young := 0
+	for young < len(p.idle) && !p.idle[young].since.After(at) {
+		young++
+	}
+	old := p.idle[:young:young]
+	p.idle = p.idle[young:]
+	p.mu.Unlock()
+	for _, conn := range old {
+		hangUp(conn.PgConn)
 	}
 }
 

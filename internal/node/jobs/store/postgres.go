@@ -23,7 +23,7 @@ import (
 	"keelway.example/oncesig/internal/trust/mark"
 )
 
-// connections is how many transactions a gateway runs at once.
+// connections is the most transactions that a gateway runs at once.
 const connections = 4
 
 // postgres is the table of schema.go, and the routines of routines.go.

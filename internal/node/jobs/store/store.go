@@ -42,8 +42,8 @@ const (
 	// backlog is for each namespace: about a quarter of a second's writes at the peak.
 	backlog = 16 << 10
 	stall   = time.Second
-	// patience leaves a job the rest of its second to be signed, and stored again.
-	patience = 300 * time.Millisecond
+	// Together, gateways begin about one transaction in each crowdGap, and have crowdConnections unless they are more.
+	crowdGap, longestGap, crowdConnections = 500 * time.Microsecond, 50 * time.Millisecond, 48
 	// A transaction outlasts its callers, since interrupting it costs a connection and its work.
 	transactionLimit = 5 * time.Second
 )
@@ -114,23 +114,25 @@ type database interface {
 type Store struct {
 	id      string
 	db      database
-	writers chan *writer // that are free
+	writers writers
 	queue   gather.Queue[Write, Row]
 	health  health
 }
 
 // Open is for a gateway. It does not reach the database, so that one starts and serves request IDs while that is down.
 func Open(cfg config.Jobs, witness Witness, log *slog.Logger) (s *Store, err error) {
-	s = &Store{id: cfg.ID, health: health{log: cmp.Or(log, slog.New(slog.DiscardHandler))}}
-	s.queue = gather.Queue[Write, Row]{Serve: s.commit, Rounds: 1, Batch: rowsInTransaction, Gap: commitGap, Backlog: backlog, Stall: stall, Patience: patience}
+	s = &Store{id: cfg.ID, writers: writers{witness: witness}, health: health{log: cmp.Or(log, slog.New(slog.DiscardHandler))}}
+	s.queue = gather.Queue[Write, Row]{Serve: s.commit, Rounds: 1, Batch: rowsInTransaction, Gap: commitGap, Backlog: backlog, Stall: stall}
 	if s.db = newFile(cfg.File, cfg.ID); cfg.File == "" {
 		p := newPostgres(cfg)
 		_, err = p.parse()
 		s.db, s.queue.Rounds = p, connections
 	}
-	s.writers = make(chan *writer, s.queue.Rounds)
-	for range s.queue.Rounds {
-		s.writers <- newWriter(witness)
+	if witness != nil {
+		s.queue.Crowded = func() (int, time.Duration) {
+			others := witness.Crowd()
+			return max(crowdConnections/(others+1), 1), min(time.Duration(others)*crowdGap, longestGap)
+		}
 	}
 	return s, err
 }
@@ -229,8 +231,8 @@ func AcceptLoss(ctx context.Context, cfg config.Jobs) error {
 
 // commit with no write only tries the store.
 func (s *Store) commit(writes []Write) (rows []Row, err error) {
-	w := <-s.writers
-	defer func() { s.writers <- w }()
+	w := s.writers.take()
+	defer s.writers.give(w)
 	ctx, cancel := context.WithTimeout(context.Background(), transactionLimit)
 	defer cancel()
 	began := time.Now()

@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"sync"
 
 	"keelway.example/oncesig/internal/trust/mark"
 )
@@ -13,6 +14,32 @@ type Witness interface {
 	Required() []mark.Mark
 	// Confirmed takes the mark of a durable transaction, and those that it had to find.
 	Confirmed(own mark.Mark, had []mark.Mark)
+	// Crowd is about how many other gateways are committing.
+	Crowd() int
+}
+
+// writers are a store's that are free. The last to be used goes next, so that the parties have few to remember.
+type writers struct {
+	witness Witness
+	mu      sync.Mutex
+	free    []*writer
+}
+
+func (ws *writers) take() (w *writer) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	last := len(ws.free) - 1
+	if last < 0 {
+		return newWriter(ws.witness)
+	}
+	w, ws.free = ws.free[last], ws.free[:last]
+	return w
+}
+
+func (ws *writers) give(w *writer) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.free = append(ws.free, w)
 }
 
 // writer makes one transaction at a time. A store has a mark if it has that writer's with the same number or a higher

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"keelway.example/oncesig/internal/coordinator/marking"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/mark"
 )
@@ -20,31 +21,44 @@ const (
 	heartbeat = 500 * time.Millisecond
 	// freshness is how long their answer lets a gateway take jobs up. It decides no outcome.
 	freshness = 2 * time.Second
-	// A gateway may begin a poll every pollGap, even where a trip to the parties takes 80 ms.
-	pollGap, pollsAtOnce = 5 * time.Millisecond, 16
-	pollLimit            = time.Second
+	// pollsAtOnce lets a gateway begin one for each transaction, even where a trip to the parties takes 80 ms.
+	pollsAtOnce, pollLimit = 16, time.Second
+	// A writer of which nothing new has been heard for quietFor may have ended. Marks then name its last,
+	// so that the parties drop that. They name any while the parties' list is nearly full.
+	quietFor, nearlyFull = 10 * time.Second, wire.MaxStoreMarks * 3 / 4
+	// activeFor is how long a writer counts in the crowd.
+	activeFor = 100 * time.Millisecond
 )
 
 // Parties is [router.Epochs].
 type Parties interface {
-	ShowMarks(ctx context.Context, store mark.Store, marks []mark.Signed, hear func([]mark.Signed)) error
+	ShowMarks(ctx context.Context, g *marking.Gateway, marks []mark.Signed) error
 	// Pace says when batches next go to the parties. Polls go with them, so that all gateways' share a sync.
 	Pace() (next, period time.Duration)
 }
 
 // Witness is safe for concurrent use.
 type Witness struct {
-	key     mark.Key
+	gateway marking.Gateway
 	parties Parties
 	unshown chan struct{} // has a token once there is a new mark
 	polling chan struct{} // has one for each poll under way
 
 	mu                   sync.Mutex
-	own                  mark.Set
-	known                mark.Set  // which implies own
+	own                  []mark.Signed // that imply all its others; polls share the slice, so nobody changes it
+	others               map[mark.Writer]other
+	now                  int64 // the store's time at the latest of own
+	crowd                int
 	confirmed, witnessed uint64    // counts of transactions
 	heard, began         time.Time // when the latest poll that succeeded began, and the latest of all
 	latest               *poll     // unless it has ended
+}
+
+// other is the latest mark that has been heard of another gateway's writer.
+type other struct {
+	mark.Mark
+	heard int64 // as Witness.now
+	found bool  // by a transaction, so that own implies it
 }
 
 // poll is one trip to the parties, which all the transactions before it share.
@@ -57,29 +71,65 @@ type poll struct {
 
 // New returns the witness of the store that has an identity.
 func New(identity string, parties Parties) *Witness {
-	return &Witness{key: mark.NewKey(identity), parties: parties, unshown: make(chan struct{}, 1), polling: make(chan struct{}, pollsAtOnce)}
+	w := &Witness{parties: parties, unshown: make(chan struct{}, 1), polling: make(chan struct{}, pollsAtOnce), others: map[mark.Writer]other{}}
+	w.gateway = marking.Gateway{Key: mark.NewKey(identity), Hear: w.hear}
+	return w
 }
 
-// Required is the marks that a transaction must find in the store. This gateway's come first, so that its next mark names them.
+// Required is the marks that a transaction must find in the store: this gateway's, those that they do not imply, and those that it should name.
 func (w *Witness) Required() []mark.Mark {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	marks := make([]mark.Mark, 0, len(w.own)+len(w.known))
-	for _, s := range slices.Concat(w.own, w.known) {
-		if !slices.Contains(marks, s.Mark) {
-			marks = append(marks, s.Mark)
+	marks := make([]mark.Mark, 0, len(w.own)+len(w.others))
+	for i := range w.own {
+		marks = append(marks, w.own[i].Mark)
+	}
+	for _, o := range w.others {
+		if !o.found || w.quiet(o) {
+			marks = append(marks, o.Mark)
 		}
 	}
 	return marks
 }
 
-// Confirmed takes the mark of a transaction that is durable, and what Required gave for it.
-func (w *Witness) Confirmed(own mark.Mark, had []mark.Mark) {
-	signed := w.key.Sign(own, had)
+func (w *Witness) quiet(o other) bool {
+	return w.now-o.heard > quietFor.Microseconds() || len(w.others) > nearlyFull
+}
+
+// Crowd is how many other writers were active at this one's latest transaction.
+func (w *Witness) Crowd() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.own, _ = w.own.With(signed)
-	w.known, _ = w.known.With(signed)
+	return w.crowd
+}
+
+// Confirmed takes the mark of a transaction that is durable, and what Required gave for it.
+func (w *Witness) Confirmed(own mark.Mark, had []mark.Mark) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.now, w.crowd = own.Time, 0
+	var named []mark.Mark
+	w.own = slices.DeleteFunc(slices.Clone(w.own), func(s mark.Signed) bool {
+		found := slices.Contains(had, s.Mark)
+		if found && s.Writer != own.Writer {
+			named = append(named, s.Mark)
+		}
+		return found || s.Writer == own.Writer
+	})
+	for _, m := range had {
+		if o := w.others[m.Writer]; o.Mark == m {
+			o.found = true
+			if w.others[m.Writer] = o; w.quiet(o) {
+				named = append(named, m)
+			}
+		}
+	}
+	for _, o := range w.others {
+		if w.now-o.Time < activeFor.Microseconds() {
+			w.crowd++
+		}
+	}
+	w.own = append(w.own, w.gateway.Sign(own, named))
 	w.confirmed++
 	select {
 	case w.unshown <- struct{}{}:
@@ -124,7 +174,7 @@ func (w *Witness) pollUnless(needless func() bool) *poll {
 	if p := w.latest; p == nil || p.begun && p.carries < w.confirmed {
 		w.latest = &poll{done: make(chan struct{})}
 		next, _ := w.parties.Pace()
-		go w.run(w.latest, max(next, pollGap-time.Since(w.began)))
+		go w.run(w.latest, next)
 	}
 	return w.latest
 }
@@ -156,32 +206,41 @@ func (w *Witness) run(p *poll, after time.Duration) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), pollLimit)
 	defer cancel()
-	p.err = w.parties.ShowMarks(ctx, w.key.Store(), own, w.hear)
+	p.err = w.parties.ShowMarks(ctx, &w.gateway, own)
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.latest == p {
 		w.latest = nil
 	}
-	if p.err == nil && began.After(w.heard) {
-		w.heard, w.witnessed = began, p.carries
+	if p.err != nil {
+		return
+	}
+	if began.After(w.heard) {
+		w.heard = began
+	}
+	w.witnessed = max(w.witnessed, p.carries)
+	for i := range own {
+		for _, m := range own[i].Found {
+			if w.others[m.Writer].Mark == m {
+				delete(w.others, m.Writer)
+			}
+		}
 	}
 }
 
 // hear takes a party's list, up to the first mark that it has made up.
-func (w *Witness) hear(list []mark.Signed) {
-	for _, s := range list {
-		w.mu.Lock()
-		known := w.known.Implies(s.Mark)
-		w.mu.Unlock()
-		if known {
+func (w *Witness) hear(list []mark.Tagged) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i := range list {
+		m := list[i].Mark
+		if w.others[m.Writer].Reaches(m) || slices.ContainsFunc(w.own, func(s mark.Signed) bool { return s.Reaches(m) }) {
 			continue
 		}
-		if !w.key.Store().Made(&s) {
+		if !w.gateway.Made(&list[i]) {
 			return
 		}
-		w.mu.Lock()
-		w.known, _ = w.known.With(s)
-		w.mu.Unlock()
+		w.others[m.Writer] = other{Mark: m, heard: w.now}
 	}
 }
