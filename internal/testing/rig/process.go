@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,6 +24,10 @@ type Process struct {
 	killed, stopped atomic.Bool
 	log             string
 	logged          int64 // the log's size before the process began
+
+	mu     sync.Mutex
+	frozen bool
+	stalls int // under way
 }
 
 // Start runs argv with its output appended to a log file. With a disk, the
@@ -112,19 +117,39 @@ func (p *Process) Stop() {
 }
 
 // Freeze stops the process, and does not wait.
-func (p *Process) Freeze() { p.Signal(syscall.SIGSTOP) }
+func (p *Process) Freeze() { p.restrain(func() { p.frozen = true }) }
 
 // Thaw undoes Freeze.
-func (p *Process) Thaw() { p.Signal(syscall.SIGCONT) }
+func (p *Process) Thaw() { p.restrain(func() { p.frozen = false }) }
+
+// Stall gives the process no CPU for a time, and returns how long that really was. One that is frozen stays so.
+func (p *Process) Stall(d time.Duration) time.Duration {
+	p.restrain(func() { p.stalls++ })
+	began := time.Now()
+	Sleep(d)
+	p.restrain(func() { p.stalls-- })
+	return time.Since(began)
+}
+
+// restrain changes the reasons for which the process is stopped, and lets it run if none is left.
+func (p *Process) restrain(change func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if change(); p.frozen || p.stalls > 0 {
+		p.Signal(syscall.SIGSTOP)
+	} else {
+		p.Signal(syscall.SIGCONT)
+	}
+}
 
 // AwaitFrozen returns once no thread of a frozen process can change a file.
 func (p *Process) AwaitFrozen() {
-	for p.Running() && !p.frozen() {
+	for p.Running() && !p.still() {
 		time.Sleep(100 * time.Microsecond)
 	}
 }
 
-func (p *Process) frozen() bool {
+func (p *Process) still() bool {
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", p.PID()))
 	for _, thread := range threads {
 		fields := statFields(filepath.Join(thread, "stat"))
@@ -217,6 +242,18 @@ func BusyTime() (busy time.Duration) {
 		}
 	}
 	return busy
+}
+
+// Confined is a command that runs only on the last few of the cores that this process may use.
+func Confined(argv []string, cores int) []string {
+	const mostCores = 1024
+	var list []string
+	for core := mostCores - 1; core >= 0 && len(list) < cores; core-- {
+		if mayUse(core) {
+			list = append(list, strconv.Itoa(core))
+		}
+	}
+	return append([]string{"taskset", "--cpu-list", strings.Join(list, ",")}, argv...)
 }
 
 // SentBytes is what the busiest network device but loopback has sent.

@@ -116,6 +116,25 @@ func TestPowerLossSnapshotsAndClones(t *testing.T) {
 	expect(t, d, nil)
 }
 
+func TestAStallEndsUnlessTheProcessIsFrozenToo(t *testing.T) {
+	p := must(rig.Start([]string{"/bin/sleep", "600"}, filepath.Join(t.TempDir(), "log"), nil))
+	defer kill(p)
+	stopped := func() bool {
+		return strings.Contains(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID())))), "(stopped)")
+	}
+	p.Freeze()
+	p.AwaitFrozen()
+	if p.Stall(time.Millisecond); !stopped() {
+		t.Fatal("the end of a stall woke a frozen process")
+	}
+	p.Thaw()
+	if took := p.Stall(20 * time.Millisecond); took < 20*time.Millisecond || stopped() {
+		t.Fatalf("after a stall of %v, stopped is %v", took, stopped())
+	}
+	go p.Stall(time.Hour)
+	p.AwaitFrozen()
+}
+
 func TestCrashIsReported(t *testing.T) {
 	p := must(rig.Start([]string{"/bin/sh", "-c", "exit 3"}, filepath.Join(t.TempDir(), "log"), nil))
 	if <-p.Done(); p.Crash() == nil {

@@ -49,7 +49,7 @@ type loaded struct {
 	sendsLate               map[ident.Peer]time.Duration
 	overtaking              float64 // the share of requests that are sent again, elsewhere, within 30 ms
 
-	start                  time.Duration
+	start, judgedAt        time.Duration
 	refused                bool
 	homes                  []*process      // of the three groups of callers
 	sent                   []*service.Call // by the first group
@@ -64,9 +64,11 @@ type loaded struct {
 type loadCase struct {
 	name    string
 	seconds int // after the strike
-	prepare func(*loaded)
-	strike  func(*loaded)
-	goesOn  func(*loaded) bool // past its seconds; may be nil
+	// judgedFrom is how long after the strike the requests begin that must be in time.
+	judgedFrom time.Duration
+	prepare    func(*loaded)
+	strike     func(*loaded)
+	goesOn     func(*loaded) bool // past its seconds; may be nil
 	// The least share of requests in time, and the capacity of which each second from settled on must reach 80%.
 	inTime            float64
 	repeatsInTime     float64
@@ -95,6 +97,11 @@ var loadCases = []loadCase{
 	{name: "steady", seconds: 2, inTime: 1},
 	{name: "far", seconds: 3, inTime: 1, prepare: func(l *loaded) { l.trips = farTrips }},
 	{name: "jitter", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.jitter = 90 * ms }},
+	{name: "shared-hosts", seconds: 3, inTime: 0.99, strike: func(l *loaded) { l.withhold(0.1, time.Minute) }},
+	{name: "starved-return", seconds: 7, judgedFrom: 5 * time.Second, inTime: 0.99, strike: func(l *loaded) {
+		l.withhold(0.4, 4*time.Second)
+		l.after(2*time.Second, l.killAll(1, 4, 6))
+	}},
 	{name: "lost-spends", seconds: 4, inTime: 0.995, strike: func(l *loaded) { l.lossy = 0.002 }},
 	{name: "three-lose-power", seconds: 4, inTime: 0.99, strike: func(l *loaded) { l.each(set(1, 4, 6), l.cutPower) }},
 	{name: "three-machines-lose-power", seconds: 4, inTime: 0.985, prepare: func(l *loaded) { l.retries = 0.02 }, strike: func(l *loaded) {
@@ -193,7 +200,7 @@ func (l *loaded) Answer(c *service.Call) {
 	if second := int((l.now - l.start) / time.Second); l.now >= l.start && second < len(l.signedIn) {
 		l.signedIn[second]++
 	}
-	if sent >= l.start && l.now-sent <= promise {
+	if sent >= l.judgedAt && l.now-sent <= promise {
 		l.inTime++
 	}
 }
@@ -218,7 +225,7 @@ func (l *loaded) offer(via *process, n int) {
 			l.overtake(via, *c)
 		}
 	}
-	if l.now >= l.start {
+	if l.now >= l.judgedAt {
 		l.offered += n
 	}
 	if via == l.homes[0] {
@@ -285,7 +292,7 @@ func (c *loadCase) run(seed uint64) (*loaded, error) {
 			c.prepare(l)
 		}
 		w.run(2*time.Second + w.upTo(100*ms))
-		l.start = w.now + strikeAt
+		l.start, l.judgedAt = w.now+strikeAt, w.now+strikeAt+c.judgedFrom
 		if c.strike != nil {
 			w.after(strikeAt, func() { c.strike(l) })
 		}

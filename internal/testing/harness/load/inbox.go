@@ -65,6 +65,7 @@ func (d *Driver) clerk(dismissed <-chan struct{}) {
 		d.mu.Lock()
 		if d.collect(); ticked && !d.start.IsZero() && d.stopped.Err() == nil {
 			d.noticeSilence()
+			d.repeatOverdue()
 		}
 		d.mu.Unlock()
 	}

@@ -355,6 +355,14 @@ func (h Histogram) Quantile(q float64, total int64) (time.Duration, bool) {
 	return 0, total == 0
 }
 
+// Capacity is the signatures a second, in time or not, of the run's best two seconds.
+func (r *Record) Capacity() (most float64) {
+	for i := 1; i < len(r.Seconds); i++ {
+		most = max(most, float64(r.Seconds[i-1].New+r.Seconds[i].New)/2)
+	}
+	return most
+}
+
 // NewSignatures counts the requests that were signed.
 func (r *Record) NewSignatures() (total int64) {
 	for i := range r.Seconds {

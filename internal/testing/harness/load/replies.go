@@ -36,6 +36,7 @@ func (d *Driver) receive(l *line, answer *client.Answer, at time.Duration) {
 		if a.paid {
 			d.moves = max(d.moves-1, 0)
 		}
+		r.stream.served(a)
 		a.noteTry(at, "")
 	} else {
 		r.refusal = answer.Refusal.Error()
@@ -46,6 +47,7 @@ func (d *Driver) receive(l *line, answer *client.Answer, at time.Duration) {
 		if a.retry > 0 && answer.Refusal.Code == client.ErrConflict {
 			r.retries[a.retry-1].conflict = min(r.retries[a.retry-1].conflict, at)
 		}
+		d.refused(a, answer.Refusal)
 	}
 	d.finish(a.request)
 }

@@ -60,6 +60,7 @@ type stream struct {
 	all    []*target  // of its client and API, from each of its sites
 	homes  []*line    // of each session; broken if there was nowhere to move to
 	parked []*attempt // wait for a shared line
+	persistence
 }
 
 type request struct {
@@ -81,6 +82,7 @@ type request struct {
 
 	begun      time.Duration // when the harness gave it to its session
 	tries      []Try
+	repeats    int    // that its caller has made, if it persists
 	refusal    string // the last
 	lastChance bool   // it had no signature when it was sent after the load
 	atRisk     bool   // it was signed around a power loss, and must be given that signature again
@@ -102,6 +104,7 @@ type attempt struct {
 	retry   int  // its number among the request's retries, from 1, or zero
 	moved   bool // its session has sent it again, and it is kept only to hear the answer
 	paid    bool // it replaces one that met silence
+	repeat  int  // its number among the repeats of a caller that persists, or zero
 	sent    time.Duration
 	target  *target
 }
@@ -278,6 +281,7 @@ func (d *Driver) carryOut(s *stream, o *order, now time.Duration) {
 		r.begun = now
 		d.open++
 		d.moves = max(d.moves-movesPerRequest, 0)
+		s.persist(r, now)
 	} else if o.rule.OnlyUnsigned && len(r.replies) > 0 {
 		d.finish(r)
 		return

@@ -46,7 +46,11 @@ func (r *Report) judge(e *Evidence) {
 		})
 	}
 	for i := range pass.Serve {
-		r.Checks = append(r.Checks, serve(&pass.Serve[i], e.Record.Windows[i], pass.Within))
+		if w := &pass.Serve[i]; w.Of == workload.Capacity {
+			r.Checks = append(r.Checks, useCapacity(w, e.Record.Windows[i], e.Record.Capacity(), pass.Within))
+		} else {
+			r.Checks = append(r.Checks, serve(w, e.Record.Windows[i], pass.Within))
+		}
 	}
 	for _, check := range r.Checks {
 		if !check.Passed {
@@ -82,6 +86,16 @@ func serve(w *workload.Window, series load.Series, within workload.Millis) Check
 	return Check{
 		Name: name, Passed: served.Fraction() >= *w.Fraction,
 		Detail: fmt.Sprintf("%.3f%% of %d %s within %v ms%s", 100*served.Fraction(), served.Requests, cmp.Or(w.Of, workload.Requests), within, where),
+	}
+}
+
+// useCapacity judges a window of overload, by what the cluster has shown that it can sign in a second.
+func useCapacity(w *workload.Window, series load.Series, capacity float64, within workload.Millis) Check {
+	served, most := series.Total(), capacity*float64(w.To-w.From)
+	return Check{
+		Name: fmt.Sprintf("serve %v-%v s, capacity", w.From, w.To), Passed: float64(served.InTime) >= *w.Fraction*most && most > 0,
+		Detail: fmt.Sprintf("%.1f%% of %.0f a second within %v ms, and the load was %.1f times that",
+			100*float64(served.InTime)/most, capacity, within, float64(served.Requests)/most),
 	}
 }
 

@@ -84,6 +84,19 @@ func TestFigures(t *testing.T) {
 	}
 }
 
+func TestAnOverloadIsJudgedByTheBestTwoSeconds(t *testing.T) {
+	for inTime, passes := range map[int64]bool{89: false, 90: true} {
+		e := evidence(t)
+		e.Workload.Pass.Serve[0] = workload.Window{Span: workload.Span{To: 1}, Of: workload.Capacity, Fraction: new(0.9)}
+		e.Record.Seconds = []load.Second{{New: 2}, {New: 105}, {New: 95}}
+		e.Record.Windows[0] = load.Series{{Requests: 300, InTime: inTime}}
+		checks := report.New(e).Checks
+		if last := checks[len(checks)-1]; last.Passed != passes {
+			t.Errorf("with %d in time: %+v", inTime, last)
+		}
+	}
+}
+
 func TestEachCheckCanFailTheRun(t *testing.T) {
 	for want, spoil := range map[string]func(*report.Evidence){
 		"no_nonce_reuse: a nonce was reused": func(e *report.Evidence) { e.Capture.Reused = 1 },

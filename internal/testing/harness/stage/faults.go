@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,8 @@ type Done struct {
 	Planned  float64 `json:"planned_s"`
 	Finished float64 `json:"finished_s"`
 	Lost     int64   `json:"unsynced_bytes_lost,omitempty"`
+	// Withheld is the seconds of stalls that a node had on average. A busy machine lengthens them.
+	Withheld float64 `json:"withheld_s,omitempty"`
 }
 
 // event is one entry of the timeline while it is being carried out.
@@ -28,6 +31,9 @@ type event struct {
 	workload.Event
 	pending sync.WaitGroup
 	lost    atomic.Int64
+	// withheld is the stalls of so many nodes, added up.
+	withheld atomic.Int64
+	nodes    int
 }
 
 // Play carries out the workload's faults, with time zero at the given moment.
@@ -49,12 +55,13 @@ func (s *Stage) Play(ctx context.Context, zero time.Time) {
 			return
 		}
 		e := &event{Event: next}
-		s.dispatch(e)
+		s.dispatch(ctx, e)
 		s.busy.Go(func() {
 			e.pending.Wait()
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.done = append(s.done, Done{e.String(), e.Undo, e.Time.Seconds(), time.Since(zero).Seconds(), e.lost.Load()})
+			withheld := time.Duration(e.withheld.Load()).Seconds() / float64(max(e.nodes, 1))
+			s.done = append(s.done, Done{e.String(), e.Undo, e.Time.Seconds(), time.Since(zero).Seconds(), e.lost.Load(), withheld})
 		})
 	}
 }
@@ -74,10 +81,16 @@ func (s *Stage) queue(e *event, n *node, operation func() error) {
 	})
 }
 
-func (s *Stage) dispatch(e *event) {
+func (s *Stage) dispatch(ctx context.Context, e *event) {
 	hit := slices.DeleteFunc(slices.Clone(s.originals), func(n *node) bool { return !e.On.Has(n.end.Node) })
 	switch {
 	case e.Do == workload.Pester: // callers play it, and not hosts
+	case e.Do == workload.WithholdCPU && e.Undo: // it ends by itself
+	case e.Do == workload.WithholdCPU:
+		for _, n := range hit {
+			e.pending.Go(func() { s.withhold(ctx, e, n) })
+		}
+		e.nodes = len(hit)
 	case e.Do.OnLinks() && e.Undo:
 		s.net.Lift(e.Occurrence)
 	case e.Do.OnLinks():
@@ -114,6 +127,27 @@ func (s *Stage) strike(e *event, n *node) error {
 		return s.damage(e, n)
 	}
 	return nil
+}
+
+// withhold stalls whichever process a node has, for as long as the fault lasts. The seed decides when.
+func (s *Stage) withhold(ctx context.Context, e *event, n *node) {
+	w := s.cfg.Workload
+	end := w.Duration.Duration()
+	if e.For != nil {
+		end = min(end, e.Start+e.For.Duration())
+	}
+	random := rand.New(rand.NewPCG(uint64(w.Seed)+uint64(e.Start), uint64(slices.Index(s.originals, n))))
+	for at := e.Start; ctx.Err() == nil; {
+		run, stall := workload.NextStall(random, e.Share, e.Stall.Duration())
+		if at += run; at >= end {
+			return
+		}
+		time.Sleep(time.Until(s.zero.Add(at)))
+		if p := n.Running(); p != nil {
+			e.withheld.Add(int64(p.Stall(min(stall, end-at))))
+		}
+		at += stall
+	}
 }
 
 // damage does to a dead node's disk what its fault says. Coordinators have none.

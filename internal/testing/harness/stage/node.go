@@ -51,6 +51,9 @@ func (s *Stage) start(n *node) error {
 	if err != nil {
 		return err
 	}
+	if cores := int(s.cfg.Workload.Cluster.PartyCores); cores > 0 && n.Peer.IsParty() {
+		argv = rig.Confined(argv, cores)
+	}
 	if err := n.Start(argv); err != nil {
 		return err
 	}

@@ -133,6 +133,7 @@ func (s *Stream) check(p problems, keys Count) {
 	between(p, "client", s.Client, 1, MaxClients)
 	between(p, "sessions", s.Sessions, 1, maxSessions)
 	p.need(s.API == "" || slices.Contains(APIs, s.API), "api is one of %v, not %q", APIs, s.API)
+	p.need(!s.Persists || s.API != SDK, "persists does not go with the SDK, which has retries of its own")
 	checkVia(p, &s.Via)
 	p.need(len(s.Rate) > 0, "rate is missing or empty")
 	last := math.Inf(-1)
@@ -182,7 +183,7 @@ func (r *Retry) check(p problems) {
 }
 
 func (f *Fault) check(p problems) {
-	verbs := []Verb{Kill, Pause, Snapshot, Restore, Wipe, Fork, Clone, Partition, SlowLink, SlowDisk, BlockUDP, Pester}
+	verbs := []Verb{Kill, Pause, Snapshot, Restore, Wipe, Fork, Clone, Partition, SlowLink, SlowDisk, BlockUDP, Pester, WithholdCPU}
 	p.need(slices.Contains(verbs, f.Do), "do is one of %v, not %q", verbs, f.Do)
 	if p.need(f.At != nil, "at_s is missing") {
 		between(p, "at_s", *f.At, 0, maxSeconds)
@@ -211,7 +212,13 @@ func (f *Fault) check(p problems) {
 	belongs("loss", f.Loss != nil, SlowLink, BlockUDP)
 	belongs("by", f.By != "", Pester)
 	belongs("sync_ms", f.Sync != 0, SlowDisk)
+	belongs("share", f.Share != 0, WithholdCPU)
+	belongs("stall_ms", f.Stall != 0, WithholdCPU)
 
+	if f.Do == WithholdCPU {
+		between(p, "share", f.Share, 0.001, 0.99)
+		between(p, "stall_ms", f.Stall, 1, 1000*maxSeconds)
+	}
 	p.need(f.Do != Snapshot || f.As != "", "a snapshot needs as")
 	p.need(f.Do != Pester || slices.Contains(nuisances, f.By) && len(f.On.Coordinators()) > 0, "pester is on coordinators, by one of %v", nuisances)
 	p.need(f.Do != Restore || f.From != "", "a restore needs from")
@@ -283,7 +290,8 @@ func (w *Window) check(p problems, fraction float64) {
 	between(p, "fraction", *w.Fraction, 0, 1)
 	p.need(w.Every == 0 || w.Every >= 1, "every_s must be 1 or more, not %v", w.Every)
 	p.need(w.Every == 0 || w.Sliding == 0, "give every_s or sliding_s, not both")
-	p.need(w.Of == "" || w.Of == Requests || w.Of == Retries, "of is %s or %s, not %q", Requests, Retries, w.Of)
+	p.need(w.Of != Capacity || w.Sliding == 0, "sliding_s does not go with %s", Capacity)
+	p.need(w.Of == "" || w.Of == Requests || w.Of == Retries || w.Of == Capacity, "of is %s, %s or %s, not %q", Requests, Retries, Capacity, w.Of)
 }
 
 func (pass *Pass) split() {

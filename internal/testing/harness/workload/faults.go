@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -25,6 +26,8 @@ const (
 	SlowDisk  Verb = "slow_disk"
 	BlockUDP  Verb = "block_udp"
 	Pester    Verb = "pester"
+	// WithholdCPU stops a node again and again, briefly, as a host with other tenants does.
+	WithholdCPU Verb = "withhold_cpu"
 )
 
 // Nuisance is a way in which callers misbehave. Those that are keyed have a client key that no party knows.
@@ -67,6 +70,8 @@ type Fault struct {
 	Loss         *float64 `json:"loss"`
 	Sync         Millis   `json:"sync_ms"`
 	By           Nuisance `json:"by"`
+	Share        float64  `json:"share"`
+	Stall        Millis   `json:"stall_ms"`
 }
 
 func (f *Fault) String() string {
@@ -82,6 +87,13 @@ func (f *Fault) String() string {
 		return "partition " + strings.Join(sides, between)
 	}
 	return fmt.Sprintf("%s %v", f.Do, f.On)
+}
+
+// NextStall draws how long a node runs, and then stalls, under a fault that withholds a share of its CPU.
+// Stalls come at random moments, and every length up to the longest is as likely.
+func NextStall(random *rand.Rand, share float64, longest time.Duration) (run, stall time.Duration) {
+	meanRun := float64(longest) / 2 * (1 - share) / share
+	return time.Duration(random.ExpFloat64() * meanRun), time.Duration(random.Float64() * float64(longest))
 }
 
 // Occurrence is one repetition of a fault.

@@ -74,6 +74,7 @@ type Cluster struct {
 	Network           *Network          `json:"network"`                // nil means no real packets
 	TLS               bool              `json:"tls"`                    // between callers and coordinators
 	CoordinatorMemory Count             `json:"coordinator_memory_mib"` // zero means the default
+	PartyCores        Count             `json:"party_cores"`            // that all the parties share; zero means all
 }
 
 // Network says that the links between nodes are real packets.
@@ -112,6 +113,8 @@ type Stream struct {
 	Bytes    [][]float64 `json:"bytes"` // weight, min, max
 	Copy     float64     `json:"copy"`
 	Retries  []Retry     `json:"retries"`
+	// Persists has callers repeat a call that is refused or slow, as the manual tells them to.
+	Persists bool `json:"persists"`
 }
 
 // MaxClients is the number of client keys that a workload may use.
@@ -197,6 +200,7 @@ type Subject string
 const (
 	Requests Subject = "requests" // each by its first valid signature, from any attempt
 	Retries  Subject = "retries"  // the attempts that retry rules send, each by its own answer
+	Capacity Subject = "capacity" // the requests, as a share of what the run's best two seconds show that the cluster can sign
 )
 
 // Window is a span whose requests must be served.

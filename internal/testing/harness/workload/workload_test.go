@@ -2,6 +2,8 @@ package workload_test
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -70,6 +72,21 @@ func TestTimelineKeepsFileOrderInTies(t *testing.T) {
 	}
 }
 
+func TestStallsWithholdTheirShareAndNoneIsTooLong(t *testing.T) {
+	const longest = 20 * time.Millisecond
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, share := range []float64{0.1, 0.4} {
+		var ran, stalled, worst time.Duration
+		for range 10_000 {
+			run, stall := workload.NextStall(random, share, longest)
+			ran, stalled, worst = ran+run, stalled+stall, max(worst, stall)
+		}
+		if got := float64(stalled) / float64(ran+stalled); math.Abs(got-share) > 0.01 || worst > longest || worst < longest*9/10 {
+			t.Errorf("for %v, it withheld %.3f in stalls of up to %v", share, got, worst)
+		}
+	}
+}
+
 func TestMistakesAreNamed(t *testing.T) {
 	fault := func(text string) [2]string { return [2]string{`"faults": []`, `"faults": [{"at_s": 1, ` + text + `}]`} }
 	for want, edit := range map[string][2]string{
@@ -93,6 +110,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		`"p8" is not a node`:     fault(`"do": "kill", "on": ["p8"]`),
 		"do is one of":           fault(`"do": "melt", "on": ["p1"]`),
 		"sync_ms does not go":    fault(`"do": "kill", "on": ["p1"], "sync_ms": 1`),
+		"stall_ms must be from":  fault(`"do": "withhold_cpu", "on": ["p1"], "share": 0.1`),
+		"share must be from":     fault(`"do": "withhold_cpu", "on": ["p1"], "share": 10, "stall_ms": 20`),
 		"times needs every_s":    fault(`"do": "kill", "on": ["p1"], "times": 2`),
 		"no earlier snapshot":    fault(`"do": "fork", "on": ["p1"], "serves": ["c1"], "from": "a"`),
 		"p1 is on two sides":     fault(`"do": "partition", "sides": [["m1"], ["p1"]]`),
