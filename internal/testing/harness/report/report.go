@@ -185,6 +185,7 @@ type Moment struct {
 	Due     int64              `json:"due"`
 	Signed  int64              `json:"signed"`
 	Refused int64              `json:"refused"`
+	InTime  int64              `json:"in_time"` // of those due
 	P50     float64            `json:"p50_ms"`
 	P99     float64            `json:"p99_ms"`
 	Pool    map[string]int     `json:"pool"`
@@ -222,7 +223,7 @@ func New(e *Evidence) *Report {
 	for at := time.Duration(0); at < length; at += time.Second {
 		s := sum(rec, at, at+time.Second)
 		r.Timeline = append(r.Timeline, Moment{
-			Second: len(r.Timeline), Due: s.Requests, Signed: s.New, Refused: s.Refused,
+			Second: len(r.Timeline), Due: s.Requests, Signed: s.New, Refused: s.Refused, InTime: s.InTime,
 			P50: quantile(s.Latency, 0.5, s.Requests), P99: quantile(s.Latency, 0.99, s.Requests),
 			Pool: map[string]int{}, RSS: map[string]float64{},
 		})
