@@ -49,7 +49,7 @@ func (f forger) point(s *curve.Scalar, twists int) ([]byte, curve.Eighth) {
 func (f forger) sign(a, r *curve.Scalar, inKey, inR int, path string, clean bool) *call {
 	key, keyHint := f.point(a, inKey)
 	commitment, rHint := f.point(r, inR)
-	child, _ := frost.ChildOf(curve.Encoded(key), path)
+	child, _ := frost.FROST3.ChildOf(curve.Encoded(key), path)
 	message, hashed := f.scalar().Bytes(), commitment
 	if clean {
 		hashed, _ = f.point(r, 0)
@@ -109,7 +109,7 @@ func TestABatchAcceptsExactlyWhatEd25519Does(t *testing.T) {
 			}
 			for i, got := range verifyAll(batch) {
 				a := batch[i].answer
-				signer, err := frost.ChildOf(curve.Encoded(a.Key), a.Path)
+				signer, err := frost.FROST3.ChildOf(curve.Encoded(a.Key), a.Path)
 				if got != (err == nil && ed25519.Verify(signer.Key[:], a.Message, a.Signature)) {
 					t.Fatalf("in a batch of %d, the signature %x by %v gave %v", size, a.Signature, a.Key, got)
 				} else if got {

@@ -171,7 +171,7 @@ func (b *batch) finish() {
 // audit is not timed.
 func (b *batch) audit() {
 	for i, v := range b.verified {
-		signer := must(frost.ChildOf(b.orders[i].Key, b.orders[i].Path))
+		signer := must(frost.FROST3.ChildOf(b.orders[i].Key, b.orders[i].Path))
 		demand(ed25519.Verify(signer.Key[:], b.orders[i].Message, v.Signature[:]), "a signature is invalid")
 	}
 }

@@ -28,6 +28,7 @@ func (p *Party) serveRequests() {
 	crowded := func() bool { return p.lanes.Rate() >= t.OffloadRate }
 	p.book = requests.NewBook(requests.Config{
 		Host: p.host, Self: p.self.Party, Cluster: p.cluster, Seats: p.seats, Store: p.results, Checker: checker, Crowded: crowded,
+		Binding:   cfg.Manifest.Binding,
 		Alive:     func(peer ident.Peer) bool { return p.links.Find(peer).Alive(p.host.Now()) },
 		Piggyback: func(to ident.Peer, m wire.Message) { p.links.Piggyback(to, m, presence.Period) },
 		CutOff:    p.cutOff,

@@ -70,7 +70,7 @@ func (t *Table) revive(q *inquiry, attempt *wire.Attempt) {
 	for member := range attempt.Members.All() {
 		shares = append(shares, q.findings[member].Kept.Share)
 	}
-	z, _ := frost.Sum(shares) // a bad sum fails verification
+	z, _ := t.Binding.Sum(shares) // a bad sum fails verification
 	signature := frost.Signature(append(attempt.R[:len(attempt.R):len(attempt.R)], z[:]...))
 	t.verify(q, r.Call.Key, r.Call.Path, r.Call.Message, signature, func(valid bool) {
 		if !valid {

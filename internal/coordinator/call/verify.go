@@ -1,14 +1,11 @@
 package call
 
 import (
-	"crypto/ed25519"
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
-	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // verifiedTogether is about a millisecond's work.
@@ -34,7 +31,7 @@ func (t *Table) verify(q *inquiry, key ident.Key, path string, message []byte, s
 func (t *Table) startVerifying() {
 	for job := range slices.Chunk(t.unverified, verifiedTogether) {
 		var valid []bool
-		t.Host.Work(host.Sign, func() { valid = verifyAll(job) }, func() {
+		t.Host.Work(host.Sign, func() { valid = verifyAll(t.Binding, job) }, func() {
 			punctual := t.Judge.Punctual()
 			for i := range job {
 				v := &job[i]
@@ -50,24 +47,10 @@ func (t *Table) startVerifying() {
 }
 
 // verifyAll runs in a job. A signature is given only if t parties have its key, which thus lies in the prime-order subgroup.
-func verifyAll(job []verification) []bool {
-	all := make([]curve.Signed, len(job))
-	var keyless []int
+func verifyAll(binding frost.Binding, job []verification) []bool {
+	all := make([]frost.Signed, len(job))
 	for i, v := range job {
-		signer, err := service.SigningKey(v.key, v.path)
-		if err != nil {
-			keyless = append(keyless, i)
-		}
-		all[i] = curve.Signed{Key: curve.Encoded(signer), Message: v.message, Signature: v.signature}
+		all[i] = frost.Signed{Key: v.key, Path: v.path, Message: v.message, Signature: v.signature}
 	}
-	valid := curve.VarTimeVerify(all)
-	for _, i := range keyless {
-		valid[i] = false
-	}
-	return valid
-}
-
-func valid(key ident.Key, path string, message []byte, signature frost.Signature) bool {
-	signer, err := service.SigningKey(key, path)
-	return err == nil && ed25519.Verify(signer[:], message, signature[:])
+	return binding.VerifyAll(all)
 }

@@ -23,7 +23,7 @@ func (d *Dispatcher) blame(b *batch, s frost.Reply) {
 	d.blaming = true
 	asked, binding := b.requests[s.Order].Call, d.Binding
 	width := binding.Width(len(b.replies))
-	signer, _ := frost.ChildOf(curve.Encoded(asked.Key), asked.Path) // a key that is no point has no verification shares
+	signer, _ := binding.ChildOf(curve.Encoded(asked.Key), asked.Path) // a key that is no point has no verification shares
 	req := frost.Request{
 		Key: signer.Key, Tweak: signer.Tweak, Message: asked.Message, MessageHash: asked.MessageHash,
 		Commitments: b.combined[s.Order*width : (s.Order+1)*width],

@@ -113,7 +113,7 @@ func (x *batch) candidates() []Candidate {
 	round := must(x.binding.Prepare(x.signers, x.reqs))
 	cands := make([]Candidate, len(x.reqs))
 	for i, req := range x.reqs {
-		z, _ := Sum(x.shares(round, i))
+		z, _ := FROST3.Sum(x.shares(round, i))
 		_, r := round.GroupCommitment(i)
 		cands[i] = Candidate{Key: req.Key, KeyPoint: x.keys[i].points[0], R: r, Z: z, Message: req.Message}
 	}

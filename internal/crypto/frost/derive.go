@@ -57,7 +57,7 @@ func Derive(from []Lineage) ([]Child, error) {
 
 // ChildOf derives one key from its parent's encoding, at several times the cost
 // of [Derive]. The empty path gives the parent.
-func ChildOf(parent curve.Encoded, path string) (Child, error) {
+func (b Binding) ChildOf(parent curve.Encoded, path string) (Child, error) {
 	child := Child{Key: parent}
 	if path == "" {
 		return child, nil

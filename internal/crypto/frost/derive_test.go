@@ -18,7 +18,7 @@ func TestChildrenSignBesideStoredKeys(t *testing.T) {
 		x := newBatch(binding, []uint8{2, 3, 5, 7}, 20)
 		for i := range x.reqs {
 			x.keys[i] = x.keys[i%4] // so that children share their parent's term
-			child := must(ChildOf(x.keys[i].id, pathAt(i)))
+			child := must(FROST3.ChildOf(x.keys[i].id, pathAt(i)))
 			x.reqs[i].Key, x.reqs[i].Tweak = child.Key, child.Tweak
 		}
 		cands := x.candidates()
@@ -38,7 +38,7 @@ func TestChildrenSignBesideStoredKeys(t *testing.T) {
 
 func TestBlameJudgesAChildsShares(t *testing.T) {
 	x := newBatch(FROST3, []uint8{1, 2, 4, 6}, 1)
-	child := must(ChildOf(x.keys[0].id, "alice"))
+	child := must(FROST3.ChildOf(x.keys[0].id, "alice"))
 	x.reqs[0].Key, x.reqs[0].Tweak = child.Key, child.Tweak
 	shares, p := x.shares(must(FROST3.Prepare(x.signers, x.reqs)), 0), &x.keys[0].points
 	shares[2][0] ^= 1
@@ -59,7 +59,7 @@ func TestATweakCoversParentAndPath(t *testing.T) {
 	}
 	seen := map[string]bool{}
 	for i, child := range must(Derive(from)) {
-		if alone := must(ChildOf(from[i].Parent, from[i].Path)); alone != child || seen[string(child.Tweak.Bytes())] {
+		if alone := must(FROST3.ChildOf(from[i].Parent, from[i].Path)); alone != child || seen[string(child.Tweak.Bytes())] {
 			t.Errorf("lineage %d: the tweak repeats, or differs from the one derived alone", i)
 		}
 		seen[string(child.Tweak.Bytes())] = true

@@ -9,7 +9,7 @@ func (s *Share) scalar() (z curve.Scalar, canonical bool) {
 
 // Sum adds the shares of one signature. It reports false if there are none, or
 // if one is not a canonical scalar.
-func Sum(shares []Share) (Share, bool) {
+func (b Binding) Sum(shares []Share) (Share, bool) {
 	z, ok := sum(shares)
 	return Share(z.Bytes()), ok
 }
@@ -36,7 +36,7 @@ type Candidate struct {
 	Key         curve.Encoded
 	Path        string       // if the signature is to verify under Key's child
 	KeyPoint, R curve.Eighth // untrusted
-	Z           Share        // from [Sum]
+	Z           Share        // from [Binding.Sum]
 	Message     []byte
 }
 

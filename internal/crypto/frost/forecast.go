@@ -106,7 +106,7 @@ func (f *Forecast) Finish(replies []Reply, entropy [32]byte) []Verified {
 	for j := range replies {
 		r := &replies[j]
 		o, place := &f.orders[r.Order], f.places[r.Order]
-		if z, canonical := Sum(r.Shares); canonical && place != 0 {
+		if z, canonical := f.round.binding.Sum(r.Shares); canonical && place != 0 {
 			cands[j] = Candidate{Key: o.Key, Path: o.Path, Message: o.Message, KeyPoint: r.KeyPoint, R: f.round.groupPoint[place-1], Z: z}
 		}
 	}

@@ -43,7 +43,7 @@ func (x *batch) orders() []Order {
 
 // underChild has a child sign request i.
 func (x *batch) underChild(orders []Order, i int, path string) {
-	child := must(ChildOf(x.keys[i].id, path))
+	child := must(FROST3.ChildOf(x.keys[i].id, path))
 	orders[i].Path = path
 	x.reqs[i].Key = child.Key
 	x.reqs[i].Tweak = child.Tweak

@@ -84,9 +84,12 @@ func (b *Binding) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
+// Summed reports whether signers are sent the sum of their commitments, and not a list.
+func (b Binding) Summed() bool { return b == FROST3 }
+
 // Width is the number of commitments that a signer is sent for each signature.
 func (b Binding) Width(signers int) int {
-	if b == FROST3 {
+	if b.Summed() {
 		return 1
 	}
 	return signers

@@ -225,7 +225,7 @@ func TestSumRefusesUnreducedAndEmpty(t *testing.T) {
 	shares := []Share{{1}, {2}}
 	unreduce(&shares[1])
 	for _, bad := range [][]Share{shares, nil} {
-		if _, ok := Sum(bad); ok {
+		if _, ok := FROST3.Sum(bad); ok {
 			t.Errorf("Sum accepted %x", bad)
 		}
 	}
@@ -271,8 +271,8 @@ func TestFinishFindsExactlyTheBadOnes(t *testing.T) {
 func TestFinishSeesErrorsThatCancel(t *testing.T) {
 	cands := newBatch(FROST3, lane, 2).candidates()
 	minusOne := new(curve.Scalar).Negate(new(curve.ScalarOf(1)))
-	cands[0].Z, _ = Sum([]Share{cands[0].Z, {1}})
-	cands[1].Z, _ = Sum([]Share{cands[1].Z, Share(minusOne.Bytes())})
+	cands[0].Z, _ = FROST3.Sum([]Share{cands[0].Z, {1}})
+	cands[1].Z, _ = FROST3.Sum([]Share{cands[1].Z, Share(minusOne.Bytes())})
 	if _, valid := Finish(cands, [32]byte{}); slices.Contains(valid, true) {
 		t.Errorf("valid = %v", valid)
 	}
@@ -290,7 +290,7 @@ func TestFinishWithRepeatedKeys(t *testing.T) {
 	for _, bad := range [][]int{nil, {0}, {29}, {1, 4}, {0, 3, 14, 17}} {
 		cands := slices.Clone(good)
 		for k, i := range bad { // errors that would cancel, but for the weights
-			cands[i].Z, _ = Sum([]Share{cands[i].Z, []Share{{1}, minusOne}[k%2]})
+			cands[i].Z, _ = FROST3.Sum([]Share{cands[i].Z, []Share{{1}, minusOne}[k%2]})
 		}
 		sigs, valid := Finish(cands, [32]byte{})
 		for i, c := range cands {

@@ -115,7 +115,7 @@ func checkVector(t *testing.T, v *vectorFile) {
 
 // finishOne returns a round's first signature, or zeros if it is invalid.
 func finishOne(round *Round, req *Request, shares []Share) Signature {
-	z, _ := Sum(shares)
+	z, _ := FROST3.Sum(shares)
 	_, r := round.GroupCommitment(0)
 	sigs, _ := Finish([]Candidate{{Key: req.Key, KeyPoint: must(curve.Decode(req.Key)), R: r, Z: z, Message: req.Message}}, [32]byte{})
 	return sigs[0]

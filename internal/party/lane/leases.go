@@ -6,7 +6,6 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -175,7 +174,7 @@ func (ls *Lanes) serve(l *Lane) {
 		ls.Host.Send(poorest.holder, &wire.Leased{
 			Lane: l.ID(), Number: b.number, Block: b.Nonces.ID(), LeaseTags: ls.leaseTags(l, b.Nonces.ID(), poorest.holder), Commitments: b.Commitments,
 		})
-		if ls.Binding == frost.FROST3 {
+		if ls.Binding.Summed() {
 			b.Commitments = nil // a signer sees only sums, so it has no list to find them in
 		}
 	}

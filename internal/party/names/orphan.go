@@ -153,7 +153,7 @@ func (s *Stamp) Heard(from ident.Peer, name results.Name, o *wire.Orphan) (*Entr
 	case o.Word == wire.Fenced && a.fenced != 0 && !a.fenced.Has(from.Party):
 		if a.fenced, a.shares = a.fenced.With(from.Party), append(a.shares, o.Value); a.fenced == e.kept.Members {
 			e.orphan.weighing = true
-			sum, _ := frost.Sum(a.shares) // a bad sum fails verification
+			sum, _ := s.Binding.Sum(a.shares) // a bad sum fails verification
 			return e, new(signature(o.R, &sum))
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"iter"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/party/results"
 )
 
@@ -28,9 +29,10 @@ const (
 
 // Config is what a stamp's seat is built from.
 type Config struct {
-	Panel ident.Panel
-	Self  ident.Party
-	Table *results.Table
+	Panel   ident.Panel
+	Self    ident.Party
+	Binding frost.Binding
+	Table   *results.Table
 	// Barred is the coordinators that may add nothing until there is room.
 	Barred map[uint16]bool
 	// Refuses reports whether a client may bring no new name to sign until there is room.

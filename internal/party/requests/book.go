@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/names"
@@ -39,6 +40,7 @@ type Config struct {
 	Host    host.Host
 	Self    ident.Party
 	Cluster ident.Cluster
+	Binding frost.Binding
 	Seats   *safety.Seats
 	Store   *results.Store
 	Checker *check.Checker
@@ -118,7 +120,7 @@ func (b *Book) stopExpecting(seat *safety.Seat) {
 func (b *Book) Begin(seat *safety.Seat) {
 	b.stopExpecting(seat)
 	s := &stamp{seat: seat, openedAt: b.Host.Now(), Stamp: names.New(names.Config{
-		Panel: seat.Panel(), Self: b.Self, Table: b.Store.Begin(seat.ID()), Barred: b.barred, Changed: b.holding.changed,
+		Panel: seat.Panel(), Self: b.Self, Binding: b.Binding, Table: b.Store.Begin(seat.ID()), Barred: b.barred, Changed: b.holding.changed,
 		Refuses: func(c ident.Client) bool { return b.Store.Refuses(results.TagOf(c)) },
 	})}
 	b.stamps[seat.ID()], b.order = s, append(b.order, s)

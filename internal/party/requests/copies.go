@@ -2,17 +2,16 @@ package requests
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
 	"sync"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/results"
-	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -132,10 +131,10 @@ func (b *Book) verifyCopies(in *inquiry, f wire.Finding, c candidates) {
 		return
 	}
 	b.rivals[asker]++
-	signingKey := sync.OnceValues(func() (ident.Key, error) { return service.SigningKey(q.Key, q.Path) })
+	signer := sync.OnceValues(func() (frost.Child, error) { return b.Binding.ChildOf(curve.Encoded(q.Key), q.Path) })
 	verifies := func(s frost.Signature) bool {
-		signer, err := signingKey()
-		return err == nil && ed25519.Verify(signer[:], q.Message, s[:])
+		child, err := signer()
+		return err == nil && b.Binding.Verify(child.Key, "", q.Message, s)
 	}
 	var valid []frost.Signature
 	b.Host.Work(host.Background, func() {

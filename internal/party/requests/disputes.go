@@ -1,7 +1,6 @@
 package requests
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -9,7 +8,6 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/names"
 	"keelway.example/oncesig/internal/party/results"
-	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
@@ -25,10 +23,7 @@ const maxRivals = 2 * wire.MaxBatch
 // verify checks a signature outside the step.
 func (b *Book) verify(class host.Class, key ident.Key, path string, message []byte, signature frost.Signature, then func(valid bool)) {
 	var valid bool
-	b.Host.Work(class, func() {
-		signer, err := service.SigningKey(key, path)
-		valid = err == nil && ed25519.Verify(signer[:], message, signature[:])
-	}, func() {
+	b.Host.Work(class, func() { valid = b.Binding.Verify(key, path, message, signature) }, func() {
 		then(valid)
 		b.wake()
 	})

@@ -12,6 +12,6 @@ func CheckPath(path string) *Refusal { return checkText(path, frost.MaxPath) }
 // SigningKey is the key that a request's signature verifies under: key itself, or
 // with a path its child. It fails if key is not a point.
 func SigningKey(key ident.Key, path string) (ident.Key, error) {
-	child, err := frost.ChildOf(curve.Encoded(key), path)
+	child, err := frost.FROST3.ChildOf(curve.Encoded(key), path)
 	return ident.Key(child.Key), err
 }
