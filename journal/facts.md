@@ -50,7 +50,7 @@ The plan expected about 900 fewer lines. There are about 580 more: 2,060 added a
 ## Left open
 
 - Tallies count in their own epoch and the next. A coordinator that is down through two handovers cannot show that keys were lost before both.
-- A coordinator that starts [needs time](bugs/successor-signs-while-freezes-are-copied.md) to copy what only the other epoch's parties know, and serves meanwhile. Waiting would let an old epoch stop its successor.
+- A coordinator that starts [waits only so long](bugs/successor-signs-while-freezes-are-copied.md) for what only an old epoch's parties know. A longer wait would let that epoch stop its successor.
 - A note of 0.7.0 has no signatures. Until the parties meet its counts, it protects only its own coordinator's calls, as it did.
 
 ## Tests and planted breaks that went

@@ -14,7 +14,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
-- [A successor signs with a frozen key while a coordinator copies the old epoch's freezes](successor-signs-while-freezes-are-copied.md)
 - [A party that has lost its place in a coordinator's freezes reads all their names before it serves it](gate-reads-all-names-again.md)
 - [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
 - [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
@@ -241,6 +240,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A thaw that had timed out arrived late, and undid a later freeze](late-thaw-undoes-later-freeze.md)
 - [The log of freezes grew without bound](log-of-freezes-grows-for-ever.md)
 - [A freeze that every party has lost only raises an alarm](lost-freeze-only-raises-alarm.md)
+- [A successor signs with a frozen key while a coordinator copies the old epoch's freezes](successor-signs-while-freezes-are-copied.md)
 - [A coordinator's copy of the freezes could be read by every user of its host](note-of-freezes-open-to-all.md)
 - [`backup export --offline` passed over a damaged log of freezes](offline-export-hides-damaged-freezes.md)
 - [The old epoch's backup left out freezes made since the handover](old-backup-drops-successors-freezes.md)

@@ -8,8 +8,16 @@ With 20,000 paths frozen just before, it gave 248 signatures in 18 s, on a busy 
 
 **Cause.** A party's gate waits only for what its coordinator lists. A coordinator that starts lists its note, and then reads the old parties' logs from their beginning, at 64 KiB a second. So the newest freeze comes last.
 
-**To try.** The old parties' tallies of freezes show a successor within one round trip that it lacks some. The coordinator could then copy at full speed, and hold back its requests for a bounded time. It must not wait for an old epoch that is down.
+**Fix.** A coordinator that starts lists nothing to a successor's parties until it has the freezes and policies of t parties in each earlier cell. Their gate is shut until then, so no path needs a check of its own. It reads at full speed while an epoch with a successor is unread.
 
-**Test.** `TestAStartingCoordinatorSignsWithNoKeyThatOnlyTheOldEpochHasFrozen` in `test/e2e`.
+| Other option | Why not |
+|---|---|
+| Wait only if the old parties' tallies are above the successor's | A successor with many freezes of its own hides one that it lacks. |
+| Wait for every old party that is linked | One liar could list a log that it never gives. |
+| Wait again whenever an old party links up | The successor has been signing without it anyway, and a host in a restart loop could stop it. |
 
-State: open
+**What is left.** An old epoch must not stop its successor. So the wait ends after a second if fewer than t old parties are in reach, and after a minute otherwise. A coordinator that the old epoch does not list always waits that second.
+
+**Test.** `TestAStartingCoordinatorSignsWithNoKeyThatOnlyTheOldEpochHasFrozen` in `test/e2e`, and `TestASuccessorIsToldOnceTheOldEpochIsReadOrHasHadItsTime` in `internal/peers/facts`.
+
+State: fixed

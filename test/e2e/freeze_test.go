@@ -19,7 +19,6 @@ import (
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/dev"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/policy"
 )
@@ -204,7 +203,7 @@ func TestFreezesSucceedThroughoutAHandover(t *testing.T) {
 
 // No running node has heard of the successor when the key is frozen. The old parties then run throughout.
 func TestAStartingCoordinatorSignsWithNoKeyThatOnlyTheOldEpochHasFrozen(t *testing.T) {
-	const paths = 15000 // which take it half a minute to copy
+	const paths = 15000 // which take half a minute to copy at the usual pace
 	c := start(t, twoOfThree(1)).separate().ownUpTo(2 * paths)
 	moved, behind, older := c.Coordinators[0], c.Coordinators[1], c.file("older")
 	c.awaitOutput(true, "3 keys", 1, "backup", "export", "--config", c.Party(1).Config, older)
@@ -244,7 +243,7 @@ func TestAStartingCoordinatorSignsWithNoKeyThatOnlyTheOldEpochHasFrozen(t *testi
 		}
 		return nil
 	})
-	known.Bug(t, "successor-signs-while-freezes-are-copied", fault)
+	c.Must(fault)
 }
 
 func TestAFreezeComesBackFromABackup(t *testing.T) {

@@ -32,6 +32,7 @@ type Memo struct {
 	filesVersion uint64
 	tallied      []Tallied // by epoch
 	recalls      uint64    // of tallies that it lacked
+	cells        map[ident.Cell]progress
 }
 
 // Files is the signed files of one epoch (rule 27).

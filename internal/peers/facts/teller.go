@@ -2,6 +2,7 @@ package facts
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -22,6 +23,12 @@ type Teller struct {
 	memo   *Memo
 	reader Reader
 
+	cell     ident.Cell
+	progress progress
+	untold   []ident.Peer  // the links that await earlier epochs
+	waitFrom time.Duration // when the first came up
+	waited   bool          // it waits only once
+
 	// What the relay has been given of the memo.
 	filesVersion uint64
 	head         ident.Edition
@@ -29,8 +36,8 @@ type Teller struct {
 }
 
 // NewTeller returns one with no links.
-func NewTeller(h host.Host, m *manifest.Manifest, memo *Memo) *Teller {
-	t := &Teller{host: h, memo: memo}
+func NewTeller(h host.Host, m *manifest.Manifest, cell ident.Cell, memo *Memo) *Teller {
+	t := &Teller{host: h, memo: memo, cell: cell}
 	note := func() {
 		if memo.AddFiles(t.History().Files(), t.All()); t.Source() != nil {
 			memo.AddFiles([]*manifest.Manifest{t.Source()}, t.Earlier())
@@ -56,16 +63,21 @@ func (t *Teller) take(records [][]byte, done func(error)) {
 
 // Tick should be called a few times a second, or more.
 func (t *Teller) Tick() {
+	tell := len(t.untold) > 0 && !t.awaitsEarlier()
 	if all, version := t.memo.Files(); version != t.filesVersion {
 		t.filesVersion = version
 		for i := range all {
 			t.adopt(&all[i])
 		}
 	}
-	if _, head := t.memo.Freezes(); head != t.head && t.host.Now() >= t.tellAt {
+	if _, head := t.memo.Freezes(); head != t.head && (tell || t.host.Now() >= t.tellAt) {
 		t.head, t.tellAt = head, t.host.Now()+tellEvery
 		t.SetFreezes(head, head.Version)
 	}
+	for ; tell && len(t.untold) > 0; t.untold = t.untold[1:] {
+		t.Relay.LinkUp(t.untold[0])
+	}
+	t.noteProgress()
 	t.reader.Advance()
 }
 
@@ -82,15 +94,15 @@ func (t *Teller) adopt(f *Files) {
 	}
 }
 
-// LinkUp lists all that the memo has now.
+// LinkUp lists all that the memo has now, or once it has read the earlier epochs.
 func (t *Teller) LinkUp(peer ident.Peer) {
-	t.tellAt = 0
+	t.untold, t.waitFrom = append(t.untold, peer), cmp.Or(t.waitFrom, t.host.Now())
 	t.Tick()
-	t.Relay.LinkUp(peer)
 }
 
 // LinkDown forgets a party.
 func (t *Teller) LinkDown(peer ident.Peer) {
+	t.untold = slices.DeleteFunc(t.untold, func(p ident.Peer) bool { return p == peer })
 	t.Relay.LinkDown(peer)
 	t.reader.LinkDown(peer)
 }
