@@ -28,7 +28,7 @@ type Queue[Item, Result any] struct {
 	// Rounds is how many run at once, and Batch the most items in one, unless a single caller has more.
 	Rounds, Batch int
 	// Gap is the longest that a busy queue lets items gather, since each round has a fixed cost. A
-	// round is followed by a part of it for each of its items, and by half while callers overlap. So a lone caller hardly waits.
+	// round is followed by a part of it for each of its items, and by a third while callers overlap. So a lone caller hardly waits.
 	Gap time.Duration
 	// Crowded, if set, lowers Rounds and raises the gap, for a server that other queues use too.
 	Crowded func() (rounds int, gap time.Duration)
@@ -160,7 +160,7 @@ func (q *Queue[Item, Result]) start() {
 // pace follows the start of a round.
 func (q *Queue[Item, Result]) pace(items int) {
 	if q.begun.Before(q.shared) {
-		items = max(items, busyRound/2)
+		items = max(items, busyRound/3)
 	}
 	gap := q.Gap * time.Duration(min(items, busyRound)) / busyRound
 	if q.Crowded != nil {

@@ -89,7 +89,7 @@ func TestOnlyCallersThatOverlapOrAreInACrowdWait(t *testing.T) {
 	for name, c := range map[string]struct {
 		apart, crowd time.Duration
 		rounds       int
-	}{"alone": {2 * time.Millisecond, 0, 100}, "overlapping": {500 * time.Microsecond, 0, 12}, "in a crowd": {2 * time.Millisecond, 50 * time.Millisecond, 5}} {
+	}{"alone": {2 * time.Millisecond, 0, 100}, "overlapping": {500 * time.Microsecond, 0, 17}, "in a crowd": {2 * time.Millisecond, 50 * time.Millisecond, 5}} {
 		synctest.Test(t, func(t *testing.T) {
 			e := newEcho(time.Millisecond)
 			e.Rounds, e.Crowded = 4, func() (int, time.Duration) { return 4, c.crowd }

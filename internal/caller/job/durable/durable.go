@@ -29,6 +29,7 @@ const AwaitStandbys = `DO $$ ` + Standbys + ` $$`
 // A commit whose wait for standbys is cancelled reports success, with only a warning that database/sql
 // hides. So a store counts them as the server does, once it has read the row, and on the same server.
 // The count comes before every name, after ANY or FIRST, and a name holds a parenthesis only in quotes.
+// The function is that of the view pg_stat_replication, which would also copy the state of every connection.
 const Standbys = `DECLARE
 	standbys text := current_setting('synchronous_standby_names');
 	needed int;
@@ -40,10 +41,10 @@ BEGIN
 	END IF;
 	needed := coalesce(substring(standbys FROM '^[^"0-9]*([0-9]+)[[:space:]]*[(]')::int, 1);
 	written := pg_current_wal_flush_lsn();
-	WHILE (SELECT count(*) FROM pg_stat_replication WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= written) < needed LOOP
+	WHILE (SELECT count(*) FROM pg_stat_get_wal_senders() WHERE sync_state IN ('sync', 'quorum') AND flush_lsn >= written) < needed LOOP
 		IF clock_timestamp() > now() + '5s' THEN
 			RAISE 'the synchronous standbys have not confirmed the job, so after a failover it could be signed again';
 		END IF;
-		PERFORM pg_sleep(0.001), pg_stat_clear_snapshot();
+		PERFORM pg_sleep(0.001);
 	END LOOP;
 END`

@@ -169,15 +169,16 @@ var inBinary = []int16{1}
 
 // call makes writes to different jobs, and returns the rows of those that changed nothing. A trial is rolled back.
 func (p *postgres) call(ctx context.Context, w *writer, writes []*Write, trial bool) (map[*Write]Row, error) {
-	arrays := make([][]byte, writeValues)
+	arrays := &w.arrays
 	for i := range arrays {
-		arrays[i] = newArray(len(writes))
+		arrays[i] = appendArray(arrays[i][:0], len(writes))
 	}
 	for _, write := range writes {
-		values := valuesOf(write, &write.Next)
-		for i, value := range append([][]byte{[]byte(write.namespace), []byte(write.Name), []byte(write.Was)}, values[:]...) {
-			arrays[i] = appendElement(arrays[i], value)
-		}
+		arrays[0], arrays[1], arrays[2] = appendElement(arrays[0], write.namespace), appendElement(arrays[1], write.Name), appendElement(arrays[2], write.Was)
+		r := &write.Next
+		arrays[3], arrays[4], arrays[5] = appendElement(arrays[3], r.Digest[:]), appendElement(arrays[4], r.Key[:]), appendElement(arrays[5], r.Path)
+		arrays[6], arrays[7], arrays[8] = appendElement(arrays[6], r.ID), appendElement(arrays[7], r.End), appendElement(arrays[8], r.Approval)
+		arrays[9] = appendElement(arrays[9], w.checksum(write, r))
 	}
 	isTrial := []byte{0}
 	if trial {
@@ -186,12 +187,12 @@ func (p *postgres) call(ctx context.Context, w *writer, writes []*Write, trial b
 	var found [][]byte
 	err := p.use(ctx, func(conn *pgconn.PgConn) error {
 		return w.try(len(writes) > 0 && !trial, func(own *mark.Mark, required []mark.Mark) error {
-			marks := newArray(len(required))
+			marks := appendArray(nil, len(required))
 			for _, m := range required {
 				marks = appendElement(marks, slices.Concat(m.Writer[:], numberOf(m.Number), numberOf(m.Time)))
 			}
 			head := [][]byte{[]byte(p.cfg.ID), own.Writer[:], numberOf(w.stored), numberOf(own.Number), marks, isTrial}
-			result := conn.ExecParams(ctx, callSwap, append(head, arrays...), nil, inBinary, inBinary).Read()
+			result := conn.ExecParams(ctx, callSwap, append(head, arrays[:]...), nil, inBinary, inBinary).Read()
 			if result.Err == nil && !trial {
 				found, own.Time = elementsOf(result.Rows[0][0]), int64(binary.BigEndian.Uint64(result.Rows[0][1]))
 			}
@@ -204,30 +205,28 @@ func (p *postgres) call(ctx context.Context, w *writer, writes []*Write, trial b
 	unchanged := map[*Write]Row{}
 	for values := range slices.Chunk(found, 1+rowValues) {
 		write := writes[binary.BigEndian.Uint32(values[0])-1]
-		unchanged[write] = readRow(write, [rowValues][]byte(values[1:]))
+		unchanged[write] = w.readRow(write, [rowValues][]byte(values[1:]))
 	}
 	return unchanged, nil
 }
 
-// valuesOf ends with a checksum of the job's name and the others.
-func valuesOf(w *Write, r *Row) [rowValues][]byte {
-	values := [rowValues][]byte{r.Digest[:], r.Key[:], []byte(r.Path), []byte(r.ID), r.End, r.Approval}
-	all := appendElement(appendElement(make([]byte, 0, 512), []byte(w.namespace)), []byte(w.Name))
-	for _, value := range values[:rowValues-1] {
-		all = appendElement(all, value)
-	}
-	values[rowValues-1] = binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(all))
-	return values
+// checksum covers a job's name and its row. It lasts until the next.
+func (w *writer) checksum(write *Write, r *Row) []byte {
+	all := appendElement(appendElement(w.scratch[:0], write.namespace), write.Name)
+	all = appendElement(appendElement(appendElement(all, r.Digest[:]), r.Key[:]), r.Path)
+	all = appendElement(appendElement(appendElement(all, r.ID), r.End), r.Approval)
+	w.scratch = binary.BigEndian.AppendUint32(all[:0], crc32.ChecksumIEEE(all))
+	return w.scratch
 }
 
 // readRow takes a row with no values for that of an unknown job, and a twin by itself for a damaged one.
-func readRow(w *Write, values [rowValues][]byte) (r Row) {
+func (w *writer) readRow(write *Write, values [rowValues][]byte) (r Row) {
 	if values[0] == nil && values[3] == nil {
 		return r
 	}
 	r = Row{State: job.State{ID: string(values[3]), End: values[4]}, Path: string(values[2]), Approval: values[5]}
 	whole := copy(r.Digest[:], values[0]) == len(r.Digest) && copy(r.Key[:], values[1]) == len(r.Key) && r.ID != ""
-	if sum := values[rowValues-1]; !whole || len(sum) > 0 && !bytes.Equal(sum, valuesOf(w, &r)[rowValues-1]) {
+	if sum := values[rowValues-1]; !whole || len(sum) > 0 && !bytes.Equal(sum, w.checksum(write, &r)) {
 		return Row{damaged: true}
 	}
 	return r
@@ -235,7 +234,7 @@ func readRow(w *Write, values [rowValues][]byte) (r Row) {
 
 // An array in PostgreSQL's binary form has its number of dimensions, a flag, and the type of its elements; a length
 // and a lower bound for each dimension; and each element after its size, which is negative for a null.
-func newArray(length int) (array []byte) {
+func appendArray(array []byte, length int) []byte {
 	const bytea = 17
 	for _, word := range []int{1, 0, bytea, length, 1} {
 		array = binary.BigEndian.AppendUint32(array, uint32(word))
@@ -243,7 +242,7 @@ func newArray(length int) (array []byte) {
 	return array
 }
 
-func appendElement(array, element []byte) []byte {
+func appendElement[Text []byte | string](array []byte, element Text) []byte {
 	return append(binary.BigEndian.AppendUint32(array, uint32(len(element))), element...)
 }
 
@@ -261,19 +260,28 @@ func elementsOf(array []byte) (elements [][]byte) {
 	return elements
 }
 
-// prune takes for a place the time at which a job was written, in microseconds. A ctid may also be that of a job
-// in another partition, which goes only if it is old enough too.
+// prune first reads the few open jobs, by name, and then only the ended ones that it deletes, by time. A place is a partition, and
+// in it a name in hex or a time in microseconds. Where ended is split, a ctid may also be another job's, which goes only if it is old enough too.
 func (p *postgres) prune(ctx context.Context, namespace, after string, age time.Duration) (string, int, error) {
-	row, err := p.administer(ctx, fmt.Sprintf(`WITH page AS (
-	SELECT ctid AS at, written FROM %[1]s WHERE %[2]s AND request_id <> '' AND written >= timestamptz 'epoch' + %[3]s * interval '1 microsecond' ORDER BY written LIMIT %[4]d),
+	kind, last, _ := strings.Cut(cmp.Or(after, "open"), " ")
+	from, next := `name > decode('`+last+`', 'hex') ORDER BY name`, `max(encode(name, 'hex') COLLATE "C")`
+	if kind == "ended" {
+		from, next = `written >= timestamptz 'epoch' + `+last+` * interval '1 microsecond' ORDER BY written`, `(extract(epoch FROM max(written)) * 1e6)::bigint - 1`
+	}
+	old := fmt.Sprintf(`kind = '%s' AND namespace = %s AND request_id <> '' AND written <= now() - make_interval(secs => %f)`, kind, literal(namespace), age.Seconds())
+	row, err := p.administer(ctx, fmt.Sprintf(`WITH page AS (SELECT ctid AS at, name, written FROM %[1]s WHERE %[2]s AND %[3]s LIMIT %[4]d),
 gone AS (DELETE FROM %[1]s WHERE %[2]s AND ctid = ANY (ARRAY(SELECT at FROM page)) RETURNING name),
 twins AS (DELETE FROM %[1]s WHERE kind = 'twin' AND namespace = %[5]s AND name = ANY (ARRAY(TABLE gone)))
-SELECT (extract(epoch FROM max(written)) * 1e6)::bigint - 1, (SELECT count(*) FROM gone) FROM page`, table,
-		fmt.Sprintf(`kind IN ('open', 'ended') AND namespace = %s AND written <= now() - make_interval(secs => %f)`, literal(namespace), age.Seconds()),
-		cmp.Or(after, "0"), rowsInTransaction, literal(namespace)))
+SELECT %[6]s, (SELECT count(*) FROM gone) FROM page`, table, old, from, rowsInTransaction, literal(namespace), next))
 	if err != nil {
 		return "", 0, err
 	}
 	deleted, err := strconv.Atoi(string(row[1]))
-	return string(row[0]), deleted, err
+	switch {
+	case row[0] != nil:
+		return kind + " " + string(row[0]), deleted, err
+	case kind == "open":
+		return "ended 0", deleted, err
+	}
+	return "", deleted, err
 }

@@ -31,6 +31,7 @@ import (
 	"keelway.example/oncesig/internal/base/gather"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/caller/job"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/node/config"
 )
 
@@ -38,12 +39,12 @@ const (
 	// rowsInTransaction keeps a transaction to tens of milliseconds.
 	rowsInTransaction = 1024
 	// commitGap is worth its wait, since a transaction costs PostgreSQL as much as thirty rows.
-	commitGap = 10 * time.Millisecond
+	commitGap = timing.Spacing
 	// backlog is for each namespace: about a quarter of a second's writes at the peak.
 	backlog = 16 << 10
 	stall   = time.Second
 	// Together, gateways begin about one transaction in each crowdGap, and have crowdConnections unless they are more.
-	crowdGap, longestGap, crowdConnections = 500 * time.Microsecond, 50 * time.Millisecond, 48
+	crowdGap, longestGap, crowdConnections = time.Millisecond, 50 * time.Millisecond, 48
 	// A transaction outlasts its callers, since interrupting it costs a connection and its work.
 	transactionLimit = 5 * time.Second
 )
@@ -103,7 +104,7 @@ type database interface {
 	// swap makes each write atomically, and returns each job's row as it was at some time after that. All
 	// that it returns is durable, whoever wrote it. After an error, any of the writes may have been made.
 	swap(ctx context.Context, w *writer, writes []Write) ([]Row, error)
-	// prune deletes the oldest of the jobs that were last written over age ago. It
+	// prune deletes some of the jobs that were last written over age ago. It
 	// goes on from a place that it has returned, and returns none once there is no such job.
 	prune(ctx context.Context, namespace, after string, age time.Duration) (last string, deleted int, _ error)
 	acceptLoss(ctx context.Context) error

@@ -49,6 +49,10 @@ type writer struct {
 	witness Witness // nil for a command, whose marks are all zero
 	last    mark.Mark
 	stored  uint64 // the number that it last confirmed, below which it need not seek its rows
+
+	// Its transactions in PostgreSQL use these again.
+	arrays  [writeValues][]byte
+	scratch []byte
 }
 
 func newWriter(witness Witness) *writer {
