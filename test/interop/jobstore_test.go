@@ -50,7 +50,10 @@ type jobStore struct {
 }
 
 // witness is parties that learn each mark at once.
-type witness struct{ marks sync.Map }
+type witness struct {
+	marks sync.Map
+	crowd int
+}
 
 func (w *witness) Required() (marks []mark.Mark) {
 	for _, m := range w.marks.Range {
@@ -61,7 +64,7 @@ func (w *witness) Required() (marks []mark.Mark) {
 
 func (w *witness) Confirmed(own mark.Mark, _ []mark.Mark) { w.marks.Store(own.Writer, own) }
 
-func (w *witness) Crowd() int { return 0 }
+func (w *witness) Crowd() int { return w.crowd }
 
 func makeStore(t testing.TB, cfg config.Jobs) jobStore {
 	t.Helper()
@@ -204,6 +207,37 @@ func TestGatewaysThatRaceInAnyOrderAgree(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each commit takes long enough for a gateway to want a second connection.
+func TestAGatewayNeedsOneConnectionAndInACrowdTakesNoMore(t *testing.T) {
+	t.Parallel()
+	d := startCheckedPostgres(t, "commit_delay=30000", "commit_siblings=0", "autovacuum=off")
+	first := d.makeStore(postgresPort)
+	d.execute("CREATE ROLE gateway LOGIN CONNECTION LIMIT 1", "GRANT SELECT, INSERT, UPDATE ON oncesig_gateway_jobs TO gateway")
+	first.cfg.Postgres += " user=gateway"
+	load := func(name string, gateways ...jobStore) {
+		var calls sync.WaitGroup
+		for n := range 40 {
+			for _, s := range gateways {
+				calls.Go(func() {
+					if _, err := s.try("ours", offer(fmt.Sprint(name, n), "", "1", "")); err != nil {
+						t.Errorf("%s: %v", name, err)
+					}
+				})
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+		calls.Wait()
+	}
+	alone := first.another()
+	load("with one connection", alone)
+	alone.Close()
+
+	d.execute("ALTER ROLE gateway CONNECTION LIMIT -1")
+	first.witness.crowd = 99
+	load("in a crowd", first.another(), first.another(), first.another())
+	d.await(d.admin(), "count(*) = 3 FROM pg_stat_activity WHERE usename = 'gateway'")
 }
 
 // race begins and ends some jobs, and returns their ends in the order of their numbers.

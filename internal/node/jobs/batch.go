@@ -57,15 +57,27 @@ func (b *batch) goOn() {
 }
 
 func (b *batch) close() {
-	strained := 0
+	sound := 0
 	for _, t := range b.tasks {
-		if b.answer(t, unfinished); t.strained {
-			strained++
+		if b.answer(t, unfinished); !t.strained {
+			sound++
 		}
 	}
 	if b.goal == job.ToSign && len(b.tasks) > 0 {
-		b.window.leave(len(b.tasks), strained)
+		b.window.leave(len(b.tasks), sound)
 	}
+}
+
+// strain notes that some tasks have met an overload.
+func (b *batch) strain(tasks ...*task) {
+	more := 0
+	for _, t := range tasks {
+		if !t.strained && b.goal == job.ToSign {
+			t.strained = true
+			more++
+		}
+	}
+	b.window.strain(more)
 }
 
 // split moves some tasks, which are in the batch's order, to a batch of their own.
@@ -167,21 +179,21 @@ func (b *batch) swap(tasks []*task) {
 	storing, cancel := context.WithTimeout(context.Background(), answerWithin)
 	defer cancel()
 	rows, err := b.store.Swap(storing, b.namespace, writes)
+	if err != nil && isSlow(err) || err == nil && b.window.queued(time.Since(began), len(tasks)) {
+		b.strain(tasks...)
+	}
 	if err != nil {
 		failure := Result{Refusal: storeFailed(err), FromStore: true}
 		for _, t := range tasks {
-			t.strained = true
 			b.end(t, failure)
 		}
 		return
 	}
-	queued := b.window.queued(time.Since(began), len(tasks))
 	var held []*task
 	var results []Result
 	var verdicts []verdict
 	for i, t := range tasks {
 		t.storing.Store(false)
-		t.strained = t.strained || queued
 		result, final := b.takeUp(t, &rows[i])
 		switch {
 		case t.barred != nil:
@@ -358,7 +370,10 @@ func (b *batch) hear(t *task, call *service.Call) {
 	case no.InDoubt, no.Code == service.Cancelled, no.Code == service.Conflict, no.Code == service.Retry && b.stranded(t, call):
 		t.Heard(job.InDoubt, nil)
 	default:
-		t.strained = t.strained || no.Code == service.Retry
+		// An old job may be refused again and again for its key's or its cell's sake.
+		if no.Code == service.Retry && t.Age(time.Now()) < answerWithin {
+			b.strain(t)
+		}
 		b.end(t, Result{Refusal: no, FromParties: true})
 	}
 }

@@ -91,7 +91,7 @@ type Gateway struct {
 // New returns a gateway, which holds nothing that needs closing.
 func New(s Store, namespace string, parties Parties) *Gateway {
 	g := &Gateway{store: s, namespace: namespace, space: s.Space(namespace), parties: parties, rights: rights.NewAsker(parties.FindAll, answerWithin)}
-	g.window = window{begin: g.begin, born: time.Now(), size: mostWindow}
+	g.window = window{begin: g.begin, born: time.Now(), size: restingWindow}
 	return g
 }
 
@@ -210,6 +210,10 @@ func mismatched(err error) Result {
 
 var tooSlow = Result{Refusal: storeFailed(context.DeadlineExceeded), FromStore: true}
 
+func isSlow(err error) bool {
+	return errors.Is(err, gather.ErrBusy) || errors.Is(err, context.DeadlineExceeded)
+}
+
 // storeFailed keeps the database's own words for the log, since they name its host and user.
 func storeFailed(err error) *service.Refusal {
 	why := "the gateway's log says why"
@@ -218,7 +222,7 @@ func storeFailed(err error) *service.Refusal {
 			why = known.Error()
 		}
 	}
-	if errors.Is(err, gather.ErrBusy) || errors.Is(err, context.DeadlineExceeded) {
+	if isSlow(err) {
 		why = "it is too slow"
 	}
 	return &service.Refusal{Code: service.Retry, Message: "the job store cannot be used now: " + why}

@@ -341,6 +341,26 @@ func TestATransactionNeedNotFindAgainWhatAnEarlierOneFound(t *testing.T) {
 	})
 }
 
+func TestAMarkThatIsHeardDuringATransactionIsStillRequired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCopies(t, 0)
+		ours, theirs, later := witness.New("ours", c), witness.New("ours", c), mark.Mark{Writer: mark.Writer{2}, Number: 2}
+		hear := func(m mark.Mark) {
+			theirs.Confirmed(m, nil)
+			time.Sleep(time.Minute)
+			if err := errors.Join(theirs.Show(t.Context()), ours.Refresh(t.Context())); err != nil {
+				t.Fatal(err)
+			}
+		}
+		hear(mark.Mark{Writer: later.Writer, Number: 1})
+		had := ours.Required()
+		hear(later)
+		if ours.Confirmed(mark.Mark{Writer: mark.Writer{1}, Number: 1}, had); !slices.Contains(ours.Required(), later) {
+			t.Errorf("it requires only %v", ours.Required())
+		}
+	})
+}
+
 // unwitnessed is a store whose polls fail.
 type unwitnessed struct{ *world }
 

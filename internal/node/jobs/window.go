@@ -11,11 +11,12 @@ import (
 )
 
 const (
-	leastWindow, mostWindow = 128, 16 << 10
-	// For so long after a strained job, each sound one adds only wary to the window. That is also the share of rows that an overload wastes.
+	// With no strain, the window has room for a leap to restingWindow, or to so many times its load.
+	leastWindow, restingWindow, leap = 128, 2048, 8
+	// For so long after a strained job, each sound one adds only wary to the window. An overload wastes twice that share of its rows.
 	waryFor, wary = timing.Burst, 0.04
 	// A write has queued if it took storeQueue longer than two of the quickest, and rowTime for each of its own rows.
-	storeQueue, rowTime = 40 * time.Millisecond, 100 * time.Microsecond
+	storeQueue, rowTime = 30 * time.Millisecond, 100 * time.Microsecond
 )
 
 var noRoom = refused(service.Retry, "this gateway has more jobs than it can sign in time; send fewer, or use another")
@@ -42,20 +43,28 @@ func (w *window) enter(o *order) {
 	w.fill()
 }
 
-// leave takes back the room of some jobs.
-func (w *window) leave(jobs, strained int) {
+// leave takes back the room of some jobs, of which so many were not strained.
+func (w *window) leave(jobs, sound int) {
 	w.mu.Lock()
 	growth := 1.0
-	if strained > 0 {
-		w.strained = time.Now()
-		w.size -= w.size * float64(strained) / float64(w.load+strained)
-	}
 	if time.Since(w.strained) < waryFor {
 		growth = wary
 	}
-	w.size = min(max(w.size+growth*float64(jobs-strained), leastWindow), mostWindow)
+	w.size = min(w.size+growth*float64(sound), float64(max(restingWindow, leap*w.load)))
 	w.load -= jobs
 	w.fill()
+}
+
+// strain notes that some more of the jobs under way are strained. The room that is not in use goes first, and soon.
+func (w *window) strain(jobs int) {
+	if jobs == 0 {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.strained = time.Now()
+	spare := max(w.size-float64(w.load), 0)
+	w.size = max(w.size-spare*min(4*float64(jobs)/float64(w.load), 1)-float64(jobs)/2, leastWindow)
 }
 
 // fill takes the lock over from its caller.

@@ -1,0 +1,143 @@
+package jobs_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keelway.example/oncesig/internal/base/gather"
+	"keelway.example/oncesig/internal/node/jobs"
+	"keelway.example/oncesig/internal/node/jobs/store"
+	"keelway.example/oncesig/internal/protocol/service"
+)
+
+// plant is a store and parties for many jobs, which each take some time for one.
+type plant struct {
+	*world
+	commits       gather.Queue[store.Write, store.Row]
+	signing, away time.Duration // for each job, and for any
+	stuck         string        // the message that the parties are slow to sign
+
+	free                  time.Time // when the parties will have done all that they have
+	begun, signed, inTime int
+}
+
+func newPlant(t *testing.T, writing, signing time.Duration) *plant {
+	p := &plant{world: newWorld(t, 0), signing: signing, away: 20 * time.Millisecond}
+	p.commits = gather.Queue[store.Write, store.Row]{Rounds: 1, Batch: 1024, Gap: 10 * time.Millisecond, Backlog: 16 << 10, Stall: time.Second}
+	p.commits.Serve = func(writes []store.Write) (rows []store.Row, _ error) {
+		time.Sleep(2*time.Millisecond + writing*time.Duration(len(writes)))
+		for _, w := range writes {
+			if rows = append(rows, w.Next); w.Was == "" {
+				p.locked(func() { p.begun++ })
+			}
+		}
+		return rows, nil
+	}
+	return p
+}
+
+func (p *plant) Swap(ctx context.Context, namespace string, writes []store.Write) ([]store.Row, error) {
+	if writes[0].Was != "" {
+		return p.commits.Resume(ctx, namespace, writes)
+	}
+	return p.commits.Do(ctx, namespace, writes)
+}
+
+// Submit refuses the calls that would queue for long, as a coordinator's door does.
+func (p *plant) Submit(calls []*service.Call) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, call := range calls {
+		wait := max(time.Until(p.free), 0)
+		switch {
+		case string(call.Message) == p.stuck:
+			wait = 700 * time.Millisecond
+		case wait > 80*time.Millisecond:
+			call.Refusal, wait = &service.Refusal{Code: service.Retry}, 0
+		default:
+			p.free = time.Now().Add(wait + p.signing)
+		}
+		time.AfterFunc(wait+p.away, func() { call.Caller.Answer(call) })
+	}
+}
+
+// offer sends so many jobs a second, for some time.
+func (p *plant) offer(g *jobs.Gateway, rate int, length time.Duration) {
+	const apart = 5 * time.Millisecond
+	var calls sync.WaitGroup
+	for range length / apart {
+		calls.Go(func() {
+			requests, began := make([]jobs.Request, rate/int(time.Second/apart)), time.Now()
+			for i := range requests {
+				requests[i] = payout
+			}
+			for _, result := range g.Sign(began, requests) {
+				p.locked(func() {
+					if result.Refusal == nil {
+						if p.signed++; time.Since(began) <= 250*time.Millisecond {
+							p.inTime++
+						}
+					}
+				})
+			}
+		})
+		time.Sleep(apart)
+	}
+	calls.Wait()
+}
+
+// Either the store or the parties can do 4,000 jobs a second.
+func TestAnOverloadIsRefusedBeforeItIsWritten(t *testing.T) {
+	for limit, costs := range map[string][2]time.Duration{"store": {125 * time.Microsecond, 0}, "parties": {0, 250 * time.Microsecond}} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPlant(t, costs[0], costs[1])
+			p.offer(jobs.New(p, "ours", p), 12_000, 10*time.Second)
+			got := fmt.Sprintf("at the limit of the %s, %d jobs were begun, %d signed, and %d in time", limit, p.begun, p.signed, p.inTime)
+			if t.Log(got); p.inTime < 32_000 || p.begun > p.signed*6/5 {
+				t.Error("40,000 could have been")
+			}
+		})
+	}
+}
+
+func TestAFailoverToDistantPartiesIsNoOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPlant(t, 0, 0)
+		g := jobs.New(p, "ours", p)
+		p.offer(g, 10_000, time.Second)
+		p.away = 200 * time.Millisecond
+		if p.offer(g, 10_000, 2*time.Second); p.inTime != 30_000 {
+			t.Errorf("%d of 30,000 were in time", p.inTime)
+		}
+	})
+}
+
+type single struct {
+	jobs.Request
+	answered chan time.Time
+}
+
+func (s *single) Job() *jobs.Request { return &s.Request }
+func (s *single) Answer(jobs.Result) { s.answered <- time.Now() }
+
+func TestASlowJobHoldsUpNoOtherOfItsBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPlant(t, 0, 0)
+		p.stuck = "slow"
+		g, began := jobs.New(p, "ours", p), time.Now()
+		quick, slow := &single{payout, make(chan time.Time, 1)}, &single{payout, make(chan time.Time, 1)}
+		slow.Message = []byte(p.stuck)
+		var start []func()
+		for _, call := range []*single{slow, quick} {
+			g.Gather(call, func(f func()) { start = append(start, f) })
+		}
+		start[0]()
+		if first, last := (<-quick.answered).Sub(began), (<-slow.answered).Sub(began); len(start) != 1 || first > 100*time.Millisecond || last < 700*time.Millisecond {
+			t.Errorf("in %d bursts, they took %v and %v", len(start), first, last)
+		}
+	})
+}
