@@ -79,7 +79,7 @@ func verifyAll(calls []*call) []bool {
 	if len(hinted) >= leastTogether {
 		var entropy [32]byte
 		rand.Read(entropy[:])
-		signatures, proved := frost.Finish(candidates, entropy)
+		signatures, proved := frost.FROST3.Finish(candidates, entropy)
 		for j, i := range hinted {
 			valid[i] = proved[j] && signatures[j] == frost.Signature(calls[i].signature)
 		}

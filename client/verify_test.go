@@ -56,7 +56,7 @@ func (f forger) sign(a, r *curve.Scalar, inKey, inR int, path string, clean bool
 	}
 	digest := sha512.Sum512(slices.Concat(hashed, child.Key[:], message))
 	c, _ := new(curve.Scalar).SetUniformBytes(digest[:])
-	signature := slices.Concat(commitment, c.MultiplyAdd(c, new(curve.Scalar).Add(a, &child.Tweak), r).Bytes())
+	signature := slices.Concat(commitment, c.MultiplyAdd(c, new(curve.Scalar).Add(a, child.Tweak.Offset.Edwards()), r).Bytes())
 	return &call{answer: Result{Key: KeyID(key), Path: path, Message: message, Signature: signature}, hint: slices.Concat(rHint[:], keyHint[:])}
 }
 

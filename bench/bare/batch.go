@@ -57,7 +57,7 @@ func (b *batch) run(w *stopwatch) {
 func makeNonces(_ int, m *member) {
 	var seed frost.Seed
 	rand.Read(seed[:])
-	m.nonces = frost.NewNonces(&seed, nil)
+	m.nonces = frost.FROST3.NewNonces(&seed, nil)
 	m.block = make([]frost.Commitment, blockSize)
 	m.nonces.Commit(m.block)
 }
@@ -129,7 +129,7 @@ func (b *batch) derive(m *member) {
 	for i, r := range b.requests {
 		from[i] = frost.Lineage{Parent: r.key.id, Point: r.key.point, Path: b.orders[i].Path}
 	}
-	for i, child := range must(frost.Derive(from)) {
+	for i, child := range must(frost.FROST3.Derive(from)) {
 		m.requests[i].Key = child.Key
 		m.requests[i].Tweak = child.Tweak
 	}

@@ -43,7 +43,7 @@ func deal() *key {
 	k := &key{id: id[0], point: point[0]}
 	for s := range k.shares {
 		share := &k.shares[s]
-		share.Secret = frost.NewKeyShare(&values[1+s])
+		share.Secret = frost.NewKeyShare([32]byte(values[1+s].Bytes()))
 		share.Bond = frost.NewBond(&share.Secret, share.Public)
 	}
 	return k

@@ -34,7 +34,7 @@ func ceiling() error {
 			for time.Since(begun) < life {
 				var seed frost.Seed
 				rand.Read(seed[:])
-				nonces := frost.NewNonces(&seed, nil)
+				nonces := frost.FROST3.NewNonces(&seed, nil)
 				nonces.Commit(commitments)
 				for i := range requests {
 					requests[i] = frost.Request{Key: curve.Encoded(key), Commitments: commitments[i : i+1], Message: message}

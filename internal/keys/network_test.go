@@ -13,6 +13,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/desk"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/hosttest"
@@ -504,7 +505,7 @@ func (n *network) checkShares(key ident.Key) {
 	n.until("verification shares", func() bool { return public != nil })
 	for _, x := range n.parties() {
 		points, encoded := []curve.Eighth{{}, public[x.peer.Party-1], x.Find(key).Point}, make([]curve.Encoded, 3)
-		curve.BaseMult(points[:1], []curve.Scalar{x.Find(key).Secret.Scalar()})
+		curve.BaseMult(points[:1], []curve.Scalar{curve.Scalar(x.Find(key).Secret.Scalar(ec.Ed25519))})
 		if err := curve.Encode(encoded, points); err != nil || encoded[0] != encoded[1] || ident.Key(encoded[2]) != key {
 			n.t.Fatalf("%v has a wrong share of %v (%v)", x.peer, key, err)
 		}

@@ -70,9 +70,9 @@ func TestRestartNeedsNoPeerAndNoArithmetic(t *testing.T) {
 	if !sameShare(x.Find(keys[0].ID), old.Find(keys[0].ID)) || x.Usable() || x.Bytes() != x.disk.Used() {
 		t.Error("the share changed, the party is usable before any peer has spoken, or it miscounts its disk")
 	}
-	secret := x.Find(keys[0].ID).Secret.Scalar()
+	secret := x.Find(keys[0].ID).Secret.Bytes()
 	for _, f := range x.disk.Files() {
-		if bytes.Contains(must(x.disk.Read(f.Name)), secret.Bytes()) {
+		if bytes.Contains(must(x.disk.Read(f.Name)), secret[:]) {
 			t.Errorf("%s holds a share in the clear", f.Name)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"keelway.example/oncesig/internal/coordinator/desk"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/keys/catchup"
@@ -95,7 +96,7 @@ func interpolates(holders []*node, key ident.Key) bool {
 	}
 	sum, point, encoded := make([]curve.Scalar, 1), make([]curve.Eighth, 1), make([]curve.Encoded, 1)
 	for i, x := range holders {
-		lambda, share := frost.Lagrange(numbers, numbers[i]), x.Find(key).Secret.Scalar()
+		lambda, share := curve.Scalar(frost.Lagrange(ec.Ed25519, numbers, numbers[i])), curve.Scalar(x.Find(key).Secret.Scalar(ec.Ed25519))
 		sum[0].MultiplyAdd(&lambda, &share, &sum[0])
 	}
 	curve.BaseMult(point, sum)
@@ -165,7 +166,7 @@ func TestSharesOfTwoEpochsDoNotCombine(t *testing.T) {
 		}
 	}
 	for _, x := range n.parties() {
-		if share := x.Find(key).Secret.Scalar(); bytes.Contains(captured, share.Bytes()[:8]) || !bytes.Contains(captured, x.Find(key).Point[:]) {
+		if share := curve.Scalar(x.Find(key).Secret.Scalar(ec.Ed25519)); bytes.Contains(captured, share.Bytes()[:8]) || !bytes.Contains(captured, x.Find(key).Point[:]) {
 			t.Fatalf("the capture has the share of %v, or lacks what is public", x.peer)
 		}
 	}

@@ -43,7 +43,7 @@ func TestABatchThatChangesAfterItsClaimGivesTheSameShare(t *testing.T) {
 		"path":        func(m *wire.Spend) { m.Items[0].Path = "" },
 		"commitments": func(m *wire.Spend) { m.Commitments[0] = otherPoints },
 		"fingerprint": func(m *wire.Spend) { m.Fingerprints[0][0]++ },
-		"key share":   func(*wire.Spend) { *key.Secret = frost.NewKeyShare(&one) },
+		"key share":   func(*wire.Spend) { *key.Secret = frost.NewKeyShare([32]byte(one.Bytes())) },
 	} {
 		key.Secret = new(frost.KeyShare)
 		if got := cloneShares(key, mistake); len(got) != 1 || !slices.Equal(got, want) {

@@ -9,8 +9,10 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
+	"keelway.example/oncesig/internal/crypto/secp"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/harness/solver"
 )
@@ -98,18 +100,22 @@ func (sc scene) clone(own, other *frost.Fingerprint) *clone {
 	var spends [2]*Spend
 	for i, told := range []*frost.Fingerprint{own, other} {
 		m := batchOf(blocks[0].id, blocks[1].id, 0, 1)
-		m.Items[0].Path = sc.path
+		key := keyOf(someSecret)
+		if m.Items[0].Path = sc.path; sc.binding == frost.BIP445 {
+			key.Point = &bitcoinKey
+			m.Items[0].Key = ident.Key(bitcoinKey[:32])
+		}
 		m.Commitments, _ = sc.binding.Combine([][]frost.Commitment{blocks[0].Commit(), blocks[1].Commit()})
 		if m.Fingerprint(sc.binding); told != nil {
 			m.Fingerprints[0] = *told
 		}
-		spends[i] = preparedWith(members[i], seats[i], blocks[i], m, keyOf(someSecret))
+		spends[i] = preparedWith(members[i], seats[i], blocks[i], m, key)
 	}
 	return &clone{Spend: spends[0], partner: spends[1]}
 }
 
 func keyOf(secret curve.Scalar) Key {
-	share := frost.NewKeyShare(&secret)
+	share := frost.NewKeyShare([32]byte(secret.Bytes()))
 	return Key{Secret: &share, Point: &somePoints.D, Public: new(ident.Digest), Bond: new(frost.NewBond(&share, ident.Digest{}))}
 }
 
@@ -141,13 +147,14 @@ func stolen(t *testing.T, clones []*clone, shares func(*clone) []frost.Share) (o
 	seen := map[frost.Share]bool{}
 	for _, c := range clones {
 		for _, share := range shares(c) {
-			eq, tweak := solver.Equation{Rho: c.factors()[0][0]}, c.Signer(0).Tweak
-			if _, err := eq.Z.SetCanonicalBytes(share[:]); err != nil {
+			eq, tweak := solver.Equation{Rho: ec.Scalar(c.factors()[0][0])}, curve.Scalar(c.Signer(0).Tweak.Offset)
+			z, weight := eq.Z.Edwards(), eq.Weight.Edwards()
+			if _, err := z.SetCanonicalBytes(share[:]); err != nil {
 				t.Fatal(err)
 			}
-			eq.Weight.Multiply(c.challenge(), c.lambda())
-			if eq.Z.Subtract(&eq.Z, tweak.Multiply(&tweak, &eq.Weight)); c.glitch {
-				eq.Weight = curve.Scalar{}
+			weight.Multiply(c.challenge(), c.lambda())
+			if z.Subtract(z, tweak.Multiply(&tweak, weight)); c.glitch {
+				eq.Weight = ec.Scalar{}
 			}
 			uses, seen[share] = append(uses, solver.Use{Unknown: solver.Unknown{Party: 1}, Equation: eq}), true
 		}
@@ -192,6 +199,29 @@ func TestAFaultInOneCloneReleasesNoSecondShare(t *testing.T) {
 			}
 		}
 	})
+}
+
+var bitcoinKey, _ = secp.Lift(curve.Encoded{31: 1})
+
+// Two shares that differ only in the nonces' sign, or only in the key share's, add up to something that gives the key share away.
+func TestAWrongSignInOneCloneReleasesNoSecondShare(t *testing.T) {
+	flip := func(sign *bool) { *sign = !*sign }
+	for name, plant := range map[string]func(*clone){
+		"the nonces'":     func(c *clone) { flip(&inside[[]bool](c.round, "odd")[0]) },
+		"the key share's": func(c *clone) { flip(&inside[[]frost.Tweak](c.round, "tweaks")[0].Negated) },
+	} {
+		for index := range 12 { // each sign starts either way
+			sc := scene{frost.BIP445, fmt.Sprint(index, "/tr")}
+			sound, faulty := sc.clone(nil, nil), sc.clone(nil, nil)
+			plant(faulty)
+			if slices.Equal(sound.unchecked(), faulty.unchecked()) {
+				t.Fatalf("%s sign does not enter the share", name)
+			}
+			if len(sound.released()) != 1 || faulty.released() != nil {
+				t.Errorf("with %s sign wrong for %s, the sound clone was silent or the other was not", name, sc.path)
+			}
+		}
+	}
 }
 
 // The solver's equation follows the published schemes by itself, and knows of no fingerprint.
@@ -246,7 +276,7 @@ func TestABatchNeedsAFingerprintForEachItem(t *testing.T) {
 
 func TestADamagedKeyShareNeverMeetsANonce(t *testing.T) {
 	c := scene{binding: frost.FROST3}.clone(nil, nil)
-	c.inputs[0].share.Secret = frost.NewKeyShare(&one)
+	c.inputs[0].share.Secret = frost.NewKeyShare([32]byte(one.Bytes()))
 	defer func() { sign = (*frost.Round).Sign }()
 	sign = func(*frost.Round, int, uint8, *frost.KeyShare, *frost.Nonce) frost.Share {
 		t.Error("a share was computed from it")
@@ -262,7 +292,7 @@ func TestAKeyShareThatChangesInUseReleasesNothing(t *testing.T) {
 	c := scene{binding: frost.FROST3}.clone(nil, nil)
 	defer func() { sign = (*frost.Round).Sign }()
 	sign = func(r *frost.Round, i int, self uint8, key *frost.KeyShare, nonce *frost.Nonce) frost.Share {
-		*key = frost.NewKeyShare(&one)
+		*key = frost.NewKeyShare([32]byte(one.Bytes()))
 		return r.Sign(i, self, key, nonce)
 	}
 	if len(sharesOf(c.Spend, receiptOf(c.partner, c.in))) > 0 {

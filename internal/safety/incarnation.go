@@ -68,7 +68,7 @@ func Start(cfg Config) *Incarnation {
 func Clone(cfg Config, seed *seal.Key) *Incarnation {
 	in := &Incarnation{
 		cluster: cfg.Cluster, binding: cfg.Binding, channels: NewChannels(seed),
-		mint: mint{secret: *cfg.Secret, cell: cfg.Cell, stream: seed.Derive("fresh bytes")},
+		mint: mint{secret: *cfg.Secret, binding: cfg.Binding, cell: cfg.Cell, stream: seed.Derive("fresh bytes")},
 	}
 	in.self = ident.Peer{Cell: cfg.Cell, Party: cfg.Party, Incarnation: in.channels.Incarnation()}
 	in.seats = NewSeats(in.self, cfg.Cluster)

@@ -15,9 +15,10 @@ const MaxChunkBlocks = 1024
 
 // mint derives nonces.
 type mint struct {
-	secret seal.Key
-	cell   ident.Cell
-	stream seal.Key // only ever moves on, so that an erased block stays erased
+	secret  seal.Key
+	binding frost.Binding
+	cell    ident.Cell
+	stream  seal.Key // only ever moves on, so that an erased block stays erased
 }
 
 func (m *mint) fresh(into *seal.Key) {
@@ -34,7 +35,7 @@ func (m *mint) nonces(id ident.Block, fresh *seal.Key) *frost.Nonces {
 	serial := m.serial(id)
 	seed := frost.Seed(m.secret.Derive("nonce block", serial, fresh[:]))
 	defer clear(seed[:])
-	return frost.NewNonces(&seed, serial)
+	return m.binding.NewNonces(&seed, serial)
 }
 
 func commit(nonces *frost.Nonces, size int) []frost.Commitment {

@@ -208,7 +208,7 @@ func (s *Spend) derive() error {
 	if from == nil {
 		return nil
 	}
-	children, err := frost.Derive(from)
+	children, err := s.in.binding.Derive(from)
 	s.children = make([]frost.Child, len(s.inputs))
 	for j := range children {
 		s.children[items[j]] = children[j]

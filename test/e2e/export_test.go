@@ -17,6 +17,7 @@ import (
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/keys/sharefile"
 	"keelway.example/oncesig/internal/ops/oncall"
@@ -150,9 +151,9 @@ func (x *exporter) checkNoWholeKey() {
 		x.Must(err)
 		shares, err := sharefile.Read(bytes.NewReader(text), len(whole))
 		x.Must(err)
-		weight := frost.Lagrange([]uint8{1, 2}, r)
+		weight := curve.Scalar(frost.Lagrange(ec.Ed25519, []uint8{1, 2}, r))
 		for i := range whole {
-			whole[i].MultiplyAdd(&weight, new(shares[i].Secret.Scalar()), &whole[i])
+			whole[i].MultiplyAdd(&weight, new(curve.Scalar(shares[i].Secret.Scalar(ec.Ed25519))), &whole[i])
 		}
 	}
 	var secrets []leaks.Secret

@@ -19,6 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/keys/sharefile"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/harness/keyring"
@@ -321,7 +323,7 @@ func TestAnImportShowsNoKeyOrShareOnAnyLinkDiskOrLog(t *testing.T) {
 	}
 	for holder := range d.shares {
 		for _, share := range d.sharesOf(holder + 1) {
-			secret := share.Secret.Scalar()
+			secret := curve.Scalar(share.Secret.Scalar(ec.Ed25519))
 			secrets = append(secrets, leaks.Secret{Bytes: [32]byte(secret.Bytes()), Kind: leaks.KeyShare})
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 )
 
 // Dealing is one party's contribution to every key of a run.
@@ -33,21 +34,25 @@ func (m *Member) Deal(run *Run, fresh [32]byte) (*Dealing, error) {
 }
 
 // deal shares the constants among a roster's parties, or else random ones with proofs.
-func (m *Member) deal(to *Roster, run *Run, constants []curve.Scalar, fresh [32]byte) (*Dealing, error) {
+func (m *Member) deal(to *Roster, run *Run, constants []ec.Scalar, fresh [32]byte) (*Dealing, error) {
+	c := m.Curve
+	if to.Curve != c {
+		return nil, ErrCurve
+	}
 	context, keys := to.context(run), len(run.Labels)
 	seed := m.prf.Derive("dkg dealing", context[:], fresh[:])
 	defer clear(seed[:])
-	secrets := expand(seed.Derive("polynomials"), (to.Cluster.Threshold+1)*keys)
+	secrets := expand(c, seed.Derive("polynomials"), (to.Cluster.Threshold+1)*keys)
 	defer clear(secrets)
 	nonces, flat := secrets[:keys], secrets[keys:]
 	coefficients := slices.Collect(slices.Chunk(flat, keys))
 	copy(coefficients[0], constants)
 
 	points := make([]curve.Eighth, len(flat))
-	curve.BaseMult(points, flat)
+	c.BaseMult(points, flat)
 	d := &Dealing{Sharing: Sharing{Commitments: slices.Collect(slices.Chunk(points, keys))}}
 	if constants == nil {
-		d.Proofs = prove(context[:], m.party, coefficients[0], d.Commitments[0], nonces)
+		d.Proofs = prove(c, context[:], m.party, coefficients[0], d.Commitments[0], nonces)
 	}
 
 	private := seed.Derive("ephemeral")
@@ -57,16 +62,16 @@ func (m *Member) deal(to *Roster, run *Run, constants []curve.Scalar, fresh [32]
 	}
 	d.Ephemeral = [32]byte(ephemeral.PublicKey().Bytes())
 	for recipient := range to.Cluster.Everyone().All() {
-		pad, err := pads(ephemeral, to.Encryption[recipient-1], context, m.party, recipient, d.Ephemeral, keys)
+		pad, err := pads(c, ephemeral, to.Encryption[recipient-1], context, m.party, recipient, d.Ephemeral, keys)
 		if err != nil {
 			return nil, err
 		}
-		shares := evaluate(coefficients, recipient)
+		shares := evaluate(c, coefficients, recipient)
 		for i := range shares {
-			shares[i].Add(&shares[i], &pad[i])
+			c.Add(&shares[i], &shares[i], &pad[i])
 		}
 		clear(pad)
-		d.Shares = append(d.Shares, ciphertexts(shares))
+		d.Shares = append(d.Shares, ciphertexts(c, shares))
 	}
 	return d, nil
 }
@@ -117,7 +122,7 @@ func (m *Member) Check(run *Run, published [][]byte) (*Transcript, []Key, error)
 		if dealer == m.party {
 			return nil // it signed this, so it made the proofs
 		}
-		return verifyProofs(context[:], dealer, d.Commitments[0], d.Proofs, m.prf.Derive("dkg proof weights", digest[:]))
+		return verifyProofs(m.Curve, context[:], dealer, d.Commitments[0], d.Proofs, m.prf.Derive("dkg proof weights", digest[:]))
 	})
 }
 
@@ -159,8 +164,13 @@ func (m *Member) merge(run *Run, bodies [][]byte, digests []ident.Digest, vet fu
 		}
 		dealings[i], t.dealers[i] = d, dealer{digest: digest, ephemeral: d.Ephemeral}
 	}
-	if err := t.sum(dealers, dealings); err != nil {
+	if err := t.sum(m.Curve, dealers, dealings); err != nil {
 		return nil, nil, err
+	}
+	if m.Curve == ec.Secp256k1 && run.Dealers == 0 {
+		if err := t.makeTaprootSafe(); err != nil {
+			return nil, nil, err
+		}
 	}
 	if err := t.checkShape(m.Cluster, len(run.Labels)); err != nil {
 		return nil, nil, m.blame(t, dealings, err)
@@ -176,7 +186,7 @@ func (m *Member) merge(run *Run, bodies [][]byte, digests []ident.Digest, vet fu
 }
 
 // sum adds up the dealings, whose shapes have been checked.
-func (s *Sharing) sum(dealers []ident.Party, dealings []*Dealing) error {
+func (s *Sharing) sum(c ec.Curve, dealers []ident.Party, dealings []*Dealing) error {
 	keys := len(dealings[0].Commitments[0])
 	terms := make([][]curve.Eighth, len(dealings))
 	for k := range dealings[0].Commitments {
@@ -184,7 +194,7 @@ func (s *Sharing) sum(dealers []ident.Party, dealings []*Dealing) error {
 			terms[i] = d.Commitments[k]
 		}
 		row := make([]curve.Eighth, keys)
-		if err := curve.Sum(row, terms); err != nil {
+		if err := c.Sum(row, terms); err != nil {
 			if bad, ok := errors.AsType[*curve.PointError](err); ok {
 				return &DealerError{Dealer: dealers[bad.Row], Err: curve.ErrInvalidPoint}
 			}
@@ -193,13 +203,13 @@ func (s *Sharing) sum(dealers []ident.Party, dealings []*Dealing) error {
 		s.Commitments = append(s.Commitments, row)
 	}
 	for recipient := range dealings[0].Shares {
-		sums := make([]curve.Scalar, keys)
+		sums := make([]ec.Scalar, keys)
 		for i, d := range dealings {
-			if err := addTo(sums, d.Shares[recipient]); err != nil {
+			if err := addTo(c, sums, d.Shares[recipient]); err != nil {
 				return &DealerError{Dealer: dealers[i], Err: err}
 			}
 		}
-		s.Shares = append(s.Shares, ciphertexts(sums))
+		s.Shares = append(s.Shares, ciphertexts(c, sums))
 	}
 	return nil
 }
@@ -208,9 +218,9 @@ func (s *Sharing) sum(dealers []ident.Party, dealings []*Dealing) error {
 // returns cause.
 func (m *Member) blame(t *Transcript, dealings []*Dealing, cause error) error {
 	context, dealers := m.context(&t.Run), m.dealersOf(&t.Run)
-	shares := make([]curve.Scalar, len(t.Labels))
+	shares := make([]ec.Scalar, len(t.Labels))
 	for i, d := range dealings {
-		err := errors.Join(addTo(shares, d.Shares[m.party-1]), m.unpad(shares, t.positions(), context, dealers[i], d.Ephemeral))
+		err := errors.Join(addTo(m.Curve, shares, d.Shares[m.party-1]), m.unpad(shares, t.positions(), context, dealers[i], d.Ephemeral))
 		if err == nil {
 			err = m.checkShares(shares, d.Commitments, t.dealers[i].digest)
 		}

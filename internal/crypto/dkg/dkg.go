@@ -35,6 +35,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/seal"
 )
 
@@ -49,6 +50,7 @@ var (
 	ErrProof     = errors.New("a proof of possession is wrong")
 	ErrShare     = errors.New("a share does not match its commitments")
 	ErrIdentity  = errors.New("a commitment is the identity")
+	ErrCurve     = errors.New("keys on secp256k1 can be made and handed to a successor on that curve, but not imported or exported")
 )
 
 // DealerError names the party whose dealing is bad. Unless it wraps
@@ -66,13 +68,14 @@ func (e *DealerError) Unwrap() error { return e.Err }
 // Roster is the public side of a cluster. Party p is at index p-1.
 type Roster struct {
 	Cluster    ident.Cluster
+	Curve      ec.Curve // of its keys; identities are always Ed25519's
 	Identities []ed25519.PublicKey
 	Encryption []*ecdh.PublicKey
 
 	points func() []curve.Eighth // of Identities; nil if one has none
 }
 
-// NewRoster returns the roster with these keys, which must not change afterwards.
+// NewRoster returns the roster for Ed25519 with these keys, which must not change afterwards.
 func NewRoster(c ident.Cluster, identities []ed25519.PublicKey, encryption []*ecdh.PublicKey) *Roster {
 	return &Roster{
 		Cluster: c, Identities: identities, Encryption: encryption,
@@ -163,16 +166,16 @@ func (r *Roster) hasher(purpose string) hash.Hash {
 }
 
 // expand returns n secret scalars, each a PRF of key and its position.
-func expand(key seal.Key, n int) []curve.Scalar {
+func expand(c ec.Curve, key seal.Key, n int) []ec.Scalar {
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic(err)
 	}
 	stream := make([]byte, 32*n)
 	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(stream, stream)
-	out := make([]curve.Scalar, n)
+	out := make([]ec.Scalar, n)
 	for i := range out {
-		out[i] = curve.ShortScalar((*[32]byte)(stream[32*i:]))
+		out[i] = c.Uniform((*[32]byte)(stream[32*i:]))
 	}
 	clear(stream)
 	return out
@@ -181,18 +184,18 @@ func expand(key seal.Key, n int) []curve.Scalar {
 // pads returns the one-time pads under which a dealer sends a recipient its
 // shares: one for each key of the run. Either side passes its own private key
 // and the other's public key.
-func pads(own *ecdh.PrivateKey, other *ecdh.PublicKey, context ident.Digest, dealer, recipient ident.Party,
+func pads(c ec.Curve, own *ecdh.PrivateKey, other *ecdh.PublicKey, context ident.Digest, dealer, recipient ident.Party,
 	ephemeral [32]byte, keys int,
-) ([]curve.Scalar, error) {
+) ([]ec.Scalar, error) {
 	shared, err := own.ECDH(other)
 	if err != nil {
 		return nil, fmt.Errorf("share encryption: %w", err)
 	}
 	defer clear(shared)
-	return padsFrom((*seal.Key)(shared), context, dealer, recipient, ephemeral, keys), nil
+	return padsFrom(c, (*seal.Key)(shared), context, dealer, recipient, ephemeral, keys), nil
 }
 
-func padsFrom(shared *seal.Key, context ident.Digest, dealer, recipient ident.Party, ephemeral [32]byte, keys int) []curve.Scalar {
+func padsFrom(c ec.Curve, shared *seal.Key, context ident.Digest, dealer, recipient ident.Party, ephemeral [32]byte, keys int) []ec.Scalar {
 	key := shared.Derive("dkg pads", context[:], []byte{byte(dealer), byte(recipient)}, ephemeral[:])
-	return expand(key, keys)
+	return expand(c, key, keys)
 }

@@ -10,10 +10,12 @@ import (
 	"testing"
 
 	"filippo.io/edwards25519"
+	"github.com/decred/dcrd/dcrec/secp256k1/v4"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/seal"
 )
 
@@ -24,7 +26,18 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newMembers(t, n int) (members []*Member) {
+var curves = []ec.Curve{ec.Ed25519, ec.Secp256k1}
+
+func eachCurve(t *testing.T, test func(*testing.T, ec.Curve)) {
+	t.Helper()
+	for _, c := range curves {
+		t.Run(c.String(), func(t *testing.T) { test(t, c) })
+	}
+}
+
+func newMembers(t, n int) []*Member { return membersOn(ec.Ed25519, t, n) }
+
+func membersOn(c ec.Curve, t, n int) (members []*Member) {
 	r := &Roster{Cluster: ident.Cluster{ID: ident.ClusterID{1}, Threshold: t, Parties: n}}
 	for p := range r.Cluster.Everyone().All() {
 		root := seal.Key{byte(p)}
@@ -35,6 +48,7 @@ func newMembers(t, n int) (members []*Member) {
 		members = append(members, r.Member(p, identity, decryption, root))
 	}
 	*r = *NewRoster(r.Cluster, r.Identities, r.Encryption)
+	r.Curve = c
 	return members
 }
 
@@ -66,23 +80,39 @@ func certified(tb testing.TB, members []*Member, run *Run) *Record {
 }
 
 // publicKey interpolates key i from some parties' shares, as only a test may.
-func publicKey(keys [][]Key, i int, parties ident.PartySet) ident.Key {
-	var secret curve.Scalar
+func publicKey(c ec.Curve, keys [][]Key, i int, parties ident.PartySet) ident.Key {
+	var secret ec.Scalar
 	for p := range parties.All() {
-		term, x := keys[p-1][i].Secret.Scalar(), curve.ScalarOf(uint64(p))
+		term, x := keys[p-1][i].Secret.Scalar(c), c.ScalarOf(uint32(p))
 		for q := range parties.Without(p).All() {
-			y := curve.ScalarOf(uint64(q))
-			term.Multiply(&term, &y)
-			term.Multiply(&term, y.Invert(y.Subtract(&y, &x)))
+			y := c.ScalarOf(uint32(q))
+			c.Multiply(&term, &term, &y)
+			c.Multiply(&term, &term, c.VarTimeInvert(&y, c.Subtract(&y, &y, &x)))
 		}
-		secret.Add(&secret, &term)
+		c.Add(&secret, &secret, &term)
 	}
-	return ident.Key(new(edwards25519.Point).ScalarBaseMult(&secret).Bytes())
+	point := timesBase(c, secret)
+	if c == ec.Secp256k1 && point[0] != 2 {
+		return ident.Key{}
+	}
+	return ident.Key(point[len(point)-32:])
+}
+
+// timesBase asks other libraries, and returns what [ec.Curve.AppendPoint] should.
+func timesBase(c ec.Curve, s ec.Scalar) []byte {
+	if c == ec.Secp256k1 {
+		return secp256k1.PrivKeyFromBytes(c.AppendScalar(nil, &s)).PubKey().SerializeCompressed()
+	}
+	return new(edwards25519.Point).ScalarBaseMult(s.Edwards()).Bytes()
 }
 
 func TestAnyThresholdOfSharesAndNoFewerMakeTheKey(t *testing.T) {
+	eachCurve(t, testAnyThresholdOfSharesAndNoFewerMakeTheKey)
+}
+
+func testAnyThresholdOfSharesAndNoFewerMakeTheKey(t *testing.T, on ec.Curve) {
 	for _, shape := range [][2]int{{2, 3}, {4, 7}, {8, 9}} {
-		members, run := newMembers(shape[0], shape[1]), newRun(2)
+		members, run := membersOn(on, shape[0], shape[1]), newRun(2)
 		published := dealAll(members, run)
 		var keys [][]Key
 		var first *Transcript
@@ -100,33 +130,38 @@ func TestAnyThresholdOfSharesAndNoFewerMakeTheKey(t *testing.T) {
 			if !slices.Equal(must(m.Open(must(m.Parse(first.Bytes)))), own) {
 				t.Errorf("party %d gets other shares from the stored transcript", i+1)
 			}
-			secret, encoded := own[1].Secret.Scalar(), make([]curve.Encoded, len(members))
-			if err := curve.Encode(encoded, must(first.VerificationShares(1))); err != nil ||
-				!bytes.Equal(encoded[i][:], new(edwards25519.Point).ScalarBaseMult(&secret).Bytes()) {
+			secret, encoded := own[1].Secret.Scalar(on), make([]curve.Encoded, len(members))
+			public := must(first.VerificationShares(1))
+			if err := on.Encode(encoded, public); err != nil || !bytes.Equal(on.AppendPoint(nil, &public[i], &encoded[i]), timesBase(on, secret)) {
 				t.Errorf("verification share of party %d is wrong (%v)", i+1, err)
 			}
-			if bytes.Contains(first.Bytes, secret.Bytes()) {
+			if bytes.Contains(first.Bytes, on.AppendScalar(nil, &secret)) {
 				t.Error("a share is in the transcript in the clear")
 			}
 		}
 		for set := ident.PartySet(2); set <= members[0].Cluster.Everyone(); set += 2 {
-			if n := set.Len(); (n == shape[0] || n == shape[0]-1) && (publicKey(keys, 1, set) == keys[0][1].ID) != (n == shape[0]) {
+			if n := set.Len(); (n == shape[0] || n == shape[0]-1) && (publicKey(on, keys, 1, set) == keys[0][1].ID) != (n == shape[0]) {
 				t.Errorf("%d-of-%d: wrong outcome for parties %v", shape[0], shape[1], set)
 			}
 		}
 	}
 }
 
-func shift(x *Ciphertext, by curve.Scalar) {
-	s := must(new(curve.Scalar).SetCanonicalBytes(x[:]))
-	*x = Ciphertext(s.Add(s, &by).Bytes())
+func shift(c ec.Curve, x *Ciphertext, by ec.Scalar) {
+	var s ec.Scalar
+	c.SetBytes(&s, (*[32]byte)(x))
+	*x = c.Bytes(c.Add(&s, &s, &by))
 }
 
-func TestBadDealingNamesItsDealer(t *testing.T) {
-	members, run := newMembers(4, 7), newRun(3)
+func TestBadDealingNamesItsDealer(t *testing.T) { eachCurve(t, testBadDealingNamesItsDealer) }
+
+func testBadDealingNamesItsDealer(t *testing.T, on ec.Curve) {
+	members, run := membersOn(on, 4, 7), newRun(3)
 	honest := dealAll(members, run)
 	other := must(members[1].Deal(run, [32]byte{}))
-	one := curve.ScalarOf(1)
+	one := on.ScalarOf(1)
+	minusOne := *on.Negate(new(ec.Scalar), &one)
+	oversized := [32]byte(bytes.Repeat([]byte{0xff}, 32))
 	identity := must(curve.Decode(curve.Encoded{1}))
 	for name, c := range map[string]struct {
 		lie  func(d *Dealing)
@@ -142,20 +177,20 @@ func TestBadDealingNamesItsDealer(t *testing.T) {
 		"a rogue constant term": {func(d *Dealing) { d.Commitments[0][2] = other.Commitments[0][2] }, ErrProof},
 		"another's dealing":     {func(d *Dealing) { *d = *other }, ErrProof},
 		"a missing proof":       {func(d *Dealing) { d.Proofs = d.Proofs[1:] }, ErrShape},
-		"an oversized proof":    {func(d *Dealing) { d.Proofs[2].Z[31] = 0xff }, ErrProof},
+		"an oversized proof":    {func(d *Dealing) { d.Proofs[2].Z = oversized }, ErrProof},
 		"another key's proof":   {func(d *Dealing) { d.Commitments[0][1], d.Proofs[1] = d.Commitments[0][0], d.Proofs[0] }, ErrProof},
 		"proofs that are right only in sum": {func(d *Dealing) {
-			shift((*Ciphertext)(&d.Proofs[0].Z), one)
-			shift((*Ciphertext)(&d.Proofs[1].Z), *new(curve.Scalar).Negate(&one))
+			shift(on, (*Ciphertext)(&d.Proofs[0].Z), one)
+			shift(on, (*Ciphertext)(&d.Proofs[1].Z), minusOne)
 		}, ErrProof},
-		"a wrong share":       {func(d *Dealing) { shift(&d.Shares[0][2], one) }, ErrShare},
-		"an oversized share":  {func(d *Dealing) { d.Shares[5][0][31] = 0xff }, ErrShare},
+		"a wrong share":       {func(d *Dealing) { shift(on, &d.Shares[0][2], one) }, ErrShare},
+		"an oversized share":  {func(d *Dealing) { d.Shares[5][0] = oversized }, ErrShare},
 		"swapped recipients":  {func(d *Dealing) { d.Shares[0], d.Shares[1] = d.Shares[1], d.Shares[0] }, ErrShare},
 		"another's ephemeral": {func(d *Dealing) { d.Ephemeral = other.Ephemeral }, ErrShare},
 		"a weak ephemeral":    {func(d *Dealing) { d.Ephemeral = [32]byte{} }, nil},
 		"errors that cancel": {func(d *Dealing) {
-			shift(&d.Shares[0][0], one)
-			shift(&d.Shares[0][1], *new(curve.Scalar).Negate(&one))
+			shift(on, &d.Shares[0][0], one)
+			shift(on, &d.Shares[0][1], minusOne)
 		}, ErrShare},
 	} {
 		d := must(members[4].Deal(run, [32]byte{}))

@@ -8,6 +8,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/frost"
 )
 
@@ -51,6 +52,9 @@ func (x *Export) run(before *Sharing) *Run {
 
 // Export deals what the member holds of each key.
 func (m *Member) Export(x *Export, held []Held, fresh [32]byte) (Exported, error) {
+	if m.Curve != ec.Ed25519 {
+		return Exported{}, ErrCurve
+	}
 	before := Sharing{Commitments: make([][]curve.Eighth, m.Cluster.Threshold)}
 	shares := make([]frost.KeyShare, len(held))
 	defer clear(shares)
@@ -92,7 +96,7 @@ func (m *Member) Receive(x *Export, parts []Exported) (*Transcript, []Key, error
 		return nil, nil, fmt.Errorf("%w: parties %v against %v", ErrDisagree, x.Dealers&^others, others)
 	}
 	return m.combine(x.From, run, published, func(dealer ident.Party, d *Dealing, digest ident.Digest) error {
-		return checkConstants(d, before.Commitments, x.Dealers, dealer, m.prf.Derive("dkg constant weights", digest[:]))
+		return checkConstants(m.Curve, d, before.Commitments, x.Dealers, dealer, m.prf.Derive("dkg constant weights", digest[:]))
 	})
 }
 

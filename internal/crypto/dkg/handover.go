@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/frost"
 )
 
@@ -49,12 +50,12 @@ func (r *Roster) checkHandover(run *Run) error {
 }
 
 // weight is the Lagrange coefficient of a dealer's share in the key.
-func weight(dealers ident.PartySet, dealer ident.Party) curve.Scalar {
+func weight(c ec.Curve, dealers ident.PartySet, dealer ident.Party) ec.Scalar {
 	var all []uint8
 	for p := range dealers.All() {
 		all = append(all, uint8(p))
 	}
-	return frost.Lagrange(all, uint8(dealer))
+	return frost.Lagrange(c, all, uint8(dealer))
 }
 
 // Bequeath deals the member's shares of the sources' keys to a successor. The
@@ -63,11 +64,11 @@ func (m *Member) Bequeath(successor *Roster, run *Run, shares []frost.KeyShare, 
 	if m.checkHandover(run) != nil || !run.Dealers.Has(m.party) || len(shares) != len(run.Labels) {
 		return nil, ErrSources
 	}
-	lambda, constants := weight(run.Dealers, m.party), make([]curve.Scalar, len(shares))
+	lambda, constants := weight(m.Curve, run.Dealers, m.party), make([]ec.Scalar, len(shares))
 	defer clear(constants)
 	for i := range shares {
-		constants[i] = shares[i].Scalar()
-		constants[i].Multiply(&constants[i], &lambda)
+		constants[i] = shares[i].Scalar(m.Curve)
+		m.Curve.Multiply(&constants[i], &constants[i], &lambda)
 	}
 	return m.deal(successor, run, constants, fresh)
 }
@@ -95,13 +96,13 @@ func (m *Member) Inherit(old *Roster, serial uint64, h Handover, sources []Recor
 		return nil, nil, err
 	}
 	t, keys, err := m.combine(old, run, published, func(dealer ident.Party, d *Dealing, digest ident.Digest) error {
-		return checkConstants(d, before, dealers, dealer, m.prf.Derive("dkg constant weights", digest[:]))
+		return checkConstants(m.Curve, d, before, dealers, dealer, m.prf.Derive("dkg constant weights", digest[:]))
 	})
 	if err != nil {
 		return nil, nil, err
 	}
 	want := make([]curve.Encoded, len(keys))
-	if curve.Encode(want, before[0]) != nil || !slices.EqualFunc(keys, want, func(k Key, e curve.Encoded) bool { return k.ID == ident.Key(e) }) {
+	if m.Curve.Encode(want, before[0]) != nil || !slices.EqualFunc(keys, want, func(k Key, e curve.Encoded) bool { return k.ID == ident.Key(e) }) {
 		clear(keys)
 		return nil, nil, ErrKey
 	}
@@ -110,22 +111,22 @@ func (m *Member) Inherit(old *Roster, serial uint64, h Handover, sources []Recor
 
 // checkConstants tests a random combination of a dealing's constant terms against
 // the dealer's weighted verification shares. It must have been unable to predict seed.
-func checkConstants(d *Dealing, before [][]curve.Eighth, dealers ident.PartySet, dealer ident.Party, seed [32]byte) error {
+func checkConstants(c ec.Curve, d *Dealing, before [][]curve.Eighth, dealers ident.PartySet, dealer ident.Party, seed [32]byte) error {
 	n := len(before[0])
 	if len(d.Proofs) > 0 {
 		return ErrShape
 	}
-	points, scalars := slices.Concat(d.Commitments[0], make([]curve.Eighth, n)), make([]curve.Scalar, 2*n)
-	if err := curve.Evaluate(points[n:], before, uint8(dealer)); err != nil {
+	points, scalars := slices.Concat(d.Commitments[0], make([]curve.Eighth, n)), make([]ec.Scalar, 2*n)
+	if err := c.Evaluate(points[n:], before, uint8(dealer)); err != nil {
 		return err
 	}
-	curve.Weights(scalars[:n], seed)
-	lambda := weight(dealers, dealer)
-	lambda.Negate(&lambda)
+	c.Weights(scalars[:n], seed)
+	lambda := weight(c, dealers, dealer)
+	c.Negate(&lambda, &lambda)
 	for i := range n {
-		scalars[n+i].Multiply(&scalars[i], &lambda)
+		c.Multiply(&scalars[n+i], &scalars[i], &lambda)
 	}
-	if holds, err := curve.VarTimeCheck(new(curve.Scalar), scalars, points); err != nil || holds {
+	if holds, err := c.VarTimeCheck(new(ec.Scalar), scalars, points); err != nil || holds {
 		return err
 	}
 	return ErrConstant

@@ -7,6 +7,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/frost"
 )
 
@@ -17,8 +18,10 @@ type handover struct {
 	run       *Run
 }
 
-func newHandover(tb testing.TB, keys int) *handover {
-	h := &handover{old: newMembers(3, 5), next: newMembers(4, 7), run: newRun(keys)}
+func newHandover(tb testing.TB, keys int) *handover { return handoverOn(tb, ec.Ed25519, keys) }
+
+func handoverOn(tb testing.TB, c ec.Curve, keys int) *handover {
+	h := &handover{old: membersOn(c, 3, 5), next: membersOn(c, 4, 7), run: newRun(keys)}
 	h.next[0].Cluster.ID[0]++
 	h.source = certified(tb, h.old, newRun(keys))
 	h.run.Handover = Handover{Dealers: 1<<2 | 1<<3 | 1<<5, Sources: []ident.Digest{h.old[0].Identify(h.source.Transcript)}}
@@ -50,8 +53,10 @@ func (h *handover) inherit(d *Dealing) ([]Key, error) {
 	return keys, err
 }
 
-func TestALyingOldDealerIsNamed(t *testing.T) {
-	h := newHandover(t, 2)
+func TestALyingOldDealerIsNamed(t *testing.T) { eachCurve(t, testALyingOldDealerIsNamed) }
+
+func testALyingOldDealerIsNamed(t *testing.T, on ec.Curve) {
+	h := handoverOn(t, on, 2)
 	if keys, err := h.inherit(nil); err != nil || keys[1].ID != must(h.old[0].Open(must(h.old[0].Parse(h.source.Transcript))))[1].ID {
 		t.Fatalf("with honest dealers: %v", err)
 	}
@@ -70,7 +75,7 @@ func TestALyingOldDealerIsNamed(t *testing.T) {
 	}{
 		"another party's share":   {h.dealing(3, h.shares(4)), ErrConstant},
 		"another key's share":     {h.dealing(3, swapped), ErrConstant},
-		"a share of its own make": {h.dealing(3, []frost.KeyShare{swapped[1], frost.NewKeyShare(new(curve.ScalarOf(1)))}), ErrConstant},
+		"a share of its own make": {h.dealing(3, []frost.KeyShare{swapped[1], frost.NewKeyShare([32]byte{1})}), ErrConstant},
 		"a higher threshold":      {must(h.old[2].Bequeath(&higher, h.run, h.shares(3), [32]byte{})), ErrShape},
 		"a lower threshold":       {edited(func(d *Dealing) { d.Commitments = d.Commitments[:3] }), ErrShape},
 		"a wrong ciphertext":      {edited(func(d *Dealing) { d.Shares[0][1][0] ^= 1 }), ErrShare},
@@ -162,17 +167,17 @@ func TestAThiefNeedsTheThresholdInOneEpoch(t *testing.T) {
 	for p := range old[0].Cluster.Everyone().All() {
 		row := make([]curve.Scalar, unknowns+1)
 		powers(row[:threshold], curve.ScalarOf(1), p)
-		row[unknowns] = h.shares(p)[0].Scalar()
+		row[unknowns] = curve.Scalar(h.shares(p)[0].Scalar(ec.Ed25519))
 		ofOld[p] = append(ofOld[p], row)
 	}
 	for dealer := range h.run.Dealers.All() {
 		d := h.dealing(dealer, h.shares(dealer))
 		for p := range next[0].Cluster.Everyone().All() {
 			row := make([]curve.Scalar, unknowns+1)
-			powers(row[:threshold], weight(h.run.Dealers, dealer), dealer)
+			powers(row[:threshold], curve.Scalar(weight(ec.Ed25519, h.run.Dealers, dealer)), dealer)
 			powers(row[1+3*dealer:][:3], curve.ScalarOf(uint64(p)), p)
 			value := row[unknowns:]
-			if err := errors.Join(addTo(value, d.Shares[p-1]), next[p-1].unpad(value, span(0, 1), next[0].context(h.run), dealer, d.Ephemeral)); err != nil {
+			if err := errors.Join(addTo(ec.Ed25519, ec.FromEdwards(value), d.Shares[p-1]), next[p-1].unpad(ec.FromEdwards(value), span(0, 1), next[0].context(h.run), dealer, d.Ephemeral)); err != nil {
 				t.Fatal(err)
 			}
 			ofOld[dealer], ofNew[p] = append(ofOld[dealer], row), append(ofNew[p], row)

@@ -8,6 +8,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 )
 
 // An import is a handover whose dealers are outsiders (rule 35). No roster lists them, so each
@@ -114,12 +115,12 @@ func (l *Lot) run() *Run {
 type Holder struct {
 	member Member
 	run    *Run
-	shares []curve.Scalar
+	shares []ec.Scalar
 }
 
 // Holder returns the lot's holder i, who deals to r's parties. The caller erases the shares afterwards.
 func (r *Roster) Holder(l *Lot, i int, weighted []curve.Scalar) *Holder {
-	h := &Holder{member: Member{Roster: r, party: ident.Party(i + 1)}, run: l.run(), shares: weighted}
+	h := &Holder{member: Member{Roster: r, party: ident.Party(i + 1)}, run: l.run(), shares: ec.FromEdwards(weighted)}
 	// An outsider has no secret but its shares. With them in every derivation, bad random bytes give nothing away (rule 4).
 	secret := sha256.New()
 	for i := range weighted {
@@ -141,9 +142,9 @@ func (h *Holder) Deal(fresh [32]byte) (*Dealing, error) {
 func (h *Holder) Publish(d *Dealing) []byte {
 	m := &h.member
 	digest := m.unsignedDigest(h.run, m.party, d)
-	nonces := expand(m.prf.Derive("import signatures", digest[:]), len(h.shares))
+	nonces := expand(m.Curve, m.prf.Derive("import signatures", digest[:]), len(h.shares))
 	defer clear(nonces)
-	d.Proofs = prove(digest[:], m.party, h.shares, d.Commitments[0], nonces)
+	d.Proofs = prove(m.Curve, digest[:], m.party, h.shares, d.Commitments[0], nonces)
 	return codec.Append(make([]byte, 0, m.size(len(h.shares))), d.fields)
 }
 
@@ -154,8 +155,11 @@ func (r *Roster) unsignedDigest(run *Run, holder ident.Party, d *Dealing) ident.
 }
 
 func (r *Roster) checkSigned(run *Run, holder ident.Party, d *Dealing, seed [32]byte) error {
+	if r.Curve != ec.Ed25519 {
+		return ErrCurve
+	}
 	digest := r.unsignedDigest(run, holder, d)
-	err := verifyProofs(digest[:], holder, d.Commitments[0], d.Proofs, seed)
+	err := verifyProofs(r.Curve, digest[:], holder, d.Commitments[0], d.Proofs, seed)
 	if errors.Is(err, ErrProof) {
 		return ErrSignature
 	}

@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/seal"
 )
 
@@ -26,7 +27,7 @@ func newOutsiders() *outsiders {
 	o.lot = &Lot{Group: "g", Labels: newRun(4).Labels, Holders: []string{"ann", "bob", "cat"}}
 	whole := make([]curve.Scalar, len(o.lot.Labels))
 	for i := range o.lot.Holders {
-		o.weighted = append(o.weighted, expand(seal.Key{byte(i)}, len(whole)))
+		o.weighted = append(o.weighted, ec.Edwards(expand(ec.Ed25519, seal.Key{byte(i)}, len(whole))))
 		for k := range whole {
 			whole[k].Add(&whole[k], &o.weighted[i][k])
 		}
@@ -82,7 +83,7 @@ func TestAnImportKeepsItsKeysWhicheverOfThemAreNew(t *testing.T) {
 		}
 		for i, position := range positions {
 			four := ident.PartySet(0).With(2).With(3).With(5).With(7)
-			if publicKey(keys, i, four) != o.lot.Keys[position] || publicKey(keys, i, four.Without(7)) == o.lot.Keys[position] {
+			if publicKey(ec.Ed25519, keys, i, four) != o.lot.Keys[position] || publicKey(ec.Ed25519, keys, i, four.Without(7)) == o.lot.Keys[position] {
 				t.Errorf("it does not take exactly four parties to make key %d", position)
 			}
 		}

@@ -8,10 +8,11 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/seal"
 )
 
-// Ciphertext is a share plus its pad, as a little-endian scalar. The sum of
+// Ciphertext is a share plus its pad, as a scalar's bytes. The sum of
 // several is the sum of their shares plus the sum of their pads.
 type Ciphertext [32]byte
 
@@ -49,41 +50,41 @@ func (s *Sharing) checkShape(c ident.Cluster, keys int) error {
 }
 
 // addTo adds one recipient's ciphertexts to sums.
-func addTo(sums []curve.Scalar, row []Ciphertext) error {
-	var x curve.Scalar
+func addTo(c ec.Curve, sums []ec.Scalar, row []Ciphertext) error {
+	var x ec.Scalar
 	for i := range row {
-		if _, err := x.SetCanonicalBytes(row[i][:]); err != nil {
+		if !c.SetBytes(&x, (*[32]byte)(&row[i])) {
 			return ErrShare
 		}
-		sums[i].Add(&sums[i], &x)
+		c.Add(&sums[i], &sums[i], &x)
 	}
 	return nil
 }
 
-func ciphertexts(scalars []curve.Scalar) []Ciphertext {
+func ciphertexts(c ec.Curve, scalars []ec.Scalar) []Ciphertext {
 	row := make([]Ciphertext, len(scalars))
 	for i := range row {
-		row[i] = Ciphertext(scalars[i].Bytes())
+		row[i] = c.Bytes(&scalars[i])
 	}
 	return row
 }
 
 // unpad removes from shares the pads that one dealer put on them, as its run's keys at those positions.
-func (m *Member) unpad(shares []curve.Scalar, positions []int, context ident.Digest, dealer ident.Party, ephemeral [32]byte) error {
+func (m *Member) unpad(shares []ec.Scalar, positions []int, context ident.Digest, dealer ident.Party, ephemeral [32]byte) error {
 	public, err := ecdh.X25519().NewPublicKey(ephemeral[:])
 	if err != nil {
 		return err
 	}
-	pad, err := pads(m.decryption, public, context, dealer, m.party, ephemeral, slices.Max(positions)+1)
+	pad, err := pads(m.Curve, m.decryption, public, context, dealer, m.party, ephemeral, slices.Max(positions)+1)
 	if err != nil {
 		return err
 	}
-	subtractPad(shares, positions, pad)
+	m.subtractPad(shares, positions, pad)
 	return nil
 }
 
 // unpadAll is unpad for every dealer of a transcript. Its agreements, which are most of what a small run costs, are made side by side.
-func (m *Member) unpadAll(shares []curve.Scalar, t *Transcript) error {
+func (m *Member) unpadAll(shares []ec.Scalar, t *Transcript) error {
 	ephemerals := make([][32]byte, len(t.dealers))
 	for i, d := range t.dealers {
 		ephemerals[i] = d.ephemeral
@@ -96,16 +97,16 @@ func (m *Member) unpadAll(shares []curve.Scalar, t *Transcript) error {
 	context := m.context(t.dealt())
 	positions := t.positions()
 	for i, dealer := range m.dealersOf(&t.Run) {
-		pad := padsFrom((*seal.Key)(&shared[i]), context, dealer, m.party, ephemerals[i], slices.Max(positions)+1)
-		subtractPad(shares, positions, pad)
+		pad := padsFrom(m.Curve, (*seal.Key)(&shared[i]), context, dealer, m.party, ephemerals[i], slices.Max(positions)+1)
+		m.subtractPad(shares, positions, pad)
 	}
 	return nil
 }
 
 // subtractPad erases the pad.
-func subtractPad(shares []curve.Scalar, positions []int, pad []curve.Scalar) {
+func (m *Member) subtractPad(shares []ec.Scalar, positions []int, pad []ec.Scalar) {
 	for i := range shares {
-		shares[i].Subtract(&shares[i], &pad[positions[i]])
+		m.Curve.Subtract(&shares[i], &shares[i], &pad[positions[i]])
 	}
 	clear(pad)
 }
@@ -113,23 +114,23 @@ func subtractPad(shares []curve.Scalar, positions []int, pad []curve.Scalar) {
 // checkShares tests a random combination of the member's shares against the
 // commitments. The digest must cover both, and the weights depend on it and on
 // the member's secret, so nobody can choose errors that cancel.
-func (m *Member) checkShares(shares []curve.Scalar, commitments [][]curve.Eighth, digest ident.Digest) error {
-	n := len(shares)
-	points, weights := make([]curve.Eighth, n+1), make([]curve.Scalar, n+1)
-	if err := curve.Evaluate(points[:n], commitments, uint8(m.party)); err != nil {
+func (m *Member) checkShares(shares []ec.Scalar, commitments [][]curve.Eighth, digest ident.Digest) error {
+	c, n := m.Curve, len(shares)
+	points, weights := make([]curve.Eighth, n+1), make([]ec.Scalar, n+1)
+	if err := c.Evaluate(points[:n], commitments, uint8(m.party)); err != nil {
 		return err
 	}
-	curve.Weights(weights[:n], m.prf.Derive("dkg weights", digest[:]))
+	c.Weights(weights[:n], m.prf.Derive("dkg weights", digest[:]))
 	// The combination is secret, so it goes through the constant-time multiplication.
-	sum := make([]curve.Scalar, 1)
+	sum := make([]ec.Scalar, 1)
 	for i := range shares {
-		sum[0].MultiplyAdd(&weights[i], &shares[i], &sum[0])
+		c.MultiplyAdd(&sum[0], &weights[i], &shares[i], &sum[0])
 	}
-	sum[0].Negate(&sum[0])
-	curve.BaseMult(points[n:], sum)
+	c.Negate(&sum[0], &sum[0])
+	c.BaseMult(points[n:], sum)
 	clear(sum)
-	weights[n] = curve.ScalarOf(1)
-	ok, err := curve.VarTimeCheck(new(curve.Scalar), weights, points)
+	weights[n] = c.ScalarOf(1)
+	ok, err := c.VarTimeCheck(new(ec.Scalar), weights, points)
 	if err == nil && !ok {
 		return ErrShare
 	}
@@ -137,12 +138,12 @@ func (m *Member) checkShares(shares []curve.Scalar, commitments [][]curve.Eighth
 }
 
 // evaluate returns every polynomial's value at x.
-func evaluate(coefficients [][]curve.Scalar, at ident.Party) []curve.Scalar {
-	x := curve.ScalarOf(uint64(at))
+func evaluate(c ec.Curve, coefficients [][]ec.Scalar, at ident.Party) []ec.Scalar {
+	x := c.ScalarOf(uint32(at))
 	values := slices.Clone(coefficients[len(coefficients)-1])
 	for k := len(coefficients) - 2; k >= 0; k-- {
 		for i := range values {
-			values[i].MultiplyAdd(&values[i], &x, &coefficients[k][i])
+			c.MultiplyAdd(&values[i], &values[i], &x, &coefficients[k][i])
 		}
 	}
 	return values

@@ -8,6 +8,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/frost"
 )
 
@@ -35,6 +36,7 @@ type Transcript struct {
 	Bytes []byte // the encoding that ID is the hash of
 	Run
 	Sharing
+	curve   ec.Curve
 	dealers []dealer
 	origin  origin
 	// Taken is the positions of inherited keys whose labels already had other keys in this epoch.
@@ -109,7 +111,7 @@ func (t *Transcript) extension(c *codec.Codec, form int) {
 // encode sets a transcript's Bytes and ID.
 func (r *Roster) encode(t *Transcript) {
 	t.Bytes = codec.Append(make([]byte, 0, r.size(len(t.Labels))), t.fields)
-	t.ID = r.Identify(t.Bytes)
+	t.ID, t.curve = r.Identify(t.Bytes), r.Curve
 }
 
 // Identify returns the ID of an encoded transcript.
@@ -117,7 +119,7 @@ func (r *Roster) Identify(transcript []byte) ident.Digest { return r.hash("trans
 
 // Parse decodes a transcript, which counts only once its endorsements are verified.
 func (r *Roster) Parse(b []byte) (*Transcript, error) {
-	t := &Transcript{ID: r.Identify(b), Bytes: b}
+	t := &Transcript{ID: r.Identify(b), Bytes: b, curve: r.Curve}
 	if err := codec.Decode(b, t.fields); err != nil {
 		return nil, fmt.Errorf("transcript: %w", err)
 	}
@@ -164,9 +166,9 @@ func (m *Member) Open(t *Transcript) ([]Key, error) {
 	if t.Closes() {
 		return nil, nil
 	}
-	shares := make([]curve.Scalar, len(t.Labels))
+	shares := make([]ec.Scalar, len(t.Labels))
 	defer clear(shares)
-	if err := addTo(shares, t.Shares[m.party-1]); err != nil {
+	if err := addTo(m.Curve, shares, t.Shares[m.party-1]); err != nil {
 		return nil, err
 	}
 	if err := m.unpadAll(shares, t); err != nil {
@@ -178,24 +180,37 @@ func (m *Member) Open(t *Transcript) ([]Key, error) {
 	encoded := make([][]curve.Encoded, len(t.Commitments))
 	for k, row := range t.Commitments {
 		encoded[k] = make([]curve.Encoded, len(row))
-		if err := curve.Encode(encoded[k], row); err != nil {
+		if err := m.Curve.Encode(encoded[k], row); err != nil {
 			return nil, err
 		}
 	}
 	keys := make([]Key, len(shares))
 	var all []byte
 	for i := range keys {
+		if m.Curve.Odd(&t.Commitments[0][i]) { // its ID would stand for its opposite
+			clear(keys)
+			return nil, ErrKey
+		}
 		all = append(all[:0], "oncesig commitments v1"...)
 		for k := range encoded {
-			all = append(all, encoded[k][i][:]...)
+			all = m.Curve.AppendPoint(all, &t.Commitments[k][i], &encoded[k][i])
 		}
 		keys[i] = Key{
-			Secret: frost.NewKeyShare(&shares[i]), ID: ident.Key(encoded[0][i]),
+			Secret: frost.NewKeyShare(m.Curve.Bytes(&shares[i])), ID: ident.Key(encoded[0][i]),
 			Point: t.Commitments[0][i], Public: sha256.Sum256(all),
 		}
 		keys[i].Bond = frost.NewBond(&keys[i].Secret, keys[i].Public)
 	}
 	return keys, nil
+}
+
+// Keys returns the ID of each key.
+func (t *Transcript) Keys() ([]curve.Encoded, error) {
+	if t.Closes() {
+		return nil, nil
+	}
+	ids := make([]curve.Encoded, len(t.Labels))
+	return ids, t.curve.Encode(ids, t.Commitments[0])
 }
 
 // VerificationShares returns the public side of every party's share of key i.
@@ -206,7 +221,7 @@ func (t *Transcript) VerificationShares(i int) ([]curve.Eighth, error) {
 	}
 	out := make([]curve.Eighth, len(t.Shares))
 	for p := range out {
-		if err := curve.Evaluate(out[p:p+1], column, uint8(p+1)); err != nil {
+		if err := t.curve.Evaluate(out[p:p+1], column, uint8(p+1)); err != nil {
 			return nil, err
 		}
 	}

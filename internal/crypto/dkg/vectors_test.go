@@ -10,6 +10,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/seal"
 )
 
@@ -23,8 +24,8 @@ type vectorParty struct {
 	Share       string            `json:"signing_share"`
 }
 
-func hexScalar(s string) curve.Scalar {
-	return *must(new(curve.Scalar).SetCanonicalBytes(must(hex.DecodeString(s))))
+func hexScalar(s string) ec.Scalar {
+	return ec.Scalar(*must(new(curve.Scalar).SetCanonicalBytes(must(hex.DecodeString(s)))))
 }
 
 func hexPoint(s string) curve.Eighth {
@@ -63,23 +64,23 @@ func TestZcashFoundationVector(t *testing.T) {
 		dealer := ident.Party(i + 1)
 		d := &Dealing{Proofs: []Proof{{R: hexPoint(v.Proof[:64]), Z: [32]byte(must(hex.DecodeString(v.Proof[64:])))}}}
 		d.Commitments = [][]curve.Eighth{{hexPoint(v.Commitments[0])}, {hexPoint(v.Commitments[1])}}
-		if err := verifyProofs(nil, dealer, d.Commitments[0], d.Proofs, [32]byte{}); err != nil {
+		if err := verifyProofs(ec.Ed25519, nil, dealer, d.Commitments[0], d.Proofs, [32]byte{}); err != nil {
 			t.Errorf("proof of party %d: %v", dealer, err)
 		}
-		if verifyProofs(nil, dealer+1, d.Commitments[0], d.Proofs, [32]byte{}) == nil {
+		if verifyProofs(ec.Ed25519, nil, dealer+1, d.Commitments[0], d.Proofs, [32]byte{}) == nil {
 			t.Errorf("proof of party %d passes as another's", dealer)
 		}
 		for j, recipient := range parties {
-			share := evaluate([][]curve.Scalar{{hexScalar(v.Constant)}, {hexScalar(v.Coefficient)}}, ident.Party(j+1))
-			if want := recipient.Received[fmt.Sprint(dealer)]; i != j && hex.EncodeToString(share[0].Bytes()) != want {
+			share := evaluate(ec.Ed25519, [][]ec.Scalar{{hexScalar(v.Constant)}, {hexScalar(v.Coefficient)}}, ident.Party(j+1))
+			if want := recipient.Received[fmt.Sprint(dealer)]; i != j && hex.EncodeToString(share[0].Edwards().Bytes()) != want {
 				t.Errorf("share from %d to %d is wrong", dealer, j+1)
 			}
-			d.Shares = append(d.Shares, ciphertexts(share))
+			d.Shares = append(d.Shares, ciphertexts(ec.Ed25519, share))
 		}
 		dealings = append(dealings, d)
 	}
 	var sum Transcript
-	if err := sum.sum(nil, dealings); err != nil {
+	if err := sum.sum(ec.Ed25519, nil, dealings); err != nil {
 		t.Fatal(err)
 	}
 	if got := pointHex(sum.Commitments[0][0]); got != file.Inputs.Key {
@@ -90,7 +91,7 @@ func TestZcashFoundationVector(t *testing.T) {
 			t.Errorf("share or verification share of party %d is wrong", i+1)
 		}
 		m := new(Roster).Member(ident.Party(i+1), nil, nil, seal.Key{})
-		if err := m.checkShares([]curve.Scalar{hexScalar(v.Share)}, sum.Commitments, ident.Digest{}); err != nil {
+		if err := m.checkShares([]ec.Scalar{hexScalar(v.Share)}, sum.Commitments, ident.Digest{}); err != nil {
 			t.Errorf("party %d: %v", i+1, err)
 		}
 	}

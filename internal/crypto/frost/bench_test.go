@@ -88,10 +88,10 @@ func BenchmarkStep(b *testing.B) {
 	b.Run("Combine", func(b *testing.B) { reportV(b, n, func() { must(FROST3.Combine(x.bySigner)) }) })
 	b.Run("Prepare", func(b *testing.B) { reportV(b, n, func() { must(FROST3.Prepare(lane, x.reqs)) }) })
 	b.Run("Sign", func(b *testing.B) { reportV(b, n, func() { x.signAll(round, 0, pairs, shares) }) })
-	b.Run("Finish", func(b *testing.B) { reportV(b, n, func() { Finish(cands, [32]byte{}) }) })
+	b.Run("Finish", func(b *testing.B) { reportV(b, n, func() { FROST3.Finish(cands, [32]byte{}) }) })
 	for i := range x.reqs {
 		x.keys[i], x.reqs[i].Key = x.keys[0], x.keys[0].id
 	}
 	cands = x.candidates()
-	b.Run("FinishOneKey", func(b *testing.B) { reportV(b, n, func() { Finish(cands, [32]byte{}) }) })
+	b.Run("FinishOneKey", func(b *testing.B) { reportV(b, n, func() { FROST3.Finish(cands, [32]byte{}) }) })
 }

@@ -49,6 +49,6 @@ type bondText [len(bondLabel) + 64]byte
 func (text *bondText) set(k *KeyShare, public *[32]byte) []byte {
 	copy(text[:], bondLabel)
 	copy(text[len(bondLabel):], public[:])
-	copy(text[len(bondLabel)+len(public):], k.s.Bytes())
+	copy(text[len(bondLabel)+len(public):], k.s[:])
 	return text[:]
 }

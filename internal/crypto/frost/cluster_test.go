@@ -1,15 +1,17 @@
 package frost
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 )
 
-var bindings = []Binding{RFC9591, FROST3}
+var bindings = []Binding{RFC9591, FROST3, BIP445}
 
 func eachBinding(t *testing.T, test func(*testing.T, Binding)) {
 	t.Helper()
@@ -25,21 +27,36 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func randomScalar(rng *rand.ChaCha8) curve.Scalar {
+func randomScalar(c ec.Curve, rng *rand.ChaCha8) ec.Scalar {
 	var wide [64]byte
 	must(rng.Read(wide[:]))
-	return curve.WideScalar(&wide)
+	if c == ec.Secp256k1 {
+		return c.Uniform((*[32]byte)(wide[:]))
+	}
+	return ec.Scalar(curve.WideScalar(&wide))
 }
 
-func baseMult(s curve.Scalar) curve.Eighth {
+func baseMult(s curve.Scalar) curve.Eighth { return baseMultOn(ec.Ed25519, ec.Scalar(s)) }
+
+func baseMultOn(c ec.Curve, s ec.Scalar) curve.Eighth {
 	var out [1]curve.Eighth
-	curve.BaseMult(out[:], []curve.Scalar{s})
+	c.BaseMult(out[:], []ec.Scalar{s})
 	return out[0]
 }
 
-func encode(p curve.Eighth) curve.Encoded {
+func encode(p curve.Eighth) curve.Encoded { return encodeOn(ec.Ed25519, p) }
+
+func encodeOn(c ec.Curve, p curve.Eighth) curve.Encoded {
 	var out [1]curve.Encoded
-	return must(&out, curve.Encode(out[:], []curve.Eighth{p}))[0]
+	return must(&out, c.Encode(out[:], []curve.Eighth{p}))[0]
+}
+
+// accepted asks crypto/ed25519, or the verifier that BIP 340's vectors test.
+func (b Binding) accepted(key curve.Encoded, message []byte, signature Signature) bool {
+	if b == BIP445 {
+		return b.Verify(key, "", message, signature)
+	}
+	return ed25519.Verify(key[:], message, signature[:])
 }
 
 // dealtKey is a 4-of-7 key from a trusted dealer. Index 0 is the whole key.
@@ -49,21 +66,22 @@ type dealtKey struct {
 	points [8]curve.Eighth
 }
 
-func deal(rng *rand.ChaCha8) *dealtKey {
+func deal(c ec.Curve, rng *rand.ChaCha8) *dealtKey {
 	var k dealtKey
-	var values [8]curve.Scalar
+	var values [8]ec.Scalar
 	for range 4 {
-		coefficient := randomScalar(rng)
+		coefficient := randomScalar(c, rng)
 		for id := range values {
-			x := curve.ScalarOf(uint64(id))
-			values[id].MultiplyAdd(&values[id], &x, &coefficient)
+			c.MultiplyAdd(&values[id], &values[id], new(c.ScalarOf(uint32(id))), &coefficient)
 		}
 	}
-	curve.BaseMult(k.points[:], values[:])
-	for id := range values {
-		k.shares[id] = NewKeyShare(&values[id])
+	if c.BaseMult(k.points[:], values[:]); c.Odd(&k.points[0]) {
+		return deal(c, rng)
 	}
-	k.id = encode(k.points[0])
+	for id := range values {
+		k.shares[id] = NewKeyShare(c.Bytes(&values[id]))
+	}
+	k.id = encodeOn(c, k.points[0])
 	return &k
 }
 
@@ -83,13 +101,13 @@ func newBatch(b Binding, signers []uint8, n int) *batch {
 	for _, signer := range signers {
 		var seed Seed
 		must(rng.Read(seed[:]))
-		block, commitments := NewNonces(&seed, []byte{signer}), make([]Commitment, n)
+		block, commitments := b.NewNonces(&seed, []byte{signer}), make([]Commitment, n)
 		block.Commit(commitments)
 		x.nonces, x.bySigner = append(x.nonces, block), append(x.bySigner, commitments)
 	}
 	combined, width := must(b.Combine(x.bySigner)), b.Width(len(signers))
 	for i := range n {
-		key, message := deal(rng), fmt.Appendf(nil, "%032d", i)
+		key, message := deal(b.Curve(), rng), fmt.Appendf(nil, "%032d", i)
 		x.keys = append(x.keys, key)
 		x.reqs = append(x.reqs, Request{Key: key.id, Message: message, MessageHash: sha256.Sum256(message), Commitments: combined[i*width:][:width]})
 	}
@@ -113,7 +131,7 @@ func (x *batch) candidates() []Candidate {
 	round := must(x.binding.Prepare(x.signers, x.reqs))
 	cands := make([]Candidate, len(x.reqs))
 	for i, req := range x.reqs {
-		z, _ := FROST3.Sum(x.shares(round, i))
+		z, _ := x.binding.Sum(x.shares(round, i))
 		_, r := round.GroupCommitment(i)
 		cands[i] = Candidate{Key: req.Key, KeyPoint: x.keys[i].points[0], R: r, Z: z, Message: req.Message}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 )
 
 // Combine turns bySigner[s][i], signer s's commitment for signature i, into
@@ -30,12 +31,12 @@ func (b Binding) Combine(bySigner [][]Commitment) ([]Commitment, error) {
 			return nil, &CulpritError{Index: s}
 		}
 	}
-	if b == FROST3 {
-		return sumCommitments(points)
+	if b.Summed() {
+		return sumCommitments(b.Curve(), points)
 	}
 	out := make([]Commitment, n*len(bySigner))
 	for s, own := range bySigner {
-		if curve.Validate(points[s]) != nil {
+		if b.Curve().Validate(points[s]) != nil {
 			return nil, &CulpritError{Index: s}
 		}
 		for i := range own {
@@ -45,9 +46,9 @@ func (b Binding) Combine(bySigner [][]Commitment) ([]Commitment, error) {
 	return out, nil
 }
 
-func sumCommitments(points [][]curve.Eighth) ([]Commitment, error) {
+func sumCommitments(c ec.Curve, points [][]curve.Eighth) ([]Commitment, error) {
 	sums := points[0]
-	if bad, ok := errors.AsType[*curve.PointError](curve.Sum(sums, points)); ok {
+	if bad, ok := errors.AsType[*curve.PointError](c.Sum(sums, points)); ok {
 		return nil, &CulpritError{Index: bad.Row}
 	}
 	if anyIdentity(sums) {
@@ -80,7 +81,7 @@ func (b Binding) Blame(signers []uint8, req Request, own []Commitment, verificat
 	if err != nil {
 		return nil, r, err
 	}
-	if err := round.checkCombined(own); err != nil {
+	if err := round.checkCombined(own, req.Commitments); err != nil {
 		return nil, r, err
 	}
 	for s, signer := range signers {
@@ -96,30 +97,37 @@ func (b Binding) Blame(signers []uint8, req Request, own []Commitment, verificat
 }
 
 // checkCombined checks that the first signature's commitments came from own.
-func (r *Round) checkCombined(own []Commitment) error {
+func (r *Round) checkCombined(own, given []Commitment) error {
 	combined, err := r.binding.Combine(slices.Collect(slices.Chunk(own, 1)))
 	if err != nil {
 		return err
 	}
 	list := make([]curve.Encoded, 2*len(combined))
-	if err := curve.Encode(list, appendPoints(nil, combined)); err != nil {
+	if err := r.curve.Encode(list, appendPoints(nil, combined)); err != nil {
 		return err
 	}
-	if !slices.Equal(list, r.list(0)) {
+	sameSigns := func(a, b Commitment) bool {
+		return r.curve.Odd(&a.D) == r.curve.Odd(&b.D) && r.curve.Odd(&a.E) == r.curve.Odd(&b.E)
+	}
+	if !slices.Equal(list, r.list(0)) || !slices.EqualFunc(combined, given, sameSigns) {
 		return ErrMismatch
 	}
 	return nil
 }
 
-// checkShare tests z·B = D + ρ·E + c·λ·(PK + tweak·B) for the first signature.
+// checkShare tests z·B = ±(D + ρ·E) + c·λ·(±PK + offset·B) for the first signature.
 func (r *Round) checkShare(s int, own *Commitment, verification *curve.Eighth, share *Share) (bool, error) {
-	z, canonical := share.scalar()
+	c := r.curve
+	z, canonical := share.scalar(c)
 	if !canonical {
 		return false, nil
 	}
-	weight, tweak := r.challenges[0], r.tweak(0)
-	weight.Multiply(&weight, &r.lambdas[s])
-	return curve.VarTimeCheck(z.MultiplyAdd(&weight, &tweak, z.Negate(&z)),
-		[]curve.Scalar{curve.ScalarOf(1), *r.factor(0, s), weight},
-		[]curve.Eighth{own.D, own.E, *verification})
+	tweak := r.tweak(0)
+	scalars := []ec.Scalar{c.ScalarOf(1), *r.factor(0, s), r.challenges[0]}
+	weight := c.Multiply(&scalars[2], &scalars[2], &r.lambdas[s])
+	c.MultiplyAdd(&z, weight, &tweak.Offset, c.Negate(&z, &z))
+	negateIf(c, r.odd[0], &scalars[0])
+	negateIf(c, r.odd[0], &scalars[1])
+	negateIf(c, tweak.Negated, weight)
+	return c.VarTimeCheck(&z, scalars, []curve.Eighth{own.D, own.E, *verification})
 }

@@ -1,19 +1,44 @@
 package frost
 
 import (
+	"cmp"
+	"iter"
+
 	"filippo.io/edwards25519"
 
+	"keelway.example/oncesig/internal/crypto/bitcoin"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 )
 
 // MaxPath is the longest path of a derived key, in bytes.
 const MaxPath = 128
 
-// Child is a derived key: its parent plus Tweak·B (rule 25). The Lagrange
-// coefficients sum to one, so each signer adds the whole tweak to its share.
+// Tweak leads from a key to its child: negate it if Negated, and add Offset·B (rule 25). The
+// Lagrange coefficients sum to one, so each signer does the same to its share.
+type Tweak struct {
+	Offset  ec.Scalar
+	Negated bool // only under BIP 445
+}
+
+// apply returns what the tweak makes of a share, over that.
+func (t *Tweak) apply(c ec.Curve, share *ec.Scalar) *ec.Scalar {
+	return c.Add(share, negateIf(c, t.Negated, share), &t.Offset)
+}
+
+// negateIf works in place. Its condition is always public.
+func negateIf(c ec.Curve, negated bool, s *ec.Scalar) *ec.Scalar {
+	if negated {
+		c.Negate(s, s)
+	}
+	return s
+}
+
+// Child is a derived key. Its Key is the identity if the path leads to none.
 type Child struct {
 	Key   curve.Encoded
-	Tweak curve.Scalar
+	Tweak Tweak
+	Via   []curve.Encoded // the keys on the way from the parent, if the path has several steps
 }
 
 // Lineage is what a child is derived from.
@@ -23,15 +48,19 @@ type Lineage struct {
 	Path   string       // 1 to MaxPath bytes
 }
 
-func tweak(h *curve.Hasher, dst *curve.Scalar, parent *curve.Encoded, path string) {
+func tweak(h *curve.Hasher, dst *ec.Scalar, parent *curve.Encoded, path string) {
 	if len(path) == 0 || len(path) > MaxPath {
 		panic("frost: a path's length was not checked")
 	}
-	h.Add(dst, []byte("oncesig child key v1"), parent[:], []byte{byte(len(path))}, []byte(path))
+	h.Add(dst.Edwards(), []byte("oncesig child key v1"), parent[:], []byte{byte(len(path))}, []byte(path))
 }
 
 // Derive returns the child of each lineage.
-func Derive(from []Lineage) ([]Child, error) {
+func (b Binding) Derive(from []Lineage) ([]Child, error) {
+	if b == BIP445 {
+		children, _, err := deriveTaproot(from)
+		return children, err
+	}
 	work := getScratch()
 	defer work.release()
 	n := len(from)
@@ -41,7 +70,7 @@ func Derive(from []Lineage) ([]Child, error) {
 		points[1][i] = from[i].Point
 	}
 	work.hasher.Flush()
-	curve.BaseMult(points[0], tweaks)
+	ec.Ed25519.BaseMult(points[0], tweaks)
 	if err := curve.Sum(points[0], points); err != nil {
 		return nil, err
 	}
@@ -50,16 +79,22 @@ func Derive(from []Lineage) ([]Child, error) {
 		return nil, err
 	}
 	for i := range children {
-		children[i] = Child{Key: keys[i], Tweak: tweaks[i]}
+		children[i] = Child{Key: keys[i], Tweak: Tweak{Offset: tweaks[i]}}
 	}
 	return children, nil
 }
 
 // ChildOf derives one key from its parent's encoding, at several times the cost
-// of [Derive]. The empty path gives the parent.
+// of [Binding.Derive]. The empty path gives the parent.
 func (b Binding) ChildOf(parent curve.Encoded, path string) (Child, error) {
 	child := Child{Key: parent}
 	if path == "" {
+		return child, nil
+	}
+	if b == BIP445 {
+		if child = b.SignersOf([]Order{{Key: parent, Path: path}})[0]; child.Key.IsIdentity() {
+			return Child{}, cmp.Or(b.CheckPath(path), curve.ErrInvalidPoint)
+		}
 		return child, nil
 	}
 	p, err := new(edwards25519.Point).SetBytes(parent[:])
@@ -67,8 +102,38 @@ func (b Binding) ChildOf(parent curve.Encoded, path string) (Child, error) {
 		return Child{}, curve.ErrInvalidPoint
 	}
 	var h curve.Hasher
-	tweak(&h, &child.Tweak, &parent, path)
+	tweak(&h, &child.Tweak.Offset, &parent, path)
 	h.Flush()
-	child.Key = curve.Encoded(p.Add(p, new(edwards25519.Point).ScalarBaseMult(&child.Tweak)).Bytes())
+	child.Key = curve.Encoded(p.Add(p, new(edwards25519.Point).ScalarBaseMult(child.Tweak.Offset.Edwards())).Bytes())
 	return child, nil
+}
+
+// CheckPath refuses a path that the binding gives no meaning. Ed25519's paths are any text.
+func (b Binding) CheckPath(path string) error {
+	if b != BIP445 {
+		return nil
+	}
+	_, err := bitcoin.ParsePath(path)
+	return err
+}
+
+// Trunk is the path of the key that a path's last step commits to, if that makes a Taproot output, and else the path itself.
+func (b Binding) Trunk(path string) string {
+	if b != BIP445 {
+		return path
+	}
+	return bitcoin.Indexes(path)
+}
+
+// Above yields the paths of the keys that a path's [Binding.Trunk] is or descends from, the empty one first.
+func (b Binding) Above(path string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		trunk := b.Trunk(path)
+		more := yield("")
+		for end := 1; more && end <= len(trunk); end++ {
+			if end == len(trunk) || b == BIP445 && trunk[end] == '/' {
+				more = yield(trunk[:end])
+			}
+		}
+	}
 }

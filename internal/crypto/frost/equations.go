@@ -4,31 +4,36 @@ import (
 	"crypto/sha256"
 
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 )
 
 // equation is w·R + w·c·A = w·z·B for one signature, where w is a random weight.
-// For a child, A is the parent and z is less c·tweak, so that all of a parent's
+// For a child, A is the parent, z is less c·offset and c has the tweak's sign, so that all of a parent's
 // children share one term.
 type equation struct {
 	owner       int // the caller's number for it
 	key         *curve.Encoded
 	keyPoint, r *curve.Eighth
-	sum         Share        // the signature's second half
-	w, c, z     curve.Scalar // c and z are multiplied by w once weighed
+	sum         Share     // the signature's second half
+	w, c, z     ec.Scalar // c and z are multiplied by w once weighed
 }
 
 // equations is a batch of signatures to verify.
-type equations struct{ *scratch }
+type equations struct {
+	*scratch
+	curve ec.Curve
+}
 
-func newEquations(work *scratch) equations {
+func newEquations(c ec.Curve, work *scratch) equations {
 	work.list = work.list[:0]
-	return equations{work}
+	return equations{work, c}
 }
 
 // add takes an equation that lacks its weight, and the tweak of its child or zero.
-func (b equations) add(e equation, tweak curve.Scalar) {
-	if tweak != (curve.Scalar{}) {
-		e.z.Subtract(&e.z, tweak.Multiply(&tweak, &e.c))
+func (b equations) add(e equation, tweak Tweak) {
+	if tweak != (Tweak{}) {
+		b.curve.Subtract(&e.z, &e.z, b.curve.Multiply(&tweak.Offset, &tweak.Offset, &e.c))
+		negateIf(b.curve, tweak.Negated, &e.c)
 	}
 	b.list = append(b.list, e)
 }
@@ -46,32 +51,32 @@ func (b equations) weigh(entropy [32]byte) {
 	text := append(b.text[:0], "oncesig batch verification v1"...)
 	text = append(text, entropy[:]...)
 	for j := range b.list {
-		text = append(text, b.list[j].c.Bytes()...) // covers R, key and message
+		text = b.curve.AppendScalar(text, &b.list[j].c) // covers R, key and message
 		text = append(text, b.list[j].sum[:]...)
 	}
 	b.text = text
 	weights := resize(&b.scalars, len(b.list))
-	curve.Weights(weights, sha256.Sum256(text))
+	b.curve.Weights(weights, sha256.Sum256(text))
 	for j := range b.list {
 		e := &b.list[j]
 		e.w = weights[j]
-		e.c.Multiply(&e.c, &e.w)
-		e.z.Multiply(&e.z, &e.w)
+		b.curve.Multiply(&e.c, &e.c, &e.w)
+		b.curve.Multiply(&e.z, &e.z, &e.w)
 	}
 }
 
 // hold reports whether some equations hold in sum. Those with one key share its
 // term, which is two thirds of an equation's cost.
 func (b equations) hold(some []equation) bool {
-	var sum curve.Scalar
+	var sum ec.Scalar
 	scalars := resize(&b.scalars, 2*len(some))[:0]
 	points := resize(&b.points, 2*len(some))[:0]
 	clear(b.terms)
 	for j := range some {
 		e := &some[j]
-		sum.Add(&sum, &e.z)
+		b.curve.Add(&sum, &sum, &e.z)
 		if at, seen := b.terms[*e.key]; seen {
-			scalars[at].Add(&scalars[at], &e.c)
+			b.curve.Add(&scalars[at], &scalars[at], &e.c)
 			continue
 		}
 		b.terms[*e.key] = len(scalars)
@@ -82,7 +87,7 @@ func (b equations) hold(some []equation) bool {
 		scalars = append(scalars, some[j].w)
 		points = append(points, *some[j].r)
 	}
-	ok, err := curve.VarTimeCheck(sum.Negate(&sum), scalars, points)
+	ok, err := b.curve.VarTimeCheck(b.curve.Negate(&sum, &sum), scalars, points)
 	return ok && err == nil
 }
 

@@ -3,10 +3,10 @@ package frost
 import (
 	"crypto/sha256"
 
-	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 )
 
-// Fingerprint is a hash of every public scalar in the shares of one signature. Two shares
+// Fingerprint is a hash of every public scalar and sign in the shares of one signature. Two shares
 // under one nonce and key share are equal if their signers computed the same fingerprint.
 type Fingerprint [16]byte
 
@@ -19,7 +19,7 @@ func (r *Round) Fingerprints(first, n int) []Fingerprint {
 	var room [32 * mostScalars]byte
 	text := append(room[:0], "oncesig scalars v2"...)
 	for s := range r.lambdas {
-		text = append(text, r.lambdas[s].Bytes()...)
+		text = r.curve.AppendScalar(text, &r.lambdas[s])
 	}
 	common := sha256.Sum256(text)
 
@@ -27,11 +27,15 @@ func (r *Round) Fingerprints(first, n int) []Fingerprint {
 	for i := first; i < first+n; i++ {
 		text = append(text[:0], common[:]...)
 		for k := range r.factors {
-			text = append(text, r.factors[k][i].Bytes()...)
+			text = r.curve.AppendScalar(text, &r.factors[k][i])
 		}
-		text = append(text, r.challenges[i].Bytes()...)
-		if tweak := r.tweak(i); tweak != (curve.Scalar{}) {
-			text = append(text, tweak.Bytes()...)
+		text = r.curve.AppendScalar(text, &r.challenges[i])
+		tweak := r.tweak(i)
+		if tweak.Offset != (ec.Scalar{}) {
+			text = r.curve.AppendScalar(text, &tweak.Offset)
+		}
+		if r.odd[i] || tweak.Negated { // two shares that differed only in a sign would give a secret away
+			text = append(text, flag(r.odd[i]), flag(tweak.Negated))
 		}
 		work.digester.Add(&digests[i-first], text)
 	}

@@ -1,28 +1,28 @@
 package frost
 
-import "keelway.example/oncesig/internal/crypto/curve"
+import (
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
+)
 
-func (s *Share) scalar() (z curve.Scalar, canonical bool) {
-	_, err := z.SetCanonicalBytes(s[:])
-	return z, err == nil
+func (s *Share) scalar(c ec.Curve) (z ec.Scalar, canonical bool) {
+	canonical = c.SetBytes(&z, (*[32]byte)(s))
+	return z, canonical
 }
 
 // Sum adds the shares of one signature. It reports false if there are none, or
 // if one is not a canonical scalar.
 func (b Binding) Sum(shares []Share) (Share, bool) {
-	z, ok := sum(shares)
-	return Share(z.Bytes()), ok
-}
-
-func sum(shares []Share) (total curve.Scalar, ok bool) {
+	c := b.Curve()
+	var total ec.Scalar
 	for i := range shares {
-		z, canonical := shares[i].scalar()
+		z, canonical := shares[i].scalar(c)
 		if !canonical {
-			return curve.Scalar{}, false
+			return Share{}, false
 		}
-		total.Add(&total, &z)
+		c.Add(&total, &total, &z)
 	}
-	return total, len(shares) > 0
+	return c.Bytes(&total), len(shares) > 0
 }
 
 func join(r *curve.Encoded, z *Share) (s Signature) {
@@ -42,34 +42,34 @@ type Candidate struct {
 
 // Finish verifies candidates as a batch, and returns the signature of each
 // valid one; the others are left zero. Key and R of a valid signature are in
-// the prime-order subgroup and not the identity, so every Ed25519 verifier
+// the prime-order subgroup and not the identity, so every verifier
 // accepts it. The entropy must be unknown to whoever supplied the candidates.
-func Finish(cands []Candidate, entropy [32]byte) (sigs []Signature, valid []bool) {
+func (b Binding) Finish(cands []Candidate, entropy [32]byte) (sigs []Signature, valid []bool) {
 	sigs, valid = make([]Signature, len(cands)), make([]bool, len(cands))
-	verify(cands, entropy, func(i int, v Verified) { sigs[i], valid[i] = v.Signature, true })
+	b.verify(cands, entropy, func(i int, v Verified) { sigs[i], valid[i] = v.Signature, true })
 	return sigs, valid
 }
 
 // verify calls accept for each valid candidate.
-func verify(cands []Candidate, entropy [32]byte, accept func(int, Verified)) {
+func (b Binding) verify(cands []Candidate, entropy [32]byte, accept func(int, Verified)) {
 	work := getScratch()
 	defer work.release()
 	points := resize(&work.points, 2*len(cands))
 	for i := range cands {
 		points[2*i], points[2*i+1] = cands[i].R, cands[i].KeyPoint
 	}
-	encoded := encodeOrIdentity(points)
-	signers := childrenOf(cands, points)
+	encoded := encodeOrIdentity(b.Curve(), points)
+	signers := b.childrenOf(cands, points)
 	challenges := resize(&work.scalars, len(cands))
 	for i := range cands {
-		challenge(&work.hasher, &challenges[i], &encoded[2*i], &signers[i].Key, cands[i].Message)
+		b.challenge(work, &challenges[i], &encoded[2*i], &signers[i].Key, cands[i].Message)
 	}
 	work.hasher.Flush()
-	batch := newEquations(work)
+	batch := newEquations(b.Curve(), work)
 	for i := range cands {
 		r := &encoded[2*i]
 		key := &encoded[2*i+1]
-		if z, canonical := cands[i].Z.scalar(); canonical && *key == cands[i].Key && !key.IsIdentity() && !r.IsIdentity() {
+		if z, canonical := cands[i].Z.scalar(b.Curve()); canonical && *key == cands[i].Key && !key.IsIdentity() && !r.IsIdentity() && !signers[i].Key.IsIdentity() {
 			c := &cands[i]
 			batch.add(equation{owner: i, key: key, keyPoint: &c.KeyPoint, r: &c.R, c: challenges[i], z: z, sum: c.Z}, signers[i].Tweak)
 		}
@@ -80,11 +80,17 @@ func verify(cands []Candidate, entropy [32]byte, accept func(int, Verified)) {
 }
 
 // encodeOrIdentity encodes points, with the identity in place of invalid ones.
-func encodeOrIdentity(points []curve.Eighth) []curve.Encoded {
+// An odd point counts as invalid, since its encoding stands for its opposite.
+func encodeOrIdentity(c ec.Curve, points []curve.Eighth) []curve.Encoded {
+	for i := range points {
+		if c.Odd(&points[i]) {
+			points[i] = curve.Eighth{32: 1}
+		}
+	}
 	encoded := make([]curve.Encoded, len(points))
-	for curve.Encode(encoded, points) != nil {
+	for c.Encode(encoded, points) != nil {
 		for i := range points {
-			if curve.Validate(points[i:i+1]) != nil {
+			if c.Validate(points[i:i+1]) != nil {
 				points[i] = curve.Eighth{32: 1}
 			}
 		}
@@ -94,7 +100,7 @@ func encodeOrIdentity(points []curve.Eighth) []curve.Encoded {
 
 // childrenOf returns the key that each candidate is to verify under. It derives
 // children from points that are valid. Whether those are the parents is checked later.
-func childrenOf(cands []Candidate, points []curve.Eighth) []Child {
+func (b Binding) childrenOf(cands []Candidate, points []curve.Eighth) []Child {
 	signers := make([]Child, len(cands))
 	var from []Lineage
 	var derived []int
@@ -108,7 +114,7 @@ func childrenOf(cands []Candidate, points []curve.Eighth) []Child {
 	if from == nil {
 		return signers
 	}
-	children, err := Derive(from)
+	children, err := b.Derive(from)
 	if err != nil {
 		panic(err)
 	}

@@ -1,6 +1,9 @@
 package frost
 
-import "keelway.example/oncesig/internal/crypto/curve"
+import (
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
+)
 
 // Order is a signature as a coordinator knows it. None of it need be valid.
 type Order struct {
@@ -24,7 +27,7 @@ type Forecast struct {
 func (b Binding) Forecast(signers []uint8, orders []Order) *Forecast {
 	f := &Forecast{orders: orders, places: make([]int, len(orders))}
 	reqs := make([]Request, 0, len(orders))
-	for i, signer := range SignersOf(orders) {
+	for i, signer := range b.SignersOf(orders) {
 		if signer.Key.IsIdentity() {
 			continue
 		}
@@ -35,14 +38,17 @@ func (b Binding) Forecast(signers []uint8, orders []Order) *Forecast {
 	var err error
 	f.round, err = b.Prepare(signers, reqs)
 	if err != nil { // the signers or the commitments are bad, and each signer will find that too
-		f.round = new(Round)
+		f.round = &Round{binding: b}
 		clear(f.places)
 	}
 	return f
 }
 
 // SignersOf returns the key that each order's signature verifies under, or the identity if there is none.
-func SignersOf(orders []Order) []Child {
+func (b Binding) SignersOf(orders []Order) []Child {
+	if b == BIP445 {
+		return taprootSigners(orders)
+	}
 	work := getScratch()
 	defer work.release()
 	signers := make([]Child, len(orders))
@@ -65,9 +71,9 @@ func SignersOf(orders []Order) []Child {
 		return signers
 	}
 	work.hasher.Flush()
-	curve.VarTimeShift(keys, tweaks[:len(keys)])
+	curve.VarTimeShift(keys, ec.Edwards(tweaks[:len(keys)]))
 	for j, i := range derived {
-		signers[i] = Child{Key: keys[j], Tweak: tweaks[j]}
+		signers[i] = Child{Key: keys[j], Tweak: Tweak{Offset: tweaks[j]}}
 	}
 	return signers
 }
@@ -91,7 +97,7 @@ type Reply struct {
 	Shares   []Share
 }
 
-// Verified is a signature that every Ed25519 verifier accepts, if Valid. Otherwise it is zero.
+// Verified is a signature that every verifier accepts, if Valid. Otherwise it is zero.
 type Verified struct {
 	Valid     bool
 	Signature Signature
@@ -111,6 +117,6 @@ func (f *Forecast) Finish(replies []Reply, entropy [32]byte) []Verified {
 		}
 	}
 	verified := make([]Verified, len(replies))
-	verify(cands, entropy, func(j int, v Verified) { verified[j] = v })
+	f.round.binding.verify(cands, entropy, func(j int, v Verified) { verified[j] = v })
 	return verified
 }

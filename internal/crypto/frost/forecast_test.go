@@ -1,6 +1,7 @@
 package frost
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"reflect"
 	"strings"
@@ -12,7 +13,7 @@ import (
 // A client chooses the key and the path, and its request shares a batch with those of others.
 func TestABadOrderSpoilsNoOtherFingerprint(t *testing.T) {
 	commitments := make([]Commitment, 2)
-	NewNonces(&Seed{}, nil).Commit(commitments)
+	FROST3.NewNonces(&Seed{}, nil).Commit(commitments)
 	var key [1]curve.Encoded
 	if err := curve.Encode(key[:], []curve.Eighth{commitments[0].D}); err != nil {
 		t.Fatal(err)
@@ -43,7 +44,7 @@ func (x *batch) orders() []Order {
 
 // underChild has a child sign request i.
 func (x *batch) underChild(orders []Order, i int, path string) {
-	child := must(FROST3.ChildOf(x.keys[i].id, path))
+	child := must(x.binding.ChildOf(x.keys[i].id, path))
 	orders[i].Path = path
 	x.reqs[i].Key = child.Key
 	x.reqs[i].Tweak = child.Tweak
@@ -62,7 +63,7 @@ func TestAForecastVerifiesExactlyTheSoundReplies(t *testing.T) {
 	const n = 12
 	lies := map[string]func(*Order, *Reply){
 		"a wrong share":     func(_ *Order, r *Reply) { r.Shares[1][0] ^= 1 },
-		"a share too large": func(_ *Order, r *Reply) { r.Shares[1][31] = 0xff },
+		"a share too large": func(_ *Order, r *Reply) { r.Shares[1] = Share(bytes.Repeat([]byte{0xff}, 32)) },
 		"no shares":         func(_ *Order, r *Reply) { r.Shares = nil },
 		"no point":          func(_ *Order, r *Reply) { r.KeyPoint[0] ^= 1 },
 		"another message":   func(o *Order, _ *Reply) { o.Message = []byte("other") },
@@ -77,15 +78,15 @@ func TestAForecastVerifiesExactlyTheSoundReplies(t *testing.T) {
 			for _, spoiled := range []int{3, 4} {
 				orders := x.orders()
 				for i := 0; i < n; i += 3 {
-					x.underChild(orders, i, "child")
+					x.underChild(orders, i, "7/tr")
 				}
 				replies := x.replies()
 				lie(&orders[spoiled], &replies[spoiled])
 				replies = replies[1:] // a member withheld its share of the first
 				for j, v := range b.Forecast(lane, orders).Finish(replies, [32]byte{}) {
 					req := x.reqs[replies[j].Order]
-					sound := v.Valid && v.Key == req.Key && encode(v.R) == curve.Encoded(v.Signature[:]) &&
-						ed25519.Verify(req.Key[:], req.Message, v.Signature[:])
+					sound := v.Valid && v.Key == req.Key && encodeOn(b.Curve(), v.R) == curve.Encoded(v.Signature[:]) &&
+						b.accepted(req.Key, req.Message, v.Signature)
 					if bad := replies[j].Order == spoiled; sound == bad || bad && v != (Verified{}) {
 						t.Errorf("with %s in order %d, order %d gave %+v", name, spoiled, replies[j].Order, v)
 					}
@@ -103,7 +104,7 @@ func TestNoOtherKeysPointIsTaken(t *testing.T) {
 	if got := FROST3.Forecast(lane, orders).Finish(x.replies(), [32]byte{}); got[0].Valid || !got[1].Valid {
 		t.Errorf("a forecast gave %+v", got)
 	}
-	if _, valid := Finish(x.candidates(), [32]byte{}); valid[0] || !valid[1] {
+	if _, valid := FROST3.Finish(x.candidates(), [32]byte{}); valid[0] || !valid[1] {
 		t.Errorf("Finish gave %v", valid)
 	}
 }

@@ -48,7 +48,7 @@ func askNoble(t *testing.T, x *batch, round *Round) (answer nobleAnswer) {
 			signer.Share = new(x.share(round, 0, s))[:]
 		} else {
 			nonce := x.nonces[s].Pair(0)
-			signer.Secret, signer.Hiding, signer.Binding = x.keys[0].shares[id].s.Bytes(), nonce.d.Bytes(), nonce.e.Bytes()
+			signer.Secret, signer.Hiding, signer.Binding = x.keys[0].shares[id].s[:], nonce.d.Edwards().Bytes(), nonce.e.Edwards().Bytes()
 		}
 		job.Signers = append(job.Signers, signer)
 	}

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 )
 
 var (
@@ -100,9 +101,9 @@ func TestCancellingSumsAreRefused(t *testing.T) {
 }
 
 func TestSmallOrderPartChangesNothing(t *testing.T) {
-	eachBinding(t, func(t *testing.T, b Binding) {
+	for _, b := range []Binding{RFC9591, FROST3} {
 		x := newBatch(b, lane, 3)
-		want, _ := Finish(x.candidates(), [32]byte{})
+		want, _ := FROST3.Finish(x.candidates(), [32]byte{})
 		addTorsion(&x.reqs[0].Commitments[0].D)
 		addTorsion(&x.reqs[1].Commitments[0].E)
 		if err := must(b.Prepare(lane, x.reqs)).CheckOwn(0, lane[0], &x.bySigner[0][0]); err != nil {
@@ -111,10 +112,10 @@ func TestSmallOrderPartChangesNothing(t *testing.T) {
 		cands := x.candidates()
 		addTorsion(&cands[2].R)
 		addTorsion(&cands[2].KeyPoint)
-		if got, valid := Finish(cands, [32]byte{}); !slices.Equal(got, want) || slices.Contains(valid, false) {
+		if got, valid := FROST3.Finish(cands, [32]byte{}); !slices.Equal(got, want) || slices.Contains(valid, false) {
 			t.Errorf("got %x, valid %v, want %x", got, valid, want)
 		}
-	})
+	}
 }
 
 func TestCheckOwn(t *testing.T) {
@@ -130,7 +131,7 @@ func TestCheckOwn(t *testing.T) {
 
 func TestThreeSignersAreTooFew(t *testing.T) {
 	eachBinding(t, func(t *testing.T, b Binding) {
-		if _, valid := Finish(newBatch(b, lane[:3], 1).candidates(), [32]byte{}); valid[0] {
+		if _, valid := b.Finish(newBatch(b, lane[:3], 1).candidates(), [32]byte{}); valid[0] {
 			t.Error("three shares made a signature")
 		}
 	})
@@ -171,7 +172,7 @@ func TestNoncesAreWiped(t *testing.T) {
 }
 
 func TestPairsAreThoseOfPair(t *testing.T) {
-	block := NewNonces(&Seed{1}, nil)
+	block := FROST3.NewNonces(&Seed{1}, nil)
 	for _, n := range []int{0, 1, 2, 3, 8, 9, 43, 300} {
 		pairs := make([]Nonce, n)
 		block.Pairs(pairs, 3*n)
@@ -184,11 +185,11 @@ func TestPairsAreThoseOfPair(t *testing.T) {
 }
 
 func TestNoncesDependOnSeedSerialAndOffset(t *testing.T) {
-	seen := map[curve.Scalar]bool{}
+	seen := map[ec.Scalar]bool{}
 	for _, seed := range []Seed{{}, {31: 1}} {
 		for _, serial := range []string{"", "\x00", "a"} {
 			for _, offset := range []int{0, 1, 1 << 8, 1 << 16, 1 << 24} {
-				pair := NewNonces(&seed, []byte(serial)).Pair(offset)
+				pair := FROST3.NewNonces(&seed, []byte(serial)).Pair(offset)
 				seen[pair.d], seen[pair.e] = true, true
 			}
 		}
@@ -200,8 +201,8 @@ func TestNoncesDependOnSeedSerialAndOffset(t *testing.T) {
 
 func TestSecretsAreRedacted(t *testing.T) {
 	seed := Seed{1, 2, 3}
-	block := NewNonces(&seed, nil)
-	key, nonce := NewKeyShare(new(curve.ScalarOf(7))), block.Pair(0)
+	block := FROST3.NewNonces(&seed, nil)
+	key, nonce := NewKeyShare([32]byte{7}), block.Pair(0)
 	var out bytes.Buffer
 	slog.New(slog.NewJSONHandler(&out, nil)).Info("", "a", seed, "b", &seed, "c", block, "d", key, "e", nonce)
 	for _, verb := range []string{"%v", "%+v", "%#v", "%x", "%d", "%s"} {
@@ -257,7 +258,7 @@ func TestFinishFindsExactlyTheBadOnes(t *testing.T) {
 			for i := 0; i < len(cands); i += stride {
 				spoilers[(first+i)%len(spoilers)](&cands[i])
 			}
-			sigs, valid := Finish(cands, [32]byte{byte(first)})
+			sigs, valid := FROST3.Finish(cands, [32]byte{byte(first)})
 			for i, c := range cands {
 				if valid[i] != (i%stride != 0) || valid[i] != (sigs[i] != Signature{}) ||
 					valid[i] && !ed25519.Verify(c.Key[:], c.Message, sigs[i][:]) {
@@ -273,7 +274,7 @@ func TestFinishSeesErrorsThatCancel(t *testing.T) {
 	minusOne := new(curve.Scalar).Negate(new(curve.ScalarOf(1)))
 	cands[0].Z, _ = FROST3.Sum([]Share{cands[0].Z, {1}})
 	cands[1].Z, _ = FROST3.Sum([]Share{cands[1].Z, Share(minusOne.Bytes())})
-	if _, valid := Finish(cands, [32]byte{}); slices.Contains(valid, true) {
+	if _, valid := FROST3.Finish(cands, [32]byte{}); slices.Contains(valid, true) {
 		t.Errorf("valid = %v", valid)
 	}
 }
@@ -292,7 +293,7 @@ func TestFinishWithRepeatedKeys(t *testing.T) {
 		for k, i := range bad { // errors that would cancel, but for the weights
 			cands[i].Z, _ = FROST3.Sum([]Share{cands[i].Z, []Share{{1}, minusOne}[k%2]})
 		}
-		sigs, valid := Finish(cands, [32]byte{})
+		sigs, valid := FROST3.Finish(cands, [32]byte{})
 		for i, c := range cands {
 			if valid[i] == slices.Contains(bad, i) || valid[i] != ed25519.Verify(c.Key[:], c.Message, sigs[i][:]) {
 				t.Errorf("with %v spoilt, candidate %d has valid=%t", bad, i, valid[i])
@@ -321,7 +322,11 @@ func TestBlame(t *testing.T) {
 		check(nil, nil)
 		shares[1][5] ^= 1
 		check([]uint8{3}, nil)
-		unreduce(&shares[3])
+		shares[3] = Share(bytes.Repeat([]byte{0xff}, 32))
+		if b != BIP445 {
+			shares[3] = x.share(round, 0, 3)
+			unreduce(&shares[3])
+		}
 		check([]uint8{3, 7}, nil)
 		own[0] = own[1]
 		check(nil, ErrMismatch)
@@ -355,7 +360,7 @@ func FuzzFinish(f *testing.F) {
 		copy(c.KeyPoint[:], key)
 		copy(c.R[:], r)
 		copy(c.Z[:], z)
-		sigs, valid := Finish(cands, [32]byte{})
+		sigs, valid := FROST3.Finish(cands, [32]byte{})
 		if !valid[0] || !valid[2] || valid[1] && !ed25519.Verify(c.Key[:], c.Message, sigs[1][:]) {
 			t.Errorf("valid = %v", valid)
 		}

@@ -5,20 +5,23 @@ import (
 	"slices"
 
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 )
 
 // Round is the public state of a batch of signatures by one set of signers. It
 // does not change once made, and keeps no reference to the requests.
 type Round struct {
 	binding    Binding
+	curve      ec.Curve
 	signers    []identifier
-	lambdas    []curve.Scalar   // by signer
-	listed     []curve.Encoded  // by signature: D and E of each commitment
-	factors    [][]curve.Scalar // by commitment, then signature
-	group      []curve.Encoded  // by signature, as are the rest
+	lambdas    []ec.Scalar     // by signer
+	listed     []curve.Encoded // by signature: D and E of each commitment
+	factors    [][]ec.Scalar   // by commitment, then signature
+	group      []curve.Encoded // by signature, as are the rest
 	groupPoint []curve.Eighth
-	challenges []curve.Scalar
-	tweaks     []curve.Scalar // nil if all are zero
+	challenges []ec.Scalar
+	odd        []bool  // whether the group commitment was negated, to make it even
+	tweaks     []Tweak // nil if all are zero
 }
 
 // Prepare checks a batch and computes each signature's binding factors, group
@@ -37,12 +40,14 @@ func (b Binding) Prepare(signers []uint8, reqs []Request) (*Round, error) {
 
 func (b Binding) prepare(signers []identifier, reqs []Request) (*Round, error) {
 	n, width := len(reqs), b.Width(len(signers))
-	scalars := make([]curve.Scalar, n+width*n)
+	scalars := make([]ec.Scalar, n+width*n)
 	encoded := make([]curve.Encoded, n+2*width*n)
 	r := &Round{
 		binding:    b,
+		curve:      b.Curve(),
+		odd:        make([]bool, n),
 		signers:    signers,
-		lambdas:    make([]curve.Scalar, len(signers)),
+		lambdas:    make([]ec.Scalar, len(signers)),
 		listed:     encoded[n:],
 		factors:    rows(scalars[n:][:width*n], width),
 		group:      encoded[:n],
@@ -50,7 +55,7 @@ func (b Binding) prepare(signers []identifier, reqs []Request) (*Round, error) {
 		challenges: scalars[:n],
 	}
 	for s, id := range signers {
-		r.lambdas[s] = lagrange(signers, id)
+		r.lambdas[s] = lagrange(r.curve, signers, id)
 	}
 	work := getScratch()
 	defer work.release()
@@ -64,13 +69,14 @@ func (b Binding) prepare(signers []identifier, reqs []Request) (*Round, error) {
 		if r.group[i].IsIdentity() {
 			return nil, fmt.Errorf("request %d: %w", i, ErrIdentity)
 		}
-		if reqs[i].Tweak != (curve.Scalar{}) {
+		if reqs[i].Tweak != (Tweak{}) {
 			if r.tweaks == nil {
-				r.tweaks = make([]curve.Scalar, n)
+				r.tweaks = make([]Tweak, n)
 			}
 			r.tweaks[i] = reqs[i].Tweak
 		}
-		challenge(&work.hasher, &r.challenges[i], &r.group[i], &reqs[i].Key, reqs[i].Message)
+		r.odd[i] = r.curve.MakeEven(&r.groupPoint[i])
+		b.challenge(work, &r.challenges[i], &r.group[i], &reqs[i].Key, reqs[i].Message)
 	}
 	work.hasher.Flush()
 	return r, nil
@@ -85,7 +91,7 @@ func (r *Round) bind(work *scratch, reqs []Request) error {
 		}
 		points = appendPoints(points, reqs[i].Commitments)
 	}
-	if err := curve.Encode(r.listed, points); err != nil {
+	if err := r.curve.Encode(r.listed, points); err != nil {
 		return fmt.Errorf("commitments: %w", err)
 	}
 	for i := range reqs {
@@ -93,9 +99,12 @@ func (r *Round) bind(work *scratch, reqs []Request) error {
 		if reqs[i].Key.IsIdentity() || slices.ContainsFunc(list, curve.Encoded.IsIdentity) {
 			return fmt.Errorf("request %d: %w", i, ErrIdentity)
 		}
-		if r.binding == FROST3 {
+		switch r.binding {
+		case FROST3:
 			frost3Factor(&work.hasher, &r.factors[0][i], r.signers, list, &reqs[i])
-		} else {
+		case BIP445:
+			r.factors[0][i] = bip445Factor(r.signers, list, &reqs[i])
+		default:
 			rfcFactors(&work.hasher, r.factors, i, r.signers, list, &reqs[i])
 		}
 	}
@@ -113,11 +122,11 @@ func (r *Round) commit(work *scratch, reqs []Request) error {
 		}
 	}
 	if width > 1 {
-		if err := curve.Sum(points[width-1], points[:width]); err != nil {
+		if err := r.curve.Sum(points[width-1], points[:width]); err != nil {
 			return err
 		}
 	}
-	return curve.VarTimeCombine(r.groupPoint, r.group, points[width-1:], r.factors)
+	return r.curve.VarTimeCombine(r.groupPoint, r.group, points[width-1:], r.factors)
 }
 
 func (r *Round) list(i int) []curve.Encoded {
@@ -126,14 +135,14 @@ func (r *Round) list(i int) []curve.Encoded {
 }
 
 // factor returns the binding factor of the signer at position s.
-func (r *Round) factor(i, s int) *curve.Scalar {
-	if r.binding == FROST3 {
+func (r *Round) factor(i, s int) *ec.Scalar {
+	if r.binding.Summed() {
 		s = 0
 	}
 	return &r.factors[s][i]
 }
 
-func (r *Round) tweak(i int) (tweak curve.Scalar) {
+func (r *Round) tweak(i int) (tweak Tweak) {
 	if r.tweaks != nil {
 		tweak = r.tweaks[i]
 	}
@@ -146,17 +155,17 @@ func (r *Round) GroupCommitment(i int) (curve.Encoded, curve.Eighth) {
 }
 
 // CheckOwn checks that self is a signer and, under RFC 9591, that own is its
-// entry in signature i's list. FROST3 has no list to look in.
+// entry in signature i's list. The others have no list to look in.
 func (r *Round) CheckOwn(i int, self uint8, own *Commitment) error {
 	s := slices.Index(r.signers, identifier(self))
 	if s < 0 {
 		return fmt.Errorf("%w: %d is not a signer", ErrNotOwn, self)
 	}
-	if r.binding == FROST3 {
+	if r.binding.Summed() {
 		return nil
 	}
 	var mine [2]curve.Encoded
-	if err := curve.Encode(mine[:], []curve.Eighth{own.D, own.E}); err != nil {
+	if err := r.curve.Encode(mine[:], []curve.Eighth{own.D, own.E}); err != nil {
 		return err
 	}
 	if mine != [2]curve.Encoded(r.list(i)[2*s:]) {
@@ -176,11 +185,12 @@ func (r *Round) sign(i int, self identifier, key *KeyShare, nonce *Nonce) Share 
 	if s < 0 || !nonce.live {
 		panic(fmt.Sprintf("frost: signer %d of %v, nonce live=%t", self, r.signers, nonce.live))
 	}
-	// One variable holds each secret step in turn, and in the end only the share.
-	z := r.tweak(i)
-	z.Multiply(z.Add(&z, &key.s), &r.lambdas[s])
-	z.MultiplyAdd(&z, &r.challenges[i], &nonce.d)
-	z.MultiplyAdd(r.factor(i, s), &nonce.e, &z)
+	// The nonce and one variable hold each secret step in turn, and that in the end only the share.
+	c, tweak := r.curve, r.tweak(i)
+	z := key.Scalar(c)
+	c.Multiply(&z, tweak.apply(c, &z), &r.lambdas[s])
+	c.MultiplyAdd(&nonce.d, r.factor(i, s), &nonce.e, &nonce.d)
+	c.MultiplyAdd(&z, &z, &r.challenges[i], negateIf(c, r.odd[i], &nonce.d))
 	nonce.Wipe()
-	return Share(z.Bytes())
+	return c.Bytes(&z)
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 )
 
 // scratch is the working memory of one call, kept for the next.
@@ -13,7 +14,7 @@ type scratch struct {
 	secrets  [][32]byte
 	digests  [][32]byte
 	text     []byte
-	scalars  []curve.Scalar
+	scalars  []ec.Scalar
 	list     []equation
 	terms    map[curve.Encoded]int // each key's place among the terms of a check
 	hasher   curve.Hasher
@@ -34,13 +35,13 @@ func (s *scratch) release() {
 }
 
 // resize makes *s hold n values, which are whatever it held before.
-func resize[T curve.Scalar | curve.Eighth | [32]byte](s *[]T, n int) []T {
+func resize[T ec.Scalar | curve.Eighth | [32]byte](s *[]T, n int) []T {
 	*s = slices.Grow((*s)[:0], n)[:n]
 	return *s
 }
 
 // rows cuts flat into count slices of one length.
-func rows[T curve.Scalar | curve.Eighth](flat []T, count int) [][]T {
+func rows[T ec.Scalar | curve.Eighth](flat []T, count int) [][]T {
 	out, n := make([][]T, count), len(flat)/count
 	for k := range out {
 		out[k] = flat[k*n:][:n:n]

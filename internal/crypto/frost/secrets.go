@@ -8,7 +8,7 @@ import (
 	"log/slog"
 	"math"
 
-	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 )
 
 const redactedText = "[redacted]"
@@ -22,18 +22,23 @@ func (redacted) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, redactedT
 // LogValue returns a placeholder.
 func (redacted) LogValue() slog.Value { return slog.StringValue(redactedText) }
 
-// KeyShare is one party's share of one signing key. It holds no pointer.
+// KeyShare is one party's share of one signing key. It holds no pointer, and is stored alike for either curve.
 type KeyShare struct {
 	redacted
-	s curve.Scalar
+	s [32]byte
 }
 
-// NewKeyShare copies s.
-func NewKeyShare(s *curve.Scalar) KeyShare { return KeyShare{s: *s} }
+// NewKeyShare copies a scalar, as [ec.Curve.Bytes] writes it.
+func NewKeyShare(s [32]byte) KeyShare { return KeyShare{s: s} }
 
-// Scalar returns the secret, for sealing it or checking it against its
-// verification share.
-func (k *KeyShare) Scalar() curve.Scalar { return k.s }
+// Bytes returns the secret, for sealing it.
+func (k *KeyShare) Bytes() [32]byte { return k.s }
+
+// Scalar returns the secret, for arithmetic.
+func (k *KeyShare) Scalar(c ec.Curve) (s ec.Scalar) {
+	c.SetBytes(&s, &k.s) // it fails only for a damaged share, which has lost its [Bond]
+	return s
+}
 
 // Seed is the secret from which a block of nonces is derived.
 type Seed [32]byte
@@ -47,7 +52,7 @@ func (Seed) LogValue() slog.Value { return redacted{}.LogValue() }
 // Nonce is a pair of secret scalars that may yield one share.
 type Nonce struct {
 	redacted
-	d, e curve.Scalar
+	d, e ec.Scalar
 	live bool
 }
 
@@ -58,19 +63,20 @@ func (n *Nonce) Wipe() { *n = Nonce{} }
 // serial and of its own offset.
 type Nonces struct {
 	redacted
-	key  [32]byte
-	live bool
+	key   [32]byte
+	curve ec.Curve
+	live  bool
 }
 
 // NewNonces returns the block with the given seed and serial.
-func NewNonces(seed *Seed, serial []byte) *Nonces {
+func (b Binding) NewNonces(seed *Seed, serial []byte) *Nonces {
 	const label = "oncesig nonces v1"
 	digest := sha256.Sum256(serial)
 	var in [len(label) + len(seed) + len(digest)]byte
 	copy(in[:], label)
 	copy(in[len(label):], seed[:])
 	copy(in[len(label)+len(seed):], digest[:])
-	n := &Nonces{key: sha256.Sum256(in[:]), live: true}
+	n := &Nonces{key: sha256.Sum256(in[:]), curve: b.Curve(), live: true}
 	clear(in[:])
 	return n
 }
@@ -83,7 +89,7 @@ func (n *Nonces) Pair(offset int) Nonce {
 	for half := range raw {
 		raw[half] = sha256.Sum256(in.set(n, offset, half))
 	}
-	pair := newNonce(raw[:])
+	pair := n.newNonce(raw[:])
 	clear(in[:])
 	clear(raw[:])
 	return pair
@@ -96,13 +102,13 @@ func (n *Nonces) Pairs(out []Nonce, first int) {
 	defer work.release()
 	secrets := n.derive(work, first, len(out))
 	for i := range out {
-		out[i] = newNonce(secrets[2*i:])
+		out[i] = n.newNonce(secrets[2*i:])
 	}
 	clear(secrets)
 }
 
-func newNonce(raw [][32]byte) Nonce {
-	return Nonce{d: curve.ShortScalar(&raw[0]), e: curve.ShortScalar(&raw[1]), live: true}
+func (n *Nonces) newNonce(raw [][32]byte) Nonce {
+	return Nonce{d: n.curve.Uniform(&raw[0]), e: n.curve.Uniform(&raw[1]), live: true}
 }
 
 // nonceInput is hashed to give one half of a pair. That is a PRF: one SHA-256
@@ -136,7 +142,7 @@ func (n *Nonces) Commit(out []Commitment) {
 	work := getScratch()
 	defer work.release()
 	points := resize(&work.points, 2*len(out))
-	curve.BaseMultShort(points, n.derive(work, 0, len(out)))
+	n.curve.BaseMultUniform(points, n.derive(work, 0, len(out)))
 	setCommitments(out, points)
 }
 

@@ -1,16 +1,15 @@
 package frost
 
 import (
-	"crypto/ed25519"
 	"math/bits"
 	"testing"
 )
 
 func checkSigns(t *testing.T, x *batch) {
 	t.Helper()
-	sigs, valid := Finish(x.candidates(), [32]byte{})
+	sigs, valid := x.binding.Finish(x.candidates(), [32]byte{})
 	for i, req := range x.reqs {
-		if !valid[i] || !ed25519.Verify(req.Key[:], req.Message, sigs[i][:]) {
+		if !valid[i] || !x.binding.accepted(req.Key, req.Message, sigs[i]) {
 			t.Fatalf("signers %v, signature %d of %d: valid=%t, %x", x.signers, i, len(sigs), valid[i], sigs[i])
 		}
 	}

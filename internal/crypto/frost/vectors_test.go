@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 )
 
 type hexBytes []byte
@@ -65,11 +66,17 @@ func checkBytes(t *testing.T, what string, got, want []byte) {
 	}
 }
 
-func TestPublishedVectors(t *testing.T) {
+// published reads a file of vectors.
+func published(t *testing.T, name string) []byte {
+	t.Helper()
 	dir := os.Getenv("ONCESIG_VECTORS")
 	if dir == "" {
 		t.Skip("ONCESIG_VECTORS does not name the directory of published vectors")
 	}
+	return must(os.ReadFile(filepath.Join(dir, name)))
+}
+
+func TestPublishedVectors(t *testing.T) {
 	for _, name := range []string{
 		"rfc9591/frost-ed25519-sha512.json",
 		"zf-frost-ed25519/vectors.json",
@@ -77,7 +84,7 @@ func TestPublishedVectors(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var v vectorFile
-			if err := json.Unmarshal(must(os.ReadFile(filepath.Join(dir, name))), &v); err != nil {
+			if err := json.Unmarshal(published(t, name), &v); err != nil {
 				t.Fatal(err)
 			}
 			checkVector(t, &v)
@@ -101,12 +108,12 @@ func checkVector(t *testing.T, v *vectorFile) {
 	round := must(RFC9591.prepare(signers, []Request{req}))
 	shares := make([]Share, len(signers))
 	for s, one := range v.RoundOne.Outputs {
-		nonce := Nonce{d: curve.WideScalar(widen(one.Hiding)), e: curve.WideScalar(widen(one.Binding)), live: true}
-		d, e := encode(baseMult(nonce.d)), encode(baseMult(nonce.e))
+		nonce := Nonce{d: ec.Scalar(curve.WideScalar(widen(one.Hiding))), e: ec.Scalar(curve.WideScalar(widen(one.Binding))), live: true}
+		d, e := encode(baseMultOn(ec.Ed25519, nonce.d)), encode(baseMultOn(ec.Ed25519, nonce.e))
 		checkBytes(t, "D", d[:], one.D)
 		checkBytes(t, "E", e[:], one.E)
-		checkBytes(t, "binding factor", round.factor(0, s).Bytes(), one.Factor)
-		shares[s] = round.sign(0, one.Identifier, &KeyShare{s: secrets[one.Identifier].scalar()}, &nonce)
+		checkBytes(t, "binding factor", round.factor(0, s).Edwards().Bytes(), one.Factor)
+		shares[s] = round.sign(0, one.Identifier, &KeyShare{s: [32]byte(secrets[one.Identifier])}, &nonce)
 		checkBytes(t, "share", shares[s][:], v.RoundTwo.Outputs[s].Share)
 	}
 	sig := finishOne(round, &req, shares)
@@ -117,7 +124,7 @@ func checkVector(t *testing.T, v *vectorFile) {
 func finishOne(round *Round, req *Request, shares []Share) Signature {
 	z, _ := FROST3.Sum(shares)
 	_, r := round.GroupCommitment(0)
-	sigs, _ := Finish([]Candidate{{Key: req.Key, KeyPoint: must(curve.Decode(req.Key)), R: r, Z: z, Message: req.Message}}, [32]byte{})
+	sigs, _ := FROST3.Finish([]Candidate{{Key: req.Key, KeyPoint: must(curve.Decode(req.Key)), R: r, Z: z, Message: req.Message}}, [32]byte{})
 	return sigs[0]
 }
 
@@ -135,20 +142,20 @@ func TestFROST3Vector(t *testing.T) {
 	line("m", req.Message)
 	for s, id := range x.signers {
 		seed := Seed(bytes.Repeat([]byte{id}, len(Seed{})))
-		x.nonces[s] = NewNonces(&seed, []byte("serial"))
+		x.nonces[s] = FROST3.NewNonces(&seed, []byte("serial"))
 		x.nonces[s].Commit(x.bySigner[s])
 		nonce := x.nonces[s].Pair(0)
-		line(fmt.Sprint("s_", id), x.keys[0].shares[id].s.Bytes())
-		line(fmt.Sprint("d_", id), nonce.d.Bytes())
-		line(fmt.Sprint("e_", id), nonce.e.Bytes())
+		line(fmt.Sprint("s_", id), x.keys[0].shares[id].s[:])
+		line(fmt.Sprint("d_", id), nonce.d.Edwards().Bytes())
+		line(fmt.Sprint("e_", id), nonce.e.Edwards().Bytes())
 	}
 	req.Commitments = must(FROST3.Combine(x.bySigner))
 	round := must(FROST3.Prepare(x.signers, x.reqs))
 	point("D", req.Commitments[0].D)
 	point("E", req.Commitments[0].E)
-	line("b", round.factor(0, 0).Bytes())
+	line("b", round.factor(0, 0).Edwards().Bytes())
 	line("R", round.group[0][:])
-	line("c", round.challenges[0].Bytes())
+	line("c", round.challenges[0].Edwards().Bytes())
 	shares := x.shares(round, 0)
 	for s, id := range x.signers {
 		line(fmt.Sprint("z_", id), shares[s][:])

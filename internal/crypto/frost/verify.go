@@ -8,6 +8,9 @@ import (
 
 // Verify reports whether a signature is valid under key, or with a path under its child.
 func (b Binding) Verify(key [32]byte, path string, message []byte, signature Signature) bool {
+	if b == BIP445 {
+		return verifyTaproot([]Signed{{key, path, message, signature}})[0]
+	}
 	signer, err := b.ChildOf(key, path)
 	return err == nil && ed25519.Verify(signer.Key[:], message, signature[:])
 }
@@ -23,6 +26,9 @@ type Signed struct {
 // VerifyAll is [Binding.Verify] of each, in less time. The caller must know that the
 // keys lie in the prime-order subgroup, as all that a cluster has made do.
 func (b Binding) VerifyAll(signed []Signed) []bool {
+	if b == BIP445 {
+		return verifyTaproot(signed)
+	}
 	all := make([]curve.Signed, len(signed))
 	var keyless []int
 	for i, s := range signed {

@@ -8,7 +8,7 @@ import (
 func TestVerifyingAloneAndTogetherAgree(t *testing.T) {
 	eachBinding(t, func(t *testing.T, b Binding) {
 		x := newBatch(b, lane, 5)
-		signatures, _ := Finish(x.candidates(), [32]byte{})
+		signatures, _ := b.Finish(x.candidates(), [32]byte{})
 		var all []Signed
 		for i, req := range x.reqs {
 			all = append(all, Signed{Key: req.Key, Message: req.Message, Signature: signatures[i]})

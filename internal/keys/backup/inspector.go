@@ -7,7 +7,6 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -34,8 +33,8 @@ func (x *run) findKeys() error {
 	if x.len() == 0 {
 		return nil
 	}
-	ids := make([]curve.Encoded, x.len())
-	if err := curve.Encode(ids, t.Commitments[0]); err != nil {
+	ids, err := t.Keys()
+	if err != nil {
 		return err
 	}
 	x.keys = make([]service.KeyInfo, len(ids))

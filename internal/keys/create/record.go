@@ -2,7 +2,6 @@ package create
 
 import (
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/protocol/event"
@@ -24,8 +23,8 @@ func eventOf(t *dkg.Transcript) event.Event {
 	if t.Imports() {
 		e.Kind = event.Import
 	}
-	keys := make([]curve.Encoded, len(t.Labels))
-	if err := curve.Encode(keys, t.Commitments[0]); err != nil {
+	keys, err := t.Keys()
+	if err != nil {
 		panic(err) // this party has checked the transcript
 	}
 	for i, label := range t.Labels {

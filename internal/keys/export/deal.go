@@ -11,7 +11,6 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/base/textfile"
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -164,8 +163,8 @@ func (s *search) take(t *dkg.Transcript, rec Stored) error {
 	if t.Closes() {
 		return nil
 	}
-	ids := make([]curve.Encoded, len(t.Labels))
-	if err := curve.Encode(ids, t.Commitments[0]); err != nil {
+	ids, err := t.Keys()
+	if err != nil {
 		return err
 	}
 	labels := t.FinalLabels()

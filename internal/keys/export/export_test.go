@@ -16,6 +16,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/keys/sharefile"
 	"keelway.example/oncesig/internal/keys/store"
@@ -196,8 +197,8 @@ func TestAnyThresholdOfReceiversHoldsTheKeys(t *testing.T) {
 			var whole curve.Scalar
 			for _, r := range pair {
 				share := shares[r][i]
-				whole.MultiplyAdd(new(frost.Lagrange(pair, r)), new(share.Secret.Scalar()), &whole)
-				if (Key{share.Key, share.Group, share.Label}) != keys[i] || shares[1][i].Verifying[share.Holder] != public(share.Secret.Scalar()) {
+				whole.MultiplyAdd(new(curve.Scalar(frost.Lagrange(ec.Ed25519, pair, r))), new(curve.Scalar(share.Secret.Scalar(ec.Ed25519))), &whole)
+				if (Key{share.Key, share.Group, share.Label}) != keys[i] || shares[1][i].Verifying[share.Holder] != public(curve.Scalar(share.Secret.Scalar(ec.Ed25519))) {
 					t.Fatalf("receiver %d has a wrong line for key %d", r, i)
 				}
 			}

@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/keys/sharefile"
 )
 
@@ -160,7 +161,7 @@ func (f *File) checkShare(s *sharefile.Share, public curve.Encoded, oldGroup str
 func secretsOf(shares []sharefile.Share) []curve.Scalar {
 	secrets := make([]curve.Scalar, len(shares))
 	for i := range shares {
-		secrets[i] = shares[i].Secret.Scalar()
+		secrets[i] = curve.Scalar(shares[i].Secret.Scalar(ec.Ed25519))
 	}
 	return secrets
 }

@@ -70,7 +70,7 @@ func newSource(keys int, dealers []sharefile.Identifier) *source {
 		for i, dealer := range dealers {
 			s.shares[i] = append(s.shares[i], sharefile.Share{
 				Label: fmt.Sprintf("k%03d", k), Key: ident.Key(public(&coefficient)), Threshold: len(dealers),
-				Holder: dealer, Secret: frost.NewKeyShare(&values[i]), Verifying: maps.Clone(verifying),
+				Holder: dealer, Secret: frost.NewKeyShare([32]byte(values[i].Bytes())), Verifying: maps.Clone(verifying),
 			})
 		}
 	}
@@ -94,7 +94,7 @@ func (s *source) dealAll() (files []*File) {
 
 // replace gives a holder another share, which its own file bears out.
 func replace(share *sharefile.Share, secret curve.Scalar) {
-	share.Secret = frost.NewKeyShare(&secret)
+	share.Secret = frost.NewKeyShare([32]byte(secret.Bytes()))
 	share.Verifying[share.Holder] = public(&secret)
 }
 

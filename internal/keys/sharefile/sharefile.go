@@ -65,14 +65,14 @@ func Create(path string, shares []Share) error {
 }
 
 func (s *Share) line() line {
-	secret := s.Secret.Scalar()
+	secret := s.Secret.Bytes()
 	l := line{
 		Group:     s.Group,
 		Label:     s.Label,
 		Key:       textfile.ToHex(s.Key[:]),
 		Threshold: s.Threshold,
 		Holder:    textfile.ToHex(s.Holder[:]),
-		Secret:    textfile.ToHex(secret.Bytes()),
+		Secret:    textfile.ToHex(secret[:]),
 		Verifying: make(map[textfile.Hex]textfile.Hex, len(s.Verifying)),
 	}
 	for holder, point := range s.Verifying {
@@ -132,7 +132,7 @@ func parse(text []byte) (Share, error) {
 	if err != nil {
 		return Share{}, err
 	}
-	s.Secret = frost.NewKeyShare(&secret)
+	s.Secret = frost.NewKeyShare([32]byte(secret.Bytes()))
 	s.Holder, err = identifierOf(l.Holder, "identifier")
 	if err != nil {
 		return Share{}, err

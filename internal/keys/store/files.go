@@ -138,16 +138,10 @@ func (s *shareSet) sharesAt(position int) []Share {
 }
 
 func secretFields(share *frost.KeyShare, c *codec.Codec) {
-	scalar := share.Scalar()
-	if !c.Reading() {
-		c.Fixed(scalar.Bytes())
-		return
+	raw := share.Bytes()
+	if c.Fixed(raw[:]); c.Reading() {
+		*share = frost.NewKeyShare(raw)
 	}
-	var raw [32]byte
-	c.Fixed(raw[:])
-	_, err := scalar.SetCanonicalBytes(raw[:])
-	c.Require(err == nil)
-	*share = frost.NewKeyShare(&scalar)
 }
 
 func keyFields(k *dkg.Key, c *codec.Codec) {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/transcripts"
@@ -177,8 +176,8 @@ func (st *Store) LocksAny(q Query) bool {
 func (l *Lock) has(key ident.Key) bool {
 	compare := func(a, b ident.Key) int { return bytes.Compare(a[:], b[:]) }
 	if l.ids == nil {
-		encoded := make([]curve.Encoded, len(l.Transcript.Labels))
-		if curve.Encode(encoded, l.Transcript.Commitments[0]) != nil {
+		encoded, err := l.Transcript.Keys()
+		if err != nil {
 			return true // it cannot tell
 		}
 		for _, id := range encoded {

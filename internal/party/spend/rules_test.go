@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
@@ -556,7 +555,7 @@ type damagedKeys struct{ *checktest.Party }
 
 func (d damagedKeys) Find(key ident.Key) *keys.Share {
 	if key[0] == 8 {
-		return &keys.Share{Secret: frost.NewKeyShare(new(curve.ScalarOf(1))), Bond: d.Share.Bond}
+		return &keys.Share{Secret: frost.NewKeyShare([32]byte{1}), Bond: d.Share.Bond}
 	}
 	return d.Party.Find(key)
 }

@@ -7,33 +7,45 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/crypto/secp"
 )
 
 // fewestPacked is the points from which packing saves enough bytes to pay for the receiver's inversion.
 const fewestPacked = 16
 
+// unpackable is added to the count of a long list of secp256k1's points, since only edwards25519's can be packed.
+const unpackable = 1 << 20
+
 // pointList codes up to limit elements of so many points each. Invalid points may
 // arrive as other invalid points, and spoil their neighbours.
 func pointList[T any](c *codec.Codec, list *[]T, limit, each int, point func(i int) *curve.Eighth) {
-	n := len(*list)
-	codec.Uint(c, &n)
-	c.Require(n <= limit)
+	count := len(*list)
+	if count >= fewestPacked/each && secp.Validate([]curve.Eighth{*point(0)}) == nil {
+		count += unpackable
+	}
+	codec.Uint(c, &count)
+	n := count % unpackable
+	packed := count == n && n >= fewestPacked/each
+	c.Require(n <= limit && (count == n || count == n+unpackable && n >= fewestPacked/each))
 	switch {
-	case n < fewestPacked/each:
-		if c.Reading() && n > 0 {
-			*list = make([]T, n)
-		}
+	case !c.Reading() && packed:
+		c.Write(func(dst []byte) []byte { return curve.Pack(dst, each*n, point) })
+	case !c.Reading():
 		for i := range each * n {
 			c.Fixed(point(i)[:])
 		}
-	case !c.Reading():
-		c.Write(func(dst []byte) []byte { return curve.Pack(dst, each*n, point) })
-	default:
-		packed := c.Take(curve.PackedSize(each * min(n, limit)))
-		if len(packed) > 0 {
+	case packed:
+		if b := c.Take(curve.PackedSize(each * n)); len(b) > 0 {
 			*list = make([]T, n)
 			clear(*list) // as in codec.List
-			curve.Unpack(packed, each*n, point)
+			curve.Unpack(b, each*n, point)
+		}
+	default:
+		if b := c.Take(each * n * len(curve.Eighth{})); len(b) > 0 {
+			*list = make([]T, n)
+			for i := range each * n {
+				*point(i) = curve.Eighth(b[i*len(curve.Eighth{}):])
+			}
 		}
 	}
 }

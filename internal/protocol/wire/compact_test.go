@@ -15,7 +15,7 @@ func mixedSpend(n int, seed uint64) *Spend {
 	r := rand.New(rand.NewPCG(seed, 0))
 	few := func() byte { return byte(r.IntN(3)) }
 	m := &Spend{Commitments: make([]frost.Commitment, n)}
-	frost.NewNonces(&frost.Seed{byte(seed)}, nil).Commit(m.Commitments)
+	frost.FROST3.NewNonces(&frost.Seed{byte(seed)}, nil).Commit(m.Commitments)
 	for range n {
 		s := Subject{
 			Client: ident.Client{few(), 5: few()}, Stamp: ident.PanelID{few()}, Key: ident.Key{few(), 9: few()},

@@ -14,7 +14,9 @@ func (m *Manifest) Roster() *dkg.Roster {
 	for _, card := range m.Parties {
 		identities, encryption = append(identities, card.Identity), append(encryption, card.Encryption)
 	}
-	return dkg.NewRoster(m.cluster, identities, encryption)
+	r := dkg.NewRoster(m.cluster, identities, encryption)
+	r.Curve = m.Binding.Curve()
+	return r
 }
 
 // CheckEnding returns nil if all of this epoch's parties certify that the handover to them has ended.

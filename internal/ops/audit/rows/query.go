@@ -57,7 +57,7 @@ func addresses(signers ...signer) []ident.Key {
 		orders[i] = frost.Order{Key: curve.Encoded(s.key), Path: s.path}
 	}
 	keys := make([]ident.Key, len(signers))
-	for i, child := range frost.SignersOf(orders) {
+	for i, child := range frost.FROST3.SignersOf(orders) {
 		keys[i] = ident.Key(child.Key)
 	}
 	return keys

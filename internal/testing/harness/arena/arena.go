@@ -180,7 +180,7 @@ func (a *Arena) learnKeys() error {
 	if err != nil {
 		return err
 	}
-	commitments, err := keyring.CommitmentsOf(transcripts)
+	commitments, err := keyring.CommitmentsOf(a.cfg.Binding.Curve(), transcripts)
 	if err == nil {
 		a.Record.watch.SetPublic(commitments.PublicShares())
 	}

@@ -15,7 +15,7 @@ import (
 func BenchmarkObserve(b *testing.B) {
 	const perBatch = 32
 	commitments := make([]frost.Commitment, ident.MaxBlockSize)
-	frost.NewNonces(&frost.Seed{}, nil).Commit(commitments)
+	frost.FROST3.NewNonces(&frost.Seed{}, nil).Commit(commitments)
 	spend := &wire.Spend{Items: make([]wire.Item, perBatch), Commitments: commitments[:perBatch], Blocks: make([]ident.Block, len(signers))}
 	shares := &wire.Shares{Shares: make([]frost.Share, perBatch)}
 	for i := range spend.Items {

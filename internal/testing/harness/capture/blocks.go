@@ -36,7 +36,7 @@ func newBlock(cfg *Config, m *wire.Leased) *block {
 		points[i] = m.Commitments[i].D
 	}
 	encoded := make([]curve.Encoded, len(points))
-	if len(points) == 0 || curve.Encode(encoded, points) != nil {
+	if len(points) == 0 || cfg.Binding.Curve().Encode(encoded, points) != nil {
 		return nil
 	}
 	b := &block{name: m.Block, count: len(points), marks: make([]Mark, len(points))}

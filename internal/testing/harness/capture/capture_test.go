@@ -80,7 +80,7 @@ type block struct {
 
 func newBlock(party ident.Party, index uint32, seed uint64) *block {
 	b := &block{name: ident.Block{Party: party, Index: index}, commitments: make([]frost.Commitment, blockSize)}
-	b.nonces = frost.NewNonces(&frost.Seed{}, fmt.Append(nil, party, seed))
+	b.nonces = frost.FROST3.NewNonces(&frost.Seed{}, fmt.Append(nil, party, seed))
 	b.nonces.Commit(b.commitments)
 	return b
 }
@@ -109,7 +109,7 @@ func (w *world) ask(to capture.Process, b *block, offset int, letter rune) (*wir
 		Key: curve.Encoded(item.Key), Message: item.Message, MessageHash: sha256.Sum256(item.Message), Commitments: spend.Commitments,
 	}}))
 	secret, nonce := w.secrets[item.Key], b.nonces.Pair(offset)
-	keyShare := frost.NewKeyShare(&secret)
+	keyShare := frost.NewKeyShare([32]byte(secret.Bytes()))
 	return spend, &wire.Shares{
 		Ticket: w.ticket, Block: b.name, Offset: spend.Offset, Verdicts: []wire.Verdict{wire.Released},
 		Shares: []frost.Share{round.Sign(0, uint8(to.Party), &keyShare, &nonce)},
@@ -129,7 +129,7 @@ func (w *world) expect(t *testing.T, want error, stolen int, others ...capture.S
 		t.Fatalf("got %v with %+v; want %v and %d stolen", v.Err(), v.Solution, want, stolen)
 	}
 	for _, s := range v.Solution.Stolen {
-		if secret := w.secrets[s.Key]; secret.Equal(&s.Secret) != 1 {
+		if secret := w.secrets[s.Key]; [32]byte(secret.Bytes()) != s.Secret {
 			t.Fatal("the stolen share is not the real one")
 		}
 	}

@@ -157,6 +157,6 @@ func narrate(w io.Writer, o *attack.Outcome) {
 		return
 	}
 	loot := &o.Solution.Stolen[0]
-	fmt.Fprintf(w, "    STOLEN: party %d's secret share of key %.16s... is\n      %x\n", loot.Party, loot.Key, loot.Secret.Bytes())
+	fmt.Fprintf(w, "    STOLEN: party %d's secret share of key %.16s... is\n      %x\n", loot.Party, loot.Key, loot.Secret)
 	fmt.Fprintf(w, "    It matches the party's public share. Key shares stolen in all: %d.\n", len(o.Solution.Stolen))
 }

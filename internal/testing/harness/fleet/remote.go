@@ -86,11 +86,10 @@ func (s *source) Uses(nonces []solver.Nonce) ([]solver.Use, error) {
 	uses := make([]solver.Use, len(sent))
 	for i, in := range sent {
 		u := &uses[i]
-		u.Nonce, u.Unknown = in.Nonce, in.Unknown
-		_, rhoErr := u.Rho.SetCanonicalBytes(in.Rho)
-		_, weightErr := u.Weight.SetCanonicalBytes(in.Weight)
-		_, zErr := u.Z.SetCanonicalBytes(in.Z)
-		errs = append(errs, rhoErr, weightErr, zErr)
+		u.Nonce, u.Unknown, u.Curve = in.Nonce, in.Unknown, in.Curve
+		if !u.Curve.SetBytes(&u.Rho, &in.Rho) || !u.Curve.SetBytes(&u.Weight, &in.Weight) || !u.Curve.SetBytes(&u.Z, &in.Z) {
+			errs = append(errs, solver.ErrInputs)
+		}
 	}
 	return uses, errors.Join(errs...)
 }

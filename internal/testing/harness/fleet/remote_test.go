@@ -41,7 +41,7 @@ func tapOfOneShare(t *testing.T, f *Fleet, n byte) *Host {
 	tap := &Tap{watch: watch.New(f.cluster.Manifest, nil), since: time.Now(), commitments: &keyring.Commitments{}}
 	party, coordinator := ident.Peer{Party: 1}, ident.Peer{Coordinator: 1}
 	commitments, blocks := make([]frost.Commitment, 1), []ident.Block{{Party: 1, Index: uint32(n)}, {Party: 2}}
-	frost.NewNonces(&frost.Seed{}, nil).Commit(commitments)
+	frost.FROST3.NewNonces(&frost.Seed{}, nil).Commit(commitments)
 	tap.watch.Sent(party, coordinator, wire.Append(nil, &wire.Leased{Block: blocks[0], Commitments: commitments}))
 	tap.watch.Sent(coordinator, party, wire.Append(nil, &wire.Spend{Blocks: blocks, Items: []wire.Item{{Message: []byte{n}}}, Commitments: commitments}))
 	tap.watch.Sent(party, coordinator, wire.Append(nil, &wire.Shares{Block: blocks[0], Verdicts: []wire.Verdict{wire.Released}, Shares: []frost.Share{{n}}}))

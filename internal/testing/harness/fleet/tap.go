@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/protocol/status"
@@ -254,7 +255,7 @@ func (t *Tap) Study(keys int, _ *None) error {
 	if err != nil {
 		return err
 	}
-	commitments, err := keyring.CommitmentsOf(transcripts)
+	commitments, err := keyring.CommitmentsOf(t.fleet.cluster.Manifest.Binding.Curve(), transcripts)
 	if err != nil {
 		return err
 	}
@@ -352,14 +353,15 @@ func (t *Tap) Marks(part capture.Part, out *[]byte) error {
 type Use struct {
 	Nonce          solver.Nonce
 	Unknown        solver.Unknown
-	Rho, Weight, Z []byte
+	Curve          ec.Curve
+	Rho, Weight, Z [32]byte
 }
 
 // Uses serves [capture.Source].
 func (t *Tap) Uses(nonces []solver.Nonce, out *[]Use) error {
 	uses, err := t.watch.Capture.Uses(nonces)
 	for _, u := range uses {
-		*out = append(*out, Use{u.Nonce, u.Unknown, u.Rho.Bytes(), u.Weight.Bytes(), u.Z.Bytes()})
+		*out = append(*out, Use{u.Nonce, u.Unknown, u.Curve, u.Curve.Bytes(&u.Rho), u.Curve.Bytes(&u.Weight), u.Curve.Bytes(&u.Z)})
 	}
 	return err
 }

@@ -199,6 +199,9 @@ func (c *Coordinator) post(b batch) {
 		if len(p.spend.Commitments) == len(p.spend.Fingerprints) {
 			binding = frost.FROST3
 		}
+		if len(p.spend.Commitments) > 0 && onSecp256k1(&p.spend.Commitments[0].D) {
+			binding = frost.BIP445
+		}
 		p.spend.Fingerprint(binding)
 		switch {
 		case !c.plays(Reorder):

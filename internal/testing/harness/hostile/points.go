@@ -7,6 +7,7 @@ import (
 	"filippo.io/edwards25519/field"
 
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/secp"
 )
 
 // torsion is a point of order eight.
@@ -19,8 +20,16 @@ var torsion = func() *edwards25519.Point {
 	return p
 }()
 
-// shift adds a point to the one whose coordinates e holds.
+func onSecp256k1(e *curve.Eighth) bool {
+	return !e.IsIdentity() && secp.Validate([]curve.Eighth{*e}) == nil
+}
+
+// shift adds a point to the one whose coordinates e holds. One of secp256k1 it negates, which keeps its encoding.
 func shift(e *curve.Eighth, by *edwards25519.Point) {
+	if onSecp256k1(e) {
+		secp.Negate(e)
+		return
+	}
 	x, _ := new(field.Element).SetBytes(e[:32]) // the length is right
 	y, _ := new(field.Element).SetBytes(e[32:])
 	p, err := new(edwards25519.Point).SetExtendedCoordinates(x, y, new(field.Element).One(), new(field.Element).Multiply(x, y))

@@ -14,6 +14,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/keys/store"
 	"keelway.example/oncesig/internal/testing/harness/leaks"
@@ -64,16 +65,17 @@ func Transcripts(c *fixture.Cluster, party ident.Peer, dir string, enough int) (
 // Commitments is the public side of some keys: for each in turn, the points of
 // its polynomial's coefficients.
 type Commitments struct {
+	Curve  ec.Curve
 	Keys   []curve.Encoded
 	Points []curve.Eighth
 }
 
 // CommitmentsOf takes them out of transcripts.
-func CommitmentsOf(transcripts []*dkg.Transcript) (*Commitments, error) {
-	c := &Commitments{}
+func CommitmentsOf(on ec.Curve, transcripts []*dkg.Transcript) (*Commitments, error) {
+	c := &Commitments{Curve: on}
 	for _, t := range transcripts {
-		ids := make([]curve.Encoded, len(t.Labels))
-		if err := curve.Encode(ids, t.Commitments[0]); err != nil {
+		ids, err := t.Keys()
+		if err != nil {
 			return nil, err
 		}
 		c.Keys = append(c.Keys, ids...)
@@ -99,7 +101,7 @@ func (c *Commitments) PublicShares() solver.PublicShares {
 			return share[0], false
 		}
 		t := len(c.Points) / len(c.Keys)
-		err := curve.Evaluate(share[:], slices.Collect(slices.Chunk(c.Points[i*t:][:t], 1)), uint8(u.Party))
+		err := c.Curve.Evaluate(share[:], slices.Collect(slices.Chunk(c.Points[i*t:][:t], 1)), uint8(u.Party))
 		return share[0], err == nil
 	}
 }
@@ -111,12 +113,12 @@ func Secrets(c *fixture.Cluster, transcripts []*dkg.Transcript) ([]leaks.Secret,
 	shape := c.Manifest.Cluster()
 	openers := ident.PartySet(1)<<(shape.Threshold+1) - 2
 	// weights[x][p] is how much of opener p's share is in the polynomial's value at x.
-	weights := make([][]*curve.Scalar, shape.Parties+1)
+	weights := make([][]ec.Scalar, shape.Parties+1)
 	var members []*dkg.Member
 	for p := range openers.All() {
 		members = append(members, keys.NewMember(c.Manifest, c.Parties[p-1]))
 		for x := range weights {
-			weights[x] = append(weights[x], solver.Lagrange(openers, p, ident.Party(x)))
+			weights[x] = append(weights[x], solver.Lagrange(c.Manifest.Binding.Curve(), openers, p, ident.Party(x)))
 		}
 	}
 	secrets := make([][]leaks.Secret, len(transcripts))
@@ -132,7 +134,8 @@ func Secrets(c *fixture.Cluster, transcripts []*dkg.Transcript) ([]leaks.Secret,
 	return slices.Concat(secrets...), err
 }
 
-func open(t *dkg.Transcript, members []*dkg.Member, weights [][]*curve.Scalar) (secrets []leaks.Secret, err error) {
+func open(t *dkg.Transcript, members []*dkg.Member, weights [][]ec.Scalar) (secrets []leaks.Secret, err error) {
+	c := members[0].Curve
 	opened := make([][]dkg.Key, len(members))
 	for m, member := range members {
 		if opened[m], err = member.Open(t); err != nil {
@@ -141,15 +144,15 @@ func open(t *dkg.Transcript, members []*dkg.Member, weights [][]*curve.Scalar) (
 	}
 	for i := range t.Labels {
 		for x, row := range weights {
-			var value curve.Scalar
+			var value ec.Scalar
 			for m, weight := range row {
-				share := opened[m][i].Secret.Scalar()
-				value.MultiplyAdd(weight, &share, &value)
+				share := opened[m][i].Secret.Scalar(c)
+				c.MultiplyAdd(&value, &weight, &share, &value)
 			}
-			secret := leaks.Secret{Bytes: [32]byte(value.Bytes()), Kind: leaks.KeyShare}
+			secret := leaks.Secret{Bytes: c.Bytes(&value), Kind: leaks.KeyShare}
 			if x == 0 {
 				secret.Kind = leaks.WholeKey
-				if i == 0 && !solver.Opens(value, opened[0][i].Point) {
+				if i == 0 && !solver.Opens(c, value, opened[0][i].Point) {
 					return nil, errNotTheKey
 				}
 			}

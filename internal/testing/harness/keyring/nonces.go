@@ -10,7 +10,8 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/safety"
@@ -42,7 +43,7 @@ func deedFields(chunks *[]safety.Chunk) func(*codec.Codec) {
 // Nonces returns the secrets behind a party's reserve: each chunk's random input,
 // each block's seed and first pair, and the party's keys that protect them. Nonces
 // that are born in a lane never leave its memory, so nobody outside can know them.
-func Nonces(self *secret.Party, cell ident.Cell, dir string) (secrets []leaks.Secret, err error) {
+func Nonces(b frost.Binding, self *secret.Party, cell ident.Cell, dir string) (secrets []leaks.Secret, err error) {
 	add := func(all ...[32]byte) {
 		for _, bytes := range all {
 			secrets = append(secrets, leaks.Secret{Bytes: bytes, Kind: leaks.Nonce})
@@ -63,12 +64,13 @@ func Nonces(self *secret.Party, cell ident.Cell, dir string) (secrets []leaks.Se
 	if err != nil {
 		return secrets, err
 	}
-	mint := safety.Start(safety.Config{Secret: self.Nonces(), Cell: cell})
+	mint := safety.Start(safety.Config{Secret: self.Nonces(), Cell: cell, Binding: b})
+	c := b.Curve()
 	for _, ch := range chunks {
 		add(ch.Fresh)
 		for id := ch.First; id.Index < ch.First.Index+ch.Blocks; id.Index++ {
-			seed, key, d, e := firstPair(self.Nonces(), cell, id, &ch.Fresh)
-			if add(seed, key, [32]byte(d.Bytes()), [32]byte(e.Bytes())); id == ch.First && !solver.Opens(d, mint.CommitChunk(&safety.Chunk{First: id, BlockSize: 1, Fresh: ch.Fresh}, 0)[0].D) {
+			seed, key, d, e := firstPair(c, self.Nonces(), cell, id, &ch.Fresh)
+			if add(seed, key, c.Bytes(&d), c.Bytes(&e)); id == ch.First && !solver.Opens(c, d, mint.CommitChunk(&safety.Chunk{First: id, BlockSize: 1, Fresh: ch.Fresh}, 0)[0].D) {
 				return secrets, errDerivation
 			}
 		}
@@ -76,13 +78,13 @@ func Nonces(self *secret.Party, cell ident.Cell, dir string) (secrets []leaks.Se
 	return secrets, nil
 }
 
-func firstPair(nonces *seal.Key, cell ident.Cell, id ident.Block, fresh *seal.Key) (seed, key [32]byte, d, e curve.Scalar) {
+func firstPair(c ec.Curve, nonces *seal.Key, cell ident.Cell, id ident.Block, fresh *seal.Key) (seed, key [32]byte, d, e ec.Scalar) {
 	serial := id.Append(binary.BigEndian.AppendUint16(nil, uint16(cell)))
 	seed = nonces.Derive("nonce block", serial, fresh[:])
 	serialHash := sha256.Sum256(serial)
 	key = sha256.Sum256(slices.Concat([]byte("oncesig nonces v1"), seed[:], serialHash[:]))
-	scalar := func(which byte) curve.Scalar {
-		return curve.ShortScalar(new(sha256.Sum256(slices.Concat(key[:], []byte{0, 0, 0, 0, which}))))
+	scalar := func(which byte) ec.Scalar {
+		return c.Uniform(new(sha256.Sum256(slices.Concat(key[:], []byte{0, 0, 0, 0, which}))))
 	}
 	return seed, key, scalar('d'), scalar('e')
 }

@@ -1,6 +1,7 @@
 package solver
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/sha512"
 	"errors"
@@ -10,6 +11,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/frost"
 )
 
@@ -28,18 +30,26 @@ type Inputs struct {
 
 // Equation is one share: Z = d + Rho·e + Weight·s, where (d, e) is the nonce
 // pair and s the key share.
-type Equation struct{ Rho, Weight, Z curve.Scalar }
+type Equation struct {
+	Curve          ec.Curve
+	Rho, Weight, Z ec.Scalar
+}
 
 // Equation works out what a party's share says about its secrets. It follows
-// RFC 9591 and docs/design/frost3.md by itself and calls nothing in package frost, so
+// RFC 9591, BIP 445 and docs/design/frost3.md by itself and calls nothing in package frost, so
 // that a mistake there cannot hide itself.
 func (in *Inputs) Equation(party ident.Party, share frost.Share) (Equation, error) {
-	var eq Equation
+	eq := Equation{Curve: in.Binding.Curve()}
 	if !in.Signers.Has(party) || len(in.Commitments) != in.Binding.Width(in.Signers.Len()) {
 		return eq, ErrInputs
 	}
-	if _, err := eq.Z.SetCanonicalBytes(share[:]); err != nil {
-		return eq, fmt.Errorf("%w: %w", ErrInputs, err)
+	if !eq.Curve.SetBytes(&eq.Z, (*[32]byte)(&share)) {
+		return eq, ErrInputs
+	}
+	eq.Weight = Lagrange(eq.Curve, in.Signers, party, 0)
+	if in.Binding == frost.BIP445 {
+		err := in.taprootEquation(&eq)
+		return eq, err
 	}
 	points, err := products(in.Commitments...)
 	if err != nil {
@@ -54,10 +64,11 @@ func (in *Inputs) Equation(party ident.Party, share frost.Share) (Equation, erro
 	}
 	r := new(edwards25519.Point).VarTimeMultiScalarMult(scalars, points)
 	below := in.Signers & (1<<party - 1)
-	eq.Rho = *factors[below.Len()%len(factors)]
-	eq.Weight.Multiply(hashToScalar(r.Bytes(), signer[:], in.Message), Lagrange(in.Signers, party, 0))
+	eq.Rho = ec.Scalar(*factors[below.Len()%len(factors)])
+	z, weight := eq.Z.Edwards(), eq.Weight.Edwards()
+	weight.Multiply(hashToScalar(r.Bytes(), signer[:], in.Message), weight)
 	if in.Path != "" { // the tweak is public, so the share is an equation in the parent's
-		eq.Z.Subtract(&eq.Z, new(curve.Scalar).Multiply(&eq.Weight, tweak(in.Key, in.Path)))
+		z.Subtract(z, new(curve.Scalar).Multiply(weight, tweak(in.Key, in.Path)))
 	}
 	return eq, nil
 }
@@ -108,32 +119,44 @@ func (in *Inputs) factors(points []*edwards25519.Point, signer ident.Key) []*cur
 // Holds reports whether the share was made with the nonce pair behind own and
 // the key share behind public.
 func (eq *Equation) Holds(own frost.Commitment, public curve.Eighth) bool {
+	if eq.Curve == ec.Secp256k1 {
+		return eq.taprootHolds(own, public)
+	}
 	points, err := products(own, frost.Commitment{D: public, E: public})
 	if err != nil {
 		return false
 	}
 	one := curve.ScalarOf(1)
-	sum := new(edwards25519.Point).VarTimeMultiScalarMult([]*curve.Scalar{&one, &eq.Rho, &eq.Weight}, points[:3])
-	return sum.Equal(new(edwards25519.Point).ScalarBaseMult(&eq.Z)) == 1
+	sum := new(edwards25519.Point).VarTimeMultiScalarMult([]*curve.Scalar{&one, eq.Rho.Edwards(), eq.Weight.Edwards()}, points[:3])
+	return sum.Equal(new(edwards25519.Point).ScalarBaseMult(eq.Z.Edwards())) == 1
 }
 
 // Lagrange is the coefficient of a party's share in the share of party at, or
 // in the whole key if at is 0.
-func Lagrange(signers ident.PartySet, party, at ident.Party) *curve.Scalar {
-	above, below := curve.ScalarOf(1), curve.ScalarOf(1)
-	self, target := curve.ScalarOf(uint64(party)), curve.ScalarOf(uint64(at))
+func Lagrange(c ec.Curve, signers ident.PartySet, party, at ident.Party) ec.Scalar {
+	above, below := c.ScalarOf(1), c.ScalarOf(1)
+	self, target := c.ScalarOf(uint32(party)), c.ScalarOf(uint32(at))
 	for p := range signers.Without(party).All() {
-		x := curve.ScalarOf(uint64(p))
-		above.Multiply(&above, new(curve.Scalar).Subtract(&x, &target))
-		below.Multiply(&below, x.Subtract(&x, &self))
+		x := c.ScalarOf(uint32(p))
+		c.Multiply(&above, &above, c.Subtract(new(ec.Scalar), &x, &target))
+		c.Multiply(&below, &below, c.Subtract(&x, &x, &self))
 	}
-	return above.Multiply(&above, below.Invert(&below))
+	return *c.Multiply(&above, &above, c.VarTimeInvert(&below, &below))
 }
 
 // Opens reports whether secret is the discrete logarithm of point.
-func Opens(secret curve.Scalar, point curve.Eighth) bool {
-	ok, err := curve.VarTimeCheck(secret.Negate(&secret), []curve.Scalar{curve.ScalarOf(1)}, []curve.Eighth{point})
+func Opens(c ec.Curve, secret ec.Scalar, point curve.Eighth) bool {
+	ok, err := c.VarTimeCheck(c.Negate(&secret, &secret), []ec.Scalar{c.ScalarOf(1)}, []curve.Eighth{point})
 	return ok && err == nil
+}
+
+// Verify judges a signature with crypto/ed25519, or by BIP 340 on another library's points.
+func Verify(b frost.Binding, key ident.Key, path string, message, signature []byte) bool {
+	if b == frost.BIP445 {
+		return verifyTaproot(key, path, message, signature)
+	}
+	signer := Child(key, path)
+	return ed25519.Verify(signer[:], message, signature)
 }
 
 // products returns the points that the commitments stand for, D before E.

@@ -12,6 +12,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 )
 
 // Nonce identifies a commitment point.
@@ -36,7 +37,7 @@ type PublicShares func(Unknown) (curve.Eighth, bool)
 // Stolen is a key share whose public share confirms it.
 type Stolen struct {
 	Unknown
-	Secret curve.Scalar
+	Secret [32]byte
 }
 
 // Solution is what the captured shares give away.
@@ -59,27 +60,31 @@ const (
 
 type term struct {
 	column int
-	factor curve.Scalar
+	factor ec.Scalar
 }
 
 // row says that its terms, in falling order of column, add up to sum.
 type row struct {
 	terms []term
-	sum   curve.Scalar
+	sum   ec.Scalar
 }
 
 // system is a set of rows in echelon form, by their first column.
 type system struct {
+	ec.Curve
 	pivots map[int]*row
 	work   int
 }
 
 // Solve recovers every key share that the uses determine.
 func Solve(uses []Use, public PublicShares) Solution {
+	if len(uses) == 0 {
+		return Solution{}
+	}
 	unknowns, columns := number(uses)
 	rows := eliminateNonces(uses, columns)
 	slices.SortStableFunc(rows, func(a, b *row) int { return cmp.Compare(len(a.terms), len(b.terms)) })
-	s := system{pivots: map[int]*row{}}
+	s := system{Curve: uses[0].Curve, pivots: map[int]*row{}}
 	solution := Solution{Equations: len(rows)}
 	for _, r := range rows {
 		if solution.CutShort = s.work > budget; solution.CutShort {
@@ -95,8 +100,8 @@ func Solve(uses []Use, public PublicShares) Solution {
 		}
 		if s.substitute(r); len(r.terms) > 1 {
 			solution.CutShort = solution.CutShort || s.work > budget
-		} else if confirms(public, unknown, r.sum) {
-			solution.Stolen = append(solution.Stolen, Stolen{unknown, r.sum})
+		} else if confirms(s.Curve, public, unknown, r.sum) {
+			solution.Stolen = append(solution.Stolen, Stolen{unknown, s.Bytes(&r.sum)})
 		} else {
 			solution.Unconfirmed++
 		}
@@ -127,10 +132,10 @@ func eliminateNonces(uses []Use, columns map[Unknown]int) []*row {
 	for i := range uses {
 		u := &uses[i]
 		if pairs[u.Nonce] == nil {
-			pairs[u.Nonce] = &system{pivots: map[int]*row{}}
+			pairs[u.Nonce] = &system{Curve: u.Curve, pivots: map[int]*row{}}
 		}
 		pair := pairs[u.Nonce]
-		r := &row{[]term{{columnD, curve.ScalarOf(1)}, {columnE, u.Rho}, {columns[u.Unknown], u.Weight}}, u.Z}
+		r := &row{[]term{{columnD, u.Curve.ScalarOf(1)}, {columnE, u.Rho}, {columns[u.Unknown], u.Weight}}, u.Z}
 		r.terms = slices.DeleteFunc(r.terms, term.vanishes)
 		switch pair.reduce(r); {
 		case len(r.terms) == 0:
@@ -143,7 +148,7 @@ func eliminateNonces(uses []Use, columns map[Unknown]int) []*row {
 	return rows
 }
 
-func (t term) vanishes() bool { return t.factor.Equal(new(curve.Scalar)) == 1 }
+func (t term) vanishes() bool { return t.factor == ec.Scalar{} }
 
 // reduce subtracts pivot rows from r until it starts in a column without one.
 func (s *system) reduce(r *row) {
@@ -157,12 +162,12 @@ func (s *system) add(r *row) {
 	if s.reduce(r); len(r.terms) == 0 {
 		return
 	}
-	if one := curve.ScalarOf(1); r.terms[0].factor.Equal(&one) != 1 {
-		inverse := new(curve.Scalar).Invert(&r.terms[0].factor)
+	if r.terms[0].factor != s.ScalarOf(1) {
+		inverse := s.VarTimeInvert(new(ec.Scalar), &r.terms[0].factor)
 		for i := range r.terms {
-			r.terms[i].factor.Multiply(&r.terms[i].factor, inverse)
+			s.Multiply(&r.terms[i].factor, &r.terms[i].factor, inverse)
 		}
-		r.sum.Multiply(&r.sum, inverse)
+		s.Multiply(&r.sum, &r.sum, inverse)
 	}
 	s.pivots[r.terms[0].column] = r
 }
@@ -180,17 +185,17 @@ func (s *system) substitute(r *row) {
 }
 
 // subtract sets r to r - times·other.
-func (s *system) subtract(r *row, times curve.Scalar, other *row) {
+func (s *system) subtract(r *row, times ec.Scalar, other *row) {
 	s.work += len(r.terms) + len(other.terms)
-	times.Negate(&times)
+	s.Negate(&times, &times)
 	merged, rest := make([]term, 0, len(r.terms)+len(other.terms)), r.terms
 	for _, t := range other.terms {
 		for len(rest) > 0 && rest[0].column > t.column {
 			merged, rest = append(merged, rest[0]), rest[1:]
 		}
-		t.factor.Multiply(&t.factor, &times)
+		s.Multiply(&t.factor, &t.factor, &times)
 		if len(rest) > 0 && rest[0].column == t.column {
-			t.factor.Add(&t.factor, &rest[0].factor)
+			s.Add(&t.factor, &t.factor, &rest[0].factor)
 			rest = rest[1:]
 		}
 		if !t.vanishes() {
@@ -198,13 +203,13 @@ func (s *system) subtract(r *row, times curve.Scalar, other *row) {
 		}
 	}
 	r.terms = append(merged, rest...)
-	r.sum.MultiplyAdd(&times, &other.sum, &r.sum)
+	s.MultiplyAdd(&r.sum, &times, &other.sum, &r.sum)
 }
 
-func confirms(public PublicShares, unknown Unknown, secret curve.Scalar) bool {
+func confirms(c ec.Curve, public PublicShares, unknown Unknown, secret ec.Scalar) bool {
 	if public == nil {
 		return false
 	}
 	point, known := public(unknown)
-	return known && Opens(secret, point)
+	return known && Opens(c, secret, point)
 }

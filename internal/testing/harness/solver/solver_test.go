@@ -6,6 +6,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/testing/harness/solver"
 )
 
@@ -36,8 +37,9 @@ func (a *algebra) pair(sameFactor bool, keys ...int) {
 			rho = a.scalar()
 		}
 		secret := a.secrets[u.Unknown]
-		u.Rho, u.Weight = rho, a.scalar()
-		u.Z.MultiplyAdd(&u.Rho, &e, &d).MultiplyAdd(&u.Weight, &secret, &u.Z)
+		u.Rho, u.Weight = ec.Scalar(rho), ec.Scalar(a.scalar())
+		z := u.Z.Edwards()
+		z.MultiplyAdd(&rho, &e, &d).MultiplyAdd(u.Weight.Edwards(), &secret, z)
 		a.uses = append(a.uses, u)
 	}
 }
@@ -59,7 +61,7 @@ func TestTwoSharesWithOneFactorSuffice(t *testing.T) {
 func TestWrongValueIsNotCalledStolen(t *testing.T) {
 	a := newAlgebra()
 	a.pair(false, 0, 0, 0)
-	a.uses[1].Z = a.scalar()
+	a.uses[1].Z = ec.Scalar(a.scalar())
 	if got := solver.Solve(a.uses, a.public); len(got.Stolen) != 0 || got.Unconfirmed != 1 {
 		t.Fatalf("got %+v", got)
 	}

@@ -28,7 +28,7 @@ func TestBytesOnALinkReachEveryChecker(t *testing.T) {
 		w.Sent(ident.Peer{Party: 1}, ident.Peer{Coordinator: 1}, wire.Append(nil, message))
 	}
 	commitments := make([]frost.Commitment, 1)
-	frost.NewNonces(&frost.Seed{}, nil).Commit(commitments)
+	frost.FROST3.NewNonces(&frost.Seed{}, nil).Commit(commitments)
 	send(&wire.Leased{Commitments: commitments})
 	for _, share := range []frost.Share{{1}, secret} {
 		send(&wire.Shares{Verdicts: []wire.Verdict{wire.Released}, Shares: []frost.Share{share}})
@@ -74,7 +74,7 @@ func TestALeaseIsCheckedAsItPasses(t *testing.T) {
 	w := watch.New(m, nil)
 	w.Waits = waits.New(m.Cluster())
 	commitments := make([]frost.Commitment, 3)
-	frost.NewNonces(&frost.Seed{}, nil).Commit(commitments)
+	frost.FROST3.NewNonces(&frost.Seed{}, nil).Commit(commitments)
 	lane := ident.PanelID{1}
 	for early, birth := range []ident.PanelID{lane, {2}} {
 		lease := &wire.Leased{Lane: lane, Block: ident.Block{Party: 1, Birth: birth}, Commitments: commitments}

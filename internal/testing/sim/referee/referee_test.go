@@ -50,7 +50,7 @@ func answer(r *referee.Referee, calls ...*service.Call) {
 // lease has the party publish its one nonce for a lane.
 func lease(r *referee.Referee, lane byte) {
 	m := &wire.Leased{Lane: ident.PanelID{lane}, Block: ident.Block{Party: 1}, Commitments: make([]frost.Commitment, 1)}
-	frost.NewNonces(&frost.Seed{}, nil).Commit(m.Commitments)
+	frost.FROST3.NewNonces(&frost.Seed{}, nil).Commit(m.Commitments)
 	r.Sent(party, asker, m)
 }
 

@@ -1,0 +1,5 @@
+//go:build !(goexperiment.simd && amd64 && !go1.27)
+
+package secp
+
+func vectorEngine() multiplier { return nil }
