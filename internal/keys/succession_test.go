@@ -401,7 +401,7 @@ func (n *network) lie(x *node, asked *wire.Bequeath, r *wire.HandoverReply) {
 		}
 		kind := n.rng.IntN(4)
 		if kind == 0 {
-			shares[0] = frost.NewKeyShare(new(curve.ScalarOf(7)))
+			shares[0] = frost.NewKeyShare([32]byte{7})
 		}
 		d := must(x.member.Bequeath(successor, run, shares, [32]byte{}))
 		switch kind {

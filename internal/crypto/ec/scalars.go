@@ -80,7 +80,11 @@ func (c Curve) Multiply(s, a, b *Scalar) *Scalar {
 
 // MultiplyAdd sets s to a·b + d.
 func (c Curve) MultiplyAdd(s, a, b, d *Scalar) *Scalar {
-	return c.Add(s, c.Multiply(new(Scalar), a, b), d)
+	if c == Secp256k1 {
+		return c.Add(s, c.Multiply(new(Scalar), a, b), d)
+	}
+	s.Edwards().MultiplyAdd(a.Edwards(), b.Edwards(), d.Edwards())
+	return s
 }
 
 // VarTimeInvert sets s to 1/a.

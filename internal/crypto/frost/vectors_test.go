@@ -25,8 +25,6 @@ func (h *hexBytes) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-func (h hexBytes) scalar() curve.Scalar { return *must(new(curve.Scalar).SetCanonicalBytes(h)) }
-
 func (h hexBytes) point() curve.Eighth { return must(curve.Decode(curve.Encoded(h))) }
 
 type vectorFile struct {

@@ -71,3 +71,17 @@ func TestALengthTellsOneClientNothingOfAnother(t *testing.T) {
 		t.Errorf("a right guess takes %d bytes, and a wrong one %d", right, wrong)
 	}
 }
+
+func TestPointsOfSecp256k1ComeBackWhole(t *testing.T) {
+	for _, n := range []int{1, 7, 8, 9, ident.MaxBlockSize} {
+		m := &Leased{Commitments: make([]frost.Commitment, n)}
+		frost.BIP445.NewNonces(&frost.Seed{}, nil).Commit(m.Commitments)
+		encoded := Append(nil, m)
+		if got, err := Decode(encoded); err != nil || !reflect.DeepEqual(got, m) {
+			t.Errorf("a block of %d came back changed: %v", n, err)
+		}
+		if _, err := Decode(encoded[:len(encoded)-1]); err == nil {
+			t.Errorf("a block of %d was read from too few bytes", n)
+		}
+	}
+}
