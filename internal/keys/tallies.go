@@ -46,9 +46,9 @@ type shown struct {
 
 // Tallies is the party's own. It is a step.
 func (k *Holder) Tallies() wire.Tallies {
-	all := wire.Tallies{k.tally(wire.OfKeys, k.RecordedRuns(), k.LastRun())}
+	all := wire.Tallies{k.tally(wire.OfKeys, k.RecordedRuns(), k.store.RecordedKeys(), k.LastRun())}
 	if f := k.freezes(); f.Synced && f.Weight > 0 {
-		all = append(all, k.tally(wire.OfFreezes, f.Weight, ident.Digest{}))
+		all = append(all, k.tally(wire.OfFreezes, f.Weight, 0, ident.Digest{}))
 	}
 	return all
 }
@@ -62,9 +62,9 @@ func (k *Holder) freezes() (f Freezes) {
 	return f
 }
 
-func (k *Holder) tally(of wire.TallyOf, count uint64, last ident.Digest) wire.Tally {
-	if t := &k.own[of]; t.Party == 0 || t.Count != count || t.Last != last {
-		*t = wire.Tally{Of: of, Cell: k.cfg.Self.Cell, Party: k.cfg.Self.Party, Count: count, Last: last}
+func (k *Holder) tally(of wire.TallyOf, count, keys uint64, last ident.Digest) wire.Tally {
+	if t := &k.own[of]; t.Party == 0 || t.Count != count || t.Keys != keys || t.Last != last {
+		*t = wire.Tally{Of: of, Cell: k.cfg.Self.Cell, Party: k.cfg.Self.Party, Count: count, Keys: keys, Last: last}
 		t.Sign(k.member.Cluster.ID, k.cfg.Secret.Identity())
 	}
 	return k.own[of]
@@ -99,8 +99,8 @@ func (k *Holder) meets(v *store.View, t wire.Tally) bool {
 	switch named := t.Last != (ident.Digest{}); {
 	case t.Of == wire.OfFreezes:
 		return k.freezes().Weight >= t.Count
-	case k.epochOf(t) != k.revision: // a handover regroups runs
-		return !named || v.Heir(t.Last) != nil
+	case k.epochOf(t) != k.revision:
+		return uint64(k.store.Count()-k.store.Made()) >= t.Keys && (!named || v.Heir(t.Last) != nil)
 	default:
 		return max(k.store.HeldRuns(), k.RecordedRuns()) >= t.Count && (!named || v.Run(t.Last) != nil)
 	}

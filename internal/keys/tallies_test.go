@@ -9,6 +9,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/dkg"
 	"keelway.example/oncesig/internal/peers/facts"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
@@ -187,4 +188,22 @@ func TestLostFreezesStopAHandoverButNoNewKey(t *testing.T) {
 	}
 	n.create("a")
 	n.checkWaits(n.succeed(n.Cluster, 2, 3, partySet(1, 2)), "fewer freezes than the cluster had")
+}
+
+func TestAPartyThatCopiesKeysNamesTheSameLastRun(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2, 3, 1)
+	labels := make([]string, dkg.MaxKeys) // which fill a fetch
+	for i := range labels {
+		labels[i] = fmt.Sprint("bulk-", i)
+	}
+	n.create(labels...)
+	n.create("last")
+	for range 4 {
+		x := n.restartOn(n.party(1), newDisk())
+		n.until("it has copied the keys", func() bool { return x.RecordedRuns() == 2 })
+		if got, want := x.LastRun(), n.party(2).LastRun(); got != want {
+			t.Fatalf("its tally names run %v, want %v", got, want)
+		}
+	}
 }

@@ -14,6 +14,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
+- [An old epoch that joins two stale copies can hide a key from its successor](merged-histories-hide-key-from-successor.md)
 - [A party that has lost its place in a coordinator's freezes reads all their names before it serves it](gate-reads-all-names-again.md)
 - [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
 - [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
@@ -481,6 +482,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A coordinator that lacked a new cell said `outcome_unknown` of its signed IDs](new-cell-id-outcome-unknown.md)
 - [A new cell took its keys from a removed cell, and signed with keys that were frozen since](new-cell-takes-keys-from-removed-cell.md)
 - [A key from a coordinator with no note hides a lost key](new-key-hides-lost-key.md)
+- [A successor gives a second key to a label that only its restored predecessor has](restored-old-epoch-hides-key-from-successor.md)
 - [With `--offline`, operators whose copies were stale could sign a rival revision](offline-signers-sign-rivals.md)
 - [A coordinator's restart lost an old cell that was added after the successor's draft](old-cell-forgotten-on-restart.md)
 - [During a handover from two cells, a listing left out keys that the one before it had returned](old-listing-omits-late-key.md)

@@ -54,7 +54,7 @@ func New(h host.Host, m *manifest.Manifest, cell ident.Cell) *Desk {
 		Clients: admit.Roll{}, Facts: new(facts.Memo), ordering: admit.Pool{Size: maxQueuedLabels}, asking: admit.Pool{Size: maxPolls},
 	}
 	d.Alive, d.unasked = d.linked, map[ident.Key]*Search{}
-	d.debts = map[ident.Peer]*debt{}
+	d.debts, d.began = map[ident.Peer]*debt{}, h.Now()
 	return d
 }
 

@@ -18,10 +18,15 @@ const talliesPause, talliesWait = 250 * time.Millisecond, 2 * time.Second
 
 const maxEarly = 8
 
+// countWait bounds the wait for an earlier epoch's first tallies, since that must not be able to stop its successor.
+const countWait = 3 * time.Second
+
 type comparing struct {
 	comparison facts.Comparison
 	showings   wire.Ticket          // numbers each debt; the tickets of other questions are random
 	debts      map[ident.Peer]*debt // of each linked party
+	counted    ident.PartySet       // have answered once
+	began      time.Duration
 }
 
 // debt is how a party stands with the tallies of one comparison.
@@ -96,6 +101,9 @@ func (d *Desk) takeComparison(from ident.Peer, x *debt, m *wire.KeyAnswer) {
 		d.showAgainAfter(talliesPause*time.Duration(min(x.asked/2, 4)), from, x)
 	}
 	d.NoteTallies(from, m.Tallies)
+	if d.counted = d.counted.With(from.Party); d.counted.Len() >= d.cluster.Threshold {
+		d.Facts.Counted(d.cell)
+	}
 	for _, m := range early {
 		d.takeAnswer(from, m)
 	}
@@ -111,10 +119,12 @@ func (d *Desk) NoteTallies(from ident.Peer, own wire.Tallies) {
 	}
 	x.mark = own.Mark()
 	for _, t := range own {
-		if t.Cell, t.Party = from.Cell, from.Party; t.Of >= wire.TallyKinds || x.owes[t.Of] {
-			x.mark = 0
-		} else {
+		if t.Cell, t.Party = from.Cell, from.Party; t.Of < wire.TallyKinds && !x.owes[t.Of] {
 			d.Facts.Raise(d.cluster.ID, t, d.comparison)
+			continue
+		}
+		if x.mark = 0; t.Of == wire.OfKeys && x.answered {
+			d.Facts.Stray(d.cluster.ID, t, d.forgetful().Len() >= d.cluster.Threshold)
 		}
 	}
 }
@@ -139,6 +149,7 @@ func (d *Desk) forgetful() (parties ident.PartySet) {
 // Doubt is a refusal while t parties have yet to meet the tallies of keys, and otherwise nil. It
 // takes the place of their word that a key is unknown, that a list is whole, or that a label is free (rule 31).
 func (d *Desk) Doubt() *service.Refusal {
+	uncounted := d.host.Now() < d.began+countWait && d.Facts.Uncounted(d.manifest) // first, so that the note then has their tallies
 	d.followNote()
 	switch forgetful, away := d.forgetful(), d.away(); {
 	case d.comparison.Blind:
@@ -146,6 +157,8 @@ func (d *Desk) Doubt() *service.Refusal {
 	case d.Facts.LostSuccessor(d.cluster.ID):
 		return refuse(service.Retry, "the parties have forgotten that their epoch has a successor, which may have more keys; "+
 			"install the successor's manifest on this coordinator (docs/runbook.md#keys-lost)")
+	case uncounted:
+		return refuse(service.Retry, "this coordinator is starting, and the last epoch has yet to say which keys it has")
 	case forgetful.Len() < d.cluster.Threshold:
 		return nil
 	case away != 0:

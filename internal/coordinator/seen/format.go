@@ -34,6 +34,7 @@ type tallyText struct {
 	Cell      ident.Cell   `toml:"cell"`
 	Party     ident.Party  `toml:"party"`
 	Count     uint64       `toml:"count"`
+	Keys      uint64       `toml:"keys,omitempty"`
 	Last      textfile.Hex `toml:"last,omitempty"`
 	Signature textfile.Hex `toml:"signature,omitempty"`
 }
@@ -55,7 +56,7 @@ func encode(memo *facts.Memo) []byte {
 	for _, e := range memo.Tallied() {
 		var lists [wire.TallyKinds][]tallyText
 		for _, t := range e.Tallies {
-			lists[t.Of] = append(lists[t.Of], tallyText{t.Cell, t.Party, t.Count, unlessZero(t.Last[:]), unlessZero(t.Signature[:])})
+			lists[t.Of] = append(lists[t.Of], tallyText{t.Cell, t.Party, t.Count, t.Keys, unlessZero(t.Last[:]), unlessZero(t.Signature[:])})
 		}
 		b.Epochs = append(b.Epochs, epochText{ID: textfile.ToHex(e.Epoch[:]), Succeeded: e.Succeeded, Keys: lists[wire.OfKeys], Freezes: lists[wire.OfFreezes]})
 	}
@@ -92,7 +93,7 @@ func (x epochText) tallied() (e facts.Tallied, _ error) {
 	err := x.ID.Into(e.Epoch[:], "id")
 	for of, list := range [][]tallyText{wire.OfKeys: x.Keys, wire.OfFreezes: x.Freezes} {
 		for _, text := range list {
-			t := wire.Tally{Of: wire.TallyOf(of), Cell: text.Cell, Party: text.Party, Count: text.Count}
+			t := wire.Tally{Of: wire.TallyOf(of), Cell: text.Cell, Party: text.Party, Count: text.Count, Keys: text.Keys}
 			if t.Party > ident.MaxParties {
 				return e, fmt.Errorf("there is no party %d", t.Party)
 			}

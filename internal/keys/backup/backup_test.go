@@ -373,3 +373,21 @@ func TestAnExportRaisesAStandingAndLowersNone(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreKeepsTheLastRunLast(t *testing.T) {
+	s := newSite(t, 1)
+	s.makeSingleKeys("a", 20)
+	older := t.TempDir()
+	s.check(os.CopyFS(older, os.DirFS(s.data)))
+	_, last := s.makeKeys("last")
+	for _, data := range []string{s.data, older} { // the second party has lost it
+		must(s.operator(1).Export(t.Context(), os.DirFS(data), s.dir, noon))
+		dir := t.TempDir()
+		d := must(disk.Open(dir))
+		must(s.operator(2).Restore(t.Context(), os.DirFS(s.dir), d, nil))
+		d.Close()
+		if got := store.FileName(transcriptDir, must(store.OpenReader(os.DirFS(dir), s.Parties[1], 0)).Last); got != last {
+			t.Errorf("the last run is %s, want %s", got, last)
+		}
+	}
+}

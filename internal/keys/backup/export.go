@@ -84,10 +84,13 @@ func (e *export) update(ctx context.Context, own Holding) error {
 	var wanted spill.Sorter
 	defer wanted.Close()
 	alone := func(at place) bool { return !e.files[at.file].packed }
+	last, ahead, behind := own.reader.Last, false, false
 	err := e.join(own, func(w *row, own *owned) error {
 		switch {
 		case own == nil:
+			behind = behind || w.id == e.inv.last
 		case w == nil:
+			ahead = ahead || own.id == last
 			wanted.Add(own.id[:])
 		case !w.sound && !slices.ContainsFunc(w.copies, alone):
 			wanted.Add(append(own.id[:], 0))
@@ -96,6 +99,9 @@ func (e *export) update(ctx context.Context, own Holding) error {
 	})
 	if err != nil {
 		return err
+	}
+	if ahead || !behind { // or else the party has only lost runs
+		e.inv.last = cmp.Or(last, e.inv.last)
 	}
 	if err := e.addAll(ctx, &wanted); err != nil {
 		return err

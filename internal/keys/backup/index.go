@@ -26,7 +26,7 @@ type index struct {
 	successor   []byte // the manifest of a later epoch, if the party had been shown one
 	ending      []byte // the certificate of the end of the handover to this epoch, if the backup has one
 	packs       []listedPack
-	scrubbed    ident.Digest // unused, but signed
+	last        ident.Digest // the confirmed run that came last; 0.7.0 and earlier name none, or any
 	inherited   int          // keys, at the last count
 	freezes     uint64       // that the backup is known to have held
 	freezeFiles []ident.Digest
@@ -94,7 +94,7 @@ func (x *index) contents(c *codec.Codec) {
 	}
 	if x.version >= indexVersion {
 		codec.List(c, &x.packs, most, (*listedPack).fields)
-		c.Fixed(x.scrubbed[:])
+		c.Fixed(x.last[:])
 		codec.Uint(c, &x.inherited)
 		codec.Uint(c, &x.freezes)
 		codec.List(c, &x.freezeFiles, most, func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
@@ -114,7 +114,7 @@ func (x *index) signed(cluster ident.ClusterID) []byte {
 func (o Operator) newIndex(inv *inventory, files []*file, now time.Time) []byte {
 	x := &index{
 		version: indexVersion, party: o.Secret.Number, unix: now.Unix(),
-		successor: inv.successor, ending: inv.ending, inherited: inv.inherited,
+		successor: inv.successor, ending: inv.ending, inherited: inv.inherited, last: inv.last,
 		freezes: inv.freezes, freezeFiles: inv.freezeFiles,
 	}
 	for _, f := range files {

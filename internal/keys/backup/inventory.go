@@ -68,6 +68,7 @@ type inventory struct {
 	successor    []byte             // as the latest index that names one has it
 	ending       []byte             // likewise
 	freezeFiles  []ident.Digest     // as the latest index has them
+	last         ident.Digest       // likewise
 	freezesFound []string           // the files of freezes that are there
 	inherited    int                // the most that any index has counted
 	freezes      uint64             // likewise
@@ -168,7 +169,7 @@ func (inv *inventory) add(x *index) {
 	if len(x.ending) > 0 {
 		inv.ending = x.ending
 	}
-	inv.freezeFiles = x.freezeFiles
+	inv.freezeFiles, inv.last = x.freezeFiles, x.last
 	inv.inherited = max(inv.inherited, x.inherited)
 	inv.freezes = max(inv.freezes, x.freezes)
 	for i, id := range x.ids {

@@ -129,7 +129,7 @@ func (p *plan) isSpare(at place) bool {
 
 // saveAll writes the sound transcripts that the party lacks, once each, and many with each sync.
 func (c *check) saveAll(ctx context.Context, files *store.Files, copies *plan) error {
-	out := &saver{files: files}
+	out := &saver{files: files, lastID: c.inv.last}
 	err := c.readAll(ctx, func(x *run) error {
 		if copies.isSpare(x.at) {
 			return nil
@@ -147,16 +147,14 @@ func (c *check) saveAll(ctx context.Context, files *store.Files, copies *plan) e
 		return out.add(x)
 	})
 	err = cmp.Or(err, out.flush())
-	c.Written, c.revision = out.written, out.revision
-	if err != nil || c.ending == nil || slices.ContainsFunc(c.files, c.ending.isIn) {
-		return err
+	c.Written, c.revision = out.written+len(out.last), out.revision
+	if err == nil && c.ending != nil && !slices.ContainsFunc(c.files, c.ending.isIn) { // it has come from the index or the manifest
+		var x *run
+		if x, err = c.in.check(c.ending.id, c.ending.certificate, false); err == nil {
+			err = cmp.Or(out.add(x), out.flush())
+		}
 	}
-	// It has come from the index or the manifest.
-	x, err := c.in.check(c.ending.id, c.ending.certificate, false)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(out.add(x), out.flush())
+	return cmp.Or(err, files.Save(out.last...))
 }
 
 // standingsAtOnce is how many are recorded with one sync. It is a variable for tests.
@@ -204,10 +202,12 @@ func (r *Report) recordStandings(ctx context.Context, files *store.Files, party 
 
 // saver gathers transcripts into groups.
 type saver struct {
-	files *store.Files
+	files  *store.Files
+	lastID ident.Digest
 
 	mu       sync.Mutex
 	group    []*store.Recovered
+	last     []*store.Recovered // kept back, since the party's tally must name it (rule 41)
 	keys     int
 	written  int
 	revision uint64 // the latest of any transcript, lacked or not
@@ -218,6 +218,10 @@ func (s *saver) add(x *run) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.revision = max(s.revision, x.transcript.Revision); x.lacked == nil {
+		return nil
+	}
+	if x.id == s.lastID {
+		s.last = append(s.last, x.lacked)
 		return nil
 	}
 	s.group = append(s.group, x.lacked)

@@ -90,9 +90,13 @@ func (c *Copier) startFetches(s *source, now time.Duration) {
 
 // choose claims the transcripts of a source's next fetch.
 func (c *Copier) choose(s *source, now time.Duration, except map[ident.Digest]bool) (ids []ident.Digest) {
-	keys := 0
+	keys, last, earlier := 0, s.last(), false
 	for _, w := range s.wanted {
-		if c.coming[w.ID] || except[w.ID] || now < w.notBefore || c.store.Rebuilds(w.ID) || c.store.Expects(w.ID) {
+		// A party's tally names its last run, so a source's must not overtake those before it (rule 41).
+		waits := earlier && w.position == last
+		expected := c.store.Expects(w.ID)
+		earlier = earlier || !w.refused && !expected
+		if waits || expected || c.coming[w.ID] || except[w.ID] || now < w.notBefore || c.store.Rebuilds(w.ID) {
 			continue
 		}
 		if keys += w.Keys; keys > dkg.MaxKeys || len(ids) == wire.MaxFetch {
@@ -101,6 +105,19 @@ func (c *Copier) choose(s *source, now time.Duration, except map[ident.Digest]bo
 		ids, c.coming[w.ID] = append(ids, w.ID), true
 	}
 	return ids
+}
+
+// last is the position of the source's last confirmed run, or of its last if it may be copying them itself.
+func (s *source) last() int {
+	at := s.total - 1
+	if s.state != nil && s.state.Whole {
+		for _, u := range slices.Backward(s.state.Unconfirmed) {
+			if u.Position == at {
+				at--
+			}
+		}
+	}
+	return at
 }
 
 func overdueFrom(sources ...*source) map[ident.Digest]bool {

@@ -25,6 +25,7 @@ type confirmations struct {
 	unrecorded      []*Run
 	beingRecorded   []*Run
 	recordedRuns    uint64
+	recordedKeys    int  // of those that it holds
 	lastRecorded    *Run // of those, in the catalog; or nil
 	recordedWholeAt uint64
 	begun           bool // the log has a record
@@ -156,6 +157,16 @@ func (st *Store) Recorded() bool {
 // RecordedRuns is the number of runs that the log confirms.
 func (st *Store) RecordedRuns() uint64 { return st.recordedRuns }
 
+// RecordedKeys is the number of keys that the party has of those runs.
+func (st *Store) RecordedKeys() uint64 { return uint64(max(0, min(st.recordedKeys, st.count))) }
+
+// noteRecorded is for a run that the party holds and the log confirms, once both are so.
+func (st *Store) noteRecorded(r *Run) {
+	if st.recordedKeys += r.Keys; st.lastRecorded == nil || r.Position > st.lastRecorded.Position {
+		st.lastRecorded = r
+	}
+}
+
 // LastRun is the last in the catalog that the log confirms. It is zero for one of a handover, since a repeat of that gives other IDs.
 func (st *Store) LastRun() (id ident.Digest) {
 	if r := st.lastRecorded; r != nil && r.Keys > 0 && len(r.Sources) == 0 {
@@ -251,9 +262,7 @@ func (st *Store) record() {
 				if r.unrecorded = false; !r.logged {
 					r.logged = true
 					st.recordedRuns++
-				}
-				if st.lastRecorded == nil || r.Position > st.lastRecorded.Position {
-					st.lastRecorded = r
+					st.noteRecorded(r)
 				}
 			}
 			st.begun, st.recordedWholeAt, st.diskBytes = true, wholeAt, st.diskBytes+int64(bytes)

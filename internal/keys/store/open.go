@@ -104,10 +104,11 @@ func load(h host.Host, files *Files, limits Limits, events Events, former *Forme
 	st.diskBytes += o.logs.skipped
 	st.unlogged = st.older && (st.Total() > 0 || st.Rebuilding())
 	st.recorded = maps.Collect(maps.All(st.recorded)) // which had room for every run that was read
-	st.recordedRuns = uint64(len(st.recorded) + st.Total())
+	st.recordedRuns, st.recordedKeys = uint64(len(st.recorded)+st.Total()), st.count
 	for _, r := range st.resident {
 		if !r.logged {
 			st.recordedRuns--
+			st.recordedKeys -= r.Keys
 		}
 		st.migrate(r)
 	}

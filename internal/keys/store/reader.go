@@ -23,6 +23,8 @@ import (
 type Reader struct {
 	// Known is how often the party's other logs name a run. Each of those is among its Runs, even if it is lost.
 	Known int
+	// Last is the confirmed run that came last, or zero.
+	Last ident.Digest
 
 	from      transcripts.Source
 	certified *transcripts.Dir
@@ -68,6 +70,9 @@ func openReader(from transcripts.Source, box *seal.Box) (*Reader, error) {
 	confirmed, confirmedErr := r.notes.Table()
 	shares := &frames{box: box, dir: shareDir, skip: func(id ident.Digest) bool {
 		notes, _ := confirmed.Find(id[:])
+		if len(notes) > 0 {
+			r.Last = id
+		}
 		return len(notes) > 0
 	}}
 	_, _ = readShares(shares, from, func(s *shareSet) { r.note(s.id, noteShares, byte(min(s.revision, 1))) })

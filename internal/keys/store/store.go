@@ -206,7 +206,9 @@ func (st *Store) hold(s *shareSet, p precedents) *Run {
 		CatalogEntry: wire.CatalogEntry{ID: s.id, Keys: len(s.keys)}, Position: st.Total(), Group: s.group, Revision: s.revision,
 		Sources: s.sources, Estate: s.estate, HeldBack: s.heldBack,
 	})
-	st.recall(r)
+	if st.recall(r); r.logged {
+		st.noteRecorded(r)
+	}
 	r.Forgotten = r.Position < st.had
 	r.fresh = st.add(r, s.sharesAt(r.Position))
 	r.weight = runWeight + sharesMemory(r.shares)

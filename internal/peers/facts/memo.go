@@ -24,6 +24,7 @@ type Memo struct {
 	// Blind is set while there may be a note that has yet to be read into it.
 	Blind atomic.Bool
 
+	counted sync.Map   // by cell
 	adding  sync.Mutex // for those that add freezes
 	freezes atomic.Pointer[freezes]
 

@@ -2,6 +2,7 @@ package facts
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
@@ -20,7 +21,9 @@ type Tallied struct {
 	// Succeeded is from a note of release 0.7.0 or before, which did not keep the successor's manifest.
 	Succeeded bool
 
-	rises uint64 // of the tallies of keys
+	// astray is the present tallies of keys of parties that fall short of those. They may have others, which a successor must have too.
+	astray wire.Tallies
+	rises  uint64 // of the tallies of keys
 }
 
 // Comparison changes whenever an epoch's parties must be shown the tallies again.
@@ -76,7 +79,8 @@ func (m *Memo) Noted(epoch *manifest.Manifest) wire.Noted {
 	defer m.mu.Unlock()
 	noted := wire.Noted{Blind: m.Blind.Load(), Tallies: slices.Clone(m.of(epoch.Cluster().ID).Tallies)}
 	if source := epoch.Source(); source != nil {
-		noted.Tallies = append(noted.Tallies, m.of(source.Cluster().ID).Tallies...)
+		e := m.of(source.Cluster().ID)
+		noted.Tallies = slices.Concat(noted.Tallies, e.Tallies, e.astray)
 	}
 	return noted
 }
@@ -88,9 +92,10 @@ func (m *Memo) Raise(epoch ident.ClusterID, t wire.Tally, met Comparison) {
 	e := m.of(epoch)
 	alike := func(held wire.Tally) bool { return held.Of == t.Of && held.Party == t.Party }
 	stands := func(held wire.Tally) bool {
-		return alike(held) && (held.Count > t.Count || held.Count == t.Count && held.Signature != wire.Tally{}.Signature)
+		order := cmp.Or(cmp.Compare(held.Count, t.Count), cmp.Compare(held.Keys, t.Keys))
+		return alike(held) && (order > 0 || order == 0 && held.Signature != wire.Tally{}.Signature)
 	}
-	if met.recalls != m.recalls || t.Count == 0 || t.Count > math.MaxInt64 || slices.ContainsFunc(e.Tallies, stands) { // TOML holds no more
+	if met.recalls != m.recalls || t.Count == 0 || max(t.Count, t.Keys) > math.MaxInt64 || slices.ContainsFunc(e.Tallies, stands) { // TOML holds no more
 		return
 	}
 	e.Tallies = append(slices.DeleteFunc(slices.Clone(e.Tallies), alike), t)
@@ -98,6 +103,34 @@ func (m *Memo) Raise(epoch ident.ClusterID, t wire.Tally, met Comparison) {
 		e.rises++
 	}
 	m.announce()
+}
+
+// Stray takes the tally of keys of a party that has not met those of a comparison. With many, t parties have not.
+func (m *Memo) Stray(epoch ident.ClusterID, t wire.Tally, many bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	e := m.of(epoch)
+	alike := func(held wire.Tally) bool { return held.Party == t.Party }
+	stands := func(held wire.Tally) bool {
+		return alike(held) && (held == t || held.Cell != t.Cell && held.Count >= t.Count)
+	}
+	if slices.ContainsFunc(e.astray, stands) {
+		return
+	}
+	if e.astray = append(slices.DeleteFunc(slices.Clone(e.astray), alike), t); many { // fewer prove nothing, and may only be copying
+		e.rises++
+	}
+}
+
+// Counted notes that t parties of a cell have given their tallies.
+func (m *Memo) Counted(cell ident.Cell) { m.counted.Store(cell, true) }
+
+// Uncounted reports whether a cell of the epoch whose keys one took is in reach, and has yet to be.
+func (m *Memo) Uncounted(epoch *manifest.Manifest) bool {
+	return epoch.Source() != nil && slices.ContainsFunc(epoch.Source().Cells, func(c manifest.Cell) bool {
+		_, counted := m.counted.Load(c.Number)
+		return !counted && m.progressOf(c.Number) != away
+	})
 }
 
 // LostSuccessor reports whether an epoch is known to have a successor whose manifest nobody has.

@@ -32,8 +32,10 @@ type Tally struct {
 	Cell  ident.Cell
 	Party ident.Party
 	Count uint64
-	// Last is the run that came last, unless that is inherited. New runs can make
-	// up the count of lost ones, but an older disk or backup lacks the latest.
+	// Keys counts those of the runs, for a successor, since a handover regroups runs.
+	Keys uint64
+	// Last is the run that came last, unless that is inherited. New runs can make up the count of lost
+	// ones, but an older disk or backup lacks the latest. So restoring and copying keep it last.
 	Last      ident.Digest
 	Signature [ed25519.SignatureSize]byte // zero in a note of release 0.7.0 or before
 }
@@ -44,6 +46,7 @@ func (t *Tally) statement(c *codec.Codec) {
 	codec.Uint(c, &t.Party)
 	c.Require(t.Party <= ident.MaxParties)
 	codec.Uint(c, &t.Count)
+	codec.Uint(c, &t.Keys)
 	c.Fixed(t.Last[:])
 }
 
@@ -79,7 +82,7 @@ func (all *Tallies) Fields(c *codec.Codec) {
 // Mark changes with each of a party's own.
 func (all Tallies) Mark() (sum uint64) {
 	for _, t := range all {
-		sum += t.Count
+		sum += t.Count + t.Keys
 	}
 	return sum
 }

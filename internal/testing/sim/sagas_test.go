@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -10,6 +11,9 @@ import (
 	"runtime/debug"
 	"slices"
 	"testing"
+
+	"keelway.example/oncesig/internal/testing/known"
+	"keelway.example/oncesig/internal/testing/sim/ledger"
 )
 
 var (
@@ -115,6 +119,41 @@ var retold = []struct{ name, script string }{
 		"2-of-3 1169; succeed; handover c2; pause e2.1.3; install c1,c2; wait 500ms; freeze first c1 &; wait 20ms; isolate e1,e2; join; wait 600ms",
 	},
 	{"a power cut in a new cell", "2-of-3 1253; grow; wait 34ms; cut e1.2"},
+}
+
+// Each script leaves the old epoch with a key, a, that its successor lacks, and no note that has counted it.
+func TestASuccessorMissesWhatOnlyTheOldPartiesHave(t *testing.T) {
+	alone(t)
+	const (
+		forget = "wipe c1,c2; start all; rest;"
+		// The successor has more keys than the old epoch then has.
+		more = "save A; create b c1; create c c1; succeed; handover c1; rest; stop c1; rollback e1 A; wipe c2; start e1,c2; rest; create a c2;"
+		ask  = "wipe c1,c2; install c1,c2; start all; rest; check; create a c1"
+	)
+	for name, text := range map[string]string{
+		"made after the handover": "2-of-3 10431; succeed; handover c2; rollback e1 Y; wipe c1,c2; start e1,c1,c2; wait 6ms; create a c2; save B; " +
+			"restore e1 B; wipe c1,c2; start e1,c1,c2; install c1,c2; rest; create a c1 &",
+		"lost before it": "2-of-3 17067; create a c1; save Y; succeed; rollback e1 Z; rollback c1,c2 Z; start e1,c1,c2; handover c1; restore e1 Y; install c1,c2",
+		"it is not their last": "2-of-3 1; create a c1; save A; rollback e1 Z;" + forget + "create b c1; save B; succeed; handover c1; " +
+			"stop all; rollback e1 A; rollback e1.1.3 B; start e1; rest;" + ask,
+		"they were restored":          "2-of-3 1;" + more + "save B; restore e1 B;" + ask,
+		"they fall short of the note": "2-of-3 1;" + more + "stop c2; install c1; start c1; rest; create a c1",
+	} {
+		t.Run(name, func(t *testing.T) { retell(t, text) })
+	}
+}
+
+func TestASuccessorMissesAKeyThatTwoStaleCopiesHide(t *testing.T) {
+	alone(t)
+	sc, err := parseScript("2-of-3 1; create a c1; save A; rollback e1 Z; wipe c1,c2; start all; rest; create b c1; save B; create c c1; succeed; handover c1; " +
+		"stop all; rollback e1 A; rollback e1.1.3 B; start e1; rest; wipe c1,c2; install c1,c2; start all; rest; check")
+	if err == nil {
+		err = tell(t, sc, nil).Err
+	}
+	if err != nil && !errors.Is(err, ledger.ErrKeyUnknown) {
+		t.Fatal(err)
+	}
+	known.Bug(t, "merged-histories-hide-key-from-successor", err)
 }
 
 func TestSagasThatOnceFailed(t *testing.T) {

@@ -1,0 +1,52 @@
+package desk
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/host/hosttest"
+	"keelway.example/oncesig/internal/peers/facts"
+	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
+)
+
+func TestASuccessorIsDoubtedUntilTheOldEpochIsCountedOrHasHadItsTime(t *testing.T) {
+	first := fixture.Seeded(1)
+	next, err := first.Succeed(rand.NewChaCha8([32]byte{}), 4, 7, first.Manifest.Cluster().Everyone())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		linked, answering int // old parties
+		doubted           bool
+	}{
+		"four answer":  {linked: 7, answering: 4},
+		"three answer": {linked: 7, answering: 3, doubted: true},
+		"three are up": {linked: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			oldHost, newHost := hosttest.New(1), hosttest.New(2)
+			old, successor := New(oldHost, first.Manifest, 0), New(newHost, next.Manifest, next.Manifest.FirstCell)
+			successor.Facts = old.Facts
+			teller := facts.NewTeller(hosttest.New(3), first.Manifest, 0, old.Facts)
+			for p := range ident.Party(c.linked) {
+				peer := ident.Peer{Party: p + 1}
+				old.LinkUp(peer)
+				teller.LinkUp(peer)
+				teller.Receive(peer, &wire.Listing{})
+			}
+			teller.Tick()
+			for _, sent := range oldHost.Outbox[:c.answering] {
+				query, _ := sent.Message.(*wire.KeyQuery)
+				old.Receive(sent.To, &wire.KeyAnswer{Ticket: query.Ticket})
+			}
+			if doubt := successor.Doubt(); (doubt != nil) != c.doubted {
+				t.Errorf("the doubt is %v", doubt)
+			}
+			if newHost.Advance(countWait); successor.Doubt() != nil {
+				t.Errorf("the old epoch stops its successor: %v", successor.Doubt())
+			}
+		})
+	}
+}
