@@ -73,6 +73,7 @@ func answerAll[M wire.Message](c *cell, reply func(M) wire.Message) (asked int) 
 func TestAnEarlierEpochsMarksAreCarriedToItsSuccessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, cells := linkedEpochs(successorOf(t, fixture.Seeded(1)).Manifest)
+		cells[0].Station.(scripted).Advance(2 * time.Second) // for which it awaits the old epoch's freezes
 		cells[1].Station.(scripted).Advance(time.Second / 2)
 		answerAll(cells[1], func(*wire.FetchMarks) wire.Message { return &wire.MarkCopy{Upto: 1, Marks: make([]wire.KeptMark, 1)} })
 		if answerAll[*wire.MarkCopy](cells[0], nil) == 0 {

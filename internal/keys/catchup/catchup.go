@@ -316,7 +316,7 @@ func (c *Copier) catalog(l store.Listing) *wire.Catalog {
 	m := &wire.Catalog{Edition: c.edition, Total: c.store.Total(), From: l.From, State: &wire.KeyState{
 		Serial: c.serial, Rebuilding: c.store.Rebuilding(), Filled: c.filled, Full: c.full(), Revision: c.manifest.Revision,
 		Maker: cells[0].Number, Second: len(cells) > 1 && cells[1].Number == c.self.Cell, WholeAt: c.offeredWhole(), Whole: c.Whole(),
-		Founder: c.founding(), Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: c.store.Total(),
+		Founder: c.founding(), Restored: c.offeredRestore(), Refilled: c.refilled, Ready: c.ready(), Judged: c.store.Total(), Tied: c.store.Tied(),
 		Stable: c.store.Bookmark(), Locked: c.store.Locked(), Locks: c.store.LocksDigest(), Waiting: c.waiting, Informed: c.Informed(),
 	}}
 	for _, lot := range l.Lots {

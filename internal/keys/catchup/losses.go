@@ -36,16 +36,17 @@ func (c *Copier) takeWordOf(peer ident.Party) bool {
 }
 
 // takeWordSoFar is takeWordOf before the last run has come, since only confirmed runs leave RAM (rule 33). It takes those that
-// have no rival, and that every whole peer calls confirmed. A liar gains nothing, for it could have ended its list there.
+// have no rival here or to come, and that every whole peer calls confirmed. A liar gains nothing, for it could have ended its list there.
 func (c *Copier) takeWordSoFar(since uint64) {
 	var whole ident.PartySet
+	var tied []ident.Digest
 	spoken := false
 	for _, s := range c.sources {
 		if s.state == nil && c.delivering(s) {
 			return
 		}
 		if s.state != nil && !c.isTwin(s) && s.state.WholeAt >= since {
-			whole = whole.With(s.peer.Party)
+			whole, tied = whole.With(s.peer.Party), append(tied, s.state.Tied...)
 			spoken = spoken || c.original() || s.state.Restored && c.Makes() && c.copiedSecond(s, since)
 		}
 	}
@@ -54,7 +55,7 @@ func (c *Copier) takeWordSoFar(since uint64) {
 	}
 	c.confirmRanked(func(r *store.Run) (store.Rank, bool) {
 		rank, all := r.RankBy(whole, whole.Len())
-		return 0, all && rank == 0 && !r.Contested()
+		return 0, all && rank == 0 && !r.Contested() && !slices.Contains(tied, r.ID)
 	})
 }
 

@@ -13,6 +13,7 @@ type confirmations struct {
 	unsettled []*Run                // in the order of the catalog; may still hold some that are settled
 	recorded  map[ident.Digest]Rank // confirmed by the log, and not held now
 	presumed  map[ident.Digest]bool
+	tied      []ident.Digest
 	had       int // runs, before this process loaded its keys again
 	wholeAt   uint64
 	older     bool // there was no such log at the start
@@ -130,7 +131,17 @@ func (st *Store) settle(r *Run) {
 	st.version++
 	st.reportClashes(r)
 	st.release(r)
+	for rival := range st.Rivals(r) {
+		for _, x := range []*Run{r, rival} {
+			if r.Settled() && rival.Settled() && len(st.tied) < wire.MaxFetch && !slices.Contains(st.tied, x.ID) {
+				st.tied = append(st.tied, x.ID)
+			}
+		}
+	}
 }
+
+// Tied returns confirmed runs that share a label, with neither behind the other. They must not be changed.
+func (st *Store) Tied() []ident.Digest { return st.tied }
 
 // WholeAt is the last revision of the manifest under which the party's cell had every key, or zero.
 func (st *Store) WholeAt() uint64 {

@@ -258,6 +258,7 @@ type KeyState struct {
 	// Every run at a position below Judged is confirmed, but for those in Unconfirmed.
 	Judged      int
 	Unconfirmed []UnconfirmedRun
+	Tied        []ident.Digest // confirmed runs that share a label, with neither behind the other
 
 	Stable  Bookmark // as much of the catalog as its next incarnation will have too
 	Skipped Bookmark // in the answer to a query that resumes; its hash is zero if no checkpoint ended there
@@ -303,6 +304,7 @@ func (s *KeyState) fields(c *codec.Codec) {
 		c.Bool(&u.Presumed)
 		codec.Uint(c, &u.Rank)
 	})
+	codec.List(c, &s.Tied, MaxFetch, func(id *ident.Digest, c *codec.Codec) { c.Fixed(id[:]) })
 	s.Stable.Fields(c)
 	s.Skipped.Fields(c)
 	codec.Uint(c, &s.Echo)
