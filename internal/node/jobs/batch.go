@@ -179,7 +179,7 @@ func (b *batch) swap(tasks []*task) {
 	storing, cancel := context.WithTimeout(context.Background(), answerWithin)
 	defer cancel()
 	rows, err := b.store.Swap(storing, b.namespace, writes)
-	if err != nil && isSlow(err) || err == nil && b.window.queued(time.Since(began), len(tasks)) {
+	if isSlow(err) || err == nil && b.rounds == 0 && b.window.queued(time.Since(began), len(tasks)) {
 		b.strain(tasks...)
 	}
 	if err != nil {

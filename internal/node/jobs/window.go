@@ -14,9 +14,12 @@ const (
 	// With no strain, the window has room for a leap to restingWindow, or to so many times its load.
 	leastWindow, restingWindow, leap = 128, 2048, 8
 	// For so long after a strained job, each sound one adds only wary to the window. An overload wastes twice that share of its rows.
-	waryFor, wary = timing.Burst, 0.04
-	// A write has queued if it took storeQueue longer than two of the quickest, and rowTime for each of its own rows.
-	storeQueue, rowTime = 30 * time.Millisecond, 100 * time.Microsecond
+	waryFor, wary = 2 * time.Second, 0.04
+	// A strain that has been over for overFor may have been a passing fault, so the window doubles until it has regained some of its load.
+	overFor, regained = timing.Promise, 0.6
+	// A write is slow if it took storeQueue longer than two of the quickest, and rowTime for each of its own rows.
+	// Disks stall now and then at any load, so the store has a queue only once all have been slow for slowFor.
+	storeQueue, rowTime, slowFor = 40 * time.Millisecond, 100 * time.Microsecond, 100 * time.Millisecond
 )
 
 var noRoom = refused(service.Retry, "this gateway has more jobs than it can sign in time; send fewer, or use another")
@@ -32,7 +35,9 @@ type window struct {
 	size     float64
 	load     int
 	strained time.Time
+	before   int           // the load when that strain began
 	quickest time.Duration // of the writes since the load was last light
+	slow     time.Time     // since when all have been, or zero
 	waiting  admit.Queue[*order]
 }
 
@@ -47,7 +52,7 @@ func (w *window) enter(o *order) {
 func (w *window) leave(jobs, sound int) {
 	w.mu.Lock()
 	growth := 1.0
-	if time.Since(w.strained) < waryFor {
+	if since := time.Since(w.strained); since < overFor || since < waryFor && w.size > regained*float64(w.before) {
 		growth = wary
 	}
 	w.size = min(w.size+growth*float64(sound), float64(max(restingWindow, leap*w.load)))
@@ -62,6 +67,9 @@ func (w *window) strain(jobs int) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if time.Since(w.strained) > overFor {
+		w.before = w.load
+	}
 	w.strained = time.Now()
 	spare := max(w.size-float64(w.load), 0)
 	w.size = max(w.size-spare*min(4*float64(jobs)/float64(w.load), 1)-float64(jobs)/2, leastWindow)
@@ -88,12 +96,18 @@ func (w *window) fill() {
 	}
 }
 
-// queued takes the time of a write of so many rows, and reports whether the store's distance and disk fail to explain it.
+// queued takes the time that so many jobs took to begin, and reports whether the store's distance and disk fail to explain it.
 func (w *window) queued(took time.Duration, rows int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if took < w.quickest || w.load <= leastWindow+rows {
 		w.quickest = took
 	}
-	return took > 2*w.quickest+storeQueue+time.Duration(rows)*rowTime
+	switch {
+	case took <= 2*w.quickest+storeQueue+time.Duration(rows)*rowTime:
+		w.slow = time.Time{}
+	case w.slow.IsZero():
+		w.slow = time.Now()
+	}
+	return !w.slow.IsZero() && time.Since(w.slow) > slowFor
 }

@@ -19,9 +19,11 @@ type plant struct {
 	*world
 	commits       gather.Queue[store.Write, store.Row]
 	signing, away time.Duration // for each job, and for any
+	stalls        bool          // the store's disk does, in every tenth commit
 	stuck         string        // the message that the parties are slow to sign
 
 	free                  time.Time // when the parties will have done all that they have
+	rounds                int
 	begun, signed, inTime int
 }
 
@@ -29,6 +31,9 @@ func newPlant(t *testing.T, writing, signing time.Duration) *plant {
 	p := &plant{world: newWorld(t, 0), signing: signing, away: 20 * time.Millisecond}
 	p.commits = gather.Queue[store.Write, store.Row]{Rounds: 1, Batch: 1024, Gap: 10 * time.Millisecond, Backlog: 16 << 10, Stall: time.Second}
 	p.commits.Serve = func(writes []store.Write) (rows []store.Row, _ error) {
+		if p.rounds++; p.stalls && p.rounds%10 == 0 {
+			time.Sleep(70 * time.Millisecond)
+		}
 		time.Sleep(2*time.Millisecond + writing*time.Duration(len(writes)))
 		for _, w := range writes {
 			if rows = append(rows, w.Next); w.Was == "" {
@@ -112,6 +117,28 @@ func TestAFailoverToDistantPartiesIsNoOverload(t *testing.T) {
 		p.away = 200 * time.Millisecond
 		if p.offer(g, 10_000, 2*time.Second); p.inTime != 30_000 {
 			t.Errorf("%d of 30,000 were in time", p.inTime)
+		}
+	})
+}
+
+func TestADiskThatStallsNowAndThenIsNoOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPlant(t, 20*time.Microsecond, 0)
+		p.stalls = true
+		if p.offer(jobs.New(p, "ours", p), 8_000, 3*time.Second); p.inTime != 24_000 {
+			t.Errorf("%d of 24,000 were in time", p.inTime)
+		}
+	})
+}
+
+func TestJobsGoOnSoonAfterThePartiesHaveRefusedThemAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPlant(t, 0, 0)
+		g := jobs.New(p, "ours", p)
+		p.offer(g, 20_000, time.Second)
+		p.free = time.Now().Add(400 * time.Millisecond)
+		if p.offer(g, 20_000, 3*time.Second); p.inTime < 80_000-20_000*0.8 {
+			t.Errorf("%d of 80,000 were in time", p.inTime)
 		}
 	})
 }
