@@ -13,8 +13,14 @@ import (
 // MaxFound is the most marks that one may name.
 const MaxFound = 16
 
-// Writer is the random name of one connection slot, in one run of a gateway. It has one transaction at a time.
+// Writer is one connection slot, in one run of a gateway. It has one transaction at a time.
 type Writer [16]byte
+
+// Run is the random part of a writer's name, which the others of its gateway's run share. The slot's number follows.
+type Run [15]byte
+
+// Run is the writer's.
+func (w Writer) Run() Run { return Run(w[:]) }
 
 // Mark is one try of a transaction. A writer's numbers rise, and none is tried twice.
 type Mark struct {

@@ -62,11 +62,11 @@ func newRig(t *testing.T) rig {
 }
 
 func (r rig) swap(ctx context.Context, writes []Write) ([]Row, error) {
-	return r.file.swap(ctx, newWriter(nil), writes)
+	return r.file.swap(ctx, new(writer), writes)
 }
 
 func (r rig) check(ctx context.Context, thorough bool) error {
-	return r.file.check(ctx, newWriter(nil), thorough)
+	return r.file.check(ctx, new(writer), thorough)
 }
 
 func newLegacyRig(t *testing.T, jobs int) rig {

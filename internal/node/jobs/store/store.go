@@ -38,13 +38,13 @@ import (
 const (
 	// rowsInTransaction keeps a transaction to tens of milliseconds.
 	rowsInTransaction = 1024
-	// commitGap is worth its wait, since a transaction costs PostgreSQL as much as thirty rows.
+	// commitGap is worth its wait, since a transaction costs PostgreSQL as much as twenty jobs.
 	commitGap = timing.Spacing
 	// backlog is for each namespace: about a quarter of a second's writes at the peak.
 	backlog = 16 << 10
 	stall   = time.Second
 	// Together, gateways begin about one transaction in each crowdGap, and have crowdConnections unless they are more.
-	crowdGap, longestGap, crowdConnections = time.Millisecond, 50 * time.Millisecond, 48
+	crowdGap, longestGap, crowdConnections = time.Millisecond, 4 * commitGap, 48
 	// A transaction outlasts its callers, since interrupting it costs a connection and its work.
 	transactionLimit = 5 * time.Second
 )
@@ -199,7 +199,7 @@ func Check(ctx context.Context, cfg config.Jobs) error {
 			ctx, cancel := context.WithTimeout(ctx, transactionLimit)
 			defer cancel()
 			began := time.Now()
-			return cmp.Or(s.db.check(ctx, newWriter(nil), thorough), timely(began))
+			return cmp.Or(s.db.check(ctx, new(writer), thorough), timely(began))
 		}
 		err := atAnyHost(func() error { return try(true) })
 		for again := 0; again < 3 && errors.Is(err, ErrSlow); again++ { // the first also connects, and any may meet a passing delay

@@ -23,6 +23,7 @@ type writers struct {
 	witness Witness
 	mu      sync.Mutex
 	free    []*writer
+	latest  mark.Writer // that was made
 }
 
 func (ws *writers) take() (w *writer) {
@@ -30,7 +31,7 @@ func (ws *writers) take() (w *writer) {
 	defer ws.mu.Unlock()
 	last := len(ws.free) - 1
 	if last < 0 {
-		return newWriter(ws.witness)
+		return ws.add()
 	}
 	w, ws.free = ws.free[last], ws.free[:last]
 	return w
@@ -55,12 +56,16 @@ type writer struct {
 	scratch []byte
 }
 
-func newWriter(witness Witness) *writer {
-	w := &writer{witness: witness}
-	if witness != nil {
-		rand.Read(w.last.Writer[:])
+// add needs the lock.
+func (ws *writers) add() *writer {
+	if ws.witness == nil {
+		return new(writer)
 	}
-	return w
+	slot := &ws.latest[len(mark.Run{})]
+	if *slot++; *slot == 1 {
+		rand.Read(ws.latest[:len(mark.Run{})])
+	}
+	return &writer{witness: ws.witness, last: mark.Mark{Writer: ws.latest}}
 }
 
 // try makes one try of a transaction, which gives its mark a time. No two share a number, since

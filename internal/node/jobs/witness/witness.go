@@ -26,7 +26,7 @@ const (
 	// A writer of which nothing new has been heard for quietFor may have ended. Marks then name its last,
 	// so that the parties drop that. They name any while the parties' list is nearly full.
 	quietFor, nearlyFull = 10 * time.Second, wire.MaxStoreMarks * 3 / 4
-	// activeFor is how long a writer counts in the crowd.
+	// activeFor is how long a gateway counts in the crowd.
 	activeFor = 100 * time.Millisecond
 )
 
@@ -47,11 +47,11 @@ type Witness struct {
 	mu                   sync.Mutex
 	own                  []mark.Signed // that imply all its others; polls share the slice, so nobody changes it
 	others               map[mark.Writer]other
-	now                  int64 // the store's time at the latest of own
-	crowd                int
-	confirmed, witnessed uint64    // counts of transactions
-	heard, began         time.Time // when the latest poll that succeeded began, and the latest of all
-	latest               *poll     // unless it has ended
+	now                  int64             // the store's time at the latest of own
+	active               map[mark.Run]bool // then
+	confirmed, witnessed uint64            // counts of transactions
+	heard, began         time.Time         // when the latest poll that succeeded began, and the latest of all
+	latest               *poll             // unless it has ended
 }
 
 // other is the latest mark that has been heard of another gateway's writer.
@@ -71,7 +71,10 @@ type poll struct {
 
 // New returns the witness of the store that has an identity.
 func New(identity string, parties Parties) *Witness {
-	w := &Witness{parties: parties, unshown: make(chan struct{}, 1), polling: make(chan struct{}, pollsAtOnce), others: map[mark.Writer]other{}}
+	w := &Witness{
+		parties: parties, unshown: make(chan struct{}, 1), polling: make(chan struct{}, pollsAtOnce),
+		others: map[mark.Writer]other{}, active: map[mark.Run]bool{},
+	}
 	w.gateway = marking.Gateway{Key: mark.NewKey(identity), Hear: w.hear}
 	return w
 }
@@ -96,18 +99,18 @@ func (w *Witness) quiet(o other) bool {
 	return w.now-o.heard > quietFor.Microseconds() || len(w.others) > nearlyFull
 }
 
-// Crowd is how many other writers were active at this one's latest transaction.
+// Crowd is how many other gateways were active at this one's latest transaction.
 func (w *Witness) Crowd() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.crowd
+	return len(w.active)
 }
 
 // Confirmed takes the mark of a transaction that is durable, and what Required gave for it.
 func (w *Witness) Confirmed(own mark.Mark, had []mark.Mark) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.now, w.crowd = own.Time, 0
+	w.now = own.Time
 	var named []mark.Mark
 	w.own = slices.DeleteFunc(slices.Clone(w.own), func(s mark.Signed) bool {
 		found := slices.Contains(had, s.Mark)
@@ -124,9 +127,10 @@ func (w *Witness) Confirmed(own mark.Mark, had []mark.Mark) {
 			}
 		}
 	}
-	for _, o := range w.others {
+	clear(w.active)
+	for writer, o := range w.others {
 		if w.now-o.Time < activeFor.Microseconds() {
-			w.crowd++
+			w.active[writer.Run()] = true
 		}
 	}
 	w.own = append(w.own, w.gateway.Sign(own, named))
