@@ -55,9 +55,10 @@ END $$`
 
 // swap is one message, so the row is never locked while the server waits for a worker that may be
 // paused or dead. The update always applies, so that whatever the row holds is made durable.
-// The second transaction keeps a pooler from changing servers, and its
-// timeout frees the server of a worker that dies. Outside UTF8, drivers spell a name that is not ASCII
-// in different ways, so such a job is not begun.
+// Outside UTF8, drivers spell a name that is not ASCII in different ways, so such a job is not begun.
+//
+// Not every driver gives the rows of such a message, but it does count the last statement's. There are
+// asOffered of those if the job's state is what was offered, and all else is well. Otherwise the state must be read.
 const swap = durable.Begin + swapping + `%[7]s
 INSERT INTO oncesig_jobs AS j (job, digest, request_id, signature) SELECT %[1]s, %[3]s, %[4]s, %[5]s
 WHERE %[6]t OR getdatabaseencoding() = 'SQL_ASCII' OR getdatabaseencoding() = 'UTF8' AND pg_client_encoding() = 'UTF8'
@@ -68,6 +69,17 @@ ON CONFLICT (job) DO UPDATE SET
 	earlier_request_ids = CASE WHEN j.request_id = %[2]s AND j.signature = '' AND j.request_id <> excluded.request_id
 		THEN j.earlier_request_ids || j.request_id ELSE j.earlier_request_ids END;
 COMMIT;
+SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+SELECT set_config('oncesig.rows', count(*)::text, true) FROM oncesig_jobs
+WHERE job = %[1]s AND (digest, request_id, signature) = (%[3]s, %[4]s, %[5]s) AND (%[8]s) = (true, true) AND ` + guarded + `;
+%[10]s;
+SELECT FROM generate_series(1, current_setting('oncesig.rows')::int * %[9]d)`
+
+// asOffered is a count that no other statement of swap has, nor all of them together.
+const asOffered = 23
+
+// beginReading keeps a pooler from changing servers, and its timeout frees the server of a worker that dies.
+var beginReading = durable.Begin + guard + `COMMIT;
 BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '5s'; SAVEPOINT reading`
 
 // The mark's name is longer than any job's, and ends with when it was made. If a dump's mark had the same name
@@ -142,9 +154,17 @@ func (s *Store) AcceptLoss(ctx context.Context) error {
 // first and close its statement afterwards, when a pooler has given the server to another.
 func (s *Store) swap(ctx context.Context, job string, was client.RequestID, next client.JobState) (client.JobState, error) {
 	message := fmt.Sprintf(swap, textLiteral(job), textLiteral(was), bytesLiteral(next.Digest[:]), textLiteral(next.RequestID),
-		bytesLiteral(next.Signature), utf8.RuneCountInString(job) == len(job), guard)
+		bytesLiteral(next.Signature), utf8.RuneCountInString(job) == len(job), guard,
+		durable.Settings("oncesig_jobs"), asOffered, durable.AwaitStandbys)
 	return inSession(ctx, s.db, func(ctx context.Context, conn *sql.Conn) (state client.JobState, err error) {
-		if _, err = conn.ExecContext(ctx, message); err != nil {
+		result, err := conn.ExecContext(ctx, message)
+		if err != nil {
+			return state, err
+		}
+		if rows, _ := result.RowsAffected(); rows == asOffered {
+			return next, nil
+		}
+		if _, err = conn.ExecContext(ctx, beginReading); err != nil {
 			return state, err
 		}
 		if state, err = readIn(ctx, conn, job); err != nil {

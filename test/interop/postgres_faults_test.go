@@ -132,8 +132,10 @@ func TestAWorkerThatStopsAfterAnyMessageLocksNoJob(t *testing.T) {
 				return false
 			})
 			db, job := d.open(driver, port), fmt.Sprint(driver, passed)
+			d.must(d.startSwap(t.Context(), direct, job)()) // so that it must be read too
 			left.Store(passed)
-			whole = d.startSwap(ctx, db, job)() == nil
+			_, err := sqlstore.New(db).Swap(ctx, job, "", client.JobState{RequestID: "second"})
+			whole = err == nil
 			var idle int
 			d.must(direct.QueryRow("SELECT count(*) FROM pg_stat_activity WHERE state LIKE 'idle%' AND backend_xid IS NOT NULL").Scan(&idle))
 			if idle > 0 {
@@ -143,6 +145,27 @@ func TestAWorkerThatStopsAfterAnyMessageLocksNoJob(t *testing.T) {
 		}
 	}
 	d.await(direct, "NOT EXISTS (SELECT FROM pg_locks WHERE relation = 'oncesig_jobs'::regclass)")
+}
+
+func TestAWriteThatIsKeptTakesOneTrip(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	for i, driver := range drivers {
+		var trips atomic.Int64
+		d.relay(i+1, postgresPort, func(sent []byte) bool {
+			if !bytes.Contains(sent, []byte("-- ping")) { // pgx's own, on a connection that has been idle
+				trips.Add(1)
+			}
+			return true
+		})
+		db := d.open(driver, i+1)
+		trips.Store(0)
+		first, firstErr := d.swap(db, driver, "", "first")
+		second, secondErr := d.swap(db, driver, "first", "second")
+		if d.must(errors.Join(firstErr, secondErr)); first != "first" || second != "second" || trips.Load() != 2 {
+			t.Errorf("with %s, %q and %q took %d trips", driver, first, second, trips.Load())
+		}
+	}
 }
 
 func TestAJobsNameIsStoredAsAParameterWouldBe(t *testing.T) {
@@ -227,6 +250,8 @@ func TestACallerThatLeavesSpoilsNoServerOfAPooler(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			ending := &endingAt{Context: ctx, cancel: cancel}
 			ending.looksLeft.Store(int64(1 + n%12))
+			_, err := d.swap(db, fmt.Sprint(driver, n), "", "another's") // so that it must be read too
+			d.must(err)
 			if err := d.startSwap(ending, db, fmt.Sprint(driver, n))(); err != nil && ctx.Err() == nil {
 				t.Errorf("%s: %v", driver, err)
 			}

@@ -366,7 +366,7 @@ func TestNobodyElseAddsOrDropsAStoresMarks(t *testing.T) {
 		for _, to := range n.nodes[:7] {
 			another := n.party(0, to.Party%7+1) // which may be broken
 			for _, password := range []mark.Password{theirs.Password(to.Peer), key.Password(another.Peer)} {
-				n.poll(stranger, theirs)
+				_, _ = n.poll(stranger, theirs)
 				stranger.host.Send(to.Peer, &wire.ShowMarks{Store: key.Store(), Password: password, Marks: []mark.Signed{forged}})
 			}
 		}
@@ -462,7 +462,7 @@ func TestAPartyRepeatsNoMarkToAGateway(t *testing.T) {
 	n.stop(5, 6, 7)
 	c, g := n.coordinator(0, 1), &marking.Gateway{Key: key, Hear: func(list []mark.Tagged) { told += len(list) }}
 	for writer := range 50 {
-		n.pollAs(c, g, signed(writer, 1))
+		_ = n.pollAs(c, g, signed(writer, 1))
 	}
 	if told != 4*50 {
 		t.Errorf("four parties told it of 50 marks %d times", told)
@@ -501,7 +501,7 @@ func TestTheFileStaysSmall(t *testing.T) {
 		for writer := range wire.MaxShownMarks {
 			shown = append(shown, signed(writer, i+1))
 		}
-		n.pollAs(c, g, shown...)
+		_ = n.pollAs(c, g, shown...)
 	}
 	n.wait(3 * time.Second)
 	if files := n.party(0, 1).disk.Files(); len(files) != 1 || files[0].Size > 1300<<10 {
