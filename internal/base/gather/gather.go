@@ -19,6 +19,8 @@ const (
 	busyRound = 64
 	// A caller that finds another makes the queue count as shared for so many Gaps.
 	sharedFor = 10
+	// Where one round runs at a time, the next waits for this part of it. Its callers may soon be back, and would otherwise wait for a whole round.
+	returnPart = 8
 )
 
 // Queue gathers items. Set its fields before its first use.
@@ -207,6 +209,9 @@ func (q *Queue[Item, Result]) serve(callers []*caller[Item, Result], count int) 
 	results, err := q.Serve(items)
 	q.mu.Lock()
 	q.running--
+	if now := time.Now(); q.Rounds == 1 && now.Before(q.shared.Add(now.Sub(q.begun))) && q.next.Before(now) {
+		q.next = now.Add(min(now.Sub(q.begun)/returnPart, q.Gap))
+	}
 	if o := q.owners[callers[0].owner.name]; o != nil {
 		q.turns.MoveToBack(o.turn) // behind those that have come meanwhile
 	}

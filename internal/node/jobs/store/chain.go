@@ -40,11 +40,11 @@ const (
 	// Setting the version makes every transaction write. After a kill or a failed sync, the last commit may be
 	// readable while its journal on disk would still undo it, and only writing that again makes it durable.
 	journaled = `PRAGMA journal_mode = PERSIST; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
-BEGIN IMMEDIATE; PRAGMA user_version = 3; SELECT 1 FROM ages LIMIT 0`
+BEGIN IMMEDIATE; PRAGMA user_version = 3; SELECT 1 FROM ages, signers LIMIT 0`
 	// unjournaled begins a new file, which its maker syncs. No page gets a checksum until a first commit has written the header.
 	unjournaled = `PRAGMA page_size = 4096; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
 CREATE TABLE jobs (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID; CREATE TABLE ages (key BLOB PRIMARY KEY) WITHOUT ROWID;
-PRAGMA user_version = 3; BEGIN IMMEDIATE`
+CREATE TABLE signers (key BLOB PRIMARY KEY) WITHOUT ROWID; PRAGMA user_version = 3; BEGIN IMMEDIATE`
 	// unchecked only reads, and believes no page, since another program may have written some.
 	unchecked = `PRAGMA checksum_verification = OFF; BEGIN`
 )
@@ -109,7 +109,7 @@ func runChain(path, begin string, do func(*chain) error) (err error) {
 	}()
 	// modeof gives the journal the file's mode and owner.
 	escaped := strings.ReplaceAll(url.QueryEscape(path), "+", "%20")
-	conn, err := sqlite3.OpenFlags("file:"+escaped+"?modeof="+escaped, sqlite3.OPEN_READWRITE|sqlite3.OPEN_URI)
+	conn, err := sqlite3.OpenFlags("file:"+escaped+"?vfs="+journalsVFS+"&modeof="+escaped, sqlite3.OPEN_READWRITE|sqlite3.OPEN_URI)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -25,7 +26,8 @@ import (
 // transaction opens it anew, so that none goes on with a file that has been replaced or deleted.
 //
 // It maps <namespace> 0 <name> to a record. Before those come the head, each writer's number, and two times.
-// The table ages, which the chain does not cover, has <namespace> 0 <when it was written> <name> for each job.
+// Two tables list jobs, and the chain does not cover them. Ages has <namespace> 0 <when it was written> <name> for each,
+// and signers has <namespace> 0 <key> <when it was written> <name> for each that has ended.
 type file struct {
 	path, id string
 	locking  atomic.Bool // it is waiting for another process
@@ -115,6 +117,22 @@ func ageOf(key []byte, written uint64) []byte {
 	return append(binary.BigEndian.AppendUint64(key[:name:name], written), key[name:]...)
 }
 
+// listing is the statements that add a job to ages and to signers, or that take it off them.
+type listing struct{ ages, signers string }
+
+var (
+	enlist = listing{"REPLACE INTO ages VALUES (?)", "REPLACE INTO signers VALUES (?)"}
+	delist = listing{"DELETE FROM ages WHERE key = ?", "DELETE FROM signers WHERE key = ?"}
+)
+
+func (t *chain) list(how listing, key []byte, r *record) error {
+	age := ageOf(key, r.written)
+	if err := t.run(how.ages, nil, age); err != nil || len(r.End) == 0 {
+		return err
+	}
+	return t.run(how.signers, nil, slices.Insert(age, bytes.IndexByte(key, 0)+1, r.Key[:]...))
+}
+
 // job returns what find does, and the job's record, which has no ID if there is none.
 func (t *chain) job(key []byte) (at entry, r record, err error) {
 	if at, err = t.find(key); err == nil && bytes.Equal(at.key, key) {
@@ -130,12 +148,10 @@ func (t *chain) offer(key []byte, next record, replaces func(*record) bool) (Row
 		return r.Row, err
 	}
 	if r.ID != "" {
-		err = t.run(deleteAge, nil, ageOf(key, r.written))
+		err = t.list(delist, key, &r)
 	}
-	return next.Row, cmp.Or(err, t.run("REPLACE INTO ages VALUES (?)", nil, ageOf(key, next.written)), t.set(at, key, codec.Append(nil, next.fields)))
+	return next.Row, cmp.Or(err, t.list(enlist, key, &next), t.set(at, key, codec.Append(nil, next.fields)))
 }
-
-const deleteAge = "DELETE FROM ages WHERE key = ?"
 
 // number returns what find does, and the key's number, which is -1 if it has none.
 func (t *chain) number(key []byte) (at entry, _ int64, _ error) {
@@ -286,7 +302,7 @@ func (f *file) prune(ctx context.Context, namespace, _ string, age time.Duration
 			if err != nil || r.ID == "" || !bytes.Equal(age, ageOf(key, r.written)) {
 				return 0, cmp.Or(err, ErrDamaged)
 			}
-			if err := cmp.Or(t.remove(at), t.run(deleteAge, nil, age)); err != nil {
+			if err := cmp.Or(t.remove(at), t.list(delist, key, &r)); err != nil {
 				return 0, err
 			}
 		}

@@ -11,10 +11,12 @@ import (
 	"path/filepath"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ncruces/go-sqlite3"
 	"golang.org/x/sys/unix"
 
 	"keelway.example/oncesig/internal/base/codec"
@@ -433,5 +435,26 @@ func TestPruningReadsNoYoungJob(t *testing.T) {
 	r.restore(bytes.ReplaceAll(r.bytes(), []byte("id-50"), []byte("id-5X")))
 	if last, _, err := r.prune(t.Context(), "n", "", time.Hour); last != "" || err != nil {
 		t.Errorf("got %q and %v", last, err)
+	}
+}
+
+func TestEndedJobsAreListedByKeyUntilTheyArePruned(t *testing.T) {
+	for _, r := range []rig{newRig(t), newLegacyRig(t, 100), newEarlierRig(t, "0.7.0-100", nil)} {
+		listed := func() (count int) {
+			from := slices.Concat([]byte("n\x00"), []byte{2}, make([]byte, 31))
+			r.must(inChain(r.path, func(t *chain) error {
+				return t.run("SELECT key FROM signers WHERE key > ? AND key < ?", func(*sqlite3.Stmt) error { count++; return nil }, from, append(from, 1))
+			}))
+			return count
+		}
+		r.add(0, 100)
+		ending := payout(0)
+		ending.Was, ending.Next.End = ending.Next.ID, []byte("end")
+		_, err := r.swap(t.Context(), []Write{ending})
+		before := listed()
+		_, _, pruneErr := r.prune(t.Context(), "n", "", -100*365*24*time.Hour)
+		if r.must(errors.Join(err, pruneErr)); before != 81 || listed() != 0 {
+			t.Errorf("%d of 81 were listed, and %d after pruning", before, listed())
+		}
 	}
 }

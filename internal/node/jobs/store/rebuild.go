@@ -51,7 +51,7 @@ func rebuild(locked *os.File, id string, fill func(adder) error) error {
 			return errors.Join(err, markLegacy(locked, legacyMagic), os.Remove(made.Name()))
 		}
 	}
-	return disk.SyncDir(filepath.Dir(path)) // as each commit does too, for its journal's sake
+	return disk.SyncDir(filepath.Dir(path)) // as the next commit does too, for its journal's sake
 }
 
 // removeJournal keeps the old file's journal from being rolled back into the new one. sqlite3 may have given it a log instead.
