@@ -168,6 +168,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Keep the file of jobs in SQLite, with a chain of checksums](job-file.md)
 - [The parties witness the job store, in a poll beside the spend](job-witness.md)
 - [Keep open and ended jobs apart, in one table with the marks](job-store-layout.md)
+- [Jobs take their steps together, within a window](faster-jobs.md)
 - [An empty value is refused](api-input.md)
 - [A token must look random](tokens.md)
 - [A balancer's checks use no TLS](balancer.md)

@@ -1,6 +1,6 @@
 # The parties witness the job store, in a poll beside the spend
 
-**Stands.**
+**Stands.** How marks travel and are synced has [since changed](faster-jobs.md#the-witness).
 
 ## The problem
 

@@ -323,6 +323,30 @@ func TestAJobThatEndsWhileItIsBegunAgainHasOneRow(t *testing.T) {
 	}
 }
 
+// Each write follows a row that has since moved, and whose place another job has.
+func TestAWriteFindsItsJobWhereverItsRowHasGone(t *testing.T) {
+	t.Parallel()
+	d := startCheckedPostgres(t)
+	s := d.makeStore(postgresPort)
+	var begins, ends []store.Write
+	for n := range 20 {
+		begins, ends = append(begins, offer(fmt.Sprint(n), "", "1", "")), append(ends, offer(fmt.Sprint(n), "1", "1", fmt.Sprint("end", n)))
+	}
+	rows, err := s.Swap(t.Context(), "ours", begins)
+	d.must(err)
+	for n := range ends {
+		ends[n].Follow(&rows[n])
+	}
+	s.want("1:end0", "ours", ends[0])
+	d.execute("VACUUM FULL oncesig_gateway_jobs")
+	s.want("1:end1 1:end10", "ours", ends[1], ends[10])
+	for n := range ends {
+		if n > 1 && n != 10 {
+			s.want("1:", "ours", store.Write{Name: fmt.Sprint(n)})
+		}
+	}
+}
+
 func TestEndedJobsMayBeSplitByTime(t *testing.T) {
 	t.Parallel()
 	d := startCheckedPostgres(t)

@@ -173,6 +173,7 @@ func (b *batch) swap(tasks []*task) {
 	for i, t := range tasks {
 		was, next := t.Write()
 		writes[i] = store.Write{Name: t.Name, Was: was, Next: store.Row{State: next, Key: t.Key, Path: t.Path}}
+		writes[i].Follow(t.row)
 		t.storing.Store(true)
 	}
 	began := time.Now()
@@ -194,6 +195,7 @@ func (b *batch) swap(tasks []*task) {
 	var verdicts []verdict
 	for i, t := range tasks {
 		t.storing.Store(false)
+		t.row = &rows[i]
 		result, final := b.takeUp(t, &rows[i])
 		switch {
 		case t.barred != nil:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/caller/job"
+	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -34,6 +35,7 @@ type task struct {
 
 	// The rest belongs to its batch.
 	ended bool
+	row   *store.Row // as the store last gave it
 	// allowed means that during this call, the parties have let the client use the key.
 	allowed bool
 	// barred is their final word against that, which the task gets once its name is bound.

@@ -146,7 +146,7 @@ func (p *postgres) swap(ctx context.Context, w *writer, writes []Write) ([]Row, 
 				row = first.Next
 			}
 			if rows[i] = row; (read || first != &writes[i]) && !row.damaged && writes[i].replaces(&row) {
-				writes[i].Was = row.ID
+				writes[i].Was, writes[i].at = row.ID, place{}
 				again = append(again, i)
 			}
 		}
@@ -160,9 +160,11 @@ func compareJobs(a, b *Write) int {
 }
 
 const (
-	callSwap = `CALL ` + swapJobs + `($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, NULL, NULL)`
-	// A write has three values that name it, and then those of its row. A row that is found has its place before those.
-	rowValues, writeValues = 7, 3 + rowValues
+	callSwap = `CALL ` + swapJobs + `($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, NULL, NULL, NULL)`
+	// A write has three values that name it, then those of its row, and a hint. A row that is found has its place before its values.
+	rowValues, writeValues = 7, 3 + rowValues + 1
+	// These are PostgreSQL's numbers for types.
+	bytea, tid = 17, 27
 )
 
 var inBinary = []int16{1}
@@ -171,23 +173,24 @@ var inBinary = []int16{1}
 func (p *postgres) call(ctx context.Context, w *writer, writes []*Write, trial bool) (map[*Write]Row, error) {
 	arrays := &w.arrays
 	for i := range arrays {
-		arrays[i] = appendArray(arrays[i][:0], len(writes))
+		arrays[i] = appendArray(arrays[i][:0], bytea, len(writes))
 	}
+	arrays[10] = appendArray(arrays[10][:0], tid, len(writes))
 	for _, write := range writes {
 		arrays[0], arrays[1], arrays[2] = appendElement(arrays[0], write.namespace), appendElement(arrays[1], write.Name), appendElement(arrays[2], write.Was)
 		r := &write.Next
 		arrays[3], arrays[4], arrays[5] = appendElement(arrays[3], r.Digest[:]), appendElement(arrays[4], r.Key[:]), appendElement(arrays[5], r.Path)
 		arrays[6], arrays[7], arrays[8] = appendElement(arrays[6], r.ID), appendElement(arrays[7], r.End), appendElement(arrays[8], r.Approval)
-		arrays[9] = appendElement(arrays[9], w.checksum(write, r))
+		arrays[9], arrays[10] = appendElement(arrays[9], w.checksum(write, r)), appendElement(arrays[10], write.at[:])
 	}
 	isTrial := []byte{0}
 	if trial {
 		isTrial[0] = 1
 	}
-	var found [][]byte
+	var found, begun [][]byte
 	err := p.use(ctx, func(conn *pgconn.PgConn) error {
 		return w.try(len(writes) > 0 && !trial, func(own *mark.Mark, required []mark.Mark) error {
-			marks := appendArray(nil, len(required))
+			marks := appendArray(nil, bytea, len(required))
 			for _, m := range required {
 				marks = appendElement(marks, slices.Concat(m.Writer[:], numberOf(m.Number), numberOf(m.Time)))
 			}
@@ -195,6 +198,7 @@ func (p *postgres) call(ctx context.Context, w *writer, writes []*Write, trial b
 			result := conn.ExecParams(ctx, callSwap, append(head, arrays[:]...), nil, inBinary, inBinary).Read()
 			if result.Err == nil && !trial {
 				found, own.Time = elementsOf(result.Rows[0][0]), int64(binary.BigEndian.Uint64(result.Rows[0][1]))
+				begun = elementsOf(result.Rows[0][2])
 			}
 			return result.Err
 		})
@@ -206,6 +210,11 @@ func (p *postgres) call(ctx context.Context, w *writer, writes []*Write, trial b
 	for values := range slices.Chunk(found, 1+rowValues) {
 		write := writes[binary.BigEndian.Uint32(values[0])-1]
 		unchanged[write] = w.readRow(write, [rowValues][]byte(values[1:]))
+	}
+	for _, write := range writes {
+		if _, read := unchanged[write]; !read && write.Was == "" && len(write.Next.End) == 0 && len(begun) > 0 {
+			write.Next.at, begun = place(begun[0]), begun[1:]
+		}
 	}
 	return unchanged, nil
 }
@@ -234,9 +243,8 @@ func (w *writer) readRow(write *Write, values [rowValues][]byte) (r Row) {
 
 // An array in PostgreSQL's binary form has its number of dimensions, a flag, and the type of its elements; a length
 // and a lower bound for each dimension; and each element after its size, which is negative for a null.
-func appendArray(array []byte, length int) []byte {
-	const bytea = 17
-	for _, word := range []int{1, 0, bytea, length, 1} {
+func appendArray(array []byte, of, length int) []byte {
+	for _, word := range []int{1, 0, of, length, 1} {
 		array = binary.BigEndian.AppendUint32(array, uint32(word))
 	}
 	return array

@@ -31,6 +31,9 @@ var causes = map[string]error{
 	"42703": ErrEarlier, // no such column
 }
 
+// eachWrite is a table of the writes' places, and their jobs.
+const eachWrite = `(SELECT i, namespaces[i] AS namespace, names[i] AS name FROM generate_series(1, cardinality(names)) AS i) AS w`
+
 // itsWrite is a table whose column i has the place of the write for the row j.
 const itsWrite = `(SELECT places[width_bucket(j.ctid, tids)] OFFSET 0) AS w (i)`
 
@@ -65,6 +68,7 @@ const clock = `(extract(epoch FROM clock_timestamp()) * 1e6)::bigint`
 //
 // The writes are to different jobs, and come in the order in which all gateways lock them. A required mark is its writer,
 // its number and its time. found_rows has one for each write that changed nothing, of nulls if the store lacks that job.
+// begun_at has the ctid of each job that was begun and is open, in order. Given as a hint, one saves seeking that row.
 // Each plan is made once for a connection, perhaps on an empty table, so the planner is left no choice but the keys.
 var routines = `
 CREATE OR REPLACE FUNCTION ` + checkStore + `(id bytea) RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE
@@ -84,7 +88,7 @@ END $$;
 
 CREATE OR REPLACE PROCEDURE ` + swapJobs + `(id bytea, writer bytea, stored bytea, number bytea, required bytea[], trial boolean,
 	namespaces bytea[], names bytea[], wases bytea[], digests bytea[], keys bytea[], paths bytea[], ids bytea[], outcomes bytea[],
-	approvals bytea[], checksums bytea[], INOUT found_rows bytea[], INOUT mark_time bigint) LANGUAGE plpgsql AS $$ DECLARE
+	approvals bytea[], checksums bytea[], hints tid[], INOUT found_rows bytea[], INOUT mark_time bigint, INOUT begun_at tid[]) LANGUAGE plpgsql AS $$ DECLARE
 	twinned boolean; accepted bigint; recorded bigint; lacked bytea; begun_namespaces bytea[]; begun_names bytea[]; made bytea[]; tids tid[]; places int[];
 BEGIN
 	IF current_setting('transaction_isolation') <> 'read committed' THEN COMMIT; SET TRANSACTION ISOLATION LEVEL READ COMMITTED; END IF;
@@ -108,13 +112,11 @@ BEGIN
 	IF '' = ANY (wases) THEN
 		WITH begun AS (
 			INSERT INTO ` + table + ` (kind, namespace, name, digest, key, path, request_id, approval, checksum)
-			SELECT 'open', namespace, name, digest, key, path, CASE outcome WHEN '' THEN request_id ELSE '' END, approval, checksum
-			FROM unnest(namespaces, names, wases, digests, keys, paths, ids, outcomes, approvals, checksums)
-				AS w (namespace, name, was, digest, key, path, request_id, outcome, approval, checksum)
-			WHERE CASE WHEN was = '' AND request_id <> '' THEN NOT ` + hasRow("'ended', 'twin'") + ` END
-			ON CONFLICT DO NOTHING RETURNING namespace, name, request_id)
-		SELECT array_agg(namespace), array_agg(name), array_agg(namespace || ' ' || name) FILTER (WHERE request_id <> '')
-		INTO begun_namespaces, begun_names, made FROM begun;
+			SELECT 'open', w.namespace, w.name, digests[i], keys[i], paths[i], CASE outcomes[i] WHEN '' THEN ids[i] ELSE '' END, approvals[i], checksums[i]
+			FROM ` + eachWrite + ` WHERE CASE WHEN wases[i] = '' AND ids[i] <> '' THEN NOT ` + hasRow("'ended', 'twin'") + ` END
+			ON CONFLICT DO NOTHING RETURNING ctid AS at, namespace, name, request_id <> '' AS whole)
+		SELECT array_agg(namespace), array_agg(name), array_agg(namespace || ' ' || name) FILTER (WHERE whole), array_agg(at) FILTER (WHERE whole)
+		INTO begun_namespaces, begun_names, made, begun_at FROM begun;
 	END IF;
 	IF begun_names IS NOT NULL THEN
 		-- One may have ended while the insert ran. None can now, since this transaction has its open row.
@@ -126,10 +128,9 @@ BEGIN
 		END IF;
 	END IF;
 	IF '' <> ANY (wases) OR '' <> ANY (outcomes) THEN
-		SELECT array_agg(at ORDER BY at), array_agg(place ORDER BY at) INTO tids, places FROM (
-			SELECT place, (SELECT ctid FROM ` + table + ` WHERE kind = 'open' AND namespace = w.namespace AND name = w.name) AS at
-			FROM unnest(namespaces, names, wases) WITH ORDINALITY AS w (namespace, name, was, place)
-			WHERE ids[place] <> '' AND (was <> '' OR outcomes[place] <> '') OFFSET 0) AS w WHERE at IS NOT NULL;
+		SELECT array_agg(at ORDER BY at), array_agg(i ORDER BY at) INTO tids, places FROM (
+			SELECT i, coalesce(nullif(hints[i], '(0,0)'), (SELECT ctid FROM ` + table + ` WHERE kind = 'open' AND namespace = w.namespace AND name = w.name)) AS at
+			FROM ` + eachWrite + ` WHERE ids[i] <> '' AND (wases[i] <> '' OR outcomes[i] <> '') OFFSET 0) AS w WHERE at IS NOT NULL;
 		-- A join would leave the planner a choice. By now a ctid may be another job's, so the name is compared again.
 		WITH changed AS (
 			UPDATE ` + table + ` AS j SET (kind, written, digest, key, path, request_id, outcome, approval, checksum, earlier_request_ids) = (
@@ -143,8 +144,8 @@ BEGIN
 	IF trial THEN ROLLBACK; RETURN; END IF;
 	IF cardinality(names) > coalesce(cardinality(made), 0) THEN
 		found_rows := ARRAY(
-			SELECT ARRAY[int4send(place::int), j.digest, j.key, j.path, j.request_id, j.outcome, j.approval, j.checksum]
-			FROM unnest(namespaces, names) WITH ORDINALITY AS w (namespace, name, place)
+			SELECT ARRAY[int4send(i), j.digest, j.key, j.path, j.request_id, j.outcome, j.approval, j.checksum]
+			FROM ` + eachWrite + `
 				LEFT JOIN LATERAL (SELECT * FROM ` + table + ` WHERE kind IN ('ended', 'open', 'twin') AND namespace = w.namespace AND name = w.name ORDER BY kind LIMIT 1) AS j ON true
 			WHERE (w.namespace || ' ' || w.name) NOT IN (SELECT unnest(made)));
 	END IF;

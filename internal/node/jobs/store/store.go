@@ -79,7 +79,11 @@ type Row struct {
 	Approval []byte
 
 	damaged bool
+	at      place
 }
+
+// place is where PostgreSQL put a row, or zero. It is only a hint.
+type place [6]byte
 
 // Write offers Next for a job. It is stored if the job has no row, or an unfinished one whose
 // ID is Was. If Next has no ID, the row is only read.
@@ -89,6 +93,14 @@ type Write struct {
 	Next Row
 
 	namespace string
+	at        place
+}
+
+// Follow makes the write cheaper, if the row is what the job's last gave. It may be nil.
+func (w *Write) Follow(last *Row) {
+	if last != nil {
+		w.at = last.at
+	}
 }
 
 func (w *Write) replaces(row *Row) bool {

@@ -1,0 +1,70 @@
+# Jobs take their steps together, within a window
+
+**Stands.** It changes the gateway's pipeline, how [marks](job-witness.md) travel, and some of [the store](job-store-layout.md).
+
+## The problem
+
+Users are told to sign jobs, but the figures were for request IDs. The harness could not send single jobs, and let each gateway have only 1,024 calls in 32 batches, so any delay became its own backlog. It now sends both kinds in an open loop, with random names. `scripts/bench-jobs.sh` gives PostgreSQL checksums and a synchronous standby on the same disk.
+
+On 32 cores, one run each, with `workloads/speed/jobs-through-kills.json`:
+
+| | `5ab77c87`: signed a second, in time, rows left unsigned | With the witness and the stored routines |
+|---|---|---|
+| 30,000 single jobs a second, seven gateways | 5,383, 0%, 65% | 8,760, 0%, 56% |
+| The same through 30 | 308, 0%, 91% | 687, 0%, 92% |
+| 60,000 in batches | 34,299, 3%, 27% | 41,551, 22%, 26% |
+
+## The gateway
+
+A single job had three goroutines and three timers. A batch waited for its slowest signature, and for a question about its repeats, before any of its new jobs went on.
+
+Single calls now have no goroutine. Those of one burst of connections form an order, with one timer. A batch splits whenever some of its jobs would hold the others up: the repeats, and those that the parties answer 2 ms after the first.
+
+## Overload
+
+| Option | Verdict |
+|---|---|
+| Ask the coordinator's door for room before writing | It cannot see a slow store, and its answer is a commit old by the time that the call comes. |
+| A window that aims at a job's time | A failover to distant parties lengthens that time too, and would close the window just when it is needed. Argued; `TestAFailoverToDistantPartiesIsNoOverload` holds the other to it. |
+| A window that shrinks when the door refuses, or a write takes 30 ms too long | Built first. On the real disk it held batches to 27,599 a second with half of the cores idle, since every stall counted. |
+| **The same, but only once every first write has been slow for 100 ms** | Chosen. In a model at three times the limit, 83% of what the store could do was in time, onset included, and all that the parties could. A tenth of the rows were wasted at the parties' limit, and none at the store's. |
+
+It replaces the store's own rule for turning new work away, and `TestAFloodLeavesTheQueueFinishingCalls` with it. `TestAnOverloadIsRefusedBeforeItIsWritten` asks more. A window that began at 16,384 made the first 5,400 jobs late, and one that doubled 500 ms after each strain kept only 62%.
+
+## The witness
+
+Its cost grew with the square of the gateways. Each verified every other's marks, and each reply had the whole list, with sixteen names in each mark.
+
+| Was | Is |
+|---|---|
+| A party synced marks in a file of their own. | They go in its log, and wait 5 ms for a claim's or a signature's commit. At the peak a signer syncs 146 times a second, where it did 330 to 383. |
+| A party verified each mark. | A gateway shows once on each link that it has the key. Only marks that are passed on are verified. |
+| A gateway verified each mark. | It checks a MAC. |
+| A reply had the whole list, and a second said that it was synced. | It has what is new to that gateway, and comes once, unless the disk is 20 ms late. |
+| Each transaction sought every known mark. | It seeks those that its gateway's own do not yet imply. |
+| A mark named all that it found. | It names writers that have been quiet for 10 s. Gateways commit side by side, so naming the others shortened no list. |
+
+The model of rule 40 is unchanged: a gateway knows as much as before, and a party drops less. `TestTheListStaysShortAndImpliesAllThatWasWitnessed` became `TestAGatewayHearsAllThatWasWitnessedBeforeItsPoll`, which also follows a reader's place through restarts.
+
+Hash chains would have authenticated a mark's number, but not its time or its names. They were not built.
+
+## The database
+
+A commit has a fixed cost of 0.8 to 1.3 ms, of which a third is the kernel's. So a gateway whose callers overlap commits every 5 ms, and a busy one every 16. It waits a millisecond more for each other gateway that is committing, up to 64, and takes fewer connections. One that is refused a second connection makes do with the first. The first count was of connections and not of gateways, so seven busy gateways were each held to one.
+
+Two layouts were tried again as bare statements, in batches of 200 on 800,000 to 1.4 million rows, three runs in turns.
+
+| For one job | CPU, µs | Log, bytes | Heap, bytes |
+|---|---|---|---|
+| **Open and ended,** with no index by time on open, and no look-up at the end | 38, 41, 46 | 1,620 to 1,802 | 315 |
+| One row, updated within its page (`fillfactor` 43) | 29, 31, 34 | 1,242 to 1,397 | 591 |
+
+The second is a quarter cheaper, but would reach PostgreSQL's limit in three weeks at the peak, and cannot be split by time. So the first stays. A gateway now remembers where each open row is, which with subscripts in place of `unnest` saved 9%: 91 and 94 µs a job against 100 and 103, side by side on busy cores.
+
+## What did not go
+
+- **A repeat still commits.** Its mark is what protects a signature whose own commit no party has seen. It shares that commit with all the other calls.
+- **The second commit still waits until two parties have stored the signature.** Otherwise another gateway could find it in the store, and give it, before any party had it on disk.
+- **`sqlstore` has no witness.** A snapshot that is restored in place looks like a restart. Refusing every restart would be less code, but programs would then call `AcceptLoss` blindly. Marks would need a place in `JobStore` and in the stream's protocol. Once gateway jobs take an approver, `SignJob` has no use of its own.
+
+`sqlstore` now writes in one trip, so a new job takes two where it took twelve. `database/sql` gives no rows for a message of several statements, but it does count the last one's. A write that loses must still be read, so a finished job takes seven trips where it took six.
