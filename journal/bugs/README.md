@@ -10,7 +10,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
-- [Many floods at once cost earlier clients their signatures](many-floods-cost-others-signatures.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
@@ -535,6 +534,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [After one failed write, the file store said `never_signed`, and later signed the job](file-store-trusts-failed-sync.md)
 - [After a disk was replaced, `audit find` saw no gap](find-misses-gap-after-new-disks.md)
 - [The start of a flood made some calls of other clients late](flood-makes-others-late.md)
+- [Many floods at once cost earlier clients their signatures](many-floods-cost-others-signatures.md)
 - [A flood's open stamps cost other clients their signatures](flood-outruns-the-count-of-clients.md)
 - [One client's flood deleted other clients' signatures](flood-shortens-retention.md)
 - [A restored PostgreSQL that first ran with `fsync` off was taken past the gateway's note](fsync-off-takes-store-past-note.md)

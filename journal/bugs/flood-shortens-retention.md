@@ -4,7 +4,7 @@
 
 **Cause.** A file holds all clients' signatures, and the oldest file went first, whoever had filled the room.
 
-**Fix,** in which the choice of who pays [has been replaced](../paying-for-room.md). A stored row has three bytes of its client's ID, and each index counts them. Room is taken only from the client that has most, and those close to it. A file that it shares is written again without its rows. Open stamps close before they need the smaller clients' room. Files of earlier releases open unchanged, and count as one client's.
+**Fix,** in which the choice of who pays [has been replaced](../debts-for-room.md). A stored row has three bytes of its client's ID, and each index counts them. Room is taken only from the client that has most, and those close to it. A file that it shares is written again without its rows. Open stamps close before they need the smaller clients' room. Files of earlier releases open unchanged, and count as one client's.
 
 The first version left two holes. A flood evicted every copy that was older than its own results; copies now keep a sixteenth of the room, whatever their age. And a file that the disk failed to rewrite for ten seconds went whole. Now other files are tried, and a party that gets a sixteenth past its limit stands aside until a rewrite succeeds. If the volume is too full for one, the flood's own files and the details go first.
 

@@ -16,4 +16,6 @@
 | Others' details go, so a lookup by ID alone gets `message_dropped` or `message_needed`. A retry gets its signature. | A file of details has all clients', and goes whole. Rewriting closed files would not do, since a flood's open stamps alone outgrow the room for details. Clients would have to be parted as they are written. | `TestAFloodCostsNoOtherClientItsDetails` |
 | Others' stamps close early. | Clients share stamps, and only a closed stamp's signatures can go. To refuse the largest client instead would stop a lone one for ten minutes at a time, which [was worse](../full-results.md). | `TestAFloodClosesNoStampThatAnotherClientUses` |
 
+A flood also keeps the room that it has taken until its signatures expire, so others [can grow by little](../debts-for-room.md#what-it-costs) meanwhile.
+
 State: open

@@ -7,7 +7,7 @@
 
 **Cause.** A copy has no key or message, so nothing can verify it until a caller brings its request. Any room that a rule gave true copies, one lying party could take from true signatures at all its peers. Peers' agreement proved nothing, since honest ones pass a liar's rows on.
 
-**Fix, for both.** Rows cannot be verified, but their number can be bounded. A party now lists how many of a stamp's rows it *vouches* for: its own, and as many copies as four of its peers vouched for. One of any four is honest, so by induction that number never passes what an honest party really stored. It outlasts restarts in `results/vouched`, and any number of new disks. A copy now has its client's tag. While a stamp's copies stay within that number and an eighth, they count as their clients' own: a full party takes them, and only [a payer's](../paying-for-room.md) go, oldest first.
+**Fix, for both.** Rows cannot be verified, but their number can be bounded. A party now lists how many of a stamp's rows it *vouches* for: its own, and as many copies as four of its peers vouched for. One of any four is honest, so by induction that number never passes what an honest party really stored. It outlasts restarts in `results/vouched`, and any number of new disks. A copy now has its client's tag. While a stamp's copies stay within that number and an eighth, they count as their clients' own: a full party takes them, and only [a payer's](../debts-for-room.md) go, oldest first.
 
 A liar may give a false tag. So a client's own rows go only if it would pay by those alone.
 

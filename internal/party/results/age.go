@@ -1,7 +1,6 @@
 package results
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -27,17 +26,15 @@ func (s *Store) grain() time.Duration { return max(s.retention/256, tickInterval
 
 // note is what the empty file's name says, in milliseconds of age: when it was made,
 // and when the newest signature and details that went before their time were written.
-// The last is Store.lastCut, which is left out if it is zero, and by releases up to 0.7.0.
-type note struct{ at, signatures, details, cut uint64 }
+type note struct{ at, signatures, details uint64 }
 
 func (n note) path() string {
-	name := fmt.Sprintf("%s/%012x-%x-%x-%x", Dir, n.at, n.signatures, n.details, n.cut)
-	return strings.TrimSuffix(name, "-0") + ageSuffix
+	return fmt.Sprintf("%s/%012x-%x-%x%s", Dir, n.at, n.signatures, n.details, ageSuffix)
 }
 
 func parseNote(file string) (n note, ok bool) {
-	_, _ = fmt.Sscanf(strings.TrimSuffix(file, ageSuffix), "%x-%x-%x-%x", &n.at, &n.signatures, &n.details, &n.cut)
-	return n, max(n.at, n.signatures, n.details, n.cut) < 1<<numberBits && n.path() == Dir+"/"+file
+	_, err := fmt.Sscanf(strings.TrimSuffix(file, ageSuffix), "%x-%x-%x", &n.at, &n.signatures, &n.details)
+	return n, err == nil && max(n.at, n.signatures, n.details) < 1<<numberBits && n.path() == Dir+"/"+file
 }
 
 // adopt takes in a note from an earlier run. Later ones come later.
@@ -49,7 +46,6 @@ func (s *Store) adopt(n note) {
 		return time.Duration(written)*time.Millisecond + s.retention
 	}
 	s.replaceNote(&n)
-	s.lastCut = time.Duration(cmp.Or(n.cut, n.signatures)) * time.Millisecond
 	s.next, s.signaturesCut, s.detailsCut = max(s.next, n.at+1), expiry(n.signatures), expiry(n.details)
 }
 
@@ -63,12 +59,17 @@ func (s *Store) replaceNote(n *note) {
 // noteAge has the sweeper replace the note, when that is due.
 func (s *Store) noteAge() {
 	milliseconds := func(d time.Duration) uint64 { return uint64(max(d, 0).Milliseconds()) }
-	n, last := note{milliseconds(s.age()), milliseconds(s.signaturesCut - s.retention), milliseconds(s.detailsCut - s.retention), milliseconds(s.lastCut)}, s.noted
+	n, last := note{milliseconds(s.age()), milliseconds(s.signaturesCut - s.retention), milliseconds(s.detailsCut - s.retention)}, s.noted
 	switch {
 	case s.empty():
 		s.replaceNote(nil)
-	case last == nil || n.signatures != last.signatures || n.details != last.details || n.cut != last.cut || n.at >= last.at+milliseconds(s.grain()):
+	case last == nil || n.signatures != last.signatures || n.details != last.details || n.at >= last.at+milliseconds(s.grain()):
 		s.replaceNote(&n)
 		s.noteDue = true
 	}
+}
+
+// made is the store's age when the part's first signatures were made, or for copies their last.
+func (id partID) made() time.Duration {
+	return (time.Duration(id.number) - time.Duration(id.older)) * time.Millisecond
 }

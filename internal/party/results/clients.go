@@ -3,6 +3,7 @@ package results
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -16,9 +17,6 @@ import (
 
 // maxCensus bounds a part's memory. A client that fills the room is among the first in any case.
 const maxCensus = 64
-
-// journalBytes is the most of the journal that a signature is charged for.
-const journalBytes = 256
 
 // census is a part's largest clients, the largest first. It is nil if they are not known.
 type census []clientRows
@@ -49,6 +47,25 @@ func (c *census) fields(to *codec.Codec) {
 	})
 }
 
+func (c census) rows() (rows int64) {
+	for _, r := range c {
+		rows += r.rows
+	}
+	return rows
+}
+
+// divide shares out some bytes by rows.
+func (c census) divide(size int64) iter.Seq2[page.Tag, int64] {
+	return func(yield func(page.Tag, int64) bool) {
+		rows := max(c.rows(), 1)
+		for _, r := range c {
+			if !yield(r.client, size*r.rows/rows) {
+				return
+			}
+		}
+	}
+}
+
 // onlyOf reports whether the part surely has no rows but those of some clients.
 func (c census) onlyOf(clients map[page.Tag]bool) bool {
 	return c != nil && len(c) < maxCensus && !slices.ContainsFunc(c, func(r clientRows) bool { return !clients[r.client] })
@@ -62,20 +79,11 @@ func (c census) yields(clients map[page.Tag]bool) bool {
 // clients is who fills the store.
 type clients struct {
 	shares
-	journaled map[page.Tag]int64 // bytes of room; nil unless the journal is taking some
-	lastCut   time.Duration      // when the newest part was made at which the signatures of a payer or a refused client began
+	accounts   map[page.Tag]*account // only credit is kept while there is room for all
+	latelyFrom time.Duration         // the age from which they count what clients have added
+	journaled  int64                 // the room that the journal takes for each signature
 	// A job is reading censuses, or thinning a part. No signature is given up meanwhile.
 	sorting bool
-}
-
-// charge counts the rows that a write has added to a part.
-func (s *Store) charge(p *part, rowsOf map[page.Tag]int64) {
-	for client, rows := range rowsOf {
-		p.draft.rowsOf[client] += rows
-		if s.journaled != nil && p.source == 0 {
-			s.journaled[client] += rows * journalBytes
-		}
-	}
 }
 
 // copiesCount reports whether copies have more than the share that they may keep whoever's they are.

@@ -9,10 +9,9 @@ import (
 	"keelway.example/oncesig/internal/party/results/page"
 )
 
-// Details may keep this part of the limit while signatures of closed stamps go,
-// so that a full store still serves lookups of what was just signed. Before a client that is not
-// filling the room loses a signature, they shrink to the second.
-const detailsShare, lastDetailsShare = 16, 64
+// Details may keep this part of the limit while signatures or copies can go,
+// so that a full store still serves lookups of what was just signed.
+const detailsShare = 16
 
 // A light table has no more than this part of the limit.
 const lightShare = 1024
@@ -165,8 +164,8 @@ func (s *Store) resize(p *part, k kind, size int64) {
 	p.size[k], s.bytes[k] = size, s.bytes[k]+grown
 }
 
-// evict gives up what has expired, and then what does not fit: details first, then
-// copies beyond their share that are not vouched for, then the payers' signatures, and never a signature of an open stamp.
+// evict gives up what has expired, what clients owe, and what does not fit: details first, then
+// copies beyond their share that are not vouched for. It never gives up a signature of an open stamp.
 func (s *Store) evict() {
 	for p := s.oldestClosed(); p != nil && p.expires <= s.age(); p = s.oldestClosed() {
 		s.remove(p)
@@ -174,53 +173,38 @@ func (s *Store) evict() {
 	if s.Bytes() > s.limit {
 		s.clearRuins()
 	}
-	for s.Bytes() > s.limit {
-		if !s.makeRoom() {
-			break
-		}
+	for s.makeRoom() {
 	}
-	if s.Bytes() <= s.limit {
+	if s.weigh(); s.Bytes() <= s.limit && len(s.payers.copied) == 0 {
 		s.thinner = thinner{}
 	}
-	s.weigh()
 	s.startSweep()
 }
 
-// makeRoom gives up one thing. It reports false if it cannot, or must wait for a job.
+// makeRoom gives up one thing. It reports false if it need not or cannot, or must wait for a job.
 func (s *Store) makeRoom() bool {
-	if s.detailBytes() > s.limit/detailsShare {
+	over := s.Bytes() > s.limit
+	if over && s.detailBytes() > s.limit/detailsShare {
 		return s.dropOldestDetails()
 	}
 	if s.vouchedUnread {
 		return false
 	}
-	if s.giveUpCopies(s.limit / copiesShare) {
+	if over && s.giveUpCopies(s.limit/copiesShare) {
 		return true
 	}
 	if s.weigh(); !s.weighed || s.sorting || s.host.Now() < s.thinAfter {
 		return false
 	}
-	payers := s.payers
-	p := s.nextToYield(payers)
-	switch {
-	case p != nil:
-		s.cutAt(p.made())
-	case s.stuck || s.detailBytes() > s.limit/lastDetailsShare:
-		return s.dropOldestDetails()
-	case s.moved > 0:
-		s.weighed = false
-		return true
-	default: // only clients within their shares are filling the room
-		payers = s.largest
-		if p = s.nextToYield(payers); p == nil {
-			return s.dropOldestDetails()
-		}
+	p := s.nextToYield()
+	if p == nil {
+		return over && s.dropOldestDetails()
 	}
-	if !p.census.onlyOf(payers.in(p)) {
-		s.thin(p, payers)
+	if !p.census.onlyOf(s.payers.in(p)) {
+		s.thin(p)
 		return false
 	}
-	s.giveUp(p)
+	s.payWith(p)
 	return true
 }
 

@@ -2,6 +2,7 @@ package results
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -9,168 +10,57 @@ import (
 	"keelway.example/oncesig/internal/party/results/page"
 )
 
-// When the room is full, the client that is filling it pays with its own oldest signatures, or is refused (rule 33).
-// This file decides who that is, from the parts' censuses (journal/paying-for-room.md).
+// A client's debt is forgiven while it is within its share of the free room. The shares decide how long
+// each client may grow, and never whose signatures go (journal/debts-for-room.md).
 
 const (
 	// The clients are weighed again whenever this part of the limit has been written or freed.
 	reweighAfter = 256
-	// The newest signatures, which show who is filling the room, are this part of the limit.
-	newestShare = 64
-	// A client is sure of half an even share of what all have, but of no more than this part.
-	mostAssured = 32
+	// The busiest client leaves free this part of the limit, and this part of what slower clients hold.
+	reserveShare, growthShare = 16, 8
+	// A flood leaves instead what those would add over the retention, if that is more, up to this part of the limit.
+	floodShare = 4
+	// Every client leaves free this part of the limit, since rows vary in size.
+	slackShare = 128
+	// However busy, a client may hold this part of what is free. More busy clients than that divide it.
+	smallShare = 3
+	// How busy a client is shows in no more than this part of the limit.
+	latelyShare = 8
 )
 
 // shares is how the clients stood when they were last weighed.
 type shares struct {
-	payers   payers // are over their shares, and are filling the room
-	stuck    bool   // there are some, and none has a signature that can go yet
-	largest  payers // pay if there are none
+	payers   payers
 	refused  []page.Tag
 	openRoom int64 // for all the signatures of open stamps, while the clients keep their parts in them
 
-	weighed bool
-	moved   int64 // bytes since then
+	weighed               bool
+	limitThen, copiesThen int64
+	moved                 int64 // bytes since then
 }
 
-// payers is some clients whose own rows, and whose copies, may go.
-type payers struct{ own, copied map[page.Tag]bool }
-
-func (l payers) in(p *part) map[page.Tag]bool {
-	if p.source != 0 {
-		return l.copied
-	}
-	return l.own
-}
-
-// usage is bytes of signatures.
-type usage struct {
-	held    int64
-	open    int64 // cannot go yet
-	newest  int64
-	earlier int64 // are from before the last cut
-	journal int64 // the room that its unexported records have taken
-
-	first time.Duration // when its oldest were made
-}
-
-func (u *usage) size() int64 { return u.held + u.journal }
-
-// usages is by client.
-type usages struct {
-	of    map[page.Tag]*usage
-	total usage
-	// The time since the last cut, over that which the newest signatures took. It is zero if no cut is within the retention.
-	sinceCut float64
-}
-
-func (us *usages) client(c page.Tag) *usage {
-	if us.of[c] == nil {
-		us.of[c] = new(usage)
-	}
-	return us.of[c]
-}
-
-func (us *usages) overShare(u *usage) bool {
-	return u.size() > us.total.held/max(2*int64(len(us.of)), mostAssured)
-}
-
-// blame is zero unless a client is over its share and is filling the room: it has half as large a part in the newest
-// signatures as in all. A flood that has stopped counts too, if it has next to nothing from before the last cut. A client
-// that does have such signatures is blamed for no more than it would have added since that cut, at its present rate.
-func (us *usages) blame(u *usage) int64 {
-	growing := 2*float64(u.newest)*float64(us.total.held) >= float64(u.held)*float64(us.total.newest)
-	switch {
-	case !us.overShare(u):
-	case u.open == u.held, us.sinceCut > 0 && u.earlier <= u.held/16, growing && us.sinceCut == 0:
-		return u.size()
-	case growing:
-		return min(u.size(), int64(float64(u.newest)*us.sinceCut))
-	}
-	return 0
-}
-
-// most takes in those that are close to the first, so that a part is not thinned once for each.
-func (us *usages) most(of func(*usages, *usage) int64) map[page.Tag]bool {
-	sizes := map[page.Tag]int64{}
-	var most int64
-	for client, u := range us.of {
-		if size := of(us, u); size > 0 && u.held > 0 {
-			sizes[client], most = size, max(most, size)
-		}
-	}
-	found := map[page.Tag]bool{}
-	for client, size := range sizes {
-		if size >= most-most/4 {
-			found[client] = true
-		}
-	}
-	return found
-}
-
-// choose takes a client's own rows only if those alone would have it chosen too, since a peer may lie about whose a copy is.
-func choose(own, all *usages, by func(*usages, *usage) int64) payers {
-	l := payers{own: own.most(by), copied: all.most(by)}
-	maps.DeleteFunc(l.own, func(client page.Tag, _ bool) bool { return !l.copied[client] })
-	return l
-}
-
-// made is the store's age when the part's first signatures were made, or for copies their last.
-func (id partID) made() time.Duration {
-	return (time.Duration(id.number) - time.Duration(id.older)) * time.Millisecond
-}
-
-// newestFrom is when the oldest part was made that has the newest signatures. Those include all that do not fit.
-func (s *Store) newestFrom() time.Duration {
-	wanted := max(s.limit/newestShare, s.signatureBytes()-s.limit)
-	for _, p := range slices.Backward(s.parts) {
-		if wanted -= p.signatureBytes(); wanted <= 0 {
-			return p.made()
-		}
-	}
-	return -MaxRetention
-}
-
-// measure shares out the bytes of the store's own parts, and if asked of the copies that count.
-func (s *Store) measure(copies bool) *usages {
-	us, newestFrom := &usages{of: map[page.Tag]*usage{}}, s.newestFrom()
-	if since := s.age() - s.lastCut; s.lastCut > 0 && since < s.retention {
-		us.sinceCut = max(float64(since)/float64(max(s.age()-newestFrom, 1)), 1)
+// measure finds what each client holds, and returns the accounts.
+func (s *Store) measure() []*account {
+	var lately int64
+	for _, a := range s.accounts {
+		a.held, a.open, lately = 0, 0, lately+a.lately
 	}
 	for p := range s.charged {
-		if p.source != 0 && !copies {
-			break
-		}
-		c, rows := p.census, int64(0)
-		if !p.finished() {
-			c = newCensus(p.draft.rowsOf)
-		}
-		for _, r := range c {
-			rows += r.rows
-		}
-		for _, r := range c {
-			size := p.signatureBytes() * r.rows / max(rows, 1)
-			for _, u := range [...]*usage{us.client(r.client), &us.total} {
-				if u.held == 0 {
-					u.first = p.made()
-				}
-				u.held += size
-				if !p.closed() {
-					u.open += size
-				}
-				if p.made() >= newestFrom {
-					u.newest += size
-				}
-				if p.made() < s.lastCut {
-					u.earlier += size
-				}
+		for client, size := range p.byClient() {
+			a := s.account(client)
+			if a.held += size; !p.closed() {
+				a.open += size
 			}
 		}
 	}
-	for client, size := range s.journaled {
-		us.client(client).journal = size
+	if lately > s.limit/latelyShare {
+		s.latelyFrom += (s.age() - s.latelyFrom) / 2
+		for _, a := range s.accounts {
+			a.lately /= 2
+		}
 	}
-	return us
+	maps.DeleteFunc(s.accounts, func(_ page.Tag, a *account) bool { return a.held == 0 && a.lately == 0 })
+	return slices.Collect(maps.Values(s.accounts))
 }
 
 // weigh brings the shares up to date, unless some census has yet to be read.
@@ -178,56 +68,87 @@ func (s *Store) weigh() {
 	if s.weighed && s.moved <= s.limit/reweighAfter {
 		return
 	}
-	// The last tenth of the room is for the clients that are within their shares.
-	free := s.limit - s.limit/10 - s.signatureBytes()
-	if free > s.pinned/3 { // so no stamp would close either
-		s.shares = shares{openRoom: s.limit, weighed: true}
+	_, unvouched := s.largestSource()
+	fresh := shares{openRoom: s.limit, weighed: true, limitThen: s.limit, copiesThen: min(s.copiedBytes(), s.limit/copiesShare)}
+	free := s.limit - s.signatureBytes() + max(unvouched-s.limit/copiesShare, 0) // those copies give way
+	if free > s.limit/reserveShare+s.limit/floodShare+s.pinned/3 {               // so no stamp would close either
+		maps.DeleteFunc(s.accounts, func(_ page.Tag, a *account) bool {
+			a.lately = 0
+			return a.owed >= 0
+		})
+		s.shares, s.latelyFrom = fresh, s.age()
 		return
 	}
 	if s.weighed = false; !s.knowsClients() {
 		return
 	}
-	own := s.measure(false)
-	all := own
-	if s.copiesCount() {
-		all = s.measure(true)
+	all := s.measure()
+	owed, _ := debts(all)
+	shrunk := fresh.copiesThen - s.copiesThen
+	if s.journaled == 0 { // or else that is owed for already
+		shrunk += s.limitThen - s.limit
 	}
-	s.shares = shares{
-		payers:   choose(own, all, (*usages).blame),
-		largest:  choose(own, all, func(_ *usages, u *usage) int64 { return u.held }),
-		openRoom: s.limit, weighed: true,
+	if lack := min(max(-2*(free+owed), shrunk), s.limit/reserveShare-free-owed); lack > 0 {
+		s.chargeNewest(owed + lack)
 	}
-	var held, open int64
-	for client := range s.payers.copied {
-		held, open = held+all.of[client].held, open+all.of[client].open
-	}
-	if s.stuck = open > 0 && open == held; free < 0 {
-		s.refuse(own, all)
-	}
-	if open > 0 {
-		room := held + max(free, 0) - max(s.signatureBytes()-s.limit, 0)
-		s.openRoom = int64(min(float64(s.limit), float64(room)*float64(s.pinned)/float64(open)))
-	}
+	owed, credit := debts(all)
+	fresh.payers = payers{map[page.Tag]bool{}, map[page.Tag]bool{}}
+	s.shares = fresh
+	s.divide(all, free+owed-credit)
 }
 
-// refuse lists the clients that a full room can take no more of.
-func (s *Store) refuse(own, all *usages) {
-	for client, o := range own.of {
-		u := all.of[client]
-		switch {
-		case !own.overShare(o):
-		case u.held == u.open && (s.stuck || s.payers.own[client]),
-			s.stuck && s.signatureBytes() > s.limit && all.blame(u) > 0,
-			// Paying does not give back what a client's journal takes, so it must stop while it has something to pay with.
-			u.held < u.journal/4 && all.total.held-u.held > s.limit/2:
-			s.refused = append(s.refused, client)
-			s.cutAt(o.first)
+// slower is 1 for a client that adds nothing beside another, and falls to 0 for one that adds a quarter as much.
+func slower(adds, other float64) float64 { return max(1-4*adds/other, 0) }
+
+// growth is the room that the busiest client leaves for slower ones. It floods if it would fill the room twice in the retention.
+func (s *Store) growth(all []*account, busiest float64) float64 {
+	var growth, adding float64
+	for _, a := range all {
+		weight := slower(float64(a.lately), busiest)
+		growth, adding = growth+weight*float64(a.held/growthShare), adding+weight*float64(a.lately)
+	}
+	if times := float64(s.retention) / float64(max(s.age()-s.latelyFrom, time.Second)); busiest*times > 2*float64(s.limit) {
+		return max(growth, min(adding*times, float64(s.limit/floodShare)))
+	}
+	return growth
+}
+
+// divide forgives what the free room can take, and lists who pays and who is refused. A client that is half as busy as the
+// busiest leaves half as much free. One that is much slower just now may use the room for growth, but not the reserve.
+func (s *Store) divide(all []*account, free int64) {
+	slices.SortFunc(all, func(a, b *account) int {
+		return cmp.Or(cmp.Compare(a.lately, b.lately), bytes.Compare(a.client[:], b.client[:]))
+	})
+	busiest, fastest, together := 1.0, 1.0, 0.0
+	for _, a := range slices.Backward(all) {
+		if busiest, together = max(busiest, float64(a.lately)), together+float64(a.lately); float64(a.lately) >= busiest/2 {
+			fastest = max(fastest, a.rate())
+		}
+	}
+	growth, parts := s.growth(all, busiest), max(smallShare, int64(together/busiest))
+	leaves := func(a *account) int64 {
+		room := float64(s.limit / reserveShare)
+		if slower(a.rate(), fastest) == 0 {
+			room += growth
+		}
+		return int64(room * float64(a.lately) / busiest)
+	}
+	for _, a := range all {
+		small := (free - parts*max(max(a.held, a.lately)-a.owed, 0)) / (parts + 1)
+		forgiven := max(min(a.owed, free-s.limit/slackShare, max(small, free-leaves(a))), 0)
+		a.owed, free = a.owed-forgiven, free-forgiven
+		if s.listPayer(a); a.owed > a.copied && a.held == a.open {
+			s.refused = append(s.refused, a.client)
+		}
+	}
+	for _, a := range all {
+		if a.open > 0 && (a.owed > 0 || float64(a.lately) >= busiest/2) {
+			room := float64(max(a.held-a.owed, 0))*float64(s.pinned)/float64(a.open) + float64(max(free-leaves(a), 0))
+			s.openRoom = int64(min(float64(s.openRoom), room))
 		}
 	}
 	slices.SortFunc(s.refused, func(a, b page.Tag) int { return bytes.Compare(a[:], b[:]) })
 }
-
-func (s *Store) cutAt(made time.Duration) { s.lastCut = max(s.lastCut, made, time.Millisecond) }
 
 // Refused is the clients that are over their shares of a full room, and have no signature that can go. They
 // may sign again once a stamp has closed, or there is more room. The caller must not change the list.
@@ -235,26 +156,3 @@ func (s *Store) Refused() []page.Tag { return s.refused }
 
 // Refuses reports whether a client is one of those.
 func (s *Store) Refuses(client page.Tag) bool { return slices.Contains(s.refused, client) }
-
-// SetJournal says what the room would be but for the journal, or zero if that can take no more of it.
-// The difference is charged to the clients that have signed since it was less.
-func (s *Store) SetJournal(without int64) {
-	taken := max(min(without, s.quota)-s.limit, 0)
-	if taken == 0 {
-		s.journaled = nil
-	} else if s.journaled == nil {
-		s.journaled = map[page.Tag]int64{}
-	}
-	var total int64
-	for _, size := range s.journaled {
-		total += size
-	}
-	if total <= taken {
-		return
-	}
-	for client, size := range s.journaled {
-		if s.journaled[client] = int64(float64(size) * float64(taken) / float64(total)); s.journaled[client] == 0 {
-			delete(s.journaled, client)
-		}
-	}
-}

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/results/page"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // roomRows is about how many signatures a tenancy has room for.
@@ -106,10 +106,24 @@ func (y *tenancy) reopen() {
 	y.host.Advance(2 * time.Second)
 }
 
+// settle closes every stamp, or restarts, so that all who owe have paid.
+func (y *tenancy) settle(restart bool) {
+	if restart {
+		y.reopen()
+	}
+	for _, s := range y.open {
+		s.Close()
+	}
+	y.open = nil
+	y.host.Advance(35 * time.Second)
+}
+
 // fillTo has some clients sign until their signatures take a percentage of the room.
 func (y *tenancy) fillTo(percent int64, l load) {
-	for y.signatureBytes() < y.quota*percent/100 {
-		y.run(1, l)
+	for rows := 0; y.signatureBytes() < y.quota*percent/100; rows += l.total() {
+		if y.run(1, l); rows > 2*roomRows {
+			y.Fatal("the room does not fill")
+		}
 	}
 }
 
@@ -200,11 +214,18 @@ func TestManySlowFloodsCostThoseWhoCameBeforeNoSignature(t *testing.T) {
 	y.fillTo(84, before)
 	y.reopen()
 	y.run(120, equal(2, 8, 10))
-	var fault error
-	if left, given := y.kept(before); left < given {
-		fault = fmt.Errorf("%d of %d signatures are left", left, given)
+	y.keepsAll(before)
+}
+
+func TestManyFloodsLeaveRoomForThoseWhoSignOn(t *testing.T) {
+	for _, floods := range []int{8, 16} {
+		y, before := newTenancy(t), equal(1, 3, 20)
+		y.fillTo(84, before)
+		y.reopen()
+		y.run(100, equal(2, floods, 24), equal(1, 2, 1))
+		y.keepsAll(before)
+		y.neverRefused(before)
 	}
-	known.Bug(t, "many-floods-cost-others-signatures", fault)
 }
 
 func TestAFloodCostsALargerClientNothingWhileThatSignsOn(t *testing.T) {
@@ -215,26 +236,75 @@ func TestAFloodCostsALargerClientNothingWhileThatSignsOn(t *testing.T) {
 	y.neverRefused(main)
 }
 
-func TestAFloodThatHasEndedGivesWayToSmallerClients(t *testing.T) {
-	for _, later := range []load{equal(1, 1, 30), equal(1, 30, 1)} {
-		y := newTenancy(t)
-		y.run(150, equal(2, 1, 100))
-		for range 5 { // a third of the room in all
-			y.reopen()
-			y.run(roomRows/3/5/30, later)
-		}
-		y.keepsAll(later)
-		y.neverRefused(later)
+func TestAFloodLeavesRoomForWhatASlowClientWillAdd(t *testing.T) {
+	y, slow := newTenancy(t), equal(1, 1, 4)
+	y.run(120, slow, equal(2, 1, 100))
+	y.run(250, slow) // an eighth of the room
+	y.keepsAll(slow)
+	y.neverRefused(slow)
+}
+
+func TestLikeClientsThatTakeTurnsKeepAllThatFits(t *testing.T) {
+	y, all := newTenancy(t), slices.Concat(equal(1, 2, 60), equal(2, 1, 40))
+	for turn := range 150 {
+		y.run(1, all[turn%3:][:1])
+	}
+	if y.keepsAll(all); y.signatureBytes() < y.quota*85/100 {
+		t.Errorf("they have only %d bytes", y.signatureBytes())
 	}
 }
 
-func TestAClientThatHasAllButFilledTheRoomShutsNobodyOut(t *testing.T) {
-	y, later := newTenancy(t), equal(1, 40, 1)
-	y.fillTo(90, equal(2, 1, 50))
-	y.reopen()
-	y.run(50, later)
-	y.keepsAll(later)
-	y.neverRefused(later)
+func TestOneClientShutsNobodyOut(t *testing.T) {
+	for name, fill := range map[string]func(*tenancy){
+		"it stops short": func(y *tenancy) { y.fillTo(90, equal(2, 1, 50)) },
+		"it floods":      func(y *tenancy) { y.run(300, equal(2, 1, 100)) },
+		"it restarts": func(y *tenancy) {
+			for range 20 {
+				y.run(20, equal(2, 1, 50))
+				y.reopen()
+			}
+		},
+		"it slows down": func(y *tenancy) {
+			for _, rows := range []int{100, 10, 2} {
+				y.run(200, equal(2, 1, rows))
+			}
+		},
+	} {
+		for _, later := range []load{equal(1, 1, 1), equal(1, 20, 1)} {
+			t.Run(fmt.Sprintf("%s, and %d follow", name, len(later)), func(t *testing.T) {
+				y, first := newTenancy(t), equal(2, 1, 0)
+				fill(y)
+				y.settle(true)
+				had, _ := y.kept(first)
+				y.run(max(60/len(later), 10), later) // a sixty-fourth of the room or more
+				y.keepsAll(later)
+				y.neverRefused(later)
+				if y.run(100, later); len(later) == 1 {
+					y.neverRefused(later)
+				}
+				if left, _ := y.kept(first); left < had {
+					t.Errorf("the first is down from %d to %d", had, left)
+				}
+			})
+		}
+	}
+}
+
+// Twelve waves of floods take the room below what the steady client would have to leave free in order to grow.
+func TestASteadyClientKeepsItsRetentionThroughFloods(t *testing.T) {
+	y, steady := newTenancy(t), equal(1, 1, 10)
+	for round := range 700 {
+		var floods load
+		if round >= 370 && round < 490 {
+			floods = equal(byte(round/10), 16, 5)
+		}
+		y.run(1, steady, floods)
+		y.run(9, floods)
+	}
+	given := y.given[steady[0].client]
+	y.given[steady[0].client] = given[len(given)-3500:] // the retention, less a file
+	y.keepsAll(steady)
+	y.neverRefused(steady)
 }
 
 func TestClientsThatOutgrowTheRoomTogetherSignOn(t *testing.T) {
@@ -254,6 +324,60 @@ func TestClientsThatOutgrowTheRoomTogetherSignOn(t *testing.T) {
 			y.neverRefused(l)
 			if left, _ := y.kept(l); left < 3*roomRows || y.store.Bytes() > y.quota {
 				t.Errorf("%d signatures are left, in %d bytes", left, y.store.Bytes())
+			}
+		})
+	}
+}
+
+// Some clients sign in each phase, at any rates. Those that do not must lose nothing, and those
+// that do must give up no more than they add, but for their rows in the last file that they paid with.
+func TestNoSignatureGoesForAnothersWhateverTheClientsAndRates(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1))
+			y, all := newTenancy(t), equal(1, []int{2, 3, 8, 20, 50, 100}[seed%6], 0)
+			had, most, fastest := make([]int, len(all)), make([]int, len(all)), make([]int, len(all))
+			longest := 0 // of the logs
+			for phase := range 10 {
+				signing, total := 1+random.IntN(len(all)), []int{30, 100, 300, 1000}[random.IntN(4)]
+				var active load
+				owing := map[page.Tag]bool{} // a file's census leaves out their rows, so they have yet to pay for the last phase
+				for _, client := range y.store.Refused() {
+					owing[client] = len(all) > 64
+				}
+				for n, i := range random.Perm(len(all)) {
+					if all[i].rows = 0; n < signing {
+						all[i].rows = 1 + random.IntN(1+2*total/signing)>>random.IntN(4)
+						active, fastest[i] = append(active, all[i]), max(fastest[i], all[i].rows)
+					}
+				}
+				for range 10 + random.IntN(70) {
+					y.run(1, active)
+					for _, f := range y.disk.Files() {
+						if strings.HasSuffix(f.Name, ".log") && strings.HasPrefix(f.Name, results.Dir) {
+							longest = max(longest, int(f.Size))
+						}
+					}
+				}
+				restart := random.IntN(3) == 0
+				y.settle(restart)
+				for i, c := range all {
+					left, _ := y.kept(all[i : i+1])
+					inAFile := min(60*fastest[i], longest/int(page.V3)) // which spans a minute at most
+					if c.rows == 0 && !owing[c.client] && left < had[i] || left < most[i]-inAFile {
+						t.Fatalf("phase %d: client %d, at %d a second, had %d, once %d, and is down to %d", phase, i, c.rows, had[i], most[i], left)
+					}
+					if had[i], most[i] = left, max(most[i], left); restart {
+						most[i] = left
+					}
+				}
+				if y.store.Bytes() > y.quota {
+					t.Fatalf("phase %d: it keeps %d bytes", phase, y.store.Bytes())
+				}
+			}
+			if left, given := y.kept(all); left == given || left < roomRows/2 {
+				t.Errorf("%d of %d are left, so the room was not full", left, given)
 			}
 		})
 	}

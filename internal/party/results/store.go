@@ -180,6 +180,7 @@ func Open(h host.Host, log *wal.Log, box *seal.Box, k Keys, quotaBytes int64, re
 	s.scrubAt = h.Now() + scrubPause
 	s.keys = newKeys(k)
 	s.pager.store = s
+	s.accounts = map[page.Tag]*account{}
 	s.holdings = map[ident.PanelID]*holding{}
 	s.openRoom = quotaBytes
 	s.mostSections = closedSections
@@ -232,6 +233,7 @@ func (s *Store) load(files []host.File, err error) {
 		}
 	}
 	s.openedAt = time.Duration(s.next) * time.Millisecond
+	s.latelyFrom = s.openedAt
 	s.ageAtZero = s.openedAt - s.host.Now()
 	s.dropOldEditions()
 	for _, p := range s.allParts() {

@@ -44,8 +44,11 @@ type thinned struct {
 	size, sound int64
 }
 
-func (s *Store) thin(p *part, clients payers) {
-	t := &thinning{from: []*thinned{{part: p, size: p.good}}, to: p.partID, without: clients.in(p)}
+func (s *Store) thin(p *part) {
+	t := &thinning{from: []*thinned{{part: p, size: p.good}}, to: p.partID, without: map[page.Tag]bool{}}
+	for _, r := range p.census { // no other rows would be credited
+		t.without[r.client] = s.payers.in(p)[r.client]
+	}
 	t.to.edition++
 	if before := s.smallBefore(p); before != nil {
 		t.from = slices.Insert(t.from, 0, &thinned{part: before, size: before.good})
@@ -67,7 +70,7 @@ func (s *Store) thin(p *part, clients payers) {
 			s.replace(p, t)
 		default:
 			s.wantIndex(p)
-			s.cannotThin(p, clients, err)
+			s.cannotThin(p, err)
 		}
 		s.evict()
 	})
@@ -87,11 +90,14 @@ func (s *Store) smallBefore(p *part) *part {
 	return before
 }
 
-// nextToYield is the oldest closed part with rows of some clients. One that could not be thinned holds up no other.
-func (s *Store) nextToYield(clients payers) (next *part) {
+// nextToYield is the oldest closed part with rows of the payers. One that could not be thinned holds up no other.
+func (s *Store) nextToYield() (next *part) {
+	if len(s.payers.copied) == 0 {
+		return nil
+	}
 	for p := range s.charged {
 		sooner := next == nil || p.unthinned < next.unthinned || p.unthinned == next.unthinned && p.source != 0 && s.due(p) < s.due(next)
-		if sooner && p.closed() && p.census.yields(clients.in(p)) && (p.source == 0 || len(p.census) > 0) {
+		if sooner && p.closed() && p.census.yields(s.payers.in(p)) && (p.source == 0 || len(p.census) > 0) {
 			next = p
 		}
 	}
@@ -99,25 +105,25 @@ func (s *Store) nextToYield(clients payers) (next *part) {
 }
 
 // cannotThin deletes what it can for the next try, if the volume stays too full. That is never another client's signature.
-func (s *Store) cannotThin(p *part, clients payers, err error) {
+func (s *Store) cannotThin(p *part, err error) {
 	s.host.Log().Warn("cannot rewrite stored results to make room; will try again", "error", err)
 	s.thinAfter = s.host.Now() + failurePause
 	s.unthinnable = false
 	switch {
 	case host.NoRoom(err) && s.thinFailures < maxThinningFailures:
 		s.thinFailures++
-	case host.NoRoom(err) && (s.giveUpUnshared(clients) || s.dropOldestDetails()):
+	case host.NoRoom(err) && (s.giveUpUnshared() || s.dropOldestDetails()):
 	default:
 		s.unthinnable = true
 		p.unthinned++
 	}
 }
 
-// giveUpUnshared gives up a part that has only some clients' rows, if there is one.
-func (s *Store) giveUpUnshared(clients payers) bool {
+// giveUpUnshared gives up a part that has only the payers' rows, if there is one.
+func (s *Store) giveUpUnshared() bool {
 	for p := range s.charged {
-		if p.closed() && p.census.onlyOf(clients.in(p)) {
-			s.giveUp(p)
+		if p.closed() && p.census.onlyOf(s.payers.in(p)) {
+			s.payWith(p)
 			return true
 		}
 	}
@@ -165,6 +171,7 @@ func (t *thinning) run(s *Store) error {
 
 func (s *Store) replace(last *part, t *thinning) {
 	var p *part
+	before := s.signatureBytes()
 	if t.contents.logSize > 0 {
 		p = &part{partID: t.to, good: t.contents.logSize, expires: max(t.from[0].part.expires, last.expires)}
 		p.dropped[detailsKind], p.dropped[largeKind] = true, true
@@ -189,6 +196,7 @@ func (s *Store) replace(last *part, t *thinning) {
 		}
 		s.giveUp(old)
 	}
+	s.paid(last, t.without, before-s.signatureBytes())
 	if p != nil && p.source != 0 {
 		s.weighCopies(p.sections[0].holding)
 	}

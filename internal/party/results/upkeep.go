@@ -266,6 +266,7 @@ func (s *Store) endIndex(p *part, built pages.Image, partial bool, err error) {
 			c.pages = nil
 		}
 		s.resize(p, indexKind, int64(len(built)))
+		s.chargeIndex(p)
 		s.cache.wrote(p, int64(len(built)))
 	}
 	waiting := p.waiting

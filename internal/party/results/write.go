@@ -311,9 +311,9 @@ func (s *Store) grown(g *growth) {
 		s.filling.Details += g.size[detailsKind] - p.size[detailsKind]
 	}
 	s.count(g, detailsKind, largeKind, logKind)
+	s.charge(p, g.rowsOf, g.size[logKind]-p.good)
 	p.good = g.size[logKind]
 	p.entries = g.entries
-	s.charge(p, g.rowsOf)
 	for _, o := range g.portions {
 		o.table.recent.Add(&s.ring, o.recent)
 		o.section.tally = o.after.tally
