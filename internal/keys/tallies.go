@@ -9,6 +9,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/keys/catchup"
 	"keelway.example/oncesig/internal/keys/store"
+	"keelway.example/oncesig/internal/peers/facts"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -151,14 +152,12 @@ func (k *Holder) compare(from ident.Peer, noted wire.Noted, answer answerer) {
 				return t.Of == of && t.Cell == k.cfg.Self.Cell && t.Party == k.cfg.Self.Party
 			})
 			if s.proven[of] && hadThem && k.InStep() && k.freezes().CaughtUp {
-				k.alarm(status.RolledBack, fmt.Sprintf("it has lost %v that no party in reach has; %s", of, restore))
+				k.alarm(status.RolledBack, fmt.Sprintf("it has lost %v that no party in reach has; restore the latest backup (docs/runbook.md#keys-lost)", of))
 			}
 		}
 		answer(a)
 	})
 }
-
-const restore = "restore the latest backup (docs/runbook.md#keys-lost)"
 
 func (k *Holder) shownBy(peer ident.Peer) *shown {
 	if i := slices.IndexFunc(k.shown, func(s *shown) bool { return s.by == peer && !s.gone }); i >= 0 {
@@ -201,14 +200,14 @@ func (k *Holder) reviewShown() {
 	})
 }
 
-func errShort(of wire.TallyOf, by ident.Peer) error {
-	return fmt.Errorf("it has fewer %v than the cluster had, as coordinator %d shows; unless it is copying them, %s", of, by.Coordinator, restore)
+func (k *Holder) errShort(of wire.TallyOf, by ident.Peer) error {
+	return fmt.Errorf("it has fewer %v than the cluster had, as coordinator %d shows; unless it is copying them, %s", of, by.Coordinator, facts.Remedy(k.revision))
 }
 
 // forgotten is an error while a coordinator proves that the party lacks something.
 func (k *Holder) forgotten(of wire.TallyOf) error {
 	if i := slices.IndexFunc(k.shown, func(s *shown) bool { return s.proven[of] }); i >= 0 {
-		return errShort(of, k.shown[i].by)
+		return k.errShort(of, k.shown[i].by)
 	}
 	return nil
 }
@@ -218,7 +217,7 @@ func (k *Holder) mayLeave(courier ident.Peer, noted wire.Tallies, done func(erro
 	k.unmet(noted, func(unmet wire.Tallies, err error) {
 		for of := range wire.TallyKinds {
 			if err = cmp.Or(err, k.forgotten(of)); err == nil && k.attested(unmet, of, false) {
-				err = errShort(of, courier)
+				err = k.errShort(of, courier)
 			}
 		}
 		done(err)

@@ -453,8 +453,11 @@ func (d *Desk) dealt(c *creation) {
 	}
 	ids, alone := c.replies[0].Keys, c.alone()
 	unbacked := d.cluster.Parties-len(alone) < d.cluster.Threshold
-	crowded := slices.IndexFunc(c.replies, func(m *wire.RunReply) bool { return m.Verdict == wire.KeyCrowded })
+	isCrowded := func(m *wire.RunReply) bool { return m.Verdict == wire.KeyCrowded }
+	crowded, others := slices.IndexFunc(c.replies, isCrowded), slices.DeleteFunc(slices.Clone(c.replies), isCrowded)
 	switch {
+	case len(c.replies)-len(others) >= d.cluster.Threshold && (c.request.Import == nil || doubt != nil): // they lack keys, which may take an operator
+		d.putOff(c, refuse(service.Retry, "party %d says %q", crowded+1, c.replies[crowded].Detail))
 	case crowded >= 0:
 		d.retry(c, fmt.Sprintf("party %d says %q", crowded+1, c.replies[crowded].Detail))
 	case !c.agreed():

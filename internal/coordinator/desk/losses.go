@@ -164,8 +164,7 @@ func (d *Desk) Doubt() *service.Refusal {
 	case away != 0:
 		return refuse(service.Retry, "parties %v have fewer keys than the cluster had, and %v, which may have the rest, cannot be reached; start every party", forgetful, away)
 	default:
-		return refuse(service.Retry, "parties %v have fewer keys than the cluster had; "+
-			"unless they are copying them, restore the latest backup (docs/runbook.md#keys-lost)", forgetful)
+		return refuse(service.Retry, "parties %v have fewer keys than the cluster had; unless they are copying them, %s", forgetful, facts.Remedy(d.manifest))
 	}
 }
 

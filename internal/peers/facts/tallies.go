@@ -14,6 +14,15 @@ import (
 // A coordinator cannot give keys back, nor more freezes than it has room for. So it also keeps each operator's highest
 // tally of those, from any cell. A party that is shown t which it falls short of knows that the cluster has lost some.
 
+// Remedy is the way out for an epoch whose parties fall short of some tallies.
+func Remedy(epoch *manifest.Manifest) string {
+	repeat := ""
+	if epoch.Source() != nil {
+		repeat = "repeat `oncesig succession run` while the last epoch runs, "
+	}
+	return repeat + "restore the latest backup, or failing that give them up by deleting the coordinators' notes (docs/runbook.md#keys-lost)"
+}
+
 // Tallied is the tallies of one epoch.
 type Tallied struct {
 	Epoch   ident.ClusterID

@@ -95,12 +95,17 @@ func (s *saga) createKey(n *node, label string) {
 	call := s.ledger.Call(v.via, v.cells[0])
 	fact := s.ledger.Ask(ledger.Fact{Kind: ledger.Label, Epoch: v.era.number, Label: label, Call: call})
 	var made service.Created
+	var goesOn bool // without its client
+	v.era.asked = true
 	s.converse(v, "create "+label, func(ctx context.Context) (err error) {
 		made, err = v.Keys().Create(ctx, r, v.approve(r))
+		goesOn = errors.Is(ctx.Err(), context.DeadlineExceeded)
 		return err
 	}, func(err error) {
 		if err != nil {
-			s.ledger.GiveUp(fact)
+			if !goesOn {
+				s.ledger.GiveUp(fact)
+			}
 			return
 		}
 		s.mark(KeyMade)

@@ -262,7 +262,7 @@ func (s *saga) obey() {
 
 func (s *saga) retire() {
 	next := s.eras[len(s.eras)-1]
-	if !next.arrived || next.Manifest.Retired || s.ledger.MayHaveLostKeys(1) || s.ledger.MayHaveLostKeys(2) {
+	if !next.arrived || next.blank || next.Manifest.Retired || s.ledger.MayHaveLostKeys(1) || s.ledger.MayHaveLostKeys(2) {
 		return
 	}
 	var ending []byte
@@ -307,7 +307,7 @@ func (s *saga) handOver(n *node) {
 		case c.machine.Progress().Ended:
 			s.say("the handover has ended")
 			s.mark(Mark(fmt.Sprint("handover ended, with an earlier one ended: ", next.arrived)))
-			next.arrived = true
+			next.arrived, next.blank = true, c.machine.Progress().Blank
 			ended()
 			s.dismissCourier()
 		default:
@@ -380,6 +380,9 @@ func (s *saga) healAll() {
 			}
 			return
 		}
+		if serving.blank && !serving.asked {
+			s.declareNew(serving)
+		}
 		for _, step := range []string{"install all", "rest", "check"} {
 			s.take(step)
 		}
@@ -401,10 +404,41 @@ func (s *saga) healAll() {
 	s.demandKeys(serving)
 }
 
+// declareNew does what `succession run` advises for a successor that has never made a key.
+func (s *saga) declareNew(e *era) {
+	s.require(s.ledger.LostADisk(e.number), "the successor has lost no disk, and is not known to be new")
+	for _, n := range s.named(fmt.Sprint("e", e.number)) {
+		s.halt(n, s.kill)
+		s.check(store.FirstStart.Put(n.disk))
+	}
+	for _, step := range []string{"start all", "rest", "handover c1"} {
+		s.take(step)
+	}
+	if s.courier != nil || e.blank {
+		s.fail(ErrStuck, "the handover still fails once every new party has its first-start file")
+	}
+}
+
+// giveUpKeys requires a refusal to name the way out for keys that were retired with their epoch, and takes that.
+func (s *saga) giveUpKeys() {
+	if s.take("create probe " + pick(s.world, "c1", "c2")); s.refusal == nil { // no node knows of them
+		return
+	}
+	if !strings.Contains(s.refusal.Error(), "deleting the coordinators' notes") {
+		s.fail(ErrStuck, "a call to create gets %v", s.refusal)
+	}
+	for _, step := range []string{"wipe c1,c2", "start all", "rest"} {
+		s.take(step)
+	}
+}
+
 // demandChanges requires a whole cluster to make, freeze and thaw a key, unless it may rightly miss others.
 func (s *saga) demandChanges(e *era) {
 	if s.ledger.MayHaveLostKeys(1) || s.ledger.MayHaveLostKeys(e.number) {
 		return
+	}
+	if e.Manifest.Retired && s.ledger.LeftBehind(e.number) {
+		s.giveUpKeys()
 	}
 	for _, verb := range []string{"create", "freeze", "thaw"} {
 		before := s.ledger.Confirmed()

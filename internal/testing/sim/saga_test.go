@@ -55,6 +55,8 @@ type era struct {
 	number  int
 	tagger  *approval.Tagger
 	arrived bool // a handover to it has ended
+	blank   bool // the last one said that no party is known to be new or whole
+	asked   bool // for a key
 }
 
 // tell runs a script, heals the cluster and judges it. No other test may run meanwhile.

@@ -118,6 +118,11 @@ var retold = []struct{ name, script string }{
 		"a party that was paused during a freeze",
 		"2-of-3 1169; succeed; handover c2; pause e2.1.3; install c1,c2; wait 500ms; freeze first c1 &; wait 20ms; isolate e1,e2; join; wait 600ms",
 	},
+	{
+		"a key that is retired with its epoch",
+		"2-of-3 21099; succeed; handover c1; rollback e1 Y; rollback c1,c2 Y; start e1,c1,c2; rest; create a c1; install c1,c2; retire",
+	},
+	{"a successor that loses every disk before its handover", "2-of-3 3412; succeed; wipe e2.1.3; wipe e2.1.1,e2.1.2"},
 	{"a power cut in a new cell", "2-of-3 1253; grow; wait 34ms; cut e1.2"},
 }
 

@@ -89,13 +89,19 @@ func (c *Call) mayBeFrozen(key string) bool {
 // Named judges word that a label has a key.
 func (c *Call) Named(label, key string) error {
 	named := func(f *Fact) bool { return f.Label == label }
-	// Once a label has been forgotten and given again, either key may turn up. That call's answer may have been lost.
+	bound := c.find(Label, named)
+	if bound == nil {
+		return nil
+	}
+	// Once a label has been forgotten and given again, either key may turn up. One of the two calls
+	// may have had no answer, but a disk was then lost between the first's start and the last's end.
 	given := slices.ContainsFunc(c.l.facts, func(f *Fact) bool {
-		unheard := !f.confirmed && f.Call != nil && f.Call != c && len(c.l.replaced) > 0 && f.Call.find(Label, named) == nil
+		forgotten := c.l.lostBetween(f.asked, f.answered) || c.l.lostBetween(f.asked, bound.answered)
+		unheard := !f.confirmed && f.Call != nil && f.Call != c && forgotten && f.Call.find(Label, named) == nil
 		return named(f) && (unheard || f.confirmed && f.Key == key)
 	})
-	if f := c.find(Label, named); f != nil && !given {
-		return c.broke(ErrSecondKey, f)
+	if !given {
+		return c.broke(ErrSecondKey, bound)
 	}
 	return nil
 }

@@ -113,6 +113,7 @@ type Ledger struct {
 	facts    []*Fact
 	disks    map[Node]Memory
 	replaced map[Node]moment // when each party last lost its disk
+	losses   []moment        // when any did
 }
 
 // New returns the ledger of a cluster with no key.
@@ -145,6 +146,7 @@ func (l *Ledger) Replace(n Node, m Memory) {
 	old := l.disks[n]
 	if l.disks[n] = m.clone(); n.IsParty() {
 		l.replaced[n] = l.tick()
+		l.losses = append(l.losses, l.now)
 		return
 	}
 	for other, d := range l.disks {
@@ -318,6 +320,18 @@ func (l *Ledger) MayHaveLostKeys(epoch int) bool {
 	return slices.ContainsFunc(l.facts, func(f *Fact) bool {
 		return f.Kind == Label && f.Epoch <= epoch && !l.Keeps(epoch, f.Key) && slices.ContainsFunc(slices.Collect(maps.Values(l.replaced)), f.asked.before)
 	})
+}
+
+// LeftBehind reports whether an epoch may lack a key that an earlier one made after it had lost a disk.
+func (l *Ledger) LeftBehind(epoch int) bool {
+	return slices.ContainsFunc(l.facts, func(f *Fact) bool {
+		return f.Kind == Label && f.Epoch < epoch && !l.Keeps(epoch, f.Key) && l.lostBetween(0, f.asked)
+	})
+}
+
+// lostBetween reports whether some party lost its disk after one moment, and before another unless that is never.
+func (l *Ledger) lostBetween(from, to moment) bool {
+	return slices.ContainsFunc(l.losses, func(at moment) bool { return from < at && !to.before(at) })
 }
 
 // LostADisk reports whether some party of an epoch has had its disk replaced.

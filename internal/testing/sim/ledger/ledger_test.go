@@ -27,6 +27,10 @@ func (b book) create() {
 	b.Made(b.Ask(ledger.Fact{Kind: ledger.Label, Epoch: 1, Label: "a"}), "key", c1, old)
 }
 
+func (b book) createUnheard() {
+	b.GiveUp(b.Ask(ledger.Fact{Kind: ledger.Label, Epoch: 1, Label: "a", Call: b.Call(c2, old)}))
+}
+
 func (b book) wipe(c ledger.Cell, parties int) {
 	for p := range parties {
 		b.Replace(ledger.Node{Cell: c, Number: p + 1}, ledger.Memory{})
@@ -73,6 +77,8 @@ func TestVerdicts(t *testing.T) {
 		"a second key":                    {book.create, renamed, ledger.ErrSecondKey},
 		"a label that all have lost":      {func(b book) { b.create(); b.wipe(old, 7) }, renamed, nil},
 		"a label that c1 has told of":     {func(b book) { b.create(); b.wipe(old, 7); b.rest(c1, old) }, renamed, ledger.ErrSecondKey},
+		"a lost key that was never heard": {func(b book) { b.createUnheard(); b.wipe(old, 7); b.create(); b.rest(c1, old) }, renamed, nil},
+		"a failed call before any loss":   {func(b book) { b.createUnheard(); b.create(); b.wipe(old, 7); b.rest(c1, old) }, renamed, ledger.ErrSecondKey},
 		"an unknown key":                  {book.create, func(b book) error { return b.Call(c2, old).Unknown("key") }, ledger.ErrKeyUnknown},
 		"an alarm about another party":    {func(b book) { b.wipe(old, 1) }, alarm, ledger.ErrFalseAlarm},
 		"an alarm about one that lost it": {func(b book) { b.wipe(old, 2) }, alarm, nil},
