@@ -50,7 +50,7 @@ It also found faults that nobody had reported:
 - [A false alarm](bugs/party-behind-called-rolled-back.md), in two of 1,600 seeds.
 - Three seeds showed the ledger to ask more than the design gives, and it now asks less. Deleting a coordinator's note gives up the lost keys that it knew of, as the runbook says, and a party keeps word of them in RAM alone. And a call whose answer was lost may have made a label again while no running node knew it. Every script above still fails on 0.7.0, and so does the first seed of each row.
 
-The aim was 20,000 seeds, which take three hours of one core. Only 2,100 were run on the mended code, since other tests had the cores: seeds 1 to 1,600 with those two failures, and after that fix 1,601 to 2,100 with none.
+The aim was 20,000 seeds, which take three hours of one core. Only 2,100 were run on the mended code, since other tests had the cores: seeds 1 to 1,600 with those two failures, and after that fix 1,601 to 2,100 with none. The [later runs](runs/witness-and-facts.md#sagas) had 20,100.
 
 ## Left as it was
 

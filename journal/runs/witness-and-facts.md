@@ -10,13 +10,21 @@ These ran on `3fe857a9`, on a 32-core machine that other work shared. Models wro
 | The three balancer cases that were in `test/open` | All hold |
 | The controls of those 39 | All hold |
 | The 223 cases that 0.7.0 had mended | 222 hold, twelve of them as adapted copies |
-| The other one, `audit-misses-two-paths` | It could no longer set its scene. Its cloned party began with an empty disk, so the new gate admitted its coordinators later than the original's, and the two fell out of step. With a copy of the disk it held six times of six. Nobody else has checked that change. |
+| The other one, `audit-misses-two-paths` | It could no longer set its scene. Its cloned party began with an empty disk, so the new gate admitted its coordinators later than the original's, and the two fell out of step. With a copy of the disk it held six times of six. A second model found that as strict: only the scene differs, and it still fails unless the audit finds every ID that was signed twice. It held once more, as did its control. |
 
 Two older scripts, `hex-message-signed-as-base64` and `vault-health-ignores-the-job-store`, excuse the product when a sentence of the manual is gone. Those sentences were gone at 0.7.0 too, so neither can fail.
 
 ## Sagas
 
-5,100 seeds ran, and one failed. In seed 3412 every party of the successor is wiped before the handover, and no key can then be made. `succession run` reports that state and exits with 1, as the manual says. The saga does not read that report, and goes on to demand a key. So by reading the fault is the checker's, which is unchanged: `-saga '2-of-3 3412; succeed; wipe e2.1.3; wipe e2.1.1,e2.1.2'`.
+20,100 seeds ran, and eight failed. All eight pass since these were mended.
+
+| Seeds | Fault | Whose |
+|---|---|---|
+| 10431, 17067, 19231 | [A label gets a second key, or its key is called unknown](../bugs/restored-old-epoch-hides-key-from-successor.md) | The product's. [One case of its kind](../bugs/merged-histories-hide-key-from-successor.md) is open. |
+| 11826, 11896, 19756, 21099 | [A create gets no reason in time](../bugs/create-waits-over-lost-keys.md) | The product's, though the checker also demanded a key that is rightly refused |
+| 3412 | [A key is demanded of a blank successor](../bugs/saga-ignores-blank-successor.md) | The checker's |
+
+Seeds 100,001 to 103,000 then ran on `4f094d92`, and none failed. At the earlier rate about one would have, so that says little by itself.
 
 ## On real processes
 
@@ -32,7 +40,11 @@ The same two read each test and script that had been changed, and found them as 
 - A call about freezes may take over a second on slow parties, by design.
 - The break of `DoubtKeys` removes two guards, so neither is pinned alone.
 
-Nobody else has read the changes to `TestASagaReplaysExactly` and to the sagas' checker, which [their entry](../sagas.md) gives.
+Another model later read the changes to [the sagas](../sagas.md).
+
+- Word of a lost key ends when a party stops, or when the note that gave it is deleted. That is just what the runbook says.
+- The excuse for a call whose answer was lost was too wide. After one failed create, any lost disk at any time excused a second key for that label. The loss must now fall between the start of the first call and the end of the last.
+- `TestASagaReplaysExactly` is weaker than it was, and stays so. Of seeds 1 to 60, two gave two traces, and none two verdicts. So a seed that fails may need a second try to show it.
 
 ## Lines
 
