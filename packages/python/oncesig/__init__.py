@@ -1,5 +1,6 @@
 """Signs each job once, through oncesig's gateways."""
 
+from ._async import AsyncClient
 from ._client import Cancellation, Client, Job, Key
 from ._errors import (
     BadReply,
@@ -16,6 +17,7 @@ from ._errors import (
 from ._keys import verify
 
 __all__ = [
+    "AsyncClient",
     "BadReply",
     "Cancellation",
     "Cancelled",

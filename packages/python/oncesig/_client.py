@@ -1,20 +1,27 @@
 import base64
+import copy
 import functools
 import json
 import math
+import os
 import re
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import wait
 from dataclasses import dataclass
 from typing import Literal, Self, TypeVar
 from urllib.parse import urlencode
 
 from ._errors import BadReply, Invalid, OncesigError, Retry, WrongJobSpace, failure
-from ._gateways import Gateways, Try
+from ._gateways import Gateways, Try, start
+from ._gather import Company, Gatherer
 from ._keys import derive, key_bytes, normalize, verify
 from ._reply import Reply
 
 T = TypeVar("T")
+# These report whether the job at some place in a batch has its final answer, and take one.
+_Ended = Callable[[int], bool]
+_End = Callable[[int, bytes | OncesigError], None]
 
 # The API's limits, with room for the rest of a body.
 _BATCH_JOBS = 1024
@@ -78,6 +85,7 @@ class Client:
         if job_space is not None and not job_space:
             raise failure("invalid", "job_space is empty; give that of GET /v1/coordinator", "job_space")
         self._space = job_space
+        self._gatherers: dict[int, Gatherer[Job, bytes]] = {}
 
     def close(self) -> None:
         self._gateways.close()
@@ -90,7 +98,9 @@ class Client:
 
     def sign(self, job: Job) -> bytes:
         """Returns the job's signature, and makes it if there is none yet."""
-        return self._ask("/v1/sign", job, _signature_in)
+        job = _take(job)
+        with self._gatherer().call(job) as together:
+            return (together and together.result()) or self._sign_alone(job)
 
     def lookup(self, job: Job) -> bytes:
         """Returns the job's signature, or raises NotFound, or an error that is `unfinished`. It never signs."""
@@ -102,27 +112,7 @@ class Client:
 
     def sign_batch(self, jobs: Sequence[Job]) -> list[bytes | OncesigError]:
         """Signs any number of jobs. It returns each one's signature or error, in order."""
-        results: dict[int, bytes | OncesigError] = {}
-        taken: dict[int, Job] = {}
-        for i, job in enumerate(jobs):
-            try:
-                taken[i] = _take(job)
-            except Invalid as error:
-                results[i] = error
-        count = len(taken) + len(results)
-        unfinished = failure("retry", "the job has no answer")
-        try:
-            space = self._job_space()
-            for batch in _batches(taken, space):
-                try:
-                    self._gateways.call("/v1/sign/batch", functools.partial(_unanswered, batch, space, results))
-                except (Invalid, BadReply) as error:
-                    # A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
-                    for i in batch:
-                        results.setdefault(i, error)
-        except OncesigError as error:
-            unfinished = error
-        return [results.get(i, unfinished) for i in range(count)]
+        return self._sign_taken(_take_each(jobs))
 
     def create_keys(self, labels: list[str], *, group: str | None = None) -> list[Key]:
         """Returns a key for each label, and makes those that do not exist. Making one needs every party."""
@@ -134,23 +124,8 @@ class Client:
 
     def list_keys(self, *, group: str | None = None) -> Iterator[Key]:
         """Yields the keys of a group, or all that the token may use."""
-        cursor: str | None = None
-        limit, sent = _FIRST_PAGE, math.inf
-
-        def prepare() -> Try[Reply]:
-            nonlocal limit, sent
-            if time.monotonic() - sent > _SLOW_PAGE:
-                limit = max(limit // 4, _LEAST_PAGE)
-            sent = time.monotonic()
-            return Try(None, lambda reply: reply, query=_query(limit=limit, group=group, cursor=cursor))
-
-        while cursor != "":
-            sent = math.inf
-            page = self._gateways.call("/v1/keys", prepare, page=True)
-            if time.monotonic() - sent < _QUICK_PAGE:
-                limit = min(2 * limit, _KEYS_IN_CALL)
-            yield from _keys_in(page, group)
-            cursor = page.text("next")
+        for page in self._pages(group):
+            yield from page
 
     def find_key(self, label: str, *, group: str | None = None) -> Key:
         """Returns the key with a label, or raises UnknownKey."""
@@ -171,6 +146,68 @@ class Client:
         if reply.flag("disabled"):
             raise failure("denied", "this key is disabled, so hand its address to nobody")
         return child
+
+    def _gatherer(self) -> Gatherer[Job, bytes]:
+        """A forked process has its own, since no thread would send what its parent had gathered."""
+        pid = os.getpid()
+        return self._gatherers.get(pid) or self._gatherers.setdefault(pid, Gatherer(self._sign_together))
+
+    def _sign_alone(self, job: Job) -> bytes:
+        return self._ask("/v1/sign", job, _signature_in)
+
+    def _sign_taken(self, jobs: list[Job | Invalid]) -> list[bytes | OncesigError]:
+        results: dict[int, bytes | OncesigError] = {i: job for i, job in enumerate(jobs) if isinstance(job, Invalid)}
+        unfinished = failure("retry", "the job has no answer")
+        try:
+            space = self._job_space()
+            for batch in _batches({i: job for i, job in enumerate(jobs) if isinstance(job, Job)}, space):
+                self._sign_all(batch, space, results.__contains__, results.__setitem__)
+        except OncesigError as error:
+            unfinished = error
+        return [results.get(i, unfinished) for i in range(len(jobs))]
+
+    def _sign_all(self, batch: dict[int, Job], space: str, ended: _Ended, end: _End) -> None:
+        try:
+            self._gateways.call("/v1/sign/batch", functools.partial(_unanswered, batch, space, ended, end))
+        except (Invalid, BadReply) as error:
+            # A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
+            for i in batch:
+                if not ended(i):
+                    end(i, error)
+
+    def _sign_together(self, company: Company[Job, bytes]) -> None:
+        def end(i: int, outcome: bytes | OncesigError) -> None:
+            # What is malformed may be another caller's job, so each then gets the answer to a call of its own.
+            company.end(i, None if isinstance(outcome, Invalid | BadReply) else outcome)
+
+        def send(batch: dict[int, Job]) -> None:
+            try:
+                self._sign_all(batch, space, company.ended, end)
+            except OncesigError as error:
+                for i in batch:
+                    company.end(i, copy.copy(error))
+
+        space = self._job_space()
+        wait([start(send, batch) for batch in _batches(dict(enumerate(company.items)), space)])
+
+    def _pages(self, group: str | None) -> Iterator[list[Key]]:
+        cursor: str | None = None
+        limit, sent = _FIRST_PAGE, math.inf
+
+        def prepare() -> Try[Reply]:
+            nonlocal limit, sent
+            if time.monotonic() - sent > _SLOW_PAGE:
+                limit = max(limit // 4, _LEAST_PAGE)
+            sent = time.monotonic()
+            return Try(None, lambda reply: reply, query=_query(limit=limit, group=group, cursor=cursor))
+
+        while cursor != "":
+            sent = math.inf
+            page = self._gateways.call("/v1/keys", prepare, page=True)
+            if time.monotonic() - sent < _QUICK_PAGE:
+                limit = min(2 * limit, _KEYS_IN_CALL)
+            yield _keys_in(page, group)
+            cursor = page.text("next")
 
     def _create(self, labels: list[str], group: str | None) -> list[Key]:
         what = Try(_given(labels=labels, group=group), lambda reply: _labelled(_keys_in(reply, group), labels))
@@ -222,6 +259,16 @@ def _take(job: Job) -> Job:
     return Job(job.job, key_bytes(job.key).hex(), bytes(memoryview(job.message)), job.path)
 
 
+def _take_each(jobs: Sequence[Job]) -> list[Job | Invalid]:
+    taken: list[Job | Invalid] = []
+    for job in jobs:
+        try:
+            taken.append(_take(job))
+        except Invalid as error:
+            taken.append(error)
+    return taken
+
+
 def _encode(job: Job, space: str) -> dict[str, object]:
     return _given(job=job.job, key=job.key, path=job.path, message_hex=job.message.hex(), job_space=space)
 
@@ -241,9 +288,11 @@ def _batches(jobs: dict[int, Job], space: str) -> Iterator[dict[int, Job]]:
         yield batch
 
 
-def _unanswered(batch: dict[int, Job], space: str, results: dict[int, bytes | OncesigError]) -> Try[None]:
+def _unanswered(batch: dict[int, Job], space: str, ended: _Ended, end: _End) -> Try[None]:
     """Makes a try for the jobs that have no final answer. Reading it raises if some still have none."""
-    sent = [i for i in batch if i not in results]
+    sent = [i for i in batch if not ended(i)]
+    if not sent:
+        raise failure("retry", "nobody is waiting for these jobs")
 
     def record(reply: Reply) -> None:
         answers = reply.parts("results")
@@ -251,7 +300,7 @@ def _unanswered(batch: dict[int, Job], space: str, results: dict[int, bytes | On
             raise failure("bad_reply", f"{len(sent)} jobs got {len(answers)} results")
         retry = None
         for i, answer in zip(sent, answers, strict=True):
-            if i in results:
+            if ended(i):
                 continue
             try:
                 result = answer.part("refusal").refusal(batch[i].job) or _signature_in(answer, batch[i])
@@ -260,7 +309,7 @@ def _unanswered(batch: dict[int, Job], space: str, results: dict[int, bytes | On
             if isinstance(result, Retry | WrongJobSpace):
                 retry = result
             else:
-                results[i] = result
+                end(i, result)
         if retry:
             raise retry
 

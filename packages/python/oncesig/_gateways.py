@@ -176,7 +176,7 @@ class Gateways:
                         # The longer a call has lasted, the thinner its share of the uplink may be.
                         within = slow or TRY_TIME + min(size / BYTES_IN_SECOND * (1 + now - began), READ_TIME)
                         within = PAGE_TIME if page else within
-                        newest = _start(self._send, gateway, path + what.query, data, what.job, within, since)
+                        newest = start(self._send, gateway, path + what.query, data, what.job, within, since)
                         running[newest] = _Sent(gateway, now, what, repeated)
                         # Each round waits twice as long, or the tries would add to an overload.
                         if tries % len(order) == 0:
@@ -237,8 +237,10 @@ class Gateways:
         return _parse(response.status, response.data, whole, url + path, job)
 
 
-def _start(send: Callable[P, Reply], *args: P.args, **kwargs: P.kwargs) -> Future[Reply]:
-    future = Future[Reply]()
+def start(send: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> Future[T]:
+    """Runs a function in a thread of its own."""
+    future: Future[T] = Future()
+    future.set_running_or_notify_cancel()
 
     def run() -> None:
         try:

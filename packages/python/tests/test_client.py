@@ -1,9 +1,11 @@
+import asyncio
 import base64
 import copy
 import io
 import json
 import os
 import pickle
+import signal
 import socket
 import ssl
 import struct
@@ -436,3 +438,106 @@ def test_derived_keys_match_the_specification_whatever_a_gateway_says(gateway):
 
 def test_a_path_with_half_of_a_surrogate_pair_has_no_key(gateway):
     pytest.raises(oncesig.Invalid, client_of(gateway()).derived_key, KEY, "a\ud83d")
+
+
+def job_of(name):
+    return oncesig.Job(name, KEY, name.encode())
+
+
+def names_in(call):
+    return [request["job"] for request in call.body.get("requests", [call.body])]
+
+
+def each_by(answer):
+    def one(request):
+        return {"refusal": answer(request)} if "code" in answer(request) else answer(request)
+
+    return lambda call: (
+        {"results": list(map(one, call.body["requests"]))} if "requests" in call.body else answer(call.body)
+    )
+
+
+@pytest.fixture
+def gathering(monkeypatch):
+    """Every call waits for company, for long enough on a slow machine."""
+    monkeypatch.setattr(oncesig._gather, "FEW", 0)
+    monkeypatch.setattr(oncesig._gather, "GATHER_TIME", 0.5)
+
+
+def async_client_of(gateway, **settings):
+    return oncesig.AsyncClient(gateway.url, "t", hedge_after=20, **settings)
+
+
+def sign_each(gateway, names, **settings):
+    async def run():
+        client = async_client_of(gateway, **settings)
+        return await asyncio.gather(*(client.sign(job_of(name)) for name in names), return_exceptions=True)
+
+    return [getattr(result, "code", result) for result in asyncio.run(run())]
+
+
+def test_calls_at_once_share_batches_within_the_apis_limits(gateway):
+    sound, names = gateway(), [f"job-{i}" for i in range(1100)]
+    assert sign_each(sound, names) == [signature_of(name.encode()) for name in names]
+    assert 1 < max(len(names_in(call)) for call in sound.got) <= 1024
+    assert sorted(name for call in sound.got for name in names_in(call)) == sorted(names)
+
+
+def test_threads_share_a_batch(gateway, gathering):
+    sound = gateway()
+    with ThreadPoolExecutor(3) as pool:
+        assert list(pool.map(client_of(sound).sign, map(job_of, "abc"))) == [signature_of(c.encode()) for c in "abc"]
+    assert len(sound.got) < 3
+
+
+def test_a_gathered_call_has_its_own_answer_and_waits_for_no_others_retries(gateway, gathering):
+    mixed = gateway(each_by(lambda r: signed(r) if r["job"] == "a" else {"code": r["job"], "job": r["job"]}))
+
+    async def run():
+        client = async_client_of(mixed, timeout=600)
+        waiting, conflict, sound = (asyncio.create_task(client.sign(job_of(n))) for n in ("retry", "id_conflict", "a"))
+        assert await sound == signature_of(b"a")
+        await asyncio.wait([conflict])
+        assert isinstance(conflict.exception(), oncesig.IdConflict)
+        assert not waiting.done()
+
+    asyncio.run(run())
+
+
+def test_a_batch_that_one_job_spoils_costs_the_others_nothing(gateway, gathering):
+    strict = gateway(lambda call: {"code": "invalid"} if "bad" in names_in(call) else sign_all(call))
+    assert sign_each(strict, ["a", "bad"]) == [signature_of(b"a"), "invalid"]
+
+
+def test_no_gathered_call_returns_a_signature_that_does_not_verify(gateway, gathering):
+    assert sign_each(gateway(each_by(lambda r: signed({**r, "message_hex": "00"}))), "ab") == ["bad_reply"] * 2
+
+
+def test_gathered_calls_end_at_their_timeout_and_are_not_sent_again(gateway, gathering):
+    busy = gateway(lambda _: {"code": "retry"})
+    assert sign_each(busy, "ab", timeout=0.2, job_space="ours") == ["retry"] * 2
+    assert all(names_in(call) == ["a", "b"] for call in busy.got)
+
+
+def test_a_call_that_is_given_up_is_not_sent(gateway, gathering):
+    sound = gateway()
+
+    async def run():
+        client = async_client_of(sound)
+        given_up, *others = (asyncio.create_task(client.sign(job_of(name))) for name in "abc")
+        await asyncio.sleep(0)
+        given_up.cancel()
+        await asyncio.gather(*others)
+
+    asyncio.run(run())
+    assert list(map(names_in, sound.got)) == [["b", "c"]]
+
+
+def test_a_process_that_is_forked_while_calls_gather_makes_its_own(gateway, gathering):
+    client = client_of(gateway())
+    with client._gatherer().call(JOB):
+        child = os.fork()
+        if child == 0:
+            signal.alarm(30)
+            os._exit(client.sign(JOB) != signature_of(JOB.message))
+    assert os.waitpid(child, 0)[1] == 0

@@ -1,5 +1,6 @@
 import { isUint8Array } from "node:util/types";
 import { BadReply, failure, Invalid, OncesigError, Retry, WrongJobSpace } from "./errors.js";
+import { type Company, Gatherer } from "./gather.js";
 import { Gateways, until } from "./gateways.js";
 import { derive, keyBytes, normalize, verify } from "./keys.js";
 import type { Reply } from "./reply.js";
@@ -50,7 +51,13 @@ export interface KeyOptions extends Options {
 /** A copy of a job as it was at its call, which the caller cannot change. */
 type Taken = Readonly<Job>;
 
-type Results = Map<Taken, Uint8Array | OncesigError>;
+type Outcome = Uint8Array | OncesigError;
+
+/** The final answers of some jobs. */
+interface Results {
+  has(job: Taken): boolean;
+  set(job: Taken, outcome: Outcome): unknown;
+}
 
 // The API's limits, with room for the rest of a body.
 const batchJobs = 1024;
@@ -63,6 +70,7 @@ const [quickPage, slowPage] = [500, 2000];
 /** Signs jobs through a cluster's gateways, and verifies every signature that it returns. */
 export class Client {
   readonly #gateways: Gateways;
+  readonly #gatherer = new Gatherer<Taken, Outcome>((jobs, company) => this.#signTogether(jobs, company));
   #space: Promise<string> | undefined;
 
   constructor({ urls = [], token = "", jobSpace, timeout = 30_000, hedgeAfter = 120 }: Settings) {
@@ -72,8 +80,9 @@ export class Client {
   }
 
   /** Returns the job's signature, and makes it if there is none yet. */
-  sign(job: Job, options: Options = {}): Promise<Uint8Array> {
-    return this.#ask("/v1/sign", job, signatureIn, options);
+  async sign(given: Job, options: Options = {}): Promise<Uint8Array> {
+    const job = orThrow(take(given));
+    return orThrow(await this.#gatherer.call(job, () => this.#ask("/v1/sign", job, signatureIn, options), options.signal));
   }
 
   /** Returns the job's signature, or throws `NotFound`, or an error that is `unfinished`. It never signs. */
@@ -89,21 +98,11 @@ export class Client {
   /** Signs any number of jobs. It returns each one's signature or error, in order. */
   async signBatch(jobs: readonly Job[], options: Options = {}): Promise<(Uint8Array | OncesigError)[]> {
     const taken = jobs.map(take);
-    const results: Results = new Map();
+    const results = new Map<Taken, Outcome>();
     let unfinished = failure("retry", "the job has no answer");
     try {
       const space = await this.#jobSpace(options);
-      for (const batch of batches(taken, space)) {
-        const prepare = () => {
-          const open = batch.filter((job) => !results.has(job));
-          return { body: { requests: open.map((job) => encode(job, space)) }, read: (reply: Reply) => record(reply, open, results) };
-        };
-        await this.#gateways.call({ path: "/v1/sign/batch", prepare, signal: options.signal }).catch((error: unknown) => {
-          // A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
-          if (!(error instanceof Invalid || error instanceof BadReply)) throw error;
-          for (const job of batch) results.set(job, results.get(job) ?? error);
-        });
-      }
+      for (const batch of batches(taken, space)) await this.#signAll(batch, space, results, options.signal);
     } catch (error) {
       if (!(error instanceof OncesigError)) throw error;
       unfinished = error;
@@ -159,13 +158,34 @@ export class Client {
     return child;
   }
 
+  async #signAll(batch: Taken[], space: string, results: Results, signal?: AbortSignal) {
+    const prepare = () => {
+      const open = batch.filter((job) => !results.has(job));
+      return { body: { requests: open.map((job) => encode(job, space)) }, read: (reply: Reply) => record(reply, open, results) };
+    };
+    await this.#gateways.call({ path: "/v1/sign/batch", prepare, signal }).catch((error: unknown) => {
+      // A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
+      if (!isMalformed(error)) throw error;
+      for (const job of batch) if (!results.has(job)) results.set(job, error);
+    });
+  }
+
+  async #signTogether(jobs: Taken[], company: Company<Taken, Outcome>) {
+    // What is malformed may be another caller's job, so each then gets the answer to a call of its own.
+    const results: Results = { has: (job) => company.has(job), set: (job, outcome) => company.set(job, isMalformed(outcome) ? undefined : outcome) };
+    const fail = (some: Taken[]) => (error: unknown) => {
+      if (error instanceof OncesigError) for (const job of some) company.set(job, error);
+    };
+    const space = await this.#jobSpace(company).catch(fail(jobs));
+    if (space) await Promise.all([...batches(jobs, space)].map((batch) => this.#signAll(batch, space, results, company.signal).catch(fail(batch))));
+  }
+
   #get(path: string, query: Record<string, string | undefined>, signal?: AbortSignal): Promise<Reply> {
     return this.#gateways.call({ path: path + queryOf(query), prepare: () => ({ read: (reply) => reply }), signal });
   }
 
   async #ask<Result>(path: string, given: Job, read: (reply: Reply, job: Taken) => Result, { signal }: Options): Promise<Result> {
-    const job = take(given);
-    if (job instanceof OncesigError) throw job;
+    const job = orThrow(take(given));
     const body = encode(job, await this.#jobSpace({ signal }));
     return this.#gateways.call({ path, job: job.job, prepare: () => ({ body, read: (reply) => read(reply, job) }), signal });
   }
@@ -215,6 +235,15 @@ function orError<Result>(make: () => Result): Result | OncesigError {
     if (error instanceof OncesigError) return error;
     throw error;
   }
+}
+
+function orThrow<Result>(result: Result | OncesigError): Result {
+  if (result instanceof OncesigError) throw result;
+  return result;
+}
+
+function isMalformed(error: unknown): error is OncesigError {
+  return error instanceof Invalid || error instanceof BadReply;
 }
 
 function encode({ job, key, path, message }: Taken, space: string): object {

@@ -110,7 +110,7 @@ test("a burst begins a few tries at a time, and slow answers hold up no other", 
     return Response.json(signed(JSON.parse(body)));
   });
   const client = clientOf([await gateway(t)], { jobSpace: "ours", hedgeAfter: 60_000 });
-  const burst = Promise.all(Array.from({ length: 400 }, (_, i) => client.sign({ ...job, job: `job-${i}` })));
+  const burst = Promise.all(Array.from({ length: 400 }, (_, i) => client.lookup({ ...job, job: `job-${i}` })));
   await new Promise(setImmediate);
   assert.ok(sent <= 128, `${sent} began at once`);
   await burst;
@@ -125,8 +125,8 @@ test("a try is not sent once its turn has come too late", async (t) => {
     return Response.json(signed(JSON.parse(body)));
   });
   const client = clientOf([await gateway(t)], { jobSpace: "ours", timeout: 3000 });
-  await client.sign(job);
-  const burst = Promise.allSettled(Array.from({ length: 100 }, () => client.sign(job)));
+  await client.lookup(job);
+  const burst = Promise.allSettled(Array.from({ length: 100 }, () => client.lookup(job)));
   while (sent < 65) await null;
   now += 2900;
   await burst;
@@ -144,7 +144,7 @@ test("tries that their timeout cut short leave later ones more time", async (t) 
   const client = clientOf([await gateway(t)], { jobSpace: "ours", timeout: 1500 });
   const sentAfterQueueing = async () => {
     sent = 0;
-    const burst = Promise.allSettled(Array.from({ length: 100 }, () => client.sign(job)));
+    const burst = Promise.allSettled(Array.from({ length: 100 }, () => client.lookup(job)));
     while (sent < 64) await null;
     now += 1300;
     // Timers fire in order, so this is after the second turn and before the timeout.

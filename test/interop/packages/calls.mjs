@@ -31,4 +31,7 @@ const large = Array.from({ length: 6 }, (_, i) => ({ job: `large ${i}`, key: key
 const [ofChild, conflict, ...rest] = await client.signBatch([child, { ...job, key: other.id }, ...large]);
 assert.ok(oncesig.verify(await client.derivedKey(key.id, child.path), child.message, ofChild));
 assert.deepEqual([conflict, ...rest].map((result) => result.code), ["id_conflict", ...Array(5), "invalid"]);
+const crowd = [...Array(6).fill(job), child, { ...job, key: other.id }, unsent, { ...job, job: "\ud83d" }, large[5], job];
+const results = await Promise.all(crowd.map((one) => client.sign(one).catch((error) => error.code)));
+assert.deepEqual(results, [...Array(6).fill(signature), ofChild, "id_conflict", "cancelled", "invalid", "invalid", signature]);
 console.log(key.id, Buffer.from(signature).toString("base64"), Buffer.from(ofChild).toString("base64"));

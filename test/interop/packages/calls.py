@@ -1,5 +1,6 @@
 """Makes every call of the installed package, and prints the signatures of a key and of its child."""
 
+import asyncio
 import base64
 import os
 from dataclasses import replace
@@ -34,4 +35,19 @@ large = [oncesig.Job(f"large {i}", key.id, bytes(65532 + i)) for i in range(6)]
 of_child, *rest = client.sign_batch([child, replace(job, key=other.id), *large])
 assert oncesig.verify(client.derived_key(key.id, child.path), b"", of_child)
 assert [type(result) for result in rest] == [oncesig.IdConflict, *[bytes] * 5, oncesig.Invalid]
+
+
+async def with_asyncio():
+    async with oncesig.AsyncClient(urls, token) as signer:
+        assert await signer.create_keys(["other"]) == [await signer.find_key("other")] == [other]
+        assert [found async for found in signer.list_keys()] == list(client.list_keys())
+        assert await signer.derived_key(key.id, "a") == client.derived_key(key.id, "a")
+        assert await signer.sign_batch([job]) == [await signer.lookup(job)] == [(await signer.cancel(job)).signature]
+        crowd = [job] * 6 + [child, replace(job, key=other.id), unsent, replace(job, job="\ud83d"), large[5], job]
+        results = await asyncio.gather(*map(signer.sign, crowd), return_exceptions=True)
+        wanted = [signature] * 6 + [of_child, "id_conflict", "cancelled", "invalid", "invalid", signature]
+        assert [getattr(result, "code", result) for result in results] == wanted
+
+
+asyncio.run(with_asyncio())
 print(key.id, base64.b64encode(signature).decode(), base64.b64encode(of_child).decode())

@@ -1,0 +1,74 @@
+import asyncio
+import functools
+from collections.abc import AsyncIterator, Callable, Sequence
+from typing import Self, TypeVar
+
+from ._client import Cancellation, Client, Job, Key, _take, _take_each
+from ._errors import OncesigError
+from ._gateways import start
+
+T = TypeVar("T")
+
+# Each call that goes by itself has a thread.
+_MOST_THREADS = 256
+
+
+class AsyncClient:
+    """A Client for one asyncio loop. Cancelling a call ends the wait, but does not cancel the job."""
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        *,
+        job_space: str | None = None,
+        timeout: float = 30,
+        hedge_after: float = 0.12,
+    ) -> None:
+        self._client = Client(urls, token, job_space=job_space, timeout=timeout, hedge_after=hedge_after)
+        self._threads = asyncio.Semaphore(_MOST_THREADS)
+
+    def close(self) -> None:
+        self._client.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+    async def sign(self, job: Job) -> bytes:
+        job = _take(job)
+        with self._client._gatherer().call(job) as together:
+            if together and (signature := await asyncio.wrap_future(together)):
+                return signature
+            return await self._run(functools.partial(self._client._sign_alone, job))
+
+    async def lookup(self, job: Job) -> bytes:
+        return await self._run(functools.partial(self._client.lookup, _take(job)))
+
+    async def cancel(self, job: Job) -> Cancellation:
+        return await self._run(functools.partial(self._client.cancel, _take(job)))
+
+    async def sign_batch(self, jobs: Sequence[Job]) -> list[bytes | OncesigError]:
+        return await self._run(functools.partial(self._client._sign_taken, _take_each(jobs)))
+
+    async def create_keys(self, labels: list[str], *, group: str | None = None) -> list[Key]:
+        return await self._run(functools.partial(self._client.create_keys, labels[:], group=group))
+
+    async def list_keys(self, *, group: str | None = None) -> AsyncIterator[Key]:
+        pages = self._client._pages(group)
+        while (page := await self._run(lambda: next(pages, None))) is not None:
+            for key in page:
+                yield key
+
+    async def find_key(self, label: str, *, group: str | None = None) -> Key:
+        return await self._run(lambda: self._client.find_key(label, group=group))
+
+    async def derived_key(self, key: str, path: str) -> str:
+        return await self._run(lambda: self._client.derived_key(key, path))
+
+    # A frozen gateway must not take up the loop's own executor, which also looks up names.
+    async def _run(self, call: Callable[[], T]) -> T:
+        async with self._threads:
+            return await asyncio.wrap_future(start(call))
