@@ -3,7 +3,7 @@ import functools
 from collections.abc import AsyncIterator, Callable, Sequence
 from typing import Self, TypeVar
 
-from ._client import Cancellation, Client, Job, Key, _take, _take_each
+from ._client import Cancellation, Client, Job, Key, _gathered, _take, _take_each
 from ._errors import OncesigError
 from ._gateways import start
 
@@ -40,7 +40,7 @@ class AsyncClient:
     async def sign(self, job: Job) -> bytes:
         job = _take(job)
         with self._client._gatherer().call(job) as together:
-            if together and (signature := await asyncio.wrap_future(together)):
+            if together and (signature := _gathered(await asyncio.wrap_future(together), job)):
                 return signature
             return await self._run(functools.partial(self._client._sign_alone, job))
 

@@ -1,4 +1,5 @@
 import base64
+import contextlib
 import copy
 import functools
 import json
@@ -21,7 +22,7 @@ from ._reply import Reply
 T = TypeVar("T")
 # These report whether the job at some place in a batch has its final answer, and take one.
 _Ended = Callable[[int], bool]
-_End = Callable[[int, bytes | OncesigError], None]
+_End = Callable[[int, Reply | OncesigError], None]
 
 # The API's limits, with room for the rest of a body.
 _BATCH_JOBS = 1024
@@ -85,7 +86,7 @@ class Client:
         if job_space is not None and not job_space:
             raise failure("invalid", "job_space is empty; give that of GET /v1/coordinator", "job_space")
         self._space = job_space
-        self._gatherers: dict[int, Gatherer[Job, bytes]] = {}
+        self._gatherers: dict[int, Gatherer[Job, Reply]] = {}
 
     def close(self) -> None:
         self._gateways.close()
@@ -100,7 +101,7 @@ class Client:
         """Returns the job's signature, and makes it if there is none yet."""
         job = _take(job)
         with self._gatherer().call(job) as together:
-            return (together and together.result()) or self._sign_alone(job)
+            return _gathered(together.result() if together else None, job) or self._sign_alone(job)
 
     def lookup(self, job: Job) -> bytes:
         """Returns the job's signature, or raises NotFound, or an error that is `unfinished`. It never signs."""
@@ -147,7 +148,7 @@ class Client:
             raise failure("denied", "this key is disabled, so hand its address to nobody")
         return child
 
-    def _gatherer(self) -> Gatherer[Job, bytes]:
+    def _gatherer(self) -> Gatherer[Job, Reply]:
         """A forked process has its own, since no thread would send what its parent had gathered."""
         pid = os.getpid()
         return self._gatherers.get(pid) or self._gatherers.setdefault(pid, Gatherer(self._sign_together))
@@ -157,11 +158,19 @@ class Client:
 
     def _sign_taken(self, jobs: list[Job | Invalid]) -> list[bytes | OncesigError]:
         results: dict[int, bytes | OncesigError] = {i: job for i, job in enumerate(jobs) if isinstance(job, Invalid)}
+        sound = {i: job for i, job in enumerate(jobs) if isinstance(job, Job)}
+
+        def end(i: int, outcome: Reply | OncesigError) -> None:
+            try:
+                results[i] = _signature_in(outcome, sound[i]) if isinstance(outcome, Reply) else outcome
+            except OncesigError as error:
+                results[i] = error
+
         unfinished = failure("retry", "the job has no answer")
         try:
             space = self._job_space()
-            for batch in _batches({i: job for i, job in enumerate(jobs) if isinstance(job, Job)}, space):
-                self._sign_all(batch, space, results.__contains__, results.__setitem__)
+            for batch in _batches(sound, space):
+                self._sign_all(batch, space, results.__contains__, end)
         except OncesigError as error:
             unfinished = error
         return [results.get(i, unfinished) for i in range(len(jobs))]
@@ -175,8 +184,8 @@ class Client:
                 if not ended(i):
                     end(i, error)
 
-    def _sign_together(self, company: Company[Job, bytes]) -> None:
-        def end(i: int, outcome: bytes | OncesigError) -> None:
+    def _sign_together(self, company: Company[Job, Reply]) -> None:
+        def end(i: int, outcome: Reply | OncesigError) -> None:
             # What is malformed may be another caller's job, so each then gets the answer to a call of its own.
             company.end(i, None if isinstance(outcome, Invalid | BadReply) else outcome)
 
@@ -188,7 +197,10 @@ class Client:
                     company.end(i, copy.copy(error))
 
         space = self._job_space()
-        wait([start(send, batch) for batch in _batches(dict(enumerate(company.items)), space)])
+        first, *rest = _batches(dict(enumerate(company.items)), space)
+        others = [start(send, batch) for batch in rest]
+        send(first)
+        wait(others)
 
     def _pages(self, group: str | None) -> Iterator[list[Key]]:
         cursor: str | None = None
@@ -303,7 +315,7 @@ def _unanswered(batch: dict[int, Job], space: str, ended: _Ended, end: _End) -> 
             if ended(i):
                 continue
             try:
-                result = answer.part("refusal").refusal(batch[i].job) or _signature_in(answer, batch[i])
+                result = answer.part("refusal").refusal(batch[i].job) or answer
             except OncesigError as error:
                 result = error
             if isinstance(result, Retry | WrongJobSpace):
@@ -330,6 +342,13 @@ def _signature_in(reply: Reply, job: Job) -> bytes:
     if not verify(job.key if job.path is None else derive(job.key, job.path), job.message, signature):
         raise failure("bad_reply", f"the signature of job {job.job!r} does not verify")
     return signature
+
+
+def _gathered(answer: Reply | None, job: Job) -> bytes | None:
+    """Each caller verifies its own, since a thread that did it for all would give up the GIL at each."""
+    with contextlib.suppress(BadReply):
+        return _signature_in(answer, job) if answer else None
+    return None
 
 
 def _cancellation_in(reply: Reply, job: Job) -> Cancellation:

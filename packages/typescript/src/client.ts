@@ -2,7 +2,7 @@ import { isUint8Array } from "node:util/types";
 import { BadReply, failure, Invalid, OncesigError, Retry, WrongJobSpace } from "./errors.js";
 import { type Company, Gatherer } from "./gather.js";
 import { Gateways, until } from "./gateways.js";
-import { derive, keyBytes, normalize, verify } from "./keys.js";
+import { derive, keyBytes, normalize, verify, verifyAside } from "./keys.js";
 import type { Reply } from "./reply.js";
 
 export interface Settings {
@@ -56,7 +56,7 @@ type Outcome = Uint8Array | OncesigError;
 /** The final answers of some jobs. */
 interface Results {
   has(job: Taken): boolean;
-  set(job: Taken, outcome: Outcome): unknown;
+  set(job: Taken, outcome: Promise<Outcome>): unknown;
 }
 
 // The API's limits, with room for the rest of a body.
@@ -98,7 +98,7 @@ export class Client {
   /** Signs any number of jobs. It returns each one's signature or error, in order. */
   async signBatch(jobs: readonly Job[], options: Options = {}): Promise<(Uint8Array | OncesigError)[]> {
     const taken = jobs.map(take);
-    const results = new Map<Taken, Outcome>();
+    const results = new Map<Taken, Promise<Outcome>>();
     let unfinished = failure("retry", "the job has no answer");
     try {
       const space = await this.#jobSpace(options);
@@ -107,7 +107,7 @@ export class Client {
       if (!(error instanceof OncesigError)) throw error;
       unfinished = error;
     }
-    return taken.map((job) => (job instanceof OncesigError ? job : (results.get(job) ?? unfinished)));
+    return Promise.all(taken.map(async (job) => (job instanceof OncesigError ? job : (results.get(job) ?? unfinished))));
   }
 
   /** Returns a key for each label, and makes those that do not exist. Making one needs every party. */
@@ -166,13 +166,13 @@ export class Client {
     await this.#gateways.call({ path: "/v1/sign/batch", prepare, signal }).catch((error: unknown) => {
       // A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
       if (!isMalformed(error)) throw error;
-      for (const job of batch) if (!results.has(job)) results.set(job, error);
+      for (const job of batch) if (!results.has(job)) results.set(job, Promise.resolve(error));
     });
   }
 
   async #signTogether(jobs: Taken[], company: Company<Taken, Outcome>) {
     // What is malformed may be another caller's job, so each then gets the answer to a call of its own.
-    const results: Results = { has: (job) => company.has(job), set: (job, outcome) => company.set(job, isMalformed(outcome) ? undefined : outcome) };
+    const results: Results = { has: (job) => company.has(job), set: (job, outcome) => company.set(job, outcome.then((known) => (isMalformed(known) ? undefined : known))) };
     const fail = (some: Taken[]) => (error: unknown) => {
       if (error instanceof OncesigError) for (const job of some) company.set(job, error);
     };
@@ -274,9 +274,9 @@ function record(reply: Reply, sent: Taken[], results: Results) {
   let retry: Retry | undefined;
   for (const [i, job] of sent.entries()) {
     if (results.has(job)) continue;
-    const result = orError(() => answers[i].object("refusal").refusal(job.job) ?? signatureIn(answers[i], job));
+    const result = orError(() => answers[i].object("refusal").refusal(job.job) ?? claimIn(answers[i], job));
     if (result instanceof Retry || result instanceof WrongJobSpace) retry = result;
-    else results.set(job, result);
+    else results.set(job, result instanceof OncesigError ? Promise.resolve(result) : verifyAside(...result).then((valid) => (valid ? result[2] : forged(job))));
   }
   if (retry) throw retry;
 }
@@ -285,13 +285,19 @@ function checkSubject(reply: Reply, { job, key }: Taken) {
   if (reply.text("job") !== job || reply.text("key") !== key) throw failure("bad_reply", `the reply is not about job ${JSON.stringify(job)} and its key`);
 }
 
-function signatureIn(reply: Reply, job: Taken): Uint8Array {
+function claimIn(reply: Reply, job: Taken): Parameters<typeof verify> {
   checkSubject(reply, job);
-  const signature = new Uint8Array(Buffer.from(reply.text("signature"), "base64"));
-  if (!verify(job.path === undefined ? job.key : derive(job.key, job.path), job.message, signature)) {
-    throw failure("bad_reply", `the signature of job ${JSON.stringify(job.job)} does not verify`);
-  }
-  return signature;
+  return [job.path === undefined ? job.key : derive(job.key, job.path), job.message, new Uint8Array(Buffer.from(reply.text("signature"), "base64"))];
+}
+
+function forged({ job }: Taken): OncesigError {
+  return failure("bad_reply", `the signature of job ${JSON.stringify(job)} does not verify`);
+}
+
+function signatureIn(reply: Reply, job: Taken): Uint8Array {
+  const claim = claimIn(reply, job);
+  if (!verify(...claim)) throw forged(job);
+  return claim[2];
 }
 
 function cancellationIn(reply: Reply, job: Taken): Cancellation {

@@ -8,7 +8,7 @@ const gatherTime = 5;
 
 /** Calls that go together. */
 export class Company<Item, Result> {
-  readonly #open = new Map<Item, (result?: Result) => void>();
+  readonly #open = new Map<Item, (result?: Result | Promise<Result | undefined>) => void>();
   readonly #left = new AbortController();
   #closed = false;
 
@@ -33,7 +33,7 @@ export class Company<Item, Result> {
   }
 
   /** Ends an item's wait, unless it has ended. With no result, its call is made by itself. */
-  set(item: Item, result?: Result) {
+  set(item: Item, result?: Result | Promise<Result | undefined>) {
     this.#open.get(item)?.(result);
     this.#open.delete(item);
   }

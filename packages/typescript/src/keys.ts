@@ -1,4 +1,4 @@
-import { createHash, createPublicKey, verify as verifyEd25519 } from "node:crypto";
+import { createHash, createPublicKey, type KeyObject, verify as verifyEd25519 } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { failure } from "./errors.js";
@@ -47,6 +47,14 @@ export function derive(parent: string, path: string): string {
 
 /** Reports whether a signature is valid under a public key in hex. */
 export function verify(publicKey: string, message: Uint8Array, signature: Uint8Array): boolean {
-  const x = keyBytes(publicKey).toString("base64url");
-  return verifyEd25519(null, message, createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x } }), signature);
+  return verifyEd25519(null, message, keyObject(publicKey), signature);
+}
+
+/** Is `verify` on Node's pool of threads. */
+export function verifyAside(publicKey: string, message: Uint8Array, signature: Uint8Array): Promise<boolean> {
+  return new Promise((resolve) => verifyEd25519(null, message, keyObject(publicKey), signature, (error, valid) => resolve(!error && valid)));
+}
+
+function keyObject(publicKey: string): KeyObject {
+  return createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: keyBytes(publicKey).toString("base64url") } });
 }
