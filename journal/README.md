@@ -53,6 +53,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [A job gives up an ID in doubt, and stores that before it cancels](jobs-in-doubt.md)
 - [One question says what a client may do with a key and a path](may-this-client-sign.md)
 - [The TypeScript and Python packages sign only jobs](packages.md)
+- [The packages gather concurrent calls](gathering-calls.md)
 - [Members rebuild a signature that nobody published](orphans.md)
 - [Verify a published signature only when it is disputed](invalid-results.md)
 - [A final refusal takes four parties' word](refusals.md). Stands? Yes, and [tries](tries.md) added `message_needed`.
