@@ -135,6 +135,12 @@ We suspect the disk, which had to make over 120,000 random reads a second beside
 
 `TestKeysMigrateWholeThoughKilledAtAnyWrite` cuts the power before each write of a party's first start, on the recorded keys of every release. `TestABackupGainsPacksAndRestoresThoughBothStopHalfway` covers their backups.
 
+## Reading the index before saying ready
+
+A party that starts now reads its segments straight through, 4 MiB to a job, for a minute at most. Until then `/readyz` fails, and its heartbeats ask that it be used only as a last resort, as a draining party's do. To read within the start would have been simpler, but after a power cut it would keep a lightly loaded cluster down for that long.
+
+The harness's `--cold` used to drop the cache under running parties, which no reading at a start can mend. It now kills them, drops the cache, and begins the load once they are ready, with empty pools. A cache that is lost later is still refilled by random reads.
+
 ## What we got wrong
 
 - **A reload was not a restart.** A party that finds its index damaged loads its keys again. We argued that this was safe because a restart is. But coordinators notice lost keys only across a restart. A model tester put old copies of `keys/` under four running parties, and got `unknown_key` for 30 of 30 confirmed keys. A reload now keeps the number of runs, the locks, the ballots and the marks, and the party is not whole until it has as many runs again.

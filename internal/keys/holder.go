@@ -274,6 +274,9 @@ func (k *Holder) Withdrawn(s *Share) (bool, error) {
 // started, and so may sign. It is safe in jobs.
 func (k *Holder) Usable() bool { return k.forJobs.Load().copier.Usable() }
 
+// Cold is [store.Store.Cold].
+func (k *Holder) Cold() bool { return k.store.Cold() }
+
 // Hindrance says why the party is not [Holder.Usable]. It is a step.
 func (k *Holder) Hindrance() string {
 	if k.store.Broken() {

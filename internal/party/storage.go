@@ -30,8 +30,14 @@ func (p *Party) openStores(jobs *space.Jobs, d *space.Faults, box *seal.Box) {
 	})
 }
 
-// unfit says why the party does not count as ready. One whose disk hangs still signs if it is needed.
-func (p *Party) unfit() string { return cmp.Or(p.notSigning(), p.space.Hung()) }
+// unfit says why the party does not count as ready. One whose disk hangs, or is cold, still signs if it is needed.
+func (p *Party) unfit() string {
+	why := cmp.Or(p.notSigning(), p.space.Hung())
+	if why == "" && p.keys.Cold() {
+		return "it is reading its index of keys into memory, for a minute at most"
+	}
+	return why
+}
 
 // notSigning says why the party serves no spend, or nothing if it does. One that
 // only cannot store more still answers for the results that it has.

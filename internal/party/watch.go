@@ -65,7 +65,7 @@ func (p *Party) journalLacks(mark uint32) bool {
 
 func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 	b := wire.Beat{
-		Lanes: p.lanes.Version(), Ready: p.notSigning() == "", Leaving: p.draining, Delay: p.spends.Delay(), DiskDelay: p.spends.DiskDelay(),
+		Lanes: p.lanes.Version(), Ready: p.notSigning() == "", Leaving: p.draining || p.keys.Cold(), Delay: p.spends.Delay(), DiskDelay: p.spends.DiskDelay(),
 		Rate: uint32(p.lanes.Rate()), JournalStart: p.journalStart(), JournalLength: p.journal.Length(),
 		Policy: p.policies.Version(p.self.Party), GivenPolicy: p.policies.given,
 		JournalAfter: presence.MarkOf(p.journal.Follows()), JournalAsked: to.Beat.AsksAbout, JournalLacks: p.journalLacks(to.Beat.AsksAbout),

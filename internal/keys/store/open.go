@@ -102,6 +102,7 @@ func load(h host.Host, files *Files, limits Limits, events Events, former *Forme
 		return nil, o.err
 	}
 	st.diskBytes += o.logs.skipped
+	st.cold = len(st.segments) > 0
 	st.unlogged = st.older && (st.Total() > 0 || st.Rebuilding())
 	st.recorded = maps.Collect(maps.All(st.recorded)) // which had room for every run that was read
 	st.recordedRuns, st.recordedKeys = uint64(len(st.recorded)+st.Total()), st.count

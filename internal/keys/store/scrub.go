@@ -29,6 +29,7 @@ type scrubber struct {
 	lost     map[*Run]bool // whose shares the party has, while their transcripts are missing or damaged
 	doubtful bool          // a log has been lost, and no pass has ended since
 
+	cold        bool         // see [Store.Cold]
 	patrol      index.Patrol // the running job's alone
 	scrubbed    int
 	scrubbing   bool

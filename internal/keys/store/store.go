@@ -111,6 +111,9 @@ type Store struct {
 
 // Tick does the store's upkeep, and should be called a few times a second.
 func (st *Store) Tick() {
+	if !st.ticked {
+		st.warm()
+	}
 	st.ticked = true
 	st.save()
 	st.record()

@@ -273,6 +273,19 @@ func (s *Stage) EachDisk(do func(*rig.Disk) error) (err error) {
 	return err
 }
 
+// StartCold kills the parties, and starts them with none of their files in the kernel's cache. It returns once they are ready.
+func (s *Stage) StartCold(ctx context.Context) (err error) {
+	parties := slices.DeleteFunc(slices.Clone(s.originals), func(n *node) bool { return !n.Peer.IsParty() })
+	for _, n := range parties {
+		s.kill(n)
+	}
+	err = s.EachDisk((*rig.Disk).Uncache)
+	for _, n := range parties {
+		err = errors.Join(err, s.start(n))
+	}
+	return cmp.Or(err, dev.AwaitReady(ctx, 2*time.Minute, slices.Concat(s.Layout.Parties, s.Layout.Coordinators)...))
+}
+
 func (s *Stage) all() []*node {
 	s.mu.Lock()
 	defer s.mu.Unlock()
