@@ -53,6 +53,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [A job gives up an ID in doubt, and stores that before it cancels](jobs-in-doubt.md)
 - [One question says what a client may do with a key and a path](may-this-client-sign.md)
 - [The TypeScript and Python packages sign only jobs](packages.md)
+- [The packages gather concurrent calls](gathering-calls.md)
 - [Members rebuild a signature that nobody published](orphans.md)
 - [Verify a published signature only when it is disputed](invalid-results.md)
 - [A final refusal takes four parties' word](refusals.md). Stands? Yes, and [tries](tries.md) added `message_needed`.
@@ -62,7 +63,8 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [One log for the journal and the results of all stamps](one-log.md)
 - [A party pulls the signatures that it lacks, by comparing each stamp with each peer](copying-signatures.md)
 - [Close stamps early when their results fill the disk](full-results.md)
-- [The client that fills the room pays for it, or is refused](paying-for-room.md)
+- [The client that fills the room pays for it, or is refused](paying-for-room.md). Stands? In part. The next row replaced its choice of who pays.
+- [A client pays for room with its own signatures, and only for what it adds](debts-for-room.md)
 - [A party does not start without its volumes](missed-mounts.md)
 - [Give each of Vault's calls a new ID](transit-and-jobs.md). Stands? No. Vault's API now needs a job store.
 - [A gateway keeps jobs in a database, with two shared commits for each](jobs-at-the-gateway.md)
