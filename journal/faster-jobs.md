@@ -27,9 +27,13 @@ Single calls now have no goroutine. Those of one burst of connections form an or
 | Ask the coordinator's door for room before writing | It cannot see a slow store, and its answer is a commit old by the time that the call comes. |
 | A window that aims at a job's time | A failover to distant parties lengthens that time too, and would close the window just when it is needed. Argued; `TestAFailoverToDistantPartiesIsNoOverload` holds the other to it. |
 | A window that shrinks when the door refuses, or a write takes 30 ms too long | Built first. On the real disk it held batches to 27,599 a second with half of the cores idle, since every stall counted. |
-| **The same, but only once every first write has been slow for 100 ms** | Chosen. In a model at three times the limit, 83% of what the store could do was in time, onset included, and all that the parties could. A tenth of the rows were wasted at the parties' limit, and none at the store's. |
+| The same, but only once every first write has been slow for 100 ms | In a model at three times the limit it kept 83% in time. A small change to the commits' pace made that 50%, since the quickest write says little about the others. |
+| The mean of each 100 ms, if two in a row are slow | Worse: a period holds only the short transactions. |
+| **Each first write moves the window by its own rows, towards the size that would have been in time** | Chosen, with the door's refusals as before. It has no periods. A stall takes only its own jobs' room. |
 
-It replaces the store's own rule for turning new work away, and `TestAFloodLeavesTheQueueFinishingCalls` with it. `TestAnOverloadIsRefusedBeforeItIsWritten` asks more. A window that began at 16,384 made the first 5,400 jobs late, and one that doubled 500 ms after each strain kept only 62%.
+In the model, after the first two seconds, 89 to 100% of what the store or the parties can do is in time. An eighth of the rows are wasted at the parties' limit, and none at the store's. With those seconds, a file kept 75 to 84%. A harsher model, in which each of four connections is slow by itself (0.3 to 1 ms a row), kept 48 to 54%: one transaction takes all that waits, and the other connections idle. The test has the connections share one server, as a busy PostgreSQL's do. Spreading a backlog over them was not tried.
+
+It replaces the store's own rule for turning new work away, and `TestAFloodLeavesTheQueueFinishingCalls` with it. `TestAnOverloadIsRefusedBeforeItIsWritten` asks more. A window that began at 16,384 made the first 5,400 jobs late.
 
 ## The witness
 

@@ -57,27 +57,12 @@ func (b *batch) goOn() {
 }
 
 func (b *batch) close() {
-	sound := 0
 	for _, t := range b.tasks {
-		if b.answer(t, unfinished); !t.strained {
-			sound++
-		}
+		b.answer(t, unfinished)
 	}
 	if b.goal == job.ToSign && len(b.tasks) > 0 {
-		b.window.leave(len(b.tasks), sound)
+		b.window.leave(len(b.tasks))
 	}
-}
-
-// strain notes that some tasks have met an overload.
-func (b *batch) strain(tasks ...*task) {
-	more := 0
-	for _, t := range tasks {
-		if !t.strained && b.goal == job.ToSign {
-			t.strained = true
-			more++
-		}
-	}
-	b.window.strain(more)
 }
 
 // split moves some tasks, which are in the batch's order, to a batch of their own.
@@ -180,8 +165,8 @@ func (b *batch) swap(tasks []*task) {
 	storing, cancel := context.WithTimeout(context.Background(), answerWithin)
 	defer cancel()
 	rows, err := b.store.Swap(storing, b.namespace, writes)
-	if isSlow(err) || err == nil && b.rounds == 0 && b.window.queued(time.Since(began), len(tasks)) {
-		b.strain(tasks...)
+	if b.goal == job.ToSign && b.rounds == 0 && (err == nil || storing.Err() != nil) {
+		b.window.wrote(time.Since(began), len(tasks))
 	}
 	if err != nil {
 		failure := Result{Refusal: storeFailed(err), FromStore: true}
@@ -373,8 +358,8 @@ func (b *batch) hear(t *task, call *service.Call) {
 		t.Heard(job.InDoubt, nil)
 	default:
 		// An old job may be refused again and again for its key's or its cell's sake.
-		if no.Code == service.Retry && t.Age(time.Now()) < answerWithin {
-			b.strain(t)
+		if no.Code == service.Retry && b.goal == job.ToSign && t.Age(time.Now()) < answerWithin {
+			b.window.refused()
 		}
 		b.end(t, Result{Refusal: no, FromParties: true})
 	}

@@ -210,10 +210,6 @@ func mismatched(err error) Result {
 
 var tooSlow = Result{Refusal: storeFailed(context.DeadlineExceeded), FromStore: true}
 
-func isSlow(err error) bool {
-	return errors.Is(err, gather.ErrBusy) || errors.Is(err, context.DeadlineExceeded)
-}
-
 // storeFailed keeps the database's own words for the log, since they name its host and user.
 func storeFailed(err error) *service.Refusal {
 	why := "the gateway's log says why"
@@ -222,7 +218,7 @@ func storeFailed(err error) *service.Refusal {
 			why = known.Error()
 		}
 	}
-	if isSlow(err) {
+	if errors.Is(err, gather.ErrBusy) || errors.Is(err, context.DeadlineExceeded) {
 		why = "it is too slow"
 	}
 	return &service.Refusal{Code: service.Retry, Message: "the job store cannot be used now: " + why}

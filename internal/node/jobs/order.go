@@ -40,8 +40,6 @@ type task struct {
 	allowed bool
 	// barred is their final word against that, which the task gets once its name is bound.
 	barred *service.Refusal
-	// strained means that it has met an overload.
-	strained bool
 }
 
 // start begins the order's time, and takes it to the window. Cancels need no room there.

@@ -13,32 +13,32 @@ import (
 const (
 	// With no strain, the window has room for a leap to restingWindow, or to so many times its load.
 	leastWindow, restingWindow, leap = 128, 2048, 8
-	// For so long after a strained job, each sound one adds only wary to the window. An overload wastes twice that share of its rows.
+	// For so long after the parties have refused a job, each new one adds only wary to the window. An overload wastes twice that share of its rows.
 	waryFor, wary = 2 * time.Second, 0.04
-	// A strain that has been over for overFor may have been a passing fault, so the window doubles until it has regained some of its load.
+	// Refusals that have been over for overFor may have been a passing fault, so the window doubles until it has regained some of its load.
 	overFor, regained = timing.Promise, 0.6
-	// A write is slow if it took storeQueue longer than two of the quickest, and rowTime for each of its own rows.
-	// Disks stall now and then at any load, so the store has a queue only once all have been slow for slowFor.
-	storeQueue, rowTime, slowFor = 40 * time.Millisecond, 100 * time.Microsecond, 100 * time.Millisecond
+	// On average a write should take at most storeQueue longer than two of the quickest, and rowTime for each of its own rows.
+	storeQueue, rowTime = 45 * time.Millisecond, 100 * time.Microsecond
 )
 
 var noRoom = refused(service.Retry, "this gateway has more jobs than it can sign in time; send fewer, or use another")
 
 // window bounds the jobs that have been begun and have not ended, so that an overload is refused before anything is written (rule 15).
-// It shrinks by the share of them that were strained: the parties' door refused them, or they queued for the store.
-// Their time alone would not do, since a failover to distant parties lengthens it too.
+// It shrinks when the parties' door refuses them, or when they queue for the store.
+// Their whole time would not do, since a failover to distant parties lengthens it too.
 type window struct {
 	begin func(*order)
 
-	mu       sync.Mutex
-	born     time.Time
-	size     float64
-	load     int
-	strained time.Time
-	before   int           // the load when that strain began
+	mu      sync.Mutex
+	born    time.Time
+	size    float64
+	load    int
+	waiting admit.Queue[*order]
+
+	refusedAt time.Time
+	before    int // the load when those refusals began
+
 	quickest time.Duration // of the writes since the load was last light
-	slow     time.Time     // since when all have been, or zero
-	waiting  admit.Queue[*order]
 }
 
 // enter begins an order now or later, or refuses it. One that is larger than the window takes any room that there is.
@@ -48,31 +48,23 @@ func (w *window) enter(o *order) {
 	w.fill()
 }
 
-// leave takes back the room of some jobs, of which so many were not strained.
-func (w *window) leave(jobs, sound int) {
+// leave takes back the room of some jobs.
+func (w *window) leave(jobs int) {
 	w.mu.Lock()
-	growth := 1.0
-	if since := time.Since(w.strained); since < overFor || since < waryFor && w.size > regained*float64(w.before) {
-		growth = wary
-	}
-	w.size = min(w.size+growth*float64(sound), float64(max(restingWindow, leap*w.load)))
 	w.load -= jobs
 	w.fill()
 }
 
-// strain notes that some more of the jobs under way are strained. The room that is not in use goes first, and soon.
-func (w *window) strain(jobs int) {
-	if jobs == 0 {
-		return
-	}
+// refused notes that the parties had no room for a job. The room that is not in use goes first, and soon.
+func (w *window) refused() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if time.Since(w.strained) > overFor {
+	if time.Since(w.refusedAt) > overFor {
 		w.before = w.load
 	}
-	w.strained = time.Now()
+	w.refusedAt = time.Now()
 	spare := max(w.size-float64(w.load), 0)
-	w.size = max(w.size-spare*min(4*float64(jobs)/float64(w.load), 1)-float64(jobs)/2, leastWindow)
+	w.size = max(w.size-spare*min(4/float64(w.load), 1)-0.5, leastWindow)
 }
 
 // fill takes the lock over from its caller.
@@ -96,18 +88,18 @@ func (w *window) fill() {
 	}
 }
 
-// queued takes the time that so many jobs took to begin, and reports whether the store's distance and disk fail to explain it.
-func (w *window) queued(took time.Duration, rows int) bool {
+// wrote takes the time that so many jobs took to begin. By Little's law, a window of such
+// jobs moves the size to what would have been in time. One stall of a disk takes only its own jobs' room.
+func (w *window) wrote(took time.Duration, rows int) {
 	w.mu.Lock()
-	defer w.mu.Unlock()
 	if took < w.quickest || w.load <= leastWindow+rows {
 		w.quickest = took
 	}
-	switch {
-	case took <= 2*w.quickest+storeQueue+time.Duration(rows)*rowTime:
-		w.slow = time.Time{}
-	case w.slow.IsZero():
-		w.slow = time.Now()
+	allowed := 2*w.quickest + storeQueue + time.Duration(rows)*rowTime
+	growth := float64(allowed-took) / float64(max(took, allowed/2))
+	if since := time.Since(w.refusedAt); since < overFor || since < waryFor && w.size > regained*float64(w.before) {
+		growth = min(growth, wary)
 	}
-	return !w.slow.IsZero() && time.Since(w.slow) > slowFor
+	w.size = min(max(w.size+growth*float64(rows), leastWindow), float64(max(restingWindow, leap*w.load)))
+	w.fill()
 }

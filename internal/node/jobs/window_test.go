@@ -22,7 +22,7 @@ type plant struct {
 	stalls        bool          // the store's disk does, in every tenth commit
 	stuck         string        // the message that the parties are slow to sign
 
-	free                  time.Time // when the parties will have done all that they have
+	free, written         time.Time // when the parties and the store will have done all that they have
 	rounds                int
 	begun, signed, inTime int
 }
@@ -31,10 +31,15 @@ func newPlant(t *testing.T, writing, signing time.Duration) *plant {
 	p := &plant{world: newWorld(t, 0), signing: signing, away: 20 * time.Millisecond}
 	p.commits = gather.Queue[store.Write, store.Row]{Rounds: 1, Batch: 1024, Gap: 10 * time.Millisecond, Backlog: 16 << 10, Stall: time.Second}
 	p.commits.Serve = func(writes []store.Write) (rows []store.Row, _ error) {
-		if p.rounds++; p.stalls && p.rounds%10 == 0 {
-			time.Sleep(70 * time.Millisecond)
-		}
-		time.Sleep(2*time.Millisecond + writing*time.Duration(len(writes)))
+		wait := 2 * time.Millisecond
+		p.locked(func() {
+			p.written = time.Now().Add(max(time.Until(p.written), 0) + writing*time.Duration(len(writes)))
+			if p.rounds++; p.stalls && p.rounds%10 == 0 {
+				wait += 70 * time.Millisecond
+			}
+			wait += time.Until(p.written)
+		})
+		time.Sleep(wait)
 		for _, w := range writes {
 			if rows = append(rows, w.Next); w.Was == "" {
 				p.locked(func() { p.begun++ })
@@ -95,17 +100,25 @@ func (p *plant) offer(g *jobs.Gateway, rate int, length time.Duration) {
 	calls.Wait()
 }
 
-// Either the store or the parties can do 4,000 jobs a second.
+// The load is three times what the store or the parties can do. Its first two seconds are not judged.
 func TestAnOverloadIsRefusedBeforeItIsWritten(t *testing.T) {
-	for limit, costs := range map[string][2]time.Duration{"store": {125 * time.Microsecond, 0}, "parties": {0, 250 * time.Microsecond}} {
-		synctest.Test(t, func(t *testing.T) {
-			p := newPlant(t, costs[0], costs[1])
-			p.offer(jobs.New(p, "ours", p), 12_000, 10*time.Second)
-			got := fmt.Sprintf("at the limit of the %s, %d jobs were begun, %d signed, and %d in time", limit, p.begun, p.signed, p.inTime)
-			if t.Log(got); p.inTime < 32_000 || p.begun > p.signed*6/5 {
-				t.Error("40,000 could have been")
-			}
-		})
+	for _, most := range []int{2000, 7000} {
+		for limit, rounds := range map[string]int{"a file": 1, "PostgreSQL": 4, "the parties": 0} {
+			synctest.Test(t, func(t *testing.T) {
+				p := newPlant(t, 0, time.Second/time.Duration(most))
+				if rounds > 0 {
+					p = newPlant(t, time.Second/time.Duration(2*most), 0)
+					p.commits.Rounds = rounds
+				}
+				g, before := jobs.New(p, "ours", p), 0
+				time.AfterFunc(2*time.Second, func() { p.locked(func() { before = p.inTime }) })
+				p.offer(g, 3*most, 7*time.Second)
+				got := fmt.Sprintf("%d jobs were begun and %d signed; %d were in time, of %d that %s could do", p.begun, p.signed, p.inTime-before, 5*most, limit)
+				if t.Log(got); p.inTime-before < 4*most || p.begun > p.signed*6/5 {
+					t.Fail()
+				}
+			})
+		}
 	}
 }
 

@@ -42,7 +42,7 @@ func (j *journals) list(path string) bool {
 	}
 	now, _ := found.Stat()
 	before, _ := j.listed.Stat()
-	if !(os.SameFile(before, now) && j.listed.Name() == path) && disk.SyncDir(filepath.Dir(path)) != nil {
+	if known := os.SameFile(before, now) && j.listed.Name() == path; !known && disk.SyncDir(filepath.Dir(path)) != nil {
 		found.Close()
 		return false
 	}
