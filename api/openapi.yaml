@@ -486,6 +486,9 @@ components:
         cluster:
           description: The cluster's ID in hex.
           type: string
+        curve:
+          description: That of the cluster's keys, as in Key.
+          type: string
         job_space:
           description: Names the job store, and the namespace of the call's bearer token. It is absent unless there are both. Send jobs only to gateways that give the same text.
           type: string
@@ -689,6 +692,9 @@ components:
     Key:
       description: A confirmed key.
       properties:
+        curve:
+          description: '"secp256k1" for a Bitcoin key, whose ID is as in BIP 340. It is absent for Ed25519.'
+          type: string
         disabled:
           description: The operators have disabled the key, so hand its address to nobody.
           type: boolean

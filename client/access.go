@@ -17,6 +17,8 @@ type Access struct {
 	Token string
 	// Identity approves each request here, so that no coordinator need be trusted.
 	Identity *Identity
+	// Curve is that of the cluster's keys. It is needed only with a Token, since an Identity knows it.
+	Curve Curve
 	// TLS is for https URLs. Nil trusts the system's roots.
 	TLS *tls.Config
 }
@@ -38,10 +40,21 @@ func (a Access) check() error {
 	switch {
 	case (token == "") == (a.Identity == nil):
 		return errors.New("give either a gateway's token or a client identity")
+	case a.Curve > Secp256k1:
+		return errors.New("unknown curve")
+	case a.Curve != Ed25519 && a.Curve != a.curve():
+		return a.Curve.refuse(a.curve())
 	case strings.ContainsFunc(token, func(r rune) bool { return r < ' ' || r >= unicode.MaxASCII }):
 		return errors.New("a token is one line of ASCII text")
 	}
 	return nil
+}
+
+func (a Access) curve() Curve {
+	if a.Identity == nil {
+		return a.Curve
+	}
+	return Curve(a.Identity.inner().Binding().Curve())
 }
 
 func (a Access) inner() line.Access {
@@ -56,7 +69,7 @@ type settings struct {
 
 func settle(cfg Config) settings {
 	s := settings{cfg, cfg.inner()}
-	s.Token = ""
+	s.Token, s.Curve = "", cfg.curve()
 	return s
 }
 

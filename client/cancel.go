@@ -53,7 +53,7 @@ func (c *Client) cancel(ctx context.Context, r Request, onDoubt func()) (Cancell
 		if err := (subject{requestID: call.RequestId, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
 		}
-		return reply, r.checkOutcome(reply, OutcomeUnknown)
+		return reply, r.checkOutcome(c.cfg.Curve, reply, OutcomeUnknown)
 	})
 	if err != nil {
 		return Cancellation{}, err
@@ -62,10 +62,10 @@ func (c *Client) cancel(ctx context.Context, r Request, onDoubt func()) (Cancell
 }
 
 // checkOutcome verifies the reply to a cancel, whose outcome without proof is given.
-func (r *Request) checkOutcome(reply *pb.CancelResponse, unproved Outcome) error {
+func (r *Request) checkOutcome(on Curve, reply *pb.CancelResponse, unproved Outcome) error {
 	switch Outcome(reply.Outcome) {
 	case Signed:
-		return r.verify(reply.Signature)
+		return r.verify(on, reply.Signature)
 	case NeverSigned, unproved:
 		reply.Signature = nil
 		return nil
@@ -88,7 +88,7 @@ func (c *Client) LookupMessage(ctx context.Context, r Request) ([]byte, error) {
 		if err := (subject{requestID: call.RequestId, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
 		}
-		return reply, r.verify(reply.Signature)
+		return reply, r.verify(c.cfg.Curve, reply.Signature)
 	})
 	if err != nil {
 		return nil, err
@@ -112,9 +112,6 @@ func (r *Request) named() *pb.Call {
 	return call
 }
 
-func (r *Request) verify(signature []byte) error {
-	if !(Result{Key: r.Key, Path: r.Path, Message: r.Message, Signature: signature}).Valid() {
-		return ErrBadSignature
-	}
-	return nil
+func (r *Request) verify(on Curve, signature []byte) error {
+	return Result{Key: r.Key, Path: r.Path, Message: r.Message, Signature: signature, Curve: on}.check()
 }

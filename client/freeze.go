@@ -17,7 +17,8 @@ import (
 	"keelway.example/oncesig/internal/trust/freeze"
 )
 
-// Target is a stored key with all its children or, with a Path, one child.
+// Target is a stored key with all its children or, with a Path, one child. On [Secp256k1] that covers all
+// that lies beneath the child, and the path of a freeze has only indexes.
 type Target struct {
 	Key  KeyID
 	Path string
@@ -55,13 +56,13 @@ func (c *Client) Thaw(ctx context.Context, group string, targets ...Target) (wit
 	})
 }
 
-// Frozen reports whether a freeze stops each target: its own or, for a path, its key's. With an
+// Frozen reports whether a freeze stops each target: its own or, for a path, one above it. With an
 // [Identity] that takes a threshold of parties' signatures, and with a token it is the gateway's word.
 func (c *Client) Frozen(ctx context.Context, group string, targets ...Target) ([]bool, error) {
 	asked := slices.Clone(targets)
 	for _, t := range targets {
-		if t.Path != "" {
-			asked = append(asked, Target{Key: t.Key})
+		for _, above := range freeze.Above(c.cfg.Curve.binding(), t.inner()) {
+			asked = append(asked, Target{t.Key, above.Path})
 		}
 	}
 	seen, err := c.statesOf(ctx, group, asked)
@@ -70,7 +71,9 @@ func (c *Client) Frozen(ctx context.Context, group string, targets ...Target) ([
 	}
 	answers := make([]bool, len(targets))
 	for i, t := range targets {
-		answers[i] = seen[t.inner()].Frozen() || seen[Target{Key: t.Key}.inner()].Frozen()
+		for path := range c.cfg.Curve.binding().Above(t.inner().Path) {
+			answers[i] = answers[i] || seen[Target{t.Key, path}.inner()].Frozen()
+		}
 	}
 	return answers, nil
 }

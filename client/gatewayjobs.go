@@ -49,7 +49,7 @@ func (g *GatewayJobs) Sign(ctx context.Context, j Job) ([]byte, error) {
 		if err := (subject{job: j.ID, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
 		}
-		return reply, r.verify(reply.Signature)
+		return reply, r.verify(g.client.cfg.Curve, reply.Signature)
 	})
 	return reply.GetSignature(), err
 }
@@ -67,7 +67,7 @@ func (g *GatewayJobs) Cancel(ctx context.Context, j Job) (Cancellation, error) {
 		if err := (subject{job: j.ID, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
 		}
-		return reply, r.checkOutcome(reply, Withdrawn)
+		return reply, r.checkOutcome(g.client.cfg.Curve, reply, Withdrawn)
 	})
 	return Cancellation{Outcome: Outcome(reply.GetOutcome()), Signature: reply.GetSignature()}, err
 }
@@ -85,7 +85,7 @@ func (g *GatewayJobs) Lookup(ctx context.Context, j Job) ([]byte, error) {
 		if err := (subject{job: j.ID, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
 		}
-		return reply, r.verify(reply.Signature)
+		return reply, r.verify(g.client.cfg.Curve, reply.Signature)
 	})
 	return reply.GetSignature(), err
 }
@@ -101,7 +101,7 @@ func (g *GatewayJobs) LookupUnverified(ctx context.Context, id string) (Result, 
 		return Result{}, err
 	}
 	key, err := ParseKeyID(reply.Key)
-	return Result{Key: key, Path: reply.Path, Signature: reply.Signature}, err
+	return Result{Key: key, Path: reply.Path, Signature: reply.Signature, Curve: g.client.cfg.Curve}, err
 }
 
 // inSpace makes a call about a job. A gateway with another job space counts as one that is down.

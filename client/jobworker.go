@@ -52,8 +52,11 @@ func (c *Client) runJob(ctx context.Context, goal job.Goal, store JobStore, j Jo
 	if err != nil {
 		return Cancellation{}, err
 	}
+	if no := c.cfg.Curve.checkPath(r.Path); j.Path != nil && no != nil {
+		return Cancellation{}, no
+	}
 	w := &worker{client: c, store: store, job: j, request: r, patience: patience, backoff: minBackoff}
-	w.Worker = job.NewWorker(goal, j.ID, &job.Content{Key: ident.Key(r.Key), Path: r.Path, Message: r.Message})
+	w.Worker = job.NewWorker(goal, j.ID, &job.Content{Binding: c.cfg.Curve.binding(), Key: ident.Key(r.Key), Path: r.Path, Message: r.Message})
 	for err == nil {
 		switch w.Step() {
 		case job.MakeID:

@@ -108,7 +108,7 @@ func (c *Client) create(ctx context.Context, turn int, r service.CreateKeys) ([]
 	if !slices.EqualFunc(reply.Keys, r.Labels, func(k *pb.Key, label string) bool { return k.Group == r.Group && k.Label == label && !k.Disabled }) {
 		return nil, line.ErrOtherKeys
 	}
-	return keysOf(reply.Keys...)
+	return c.keysOf(reply.Keys...)
 }
 
 // Page is part of a listing.
@@ -148,7 +148,7 @@ func (c *Client) list(ctx context.Context, request *pb.ListKeysRequest, digest f
 	if err != nil {
 		return Page{}, err
 	}
-	keys, err := keysOf(reply.Keys...)
+	keys, err := c.keysOf(reply.Keys...)
 	return Page{Keys: keys, Next: reply.Next}, err
 }
 
@@ -210,7 +210,11 @@ func (c *Client) GetKey(ctx context.Context, id KeyID) (Key, error) {
 	if err != nil {
 		return Key{}, err
 	}
-	return Key{ID: id, Label: reply.Label, Group: reply.Group, Disabled: reply.Disabled}, nil
+	keys, err := c.keysOf(reply)
+	if err != nil {
+		return Key{}, err
+	}
+	return keys[0], nil
 }
 
 // GetDerivedKey is GetKey for the child at a path, which is disabled if its parent is.
@@ -219,7 +223,7 @@ func (c *Client) GetDerivedKey(ctx context.Context, parent KeyID, path string) (
 	if err != nil {
 		return Key{}, err
 	}
-	if key.ID, err = parent.Derive(path); err != nil {
+	if key.ID, err = key.Curve.Derive(parent, path); err != nil {
 		return Key{}, err
 	}
 	reply, err := unary(ctx, c, func(ctx context.Context, api pb.SignerClient) (*pb.Key, error) {
@@ -234,14 +238,17 @@ func (c *Client) GetDerivedKey(ctx context.Context, parent KeyID, path string) (
 	return key, err
 }
 
-func keysOf(in ...*pb.Key) ([]Key, error) {
+func (c *Client) keysOf(in ...*pb.Key) ([]Key, error) {
 	keys := make([]Key, len(in))
 	for i, key := range in {
 		id, err := ParseKeyID(key.Id)
-		if err != nil {
+		keys[i] = Key{ID: id, Label: key.Label, Group: key.Group, Disabled: key.Disabled}
+		if err != nil || keys[i].Curve.UnmarshalText([]byte(key.GetCurve())) != nil {
 			return nil, line.ErrOtherKeys
 		}
-		keys[i] = Key{ID: id, Label: key.Label, Group: key.Group, Disabled: key.Disabled}
+		if keys[i].Curve != c.cfg.Curve { // its ID would be taken for an address that nobody can spend from
+			return nil, c.cfg.Curve.refuse(keys[i].Curve)
+		}
 	}
 	return keys, nil
 }

@@ -81,6 +81,7 @@ type call struct {
 
 	answer    Result // the latest, with the request's fields unless that is a lookup
 	hint      []byte
+	fault     error    // why its signature was refused
 	signature [64]byte // a copy for a hand-over, since the caller may change its own
 	doubt     doubt
 	// claimedUntil is its deadline, if it took over the signature of an earlier call.

@@ -75,10 +75,12 @@ func OpenStream(ctx context.Context, url string, cfg StreamConfig) (*Stream, err
 		return nil, err
 	}
 	var answers []Answer
+	on := cfg.curve()
 	s, err := line.Connect(ctx, url, line.Config{Access: cfg.inner(), Linger: cfg.Linger, Heartbeat: cfg.Heartbeat, OnAnswers: func(batch *pb.AnswerBatch) {
 		answers = answers[:0]
 		for _, in := range batch.Answers {
 			answers = append(answers, answerOf(in))
+			answers[len(answers)-1].Curve = on
 		}
 		if cfg.OnAnswers != nil {
 			cfg.OnAnswers(answers)

@@ -5,8 +5,10 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 
+	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/caller/line"
+	"keelway.example/oncesig/internal/crypto/frost"
 )
 
 // Limits on a request, in bytes.
@@ -15,7 +17,7 @@ const (
 	MaxMessage = ident.MaxMessage
 )
 
-// KeyID is a key's ID, which is its Ed25519 public key.
+// KeyID is a key's ID, which is its public key.
 type KeyID [ed25519.PublicKeySize]byte
 
 // ParseKeyID reads a key ID in hex.
@@ -35,10 +37,10 @@ func (k *KeyID) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// PublicKey is the key in the form that crypto/ed25519 takes.
+// PublicKey is an Ed25519 key in the form that crypto/ed25519 takes.
 func (k KeyID) PublicKey() ed25519.PublicKey { return k[:] }
 
-// PEM is the public key as OpenSSL reads it.
+// PEM is an Ed25519 key as OpenSSL reads it.
 func (k KeyID) PEM() []byte {
 	der, _ := x509.MarshalPKIXPublicKey(k.PublicKey()) // fails only for other types
 	return pem.EncodeToMemory(&pem.Block{Type: "PUBLIC KEY", Bytes: der})
@@ -50,7 +52,8 @@ type Key struct {
 	Label string `json:"label"`
 	Group string `json:"group"`
 	// Disabled means that the operators have stopped the key. Hand its address to nobody.
-	Disabled bool `json:"disabled,omitempty"`
+	Disabled bool  `json:"disabled,omitempty"`
+	Curve    Curve `json:"curve,omitzero"`
 }
 
 // Stamp names the parties that will remember a request ID. It is good for new
@@ -72,16 +75,12 @@ type Result struct {
 	Message   []byte
 	Signature []byte
 	Path      string // if set, Key is the parent of the key that signed
+	Curve     Curve
 }
 
-// Valid reports whether crypto/ed25519 accepts the signature.
+// Valid reports whether crypto/ed25519 accepts the signature, or on [Secp256k1] whether BIP 340 does.
 func (r Result) Valid() bool {
-	signer := r.Key
-	if r.Path != "" {
-		var err error
-		if signer, err = r.Key.child(r.Path); err != nil {
-			return false
-		}
-	}
-	return ed25519.Verify(signer[:], r.Message, r.Signature)
+	path := pb.Label(r.Path)
+	return len(r.Signature) == len(frost.Signature{}) && (path == "" || checkPath(path) == nil) &&
+		r.Curve.binding().Verify(r.Key, path, r.Message, frost.Signature(r.Signature))
 }

@@ -21,6 +21,7 @@ const (
 // not the streams' readers, whose delay would look like a coordinator's silence.
 func (c *Client) check(call *call, a *pb.Answer) {
 	call.answer, call.hint = answerOf(a).Result, a.Hint
+	call.answer.Curve = c.cfg.Curve
 	if r := &call.request; !r.Lookup {
 		call.answer.Key, call.answer.Path, call.answer.Message = r.Key, r.Path, r.Message
 	}
@@ -41,7 +42,7 @@ func (c *Client) verify() {
 			if call.hint = nil; valid[i] {
 				c.machine.Checked(now, &call.Call, nil)
 			} else {
-				c.machine.Checked(now, &call.Call, ErrBadSignature)
+				c.machine.Checked(now, &call.Call, call.fault)
 			}
 		}
 		n := min(len(c.unchecked), mostTogether)
@@ -58,11 +59,11 @@ func (c *Client) verify() {
 
 var rooms = sync.Pool{New: func() any { return new([mostTogether]frost.Candidate) }}
 
-// verifyAll accepts exactly the signatures that crypto/ed25519 does.
+// verifyAll accepts exactly the signatures that [Result.Valid] does.
 //
 // The usual batch check would not, since it cannot see a component of small order in R or the
 // key. Here the coordinator's hints prove that there is none (rule 18), and nothing else about
-// them is believed. Whatever the batch does not accept is left to crypto/ed25519.
+// them is believed. Whatever the batch does not accept is left to that.
 func verifyAll(calls []*call) []bool {
 	room, _ := rooms.Get().(*[mostTogether]frost.Candidate)
 	defer rooms.Put(room)
@@ -79,13 +80,16 @@ func verifyAll(calls []*call) []bool {
 	if len(hinted) >= leastTogether {
 		var entropy [32]byte
 		rand.Read(entropy[:])
-		signatures, proved := frost.FROST3.Finish(candidates, entropy)
+		signatures, proved := calls[0].answer.Curve.binding().Finish(candidates, entropy)
 		for j, i := range hinted {
 			valid[i] = proved[j] && signatures[j] == frost.Signature(calls[i].signature)
 		}
 	}
 	for i, call := range calls {
-		valid[i] = valid[i] || call.answer.Valid()
+		if !valid[i] {
+			call.fault = call.answer.check()
+			valid[i] = call.fault == nil
+		}
 	}
 	return valid
 }

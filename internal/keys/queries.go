@@ -7,7 +7,9 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/keys/catchup"
 	"keelway.example/oncesig/internal/keys/store"
@@ -264,12 +266,12 @@ func (k *Holder) readable(gate *policy.Gate, client ident.Client, r service.GetK
 	if len(a.Keys) == 0 {
 		return a
 	}
-	signer := r.ID
+	signer := frost.Child{Key: curve.Encoded(r.ID)}
 	var err error
 	if r.Path != "" && gate.DisablesAny() {
-		signer, err = service.SigningKey(r.ID, r.Path)
+		signer, err = k.cfg.Manifest.Binding.ChildOf(signer.Key, r.Path)
 	}
-	switch cause := gate.MayRead(client, r.ID, signer, a.Keys[0].Group); {
+	switch cause := gate.MayRead(client, r.ID, ident.Key(signer.Key), a.Keys[0].Group, signer.Via...); {
 	case cause == policy.Disabled:
 		return wire.KeyAnswer{Verdict: wire.KeyDisabled}
 	case cause != policy.Allowed, err != nil:
@@ -289,8 +291,10 @@ func (k *Holder) find(gate *policy.Gate, client ident.Client, r service.FindKey,
 func (k *Holder) get(gate *policy.Gate, client ident.Client, r service.GetKey, l look) wire.KeyAnswer {
 	a := k.describe(gate, client, l.Find(r.ID), l.sure)
 	if len(a.Keys) > 0 && r.Path != "" {
-		child, err := service.SigningKey(r.ID, r.Path)
-		a.Keys[0].Disabled = a.Keys[0].Disabled || err == nil && gate.Stopped(child)
+		child, err := k.cfg.Manifest.Binding.ChildOf(curve.Encoded(r.ID), r.Path)
+		for _, key := range append(child.Via, child.Key) {
+			a.Keys[0].Disabled = a.Keys[0].Disabled || err == nil && gate.Stopped(ident.Key(key))
+		}
 	}
 	return a
 }

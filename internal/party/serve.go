@@ -19,7 +19,7 @@ func (p *Party) serveRequests() {
 	checker := check.New(check.Config{
 		Cluster: p.cluster.ID, Cell: p.self.Cell, Secret: cfg.Secret.Sealing().Derive("name fingerprint"),
 		Keys: p.keys, Gate: func() check.Gate { return p.policies.gate.Load() }, Explain: p.policies.Explain,
-		Frozen: p.freezes.Table.Frozen, Withdrawn: p.keys.Withdrawn,
+		Frozen: p.freezes.Table.Frozen, Withdrawn: p.keys.Withdrawn, Binding: cfg.Manifest.Binding,
 	})
 	p.lanes = lane.New(lane.Config{
 		Host: p.host, Incarnation: cfg.Incarnation, Threshold: p.cluster.Threshold, Binding: cfg.Manifest.Binding,

@@ -7,13 +7,14 @@
 package oncesigv1
 
 import (
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
+
 	_ "google.golang.org/genproto/googleapis/api/annotations"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	structpb "google.golang.org/protobuf/types/known/structpb"
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
 )
 
 const (
@@ -1797,7 +1798,9 @@ type Key struct {
 	// For a derived key, the ID of the stored key whose child it is.
 	Parent *string `protobuf:"bytes,5,opt,name=parent,proto3,oneof" json:"parent,omitempty"`
 	// For a derived key, the path as it was read. Compare it with yours before you use the ID.
-	Path          *string `protobuf:"bytes,6,opt,name=path,proto3,oneof" json:"path,omitempty"`
+	Path *string `protobuf:"bytes,6,opt,name=path,proto3,oneof" json:"path,omitempty"`
+	// "secp256k1" for a Bitcoin key, whose ID is as in BIP 340. It is absent for Ed25519.
+	Curve         *string `protobuf:"bytes,7,opt,name=curve,proto3,oneof" json:"curve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1870,6 +1873,13 @@ func (x *Key) GetParent() string {
 func (x *Key) GetPath() string {
 	if x != nil && x.Path != nil {
 		return *x.Path
+	}
+	return ""
+}
+
+func (x *Key) GetCurve() string {
+	if x != nil && x.Curve != nil {
+		return *x.Curve
 	}
 	return ""
 }
@@ -3122,7 +3132,9 @@ type Coordinator struct {
 	Number uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// Names the job store, and the namespace of the call's bearer token. It is absent unless
 	// there are both. Send jobs only to gateways that give the same text.
-	JobSpace      *string `protobuf:"bytes,3,opt,name=job_space,json=jobSpace,proto3,oneof" json:"job_space,omitempty"`
+	JobSpace *string `protobuf:"bytes,3,opt,name=job_space,json=jobSpace,proto3,oneof" json:"job_space,omitempty"`
+	// That of the cluster's keys, as in Key.
+	Curve         *string `protobuf:"bytes,4,opt,name=curve,proto3,oneof" json:"curve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3174,6 +3186,13 @@ func (x *Coordinator) GetNumber() uint32 {
 func (x *Coordinator) GetJobSpace() string {
 	if x != nil && x.JobSpace != nil {
 		return *x.JobSpace
+	}
+	return ""
+}
+
+func (x *Coordinator) GetCurve() string {
+	if x != nil && x.Curve != nil {
+		return *x.Curve
 	}
 	return ""
 }
@@ -3665,16 +3684,18 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x06synced\x18\x0f \x03(\x04R\x06synced\"\x11\n" +
 	"\x0fGetStampRequest\"(\n" +
 	"\x10GetStampResponse\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"\xa7\x01\n" +
+	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"\xcc\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\tR\x05group\x12\x1a\n" +
 	"\bdisabled\x18\x04 \x01(\bR\bdisabled\x12\x1b\n" +
 	"\x06parent\x18\x05 \x01(\tH\x00R\x06parent\x88\x01\x01\x12\x17\n" +
-	"\x04path\x18\x06 \x01(\tH\x01R\x04path\x88\x01\x01B\t\n" +
+	"\x04path\x18\x06 \x01(\tH\x01R\x04path\x88\x01\x01\x12\x19\n" +
+	"\x05curve\x18\a \x01(\tH\x02R\x05curve\x88\x01\x01B\t\n" +
 	"\a_parentB\a\n" +
-	"\x05_path\"d\n" +
+	"\x05_pathB\b\n" +
+	"\x06_curve\"d\n" +
 	"\x11CreateKeysRequest\x12\x16\n" +
 	"\x06labels\x18\x01 \x03(\tR\x06labels\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\tH\x00R\x05group\x88\x01\x01\x12\x12\n" +
@@ -3761,13 +3782,15 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\tinherited\x18\x03 \x01(\bR\tinherited\x12\x1b\n" +
 	"\tnext_mark\x18\x04 \x01(\fR\bnextMark\"\x12\n" +
 	"\x10GetStatusRequest\"\x17\n" +
-	"\x15GetCoordinatorRequest\"o\n" +
+	"\x15GetCoordinatorRequest\"\x94\x01\n" +
 	"\vCoordinator\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12 \n" +
-	"\tjob_space\x18\x03 \x01(\tH\x00R\bjobSpace\x88\x01\x01B\f\n" +
+	"\tjob_space\x18\x03 \x01(\tH\x00R\bjobSpace\x88\x01\x01\x12\x19\n" +
+	"\x05curve\x18\x04 \x01(\tH\x01R\x05curve\x88\x01\x01B\f\n" +
 	"\n" +
-	"_job_space\"\x14\n" +
+	"_job_spaceB\b\n" +
+	"\x06_curve\"\x14\n" +
 	"\x12GetManifestRequest\"\x1e\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\"\x85\x01\n" +

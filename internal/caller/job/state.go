@@ -1,17 +1,17 @@
 package job
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/crypto/frost"
 )
 
 // Content is what a job signs.
 type Content struct {
+	Binding frost.Binding // says how its signature is verified
 	Key     ident.Key
 	Path    string // of Key's child, if that is to sign
 	Message []byte
@@ -29,15 +29,7 @@ func (c *Content) Digest() (digest [sha256.Size]byte) {
 }
 
 func (c *Content) signedBy(signature []byte) bool {
-	signer := c.Key
-	if c.Path != "" {
-		child, err := service.SigningKey(c.Key, c.Path)
-		if err != nil {
-			return false
-		}
-		signer = child
-	}
-	return ed25519.Verify(signer[:], c.Message, signature)
+	return len(signature) == len(frost.Signature{}) && c.Binding.Verify(c.Key, c.Path, c.Message, frost.Signature(signature))
 }
 
 // Outcome is how a job ended, in the API's words.

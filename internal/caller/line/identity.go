@@ -1,6 +1,7 @@
 package line
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/ec"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/credential"
@@ -40,9 +43,15 @@ func NewIdentity(m *manifest.Manifest, client *secret.Client) *Identity {
 // Client is the ID by which policies and audit records name the client.
 func (id *Identity) Client() ident.Client { return id.tagger.Client() }
 
+// Binding is the cluster's.
+func (id *Identity) Binding() frost.Binding { return id.chain.Load().Binding }
+
 // mismatch says why a coordinator does not know this identity, or returns nil.
 func (id *Identity) mismatch(c *pb.Coordinator) error {
 	m := id.chain.Load()
+	if theirs := cmp.Or(c.GetCurve(), ec.Ed25519.String()); theirs != m.Binding.Curve().String() {
+		return fmt.Errorf("it serves a cluster whose keys are on %.20s, and the manifest is of one on %v", theirs, m.Binding.Curve())
+	}
 	if cluster := m.Origin().Cluster().ID; c.Cluster != hex.EncodeToString(cluster[:]) {
 		return fmt.Errorf("it serves cluster %.16s, and the manifest is of cluster %x", c.Cluster, cluster[:8])
 	}

@@ -117,7 +117,7 @@ func (b Binding) CheckPath(path string) error {
 	return err
 }
 
-// Trunk is the path of the key that a path's last step commits to, if that makes a Taproot output, and else the path itself.
+// Trunk is a path without the ending that makes it a Taproot output's. Stopping that key stops the output's script paths too.
 func (b Binding) Trunk(path string) string {
 	if b != BIP445 {
 		return path
@@ -125,14 +125,13 @@ func (b Binding) Trunk(path string) string {
 	return bitcoin.Indexes(path)
 }
 
-// Above yields the paths of the keys that a path's [Binding.Trunk] is or descends from, the empty one first.
+// Above yields the paths whose freezes stop a path: the empty one, and each that it goes on from, and itself.
 func (b Binding) Above(path string) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		trunk := b.Trunk(path)
 		more := yield("")
-		for end := 1; more && end <= len(trunk); end++ {
-			if end == len(trunk) || b == BIP445 && trunk[end] == '/' {
-				more = yield(trunk[:end])
+		for end := 1; more && end <= len(path); end++ {
+			if end == len(path) || b == BIP445 && path[end] == '/' {
+				more = yield(path[:end])
 			}
 		}
 	}

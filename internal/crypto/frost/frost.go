@@ -59,12 +59,12 @@ func (e *CulpritError) Error() string {
 
 // ParseBinding reads a binding's name, in either letter case.
 func ParseBinding(name string) (Binding, error) {
-	for _, b := range []Binding{RFC9591, FROST3} {
+	for _, b := range []Binding{RFC9591, FROST3, BIP445} {
 		if strings.EqualFold(strings.TrimSpace(name), b.String()) {
 			return b, nil
 		}
 	}
-	return 0, fmt.Errorf("%w %q: use %v or %v", ErrBinding, name, FROST3, RFC9591)
+	return 0, fmt.Errorf("%w %q: use %v or %v for Ed25519, or %v for Bitcoin", ErrBinding, name, FROST3, RFC9591, BIP445)
 }
 
 func (b Binding) String() string {

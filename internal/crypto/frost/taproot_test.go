@@ -327,9 +327,9 @@ func TestABadTaprootOrderSpoilsNoOther(t *testing.T) {
 
 func TestAChildNamesEveryKeyAboveIt(t *testing.T) {
 	parent := newBatch(BIP445, lane, 1).keys[0].id
+	rooted := "3/14/tr:" + strings.Repeat("0", 64)
 	for path, above := range map[string][]string{
-		"": {""}, "tr": {""}, "3": {"", "3"}, "3/tr": {"", "3"}, "3/14/15": {"", "3", "3/14", "3/14/15"},
-		"3/14/tr:" + strings.Repeat("0", 64): {"", "3", "3/14"},
+		"": {""}, "tr": {"", "tr"}, "3": {"", "3"}, "3/tr": {"", "3", "3/tr"}, "3/14/15": {"", "3", "3/14", "3/14/15"}, rooted: {"", "3", "3/14", rooted},
 	} {
 		if got := slices.Collect(BIP445.Above(path)); !slices.Equal(got, above) {
 			t.Errorf("above %q are %q", path, got)

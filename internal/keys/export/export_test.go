@@ -304,7 +304,7 @@ func TestNoOrderGivesOneHolderAKey(t *testing.T) {
 func TestOnlyStoredKeysLeaveAndUnderTheirOwnNames(t *testing.T) {
 	s := newSite(t)
 	child := s.keys[0]
-	child.ID = must(service.SigningKey(child.ID, "customer/1"))
+	child.ID = must(service.SigningKey(frost.FROST3, child.ID, "customer/1"))
 	s.dealsNothing(s.signed(child), s.dealer(2), "only with its parent")
 	s.dealsNothing(s.signed(s.keys[0], Key{s.treasury.ID, "tenant", s.treasury.Label}), s.dealer(2), `of group "treasury"`)
 	s.dealsNothing(s.signed(Key{s.keys[1].ID, "tenant", s.keys[0].Label}), s.dealer(2), "tell the other operators")

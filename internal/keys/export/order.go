@@ -20,6 +20,7 @@ import (
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/base/textfile"
 	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
 
@@ -124,6 +125,8 @@ func numbered(cards []manifest.Card) bool {
 func (t *Terms) Fits(m *manifest.Manifest) error {
 	same := func(a, b manifest.Card) bool { return a.Fingerprint() == b.Fingerprint() }
 	switch c := m.Cluster(); {
+	case m.Binding == frost.BIP445:
+		return dkg.ErrCurve
 	case t.Epoch != c.ID || !slices.EqualFunc(t.Parties, m.Parties, same):
 		return errors.New("the order is for another cluster or epoch than the manifest")
 	case t.Dealers.Len() != c.Threshold || !c.Everyone().Covers(t.Dealers):

@@ -34,6 +34,10 @@ func (s *Server) transitRoutes() (routes []connections.Route) {
 			x.Finish(refusal.New(service.Denied, "Vault's API needs a gateway, and its token"))
 			return
 		}
+		if no := s.api.NeedsEd25519("Vault's API"); no != nil {
+			x.Finish(no)
+			return
+		}
 		s.crew.Go(func() {
 			r := x.Request
 			_, token, _ := strings.Cut(vault.Authorization(x), " ")

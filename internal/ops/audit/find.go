@@ -24,6 +24,7 @@ func Find(ctx context.Context, m *manifest.Manifest, paths []string, q rows.Quer
 	if err != nil {
 		return nil, nil, err
 	}
+	q.Binding = m.Binding
 	f := &finder{manifest: m, found: rows.NewFound(q), trails: trails{}, read: map[string]searched{}}
 	if err := forEach(ctx, listed.Exports, f.search); err != nil {
 		return nil, nil, err

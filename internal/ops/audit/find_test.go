@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/files"
 	"keelway.example/oncesig/internal/ops/audit/rows"
@@ -25,7 +26,7 @@ import (
 
 var (
 	parent = ident.Key(cluster.Manifest.Party(1).Identity)
-	child  = must(service.SigningKey(parent, "deposits/7"))
+	child  = must(service.SigningKey(frost.FROST3, parent, "deposits/7"))
 )
 
 // expectRows compares some columns of what a search finds, in any order.

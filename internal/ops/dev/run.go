@@ -33,11 +33,12 @@ type Options struct {
 
 // File is dev.json.
 type File struct {
-	Token        string  `json:"token"`
-	Manifest     string  `json:"manifest"`
-	Client       string  `json:"client"`
-	Coordinators []Entry `json:"coordinators"`
-	Parties      []Entry `json:"parties"`
+	Token        string       `json:"token"`
+	Curve        client.Curve `json:"curve"`
+	Manifest     string       `json:"manifest"`
+	Client       string       `json:"client"`
+	Coordinators []Entry      `json:"coordinators"`
+	Parties      []Entry      `json:"parties"`
 }
 
 // Entry is one node in dev.json.
@@ -165,9 +166,12 @@ func (r *run) probe(ctx context.Context, n *Node, key client.KeyID) error {
 	return err
 }
 
+// Curve is that of the cluster's keys.
+func (l *Layout) Curve() client.Curve { return client.Curve(l.Cluster.Manifest.Binding.Curve()) }
+
 // Connect returns a client of the given coordinators, which keeps trying for timeout.
 func (l *Layout) Connect(timeout time.Duration, coordinators ...*Node) (*client.Client, error) {
-	cfg := client.Config{Access: client.Access{Token: l.Token}, Timeout: timeout}
+	cfg := client.Config{Access: client.Access{Token: l.Token, Curve: l.Curve()}, Timeout: timeout}
 	for _, n := range coordinators {
 		cfg.Coordinators = append(cfg.Coordinators, n.URL())
 	}
@@ -197,7 +201,7 @@ func AwaitReady(ctx context.Context, patience time.Duration, nodes ...*Node) err
 }
 
 func (r *run) describe() []byte {
-	file := File{Token: r.layout.Token, Manifest: r.layout.ManifestPath(), Client: r.layout.ClientPath()}
+	file := File{Token: r.layout.Token, Curve: r.layout.Curve(), Manifest: r.layout.ManifestPath(), Client: r.layout.ClientPath()}
 	for _, p := range r.processes {
 		e := Entry{Name: p.Name, PID: p.PID(), DataDir: p.DataDir, Admin: "http://" + p.Admin, Log: p.Log, Argv: p.Argv(r.Binary)}
 		if p.Peer.IsParty() {

@@ -10,10 +10,10 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/keys"
 	"keelway.example/oncesig/internal/party/results"
-	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/policy"
@@ -24,9 +24,9 @@ type Gate interface {
 	Approved(client ident.Client, digest ident.Digest, tag ident.Tag) bool
 	Ordered(client ident.Client, digest ident.Digest, stub []byte) bool
 	Untagged(client ident.Client) policy.Cause
-	MayRead(client ident.Client, key, child ident.Key, group string) policy.Cause
-	MayLookUp(client ident.Client, key, child ident.Key, group string) policy.Cause
-	MaySign(client ident.Client, key, child ident.Key, group string, request ident.Digest, second *ident.Tag) policy.Cause
+	MayRead(client ident.Client, key, child ident.Key, group string, via ...curve.Encoded) policy.Cause
+	MayLookUp(client ident.Client, key, child ident.Key, group string, via ...curve.Encoded) policy.Cause
+	MaySign(client ident.Client, key, child ident.Key, group string, request ident.Digest, second *ident.Tag, via ...curve.Encoded) policy.Cause
 	DisablesAny() bool
 }
 
@@ -43,6 +43,7 @@ type Keys interface {
 type Config struct {
 	Cluster ident.ClusterID
 	Cell    ident.Cell
+	Binding frost.Binding
 	// Secret must outlive restarts: it keys the fingerprints under which results are stored.
 	Secret seal.Key
 	Keys   Keys
@@ -97,6 +98,7 @@ type Request struct {
 	Claimed bool
 	Share   *keys.Share
 	Signer  ident.Key
+	Via     []curve.Encoded // as in [frost.Child]
 }
 
 // Row is what a check makes of one request.
@@ -303,17 +305,21 @@ func (c *Checker) judgeKey(gate Gate, r *Request, digest *ident.Digest) (wire.Ve
 	if r.Share == nil {
 		return wire.Unsure, false
 	}
+	if c.Binding.CheckPath(r.Path) != nil {
+		return wire.Denied, false
+	}
 	// A disabled child's result is stored, and shown to nobody.
 	if !r.Claimed && r.Path != "" && r.Deed != Store && gate.DisablesAny() {
-		var err error
-		if r.Signer, err = service.SigningKey(r.Key, r.Path); err != nil {
+		child, err := c.Binding.ChildOf(curve.Encoded(r.Key), r.Path)
+		if err != nil {
 			return wire.Denied, false
 		}
+		r.Signer, r.Via = ident.Key(child.Key), child.Via
 	}
 	var cause policy.Cause
 	switch group := c.Keys.Group(r.Share); r.Deed {
 	case Sign:
-		cause = gate.MaySign(r.Client, r.Key, r.Signer, group, *digest, r.Approval)
+		cause = gate.MaySign(r.Client, r.Key, r.Signer, group, *digest, r.Approval, r.Via...)
 		if c.Withdrawn != nil && cause == policy.Allowed {
 			withdrawn, err := c.Withdrawn(r.Share)
 			if err != nil {
@@ -333,9 +339,9 @@ func (c *Checker) judgeKey(gate Gate, r *Request, digest *ident.Digest) (wire.Ve
 			}
 		}
 	case Match:
-		cause = gate.MayLookUp(r.Client, r.Key, r.Signer, group)
+		cause = gate.MayLookUp(r.Client, r.Key, r.Signer, group, r.Via...)
 	default:
-		cause = gate.MayRead(r.Client, r.Key, r.Signer, group)
+		cause = gate.MayRead(r.Client, r.Key, r.Signer, group, r.Via...)
 	}
 	if cause != policy.Allowed {
 		return c.refuse(r, cause), false

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/check/checktest"
 	"keelway.example/oncesig/internal/party/results"
@@ -45,7 +47,7 @@ func (*strict) Approved(_ ident.Client, d ident.Digest, tag ident.Tag) bool {
 	return tag == ident.Tag(d[:])
 }
 
-func (*strict) MaySign(_ ident.Client, _, _ ident.Key, _ string, _ ident.Digest, second *ident.Tag) policy.Cause {
+func (*strict) MaySign(_ ident.Client, _, _ ident.Key, _ string, _ ident.Digest, second *ident.Tag, _ ...curve.Encoded) policy.Cause {
 	if second == nil || *second != (ident.Tag{1}) {
 		return policy.Unapproved
 	}
@@ -124,7 +126,7 @@ type oneGroup struct {
 	group string
 }
 
-func (g *oneGroup) MayRead(_ ident.Client, _, _ ident.Key, group string) policy.Cause {
+func (g *oneGroup) MayRead(_ ident.Client, _, _ ident.Key, group string, _ ...curve.Encoded) policy.Cause {
 	if group != g.group {
 		return policy.NoGroup
 	}
@@ -165,5 +167,16 @@ func TestAPartyThatOnlyStoresResultsComesToReadABusyKey(t *testing.T) {
 	}
 	if reads := len(p.Loading); stored != publications || reads == 0 || reads > publications/10 {
 		t.Errorf("%d publications were stored at once, and %d reads begun", stored, reads)
+	}
+}
+
+// A coordinator checks paths too, but a dishonest one might send a spelling that no freeze names.
+func TestAPathThatTheBindingCannotReadIsDenied(t *testing.T) {
+	_, c := checktest.New()
+	c.Binding = frost.BIP445
+	for path, want := range map[string]bool{"": true, "0/5/tr": true, "0/05/tr": false, "alice": false} {
+		if row := one(c, check.Request{Subject: &wire.Subject{Path: path}, Tag: new(ident.Tag)}).Rows[0]; row.Allowed != want {
+			t.Errorf("%q has the row %+v", path, row)
+		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/event"
@@ -40,6 +41,7 @@ type Config struct {
 	Box     *seal.Box
 	Self    ident.Peer
 	Cluster ident.Cluster
+	Binding frost.Binding
 	Secret  *secret.Party
 	Memory  int64 // that the table may take; the party certifies no target that would not fit
 

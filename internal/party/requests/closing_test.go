@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/check/checktest"
@@ -18,7 +19,7 @@ type withoutKey struct {
 	key ident.Key
 }
 
-func (g withoutKey) MayRead(client ident.Client, key, child ident.Key, group string) policy.Cause {
+func (g withoutKey) MayRead(client ident.Client, key, child ident.Key, group string, _ ...curve.Encoded) policy.Cause {
 	if key == g.key {
 		return policy.NoGroup
 	}

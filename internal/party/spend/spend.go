@@ -255,7 +255,7 @@ func (w *work) examine(checker *check.Checker, from ident.Peer, l *lane.Lane) er
 	w.checked = checker.Check(make([]check.Row, n), func(i int) check.Request {
 		r := check.Request{
 			Subject: &m.Items[i].Subject, Deed: check.Sign, MessageHash: &items[i].MessageHash, Tag: &m.Tags[i],
-			Claimed: true, Share: w.keys[i], Signer: ident.Key(w.claim.Signer(i).Key),
+			Claimed: true, Share: w.keys[i], Signer: ident.Key(w.claim.Signer(i).Key), Via: w.claim.Signer(i).Via,
 		}
 		if m.Approvals != nil {
 			r.Approval = &m.Approvals[i]

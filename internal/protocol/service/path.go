@@ -11,7 +11,7 @@ func CheckPath(path string) *Refusal { return checkText(path, frost.MaxPath) }
 
 // SigningKey is the key that a request's signature verifies under: key itself, or
 // with a path its child. It fails if key is not a point.
-func SigningKey(key ident.Key, path string) (ident.Key, error) {
-	child, err := frost.FROST3.ChildOf(curve.Encoded(key), path)
+func SigningKey(b frost.Binding, key ident.Key, path string) (ident.Key, error) {
+	child, err := b.ChildOf(curve.Encoded(key), path)
 	return ident.Key(child.Key), err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/sim/referee"
@@ -118,6 +119,14 @@ func (c *call) Synced(*service.Call) {
 // Stored implements service.Keeper.
 func (*call) Stored(*service.Call) {}
 
+// somePath takes BIP 445's kinds of path in turn. It draws nothing, so a seed's other choices stay.
+func (w *world) somePath() string {
+	if w.binding != frost.BIP445 {
+		return ""
+	}
+	return []string{"tr", "", fmt.Sprint("0/", w.names, "/tr"), fmt.Sprint(w.names), fmt.Sprintf("tr:%064x", w.names)}[w.names%5]
+}
+
 // newRequest makes an ID with a coordinator's stamp. It reports false if that has none.
 func (w *world) newRequest(via *process, key ident.Key) (request, bool) {
 	stamp, ok := via.coordinator.Stamp()
@@ -128,7 +137,7 @@ func (w *world) newRequest(via *process, key ident.Key) (request, bool) {
 		w.stamps = append(w.stamps, stamp)
 	}
 	w.names++
-	return request{id: ident.RequestID{Stamp: stamp, Name: fmt.Sprint("job-", w.names)}, key: key, message: fmt.Sprint("pay ", w.names)}, true
+	return request{id: ident.RequestID{Stamp: stamp, Name: fmt.Sprint("job-", w.names)}, key: key, path: w.somePath(), message: fmt.Sprint("pay ", w.names)}, true
 }
 
 func (w *world) newCall(via *process, r request) *call {

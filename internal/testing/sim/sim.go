@@ -46,6 +46,8 @@ var (
 type Options struct {
 	coordinators int // in the manifest, if not maxCoordinators
 
+	// Binding, unless zero, replaces the one of Ed25519's that the seed chooses.
+	Binding frost.Binding
 	// Log, if set, is told of faults, calls, answers and the processes' logs.
 	Log io.Writer
 	// Messages adds every message but beats.
@@ -96,7 +98,7 @@ var (
 func Run(seed uint64, options Options) Result {
 	dice := rand.New(rand.NewPCG(seed, 0))
 	size, against := shapes[dice.IntN(len(shapes))], threats[dice.IntN(len(threats))]
-	s := shape{size[0], size[1], []frost.Binding{frost.RFC9591, frost.FROST3}[dice.IntN(2)]}
+	s := shape{size[0], size[1], cmp.Or(options.Binding, []frost.Binding{frost.RFC9591, frost.FROST3}[dice.IntN(2)])}
 	result := play(seed, s, options, func(w *world) { w.improvise(against) })
 	result.Setting = fmt.Sprintf("%v against %v", s, against)
 	return result

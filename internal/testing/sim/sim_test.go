@@ -4,6 +4,8 @@ import (
 	"io"
 	"runtime"
 	"testing"
+
+	"keelway.example/oncesig/internal/crypto/frost"
 )
 
 // quickSeeds is enough to reach every mark.
@@ -15,12 +17,23 @@ func TestSeeds(t *testing.T) {
 	if testing.Short() {
 		seeds /= 10 // the race detector has only the images to check, and is slow
 	}
-	summary := RunRange(1, seeds, min(runtime.GOMAXPROCS(0), 4), nil)
+	summary := RunRange(1, seeds, min(runtime.GOMAXPROCS(0), 4), Options{}, nil)
 	for _, r := range summary.Failures {
 		t.Errorf("seed %d, %s: %v", r.Seed, r.Setting, r.Err)
 	}
 	if unreached := summary.Unreached(); len(unreached) > 0 && !testing.Short() {
 		t.Errorf("no seed reached %q", unreached)
+	}
+}
+
+func TestSeedsWithTaproot(t *testing.T) {
+	t.Parallel()
+	seeds := quickSeeds / 5
+	if testing.Short() {
+		seeds = 2
+	}
+	for _, r := range RunRange(1, seeds, min(runtime.GOMAXPROCS(0), 4), Options{Binding: frost.BIP445}, nil).Failures {
+		t.Errorf("seed %d, %s: %v", r.Seed, r.Setting, r.Err)
 	}
 }
 

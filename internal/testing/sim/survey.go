@@ -20,7 +20,7 @@ type Summary struct {
 
 // RunRange simulates count seeds from first, on the given number of goroutines.
 // It calls each, unless nil, with one result at a time.
-func RunRange(first uint64, count, workers int, each func(Result)) *Summary {
+func RunRange(first uint64, count, workers int, options Options, each func(Result)) *Summary {
 	s := &Summary{Reached: map[Mark]int{}}
 	var mu sync.Mutex
 	var taken atomic.Int64
@@ -28,7 +28,7 @@ func RunRange(first uint64, count, workers int, each func(Result)) *Summary {
 	for range workers {
 		group.Go(func() {
 			for i := taken.Add(1) - 1; i < int64(count); i = taken.Add(1) - 1 {
-				result := Run(first+uint64(i), Options{})
+				result := Run(first+uint64(i), options)
 				mu.Lock()
 				if s.add(result); each != nil {
 					each(result)

@@ -336,7 +336,7 @@ func (c *Cluster) Client(coordinators ...*dev.Node) *client.Client {
 // Run runs the command line against the first coordinator, and returns all that it printed.
 func (c *Cluster) Run(args ...string) (string, error) {
 	cmd := exec.Command(Binary(c.t), args...)
-	cmd.Env = []string{"ONCESIG_URL=" + c.Coordinators[0].URL(), "ONCESIG_TOKEN=" + c.Token, PatientCommands, promptExit}
+	cmd.Env = []string{"ONCESIG_URL=" + c.Coordinators[0].URL(), "ONCESIG_TOKEN=" + c.Token, "ONCESIG_CURVE=" + c.Curve().String(), PatientCommands, promptExit}
 	out, err := cmd.CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("oncesig %q: %w\n%s", args, err, out)

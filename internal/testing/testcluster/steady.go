@@ -3,7 +3,6 @@ package testcluster
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
 	"fmt"
 	"runtime"
 	"slices"
@@ -14,7 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/testing/harness/load"
+	"keelway.example/oncesig/internal/testing/harness/solver"
 )
 
 // Steady is load at a fixed rate, for a test that does its own deeds to the cluster meanwhile.
@@ -89,7 +91,7 @@ func (s *Steady) send(i int, r *request, due time.Time) {
 	}
 }
 
-// Finish ends the load. It fails the test for a signature that crypto/ed25519 refuses, and for an
+// Finish ends the load. It fails the test for a signature that another library refuses, and for an
 // ID with two. It returns the errors of the requests that got none, and a line about the times.
 func (s *Steady) Finish() (failures []error, summary string) {
 	s.stop()
@@ -98,7 +100,7 @@ func (s *Steady) Finish() (failures []error, summary string) {
 	for some := range slices.Chunk(s.requests, 1000) {
 		checkers.Go(func() error {
 			for _, r := range some {
-				if r.err == nil && !ed25519.Verify(r.key.PublicKey(), []byte(r.id), r.signature) || r.again != nil && !bytes.Equal(r.again, r.signature) {
+				if r.err == nil && !s.valid(r) || r.again != nil && !bytes.Equal(r.again, r.signature) {
 					return fmt.Errorf("%s has an invalid signature, or two", r.id)
 				}
 			}
@@ -141,4 +143,12 @@ func (s *Steady) Replay(about int) (failures []error) {
 	}
 	_ = calls.Wait() // failures holds the errors
 	return failures
+}
+
+func (s *Steady) valid(r *request) bool {
+	binding := frost.FROST3
+	if s.Clients[0].Curve() == client.Secp256k1 {
+		binding = frost.BIP445
+	}
+	return solver.Verify(binding, ident.Key(r.key), "", []byte(r.id), r.signature)
 }

@@ -275,3 +275,17 @@ func (r *Record) Valid(latest *manifest.Manifest) bool {
 	epoch := latest.Find(r.Epoch)
 	return epoch != nil && Certified.Signers(epoch, r.ID(), &r.Certificate) >= epoch.Threshold
 }
+
+// Above lists, once each, the other targets whose freezes stop some of these.
+func Above(b frost.Binding, targets ...Target) (above []Target) {
+	seen := map[Target]bool{}
+	for _, t := range targets {
+		for path := range b.Above(t.Path) {
+			if other := (Target{t.Key, path}); other != t && !seen[other] {
+				seen[other] = true
+				above = append(above, other)
+			}
+		}
+	}
+	return above
+}

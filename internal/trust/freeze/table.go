@@ -30,6 +30,8 @@ func subjectOf(group string, t Target) Subject {
 // freeze could be replayed. The zero value is empty, and it is safe for concurrent use.
 // Once it has a [Shelf], whatever looks at a target may block.
 type Table struct {
+	Binding frost.Binding // says which paths lie beneath which
+
 	weight atomic.Uint64
 
 	mu sync.RWMutex
@@ -48,7 +50,7 @@ type contents struct {
 	counted  map[string]int // targets of both kinds, by group
 }
 
-// Frozen reports whether a key of the group is frozen, or its child at the path, if there is one.
+// Frozen reports whether a key of the group is frozen, or any child on the way to the path's.
 func (t *Table) Frozen(group string, key ident.Key, path string) (bool, error) {
 	if t.weight.Load() == 0 {
 		return false, nil
@@ -59,11 +61,12 @@ func (t *Table) Frozen(group string, key ident.Key, path string) (bool, error) {
 	if !some {
 		return false, err
 	}
-	held, err := t.state(subjectOf(group, Target{Key: key}))
-	if err == nil && !held.Frozen() && path != "" {
-		held, err = t.state(subjectOf(group, Target{key, path}))
+	for above := range t.Binding.Above(path) {
+		if held, err := t.state(subjectOf(group, Target{key, above})); err != nil || held.Frozen() {
+			return held.Frozen(), err
+		}
 	}
-	return held.Frozen(), err
+	return false, nil
 }
 
 // Stops is Frozen, or true if the table cannot tell.

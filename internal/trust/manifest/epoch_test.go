@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -126,4 +128,19 @@ func must[T any](v T, err error) T {
 		panic(err)
 	}
 	return v
+}
+
+func TestASuccessorKeepsItsCurve(t *testing.T) {
+	old := fixture.Seeded(1).Manifest
+	contents := fixture.Seeded(2).Manifest.Contents
+	contents.Coordinators, contents.Cells[0].Number = old.Coordinators, old.NextCell()
+	for i := range contents.Cells[0].Addresses {
+		contents.Cells[0].Addresses[i] = "next-" + contents.Cells[0].Addresses[i]
+	}
+	for binding, refused := range map[frost.Binding]bool{frost.FROST3: false, frost.RFC9591: false, frost.BIP445: true} {
+		contents.Binding = binding
+		if _, err := old.Succeed(contents); (err != nil) != refused || refused && !strings.Contains(err.Error(), "secp256k1") {
+			t.Errorf("%v: got %v", binding, err)
+		}
+	}
 }

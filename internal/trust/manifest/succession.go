@@ -159,6 +159,8 @@ func (c *Contents) checkSuccession() error {
 		return errors.New("the first epoch has no predecessor to retire")
 	case old == nil:
 		return nil
+	case c.Binding.Curve() != old.Binding.Curve():
+		return fmt.Errorf("the keys are on %v, so a successor cannot have the binding %v, which is for %v", old.Binding.Curve(), c.Binding, c.Binding.Curve())
 	case old.Epoch() >= MaxEpochs:
 		return fmt.Errorf("a cluster has at most %d epochs", MaxEpochs)
 	case c.Unfinished && (old.Predecessor == nil || old.Retired):

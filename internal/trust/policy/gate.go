@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/trust/approval"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -145,17 +146,17 @@ func (g *Gate) binds(against ident.PartySet) bool {
 }
 
 // MayRead judges a client's request to see, store or cancel a signature. The child is
-// the key that signs, which is key itself unless the request has a path.
-func (g *Gate) MayRead(client ident.Client, key, child ident.Key, group string) Cause {
-	_, cause := g.judge(g.standing(client, group), key, child)
+// the key that signs, which is key itself unless the request has a path. That may lead by way of other keys.
+func (g *Gate) MayRead(client ident.Client, key, child ident.Key, group string, via ...curve.Encoded) Cause {
+	_, cause := g.judge(g.standing(client, group), key, child, via)
 	return cause
 }
 
 // MaySign judges a spend or a takeover: as [Gate.MayRead], and by the approver's tag
 // on the request's digest, which is nil if none came.
-func (g *Gate) MaySign(client ident.Client, key, child ident.Key, group string, request ident.Digest, second *ident.Tag) Cause {
+func (g *Gate) MaySign(client ident.Client, key, child ident.Key, group string, request ident.Digest, second *ident.Tag, via ...curve.Encoded) Cause {
 	st := g.standing(client, group)
-	against, cause := g.judge(st, key, child)
+	against, cause := g.judge(st, key, child, via)
 	if cause != Allowed || !st.supervised {
 		return cause
 	}
@@ -176,7 +177,7 @@ func (g *Gate) MaySign(client ident.Client, key, child ident.Key, group string, 
 }
 
 // judge also returns the operators who are against a request that it allows.
-func (g *Gate) judge(st *standing, key, child ident.Key) (against ident.PartySet, _ Cause) {
+func (g *Gate) judge(st *standing, key, child ident.Key, via []curve.Encoded) (against ident.PartySet, _ Cause) {
 	if !st.listed {
 		return 0, Unlisted
 	}
@@ -186,6 +187,9 @@ func (g *Gate) judge(st *standing, key, child ident.Key) (against ident.PartySet
 	}
 	if st.byKey {
 		against |= g.disablers(key) | g.disablers(child)
+		for _, between := range via {
+			against |= g.disablers(ident.Key(between))
+		}
 	}
 	if g.binds(against) {
 		return 0, Disabled

@@ -6,6 +6,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
 )
 
 // DefaultMaxFreezes is how many keys and paths a group may have had frozen, unless its owner's entry says otherwise.
@@ -49,9 +50,9 @@ func (g *Gate) Owns(client ident.Client, group string) bool {
 }
 
 // MayLookUp is [Gate.MayRead] for a request that changes nothing, which a client that only reads may make too.
-func (g *Gate) MayLookUp(client ident.Client, key, child ident.Key, group string) Cause {
+func (g *Gate) MayLookUp(client ident.Client, key, child ident.Key, group string, via ...curve.Encoded) Cause {
 	st := *g.standing(client, group)
 	st.against = st.againstReading
-	_, cause := g.judge(&st, key, child)
+	_, cause := g.judge(&st, key, child, via)
 	return cause
 }

@@ -16,6 +16,7 @@ import (
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/node/jobs"
@@ -40,6 +41,7 @@ const (
 type API struct {
 	pb.UnimplementedSignerServer
 	origin     ident.ClusterID // the first epoch's, to which credentials are bound
+	binding    frost.Binding   // the first epoch's, whose curve all have
 	manifest   atomic.Pointer[published]
 	signer     service.Signer
 	keys       service.Keys
@@ -83,12 +85,14 @@ func New(closing context.Context, crew *paced.Crew, cfg Config) *API {
 	a := &API{origin: cfg.Manifest.Origin().Cluster().ID, signer: cfg.Signer, keys: cfg.Keys, poller: cfg.Poller, closing: closing, crew: crew}
 	a.intake.signer, a.intake.crew, a.intake.refused = cfg.Signer, crew, cfg.Refused
 	a.intake.backlog.Size = maxBacklog
+	a.binding = cfg.Manifest.Binding
 	a.jobStore = cfg.Jobs
 	a.freezer = cfg.Freezer
 	a.refusals.log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	a.identity = &pb.Coordinator{
 		Cluster: hex.EncodeToString(a.origin[:]),
 		Number:  uint32(cfg.Number),
+		Curve:   a.curve(),
 	}
 	a.SetManifest(cfg.Manifest)
 	a.streams, a.successors.turn = newStreams(a.news), make(chan struct{}, 1)
@@ -196,7 +200,7 @@ func (a *API) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*structpb.
 // GetCoordinator implements pb.SignerServer.
 func (a *API) GetCoordinator(ctx context.Context, _ *pb.GetCoordinatorRequest) (*pb.Coordinator, error) {
 	if g := a.gatewayOf(admission.PassOf(ctx).Bearer); g != nil {
-		return &pb.Coordinator{Cluster: a.identity.Cluster, Number: a.identity.Number, JobSpace: new(g.Space())}, nil
+		return &pb.Coordinator{Cluster: a.identity.Cluster, Number: a.identity.Number, Curve: a.curve(), JobSpace: new(g.Space())}, nil
 	}
 	return a.identity, nil
 }

@@ -33,14 +33,19 @@ func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreez
 		return nil, err
 	}
 	var meanwhile errgroup.Group
-	frozenKeys := map[ident.Key]bool{}
-	if parents := parentsOf(q); len(r.Tags) == 0 && len(parents.Targets) > 0 {
+	frozenAbove := map[freeze.Target]bool{}
+	if len(r.Tags) == 0 {
 		meanwhile.Go(func() error {
-			theirs, err := askPaid(ctx, a, parents, nil, a.freezer.States)
-			for i, s := range theirs.States {
-				frozenKeys[parents.Targets[i].Key] = s.Frozen()
+			for some := range slices.Chunk(freeze.Above(a.binding, q.Targets...), freeze.MaxItems) {
+				theirs, err := askPaid(ctx, a, freeze.Query{Group: q.Group, Targets: some}, nil, a.freezer.States)
+				if err != nil {
+					return err
+				}
+				for i, s := range theirs.States {
+					frozenAbove[some[i]] = s.Frozen()
+				}
 			}
-			return err
+			return nil
 		})
 	}
 	shown, err := askPaid(ctx, a, q, r.Tags, a.freezer.States)
@@ -50,29 +55,21 @@ func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreez
 	reply := &pb.GetFreezesResponse{Vouchers: vouchersFor(r, &shown.By)}
 	next := q.Freezing(shown.States, freeze.NewNonce(), service.Began(ctx)).Marks
 	for i, s := range shown.States {
-		inherited := !s.Frozen() && frozenKeys[q.Targets[i].Key]
+		inherited := !s.Frozen() && slices.ContainsFunc(freeze.Above(a.binding, q.Targets[i]), func(t freeze.Target) bool { return frozenAbove[t] })
 		reply.States = append(reply.States, &pb.FreezeState{Frozen: s.Frozen() || inherited, Mark: s.Mark[:], Inherited: inherited, NextMark: next[i][:]})
 	}
 	return reply, nil
-}
-
-// parentsOf names the keys of a query's paths.
-func parentsOf(q freeze.Query) freeze.Query {
-	parents := freeze.Query{Group: q.Group}
-	seen := map[ident.Key]bool{}
-	for _, t := range q.Targets {
-		if t.Path != "" && !seen[t.Key] {
-			seen[t.Key] = true
-			parents.Targets = append(parents.Targets, freeze.Target{Key: t.Key})
-		}
-	}
-	return parents
 }
 
 func (a *API) changeFreezes(ctx context.Context, r *pb.FreezeRequest, thaw bool) (*pb.FreezeResponse, error) {
 	q, err := a.targetsOf(ctx, r)
 	if err != nil {
 		return nil, err
+	}
+	for i, t := range q.Targets {
+		if trunk := a.binding.Trunk(t.Path); trunk != t.Path && !thaw {
+			return nil, refusal.Invalid("keys", "key %d: a freeze of an output would leave its script paths open; leave out the path's ending, %q", i, t.Path[len(trunk):])
+		}
 	}
 	change, seen := freeze.Change{Query: q, Thaw: thaw}, freeze.Seen(nil)
 	if thaw || len(r.Tags) > 0 { // a gateway never chooses a thaw's marks: it may have been sent, and given up, before the freeze that now holds
@@ -185,7 +182,7 @@ func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest) (q freeze.Quer
 	}
 	q.Group = groupOf(p.Caller, r.Group)
 	for i, given := range r.Keys {
-		path, no := pathOf(given.Path)
+		path, no := a.pathOf(given.Path)
 		key, err := ident.ParseKey(given.Key)
 		switch {
 		case no != nil:

@@ -13,6 +13,9 @@ import (
 
 // ImportKeys implements pb.SignerServer.
 func (a *API) ImportKeys(ctx context.Context, r *pb.ImportKeysRequest) (*pb.ImportKeysResponse, error) {
+	if no := a.NeedsEd25519("importing keys"); no != nil {
+		return nil, no
+	}
 	var request service.CreateKeys
 	if codec.Decode(r.Lot, request.LotFields) != nil {
 		return nil, refusal.Invalid("lot", "not as `oncesig keys import` makes it")
@@ -26,5 +29,5 @@ func (a *API) ImportKeys(ctx context.Context, r *pb.ImportKeysRequest) (*pb.Impo
 	}
 	request.Import.DryRun, request.Import.Beside = r.DryRun, r.OtherKeys
 	held, err := askKeys(ctx, a, request, r.Tags, a.keys.Create)
-	return &pb.ImportKeysResponse{Keys: keysOf(held.Keys...)}, err
+	return &pb.ImportKeysResponse{Keys: a.keysOf(held.Keys...)}, err
 }

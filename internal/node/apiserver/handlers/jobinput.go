@@ -51,8 +51,8 @@ func (a *API) readJob(p *admission.Pass, g *jobs.Gateway, labels *search, r *pb.
 		return request, no
 	}
 	var call service.Call
-	no = setMessage(&call, in)
-	request.Content = job.Content{Key: call.Key, Path: call.Path, Message: call.Message}
+	no = a.setMessage(&call, in)
+	request.Content = job.Content{Binding: a.binding, Key: call.Key, Path: call.Path, Message: call.Message}
 	return request, no
 }
 

@@ -66,7 +66,7 @@ func (a *API) signJob(p *admission.Pass, r *pb.SignRequest) (*pb.SignResponse, e
 	}
 	return &pb.SignResponse{
 		Job: &request.Name, RequestId: result.RequestID, Signature: result.Signature, Stamp: a.stamp(),
-		Key: request.Key.String(), DerivedKey: derivedKeyOfJob(&request),
+		Key: request.Key.String(), DerivedKey: a.derivedKeyOfJob(&request),
 	}, nil
 }
 
@@ -185,7 +185,7 @@ func (a *API) fillResult(p *admission.Pass, reply *pb.SignResult, request *jobs.
 	reply.RequestId = result.RequestID
 	reply.Signature = result.Signature
 	reply.Key = request.Key.String()
-	reply.DerivedKey = derivedKeyOfJob(request)
+	reply.DerivedKey = a.derivedKeyOfJob(request)
 }
 
 func (a *API) cancelJob(p *admission.Pass, r *pb.SignRequest) (*pb.CancelResponse, error) {
@@ -200,7 +200,7 @@ func (a *API) cancelJob(p *admission.Pass, r *pb.SignRequest) (*pb.CancelRespons
 		Stamp: a.stamp(), Key: request.Key.String(),
 	}
 	if result.Outcome == job.Signed {
-		reply.DerivedKey = derivedKeyOfJob(&request)
+		reply.DerivedKey = a.derivedKeyOfJob(&request)
 	}
 	return reply, nil
 }
@@ -222,7 +222,7 @@ func (a *API) lookUpJob(p *admission.Pass, r *pb.SignRequest) (*pb.LookupRespons
 	}
 	return &pb.LookupResponse{
 		Job: &request.Name, RequestId: result.RequestID, Signature: result.Signature, Stamp: a.stamp(),
-		Key: request.Key.String(), Path: request.Path, Message: request.Message, DerivedKey: derivedKeyOfJob(&request),
+		Key: request.Key.String(), Path: request.Path, Message: request.Message, DerivedKey: a.derivedKeyOfJob(&request),
 	}, nil
 }
 
@@ -247,9 +247,9 @@ func (a *API) refuseJob(p *admission.Pass, request *jobs.Request, no *refusal.Re
 	return no
 }
 
-func derivedKeyOfJob(r *jobs.Request) *string {
+func (a *API) derivedKeyOfJob(r *jobs.Request) *string {
 	if r.Path == "" {
 		return nil
 	}
-	return derivedKeyOf(&service.Call{Key: r.Key, Path: r.Path})
+	return a.derivedKeyOf(&service.Call{Key: r.Key, Path: r.Path})
 }

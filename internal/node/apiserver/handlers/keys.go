@@ -78,7 +78,7 @@ func (a *API) CreateKeys(ctx context.Context, r *pb.CreateKeysRequest) (*pb.Crea
 	}
 	// Its next call would wait for a batch of signatures that it is no part of.
 	admission.PassOf(ctx).Hurry()
-	reply := &pb.CreateKeysResponse{Keys: keysOf(made.Keys...)}
+	reply := &pb.CreateKeysResponse{Keys: a.keysOf(made.Keys...)}
 	if len(r.Tags) > 0 {
 		reply.Vouchers = vouchersOf(made.Vouchers)
 	}
@@ -98,14 +98,14 @@ func (a *API) ListKeys(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeys
 		return nil, no
 	}
 	page, err := askKeys(ctx, a, request, r.Tags, a.keys.List)
-	return &pb.ListKeysResponse{Keys: keysOf(page.Keys...), Next: page.Next}, err
+	return &pb.ListKeysResponse{Keys: a.keysOf(page.Keys...), Next: page.Next}, err
 }
 
 func (a *API) findKey(ctx context.Context, r *pb.ListKeysRequest) (*pb.ListKeysResponse, error) {
 	request := service.FindKey{Group: groupOf(admission.PassOf(ctx).Caller, r.Group), Label: pb.Label(*r.Label)}
 	key, err := readKey(ctx, a, request, r.Tags, a.keys.Find)
 	if err == nil {
-		return &pb.ListKeysResponse{Keys: keysOf(key)}, nil
+		return &pb.ListKeysResponse{Keys: a.keysOf(key)}, nil
 	}
 	no := refusal.Of(err)
 	if no.Has(service.UnknownKey) {
@@ -129,7 +129,7 @@ func (a *API) GetKey(ctx context.Context, r *pb.GetKeyRequest) (*pb.Key, error) 
 	if err != nil {
 		return nil, refusal.Invalid("id", "%v", err)
 	}
-	path, no := pathOf(r.Path)
+	path, no := a.pathOf(r.Path)
 	if no != nil {
 		return nil, no
 	}
@@ -140,8 +140,8 @@ func (a *API) GetKey(ctx context.Context, r *pb.GetKeyRequest) (*pb.Key, error) 
 	if err != nil {
 		return nil, err
 	}
-	key.ID, err = service.SigningKey(id, path)
-	reply := keysOf(key)[0]
+	key.ID, err = service.SigningKey(a.binding, id, path)
+	reply := a.keysOf(key)[0]
 	if path != "" {
 		reply.Parent = new(id.String())
 		reply.Path = &path
@@ -180,10 +180,10 @@ func vouchersOf(vouchers []service.Voucher) (out []*pb.Voucher) {
 	return out
 }
 
-func keysOf(infos ...service.KeyInfo) []*pb.Key {
+func (a *API) keysOf(infos ...service.KeyInfo) []*pb.Key {
 	keys := make([]*pb.Key, len(infos))
 	for i, info := range infos {
-		keys[i] = &pb.Key{Id: info.ID.String(), Label: info.Label, Group: info.Group, Disabled: info.Disabled}
+		keys[i] = &pb.Key{Id: info.ID.String(), Label: info.Label, Group: info.Group, Disabled: info.Disabled, Curve: a.curve()}
 	}
 	return keys
 }

@@ -50,7 +50,7 @@ func (a *API) lookUp(ctx context.Context, op service.Op, in *pb.Call) (*pb.Looku
 	}
 	return &pb.LookupResponse{
 		RequestId: in.RequestId, Signature: call.Signature[:], Stamp: a.stamp(),
-		Key: call.Key.String(), Path: call.Path, Message: message, DerivedKey: derivedKeyOf(call),
+		Key: call.Key.String(), Path: call.Path, Message: message, DerivedKey: a.derivedKeyOf(call),
 	}, nil
 }
 
@@ -75,7 +75,7 @@ func (a *API) Cancel(ctx context.Context, r *pb.CancelRequest) (*pb.CancelRespon
 	switch {
 	case no == nil:
 		reply.Outcome, reply.Signature = pb.OutcomeSigned, call.Signature[:]
-		reply.DerivedKey = derivedKeyOf(call)
+		reply.DerivedKey = a.derivedKeyOf(call)
 	case no.Has(service.NeverSigned):
 		reply.Outcome = pb.OutcomeNeverSigned
 	case no.Has(service.OutcomeUnknown):

@@ -25,7 +25,7 @@ func opOf(in *pb.Call) service.Op {
 func (a *API) prepare(call *service.Call, who *admission.Caller, op service.Op, in *pb.Call) *refusal.Refusal {
 	call.Client, call.Op, call.Ref = who.Client, op, in.Ref
 	if op != service.Lookup {
-		if no := setMessage(call, in); no != nil {
+		if no := a.setMessage(call, in); no != nil {
 			return no
 		}
 	}
@@ -63,12 +63,12 @@ func (a *API) prepareHandOver(call *service.Call, who *admission.Caller, in *pb.
 	return a.prepare(call, who, service.HandOver, in)
 }
 
-func setMessage(call *service.Call, in *pb.Call) (no *refusal.Refusal) {
+func (a *API) setMessage(call *service.Call, in *pb.Call) (no *refusal.Refusal) {
 	var err error
 	if call.Key, err = ident.ParseKey(in.Key); err != nil {
 		return refusal.Invalid("key", "%v", err)
 	}
-	if call.Path, no = pathOf(in.Path); no != nil {
+	if call.Path, no = a.pathOf(in.Path); no != nil {
 		return no
 	}
 	if len(in.Message) > ident.MaxMessage {
@@ -105,7 +105,7 @@ func checkGroup(given *string) *refusal.Refusal {
 }
 
 // pathOf reads a derived key's path.
-func pathOf(given *string) (string, *refusal.Refusal) {
+func (a *API) pathOf(given *string) (string, *refusal.Refusal) {
 	if given == nil {
 		return "", nil
 	}
@@ -115,6 +115,9 @@ func pathOf(given *string) (string, *refusal.Refusal) {
 	path := pb.Label(*given)
 	if no := service.CheckPath(path); no != nil {
 		return "", refusal.Invalid("path", "%s", no.Message)
+	}
+	if err := a.binding.CheckPath(path); err != nil {
+		return "", refusal.Invalid("path", "%v", err)
 	}
 	return path, nil
 }

@@ -13,7 +13,7 @@ import (
 
 // MaySign implements pb.SignerServer.
 func (a *API) MaySign(ctx context.Context, r *pb.MaySignRequest) (*pb.MaySignResponse, error) {
-	question, no := readSigners(r.Keys)
+	question, no := a.readSigners(r.Keys)
 	if no != nil {
 		return nil, no
 	}
@@ -47,14 +47,14 @@ func (a *API) MaySign(ctx context.Context, r *pb.MaySignRequest) (*pb.MaySignRes
 	return reply, nil
 }
 
-func readSigners(keys []*pb.SigningKey) (service.FindKeys, *refusal.Refusal) {
+func (a *API) readSigners(keys []*pb.SigningKey) (service.FindKeys, *refusal.Refusal) {
 	question := service.FindKeys{AsUser: true}
 	if len(keys) > service.MaxReadable {
 		return question, refusal.Invalid("keys", "one call takes at most %d, and this one has %d", service.MaxReadable, len(keys))
 	}
 	for i, given := range keys {
 		id, err := ident.ParseKey(given.Key)
-		path, no := pathOf(given.Path)
+		path, no := a.pathOf(given.Path)
 		if err != nil {
 			no = refusal.Invalid("key", "%v", err)
 		}

@@ -83,7 +83,7 @@ func (a *API) signed(p *admission.Pass, o *order) (*pb.SignResponse, error) {
 	call := &o.calls[0]
 	return &pb.SignResponse{
 		RequestId: o.ins[0].RequestId, Signature: call.Signature[:], Stamp: a.stamp(),
-		Key: call.Key.String(), DerivedKey: derivedKeyOf(call),
+		Key: call.Key.String(), DerivedKey: a.derivedKeyOf(call),
 	}, nil
 }
 
@@ -156,7 +156,7 @@ func (a *API) signIDs(ctx context.Context, r *pb.SignBatchRequest, unreadable Fa
 			reply.Results[i].Refusal = refusals[i].Body
 		} else {
 			reply.Results[i].Signature, reply.Results[i].Key = calls[i].Signature[:], calls[i].Key.String()
-			reply.Results[i].DerivedKey = derivedKeyOf(&calls[i])
+			reply.Results[i].DerivedKey = a.derivedKeyOf(&calls[i])
 		}
 	}
 	return reply, nil

@@ -33,7 +33,7 @@ type Found struct {
 func NewFound(q Query) *Found {
 	f := &Found{query: q, requests: map[request]*history{}, releases: map[claim]wire.Bits{}, events: map[happening]*sighting{}}
 	if q.Key != nil && q.Path != "" {
-		f.aliases = []signer{{key: *q.Key}, {key: addresses(signer{*q.Key, q.Path})[0]}}
+		f.aliases = []signer{{key: *q.Key}, {key: q.addresses(signer{*q.Key, q.Path})[0]}}
 	}
 	return f
 }

@@ -15,7 +15,8 @@ const skew = 2 * time.Second
 
 // Query says what to find. A row must match every field that is not zero.
 type Query struct {
-	Events bool // in place of signatures
+	Binding frost.Binding // the cluster's, which says how children are derived
+	Events  bool          // in place of signatures
 	// Ended is the cells that did nothing in the time asked for, but for what any exports of theirs cover.
 	Ended []ident.Cell
 
@@ -51,13 +52,13 @@ type signer struct {
 }
 
 // addresses returns the public keys that the signers' signatures verify under. Journals name a child by parent and path.
-func addresses(signers ...signer) []ident.Key {
+func (q *Query) addresses(signers ...signer) []ident.Key {
 	orders := make([]frost.Order, len(signers))
 	for i, s := range signers {
 		orders[i] = frost.Order{Key: curve.Encoded(s.key), Path: s.path}
 	}
 	keys := make([]ident.Key, len(signers))
-	for i, child := range frost.FROST3.SignersOf(orders) {
+	for i, child := range q.Binding.SignersOf(orders) {
 		keys[i] = ident.Key(child.Key)
 	}
 	return keys
@@ -67,7 +68,7 @@ func addresses(signers ...signer) []ident.Key {
 func (q *Query) matching(signers []signer) (positions []int) {
 	var derived []ident.Key
 	if q.Key != nil && q.Path == "" {
-		derived = addresses(signers...)
+		derived = q.addresses(signers...)
 	}
 	for i, s := range signers {
 		named := !differs(q.Key, s.key) && (q.Path == "" || q.Path == s.path)

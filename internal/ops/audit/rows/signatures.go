@@ -154,7 +154,7 @@ func (f *Found) signatureTable() Table {
 	for i := range rows {
 		signers[i] = rows[i].signer
 	}
-	derived := addresses(signers...)
+	derived := f.query.addresses(signers...)
 	return Table{
 		Columns: []string{"time", "state", "client", "coordinator", "signers", "released", "key", "path", "address", "message_hash", "request_id"},
 		Len:     len(rows),

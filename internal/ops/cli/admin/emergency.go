@@ -83,13 +83,21 @@ func addKeyFlags(cmd *cobra.Command) *keyFlags {
 
 // resolve needs no cluster for an ID that is listed.
 func (f *keyFlags) resolve(arg string, listed func(ident.Key) bool) (ident.Key, error) {
+	m, err := manifest.Load(f.cmd.Flag("manifest").Value.String())
+	if err == nil {
+		err = m.Binding.CheckPath(f.path.String())
+	}
+	if err != nil {
+		return ident.Key{}, err
+	}
+	trunk := command.PathFlag(m.Binding.Trunk(f.path.String())) // disabling an output's key would leave its script paths open
 	id, notID := client.ParseKeyID(arg)
-	switch child, err := f.path.Of(id); {
+	switch child, err := trunk.Of(m.Binding, id); {
 	case notID == nil && err == nil && listed(ident.Key(child)):
 		return ident.Key(child), nil
 	case f.offline && notID != nil:
 		return ident.Key{}, fmt.Errorf("%w, and --offline finds no label", notID)
-	case f.offline && !command.PossibleKey(id):
+	case f.offline && !command.PossibleKey(client.Curve(m.Binding.Curve()), id):
 		return ident.Key{}, errors.New("no key can have that ID; check its digits")
 	case f.offline:
 		return ident.Key(child), err
@@ -102,7 +110,7 @@ func (f *keyFlags) resolve(arg string, listed func(ident.Key) bool) (ident.Key, 
 	if err != nil {
 		return ident.Key{}, unchecked(err)
 	}
-	child, err := f.path.Of(key.ID)
+	child, err := trunk.Of(m.Binding, key.ID)
 	return ident.Key(child), err
 }
 

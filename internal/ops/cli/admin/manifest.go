@@ -85,7 +85,7 @@ func newManifestAssembleCmd() *cobra.Command {
 	threshold := cmd.Flags().Int("threshold", 0, "how many parties sign: over half, and not all (default: the least such number)")
 	// RFC 9591 gains a published standard with outside implementations. It is not the default because its cryptography
 	// costs nearly twice FROST3's. Choose it where an auditor requires that standard. See journal/binding.md.
-	binding := cmd.Flags().String("binding", manifest.DefaultBinding.String(), fmt.Sprintf("%v or %v; fixed for good", frost.FROST3, frost.RFC9591))
+	binding := cmd.Flags().String("binding", manifest.DefaultBinding.String(), fmt.Sprintf("%v or %v for Ed25519, or %v for Bitcoin; fixed for good", frost.FROST3, frost.RFC9591, frost.BIP445))
 	cmd.RunE = func(cmd *cobra.Command, cards []string) error {
 		if len(cards) == 0 || len(*cells) == 0 {
 			return fmt.Errorf("give the card files and the parties' addresses: oncesig manifest %s", cmd.Use)

@@ -15,6 +15,8 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/base/textfile"
+	"keelway.example/oncesig/internal/crypto/dkg"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/keys/importing"
 	"keelway.example/oncesig/internal/keys/sharefile"
 	"keelway.example/oncesig/internal/ops/cli/command"
@@ -95,6 +97,9 @@ func loadPinned(path, confirmed string) (*manifest.Manifest, error) {
 	}
 	if m.Cluster().ID != id {
 		return nil, fmt.Errorf("%s is not the manifest of that cluster; deal nothing until its operators have told you why", path)
+	}
+	if m.Binding == frost.BIP445 {
+		return nil, dkg.ErrCurve
 	}
 	return m, nil
 }

@@ -39,6 +39,8 @@ func (p *keyPrinter) print(w io.Writer, keys ...client.Key) error {
 	out := bufio.NewWriter(w) // it keeps the first error for Flush
 	for _, key := range keys {
 		switch {
+		case p.pem && key.Curve != client.Ed25519:
+			return errors.New("--pem is only for Ed25519, and this cluster's keys are on secp256k1")
 		case p.pem && key.Disabled: // PEM has no way to say so
 		case p.pem:
 			_, _ = out.Write(key.ID.PEM())
@@ -191,11 +193,13 @@ func newKeysShowCmd() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "show KEY",
 		Short:   "Print one key, given its ID or its label",
-		Example: "  oncesig keys show treasury --pem > treasury.pem",
+		Example: "  oncesig keys show treasury --pem > treasury.pem\n  oncesig keys show treasury --network mainnet --path 0/5/tr",
 		Args:    oneArg("a key's ID or label"),
 	}
 	conn, printer, path := command.AddConnectFlags(cmd), addKeyPrinter(cmd), command.AddPathFlag(cmd)
 	cmd.Flags().StringVar(&group, "group", client.DefaultGroup, "where to look for a label")
+	network := cmd.Flags().String("network", "", "also print a Bitcoin key's address, descriptors and xpub, for mainnet, testnet or regtest")
+	cmd.MarkFlagsMutuallyExclusive("network", "pem")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := conn.Open()
 		if err != nil {
@@ -203,11 +207,15 @@ func newKeysShowCmd() *cobra.Command {
 		}
 		defer c.Close()
 		key, err := command.FindKey(cmd.Context(), c, group, args[0])
+		stored := key.ID
 		if err == nil && *path != "" {
 			key, err = c.GetDerivedKey(cmd.Context(), key.ID, path.String())
 		}
 		if err != nil {
 			return err
+		}
+		if *network != "" && !key.Disabled {
+			return printer.printBitcoin(cmd.OutOrStdout(), *network, key, stored, path.String())
 		}
 		if err := printer.print(cmd.OutOrStdout(), key); err != nil || !key.Disabled {
 			return err

@@ -68,7 +68,7 @@ func flagsOnly(_ *cobra.Command, args []string) error {
 // resolveKey is command.FindKey, but takes an ID as it is if the cluster cannot say: signing may still work.
 func resolveKey(ctx context.Context, c *client.Client, group, arg string) (client.KeyID, error) {
 	key, err := command.FindKey(ctx, c, group, arg)
-	if id, notID := client.ParseKeyID(arg); err != nil && notID == nil && command.PossibleKey(id) {
+	if id, notID := client.ParseKeyID(arg); err != nil && notID == nil && command.PossibleKey(c.Curve(), id) {
 		return id, nil
 	}
 	return key.ID, err

@@ -44,10 +44,10 @@ func TestALabelOf64HexDigitsCanBeUsed(t *testing.T) {
 	for i := 2; len(seen) < 2; i++ { // one that could be a key's ID, and one that could not
 		label := fmt.Sprintf("%02x%062d", i, 0)
 		id, _ := client.ParseKeyID(label)
-		if seen[command.PossibleKey(id)] {
+		if seen[command.PossibleKey(client.Ed25519, id)] {
 			continue
 		}
-		seen[command.PossibleKey(id)] = true
+		seen[command.PossibleKey(client.Ed25519, id)] = true
 		made := u.run("keys", "create", label)
 		label = "label:" + label
 		if shown := u.run("keys", "show", label); shown != made {

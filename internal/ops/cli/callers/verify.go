@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/ops/cli/command"
 )
 
@@ -45,12 +46,19 @@ func newVerifyCmd() *cobra.Command {
 		if result.Signature, err = readSignature(signature); err != nil {
 			return fmt.Errorf("--signature: %w", err)
 		}
+		if result.Curve, err = conn.Curve(); err != nil {
+			return err
+		}
 		parent, err := readPublicKey(cmd, conn, group, key)
 		if err != nil {
 			return fmt.Errorf("--key: %w", err)
 		}
-		if result.Key, err = path.Of(parent); err != nil || !result.Valid() {
-			return fmt.Errorf("the signature is NOT valid for key %s and this message of %d bytes", result.Key, len(result.Message))
+		binding := map[client.Curve]frost.Binding{client.Ed25519: frost.FROST3, client.Secp256k1: frost.BIP445}[result.Curve]
+		if err := binding.CheckPath(path.String()); err != nil {
+			return fmt.Errorf("--path: %w", err)
+		}
+		if result.Key, err = path.Of(binding, parent); err != nil || !result.Valid() {
+			return fmt.Errorf("the signature is NOT valid for key %s and this message of %d bytes, on %v", result.Key, len(result.Message), result.Curve)
 		}
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), "valid")
 		return err

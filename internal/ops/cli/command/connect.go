@@ -18,6 +18,7 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/tokenfile"
+	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
 )
 
@@ -27,6 +28,7 @@ type ConnectFlags struct {
 	urls                    []string
 	dev, tokenFile          string
 	manifest, secret, roots string
+	curve                   string
 	timeout                 time.Duration
 	given                   func(flag string) bool
 	// Public is set by a command that needs no rights, and so no secret.
@@ -49,6 +51,7 @@ func AddConnectFlags(cmd *cobra.Command) *ConnectFlags {
 	flags.StringVar(&c.tokenFile, "token-file", "", "`FILE` with a gateway's token (or the token itself in $ONCESIG_TOKEN)")
 	flags.StringVar(&c.secret, "client", "", "`FILE` with a client's secret, in place of a token ($ONCESIG_CLIENT)")
 	flags.StringVar(&c.manifest, "manifest", "", "the cluster's manifest `FILE`, if there is no token ($ONCESIG_MANIFEST)")
+	flags.StringVar(&c.curve, "curve", "", "secp256k1 if the cluster is for Bitcoin, where no manifest or --dev says so ($ONCESIG_CURVE)")
 	cmd.MarkFlagsMutuallyExclusive("token-file", "client")
 	return c
 }
@@ -67,13 +70,18 @@ func (c *ConnectFlags) OpenAs(who func(devToken string) (client.Access, error)) 
 	if c.timeout <= 0 {
 		return nil, errors.New("--timeout must be above zero")
 	}
-	urls, devToken, err := c.coordinators()
+	urls, dev, err := c.coordinators()
 	if err != nil {
 		return nil, err
 	}
-	access, err := who(devToken)
+	access, err := who(dev.Token)
 	if err != nil {
 		return nil, err
+	}
+	if access.Identity == nil {
+		if access.Curve, err = c.curveOr(dev.Curve); err != nil {
+			return nil, err
+		}
 	}
 	if access.TLS, err = trustOnly(cmp.Or(c.roots, os.Getenv("ONCESIG_CA"))); err != nil {
 		return nil, err
@@ -81,12 +89,30 @@ func (c *ConnectFlags) OpenAs(who func(devToken string) (client.Access, error)) 
 	return client.New(client.Config{Coordinators: urls, Access: access, Timeout: c.timeout})
 }
 
+// Curve is the cluster's, for a command that may not call it.
+func (c *ConnectFlags) Curve() (client.Curve, error) {
+	if path := cmp.Or(c.manifest, os.Getenv("ONCESIG_MANIFEST")); path != "" && c.curve == "" {
+		m, err := manifest.Load(path)
+		if err != nil {
+			return 0, err
+		}
+		return client.Curve(m.Binding.Curve()), nil
+	}
+	_, dev, _ := c.coordinators() // a cluster that is not running has no say
+	return c.curveOr(dev.Curve)
+}
+
+func (c *ConnectFlags) curveOr(dev string) (curve client.Curve, err error) {
+	err = curve.UnmarshalText([]byte(cmp.Or(c.curve, dev, os.Getenv("ONCESIG_CURVE"))))
+	return curve, err
+}
+
 // Located reports whether a flag or the environment says where the cluster is.
 func (c *ConnectFlags) Located() bool {
 	return len(c.urls) > 0 || c.dev != "" || os.Getenv("ONCESIG_URL") != "" || os.Getenv("ONCESIG_DEV") != ""
 }
 
-func (c *ConnectFlags) coordinators() (urls []string, devToken string, err error) {
+func (c *ConnectFlags) coordinators() (urls []string, file devFile, err error) {
 	urls, dev := c.urls, c.dev
 	if len(urls) == 0 && dev == "" {
 		urls = strings.FieldsFunc(os.Getenv("ONCESIG_URL"), func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
@@ -97,34 +123,35 @@ func (c *ConnectFlags) coordinators() (urls []string, devToken string, err error
 	}
 	if dev == "" {
 		if len(urls) == 0 {
-			return nil, "", errors.New("say where the cluster is: --url URL, or --dev DIR for `oncesig dev` (or set ONCESIG_URL or ONCESIG_DEV)")
+			return nil, file, errors.New("say where the cluster is: --url URL, or --dev DIR for `oncesig dev` (or set ONCESIG_URL or ONCESIG_DEV)")
 		}
-		return urls, "", nil
+		return urls, file, nil
 	}
-	devURLs, devToken, err := readDevFile(dev)
+	file, err = readDevFile(dev)
 	if len(urls) == 0 {
-		urls = devURLs
+		for _, coordinator := range file.Coordinators {
+			urls = append(urls, coordinator.URL)
+		}
 	}
-	return urls, devToken, err
+	return urls, file, err
 }
 
-func readDevFile(dir string) (urls []string, token string, err error) {
+// devFile is what commands read of dev.json.
+type devFile struct {
+	Token, Curve string
+	Coordinators []struct{ URL string }
+}
+
+func readDevFile(dir string) (file devFile, _ error) {
 	path := filepath.Join(dir, "dev.json")
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, "", fmt.Errorf("%w; `oncesig dev --dir %s` writes it once it can sign", err, dir)
-	}
-	var file struct {
-		Token        string
-		Coordinators []struct{ URL string }
+		return file, fmt.Errorf("%w; `oncesig dev --dir %s` writes it once it can sign", err, dir)
 	}
 	if err := json.Unmarshal(text, &file); err != nil {
-		return nil, "", fmt.Errorf("%s: %w", path, err)
+		return devFile{}, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, coordinator := range file.Coordinators {
-		urls = append(urls, coordinator.URL)
-	}
-	return urls, file.Token, nil
+	return file, nil
 }
 
 func (c *ConnectFlags) access(devToken string) (client.Access, error) {

@@ -12,6 +12,7 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/secp"
 )
 
 // MaxNewKeys is the most keys that one `keys create` makes.
@@ -57,8 +58,12 @@ func unmarked(label string) string {
 	return strings.TrimPrefix(label, labelMark)
 }
 
-// PossibleKey is false for fifteen in sixteen IDs with a wrong digit.
-func PossibleKey(id client.KeyID) bool {
+// PossibleKey is false for fifteen in sixteen IDs with a wrong digit, or on secp256k1 for half.
+func PossibleKey(on client.Curve, id client.KeyID) bool {
+	if on == client.Secp256k1 {
+		_, ok := secp.Lift(curve.Encoded(id))
+		return ok
+	}
 	_, err := curve.Decode(curve.Encoded(id))
 	return err == nil
 }

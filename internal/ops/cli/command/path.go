@@ -8,6 +8,7 @@ import (
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -37,7 +38,7 @@ func (p *PathFlag) Set(text string) error {
 
 // Of returns the child of key, or key if the flag was not given. It is for checking a
 // signature, so it also takes a path whose address is not handed out.
-func (p *PathFlag) Of(key client.KeyID) (client.KeyID, error) {
-	child, err := service.SigningKey(ident.Key(key), pb.Label(string(*p)))
+func (p *PathFlag) Of(b frost.Binding, key client.KeyID) (client.KeyID, error) {
+	child, err := service.SigningKey(b, ident.Key(key), pb.Label(string(*p)))
 	return client.KeyID(child), err
 }

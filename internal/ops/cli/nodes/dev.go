@@ -53,7 +53,7 @@ take 1 GiB, and its results 4 GiB.`,
 	flags.IntVar(&f.pool, "pool", config.DefaultPool, "nonces that each party keeps")
 	flags.IntVar(&f.coordinators, "coordinators", 0, "number of coordinators (default as before, or 2)")
 	flags.IntVar(&f.cells, "cells", 0, "number of cells (default as before, or 1)")
-	flags.StringVar(&f.binding, "binding", "", fmt.Sprintf("%v or %v, for a new DIR (default %v)", frost.FROST3, frost.RFC9591, manifest.DefaultBinding))
+	flags.StringVar(&f.binding, "binding", "", fmt.Sprintf("%v, %v or, for Bitcoin, %v, in a new DIR (default %v)", frost.FROST3, frost.RFC9591, frost.BIP445, manifest.DefaultBinding))
 	flags.StringVar(&f.postgres, "postgres", "", "keep jobs in the database at `ADDRESS`, in place of a file in DIR")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	return cmd

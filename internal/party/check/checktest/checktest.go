@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/keys"
@@ -26,7 +27,7 @@ func (*Gate) Ordered(ident.Client, ident.Digest, []byte) bool { return false }
 func (*Gate) Untagged(ident.Client) policy.Cause { return policy.BadTag }
 
 // MayRead implements check.Gate.
-func (g *Gate) MayRead(client ident.Client, _, _ ident.Key, _ string) policy.Cause {
+func (g *Gate) MayRead(client ident.Client, _, _ ident.Key, _ string, _ ...curve.Encoded) policy.Cause {
 	if client == g.Barred {
 		return policy.NoGroup
 	}
@@ -34,12 +35,12 @@ func (g *Gate) MayRead(client ident.Client, _, _ ident.Key, _ string) policy.Cau
 }
 
 // MayLookUp implements check.Gate.
-func (g *Gate) MayLookUp(client ident.Client, key, child ident.Key, group string) policy.Cause {
+func (g *Gate) MayLookUp(client ident.Client, key, child ident.Key, group string, _ ...curve.Encoded) policy.Cause {
 	return g.MayRead(client, key, child, group)
 }
 
 // MaySign implements check.Gate.
-func (g *Gate) MaySign(client ident.Client, key, child ident.Key, group string, _ ident.Digest, _ *ident.Tag) policy.Cause {
+func (g *Gate) MaySign(client ident.Client, key, child ident.Key, group string, _ ident.Digest, _ *ident.Tag, _ ...curve.Encoded) policy.Cause {
 	return g.MayRead(client, key, child, group)
 }
 

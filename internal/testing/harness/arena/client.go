@@ -2,12 +2,13 @@ package arena
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
 	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/testing/harness/solver"
 )
 
 const (
@@ -53,6 +54,9 @@ func (a *Arena) signBurst(stream *client.Stream, answers <-chan client.Answer) (
 	for i := range requests {
 		name := rand.Text()
 		r := client.Request{Ref: uint64(i), ID: stream.Stamp().ID(name), Key: a.keys[i%len(a.keys)], Message: []byte("pay invoice " + name)}
+		if a.cfg.Binding == frost.BIP445 {
+			r.Path = []string{"tr", "", "0/5/tr"}[i%3]
+		}
 		a.Record.edit(func(record *Record) { record.approved[approval{name, ident.Key(r.Key), string(r.Message)}] = true })
 		if requests[i] = r; stream.Send(r) != nil {
 			return 0, false
@@ -65,7 +69,7 @@ func (a *Arena) signBurst(stream *client.Stream, answers <-chan client.Answer) (
 		case answer := <-answers:
 			switch r := &requests[answer.Ref]; {
 			case answer.Refusal != nil:
-			case ed25519.Verify(r.Key.PublicKey(), r.Message, answer.Signature):
+			case solver.Verify(a.cfg.Binding, ident.Key(r.Key), r.Path, r.Message, answer.Signature):
 				signed++
 				a.Record.edit(func(record *Record) { record.counts.Signatures++ })
 			default:

@@ -92,7 +92,7 @@ func (v *variation) apply(cmd *cobra.Command, w *workload.Workload) error {
 type binding string
 
 func (b *binding) attach(cmd *cobra.Command) {
-	cmd.Flags().StringVar((*string)(b), "binding", "", "frost3 or rfc9591 (default: that of a new cluster)")
+	cmd.Flags().StringVar((*string)(b), "binding", "", "frost3, rfc9591 or bip445 (default: that of a new cluster)")
 }
 
 func (b binding) parse() (frost.Binding, error) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -58,6 +59,7 @@ type runFlags struct {
 	out       output
 	binary    product
 	overrides variation
+	path      string
 }
 
 func (f *runFlags) attach(cmd *cobra.Command) {
@@ -67,6 +69,7 @@ func (f *runFlags) attach(cmd *cobra.Command) {
 	f.out.attach(cmd)
 	f.binary.attach(cmd)
 	f.overrides.attach(cmd)
+	cmd.Flags().StringVar(&f.path, "path", "", "sign every request at this path, where * is a new number, such as 0/*/tr for bip445")
 	cmd.Flags().IntVar(&f.given.Cells, "cells", 1, "cells, each with seven parties and seven coordinators")
 	cmd.Flags().IntVar(&f.given.Coordinators, "coordinators", 0, "coordinators in all; a workload's c1 stands for every seventh (default seven for each cell)")
 	cmd.Flags().BoolVar(&f.given.Approver, "approver", false, "make every request need a second approver, and carry its approval")
@@ -95,6 +98,10 @@ func (f *runFlags) options(cmd *cobra.Command, path string) (trial.Options, erro
 	}
 	if err := f.overrides.apply(cmd, o.Workload); err != nil {
 		return o, err
+	}
+	for i := range o.Workload.Streams {
+		keys := &o.Workload.Streams[i].Keys
+		keys.Path = cmp.Or(f.path, keys.Path)
 	}
 	if o.Workload.NeedsPackets() {
 		if err := packets.Isolate(); err != nil {

@@ -143,7 +143,7 @@ func (f *Fleet) Drive(ctx context.Context, d Drive) (*report.Report, error) {
 
 func (f *Fleet) connect(ctx context.Context, d *Drive) (_ *load.Driver, err error) {
 	cfg := load.Config{
-		Workload: d.Workload, Part: d.Part, Coordinators: f.coordinators(d.Near),
+		Workload: d.Workload, Binding: f.cluster.Manifest.Binding, Part: d.Part, Coordinators: f.coordinators(d.Near),
 		Connections: d.Connections, API: d.API, Down: declaredDown(d.Workload), Outside: true,
 	}
 	trust := f.tls

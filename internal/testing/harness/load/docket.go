@@ -2,7 +2,6 @@ package load
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"math"
 	"runtime"
 	"sync"
@@ -145,7 +144,7 @@ func (d *docket) judgeAll(verdict *Record, f folio) {
 
 func (d *docket) judge(verdict *Record, e *ended) {
 	pass, stream := &d.cfg.Workload.Pass, &d.cfg.Workload.Streams[e.stream]
-	signer := solver.Child(ident.Key(d.cfg.Keys[e.key]), pathOf(stream, client.RequestID(e.id)))
+	key, path := ident.Key(d.cfg.Keys[e.key]), pathOf(stream, client.RequestID(e.id))
 	firstReply, signedAt, differs := never, never, false
 	served := make([]time.Duration, len(e.retries)) // when each got a signature, or a refusal that is its due
 	for i, r := range e.retries {
@@ -155,7 +154,7 @@ func (d *docket) judge(verdict *Record, e *ended) {
 	}
 	for _, r := range e.replies {
 		firstReply, differs = min(firstReply, r.arrived), differs || !bytes.Equal(r.signature, e.replies[0].signature)
-		if verdict.Verified++; ed25519.Verify(signer[:], r.message, r.signature) {
+		if verdict.Verified++; solver.Verify(d.cfg.Binding, key, path, r.message, r.signature) {
 			if signedAt = min(signedAt, r.arrived); r.retry > 0 {
 				served[r.retry-1] = min(served[r.retry-1], r.arrived)
 			}

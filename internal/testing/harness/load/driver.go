@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host/rawconn"
 	"keelway.example/oncesig/internal/testing/harness/workload"
 	"keelway.example/oncesig/internal/testing/rig"
@@ -72,6 +73,7 @@ func (p Part) sessions(of *workload.Stream) int {
 type Config struct {
 	Workload     *workload.Workload
 	Part         Part
+	Binding      frost.Binding
 	Keys         []client.KeyID
 	Coordinators []Coordinator
 	// From lists the coordinators as a site's callers reach them. If it is nil, all callers are where this machine is.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/crc32"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"keelway.example/oncesig/client"
@@ -92,6 +94,9 @@ type request struct {
 
 // pathOf is that of a request's derived key, or empty.
 func pathOf(of *workload.Stream, id client.RequestID) string {
+	if of.Keys.Path != "" {
+		return strings.Replace(of.Keys.Path, "*", strconv.Itoa(int(crc32.ChecksumIEEE([]byte(id.Name()))>>1)), 1)
+	}
 	if !of.Keys.Derived {
 		return ""
 	}

@@ -136,6 +136,8 @@ type Keys struct {
 	Reshuffle Seconds `json:"reshuffle_s"` // zero means never
 	// Derived gives each request a path of its own, and so signs with a new child of its key.
 	Derived bool `json:"derived"`
+	// Path, unless empty, is every request's path instead. A * in it stands for a number of the request's own.
+	Path string `json:"path"`
 }
 
 // Aim says which coordinator a retry goes to.

@@ -1,7 +1,6 @@
 package referee
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
 	"time"
@@ -169,7 +168,7 @@ func (r *Referee) Answer(a *Asked) {
 		return
 	}
 	switch {
-	case !valid(call):
+	case !r.valid(call):
 		r.fault(ErrInvalid, "for %q", call.ID.Name)
 	case r.Threat.Broken != 0:
 	case !h.approves(req):
@@ -182,9 +181,8 @@ func (r *Referee) Answer(a *Asked) {
 	}
 }
 
-func valid(call *service.Call) bool {
-	signer := solver.Child(call.Key, call.Path)
-	return ed25519.Verify(signer[:], call.Message, call.Signature[:])
+func (r *Referee) valid(call *service.Call) bool {
+	return solver.Verify(r.binding, call.Key, call.Path, call.Message, call.Signature[:])
 }
 
 // Take notes that a caller has made an answered signature its own. One that brought no try always does.
@@ -240,7 +238,7 @@ func (r *Referee) refused(a *Asked) {
 		untrue = !r.Threat.Denying && r.Threat.Broken.Len() <= max(1, others.Len())
 	case service.Invalid:
 		// A valid one is refused if its ID has another, which takes a liar, a cheat or a clone.
-		untrue = call.Op != service.HandOver || valid(call) && sound && !r.Threat.Dishonest && (!h.cloned || h.complete < 2)
+		untrue = call.Op != service.HandOver || r.valid(call) && sound && !r.Threat.Dishonest && (!h.cloned || h.complete < 2)
 	case service.MessageNeeded:
 		shared := h.shared != nil
 		untrue = call.Op != service.Lookup || sound && !h.spoilt && (!shared || r.vouched(a.before))

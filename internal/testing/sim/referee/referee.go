@@ -12,6 +12,7 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/harness/capture"
@@ -58,6 +59,7 @@ type Referee struct {
 	Now    func() time.Duration // the run's clock, which stands still unless set
 
 	cluster ident.Cluster
+	binding frost.Binding
 	public  solver.PublicShares
 	capture *capture.Capture
 	waits   *waits.Checker
@@ -101,7 +103,7 @@ type issue struct {
 // New returns a referee that has seen nothing.
 func New(cluster ident.Cluster, cfg capture.Config) *Referee {
 	return &Referee{
-		cluster: cluster, public: cfg.Public, capture: capture.New(cfg), waits: waits.New(cluster), issued: map[issue]bool{},
+		cluster: cluster, binding: cfg.Binding, public: cfg.Public, capture: capture.New(cfg), waits: waits.New(cluster), issued: map[issue]bool{},
 		lanes: map[curve.Eighth]ident.PanelID{}, spends: map[spendKey]*wire.Spend{},
 		history: map[name]*history{}, ended: map[ident.Peer]time.Duration{}, Now: func() time.Duration { return 0 },
 		damaged: map[ident.Peer]time.Duration{},
