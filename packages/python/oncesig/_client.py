@@ -11,7 +11,7 @@ from urllib.parse import urlencode
 
 from ._errors import BadReply, Invalid, OncesigError, Retry, WrongJobSpace, failure
 from ._gateways import Gateways, Try
-from ._keys import derive, key_bytes, normalize, verify
+from ._keys import Curve, derive, key_bytes, normalize, verify
 from ._reply import Reply
 
 T = TypeVar("T")
@@ -40,6 +40,13 @@ class Job:
 
 
 @dataclass(frozen=True)
+class _Taken(Job):
+    """A copy of a job as it was at its call."""
+
+    curve: Curve = "ed25519"
+
+
+@dataclass(frozen=True)
 class Cancellation:
     """How a cancelled job ended. "withdrawn" means that no signature was or will be given, though one may exist."""
 
@@ -62,7 +69,7 @@ class Client:
     Threads and forked processes may share one. `urls` is the gateways, as a list or with commas between. They must
     share one job store. Without `job_space`, no job is sent until every gateway has answered, and with the same one.
     A call goes on trying for `timeout` seconds, and waits at least `hedge_after` for one gateway before it asks the
-    next too.
+    next too. `curve` is that of the cluster's keys.
     """
 
     def __init__(
@@ -71,9 +78,14 @@ class Client:
         token: str,
         *,
         job_space: str | None = None,
+        curve: Curve = "ed25519",
         timeout: float = 30,
         hedge_after: float = 0.12,
     ) -> None:
+        if curve not in ("ed25519", "secp256k1"):
+            raise failure("invalid", 'the curve is "ed25519" or "secp256k1"', "curve")
+        verify("00" * 32, b"", bytes(64), curve)  # so that a missing library shows before anything is signed
+        self._curve = curve
         self._gateways = Gateways(urls.split(",") if isinstance(urls, str) else urls, token, timeout, hedge_after)
         if job_space is not None and not job_space:
             raise failure("invalid", "job_space is empty; give that of GET /v1/coordinator", "job_space")
@@ -103,10 +115,10 @@ class Client:
     def sign_batch(self, jobs: Sequence[Job]) -> list[bytes | OncesigError]:
         """Signs any number of jobs. It returns each one's signature or error, in order."""
         results: dict[int, bytes | OncesigError] = {}
-        taken: dict[int, Job] = {}
+        taken: dict[int, _Taken] = {}
         for i, job in enumerate(jobs):
             try:
-                taken[i] = _take(job)
+                taken[i] = _take(job, self._curve)
             except Invalid as error:
                 results[i] = error
         count = len(taken) + len(results)
@@ -149,14 +161,14 @@ class Client:
             page = self._gateways.call("/v1/keys", prepare, page=True)
             if time.monotonic() - sent < _QUICK_PAGE:
                 limit = min(2 * limit, _KEYS_IN_CALL)
-            yield from _keys_in(page, group)
+            yield from _keys_in(page, group, self._curve)
             cursor = page.text("next")
 
     def find_key(self, label: str, *, group: str | None = None) -> Key:
         """Returns the key with a label, or raises UnknownKey."""
         # A label that is None must be refused, and not left out: that would list every key.
         reply = self._get("/v1/keys", label=label or "", group=group)
-        keys = _keys_in(reply, group)
+        keys = _keys_in(reply, group, self._curve)
         if not keys and reply.text("unknown_label") in ("", str(label)):
             raise failure("unknown_key", f"no key has the label {label!r}", "label")
         return _labelled(keys, [label])[0]
@@ -165,22 +177,24 @@ class Client:
         """Returns the public key, in hex, under which a key's jobs with this path verify. A disabled one is Denied."""
         # The gateway refuses a path that versions of Unicode normalize differently.
         reply = self._get(f"/v1/keys/{key_bytes(key).hex()}", path=path)
+        _check_curve(reply, self._curve)
         child = reply.text("id")
-        if child != derive(key, path):
+        if child != derive(key, path, self._curve):
             raise failure("bad_reply", "the gateway derived another key")
         if reply.flag("disabled"):
             raise failure("denied", "this key is disabled, so hand its address to nobody")
         return child
 
     def _create(self, labels: list[str], group: str | None) -> list[Key]:
-        what = Try(_given(labels=labels, group=group), lambda reply: _labelled(_keys_in(reply, group), labels))
+        body = _given(labels=labels, group=group)
+        what = Try(body, lambda reply: _labelled(_keys_in(reply, group, self._curve), labels))
         return self._gateways.call("/v1/keys", lambda: what, slow=60)
 
     def _get(self, url: str, **query: object) -> Reply:
         return self._gateways.call(url + _query(**query), lambda: Try(None, lambda reply: reply))
 
-    def _ask(self, path: str, given: Job, read: Callable[[Reply, Job], T]) -> T:
-        job = _take(given)
+    def _ask(self, path: str, given: Job, read: Callable[[Reply, _Taken], T]) -> T:
+        job = _take(given, self._curve)
         body = _encode(job, self._job_space())
         return self._gateways.call(path, lambda: Try(body, lambda reply: read(reply, job), job.job))
 
@@ -213,21 +227,21 @@ def _given(**fields: object) -> dict[str, object]:
     return {name: value for name, value in fields.items() if value is not None}
 
 
-def _take(job: Job) -> Job:
+def _take(job: Job, curve: Curve) -> _Taken:
     """Returns a copy that the caller cannot change. A job whose signature could not be checked is not sent."""
     if not isinstance(job.job, str):
         raise failure("invalid", "a job's name must be a string", "job")
     if not isinstance(job.path, str | None):
         raise failure("invalid", "a path must be a string", "path")
-    return Job(job.job, key_bytes(job.key).hex(), bytes(memoryview(job.message)), job.path)
+    return _Taken(job.job, key_bytes(job.key).hex(), bytes(memoryview(job.message)), job.path, curve)
 
 
 def _encode(job: Job, space: str) -> dict[str, object]:
     return _given(job=job.job, key=job.key, path=job.path, message_hex=job.message.hex(), job_space=space)
 
 
-def _batches(jobs: dict[int, Job], space: str) -> Iterator[dict[int, Job]]:
-    batch: dict[int, Job] = {}
+def _batches(jobs: dict[int, _Taken], space: str) -> Iterator[dict[int, _Taken]]:
+    batch: dict[int, _Taken] = {}
     total = 0
     for i, job in jobs.items():
         size = len(json.dumps(_encode(job, space)))
@@ -241,7 +255,7 @@ def _batches(jobs: dict[int, Job], space: str) -> Iterator[dict[int, Job]]:
         yield batch
 
 
-def _unanswered(batch: dict[int, Job], space: str, results: dict[int, bytes | OncesigError]) -> Try[None]:
+def _unanswered(batch: dict[int, _Taken], space: str, results: dict[int, bytes | OncesigError]) -> Try[None]:
     """Makes a try for the jobs that have no final answer. Reading it raises if some still have none."""
     sent = [i for i in batch if i not in results]
 
@@ -272,18 +286,19 @@ def _check_subject(reply: Reply, job: Job) -> None:
         raise failure("bad_reply", f"the reply is not about job {job.job!r} and its key")
 
 
-def _signature_in(reply: Reply, job: Job) -> bytes:
+def _signature_in(reply: Reply, job: _Taken) -> bytes:
     _check_subject(reply, job)
     try:
         signature = base64.b64decode(reply.text("signature"))
     except ValueError:
         signature = b""
-    if not verify(job.key if job.path is None else derive(job.key, job.path), job.message, signature):
-        raise failure("bad_reply", f"the signature of job {job.job!r} does not verify")
+    signer = job.key if job.path is None else derive(job.key, job.path, job.curve)
+    if not verify(signer, job.message, signature, job.curve):
+        raise failure("bad_reply", f"the signature of job {job.job!r} does not verify on {job.curve}")
     return signature
 
 
-def _cancellation_in(reply: Reply, job: Job) -> Cancellation:
+def _cancellation_in(reply: Reply, job: _Taken) -> Cancellation:
     _check_subject(reply, job)
     match reply.text("outcome"):
         case "signed":
@@ -296,7 +311,15 @@ def _cancellation_in(reply: Reply, job: Job) -> Cancellation:
             raise failure("bad_reply", f"a cancel had the outcome {reply.text('outcome')!r}")
 
 
-def _keys_in(reply: Reply, group: str | None) -> list[Key]:
+def _check_curve(key: Reply, curve: Curve) -> None:
+    """A key of the other curve would be taken for an address that nobody can spend from."""
+    if (theirs := key.text("curve") or "ed25519") != curve:
+        raise failure("invalid", f"the cluster's keys are on {theirs}, and this client is set for {curve}", "curve")
+
+
+def _keys_in(reply: Reply, group: str | None, curve: Curve) -> list[Key]:
+    for key in reply.parts("keys"):
+        _check_curve(key, curve)
     keys = [Key(k.text("id"), k.text("label"), k.text("group"), k.flag("disabled")) for k in reply.parts("keys")]
     if group is not None and not all(_same_name(key.group, group) for key in keys):
         raise failure("bad_reply", "the reply has another group's keys")

@@ -3,6 +3,7 @@ import hashlib
 import itertools
 import re
 import unicodedata
+from typing import Literal
 
 from nacl import bindings
 from nacl.exceptions import CryptoError
@@ -10,6 +11,9 @@ from nacl.signing import VerifyKey
 
 from ._errors import failure
 from ._unicode import CLASSES
+
+Curve = Literal["ed25519", "secp256k1"]
+"""What a cluster's keys lie on. Bitcoin's is secp256k1."""
 
 # A character's class is "x" if Unicode 15.0 lacks it. Otherwise it is how many marks
 # the character ends with, counted from "a", or from "A" if they add to those before it.
@@ -50,23 +54,31 @@ def _nfc(text: str) -> str:
 
 
 def key_bytes(key: str) -> bytes:
-    """A key's ID is its Ed25519 public key."""
+    """A key's ID is its public key."""
     if not isinstance(key, str) or not re.fullmatch("[0-9a-fA-F]{64}", key):
         raise failure("invalid", "a key's ID is 64 hex digits; find_key gives it for a label", "key")
     return bytes.fromhex(key)
 
 
-def derive(parent: str, path: str) -> str:
+def derive(parent: str, path: str, curve: Curve = "ed25519") -> str:
     """Follows docs/use/keys.md#derived-keys."""
     point = key_bytes(parent)
+    if curve == "secp256k1":
+        from . import _taproot
+
+        return _taproot.derive(point, path)
     text = normalize(path).encode()
     digest = hashlib.sha512(b"oncesig child key v1" + point + bytes([len(text)]) + text).digest()
     tweak = bindings.crypto_core_ed25519_scalar_reduce(digest)
     return bindings.crypto_core_ed25519_add(point, bindings.crypto_scalarmult_ed25519_base_noclamp(tweak)).hex()
 
 
-def verify(public_key: str, message: bytes, signature: bytes) -> bool:
+def verify(public_key: str, message: bytes, signature: bytes, curve: Curve = "ed25519") -> bool:
     """Reports whether a signature is valid under a public key in hex."""
+    if curve == "secp256k1":
+        from . import _taproot
+
+        return _taproot.verify(key_bytes(public_key), message, signature)
     try:
         VerifyKey(key_bytes(public_key)).verify(message, signature)
     except CryptoError:

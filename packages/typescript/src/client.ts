@@ -1,7 +1,7 @@
 import { isUint8Array } from "node:util/types";
 import { BadReply, failure, Invalid, OncesigError, Retry, WrongJobSpace } from "./errors.js";
 import { Gateways, until } from "./gateways.js";
-import { derive, keyBytes, normalize, verify } from "./keys.js";
+import { type Curve, derive, keyBytes, normalize, verify } from "./keys.js";
 import type { Reply } from "./reply.js";
 
 export interface Settings {
@@ -10,6 +10,8 @@ export interface Settings {
   token: string;
   /** The gateways' `job_space`. Without it, no job is sent until every gateway has answered, and with the same one. */
   jobSpace?: string;
+  /** That of the cluster's keys: "ed25519" by default. */
+  curve?: Curve;
   /** How many milliseconds a call goes on trying: 30,000 by default. */
   timeout?: number;
   /** The least wait for one gateway before the next is asked too: 120 ms by default. */
@@ -31,7 +33,7 @@ export interface Job {
 export type Cancellation = { outcome: "signed"; signature: Uint8Array } | { outcome: "never_signed" | "withdrawn" };
 
 export interface Key {
-  /** The Ed25519 public key, in hex. */
+  /** The public key, in hex. */
   id: string;
   label: string;
   group: string;
@@ -48,7 +50,7 @@ export interface KeyOptions extends Options {
 }
 
 /** A copy of a job as it was at its call, which the caller cannot change. */
-type Taken = Readonly<Job>;
+type Taken = Readonly<Job & { curve: Curve }>;
 
 type Results = Map<Taken, Uint8Array | OncesigError>;
 
@@ -62,10 +64,13 @@ const [quickPage, slowPage] = [500, 2000];
 
 /** Signs jobs through a cluster's gateways, and verifies every signature that it returns. */
 export class Client {
+  readonly curve: Curve;
   readonly #gateways: Gateways;
   #space: Promise<string> | undefined;
 
-  constructor({ urls = [], token = "", jobSpace, timeout = 30_000, hedgeAfter = 120 }: Settings) {
+  constructor({ urls = [], token = "", jobSpace, curve = "ed25519", timeout = 30_000, hedgeAfter = 120 }: Settings) {
+    if (!["ed25519", "secp256k1"].includes(curve)) throw failure("invalid", 'the curve is "ed25519" or "secp256k1"', "curve");
+    this.curve = curve;
     this.#gateways = new Gateways(typeof urls === "string" ? urls.split(",") : urls, token, timeout, hedgeAfter);
     if (jobSpace !== undefined && !jobSpace) throw failure("invalid", "jobSpace is empty; give the job_space of GET /v1/coordinator", "job_space");
     this.#space = jobSpace === undefined ? undefined : Promise.resolve(jobSpace);
@@ -88,7 +93,7 @@ export class Client {
 
   /** Signs any number of jobs. It returns each one's signature or error, in order. */
   async signBatch(jobs: readonly Job[], options: Options = {}): Promise<(Uint8Array | OncesigError)[]> {
-    const taken = jobs.map(take);
+    const taken = jobs.map((job) => take(job, this.curve));
     const results: Results = new Map();
     let unfinished = failure("retry", "the job has no answer");
     try {
@@ -116,7 +121,7 @@ export class Client {
     const keys: Key[] = [];
     for (const left = [...labels.values()]; left.length > 0; ) {
       const body = { labels: left.splice(0, keysInCall), group };
-      const read = (reply: Reply) => labelled(keysIn(reply, group), body.labels);
+      const read = (reply: Reply) => labelled(keysIn(reply, this.curve, group), body.labels);
       keys.push(...(await this.#gateways.call({ path: "/v1/keys", prepare: () => ({ body, read }), slow: 60_000, signal })));
     }
     return keys;
@@ -135,7 +140,7 @@ export class Client {
       };
       const page = await this.#gateways.call({ path: "/v1/keys", prepare, page: true, signal });
       if (performance.now() - sent < quickPage) limit = Math.min(2 * limit, keysInCall);
-      yield* keysIn(page, group);
+      yield* keysIn(page, this.curve, group);
       cursor = page.text("next");
     } while (cursor);
   }
@@ -144,7 +149,7 @@ export class Client {
   async findKey(label: string, { group, signal }: KeyOptions = {}): Promise<Key> {
     // A label that is undefined must be refused, and not left out: that would list every key.
     const reply = await this.#get("/v1/keys", { label: label ?? "", group }, signal);
-    const keys = keysIn(reply, group);
+    const keys = keysIn(reply, this.curve, group);
     if (keys.length === 0 && ["", String(label)].includes(reply.text("unknown_label"))) throw failure("unknown_key", `no key has the label ${JSON.stringify(label)}`, "label");
     return labelled(keys, [label])[0];
   }
@@ -153,8 +158,9 @@ export class Client {
   async derivedKey(key: string, path: string, { signal }: Options = {}): Promise<string> {
     // The gateway refuses a path that versions of Unicode normalize differently.
     const reply = await this.#get(`/v1/keys/${keyBytes(key).toString("hex")}`, { path }, signal);
+    checkCurve(reply, this.curve);
     const child = reply.text("id");
-    if (child !== derive(key, path)) throw failure("bad_reply", "the gateway derived another key");
+    if (child !== derive(key, path, this.curve)) throw failure("bad_reply", "the gateway derived another key");
     if (reply.flag("disabled")) throw failure("denied", "this key is disabled, so hand its address to nobody");
     return child;
   }
@@ -164,7 +170,7 @@ export class Client {
   }
 
   async #ask<Result>(path: string, given: Job, read: (reply: Reply, job: Taken) => Result, { signal }: Options): Promise<Result> {
-    const job = take(given);
+    const job = take(given, this.curve);
     if (job instanceof OncesigError) throw job;
     const body = encode(job, await this.#jobSpace({ signal }));
     return this.#gateways.call({ path, job: job.job, prepare: () => ({ body, read: (reply) => read(reply, job) }), signal });
@@ -201,11 +207,11 @@ function queryOf(query: Record<string, string | undefined>): string {
 }
 
 // A job whose signature could not be checked is not sent.
-function take({ job, key, path, message }: Job): Taken | OncesigError {
+function take({ job, key, path, message }: Job, curve: Curve): Taken | OncesigError {
   if (!isUint8Array(message)) throw new TypeError("a message must be a Uint8Array or a Buffer");
   if (typeof job !== "string") return failure("invalid", "a job's name must be a string", "job");
   if (path !== undefined && typeof path !== "string") return failure("invalid", "a path must be a string", "path");
-  return orError(() => ({ job, key: keyBytes(key).toString("hex"), path, message: new Uint8Array(message) }));
+  return orError(() => ({ job, key: keyBytes(key).toString("hex"), path, curve, message: new Uint8Array(message) }));
 }
 
 function orError<Result>(make: () => Result): Result | OncesigError {
@@ -259,8 +265,8 @@ function checkSubject(reply: Reply, { job, key }: Taken) {
 function signatureIn(reply: Reply, job: Taken): Uint8Array {
   checkSubject(reply, job);
   const signature = new Uint8Array(Buffer.from(reply.text("signature"), "base64"));
-  if (!verify(job.path === undefined ? job.key : derive(job.key, job.path), job.message, signature)) {
-    throw failure("bad_reply", `the signature of job ${JSON.stringify(job.job)} does not verify`);
+  if (!verify(job.path === undefined ? job.key : derive(job.key, job.path, job.curve), job.message, signature, job.curve)) {
+    throw failure("bad_reply", `the signature of job ${JSON.stringify(job.job)} does not verify on ${job.curve}`);
   }
   return signature;
 }
@@ -273,7 +279,14 @@ function cancellationIn(reply: Reply, job: Taken): Cancellation {
   throw failure("bad_reply", `a cancel had the outcome ${JSON.stringify(outcome)}`);
 }
 
-function keysIn(reply: Reply, group?: string): Key[] {
+// A key of the other curve would be taken for an address that nobody can spend from.
+function checkCurve(key: Reply, curve: Curve) {
+  const theirs = key.text("curve") || "ed25519";
+  if (theirs !== curve) throw failure("invalid", `the cluster's keys are on ${theirs}, and this client is set for ${curve}`, "curve");
+}
+
+function keysIn(reply: Reply, curve: Curve, group?: string): Key[] {
+  for (const key of reply.list("keys")) checkCurve(key, curve);
   const keys = reply.list("keys").map((key) => ({ id: key.text("id"), label: key.text("label"), group: key.text("group"), disabled: key.flag("disabled") }));
   if (group !== undefined && !keys.every((key) => sameName(key.group, group))) throw failure("bad_reply", "the reply has another group's keys");
   return keys;

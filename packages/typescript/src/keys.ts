@@ -2,6 +2,7 @@ import { createHash, createPublicKey, verify as verifyEd25519 } from "node:crypt
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { failure } from "./errors.js";
+import { deriveTaproot, verifyTaproot } from "./taproot.js";
 import { classes } from "./unicode.js";
 
 // A character's class is "x" if Unicode 15.0 lacks it. Otherwise it is how many marks
@@ -26,7 +27,10 @@ export function normalize(text: string): string {
   return done + known.normalize("NFC");
 }
 
-/** A key's ID is its Ed25519 public key. */
+/** What a cluster's keys lie on. Bitcoin's is secp256k1. */
+export type Curve = "ed25519" | "secp256k1";
+
+/** A key's ID is its public key. */
 export function keyBytes(key: string): Buffer {
   if (!/^[0-9a-f]{64}$/i.test(key)) throw failure("invalid", "a key's ID is 64 hex digits; findKey gives it for a label", "key");
   return Buffer.from(key, "hex");
@@ -38,7 +42,8 @@ export function pathBytes(path: string): Buffer {
   return Buffer.concat([Buffer.of(text.length), text]);
 }
 
-export function derive(parent: string, path: string): string {
+export function derive(parent: string, path: string, curve: Curve = "ed25519"): string {
+  if (curve === "secp256k1") return deriveTaproot(keyBytes(parent), path);
   const { Point } = ed25519;
   const hash = createHash("sha512").update("oncesig child key v1").update(keyBytes(parent)).update(pathBytes(path)).digest();
   const tweak = Point.Fn.create(bytesToNumberLE(hash));
@@ -46,7 +51,8 @@ export function derive(parent: string, path: string): string {
 }
 
 /** Reports whether a signature is valid under a public key in hex. */
-export function verify(publicKey: string, message: Uint8Array, signature: Uint8Array): boolean {
+export function verify(publicKey: string, message: Uint8Array, signature: Uint8Array, curve: Curve = "ed25519"): boolean {
+  if (curve === "secp256k1") return verifyTaproot(keyBytes(publicKey), message, signature);
   const x = keyBytes(publicKey).toString("base64url");
   return verifyEd25519(null, message, createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x } }), signature);
 }

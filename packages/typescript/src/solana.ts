@@ -1,6 +1,7 @@
 import { createHash } from "node:crypto";
 import * as kit from "@solana/kit";
 import type { Client, Job } from "./client.js";
+import { failure } from "./errors.js";
 import { keyBytes, pathBytes } from "./keys.js";
 
 export type SolanaSigner = kit.TransactionPartialSigner & kit.MessagePartialSigner;
@@ -17,6 +18,7 @@ export function solanaJob(key: string, message: kit.ReadonlyUint8Array, path?: s
  * message the same signature, so a transaction keeps its ID however often it is signed.
  */
 export async function createSolanaSigner(client: Client, key: string, path?: string): Promise<SolanaSigner> {
+  if (client.curve !== "ed25519") throw failure("invalid", "Solana's keys are on ed25519", "curve");
   const publicKey = path === undefined ? key : await client.derivedKey(key, path);
   const address = kit.getAddressDecoder().decode(keyBytes(publicKey));
 
