@@ -30,6 +30,7 @@ bench: build
 
 attack: build
 	bin/oncesig-harness attack
+	bin/oncesig-harness attack --binding bip445
 
 # It follows docs/operate/install.md, docs/operate/access.md and docs/operate/moving-keys.md under separate users, so it needs root.
 succession: build

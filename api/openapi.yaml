@@ -1,7 +1,7 @@
 # Code generated from the schema by `make generate`. DO NOT EDIT.
 openapi: 3.0.3
 info:
-  description: Threshold Ed25519 signing that never reuses a nonce.
+  description: Threshold Ed25519 or BIP 340 signing that never reuses a nonce.
   title: oncesig
   version: v1
 servers:
@@ -973,7 +973,7 @@ components:
         request_id:
           type: string
         signature:
-          description: 64 bytes of plain Ed25519 (RFC 8032).
+          description: 64 bytes of plain Ed25519 (RFC 8032), or of BIP 340.
           format: byte
           type: string
         stamp:

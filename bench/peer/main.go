@@ -16,7 +16,9 @@ import (
 	"time"
 
 	"github.com/jeremyhahn/go-frost/pkg/frost"
+	"github.com/jeremyhahn/go-frost/pkg/frost/ciphersuite"
 	"github.com/jeremyhahn/go-frost/pkg/frost/ciphersuite/ed25519_sha512"
+	"github.com/jeremyhahn/go-frost/pkg/frost/ciphersuite/secp256k1_sha256"
 	"github.com/jeremyhahn/go-frost/pkg/frost/service"
 )
 
@@ -28,14 +30,18 @@ const (
 
 func main() {
 	turns := flag.Int("turns", 50, fmt.Sprintf("how many times to make %d signatures", signaturesPerTurn))
+	secp := flag.Bool("secp256k1", false, "use the suite of RFC 9591 for that curve, which is not BIP 340's and has no tweaks")
 	flag.Parse()
-	if err := run(max(*turns, 1)); err != nil {
+	if err := run(max(*turns, 1), *secp); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func run(turns int) error {
-	suite := ed25519_sha512.New()
+func run(turns int, secp bool) error {
+	var suite ciphersuite.Ciphersuite = ed25519_sha512.New()
+	if secp {
+		suite = secp256k1_sha256.New()
+	}
 	signer := service.NewFrostService(suite)
 	config := frost.Configuration{MinSigners: 4, MaxSigners: 7, Group: suite.Group()}
 	packages, key, err := signer.GenerateKeys(config, []frost.Identifier{1, 2, 3, 4, 5, 6, 7})
@@ -49,6 +55,10 @@ func run(turns int) error {
 	}
 	public, message := ed25519.PublicKey(key.Bytes()), make([]byte, 32)
 	var signature []byte
+	if secp { // V is still Ed25519's
+		private := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+		public, signature = ed25519.PublicKey(private[ed25519.SeedSize:]), ed25519.Sign(private, message)
+	}
 	verify := func() error {
 		if !ed25519.Verify(public, message, signature) {
 			return errors.New("the peer made an invalid signature")
@@ -59,6 +69,9 @@ func run(turns int) error {
 		made, err := signer.Sign(four, message)
 		if err != nil {
 			return err
+		}
+		if secp {
+			return signer.Verify(message, made, key)
 		}
 		signature = append(made.R.Bytes(), made.Z.Bytes()...)
 		return verify()

@@ -32,6 +32,7 @@ func campaignStages(b *builds) ([][]*job, error) {
 		keySeedsJob(b.release),
 		jobRaceJob(b.release),
 		stormsJob(fmt.Sprint("storms from seed ", firstSeed), firstSeed, freshSeeds),
+		stormsJob(fmt.Sprint("storms with bip445 from seed ", firstSeed), firstSeed, stormSeeds, "-binding", "bip445"),
 	}
 	return [][]*job{slices.Concat(shared, safety, fuzzJobs(b.release)), openBugJobs("campaign", 8), timedJobs()}, nil
 }

@@ -81,12 +81,14 @@ func gateStages(b *builds) ([][]*job, error) {
 			}
 		}
 	}
-	return [][]*job{slices.Concat(staticJobs(), drillJobs(), breaks, long, short, openBugJobs("gate", 3), timing, []*job{stormsJob("storms", 1, stormSeeds)})}, nil
+	return [][]*job{slices.Concat(staticJobs(), drillJobs(), breaks, long, short, openBugJobs("gate", 3), timing, []*job{
+		stormsJob("storms with bip445", 1, stormSeeds/20, "-binding", "bip445"), stormsJob("storms", 1, stormSeeds),
+	})}, nil
 }
 
 // stormsJob belongs last, since it can keep every core busy until its end.
-func stormsJob(name string, first uint64, count int) *job {
-	return &job{name: name, cores: 16, threads: runtime.NumCPU(), commands: shell(fmt.Sprint("bin/simulate -seed ", first, " -count ", count))}
+func stormsJob(name string, first uint64, count int, flags ...string) *job {
+	return &job{name: name, cores: 16, threads: runtime.NumCPU(), commands: shell(fmt.Sprint("bin/simulate -seed ", first, " -count ", count, " ", strings.Join(flags, " ")))}
 }
 
 func isLong(j *job) bool {
@@ -127,6 +129,8 @@ func drillJobs() []*job {
 	}
 	jobs = append(jobs,
 		drill("workload ci", 4, "bin/oncesig-harness run workloads/ci.json"),
+		drill("workload ci with bip445", 4, "bin/oncesig-harness run workloads/ci.json --binding bip445 --path '0/*/tr'"),
+		drill("attack with bip445", 2, "bin/oncesig-harness attack --binding bip445"),
 		onDisk(drill("make succession", 2, "make --assume-old build succession")),
 		onDisk(drill("install", 2, "scripts/check-install.sh")),
 		onDisk(drill("make demo", 2, "make --assume-old build demo")),

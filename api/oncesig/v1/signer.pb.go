@@ -298,7 +298,7 @@ func (x *SignRequest) GetJobSpace() string {
 type SignResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// 64 bytes of plain Ed25519 (RFC 8032).
+	// 64 bytes of plain Ed25519 (RFC 8032), or of BIP 340.
 	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The stamp for new request IDs, or empty while none is open.
 	Stamp string `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`

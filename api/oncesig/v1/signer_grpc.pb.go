@@ -8,6 +8,7 @@ package oncesigv1
 
 import (
 	context "context"
+
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -46,7 +47,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Threshold Ed25519 signing that never reuses a nonce.
+// Threshold Ed25519 or BIP 340 signing that never reuses a nonce.
 //
 // Every call but GetCoordinator needs an Authorization header. A refused call
 // gets a Refusal: as the body of a non-200 reply over HTTP, and in the details
@@ -318,7 +319,7 @@ func (c *signerClient) GetSignedState(ctx context.Context, in *GetSignedStateReq
 // All implementations must embed UnimplementedSignerServer
 // for forward compatibility.
 //
-// Threshold Ed25519 signing that never reuses a nonce.
+// Threshold Ed25519 or BIP 340 signing that never reuses a nonce.
 //
 // Every call but GetCoordinator needs an Authorization header. A refused call
 // gets a Refusal: as the body of a non-200 reply over HTTP, and in the details
