@@ -39,13 +39,7 @@ func (c *Curve) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// binding is one that derives and verifies as the curve's all do.
-func (c Curve) binding() frost.Binding {
-	if c == Secp256k1 {
-		return frost.BIP445
-	}
-	return frost.FROST3
-}
+func (c Curve) binding() frost.Binding { return frost.On(ec.Curve(c)) }
 
 func (c Curve) refuse(theirs Curve) error {
 	return fmt.Errorf("%w: the cluster's keys are on %v, and this client is set for %v", ErrWrongCurve, theirs, c)

@@ -76,6 +76,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Take no empty disk for a new cluster, and restore only what was confirmed](empty-disks.md)
 - [A request names a parent key and a path](derived-keys.md)
 - [Fix the Unicode version of paths](derived-keys.md#unicode-versions)
+- [Taproot: one FROST for two curves, on arithmetic of our own](taproot.md)
 - [A successor is a plain new cluster](succession.md)
 - [Each guard of a revision or succession takes a quorum's word, and a stale successor is refused](whose-word.md)
 - [A successor obeys what its predecessor revokes](revocations-across-epochs.md)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
@@ -86,16 +87,21 @@ func TestWhatIsNotForBitcoinIsRefusedByName(t *testing.T) {
 	c.awaitOutput(false, "has an address", 1, "keys", "show", "key-1", "--path", "0/5", "--network", "mainnet")
 	c.awaitOutput(false, "keys are on secp256k1", 1, "keys", "list", "--curve", "ed25519")
 
-	other, err := client.New(client.Config{Coordinators: []string{c.Coordinators[0].URL()}, Access: client.Access{Token: c.Token}, Timeout: testcluster.Patience})
+	other, err := client.New(client.Config{Coordinators: []string{c.Coordinators[0].URL()}, Access: client.Access{Token: c.Token}, Timeout: time.Second})
 	c.Must(err)
 	defer other.Close()
-	_, listing := other.FindKey(ctx, "", "key-1")
-	_, signing := other.Sign(ctx, c.newID(other), key, []byte("pay"))
-	_, adapting := c.api.Signer(key).Sign(nil, []byte("pay"), nil)
-	for _, err := range []error{listing, signing, adapting} {
-		if !errors.Is(err, client.ErrWrongCurve) {
-			t.Errorf("a client for Ed25519 got %v", err)
-		}
+	for name, call := range map[string]func() (any, error){
+		"a listing":     func() (any, error) { return other.FindKey(ctx, "", "key-1") },
+		"a signature":   func() (any, error) { return other.Sign(ctx, c.newID(c.api), key, []byte("pay")) },
+		"a job":         func() (any, error) { return other.GatewayJobs("").Sign(ctx, client.Job{ID: "job", Key: key}) },
+		"crypto.Signer": func() (any, error) { return c.api.Signer(key).Sign(nil, []byte("pay"), nil) },
+	} {
+		c.Await(func() error {
+			if _, err := call(); !errors.Is(err, client.ErrWrongCurve) {
+				return fmt.Errorf("%s for Ed25519 gives %v", name, err) //nolint:errorlint // may be nil
+			}
+			return nil
+		})
 	}
 }
 
@@ -151,6 +157,8 @@ func TestStoppingABitcoinKeyStopsAllBeneathIt(t *testing.T) {
 func TestBitcoinKeysOutlastLostDisksAndASuccession(t *testing.T) {
 	c, dir := start(t, testcluster.Options{Plan: forBitcoin}).separate(), filepath.Join(t.TempDir(), "backup")
 	c.backup("export", c.Party(1), dir, "3 keys in")
+	stranger := &cluster{Cluster: testcluster.Open(t, t.TempDir(), dev.Plan{Threshold: 2, Parties: 3}), t: t}
+	stranger.backup("verify", stranger.Party(1), dir, "whose keys are on secp256k1")
 	for _, p := range c.Parties {
 		c.Wipe(p)
 	}

@@ -38,6 +38,14 @@ func (b Binding) Curve() ec.Curve {
 	return ec.Ed25519
 }
 
+// On returns a binding for a curve. All of one curve's derive and verify alike.
+func On(c ec.Curve) Binding {
+	if c == ec.Secp256k1 {
+		return BIP445
+	}
+	return FROST3
+}
+
 // Reasons for refusing an input.
 var (
 	ErrBinding  = errors.New("unknown binding")

@@ -5,10 +5,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -22,6 +24,9 @@ const (
 	indexVersion      = 4 // adds packs
 	maxEnvelope       = 256 << 20
 )
+
+// magics begin the files of each curve's clusters, so that a refusal can name the curve.
+var magics = []string{ec.Ed25519: magic, ec.Secp256k1: "oncesig bip445"}
 
 // Reasons why a file of a backup does not open.
 var (
@@ -66,7 +71,7 @@ func versionOf(name string) int {
 
 // enclose encrypts the contents of the file with the given name.
 func enclose(m *manifest.Manifest, name string, version int, plain []byte) ([]byte, error) {
-	e := &envelope{magic: [len(magic)]byte([]byte(magic)), version: version, cluster: m.Cluster().ID}
+	e := &envelope{magic: [len(magic)]byte([]byte(magics[m.Binding.Curve()])), version: version, cluster: m.Cluster().ID}
 	var key seal.Key
 	rand.Read(key[:])
 	for _, card := range m.Parties {
@@ -89,13 +94,13 @@ func enclose(m *manifest.Manifest, name string, version int, plain []byte) ([]by
 func disclose(self *secret.Party, name string, file []byte) (_ []byte, version int, _ error) {
 	var e envelope
 	err := codec.Decode(file, e.fields)
-	switch {
-	case string(e.magic[:]) == magic && e.version > versionOf(name):
+	switch curve := slices.Index(magics, string(e.magic[:])); {
+	case curve >= 0 && e.version > versionOf(name):
 		return nil, 0, ErrVersion
-	case err != nil || len(e.keys) < int(self.Number):
+	case err != nil || curve < 0 || len(e.keys) < int(self.Number):
 		return nil, 0, ErrDamaged
 	case e.cluster != self.Cluster():
-		return nil, 0, ErrCluster
+		return nil, 0, fmt.Errorf("%w, whose keys are on %v", ErrCluster, ec.Curve(curve))
 	}
 	private, err := hpke.NewDHKEMPrivateKey(self.Encryption())
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/testing/harness/load"
 	"keelway.example/oncesig/internal/testing/harness/solver"
@@ -146,9 +147,5 @@ func (s *Steady) Replay(about int) (failures []error) {
 }
 
 func (s *Steady) valid(r *request) bool {
-	binding := frost.FROST3
-	if s.Clients[0].Curve() == client.Secp256k1 {
-		binding = frost.BIP445
-	}
-	return solver.Verify(binding, ident.Key(r.key), "", []byte(r.id), r.signature)
+	return solver.Verify(frost.On(ec.Curve(s.Clients[0].Curve())), ident.Key(r.key), "", []byte(r.id), r.signature)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -71,19 +72,21 @@ func unchecked(err error) error {
 // keyFlags name keys for an operator: by ID or label, and perhaps their children.
 type keyFlags struct {
 	*operatorLink
-	group string
-	path  *command.PathFlag
+	group    string
+	path     *command.PathFlag
+	manifest func() (*manifest.Manifest, error)
 }
 
 func addKeyFlags(cmd *cobra.Command) *keyFlags {
 	f := &keyFlags{operatorLink: addOperatorLink(cmd), path: command.AddPathFlag(cmd)}
+	f.manifest = sync.OnceValues(func() (*manifest.Manifest, error) { return manifest.Load(cmd.Flag("manifest").Value.String()) })
 	cmd.Flags().StringVar(&f.group, "group", client.DefaultGroup, "where to look for a label")
 	return f
 }
 
 // resolve needs no cluster for an ID that is listed.
 func (f *keyFlags) resolve(arg string, listed func(ident.Key) bool) (ident.Key, error) {
-	m, err := manifest.Load(f.cmd.Flag("manifest").Value.String())
+	m, err := f.manifest()
 	if err == nil {
 		err = m.Binding.CheckPath(f.path.String())
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/ops/cli/command"
 )
@@ -53,7 +54,7 @@ func newVerifyCmd() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("--key: %w", err)
 		}
-		binding := map[client.Curve]frost.Binding{client.Ed25519: frost.FROST3, client.Secp256k1: frost.BIP445}[result.Curve]
+		binding := frost.On(ec.Curve(result.Curve))
 		if err := binding.CheckPath(path.String()); err != nil {
 			return fmt.Errorf("--path: %w", err)
 		}
