@@ -1,7 +1,8 @@
 import { isUint8Array } from "node:util/types";
 import { BadReply, failure, Invalid, OncesigError, Retry, WrongJobSpace } from "./errors.js";
+import { type Company, Gatherer } from "./gather.js";
 import { Gateways, until } from "./gateways.js";
-import { type Curve, derive, keyBytes, normalize, verify } from "./keys.js";
+import { type Curve, derive, keyBytes, normalize, verify, verifyAside } from "./keys.js";
 import type { Reply } from "./reply.js";
 
 export interface Settings {
@@ -52,7 +53,13 @@ export interface KeyOptions extends Options {
 /** A copy of a job as it was at its call, which the caller cannot change. */
 type Taken = Readonly<Job & { curve: Curve }>;
 
-type Results = Map<Taken, Uint8Array | OncesigError>;
+type Outcome = Uint8Array | OncesigError;
+
+/** The final answers of some jobs. */
+interface Results {
+  has(job: Taken): boolean;
+  set(job: Taken, outcome: Promise<Outcome>): unknown;
+}
 
 // The API's limits, with room for the rest of a body.
 const batchJobs = 1024;
@@ -66,6 +73,7 @@ const [quickPage, slowPage] = [500, 2000];
 export class Client {
   readonly curve: Curve;
   readonly #gateways: Gateways;
+  readonly #gatherer = new Gatherer<Taken, Outcome>((jobs, company) => this.#signTogether(jobs, company));
   #space: Promise<string> | undefined;
 
   constructor({ urls = [], token = "", jobSpace, curve = "ed25519", timeout = 30_000, hedgeAfter = 120 }: Settings) {
@@ -77,8 +85,9 @@ export class Client {
   }
 
   /** Returns the job's signature, and makes it if there is none yet. */
-  sign(job: Job, options: Options = {}): Promise<Uint8Array> {
-    return this.#ask("/v1/sign", job, signatureIn, options);
+  async sign(given: Job, options: Options = {}): Promise<Uint8Array> {
+    const job = orThrow(take(given, this.curve));
+    return orThrow(await this.#gatherer.call(job, () => this.#ask("/v1/sign", job, signatureIn, options), options.signal));
   }
 
   /** Returns the job's signature, or throws `NotFound`, or an error that is `unfinished`. It never signs. */
@@ -94,26 +103,16 @@ export class Client {
   /** Signs any number of jobs. It returns each one's signature or error, in order. */
   async signBatch(jobs: readonly Job[], options: Options = {}): Promise<(Uint8Array | OncesigError)[]> {
     const taken = jobs.map((job) => take(job, this.curve));
-    const results: Results = new Map();
+    const results = new Map<Taken, Promise<Outcome>>();
     let unfinished = failure("retry", "the job has no answer");
     try {
       const space = await this.#jobSpace(options);
-      for (const batch of batches(taken, space)) {
-        const prepare = () => {
-          const open = batch.filter((job) => !results.has(job));
-          return { body: { requests: open.map((job) => encode(job, space)) }, read: (reply: Reply) => record(reply, open, results) };
-        };
-        await this.#gateways.call({ path: "/v1/sign/batch", prepare, signal: options.signal }).catch((error: unknown) => {
-          // A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
-          if (!(error instanceof Invalid || error instanceof BadReply)) throw error;
-          for (const job of batch) results.set(job, results.get(job) ?? error);
-        });
-      }
+      for (const batch of batches(taken, space)) await this.#signAll(batch, space, results, options.signal);
     } catch (error) {
       if (!(error instanceof OncesigError)) throw error;
       unfinished = error;
     }
-    return taken.map((job) => (job instanceof OncesigError ? job : (results.get(job) ?? unfinished)));
+    return Promise.all(taken.map(async (job) => (job instanceof OncesigError ? job : (results.get(job) ?? unfinished))));
   }
 
   /** Returns a key for each label, and makes those that do not exist. Making one needs every party. */
@@ -165,13 +164,34 @@ export class Client {
     return child;
   }
 
+  async #signAll(batch: Taken[], space: string, results: Results, signal?: AbortSignal) {
+    const prepare = () => {
+      const open = batch.filter((job) => !results.has(job));
+      return { body: { requests: open.map((job) => encode(job, space)) }, read: (reply: Reply) => record(reply, open, results) };
+    };
+    await this.#gateways.call({ path: "/v1/sign/batch", prepare, signal }).catch((error: unknown) => {
+      // A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
+      if (!isMalformed(error)) throw error;
+      for (const job of batch) if (!results.has(job)) results.set(job, Promise.resolve(error));
+    });
+  }
+
+  async #signTogether(jobs: Taken[], company: Company<Taken, Outcome>) {
+    // What is malformed may be another caller's job, so each then gets the answer to a call of its own.
+    const results: Results = { has: (job) => company.has(job), set: (job, outcome) => company.set(job, outcome.then((known) => (isMalformed(known) ? undefined : known))) };
+    const fail = (some: Taken[]) => (error: unknown) => {
+      if (error instanceof OncesigError) for (const job of some) company.set(job, error);
+    };
+    const space = await this.#jobSpace(company).catch(fail(jobs));
+    if (space) await Promise.all([...batches(jobs, space)].map((batch) => this.#signAll(batch, space, results, company.signal).catch(fail(batch))));
+  }
+
   #get(path: string, query: Record<string, string | undefined>, signal?: AbortSignal): Promise<Reply> {
     return this.#gateways.call({ path: path + queryOf(query), prepare: () => ({ read: (reply) => reply }), signal });
   }
 
   async #ask<Result>(path: string, given: Job, read: (reply: Reply, job: Taken) => Result, { signal }: Options): Promise<Result> {
-    const job = take(given, this.curve);
-    if (job instanceof OncesigError) throw job;
+    const job = orThrow(take(given, this.curve));
     const body = encode(job, await this.#jobSpace({ signal }));
     return this.#gateways.call({ path, job: job.job, prepare: () => ({ body, read: (reply) => read(reply, job) }), signal });
   }
@@ -223,6 +243,15 @@ function orError<Result>(make: () => Result): Result | OncesigError {
   }
 }
 
+function orThrow<Result>(result: Result | OncesigError): Result {
+  if (result instanceof OncesigError) throw result;
+  return result;
+}
+
+function isMalformed(error: unknown): error is OncesigError {
+  return error instanceof Invalid || error instanceof BadReply;
+}
+
 function encode({ job, key, path, message }: Taken, space: string): object {
   return { job, key, path, message_hex: Buffer.from(message).toString("hex"), job_space: space };
 }
@@ -251,9 +280,9 @@ function record(reply: Reply, sent: Taken[], results: Results) {
   let retry: Retry | undefined;
   for (const [i, job] of sent.entries()) {
     if (results.has(job)) continue;
-    const result = orError(() => answers[i].object("refusal").refusal(job.job) ?? signatureIn(answers[i], job));
+    const result = orError(() => answers[i].object("refusal").refusal(job.job) ?? claimIn(answers[i], job));
     if (result instanceof Retry || result instanceof WrongJobSpace) retry = result;
-    else results.set(job, result);
+    else results.set(job, result instanceof OncesigError ? Promise.resolve(result) : verifyAside(...result).then((valid) => (valid ? result[2] : forged(job))));
   }
   if (retry) throw retry;
 }
@@ -262,13 +291,19 @@ function checkSubject(reply: Reply, { job, key }: Taken) {
   if (reply.text("job") !== job || reply.text("key") !== key) throw failure("bad_reply", `the reply is not about job ${JSON.stringify(job)} and its key`);
 }
 
-function signatureIn(reply: Reply, job: Taken): Uint8Array {
+function claimIn(reply: Reply, job: Taken): Parameters<typeof verify> {
   checkSubject(reply, job);
-  const signature = new Uint8Array(Buffer.from(reply.text("signature"), "base64"));
-  if (!verify(job.path === undefined ? job.key : derive(job.key, job.path, job.curve), job.message, signature, job.curve)) {
-    throw failure("bad_reply", `the signature of job ${JSON.stringify(job.job)} does not verify on ${job.curve}`);
-  }
-  return signature;
+  return [job.path === undefined ? job.key : derive(job.key, job.path, job.curve), job.message, new Uint8Array(Buffer.from(reply.text("signature"), "base64")), job.curve];
+}
+
+function forged({ job, curve }: Taken): OncesigError {
+  return failure("bad_reply", `the signature of job ${JSON.stringify(job)} does not verify on ${curve}`);
+}
+
+function signatureIn(reply: Reply, job: Taken): Uint8Array {
+  const claim = claimIn(reply, job);
+  if (!verify(...claim)) throw forged(job);
+  return claim[2];
 }
 
 function cancellationIn(reply: Reply, job: Taken): Cancellation {
