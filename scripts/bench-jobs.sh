@@ -1,6 +1,7 @@
 #!/bin/bash
 # Runs a workload as jobs on a new PostgreSQL with a synchronous standby, and prints what each spent.
 # Usage: scripts/bench-jobs.sh WORKLOAD [FLAG...], with the flags of `oncesig-harness run`.
+#    or: scripts/bench-jobs.sh vault [FLAG...], with those of bench/vault.
 #
 #   STANDBY=no    has no standby.
 #   CHECKSUMS=no  makes the server without data_checksums, so that each job has a twin.
@@ -35,7 +36,8 @@ trap finish EXIT
 checksums=(--data-checksums)
 [ "${CHECKSUMS:-yes}" = yes ] || checksums=()
 owner "$bin/initdb" -D primary -A trust -U bench --no-sync "${checksums[@]}"
-printf '%s\n' "listen_addresses = ''" "unix_socket_directories = '$dir'" "shared_buffers = ${BUFFERS:-1GB}" "max_wal_size = 8GB" >>"$dir/primary/postgresql.conf"
+printf '%s\n' "listen_addresses = ''" "unix_socket_directories = '$dir'" "shared_buffers = ${BUFFERS:-1GB}" \
+	"min_wal_size = 2GB" "max_wal_size = 8GB" >>"$dir/primary/postgresql.conf"
 owner "$bin/pg_ctl" start -D primary -l primary.log
 address="host=$dir user=bench dbname=postgres"
 id=$("$oncesig" jobs init --postgres "$address" | grep -oE '[a-z2-7]{26}' | head -1)
@@ -57,7 +59,10 @@ if [ "${POOLER:-no}" = yes ]; then
 	owner /usr/sbin/pgbouncer -q -d pooler.ini
 	address+=" port=6432"
 fi
+# A server that has run for a while uses its log's files again. A new one stalls its commits to make each.
+for _ in $(seq "${SEGMENTS:-96}"); do ask "SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()"; done >/dev/null
 ask CHECKPOINT
+[ ! -e "$dir/standby" ] || { sleep 1 && PGPORT=5433 ask CHECKPOINT; }
 jobs="FROM oncesig_gateway_jobs WHERE namespace = 'dev' AND request_id <> '' AND written > now() - interval '1 day'"
 prune() {
 	until [ -n "$(ask "SELECT $jobs LIMIT 1" | tr '\n' y)" ]; do sleep 1; done
@@ -68,7 +73,11 @@ prune() {
 pruning=$!
 
 primary=$(ticks primary) standby=$(ticks standby) log=$(ask "SELECT pg_current_wal_lsn()") status=0
-"$harness" run "$@" --gateway "$address" || status=$?
+if [ "$1" = vault ]; then
+	go -C bench/vault run . "${@:2}" -postgres "$address" || status=$?
+else
+	"$harness" run "$@" --gateway "$address" || status=$?
+fi
 kill "$pruning" 2>/dev/null || true
 primary=$(($(ticks primary) - primary)) standby=$(($(ticks standby) - standby)) tick=$((1000000 / $(getconf CLK_TCK)))
 ask "SELECT format('postgres %s jobs, %s of them unsigned; for each, %s us of CPU, %s at the standby, and %s bytes of log', count(*),

@@ -17,6 +17,7 @@ import (
 var (
 	oncesigPath = flag.String("oncesig", "../../bin/oncesig", "the oncesig command")
 	vaultPath   = flag.String("vault", "vault", "the vault command, or nothing to time oncesig alone")
+	postgres    = flag.String("postgres", "", "the `ADDRESS` of an empty database for oncesig's jobs, in place of a file; its CPU is not counted")
 	port        = flag.Int("port", 18200, "the first of 200 free loopback ports")
 	keyCount    = flag.Int("keys", 10000, "keys, which are picked by Zipf's law")
 	duration    = flag.Duration("duration", 10*time.Second, "of each row")

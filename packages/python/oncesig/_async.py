@@ -6,6 +6,7 @@ from typing import Self, TypeVar
 from ._client import Cancellation, Client, Job, Key, _gathered, _take, _take_each
 from ._errors import OncesigError
 from ._gateways import start
+from ._keys import Curve
 
 T = TypeVar("T")
 
@@ -22,10 +23,12 @@ class AsyncClient:
         token: str,
         *,
         job_space: str | None = None,
+        curve: Curve = "ed25519",
         timeout: float = 30,
         hedge_after: float = 0.12,
     ) -> None:
-        self._client = Client(urls, token, job_space=job_space, timeout=timeout, hedge_after=hedge_after)
+        self._client = Client(urls, token, job_space=job_space, curve=curve, timeout=timeout, hedge_after=hedge_after)
+        self._curve = curve
         self._threads = asyncio.Semaphore(_MOST_THREADS)
 
     def close(self) -> None:
@@ -38,20 +41,20 @@ class AsyncClient:
         self.close()
 
     async def sign(self, job: Job) -> bytes:
-        job = _take(job)
+        job = _take(job, self._curve)
         with self._client._gatherer().call(job) as together:
             if together and (signature := _gathered(await asyncio.wrap_future(together), job)):
                 return signature
             return await self._run(functools.partial(self._client._sign_alone, job))
 
     async def lookup(self, job: Job) -> bytes:
-        return await self._run(functools.partial(self._client.lookup, _take(job)))
+        return await self._run(functools.partial(self._client.lookup, _take(job, self._curve)))
 
     async def cancel(self, job: Job) -> Cancellation:
-        return await self._run(functools.partial(self._client.cancel, _take(job)))
+        return await self._run(functools.partial(self._client.cancel, _take(job, self._curve)))
 
     async def sign_batch(self, jobs: Sequence[Job]) -> list[bytes | OncesigError]:
-        return await self._run(functools.partial(self._client._sign_taken, _take_each(jobs)))
+        return await self._run(functools.partial(self._client._sign_taken, _take_each(jobs, self._curve)))
 
     async def create_keys(self, labels: list[str], *, group: str | None = None) -> list[Key]:
         return await self._run(functools.partial(self._client.create_keys, labels[:], group=group))

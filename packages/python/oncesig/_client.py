@@ -16,7 +16,7 @@ from urllib.parse import urlencode
 from ._errors import BadReply, Invalid, OncesigError, Retry, WrongJobSpace, failure
 from ._gateways import Gateways, Try, start
 from ._gather import Company, Gatherer
-from ._keys import derive, key_bytes, normalize, verify
+from ._keys import Curve, derive, key_bytes, normalize, verify
 from ._reply import Reply
 
 T = TypeVar("T")
@@ -48,6 +48,13 @@ class Job:
 
 
 @dataclass(frozen=True)
+class _Taken(Job):
+    """A copy of a job as it was at its call."""
+
+    curve: Curve = "ed25519"
+
+
+@dataclass(frozen=True)
 class Cancellation:
     """How a cancelled job ended. "withdrawn" means that no signature was or will be given, though one may exist."""
 
@@ -70,7 +77,7 @@ class Client:
     Threads and forked processes may share one. `urls` is the gateways, as a list or with commas between. They must
     share one job store. Without `job_space`, no job is sent until every gateway has answered, and with the same one.
     A call goes on trying for `timeout` seconds, and waits at least `hedge_after` for one gateway before it asks the
-    next too.
+    next too. `curve` is that of the cluster's keys.
     """
 
     def __init__(
@@ -79,14 +86,19 @@ class Client:
         token: str,
         *,
         job_space: str | None = None,
+        curve: Curve = "ed25519",
         timeout: float = 30,
         hedge_after: float = 0.12,
     ) -> None:
+        if curve not in ("ed25519", "secp256k1"):
+            raise failure("invalid", 'the curve is "ed25519" or "secp256k1"', "curve")
+        verify("00" * 32, b"", bytes(64), curve)  # so that a missing library shows before anything is signed
+        self._curve = curve
         self._gateways = Gateways(urls.split(",") if isinstance(urls, str) else urls, token, timeout, hedge_after)
         if job_space is not None and not job_space:
             raise failure("invalid", "job_space is empty; give that of GET /v1/coordinator", "job_space")
         self._space = job_space
-        self._gatherers: dict[int, Gatherer[Job, Reply]] = {}
+        self._gatherers: dict[int, Gatherer[_Taken, Reply]] = {}
 
     def close(self) -> None:
         self._gateways.close()
@@ -99,7 +111,7 @@ class Client:
 
     def sign(self, job: Job) -> bytes:
         """Returns the job's signature, and makes it if there is none yet."""
-        job = _take(job)
+        job = _take(job, self._curve)
         with self._gatherer().call(job) as together:
             return _gathered(together.result() if together else None, job) or self._sign_alone(job)
 
@@ -113,7 +125,7 @@ class Client:
 
     def sign_batch(self, jobs: Sequence[Job]) -> list[bytes | OncesigError]:
         """Signs any number of jobs. It returns each one's signature or error, in order."""
-        return self._sign_taken(_take_each(jobs))
+        return self._sign_taken(_take_each(jobs, self._curve))
 
     def create_keys(self, labels: list[str], *, group: str | None = None) -> list[Key]:
         """Returns a key for each label, and makes those that do not exist. Making one needs every party."""
@@ -132,7 +144,7 @@ class Client:
         """Returns the key with a label, or raises UnknownKey."""
         # A label that is None must be refused, and not left out: that would list every key.
         reply = self._get("/v1/keys", label=label or "", group=group)
-        keys = _keys_in(reply, group)
+        keys = _keys_in(reply, group, self._curve)
         if not keys and reply.text("unknown_label") in ("", str(label)):
             raise failure("unknown_key", f"no key has the label {label!r}", "label")
         return _labelled(keys, [label])[0]
@@ -141,24 +153,25 @@ class Client:
         """Returns the public key, in hex, under which a key's jobs with this path verify. A disabled one is Denied."""
         # The gateway refuses a path that versions of Unicode normalize differently.
         reply = self._get(f"/v1/keys/{key_bytes(key).hex()}", path=path)
+        _check_curve(reply, self._curve)
         child = reply.text("id")
-        if child != derive(key, path):
+        if child != derive(key, path, self._curve):
             raise failure("bad_reply", "the gateway derived another key")
         if reply.flag("disabled"):
             raise failure("denied", "this key is disabled, so hand its address to nobody")
         return child
 
-    def _gatherer(self) -> Gatherer[Job, Reply]:
+    def _gatherer(self) -> Gatherer[_Taken, Reply]:
         """A forked process has its own, since no thread would send what its parent had gathered."""
         pid = os.getpid()
         return self._gatherers.get(pid) or self._gatherers.setdefault(pid, Gatherer(self._sign_together))
 
-    def _sign_alone(self, job: Job) -> bytes:
+    def _sign_alone(self, job: _Taken) -> bytes:
         return self._ask("/v1/sign", job, _signature_in)
 
-    def _sign_taken(self, jobs: list[Job | Invalid]) -> list[bytes | OncesigError]:
+    def _sign_taken(self, jobs: list[_Taken | Invalid]) -> list[bytes | OncesigError]:
         results: dict[int, bytes | OncesigError] = {i: job for i, job in enumerate(jobs) if isinstance(job, Invalid)}
-        sound = {i: job for i, job in enumerate(jobs) if isinstance(job, Job)}
+        sound = {i: job for i, job in enumerate(jobs) if isinstance(job, _Taken)}
 
         def end(i: int, outcome: Reply | OncesigError) -> None:
             try:
@@ -175,7 +188,7 @@ class Client:
             unfinished = error
         return [results.get(i, unfinished) for i in range(len(jobs))]
 
-    def _sign_all(self, batch: dict[int, Job], space: str, ended: _Ended, end: _End) -> None:
+    def _sign_all(self, batch: dict[int, _Taken], space: str, ended: _Ended, end: _End) -> None:
         try:
             self._gateways.call("/v1/sign/batch", functools.partial(_unanswered, batch, space, ended, end))
         except (Invalid, BadReply) as error:
@@ -184,12 +197,12 @@ class Client:
                 if not ended(i):
                     end(i, error)
 
-    def _sign_together(self, company: Company[Job, Reply]) -> None:
+    def _sign_together(self, company: Company[_Taken, Reply]) -> None:
         def end(i: int, outcome: Reply | OncesigError) -> None:
             # What is malformed may be another caller's job, so each then gets the answer to a call of its own.
             company.end(i, None if isinstance(outcome, Invalid | BadReply) else outcome)
 
-        def send(batch: dict[int, Job]) -> None:
+        def send(batch: dict[int, _Taken]) -> None:
             try:
                 self._sign_all(batch, space, company.ended, end)
             except OncesigError as error:
@@ -218,18 +231,19 @@ class Client:
             page = self._gateways.call("/v1/keys", prepare, page=True)
             if time.monotonic() - sent < _QUICK_PAGE:
                 limit = min(2 * limit, _KEYS_IN_CALL)
-            yield _keys_in(page, group)
+            yield _keys_in(page, group, self._curve)
             cursor = page.text("next")
 
     def _create(self, labels: list[str], group: str | None) -> list[Key]:
-        what = Try(_given(labels=labels, group=group), lambda reply: _labelled(_keys_in(reply, group), labels))
+        body = _given(labels=labels, group=group)
+        what = Try(body, lambda reply: _labelled(_keys_in(reply, group, self._curve), labels))
         return self._gateways.call("/v1/keys", lambda: what, slow=60)
 
     def _get(self, url: str, **query: object) -> Reply:
         return self._gateways.call(url + _query(**query), lambda: Try(None, lambda reply: reply))
 
-    def _ask(self, path: str, given: Job, read: Callable[[Reply, Job], T]) -> T:
-        job = _take(given)
+    def _ask(self, path: str, given: Job, read: Callable[[Reply, _Taken], T]) -> T:
+        job = _take(given, self._curve)
         body = _encode(job, self._job_space())
         return self._gateways.call(path, lambda: Try(body, lambda reply: read(reply, job), job.job))
 
@@ -262,31 +276,31 @@ def _given(**fields: object) -> dict[str, object]:
     return {name: value for name, value in fields.items() if value is not None}
 
 
-def _take(job: Job) -> Job:
+def _take(job: Job, curve: Curve) -> _Taken:
     """Returns a copy that the caller cannot change. A job whose signature could not be checked is not sent."""
     if not isinstance(job.job, str):
         raise failure("invalid", "a job's name must be a string", "job")
     if not isinstance(job.path, str | None):
         raise failure("invalid", "a path must be a string", "path")
-    return Job(job.job, key_bytes(job.key).hex(), bytes(memoryview(job.message)), job.path)
+    return _Taken(job.job, key_bytes(job.key).hex(), bytes(memoryview(job.message)), job.path, curve)
 
 
-def _take_each(jobs: Sequence[Job]) -> list[Job | Invalid]:
-    taken: list[Job | Invalid] = []
+def _take_each(jobs: Sequence[Job], curve: Curve) -> list[_Taken | Invalid]:
+    taken: list[_Taken | Invalid] = []
     for job in jobs:
         try:
-            taken.append(_take(job))
+            taken.append(_take(job, curve))
         except Invalid as error:
             taken.append(error)
     return taken
 
 
-def _encode(job: Job, space: str) -> dict[str, object]:
+def _encode(job: _Taken, space: str) -> dict[str, object]:
     return _given(job=job.job, key=job.key, path=job.path, message_hex=job.message.hex(), job_space=space)
 
 
-def _batches(jobs: dict[int, Job], space: str) -> Iterator[dict[int, Job]]:
-    batch: dict[int, Job] = {}
+def _batches(jobs: dict[int, _Taken], space: str) -> Iterator[dict[int, _Taken]]:
+    batch: dict[int, _Taken] = {}
     total = 0
     for i, job in jobs.items():
         size = len(json.dumps(_encode(job, space)))
@@ -300,7 +314,7 @@ def _batches(jobs: dict[int, Job], space: str) -> Iterator[dict[int, Job]]:
         yield batch
 
 
-def _unanswered(batch: dict[int, Job], space: str, ended: _Ended, end: _End) -> Try[None]:
+def _unanswered(batch: dict[int, _Taken], space: str, ended: _Ended, end: _End) -> Try[None]:
     """Makes a try for the jobs that have no final answer. Reading it raises if some still have none."""
     sent = [i for i in batch if not ended(i)]
     if not sent:
@@ -328,30 +342,31 @@ def _unanswered(batch: dict[int, Job], space: str, ended: _Ended, end: _End) -> 
     return Try({"requests": [_encode(batch[i], space) for i in sent]}, record)
 
 
-def _check_subject(reply: Reply, job: Job) -> None:
+def _check_subject(reply: Reply, job: _Taken) -> None:
     if (reply.text("job"), reply.text("key")) != (job.job, job.key):
         raise failure("bad_reply", f"the reply is not about job {job.job!r} and its key")
 
 
-def _signature_in(reply: Reply, job: Job) -> bytes:
+def _signature_in(reply: Reply, job: _Taken) -> bytes:
     _check_subject(reply, job)
     try:
         signature = base64.b64decode(reply.text("signature"))
     except ValueError:
         signature = b""
-    if not verify(job.key if job.path is None else derive(job.key, job.path), job.message, signature):
-        raise failure("bad_reply", f"the signature of job {job.job!r} does not verify")
+    signer = job.key if job.path is None else derive(job.key, job.path, job.curve)
+    if not verify(signer, job.message, signature, job.curve):
+        raise failure("bad_reply", f"the signature of job {job.job!r} does not verify on {job.curve}")
     return signature
 
 
-def _gathered(answer: Reply | None, job: Job) -> bytes | None:
+def _gathered(answer: Reply | None, job: _Taken) -> bytes | None:
     """Each caller verifies its own, since a thread that did it for all would give up the GIL at each."""
     with contextlib.suppress(BadReply):
         return _signature_in(answer, job) if answer else None
     return None
 
 
-def _cancellation_in(reply: Reply, job: Job) -> Cancellation:
+def _cancellation_in(reply: Reply, job: _Taken) -> Cancellation:
     _check_subject(reply, job)
     match reply.text("outcome"):
         case "signed":
@@ -364,7 +379,15 @@ def _cancellation_in(reply: Reply, job: Job) -> Cancellation:
             raise failure("bad_reply", f"a cancel had the outcome {reply.text('outcome')!r}")
 
 
-def _keys_in(reply: Reply, group: str | None) -> list[Key]:
+def _check_curve(key: Reply, curve: Curve) -> None:
+    """A key of the other curve would be taken for an address that nobody can spend from."""
+    if (theirs := key.text("curve") or "ed25519") != curve:
+        raise failure("invalid", f"the cluster's keys are on {theirs}, and this client is set for {curve}", "curve")
+
+
+def _keys_in(reply: Reply, group: str | None, curve: Curve) -> list[Key]:
+    for key in reply.parts("keys"):
+        _check_curve(key, curve)
     keys = [Key(k.text("id"), k.text("label"), k.text("group"), k.flag("disabled")) for k in reply.parts("keys")]
     if group is not None and not all(_same_name(key.group, group) for key in keys):
         raise failure("bad_reply", "the reply has another group's keys")
