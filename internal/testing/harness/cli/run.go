@@ -27,7 +27,7 @@ With several cells, a party's name in the workload stands for it in every cell.
 
 With --gateway, the sessions of each gateway share JSON batches, or with --api json make
 single calls. Jobs have random names. With jobs, no waiver of one_signature counts, and
-the database's CPU is not in cost_v.
+the database's CPU is not in cost_v. It stands at the site of c1, and must then ask no password.
 
 For millions of keys, give --reuse, and a later run with any workload makes only the
 keys that are lacking. Ten million take 70 GB. Past a million keys, the search for

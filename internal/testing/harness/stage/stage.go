@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -61,6 +62,7 @@ type Stage struct {
 	net         *links.Net
 	packets     *packets.Network // nil unless the workload needs packets
 	callerPaths []callerPath
+	relays      []io.Closer // to the database
 	spill       *os.File
 	originals   []*node
 	busy        sync.WaitGroup // operations on nodes
@@ -167,6 +169,10 @@ func (s *Stage) layOut() (err error) {
 			return err
 		}
 	}
+	databases, err := s.placeDatabase()
+	if err != nil {
+		return err
+	}
 	s.hosts, err = rig.LayOut(dir, dev.Plan{
 		Cells: s.cfg.Cells, Coordinators: cmp.Or(s.cfg.Coordinators, s.cfg.Cells*workload.Parties), Binding: s.cfg.Binding,
 		Jobs: s.cfg.Gateways.Jobs, Postgres: s.cfg.Gateways.Postgres,
@@ -175,6 +181,9 @@ func (s *Stage) layOut() (err error) {
 			if !s.cfg.Gateways.Wanted {
 				cfg.Client = ""
 				cfg.TokenFile = ""
+			}
+			if address, far := databases[NameOf(n.Peer)]; far {
+				cfg.Jobs.Postgres = address
 			}
 			cfg.Cell = new(ident.Cell(int(n.Peer.Coordinator-1) / workload.Parties % s.cfg.Cells))
 			cfg.TLSCert, cfg.TLSKey, cfg.Memory = cert, key, config.Size(cluster.CoordinatorMemory)<<20
@@ -347,6 +356,9 @@ type Outcome struct {
 func (s *Stage) Close() {
 	s.Stop()
 	s.spill.Close()
+	for _, listener := range s.relays {
+		listener.Close()
+	}
 	s.closePackets()
 }
 
