@@ -278,7 +278,8 @@ func (d *Driver) unsettled() bool {
 }
 
 func (d *Driver) play(ctx context.Context, s *stream) {
-	const most = 256 // orders under one hold of the lock
+	// Each hold of the lock may first wait for every reader that can run, and so takes all that is due, up to this.
+	const most = 1 << 15
 	var orders []order
 	for woke := -tick; s.next() != never && ctx.Err() == nil; {
 		now := d.now()
