@@ -88,6 +88,8 @@ type Config struct {
 	// Outside says that faults are not of the harness's making, so that a
 	// broken connection is taken for a killed coordinator.
 	Outside bool
+
+	teammates int // other drivers in this process
 }
 
 // The scheduler wakes at most once a tick. Requests that it sends late are
@@ -182,14 +184,15 @@ func (d *Driver) fit() error {
 	}
 	room := int(min(limit.Cur, math.MaxInt32))
 	rawconn.Reserve(room)
-	room -= min(otherFiles, room/2)
+	drivers := 1 + d.cfg.teammates
+	room = (room - min(otherFiles, room/2)) / drivers
 	sessions := map[workload.API]int{}
 	for i := range d.cfg.Workload.Streams {
 		spec := &d.cfg.Workload.Streams[i]
 		sessions[cmp.Or(spec.API, d.cfg.API)] += d.cfg.Part.sessions(spec)
 	}
 	if sessions[workload.SDK] > 0 {
-		sdks := max(1, min(room/len(sessions)/sdkConnections, maxSDKs))
+		sdks := max(1, min(room/len(sessions)/sdkConnections, maxSDKs/drivers))
 		d.crowd[workload.SDK], room = (sessions[workload.SDK]+sdks-1)/sdks, room-sdks*sdkConnections
 		delete(sessions, workload.SDK)
 	}

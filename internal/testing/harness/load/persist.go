@@ -10,7 +10,7 @@ import (
 )
 
 // Callers that persist follow docs/use/request-ids.md. They ask the next coordinator after a wait without an answer,
-// and at once after "retry". The wait doubles with each round of the coordinators, and repeats have a budget.
+// and at once after "retry". The wait follows their usual time, and doubles with each round of the coordinators, and repeats have a budget.
 const (
 	firstWait = 120 * time.Millisecond
 	// mostOwed is how many repeats for each session may have brought no signature, and each new call pays off a part of one.
@@ -20,6 +20,7 @@ const (
 // persistence is a stream's repeats. The methods in this file need the driver's lock.
 type persistence struct {
 	owed  float64
+	usual time.Duration // that a signature takes
 	waits orderHeap // the pick of each is how many repeats its request had made
 }
 
@@ -33,11 +34,13 @@ func (s *stream) persist(r *request, now time.Duration) {
 
 func (s *stream) await(r *request, now time.Duration) {
 	r.open++
-	heap.Push(&s.waits, order{due: now + firstWait<<(r.repeats/len(s.spec.Via)), request: r, pick: uint32(r.repeats)})
+	heap.Push(&s.waits, order{due: now + max(firstWait, s.usual*3/2)<<(r.repeats/len(s.spec.Via)), request: r, pick: uint32(r.repeats)})
 }
 
-func (s *stream) served(a *attempt) {
-	if a.repeat > 0 {
+// served notes a signature, which is not yet among its request's replies. A repeat is free if it brings the first.
+func (s *stream) served(a *attempt, at time.Duration) {
+	s.usual += (at - a.sent - s.usual) / 64
+	if a.repeat > 0 && len(a.request.replies) == 0 {
 		s.owed = max(s.owed-1, 0)
 	}
 }

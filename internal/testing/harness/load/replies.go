@@ -31,12 +31,12 @@ func (d *Driver) receive(l *line, answer *client.Answer, at time.Duration) {
 		d.timeAnswer(a, at)
 	}
 	if r := a.request; answer.Refusal == nil {
+		r.stream.served(a, at)
 		r.replies = append(r.replies, reply{from: a.target.Name.Number, retry: a.retry, message: a.message, signature: answer.Signature, arrived: at})
 		r.givenAgain = d.encore.begun
 		if a.paid {
 			d.moves = max(d.moves-1, 0)
 		}
-		r.stream.served(a)
 		a.noteTry(at, "")
 	} else {
 		r.refusal = answer.Refusal.Error()
