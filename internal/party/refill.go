@@ -1,11 +1,13 @@
 package party
 
 import (
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/lane"
 	"keelway.example/oncesig/internal/party/refill"
+	"keelway.example/oncesig/internal/peers/presence"
 )
 
 const (
@@ -86,6 +88,9 @@ func (p *Party) busy() bool {
 func (p *Party) congestion() time.Duration {
 	if !p.busy() {
 		return 0
+	}
+	if slices.ContainsFunc(p.links.All(), func(l *presence.Link) bool { return l.Beat.Crowded && l.Alive(p.host.Now()) }) {
+		return time.Second // its window keeps the queues short, but calls wait all the same
 	}
 	return max(p.spends.Delay(), p.links.Queue())
 }

@@ -46,6 +46,9 @@ type Entry[T any] struct {
 // behind has its newest served first: those can still be in time, and in order all would be late.
 // The zero value is empty.
 type Queue[T any] struct {
+	// Keep, unless zero, is the most calls in a line that has long not emptied. More could not be served in time.
+	Keep int
+
 	clients map[ident.Client]*client[T]
 	turns   []*client[T] // those with calls waiting
 	turn    int
@@ -180,10 +183,11 @@ func (q *Queue[T]) Shed(now, longest time.Duration, refuse func(T)) {
 	for _, c := range q.turns {
 		for _, l := range [...]*line[T]{&c.fresh, &c.repeats} {
 			wait := max(min(longest, timing.Burst), timing.OverloadWait)
-			if l.pushedAt-l.emptyAt > timing.Promise || now < l.shedUntil {
+			standing := l.pushedAt-l.emptyAt > timing.Standing
+			if standing || now < l.shedUntil {
 				wait = timing.OverloadWait
 			}
-			for len(l.entries) > 0 && now-l.entries[0].At > wait {
+			for len(l.entries) > 0 && (now-l.entries[0].At > wait || standing && q.Keep > 0 && len(l.entries) > q.Keep) {
 				refuse(q.take(l, 0).Call)
 				l.shedUntil, q.shedUntil = now+timing.Burst, now+timing.Burst
 			}

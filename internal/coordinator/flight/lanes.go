@@ -7,7 +7,6 @@ import (
 
 	"keelway.example/oncesig/internal/base/backoff"
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/coordinator/judge"
 	"keelway.example/oncesig/internal/coordinator/pick"
 	"keelway.example/oncesig/internal/coordinator/stamp"
@@ -171,12 +170,14 @@ func (d *Dispatcher) rateLanes() {
 			continue
 		}
 		before := l.Network
-		// A queue that stands on a full link passes for distance, and would then be let grow.
-		if l.Forecast = d.Judge.Forecast(l.links); d.picker.Surging(d.Host.Now()) && before > 0 {
+		// A queue that stands on a full link passes for distance, and would then be let grow. But it makes the trips uneven.
+		if l.Forecast = d.Judge.Forecast(l.links); before > 0 && !l.Even && d.flights.window.Pressed(d.Host.Now()) {
 			l.Network = min(l.Network, before)
-		} else if d.Calls.Level() >= admit.Crowded && !l.Rerouted {
-			l.Network = min(l.Network, max(before, timing.Promise/2))
 		}
+	}
+	d.flights.queue = 0
+	if l := d.quickestLane(d.Host.Now()); l != nil {
+		d.flights.queue = l.Queue
 	}
 }
 

@@ -15,7 +15,7 @@ type cell struct {
 	rate           int // of requests a second
 	network, extra time.Duration
 	stallAt, stall time.Duration
-	paced          bool // windows are told when calls have been left waiting, and are then paced
+	paced          bool // windows send no more than a lump at once while calls wait
 }
 
 type flight struct {
@@ -39,7 +39,7 @@ func (c cell) run(offered int, windows int) (signed []int, longest time.Duration
 		for ; len(flights) > 0 && flights[0].due <= now; flights = flights[1:] {
 			f := flights[0]
 			ws[f.owner].End(f.Batch)
-			ws[f.owner].Observe(f.Batch, now, f.due-f.SentAt-c.network-c.extra > timing.QueueTarget)
+			ws[f.owner].Observe(f.Batch, now, f.due-f.SentAt-c.network-c.extra > timing.QueueTarget/2)
 			if now >= length/2 {
 				signed[f.owner], longest = signed[f.owner]+f.Weight, max(longest, now-f.SentAt)
 			}
@@ -51,10 +51,9 @@ func (c cell) run(offered int, windows int) (signed []int, longest time.Duration
 			if now < time.Duration(i)*time.Second {
 				continue // latecomers
 			}
-			room := ws[i].Room()
+			room := ws[i].Room(now, Demand{Rate: float64(offered), Senders: windows})
 			if c.paced && waiting[i] > 0 {
-				ws[i].Crowded(now)
-				room = ws[i].Paced(now)
+				room = min(room, ws[i].Lump(tick))
 			}
 			waiting[i] = min(waiting[i]+offered/100, offered/20)
 			for waiting[i] > 0 && room > 0 {
@@ -112,65 +111,62 @@ func TestHedgesStopAtWhatAFailoverTakes(t *testing.T) {
 	}
 }
 
-func TestAFailoverHasRoomAfterAnOverload(t *testing.T) {
-	const now = 10 * time.Second
-	w := New()
-	stalled := w.Send(now, 20*ms, 2*first)
-	w.End(stalled)
-	w.Observe(stalled, now+300*ms, true)
-	shrunk := w.Size()
-	w.Reopen(now + time.Second)
-	w.Send(now+time.Second, 70*ms, first)
-	if shrunk > first || w.Room() < 3*first {
-		t.Errorf("it shrank to %d, and has room for %d beside the hedge", shrunk, w.Room())
-	}
+// answered sends a batch, and has it come back after a time.
+func answered(w *Window, now, took time.Duration, weight int) {
+	b := w.Send(now-took, 70*ms, weight)
+	w.End(b)
+	w.Observe(b, now, false)
 }
 
-func TestAStallOfTheOnlyLaneNeitherFillsNorShrinksTheWindow(t *testing.T) {
-	const now = 10 * time.Second
+// pressed is a window that a queue has shrunk by the time given.
+func pressed(now time.Duration) *Window {
 	w := New()
-	few := w.Send(now, 70*ms, first/2)
-	if w.Hold(now + ms); w.Room() < first {
-		t.Errorf("under a light load it left room for %d", w.Room())
+	for at := now - 300*ms; at <= now; at += timing.Spacing {
+		answered(&w, at, 300*ms, 300)
 	}
-	many := w.Send(now+2*ms, 70*ms, first)
-	size := w.Size()
-	if w.Hold(now + 100*ms); w.Room() != 0 {
-		t.Errorf("it left room for %d", w.Room())
-	}
-	for _, b := range []Batch{few, many} {
-		w.End(b)
-		w.Observe(b, now+300*ms, true)
-	}
-	if w.Room() != few.Weight+many.Weight {
-		t.Errorf("just after the stall it has room for %d", w.Room())
-	}
-	fresh := w.Send(now+400*ms, 70*ms, 1)
-	w.End(fresh)
-	if w.Observe(fresh, now+480*ms, false); w.Room() < size {
-		t.Errorf("long after it has room for %d of %d", w.Room(), size)
-	}
+	return &w
 }
 
-func TestAWindowThatEmptiesAtOnceIsFilledOverARound(t *testing.T) {
-	const network, round = 70 * ms, 130 * ms
+func TestOnlyAQueueThatDelaysEveryBatchShrinksTheWindow(t *testing.T) {
+	const now = 10 * time.Second
 	w := New()
-	now := 10 * time.Second
-	for range 50 {
-		b := w.Send(now, network, w.Room())
-		now += round
-		w.End(b)
-		w.Observe(b, now, false)
-	}
-	began := now
-	for ; w.Room() > 0 && now-began <= round; now += timing.Spacing {
-		weight := w.Paced(now)
-		if weight > w.Size()/4 {
-			t.Fatalf("it let %d of %d go at once", weight, w.Size())
+	answered(&w, now, 75*ms, 100)
+	before := w.Size()
+	for at := now; at < 2*now; at += 200 * ms { // a stall's batches come back together
+		for took := 400 * ms; took > 100*ms; took -= timing.Spacing {
+			answered(&w, at+ms, took, 100)
 		}
-		w.Send(now, network, weight)
+		answered(&w, at+100*ms, 75*ms, 100)
 	}
-	if took := now - began; took < round/2 || took > round {
-		t.Errorf("it took %v to fill", took)
+	if w.Size() != before || w.Pressed(2*now) {
+		t.Errorf("stalls took it from %d to %d", before, w.Size())
+	}
+	if w := pressed(now); w.Size() > 300 || !w.Pressed(now) {
+		t.Errorf("a queue left it at %d", w.Size())
+	}
+}
+
+func TestAFailoverHasRoomASecondAfterAnOverload(t *testing.T) {
+	const now = 10 * time.Second
+	w, demand := pressed(now), Demand{Rate: 1000, Senders: 4}
+	if during, after := w.Room(now, demand), w.Room(now+restsAfter+ms, demand); during > 300 || after < 1536 {
+		t.Errorf("it had room for %d, and then for %d", during, after)
+	}
+}
+
+func TestFewBatchesAreHedgedWhileAQueueIsWhyTheyAreLate(t *testing.T) {
+	const now = 10 * time.Second
+	w := pressed(now)
+	w.Hedged(Batch{Weight: 400}, now)
+	if w.MayHedge(now) || !w.MayHedge(now+restsAfter) {
+		t.Errorf("it may hedge: %t, and a second later %t", w.MayHedge(now), w.MayHedge(now+restsAfter))
+	}
+}
+
+func TestAHundredRestingWindowsAreNoMoreThanTheCellCanSignInTime(t *testing.T) {
+	w := New()
+	answered(&w, time.Second, 75*ms, 1)
+	if room := w.Room(time.Minute, Demand{Rate: 300, Senders: 100}); 100*room > 15000 || room < 2*Least {
+		t.Errorf("each has room for %d", room)
 	}
 }

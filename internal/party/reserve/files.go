@@ -205,23 +205,25 @@ func (r *Reserve) remove(chunks []*chunk) {
 	r.removeFiles(names)
 }
 
+// removeRest is how many times as long as a deletion took the next one waits. A lost reserve is
+// hundreds of megabytes, and is found to be lost just as parties return and cores are shortest.
+const removeRest = 15
+
+// removeFiles deletes the files one by one. One that cannot be is tried again after the others.
 func (r *Reserve) removeFiles(names []string) {
 	if len(names) == 0 {
 		return
 	}
-	disk := r.Disk
-	var left []string
-	var failure error
-	r.Host.Work(host.IO, func() {
-		for _, name := range names {
-			if err := disk.Remove(name); err != nil {
-				left, failure = append(left, name), err
-			}
+	disk, began := r.Disk, r.Host.Now()
+	var err error
+	r.Host.Work(host.IO, func() { err = disk.Remove(names[0]) }, func() {
+		left, rest := names[1:], min(removeRest*(r.Host.Now()-began), writePause)
+		if err != nil {
+			r.Host.Log().Warn("a spent file of the reserve cannot be deleted", "error", err)
+			left, rest = append(left, names[0]), writePause
 		}
-	}, func() {
-		if failure != nil {
-			r.Host.Log().Warn("a spent file of the reserve cannot be deleted", "error", failure)
-			r.Host.After(writePause, func() { r.removeFiles(left) })
+		if len(left) > 0 {
+			r.Host.After(rest, func() { r.removeFiles(left) })
 		}
 	})
 }

@@ -22,10 +22,10 @@ func TestARoundTripFollowsANewRouteAndNotAPauseOrAQueue(t *testing.T) {
 	} {
 		l := &Link{Beat: wire.Beat{Echo: 1}, RoundTrip: 20 * ms, sample: 20 * ms}
 		for _, sample := range c.samples {
-			l.measure(time.Minute, sample)
+			l.measure(sample)
 		}
-		if l.RoundTrip < c.atLeast || l.RoundTrip >= c.under || (l.Rerouted != 0) != c.rerouted {
-			t.Errorf("after %s the round trip is %v, and it was rerouted at %v", c.what, l.RoundTrip, l.Rerouted)
+		if l.RoundTrip < c.atLeast || l.RoundTrip >= c.under || (l.shortest[0] != 0) != c.rerouted {
+			t.Errorf("after %s the round trip is %v, and its distance begins at %v", c.what, l.RoundTrip, l.shortest[0])
 		}
 	}
 }

@@ -23,6 +23,8 @@ type Beat struct {
 	Ready bool
 	// Resting says that a coordinator has no call at stake, and so needs few beats.
 	Resting bool
+	// Crowded says that calls wait for room at a coordinator.
+	Crowded bool
 	// AsksAbout is the mark of an earlier run of the party, whose records its journal must have, or zero.
 	AsksAbout uint32
 	// Tallied is, from a coordinator, the mark of the party's tallies that it has.
@@ -77,6 +79,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Felt)
 	c.Bool(&m.Ready)
 	c.Bool(&m.Resting)
+	c.Bool(&m.Crowded)
 	codec.Uint(c, &m.AsksAbout)
 	codec.Uint(c, &m.Tallied)
 	c.Bool(&m.Leaving)

@@ -101,6 +101,9 @@ func (c *loadCase) judge(t *testing.T, seed uint64) {
 	} else if miss != nil {
 		t.Error(miss)
 	}
+	if c.refusedBy > 0 && l.slowestRefusal > c.refusedBy {
+		t.Errorf("a refusal took %v", l.slowestRefusal)
+	}
 	if !strings.Contains(l.commonestRefusal(), c.cause) {
 		t.Errorf("most refusals must name %q: %v", c.cause, l.refusals)
 	}

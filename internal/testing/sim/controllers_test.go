@@ -48,17 +48,19 @@ type loaded struct {
 	rate                    func(since time.Duration) float64
 	sendsLate               map[ident.Peer]time.Duration
 	overtaking              float64 // the share of requests that are sent again, elsewhere, within 30 ms
+	persistent              bool    // callers take a refused call to another coordinator, one for every ten new calls
+	mayRepeat               float64
 
-	start, judgedAt        time.Duration
-	refused                bool
-	homes                  []*process      // of the three groups of callers
-	sent                   []*service.Call // by the first group
-	offered, inTime, spent int
-	signedIn               [16]int // by second since the strike
-	repeats                repeater
-	slowest                time.Duration
-	resentAt               map[*service.Call]time.Duration
-	refusals               map[string]int
+	start, judgedAt         time.Duration
+	refused                 bool
+	homes                   []*process      // of the three groups of callers
+	sent                    []*service.Call // by the first group
+	offered, inTime, spent  int
+	signedIn                [16]int // by second since the strike
+	repeats                 repeater
+	slowest, slowestRefusal time.Duration
+	resentAt                map[*service.Call]time.Duration
+	refusals                map[string]int
 }
 
 type loadCase struct {
@@ -73,8 +75,9 @@ type loadCase struct {
 	inTime            float64
 	repeatsInTime     float64
 	capacity, settled int
-	cause             string  // that most refusals must name
-	tripsAllow        float64 // if its trips rule out its bar, which is a known bug, the share that must still be in time
+	refusedBy         time.Duration // if set, the longest that a refusal may take
+	cause             string        // that most refusals must name
+	tripsAllow        float64       // if its trips rule out its bar, which is a known bug, the share that must still be in time
 }
 
 func steadily(rate float64) func(time.Duration) float64 {
@@ -128,6 +131,13 @@ var loadCases = []loadCase{
 		l.rate = func(since time.Duration) float64 { return min(3, 0.4+0.8*since.Seconds()) * cellRate }
 	}},
 	{name: "flood", seconds: 3, capacity: 35000, cause: "overloaded", prepare: oneSite, strike: func(l *loaded) { l.rate = steadily(3 * cellRate) }},
+	{name: "threefold", seconds: 4, inTime: 0.9 / 3, capacity: 35000, refusedBy: promise, cause: "overloaded", strike: func(l *loaded) {
+		l.rate, l.persistent = steadily(3*cellRate), true
+	}},
+	{name: "after-threefold", seconds: 3, judgedFrom: 2 * time.Second, inTime: 0.99, strike: func(l *loaded) {
+		l.rate, l.persistent = steadily(3*cellRate), true
+		l.after(time.Second, func() { l.rate = steadily(0.8 * cellRate) })
+	}},
 	{name: "flood-one-weak", seconds: 4, capacity: 32500, settled: 1, strike: func(l *loaded) { l.rate, l.pairTime[4] = steadily(2*cellRate), 2*pairTime }},
 	{name: "unlike-machines", seconds: 5, capacity: 31000, settled: 1, strike: func(l *loaded) {
 		l.rate, l.pairTime[4], l.pairTime[7] = steadily(1.3*cellRate), pairTime*3/2, pairTime*3/2
@@ -190,6 +200,13 @@ func (l *loaded) Answer(c *service.Call) {
 	sent := time.Duration(c.Ref)
 	if l.slowest = max(l.slowest, l.now-max(sent, l.resentAt[c])); c.Refusal != nil {
 		l.refusals[c.Refusal.Message]++
+		l.slowestRefusal = max(l.slowestRefusal, l.now-max(sent, l.resentAt[c]))
+		if l.persistent && l.mayRepeat >= 1 {
+			again := *c
+			again.Refusal, l.resentAt[&again] = nil, l.now
+			l.mayRepeat--
+			l.after(0, func() { l.hand(pick(l.world, l.homes...), &again) })
+		}
 		return
 	}
 	if l.chance(l.retries) {
@@ -225,7 +242,7 @@ func (l *loaded) offer(via *process, n int) {
 			l.overtake(via, *c)
 		}
 	}
-	if l.now >= l.judgedAt {
+	if l.mayRepeat += float64(n) / 10; l.now >= l.judgedAt {
 		l.offered += n
 	}
 	if via == l.homes[0] {

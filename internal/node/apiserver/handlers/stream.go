@@ -392,7 +392,7 @@ func (s *stream) write() (sent bool, _ error) {
 	s.answered, s.due = nil, s.due || len(s.synced) > 0
 	s.mu.Unlock()
 	now := s.api.streams.news()
-	if s.due = s.beat.Swap(false) && s.owedCalls > 0 || s.due; len(s.ready)+len(s.rejected) == 0 && !s.due && now == s.told {
+	if s.due = s.beat.Swap(false) && s.owedCalls > 0 || s.due; len(s.ready)+len(s.rejected) == 0 && !s.due && !s.api.streams.differs(now, s.told) {
 		return false, nil
 	}
 	if !s.parcel.Home() {

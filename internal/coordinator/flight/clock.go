@@ -1,0 +1,84 @@
+package flight
+
+import (
+	"slices"
+	"time"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/host"
+	"keelway.example/oncesig/internal/peers/presence"
+)
+
+// This file is the batching clock. A request waits for company here, for the next beat. All coordinators' beats fall
+// together, streams are told when to send and are read just before one, and the parties commit a beat's batches as one.
+const (
+	// Batches are spaced in proportion to the load: not at all when idle, and by
+	// timing.Spacing from 3,200 requests a second. A full batch never waits.
+	spacingPerRate = 5 * time.Microsecond
+	minSpacing     = timing.Spacing / 8
+	// A party takes in batches one at a time, and each costs it as much as several requests do. So above
+	// many senders, small batches are timing.WideSpacing apart, and above presence.Crowd a whole heartbeat.
+	// A hundred coordinators then send about 2,000 a second. See journal/many-coordinators.md.
+	many = 16
+	// pacedFrom is the requests a second from which one of a crowd asks its callers to send on the beat. Waking
+	// for each call is then most of its work. Fewer could be from a few callers that have begun to wait in turn.
+	pacedFrom = 150
+)
+
+// setClock sets the next beat, after a batch has left on a lane. It never makes a call wait that would find no company.
+func (d *Dispatcher) setClock(l *lane, now time.Duration) {
+	f, rate := &d.flights, d.Calls.Rate()
+	f.pace, f.phase = spacing(rate, l.Network/2), 0
+	switch senders := d.senders(); {
+	case d.Calls.InTurn():
+		f.spacing = f.pace
+	case rate < busyRate && senders > presence.Crowd && rate*timing.Heartbeat.Seconds() >= 1:
+		f.spacing = timing.Heartbeat
+		f.phase = time.Duration(d.Number) * timing.Spacing % timing.Heartbeat // a third of them on each usual beat
+		if rate >= pacedFrom {
+			f.pace = timing.Spacing
+		}
+	case rate < busyRate && senders > many && rate*timing.WideSpacing.Seconds() >= 1:
+		f.spacing = timing.WideSpacing
+	default:
+		f.spacing = spacing(rate, timing.Spacing)
+	}
+	if f.lastAt, f.nextAt = now, now; f.spacing > 0 {
+		f.nextAt = host.Next(now-f.phase, f.spacing) + f.phase
+	}
+}
+
+// spacing divides host.Phase, so that all coordinators' batches reach a party together.
+// A wait that is harmless is worth it as soon as requests share it: one that is short beside
+// the trips, or that holds up no caller's next call (journal/quiet-cluster.md).
+func spacing(rate float64, harmless time.Duration) time.Duration {
+	for s := timing.Spacing; s >= minSpacing; s /= 2 {
+		if s <= time.Duration(rate)*spacingPerRate || s <= harmless && rate*s.Seconds() >= 1 {
+			return s
+		}
+	}
+	return 0
+}
+
+// senderLoad is about the requests a second that cost a party's step what one sender's batches do.
+const senderLoad = 200
+
+// load is the rate by which lanes are picked. Each of a crowd is light, but together they swamp one lane as a heavy one does.
+func (d *Dispatcher) load() float64 {
+	senders := d.senders()
+	if senders <= presence.Crowd {
+		return d.Calls.Rate()
+	}
+	return max(d.Calls.Rate(), float64(senders*senderLoad))
+}
+
+// senders is how many coordinators are sending work, by the word of t parties.
+func (d *Dispatcher) senders() int {
+	var counts [ident.MaxParties]int
+	for peer := range d.Links.Live(d.Cluster.Everyone()) {
+		counts[peer.Party-1] = int(d.Links.Find(peer).Beat.Senders)
+	}
+	slices.Sort(counts[:])
+	return counts[len(counts)-d.Cluster.Threshold]
+}
