@@ -13,6 +13,7 @@ type confirmations struct {
 	unsettled []*Run                // in the order of the catalog; may still hold some that are settled
 	recorded  map[ident.Digest]Rank // confirmed by the log, and not held now
 	presumed  map[ident.Digest]bool
+	tied      []ident.Digest
 	had       int // runs, before this process loaded its keys again
 	wholeAt   uint64
 	older     bool // there was no such log at the start
@@ -25,6 +26,7 @@ type confirmations struct {
 	unrecorded      []*Run
 	beingRecorded   []*Run
 	recordedRuns    uint64
+	recordedKeys    int  // of those that it holds
 	lastRecorded    *Run // of those, in the catalog; or nil
 	recordedWholeAt uint64
 	begun           bool // the log has a record
@@ -129,7 +131,17 @@ func (st *Store) settle(r *Run) {
 	st.version++
 	st.reportClashes(r)
 	st.release(r)
+	for rival := range st.Rivals(r) {
+		for _, x := range []*Run{r, rival} {
+			if r.Settled() && rival.Settled() && len(st.tied) < wire.MaxFetch && !slices.Contains(st.tied, x.ID) {
+				st.tied = append(st.tied, x.ID)
+			}
+		}
+	}
 }
+
+// Tied returns confirmed runs that share a label, with neither behind the other. They must not be changed.
+func (st *Store) Tied() []ident.Digest { return st.tied }
 
 // WholeAt is the last revision of the manifest under which the party's cell had every key, or zero.
 func (st *Store) WholeAt() uint64 {
@@ -155,6 +167,16 @@ func (st *Store) Recorded() bool {
 
 // RecordedRuns is the number of runs that the log confirms.
 func (st *Store) RecordedRuns() uint64 { return st.recordedRuns }
+
+// RecordedKeys is the number of keys that the party has of those runs.
+func (st *Store) RecordedKeys() uint64 { return uint64(max(0, min(st.recordedKeys, st.count))) }
+
+// noteRecorded is for a run that the party holds and the log confirms, once both are so.
+func (st *Store) noteRecorded(r *Run) {
+	if st.recordedKeys += r.Keys; st.lastRecorded == nil || r.Position > st.lastRecorded.Position {
+		st.lastRecorded = r
+	}
+}
 
 // LastRun is the last in the catalog that the log confirms. It is zero for one of a handover, since a repeat of that gives other IDs.
 func (st *Store) LastRun() (id ident.Digest) {
@@ -251,9 +273,7 @@ func (st *Store) record() {
 				if r.unrecorded = false; !r.logged {
 					r.logged = true
 					st.recordedRuns++
-				}
-				if st.lastRecorded == nil || r.Position > st.lastRecorded.Position {
-					st.lastRecorded = r
+					st.noteRecorded(r)
 				}
 			}
 			st.begun, st.recordedWholeAt, st.diskBytes = true, wholeAt, st.diskBytes+int64(bytes)

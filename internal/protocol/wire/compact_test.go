@@ -15,7 +15,7 @@ func mixedSpend(n int, seed uint64) *Spend {
 	r := rand.New(rand.NewPCG(seed, 0))
 	few := func() byte { return byte(r.IntN(3)) }
 	m := &Spend{Commitments: make([]frost.Commitment, n)}
-	frost.NewNonces(&frost.Seed{byte(seed)}, nil).Commit(m.Commitments)
+	frost.FROST3.NewNonces(&frost.Seed{byte(seed)}, nil).Commit(m.Commitments)
 	for range n {
 		s := Subject{
 			Client: ident.Client{few(), 5: few()}, Stamp: ident.PanelID{few()}, Key: ident.Key{few(), 9: few()},
@@ -69,5 +69,19 @@ func TestALengthTellsOneClientNothingOfAnother(t *testing.T) {
 	}
 	if right, wrong := size(Subject{Name: "secret", Key: ident.Key{1}}), size(Subject{Name: "public", Key: ident.Key{2}}); right != wrong {
 		t.Errorf("a right guess takes %d bytes, and a wrong one %d", right, wrong)
+	}
+}
+
+func TestPointsOfSecp256k1ComeBackWhole(t *testing.T) {
+	for _, n := range []int{1, 7, 8, 9, ident.MaxBlockSize} {
+		m := &Leased{Commitments: make([]frost.Commitment, n)}
+		frost.BIP445.NewNonces(&frost.Seed{}, nil).Commit(m.Commitments)
+		encoded := Append(nil, m)
+		if got, err := Decode(encoded); err != nil || !reflect.DeepEqual(got, m) {
+			t.Errorf("a block of %d came back changed: %v", n, err)
+		}
+		if _, err := Decode(encoded[:len(encoded)-1]); err == nil {
+			t.Errorf("a block of %d was read from too few bytes", n)
+		}
 	}
 }
