@@ -1527,7 +1527,7 @@ func (x *Answer) GetSynced() bool {
 }
 
 // Answers. A batch, perhaps empty, also comes when the stream opens and
-// whenever stamp, ready, behind or shaken changes.
+// whenever stamp or ready changes; up to 125 streams, behind or shaken too.
 type AnswerBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`

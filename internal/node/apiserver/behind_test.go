@@ -1,15 +1,14 @@
 package apiserver_test
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
+	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/protocol/service"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 func TestCallsAreRefusedAtOnceWhileACrowdWaitsForTheCoordinatorsTurn(t *testing.T) {
@@ -46,7 +45,7 @@ func (s starved) Pace() (next, period time.Duration) {
 	return s.Signer.Pace()
 }
 
-// It runs on real time, since a stream's step holds a lock. A slow machine only makes the fault plainer.
+// It runs on real time, since a stream's step holds a lock. It takes a third of its second, which leaves a slow machine room.
 func TestCallsThatComeFasterThanTheyCanBeReadAreAnsweredWithinASecond(t *testing.T) {
 	t.Parallel()
 	const batches, each = 25, 8
@@ -60,14 +59,33 @@ func TestCallsThatComeFasterThanTheyCanBeReadAreAnsweredWithinASecond(t *testing
 	}
 	for answered := 0; answered < batches*each; {
 		batch, err := stream.Recv()
-		if err != nil { // which refuses the rest
-			break
+		if err != nil {
+			t.Fatal(err)
 		}
 		answered += len(batch.Answers)
 	}
-	var fault error
 	if took := time.Since(began); took > time.Second {
-		fault = fmt.Errorf("the last answer took %v", took)
+		t.Errorf("the last answer took %v", took)
 	}
-	known.Bug(t, "calls-outrun-reading", fault)
+}
+
+// Each batch would delay the coordinator, which would then have more such news.
+func TestACrowdOfStreamsIsToldOfStampsButNotOfEveryDelay(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		r := rigOf(t, cluster)
+		streams := make([]pb.Signer_SignStreamClient, 200)
+		for i := range streams {
+			streams[i] = r.open()
+		}
+		for range 5 {
+			r.Behind.Store(!r.Behind.Load())
+			time.Sleep(100 * time.Millisecond)
+		}
+		stamp := cluster.NewStamp()
+		for _, stream := range streams {
+			if got := r.next(stream); got.Stamp != stamp || !got.Behind {
+				t.Fatalf("its first news was %v", got)
+			}
+		}
+	})
 }

@@ -168,6 +168,9 @@ func (a *Arrival) deliver(last bool) {
 // Readable reports whether a message, or the end, can be read without waiting.
 func (a *Arrival) Readable() bool { return a.ended.Load() || a.ready.Load() > 0 }
 
+// Whole is how many messages can be.
+func (a *Arrival) Whole() int { return int(a.ready.Load()) }
+
 // await waits until a unary call can be read without blocking.
 func (a *Arrival) await() error {
 	select {

@@ -26,6 +26,9 @@ const (
 	// burst is how long a full stream holds its client back. A longer crowd is
 	// an overload, whose calls would wait unseen and unbounded on the client's side.
 	burst = 100 * time.Millisecond
+	// A batch that has been left unread for unreadFor is refused. It may have waited as long again before it was counted.
+	unreadFor      = 200 * time.Millisecond
+	batchesPerStep = 64
 	// refusedCost is what a call that found no room holds until it has been told so.
 	refusedCost = 128
 	// takeWait is how long after a try's signature a stopping stream listens for word that it was taken.
@@ -69,6 +72,8 @@ type stream struct {
 	rejected  []*pb.Answer
 	owedCalls int
 	owedBytes int
+	unread    int // batches that are left of those that had come by unreadAt
+	unreadAt  time.Time
 	told      news
 	pace      pace
 	slack     int       // ticks, as the last batch said
@@ -179,7 +184,7 @@ func (s *stream) step() {
 	case s.last == nil && s.pass.Lapsed() != nil:
 		s.last = s.pass.Lapsed()
 	}
-	taken := s.last == nil && s.greeting == nil && s.read()
+	taken := s.last == nil && s.greeting == nil && s.readSome()
 	sent, err := s.write()
 	if s.last == nil && s.api.closing.Err() != nil && s.owedCalls == 0 && s.heardOut() {
 		s.last = errStopping
@@ -233,6 +238,25 @@ func (s *stream) lasted(since *time.Time, limit time.Duration) bool {
 	return false
 }
 
+// readSome reports whether it has taken a batch. A step costs more than a small batch does, so it takes
+// several: a stream that has fallen behind then costs less for each call, and can catch up.
+func (s *stream) readSome() (some bool) {
+	before := s.owedCalls
+	for n := 0; n < batchesPerStep && s.owedCalls-before < pb.MaxBatchCalls && s.last == nil && s.read(); n++ {
+		some = true
+	}
+	return some
+}
+
+// overdue counts a batch that is about to be read, and reports whether that has waited too long.
+func (s *stream) overdue() bool {
+	if s.unread == 0 {
+		s.unread, s.unreadAt = s.arrival.Whole(), time.Now()
+	}
+	s.unread = max(s.unread-1, 0)
+	return time.Since(s.unreadAt) > unreadFor
+}
+
 // read reports whether it has taken a batch.
 func (s *stream) read() bool {
 	if !s.arrival.Readable() {
@@ -243,6 +267,7 @@ func (s *stream) read() bool {
 	if !room && (!s.lasted(&s.crowded, burst) || s.owedCalls >= 2*maxOwedCalls) {
 		return false
 	}
+	room = !s.overdue() && room
 	received := connections.NewBatch()
 	defer received.Release()
 	if s.last = s.wire.RecvMsg(received); s.last != nil {
