@@ -190,7 +190,7 @@ func (ss *Spends) hindrance(l *ledger, a *account) wire.Fault {
 	switch {
 	case ss.Journal.Err() != nil || ss.Journal.Full():
 		return wire.FaultJournal
-	case a.preparing >= maxPreparing || a.spends >= maxSpends || ss.waiting(unprepared) > maxQueueing || !ss.Serving(&l.Panel):
+	case a.preparing >= maxPreparing || a.spends >= maxSpends || ss.waiting(unprepared) > maxQueueing && !ss.justWoke() || !ss.Serving(&l.Panel):
 		return wire.FaultBusy
 	}
 	return wire.NoFault

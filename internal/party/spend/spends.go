@@ -59,12 +59,13 @@ type Spends struct {
 	Config
 	Totals Totals
 
-	ledgers   map[*lane.Lane]*ledger
-	accounts  map[uint16]*account
-	flying    []*spend // oldest first
-	gathering gathering
-	syncing   []*spend // whose receipts wait for the disk, oldest first
-	usedAt    time.Duration
+	ledgers       map[*lane.Lane]*ledger
+	accounts      map[uint16]*account
+	flying        []*spend // oldest first
+	gathering     gathering
+	syncing       []*spend // whose receipts wait for the disk, oldest first
+	usedAt        time.Duration
+	ranAt, wokeAt time.Duration // when the process last did, and last did after a stall
 
 	diskDelay presence.Fading // until its receipts leave
 	syncDelay presence.Fading
@@ -157,6 +158,16 @@ func (ss *Spends) waiting(stuck func(*spend) bool) time.Duration {
 	return 0
 }
 
+// justWoke reports whether this process has just been held up. The age of its spends then says nothing of a queue.
+func (ss *Spends) justWoke() bool {
+	now := ss.Host.Now()
+	if now-ss.ranAt > maxQueueing/2 {
+		ss.wokeAt = now
+	}
+	ss.ranAt = now
+	return now-ss.wokeAt < presence.Period
+}
+
 // Idle reports whether no spend is under way, and none has come for a while.
 func (ss *Spends) Idle(quiet time.Duration) bool {
 	return (ss.usedAt == 0 || ss.Host.Now()-ss.usedAt >= quiet) && !slices.ContainsFunc(ss.flying, (*spend).underWay)
@@ -164,6 +175,7 @@ func (ss *Spends) Idle(quiet time.Duration) bool {
 
 // Tick gives up on stuck spends.
 func (ss *Spends) Tick() {
+	ss.justWoke()
 	for len(ss.flying) > 0 && (ss.flying[0].stage == over || ss.Host.Now()-ss.flying[0].startedAt > spendLife) {
 		ss.abort(ss.flying[0], wire.FaultReceipts)
 		ss.flying[0], ss.flying = nil, ss.flying[1:]
