@@ -1,6 +1,6 @@
 # Bursts
 
-**Stands.** The code is in `internal/coordinator/admit` and `internal/coordinator/window`.
+**Stands in part.** The door is `internal/coordinator/admit`. [One controller](one-controller.md) has replaced the window's rules.
 
 ## The problem
 

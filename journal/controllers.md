@@ -1,6 +1,6 @@
 # The coordinator's controllers
 
-**Stands in part.** The window is `internal/coordinator/window`. [One judge](judge.md) has taken over the signals, and [their thresholds have changed](failing-sooner.md).
+**Stands in part.** [One controller](one-controller.md) has replaced the window's rules. [One judge](judge.md) has taken over the signals, and [their thresholds have changed](failing-sooner.md).
 
 At `1aa62fc` about ten signals judged a lane and five judged overload, with 54 durations among them. Nobody could say which mattered, because they could only be tried on real machines, where one setting varies more from run to run than most of them change.
 

@@ -1,6 +1,6 @@
 # What else held up a failover
 
-**Stands.** The code is in `internal/coordinator/window`, `internal/host/datagram` and `internal/node/daemon`.
+**Stands,** but a window now [rests after a second](one-controller.md), and no outage reopens it. The code is in `internal/host/datagram` and `internal/node/daemon`.
 
 ## The problem
 

@@ -18,7 +18,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
 - [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
 - [The Go SDK's calls are late if their fourth party is over about 110 ms away](ratifying-makes-far-calls-late.md)
-- [Calls that come faster than a coordinator can read them are answered after more than a second](calls-outrun-reading.md)
 - [The SDK stays late on an uplink that is nearly full](sdk-stays-late-on-a-full-uplink.md)
 
 ## Shown to have no fix
@@ -689,6 +688,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Holders whose links to a coordinator were reset passed for ended](reset-holders-pass-for-ended.md)
 - [Three parties that returned set off a rush of refill, which made calls late](rush-of-refill-after-restarts.md)
 - [Calls stayed late for a moment after one of the last four parties woke](stall-of-last-four-lingers.md)
+- [Calls that came faster than a coordinator could read them were answered after more than a second](calls-outrun-reading.md)
+- [A coordinator with thousands of streams collapsed on its own news, and did not recover](news-to-a-crowd-collapses-coordinator.md)
 - [A coordinator took its own stalls for overload, and refused calls](stalling-coordinator-refuses-calls.md)
 - [Behind a thin link, a restarted coordinator fetches commitments for ever](thin-link-never-recovers.md)
 - [Links without UDP stayed late after their uplink had overflowed](thin-uplink-without-udp-stays-late.md)

@@ -1,4 +1,4 @@
-# Calls that come faster than a coordinator can read them are answered after more than a second
+# Calls that came faster than a coordinator could read them were answered after more than a second
 
 **Found by** a model, tracing `workloads/sites/overload.json`.
 
@@ -8,8 +8,10 @@
 
 **What was tried.** [Refusing calls with no step](deadline-began-after-the-wait.md) left as many late: 362,000, against 374,000.
 
-**What was not.** The coordinator could end a stream whose input has gone unread for a second, which refuses all its calls for the price of one. Its caller would then dial again, and send them all once more. The SDK avoids the fault by sending batches, with a bound on its calls under way.
+**Fix.** A stream's step took one batch, and the step cost more than the batch. It now takes up to 64, so a stream that is behind costs less for each call. A batch that has been left unread for 200 ms is refused without being parsed.
 
-**Test.** Expected to fail: `TestCallsThatComeFasterThanTheyCanBeReadAreAnsweredWithinASecond` in `internal/node/apiserver`.
+**What is left.** Each socket must still be read and written. Ten thousand sessions that each send five calls a second have nothing to gather, and a refusal then costs a coordinator about 1 V. One that lacks the cores for that signs little until the flood ends. The thousand streams above were not run again.
 
-State: open
+**Test.** `TestCallsThatComeFasterThanTheyCanBeReadAreAnsweredWithinASecond` in `internal/node/apiserver`.
+
+State: fixed

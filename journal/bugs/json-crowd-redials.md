@@ -18,6 +18,8 @@ In the first, handshakes were 55% of the coordinator's CPU, and dialling was 78%
 
 A hello that has waited a quarter of a second could be closed, and [a patch](json-crowd-redials.patch) does so. It has not been run. It would turn the wait into a failed dial, which is no answer either, and would turn away most of a crowd that reconnects after a failover.
 
+Refusing a churning client's calls at once would end their overlap, and so its dials. But churn shows only once connections close, and the test's first wave of dials alone takes a second. It would also refuse a client's well-kept connections for the sake of its other programs. It was argued, and not built.
+
 **Test.** `TestSessionsWhoseCallsOverlapAreAnsweredWithinASecond` in `internal/node/apiserver` shows the line of handshakes, on virtual time.
 
 State: open

@@ -21,7 +21,7 @@ const (
 type persistence struct {
 	owed  float64
 	usual time.Duration // that a signature takes
-	waits orderHeap // the pick of each is how many repeats its request had made
+	waits orderHeap     // the pick of each is how many repeats its request had made
 }
 
 // persist begins the wait for a new request's answer.

@@ -1,0 +1,100 @@
+# One controller of load, and one batching clock
+
+**Stands.** The code is in `internal/coordinator/window`, `internal/coordinator/flight/clock.go` and `internal/coordinator/admit`.
+
+## The design
+
+A coordinator keeps one number for each cell: the rate that the cell has shown it can give. As much may be with the parties as that rate brings during a lane's trips and a short queue, and whoever gets most allows the shortest. A batch that is on time can only raise the number. It falls only while every batch has been late for a heartbeat, and goes back to rest after a second without use. Calls that find no room wait at the door, where clients take turns. Once a line has stood for 200 ms, it keeps half a window of the newest and refuses the rest. While the number is falling, hedges get an eighth of their budget. While calls wait, the coordinator's heartbeats say so, and the parties' recovery goes at its slowest. Calls wait for company at the coordinator's beat, which streams and parties follow.
+
+## The problem
+
+Runs collapsed whenever the host was busy, and never when we wanted them to. So the harness got `withhold_cpu`, which stops each process in seeded stalls, and `party_cores`, which lets one machine overload a cell. The simulator got the same stalls.
+
+**The simulator never collapsed,** with 40% of all CPU withheld and three parties returning. It charges only the parties' arithmetic, and what failed was elsewhere.
+
+Pacing was these files, under `internal`. No list came with the count of 4,400 lines, so this one is ours.
+
+| Layer | Lines |
+|---|---|
+| `coordinator` | `admit/queue` 236 (now 240), `admit/echoes` 48, `admit/pool` 68, `window/window` 252 (now 205), `timing/timing` 114 (now 116), `call/door` 153 (now 150), `call/haste` 81, `pick/surge` 32, `judge/stalls` 58, `flight/dispatch` 292 (now 248), `flight/crowd` 61 (now 84), `flight/strain` 43, `flight/flight` 261 (now 252), `flight/flights` 291 (now 267) |
+| `node` | `paced/paced` 77, `paced/crew` 125, `paced/listener_linux` 196, `apiserver/crowd/crowd` 60, `apiserver/handlers/pace` 54, `apiserver/handlers/intake` 155, `apiserver/connections/turnstile` 56, `daemon/threads` 154 |
+| `party` | `refill/refill` 203, `refill` 152 (now 157), `spend/gather` 169, `requests/gather` 65, `wal/pace` 131 |
+| `host` | `congestion/window` 330 |
+| `base` | `gather/gather` 209 |
+| `caller` | `line/pace` 109, `line/outbox` 275, `turns` 197 |
+| All 32 | 4,707 (now 4,614) |
+
+## One collapse, traced
+
+`threefold.json` ran on seven cores, with each node logging its state four times a second. Rows are seconds, and add up all seven coordinators. The load was back at 5,000 a second from 10 s.
+
+| Second | Signed | Hedged | Coordinators' cores | A batch took, ms | The best lane's "distance", ms | Each window |
+|---|---|---|---|---|---|---|
+| 5 | 12,643 | 0 | 2.0 | 55 | 32 | 2,671 |
+| 6 | 6,762 | 6,576 | 3.0 | 117 | 51 | 3,068 |
+| 7 | 0 | 7,912 | 4.2 | 375 | 77 | 3,971 |
+| 9 | 1,067 | 3,401 | 4.3 | 601 | 170 | 4,255 |
+| 12 | 0 | 2,208 | 4.5 | 728 | 279 | 5,597 |
+
+We had suspected hedges and refill that feed on each other. Refill made under 26,000 pairs a second throughout, and the parties were half idle. `perf` showed 53% of the coordinators' CPU in writing to streams.
+
+1. **The cause was [news to a crowd](bugs/news-to-a-crowd-collapses-coordinator.md).** With only that mended, the same run recovered two seconds after each overload.
+2. The delay passed for distance, so windows doubled just when they should have shrunk. Distance was held only while calls waited at the door, and a coordinator that seemed cut off had refused them all.
+3. Half of what had lately been signed could be hedged, whatever made it late.
+4. The harness sent 256 calls for each hold of its lock, and each hold waited behind 10,000 readers. One lock also carried only 100,000 attempts a second. So it fell 5 to 22 s behind in `retry-storm` and `overload`. It now takes all that is due, and has a driver for each 40,000 a second.
+
+Our first trace used the build that serves profiles, from which the harness fetches every goroutine's stack each second. That added stalls of its own.
+
+## Rules that went
+
+Each was taken out, and no simulated case or test missed it.
+
+| Rule | What does its work |
+|---|---|
+| The coordinator's own stalls are left out of a batch's time | A stall's batches come back together, which is no heartbeat of late ones |
+| A window is reopened by an outage, relaxed after five calm seconds, and partly left empty while several clients call | One rest, after a second. It is shared among the coordinators that are sending, so a hundred no longer assume a hundred times the room. |
+| A bonus for small windows, a tax on large ones, and two aims for the queue | One curve of queue against rate |
+| Five ways for a window to grow or shrink, and a separate account of its pace | One way up, one down, and the rate is the pace |
+| A request that cannot end in time is refused after the door | A short line at the door |
+| Wariness for half a second after a party was busy | The party's reported queue |
+| A link remembers when it was rerouted, and distance is held in a surge or a crowd | Distance is held while the rate falls, unless the trips are even |
+| Batches are 24 ms apart on a slow lane | Nothing. It was worth about 3% of CPU, and cost up to 8 ms where calls had least time. |
+
+Three tests of the window went with their mechanisms: `TestAFailoverHasRoomAfterAnOverload`, `TestAStallOfTheOnlyLaneNeitherFillsNorShrinksTheWindow` and `TestAWindowThatEmptiesAtOnceIsFilledOverARound`. New ones hold the new rules, and the simulator's bars are as they were.
+
+## Rules whose removal was noticed
+
+These are simulated, from one to four seeds, and taken as the design grew. So a row's two figures may differ in more than that rule.
+
+| Rule | Case | Without | With |
+|---|---|---|---|
+| A surge is shared out at once | `flood`, first second | 20,311 | 33,387 |
+| A crowded window is paced | `flood-full-links`, first second | 24,711 to 26,844 | 28,786 to 29,859 |
+| The rate falls only half way at a time | `full-links`, worst second | 16,234 | 17,588 |
+| With no queue, a window may double | `last-four-slow-link`, worst second | 8,778 | 12,867 |
+| Nothing is sent to a party that reports 125 ms of queue | `last-four-slow-party`, worst second | 1,448 | 1,842 |
+| Few are sent while every lane waits for a silent party | `last-four-stall`, in time | 72% | 83% |
+| A party that has just woken is not busy (new) | The same | 83% | 88% |
+| A busy refusal always halves the window | The same | 1.4%: **nothing was signed again** | 83% |
+| A batch has only its part of a round's say | A flood beside a modest client | Up to 41 of its calls late | None in seven seeds |
+
+The last but one is a livelock. Each party works on the batches that another has refused, and so is busy in its turn.
+
+The other waits for company stay, since [their own entries](batching.md) measured them: a party's 1.5 ms, the log's pace, and a crowd of streams' second period. The last moves a call's wait to its client, and doubles it.
+
+## What failed
+
+| Attempt | Outcome |
+|---|---|
+| One short queue for everyone | With 40% withheld, a batch takes 50 to 60 ms more whatever the load. The window shrank, and refused 12% of calls that the old one signed in time. Hence the leniency for a modest load. |
+| Count only the delay that heartbeats see too | They see stalls as well as batches do. |
+| Leniency for every coordinator whose calls fit | Two floods kept 90,000 a second each, and five got 4,000. |
+| A queue that shortens by 8 ms for each doubling, down to 25 ms | Above that floor nothing evened the shares out. |
+| At most a quarter of the window on each beat | A near window could not grow past 36,000 a second of 200,000. |
+| Learning the floor from two small batches | It learned other coordinators' queue. |
+
+Where parties share saturated cores, every hop waits for the kernel, and throughput keeps rising with the queue long after calls are late. No aim then gives both.
+
+## On real processes
+
+They have yet to be compared with the old controller in turns.
