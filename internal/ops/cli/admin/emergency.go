@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -71,25 +72,35 @@ func unchecked(err error) error {
 // keyFlags name keys for an operator: by ID or label, and perhaps their children.
 type keyFlags struct {
 	*operatorLink
-	group string
-	path  *command.PathFlag
+	group    string
+	path     *command.PathFlag
+	manifest func() (*manifest.Manifest, error)
 }
 
 func addKeyFlags(cmd *cobra.Command) *keyFlags {
 	f := &keyFlags{operatorLink: addOperatorLink(cmd), path: command.AddPathFlag(cmd)}
+	f.manifest = sync.OnceValues(func() (*manifest.Manifest, error) { return manifest.Load(cmd.Flag("manifest").Value.String()) })
 	cmd.Flags().StringVar(&f.group, "group", client.DefaultGroup, "where to look for a label")
 	return f
 }
 
 // resolve needs no cluster for an ID that is listed.
 func (f *keyFlags) resolve(arg string, listed func(ident.Key) bool) (ident.Key, error) {
+	m, err := f.manifest()
+	if err == nil {
+		err = m.Binding.CheckPath(f.path.String())
+	}
+	if err != nil {
+		return ident.Key{}, err
+	}
+	trunk := command.PathFlag(m.Binding.Trunk(f.path.String())) // disabling an output's key would leave its script paths open
 	id, notID := client.ParseKeyID(arg)
-	switch child, err := f.path.Of(id); {
+	switch child, err := trunk.Of(m.Binding, id); {
 	case notID == nil && err == nil && listed(ident.Key(child)):
 		return ident.Key(child), nil
 	case f.offline && notID != nil:
 		return ident.Key{}, fmt.Errorf("%w, and --offline finds no label", notID)
-	case f.offline && !command.PossibleKey(id):
+	case f.offline && !command.PossibleKey(client.Curve(m.Binding.Curve()), id):
 		return ident.Key{}, errors.New("no key can have that ID; check its digits")
 	case f.offline:
 		return ident.Key(child), err
@@ -102,7 +113,7 @@ func (f *keyFlags) resolve(arg string, listed func(ident.Key) bool) (ident.Key, 
 	if err != nil {
 		return ident.Key{}, unchecked(err)
 	}
-	child, err := f.path.Of(key.ID)
+	child, err := trunk.Of(m.Binding, key.ID)
 	return ident.Key(child), err
 }
 
