@@ -240,6 +240,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [The log of freezes grew without bound](log-of-freezes-grows-for-ever.md)
 - [A freeze that every party has lost only raises an alarm](lost-freeze-only-raises-alarm.md)
 - [A successor signs with a frozen key while a coordinator copies the old epoch's freezes](successor-signs-while-freezes-are-copied.md)
+- [A note's volume that is mounted while the note is being read is overwritten](volume-mounted-during-a-read.md)
 - [A coordinator's copy of the freezes could be read by every user of its host](note-of-freezes-open-to-all.md)
 - [`backup export --offline` passed over a damaged log of freezes](offline-export-hides-damaged-freezes.md)
 - [The old epoch's backup left out freezes made since the handover](old-backup-drops-successors-freezes.md)

@@ -97,7 +97,9 @@ func TestMarksGoToEveryCellAndWaitAWhileForTheHomeCell(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			e, cells := linkedEpochs(two.Manifest)
 			ended := make(chan error, 1)
-			go func() { ended <- e.ShowMarks(t.Context(), &marking.Gateway{Key: mark.NewKey("ours"), Hear: func([]mark.Tagged) {}}, nil) }()
+			go func() {
+				ended <- e.ShowMarks(t.Context(), &marking.Gateway{Key: mark.NewKey("ours"), Hear: func([]mark.Tagged) {}}, nil)
+			}()
 			if answerAll(cells[1], synced) == 0 || len(ended) > 0 {
 				t.Fatal("the other cell was not asked, or was enough at once")
 			}

@@ -69,6 +69,7 @@ func (n *Note) Merge(path string) error {
 
 // read merges in what this process did not write, since the note's volume may be mounted after the start.
 func (n *Note) read() error {
+	_, unmounted := os.Stat(filepath.Dir(n.path)) // first, or a volume that came during the reading would pass for empty
 	for _, b := range n.besides {
 		b.read()
 	}
@@ -83,12 +84,12 @@ func (n *Note) read() error {
 		return n, err
 	})
 	if errors.Is(err, fs.ErrNotExist) {
-		if _, err := os.Stat(filepath.Dir(n.path)); err == nil {
+		if unmounted == nil {
 			n.Facts.Blind.Store(false)
 		}
 		return nil
 	}
-	n.Facts.Blind.Store(n.Facts.Blind.Load() && err != nil)
+	n.Facts.Blind.Store(n.Facts.Blind.Load() && (err != nil || unmounted != nil))
 	return err
 }
 
