@@ -49,3 +49,9 @@ Two tests asked that an idle client's signatures go for newcomers: `TestAFloodTh
 - **Crediting a payer with its part of a file.** The rewritten file keeps its overhead, which the next payer was credited with again. On real processes eight floods crept from 13 to 22 KB each. Copies of their rows took 3% more, and now count as a room that has shrunk.
 - **Credit for expired signatures.** No test could tell it from none, since a steady client pays with its oldest. It was deleted.
 - **Forgetting credit when there was room for all.** A client that had paid with a large file then paid with another. One seed of 120 found it.
+
+## A second reading
+
+A model tester found `TestOneClientShutsNobodyOut` less strict than 0.7.0's promise, that a flood costs a smaller client none of its signatures. After one flood had left 7% of the room, a newcomer at one a second lost its own from its 72nd on. Twenty newcomers were refused 31% of the time. A full room cannot keep both the flood's signatures and the newcomers', so this is the rule's price, and `flood-still-costs-others` lists it.
+
+It also found a small break of the rule. A client that fills 86% and stops keeps all 8,200 alone, or if a newcomer starts a minute later. It loses 200 if one starts at once. That is not mended.

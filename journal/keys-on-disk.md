@@ -139,7 +139,7 @@ We suspect the disk, which had to make over 120,000 random reads a second beside
 
 A party that starts now reads its segments straight through, 4 MiB to a job, for a minute at most. Until then `/readyz` fails, and its heartbeats ask that it be used only as a last resort, as a draining party's do. To read within the start would have been simpler, but after a power cut it would keep a lightly loaded cluster down for that long.
 
-The harness's `--cold` used to drop the cache under running parties, which no reading at a start can mend. It now kills them, drops the cache, and begins the load once they are ready, with empty pools. A cache that is lost later is still refilled by random reads.
+The harness's `--cold-start` kills the parties, drops the cache, and begins the load once they are ready, with empty pools. `--cold` drops it under running parties, which this does not mend: a cache that is lost later is still refilled by random reads. We first replaced the one flag's meaning, and a second reader found that less strict. **The gain has not been measured with ten million keys.**
 
 ## What we got wrong
 

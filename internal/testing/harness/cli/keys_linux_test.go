@@ -19,7 +19,7 @@ func TestALaterRunSignsByLabelWithTheKeysOfAnEarlierOne(t *testing.T) {
 	workload := filepath.Join(t.TempDir(), "hot.json")
 	must(0, os.WriteFile(workload, []byte(hotKey), 0o600))
 	run := []string{"run", workload, "--oncesig", testcluster.Binary(t), "--reuse", dir}
-	reportOf(t, nil, append(run, "--approver")...)
+	reportOf(t, nil, append(run, "--approver", "--cold-start")...)
 	first := must(os.ReadFile(filepath.Join(dir, "key-ids")))
 	r := reportOf(t, nil, append(run, "--keys", "30", "--by-label", "--cold")...)
 	second := must(os.ReadFile(filepath.Join(dir, "key-ids")))

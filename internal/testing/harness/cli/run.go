@@ -80,7 +80,9 @@ func (f *runFlags) attach(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.given.Keep, "keep", "", "work in this new `directory`, and leave its disks and logs behind")
 	cmd.Flags().StringVar(&f.given.Reuse, "reuse", "", "like --keep, but go on with the keys and disks that an earlier run left in this `directory`")
 	cmd.MarkFlagsMutuallyExclusive("keep", "reuse")
-	cmd.Flags().BoolVar(&f.given.Cold, "cold", false, "kill the parties, drop their files from the kernel's cache, and begin the load once they are ready again")
+	cmd.Flags().BoolVar(&f.given.Cold, "cold", false, "drop the parties' files from the kernel's cache before the load")
+	cmd.Flags().BoolVar(&f.given.ColdStart, "cold-start", false, "kill the parties, drop their files from the kernel's cache, and begin the load once they are ready again")
+	cmd.MarkFlagsMutuallyExclusive("cold", "cold-start")
 	attachByLabel(cmd, &f.given.ByLabel)
 }
 
