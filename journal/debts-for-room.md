@@ -54,4 +54,4 @@ Two tests asked that an idle client's signatures go for newcomers: `TestAFloodTh
 
 A model tester found `TestOneClientShutsNobodyOut` less strict than 0.7.0's promise, that a flood costs a smaller client none of its signatures. After one flood had left 7% of the room, a newcomer at one a second lost its own from its 72nd on. Twenty newcomers were refused 31% of the time. A full room cannot keep both the flood's signatures and the newcomers', so this is the rule's price, and `flood-still-costs-others` lists it.
 
-It also found a small break of the rule. A client that fills 86% and stops keeps all 8,200 alone, or if a newcomer starts a minute later. It loses 200 if one starts at once. That is not mended.
+It also found a small break of the rule. A client that fills 86% and stops keeps all 8,200 alone, or if a newcomer starts a minute later. It loses 200 if one starts at once. That is [open](bugs/newcomer-calls-in-a-debt.md).

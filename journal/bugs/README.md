@@ -11,6 +11,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
+- [A client that has just filled the room loses some signatures if another begins at once](newcomer-calls-in-a-debt.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
 - [An old epoch that joins two stale copies can hide a key from its successor](merged-histories-hide-key-from-successor.md)

@@ -10,6 +10,7 @@ import (
 
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/results/page"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 // roomRows is about how many signatures a tenancy has room for.
@@ -381,4 +382,19 @@ func TestNoSignatureGoesForAnothersWhateverTheClientsAndRates(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAClientThatHasJustStoppedLosesNothingToANewcomer(t *testing.T) {
+	kept := func(later load) int {
+		y := newTenancy(t)
+		y.fillTo(86, equal(2, 1, 50))
+		y.run(200, later)
+		left, _ := y.kept(equal(2, 1, 0))
+		return left
+	}
+	var fault error
+	if alone, beside := kept(nil), kept(equal(1, 1, 30)); beside < alone {
+		fault = fmt.Errorf("it keeps %d signatures alone, and %d beside a newcomer", alone, beside)
+	}
+	known.Bug(t, "newcomer-calls-in-a-debt", fault)
 }
