@@ -40,7 +40,7 @@ printf '%s\n' "listen_addresses = ''" "unix_socket_directories = '$dir'" "shared
 	"min_wal_size = 2GB" "max_wal_size = 8GB" >>"$dir/primary/postgresql.conf"
 owner "$bin/pg_ctl" start -D primary -l primary.log
 address="host=$dir user=bench dbname=postgres"
-id=$("$oncesig" jobs init --postgres "$address" | grep -oE '[a-z2-7]{26}' | head -1)
+"$oncesig" jobs init --postgres "$address" >/dev/null
 if [ "${ROWS:-0}" != 0 ]; then
 	ask "INSERT INTO oncesig_gateway_jobs (kind, written, namespace, name, digest, key, path, request_id, outcome)
 SELECT 'ended', now() - interval '30 days' + n * interval '1 ms', 'dev', left(encode(sha256(int8send(n)), 'hex'), 36)::bytea, sha256(int8send(n)),
@@ -65,12 +65,15 @@ ask CHECKPOINT
 [ ! -e "$dir/standby" ] || { sleep 1 && PGPORT=5433 ask CHECKPOINT; }
 jobs="FROM oncesig_gateway_jobs WHERE namespace = 'dev' AND request_id <> '' AND written > now() - interval '1 day'"
 prune() {
-	until [ -n "$(ask "SELECT $jobs LIMIT 1" | tr '\n' y)" ]; do sleep 1; done
-	printf '[jobs]\nid = "%s"\npostgres = "%s"\n' "$id" "$address" >"$dir/prune.toml"
-	exec "$oncesig" jobs prune --config "$dir/prune.toml" --namespace dev --older-than 7d
+	until [ -n "$(ask "SELECT 1 $jobs LIMIT 1")" ]; do sleep 1; done
+	exec "$oncesig" jobs prune --config "$(find "$dir/run" -name c1.toml)" --namespace dev --older-than 7d
 }
-[ "${ROWS:-0}" = 0 ] || prune &
-pruning=$!
+pruning=
+if [ "${ROWS:-0}" != 0 ]; then
+	set -- "$@" --keep "$dir/run"
+	prune &
+	pruning=$!
+fi
 
 primary=$(ticks primary) standby=$(ticks standby) log=$(ask "SELECT pg_current_wal_lsn()") status=0
 if [ "$1" = vault ]; then
@@ -78,7 +81,7 @@ if [ "$1" = vault ]; then
 else
 	"$harness" run "$@" --gateway "$address" || status=$?
 fi
-kill "$pruning" 2>/dev/null || true
+[ -z "$pruning" ] || kill "$pruning" 2>/dev/null || true
 primary=$(($(ticks primary) - primary)) standby=$(($(ticks standby) - standby)) tick=$((1000000 / $(getconf CLK_TCK)))
 ask "SELECT format('postgres %s jobs, %s of them unsigned; for each, %s us of CPU, %s at the standby, and %s bytes of log', count(*),
 	count(*) FILTER (WHERE outcome = ''), $primary::bigint * $tick / count(*), $standby::bigint * $tick / count(*),
