@@ -15,6 +15,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
 - [An old epoch that joins two stale copies can hide a key from its successor](merged-histories-hide-key-from-successor.md)
 - [A party that has lost its place in a coordinator's freezes reads all their names before it serves it](gate-reads-all-names-again.md)
+- [A file of jobs is late on a disk that syncs in 20 ms](file-store-late-on-slower-disk.md)
 - [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
 - [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
 - [The Go SDK's calls are late if their fourth party is over about 110 ms away](ratifying-makes-far-calls-late.md)
@@ -194,6 +195,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With the job space set, one foreign gateway on the list failed every job](pinned-jobs-fail-at-a-foreign-gateway.md)
 - [In a stock PostgreSQL, one flipped bit gave a job a second signature](postgres-without-checksums-signs-again.md)
 - [Pruning a large file store made jobs late, and they stayed slow](prune-makes-file-store-slow.md)
+- [A few hundred single jobs a second took three cores of PostgreSQL](few-jobs-fill-the-database.md)
 - [`jobs prune --older-than 6m` forgot all but the last six minutes' jobs](prune-takes-months-for-minutes.md)
 - [At an idle gateway, a job that got `unknown_key` or `denied` left its name free](refused-job-leaves-name-free.md)
 - [A standby that a gateway had refused passed once PostgreSQL was restarted](refused-standby-passes-after-restart.md)

@@ -1,0 +1,20 @@
+# A file of jobs is late on a disk that syncs in 20 ms
+
+**Found by** a model tester, on real processes.
+
+Four callers had a median of 390 ms with release 0.7.0, and 137 with 0.6.0. It is now 256 ms, in one run.
+
+**Cause.** A job takes two commits, and waits for part of another. Each has four syncs: two of SQLite's journal, one of the file, and one to clear the journal. A fifth, of the directory, has gone. The next commit now also waits an eighth of the last one's time, so that the jobs which that one began can end in it.
+
+**To try.** None of these was built.
+
+| Option | Syncs | Catch |
+|---|---|---|
+| `synchronous = NORMAL` | 3 | The journal's checksum covers one byte in 200, and no page number. A power cut could have a torn page rolled back into a sound file. |
+| SQLite's write-ahead log, emptied after each commit | 3 | Truncating it costs the file system's own commit, unless its header is cleared instead. Other files stand beside the store. |
+| A log of new pages, of our own | 2 | `sqlite3` would not replay it, so a `VACUUM` after a crash could lose jobs. |
+| A log of jobs, merged now and then | 1 | The file alone would lack the latest jobs. Only this would also cut the 30 KB that a random name writes. |
+
+**Test.** `TestACommitTakesFewSyncs` in `internal/node/jobs/store`.
+
+State: open
