@@ -196,6 +196,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [In a stock PostgreSQL, one flipped bit gave a job a second signature](postgres-without-checksums-signs-again.md)
 - [Pruning a large file store made jobs late, and they stayed slow](prune-makes-file-store-slow.md)
 - [A few hundred single jobs a second took three cores of PostgreSQL](few-jobs-fill-the-database.md)
+- [A poll counted a party whose marks it had not heard](lost-reply-hides-marks.md)
 - [`jobs prune --older-than 6m` forgot all but the last six minutes' jobs](prune-takes-months-for-minutes.md)
 - [At an idle gateway, a job that got `unknown_key` or `denied` left its name free](refused-job-leaves-name-free.md)
 - [A standby that a gateway had refused passed once PostgreSQL was restarted](refused-standby-passes-after-restart.md)

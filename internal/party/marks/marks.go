@@ -200,8 +200,6 @@ func (k *Keeper) answer(l *link, late bool) {
 	for _, q := range l.waiting {
 		synced := q.place <= k.saved
 		switch {
-		case synced && q.answered:
-			k.Host.Send(l.Peer, &wire.MarksKept{Ticket: q.Ticket, Keeping: wire.MarksSynced})
 		case synced:
 			k.Host.Send(l.Peer, k.reply(q.ShowMarks, wire.MarksSynced))
 		case late && !q.answered:

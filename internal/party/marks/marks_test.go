@@ -261,6 +261,28 @@ func TestOfTwoPollsTheLaterHearsOfTheEarlier(t *testing.T) {
 	}
 }
 
+func TestAPollHearsAPartyWhoseFirstReplyIsLost(t *testing.T) {
+	n := newNetwork(t, 0)
+	first, second := n.coordinator(0, 1), n.coordinator(0, 2)
+	n.show(first)
+	n.only(false, 1, 2, 3, 4)
+	n.show(first, signed(1, 1))
+	n.only(false, 4, 5, 6, 7)
+	shared, others, lost := n.party(0, 4), n.lost, false
+	shared.disk.FailSyncs(errors.New("late"))
+	n.lost = func(from, to ident.Peer, m wire.Message) bool {
+		if kept, ok := m.(*wire.MarksKept); ok && kept.Keeping == wire.MarksHeld && from == shared.Peer {
+			shared.disk.FailSyncs(nil)
+			lost = true
+			return true
+		}
+		return others(from, to, m)
+	}
+	if h, no := n.poll(second, key, signed(2, 1)); !lost || no != nil || !h.has(markOf(1, 1)) {
+		t.Errorf("it heard %v: %v", h, no)
+	}
+}
+
 func TestAPollWaitsAWhileForFourDisksAndThenNeedsTwo(t *testing.T) {
 	n := newNetwork(t, 0)
 	c := n.coordinator(0, 1)

@@ -63,7 +63,7 @@ const (
 type MarksKept struct {
 	Ticket  Ticket
 	Keeping Keeping
-	// Marks are those that were asked for, up to a place. Only the first reply has them.
+	// Marks are those that were asked for, up to a place. A second reply has them again, since the first may be lost.
 	Marks []mark.Tagged
 	Upto  uint64
 }
