@@ -15,7 +15,12 @@ var bindings = []Binding{RFC9591, FROST3, BIP445}
 
 func eachBinding(t *testing.T, test func(*testing.T, Binding)) {
 	t.Helper()
-	for _, b := range bindings {
+	eachOf(t, bindings, test)
+}
+
+func eachOf(t *testing.T, some []Binding, test func(*testing.T, Binding)) {
+	t.Helper()
+	for _, b := range some {
 		t.Run(b.String(), func(t *testing.T) { test(t, b) })
 	}
 }

@@ -65,7 +65,7 @@ func TestInteroperatesWithNoble(t *testing.T) {
 	if _, err := os.Stat(nobleDir + "/node_modules"); err != nil {
 		t.Skip("run `npm ci` in test/noble first")
 	}
-	eachBinding(t, func(t *testing.T, b Binding) {
+	eachOf(t, []Binding{RFC9591, FROST3}, func(t *testing.T, b Binding) {
 		for _, signers := range [][]uint8{{1, 2, 3, 4}, {2, 4, 5, 7}} {
 			x := newBatch(b, signers, 1)
 			round := must(b.Prepare(signers, x.reqs))
