@@ -39,11 +39,15 @@ type dense [limbs]integers
 // eightLanes is the AVX-512 back end.
 type eightLanes struct{}
 
-func vectorEngine() multiplier {
-	if !archsimd.X86.AVX512() {
-		return nil
+// vectorEngines returns those that this CPU can run, the widest last.
+func vectorEngines() (found []multiplier) {
+	if archsimd.X86.AVX2() {
+		found = append(found, newEngine[narrow](fourLanes{}))
 	}
-	return newEngine[dense](eightLanes{})
+	if archsimd.X86.AVX512() {
+		found = append(found, newEngine[dense](eightLanes{}))
+	}
+	return found
 }
 
 // factors holds constants in every lane.
@@ -91,12 +95,20 @@ func (eightLanes) load(dst *dense, lane int, w *field) {
 // store first adds 256 times the prime, which makes every limb positive.
 func (eightLanes) store(dst *field, src *dense, lane int) {
 	var n [limbs]uint64
-	var carry uint64
 	for i, prime := range [limbs]uint64{1<<limbBits - gap, limbMask, limbMask, limbMask, limbMask >> 4} {
-		sum := uint64(lanesOf(&src[i])[lane]) + prime<<8 + carry
+		n[i] = uint64(lanesOf(&src[i])[lane]) + prime<<8
+	}
+	dst.setLimbs(&n)
+}
+
+// setLimbs takes limbs that are 52 bits apart, and each below 2^63.
+func (v *field) setLimbs(n *[limbs]uint64) {
+	var carry uint64
+	for i := range n {
+		sum := n[i] + carry
 		n[i], carry = sum&limbMask, sum>>limbBits
 	}
-	dst.fold(n[0]|n[1]<<52, n[1]>>12|n[2]<<40, n[2]>>24|n[3]<<28, n[3]>>36|n[4]<<16, n[4]>>48|carry<<4)
+	v.fold(n[0]|n[1]<<52, n[1]>>12|n[2]<<40, n[2]>>24|n[3]<<28, n[3]>>36|n[4]<<16, n[4]>>48|carry<<4)
 }
 
 // Add sets v to a + b.

@@ -17,7 +17,7 @@ func (v *dense) value(lane int) *big.Int {
 }
 
 func TestEightLanesAreExactUpToTheirBounds(t *testing.T) {
-	if vector == nil {
+	if widest.width() != maxLanes {
 		t.Skip("this CPU has no AVX-512")
 	}
 	const tight = 1<<limbBits + 1<<48

@@ -29,6 +29,7 @@ type lanes[E any] interface {
 
 // multiplier is an engine with its field type erased.
 type multiplier interface {
+	width() int
 	baseMult(out []point[field], scalars []Scalar)
 	// combine sets out[i] to the sum of every len(out)th term, from the ith on.
 	combine(out []point[field], terms []term)
@@ -36,18 +37,22 @@ type multiplier interface {
 
 var (
 	portable = newEngine[field](oneLane{})
-	vector   = vectorEngine() // nil if this build or CPU has none
+	engines  = append([]multiplier{portable}, vectorEngines()...)
+	widest   = engines[len(engines)-1]
 )
 
 // engineFor returns the quickest for so many items. A pass costs the same however few of its lanes are filled.
 func engineFor(items int) multiplier {
-	if vector == nil || items < 2 {
+	if items < 2 {
 		return portable
 	}
-	return vector
+	return widest
 }
 
-type engine[E any, P element[E]] struct{ workers sync.Pool }
+type engine[E any, P element[E]] struct {
+	lanes[E]
+	workers sync.Pool
+}
 
 // worker is the scratch space of one call.
 type worker[E any, P element[E]] struct {
@@ -65,7 +70,7 @@ type registers[E any, P element[E]] struct {
 }
 
 func newEngine[E any, P element[E]](l lanes[E]) *engine[E, P] {
-	e := new(engine[E, P])
+	e := &engine[E, P]{lanes: l}
 	e.workers.New = func() any { return &worker[E, P]{registers: new(registers[E, P]), lanes: l} }
 	return e
 }

@@ -2,4 +2,4 @@
 
 package secp
 
-func vectorEngine() multiplier { return nil }
+func vectorEngines() []multiplier { return nil }

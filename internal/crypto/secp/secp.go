@@ -7,7 +7,7 @@
 //
 // Of the operations on points only [BaseMult] may be given secrets. One engine
 // (multiply.go) runs one set of complete formulas (formulas.go), on a portable field or,
-// with GOEXPERIMENT=simd and AVX-512, on eight lanes. Both give the same bytes.
+// with GOEXPERIMENT=simd, on four lanes of AVX2 or eight of AVX-512. All give the same bytes.
 package secp
 
 import (
@@ -196,11 +196,8 @@ func VarTimeCheck(base *Scalar, scalars []Scalar, points []curve.Eighth) (bool, 
 		}
 	}
 	terms[len(points)] = term{generator, split(base)}
-	sums := make([]point[field], maxLanes*((len(terms)-1)/(maxLanes*checkTerms)+1))
 	e := engineFor(len(terms))
-	if e == portable {
-		sums = sums[:(len(terms)-1)/checkTerms+1]
-	}
+	sums := make([]point[field], e.width()*((len(terms)-1)/(e.width()*checkTerms)+1))
 	e.combine(sums, terms)
 	w := portable.worker()
 	defer portable.workers.Put(w)

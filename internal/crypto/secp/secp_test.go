@@ -59,12 +59,10 @@ func pointsOf(logarithms []Scalar) []curve.Eighth {
 // eachEngine runs a test for batches of several sizes, with each back end that this build and CPU have.
 func eachEngine(t *testing.T, test func(t *testing.T, n int)) {
 	t.Helper()
-	found := vector
-	defer func() { vector = found }()
-	for i, engine := range slices.Compact([]multiplier{nil, found}) {
-		vector = engine
+	defer func(found multiplier) { widest = found }(widest)
+	for _, widest = range engines {
 		for _, n := range []int{0, 1, 2, 7, 8, 9, 127, 128, 150} {
-			t.Run(fmt.Sprintf("%s/%d", []string{"portable", "vector"}[i], n), func(t *testing.T) { test(t, n) })
+			t.Run(fmt.Sprintf("%d lanes/%d", widest.width(), n), func(t *testing.T) { test(t, n) })
 		}
 	}
 }
@@ -191,6 +189,13 @@ func TestEveryFunctionLocatesAnInvalidPoint(t *testing.T) {
 }
 
 func BenchmarkOperations(b *testing.B) {
+	defer func(found multiplier) { widest = found }(widest)
+	for _, widest = range engines {
+		b.Run(fmt.Sprint(widest.width(), " lanes"), benchmarkOperations)
+	}
+}
+
+func benchmarkOperations(b *testing.B) {
 	for _, n := range []int{1, 8, 64, 2048} {
 		scalars := someScalars(12, 48+n)[48:]
 		points, out, encoded := pointsOf(scalars), make([]curve.Eighth, n), make([]curve.Encoded, n)
