@@ -72,7 +72,7 @@ func startVault(dir string) (*server, error) {
 
 func startOncesig(dir string) (*server, error) {
 	s := &server{name: "oncesig", url: fmt.Sprint("http://127.0.0.1:", *port+100)}
-	if err := s.launch(dir, *oncesigPath, "dev", "--dir", dir+"/dev", "--port", strconv.Itoa(*port+100), "--pool", "2000000"); err != nil {
+	if err := s.launch(dir, *oncesigPath, "dev", "--dir", dir+"/dev", "--port", strconv.Itoa(*port+100), "--pool", "2000000", "--postgres", *postgres); err != nil {
 		return nil, err
 	}
 	var dev struct{ Token string }

@@ -31,19 +31,20 @@ import (
 	"keelway.example/oncesig/internal/base/gather"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/caller/job"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/node/config"
 )
 
 const (
 	// rowsInTransaction keeps a transaction to tens of milliseconds.
 	rowsInTransaction = 1024
-	// commitGap is worth its wait, since a transaction costs PostgreSQL as much as thirty rows.
-	commitGap = 10 * time.Millisecond
+	// commitGap is worth its wait, since a transaction costs PostgreSQL as much as twenty jobs.
+	commitGap = timing.Spacing
 	// backlog is for each namespace: about a quarter of a second's writes at the peak.
 	backlog = 16 << 10
 	stall   = time.Second
-	// patience leaves a job the rest of its second to be signed, and stored again.
-	patience = 300 * time.Millisecond
+	// Together, gateways begin about one transaction in each crowdGap, and have crowdConnections unless they are more.
+	crowdGap, longestGap, crowdConnections = time.Millisecond, 4 * commitGap, 48
 	// A transaction outlasts its callers, since interrupting it costs a connection and its work.
 	transactionLimit = 5 * time.Second
 )
@@ -78,7 +79,11 @@ type Row struct {
 	Approval []byte
 
 	damaged bool
+	at      place
 }
+
+// place is where PostgreSQL put a row, or zero. It is only a hint.
+type place [6]byte
 
 // Write offers Next for a job. It is stored if the job has no row, or an unfinished one whose
 // ID is Was. If Next has no ID, the row is only read.
@@ -88,6 +93,14 @@ type Write struct {
 	Next Row
 
 	namespace string
+	at        place
+}
+
+// Follow makes the write cheaper, if the row is what the job's last gave. It may be nil.
+func (w *Write) Follow(last *Row) {
+	if last != nil {
+		w.at = last.at
+	}
 }
 
 func (w *Write) replaces(row *Row) bool {
@@ -103,7 +116,7 @@ type database interface {
 	// swap makes each write atomically, and returns each job's row as it was at some time after that. All
 	// that it returns is durable, whoever wrote it. After an error, any of the writes may have been made.
 	swap(ctx context.Context, w *writer, writes []Write) ([]Row, error)
-	// prune deletes the oldest of the jobs that were last written over age ago. It
+	// prune deletes some of the jobs that were last written over age ago. It
 	// goes on from a place that it has returned, and returns none once there is no such job.
 	prune(ctx context.Context, namespace, after string, age time.Duration) (last string, deleted int, _ error)
 	acceptLoss(ctx context.Context) error
@@ -114,23 +127,25 @@ type database interface {
 type Store struct {
 	id      string
 	db      database
-	writers chan *writer // that are free
+	writers writers
 	queue   gather.Queue[Write, Row]
 	health  health
 }
 
 // Open is for a gateway. It does not reach the database, so that one starts and serves request IDs while that is down.
 func Open(cfg config.Jobs, witness Witness, log *slog.Logger) (s *Store, err error) {
-	s = &Store{id: cfg.ID, health: health{log: cmp.Or(log, slog.New(slog.DiscardHandler))}}
-	s.queue = gather.Queue[Write, Row]{Serve: s.commit, Rounds: 1, Batch: rowsInTransaction, Gap: commitGap, Backlog: backlog, Stall: stall, Patience: patience}
+	s = &Store{id: cfg.ID, writers: writers{witness: witness}, health: health{log: cmp.Or(log, slog.New(slog.DiscardHandler))}}
+	s.queue = gather.Queue[Write, Row]{Serve: s.commit, Rounds: 1, Batch: rowsInTransaction, Gap: commitGap, Backlog: backlog, Stall: stall}
 	if s.db = newFile(cfg.File, cfg.ID); cfg.File == "" {
 		p := newPostgres(cfg)
 		_, err = p.parse()
 		s.db, s.queue.Rounds = p, connections
 	}
-	s.writers = make(chan *writer, s.queue.Rounds)
-	for range s.queue.Rounds {
-		s.writers <- newWriter(witness)
+	if witness != nil {
+		s.queue.Crowded = func() (int, time.Duration) {
+			others := witness.Crowd()
+			return max(crowdConnections/(others+1), 1), min(time.Duration(others)*crowdGap, longestGap)
+		}
 	}
 	return s, err
 }
@@ -196,7 +211,7 @@ func Check(ctx context.Context, cfg config.Jobs) error {
 			ctx, cancel := context.WithTimeout(ctx, transactionLimit)
 			defer cancel()
 			began := time.Now()
-			return cmp.Or(s.db.check(ctx, newWriter(nil), thorough), timely(began))
+			return cmp.Or(s.db.check(ctx, new(writer), thorough), timely(began))
 		}
 		err := atAnyHost(func() error { return try(true) })
 		for again := 0; again < 3 && errors.Is(err, ErrSlow); again++ { // the first also connects, and any may meet a passing delay
@@ -229,8 +244,8 @@ func AcceptLoss(ctx context.Context, cfg config.Jobs) error {
 
 // commit with no write only tries the store.
 func (s *Store) commit(writes []Write) (rows []Row, err error) {
-	w := <-s.writers
-	defer func() { s.writers <- w }()
+	w := s.writers.take()
+	defer s.writers.give(w)
 	ctx, cancel := context.WithTimeout(context.Background(), transactionLimit)
 	defer cancel()
 	began := time.Now()

@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"sync"
 
 	"keelway.example/oncesig/internal/trust/mark"
 )
@@ -13,6 +14,33 @@ type Witness interface {
 	Required() []mark.Mark
 	// Confirmed takes the mark of a durable transaction, and those that it had to find.
 	Confirmed(own mark.Mark, had []mark.Mark)
+	// Crowd is about how many other gateways are committing.
+	Crowd() int
+}
+
+// writers are a store's that are free. The last to be used goes next, so that the parties have few to remember.
+type writers struct {
+	witness Witness
+	mu      sync.Mutex
+	free    []*writer
+	latest  mark.Writer // that was made
+}
+
+func (ws *writers) take() (w *writer) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	last := len(ws.free) - 1
+	if last < 0 {
+		return ws.add()
+	}
+	w, ws.free = ws.free[last], ws.free[:last]
+	return w
+}
+
+func (ws *writers) give(w *writer) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.free = append(ws.free, w)
 }
 
 // writer makes one transaction at a time. A store has a mark if it has that writer's with the same number or a higher
@@ -22,14 +50,22 @@ type writer struct {
 	witness Witness // nil for a command, whose marks are all zero
 	last    mark.Mark
 	stored  uint64 // the number that it last confirmed, below which it need not seek its rows
+
+	// Its transactions in PostgreSQL use these again.
+	arrays  [writeValues][]byte
+	scratch []byte
 }
 
-func newWriter(witness Witness) *writer {
-	w := &writer{witness: witness}
-	if witness != nil {
-		rand.Read(w.last.Writer[:])
+// add needs the lock.
+func (ws *writers) add() *writer {
+	if ws.witness == nil {
+		return new(writer)
 	}
-	return w
+	slot := &ws.latest[len(mark.Run{})]
+	if *slot++; *slot == 1 {
+		rand.Read(ws.latest[:len(mark.Run{})])
+	}
+	return &writer{witness: ws.witness, last: mark.Mark{Writer: ws.latest}}
 }
 
 // try makes one try of a transaction, which gives its mark a time. No two share a number, since
