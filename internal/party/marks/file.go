@@ -93,7 +93,7 @@ func (s *saving) Stage(r *wal.Record) {
 // Done implements wal.Write.
 func (s *saving) Done() {
 	s.saved = s.place
-	s.answerAll(false)
+	s.answerAll()
 	if len(s.needless) > 0 {
 		s.Host.Work(host.IO, func() {
 			for _, name := range s.needless {

@@ -70,6 +70,7 @@ type link struct {
 type question struct {
 	*wire.ShowMarks
 	place    uint64
+	lateAt   time.Duration
 	answered bool // but not as synced
 }
 
@@ -178,8 +179,8 @@ func (k *Keeper) keep(l *link, m *wire.ShowMarks) {
 		k.Host.Send(l.Peer, k.reply(m, wire.MarksOverflow))
 		return
 	}
-	l.waiting = append(l.waiting[max(0, len(l.waiting)+1-maxWaiting):], question{ShowMarks: m, place: k.list.last})
-	k.answer(l, false)
+	l.waiting = append(l.waiting[max(0, len(l.waiting)+1-maxWaiting):], question{ShowMarks: m, place: k.list.last, lateAt: k.Host.Now() + lateDisk})
+	k.answer(l)
 }
 
 func (k *Keeper) reply(to *wire.ShowMarks, keeping wire.Keeping) *wire.MarksKept {
@@ -192,7 +193,7 @@ func (k *Keeper) reply(to *wire.ShowMarks, keeping wire.Keeping) *wire.MarksKept
 }
 
 // answer does not wait for a late disk, so that the coordinator can do without it.
-func (k *Keeper) answer(l *link, late bool) {
+func (k *Keeper) answer(l *link) {
 	if k.heard.Len() < k.Threshold-1 {
 		return
 	}
@@ -202,11 +203,11 @@ func (k *Keeper) answer(l *link, late bool) {
 		switch {
 		case synced:
 			k.Host.Send(l.Peer, k.reply(q.ShowMarks, wire.MarksSynced))
-		case late && !q.answered:
+		case !q.answered && k.Host.Now() >= q.lateAt:
 			k.Host.Send(l.Peer, k.reply(q.ShowMarks, wire.MarksHeld))
 			q.answered = true
 		case !q.answered:
-			k.once(&k.awaiting, lateDisk, func() { k.answerAll(true) })
+			k.once(&k.awaiting, min(q.lateAt-k.Host.Now(), lateDisk), k.answerAll)
 		}
 		if !synced {
 			left = append(left, q)
@@ -215,9 +216,9 @@ func (k *Keeper) answer(l *link, late bool) {
 	l.waiting = left
 }
 
-func (k *Keeper) answerAll(late bool) {
+func (k *Keeper) answerAll() {
 	for _, l := range k.links {
-		k.answer(l, late)
+		k.answer(l)
 	}
 }
 
@@ -300,6 +301,6 @@ func (k *Keeper) copied(l *link, m *wire.MarkCopy) {
 		k.fetch(l)
 	} else if l.IsParty() && l.Cell == k.Self.Cell && l.Party != k.Self.Party {
 		k.heard = k.heard.With(l.Party)
-		k.answerAll(false)
+		k.answerAll()
 	}
 }
