@@ -7,11 +7,6 @@
 //
 // [Stream] is the layer below, with no retries and no verification.
 //
-// Sign returns once two parties have the signature on disk. If your deadline comes first, you get
-// ErrRetry, and the next call with that ID gets the same signature. The SDK goes on trying to have it
-// stored for ten minutes, and holds up to 64 MiB of such requests. Close waits for that, for a second
-// at most. A program that exits sooner loses no signature that Sign returned.
-//
 // A quiet client stays connected to two coordinators, and a busy one to four, with up to 32
 // connections to a distant one. It also stays connected to each gateway that a job has tried in the last minute.
 package client
@@ -22,6 +17,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -102,14 +98,12 @@ type Client struct {
 	timer     *time.Timer   // for the machine's next tick
 	due       time.Duration // when that is set for
 	change    chan struct{} // closed when a link's grade changes
-	settled   chan struct{} // set by Close, and closed when it may go on
-	closed    bool          // Close has begun
-	stopped   bool          // and has hung up
-	timed     roll          // calls that end after Timeout
-	untimed   roll          // calls whose contexts have deadlines
-	finished  []*call       // whose callers are woken once the lock is free
-	ended     []Try         // likewise for OnTry
-	unchecked []*call       // whose signatures wait for a verifier
+	closed    bool
+	timed     roll    // calls that end after Timeout
+	untimed   roll    // calls whose contexts have deadlines
+	finished  []*call // whose callers are woken once the lock is free
+	ended     []Try   // likewise for OnTry
+	unchecked []*call // whose signatures wait for a verifier
 	verifiers int
 }
 
@@ -141,7 +135,7 @@ func newClient(cfg Config, dial line.Dialer, redials spacer) (*Client, error) {
 	c.redials = redials
 	c.rights = rights.NewAsker(c.askRights, readTry)
 	c.machine = caller.New(caller.Config{
-		Links: len(cfg.Coordinators), Failover: cfg.Failover, ColdStandbys: cfg.ColdStandbys, Seed: randomID(),
+		Links: len(cfg.Coordinators), Failover: cfg.Failover, ColdStandbys: cfg.ColdStandbys, Seed: mathrand.Uint64(),
 	}, (*driver)(c), 0)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -149,27 +143,17 @@ func newClient(cfg Config, dial line.Dialer, redials spacer) (*Client, error) {
 	return c, nil
 }
 
-// Close ends the connections, and calls under way return ErrClosed. First it waits until
-// the parties have stored every signature that was returned. That takes a few round trips,
-// and a second at most.
+// Close ends the connections, and calls under way return ErrClosed.
 func (c *Client) Close() {
 	c.stop.Do(func() {
-		now, settled := c.lock(), make(chan struct{})
-		c.machine.Close(now)
+		now := c.lock()
+		c.closed = true
 		for _, calls := range []*roll{&c.timed, &c.untimed} {
 			for calls.first != nil {
 				c.quit(now, calls.first, ErrClosed)
 			}
 		}
-		c.closed, c.settled = true, settled
-		c.unlock()
-		select {
-		case <-settled:
-		case <-time.After(caller.CloseFor):
-		}
-		c.lock()
 		c.machine.Stop()
-		c.stopped = true
 		c.unlock()
 		c.streams.Wait()
 	})

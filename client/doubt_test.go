@@ -256,40 +256,6 @@ func TestTheStoredIDsOfEarlierReleasesStillOpen(t *testing.T) {
 	}
 }
 
-// Only the client has the signature, so a new try could meet nothing but doubt.
-func TestARepeatedCallGetsTheSignatureThatItsClientKeeps(t *testing.T) {
-	cluster := apitest.NewCluster(t)
-	co := cluster.Start(t, 1)
-	c := connect(t, gateway, co)
-	r := client.Request{ID: client.Stamp(cluster.Stamp().String()).ID("x"), Key: keyOf(cluster), Message: []byte("pay 5")}
-	co.Deaf.Store(true)
-	ctx, giveUp := context.WithCancel(t.Context())
-	co.Handle(func(call *service.Call) {
-		if call.Op == service.Sign {
-			cluster.Serve(call)
-			return
-		}
-		giveUp()
-		apitest.Doubt(7)(call)
-	})
-	want(t, second(c.SignRequest(ctx, r)), client.ErrRetry)
-
-	changed := r
-	changed.Message = []byte("pay 6")
-	want(t, second(c.SignRequest(t.Context(), changed)), client.ErrConflict)
-
-	signs := co.Signs.Load()
-	want(t, second(c.SignRequest(untilRefused(t, co, apitest.Doubt(7), apitest.Doubt(7)), r)), client.ErrRetry)
-	if co.Signs.Load() != signs {
-		t.Error("the repeat asked for a new signature")
-	}
-	co.Handle(cluster.Serve)
-	signature := must[[]byte](t)(c.SignRequest(t.Context(), r))
-	if published, _ := cluster.Published(string(r.ID)); !slices.Equal(published[:], signature) {
-		t.Errorf("it returned %x, and the parties have %x", signature, published)
-	}
-}
-
 func TestACryptoSignerReplacesAnIDInDoubt(t *testing.T) {
 	d := doubtFirstID(t, service.Sign, service.Cancel)
 	signature, err := d.worker(time.Millisecond).Signer(d.job.Key).Sign(nil, d.job.Message, nil)

@@ -56,15 +56,11 @@ func (c *Client) enter(ctx context.Context) (time.Duration, error) {
 
 // unlock sets the timer for the machine's next tick, and then tells others what the machine did.
 func (c *Client) unlock() {
-	if due := c.machine.Due(); c.stopped {
+	if due := c.machine.Due(); c.closed {
 		c.timer.Stop()
 	} else if due != c.due {
 		c.due = due
 		c.timer.Reset(due - c.clock.now)
-	}
-	if c.settled != nil && c.machine.Settled() {
-		close(c.settled)
-		c.settled = nil
 	}
 	finished, ended := c.finished, c.ended
 	c.finished, c.ended = nil, nil
@@ -80,7 +76,7 @@ func (c *Client) unlock() {
 func (c *Client) tick() {
 	now := c.lock()
 	defer c.unlock()
-	if c.stopped {
+	if c.closed {
 		return
 	}
 	for c.timed.first != nil && c.timed.first.Deadline <= now {
@@ -92,9 +88,8 @@ func (c *Client) tick() {
 
 // dialing is one of the machine's connections.
 type dialing struct {
-	hangUp   context.CancelFunc
-	stream   *line.Stream // set before the machine hears that it is open
-	draining bool
+	hangUp context.CancelFunc
+	stream *line.Stream // set before the machine hears that it is open
 }
 
 func lineOf(conn *caller.Conn) *dialing {
@@ -127,10 +122,7 @@ func (c *Client) serve(ctx context.Context, conn *caller.Conn, again bool) {
 	}
 	now := c.lock()
 	defer c.unlock()
-	if own.draining && errors.Is(err, line.ErrEnded) {
-		err = nil
-	}
-	c.machine.Closed(now, conn, err, err != nil && !errors.Is(err, ErrRetry))
+	c.machine.Closed(now, conn, err, !errors.Is(err, ErrRetry))
 }
 
 // receive takes a batch from one of the streams.
@@ -140,11 +132,7 @@ func (c *Client) receive(conn *caller.Conn, batch *pb.AnswerBatch) {
 	for _, a := range batch.Answers {
 		switch {
 		case a.Refusal == nil:
-			verdict := caller.Offered
-			if a.Synced {
-				verdict = caller.Signed
-			}
-			if signed := c.machine.Answered(conn, a.Ref, verdict, nil); signed != nil {
+			if signed := c.machine.Answered(conn, a.Ref, caller.Signed, nil); signed != nil {
 				c.check(callOf(signed), a)
 			}
 		case Code(a.Refusal.Code) == ErrRetry && a.Refusal.InDoubt:
@@ -157,14 +145,13 @@ func (c *Client) receive(conn *caller.Conn, batch *pb.AnswerBatch) {
 			c.machine.Answered(conn, a.Ref, caller.Refused, line.RefusalOf(a.Refusal))
 		}
 	}
-	c.machine.Stored(conn, batch.Synced, batch.Stored)
 }
 
 // driver is the client as its machine sees it. Each method runs under the lock.
 type driver Client
 
 func (d *driver) Dial(conn *caller.Conn) {
-	if d.stopped {
+	if d.closed {
 		return
 	}
 	ctx, hangUp := context.WithCancel(context.Background())
@@ -179,32 +166,23 @@ func (*driver) HangUp(conn *caller.Conn) {
 	}
 }
 
-func (*driver) Drain(conn *caller.Conn) {
-	lineOf(conn).draining = true
-	lineOf(conn).stream.Drain()
-}
-
 func (*driver) Ping(conn *caller.Conn) { lineOf(conn).stream.Ping() }
 
 func (*driver) Send(t *caller.Try) {
-	call := callOf(t.Call)
-	r := call.request.inner()
+	r := callOf(t.Call).request.inner()
+	r.Ref = t.Ref
+	r.Sending = t.Number
 	r.Urgent = t.Urgent
-	if r.Ref, r.Try = t.Ref, t.ID(); call.Kind == caller.HandOver {
-		r.Signature = call.signature[:]
-	}
 	// If the stream has ended, the machine is about to hear so. If it is full, it falls silent.
 	_ = lineOf(t.Conn).stream.Send(&r)
 }
-
-func (*driver) Conclude(t *caller.Try, taken bool) { lineOf(t.Conn).stream.Conclude(t.ID(), taken) }
 
 func (d *driver) Ended(t *caller.Try, answered bool, err error) {
 	call, began := callOf(t.Call), t.Sent
 	if err != nil && !call.Over() {
 		call.doubt.note(err)
 	}
-	if d.cfg.OnTry == nil || call.Kind == caller.HandOver {
+	if d.cfg.OnTry == nil {
 		return
 	}
 	if t.Number == 1 {
@@ -214,13 +192,7 @@ func (d *driver) Ended(t *caller.Try, answered bool, err error) {
 	d.ended = append(d.ended, Try{ID: call.request.ID, Coordinator: url, Began: d.clock.timeOf(began), Answered: answered, Err: blame(url, err)})
 }
 
-func (d *driver) Finish(c *caller.Call, err error) {
-	// A hand-over has been verified here, so it is invalid only if a clone got its ID another signature, which a repeat gives.
-	if errors.Is(err, caller.ErrUnsynced) || c.Kind == caller.HandOver && errors.Is(err, ErrInvalid) {
-		err = &Refusal{Code: ErrRetry, Message: err.Error()}
-	}
-	(*Client)(d).finish(callOf(c), err)
-}
+func (d *driver) Finish(c *caller.Call, err error) { (*Client)(d).finish(callOf(c), err) }
 
 func (d *driver) Changed() {
 	close(d.change)

@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -34,17 +32,11 @@ func (c *Client) sign(ctx context.Context, r Request, onDoubt func()) ([]byte, e
 	if no := r.check(); no != nil {
 		return nil, no
 	}
-	// The request outlives this call, in a slow stream's queue or for a hand-over.
+	// The request outlives this call, in a slow stream's queue.
 	r.Message, r.Approval = slices.Clone(r.Message), slices.Clone(r.Approval)
-	call := &call{Call: caller.Call{Kind: caller.Sign, ID: randomID()}, request: r, doubt: doubt{onFirst: onDoubt}}
+	call := &call{Call: caller.Call{Kind: caller.Sign}, request: r, doubt: doubt{onFirst: onDoubt}}
 	if err := c.run(ctx, call); err != nil {
 		return nil, err
-	}
-	if !call.claimedUntil.IsZero() {
-		// The parties store a hand-over even if its key has been frozen since. Only a request to sign asks whether it may be given.
-		ctx, cancel := context.WithDeadline(ctx, call.claimedUntil)
-		defer cancel()
-		return c.sign(ctx, r, onDoubt)
 	}
 	return call.answer.Signature, nil
 }
@@ -61,14 +53,6 @@ func (c *Client) Lookup(ctx context.Context, id RequestID) (Result, error) {
 	return call.answer, nil
 }
 
-// randomID asks the system each time. Two copies of a process that was cloned between
-// calls would draw the same call IDs from a generator of its own.
-func randomID() uint64 {
-	var b [8]byte
-	rand.Read(b[:])
-	return max(binary.LittleEndian.Uint64(b[:]), 1)
-}
-
 // call is the machine's call, with its request and outcome.
 type call struct {
 	caller.Call
@@ -79,14 +63,11 @@ type call struct {
 	roll           *roll
 	earlier, later *call
 
-	answer    Result // the latest, with the request's fields unless that is a lookup
-	hint      []byte
-	fault     error    // why its signature was refused
-	signature [64]byte // a copy for a hand-over, since the caller may change its own
-	doubt     doubt
-	// claimedUntil is its deadline, if it took over the signature of an earlier call.
-	claimedUntil time.Time
-	err          error
+	answer Result // the latest, with the request's fields unless that is a lookup
+	hint   []byte
+	fault  error // why its signature was refused
+	doubt  doubt
+	err    error
 }
 
 // roll is a list of calls under way, oldest first. It spares each call a timer, and a
@@ -124,7 +105,6 @@ func (c *Client) run(ctx context.Context, call *call) error {
 	}
 	defer c.dones.Put(done)
 	call.Owner, call.Size, call.done = call, new(call.request.inner()).Size(), done
-	call.RequestID = string(call.request.ID)
 	call.Stamp, _, _ = strings.Cut(string(call.request.ID), ".")
 	begun, timeout, roll := time.Now(), c.cfg.Timeout, &c.timed
 	if deadline, ok := ctx.Deadline(); ok {
@@ -142,7 +122,7 @@ func (c *Client) run(ctx context.Context, call *call) error {
 	if roll.add(call); c.closed {
 		c.finish(call, ErrClosed)
 	} else {
-		c.start(now, call)
+		c.machine.Start(now, &call.Call)
 	}
 	c.unlock()
 	select {
@@ -156,24 +136,6 @@ func (c *Client) run(ctx context.Context, call *call) error {
 		<-done
 	}
 	return call.err
-}
-
-// start gives a call to the machine. If an earlier call for the same request took a signature and ran out
-// of time, this one goes on handing that over, since the parties may be unable to find it. It needs the lock.
-func (c *Client) start(now time.Duration, call *call) {
-	if left := c.machine.Unclaimed(call.RequestID); left != nil && call.Kind == caller.Sign {
-		if earlier := callOf(left); earlier.request.sameAs(&call.request) {
-			call.signature, call.claimedUntil = earlier.signature, c.clock.timeOf(call.Deadline)
-			call.answer.Signature = slices.Clone(earlier.signature[:])
-			c.machine.Claim(now, &call.Call, left)
-			return
-		}
-	}
-	c.machine.Start(now, &call.Call)
-}
-
-func (r *Request) sameAs(other *Request) bool {
-	return r.ID == other.ID && r.Key == other.Key && r.Path == other.Path && slices.Equal(r.Message, other.Message)
 }
 
 // quit ends a call that can wait no longer. It needs the lock.

@@ -25,7 +25,6 @@ func (c *Client) check(call *call, a *pb.Answer) {
 	if r := &call.request; !r.Lookup {
 		call.answer.Key, call.answer.Path, call.answer.Message = r.Key, r.Path, r.Message
 	}
-	copy(call.signature[:], a.Signature)
 	if c.unchecked = append(c.unchecked, call); len(c.unchecked) > c.verifiers*mostTogether && c.verifiers < runtime.GOMAXPROCS(0) {
 		c.verifiers++
 		go c.verify()
@@ -70,7 +69,7 @@ func verifyAll(calls []*call) []bool {
 	defer clear(room[:len(calls)])
 	valid, hinted, candidates := make([]bool, len(calls)), make([]int, 0, mostTogether), room[:0]
 	for i, call := range calls {
-		if a := &call.answer; len(call.hint) == hintBytes && len(a.Signature) == len(call.signature) && !call.request.Lookup {
+		if a := &call.answer; len(call.hint) == hintBytes && len(a.Signature) == len(frost.Signature{}) && !call.request.Lookup {
 			hinted, candidates = append(hinted, i), append(candidates, frost.Candidate{
 				Key: curve.Encoded(a.Key), Path: a.Path, Message: a.Message, Z: frost.Share(a.Signature[32:]),
 				R: curve.Eighth(call.hint), KeyPoint: curve.Eighth(call.hint[hintBytes/2:]),
@@ -82,7 +81,7 @@ func verifyAll(calls []*call) []bool {
 		rand.Read(entropy[:])
 		signatures, proved := calls[0].answer.Curve.binding().Finish(candidates, entropy)
 		for j, i := range hinted {
-			valid[i] = proved[j] && signatures[j] == frost.Signature(calls[i].signature)
+			valid[i] = proved[j] && signatures[j] == frost.Signature(calls[i].answer.Signature)
 		}
 	}
 	for i, call := range calls {

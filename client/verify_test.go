@@ -104,9 +104,6 @@ func TestABatchAcceptsExactlyWhatEd25519Does(t *testing.T) {
 	for _, size := range []int{leastTogether, 17, mostTogether} {
 		accepted := 0
 		for batch := range slices.Chunk(calls, size) {
-			for _, c := range batch {
-				copy(c.signature[:], c.answer.Signature)
-			}
 			for i, got := range verifyAll(batch) {
 				a := batch[i].answer
 				signer, err := frost.FROST3.ChildOf(curve.Encoded(a.Key), a.Path)
@@ -128,7 +125,6 @@ func BenchmarkVerify(b *testing.B) {
 	f, calls := newForger(), make([]*call, mostTogether)
 	for i := range calls {
 		calls[i] = f.sign(f.scalar(), f.scalar(), 0, 0, "", false)
-		calls[i].signature = [64]byte(calls[i].answer.Signature)
 	}
 	for _, size := range []int{1, 4, 16, 64, 256} {
 		b.Run(strconv.Itoa(size), func(b *testing.B) {

@@ -9,7 +9,7 @@ The [bugs](bugs/README.md) and the [records of runs](runs/README.md) have folder
 | Entry | Question |
 | [Keeping a pool](keeping-a-pool.md) | How can nonces lie on a disk that may be rolled back? |
 | [The trusted core](trusted-core.md) | How little code must be right for no nonce to be reused? |
-| [Request IDs](request-ids.md) | How does a retry get the same signature? |
+| [Sign, then vote](votes.md) | How does a retry get the same signature? |
 | [Stored before given](stored-before-given.md) | When may a caller be given a signature? |
 | [Only proofs are final](only-proofs-are-final.md) | What may be said while parties are away? |
 | [The binding](binding.md) | Why FROST3? |
@@ -43,16 +43,21 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 
 ## One signature for each request ID
 
-- [Releasing a share is the vote](request-ids.md)
-- [A caller numbers its tries, and a later one replaces the earlier](tries.md)
+- [Sign, then vote](votes.md)
+- [Releasing a share is the vote](request-ids.md). Stands? No. [Seats vote](votes.md).
+- [A caller numbers its tries, and a later one replaces the earlier](tries.md). Stands? No. [Seats vote](votes.md).
 - [A caller keeps its signature until the parties are known to have it](custody.md). Stands? In part. [Acknowledgements](stored-before-given.md) replaced its sample and its marks for strays.
 - [Give no signature until two parties have synced it](stored-before-given.md)
-- [Four seats ratify a signature before it is published](ratifying.md)
+- [Four seats ratify a signature before it is published](ratifying.md). Stands? No. [Seats vote](votes.md).
 - [One function gives every final answer about a request ID](one-ruling.md). Stands? Yes, but [proofs](only-proofs-are-final.md) replaced its waits.
 - [Only proofs are final, and doubt is a prompt `retry`](only-proofs-are-final.md)
 - [A job gives up an ID in doubt, and stores that before it cancels](jobs-in-doubt.md)
 - [One question says what a client may do with a key and a path](may-this-client-sign.md)
 - [The TypeScript and Python packages sign only jobs](packages.md)
+- [Members rebuild a signature that nobody published](orphans.md). Stands? No. [Signers ask for the result](votes-at-the-seat.md).
+- [Verify a published signature only when it is disputed](invalid-results.md). Stands? Yes, but no share is kept beside it.
+- [A caller only sends its ID again](votes-callers.md)
+- [A seat votes for a batch at a time, and signers see to the result](votes-at-the-seat.md)
 - [The packages gather concurrent calls](gathering-calls.md)
 - [Members rebuild a signature that nobody published](orphans.md)
 - [Verify a published signature only when it is disputed](invalid-results.md)
@@ -157,6 +162,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [A standby must speak before calls move to it](unproven-standbys.md)
 - [Refill and copying slow down while batches are delayed](recovery-gives-way.md)
 - [Many coordinators share a handful's leases, rest, and take turns](many-coordinators.md)
+- [An idle gateway dozes](quiet-gateways.md)
 - [Link twins through the two lowest cells and a ring](many-cells.md)
 - [Lease a standby cell's lanes only on need](cells.md)
 

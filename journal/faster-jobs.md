@@ -65,6 +65,31 @@ Two layouts were tried again as bare statements, in batches of 200 on 800,000 to
 
 The second is a quarter cheaper, but would reach PostgreSQL's limit in three weeks at the peak, and cannot be split by time. So the first stays. A gateway now remembers where each open row is, which with subscripts in place of `unnest` saved 9%: 91 and 94 µs a job against 100 and 103, side by side on busy cores.
 
+## On 32 cores
+
+`jobs-through-kills`, cut to 22 s, as single jobs: three runs in turns with `5ab77c87`, which was given the new harness. V was 80 to 88 µs.
+
+| | Worst of the fixed 10 s, % | p50, ms | p99 | Parties' µs | Gateways' | PostgreSQL's | Rows left unsigned |
+|---|---|---|---|---|---|---|---|
+| `5ab77c87` | 0, 47.9, 73.5 | missed, 197, 176 | missed | 286, 189, 183 | 716, 244, 226 | 237, 245, 246 | 65%, 10%, 3% |
+| Now | 99.36, 99.90, 99.92 | 92, 85, 81 | 221, 145, 137 | 211, 208, 207 | 173, 175, 177 | 99, 96, 96 | None |
+
+**The first of the new runs failed** its sliding window, whose figure was not kept. PostgreSQL takes 1.14 to 1.23 V, and its standby 0.19. Request IDs by the same interface cost the nodes 375 µs in one run, at another time, so a job costs about as much. On seven local cores it cost 1.15 to 1.2 times as much. The changes were not timed one by one here.
+
+The rest are one run each, of 11 s with no fault, and all but the first miss their bars.
+
+| Load | Result |
+|---|---|
+| 30,000 in batches | 100% in time |
+| 60,000 in batches | 43,432 signed a second, 18% in time, 6% of rows unsigned |
+| 120,000 in batches | 38,892 signed, 5% in time, 14% of rows unsigned. **The window holds the rate, but not the time.** The model has no shared CPU, where every stage queues at once. Untraced; a cap on a job's whole time, beyond the parties' distance, is next to try. |
+| 30,000 single jobs through 30 gateways | 20,407 signed, 4% in time. Gateways took 426 µs a job. |
+| 3,000 through 100, in an earlier build | 1,904 signed, 27% in time in the first 10 s. Gateways took ten cores, and PostgreSQL 5.5. A commit there seeks a hundred marks in two partitions. |
+| 600 single jobs through seven | 100% in time, but 1.2 cores of PostgreSQL, set-up included. Few of each gateway's calls overlap. The tester's script, with three gateways, holds. |
+| `machines-lose-power --callers-at-sites`, 20 s, database at site a | 69% in time, and then 56%. The far site's gateways take 140 ms in two commits alone. 1,026 answers took over a second, and the p99 was 20 s; that is untraced. |
+
+Not run: twenty million rows under a prune (`ROWS=20000000`), `bench/vault` on PostgreSQL (`scripts/bench-jobs.sh vault`), and a load through PgBouncer at this size (`POOLER=yes`).
+
 ## What did not go
 
 - **A repeat still commits.** Its mark is what protects a signature whose own commit no party has seen. It shares that commit with all the other calls.

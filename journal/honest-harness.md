@@ -81,7 +81,7 @@ The report groups the calls that missed their time into spells, by when they wer
 | `shares` | The coordinator has all the shares | Signing, and one trip |
 | `answer` | The caller has the signature | Verifying and the trip back. Without an SDK, also storing it. |
 | `recall` | The same, if no batch of that try signed it | Asking the parties for a stored result, or a takeover |
-| `store` | The SDK returns the signature | Its own verifying, the word that two parties have synced it, and any hand-over |
+| `verify` | The SDK returns the signature | Its own verifying |
 
 If calls wait in `harness`, the cores are probably full. As root, `--harness-first` runs the harness ahead of the nodes, so that the load still arrives on time.
 

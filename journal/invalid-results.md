@@ -1,6 +1,6 @@
 # Results that a party has not verified
 
-**Stands.** The code is in `internal/party/requests`.
+**Stands.** The code is in `internal/party/requests`. Since [seats vote](votes-at-the-seat.md), an undo keeps no holder or share.
 
 ## The problem
 

@@ -40,7 +40,7 @@ A job that was denied is an open job. The parties say why when it is looked up, 
 | `accept-loss` | Excuses marks by the store's time | Built first: gateways record each mark that is missing, and the command adopts those. It did nothing with the gateways stopped, and a party that returned late with another mark stopped jobs a second time. |
 | `sqlite3` on the file | Check the whole chain, and write the file anew | No checksums on pages. Writes to a damaged page could then destroy its other jobs. |
 
-The file gains a table of ages, for pruning and for listing by time. An index by key can be built from that, with no migration. Random names still dirty a page each there.
+The file gains a table of ages, for pruning and for listing by time. It has [since](faster-jobs.md) gained one by key. Random names still dirty a page each there.
 
 ## The store alone
 

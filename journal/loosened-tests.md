@@ -35,7 +35,7 @@ Where there was doubt, it put the old form back, or planted the fault, to see wh
 | `TestAFinishedJobsCancelNeedsNoCluster` | The cost of [asking about freezes](bugs/signjob-answers-for-frozen-key.md). It had stopped repeating `SignJob`. That must now give nothing without the cluster, and the same signature with it. |
 | The break "hand-overs keep a jammed uplink full" | Kept on the narrower test. The old one is unchanged, and catches it only at loads at which the product failed too. That showed [a bug](bugs/sdk-stays-late-on-a-full-uplink.md). |
 | The break "a beat from before a crash counts as a rollback" removes two checks. | The first check alone has a break again, and a test that catches it. |
-| `TestCallsStayInTimeWhenAnyThreeMachinesLosePower` | **Still looser:** one triple may have 37 late calls, for 28. It is the cost of [ratifying](ratifying.md), and [an expected failure](bugs/triple-failure-makes-calls-late.md). |
+| `TestCallsStayInTimeWhenAnyThreeMachinesLosePower` | It allowed one triple 37 late calls, for 28. Since [votes](votes-callers.md), every triple is held to 18. |
 | Tests that wanted `not_found` or `never_signed` with a seat unheard, or beside an unfinished attempt, and the referee's `Owed` | They demanded [a bug](bugs/lying-signer-denies-signature.md). The simulator's now want doubt that names exactly the unheard. |
 | Tests that listed keys with a party or the second cell away | The cost of that same hearing, and of [asking the second cell](bugs/cut-off-cell-lists-too-few.md). They want each key found, and a refusal that names the absent. |
 | The checker lets Transit's calls share an R. | Only for one key, message and signature, which is one job |

@@ -46,7 +46,7 @@ When a hundred leap from idle together, none is heavy, so none shared its load o
 
 ## Resting
 
-An idle coordinator gets four heartbeats a second from each party, where it got 42. The danger is a failover to one whose knowledge is old. These are simulated: three machines lose power, and their callers move to coordinators that never had a call. Ten seconds at 99.7% allow 28 late calls.
+An idle coordinator gets four heartbeats a second from each party, where it got 42 ([now two](quiet-gateways.md)). The danger is a failover to one whose knowledge is old. These are simulated: three machines lose power, and their callers move to coordinators that never had a call. Ten seconds at 99.7% allow 28 late calls.
 
 | Machines 4, 5 and 6 lose power | Late calls |
 |---|---|

@@ -97,4 +97,32 @@ Where parties share saturated cores, every hop waits for the kernel, and through
 
 ## On real processes
 
-They have yet to be compared with the old controller in turns.
+These ran in turns on a 32-core EPYC with AVX2, against `5ab77c87` with this harness, and before votes. **Each is one run,** with 3,000 keys, cut to 15 to 27 s. The host withheld 13 s of CPU from the first old run, 6 s from the last, and under 2 s from each other run.
+
+| Workload | Measure | Old | New | Bar |
+|---|---|---|---|---|
+| `shared-hosts` | In time, worst 10 s | 100% | 100% | 99% |
+| `starved-return` | In time from a second after its end, worst 2 s | 99.98% | 100% | 99% |
+| | The worst second, which was the return's in the old run | 18% | 88% | |
+| | Refused as overloaded or slow | 15,850 | Under 50 | |
+| `retry-storm` | In time after the storm | **87.3%** | 100% | 99% |
+| | Signed a second during it | 9,000 to 39,000 | 36,000 to 44,000 | |
+| | The harness sent 99% within | 365 ms | 101 ms | |
+| `threefold` | In time, as a share of capacity | **40%** | **24%** | 90% |
+| | Attempts with no answer in 250 ms, of 763,000 | **65,540** | **117,926** | None |
+| | In time a second after it | 100% | 100% | 99% |
+
+Before the harness was mended it sent `retry-storm` 4.7 s late. `bursts` and `overload` ran only with the old controller and the harness's one driver, on a busy host, and both failed. Whether it now sends `overload` in time is not known. On that host, with 490 s withheld, the old controller signed next to nothing of `shared-hosts`.
+
+## What is left
+
+**`threefold` misses its bar, and is worse than it was.** The simulator's case of that name keeps 101% of its nominal capacity in time, and refuses within 250 ms. In the real one, seven parties share two cores, and the load was 4.7 times what they could sign. Four runs on seven busy cores, of earlier forms too, kept 17 to 55%, and one of the old code 59%. The new run in the table also signed nothing for a second as its ramp began. These are the likely causes, and no cure was tried.
+
+- The curve of queue against rate is anchored at 5,000 a second, so coordinators that each get 1,300 allow 85 ms. Anchoring it at an even share of the cell's rate would give every cell the same queue.
+- Only the quickest batch of a heartbeat counts. Where the kernel delays every hop, the mean is 50 ms above that. A load that far exceeds the rate could go by the mean.
+- Batches are no longer 24 ms apart on a slow lane, and these parties' CPU is mostly for each batch.
+- A window rests after a second, so a leap three seconds after an overload overshoots again. Its first second is mostly lost to hedges.
+
+Shares among floods are fragile too. In the window's own test, an exponent of 0.22 or 0.3, or a queue of 52 ms, leaves some flood under its bar.
+
+Recovery's slowest pace is an eighth, as before. Deleting a lost reserve took an eighth or more of the parties' CPU at a return, in memory, and now rests fifteen times as long as it works. Neither change was timed by itself.

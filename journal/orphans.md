@@ -1,6 +1,6 @@
 # Members rebuild what nobody published
 
-**Stands.** The code is in `internal/party/requests`. Now that a signature is [stored before it is given](stored-before-given.md), it only spares a retry doubt.
+**Replaced** by [votes](votes-at-the-seat.md). No share is kept, and a signer without a result asks its peers for it.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Ratifying a signature before it is published
 
-**Stands.**
+**Replaced** by [votes](votes.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # One signature for each request ID
 
-**Stands.** The code is in `internal/party/names`. [Tries](tries.md) were added later.
+**Replaced** by [votes](votes.md).
 
 ## The problem
 

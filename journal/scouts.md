@@ -1,6 +1,6 @@
 # Finding the lane that works
 
-**Stands.** The code is in `internal/coordinator/flight/scouts.go` and `flights.go`.
+**Stands in part.** The code is in `internal/coordinator/flight/scouts.go` and `flights.go`. A scout is now [a copy of a stuck request](votes.md#scouts-race-too).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The SDK's calls, with tries
 
-**Stands.** The code is in `internal/caller`.
+**Stands in part.** The code is in `internal/caller`. Offers and hand-overs [have gone](votes-callers.md).
 
 ## Problem
 

@@ -32,13 +32,23 @@ These are the least of 12 timings on a busy AMD EPYC with AVX-512, in batches of
 
 The sum is fourteen base multiplications (eight for nonces, six for the tweak) and six variable ones (four signers, the forecast and the check). The plan expected one of the first three rows to win. None leaves room for the rest of a signature within 12 V. dcrd's field has ten limbs of 26 bits, and suits Jacobian formulas with its own bookkeeping. We kept dcrd's scalars, which take constant time, and its points are the oracle in tests and in the harness's solver.
 
-The formulas are the complete ones of Renes, Costello and Batina. Jacobian ones would take about a sixth fewer multiplications, but have special cases, which lanes cannot branch on and a hostile signer can aim for. The vector field is the Edwards integer back end's method, with the upper columns wrapped round before the lower ones are cut. There is no AVX2 back end. Derived keys are not cached: a tweak costs 0.06 V, and the coordinator's last check is meant to trust nothing worked out earlier.
+The formulas are the complete ones of Renes, Costello and Batina. Jacobian ones would take about a sixth fewer multiplications, but have special cases, which lanes cannot branch on and a hostile signer can aim for. The vector field is the Edwards integer back end's method, with the upper columns wrapped round before the lower ones are cut. Derived keys are not cached: a tweak costs 0.06 V, and the coordinator's last check is meant to trust nothing worked out earlier.
 
 Go 1.26 miscompiles `a.Xor(b).And(c)` when c is in memory, into a `VPTERNLOGQ` that it cannot assemble. The digits are found another way.
 
 ## What it costs
 
-FIGURES
+`bin/oncesig-harness run workloads/peak.json --connections 1 --seconds 8 --scale 0.3334 --binding bip445 --path PATH`, with pools of two million before scaling, on a quiet 32-core AMD EPYC with AVX2 and no AVX-512. That is 10,000 signatures a second, refill included, and every one was verified and in time.
+
+| Path | Portable field, V | p99, ms |
+|---|---|---|
+| None | 12.5 | 44 |
+| `tr` | 14.4, 14.8 | 48, 50 |
+| `0/*/tr` | 17.9 | 59 |
+
+**That missed the limit of 12.** We had guessed that the portable field would just meet it, and that the measuring machine had AVX-512, and had written no AVX2 back end. The present one has ten limbs of 26 bits, since AVX2 multiplies only halves of words. By itself, on the machine with AVX-512, it takes a base multiplication from 11.3 µs to 6.3, and a variable one from 33 to 23 (the least of 150 timings; the gain is over twofold when the core's other thread is busy). The cluster has not yet been timed with it, or with AVX-512.
+
+Ed25519 at the peak, on the same machine in four alternating runs of 10 s, cost 241, 245, 251 and 261 µs before, and 246, 247, 256 and 265 after. The medians differ by 1.3%, which is well inside the spread, so that shows no more than that the cost is small. Alone, its last step of signing went from 0.27 to 0.35 µs, and there are eight to a signature.
 
 go-frost takes 40 V for a 4-of-7 signature in RFC 9591's secp256k1 suite, with no tweak, network or storage (`go -C bench/peer run . -secp256k1`). ZF's `frost-secp256k1-tr` could not be fetched, so it was not timed.
 

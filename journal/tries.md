@@ -1,6 +1,6 @@
 # Moving a call: tries in place of detectors
 
-**Stands in part.** Tries are rules 11 and 12. The waits of the last section no longer decide an answer, since [only proofs are final](only-proofs-are-final.md).
+**Replaced** by [votes](votes.md).
 
 ## The problem
 

@@ -105,6 +105,7 @@ func startLoad(layout *dev.Layout, keys []ident.Key) (*counts, error) {
 func (f *feeder) LinkUp(peer ident.Peer) {
 	f.party = peer
 	f.links.Up(peer)
+	f.Send(peer, &wire.Listing{}) // a party serves nobody that may know more
 }
 
 func (f *feeder) LinkDown(peer ident.Peer) { f.links.Down(peer) }
@@ -113,6 +114,8 @@ func (f *feeder) Receive(from ident.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Beat:
 		f.links.Take(f.links.Find(from), m)
+	case *wire.FreezeCall:
+		f.Send(from, &wire.FreezeReply{Ticket: m.Ticket})
 	case *wire.Lanes:
 		if f.lane.Seats == nil && len(m.Panels) > 0 {
 			f.begin(m.Panels[0])
@@ -120,6 +123,9 @@ func (f *feeder) Receive(from ident.Peer, m wire.Message) {
 	case *wire.SeatOpened:
 		stamp := ident.Panel{Kind: ident.KindStamp, Seats: append([]ident.Seat(nil), f.lane.Seats...)}
 		stamp.Seats[0].Number = m.Number
+		for p := members + 1; p <= f.cluster.Parties; p++ {
+			stamp.Seats = append(stamp.Seats, ident.Seat{Party: ident.Party(p)})
+		}
 		f.Send(from, &wire.Join{Panel: stamp})
 		f.stamps = append(f.stamps, stamp.ID())
 	case *wire.Leased:
@@ -164,7 +170,7 @@ func (f *feeder) spend() {
 		for i := range m.Items {
 			it := &m.Items[i]
 			it.Subject, m.Tags[i] = f.request(hash)
-			it.Turn.Serial, it.Attempt, it.Try, it.Message = f.serial, 1, ident.Try{Call: rand.Uint64(), Number: 1}, f.message
+			it.Turn.Serial, it.Message = f.serial, f.message
 			if rand.Float64() < *repeats && len(inquiry.Questions) < wire.MaxQuestions {
 				inquiry.Questions = append(inquiry.Questions, wire.Question{Subject: it.Subject, MessageHash: hash, Tag: m.Tags[i], Wait: time.Second})
 			}
@@ -191,14 +197,15 @@ func (f *feeder) publish(m *wire.Shares) {
 		f.refused.Add(1)
 		return
 	}
-	sums := wire.Sums{Ticket: m.Ticket, Signed: wire.NewBits(*batch), Sums: m.Shares}
+	sums := &wire.Propose{Ticket: m.Ticket, Spend: m.Ticket, Items: wire.NewBits(*batch), Sums: m.Shares}
 	for i := range m.Shares {
-		sums.Signed.Set(i)
+		sums.Items.Set(i)
 	}
 	others := make([]wire.Outcome, *batch*(f.cluster.Parties-members)/members)
 	for i := range others {
 		o := &others[i]
 		o.Subject, o.Tag = f.request(o.MessageHash)
 	}
-	f.Send(f.party, &wire.Publish{Sums: []wire.Sums{sums}, Outcomes: others})
+	f.Send(f.party, sums)
+	f.Send(f.party, &wire.Publish{Outcomes: others})
 }

@@ -6,7 +6,7 @@
 //	make build && go run ./bench/signer -cores 0-7 -rest 8-15
 //
 // The party has its real links, disk, policy and keys. The other three members of its lane
-// only echo its receipts, and seven stand-in coordinators keep it busy. As in a whole cell, it
+// only echo its receipts and votes, and seven stand-in coordinators keep it busy. As in a whole cell, it
 // is also told the results of three requests that others signed for every four that it signs.
 package main
 

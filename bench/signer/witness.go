@@ -21,7 +21,8 @@ const members = 4
 // seedOf gives a witness an incarnation whose lease tags the coordinators can make for themselves.
 func seedOf(p ident.Party) *seal.Key { return &seal.Key{1: byte(p)} }
 
-// echo is a real party, but for spends: it hears of none, and grants whatever claim it is sent a receipt for.
+// echo is a real party, but for spends: it hears of none, and grants whatever claim it is sent a receipt for,
+// and votes as it is told that another has.
 type echo struct {
 	host.Machine
 	host     host.Host
@@ -34,6 +35,10 @@ func (e *echo) Receive(from ident.Peer, m wire.Message) {
 		receipt.JournalLength = 1
 		e.channels.Issue(e.self, from, receipt)
 		e.host.After(*trip, func() { e.host.Send(from, receipt) })
+		return
+	}
+	if _, ok := m.(*wire.Voted); ok {
+		e.host.After(*trip, func() { e.host.Send(from, m) })
 		return
 	}
 	e.Machine.Receive(from, m)

@@ -20,30 +20,3 @@ func TestCallsMoveByTheStandbysLatestNews(t *testing.T) {
 		}
 	})
 }
-
-func TestAnswersThatWereGivenAreHandedOverAfterTheCallsThatMove(t *testing.T) {
-	w := newModel(1, 2*ms, 2*ms)
-	w.run(time.Second, 500)
-	var given []*errand
-	for _, e := range w.calls {
-		if e.state == kept && e.Over() {
-			given = append(given, e)
-		}
-	}
-	handedOver := func() (n int) {
-		for _, e := range given {
-			if w.handedOver[&e.Call] {
-				n++
-			}
-		}
-		return n
-	}
-	w.places[0].dead = true
-	w.reset(w.places[0])
-	w.run(promise/2, 500)
-	early := handedOver()
-	w.run(promise, 500)
-	if len(given) == 0 || early > 0 || handedOver() < len(given) {
-		t.Errorf("of %d, %d were handed over during the failover, and %d after it", len(given), early, handedOver())
-	}
-}

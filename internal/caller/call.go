@@ -3,8 +3,6 @@ package caller
 import (
 	"fmt"
 	"time"
-
-	"keelway.example/oncesig/internal/base/ident"
 )
 
 // Kind is what a call asks for.
@@ -12,33 +10,28 @@ type Kind uint8
 
 // The kinds of call.
 const (
-	Sign     Kind = iota
-	Lookup        // its answer needs no taking
-	Stamp         // it only waits until there is a stamp
-	HandOver      // a Sign becomes one if its signature is not known to be stored
+	Sign Kind = iota
+	Lookup
+	Stamp // it only waits until there is a stamp
 )
 
 // Call is one request on its way through the coordinators. The driver sets the exported fields.
 type Call struct {
-	Kind Kind
-	// ID is random, not zero, and never used again (rule 11).
-	ID        uint64
-	RequestID string // by which Unclaimed finds it
-	Stamp     string // of its request ID
-	Size      int    // bytes on the wire
-	Deadline  time.Duration
-	Owner     any // the driver's own
+	Kind     Kind
+	Stamp    string // of its request ID
+	Size     int    // bytes on the wire
+	Deadline time.Duration
+	Owner    any // the driver's own
 
 	state    state
-	since    time.Duration // when it began, or its answer was taken
+	since    time.Duration // when it began
 	wake     time.Duration // the end of its pause
 	backoff  time.Duration
 	turn     *queue  // whose turn it holds, if any
 	tried    []*link // those that have failed it in this round
-	latest   *Try    // the only one whose answer it may take
+	latest   *Try    // the one that it waits for, or whose answer is being checked
 	first    Try
-	taken    *Try // whose signature is its own, for good
-	waiting  bool // its caller is
+	sendings uint32
 	failure  Failure
 	appealed bool
 	returns  int // how often it has moved back to a coordinator that it had left
@@ -53,19 +46,9 @@ type Try struct {
 	Sent   time.Duration
 	// Urgent means that its call has lost time to a coordinator that failed, and should not wait for a batch to fill.
 	Urgent bool
-
-	synced bool // two parties have its signature on disk
 }
 
-// ID is what the coordinator knows the try by. It is zero unless the try must be taken or abandoned.
-func (t *Try) ID() ident.Try {
-	if t.Call.Kind != Sign {
-		return ident.Try{}
-	}
-	return ident.Try{Call: t.Call.ID, Number: t.Number}
-}
-
-// awaited reports whether the call is still waiting for this try's answer.
+// awaited reports whether the call is still counting on this try. An earlier one's signature would do as well.
 func (t *Try) awaited() bool { return t.Call.latest == t && t.Call.state == sent }
 
 // Failure is why a call has no answer yet.
@@ -82,30 +65,26 @@ const (
 	sent                  // its latest try is under way
 	checking              // the driver is verifying that try's signature
 	paused                // it has failed, and keeps its turn for a while
-	kept                  // it has taken a signature, which too few parties are known to have
 )
 
 type event uint8
 
 const (
 	start  event = iota
-	send         // a try leaves, and abandons the one before
-	arrive       // a signature comes for the latest try
-	take         // that signature is valid, and its coordinator must be told
+	send         // a try leaves
+	arrive       // a signature comes for any try
 	fail         // the try was refused with retry, lost, or falsely answered
 	resume       // the pause is over
-	orphan       // a kept answer is not known to be stored in time
 	finish       // nothing is left to do, or the caller has gone
 )
 
-// transitions is the whole life of a call. journal/sdk-calls.md draws it.
+// transitions is the whole life of a call.
 var transitions = [...]map[event]state{
 	ended:    {start: queued},
-	queued:   {send: sent, finish: ended},
+	queued:   {send: sent, arrive: checking, finish: ended},
 	sent:     {send: sent, arrive: checking, fail: paused, finish: ended},
-	checking: {take: kept, fail: paused, finish: ended},
-	paused:   {send: sent, resume: queued, finish: ended},
-	kept:     {orphan: queued, finish: ended},
+	checking: {fail: paused, finish: ended},
+	paused:   {send: sent, arrive: checking, resume: queued, finish: ended},
 }
 
 func (c *Call) on(e event) {
@@ -117,4 +96,4 @@ func (c *Call) on(e event) {
 }
 
 // Over reports whether the driver has been told of the call's end, or has quit it.
-func (c *Call) Over() bool { return !c.waiting }
+func (c *Call) Over() bool { return c.state == ended }

@@ -1,7 +1,6 @@
 package caller
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -12,7 +11,6 @@ type Conn struct {
 	Owner any // the driver's own
 
 	opened, closed bool
-	draining       bool
 
 	tries fifo[*Try] // in the order of their refs, with nil for those that have ended
 	base  uint64     // the first one's ref
@@ -20,8 +18,6 @@ type Conn struct {
 	bytes int // of the open ones
 
 	advancedAt time.Duration // when it last answered the oldest
-
-	unstored map[uint64]*Try // by ref: signed, and not yet said to be stored
 
 	pinged    bool
 	pingedAt  time.Duration
@@ -69,7 +65,7 @@ func (m *Machine) owe(c *Conn) {
 }
 
 func (m *Machine) ping(c *Conn) {
-	if c.opened && !c.owes() && !c.draining {
+	if c.opened && !c.owes() {
 		m.owe(c)
 		c.pinged, c.pingedAt = true, m.now
 		m.driver.Ping(c)
@@ -97,7 +93,7 @@ type wiring struct {
 }
 
 func (w *wiring) connected() bool {
-	return len(w.conns) > 0 && w.conns[0].opened && !w.conns[0].draining
+	return len(w.conns) > 0 && w.conns[0].opened
 }
 
 // stripe returns the connection whose turn it is.
@@ -140,19 +136,16 @@ func (m *Machine) Opened(now time.Duration, conn *Conn, g Greeting) {
 	}
 }
 
-// Closed says that a connection has ended, or could not be made. The error is nil only if the
-// connection was drained, and final if the coordinator will not have this caller.
+// Closed says that a connection has ended, or could not be made. The error is final if
+// the coordinator will not have this caller.
 func (m *Machine) Closed(now time.Duration, conn *Conn, err error, final bool) {
 	if m.advance(now); conn.closed {
 		return
 	}
 	l := m.links[conn.Link]
-	switch {
-	case conn.draining:
-		m.drop(l, err, conn)
-	case conn == l.conns[0]:
+	if conn == l.conns[0] {
 		m.fall(l, err, final)
-	default:
+	} else {
 		// A coordinator that has no room for more streams is not asked again at once.
 		l.widenAt = now + maxRedial
 		m.drop(l, err, conn)
@@ -179,22 +172,19 @@ func (m *Machine) release(l *link) {
 	m.drop(l, ErrHungUp, l.conns...)
 }
 
-// drop ends some of a link's connections. With no error, the coordinator has read all that they carried.
+// drop ends some of a link's connections.
 func (m *Machine) drop(l *link, err error, conns ...*Conn) {
 	conns = slices.Clone(conns)
 	for _, conn := range conns {
 		conn.closed = true
 		m.driver.HangUp(conn)
 	}
-	if l.conns = slices.DeleteFunc(l.conns, func(c *Conn) bool { return c.closed }); len(l.conns) == 0 && err != nil {
-		m.orphan(l, nil)
-	}
+	l.conns = slices.DeleteFunc(l.conns, func(c *Conn) bool { return c.closed })
 	m.regrade()
 	for _, conn := range conns {
-		m.orphan(l, conn)
 		for _, t := range conn.tries.all() {
 			if t != nil {
-				m.lose(t, cmp.Or(err, ErrHungUp))
+				m.lose(t, err)
 			}
 		}
 		conn.tries, conn.open, conn.bytes = fifo[*Try]{}, 0, 0

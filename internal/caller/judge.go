@@ -70,21 +70,14 @@ type link struct {
 	away                 bool
 	awayAt, backAt, ramp time.Duration
 	forgiven             bool // its ramp lasts only as long as it was away
-
-	kept     fifo[*Call]   // the answers taken from it, oldest first
-	unsynced fifo[*Call]   // those of them whose callers wait
-	owedAt   time.Duration // when it was last told of an abandoned try
 }
 
 func newLink(number int) *link {
 	return &link{
-		number: number, signedAt: longAgo, blamedAt: longAgo, refuseAt: longAgo, backAt: longAgo, owedAt: longAgo, shakenAt: longAgo,
+		number: number, signedAt: longAgo, blamedAt: longAgo, refuseAt: longAgo, backAt: longAgo, shakenAt: longAgo,
 		wiring: wiring{pause: minRedial, hopedAt: longAgo, dialAt: longAgo, restUntil: longAgo, widenAt: longAgo},
 	}
 }
-
-// cost is what a new call would likely take. The word that its answer was taken makes the trip again (rule 30).
-func (l *link) cost() time.Duration { return l.offer + l.roundTrip }
 
 // Heard takes the news of a batch, before its answers.
 func (m *Machine) Heard(now time.Duration, conn *Conn, news News) {
@@ -141,7 +134,11 @@ func (l *link) noteWait(wait time.Duration, pong bool) {
 	if !pong {
 		wait -= heartbeat + l.news.Slack
 	}
-	l.roundTrip, l.leastTrip = max(l.roundTrip, min(wait, l.leastTrip, overdue)), wait
+	// Each falls short of the trip by up to a heartbeat.
+	if shorter := min(wait, l.leastTrip); shorter > l.roundTrip {
+		l.roundTrip = min(max(wait, l.leastTrip), shorter+heartbeat, overdue)
+	}
+	l.leastTrip = wait
 }
 
 // excused reports whether late answers are the parties' doing, and would be as late elsewhere.
@@ -204,7 +201,7 @@ func (l *link) unhindered() time.Duration {
 // noteWay counts an answer by whether it took much longer than its coordinator and the distance explain.
 func (m *Machine) noteWay(l *link, t *Try) {
 	l.carried += float64(t.Call.Size)
-	if m.lag = m.now - t.Sent - l.unhindered(); m.lag > 2*margin {
+	if m.now-t.Sent-l.unhindered() > 2*margin {
 		m.held++
 	} else {
 		m.prompt++
@@ -216,7 +213,7 @@ func (m *Machine) noteWay(l *link, t *Try) {
 func (m *Machine) jammed() bool { return m.held > max(m.prompt, 1) }
 
 // full reports whether there is a jam, and a link has all the tries that it can answer soon. More would be
-// no sooner, could not be called back, and would hold up the word that an answer was taken until that is too late.
+// no sooner, and could not be called back.
 func (m *Machine) full(l *link) bool {
 	if !m.jammed() {
 		return false
@@ -232,7 +229,7 @@ func (m *Machine) full(l *link) bool {
 func (m *Machine) score(l *link, t *Try, verdict Verdict) {
 	took, idle := m.now-t.Sent, m.now-l.signedAt
 	if verdict == Retry {
-		if m.crowded(l) || m.excused(l) || t.Call.Kind == HandOver {
+		if m.crowded(l) || m.excused(l) {
 			return
 		}
 		// One that keeps up with other calls is only overloaded, and a later try's refusal may be the ID's own.
@@ -243,7 +240,7 @@ func (m *Machine) score(l *link, t *Try, verdict Verdict) {
 		}
 		return
 	}
-	if l.signedAt = m.now; t.Call.Kind == Sign && verdict <= Offered && t.Number == 1 && !m.excused(l) {
+	if l.signedAt = m.now; t.Call.Kind == Sign && verdict == Signed && t.Number == 1 && !m.excused(l) {
 		// A quiet caller's few answers must each count for more.
 		l.usual += (took - l.usual) / (16 - min(idle/margin, 15))
 		m.tally(l, t, took > promise)
@@ -275,7 +272,7 @@ func (m *Machine) blame(l *link) {
 	}
 }
 
-// regrade is the one judge of the links. All else reads their grades and costs.
+// regrade is the one judge of the links. All else reads their grades and offers.
 func (m *Machine) regrade() {
 	cheapest := never
 	for _, l := range m.links {
@@ -284,7 +281,7 @@ func (m *Machine) regrade() {
 			l.offer = max(l.usual, l.roundTrip+l.news.Expected)
 		}
 		if l.connected() && !l.silent && l.news.Ready && !l.news.Behind && l.arrears == 0 && !m.unproven(l) {
-			cheapest = min(cheapest, l.cost())
+			cheapest = min(cheapest, l.offer)
 		}
 	}
 	changed := false
@@ -324,11 +321,11 @@ func (l *link) dearer(cheapest time.Duration) bool {
 	case cheapest == never:
 		return l.news.Behind
 	case cheapest > comfortable:
-		return l.cost() > 2*cheapest
+		return l.offer > 2*cheapest
 	case l.news.Behind:
-		return l.cost() > cheapest+margin
+		return l.offer > cheapest+margin
 	}
-	return l.cost() > comfortable && l.cost() > cheapest+cheapest/4+margin
+	return l.offer > comfortable && l.offer > cheapest+cheapest/4+margin
 }
 
 // setAway begins or ends a setback.

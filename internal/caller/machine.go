@@ -1,5 +1,5 @@
-// Package caller is the SDK's call path: which coordinator gets a call, when the call
-// moves, and which answer it takes (rules 11 and 12).
+// Package caller is the SDK's call path: which coordinator gets a call, and when it is
+// sent to another.
 //
 // A [Machine] has no clock, socket or goroutine. Its driver tells it what has happened
 // and when, one thing at a time, and calls [Machine.Tick] whenever [Machine.Due] says.
@@ -19,7 +19,6 @@ var (
 	ErrSilent   = errors.New("it has stopped answering")
 	ErrHungUp   = errors.New("its connection was given up")
 	ErrBacklog  = errors.New("too many requests are waiting to be sent")
-	ErrUnsynced = errors.New("it was signed, but too few parties are known to have stored the signature")
 )
 
 // Driver does what a machine has decided. No method may block or call the machine.
@@ -27,16 +26,12 @@ type Driver interface {
 	// Dial is answered by Opened, if it succeeds, and in the end by Closed.
 	Dial(*Conn)
 	HangUp(*Conn)
-	// Drain sends what is queued, and has the coordinator close the connection once it has read that.
-	Drain(*Conn)
 	// Ping has the coordinator send a batch.
 	Ping(*Conn)
 	Send(*Try)
-	// Conclude tells a try's coordinator that its answer was taken, or else never will be.
-	Conclude(t *Try, taken bool)
 	// Ended reports the end of a try, which may come after its call's.
 	Ended(t *Try, answered bool, err error)
-	// Finish ends a call, with the answer that was last checked or else a final refusal or ErrUnsynced.
+	// Finish ends a call, with the answer that was last checked or else a final refusal.
 	Finish(c *Call, err error)
 	// Changed says that a link has another grade.
 	Changed()
@@ -61,31 +56,19 @@ type Machine struct {
 	links  []*link
 
 	now, ticked, due time.Duration
-	putOff           bool // the last tick was, for a stall
-	closing          bool
-	closeBy          time.Duration
+	putOff           bool          // the last tick was, for a stall
 	alarmAt          time.Duration // the last sign that machines have failed
 
-	fresh, retries, handOvers, stampless queue
-	paused                               []*Call
-	active                               int // calls whose callers wait
-	// unclaimed is the calls whose callers left after a signature was taken, by request ID.
-	unclaimed map[string]*Call
+	fresh, retries, stampless queue
+	paused                    []*Call
+	active                    int // calls whose callers wait
 
 	// These fade over about a second, so each is also a rate.
 	calls, bytes float64
 	prompt, held float64 // answers, by whether the way there or back held them up
 	astray       float64 // later tries that a silent coordinator never answered
 
-	lag time.Duration // by how much the way held up the last answer
-
-	// How many further tries, and how many hand-overs, may be sent.
-	budget, handOverBudget float64
-	// mostHandOvers is the most that have waited since none did. It sets their pace.
-	mostHandOvers int
-	owing         int // the bytes of all hand-overs
-	// wary says that those include some from a jam, which at their usual pace would bring it back.
-	wary bool
+	budget float64 // how many further tries may be sent
 
 	turn int // counts the calls that could go to one of several links
 }
@@ -93,7 +76,6 @@ type Machine struct {
 // New returns a machine whose first tick is due at once.
 func New(cfg Config, driver Driver, now time.Duration) *Machine {
 	m := &Machine{cfg: cfg, driver: driver, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: now, ticked: now, due: now, alarmAt: longAgo, budget: minSavings}
-	m.unclaimed = map[string]*Call{}
 	m.turn = int(m.random.Int32() / 2)
 	for i := range cfg.Links {
 		m.links = append(m.links, newLink(i))
@@ -123,7 +105,7 @@ func (m *Machine) soon() { m.due = min(m.due, m.now+m.period()) }
 
 // period is longer for a quiet caller, since thousands of them may share a machine.
 func (m *Machine) period() time.Duration {
-	if m.busy() || m.closing {
+	if m.busy() {
 		return tick
 	}
 	return margin
@@ -157,13 +139,12 @@ func (m *Machine) Tick(now time.Duration) {
 	m.regrade()
 	for _, l := range m.links {
 		m.rescue(l)
-		m.expire(l)
 	}
 	m.resume()
 	m.giveStamps()
 	m.pump()
 	m.tend()
-	if m.active > 0 || m.handOvers.len() > 0 || m.closing {
+	if m.active > 0 {
 		m.soon()
 	}
 }
@@ -172,7 +153,7 @@ func (m *Machine) Tick(now time.Duration) {
 func (m *Machine) Start(now time.Duration, c *Call) {
 	m.advance(now)
 	c.on(start)
-	c.since, c.backoff, c.waiting = now, firstPause, true
+	c.since, c.backoff = now, firstPause
 	m.active++
 	m.soon()
 	if c.Kind == Stamp {
@@ -185,14 +166,9 @@ func (m *Machine) Start(now time.Duration, c *Call) {
 }
 
 // Quit ends a call that is not over, because its caller has gone. It returns why the call
-// had no answer, which is nothing if no coordinator could be tried. A signature that the call
-// has taken is still seen to the parties.
+// had no answer, which is nothing if no coordinator could be tried.
 func (m *Machine) Quit(now time.Duration, c *Call) Failure {
 	m.advance(now)
-	if c.waiting, m.active = false, m.active-1; c.taken != nil {
-		m.unclaimed[c.RequestID] = c
-		return Failure{c.taken.Conn.Link, ErrUnsynced}
-	}
 	why := c.failure
 	switch {
 	case why.Err != nil:
@@ -201,10 +177,7 @@ func (m *Machine) Quit(now time.Duration, c *Call) Failure {
 	case m.serving():
 		why.Err = ErrBacklog
 	}
-	if c.state == sent || c.state == checking {
-		m.abandon(c.latest)
-	}
-	m.finish(c, nil)
+	m.end(c)
 	m.pump()
 	return why
 }
@@ -212,28 +185,9 @@ func (m *Machine) Quit(now time.Duration, c *Call) Failure {
 // Tried reports whether the call has been sent anywhere.
 func (c *Call) Tried() bool { return c.latest != nil }
 
-// Close begins a planned stop. The driver quits the calls, and goes on until Settled, or for CloseFor.
-func (m *Machine) Close(now time.Duration) {
-	m.advance(now)
-	m.closing, m.closeBy, m.due = true, now+CloseFor, now
-}
-
-// Settled reports whether the coordinators have been sent all that they are owed, or cannot be.
-func (m *Machine) Settled() bool {
-	reachable := false
-	for _, l := range m.links {
-		if l.kept.len() > 0 || len(l.conns) > 0 && l.owedAt > m.now-promise {
-			return false
-		}
-		reachable = reachable || l.grade != Down
-	}
-	return m.active == 0 && (m.handOvers.len()+m.handOvers.running == 0 || !reachable)
-}
-
 // Stop hangs up every connection. The machine must not be used again.
 func (m *Machine) Stop() {
 	for _, l := range m.links {
-		l.kept, l.unsynced = fifo[*Call]{}, fifo[*Call]{}
 		m.release(l)
 	}
 }

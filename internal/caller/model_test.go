@@ -22,10 +22,8 @@ type model struct {
 	places []*place
 	size   int // of each call
 
-	calls      []*errand
-	tries      int
-	handedOver map[*Call]bool
-	stored     map[*Call]bool // as the machine was told
+	calls []*errand
+	tries int
 }
 
 // place is a coordinator and the path to it.
@@ -37,8 +35,7 @@ type place struct {
 	loss             float64         // of packets, each of which holds its connection up for 200 ms
 	signs            func(*Try) bool // nil for all
 	refuses          bool
-	syncs, stores    time.Duration // from an acknowledgement to the word of two parties, and of four
-	sheds            float64       // the share of tries that it refuses
+	sheds            float64 // the share of tries that it refuses
 	tries            int
 	conns            []*Conn
 }
@@ -49,20 +46,18 @@ type pipe struct {
 	lost [2]time.Duration // when loss was last drawn; all that leaves in a millisecond shares a packet
 	owed int
 
-	synced, stored []*Try // for the next batch
-	stalled        bool   // nothing gets through to the coordinator
+	stalled bool // nothing gets through to the coordinator
 }
 
 type errand struct {
 	Call
 	began, ended time.Duration
-	synced       bool // as the machine was told
 }
 
 func newModel(seed uint64, roundTrips ...time.Duration) *model {
-	w := &model{size: 600, agenda: map[time.Duration][]func(){}, random: rand.New(rand.NewPCG(seed, 1)), handedOver: map[*Call]bool{}, stored: map[*Call]bool{}}
+	w := &model{size: 600, agenda: map[time.Duration][]func(){}, random: rand.New(rand.NewPCG(seed, 1))}
 	for _, roundTrip := range roundTrips {
-		w.places = append(w.places, &place{roundTrip: roundTrip, takes: 40 * ms, syncs: 3 * ms, stores: 150 * ms, news: News{Stamp: "s", Ready: true, Expected: 40 * ms}})
+		w.places = append(w.places, &place{roundTrip: roundTrip, takes: 40 * ms, news: News{Stamp: "s", Ready: true, Expected: 40 * ms}})
 	}
 	w.Machine = New(Config{Links: len(roundTrips), Failover: 70 * ms, Seed: seed}, w, 0)
 	return w
@@ -91,7 +86,7 @@ func (w *model) run(length time.Duration, perSecond float64) []*errand {
 }
 
 func (w *model) begin(kind Kind, timeout time.Duration) *errand {
-	e := &errand{Call: Call{Kind: kind, ID: w.random.Uint64(), Size: w.size, Deadline: w.time + timeout}, began: w.time, ended: never}
+	e := &errand{Call: Call{Kind: kind, Size: w.size, Deadline: w.time + timeout}, began: w.time, ended: never}
 	e.Owner, w.calls = e, append(w.calls, e)
 	w.Start(w.time, &e.Call)
 	w.after(timeout, func() {
@@ -125,19 +120,10 @@ func pipeOf(conn *Conn) *pipe {
 }
 
 func (w *model) batch(conn *Conn, answers func()) {
-	news, synced, stored := w.places[conn.Link].news, pipeOf(conn).synced, pipeOf(conn).stored
-	pipeOf(conn).synced, pipeOf(conn).stored = nil, nil
+	news := w.places[conn.Link].news
 	w.carry(conn, 1, func() {
 		w.Heard(w.time, conn, news)
 		answers()
-		for _, t := range synced {
-			t.Call.Owner.(*errand).synced = true
-			w.Stored(conn, []uint64{t.Ref}, nil)
-		}
-		for _, t := range stored {
-			w.stored[t.Call] = true
-			w.Stored(conn, nil, []uint64{t.Ref})
-		}
 	})
 }
 
@@ -167,13 +153,6 @@ func (w *model) Dial(conn *Conn) {
 
 func (w *model) Send(t *Try) {
 	conn, p := t.Conn, w.places[t.Conn.Link]
-	if t.Call.Kind == HandOver {
-		w.carry(conn, 0, func() {
-			w.handedOver[t.Call] = true
-			w.batch(conn, func() { w.Answered(conn, t.Ref, Signed, nil) })
-		})
-		return
-	}
 	w.tries, p.tries = w.tries+1, p.tries+1
 	if line := pipeOf(conn); p.upload > 0 {
 		line.free[0] = max(line.free[0], w.time+p.roundTrip/2) + p.upload
@@ -189,7 +168,7 @@ func (w *model) Send(t *Try) {
 		w.after(p.takes, func() {
 			pipeOf(conn).owed--
 			w.batch(conn, func() {
-				if c := w.Answered(conn, t.Ref, Offered, nil); c != nil {
+				if c := w.Answered(conn, t.Ref, Signed, nil); c != nil {
 					w.Checked(w.time, c, nil)
 				}
 			})
@@ -197,33 +176,11 @@ func (w *model) Send(t *Try) {
 	})
 }
 
-func (w *model) Conclude(t *Try, taken bool) {
-	p, line := w.places[t.Conn.Link], pipeOf(t.Conn)
-	word := func(after time.Duration, say func()) {
-		w.after(p.roundTrip/2+after, func() {
-			if taken && !p.dead && !line.stalled && p.news.Ready {
-				say()
-			}
-		})
-	}
-	word(p.syncs, func() {
-		line.synced = append(line.synced, t)
-		w.batch(t.Conn, func() {})
-	})
-	word(p.stores, func() { line.stored = append(line.stored, t) })
-}
-
 func (w *model) Ping(conn *Conn) { w.carry(conn, 0, func() { w.batch(conn, func() {}) }) }
 
-func (w *model) Drain(conn *Conn) {
-	w.carry(conn, 0, func() { w.carry(conn, 1, func() { w.Closed(w.time, conn, nil, false) }) })
-}
-
-func (w *model) Finish(c *Call, err error) {
+func (w *model) Finish(c *Call, _ error) {
 	e, _ := c.Owner.(*errand)
-	if e.ended = w.time; err == nil && c.Kind != Stamp && c.Kind != Lookup && !e.synced && !w.stored[c] && !w.handedOver[c] {
-		panic("a signature was returned that no party is known to have")
-	}
+	e.ended = w.time
 }
 
 func (*model) HangUp(*Conn)            {}

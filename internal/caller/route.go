@@ -30,11 +30,15 @@ func (m *Machine) pick(except []*link) *link {
 	var room [2 * busyLinks]*link
 	best, top := room[:0], Silent
 	for _, l := range m.links {
-		if l.grade < top || slices.Contains(except, l) {
+		grade := l.grade
+		if m.missedAlarm(l) {
+			grade = Failing
+		}
+		if grade < top || slices.Contains(except, l) {
 			continue
 		}
-		if l.grade > top {
-			best, top = best[:0], l.grade
+		if grade > top {
+			best, top = best[:0], grade
 		}
 		best = append(best, l)
 	}
@@ -48,7 +52,7 @@ func (m *Machine) pick(except []*link) *link {
 	var ready [2 * busyLinks]*link
 	back := ready[:0]
 	for _, l := range best {
-		if l.cost() < comfortable && m.isBack(l) {
+		if l.offer < comfortable && m.isBack(l) {
 			back = append(back, l)
 		}
 	}
@@ -76,9 +80,9 @@ func (m *Machine) isBack(l *link) bool {
 func (m *Machine) share(links []*link) *link {
 	least := never
 	for _, l := range links {
-		least = min(least, l.cost()+l.arrears)
+		least = min(least, l.offer+l.arrears)
 	}
-	links = slices.DeleteFunc(links, func(l *link) bool { return l.cost()+l.arrears > least+margin })
+	links = slices.DeleteFunc(links, func(l *link) bool { return l.offer+l.arrears > least+margin })
 	if !m.busy() {
 		return links[0]
 	}

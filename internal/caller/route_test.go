@@ -1,11 +1,8 @@
 package caller
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // rate is one machine's seventh of the peak.
@@ -250,15 +247,13 @@ func TestADistantLinkStripesItsCallsAndOutlivesAStripe(t *testing.T) {
 	// A try that is lost cannot be made up for: its call takes that time, and then a whole call's.
 	p := w.places[0]
 	for _, e := range w.calls[from:] {
-		if took := e.ended - e.latest.Sent; took > 2*p.roundTrip+p.takes+p.syncs+2*ms || e.latest.Sent > max(e.began, brokeAt) && e.ended > e.latest.Sent {
+		if took := e.ended - e.latest.Sent; took > p.roundTrip+p.takes+2*ms || e.latest.Sent > max(e.began, brokeAt) && e.ended > e.latest.Sent {
 			t.Fatalf("a call began at %v, was last sent at %v and ended at %v; the break was at %v", e.began, e.latest.Sent, e.ended, brokeAt)
 		}
 	}
-	var fault error
 	if n := late(w.calls[from:]); n > 0 {
-		fault = fmt.Errorf("%d calls were late", n)
+		t.Errorf("%d calls were late", n)
 	}
-	known.Bug(t, "second-trip-makes-far-calls-late", fault)
 }
 
 func TestALinkIsNotReleasedWhileAnAnswerMayCome(t *testing.T) {

@@ -25,15 +25,8 @@ func (m *Machine) tend() {
 		if l.connected() {
 			m.widen(l)
 		}
-		if m.closing && m.active == 0 && l.connected() && m.owesLastWord(l) {
-			m.drain(l)
-		}
 	}
 }
-
-// owesLastWord reports whether a link must be drained before a stop. One that has yet to say
-// that its answers are stored needs only pings until it has.
-func (m *Machine) owesLastWord(l *link) bool { return l.kept.len() == 0 && l.owedAt > m.now-promise }
 
 func (m *Machine) redial(l *link, serving bool) {
 	if !serving {
@@ -50,9 +43,6 @@ func (m *Machine) redial(l *link, serving bool) {
 // mind pings a link's main connection when it is idle, and replaces any that is dead.
 func (m *Machine) mind(l *link, conn *Conn, every time.Duration) {
 	limit := deadAfter + time.Duration(l.heldBytes)*thinByte
-	if conn.draining {
-		limit = stuck
-	}
 	switch dead := m.silence(conn) >= 0 && m.now-conn.quietFrom >= limit; {
 	case !conn.opened || conn.closed:
 	case dead && conn == l.conns[0]:
@@ -64,8 +54,6 @@ func (m *Machine) mind(l *link, conn *Conn, every time.Duration) {
 	case conn == l.conns[0]:
 		if l.held > 0 {
 			every = margin
-		} else if l.kept.len() > 0 {
-			every = min(every, keepFor/2) // the word that they are stored has no batch of its own
 		}
 		// If news crossed the last ping, its pong is still to come, and must not pass for the next one's.
 		pingAt := max(conn.quietFrom, conn.pingedAt+l.roundTrip) + every
@@ -86,26 +74,12 @@ func (m *Machine) widen(l *link) {
 	if need > l.width || 2*need <= l.width {
 		l.width = need
 	}
-	for len(l.conns) < l.width && l.grade > Silent && m.now >= l.widenAt && !m.closing {
+	for len(l.conns) < l.width && l.grade > Silent && m.now >= l.widenAt {
 		m.dial(l)
 	}
-	// By now it has been answered, and its acknowledgements have arrived.
 	if last := l.conns[len(l.conns)-1]; len(l.conns) > l.width && !last.owes() && m.now-last.quietFrom > lingerFor {
-		m.drop(l, nil, last)
+		m.drop(l, ErrHungUp, last)
 	}
-}
-
-func (m *Machine) drain(l *link) {
-	for _, conn := range slices.Clone(l.conns) {
-		if !conn.opened {
-			m.drop(l, nil, conn)
-			continue
-		}
-		m.owe(conn)
-		conn.draining, conn.pinged, conn.pingedAt = true, true, m.now
-		m.driver.Drain(conn)
-	}
-	m.regrade()
 }
 
 // hopeful reports whether a coordinator serves, or has had too little time to show it.
@@ -156,7 +130,7 @@ func (m *Machine) choose() {
 				continue
 			}
 		}
-		if l.wanted && !needed && l.held == 0 && l.kept.len() == 0 && !slices.ContainsFunc(l.conns, func(c *Conn) bool { return c.open > 0 }) {
+		if l.wanted && !needed && l.held == 0 && !slices.ContainsFunc(l.conns, func(c *Conn) bool { return c.open > 0 }) {
 			m.release(l)
 		}
 	}

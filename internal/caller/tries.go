@@ -10,24 +10,23 @@ type Verdict uint8
 
 // The kinds of answer.
 const (
-	Signed  Verdict = iota // with a signature that nobody has verified, and two parties have synced
-	Offered                // the same, but no party has it yet
+	Signed  Verdict = iota // with a signature that nobody has verified
 	Retry                  // the same ID may be sent again
 	InDoubt                // likewise, but the cause is the ID's own, and no fault of the coordinator
 	Refused                // for good
 	Unknown                // for good too, unless that coordinator cannot see the stamp's seats
 )
 
-// send makes the call's next try. From now on no earlier one is awaited.
+// send makes the call's next try, which races the earlier ones. The parties give an ID one signature, whoever asks (rule 39).
 func (m *Machine) send(c *Call, to *link) {
-	t, number := &c.first, uint32(1)
-	if c.latest != nil {
-		t, number = new(Try), c.latest.Number+1
+	t := &c.first
+	if c.sendings++; c.latest != nil {
+		t = new(Try)
 	}
 	conn := to.stripe(c.Size)
 	m.owe(conn)
-	*t = Try{Call: c, Conn: conn, Ref: conn.base + uint64(conn.tries.len()), Number: number, Sent: m.now}
-	t.Urgent = c.waiting && c.latest != nil && m.links[c.latest.Conn.Link].grade.lost()
+	*t = Try{Call: c, Conn: conn, Ref: conn.base + uint64(conn.tries.len()), Number: c.sendings, Sent: m.now}
+	t.Urgent = c.latest != nil && m.links[c.latest.Conn.Link].grade.lost()
 	conn.tries.push(t)
 	conn.open++
 	conn.bytes += c.Size
@@ -48,23 +47,21 @@ func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal erro
 	if ref < conn.base {
 		conn.advancedAt = m.now
 	}
-	if m.noteWay(l, t); !t.awaited() { // rule 12: it was abandoned, and a later try may be signed
-		return nil
-	}
-	if verdict != InDoubt {
+	m.noteWay(l, t)
+	if t.awaited() && verdict != InDoubt {
 		m.score(l, t, verdict)
 	}
+	if c.state == ended || c.state == checking || verdict != Signed && !t.awaited() {
+		return nil
+	}
 	again := verdict == Retry || verdict == InDoubt
-	needed := c.turn == &m.handOvers && c.waiting && m.wary
-	if !again && (needed || c.turn == &m.retries && !m.jammed()) {
+	if !again && c.turn == &m.retries && !m.jammed() {
 		m.budget += refund
 	}
 	switch {
-	case verdict <= Offered && c.Kind != HandOver:
-		t.synced = verdict == Signed
-		if c.on(arrive); t.ID().Number != 0 {
-			conn.await(t)
-		}
+	case verdict == Signed:
+		c.on(arrive)
+		c.latest = t
 		return c
 	case again:
 		m.fail(c, refusal)
@@ -93,26 +90,13 @@ func (m *Machine) Checked(now time.Duration, c *Call, flaw error) {
 	if m.advance(now); c.state != checking {
 		return
 	}
-	t := c.latest
-	switch l := m.links[t.Conn.Link]; {
-	case flaw != nil:
-		m.abandon(t)
-		m.blame(l)
-		m.fail(c, flaw)
-	case t.ID().Number == 0:
+	if flaw == nil {
 		m.finish(c, nil)
-	default:
-		m.keep(l, c)
+	} else {
+		m.blame(m.links[c.latest.Conn.Link])
+		m.fail(c, flaw)
 	}
 	m.pump()
-}
-
-// abandon tells a try's coordinator that its answer will never be taken.
-func (m *Machine) abandon(t *Try) {
-	if delete(t.Conn.unstored, t.Ref); t.ID().Number != 0 && !t.Conn.closed {
-		m.links[t.Conn.Link].owedAt = m.now
-		m.driver.Conclude(t, false)
-	}
 }
 
 // fail follows a try that has ended without an answer to take. The call goes on at once if
@@ -124,13 +108,13 @@ func (m *Machine) fail(c *Call, err error) {
 	c.on(fail)
 	c.failure, c.tried = Failure{from.number, err}, append(c.tried, from)
 	to := m.pick(c.tried)
-	if from.grade <= Failing && to != nil && to.grade >= Failing && to.grade > from.grade && c.Kind != HandOver && m.pay(c, from.grade <= Unready) {
+	if from.grade <= Failing && to != nil && to.grade >= Failing && to.grade > from.grade && m.pay(c, from.grade <= Unready) {
 		m.send(c, to)
 		return
 	}
 	// The crowd that was refused with this call must not move on to the next coordinator at once.
 	pause := from.news.Slack
-	if c.latest.Number > 1 || c.turn != &m.fresh {
+	if c.sendings > 1 || c.turn != &m.fresh {
 		pause, c.backoff = max(pause, c.backoff), min(2*c.backoff, maxPause)
 	}
 	if pause == 0 {
@@ -149,7 +133,7 @@ func (m *Machine) jitter(pause time.Duration) time.Duration {
 
 // rescue moves the calls that another coordinator would likely finish sooner. A coordinator
 // that talks and signs keeps its calls until they are long overdue: when parties fail, its own
-// hedge is as quick as a move, and a move would throw that hedge away.
+// hedge is as quick as a move, whose ballot would pre-empt it.
 func (m *Machine) rescue(l *link) {
 	slack, patience := l.news.Slack, max(overdue, 3*m.cfg.Failover)
 	stalled := max(stuck, 3*m.cfg.Failover, 2*l.offer) + slack
@@ -174,7 +158,7 @@ func (m *Machine) rescue(l *link) {
 			case m.missedAlarm(l) && t.Call.returns == 0 && age < stuck:
 				m.move(t, false, Sound, never)
 			case min(age, m.now-l.signedAt) > stalled && !m.crowded(l):
-				// Each move waits longer, or a takeover might never have the time to finish.
+				// Each move waits longer, or rival ballots might pre-empt each other for ever.
 				if m.blame(l); age > min(patience, stalled*time.Duration(t.Number)) {
 					m.move(t, false, Failing, never)
 				}
@@ -191,7 +175,7 @@ func (m *Machine) rescue(l *link) {
 // free reports whether a try is replaced for nothing: it is a first one, and its coordinator is surely gone.
 // That is not sure while the tries that replace others meet silence too, since the caller's own link may be the cause.
 func (m *Machine) free(c *Call, gone bool) bool {
-	return gone && c.latest.Number == 1 && !m.jammed() && m.astray <= max(m.prompt, 1)
+	return gone && c.sendings == 1 && !m.jammed() && m.astray <= max(m.prompt, 1)
 }
 
 // affords reports whether a call may have another try at once.
@@ -217,7 +201,7 @@ func (m *Machine) move(t *Try, gone bool, least Grade, within time.Duration) {
 	if to == nil || to.grade < least {
 		to = m.pick([]*link{from})
 	}
-	if to == nil || to.grade < least || to.cost() >= within || m.full(to) {
+	if to == nil || to.grade < least || to.offer >= within || m.full(to) {
 		return
 	}
 	if !slices.Contains(c.tried, from) {
@@ -228,7 +212,6 @@ func (m *Machine) move(t *Try, gone bool, least Grade, within time.Duration) {
 	}
 	m.pay(c, gone)
 	m.tally(from, t, true)
-	m.abandon(t)
 	m.send(c, to)
 }
 
@@ -238,7 +221,6 @@ func (m *Machine) lose(t *Try, err error) {
 		m.astray++
 	}
 	if m.driver.Ended(t, false, err); t.awaited() {
-		m.abandon(t)
 		m.fail(t.Call, err)
 	}
 }

@@ -40,14 +40,6 @@ const (
 	overdue = 1200 * time.Millisecond
 	// The pauses between a call's tries, after its second.
 	firstPause, maxPause = 100 * time.Millisecond, 500 * time.Millisecond
-	// keepFor is how long a coordinator may take to say that an answer which was taken is stored (rule 12).
-	keepFor = 2 * time.Second
-	// handOverFor is how long an answer is then offered. No stamp stays open, and so able to store it, for longer.
-	handOverFor = 10 * time.Minute
-	// CloseFor is the longest that a planned stop spends on what is owed.
-	CloseFor = time.Second
-	// maxOwing bounds the bytes of the answers on offer: some 150,000 of short messages.
-	maxOwing = 64 << 20
 )
 
 // Taking turns.
@@ -70,10 +62,7 @@ const (
 	refund = 1.5
 	// A caller saves up to minSavings tries and as many as it makes in savedFor, which is what a failure catches in flight.
 	minSavings, savedFor = 32, 400 * time.Millisecond
-	// A backlog of answers is handed over in about handOverSpan, to leave room for the calls that moved.
-	handOverSpan = 4 * time.Second
-	// In a jam, a link is sent what it can work off in maxQueue, and at least minQueue bytes. A coordinator
-	// waits a second for the word that an answer was taken.
+	// In a jam, a link is sent what it can work off in maxQueue, and at least minQueue bytes.
 	maxQueue, minQueue = 400 * time.Millisecond, 2 * firstWindow
 )
 

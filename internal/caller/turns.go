@@ -1,7 +1,6 @@
 package caller
 
 import (
-	"cmp"
 	"slices"
 )
 
@@ -35,29 +34,14 @@ func (q *queue) waiting() bool {
 func (m *Machine) earn(seconds float64) {
 	// A backlog may keep what it has earned, since that shows the cluster to be sound.
 	m.budget = min(m.budget+trickle*seconds, minSavings+max(max(m.calls, m.bytes/firstWindow)*savedFor.Seconds(), float64(m.retries.len()/retryPer)))
-	if m.mostHandOvers = max(m.mostHandOvers, m.handOvers.len()); m.handOvers.len() == 0 {
-		m.mostHandOvers = 0
-	}
-	// The first few go at once. They are the newest, which alone are likely to be needed.
-	pace := minSavings + max(m.calls, float64(m.mostHandOvers))/handOverSpan.Seconds()
-	m.handOverBudget = min(m.handOverBudget+pace*seconds, minSavings+pace*savedFor.Seconds())
-	m.wary = m.jammed() || m.wary && m.owing > 0 && m.busy()
 }
 
 // weight is how many tries it costs to move a call. A coordinator may be silent only because a large one is still on its way.
 func (c *Call) weight() float64 { return max(1, float64(c.Size)/firstWindow) }
 
-// purse is the budget that pays for a waiting call's next try, or nil if that is free. Probes
-// are free, since they are few and no cluster that could sign is troubled by them.
-func (m *Machine) purse(c *Call) *float64 {
-	switch {
-	case c.latest == nil || m.closing || !m.serving():
-		return nil
-	case c.Kind == HandOver && !m.wary:
-		return &m.handOverBudget
-	}
-	return &m.budget
-}
+// costs reports whether a waiting call's next try must be paid for. Probes are free,
+// since they are few and no cluster that could sign is troubled by them.
+func (m *Machine) costs(c *Call) bool { return c.latest != nil && m.serving() }
 
 // pump sends the calls whose turn has come.
 func (m *Machine) pump() {
@@ -65,16 +49,10 @@ func (m *Machine) pump() {
 	if !m.serving() {
 		retries = probes
 	}
-	if m.jammed() { // or new calls would take all the room, and none would end
-		m.serve(&m.handOvers, retries)
+	m.serve(&m.fresh, maxFresh)
+	if !m.unheard() {
+		m.serve(&m.retries, retries)
 	}
-	if !m.closing {
-		m.serve(&m.fresh, maxFresh)
-		if !m.unheard() {
-			m.serve(&m.retries, retries)
-		}
-	}
-	m.serve(&m.handOvers, retries)
 }
 
 // unheard reports whether no coordinator says anything, though enough first tries are out to serve as probes.
@@ -86,19 +64,12 @@ func (m *Machine) unheard() bool {
 func (m *Machine) serve(q *queue, turns int) {
 	for q.running < turns && q.waiting() {
 		c := q.front()
-		if c.Kind == HandOver && (m.now-c.since > handOverFor || m.closing && m.now > m.closeBy || m.denial() != nil) {
-			m.finish(q.pop(), cmp.Or(m.denial(), ErrUnsynced))
-			continue
-		}
-		if m.now < c.wake && !m.closing {
-			return
-		}
-		purse := m.purse(c)
-		if purse != nil && *purse < 1 {
+		costs := m.costs(c)
+		if costs && m.budget < 1 {
 			return
 		}
 		// The cluster would do its work for a caller who has gone. Such a call waits to be quit.
-		if (q.len() > turns || purse != nil && float64(q.len()) > *purse) && c.Kind != HandOver && c.Deadline-m.now < min(stuck, m.now-c.since) {
+		if (q.len() > turns || costs && float64(q.len()) > m.budget) && c.Deadline-m.now < min(stuck, m.now-c.since) {
 			q.pop()
 			continue
 		}
@@ -107,8 +78,8 @@ func (m *Machine) serve(q *queue, turns int) {
 		case to != nil && m.full(to):
 			return
 		case to != nil:
-			if q.running, c.turn = q.running+1, q; purse != nil {
-				*purse--
+			if q.running, c.turn = q.running+1, q; costs {
+				m.budget--
 			}
 			m.send(q.pop(), to)
 		case denial != nil:
@@ -158,11 +129,7 @@ func (m *Machine) resume() {
 func (m *Machine) requeue(c *Call) {
 	c.on(resume)
 	c.yield()
-	if c.Kind == HandOver {
-		m.handOvers.push(c)
-	} else {
-		m.retries.push(c)
-	}
+	m.retries.push(c)
 }
 
 // yield gives up the call's turn.
@@ -173,25 +140,13 @@ func (c *Call) yield() {
 	}
 }
 
-// tell ends a call as its caller sees it, if that is still waiting.
-func (m *Machine) tell(c *Call, err error) {
-	if c.waiting {
-		c.waiting, m.active = false, m.active-1
-		m.driver.Finish(c, err)
-	}
+func (m *Machine) finish(c *Call, err error) {
+	m.end(c)
+	m.driver.Finish(c, err)
 }
 
-// finish ends a call that leaves nothing to keep.
-func (m *Machine) finish(c *Call, err error) {
+func (m *Machine) end(c *Call) {
 	c.on(finish)
-	if c.yield(); c.Kind == HandOver {
-		m.owing -= c.Size
-	}
-	if t := c.taken; t != nil {
-		delete(t.Conn.unstored, t.Ref)
-	}
-	if m.unclaimed[c.RequestID] == c {
-		delete(m.unclaimed, c.RequestID)
-	}
-	m.tell(c, err)
+	c.yield()
+	m.active--
 }

@@ -1,11 +1,8 @@
 package caller
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // uplink is a model whose connections share one thin way out.
@@ -26,13 +23,6 @@ func (u *uplink) queue(conn *Conn, size int, leave func()) {
 func (u *uplink) Send(t *Try)     { u.queue(t.Conn, t.Call.Size, func() { u.model.Send(t) }) }
 func (u *uplink) Ping(conn *Conn) { u.queue(conn, 100, func() { u.model.Ping(conn) }) }
 
-// Conclude comes too late after a second, when a coordinator drops the try.
-func (u *uplink) Conclude(t *Try, taken bool) {
-	said := u.time
-	u.queue(t.Conn, 20, func() { u.model.Conclude(t, taken && u.time-said < time.Second) })
-}
-
-// A call's word that it took its answer waits behind later calls. A hand-over would wait there too, and is as large as the call.
 func TestACallerRecoversFromAStallOfItsThinUplink(t *testing.T) {
 	tenSeeds(t, func(t *testing.T, seed uint64) {
 		for _, stall := range []time.Duration{300 * ms, time.Second, 3 * time.Second} {
@@ -95,13 +85,8 @@ func (u *sharedUplink) flow() {
 func (u *sharedUplink) Send(t *Try)     { u.queue(t.Conn, t.Call.Size, func() { u.model.Send(t) }) }
 func (u *sharedUplink) Ping(conn *Conn) { u.queue(conn, 100, func() { u.model.Ping(conn) }) }
 
-func (u *sharedUplink) Conclude(t *Try, taken bool) {
-	said := u.time
-	u.queue(t.Conn, 20, func() { u.model.Conclude(t, taken && u.time-said < time.Second) })
-}
-
-// afterStall stalls a shared uplink that is so many percent full, and counts the hand-overs that follow and the calls that are late a minute on.
-func afterStall(seed uint64, percent int) (handedOver, lateCalls int) {
+// afterStall stalls a shared uplink that is so many percent full, and counts the calls that are late a minute on.
+func afterStall(seed uint64, percent int) int {
 	const perSecond = 180
 	u := &sharedUplink{model: newModel(seed, 20*ms, 20*ms, 70*ms), parcels: map[*Conn][]*parcel{}}
 	whole := perSecond * u.size / 10 / percent
@@ -114,23 +99,20 @@ func afterStall(seed uint64, percent int) (handedOver, lateCalls int) {
 	u.run(time.Minute, perSecond)
 	after := u.run(5*time.Second, perSecond)
 	u.run(3*time.Second, 0)
-	return len(u.handedOver), late(after)
+	return late(after)
 }
 
 func TestACallerRecoversFromAStallOfItsSharedUplink(t *testing.T) {
-	var fault error
 	tenSeeds(t, func(t *testing.T, seed uint64) {
-		if handed, late := afterStall(seed, 75); late > 0 {
-			t.Errorf("seed %d: %d calls are late, after %d hand-overs", seed, late, handed)
-		}
-		if handed, late := afterStall(seed, 85); late > 0 {
-			fault = fmt.Errorf("seed %d: 85%% full, %d calls are late, after %d hand-overs", seed, late, handed)
+		for _, percent := range []int{75, 85} {
+			if late := afterStall(seed, percent); late > 0 {
+				t.Errorf("seed %d: %d%% full, %d calls are late", seed, percent, late)
+			}
 		}
 	})
-	known.Bug(t, "sdk-stays-late-on-a-full-uplink", fault)
 }
 
-// A message may have to go three times: in a try that moves before the jam shows, in the next, and in a hand-over.
+// A message may have to go twice: in a try that moves before the jam shows, and in the next.
 func TestABurstThatFillsAThinUplinkIsAllSigned(t *testing.T) {
 	for _, c := range []struct{ calls, size, megabits int }{{32, 60000, 5}, {32, 60000, 1}, {200, 60000, 5}, {2000, 1500, 5}, {5000, 600, 2}} {
 		for _, places := range [][]time.Duration{{2 * ms}, {2 * ms, 2 * ms}, {20 * ms, 20 * ms, 70 * ms}} {
@@ -153,15 +135,5 @@ func TestABurstThatFillsAThinUplinkIsAllSigned(t *testing.T) {
 				t.Fail()
 			}
 		}
-	}
-}
-
-func TestInAJamHandOversThatNoCallerAwaitsArePaidForLikeRetries(t *testing.T) {
-	const perSecond, length = 180, 10 * time.Second
-	w := newModel(1, 2*ms)
-	w.places[0].takes, w.places[0].stores = 150*ms, time.Hour
-	w.run(length, perSecond)
-	if n, most := len(w.handedOver), minSavings+(earning*perSecond+trickle)*length.Seconds(); !w.jammed() || n == 0 || float64(n) > most {
-		t.Errorf("%d were handed over, on a budget of %.0f; jammed: %v", n, most, w.jammed())
 	}
 }

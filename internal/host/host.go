@@ -19,6 +19,9 @@ import (
 // wake-up and one fsync, which cost more than the messages do.
 const Phase = 48 * time.Millisecond
 
+// Rest takes its place while nothing is going on. An idle process does its periodic work at multiples of it, or half way between.
+const Rest = 10 * Phase
+
 // Class says how urgent a job is.
 type Class uint8
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/peers/presence"
 )
 
@@ -103,47 +102,23 @@ func (p *Party) undrained() error {
 	if p.awaited() {
 		return fmt.Errorf("parties %v are still copying its signatures, some of which may be on no other disk", p.copiers())
 	}
-	if waiting, away := p.rebuilding(p.host.Now()); waiting && away != 0 {
-		return fmt.Errorf("it holds shares of signatures that are not yet stored, and cannot rebuild them while parties %v are out of reach", away)
-	}
 	return errors.New(cmp.Or(p.space.Hung(), p.unsaved(), "its work is not yet done and on its disk"))
 }
 
-// awaitRetries waits for requests that were left unfinished by a given time. A takeover
-// that could not ask this member would find their last attempts in doubt (rule 13).
+// awaitRetries waits for requests that were left unfinished by a given time. Their ballots may have
+// declared this seat and only t-1 others, and a retry could then propose nothing without it (rule 12).
 func (p *Party) awaitRetries(by time.Duration, abandoned func() bool, done func()) {
-	if waiting, _ := p.rebuilding(by); !waiting {
-		if !p.book.Unfinished(p.host.Now()-drainRetries, by) {
-			done()
-			return
-		}
+	if !p.book.Unfinished(p.host.Now()-drainRetries, by) {
+		done()
+		return
 	}
 	if !abandoned() {
 		p.host.After(presence.Period, func() { p.awaitRetries(by, abandoned, done) })
 	}
 }
 
-// rebuilding reports whether an orphan from before a given time can still become a signature, which takes all
-// its members, and which of that one's are out of reach. A member that has started again has lost its share.
-func (p *Party) rebuilding(by time.Duration) (waiting bool, away ident.PartySet) {
-	waiting = p.book.Orphan(by, func(others []ident.Peer) bool {
-		away = 0
-		for _, peer := range others {
-			if p.links.Find(peer).Alive(p.host.Now()) {
-				continue
-			}
-			if p.links.Best(peer.Party) != nil {
-				return false
-			}
-			away = away.With(peer.Party)
-		}
-		return true
-	})
-	return waiting, away
-}
-
 // Finish is for a party that is about to stop, drained or not. It takes no more spends, and
-// calls done once every signature that it helped to make is on its disk, or cannot be rebuilt in time.
+// calls done once every signature that it helped to make is on its disk, or cannot be found in time.
 func (p *Party) Finish(done func()) {
 	p.draining, p.finishing = true, true
 	p.book.Hurry()

@@ -211,10 +211,12 @@ func (p *Party) fromParty(from ident.Peer, m wire.Message) {
 		p.takeReceipt(from, m)
 	case *wire.Offers:
 		p.takeOffers(from, m)
-	case *wire.BatchRatified:
-		p.book.Ratified(from, m)
+	case *wire.Voted:
+		p.book.Voted(from, m)
 	case *wire.Orphans:
 		p.book.Orphans(from, m)
+	case *wire.Spread:
+		p.book.Spread(from, m)
 	case *wire.ListStamps, *wire.StampList, *wire.FetchRows, *wire.Copy:
 		p.copier.Receive(from, m)
 	case *wire.Withdrawal:
@@ -238,8 +240,8 @@ func (p *Party) fromCoordinator(link *presence.Link, m wire.Message) {
 	case *wire.Spend:
 		p.links.Worked(link)
 		p.spends.Spend(from, m)
-	case *wire.RatifyBatch:
-		p.book.Ratify(from, m)
+	case *wire.Propose:
+		p.book.Propose(from, m)
 	case *wire.Publish:
 		p.book.Publish(from, m)
 	case *wire.Lease:

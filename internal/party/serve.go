@@ -28,13 +28,15 @@ func (p *Party) serveRequests() {
 	crowded := func() bool { return p.lanes.Rate() >= t.OffloadRate }
 	p.book = requests.NewBook(requests.Config{
 		Host: p.host, Self: p.self.Party, Cluster: p.cluster, Seats: p.seats, Store: p.results, Checker: checker, Crowded: crowded,
-		Binding:   cfg.Manifest.Binding,
-		Alive:     func(peer ident.Peer) bool { return p.links.Find(peer).Alive(p.host.Now()) },
-		Piggyback: func(to ident.Peer, m wire.Message) { p.links.Piggyback(to, m, presence.Period) },
-		CutOff:    p.cutOff,
-		Copying:   func() bool { return p.copier.Uncopied() != 0 },
-		Strained:  func() bool { return p.spends.Strained() },
-		Life:      t.StampLife, Memory: t.NamesMemory,
+		Binding:    cfg.Manifest.Binding,
+		Alive:      func(peer ident.Peer) bool { return p.links.Find(peer).Alive(p.host.Now()) },
+		Piggyback:  func(to ident.Peer, m wire.Message) { p.links.Piggyback(to, m, presence.Period) },
+		HeardAt:    p.heardAt,
+		SilentFrom: p.silentFrom,
+		CutOff:     p.cutOff,
+		Copying:    func() bool { return p.copier.Uncopied() != 0 },
+		Strained:   func() bool { return p.spends.Strained() },
+		Life:       t.StampLife, Memory: t.NamesMemory,
 	})
 	p.spends = spend.New(spend.Config{
 		Host: p.host, Incarnation: cfg.Incarnation, Binding: cfg.Manifest.Binding, Lanes: p.lanes, Book: p.book,
@@ -53,6 +55,23 @@ func (p *Party) cutOff() bool {
 		heard++
 	}
 	return heard < p.cluster.Threshold
+}
+
+func (p *Party) heardAt(peer ident.Peer) time.Duration {
+	if l, now := p.links.Find(peer), p.host.Now(); l != nil {
+		return now - l.Age(now)
+	}
+	return 0
+}
+
+// silentFrom is when a process's next beat will be well overdue, or zero if its link is down.
+func (p *Party) silentFrom(run ident.Incarnation) time.Duration {
+	for _, l := range p.links.All() {
+		if now := p.host.Now(); l.Peer.Incarnation == run && !l.Down {
+			return now - l.Quiet(now) + presence.Overdue
+		}
+	}
+	return 0
 }
 
 // roundTrip is the longest from this party to another member of a lane.

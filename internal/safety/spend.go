@@ -172,8 +172,7 @@ func (s *Spend) appendClaim(text []byte) []byte {
 		text = append(text, in.fingerprint[:]...)
 		text = binary.AppendUvarint(text, uint64(it.Turn.Round))
 		text = binary.AppendUvarint(text, it.Turn.Serial)
-		text = binary.AppendUvarint(text, uint64(it.Attempt))
-		text = binary.BigEndian.AppendUint64(binary.AppendUvarint(text, uint64(it.Try.Number)), it.Try.Call)
+		text = binary.AppendUvarint(text, uint64(it.Turn.Seats))
 		commitments := s.commitments(i)
 		for k := range commitments {
 			text = append(append(text, commitments[k].D[:]...), commitments[k].E[:]...)

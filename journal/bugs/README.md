@@ -5,10 +5,10 @@ Each entry says who found the bug, its cause, and the test that shows it.
 ## Open
 
 - [Calls are late for a moment when a coordinator's load leaps](leap-in-load-makes-calls-late.md)
-- [An ID that nobody was given a signature for can end as `outcome_unknown`](unsigned-id-ends-in-doubt.md)
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
+- [Many floods at once cost earlier clients their signatures](many-floods-cost-others-signatures.md)
 - [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A client that has just filled the room loses some signatures if another begins at once](newcomer-calls-in-a-debt.md)
@@ -19,6 +19,7 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A file of jobs is late on a disk that syncs in 20 ms](file-store-late-on-slower-disk.md)
 - [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
 - [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
+- [Calls that come faster than a coordinator can read them are answered after more than a second](calls-outrun-reading.md)
 - [The Go SDK's calls are late if their fourth party is over about 110 ms away](ratifying-makes-far-calls-late.md)
 - [The SDK stays late on an uplink that is nearly full](sdk-stays-late-on-a-full-uplink.md)
 
@@ -245,6 +246,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A freeze that every party has lost only raises an alarm](lost-freeze-only-raises-alarm.md)
 - [A successor signs with a frozen key while a coordinator copies the old epoch's freezes](successor-signs-while-freezes-are-copied.md)
 - [A note's volume that is mounted while the note is being read is overwritten](volume-mounted-during-a-read.md)
+- [Three restored disks lose a signature whose signers never stored it](signers-never-store-a-chosen-signature.md)
 - [A coordinator's copy of the freezes could be read by every user of its host](note-of-freezes-open-to-all.md)
 - [`backup export --offline` passed over a damaged log of freezes](offline-export-hides-damaged-freezes.md)
 - [The old epoch's backup left out freezes made since the handover](old-backup-drops-successors-freezes.md)
@@ -734,3 +736,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A coordinator that was stopped as it started could end with an error](stop-at-start-ends-in-error.md)
 - [Three more gaps that the guards passed over](three-gaps-that-guards-missed.md)
 - [Two tenants' batches stopped each other](two-tenants-batches-stop-each-other.md)
+- [The SDK stays late on an uplink that is nearly full](sdk-stays-late-on-a-full-uplink.md)
+- [An ID that nobody was given a signature for can end as `outcome_unknown`](unsigned-id-ends-in-doubt.md)
+- [The Go SDK's calls are late if their fourth party is over about 110 ms away](ratifying-makes-far-calls-late.md)
+- [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
+- [Two hand-overs in one batch crashed a coordinator](two-hand-overs-crash-coordinator.md)

@@ -12,4 +12,6 @@ With a coordinator cut off and a fellow signer frozen, the drain exited 0 after 
 
 **Tests.** `TestADrainNeverPassesWhileAnOrphanAwaitsAFrozenMember`, `TestADrainDoesNotWaitForAShareThatARestartHasLost`.
 
+**Since then** [seats vote](../votes-at-the-seat.md), and no signature rests on a share. That wait and its cost have gone, and the first test became `TestADrainLosesNoSignatureWhoseHoldersAreFrozen`.
+
 State: fixed

@@ -14,4 +14,6 @@ To verify every result at the four signers would have about doubled the CPU for 
 
 **Tests.** `TestAnInvalidResultDoesNotOutlastTheShares` in `internal/testing/sim`, and `TestAClosedStampShowsAShareAndTakesAResultOnlyForAnInvalidOne` in `internal/party/requests`.
 
+**Since then** [seats vote](../votes-at-the-seat.md), and keep no shares, so this fix and its tests have gone. A signature that an honest coordinator gives is on two disks, and `TestAnInvalidResultDisplacesNoSignatureThatWasGiven` shows that it outlasts an invalid one.
+
 State: fixed

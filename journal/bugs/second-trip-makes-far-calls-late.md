@@ -47,20 +47,17 @@ Tests of the fixes: `TestATakenSignatureDoesNotWaitForTheNextBatch` and `TestANe
 
 ## What no fix can meet
 
-[Later work](../three-failures.md) shortened the failover, and `jitter` meets its bar. Two tests are still expected to fail, since they allow less time than their trips take.
+[Later work](../three-failures.md) shortened the failover, and `jitter` meets its bar. One test is still expected to fail, since it allows less time than its trips take.
 
 | Case | The least that a call takes | What must hold meanwhile |
 |---|---|---|
 | `one-machine-sends-late` | Its coordinator sends the batch and then the signature, each 150 ms late: 300 ms | 65% of all calls are in time |
-| `TestADistantLinkStripesItsCallsAndOutlivesAStripe` | A try is lost when up to 110 ms old, and the next takes 183: 293 ms | That a lost try is sent again at once, and that no try takes longer than its trips |
 
 We tried having a coordinator that is behind [refuse new calls](../behind-refuses.patch). In `one-machine-sends-late` the same 66.7% were in time, and about 16,000 calls were refused that would have been signed. Callers that can move already do: with SDKs at seven machines, a mean of 58 calls were late with the patch and 57 without, where the promise allows 93. It was not kept.
 
-The broken connection makes 12 calls late, of 43,000 in ten seconds. Only sending every try twice could save them, which was not built.
+A broken connection to a far coordinator made calls late too, until [votes](../votes-callers.md) took away the SDK's second trip to it.
 
 [The manual](../../docs/performance.md#three-sites-on-one-machine) has the latest runs.
-
-[Ratifying](../ratifying.md#what-it-costs) adds a third trip to the Go SDK's calls. With it, `workloads/network/far.json` kept 87% in time, with no fault.
 
 State: open
 

@@ -6,7 +6,7 @@
 
 [Three](../three-failures.md) [earlier](../failover-backlog.md) [pages](far-coordinator-seems-near.md) have what was mended.
 
-**What is left,** from a trace at 35% of the peak:
+**What was left** before votes, from a trace at 35% of the peak. The first change has since been made.
 
 | Seen | A possible change | Why it is not built |
 |---|---|---|
@@ -15,6 +15,6 @@
 
 At 3% of their load on four cores, one run of `power-losses.json` through its first fault kept 99.78%. One of `udp-shut.json` kept 90% as UDP was shut, and fell to almost none from 28 s on, with 3.4 cores busy on a shared machine. That was not traced.
 
-**Test**, expected to fail: `TestCallsStayInTimeWhenThreeBusyMachinesLosePower` in `internal/testing/sim`. Its messages cost no CPU, so it takes parties that are nine tenths busy to show the miss. [Ratifying](../ratifying.md#what-it-costs) made it worse: when parties 5, 6 and 7 are lost, `TestCallsStayInTimeWhenAnyThreeMachinesLosePower` now has 32 late calls where 28 may be, so that case is expected to fail too.
+**Test**, expected to fail: `TestCallsStayInTimeWhenThreeBusyMachinesLosePower` in `internal/testing/sim`. Its messages cost no CPU, so it takes parties that are nine tenths busy to show the miss. With [votes](../votes-callers.md), 25 to 36 calls are late there over ten seeds, where 28 may be and some 70 were. With idle cores, every triple now keeps 99.8%. On [real processes](../votes.md#on-real-processes) the bar is still missed, by most when the machines return.
 
 State: open

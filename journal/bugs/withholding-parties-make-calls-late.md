@@ -19,14 +19,15 @@ So a coordinator now [tries all lanes at once](../scouts.md), with one request e
 
 **Cost.** A false alarm sends up to about 25 requests alone, some on far lanes, once a second at most.
 
-**What is left.**
+A search then took about 16 new calls, so it was slow where a coordinator had few. With 134 a second at each of seven, 97 to 224 were late where the promise allows 93. Since [hedges race](../votes.md), scouts are copies of a stuck request, and about 36 are late.
 
-- A search takes about 16 new calls, so it is slow where a coordinator has few. With 134 a second at each of seven, through the SDK, 97 to 224 were late where the promise allows 93. Before, 335 to 541 were.
+**What is left,** as limits against broken parties.
+
 - A party that signs scouts and withholds larger batches is still found only by hedges. So is any, when over 16 coordinators are sending.
 - If one of the sound four stumbles meanwhile, the load goes back to the broken lanes for about half a second.
 
 Real processes ran `sites/steady` at 3% of its load, with JSON callers, in builds whose parties 1, 4 and 6 were made to withhold their shares. In three runs each, in turns, 169, 202 and 423 calls were late at the fault before, and 45, 64 and 61 after. The promise allows 90. Slow syncs fell on the fault in the third run before, and made 243 more calls late in the third run after, seven seconds past it.
 
-**Tests** in `internal/testing/sim`: those two cases of `TestControllersKeepTheirBars`, and `TestPartiesThatWithholdGetOnlyScoutsUntilTheySignAgain`. Expected to fail: `TestFewCallsStayInTimeWhenThreePartiesBeginToWithhold`.
+**Tests** in `internal/testing/sim`: those two cases of `TestControllersKeepTheirBars`, `TestPartiesThatWithholdGetOnlyScoutsUntilTheySignAgain` and `TestFewCallsStayInTimeWhenThreePartiesBeginToWithhold`.
 
-State: open
+State: fixed

@@ -180,7 +180,7 @@ This release only fixes faults. No signature is returned until two parties have 
 1. Check your scripts against the table below.
 2. Upgrade the nodes [in two halves](../../CHANGELOG.md#upgrading-across-a-wire-version). Use `manifest`, `policy` and `backup` commands of the parties' release.
 3. Export each backup once more, which records which keys are confirmed.
-4. Rebuild Go programs, after the nodes. An older SDK still signs, but returns a signature before it is stored. A client of the stream protocol should [wait for `synced`](../../docs/reference/api.md#tries).
+4. Rebuild Go programs, after the nodes. An older SDK still signs, but returns a signature before it is stored. A client of the stream protocol should [wait for `synced`](../../docs/reference/api.md#the-stream-protocol).
 5. Install the new `deploy/alerts.yml` and `deploy/haproxy.cfg`, and copy the examples again if you built on them.
 
 | Where | Now | Do |

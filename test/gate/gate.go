@@ -53,7 +53,7 @@ var widePackages = []string{simulator, "internal/keys", "internal/host/datagram"
 var timeless = []string{
 	"api", "internal/base", "internal/caller", "internal/coordinator", "internal/crypto", "internal/host/datagram",
 	"internal/keys", "internal/ops/audit", "internal/party", "internal/peers", "internal/protocol", "internal/safety",
-	"internal/testing/harness/mutants", simulator, "internal/trust", "test/manual", "test/promises", "test/size",
+	"internal/testing/harness/mutants", simulator, "internal/trust", "test/manual", "test/model", "test/promises", "test/size",
 }
 
 func keepsRealTime(pkg string) bool {

@@ -1,4 +1,4 @@
-// Prints the proof of each batch in the vectors' stream, computed from docs/reference/api.md#the-stream-protocol and docs/reference/api.md#signing-without-a-gateway-and-second-approvers alone.
+// Prints the proof of each batch in the vectors' stream, computed from docs/reference/api.md and signer.proto alone.
 import * as crypto from 'node:crypto';
 import { readFileSync } from 'node:fs';
 

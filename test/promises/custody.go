@@ -5,21 +5,20 @@ import (
 	"time"
 )
 
-// custodyDeck strikes coordinators while the SDK holds signatures that the parties may not have yet. Signers
-// then restart before they can rebuild those, so only the SDK can save them.
+// custodyDeck strikes coordinators while the SDK's signatures are being chosen and stored. Signers then restart, and forget their votes.
 func (h *host) custodyDeck() []card {
 	return []card{
-		{"orphan-and-crash-3", func(order []node) {
+		{"kill-and-crash-3", func(order []node) {
 			h.rushSDK()
 			h.kill(allCoordinators()...)
 			h.crash(order[:3], order[3:])
 			h.start(allCoordinators()...)
-			time.Sleep(rebuilding)
+			time.Sleep(asking)
 		}},
 		{"freeze-and-crash-3", func(order []node) {
 			h.rushSDK()
 			h.frozen(allCoordinators(), func() { h.crash(order[:3], order[3:]) })
-			time.Sleep(rebuilding)
+			time.Sleep(asking)
 		}},
 		{"mute-and-crash-3", func(order []node) { // the coordinators live on, and nothing that they publish arrives
 			h.rushSDK()
@@ -29,12 +28,12 @@ func (h *host) custodyDeck() []card {
 				h.network.reset()
 			})
 			h.start(slices.Concat(order[:3], allCoordinators())...)
-			time.Sleep(rebuilding)
+			time.Sleep(asking)
 		}},
 		{"crash-machines", func(order []node) {
 			h.rushSDK()
 			h.crash(slices.Concat(order[:3], allCoordinators()[:2]), order[3:])
-			time.Sleep(rebuilding)
+			time.Sleep(asking)
 		}},
 		{"move-calls", func([]node) {
 			time.Sleep(handedOut + recovery) // for a stamp that no party's fault has touched

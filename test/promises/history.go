@@ -10,16 +10,16 @@ import (
 
 // The limits that the documents state.
 const (
-	fast       = 250 * time.Millisecond
-	prompt     = time.Second
-	recovery   = 3 * time.Second
-	sdkLimit   = 2 * time.Second
-	rebuilding = 10 * time.Second // of a signature that its coordinator never published
-	failover   = 70 * time.Millisecond
-	handedOut  = 20 * time.Second // a stamp, before the next one
-	leastLife  = 30 * time.Second // of a stamp, however short the room
-	window     = 10 * time.Second
-	copies     = 2 // on disk, of a signature that is returned
+	fast      = 250 * time.Millisecond
+	prompt    = time.Second
+	recovery  = 3 * time.Second
+	sdkLimit  = 2 * time.Second
+	asking    = 10 * time.Second // in which signers ask their peers for a result that they lack
+	failover  = 70 * time.Millisecond
+	handedOut = 20 * time.Second // a stamp, before the next one
+	leastLife = 30 * time.Second // of a stamp, however short the room
+	window    = 10 * time.Second
+	copies    = 2 // on disk, of a signature that is returned
 )
 
 // subject is what a request ID gets bound to.

@@ -12,7 +12,7 @@ func (h *host) stopDeck() []card {
 	freeze := func(nodes ...node) {
 		h.rush()
 		h.frozen(nodes, func() { h.sleep(3*time.Second, hold) })
-		time.Sleep(rebuilding)
+		time.Sleep(asking)
 	}
 	return []card{
 		{"stop-each-coordinator", func([]node) {
@@ -30,7 +30,7 @@ func (h *host) stopDeck() []card {
 		{"crash-coordinators", func([]node) {
 			h.rush()
 			h.crash(allCoordinators(), allParties())
-			time.Sleep(rebuilding)
+			time.Sleep(asking)
 		}},
 		{"limp-machine", func(order []node) { h.limp(order[0], coordinator(int(order[0]))) }},
 		{"limp-machines", func(order []node) { h.limp(machines(order)...) }},

@@ -1089,12 +1089,14 @@ type Call struct {
 	// Look the ID up instead of signing. Key and message are ignored.
 	Lookup bool    `protobuf:"varint,6,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	Path   *string `protobuf:"bytes,7,opt,name=path,proto3,oneof" json:"path,omitempty"`
-	// A random number, not zero, that all tries of one call share. Never store it.
-	// With it, the signature counts only once the caller lists the try as taken.
+	// Not needed. With it, batches list the call's ref in stored.
 	CallId uint64 `protobuf:"fixed64,8,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
-	// With call_id, the number of this try, from 1. Each try abandons those before it.
-	Try           uint32 `protobuf:"varint,9,opt,name=try,proto3" json:"try,omitempty"`
-	Approval      []byte `protobuf:"bytes,10,opt,name=approval,proto3" json:"approval,omitempty"`
+	// With call_id, it stands for sending.
+	Try      uint32 `protobuf:"varint,9,opt,name=try,proto3" json:"try,omitempty"`
+	Approval []byte `protobuf:"bytes,10,opt,name=approval,proto3" json:"approval,omitempty"`
+	// How many times the caller has sent this request, this one included. From 2, the coordinator
+	// does not wait for another that may be working on it. It may be left out, and no proof covers it.
+	Sending       uint32 `protobuf:"varint,11,opt,name=sending,proto3" json:"sending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,7 +1201,14 @@ func (x *Call) GetApproval() []byte {
 	return nil
 }
 
-// One try of a call.
+func (x *Call) GetSending() uint32 {
+	if x != nil {
+		return x.Sending
+	}
+	return 0
+}
+
+// Ignored, except by proofs.
 type Try struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CallId        uint64                 `protobuf:"fixed64,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
@@ -1252,8 +1261,7 @@ func (x *Try) GetNumber() uint32 {
 	return 0
 }
 
-// A signature that the caller took, and never heard to be stored. The coordinator
-// verifies it, and answers under the call's ref once two parties have it on disk.
+// Not needed. It is served as a repeat of its call, and gets invalid if the ID has another signature.
 type HandOver struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Call          *Call                  `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
@@ -1320,10 +1328,11 @@ type CallBatch struct {
 	// With a client credential, the proof that the client sent this batch on this
 	// stream. Without one, the calls wait in the queue of strangers.
 	Proof []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
-	// The tries whose signatures the caller has taken. Send them at once. This list
-	// and the next two hold up to 1,024 each, and need the proof if there can be one.
-	Taken []*Try `protobuf:"bytes,5,rep,name=taken,proto3" json:"taken,omitempty"`
-	// The tries whose answers the caller will not take.
+	// Not needed. This list and the next two hold up to 1,024 each, and need the proof if there can be one.
+	// Its subject is then SHA-256("batch" ‖ the calls' subject ‖ tries(taken) ‖ tries(abandoned) ‖ handed ‖ ...).
+	// tries is u32(the list's length), then u64(call_id) ‖ u32(number) for each.
+	// handed is the subject of a hand-over's one call ‖ g(signature).
+	Taken     []*Try      `protobuf:"bytes,5,rep,name=taken,proto3" json:"taken,omitempty"`
 	Abandoned []*Try      `protobuf:"bytes,6,rep,name=abandoned,proto3" json:"abandoned,omitempty"`
 	HandOvers []*HandOver `protobuf:"bytes,7,rep,name=hand_overs,json=handOvers,proto3" json:"hand_overs,omitempty"`
 	// From now on, send a hint with each signature that has one.
@@ -1433,8 +1442,7 @@ type Answer struct {
 	// If asked for, 128 bytes that let a caller verify many signatures at once: an
 	// eighth of the signature's R, then an eighth of the key. Check them before use.
 	Hint []byte `protobuf:"bytes,7,opt,name=hint,proto3" json:"hint,omitempty"`
-	// Whether two parties have the signature on disk. If not, it is an offer to a try: take it,
-	// and use it only once a batch lists its ref in synced or stored, or its hand-over is answered.
+	// Set with every signature: two parties have it on disk.
 	Synced        bool `protobuf:"varint,8,opt,name=synced,proto3" json:"synced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1554,15 +1562,15 @@ type AnswerBatch struct {
 	ExpectedMicros uint32 `protobuf:"varint,10,opt,name=expected_micros,json=expectedMicros,proto3" json:"expected_micros,omitempty"`
 	// Whether this coordinator is too slow while its parties are not. Prefer another.
 	Behind bool `protobuf:"varint,11,opt,name=behind,proto3" json:"behind,omitempty"`
-	// The refs of tries whose signatures four parties now have on disk, so that the caller
-	// may forget them. They cause no batch of their own: ping if you cannot wait for the next.
+	// The refs of calls with a call_id whose signatures four parties now have on disk.
+	// They cause no batch of their own: ping if you cannot wait for the next.
 	Stored []uint64 `protobuf:"varint,12,rep,packed,name=stored,proto3" json:"stored,omitempty"`
 	// Whether parties have just failed. Answers are then late at every coordinator, so stay.
 	Shaken bool `protobuf:"varint,13,opt,name=shaken,proto3" json:"shaken,omitempty"`
 	// If not zero, many streams are sending often. While earlier calls are unanswered,
-	// leave about this long between batches, unless one has a call's later try.
+	// leave about this long between batches, unless one has a call's second sending.
 	GapMicros uint32 `protobuf:"varint,14,opt,name=gap_micros,json=gapMicros,proto3" json:"gap_micros,omitempty"`
-	// The refs of tries whose signatures two parties now have on disk, so that they may be used.
+	// Always empty.
 	Synced        []uint64 `protobuf:"varint,15,rep,packed,name=synced,proto3" json:"synced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3621,7 +3629,7 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"derivedKey\x88\x01\x01\x12\x15\n" +
 	"\x03job\x18\a \x01(\tH\x01R\x03job\x88\x01\x01B\x0e\n" +
 	"\f_derived_keyB\x06\n" +
-	"\x04_job\"\xf8\x01\n" +
+	"\x04_job\"\x92\x02\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\x04R\x03ref\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -3634,7 +3642,8 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\acall_id\x18\b \x01(\x06R\x06callId\x12\x10\n" +
 	"\x03try\x18\t \x01(\rR\x03try\x12\x1a\n" +
 	"\bapproval\x18\n" +
-	" \x01(\fR\bapprovalB\a\n" +
+	" \x01(\fR\bapproval\x12\x18\n" +
+	"\asending\x18\v \x01(\rR\asendingB\a\n" +
 	"\x05_path\"6\n" +
 	"\x03Try\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x06R\x06callId\x12\x16\n" +

@@ -4,9 +4,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/base/ident"
 )
 
 func TestACrowdsGapHoldsOnlyCallsThatCanWait(t *testing.T) {
@@ -37,34 +34,4 @@ func TestACrowdsGapHoldsOnlyCallsThatCanWait(t *testing.T) {
 			}
 		})
 	}
-}
-
-// listener is a stream's wire, which only hears.
-type listener struct {
-	pb.Signer_SignStreamClient
-	hear func(*pb.CallBatch)
-}
-
-func (l listener) Send(batch *pb.CallBatch) error {
-	l.hear(batch)
-	return nil
-}
-
-func TestTheWordThatAnAnswerWasTakenDoesNotWaitWithTheRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const takenAt, gap = 5 * time.Millisecond, 32 * time.Millisecond
-		sent, told := time.Now(), time.Duration(0)
-		s := &Stream{cfg: Config{Linger: DefaultLinger}, pace: &pacer{start: sent}, outbox: outbox{requests: make([]Request, 1)}, took: make(chan struct{}, 1)}
-		s.wire = listener{hear: func(batch *pb.CallBatch) {
-			if len(batch.Taken) == 1 && len(batch.Calls) == 0 {
-				told = time.Since(sent)
-			}
-		}}
-		s.pace.learnGap(uint32(gap.Microseconds()))
-		s.unanswered.Store(1)
-		time.AfterFunc(takenAt, func() { s.Conclude(ident.Try{Call: 1, Number: 1}, true) })
-		if s.linger(sent, time.NewTimer(0)); told != takenAt || time.Since(sent) != gap || len(s.outbox.taken) != 0 {
-			t.Errorf("the word left after %v, and the requests after %v", told, time.Since(sent))
-		}
-	})
 }

@@ -39,9 +39,8 @@ type Request struct {
 	Key               ident.Key
 	Message, Approval []byte
 	Lookup            bool
-	Try               ident.Try
-	Signature         []byte // to hand over
-	Urgent            bool   // it is not to wait for the coordinator's beat
+	Sending           uint32
+	Urgent            bool // it is not to wait for the coordinator's beat
 }
 
 // Config is as client.StreamConfig, but its answers are the wire's.
@@ -66,7 +65,6 @@ type Stream struct {
 	done   chan struct{}
 	wake   chan struct{}
 	full   chan struct{}      // the queue has reached ampleBytes
-	took   chan struct{}      // the queue has the word that an answer was taken
 	proofs *credential.Stream // nil with a token
 	pace   *pacer             // nil if the linger is fixed
 
@@ -85,7 +83,7 @@ func Connect(ctx context.Context, url string, cfg Config) (*Stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Stream{conn: c, cfg: cfg, done: make(chan struct{}), wake: make(chan struct{}, 1), full: make(chan struct{}, 1), took: make(chan struct{}, 1)}
+	s := &Stream{conn: c, cfg: cfg, done: make(chan struct{}), wake: make(chan struct{}, 1), full: make(chan struct{}, 1)}
 	if s.cfg.Linger = cmp.Or(cfg.Linger, DefaultLinger); cfg.Linger == 0 {
 		s.pace = &pacer{start: time.Now()}
 	}
@@ -152,7 +150,7 @@ func (s *Stream) Close() { s.end(ErrClosed) }
 
 // Size is more than the request takes on the wire.
 func (r *Request) Size() int {
-	return callOverhead + len(r.ID) + len(r.Path) + len(r.Message) + len(r.Approval) + len(r.Signature)
+	return callOverhead + len(r.ID) + len(r.Path) + len(r.Message) + len(r.Approval)
 }
 
 func (s *Stream) deliver(batch *pb.AnswerBatch) {

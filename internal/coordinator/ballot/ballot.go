@@ -1,5 +1,5 @@
-// Package ballot is a coordinator's side of rules 12, 13 and 31: how ballots and attempts
-// are numbered, and what the seats' replies allow it to do or to say.
+// Package ballot is a coordinator's side of rules 12, 13 and 31: how ballots are numbered, when one may
+// propose and what, and what the seats' replies allow a caller to be told.
 //
 // A party's word that it has no seat is not yet its last in three cases:
 //
@@ -14,20 +14,14 @@
 //
 //   - Restarts have left the stamp one to three seats. Those that ended could have signed, and what
 //     they knew was in memory only. A cancel is in doubt too.
-//   - A member died after it had sent its receipt, so nobody can tell whether it released its share.
-//     The owner of the call ID died too, so nobody can say that no signature was taken. A cancel
-//     gives doubt, or the signature if that owner hands it over.
+//   - A ballot declared few seats, and restarts have left under four of those, so the others may have chosen. The
+//     ballot's coordinator is not held up by that if it never proposed, so a retry that reaches it is signed.
 //   - Two messages have each bound some seats, or a cancel has marked some, and no lane is left. A
 //     cancel gives never_signed.
-//   - A cancel stopped an attempt after some members had released shares. Only the others' word shows
-//     that it is dead, and they may be lying. A cancel and a lookup are in doubt too.
-//   - Some members of an attempt released shares, and nobody has sent the request since. Only a lookup is
-//     in doubt, since the others may be denying theirs.
-//
-// The owner of a call ID is the caller's process, or the coordinator if the caller brought none. A
-// takeover by another caller has the same effect as the owner's death, since it shuts out the owner's
-// next try. A coordinator keeps a call ID of its own for 30 s after a refusal, so a retry that comes
-// back to it becomes the next try.
+//   - A cancel has marked the name after shares were released, and no seat has a vote. Whoever got the
+//     shares may have a signature. A cancel and a lookup are in doubt too.
+//   - Shares were released, no signature was chosen, and nobody has sent the request since. Only a lookup
+//     is in doubt.
 package ballot
 
 import (
@@ -37,39 +31,59 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// maxRoundStep bounds a request's first takeover. So a lying party uses up the rounds only where the other seats will not do.
+// maxRoundStep bounds the round to which a request first raises its ballot. So a lying party uses up the rounds only
+// where the other seats will not do.
 const maxRoundStep = 1 << 16
 
-// Ballot is one request's hold on its name.
+// Ballot is one request's part in the vote on its name.
 type Ballot struct {
-	Turn wire.Turn
-	// Attempt is the last one made. Each abandons those before it (rule 12).
-	Attempt   uint32
+	Turn     wire.Turn
+	Promised ident.PartySet
+	Raised   bool // its request has pre-empted others
+
+	used      bool // a seat may have promised it
+	fixed     bool // no spend changes its declaration
+	proposed  bool
+	left      *leftover
 	highRound uint32
+	pasts     *[ident.MaxParties + 1]wire.Past // nil unless some seat has one
 }
 
-// Issuer hands out one incarnation's ballots, none of them twice.
-type Issuer struct{ issued uint64 }
-
-// First is the ballot for a request that has just been taken up.
-func (is *Issuer) First() Ballot {
-	is.issued++
-	return Ballot{Turn: wire.Turn{Serial: is.issued}}
-}
-
-// Above is a ballot that takes over from b, and from those that b has met.
-func (is *Issuer) Above(b Ballot) Ballot {
-	next := is.First()
-	next.Turn.Round = min(max(b.highRound, b.Turn.Round), ident.LastRound-1) + 1
-	return next
-}
-
-// Meet notes the ballots that hold the name instead.
-func (b *Ballot) Meet(f *Findings) {
-	for p := range f.With(wire.Held).All() {
-		b.highRound = max(b.highRound, f[p].Round)
+// Promise notes a seat's, with its past, which may be nil.
+func (b *Ballot) Promise(p ident.Party, past *wire.Past) {
+	b.Promised = b.Promised.With(p)
+	if past == nil || past.Vote.Ballot == (ident.Ballot{}) && len(past.Declared) == 0 {
+		return
 	}
-	if b.Turn.Round == 0 {
+	if b.pasts == nil {
+		b.pasts = new([ident.MaxParties + 1]wire.Past)
+	}
+	b.pasts[p] = *past
+}
+
+// Highest is the vote whose signature the ballot must propose, or nil if it may propose any. Whoever finds
+// that signature invalid clears the vote.
+func (b *Ballot) Highest() (highest *wire.Vote) {
+	if b.pasts == nil {
+		return nil
+	}
+	var floor ident.Ballot
+	for p := range b.pasts {
+		if v := &b.pasts[p].Vote; v.Ballot.Compare(floor) > 0 {
+			highest, floor = v, v.Ballot
+		}
+	}
+	return highest
+}
+
+// Meet notes the ballots that seats have promised instead.
+func (b *Ballot) Meet(f *Findings) {
+	for _, reply := range f {
+		if reply != nil {
+			b.highRound = max(b.highRound, reply.Round)
+		}
+	}
+	if !b.Raised {
 		b.highRound = min(b.highRound, maxRoundStep)
 	}
 }
@@ -90,6 +104,21 @@ func (f *Findings) Looked() ident.PartySet {
 // Provisional is the parties whose word is not yet their last.
 func (f *Findings) Provisional() ident.PartySet {
 	return f.where(func(_ ident.Party, reply *wire.Finding) bool { return reply.Provisional })
+}
+
+// Voters is the seats that have a vote.
+func (f *Findings) Voters() ident.PartySet {
+	return f.where(func(_ ident.Party, reply *wire.Finding) bool { return reply.Voted })
+}
+
+// Outbid is the seats that refused to promise a ballot, since they have promised another.
+func (f *Findings) Outbid() ident.PartySet {
+	return f.With(wire.Held, wire.Cancelled) & f.where(func(_ ident.Party, reply *wire.Finding) bool { return reply.Past == nil })
+}
+
+// seats is the open seats that know the name under no other message, and have no result for it.
+func (f *Findings) seats() ident.PartySet {
+	return f.With(wire.Vacant, wire.Held, wire.Promised, wire.Cancelled)
 }
 
 func (f *Findings) where(test func(ident.Party, *wire.Finding) bool) (set ident.PartySet) {

@@ -14,8 +14,8 @@ import (
 // A view has a letter for each party. The only attempt is that of parties 1 to 4.
 //
 //	v  vacant                    c  cancelled                 x  no seat, and no result
-//	h  held, with no share       C  cancelled, with its share S  has had a result
-//	k  held, with its share      r  knows another message     R  and has released a share for it
+//	h  held, with no share       C  cancelled, and has signed S  has had a result
+//	k  held, and has signed      r  knows another message     R  and has released a share for it
 //	X  says x, and was given no seat
 //
 //	o  in reach, and has not looked    e  silent                    f  its copy says x, and it is in reach
@@ -43,12 +43,12 @@ func (v view) count(letters string) int { return v.with(letters).Len() }
 
 // lane reports whether some lane has only such seats, and attempt whether the attempt's has.
 func (v view) lane(letters string) bool    { return v.count(letters) >= quorum }
-func (v view) attempt(letters string) bool { return v.with(letters).Covers(attempts['a'].Members) }
+func (v view) attempt(letters string) bool { return v.with(letters).Covers(set("1234")) }
 
 var findingOf = map[byte]*wire.Finding{
 	'v': {Verdict: wire.Vacant}, 'h': {Verdict: wire.Held}, 'c': {Verdict: wire.Cancelled}, 'x': {Verdict: wire.Closed}, 'S': {Verdict: wire.Settled},
-	'k': {Verdict: wire.Held, Kept: wire.Kept{Attempt: attempts['a']}, Age: time.Minute},
-	'C': {Verdict: wire.Cancelled, Kept: wire.Kept{Attempt: attempts['a']}, Age: time.Minute},
+	'k': {Verdict: wire.Held, Signed: true, Age: time.Minute},
+	'C': {Verdict: wire.Cancelled, Signed: true, Age: time.Minute},
 	'X': {Verdict: wire.Closed}, 'f': {Verdict: wire.Closed}, 'p': {Verdict: wire.Closed, Provisional: true},
 	'r': {Verdict: wire.Conflict, Unsigned: true}, 'R': {Verdict: wire.Conflict},
 }
@@ -131,7 +131,7 @@ var aboutAnID = []service.Op{service.Sign, service.Cancel, service.Lookup, servi
 
 // Each answer is checked against the lanes themselves, whatever the parties that were not heard may hold.
 func TestEveryFinalAnswerIsTrue(t *testing.T) {
-	overViews(t, append(aboutAnID[:4:4], service.HandOver), func(op service.Op, v view, answer Answer) string {
+	overViews(t, aboutAnID, func(op service.Op, v view, answer Answer) string {
 		made := v.count("SR") > 0 || v.lane("xoefOE") || v.attempt("kCxoefOE")
 		stopped := answer == NeverSigned || answer == Cancelled
 		switch {
@@ -139,8 +139,6 @@ func TestEveryFinalAnswerIsTrue(t *testing.T) {
 		case answer == Closed && v.count("x") < seven.Parties:
 			return "some party may have a seat or a result"
 		case answer == Closed:
-		case op == service.HandOver:
-			return "a party may yet store it, or have it"
 		case (stopped || answer == NotFound) && made:
 			return "it may have been signed"
 		case (stopped || answer == NotFound) && v.count("kCoefp") > 0:
@@ -197,13 +195,12 @@ func TestNoFinalAnswerIsTakenBack(t *testing.T) {
 
 // Once t parties have looked, a caller is told of doubt unless the cluster itself has something left to do.
 func TestEveryCaseEnds(t *testing.T) {
-	overViews(t, append(aboutAnID[:4:4], service.HandOver), func(op service.Op, v view, answer Answer) string {
+	overViews(t, aboutAnID, func(op service.Op, v view, answer Answer) string {
 		switch {
 		case answer.Final() || answer == InDoubt:
 		case answer == Unread && v.lane("oeOE"):
-		case answer == Signable && op == service.Sign && v.lane("vhk"): // a spend or a takeover
-		case answer == Contested && op == service.Sign && v.count("v") > 0: // a takeover, after which none is vacant
-		case answer == UnderWay && v.attempt("kC"): // an orphan's inquiry
+		case answer == Signable && op == service.Sign && v.lane("vhk"): // a spend
+		case answer == Contested && op == service.Sign && v.count("v") > 0: // a new ballot, after which none is vacant
 		default:
 			return "it could be told that for ever"
 		}
@@ -220,7 +217,7 @@ func TestNothingThatCanBeSignedOrProvedIsCalledInDoubt(t *testing.T) {
 			return "the parties that have not looked could sign it"
 		case v.count("x") == seven.Parties:
 			return "every party is closed"
-		case op == service.Sign && blank && v.lane("vh"):
+		case op == service.Sign && v.count("SR") == 0 && v.lane("vhk"):
 			return "it can be signed"
 		case v.count("oefp") > 0, v.count("x") > 0 && v.count(unheard) > 0: // the only honest witness may be unheard
 		case blank && v.lane("c") && v.count("vhr") == 0, blank && v.lane("vhcr") && op != service.Sign && op != service.Cancel:
@@ -243,10 +240,12 @@ func TestWhatASeatSaysOfItsHolderPutsAnAnswerOff(t *testing.T) {
 		{"a member may be denying its share", service.Lookup, "hkkkvvv", func(*wire.Finding) {}, InDoubt},
 		{"a party in reach may outweigh the one that denies its share", service.Lookup, "hkkkvvo", func(*wire.Finding) {}, InDoubt},
 		{"its last member may yet release", service.Lookup, "hkkkvvv", func(f *wire.Finding) { f.Flying = true }, UnderWay},
-		{"a caller may hand it over", service.Cancel, "CCCxccc", func(*wire.Finding) {}, InDoubt},
+		{"its coordinator may have a signature", service.Cancel, "CCCxccc", func(*wire.Finding) {}, InDoubt},
 		{"only one member's word shows it dead", service.Cancel, "CCCcccc", func(*wire.Finding) {}, InDoubt},
+		{"its coordinator may yet finish the vote", service.Cancel, "CCCCccc", func(f *wire.Finding) { f.Voted, f.Age = true, 0 }, UnderWay},
+		{"only a seat that did not sign has a vote", service.Cancel, "ccccccc", func(f *wire.Finding) { f.Voted, f.Age = true, time.Minute }, InDoubt},
 		{"members are about to get the result", service.Lookup, "kSSSvvv", func(f *wire.Finding) { f.Age = 0 }, UnderWay},
-		{"a member may get it as an orphan's", service.Lookup, "kSSSvvv", func(*wire.Finding) {}, InDoubt},
+		{"a member may yet ask for it", service.Lookup, "kSSSvvv", func(*wire.Finding) {}, InDoubt},
 		{"open seats may yet be sent it", service.Lookup, "kSSxvvv", func(*wire.Finding) {}, InDoubt},
 		{"even if no member waits for it", service.Lookup, "SSSxvxx", withMessage, InDoubt},
 		{"but they will not bring its message", service.Lookup, "SSxxSSv", func(*wire.Finding) {}, MessageNeeded},

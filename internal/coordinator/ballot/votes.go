@@ -7,13 +7,12 @@ import (
 
 // Votes is what the parties have said of a request, in spends and in replies to questions.
 type Votes struct {
-	Objectors ident.PartySet // will not sign it; the next six say why
+	Objectors ident.PartySet // will not sign it; the next five say why
 	Rivals    ident.PartySet // know the ID under another message, and always will
 	Deniers   ident.PartySet
 	Keyless   ident.PartySet
 	Unsure    ident.PartySet
 	Stoppers  ident.PartySet // have cancelled the name
-	Overtaken ident.PartySet // are held by a later try of its call
 
 	Disablers, Demanders ident.PartySet // deniers that blame the key, and the approval
 	Freezers             ident.PartySet // and a freeze
@@ -55,10 +54,7 @@ func (v *Votes) Hear(p ident.Party, verdict wire.Verdict) {
 	case wire.Cancelled:
 		object(&v.Stoppers)
 		v.Permitters |= who
-	case wire.Superseded:
-		object(&v.Overtaken)
-		v.Permitters |= who
-	case wire.Released, wire.Seized, wire.Held, wire.Settled, wire.Vacant, wire.Closed, wire.Spared:
+	case wire.Released, wire.Promised, wire.Held, wire.Settled, wire.Vacant, wire.Closed, wire.Spared:
 		v.Permitters |= who
 	case wire.Withheld, wire.Unread:
 	}
@@ -67,5 +63,5 @@ func (v *Votes) Hear(p ident.Party, verdict wire.Verdict) {
 // Forgive drops any grudge against the parties that were unsure of the key.
 func (v *Votes) Forgive() {
 	v.Unsure = 0
-	v.Objectors = v.Rivals | v.Deniers | v.Keyless | v.Stoppers | v.Overtaken
+	v.Objectors = v.Rivals | v.Deniers | v.Keyless | v.Stoppers
 }

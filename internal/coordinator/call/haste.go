@@ -69,7 +69,7 @@ func quickest(members []ident.Peer, takes []time.Duration) (chosen ident.PartySe
 
 // late reports whether a request has lost time already, here or at another coordinator.
 func (r *Request) late(now time.Duration) bool {
-	return r.Age(now) >= lateFrom || r.ballot.Attempt > 1 || r.try.Number > 1
+	return r.Age(now) >= lateFrom || r.attempts > 1 || r.Call.Sending > 1
 }
 
 // routine reports whether a question is the first about a likely repeat. Every party is asked, but the

@@ -127,7 +127,7 @@ func (t *Table) tryVouched(q *inquiry) bool {
 		}
 		t.verify(q, result.Key, result.Path, result.Message, result.Signature, func(valid bool) {
 			result.HasMessage = false // so that it is tried once
-			if r := q.request; valid && !r.answered() {
+			if r := q.request; valid {
 				r.Call.Key, r.Call.Path, r.Call.Message, r.Call.MessageHash = result.Key, result.Path, result.Message, sha256.Sum256(result.Message)
 				if attested { // it may yet run out of time to be passed on
 					t.leads.keep(r, t.Host.Now())

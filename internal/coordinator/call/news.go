@@ -127,7 +127,7 @@ func (t *Table) sendSome(all []news, reply wire.Reply) (rest []news) {
 			}
 		}
 		if lacking != nil {
-			t.sendWhole(l.Peer, reply, lacking...)
+			t.sendWhole(l.Peer, wire.Publish{Reply: reply}, lacking...)
 		}
 	}
 	for _, n := range all[:fit] {
@@ -146,20 +146,19 @@ func (n news) isFor(to ident.Peer, behind bool) bool {
 	return !behind && !slices.Contains(n.told, to)
 }
 
-// sendWhole sends a party signatures with all that it needs to check their requests.
-func (t *Table) sendWhole(to ident.Peer, reply wire.Reply, groups ...*group) {
-	m := &wire.Publish{Reply: reply, Outcomes: t.news.outcomes[:0]}
-	if reply != wire.Never {
+// sendWhole completes a publication with signatures, and all that a party needs to check their requests.
+func (t *Table) sendWhole(to ident.Peer, m wire.Publish, groups ...*group) {
+	if m.Outcomes = t.news.outcomes[:0]; m.Reply != wire.Never {
 		m.Ticket = t.expect(groups, to)
 	}
 	for _, g := range groups {
 		for _, r := range g.rows {
 			m.Outcomes = append(m.Outcomes, wire.Outcome{
 				Subject: r.subject(), MessageHash: r.Call.MessageHash, Signature: r.signature,
-				Tag: r.Call.Tags[to.Party-1],
+				Tag: r.Call.Tags[to.Party-1], Turn: r.ballot.Turn, Cancels: r.cancels(),
 			})
 		}
 	}
 	t.news.outcomes = m.Outcomes
-	t.Host.Send(to, m)
+	t.Host.Send(to, &m)
 }

@@ -15,7 +15,7 @@ import (
 // Nearly every party has an old signature, so a request's first question lets only a few read their disks.
 // The others answer from memory if they can. If not, they are spared, and say only that they let the client
 // use the key (rule 16). Should the readers not give the signature, all are asked again, and none is spared.
-// So no refusal and no takeover rests on a question in which a party was spared (rule 31).
+// So no refusal and no ballot rests on a question in which a party was spared (rule 31).
 
 // oldStreak is how many of a client's requests in a row must have been read from disk, for its next to be put to only t parties.
 const oldStreak = 16
@@ -33,7 +33,7 @@ func (r *Request) likelyOld(now time.Duration) bool {
 // holdersWanted is how many parties must show a stored signature.
 func (t *Table) holdersWanted(r *Request) int {
 	// A lookup by ID takes t (rule 14), and so does the word that lets a keeper forget (rule 30).
-	if r.Call.Op == service.Lookup || r.keeper != nil {
+	if r.Call.Op == service.Lookup || r.Call.Keeper != nil {
 		return t.Cluster.Threshold
 	}
 	return ballot.Copies
@@ -43,7 +43,7 @@ func (t *Table) holdersWanted(r *Request) int {
 func (t *Table) chooseReaders(q *inquiry) {
 	r := q.request
 	now := t.Host.Now()
-	if purpose := q.question.Purpose; !r.readsFirst(now) || purpose == wire.Takeover || purpose == wire.Cancel || purpose == wire.Ratify {
+	if purpose := q.question.Purpose; !r.readsFirst(now) || purpose == wire.Prepare || purpose == wire.Cancel {
 		return
 	}
 	var takes [ident.MaxParties + 1]time.Duration

@@ -25,7 +25,7 @@ func (t *Table) Unsigned(r *Request, members []ident.Peer, verdicts []wire.Verdi
 			continue
 		case wire.Held, wire.Settled:
 			r.blockers, r.contested, ask = r.blockers.With(p), true, true
-		case wire.Conflict, wire.Cancelled, wire.Superseded:
+		case wire.Conflict, wire.Cancelled:
 			ask = true
 		case wire.Closed:
 			r.Stamp.Hear(members[i], verdict)
@@ -80,8 +80,6 @@ func (t *Table) Stranded(r *Request, s Standing) {
 	case r.shunned != 0:
 		r.shunned = 0
 		t.Again(r)
-	case (s.reachable & r.Among()).Len() < t.Cluster.Threshold:
-		t.takeOver(r) // the seats that it took over are too few now
 	default:
 		t.Rest(r, 0)
 	}
@@ -110,7 +108,7 @@ func (t *Table) obstacle(r *Request, s Standing) *service.Refusal {
 
 // recall asks every party about a request, which costs no nonce. A seat that has the
 // name under way replies once it has the result, or once its holder has had its time:
-// that of a hedge, or of its caller's next try (rule 13).
+// that of a hedge and a vote (rule 13).
 func (t *Table) recall(r *Request) {
 	spread := time.Duration(host.Uint64(t.Host) % uint64(timing.HoldSpread))
 	t.ask(r, wire.Recall, t.holderTime()+spread)
@@ -148,14 +146,12 @@ func (t *Table) recalled(q *inquiry) (moved bool) {
 		t.Rest(r, timing.Poll)
 	case r.Stamp == nil:
 		return false
-	case vacant.Len() >= quorum && r.allowed == t.Cluster.Everyone() && !t.outwaited(r) && (!t.outlastedLanes(r) || !t.laneless(r.Stamp)):
+	case vacant.Len() >= quorum && !t.outwaited(r) && (!t.outlastedLanes(r) || !t.laneless(r.Stamp)):
 		t.spendOn(r, (q.answered|q.spared)&^vacant)
 	case q.partial():
 		return t.readEverywhere(q)
 	case !q.quiet:
 		return false
-	case r.Overtaken != 0 && r.callerDecides() && held|q.with(wire.Settled) == 0:
-		t.refuse(r, errAbandoned)
 	default:
 		return t.blocked(q)
 	}
@@ -163,7 +159,7 @@ func (t *Table) recalled(q *inquiry) (moved bool) {
 }
 
 // outwaited reports whether a request's spends have been refused for so long, by seats that then
-// say that they know of nothing, that only a takeover will settle it.
+// say that they know of nothing, that only a higher ballot will settle it.
 func (t *Table) outwaited(r *Request) bool {
 	return r.blockers != 0 && r.Age(t.Host.Now()) > timing.LongestHold
 }
@@ -188,10 +184,14 @@ func (t *Table) spendOn(r *Request, inTheWay ident.PartySet) {
 func (t *Table) blocked(q *inquiry) (moved bool) {
 	r := q.request
 	switch why := t.obstacle(r, t.Standing(r.Stamp)); {
-	case q.findings.Salvagers() != 0 && q.with(wire.Held) != 0: // seats that are too few to sign may keep the other shares
+	case why != errTooFew && why != errStampApart && (r.made || q.findings.Voters() != 0): // a vote needs no lane, and no cancel stops it
 		t.takeOver(r)
 	case why != nil:
 		return t.conclude(q, why)
+	case q.with(wire.Held) != 0 && q.with(wire.Settled) == 0 && !r.ballot.Raised: // its spend will bring the promises
+		t.raise(r)
+		r.askFirst = false
+		t.Hedge(r)
 	case q.with(wire.Held)|q.with(wire.Settled) != 0 || t.outwaited(r):
 		t.takeOver(r)
 	case q.last && q.waiting&t.Judge.Punctual() != 0 && r.contested:
@@ -203,7 +203,7 @@ func (t *Table) blocked(q *inquiry) (moved bool) {
 }
 
 // outlastRival gives another message's spend the time to arrive, which makes this request a
-// conflict. After that a takeover binds the seats that are left, so that neither can be signed.
+// conflict. After that a new ballot binds the seats that are left, so that neither can be signed.
 func (t *Table) outlastRival(r *Request) {
 	if r.Age(t.Host.Now()) > timing.LongestHold {
 		t.takeOver(r)

@@ -1,6 +1,7 @@
 package call
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -28,10 +29,17 @@ type group struct {
 	rows  []*Request
 	parts []group // by row; nil until it is split
 
+	voters, refusers ident.PartySet
+	told, nearer     []ident.Peer // learn by themselves that it is chosen; and are to be told at once, since they store it sooner
+	widened          bool         // its batch's members were not enough, so every seat is asked
+	dropped          bool         // its request has gone on to another ballot
+	chosen           bool
+
 	holders ident.PartySet // have synced it
 	awaited ident.PartySet // were sent it while on time, and have not replied
 	copied  bool           // a party has synced a copy, and so had the holder that sent it
 	spread  bool           // it is owed to no more parties
+	resent  bool           // to those that were late to sync it
 	given   bool           // its callers know that two parties have it
 	kept    bool           // some caller keeps it, until told that it is stored
 }
@@ -43,7 +51,7 @@ func newGroup(rows ...*Request) *group {
 			panic("call: a request was given a second signature")
 		}
 		r.group = g
-		g.kept = g.kept || r.keeper != nil
+		g.kept = g.kept || r.Call.Keeper != nil
 	}
 	return g
 }
@@ -80,6 +88,14 @@ func (r *Request) ownGroup() *group {
 	return r.group
 }
 
+// leaveGroup gives up a proposal that is not known to be chosen.
+func (r *Request) leaveGroup() {
+	if r.group != nil {
+		r.ownGroup().dropped = true
+		r.group = nil
+	}
+}
+
 // holders is the parties that have synced the request's signature, if it has one.
 func (r *Request) holders() ident.PartySet {
 	if r.group == nil {
@@ -93,7 +109,6 @@ type publication struct {
 	ticket wire.Ticket
 	at     time.Duration
 	groups []*group
-	ahead  []*Request   // the rows instead, if they were sent before they were ratified
 	owing  []ident.Peer // have yet to acknowledge it
 }
 
@@ -140,30 +155,37 @@ func (t *Table) Synced(from ident.Peer, m *wire.Synced) {
 	t.credit(p, from.Party, m.Rows)
 	if len(p.owing) == 0 {
 		delete(t.published.byTicket, p.ticket)
-		p.groups, p.ahead = nil, nil
+		p.groups = nil
 	}
 }
 
 // credit stops waiting for a party, which has synced the given rows of a publication.
 func (t *Table) credit(p *publication, party ident.Party, synced wire.Bits) {
-	for row, r := range p.ahead {
-		if synced.Has(row) {
-			r.heldAhead = r.heldAhead.With(party)
-			t.countAhead(r)
+	for g, has := range p.parts(synced) {
+		if g.awaited = g.awaited.Without(party); has && !g.dropped {
+			g.holders = g.holders.With(party)
 		}
+		if g.holders != 0 && !g.chosen { // only what is chosen reaches a disk
+			t.choose(g)
+		}
+		t.review(g)
 	}
-	row := 0
-	for _, g := range p.groups {
-		if !alike(synced, row, len(g.rows)) {
-			g.split()
-		}
-		for part := range g.each {
-			part.awaited = part.awaited.Without(party)
-			if synced.Has(row) {
-				part.holders = part.holders.With(party)
+}
+
+// parts yields the groups that speak for a publication's rows, split so that each is wholly in a set of those or not.
+func (p *publication) parts(rows wire.Bits) iter.Seq2[*group, bool] {
+	return func(yield func(*group, bool) bool) {
+		row := 0
+		for _, g := range p.groups {
+			if !alike(rows, row, len(g.rows)) {
+				g.split()
 			}
-			row += len(part.rows)
-			t.review(part)
+			for part := range g.each {
+				if !yield(part, rows.Has(row)) {
+					return
+				}
+				row += len(part.rows)
+			}
 		}
 	}
 }
@@ -188,10 +210,23 @@ func (t *Table) expirePublications(now time.Duration) {
 		}
 		if len(p.owing) > 0 {
 			ps.overdue = append(ps.overdue, p)
+			t.resend(p.groups)
 		}
 	}
 	for len(ps.overdue) > 0 && now-ps.overdue[0].at >= listenFor {
 		delete(ps.byTicket, shift(&ps.overdue).ticket)
+	}
+}
+
+// resend sends once more what was given, but is on fewer than t disks. Members that do not hear one another's
+// votes store nothing, and parties that seemed behind were sent nothing, so three lost disks could take every copy.
+func (t *Table) resend(groups []*group) {
+	for _, whole := range groups {
+		for g := range whole.each {
+			if g.given && !g.resent && g.holders.Len() < t.Cluster.Threshold {
+				g.resent, t.outbox.chosen = true, append(t.outbox.chosen, g)
+			}
+		}
 	}
 }
 
@@ -211,26 +246,17 @@ func (t *Table) review(g *group) {
 	if !g.given && (g.holders.Len() >= ballot.Copies || g.copied) {
 		g.given = true
 		for _, r := range g.rows {
-			t.give(r)
+			if !r.answered() {
+				t.answer(r, r.signature, nil)
+			}
 		}
 	}
 	if g.given && g.kept && g.holders.Len() >= t.Cluster.Threshold && g.awaited == 0 && g.spread {
 		g.kept = false
 		for _, r := range g.rows {
-			if r.keeper != nil && r.Call.Refusal == nil {
-				r.keeper.Stored(r.Call)
+			if r.Call.Keeper != nil && r.Call.Refusal == nil {
+				r.Call.Keeper.Stored(r.Call)
 			}
 		}
-	}
-}
-
-// give lets a request's caller use its signature, unless that caller has been refused.
-func (t *Table) give(r *Request) {
-	switch {
-	case !r.answered():
-		t.answer(r, r.signature, nil)
-		t.finish(r)
-	case r.keeper != nil && r.Call.Refusal == nil: // the answer was an offer
-		r.keeper.Synced(r.Call)
 	}
 }

@@ -17,11 +17,11 @@ func TestEachRowWaitsForTwoPartiesOwnWord(t *testing.T) {
 		r := newRig(t)
 		calls := r.calls(rows)
 		r.sign(calls...)
-		published := sent[*wire.Publish](r)
+		ticket := r.expectProposed("GGPP---")
 		var holders [rows]int
 		for p := range ident.Party(3) {
 			bits := byte(acknowledged>>(rows*p)) & (1<<rows - 1)
-			r.acknowledge(p+1, published[p+1][0], bits)
+			r.acknowledge(p+1, ticket, bits)
 			for i, c := range calls {
 				holders[i] += int(bits >> i & 1)
 				if want := min(holders[i]/2, 1); r.answered[c] != want {
@@ -35,11 +35,11 @@ func TestEachRowWaitsForTwoPartiesOwnWord(t *testing.T) {
 func TestOnlyARecipientAcknowledgesAndOnlyOnce(t *testing.T) {
 	r := newRig(t)
 	r.sign(r.calls(1)...)
-	m := sent[*wire.Publish](r)[1][0]
+	m := r.expectProposed("GGPP---")
 	r.acknowledge(1, m, 1)
 	r.acknowledge(1, m, 1)
 	r.acknowledge(5, m, 1)
-	r.Table.Synced(ident.Peer{Party: 2, Incarnation: ident.Incarnation{1}}, &wire.Synced{Ticket: m.Ticket, Rows: wire.Bits{1}})
+	r.Synced(ident.Peer{Party: 2, Incarnation: ident.Incarnation{1}}, &wire.Synced{Ticket: m, Rows: wire.Bits{1}})
 	if len(r.answered) != 0 {
 		t.Error("a signature was given that one party has")
 	}
@@ -49,8 +49,9 @@ func TestABatchTakesTwoPromptAcknowledgementsAndReachesEveryParty(t *testing.T) 
 	r := newRig(t)
 	calls := r.calls(2)
 	r.sign(calls...)
-	for p, list := range r.expectPublished("GGPP---") {
-		r.acknowledge(p, list[0], 3)
+	ticket := r.expectProposed("GGPP---")
+	for _, member := range lane {
+		r.acknowledge(member.Party, ticket, 3)
 	}
 	r.pass(newsEvery)
 	for p, list := range r.expectPublished("----NNN") {
@@ -69,44 +70,43 @@ func TestTheQuickestMembersAcknowledgeAtOnce(t *testing.T) {
 	r.disks[2] = sameSpeed / 2
 	r.pass(newsEvery)
 	r.sign(r.calls(1)...)
-	r.expectPublished("PGGP---")
+	r.expectProposed("PGGP---")
 
 	r.host.Paths = map[ident.Peer]host.Path{lane[1]: {Delay: time.Millisecond}}
 	r.sign(r.calls(1)...)
-	r.expectPublished("AAAA---")
+	r.expectProposed("AAAA---")
 }
 
 func TestUnevenTripsHaveEveryMemberAcknowledgeAtOnce(t *testing.T) {
 	r := newRig(t)
 	r.Links.Find(lane[0]).RoundTrip += 2 * timing.Slack
 	r.sign(r.calls(1)...)
-	r.expectPublished("AAAA---")
+	r.expectProposed("AAAA---")
 }
 
 func TestCallersThatWaitInTurnWaitForNoOtherSums(t *testing.T) {
 	r := newRig(t)
 	r.Tell(timing.Spacing / 4)
 	r.sign(r.calls(1)...)
-	r.expectPublished("AAPP---")
+	r.expectProposed("AAPP---")
 }
 
 func TestALateCallHasEveryMemberAcknowledgeAtOnce(t *testing.T) {
 	r := newRig(t)
-	c := r.try(2)
-	r.sign(c)
-	r.expectPublished("-------")
-	r.take(c)
-	r.expectPublished("AAAA---")
+	requests, items := r.fly(r.calls(1)...)
+	r.pass(lateFrom + time.Millisecond)
+	r.land(requests, items)
+	r.expectProposed("AAAA---")
 }
 
 func TestTheOtherPartiesMakeUpForMembersThatDoNotAcknowledge(t *testing.T) {
 	r := newRig(t)
 	c := r.calls(1)[0]
 	r.sign(c)
-	r.expectPublished("GGPP---")
+	r.acknowledge(1, r.expectProposed("GGPP---"), 1)
 	r.pass(newsBatches * timing.Spacing)
 	for p, list := range r.expectPublished("----AAA") {
-		r.acknowledge(p, list[0], 1)
+		r.acknowledge(p, list[0].Ticket, 1)
 	}
 	if c.Signature != signature || r.answered[c] != 1 {
 		t.Errorf("the call got %d answers: %v", r.answered[c], c.Refusal)
@@ -115,16 +115,22 @@ func TestTheOtherPartiesMakeUpForMembersThatDoNotAcknowledge(t *testing.T) {
 
 func TestAKeeperIsToldOnceEveryPartyHasReplied(t *testing.T) {
 	r := newRig(t)
-	c := r.try(1)
+	c := r.calls(1)[0]
+	c.Keeper = r
 	r.sign(c)
-	r.take(c)
+	ticket := r.expectProposed("GGPP---")
+	for _, member := range lane {
+		r.acknowledge(member.Party, ticket, 1)
+	}
 	r.pass(newsBatches * timing.Spacing)
-	published := r.expectPublished("GGPPAAA")
-	for p := range r.Cluster.Everyone().All() {
-		r.acknowledge(p, published[p][0], 1)
-		if r.synced[c] != min(int(p)/2, 1) || r.stored[c] != int(p)/7 {
-			t.Fatalf("with %d holders, it was told synced %d times and stored %d times", p, r.synced[c], r.stored[c])
+	for p, list := range r.expectPublished("----AAA") {
+		if r.stored[c] != 0 {
+			t.Fatal("it was told before every party had replied")
 		}
+		r.acknowledge(p, list[0].Ticket, 1)
+	}
+	if r.answered[c] != 1 || r.stored[c] != 1 {
+		t.Errorf("it was answered %d times, and told %d times", r.answered[c], r.stored[c])
 	}
 }
 

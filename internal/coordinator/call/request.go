@@ -4,57 +4,26 @@
 // A new request that meets no trouble takes this path, and from step 3 shares its state with its batch:
 //
 //  1. It is let in, and waits for a batch.                       door.go, table.go
-//  2. Its signature is taken, or offered to its caller.          publish.go, tries.go
-//  3. If the caller took it, the members ratify it.              ratify.go
-//  4. The members are sent the sum.                              publish.go
-//  5. Two acknowledge it, and the caller is given it.            replication.go
-//  6. The other parties are sent it.                             news.go
+//  2. Its spend brings a signature, and four promises.           prepare.go
+//  3. The members are sent the sum. They vote, and store it.     propose.go
+//  4. Two acknowledge it, and the caller is given it.            replication.go
+//  5. The other parties are sent it, within about 100 ms.        news.go
 //
-// Every state and transition is in state.go. Any other request asks one of six
+// Every state and transition is in state.go. Any other request asks one of five
 // questions, each with a function that decides on the replies so far:
 //
 //	recalled   is a repeat signed, under way, or unknown?   recall.go
-//	seized     what do the seats keep of it?                takeover.go
-//	cancelled  the same, for a name that yields no more     takeover.go
+//	prepared   may its ballot propose, and what?            prepare.go
+//	cancelled  is there a vote to finish?                   prepare.go
 //	found      what did an ID yield?                        lookup.go
-//	ratified   may its signature be published?              ratify.go
 //	lodged     who has synced its signature?                lodge.go
 //
 // Replies that give no signature and allow no spend all lead to one ruling (answers.go).
 //
-// Signatures go to a batch's four members at once, and to the other parties within about 100 ms. If
-// fewer than two acknowledge one, it is published again.
-//
-// These are the reasons for each transition. A request is also refused from any state, when its
-// deadline passes or its try is abandoned.
-//
-//	Queued --> Flying: put in a batch
-//	Queued --> Asking: a likely repeat, a lookup or a cancel
-//	Queued --> Checking: a hand-over
-//	Queued --> Queued: its lane ran out
-//	Queued --> Resting: no lane can be used
-//	Flying --> Storing: signed
-//	Flying --> Canvassing: signed, and another call may have been
-//	Flying --> Offered: signed under the caller's try
-//	Flying --> Queued: hedged
-//	Flying --> Resting: a member failed
-//	Flying --> Asking: a seat refused it
-//	Asking --> Queued: the seats are free, or taken over
-//	Asking --> Asking: the holder's time is up, so take over
-//	Asking --> Resting: ask again later
-//	Asking --> Locating: a result
-//	Resting --> Queued
-//	Checking --> Tracing: it is valid
-//	Tracing --> Storing: it is this ID's, and ratified
-//	Canvassing --> Storing: it has no rival
-//	Canvassing --> Queued: a party has stored another
-//	Storing --> Locating: publish it again, and ask who has it
-//	Locating --> Storing: too few have it
-//	Storing --> Done: two parties have synced it
-//	Locating --> Done: the same
-//	Offered --> Taken
-//	Offered --> Done: dropped
-//	Taken --> Done: ratified and published, or dropped
+// A request is Queued, Flying, Asking or Resting until it has a signature to propose. Hedges race, so a spend that it
+// has stopped waiting for may bring one in any of those states. It is then Proposing, and is Queued again if another
+// ballot pre-empts it. Once a signature is chosen, or a result is found, it is Storing or Locating until two parties
+// have synced that. It is refused from any state when its deadline passes.
 package call
 
 import (
@@ -80,6 +49,7 @@ type Request struct {
 	restUntil  time.Duration
 	arrival    int // its number among all that came
 	state      state
+	due        bool // it is among those that the next dispatch takes
 	askFirst   bool // it is likely a repeat, or has been blocked
 	early      bool // it came before its coordinator had met the parties
 	repeated   bool // its ID has likely come here before
@@ -104,25 +74,21 @@ type Request struct {
 	attested         bool           // t parties have borne that out, so that it goes on as if it had brought key and message
 
 	ballot   ballot.Ballot
-	try      ident.Try      // that its spends carry; zero under a takeover's ballot
-	last     bool           // its latest attempt's members ratify that as they sign
-	allowed  ident.PartySet // all, or after a takeover the seats held
+	attempts uint32         // its spends
+	flight   wire.Ticket    // the latest of them
+	poll     *inquiry       // the latest, which alone counts
 	shunned  ident.PartySet // better left out of its next attempt
 	blockers ident.PartySet // refused a spend because of another ballot
 	search   *desk.Search   // the latest for its key, or nil
 	ballot.Votes
-	ratification
 
-	signature frost.Signature // verified, once it has one
-	group     *group          // once that is taken for good, and published
-	heldAhead ident.PartySet  // have synced it on the members' own word that it is ratified
-	passTo    ident.PartySet  // take no publication of it, so its one holder is to send them copies
-	found     bool            // it came from the parties' replies, and not from a batch or a caller
-
-	keeper service.Keeper
-	lapse  *ballot.Lapse // its try, kept for a retry once it has been refused
-	offer  *Parcel       // while its signature waits to be taken or ratified
-	place  int           // in that
+	made      bool           // it has a verified signature, which need not be chosen
+	found     bool           // that came from the parties' results
+	passTo    ident.PartySet // take no publication of it, so its one holder is to send them copies
+	signature frost.Signature
+	parcel    *Parcel // if a spend of its present ballot made it
+	place     int     // in that
+	group     *group  // once it is proposed or found
 }
 
 // Weight is the work that a request makes, in short requests.
@@ -131,10 +97,13 @@ func (r *Request) Weight() int { return weightOf(1, len(r.Call.Message)) }
 func weightOf(requests, bytes int) int { return requests + bytes/1024 }
 
 // Among is the parties that may sign its next attempt.
-func (r *Request) Among() ident.PartySet { return r.allowed &^ r.Objectors &^ r.shunned }
+func (r *Request) Among() ident.PartySet { return ^(r.Objectors | r.shunned) }
 
-// Attempts is how many its ballot has made.
-func (r *Request) Attempts() uint32 { return r.ballot.Attempt }
+// Attempts is how many spends it has made.
+func (r *Request) Attempts() uint32 { return r.attempts }
+
+// Awaits reports whether a spend is the one on which the request's next step waits.
+func (r *Request) Awaits(spend wire.Ticket) bool { return r.state == flying && r.flight == spend }
 
 // Age is the time since it arrived.
 func (r *Request) Age(now time.Duration) time.Duration { return now - r.arrivedAt }
@@ -144,32 +113,11 @@ func (r *Request) Deadline() time.Duration {
 	switch {
 	case r.contested || r.awaitsFar:
 		return timing.ContestedDeadline
-	case r.signed() || r.ratifying():
+	case r.made:
 		return timing.SignedDeadline
 	}
 	return timing.Deadline
 }
-
-// Fly writes the item for a new attempt, which abandons the ballot's earlier ones (rule 12).
-//
-// If a failover has just left only one lane, a call has no time to lose on ratifying, and little use for
-// another try: that would need the same members, from whom a takeover gets the signature too.
-func (r *Request) Fly(it *wire.Item, lastLane bool) {
-	r.move(flying)
-	r.doubt = nil
-	r.ballot.Attempt++
-	r.last = lastLane && r.callerDecides()
-	*it = wire.Item{Subject: r.subject(), Turn: r.ballot.Turn, Attempt: r.ballot.Attempt, Try: r.try, Last: r.last, Message: r.Call.Message}
-}
-
-// mayPublish reports whether a seat that did not sign would take a result under the request's tags.
-func (r *Request) mayPublish() bool {
-	return r.Call.Op == service.Sign || r.Call.Op == service.HandOver
-}
-
-// callerDecides reports whether its signature waits for the caller to take it. A
-// later try of the caller's could otherwise be signed too.
-func (r *Request) callerDecides() bool { return r.try.Number != 0 && r.try == r.Call.Try }
 
 func (r *Request) subject() wire.Subject {
 	c := r.Call

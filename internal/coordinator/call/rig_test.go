@@ -37,7 +37,7 @@ type rig struct {
 	names int
 	disks map[ident.Party]time.Duration // what each says that a sync takes
 
-	answered, synced, stored map[*service.Call]int
+	answered, chosen, stored map[*service.Call]int
 }
 
 type soundLanes struct{}
@@ -54,7 +54,7 @@ func newRig(t testing.TB) *rig {
 	j := judge.New(h, links, cluster)
 	r := &rig{
 		t: t, host: h, disks: map[ident.Party]time.Duration{},
-		answered: map[*service.Call]int{}, synced: map[*service.Call]int{}, stored: map[*service.Call]int{},
+		answered: map[*service.Call]int{}, chosen: map[*service.Call]int{}, stored: map[*service.Call]int{},
 	}
 	r.Table = New(Config{
 		Host: links.Host(), Cluster: cluster, Links: links, Judge: j, Lanes: soundLanes{}, Roll: admit.Roll{customer: {}},
@@ -84,8 +84,9 @@ func (r *rig) openStamp() {
 }
 
 func (r *rig) Answer(c *service.Call) { r.answered[c]++ }
-func (r *rig) Synced(c *service.Call) { r.synced[c]++ }
 func (r *rig) Stored(c *service.Call) { r.stored[c]++ }
+
+func (r *rig) Chosen(c *service.Call, _ [64]byte) { r.chosen[c]++ }
 
 // pass lets time go by, in which the parties echo every heartbeat at once.
 func (r *rig) pass(d time.Duration) {
@@ -127,49 +128,70 @@ func (r *rig) calls(n int) (calls []*service.Call) {
 	return calls
 }
 
-// try is a call whose caller takes the signature itself, and keeps it.
-func (r *rig) try(number uint32) *service.Call {
-	c := r.calls(1)[0]
-	c.Try = ident.Try{Call: uint64(r.names), Number: number}
-	c.Keeper = r
-	return c
-}
-
-// sign takes the calls through one batch.
-func (r *rig) sign(calls ...*service.Call) {
+// fly puts the calls in one spend.
+func (r *rig) fly(calls ...*service.Call) (requests []*Request, items []wire.Item) {
 	r.Submit(0, calls)
-	parcel := NewParcel(1, lane, len(calls))
+	items = make([]wire.Item, len(calls))
 	for i := range calls {
 		request := r.Next()
 		if !r.Begin(request) {
 			r.t.Fatal("a new request was not to be signed")
 		}
-		request.Fly(new(wire.Item), false)
-		parcel.Put(i, request, signature, nil)
+		r.Fly(request, &Launch{Ticket: 1, Members: partiesOf(lane)})
+		items[i] = request.Item()
+		requests = append(requests, request)
+	}
+	r.SendQuestions(true)
+	return requests, items
+}
+
+// land gives the requests of a spend their signatures.
+func (r *rig) land(requests []*Request, items []wire.Item, pasts ...*wire.ItemPast) {
+	parcel := NewParcel(1, lane, len(requests))
+	for i, request := range requests {
+		parcel.Put(i, request, items[i].Turn, pasts, signature, nil)
 	}
 	r.Signed(parcel)
 }
 
-// take has a caller take its signature, and the members ratify that.
-func (r *rig) take(c *service.Call) {
-	r.Conclude(customer, []ident.Try{c.Try}, nil)
-	r.Tell(timing.Spacing)
-	for p, asked := range sent[*wire.RatifyBatch](r) {
-		r.expectPublished("-------")
-		r.Ratified(ident.Peer{Party: p}, &wire.BatchRatified{RatifyBatch: *asked[0], Ratified: asked[0].Items})
-		r.Tell(timing.Spacing)
+// sign takes the calls through one batch.
+func (r *rig) sign(calls ...*service.Call) {
+	requests, items := r.fly(calls...)
+	r.land(requests, items)
+}
+
+func (r *rig) acknowledge(from ident.Party, ticket wire.Ticket, rows byte) {
+	r.Synced(ident.Peer{Party: from}, &wire.Synced{Ticket: ticket, Rows: wire.Bits{rows}})
+	r.Tell(r.spacing)
+}
+
+func (r *rig) vote(from ident.Party, ticket wire.Ticket, rows byte) {
+	r.Voted(ident.Peer{Party: from}, &wire.Voted{Ticket: ticket, Rows: wire.Bits{rows}})
+	r.Tell(r.spacing)
+}
+
+var replyLetters = [...]byte{wire.AtOnce: 'A', wire.Gathered: 'G', wire.Piggybacked: 'P', wire.Never: 'N'}
+
+// expectProposed takes a letter for each party: how soon it was to acknowledge a batch's sums, or a dash if it got none.
+func (r *rig) expectProposed(want string) (ticket wire.Ticket) {
+	r.t.Helper()
+	got := []byte("-------")
+	for p, list := range sent[*wire.Propose](r) {
+		got[p-1], ticket = replyLetters[list[0].Reply], list[0].Ticket
 	}
+	if string(got) != want {
+		r.t.Fatalf("the members were sent %s, not %s", got, want)
+	}
+	return ticket
 }
 
-func (r *rig) acknowledge(from ident.Party, m *wire.Publish, rows byte) {
-	r.Table.Synced(ident.Peer{Party: from}, &wire.Synced{Ticket: m.Ticket, Rows: wire.Bits{rows}})
-}
-
-// replies has a letter for each party: how soon it was to acknowledge its first publication, or a dash if it got none.
+// replies has such a letter for each party's first publication, or a question mark if that is a proposal.
 func replies(published map[ident.Party][]*wire.Publish) string {
 	letters := []byte("-------")
 	for p, list := range published {
-		letters[p-1] = [...]byte{wire.AtOnce: 'A', wire.Gathered: 'G', wire.Piggybacked: 'P', wire.Never: 'N'}[list[0].Reply]
+		if letters[p-1] = replyLetters[list[0].Reply]; list[0].Proposed {
+			letters[p-1] = '?'
+		}
 	}
 	return string(letters)
 }

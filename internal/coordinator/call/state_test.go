@@ -1,10 +1,7 @@
 package call
 
 import (
-	"fmt"
-	"os"
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -21,10 +18,10 @@ func following(from state) []state {
 	return all
 }
 
-func TestARequestThatHasASignatureIsNeverSignedAgain(t *testing.T) {
-	for _, from := range []state{checking, offered, storing, locating, done} {
-		if slices.Contains(following(from), flying) {
-			t.Errorf("%v leads to a batch", from)
+func TestARequestWhoseSignatureIsChosenIsNeverSignedAgain(t *testing.T) {
+	for _, from := range []state{storing, locating, done} {
+		if next := following(from); slices.Contains(next, flying) || slices.Contains(next, proposing) {
+			t.Errorf("%v leads to a batch or a proposal", from)
 		}
 	}
 	defer func() {
@@ -39,21 +36,6 @@ func TestARequestCanBeRefusedInAnyState(t *testing.T) {
 	for from := range done {
 		if !slices.Contains(transitions[from], done) {
 			t.Errorf("not in %v", from)
-		}
-	}
-}
-
-func TestThePackageCommentDrawsTheTransitions(t *testing.T) {
-	comment, err := os.ReadFile("request.go")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for from := range done {
-		for to := range done {
-			drawn := strings.Contains(string(comment), fmt.Sprintf("%v --> %v", from, to))
-			if allowed := slices.Contains(transitions[from], to); drawn != allowed {
-				t.Errorf("%v to %v is drawn: %v, and allowed: %v", from, to, drawn, allowed)
-			}
 		}
 	}
 }

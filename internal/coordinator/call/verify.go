@@ -36,7 +36,9 @@ func (t *Table) startVerifying() {
 			for i := range job {
 				v := &job[i]
 				v.inquiry.checking = false
-				v.then(valid[i])
+				if !v.inquiry.moot() {
+					v.then(valid[i])
+				}
 				t.consider(v.inquiry, punctual)
 			}
 			t.startVerifying()

@@ -34,7 +34,6 @@ type lane struct {
 	stuckAt time.Duration // the last sweep that found one of its batches late
 	// answeredUpTo is when the newest batch left that all members have answered.
 	answeredUpTo time.Duration
-	scoutedAt    time.Duration
 	doubtedAt    time.Duration // zero if it has signed since
 	// stocked means that it has held all that was wanted of it here. Its members can refill it before that is spent.
 	stocked bool
@@ -56,6 +55,7 @@ type lanes struct {
 	blockSize  int           // of the last block received
 	stockAt    time.Duration // when laneFor may next stock a lane
 	idleAt     time.Duration // when an idle lane may next be leased a block
+	short      bool          // one is waiting for that
 	// allowance is this coordinator's part, up to 1, of what one of a handful may lease.
 	allowance float64
 	// patience is how long each party's blocks are awaited, by its identity.

@@ -120,6 +120,7 @@ func (d *Dispatcher) tendLeases() {
 			d.surrender(l)
 		}
 	}
+	d.lanes.short = len(short) > 0
 	if d.lanes.allowance < 1 && !d.Ready() && spare != nil {
 		return // idle lanes would keep the others waiting for their first
 	}

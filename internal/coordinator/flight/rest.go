@@ -18,6 +18,12 @@ func (d *Dispatcher) tendRest() {
 	}
 }
 
+// Idle reports whether Tick has nothing to do for timing.Doze, unless something happens meanwhile.
+func (d *Dispatcher) Idle() bool {
+	leasing := d.lanes.short && d.lanes.idleAt < d.Host.Now()+timing.Doze
+	return d.Links.Calm() && d.Ready() && !d.Judge.Tardy() && !leasing && !d.Calls.Busy() && len(d.flights.list) == 0
+}
+
 // endRest asks for them again once a call is at stake. One that ends within a sweep is not worth the beats.
 func (d *Dispatcher) endRest() {
 	if d.Calls.InFlight() == 0 {

@@ -12,21 +12,20 @@ import (
 	"keelway.example/oncesig/internal/coordinator/timing"
 )
 
-// Outside a search, at most one request in scoutOdds is a scout. Those may be late, and so must be few.
+// Outside a search, there is at most one scout for scoutOdds requests.
 const scoutOdds = 1024
 
 // scouting finds out which lanes work. Parties that beat and withhold show only on the lanes that
 // are tried, and there is no time to try those in turn. So once a member accuses another, a search
-// gives each lane that parts the two one new request, its scout. A lane is in doubt until it has signed.
+// races one of the stuck requests on each lane that parts the two. A lane is in doubt until it has answered.
 //
-// A false alarm counts against no party, so it can be raised long before a hedge.
+// A scout holds no call up, and a false alarm counts against no party. So one can be raised long before a hedge.
 type scouting struct {
 	from      *lane         // whose batch set off the last search
 	stuckFrom time.Duration // when that batch left
-	untried   []*lane
 	beganAt   time.Duration
 	dueAt     time.Duration // when its last scout should be back, or zero once any is
-	partial   bool          // it has left lanes untried, and found none
+	found     bool          // one has come back before that batch
 	passed    int           // requests since a lane in doubt was last looked for
 }
 
@@ -53,91 +52,78 @@ func (d *Dispatcher) search(b *batch, age, now time.Duration) {
 	}
 	// A load is on a lane in doubt only if the sound one has come into doubt too.
 	again := b.lane.doubted(now)
-	untried := slices.DeleteFunc(slices.Clone(d.lanes.list), func(l *lane) bool {
-		return discordant(l) || l.doubted(now) && !again || !d.worthScouting(l, now)
-	})
-	if len(untried) > 0 {
-		d.scouting = scouting{from: b.lane, stuckFrom: b.SentAt, untried: untried, beganAt: now}
-	}
-}
-
-func (d *Dispatcher) worthScouting(l *lane, now time.Duration) bool {
-	return l.usable(now) && d.rank(l, now).Tier == pick.Sound && l.State == judge.Prompt && !l.Shunned && l.Latency <= timing.ScoutRange
-}
-
-// enlist returns a lane for which a request is to be the scout, or nil.
-func (d *Dispatcher) enlist(r *call.Request) (l *lane) {
-	s := &d.scouting
-	switch s.passed++; {
-	case r.Attempts() > 0 || r.Call.Try.Number > 1:
-	case len(s.untried) > 0:
-		l = d.nextUntried(r, d.Host.Now())
-	case s.passed >= scoutOdds:
-		l, s.passed = d.longestDoubted(r, d.Host.Now()), 0
-	}
-	if l != nil {
-		l.scoutedAt, l.doubtedAt = d.Host.Now(), d.Host.Now()
-	}
-	return l
-}
-
-func (l *lane) suits(r *call.Request) bool { return r.Among().Covers(l.Parties) && l.sitsIn(r.Stamp) }
-
-// nextUntried leaves the search to hedges if calls are too few, or a silence has explained the alarm.
-func (d *Dispatcher) nextUntried(r *call.Request, now time.Duration) *lane {
-	s := &d.scouting
-	if !d.Judge.Steady(s.from.links) {
-		*s = scouting{beganAt: s.beganAt}
-	} else if now-s.beganAt > timing.Grace {
-		s.untried, s.dueAt, s.partial = nil, 0, true
-	}
-	for {
-		i := slices.IndexFunc(s.untried, func(l *lane) bool { return l.suits(r) })
-		if i < 0 {
-			return nil
-		}
-		l := s.untried[i]
-		if s.untried = slices.Delete(s.untried, i, i+1); d.worthScouting(l, now) {
-			s.dueAt = max(s.dueAt, s.beganAt+l.Latency+timing.Grace)
-			return l
-		}
-	}
-}
-
-func (d *Dispatcher) longestDoubted(r *call.Request, now time.Duration) (longest *lane) {
 	for _, l := range d.lanes.list {
-		if l.doubted(now) && now-l.doubtedAt >= timing.Calm && (longest == nil || l.doubtedAt < longest.doubtedAt) && l.suits(r) && d.worthScouting(l, now) {
-			longest = l
+		if r := b.requests[0]; !discordant(l) && (again || !l.doubted(now)) && d.scout(l, r, now) {
+			if d.scouting.beganAt != now {
+				d.scouting = scouting{from: b.lane, stuckFrom: b.SentAt, beganAt: now}
+			}
+			d.scouting.dueAt = max(d.scouting.dueAt, now+l.Latency+timing.Grace)
 		}
 	}
-	return longest
+}
+
+// revisit now and then has one of some requests that have just left test a lane that has been in doubt for a while.
+func (d *Dispatcher) revisit(requests []*call.Request, now time.Duration) {
+	s := &d.scouting
+	if s.passed += len(requests); s.passed < scoutOdds {
+		return
+	}
+	s.passed = 0
+	for _, l := range d.lanes.list {
+		if l.doubted(now) && now-l.doubtedAt >= timing.Calm {
+			d.scout(l, requests[0], now)
+		}
+	}
+}
+
+// scout races a request on a lane, if that is worth trying, and reports so.
+func (d *Dispatcher) scout(l *lane, r *call.Request, now time.Duration) bool {
+	if r.Attempts() == 0 || !r.Among().Covers(l.Parties) || !l.usable(now) || !l.sitsIn(r.Stamp) {
+		return false
+	}
+	if d.rank(l, now).Tier != pick.Sound || l.State != judge.Prompt || l.Shunned || l.Latency > timing.ScoutRange {
+		return false
+	}
+	l.usedAt, l.doubtedAt = now+1, now
+	if d.send(&batch{lane: l, requests: []*call.Request{r}, nonces: l.take(1), scout: true}, now); l.offset < maxBatch {
+		d.lease(l, now, 0)
+	}
+	return true
 }
 
 func (l *lane) doubted(now time.Duration) bool {
 	return l.doubtedAt != 0 && now-l.doubtedAt < timing.Sentence
 }
 
-func (b *batch) isScout() bool { return len(b.requests) == 1 && b.SentAt == b.lane.scoutedAt }
-
-// worked notes that a batch has been signed.
+// worked notes that a batch has been signed, or that every member has answered a scout.
 func (d *Dispatcher) worked(b *batch) {
 	b.lane.Worked()
 	b.lane.doubtedAt = 0
-	if s := &d.scouting; (s.dueAt != 0 || s.partial) && (b.lane == s.from && b.SentAt >= s.stuckFrom || b.SentAt >= s.beganAt) {
-		s.untried, s.dueAt, s.partial = nil, 0, false
+	if s := &d.scouting; s.dueAt != 0 && (b.lane == s.from && b.SentAt >= s.stuckFrom || b.SentAt >= s.beganAt) {
+		s.dueAt, s.found = 0, b.lane != s.from
 		d.Hurry()
 	}
 }
 
 // awaited reports whether a hedge would be a guess, which scouts are about to make needless.
-func (s *scouting) awaited(now time.Duration) bool {
-	return len(s.untried) == 0 && s.beganAt <= now && now < s.dueAt
-}
+func (s *scouting) awaited(now time.Duration) bool { return s.beganAt <= now && now < s.dueAt }
 
 // suspects reports whether a lane has not answered since an alarm that is recent, and has not proved false.
 func (s *scouting) suspects(l *lane, now time.Duration) bool {
-	if s.from == nil || len(s.untried) > 0 || s.partial {
-		return false
+	return s.from != nil && now-s.beganAt < timing.Promise && s.from.answeredUpTo < s.stuckFrom && l.answeredUpTo < s.beganAt
+}
+
+// barren is the parties all of whose lanes are in doubt, unless the given lane is too.
+func (d *Dispatcher) barren(chosen *lane, now time.Duration) ident.PartySet {
+	doubted := func(l *lane) bool { return l.Severed || l.doubted(now) || d.scouting.suspects(l, now) }
+	if doubted(chosen) {
+		return 0
 	}
-	return now-s.beganAt < timing.Promise && s.from.answeredUpTo < s.stuckFrom && l.answeredUpTo < s.beganAt
+	barren := d.Cluster.Everyone()
+	for _, l := range d.lanes.list {
+		if barren&l.Parties != 0 && l.formed(now) && !doubted(l) {
+			barren &^= l.Parties
+		}
+	}
+	return barren
 }

@@ -1,8 +1,10 @@
 package judge
 
 import (
+	"slices"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/peers/presence"
 )
@@ -17,4 +19,17 @@ func (j *Judge) Lost(l *presence.Link) {
 	if l.Alive(now) && now-l.Beat.Echo < heardWithin {
 		j.hungUpUntil[l.Peer.Party] = now - l.Lag(now) + timing.Promise
 	}
+}
+
+// HeardElsewhere reports whether some party has heard a peer clearly later than this coordinator has, and still does.
+func (j *Judge) HeardElsewhere(peer ident.Peer) bool {
+	now := j.host.Now()
+	missed := now - (j.hungUpUntil[peer.Party] - timing.Promise)
+	if own := j.links.Find(peer); own != nil {
+		missed = own.Lag(now)
+	}
+	return slices.ContainsFunc(j.links.All(), func(l *presence.Link) bool {
+		r := reach(l, peer)
+		return r != nil && l.Alive(now) && r.Lag <= timing.Silence && r.Lag+l.Age(now)+r.Distance/2+timing.Heartbeat < missed
+	})
 }

@@ -42,8 +42,7 @@ func TestWhatASilenceMeans(t *testing.T) {
 		{"a stall", 1, timing.Silence, admit.Calm, Late},
 		{"a death", 1, timing.Silence + 1, admit.Calm, Silent},
 		{"a queue of this coordinator's making", 1, timing.Silence + 1, admit.Crowded, Late},
-		{"three at once", 3, timing.Slack + 1, admit.Calm, Doubtful},
-		{"three at once, for longer", 3, timing.Silence/2 + 1, admit.Calm, Silent},
+		{"three at once", 3, timing.Slack + 1, admit.Calm, Silent},
 		{"three at once under overload", 3, timing.Silence, admit.Crowded, Late},
 		{"most at once, which is this process's own stall", 5, timing.Silence, admit.Calm, Late},
 	} {
@@ -147,7 +146,7 @@ func TestWhereAllStallABriefSilenceMeansLittle(t *testing.T) {
 		c.run(timing.Heartbeat, 0, 0)
 	}
 	c.run(timing.Heartbeat*5/4, parties(1, 3), 0)
-	if c.Outage() || c.Punctual() != parties(1, 7) || c.Forecast(c.links.All()[:3]).Risk != 0 {
+	if f := c.Forecast(c.links.All()[:3]); c.Outage() || c.Punctual() != parties(1, 7) || f.Risk != detour*f.Network {
 		t.Error("three stalls at once passed for deaths")
 	}
 	c.run(timing.Heartbeat, parties(1, 3), 0)

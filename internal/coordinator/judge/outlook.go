@@ -106,6 +106,9 @@ func (j *Judge) Nearer(members []ident.Peer) (others []ident.Peer) {
 	return others
 }
 
+// Tardy reports whether this coordinator is behind, or may be falling behind. Look must then be called at every heartbeat.
+func (j *Judge) Tardy() bool { return j.Felt() >= behindFrom }
+
 // Felt is how long this coordinator's callers likely wait, less their own distance and its queue, or zero if it cannot sign.
 // One that is still behind must not pass for a quick one, or all could send their callers away in turn.
 func (j *Judge) Felt() time.Duration {

@@ -160,7 +160,7 @@ func (p *Picker) Rank(l *Lane, now time.Duration) Rank {
 	if l.Shunned {
 		r.Cost += lastResort
 	}
-	if l.State >= judge.Doubtful {
+	if l.State == judge.Silent {
 		r.Tier = Silent
 	}
 	if l.failures == maxDoublings && p.anyConvict(now) {

@@ -72,7 +72,7 @@ func TestBest(t *testing.T) {
 		}, first},
 		{"but not when several parties are late", func(p *Picker, ls []*Lane) {
 			failOften(p, ls[distant])
-			ls[first].Lateness, ls[twin].Lateness = late(2*timing.Slack, judge.Doubtful), late(2*timing.Slack, judge.Doubtful)
+			ls[first].Lateness, ls[twin].Lateness = late(2*timing.Slack, judge.Silent), late(2*timing.Slack, judge.Silent)
 		}, distant},
 		{"a conviction outweighs silence", func(p *Picker, ls []*Lane) { p.Convict(1, now); ls[distant].Lateness = late(time.Second, judge.Silent) }, distant},
 		{"a sentence ends", func(p *Picker, _ []*Lane) { p.Convict(1, now-timing.Sentence) }, first},
@@ -164,7 +164,7 @@ func TestAHeavyLoadIsNotSharedWithTheSilent(t *testing.T) {
 	p.queue = timing.QueueTarget
 	p.Load(now, 2*heavyRate, 2*heavyCell, 0)
 	p.Sent(ls[1], 500, now)
-	if ls[0].Lateness, ls[1].Lateness = late(70*ms, judge.Silent), late(20*ms, judge.Doubtful); p.Best(ls, now) != 1 {
+	if ls[0].Lateness, ls[1].Lateness = late(70*ms, judge.Silent), late(20*ms, judge.Silent); p.Best(ls, now) != 1 {
 		t.Error("a batch goes to the lane that has been silent for longer")
 	}
 }

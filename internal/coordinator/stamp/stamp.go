@@ -280,7 +280,7 @@ func (s *Stamp) Hear(from ident.Peer, verdict wire.Verdict) {
 	switch verdict {
 	case wire.Closed:
 		s.closed = s.closed.With(from.Party)
-	case wire.Vacant, wire.Held, wire.Seized, wire.Superseded, wire.Cancelled:
+	case wire.Vacant, wire.Held, wire.Promised, wire.Cancelled:
 		s.closed = s.closed.Without(from.Party)
 	default:
 	}
@@ -311,3 +311,21 @@ func (s *Stamp) Closed() ident.PartySet { return s.closed }
 
 // Includes reports whether a peer was given a seat in the stamp.
 func (s *Stamp) Includes(peer ident.Peer) bool { return s.panel.Index(peer) >= 0 }
+
+// Spares is the seats outside a lane that could likely sign in a member's place: those that are up and not barren,
+// and those that only this coordinator has lost.
+func (b *Book) Spares(s *Stamp, lane, barren ident.PartySet) (spares ident.PartySet) {
+	up := b.Judge.Punctual()
+	if b.Judge.Shaken() {
+		up = b.Judge.Prompt()
+	}
+	up &= b.Reachable(s)
+	for i, seat := range s.panel.Seats {
+		switch p := seat.Party; {
+		case (lane | s.closed).Has(p):
+		case up.Has(p) && !barren.Has(p), !up.Has(p) && b.Judge.HeardElsewhere(s.panel.Peer(i)):
+			spares = spares.With(p)
+		}
+	}
+	return spares
+}

@@ -44,6 +44,7 @@ type Loop struct {
 func New() *Loop {
 	now := time.Now()
 	l := &Loop{start: now.Add(-time.Duration(now.UnixNano()) % host.Phase), ended: make(chan struct{})}
+	origin.Store(l.start.UnixNano())
 	l.armed.Store(int64(Never))
 	if err := l.open(); err != nil {
 		panic(err)

@@ -173,6 +173,7 @@ func (p *Process) Stop() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.stopped = true
+		p.timers.vigil.Keep(false)
 		p.jobs.stop()
 	})
 	p.loop.Close()

@@ -5,8 +5,12 @@ import (
 	"container/heap"
 	"time"
 
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/loop"
 )
+
+// A machine that sets no timer for soon has put off even its tick, and the process may doze.
+const soon = 2 * host.Phase
 
 // timers share one alarm, so that those due together cost one wake-up and run
 // in the order of their deadlines.
@@ -15,6 +19,7 @@ type timers struct {
 	fire    func() // fireTimers, bound once
 	pending timerHeap
 	made    uint64
+	vigil   loop.Vigil // from when one is set for soon, until none is
 }
 
 type timer struct {
@@ -26,7 +31,9 @@ type timer struct {
 // After implements host.Host.
 func (p *Process) After(d time.Duration, f func()) {
 	t := &p.timers
-	t.made++
+	if t.made++; d < soon {
+		t.vigil.Keep(true)
+	}
 	heap.Push(&t.pending, &timer{due: p.now + d, number: t.made, fire: f})
 	if t.pending[0].number == t.made {
 		p.setAlarm()
@@ -43,6 +50,9 @@ func (p *Process) fireTimers() {
 	}
 	if len(t.pending) > 0 {
 		p.setAlarm()
+	}
+	if len(t.pending) == 0 || t.pending[0].due-p.now >= soon {
+		t.vigil.Keep(false)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 // Timing. Silence is counted in ticks and not read off a clock, so a process
 // that was paused does not blame its peers.
 const (
-	tick        = 5 * host.Phase
+	tick        = host.Rest / 2
 	quietTicks  = 2  // without sending, before a keep-alive
 	restTicks   = 20 // the same for an idle connection, while the link's urgent one shows that the path is sound
 	silentTicks = 6  // without hearing, before the connection is given up

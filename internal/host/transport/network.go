@@ -214,7 +214,9 @@ func (n *Network) sendOn(c *conn, m wire.Message) {
 }
 
 func (n *Network) queued(c *conn, m wire.Message, mustFlush bool, err error) {
-	c.quiet = 0
+	if c.quiet = 0; m != nil {
+		c.quiet = -1 // the present tick is not a quiet one, or a keep-alive would go between each two beats of a rest
+	}
 	switch {
 	case mustFlush:
 		n.outbox.add(c)

@@ -39,17 +39,15 @@ func BenchmarkAPI(b *testing.B) {
 }
 
 // clocked is a signer that costs nothing, and keeps a busy coordinator's time: a call is passed
-// on at the next multiple of period, and answered one period later. A try is synced in the period after it is taken.
+// on at the next multiple of period, and answered one period later.
 type clocked struct {
 	service.Signer
 	signature [64]byte
 	hint      wire.Points
 	calls     atomic.Int64
 
-	mu      sync.Mutex
-	queued  []*service.Call
-	offered map[ident.Try]*service.Call
-	taken   []*service.Call
+	mu     sync.Mutex
+	queued []*service.Call
 }
 
 const period = 16 * time.Millisecond
@@ -71,15 +69,6 @@ func (s *clocked) Submit(calls []*service.Call) {
 	s.queued = append(s.queued, calls...)
 }
 
-func (s *clocked) Conclude(_ ident.Client, taken, _ []ident.Try) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, try := range taken {
-		s.taken = append(s.taken, s.offered[try])
-		delete(s.offered, try)
-	}
-}
-
 func (s *clocked) run(ctx context.Context) {
 	var passed []*service.Call
 	for ctx.Err() == nil {
@@ -98,17 +87,8 @@ func (s *clocked) step(passed []*service.Call) []*service.Call {
 		if call.Path != "" {
 			call.Hint = &s.hint
 		}
-		call.Offer = call.Keeper != nil
-		if call.Offer {
-			s.offered[call.Try] = call
-		}
 		call.Caller.Answer(call)
 	}
-	for _, call := range s.taken {
-		call.Keeper.Synced(call)
-		call.Keeper.Stored(call)
-	}
-	s.taken = s.taken[:0]
 	queued := s.queued
 	s.queued = passed[:0]
 	return queued
@@ -161,7 +141,7 @@ func measure(b *testing.B, way, shape int) {
 	// A coordinator with a seventh of the peak runs on one thread.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	signature := ed25519.Sign(loadKey, shapes[shape].message())
-	signer := &clocked{signature: [64]byte(signature), offered: map[ident.Try]*service.Call{}}
+	signer := &clocked{signature: [64]byte(signature)}
 	go signer.run(b.Context())
 	cluster := apitest.NewCluster(b)
 	cluster.Key(service.DefaultGroup, loadLabel)

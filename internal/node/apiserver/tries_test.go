@@ -2,7 +2,6 @@ package apiserver_test
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
@@ -18,7 +17,6 @@ import (
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
-	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -51,55 +49,71 @@ func (r *rig) until(what string, done func() bool) {
 	}
 }
 
-// lateToHear is a signer that hears of no try until its context ends.
-type lateToHear struct {
-	service.Signer
-	deaf context.Context
-}
-
-func (s lateToHear) Conclude(client ident.Client, taken, abandoned []ident.Try) {
-	<-s.deaf.Done()
-	s.Signer.Conclude(client, taken, abandoned)
-}
-
-func TestATrysSignatureIsPublishedOnceItIsTaken(t *testing.T) {
-	// Once the signer has heard, the stream rightly has a batch to send, which says that the signature is synced.
-	deaf, hear := context.WithCancel(t.Context())
-	defer hear()
-	r := newRig(t, func(cfg *apiserver.Config) { cfg.Signer = lateToHear{cfg.Signer, deaf} })
+func TestACallWithACallIDIsAnsweredAsSyncedAndListedAsStored(t *testing.T) {
+	r := newRig(t)
 	stream := r.open()
-	r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7, 1), r.tried(2, "b", 8, 1), r.tried(3, "c", 9, 0), r.tried(4, "d", 0, 1)}})
-	got := r.answers(stream, 4)
-	if _, early := r.cluster.Published(r.id("a")); early || got[3].Refusal.GetField() != "try" || got[4].Refusal.GetField() != "try" {
-		t.Fatalf("published before it was taken: %v; answers %v", early, got)
+	r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7, 1), r.tried(2, "b", 0, 0)}})
+	var stored []uint64
+	for answers := 0; answers < 2 || len(stored) == 0; {
+		batch := r.next(stream)
+		for _, answer := range batch.Answers {
+			if answers++; !answer.Synced {
+				t.Errorf("it was offered %v", answer)
+			}
+		}
+		stored = append(stored, batch.Stored...)
+		r.send(stream, &pb.CallBatch{})
 	}
-	r.send(stream, &pb.CallBatch{Taken: []*pb.Try{{CallId: 7, Number: 1}}, Abandoned: []*pb.Try{{CallId: 8, Number: 1}}})
+	if !slices.Equal(stored, []uint64{1}) {
+		t.Errorf("%v are listed as stored", stored)
+	}
+}
+
+func TestWordOfTriesIsIgnored(t *testing.T) {
+	r := newRig(t)
+	stream := r.open()
+	r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7, 1)}, Abandoned: []*pb.Try{{CallId: 7, Number: 1}}})
+	if got := r.answers(stream, 1)[1]; got.Refusal != nil {
+		t.Fatal(got.Refusal)
+	}
+	r.send(stream, &pb.CallBatch{Taken: []*pb.Try{{CallId: 7, Number: 1}}})
 	_ = stream.CloseSend()
 	if batch, err := stream.Recv(); !errors.Is(err, io.EOF) {
 		t.Errorf("word of tries is no ping, but got %v, %v", batch, err)
 	}
-	hear()
-	r.until("both are concluded", func() bool { return r.Taken.Load()+r.Abandoned.Load() == 2 })
-	taken, _ := r.cluster.Published(r.id("a"))
-	if _, abandoned := r.cluster.Published(r.id("b")); abandoned || !bytes.Equal(taken[:], got[1].Signature) {
-		t.Errorf("published %x, and the abandoned one: %v", taken, abandoned)
+}
+
+func TestACallSaysHowOftenItHasBeenSent(t *testing.T) {
+	r := newRig(t)
+	held, stream := r.hold(), r.open()
+	for _, c := range []struct{ sending, try, want uint32 }{{0, 0, 0}, {2, 0, 2}, {0, 3, 3}, {1 << 31, 0, service.MaxSending}} {
+		call := r.tried(1, "a", uint64(c.try), c.try)
+		call.Sending = c.sending
+		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{call}})
+		got := <-held
+		if r.cluster.Serve(got); got.Sending != c.want {
+			t.Errorf("%+v arrived as %d", c, got.Sending)
+		}
 	}
 }
 
-func TestAHandOverIsPublishedAndNeverSigns(t *testing.T) {
+func TestAHandOverIsServedAsARepeat(t *testing.T) {
 	r := newRig(t)
 	stream := r.open()
 	r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7, 1)}})
 	signature := r.answers(stream, 1)[1].Signature
 	r.send(stream, &pb.CallBatch{HandOvers: []*pb.HandOver{
-		{Call: r.tried(2, "a", 7, 1), Signature: signature}, {Call: r.tried(3, "b", 8, 1), Signature: make([]byte, 64)},
-		{Call: r.tried(4, "c", 9, 1)}, {Signature: signature},
+		{Call: r.tried(2, "a", 7, 1), Signature: signature}, {Call: r.tried(3, "a", 7, 1), Signature: make([]byte, 64)},
+		{Call: r.tried(4, "a", 7, 1)}, {Signature: signature},
 	}})
 	got := r.answers(stream, 4)
-	published, _ := r.cluster.Published(r.id("a"))
-	if _, signed := r.cluster.Counts(); signed != 1 || !bytes.Equal(published[:], signature) || !bytes.Equal(got[2].Signature, signature) ||
-		got[3].Refusal == nil || got[4].Refusal.GetField() != "signature" || got[0].Refusal.GetField() != "key" {
-		t.Errorf("%d IDs are signed; answers %v", signed, got)
+	if !bytes.Equal(got[2].Signature, signature) || got[0].Refusal.GetField() != "key" {
+		t.Errorf("answers %v", got)
+	}
+	for _, another := range []*pb.Answer{got[3], got[4]} {
+		if another.Refusal.GetCode() != string(service.Invalid) {
+			t.Errorf("another signature got %v", another)
+		}
 	}
 }
 
@@ -121,7 +135,7 @@ func TestWordOfTriesNeedsTheBatchsProof(t *testing.T) {
 		batch := maker.Stream(uint16(greeting.Coordinator), greeting.Challenge).Prove(&pb.CallBatch{Calls: []*pb.Call{r.tried(1, "a", 7, 2)}, Abandoned: one})
 		spoil(batch)
 		r.send(stream, batch)
-		if _, err := stream.Recv(); refusalIn(err) == nil || r.Taken.Load()+r.Abandoned.Load() != 0 {
+		if _, err := stream.Recv(); refusalIn(err) == nil || r.Calls.Load() != 0 {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -138,7 +152,7 @@ func TestEveryListOfABatchIsBounded(t *testing.T) {
 	}
 }
 
-func TestAStoppingStreamTakesNoCallAndHearsWhatWasTaken(t *testing.T) {
+func TestAStoppingStreamTakesNoCallAndAnswersThoseUnderWay(t *testing.T) {
 	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
 		r := rigOf(t, cluster)
 		held, stream := r.hold(), r.open()
@@ -151,15 +165,14 @@ func TestAStoppingStreamTakesNoCallAndHearsWhatWasTaken(t *testing.T) {
 		}
 		r.cluster.Serve(first)
 		r.answers(stream, 1)
-		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(3, "c", 9, 1)}, Taken: []*pb.Try{{CallId: 7, Number: 1}}})
+		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(3, "c", 9, 1)}})
 		if got := r.answers(stream, 1)[3]; got.GetRefusal().GetCode() != string(service.Retry) {
 			t.Errorf("a call to a stopping coordinator got %v", got)
 		}
 		r.cluster.Serve(second)
 		r.answers(stream, 1)
-		r.send(stream, &pb.CallBatch{Taken: []*pb.Try{{CallId: 8, Number: 1}}})
-		if err := <-stopped; err != nil || r.Taken.Load() != 2 || len(held) != 0 {
-			t.Errorf("it stopped having heard of %d of 2 tries, and taken %d more calls: %v", r.Taken.Load(), len(held), err)
+		if err := <-stopped; err != nil || len(held) != 0 {
+			t.Errorf("it stopped having taken %d more calls: %v", len(held), err)
 		}
 	})
 }

@@ -85,7 +85,7 @@ func TestARateLimitCoversEveryCallThatReachesTheParties(t *testing.T) {
 			t.Error("a refused call reached the parties")
 		}
 		r.send(stream, &pb.CallBatch{Calls: []*pb.Call{r.tried(2, "b", 8, 1)}, HandOvers: []*pb.HandOver{{Call: r.tried(3, "a", 7, 1), Signature: taken}}})
-		if got := r.answers(stream, 2); got[2].Refusal.GetCode() != "retry" || got[3].Refusal != nil {
+		if got := r.answers(stream, 2); got[2].Refusal.GetCode() != "retry" || got[3].Refusal.GetCode() != "retry" {
 			t.Errorf("a call and a hand-over got %v", got)
 		}
 		r.auth = "Bearer " + othersToken

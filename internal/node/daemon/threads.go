@@ -11,6 +11,7 @@ import (
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/console"
+	"keelway.example/oncesig/internal/host/loop"
 	"keelway.example/oncesig/internal/host/process"
 	"keelway.example/oncesig/internal/node/holdup"
 )
@@ -82,8 +83,8 @@ func (b *backlog) note(jobs int) {
 	}
 }
 
-// sleep waits for a timer, and shifts to the top gear if a backlog comes meanwhile.
-func (g *gearbox) sleep(timer <-chan time.Time, b *backlog, shift func(gear)) {
+// sleep waits for a timer or for the end of a doze, and shifts to the top gear if a backlog comes meanwhile.
+func (g *gearbox) sleep(timer <-chan time.Time, stirred <-chan struct{}, b *backlog, shift func(gear)) {
 	b.from.Store(0)
 	top := gear{threads: g.full, hurry: true}
 	if g.gear != top {
@@ -91,6 +92,7 @@ func (g *gearbox) sleep(timer <-chan time.Time, b *backlog, shift func(gear)) {
 	}
 	select {
 	case <-timer:
+	case <-stirred:
 	case <-b.seen:
 		b.from.Store(0)
 		g.gear = top
@@ -106,6 +108,7 @@ func (g *gearbox) sleep(timer <-chan time.Time, b *backlog, shift func(gear)) {
 // which on a virtual machine takes longer than the work handed over.
 func tendRuntime(ctx context.Context, r role) {
 	defer console.EndOnPanic()
+	defer loop.AllowDoze()()
 	full := runtime.GOMAXPROCS(0)
 	box := gearbox{gear: gear{threads: full}, least: r.threads, full: full}
 	began, used, collected := time.Now(), cpuTime(), collectorTime{}
@@ -121,8 +124,8 @@ func tendRuntime(ctx context.Context, r role) {
 		hurried = to.hurry
 	}
 	for ctx.Err() == nil {
-		nap := host.Phase - time.Duration(then.UnixNano())%host.Phase
-		box.sleep(time.After(nap-time.Since(then)), &kickdown, shift)
+		nap, stirred := loop.Next(then, host.Phase)
+		box.sleep(time.After(nap-time.Since(then)), stirred, &kickdown, shift)
 		now, total, before := time.Now(), cpuTime(), box.gear
 		box.look(float64(total-used)/float64(max(now.Sub(then), host.Phase)), now.Sub(then)-nap)
 		holdup.Process.Look(slog.Default(), holdup.Look{Now: now.Sub(began), Overslept: now.Sub(then) - nap, Collecting: collected.since(before.threads)})

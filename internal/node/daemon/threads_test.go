@@ -51,7 +51,7 @@ func TestABacklogGetsAllThreadsBeforeTheNextLook(t *testing.T) {
 	box := gearbox{gear: gear{threads: 2}, least: 2, full: 5}
 	look := make(chan time.Time)
 	var given gear
-	box.sleep(look, &b, func(to gear) {
+	box.sleep(look, nil, &b, func(to gear) {
 		given = to
 		close(look)
 	})

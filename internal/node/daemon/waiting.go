@@ -5,10 +5,10 @@ import (
 	"log/slog"
 	"os"
 	"strconv"
-	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/router"
+	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/host/loop"
 )
@@ -17,7 +17,7 @@ import (
 // coordinator's new IDs. It has the number of the first cell of the epoch that does.
 const (
 	waitingSuffix = ".waiting"
-	waitingPeriod = 200 * time.Millisecond
+	waitingPeriod = 4 * host.Phase
 )
 
 // noteWaiting carries that wait over a restart, until ctx ends.

@@ -82,7 +82,6 @@ const (
 	Cancel             // under a cancel's tag
 	Match              // show the result for a key and message, under a lookup's tag
 	Lookup             // show whatever the ID yielded, once MayRead has judged its key
-	Ratify             // shut later tries out, under the tag of the request to sign
 )
 
 // Request is one request, with this party's tags.
@@ -92,6 +91,7 @@ type Request struct {
 	MessageHash *ident.Digest
 	Tag         *ident.Tag
 	Approval    *ident.Tag // or nil
+	Stub        []byte     // stands in for a nil Tag, with a result that has been verified
 
 	// Claimed says that a spend has already looked for the key, and has found Share
 	// and the key that is to sign.
@@ -283,7 +283,7 @@ func (c *Checker) judge(gate Gate, r *Request, digest *ident.Digest) (wire.Verdi
 		tagged = approval.Lookup(c.Cluster, c.id(r.Subject))
 	}
 	switch {
-	case !gate.Approved(r.Client, tagged, *r.Tag):
+	case r.Tag == nil && (r.Stub == nil || !gate.Ordered(r.Client, tagged, r.Stub)), r.Tag != nil && !gate.Approved(r.Client, tagged, *r.Tag):
 		return c.refuse(r, gate.Untagged(r.Client)), false
 	case r.Deed == Lookup:
 		return wire.Withheld, true

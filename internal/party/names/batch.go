@@ -7,37 +7,37 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
-	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// Batch is one spend's names, under any stamps. It goes from NewBatch through Admit,
-// and Release or GiveUp, to Complete, perhaps more than once, and Dissolve.
+// Batch is one spend's names, under any stamps. It goes from NewBatch through Admit, and Release or GiveUp,
+// to Vote, Decide and Store, perhaps more than once, and Dissolve.
 //
-// A name that the seat has never seen needs no rule: it has no holder, no rival and no
+// A name that the seat has never seen needs no rule: it has no promise, no vote and no
 // result. While nothing else touches it that stays so, and the batch stands for its entry.
 type Batch struct {
-	// ReleasedAt is kept here for whoever awaits the sums.
-	ReleasedAt time.Duration
 	// Verdicts is by item.
 	Verdicts []wire.Verdict
-	// Lane is set by Admit.
-	Lane *ident.Panel
+	// Lane is set by Admit, and the rest by Release.
+	Lane       *ident.Panel
+	Pasts      []wire.ItemPast
+	ReleasedAt time.Duration
 
 	columns
 	runs   []run
-	inRun  []bool   // by item, as are the next two
+	inRun  []bool   // by item, as are the next four
 	left   []*Entry // nil until some item is an entry
+	stamps []*Stamp
+	votes  []cast
 	owed   wire.Bits
-	unpaid int // items that were released, and have had no sum
+	unpaid int // items that were released, and are not known to be chosen
 
-	ratified wire.Bits // items that were while in their runs
-	waiting
+	proposals []*Proposal
 
-	admittedAt, refereedUntil time.Duration
-	released                  bool
+	admittedAt time.Duration
+	released   bool
 }
 
 // columns is the part of a batch that is fixed once it is released, and may then be read in jobs.
@@ -46,13 +46,7 @@ type columns struct {
 	members ident.PartySet
 	items   []wire.Item
 	rows    []check.Row
-	shares  []Share
-}
-
-// Share is this party's share of one item, and the group commitment.
-type Share struct {
-	R     curve.Encoded
-	Share frost.Share
+	points  []curve.Encoded // each item's group commitment
 }
 
 // run is those of a batch's items that are under one stamp.
@@ -100,6 +94,7 @@ func NewBatch(sender ident.Peer, members ident.PartySet, items []wire.Item, rows
 	b := &Batch{
 		columns:  columns{sender: sender, members: members, items: items, rows: rows},
 		Verdicts: make([]wire.Verdict, len(items)), inRun: make([]bool, len(items)),
+		stamps: make([]*Stamp, len(items)), votes: make([]cast, len(items)),
 	}
 	for _, g := range groups(len(items), func(i int) *ident.PanelID { return &items[i].Stamp }) {
 		r := run{group: g, batch: b}
@@ -111,36 +106,27 @@ func NewBatch(sender ident.Peer, members ident.PartySet, items []wire.Item, rows
 	return b
 }
 
-func (c *columns) ballot(item int) ident.Ballot {
-	return c.items[item].Turn.Ballot(c.sender.Incarnation)
+// Sender is the coordinator whose batch it is.
+func (b *Batch) Sender() ident.Peer { return b.sender }
+
+func (b *Batch) declaration(item int) wire.Declaration {
+	return declaration(b.sender.Incarnation, b.items[item].Turn)
 }
 
-func (b *Batch) bid(item int) *bid {
-	it := &b.items[item]
-	made := &bid{flight{batch: b, ballot: b.ballot(item), try: it.Try}, it.Attempt}
-	if it.Turn.Round > 0 { // or a later try would inherit the seats of a takeover
-		made.try = ident.Try{}
-	}
-	return made
-}
-
-func (c *columns) kept(item int) wire.Kept {
-	attempt := wire.Attempt{Ballot: c.ballot(item), Number: c.items[item].Attempt, Members: c.members, R: c.shares[item].R}
-	return wire.Kept{Attempt: attempt, Share: c.shares[item].Share}
-}
+func (b *Batch) flight(item int) flight { return flight{b, b.declaration(item).Ballot} }
 
 // Lane is where a batch is to be signed.
 type Lane struct {
 	ID      ident.PanelID
 	Members *ident.Panel
-	// RefereeWait is how long the batch keeps other calls out. Safety does not rest on it.
-	RefereeWait time.Duration
+	// Patience is how long after another ballot's share or vote a polite one still yields. Safety does not rest on it.
+	Patience time.Duration
 }
 
-// Admit applies rule 11 to each allowed item, on the given lane, and changes no holder. It
+// Admit applies rule 11 to each allowed item, on the given lane, and promises nothing. It
 // returns the items admitted, and how many of them are the first ever for their names.
 func (b *Batch) Admit(stamps func(ident.PanelID) *Stamp, lane *Lane, now time.Duration) (admitted []int, first int) {
-	b.Lane, b.admittedAt, b.refereedUntil = lane.Members, now, now+lane.RefereeWait
+	b.Lane, b.admittedAt = lane.Members, now
 	for i := range b.rows {
 		b.Verdicts[i] = b.rows[i].Verdict
 	}
@@ -151,11 +137,11 @@ func (b *Batch) Admit(stamps func(ident.PanelID) *Stamp, lane *Lane, now time.Du
 			first += r.start(s)
 		}
 		for _, i := range r.items {
-			switch {
+			switch b.stamps[i] = s; {
 			case !b.rows[i].Allowed || b.inRun[i] || b.left != nil && b.left[i] != nil:
 			case s == nil:
 				b.Verdicts[i] = wire.Closed
-			case b.admit(s, int(i), s.seats(lane)):
+			case b.admit(s, int(i), lane):
 				first++
 			}
 		}
@@ -173,7 +159,7 @@ func (b *Batch) Admit(stamps func(ident.PanelID) *Stamp, lane *Lane, now time.Du
 func (r *run) start(s *Stamp) int {
 	b := r.batch
 	for _, i := range r.items {
-		if b.inRun[i] = b.rows[i].Allowed && !s.Refuses(b.items[i].Client); b.inRun[i] {
+		if b.inRun[i] = b.rows[i].Allowed && s.fits(b.items[i].Turn) && !s.Refuses(b.items[i].Client); b.inRun[i] {
 			r.live++
 		}
 	}
@@ -220,10 +206,10 @@ func (r *run) spill(position int) *Entry {
 	r.leave(r.items[position])
 	if b.follow(item, e); b.released {
 		e.flights = nil
-		e.keep(b.bid(item), b.kept(item), &b.items[item], &b.rows[item])
+		b.sign(item, e)
 	}
-	if b.ratified.Has(item) {
-		e.ratify()
+	if v := b.votes[item]; v.sum != nil {
+		e.cast(vote{wire.Vote{Ballot: e.promised, Signature: b.signature(item, v.sum)}, e.digest}, v.at)
 	}
 	return e
 }
@@ -237,7 +223,7 @@ func (r *run) dissolve() {
 }
 
 // admit is Admit for one item by its entry. It reports whether that is the first admitted for the name.
-func (b *Batch) admit(s *Stamp, item int, seated bool) (first bool) {
+func (b *Batch) admit(s *Stamp, item int, lane *Lane) (first bool) {
 	if s.stage == open && s.Refuses(b.items[item].Client) {
 		if _, _, known := s.Table.Find(b.rows[item].Name); !known {
 			b.Verdicts[item] = wire.Withheld
@@ -251,12 +237,17 @@ func (b *Batch) admit(s *Stamp, item int, seated bool) (first bool) {
 		}
 		return false
 	}
-	bid := b.bid(item)
-	verdict, ok := e.admits(bid)
-	if b.Verdicts[item] = verdict; !ok || !seated {
+	if e.digest != b.rows[item].Digest {
+		b.Verdicts[item] = e.show(wire.Conflict, b.rows[item].Digest, b.admittedAt).Verdict
 		return false
 	}
-	if e.refereed(bid, b.admittedAt) {
+	d := b.declaration(item)
+	verdict, ok := e.signs(b.flight(item))
+	if b.Verdicts[item] = verdict; !ok || !s.seats(lane) || !s.fits(b.items[item].Turn) {
+		return false
+	}
+	// A spend that is only under way stops none. Of two that race, one thus gets all its receipts.
+	if !e.mayPromise(d) || d.Ballot.Round == wire.PoliteRound && b.admittedAt < e.liveUntil(d.Ballot, lane.Patience) {
 		b.Verdicts[item] = wire.Held
 		return false
 	}
@@ -271,8 +262,7 @@ func (b *Batch) follow(item int, e *Entry) {
 		b.left = make([]*Entry, len(b.items))
 	}
 	b.left[item] = e
-	e.flights, e.admitted, e.admittedAt = append(e.flights, b.bid(item).flight), true, b.admittedAt
-	e.noteTry(b.bid(item).try)
+	e.flights, e.admitted, e.begunAt = append(e.flights, b.flight(item)), true, b.admittedAt
 }
 
 // land ends the batch's flights for an entry.
@@ -282,9 +272,9 @@ func (b *Batch) land(e *Entry) {
 	e.Stamp.Changed(e)
 }
 
-// Release keeps each share that was made and whose name the seat still admits, and gives
-// it the verdict Released (rule 11). No other may leave. It keeps shares, which is by item.
-func (b *Batch) Release(shares []Share, made wire.Bits) (released wire.Bits) {
+// Release gives the verdict Released to each share that was made and whose name the seat still signs, and promises
+// its ballot (rule 11). No other may leave. It keeps points, which is each item's group commitment.
+func (b *Batch) Release(points []curve.Encoded, made wire.Bits, now time.Duration) (released wire.Bits) {
 	for j := range b.runs {
 		r := &b.runs[j]
 		for position, i := range r.items {
@@ -293,11 +283,11 @@ func (b *Batch) Release(shares []Share, made wire.Bits) (released wire.Bits) {
 			}
 		}
 	}
-	b.shares, b.released, released = shares, true, wire.NewBits(len(b.items))
+	b.points, b.ReleasedAt, b.released, released = points, now, true, wire.NewBits(len(b.items))
 	for i := range b.items {
 		ok := b.inRun[i]
 		if b.left != nil && b.left[i] != nil {
-			ok = made.Has(i) && b.keep(i)
+			ok = made.Has(i) && b.release(i)
 			b.land(b.left[i])
 		}
 		if ok {
@@ -310,13 +300,23 @@ func (b *Batch) Release(shares []Share, made wire.Bits) (released wire.Bits) {
 	return released
 }
 
-// keep releases an item whose name is an entry, if the seat still admits it.
-func (b *Batch) keep(item int) (ok bool) {
-	e, bid := b.left[item], b.bid(item)
-	if b.Verdicts[item], ok = e.admits(bid); ok {
-		e.keep(bid, b.kept(item), &b.items[item], &b.rows[item])
+// release releases an item whose name is an entry, if the seat still signs it.
+func (b *Batch) release(item int) (ok bool) {
+	e := b.left[item]
+	if b.Verdicts[item], ok = e.signs(b.flight(item)); !ok {
+		return false
 	}
-	return ok
+	if past, promised := b.sign(item, e); !promised || past.Declared != nil || past.Vote != (wire.Vote{}) {
+		b.Pasts = append(b.Pasts, wire.ItemPast{Item: uint16(item), Outbid: !promised, Past: past})
+	}
+	return true
+}
+
+// sign records an item's share. One that was outbid after its admission leaves all the same, since the other members' do.
+func (b *Batch) sign(item int, e *Entry) (_ wire.Past, promised bool) {
+	d := b.declaration(item)
+	e.sign(d.Ballot, &b.items[item], &b.rows[item], b.ReleasedAt)
+	return e.promise(d, e.digest)
 }
 
 // GiveUp ends a batch that releases nothing. Its names stay bound to their messages.
@@ -350,99 +350,5 @@ func (b *Batch) Dissolve(due func(ident.PanelID) bool) iter.Seq[*Entry] {
 	}
 }
 
-// Paid reports whether every share that was released has had its sum.
+// Paid reports whether every share that was released is of a signature that was chosen.
 func (b *Batch) Paid() bool { return b.unpaid == 0 }
-
-// Complete stores the results that a coordinator's sums stand for.
-func (b *Batch) Complete(m *wire.Sums, k *Keeping) {
-	sumOf, next := make([]int16, len(b.items)), 0
-	for i := range b.items {
-		sumOf[i] = noSum
-		if !m.Signed.Has(i) || next == len(m.Sums) {
-			continue
-		}
-		if next++; !b.owed.Has(i) {
-			continue
-		}
-		b.owed.Clear(i)
-		b.unpaid--
-		if b.inRun[i] {
-			sumOf[i] = int16(next - 1)
-			continue
-		}
-		s := b.left[i].Stamp
-		k.note(s, next-1, k.Rest(s, &Published{Row: b.rows[i], Subject: &b.items[i].Subject, Signature: signature(b.shares[i].R, &m.Sums[next-1])}))
-	}
-	for j := range b.runs {
-		r := &b.runs[j]
-		s := r.stamp // which the run lets go of with its last name
-		if s == nil || !r.store(&sums{columns: b.columns, positions: r.items, sumOf: sumOf, sums: m.Sums}) {
-			continue
-		}
-		for _, i := range r.items {
-			k.note(s, int(sumOf[i]), sumOf[i] != noSum)
-		}
-	}
-}
-
-// store hands the table those of a run's names that have sums, and reports whether the store took any.
-func (r *run) store(rows *sums) bool {
-	s, bytes := r.stamp, r.bytes
-	summed := func(position int) *results.Name {
-		if rows.sumOf[r.items[position]] == noSum {
-			return nil
-		}
-		return &rows.rows[r.items[position]].Name
-	}
-	if !slices.ContainsFunc(r.items, func(i uint16) bool { return rows.sumOf[i] != noSum }) {
-		return false
-	}
-	for _, i := range r.items {
-		if rows.sumOf[i] != noSum {
-			r.leave(i)
-		}
-	}
-	if s.stage == closed {
-		return false
-	}
-	at := r.at
-	if r.placed { // its own positions went with an earlier part
-		at = s.Table.Move(len(r.items), summed)
-	}
-	r.placed, rows.owner = true, s.owners.number(&rows.sender.Incarnation)
-	return s.Table.Place(at, rows, bytes)
-}
-
-const noSum = -1
-
-// sums is the results of some of a run's names.
-type sums struct {
-	columns
-	positions []uint16
-	sumOf     []int16 // by item
-	sums      []frost.Share
-	owner     uint64
-}
-
-// Record implements results.Rows.
-func (p *sums) Record(position int, r *results.Record) bool {
-	i := p.positions[position]
-	if p.sumOf[i] == noSum {
-		return false
-	}
-	it, row, share := &p.items[i], &p.rows[i], &p.shares[i]
-	r.Name, r.Request = row.Name, row.Request
-	r.Handle, r.Client = row.Handle, results.TagOf(it.Client)
-	r.Undo = appendShare(appendBallot(append(r.Undo[:0], hasHolder|hasShare|hasOrder), p.owner, it.Turn), it.Attempt, p.members, &share.Share)
-	r.Undo = appendOrder(r.Undo, &wire.Order{Client: it.Client, Stubs: it.Stubs})
-	r.Result = wire.Result{
-		Key: it.Key, Path: it.Path, MessageHash: row.MessageHash, Signature: signature(share.R, &p.sums[p.sumOf[i]]),
-		HasMessage: true, Message: it.Message,
-	}
-	return true
-}
-
-func signature(r curve.Encoded, sum *frost.Share) (s frost.Signature) {
-	copy(s[copy(s[:], r[:]):], sum[:])
-	return s
-}

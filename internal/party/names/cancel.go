@@ -11,37 +11,36 @@ import (
 
 // Cancellation is a client's order that a name yield no more signatures, on any message (rules 13 and 31).
 type Cancellation struct {
-	Sender uint16
-	Row    *check.Row
-	Key    *ident.Key
+	Sender ident.Peer
+	// Turn, unless its serial is zero, is a ballot to promise, which is to finish a vote.
+	Turn wire.Turn
+	Row  *check.Row
+	Key  *ident.Key
 	// MayUse reports whether the client may use another key, under which the seat knows the name.
 	MayUse func(ident.Key) bool
 }
 
 // target returns the entry that a cancel stops, or else why it stops none.
-func (s *Stamp) target(c *Cancellation) (*Entry, wire.Finding) {
-	e, refusal := s.bind(c.Sender, c.Row, c.Key)
-	if refusal.Verdict != wire.Conflict {
-		return e, refusal
+func (s *Stamp) target(c *Cancellation, now time.Duration) (*Entry, wire.Finding) {
+	e, refusal := s.bind(c.Sender.Coordinator, c.Row, c.Key)
+	if e != nil && e.digest != c.Row.Digest && e.key != *c.Key && !c.MayUse(e.key) {
+		return nil, e.show(wire.Conflict, c.Row.Digest, now)
 	}
-	e, _ = s.find(c.Row.Name)
-	if e.key != *c.Key && !c.MayUse(e.key) {
-		return nil, refusal
-	}
-	return e, wire.Finding{}
+	return e, refusal
 }
 
-// Mark begins a cancel: the name admits no more spends. If it returns an entry, the question may be held
-// until that changes, or until the given time, so that spends which were admitted can finish. Their other
-// members may have released shares already, and with some released and some not, the ID would stay in doubt.
-func (s *Stamp) Mark(c *Cancellation, wait time.Duration) (_ *Entry, until time.Duration) {
-	e, _ := s.target(c)
-	if e == nil || e.stopped() || len(e.flights) == 0 {
+// Mark begins a cancel: the name admits no more spends. If it returns an entry, the question may be held until that
+// changes, or until the given time, so that a ballot under way can finish. With shares released and no vote, the ID would stay in doubt.
+func (s *Stamp) Mark(c *Cancellation, wait, now time.Duration) (_ *Entry, until time.Duration) {
+	e, _ := s.target(c, now)
+	if e == nil || c.Turn.Serial != 0 {
 		return nil, 0
 	}
-	s.mark(c.Sender, e.name)
-	e.spared = true
-	return e, e.admittedAt + wait
+	if e.spared = !e.stopped() && len(e.flights) > 0; e.spared || e.active() {
+		until = max(e.begunAt, e.activeAt) + wait
+	}
+	s.mark(c.Sender.Coordinator, e.name)
+	return e, until
 }
 
 func (s *Stamp) mark(sender uint16, name results.Name) {
@@ -51,27 +50,26 @@ func (s *Stamp) mark(sender uint16, name results.Name) {
 	}
 }
 
-// Cancel ends a cancel: the name releases nothing more, and the asker learns the share kept.
+// Cancel ends a cancel: the name releases nothing more, and still promises and votes.
 // A name with a result is marked too, since that result may prove invalid and be undone.
 func (s *Stamp) Cancel(c *Cancellation, now time.Duration) wire.Finding {
-	e, finding := s.target(c)
+	e, finding := s.target(c, now)
 	if e == nil && (finding.Verdict != wire.Settled || s.stage != open) {
 		return finding
 	}
-	if !s.cancelled[c.Row.Name] && s.Barred[c.Sender] {
+	if !s.cancelled[c.Row.Name] && s.Barred[c.Sender.Coordinator] {
 		return wire.Finding{Verdict: wire.Withheld}
 	}
-	s.mark(c.Sender, c.Row.Name)
+	s.mark(c.Sender.Coordinator, c.Row.Name)
 	if e == nil {
 		return finding
 	}
 	e.spared = false
 	s.Changed(e)
-	if e.digest != c.Row.Digest {
-		return e.conflict()
+	if c.Turn.Serial != 0 {
+		return e.prepare(c.Sender.Incarnation, c.Turn, c.Row.Digest, now)
 	}
-	_, age := e.showKept(now)
-	return wire.Finding{Verdict: wire.Cancelled, Kept: e.kept, Age: age}
+	return e.show(wire.Cancelled, c.Row.Digest, now)
 }
 
 // Stop cancels a name on other seats' word, whatever its message.

@@ -2,7 +2,7 @@ package names
 
 import (
 	"bytes"
-	"math"
+	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -11,38 +11,25 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// A share that has had no result may belong to a signature that a caller holds. So its
-// member asks the attempt's other members about it (rule 12):
-//
-//	Look   each says that it Keeps a share of the attempt, or Lacks one, or has it Signed
-//	Fence  only if all keep one: each takes the name over, and answers Fenced, with its share
-//
-// Looking changes nothing, so an attempt that is not complete never blocks a later try.
-// Once all its members are fenced, an attempt is complete for good: any other needs one
-// of them, and so a takeover, which would find this one alive. Its sum may then be stored.
+// A share that has had no result is an orphan. Its signature may have been given from two other disks, by a coordinator
+// that then died. So the signer asks the other seats for their result, verifies it and stores it (rule 14).
+// It proposes nothing, and soon gives up, since no signature may have been chosen.
 
-// fence is the owner of the highest ballot of each round, under which nobody signs.
-var fence = ident.Incarnation(bytes.Repeat([]byte{0xff}, len(ident.Incarnation{})))
+// asks is how often a signer asks after its last share.
+const asks = 3
 
-// orphan is what a seat has learned of the attempt whose share it keeps.
+// orphan is a signer's search for a result.
 type orphan struct {
-	listed   bool // with whoever asks about it
-	dead     bool
-	weighing bool // a signature is being verified
-	asking   *asking
-	soughtAt time.Duration // when a lookup had the first round begin
+	listed  bool // with whoever asks about it
+	left    int  // asks, and one more turn in which to hear the answers
+	askedAt time.Duration
+	awaited ident.PartySet  // were asked, and have offered nothing since
+	offered frost.Signature // the last that was
 }
 
-// asking is one round of questions.
-type asking struct {
-	at                     time.Duration
-	keepers, fenced, heard ident.PartySet
-	shares                 []frost.Share
-}
-
-// Orphaned reports whether the entry keeps a share that may be part of a signature, and has no result.
+// Orphaned reports whether the seat has released a share, has no result, and has not given up asking.
 func (e *Entry) Orphaned() bool {
-	return e.kept.Members != 0 && !e.settled && !e.orphan.dead && e.Stamp.stage != closed
+	return e.signed && !e.settled && e.orphan.left >= 0 && e.Stamp.stage != closed
 }
 
 // List reports whether the entry is an orphan that nobody has listed, and leaves it to the caller.
@@ -58,126 +45,60 @@ func (e *Entry) Unlist() bool {
 	return !e.orphan.listed
 }
 
-// AskedAt is when the entry was last asked about, or admitted.
-func (e *Entry) AskedAt() time.Duration {
-	if e.orphan.asking == nil {
-		return e.admittedAt
-	}
-	return e.orphan.asking.at
-}
-
-// Others is the seats of the other members of the attempt whose share is kept.
-func (e *Entry) Others() (peers []ident.Peer) {
-	for i, seat := range e.Stamp.Panel.Seats {
-		if seat.Party != e.Stamp.Self && e.kept.Members.Has(seat.Party) {
-			peers = append(peers, e.Stamp.Panel.Peer(i))
+// Relist has each signer's name that was given up asked about once more. It returns those that are now to be listed.
+func (s *Stamp) Relist() (list []*Entry) {
+	for _, e := range s.entries {
+		if e.orphan.left = max(e.orphan.left, 1); e.List() {
+			list = append(list, e)
 		}
 	}
-	return peers
+	slices.SortFunc(list, func(a, b *Entry) int { return bytes.Compare(a.name[:], b.name[:]) })
+	return list
 }
 
-// Say is a word about the attempt whose share is kept.
-func (e *Entry) Say(word wire.Word, value frost.Share) wire.Orphan {
-	return wire.Orphan{Stamp: e.Stamp.id, Name: e.Request.Name, R: e.kept.R, Word: word, Value: value}
+// QuietSince is when the entry last had a share or a vote, or was asked about.
+func (e *Entry) QuietSince() time.Duration { return max(e.activeAt, e.orphan.askedAt) }
+
+// Spend uses up one of the orphan's turns, and reports whether it may still ask.
+func (e *Entry) Spend() bool {
+	e.orphan.left--
+	return e.Orphaned()
 }
 
-// Look begins a round of questions, and returns what to send to the others.
+// Look returns the question to send to the other seats.
 func (e *Entry) Look(now time.Duration) wire.Orphan {
-	e.orphan.asking = &asking{at: now, keepers: ident.PartySet(0).With(e.Stamp.Self)}
-	return e.Say(wire.Look, frost.Share{})
+	e.orphan.askedAt, e.orphan.awaited, e.orphan.offered = now, e.Stamp.parties, frost.Signature{}
+	return wire.Orphan{Stamp: e.Stamp.id, Name: e.Request.Name, Word: wire.Look}
 }
 
-// Seek is for a lookup that has waited for the holder in vain. It reports whether to begin the first round of
-// questions now, and returns when a lookup had that begin, or zero.
-func (e *Entry) Seek(now time.Duration) (begin bool, since time.Duration) {
-	if begin = e.Orphaned() && e.orphan.asking == nil && len(e.flights) == 0; begin {
-		e.orphan.soughtAt = now
+// LookedAt is when Look was last called since the last share or vote, or zero. It is not ok unless the seat has signed.
+func (e *Entry) LookedAt() (_ time.Duration, ok bool) {
+	if e.orphan.askedAt < e.activeAt {
+		return 0, e.signed
 	}
-	return begin, e.orphan.soughtAt
+	return e.orphan.askedAt, e.signed
 }
 
-// fence is a takeover that never signs. A cancelled name needs none, and is none the worse for it.
-func (e *Entry) fence() {
-	e.holder, e.try = ident.Ballot{Round: e.holder.Round, Owner: fence, Serial: math.MaxUint64}, ident.Try{}
-}
-
-// Asked answers another seat's Look or Fence. With stored, the answer is in the name's result.
-// Without either there is none yet, since this seat may still release a share of that attempt.
-func (s *Stamp) Asked(from ident.Peer, name results.Name, o *wire.Orphan) (answer *wire.Orphan, stored bool) {
-	if s.Panel.Index(from) < 0 {
-		return nil, false
-	}
+// Offered takes another seat's answer. It returns the entry if the signature is to be verified against its Request.
+func (s *Stamp) Offered(from ident.Peer, name results.Name, signature frost.Signature) *Entry {
 	e, settled := s.find(name)
-	switch {
-	case settled:
-		return nil, true
-	case e != nil && e.keeps(from, o) && o.Word == wire.Look:
-		return new(e.Say(wire.Keeps, frost.Share{})), false
-	case e != nil && e.keeps(from, o):
-		e.fence()
-		return new(e.Say(wire.Fenced, e.kept.Share)), false
-	case e != nil && len(e.flights) > 0:
-		return nil, false
+	if e == nil || settled || s.Panel.Index(from) < 0 || !e.orphan.awaited.Has(from.Party) || e.orphan.offered == signature {
+		return nil
 	}
-	return &wire.Orphan{Stamp: o.Stamp, Name: o.Name, R: o.R, Word: wire.Lacks}, false
+	e.orphan.awaited, e.orphan.offered = e.orphan.awaited.Without(from.Party), signature
+	return e
 }
 
-// keeps reports whether the entry keeps a share of the attempt, of which from is a member too.
-func (e *Entry) keeps(from ident.Peer, o *wire.Orphan) bool {
-	return e.kept.R == o.R && e.kept.Members.Has(from.Party) && from.Party != e.Stamp.Self
-}
-
-// Heard takes another seat's answer. It returns the entry if there is more to do: to verify
-// the signature, call Weighed and store it; or else, if that is nil, to send the others a Fence.
-func (s *Stamp) Heard(from ident.Peer, name results.Name, o *wire.Orphan) (*Entry, *frost.Signature) {
-	e, settled := s.find(name)
-	if e == nil || settled || s.Panel.Index(from) < 0 || !e.keeps(from, o) {
-		return nil, nil
-	}
-	if e.orphan.asking == nil {
-		e.orphan.asking = &asking{at: e.admittedAt}
-	}
-	switch a := e.orphan.asking; {
-	case o.Word == wire.Lacks:
-		e.orphan.dead = true
-	case e.orphan.weighing:
-	case o.Word == wire.Signed && !a.heard.Has(from.Party):
-		a.heard, e.orphan.weighing = a.heard.With(from.Party), true
-		return e, new(signature(o.R, &o.Value))
-	case o.Word == wire.Keeps && a.fenced == 0:
-		if a.keepers = a.keepers.With(from.Party); a.keepers == e.kept.Members {
-			e.fence()
-			a.fenced, a.shares = a.fenced.With(s.Self), []frost.Share{e.kept.Share}
-			return e, nil
-		}
-	case o.Word == wire.Fenced && a.fenced != 0 && !a.fenced.Has(from.Party):
-		if a.fenced, a.shares = a.fenced.With(from.Party), append(a.shares, o.Value); a.fenced == e.kept.Members {
-			e.orphan.weighing = true
-			sum, _ := s.Binding.Sum(a.shares) // a bad sum fails verification
-			return e, new(signature(o.R, &sum))
-		}
-	}
-	return nil, nil
-}
-
-// Weighed lets Heard return another signature. All four members may offer one at once.
-func (e *Entry) Weighed() { e.orphan.weighing = false }
-
-// Untidy reports whether some share may be part of a signature, and has no result.
+// Untidy reports whether some share has no result, and may yet get one.
 func (s *Stamp) Untidy() bool {
-	return s.any(func(e *Entry) bool { return e.Orphaned() }, func(*Batch) bool { return true })
+	return s.any((*Entry).Orphaned, func(*Batch) bool { return true })
 }
 
-// Unfinished reports whether a name that was admitted between two times has a share here and no result.
+// Unfinished reports whether a name has a share here and no result, and had its last share or vote between two times.
 func (s *Stamp) Unfinished(from, to time.Duration) bool {
 	within := func(at time.Duration) bool { return at >= from && at <= to }
-	return s.any(func(e *Entry) bool { return e.kept.Members != 0 && !e.settled && within(e.admittedAt) },
-		func(b *Batch) bool { return within(b.admittedAt) })
-}
-
-// Orphan reports whether a test passes for the other members of some orphan that was admitted by a given time.
-func (s *Stamp) Orphan(by time.Duration, test func(others []ident.Peer) bool) bool {
-	return s.any(func(e *Entry) bool { return e.Orphaned() && e.admittedAt <= by && test(e.Others()) }, func(*Batch) bool { return false })
+	return s.any(func(e *Entry) bool { return e.signed && !e.settled && within(e.activeAt) },
+		func(b *Batch) bool { return within(b.ReleasedAt) })
 }
 
 // any reports whether some entry, or the batch of some run that was released, passes a test.

@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -29,30 +30,42 @@ const (
 	Suspect      // the name has had an invalid result, so this one counts only once verified
 )
 
-// Publish takes a result. A name's first ends all bidding for it, and stands unless it
-// proves invalid (rule 14). One that no policy allows any more counts only where the
-// seat released a share for that very request. A seat that only met another message first
-// takes it too, since other seats may have signed this one.
-func (s *Stamp) Publish(sender uint16, p *Published) (*Entry, Fate) {
+// takes reports whether the seat would take a result for a message. One that only met another first does,
+// since other seats may have signed this one.
+func (e *Entry) takes(digest ident.Digest) bool {
+	return digest == e.digest && (e.Request != nil || !e.wary) || !e.signed && !e.wary
+}
+
+// consider says what would become of a result, and returns the name's entry, if it has one. A result that
+// no policy allows any more counts only where the seat released a share for that very request.
+func (s *Stamp) consider(sender uint16, p *Published) (*Entry, Fate) {
 	if s.stage == closed {
 		return nil, Ignored
 	}
-	kept := false
 	switch e, settled := s.find(p.Name); {
-	case !p.Allowed && (e == nil || e.kept.Members == 0):
-	case e != nil && (e.settled || e.digest != p.Digest && (e.kept.Members != 0 || e.wary)):
+	case !p.Allowed && (e == nil || !e.signed), e != nil && (e.settled || !e.takes(p.Digest)):
+		return nil, Ignored
 	case settled:
 		return nil, Rival
-	case e != nil && e.wary && e.Request == nil: // so it has nothing to verify against
+	case e == nil && s.Barred[sender]:
+		return nil, Ignored
 	case e != nil && e.wary:
 		return e, Suspect
-	case e != nil:
-		kept = e.store(p)
-	case !s.Barred[sender]:
-		s.tallyOf(sender).names++
-		kept = s.Table.Put([]results.Record{p.record()})
+	default:
+		return e, Kept
 	}
-	if kept {
+}
+
+// Publish takes a signature that has been chosen. A name's first ends all bidding for it, and stands unless it proves invalid (rule 14).
+func (s *Stamp) Publish(sender uint16, p *Published) (*Entry, Fate) {
+	e, fate := s.consider(sender, p)
+	if fate != Kept {
+		return e, fate
+	}
+	if e == nil {
+		s.tallyOf(sender).names++
+	}
+	if e == nil && s.Table.Put([]results.Record{p.record()}) || e != nil && e.store(p) {
 		return nil, Kept
 	}
 	return nil, Ignored
@@ -73,12 +86,22 @@ func (e *Entry) store(p *Published) bool {
 		record.Result.HasMessage, record.Result.Message = true, e.Request.Message
 	}
 	if e.settled = true; !e.wary {
-		record.Undo = s.appendUndo(nil, e, p)
-		e.payer.unsettled -= entryBytes + int64(len(record.Result.Message))
+		record.Undo = e.undo(p).append(nil)
+		e.charge(-e.bytes)
 		delete(s.entries, e.name)
 	}
 	defer s.Changed(e)
 	return s.Table.Put([]results.Record{record})
+}
+
+func (e *Entry) undo(result *Published) undo {
+	switch {
+	case e.digest != result.Digest:
+		return undo{digest: &e.digest}
+	case e.signed:
+		return undo{order: &e.Request.order}
+	}
+	return undo{}
 }
 
 // Verified stores a signature that has been verified against the entry's Request.
@@ -90,21 +113,26 @@ func (e *Entry) Verified(signature frost.Signature) {
 	}
 }
 
+// Settled reports whether a name has a result.
+func (s *Stamp) Settled(name results.Name) bool {
+	_, settled := s.find(name)
+	return settled
+}
+
 // Undoable reports whether a name has a result that has never been verified here.
 func (s *Stamp) Undoable(name results.Name) bool {
 	e, settled := s.find(name)
 	return e == nil && settled
 }
 
-// Undo makes a name as it was before its stored result, which has proved invalid, came.
-// It leaves out the holder's try, so that only a takeover can succeed the holder.
+// Undo takes back a name's stored result, which has proved invalid.
 func (s *Stamp) Undo(payer uint16, row *check.Row, subject *wire.Subject, message []byte, stored *results.Record) *Entry {
-	was := Entry{digest: row.Digest}
-	if !s.Undoable(row.Name) || !restore(&was, stored, s.owners.at) {
+	was, ok := undoOf(stored)
+	if !ok || !s.Undoable(row.Name) {
 		return nil
 	}
-	e := s.add(row.Name, was.digest, new(ident.Key), payer)
-	e.holder, e.kept, e.admitted, e.wary = was.holder, was.kept, true, true
+	e := s.add(row.Name, *cmp.Or(was.digest, &row.Digest), new(ident.Key), payer)
+	e.signed, e.admitted, e.wary, e.orphan.left = was.order != nil, true, true, asks
 	if e.digest == row.Digest {
 		e.key = subject.Key
 		e.remember(subject, message, row)
@@ -128,18 +156,20 @@ func NewOutcomes(outcomes []wire.Outcome, rows []check.Row) *Outcomes {
 type Keeping struct {
 	// Rest takes the results that need [Stamp.Publish], and reports whether the store then has each.
 	Rest func(*Stamp, *Published) bool
-	// Kept gets the rows that the store has, counted from First.
-	Kept  wire.Bits
-	First int
+	// Kept gets the rows that the store has.
+	Kept wire.Bits
 	// Tables gets the tables that have those rows.
 	Tables []*results.Table
 }
+
+// Keep is for one result that needs [Stamp.Publish].
+func (k *Keeping) Keep(s *Stamp, row int, p *Published) { k.note(s, row, k.Rest(s, p)) }
 
 func (k *Keeping) note(s *Stamp, row int, kept bool) {
 	if !kept {
 		return
 	}
-	if k.Kept.Set(k.First + row); !slices.Contains(k.Tables, s.Table) {
+	if k.Kept.Set(row); !slices.Contains(k.Tables, s.Table) {
 		k.Tables = append(k.Tables, s.Table)
 	}
 }
@@ -157,7 +187,18 @@ func (o *Outcomes) Store(sender uint16, stamps func(ident.PanelID) *Stamp, k *Ke
 			if fresh[i] {
 				k.note(s, int(i), placed)
 			} else {
-				k.note(s, int(i), k.Rest(s, new(o.published(i))))
+				k.Keep(s, int(i), new(o.published(i)))
+			}
+		}
+	}
+}
+
+// Each yields the outcomes that are under stamps in which the party has a seat.
+func (o *Outcomes) Each(stamps func(ident.PanelID) *Stamp, each func(row int, s *Stamp, p *Published)) {
+	for _, g := range o.groups {
+		if s := stamps(g.id); s != nil {
+			for _, i := range g.items {
+				each(int(i), s, new(o.published(i)))
 			}
 		}
 	}

@@ -1,5 +1,5 @@
-// Package names is what one seat knows of the names under its stamp: who holds each,
-// the last share released for it, and its result (rules 11 to 14). It reads no clock,
+// Package names is what one seat knows of the names under its stamp: the message of each,
+// its promise and its vote, and its result (rules 11 to 14). It reads no clock,
 // sends nothing and starts no job.
 //
 // A name is in one of three forms, and moves only to the right:
@@ -8,35 +8,39 @@
 //	    '--------------------------its result------------------------------^
 //
 // A run is the names that one batch brought and that nothing else has asked about,
-// kept together (batch.go). An entry is one name, to which the rules apply (entry.go).
+// kept together (batch.go, proposal.go). An entry is one name, to which the rules apply (entry.go, acceptor.go).
 // Every name is in the stamp's table, and has a result unless an entry or a run says
 // otherwise. Only [Stamp.find] looks a name up, and it takes the name out of its run.
 package names
 
 import (
 	"iter"
+	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/party/results"
 )
 
 // Roughly what names cost in memory, besides their messages and the table.
 const (
-	entryBytes     = 320
-	cancelledBytes = 32
+	entryBytes       = 320
+	cancelledBytes   = 32
+	voteBytes        = 144
+	declarationBytes = 64
 )
 
 // Config is what a stamp's seat is built from.
 type Config struct {
-	Panel   ident.Panel
-	Self    ident.Party
-	Binding frost.Binding
-	Table   *results.Table
+	Panel     ident.Panel
+	Self      ident.Party
+	Threshold int
+	Table     *results.Table
 	// Barred is the coordinators that may add nothing until there is room.
 	Barred map[uint16]bool
 	// Refuses reports whether a client may bring no new name to sign until there is room.
 	Refuses func(ident.Client) bool
+	// SilentFrom is when a coordinator will count as silent, unless it is heard again. Nothing then yields to its ballots.
+	SilentFrom func(ident.Incarnation) time.Duration
 	// Changed is told when a question about an entry may have a new answer.
 	Changed func(*Entry)
 }
@@ -44,8 +48,9 @@ type Config struct {
 // Stamp is one seat's names.
 type Stamp struct {
 	Config
-	id    ident.PanelID
-	stage stage
+	id      ident.PanelID
+	parties ident.PartySet
+	stage   stage
 
 	entries   map[results.Name]*Entry
 	runs      map[results.Reservation]*run
@@ -53,14 +58,13 @@ type Stamp struct {
 
 	lane    ident.PanelID // the last that was found to sit wholly in the panel
 	tallies []*tally
-	owners  owners
 }
 
 type stage uint8
 
 const (
 	open    stage = iota
-	closing       // closed to coordinators, but it still takes results
+	closing       // closed to coordinators, but it still votes, and takes results
 	closed
 )
 
@@ -74,7 +78,7 @@ type tally struct {
 // New returns a stamp with no names.
 func New(cfg Config) *Stamp {
 	return &Stamp{
-		Config: cfg, id: cfg.Panel.ID(),
+		Config: cfg, id: cfg.Panel.ID(), parties: cfg.Panel.Parties(),
 		entries: map[results.Name]*Entry{}, runs: map[results.Reservation]*run{}, cancelled: map[results.Name]bool{},
 	}
 }
@@ -110,7 +114,7 @@ func (s *Stamp) find(name results.Name) (e *Entry, settled bool) {
 // add starts an entry for a name that is in the table.
 func (s *Stamp) add(name results.Name, digest ident.Digest, key *ident.Key, payer uint16) *Entry {
 	e := &Entry{Stamp: s, name: name, digest: digest, key: *key, payer: s.tallyOf(payer)}
-	e.payer.unsettled += entryBytes
+	e.charge(entryBytes)
 	s.entries[name] = e
 	return e
 }

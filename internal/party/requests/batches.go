@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/names"
@@ -11,7 +12,7 @@ import (
 )
 
 const (
-	// sumsLife is how long a member can be told a batch's signatures by reference. Its
+	// sumsLife is how long a member can vote for a batch's signatures by reference. Its
 	// shares that have then had no result are orphans.
 	sumsLife = 3 * time.Second
 	// maxChecking bounds one coordinator's results in jobs. Any more are checked in the step.
@@ -27,7 +28,7 @@ type batchID struct {
 type unpaid struct {
 	byID     map[batchID]*names.Batch
 	order    []release     // oldest first
-	lastPaid time.Duration // when the batch that last got sums was released
+	lastPaid time.Duration // when the batch whose count last ended was released
 }
 
 type release struct {
@@ -40,13 +41,12 @@ func (b *Book) Admit(batch *names.Batch, lane *names.Lane) (admitted []int, firs
 	return batch.Admit(b.seat, lane, b.Host.Now())
 }
 
-// Release has the seats keep a batch's shares, as in [names.Batch.Release], and awaits its sums.
-func (b *Book) Release(from ident.Peer, ticket wire.Ticket, batch *names.Batch, shares []names.Share, made wire.Bits) (released wire.Bits) {
+// Release has the seats note a batch's shares, as in [names.Batch.Release], and awaits its sums.
+func (b *Book) Release(from ident.Peer, ticket wire.Ticket, batch *names.Batch, points []curve.Encoded, made wire.Bits) (released wire.Bits) {
 	defer b.wake()
-	if released = batch.Release(shares, made); !batch.Paid() {
+	if released = batch.Release(points, made, b.Host.Now()); !batch.Paid() {
 		u, id := &b.unpaid, batchID{from.Incarnation, ticket}
 		b.abandon(id)
-		batch.ReleasedAt = b.Host.Now()
 		u.byID[id], u.order = batch, append(u.order, release{id, b.Host.Now()})
 	}
 	return released
@@ -58,36 +58,19 @@ func (b *Book) GiveUp(batch *names.Batch) {
 	b.wake()
 }
 
-// Publish takes a coordinator's results, and acknowledges those that it stores once they are synced (rule 30).
+// Publish takes whole signatures. It acknowledges those that it stores once they are synced (rule 30).
 func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
-	if m.IfRatified {
-		b.publishIfRatified(from, m)
-		return
-	}
-	defer b.wake()
-	sender := from.Coordinator
-	k := &names.Keeping{Kept: wire.NewBits(m.Rows()), Rest: func(s *names.Stamp, p *names.Published) bool { return b.publish(sender, s, p) }}
-	for i := range m.Sums {
-		id := batchID{from.Incarnation, m.Sums[i].Ticket}
-		if batch := b.unpaid.byID[id]; batch != nil {
-			b.unpaid.lastPaid = batch.ReleasedAt
-			if batch.Complete(&m.Sums[i], k); batch.Paid() {
-				delete(b.unpaid.byID, id)
-			}
-		}
-		k.First += len(m.Sums[i].Sums)
-	}
-	n := len(m.Outcomes)
-	if n == 0 {
-		b.acknowledge(from, m, k)
-		return
-	}
+	sender, n := from.Coordinator, len(m.Outcomes)
 	var checked *check.Checked
 	var outcomes *names.Outcomes
 	job := func() {
 		checked = b.Checker.Check(make([]check.Row, n), func(i int) check.Request {
 			o := &m.Outcomes[i]
-			return check.Request{Subject: &o.Subject, Deed: check.Store, MessageHash: &o.MessageHash, Tag: &o.Tag}
+			r := check.Request{Subject: &o.Subject, Deed: check.Store, MessageHash: &o.MessageHash, Tag: &o.Tag}
+			if o.Cancels {
+				r.Deed = check.Cancel
+			}
+			return r
 		})
 		outcomes = names.NewOutcomes(m.Outcomes, checked.Rows)
 	}
@@ -96,8 +79,15 @@ func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 			delete(b.checking, sender)
 		}
 		checked.Confirm()
-		outcomes.Store(sender, b.seat, k)
-		b.acknowledge(from, m, k)
+		k := b.keeping(sender, n)
+		if m.Proposed {
+			b.voteWhole(from, m, outcomes, k)
+		} else {
+			outcomes.Store(sender, b.seat, k)
+		}
+		if !m.Proposed || k.Tables != nil {
+			b.acknowledge(from, m.Ticket, m.Reply, k)
+		}
 		b.wake()
 	}
 	if b.checking[sender] += n; b.Crowded() && b.checking[sender] <= maxChecking {
@@ -108,10 +98,14 @@ func (b *Book) Publish(from ident.Peer, m *wire.Publish) {
 	checked.Load(done)
 }
 
-// acknowledge tells a coordinator which rows of its publication the store has, once they are synced.
-func (b *Book) acknowledge(to ident.Peer, m *wire.Publish, k *names.Keeping) {
-	reply := &wire.Synced{Ticket: m.Ticket, Rows: k.Kept} // all that may wait for a hung disk, and so not m
-	switch m.Reply {
+func (b *Book) keeping(sender uint16, rows int) *names.Keeping {
+	return &names.Keeping{Kept: wire.NewBits(rows), Rest: func(s *names.Stamp, p *names.Published) bool { return b.publish(sender, s, p) }}
+}
+
+// acknowledge tells a coordinator which rows of its message the store has, once they are synced.
+func (b *Book) acknowledge(to ident.Peer, ticket wire.Ticket, when wire.Reply, k *names.Keeping) {
+	reply := &wire.Synced{Ticket: ticket, Rows: k.Kept}
+	switch when {
 	case wire.AtOnce:
 		b.Store.Synced(k.Tables, func() { b.Host.Send(to, reply) })
 	case wire.Gathered:

@@ -34,8 +34,8 @@ func playBatches(c *clerk, dice *rand.Rand, spill bool) (seen []any) {
 	const names = 12
 	stamps := []ident.PanelID{c.stamp, c.newStamp(), c.newStamp()}
 	item := func(stamp, name int) wire.Item {
-		it := c.try(dice.Uint64N(2), dice.Uint32N(3))
-		it.Stamp, it.Name, it.Turn.Round = stamps[stamp], fmt.Sprint(name), dice.Uint32N(5)/4
+		it := []wire.Item{c.bid(dice.Uint32N(3), 1+dice.Uint64N(2)), c.narrow(dice.Uint32N(3), 3)}[dice.IntN(3)/2]
+		it.Stamp, it.Name = stamps[stamp], fmt.Sprint(name)
 		return it
 	}
 	some := func() wire.Item { return item(dice.IntN(len(stamps)), dice.IntN(names)) }
@@ -47,7 +47,7 @@ func playBatches(c *clerk, dice *rand.Rand, spill bool) (seen []any) {
 	}
 	var admitted, released []*spent
 	for range 25 {
-		switch move := dice.IntN(12); {
+		switch move := dice.IntN(14); {
 		case move < 3:
 			s := c.admit(some(), some(), some(), some(), some())
 			admitted, seen = append(admitted, s), append(seen, s.admitted)
@@ -59,9 +59,17 @@ func playBatches(c *clerk, dice *rand.Rand, spill bool) (seen []any) {
 			}
 			s.admitted = s.admitted[:max(len(s.admitted)-dice.IntN(2), 0)] // a peer did not admit the last
 			s.release()
-			released, seen = append(released, s), append(seen, s.Verdicts)
+			released, seen = append(released, s), append(seen, s.Verdicts, s.Pasts)
 		case move < 9 && len(released) > 0:
-			released[dice.IntN(len(released))].sum(dice.IntN(2), 2+dice.IntN(2), 4)
+			s := released[dice.IntN(len(released))]
+			m := s.proposal(dice.IntN(2), 2+dice.IntN(3))
+			m.Tell, c.host.Outbox = true, nil
+			c.Propose(first, m)
+			s.hear(m, []ident.Party{2, 3, 4}[dice.IntN(2):]...)
+			seen = append(seen, sent[*wire.Voted](c))
+		case move > 11:
+			c.host.Run()
+			seen = append(seen, c.vote(some(), valid))
 		case move == 9:
 			c.host.Run() // so that both sides' disks are as far
 			seen = append(seen, c.ask(wire.Purpose(dice.IntN(5)), about(some())))
@@ -78,7 +86,7 @@ func playBatches(c *clerk, dice *rand.Rand, spill bool) (seen []any) {
 		}
 	}
 	c.host.Run()
-	seen = slices.Concat(seen, askAll(wire.Lookup), askAll(wire.Takeover))
+	seen = slices.Concat(seen, askAll(wire.Lookup), askAll(wire.Prepare))
 	c.host.Advance(time.Hour / 2)
 	c.Expire()
 	c.host.Advance(tidyFor)
@@ -103,7 +111,7 @@ func TestSumsMayComeInParts(t *testing.T) {
 	s.sum(2, 3)
 	c.host.Advance(sumsLife)
 	c.Tick()
-	s.sum(0, 3)
+	s.sum(0)
 	c.host.Run()
 	c.expectResult("an item of the first part", c.ask(wire.Lookup, about(items[2])), valid)
 	c.host.Advance(time.Minute / 2)
@@ -112,7 +120,7 @@ func TestSumsMayComeInParts(t *testing.T) {
 	for i, it := range items {
 		if f := c.ask(wire.Lookup, about(it)); i != 1 {
 			c.expectResult(fmt.Sprint("item ", i), f, valid)
-		} else if f = c.seize(wire.Item{Subject: it.Subject, Message: payment, Turn: wire.Turn{Round: 1}}); f.Kept != c.keptFor(it) {
+		} else if f = c.prepare(wire.Item{Subject: it.Subject, Message: payment, Turn: wire.Turn{Round: 1}}); !f.Signed || f.Voted {
 			t.Errorf("an item whose sum came too late has %+v", f)
 		}
 	}

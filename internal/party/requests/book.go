@@ -1,7 +1,7 @@
 // Package requests is a party's seats in stamps. It takes spends' names, results and
 // questions to the right seat, where package names applies the rules, and does what needs
-// a clock, a disk or a peer: it holds questions, reads and verifies results, rebuilds
-// orphans, and closes stamps.
+// a clock, a disk or a peer: it holds questions, reads and verifies results, tells of votes,
+// asks for the results of orphans, and closes stamps.
 //
 // A seat that has no room to hold a question or a cancel says that it has not looked, and is asked
 // again.
@@ -48,6 +48,10 @@ type Config struct {
 	Piggyback func(ident.Peer, wire.Message)
 	// Alive reports whether a peer answers.
 	Alive func(ident.Peer) bool
+	// HeardAt is when a peer was last known to be running, or zero.
+	HeardAt func(ident.Peer) time.Duration
+	// SilentFrom is as in [names.Config].
+	SilentFrom func(ident.Incarnation) time.Duration
 	// CutOff, if set, reports whether too few peers answer for the party to be sure of hearing of a revocation.
 	CutOff func() bool
 	// Copying, if set, reports whether the party has yet to copy what some peer has.
@@ -80,6 +84,7 @@ type Book struct {
 	reads     reads
 	rivals    map[uint16]int // results being verified, by the coordinator that raised the doubt
 	orphans   orphans
+	spreading spreading
 	hearsay   hearsay
 	buried    buried
 }
@@ -100,7 +105,7 @@ type unjoined struct {
 func NewBook(cfg Config) *Book {
 	return &Book{
 		Config: cfg, stamps: map[ident.PanelID]*stamp{}, barred: map[uint16]bool{},
-		unpaid: unpaid{byID: map[batchID]*names.Batch{}}, checking: map[uint16]int{},
+		unpaid: unpaid{byID: map[batchID]*names.Batch{}}, checking: map[uint16]int{}, spreading: spreading{bytes: map[uint16]int64{}},
 		holding: holding{on: map[*names.Entry][]*held{}, by: map[uint16]int{}},
 		reads:   reads{by: map[ident.Peer]int{}, whole: map[ident.Peer]int{}}, rivals: map[uint16]int{},
 	}
@@ -120,8 +125,9 @@ func (b *Book) stopExpecting(seat *safety.Seat) {
 func (b *Book) Begin(seat *safety.Seat) {
 	b.stopExpecting(seat)
 	s := &stamp{seat: seat, openedAt: b.Host.Now(), Stamp: names.New(names.Config{
-		Panel: seat.Panel(), Self: b.Self, Binding: b.Binding, Table: b.Store.Begin(seat.ID()), Barred: b.barred, Changed: b.holding.changed,
-		Refuses: func(c ident.Client) bool { return b.Store.Refuses(results.TagOf(c)) },
+		Panel: seat.Panel(), Self: b.Self, Threshold: b.Cluster.Threshold, Table: b.Store.Begin(seat.ID()), Barred: b.barred, Changed: b.holding.changed,
+		SilentFrom: b.SilentFrom,
+		Refuses:    func(c ident.Client) bool { return b.Store.Refuses(results.TagOf(c)) },
 	})}
 	b.stamps[seat.ID()], b.order = s, append(b.order, s)
 	seat.OnDrop = func() {
@@ -147,10 +153,11 @@ func (b *Book) Panel(id ident.PanelID) ident.Panel {
 	return ident.Panel{}
 }
 
-// Tick sees to orphans, and to the stamps' ages and memory.
+// Tick sees to orphans, to news that was never sent, and to the stamps' ages and memory.
 func (b *Book) Tick() {
 	b.adopt()
 	b.askAboutOrphans()
+	b.spread()
 	if b.Host.Now()-b.reviewedAt >= reviewEvery {
 		b.Expire()
 	}
@@ -181,6 +188,7 @@ func (b *Book) Expire() {
 func (b *Book) wind(s *stamp) {
 	s.woundAt = b.Host.Now()
 	s.Wind()
+	b.orphans.list = append(b.orphans.list, s.Relist()...)
 }
 
 // Size counts open stamps and their names.
@@ -193,12 +201,12 @@ func (b *Book) Size() (stamps, names int) {
 	return stamps, names
 }
 
-// Unfinished reports whether a name that was admitted between two times has a share here and no result.
+// Unfinished reports whether [names.Stamp.Unfinished] holds for any stamp.
 func (b *Book) Unfinished(from, to time.Duration) bool {
 	return slices.ContainsFunc(b.order, func(s *stamp) bool { return s.Unfinished(from, to) })
 }
 
-// Tidy reports whether every signature that this party may have helped to make is with its store.
+// Tidy reports whether every signature that this party has helped to make is with its store, or has been asked for in vain.
 func (b *Book) Tidy() bool {
-	return len(b.checking) == 0 && !slices.ContainsFunc(b.order, func(s *stamp) bool { return s.Untidy() })
+	return len(b.checking) == 0 && b.orphans.verifying == 0 && !slices.ContainsFunc(b.order, func(s *stamp) bool { return s.Untidy() })
 }

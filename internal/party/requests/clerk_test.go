@@ -3,10 +3,13 @@ package requests
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/crypto/seal"
 	"keelway.example/oncesig/internal/host/hosttest"
@@ -20,7 +23,7 @@ import (
 	"keelway.example/oncesig/internal/safety"
 )
 
-const refereeWait = 100 * time.Millisecond
+const yieldFor = 100 * time.Millisecond
 
 var (
 	signingKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -42,12 +45,14 @@ type clerk struct {
 	tickets wire.Ticket
 	names   int
 	riders  []wire.Message
+	// silentFrom is that of every coordinator.
+	silentFrom time.Duration
 }
 
 func newClerk(t *testing.T) *clerk { return clerkOf(t, 1, memdisk.New(nil)) }
 
 func clerkOf(t *testing.T, self ident.Party, disk *memdisk.Disk) *clerk {
-	c := &clerk{T: t, host: hosttest.New(1), disk: disk, lane: panelOf(ident.KindLane, 1, 1, 2, 3, 4)}
+	c := &clerk{T: t, host: hosttest.New(1), disk: disk, silentFrom: math.MaxInt64, lane: panelOf(ident.KindLane, 1, 1, 2, 3, 4)}
 	var checker *check.Checker
 	c.party, checker = checktest.New()
 	cluster := ident.Cluster{Threshold: 4, Parties: 7}
@@ -55,8 +60,10 @@ func clerkOf(t *testing.T, self ident.Party, disk *memdisk.Disk) *clerk {
 		Host: c.host, Self: self, Cluster: cluster, Seats: safety.NewSeats(ident.Peer{Party: self}, cluster), Checker: checker,
 		Store: results.Open(c.host, wal.Open(c.host, disk, seal.NewBox(&seal.Key{1}, 1, 0)), seal.NewBox(&seal.Key{1}, 1, 0), results.Keys{}, 1<<30, time.Hour),
 		Alive: func(ident.Peer) bool { return true }, Crowded: func() bool { return false }, Strained: func() bool { return false },
-		Piggyback: func(_ ident.Peer, m wire.Message) { c.riders = append(c.riders, m) },
-		Life:      time.Minute, Memory: 1 << 20,
+		Piggyback:  func(_ ident.Peer, m wire.Message) { c.riders = append(c.riders, m) },
+		HeardAt:    func(ident.Peer) time.Duration { return c.host.Now() },
+		SilentFrom: func(ident.Incarnation) time.Duration { return c.silentFrom },
+		Life:       time.Minute, Memory: 1 << 20,
 	})
 	c.stamp = c.stampOf(1, 1, 2, 3, 4, 5, 6, 7)
 	return c
@@ -87,15 +94,14 @@ func (c *clerk) subject() wire.Subject {
 	return wire.Subject{Stamp: c.stamp, Name: "job", Key: ident.Key(signingKey[ed25519.SeedSize:])}
 }
 
-func (c *clerk) bid(round, attempt uint32) wire.Item {
-	return wire.Item{Subject: c.subject(), Turn: wire.Turn{Round: round, Serial: 1}, Attempt: attempt, Message: payment}
+func (c *clerk) bid(round uint32, serial uint64) wire.Item {
+	return wire.Item{Subject: c.subject(), Turn: wire.Turn{Round: round, Serial: serial}, Message: payment}
 }
 
-// try is a bid under a ballot of its own, for one try of a call.
-func (c *clerk) try(call uint64, number uint32) wire.Item {
-	it := c.bid(0, 1)
-	c.tickets++
-	it.Turn.Serial, it.Try = 100+uint64(c.tickets), ident.Try{Call: call, Number: number}
+// narrow is a bid whose ballot declares only the lane.
+func (c *clerk) narrow(round uint32, serial uint64) wire.Item {
+	it := c.bid(round, serial)
+	it.Turn.Seats = c.lane.Parties()
 	return it
 }
 
@@ -106,7 +112,6 @@ type spent struct {
 	from     ident.Peer
 	ticket   wire.Ticket
 	admitted []int
-	shares   []names.Share
 }
 
 func (c *clerk) admit(items ...wire.Item) *spent { return c.admitFrom(first, items...) }
@@ -117,31 +122,69 @@ func (c *clerk) admitFrom(from ident.Peer, items ...wire.Item) *spent {
 	}).Rows
 	c.tickets++
 	s := &spent{Batch: names.NewBatch(from, c.lane.Parties(), items, rows), c: c, from: from, ticket: c.tickets}
-	for _, it := range items {
-		s.shares = append(s.shares, names.Share{R: [32]byte(valid[:]), Share: frost.Share{byte(it.Attempt), byte(it.Turn.Round)}})
-	}
-	s.admitted, _ = c.Admit(s.Batch, &names.Lane{ID: c.lane.ID(), Members: &c.lane, RefereeWait: refereeWait})
+	s.admitted, _ = c.Admit(s.Batch, &names.Lane{ID: c.lane.ID(), Members: &c.lane, Patience: yieldFor})
 	return s
 }
 
 // release makes a share for every item that was admitted, and returns the first item's verdict.
 func (s *spent) release() wire.Verdict {
-	made := wire.NewBits(len(s.shares))
+	made := wire.NewBits(len(s.Verdicts))
 	for _, i := range s.admitted {
 		made.Set(i)
 	}
-	s.c.Release(s.from, s.ticket, s.Batch, s.shares, made)
+	s.c.Release(s.from, s.ticket, s.Batch, slices.Repeat([]curve.Encoded{curve.Encoded(valid[:])}, len(s.Verdicts)), made)
 	return s.Verdicts[0]
 }
 
-// sum publishes the valid signature for some of the batch's items.
-func (s *spent) sum(items ...int) {
-	sums := wire.Sums{Ticket: s.ticket, Signed: wire.NewBits(len(s.shares))}
+// proposal is of the valid signature, for some of the batch's items.
+func (s *spent) proposal(items ...int) *wire.Propose {
+	s.c.tickets++
+	m := &wire.Propose{Ticket: s.c.tickets, Spend: s.ticket, Items: wire.NewBits(len(s.Verdicts))}
 	for _, i := range items {
-		sums.Signed.Set(i)
-		sums.Sums = append(sums.Sums, frost.Share(valid[32:]))
+		m.Items.Set(i)
+		m.Sums = append(m.Sums, frost.Share(valid[32:]))
 	}
-	s.c.Publish(s.from, &wire.Publish{Sums: []wire.Sums{sums}})
+	return m
+}
+
+// hear has some parties vote for all of a proposal.
+func (s *spent) hear(m *wire.Propose, parties ...ident.Party) {
+	for _, p := range parties {
+		s.c.Voted(ident.Peer{Party: p}, &wire.Voted{Ticket: m.Ticket, Spend: m.Spend, Owner: s.from.Incarnation, Rows: slices.Repeat(wire.Bits{0xff}, len(m.Items))})
+	}
+}
+
+// carry has the whole lane vote for a proposal.
+func (s *spent) carry(m *wire.Propose) {
+	s.c.Propose(s.from, m)
+	s.hear(m, 1, 2, 3, 4)
+}
+
+func (s *spent) sum(items ...int) { s.carry(s.proposal(items...)) }
+
+// vote proposes a whole signature, and reports whether the seat voted for it.
+func (c *clerk) vote(it wire.Item, signature frost.Signature, changes ...func(*wire.Outcome)) bool {
+	c.Helper()
+	o := wire.Outcome{Subject: it.Subject, MessageHash: sha256.Sum256(it.Message), Signature: signature, Turn: it.Turn}
+	for _, change := range changes {
+		change(&o)
+	}
+	c.host.Outbox = nil
+	c.Publish(first, &wire.Publish{Proposed: true, Outcomes: []wire.Outcome{o}})
+	votes := sent[*wire.Voted](c)
+	if len(votes) != 1 {
+		c.Fatalf("one proposal got %+v", votes)
+	}
+	return votes[0].Rows.Has(0)
+}
+
+func sent[M wire.Message](c *clerk) (list []M) {
+	for _, s := range c.host.Outbox {
+		if m, ok := s.Message.(M); ok {
+			list = append(list, m)
+		}
+	}
+	return list
 }
 
 func (c *clerk) release(it wire.Item) wire.Verdict { return c.admit(it).release() }
@@ -150,11 +193,6 @@ func (c *clerk) admits(it wire.Item) bool {
 	s := c.admit(it)
 	c.GiveUp(s.Batch)
 	return len(s.admitted) == 1
-}
-
-func (c *clerk) keptFor(it wire.Item) wire.Kept {
-	attempt := wire.Attempt{Ballot: it.Turn.Ballot(first.Incarnation), Number: it.Attempt, Members: c.lane.Parties(), R: [32]byte(valid[:])}
-	return wire.Kept{Attempt: attempt, Share: frost.Share{byte(it.Attempt), byte(it.Turn.Round)}}
 }
 
 func (c *clerk) outcome(signature frost.Signature) wire.Outcome {
@@ -202,11 +240,11 @@ func (c *clerk) ask(purpose wire.Purpose, changes ...func(*wire.Question)) wire.
 
 func about(it wire.Item) func(*wire.Question) {
 	return func(q *wire.Question) {
-		q.Subject, q.MessageHash, q.Turn, q.Try = it.Subject, sha256.Sum256(it.Message), it.Turn, it.Try
+		q.Subject, q.MessageHash, q.Turn = it.Subject, sha256.Sum256(it.Message), it.Turn
 	}
 }
 
-func (c *clerk) seize(it wire.Item) wire.Finding { return c.ask(wire.Takeover, about(it)) }
+func (c *clerk) prepare(it wire.Item) wire.Finding { return c.ask(wire.Prepare, about(it)) }
 
 func otherMessage(q *wire.Question) { q.MessageHash[0]++ }
 
@@ -219,7 +257,7 @@ func (c *clerk) expect(what string, got, want wire.Verdict) {
 
 func (c *clerk) expectResult(what string, f wire.Finding, want frost.Signature) {
 	c.Helper()
-	if f.Verdict != wire.Settled || f.Kept != (wire.Kept{}) || f.Result == nil || f.Result.Signature != want {
+	if f.Verdict != wire.Settled || f.Past != nil || f.Result == nil || f.Result.Signature != want {
 		c.Errorf("%s got %+v with %+v", what, f, f.Result)
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/curve"
-	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/party/check"
 	"keelway.example/oncesig/internal/party/check/checktest"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -76,27 +75,6 @@ func TestNoStampIsSurelyClosedWhileASeatMayJoinIt(t *testing.T) {
 	}
 }
 
-func TestOnlyASeatThatKeepsAShareOfASignatureTiesItToItsName(t *testing.T) {
-	another := valid
-	another[0]++
-	for name, c := range map[string]struct {
-		before func(*clerk)
-		handed frost.Signature
-		want   bool
-	}{
-		"a new name":           {func(*clerk) {}, valid, false},
-		"a name with no share": {func(c *clerk) { c.GiveUp(c.admit(c.bid(0, 1)).Batch) }, frost.Signature{}, false},
-		"a share of another":   {func(c *clerk) { c.release(c.bid(0, 1)) }, another, false},
-		"a share of that one":  {func(c *clerk) { c.release(c.bid(0, 1)) }, valid, true},
-	} {
-		clerk := newClerk(t)
-		c.before(clerk)
-		if f := clerk.ask(wire.Ratify, func(q *wire.Question) { q.Instead = &c.handed }); f.Ratification.Signed != c.want {
-			t.Errorf("%s gets %+v", name, f.Ratification)
-		}
-	}
-}
-
 func TestAQuestionAboutAKeyOnDiskWaitsForItAndIsUnsureIfThatFails(t *testing.T) {
 	for looked, want := range map[bool]wire.Verdict{true: wire.Vacant, false: wire.Unsure} {
 		c := newClerk(t)
@@ -111,7 +89,7 @@ func TestAQuestionAboutAKeyOnDiskWaitsForItAndIsUnsureIfThatFails(t *testing.T) 
 
 func TestACancelIsNotRefusedForAKeyThatThePartyHasNotRead(t *testing.T) {
 	c := newClerk(t)
-	c.put(first, c.question(wire.Takeover, func(q *wire.Question) { q.Key = checktest.Cold }))
+	c.put(first, c.question(wire.Prepare, func(q *wire.Question) { q.Key = checktest.Cold }))
 	c.party.Loading[0](true)
 	c.findings()
 	c.expect("a cancel under another key", c.ask(wire.Cancel).Verdict, wire.Unread)

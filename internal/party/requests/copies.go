@@ -194,7 +194,7 @@ func (c *candidates) amend(in *inquiry, f wire.Finding) wire.Finding {
 	case !byID && len(c.matching) > 0:
 		result := &wire.Result{Key: q.Key, Path: q.Path, MessageHash: q.MessageHash, Signature: c.matching[0]}
 		return wire.Finding{Index: f.Index, Verdict: wire.Settled, Result: result, Synced: true, Copied: true}
-	case byID && some && (f.Verdict == wire.Closed || f.Verdict == wire.Vacant && f.Kept.Members == 0):
+	case byID && some && (f.Verdict == wire.Closed || f.Verdict == wire.Vacant && !f.Signed):
 		f.Provisional = f.Provisional || f.Verdict == wire.Vacant // its seat may yet be sent the result itself
 		f.Verdict = wire.Settled
 		f.Copied = true

@@ -118,7 +118,7 @@ func TestAPartyThatIsCopyingDoesNotSayThatItHasNoResult(t *testing.T) {
 	c.closeStamp()
 	for _, copying := range []bool{true, false} {
 		c.Copying = func() bool { return copying }
-		for _, purpose := range []wire.Purpose{wire.Recall, wire.Lookup, wire.Match, wire.Takeover, wire.Cancel} {
+		for _, purpose := range []wire.Purpose{wire.Recall, wire.Lookup, wire.Match, wire.Prepare, wire.Cancel} {
 			if f := c.ask(purpose); f.Verdict != wire.Closed || f.Copying != copying {
 				t.Errorf("copying is %v, and purpose %d got %+v", copying, purpose, f)
 			}

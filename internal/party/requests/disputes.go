@@ -12,10 +12,8 @@ import (
 )
 
 // To verify every result at every party would cost more than signing does. So a
-// seat stores a result unverified, and beside it all that it knew of the name. It
-// verifies only when the result is disputed, or a different one is published. An
-// invalid result is then undone, as though it had never come. Once the seat is gone, the
-// party shows the share that it kept instead, and takes the signature that is rebuilt from it.
+// seat stores a result unverified, and verifies only when the result is disputed, or a different
+// one is published. An invalid result is then undone. Once the seat is gone, a copy stands in for it.
 
 // maxRivals bounds one coordinator's results that wait to be checked.
 const maxRivals = 2 * wire.MaxBatch
@@ -57,7 +55,7 @@ func (b *Book) hearDispute(in *inquiry, i int) bool {
 	q, row, asker := &in.Questions[i], &in.Rows[i], in.asker.Coordinator
 	s := b.seat(q.Stamp)
 	if !q.Disputes || !row.Allowed || q.Purpose == wire.Lookup || b.barred[asker] || b.rivals[asker] >= maxRivals ||
-		sha256.Sum256(q.Message) != q.MessageHash || s != nil && !s.Undoable(row.Name) {
+		sha256.Sum256(q.Message) != q.MessageHash || s == nil || !s.Undoable(row.Name) {
 		return false
 	}
 	b.rivals[asker]++
@@ -69,40 +67,13 @@ func (b *Book) hearDispute(in *inquiry, i int) bool {
 		b.wake()
 	}
 	b.stored(asker, q.Stamp, p, func(stored *results.Record) {
-		switch {
-		case stored == nil:
+		if stored == nil {
 			reviewed()
-		case s == nil:
-			b.salvage(in, i, stored, reviewed)
-		default:
+		} else {
 			b.review(asker, s, p, stored, q.Message, reviewed)
 		}
 	})
 	return true
-}
-
-// salvage is review for a result that no seat is left to undo.
-func (b *Book) salvage(in *inquiry, i int, stored *results.Record, done func()) {
-	q := &in.Questions[i]
-	b.verify(host.Background, q.Key, q.Path, q.Message, stored.Result.Signature, func(valid bool) {
-		if !valid {
-			if in.salvaged == nil {
-				in.salvaged = map[int]wire.Kept{}
-			}
-			in.salvaged[i] = names.KeptBeside(stored)
-		}
-		if valid || q.Instead == nil {
-			done()
-			return
-		}
-		b.verify(host.Background, q.Key, q.Path, q.Message, *q.Instead, func(valid bool) {
-			if valid {
-				result := wire.Result{Key: q.Key, Path: q.Path, MessageHash: q.MessageHash, Signature: *q.Instead, HasMessage: true, Message: q.Message}
-				b.Store.PutLate(q.Stamp, results.Record{Name: stored.Name, Request: stored.Request, Handle: in.Rows[i].Handle, Client: results.TagOf(q.Client), Result: result})
-			}
-			done()
-		})
-	})
 }
 
 func bare(s *names.Stamp, p *names.Published) results.Query {

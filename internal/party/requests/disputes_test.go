@@ -1,8 +1,9 @@
 package requests
 
 import (
+	"bytes"
 	"crypto/sha256"
-	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,52 +18,62 @@ import (
 
 func disputing(q *wire.Question) { q.Disputes, q.Message = true, payment }
 
-// A seat that has undone a result is compared with one that never got it.
-func TestAnInvalidResultIsUndoneWhole(t *testing.T) {
-	dice := rand.New(rand.NewPCG(1, 2))
-	for range 300 {
-		poisoned, clean := newClerk(t), newClerk(t)
-		var last *spent
-		step := func() {
-			from := ident.Peer{Coordinator: 1, Incarnation: ident.Incarnation{byte(dice.IntN(2))}}
-			bid, seize, r := clean.bid(dice.Uint32N(3), dice.Uint32N(3)), dice.IntN(2) == 0, byte(dice.IntN(2))
-			bid.Turn.Serial += dice.Uint64N(2) << 60
-			var findings [2]wire.Finding
-			for i, c := range []*clerk{clean, poisoned} {
-				if last = nil; seize {
-					findings[i] = c.put(from, c.question(wire.Takeover, about(bid)))[0]
-					findings[i].Age = 0 // an undo keeps no times
-					continue
-				}
-				last = c.admitFrom(from, bid)
-				last.shares[0].R = [32]byte{r}
-				findings[i].Verdict = last.release()
-			}
-			if findings[0] != findings[1] {
-				t.Fatalf("the seat says %+v, and without the result it would say %+v", findings[1], findings[0])
-			}
+func TestASeatKnowsWhetherItSignedOnceAnInvalidResultIsUndone(t *testing.T) {
+	for name, test := range map[string]struct {
+		poison func(*clerk)
+		signed bool
+	}{
+		"a new name":           {func(c *clerk) { c.publish(frost.Signature{1}) }, false},
+		"a name with no share": {func(c *clerk) { c.admits(c.bid(0, 1)); c.publish(frost.Signature{1}) }, false},
+		"a whole result":       {func(c *clerk) { c.release(c.bid(0, 1)); c.publish(frost.Signature{1}) }, true},
+		"a sum": {func(c *clerk) {
+			s := c.admit(c.bid(0, 1))
+			s.release()
+			m := s.proposal(0)
+			m.Sums[0][0]++
+			s.carry(m)
+		}, true},
+	} {
+		c := newClerk(t)
+		test.poison(c)
+		if f := c.ask(wire.Prepare, disputing); f.Verdict != wire.Promised || f.Signed != test.signed || f.Voted {
+			t.Errorf("%s: the dispute got %+v", name, f)
 		}
-		for range dice.IntN(4) {
-			step()
-		}
-		if last != nil && last.Verdicts[0] == wire.Released && dice.IntN(2) == 0 {
-			last.sum(0) // which is invalid, with that R
-		} else {
-			poisoned.publish(frost.Signature{1})
-		}
-		poisoned.ask(wire.Recall, disputing)
-		poisoned.publish(frost.Signature{2})
-		for range 6 {
-			step()
+		c.vote(c.narrow(10, 1), frost.Signature{2})
+		c.host.Run()
+		c.vote(c.narrow(11, 1), valid)
+		c.host.Run()
+		c.expectResult(name+", after an invalid and a valid proposal, a recall", c.ask(wire.Recall), valid)
+	}
+}
+
+func TestTheOrderBesideAResultOfAnEarlierReleaseIsRead(t *testing.T) {
+	order := slices.Concat([]byte{6}, []byte("stubs!"), make([]byte, len(ident.Client{})))
+	ballot, share := []byte{0, 1, 0x81, 1}, slices.Concat([]byte{2, 30}, make([]byte, 32))
+	for _, undo := range [][]byte{
+		slices.Concat([]byte{1 | 2 | 32}, ballot, share, order),
+		slices.Concat([]byte{1 | 2 | 4 | 8 | 32}, ballot, share, ballot, make([]byte, 32), order),
+	} {
+		if got := names.OrderBeside(&results.Record{Undo: undo}); got == nil || string(got.Stubs) != "stubs!" {
+			t.Errorf("%x gives %+v", undo, got)
 		}
 	}
+}
+
+func FuzzOrderBeside(f *testing.F) {
+	f.Add(slices.Concat([]byte{1 | 2 | 32, 0, 1, 1, 2, 30}, make([]byte, 32), []byte("\x06stubs!"), make([]byte, len(ident.Client{}))))
+	f.Fuzz(func(t *testing.T, undo []byte) {
+		if order := names.OrderBeside(&results.Record{Undo: undo}); order != nil && (len(order.Stubs) == 0 || !bytes.Contains(undo, order.Stubs)) {
+			t.Errorf("%x gives %+v", undo, order)
+		}
+	})
 }
 
 func TestACancellationOutlastsAnInvalidResult(t *testing.T) {
 	c := newClerk(t)
 	c.publish(frost.Signature{1})
 	c.expect("a cancel", c.ask(wire.Cancel).Verdict, wire.Settled)
-	c.expect("a takeover that undoes the result", c.ask(wire.Takeover, disputing).Verdict, wire.Cancelled)
+	c.expect("a higher ballot that undoes the result", c.ask(wire.Prepare, disputing).Verdict, wire.Cancelled)
 }
 
 func TestAValidResultWithstandsADispute(t *testing.T) {
@@ -76,36 +87,9 @@ func TestAValidResultWithstandsADispute(t *testing.T) {
 		"another request": func(q *wire.Question) { q.Message, q.MessageHash = nil, sha256.Sum256(nil) },
 		"another key":     func(q *wire.Question) { q.Key[0]++ },
 	} {
-		c.ask(wire.Takeover, disputing, change)
+		c.ask(wire.Prepare, disputing, change)
 		c.expectResult("after a dispute with "+what+", a recall", c.ask(wire.Recall), valid)
 	}
-}
-
-func TestAClosedStampShowsAShareAndTakesAResultOnlyForAnInvalidOne(t *testing.T) {
-	closedWith := func(signature frost.Signature) *clerk {
-		c := newClerk(t)
-		c.release(c.bid(0, 1))
-		c.publish(signature)
-		c.host.Advance(2 * time.Minute)
-		c.Expire()
-		return c
-	}
-	instead := func(signature frost.Signature) func(*wire.Question) {
-		return func(q *wire.Question) { q.Instead = &signature }
-	}
-	c := closedWith(valid)
-	c.expectResult("a dispute of a valid result", c.ask(wire.Recall, disputing, instead(frost.Signature{1})), valid)
-
-	c = closedWith(frost.Signature{1})
-	if f := c.ask(wire.Recall, disputing, func(q *wire.Question) { q.Tag = badTag }); f.Kept.Members != 0 {
-		t.Errorf("a stranger got %+v", f)
-	}
-	if f := c.ask(wire.Recall, disputing, instead(frost.Signature{2})); f.Kept.Share != c.keptFor(c.bid(0, 1)).Share || f.Result.Signature != (frost.Signature{1}) {
-		t.Errorf("a dispute with another invalid result got %+v", f)
-	}
-	c.ask(wire.Recall, disputing, instead(valid))
-	c.host.Advance(2 * time.Minute)
-	c.expectResult("once it was replaced, a lookup", c.ask(wire.Lookup), valid)
 }
 
 func TestAValidResultReplacesAnInvalidOneForGood(t *testing.T) {
@@ -115,7 +99,7 @@ func TestAValidResultReplacesAnInvalidOneForGood(t *testing.T) {
 		c.publish(signature)
 	}
 	c.expect("a spend", c.release(c.bid(0, 2)), wire.Settled)
-	c.expectResult("a takeover", c.ask(wire.Takeover, disputing), valid)
+	c.expectResult("a higher ballot", c.ask(wire.Prepare, disputing), valid)
 	c.host.Advance(2 * time.Minute)
 	c.Expire()
 	c.expectResult("once the stamp had closed, a lookup", c.ask(wire.Lookup), valid)
@@ -125,27 +109,23 @@ func TestAResultForAnotherMessageDisplacesNothing(t *testing.T) {
 	c := newClerk(t)
 	c.release(c.bid(0, 1))
 	c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{{Subject: c.subject()}}})
-	if f := c.ask(wire.Takeover); f.Kept.Members == 0 {
-		t.Errorf("a takeover got %+v", f)
+	if f := c.ask(wire.Prepare); f.Verdict != wire.Promised || !f.Signed {
+		t.Errorf("a higher ballot got %+v", f)
 	}
 }
 
 func TestAnInvalidResultOfAnotherMessageLeavesTheSeatBound(t *testing.T) {
-	for _, held := range []bool{false, true} {
-		c := newClerk(t)
-		rival := c.bid(0, 1)
-		rival.Message = []byte("other")
-		if c.admits(rival); held {
-			c.ask(wire.Takeover, func(q *wire.Question) { q.MessageHash = sha256.Sum256(rival.Message) })
-		}
-		c.publish(frost.Signature{1})
-		c.expect("a recall", c.ask(wire.Recall).Verdict, wire.Settled)
-		c.expect("a dispute", c.ask(wire.Takeover, disputing).Verdict, wire.Conflict)
-		c.publish(frost.Signature{2})
-		c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{{Subject: c.subject(), MessageHash: sha256.Sum256(rival.Message)}}})
-		if c.host.Advance(time.Second); c.admits(rival) == held {
-			t.Errorf("held %v: the seat is not as it was", held)
-		}
+	c := newClerk(t)
+	rival := c.bid(0, 1)
+	rival.Message = []byte("other")
+	c.admits(rival)
+	c.publish(frost.Signature{1})
+	c.expect("a recall", c.ask(wire.Recall).Verdict, wire.Settled)
+	c.expect("a dispute", c.ask(wire.Prepare, disputing).Verdict, wire.Conflict)
+	c.publish(frost.Signature{2})
+	c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{{Subject: c.subject(), MessageHash: sha256.Sum256(rival.Message)}}})
+	if c.host.Advance(time.Second); !c.admits(rival) || c.admits(c.bid(10, 1)) {
+		t.Error("the seat is not as it was")
 	}
 }
 
@@ -158,6 +138,6 @@ func TestAResultIsNotUndoneByARequestWithANearDigest(t *testing.T) {
 	near.Digest[len(near.Digest)-1]++
 	near.Request = results.Fingerprint(near.Digest[:]) // as it would be, were it not keyed
 	c.seat(c.stamp).Publish(1, &names.Published{Row: near, Subject: &s, Signature: valid})
-	f := c.ask(wire.Takeover, disputing, func(q *wire.Question) { q.Message, q.MessageHash = other, sha256.Sum256(other) })
-	c.expect("a takeover for a second message", f.Verdict, wire.Conflict)
+	f := c.ask(wire.Prepare, disputing, func(q *wire.Question) { q.Message, q.MessageHash = other, sha256.Sum256(other) })
+	c.expect("a higher ballot for a second message", f.Verdict, wire.Conflict)
 }

@@ -49,16 +49,16 @@ func pressed(q *wire.Question, row *check.Row) bool {
 	return q.Presses && !row.Allowed && row.Verdict.Denies()
 }
 
-// dissent is find for such a question. The seat may be nil. If there is a share or a result, it only refuses.
+// dissent is find for such a question. The seat may be nil. If there is a share, a vote or a result, it only refuses.
 func (b *Book) dissent(s *names.Stamp, row *check.Row) wire.Finding {
 	f := b.seatless()
 	if s != nil {
 		f, _, _ = s.Peek(ident.Incarnation{}, &wire.Question{Purpose: wire.Lookup}, row, b.Host.Now())
 	}
-	if f.Kept.Members != 0 || f.Flying || f.Verdict == wire.Settled || f.Verdict == wire.Unread {
+	if f.Signed || f.Voted || f.Flying || f.Verdict == wire.Settled || f.Verdict == wire.Unread {
 		return wire.Finding{Verdict: row.Verdict}
 	}
-	if f.Verdict == wire.Held { // which would call for a takeover
+	if f.Verdict == wire.Held { // which would call for a higher ballot
 		f = wire.Finding{Verdict: wire.Vacant}
 	}
 	f.Dissent = row.Verdict

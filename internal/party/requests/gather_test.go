@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -22,10 +21,11 @@ func (c *clerk) beat(batches int) (released []*spent) {
 	return released
 }
 
-// pay publishes a batch's sum, and counts the rows that are acknowledged by the end of a wait.
+// pay has a batch's sum chosen, and counts the rows that are acknowledged by the end of a wait.
 func (c *clerk) pay(s *spent, reply wire.Reply, wait time.Duration) int {
-	sums := wire.Sums{Ticket: s.ticket, Signed: wire.Bits{1}, Sums: []frost.Share{frost.Share(valid[32:])}}
-	c.Publish(first, &wire.Publish{Reply: reply, Sums: []wire.Sums{sums}})
+	m := s.proposal(0)
+	m.Reply = reply
+	s.carry(m)
 	c.host.Advance(wait)
 	return len(c.acknowledged())
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/party/names"
@@ -13,16 +12,16 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// Package names says what members tell each other about orphans. This file says when.
+// Package names says what an orphan is. This file says when its signer asks for its result.
 const (
-	// askEvery is the pause between two rounds of questions about one orphan.
+	// askEvery is the pause between two questions about one orphan.
 	askEvery = 2 * time.Second
 	// hurry takes the place of that and of sumsLife when the stamp or the party is about to
 	// close. It is longer than a sound request takes to be published.
 	hurry = 300 * time.Millisecond
 	// Each tick looks at this many orphans.
 	orphansPerTick = 2048
-	// It asks about this many at most: some 5,000, 500 and 40 a second. Each costs every member a
+	// It asks about this many at most: some 5,000, 500 and 40 a second. Each may cost a
 	// verification, and orphans come just when the parties that are left have no time to spare.
 	hurriedPace, usualPace, strainedPace = wire.MaxOrphans, 24, 2
 	// maxVerifying bounds the signatures that wait for a core. None is asked for meanwhile.
@@ -42,12 +41,14 @@ type parcel struct {
 	list []wire.Orphan
 }
 
-// Hurry has every share rebuilt as soon as its result is overdue, since the party is about to stop.
-func (b *Book) Hurry() { b.orphans.hurried = true }
-
-// Orphan is [names.Stamp.Orphan] for every stamp.
-func (b *Book) Orphan(by time.Duration, test func(others []ident.Peer) bool) bool {
-	return slices.ContainsFunc(b.order, func(s *stamp) bool { return s.Orphan(by, test) })
+// Hurry has every result asked for as soon as it is overdue, since the party is about to stop.
+func (b *Book) Hurry() {
+	if !b.orphans.hurried {
+		for _, s := range b.order {
+			b.orphans.list = append(b.orphans.list, s.Relist()...)
+		}
+	}
+	b.orphans.hurried = true
 }
 
 func (b *Book) hurried(id ident.PanelID) bool {
@@ -99,54 +100,68 @@ func (b *Book) askAboutOrphans() {
 			continue
 		}
 		o.list = append(o.list, e)
-		if waited := now - e.AskedAt(); waited < hurry || (waited < askEvery || asked >= pace) && !b.hurried(e.Stamp.ID()) {
+		hurried := b.hurried(e.Stamp.ID())
+		if waited := now - e.QuietSince(); waited < hurry || (waited < askEvery || asked >= pace) && !hurried {
 			continue
 		}
-		// With a member away nothing can be rebuilt, but another may have the result, or lack a share.
-		others, look := e.Others(), e.Look(now)
-		b.tell(look, slices.DeleteFunc(others, func(p ident.Peer) bool { return !b.Alive(p) })...)
-		asked++
+		// A party that is cut off would use its turns up on nobody.
+		if others := b.others(e.Stamp); len(others) < b.Cluster.Threshold-1 && !hurried || e.Spend() {
+			b.tell(e.Look(now), others...)
+			asked++
+		}
 	}
 	b.post()
 }
 
-// seek asks at once about a share whose result a lookup has waited for, since its caller may
-// have gone. It returns when a lookup had that done, or zero.
-func (b *Book) seek(e *names.Entry) time.Duration {
-	others := e.Others()
-	if b.Strained() || b.orphans.verifying >= maxVerifying || slices.ContainsFunc(others, func(p ident.Peer) bool { return !b.Alive(p) }) {
+// others is the other seats of a stamp that are alive.
+func (b *Book) others(s *names.Stamp) (peers []ident.Peer) {
+	for i := range s.Panel.Seats {
+		if peer := s.Panel.Peer(i); peer.Party != b.Self && b.Alive(peer) {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+// seek asks for the result of a share that a lookup has waited for in vain, unless that has just been done.
+// It returns until when the lookup may wait for the answers.
+func (b *Book) seek(e *names.Entry, wait time.Duration) time.Duration {
+	now := b.Host.Now()
+	at, signed := e.LookedAt()
+	switch {
+	case at != 0 && now-at <= askEvery:
+		return at + wait
+	case !signed || b.Strained() || b.orphans.verifying >= maxVerifying:
 		return 0
 	}
-	begin, since := e.Seek(b.Host.Now())
-	if begin {
-		b.tell(e.Look(since), others...)
-		b.post()
-	}
-	return since
+	b.tell(e.Look(now), b.others(e.Stamp)...)
+	return now + wait
 }
 
 // Orphans takes another party's words.
 func (b *Book) Orphans(from ident.Peer, m *wire.Orphans) {
 	var asked []*wire.Orphan
 	var queries []results.Query
+	answer := func(o *wire.Orphan, stored *results.Record) {
+		if stored != nil {
+			b.tell(wire.Orphan{Stamp: o.Stamp, Name: o.Name, Word: wire.Signed, Signature: stored.Result.Signature}, from)
+		}
+	}
 	for i := range m.List {
 		o := &m.List[i]
-		s, name := b.seat(o.Stamp), b.Checker.Name(o.Name)
-		var answer *wire.Orphan
-		stored := s == nil
-		if o.Word > wire.Fence {
-			b.hear(from, s, name, o)
-			continue
-		} else if s != nil {
-			answer, stored = s.Asked(from, name, o)
-		}
-		query := results.Query{Stamp: o.Stamp, Name: name, Bare: true}
-		if answer != nil {
-			b.tell(*answer, from)
-		} else if recent := b.Store.Recent(query); stored && recent != nil {
-			b.tell(signed(*o, recent), from)
-		} else if stored {
-			asked, queries = append(asked, o), append(queries, query)
+		s, query := b.seat(o.Stamp), results.Query{Stamp: o.Stamp, Name: b.Checker.Name(o.Name), Bare: true}
+		switch {
+		case o.Word == wire.Look:
+			if recent := b.Store.Recent(query); recent != nil {
+				answer(o, recent)
+			} else if s == nil || s.Settled(query.Name) {
+				asked, queries = append(asked, o), append(queries, query)
+			}
+		case s == nil:
+		case o.Word == wire.Stopped:
+			b.hearsay.add(from.Party, stampedName{o.Stamp, query.Name})
+		default:
+			b.weigh(s.Offered(from, query.Name, o.Signature), o.Signature)
 		}
 	}
 	if b.post(); len(queries) == 0 {
@@ -154,52 +169,25 @@ func (b *Book) Orphans(from ident.Peer, m *wire.Orphans) {
 	}
 	b.read(from, queries, func(found []*results.Record) {
 		for j, o := range asked {
-			if !queries[j].Unread {
-				b.tell(signed(*o, found[j]), from)
-			}
+			answer(o, found[j])
 		}
 		b.post()
 	})
 }
 
-// signed answers a question from a name's result, if it has one. Only one who knows R is told the rest.
-func signed(o wire.Orphan, stored *results.Record) wire.Orphan {
-	if o.Word, o.Value = wire.Lacks, (frost.Share{}); stored != nil && curve.Encoded(stored.Result.Signature[:]) == o.R {
-		o.Word, o.Value = wire.Signed, frost.Share(stored.Result.Signature[len(o.R):])
-	}
-	return o
-}
-
-func (b *Book) hear(from ident.Peer, s *names.Stamp, name results.Name, o *wire.Orphan) {
-	if s == nil {
-		return
-	}
-	if o.Word == wire.Stopped {
-		b.hearsay.add(from.Party, stampedName{o.Stamp, name})
-		return
-	}
-	e, signature := s.Heard(from, name, o)
+// weigh stores another seat's result, if it is valid. The entry may be nil.
+func (b *Book) weigh(e *names.Entry, signature frost.Signature) {
 	if e == nil {
 		return
 	}
-	if signature == nil {
-		b.tell(e.Say(wire.Fence, frost.Share{}), e.Others()...)
-		return
-	}
-	class, others, news := host.Background, e.Others(), e.Say(wire.Signed, frost.Share(signature[len(o.R):]))
-	if b.hurried(o.Stamp) {
+	class := host.Background
+	if b.hurried(e.Stamp.ID()) {
 		class = host.Sign
 	}
 	b.orphans.verifying++
-	b.verify(class, e.Request.Key, e.Request.Path, e.Request.Message, *signature, func(valid bool) {
-		if e.Weighed(); valid {
-			e.Verified(*signature)
-		}
-		if valid && o.Word == wire.Fenced { // so that they need not ask a party that may have stopped by then
-			b.tell(news, others...)
-		}
-		if b.orphans.verifying--; b.orphans.verifying == 0 {
-			b.post()
+	b.verify(class, e.Request.Key, e.Request.Path, e.Request.Message, signature, func(valid bool) {
+		if b.orphans.verifying--; valid {
+			e.Verified(signature)
 		}
 	})
 }

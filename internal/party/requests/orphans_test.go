@@ -1,6 +1,7 @@
 package requests
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -20,6 +21,8 @@ type family struct {
 	// lost says which words do not arrive.
 	lost  func(from ident.Party, o *wire.Orphan) bool
 	words map[wire.Word]int
+	// forge has parties 6 and 7 answer first, and falsely.
+	forge bool
 }
 
 func newFamily(t *testing.T) *family {
@@ -30,21 +33,21 @@ func newFamily(t *testing.T) *family {
 	return f
 }
 
-// sign has some members release shares, which add up to the valid signature if all four do.
+// sign has some members release shares. It returns the first's batch.
 func (f *family) sign(items []wire.Item, members ...int) (first *spent) {
-	for _, m := range members {
-		s := f.parties[m-1].admit(items...)
-		for i := range s.shares {
-			if s.shares[i].Share = (frost.Share{}); m == 1 {
-				s.shares[i].Share, first = frost.Share(valid[32:]), s
-			}
-		}
-		s.release()
+	for _, m := range slices.Backward(members) {
+		first = f.parties[m-1].admit(items...)
+		first.release()
 	}
 	return first
 }
 
-func (f *family) call() []wire.Item { return []wire.Item{f.parties[0].try(7, 1)} }
+func (f *family) give(party int, signature frost.Signature) {
+	c := f.parties[party-1]
+	c.Publish(first, &wire.Publish{Outcomes: []wire.Outcome{c.outcome(signature)}})
+}
+
+func (f *family) call() []wire.Item { return []wire.Item{f.parties[0].bid(0, 1)} }
 
 func (f *family) run(d time.Duration) {
 	for range d / tick {
@@ -56,15 +59,17 @@ func (f *family) run(d time.Duration) {
 			outbox := c.host.Outbox
 			c.host.Outbox = nil
 			for _, sent := range outbox {
-				if sent.Message.Type() == wire.TypeSynced { // which has no part of a signature
+				m, ok := sent.Message.(*wire.Orphans)
+				if !ok {
+					c.host.Outbox = append(c.host.Outbox, sent)
 					continue
 				}
-				m, ok := sent.Message.(*wire.Orphans)
-				if !ok || !sent.To.IsParty() {
-					f.Fatalf("%v was sent %+v", sent.To, sent.Message)
-				}
 				for _, o := range m.List {
-					if f.words[o.Word]++; !f.lost(c.Self, &o) {
+					f.words[o.Word]++
+					if sent.To.Party > 5 && f.forge {
+						o.Word, o.Signature = wire.Signed, frost.Signature{byte(sent.To.Party)}
+						c.Orphans(sent.To, &wire.Orphans{List: []wire.Orphan{o}})
+					} else if sent.To.Party <= 5 && !f.lost(c.Self, &o) {
 						f.parties[sent.To.Party-1].Orphans(ident.Peer{Party: c.Self}, &wire.Orphans{List: []wire.Orphan{o}})
 					}
 				}
@@ -83,15 +88,23 @@ func (f *family) expectStored(when string) {
 	}
 }
 
-func TestMembersRebuildASignatureThatWasNeverPublished(t *testing.T) {
+func TestASignerFetchesAResultThatNoCoordinatorSentIt(t *testing.T) {
 	for name, meanwhile := range map[string]func(*family, *spent){
-		"with nothing else":         func(*family, *spent) {},
-		"after a cancel":            func(f *family, _ *spent) { f.parties[1].ask(wire.Cancel) },
-		"after a takeover":          func(f *family, _ *spent) { f.parties[2].ask(wire.Takeover) },
-		"if one has the result":     func(_ *family, s *spent) { s.sum(0) },
-		"if that one's seat closed": func(f *family, s *spent) { s.sum(0); s.c.Seats.Drop(s.c.stamps[s.c.stamp].seat) },
-		"if words are lost at first": func(f *family, _ *spent) {
-			f.lost = func(_ ident.Party, o *wire.Orphan) bool { return f.words[o.Word] <= 12 }
+		"from a signer":           func(_ *family, s *spent) { s.sum(0) },
+		"from another seat":       func(f *family, _ *spent) { f.give(5, valid) },
+		"after a cancel":          func(f *family, s *spent) { f.parties[1].ask(wire.Cancel); s.sum(0) },
+		"after a higher ballot":   func(f *family, s *spent) { f.parties[2].ask(wire.Prepare); s.sum(0) },
+		"from a seat that closed": func(_ *family, s *spent) { s.sum(0); s.c.Seats.Drop(s.c.stamps[s.c.stamp].seat) },
+		"beside an invalid one":   func(f *family, _ *spent) { f.give(5, valid); f.forge = true },
+		"if words are lost at first": func(f *family, s *spent) {
+			s.sum(0)
+			f.lost = func(ident.Party, *wire.Orphan) bool { return f.parties[0].host.Now() < sumsLife+2*askEvery }
+		},
+		"after it was cut off": func(f *family, s *spent) {
+			s.sum(0)
+			for _, c := range f.parties {
+				c.Alive = func(ident.Peer) bool { return c.host.Now() > sumsLife+4*askEvery }
+			}
 		},
 	} {
 		f := newFamily(t)
@@ -108,7 +121,7 @@ func TestMembersRebuildASignatureThatWasNeverPublished(t *testing.T) {
 	}
 }
 
-func TestARebuiltSignatureCountsAsItsClients(t *testing.T) {
+func TestAFetchedSignatureCountsAsItsClients(t *testing.T) {
 	f := newFamily(t)
 	items, c := f.call(), f.parties[0]
 	items[0].Client = ident.Client{7}
@@ -120,94 +133,55 @@ func TestARebuiltSignatureCountsAsItsClients(t *testing.T) {
 	}
 }
 
-func TestLookingAtAnIncompleteAttemptBlocksNoLaterTry(t *testing.T) {
-	for name, fourth := range map[string]func(*family){
-		"lacks a share": func(*family) {},
-		"is silent":     func(f *family) { f.lost = func(from ident.Party, _ *wire.Orphan) bool { return from == 4 } },
-		"keeps a share of another attempt": func(f *family) {
-			s := f.parties[3].admit(f.call()...)
-			s.shares[0].R[0]++
-			s.release()
+func TestSignersStoreNothingThatWasNotChosenAndSoonGiveUp(t *testing.T) {
+	f := newFamily(t)
+	f.sign(f.call(), 1, 2, 3, 4)
+	for _, c := range f.parties[:3] {
+		c.vote(f.call()[0], valid)
+	}
+	f.run(sumsLife + 4*askEvery)
+	for _, c := range f.parties {
+		if found := c.ask(wire.Recall); found.Result != nil || !c.Tidy() || c.release(c.bid(0, 1)) != wire.Released {
+			t.Errorf("party %d has %+v, is still asking, or blocks a hedge", c.Self, found)
+		}
+	}
+	if f.words[wire.Look] != 4*3*6 || f.words[wire.Signed] != 0 {
+		t.Errorf("they said %v", f.words)
+	}
+}
+
+func TestASignerThatHasGivenUpAsksAgainWhenItMatters(t *testing.T) {
+	for name, when := range map[string]func(*clerk){
+		"its stamp closes": func(c *clerk) { c.Life = 0 },
+		"it is to stop":    func(c *clerk) { c.Hurry() },
+		"it is looked up": func(c *clerk) {
+			c.Answer(first, &wire.Inquiry{Questions: []wire.Question{c.question(wire.Lookup, waiting)}})
 		},
 	} {
 		f := newFamily(t)
-		f.sign(f.call(), 1, 2, 3)
-		fourth(f)
-		f.run(sumsLife + 2*askEvery)
-		if c := f.parties[0]; f.words[wire.Look] == 0 || c.Tidy() != (name != "is silent") || c.release(c.try(7, 2)) != wire.Released {
-			t.Errorf("if the fourth member %s, the members say %v, and a later try is blocked or the share still awaited", name, f.words)
-		}
+		f.sign(f.call(), 1, 2, 3, 4)
+		f.run(sumsLife + 5*askEvery)
+		f.give(5, valid)
+		c := f.parties[0]
+		when(c)
+		f.run(time.Second)
+		c.findings()
+		c.expectResult("once "+name+", a recall", c.ask(wire.Recall), valid)
 	}
-}
-
-// Otherwise the caller could be given a second signature, by a later try that had begun meanwhile.
-func TestAShareIsHandedOverOnlyBehindAFence(t *testing.T) {
-	f := newFamily(t)
-	f.sign(f.call(), 1, 2, 3, 4)
-	f.lost = func(from ident.Party, o *wire.Orphan) bool {
-		return o.Word == wire.Fenced || o.Word == wire.Look && from != 1
-	}
-	f.run(sumsLife + askEvery)
-	for _, c := range f.parties[:4] {
-		hedge := f.call()[0]
-		hedge.Turn.Serial, hedge.Attempt = 101, 2
-		c.expect("a hedge", c.release(hedge), wire.Held)
-		c.expect("a later try", c.release(c.try(7, 2)), wire.Held)
-		if found := c.ask(wire.Takeover); found.Verdict != wire.Seized || found.Kept.Members == 0 {
-			t.Errorf("a takeover got %+v", found)
-		}
-	}
-}
-
-func TestAnAttemptThatIsOvertakenAfterTheLookIsNotStored(t *testing.T) {
-	f := newFamily(t)
-	f.sign(f.call(), 1, 2, 3, 4)
-	fourth := f.parties[3]
-	f.lost = func(from ident.Party, o *wire.Orphan) bool {
-		if from == 4 && o.Word == wire.Keeps {
-			s := fourth.admit(fourth.try(7, 2))
-			s.shares[0].R[0]++
-			s.release()
-		}
-		return from != 1 && o.Word == wire.Look
-	}
-	f.run(sumsLife + 2*askEvery)
-	if found := f.parties[0].ask(wire.Recall); f.words[wire.Fence] == 0 || found.Result != nil {
-		t.Errorf("after %v, a recall got %+v", f.words, found)
-	}
-}
-
-func TestOnlyAMemberIsGivenAShareAndNoWordIsTakenUnverified(t *testing.T) {
-	f := newFamily(t)
-	f.sign(f.call(), 1, 2, 3, 4)
-	c := f.parties[0]
-	word := wire.Orphan{Stamp: c.stamp, Name: "job", R: [32]byte(valid[:]), Word: wire.Fence}
-	for _, from := range []ident.Peer{{Party: 5}, {Party: 2, Incarnation: ident.Incarnation{1}}} {
-		c.Orphans(from, &wire.Orphans{List: []wire.Orphan{word}})
-	}
-	for _, sent := range c.host.Outbox {
-		if m, _ := sent.Message.(*wire.Orphans); m.List[0].Word != wire.Lacks {
-			t.Errorf("%v was told %+v", sent.To, m.List[0])
-		}
-	}
-	word.Word = wire.Signed
-	c.Orphans(ident.Peer{Party: 2}, &wire.Orphans{List: []wire.Orphan{word}})
-	c.host.Run()
-	c.expect("after an invalid sum, a later try", c.release(c.try(7, 2)), wire.Released)
 }
 
 func TestAStampIsTidiedBeforeItCloses(t *testing.T) {
 	f := newFamily(t)
 	f.run(time.Minute - tick)
-	f.sign(f.call(), 1, 2, 3, 4)
+	f.sign(f.call(), 1, 2, 3, 4).sum(0)
 	f.run(2 * time.Second)
-	if len(f.parties[0].stamps) != 0 {
+	if len(f.parties[3].stamps) != 0 {
 		t.Error("the seat was not dropped")
 	}
 	f.expectStored("once the stamp has closed")
 }
 
-func TestOrphansAreRebuiltAtABoundedPace(t *testing.T) {
+func TestOrphansAreAskedAboutAtABoundedPace(t *testing.T) {
 	for pace, set := range map[int]func(*clerk){
 		usualPace:    func(*clerk) {},
 		strainedPace: func(c *clerk) { c.Strained = func() bool { return true } },
@@ -220,21 +194,30 @@ func TestOrphansAreRebuiltAtABoundedPace(t *testing.T) {
 		for f.sign(c.batch(4*wire.MaxOrphans), 1); len(f.words) == 0; {
 			f.run(tick)
 		}
-		if f.run(tick); f.words[wire.Look] != 2*3*pace {
-			t.Errorf("in two ticks at a pace of %d, one member asked three others %d questions", pace, f.words[wire.Look])
+		if f.run(tick); f.words[wire.Look] != 2*6*pace {
+			t.Errorf("in two ticks at a pace of %d, one member asked six others %d questions", pace, f.words[wire.Look])
 		}
 	}
 }
 
-func TestAMemberVerifiesAnOrphanOnce(t *testing.T) {
-	f := newFamily(t)
-	f.sign(f.call(), 1, 2, 3, 4)
-	c := f.parties[0]
-	word := wire.Orphan{Stamp: c.stamp, Name: "job", R: [32]byte(valid[:]), Word: wire.Signed, Value: frost.Share(valid[32:])}
-	for from := range ident.Party(3) {
-		c.Orphans(ident.Peer{Party: from + 2}, &wire.Orphans{List: []wire.Orphan{word}})
+func TestASignerVerifiesOnlyWhatItAskedForAndThatOnce(t *testing.T) {
+	c := newClerk(t)
+	c.release(c.bid(0, 1))
+	offer := func(from ident.Peer, signature frost.Signature) {
+		c.Orphans(from, &wire.Orphans{List: []wire.Orphan{{Stamp: c.stamp, Name: "job", Word: wire.Signed, Signature: signature}}})
 	}
-	if c.orphans.verifying != 1 {
+	offer(ident.Peer{Party: 2}, valid)
+	c.host.Advance(sumsLife + tick)
+	c.Tick()
+	offer(ident.Peer{Party: 2, Incarnation: ident.Incarnation{1}}, valid)
+	if c.orphans.verifying != 0 {
+		t.Error("it verifies what it did not ask for")
+	}
+	offer(ident.Peer{Party: 2}, frost.Signature{1})
+	offer(ident.Peer{Party: 2}, frost.Signature{2})
+	offer(ident.Peer{Party: 3}, valid)
+	offer(ident.Peer{Party: 4}, valid)
+	if c.orphans.verifying != 2 {
 		t.Errorf("%d verifications are under way", c.orphans.verifying)
 	}
 	c.host.Run()

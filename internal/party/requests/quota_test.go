@@ -25,7 +25,7 @@ func TestMemoryPressureDropsTheOldestStampWhole(t *testing.T) {
 	young := c.large(600 << 10)
 	c.release(young)
 	c.Expire()
-	old.Name, young.Turn.Round = "new", 1
+	old.Name, young.Turn.Round = "new", wire.PoliteRound
 	c.expect("the old stamp", c.release(old), wire.Closed)
 	c.expect("the new stamp", c.release(young), wire.Held)
 }
@@ -42,16 +42,16 @@ func TestUnsettledNamesCloseTheirOwnStampFirst(t *testing.T) {
 	}
 }
 
-// fill has a coordinator take over n new names under a stamp, and returns how many it got.
-func (c *clerk) fill(sender uint16, stamp ident.PanelID, n int) (seized int) {
+// fill has a coordinator prepare n new names under a stamp, and returns how many it got.
+func (c *clerk) fill(sender uint16, stamp ident.PanelID, n int) (promised int) {
 	for range n {
 		c.names++
-		q := wire.Question{Subject: wire.Subject{Stamp: stamp, Name: fmt.Sprint(c.names)}, Purpose: wire.Takeover}
-		if c.put(ident.Peer{Coordinator: sender}, q)[0].Verdict == wire.Seized {
-			seized++
+		q := wire.Question{Subject: wire.Subject{Stamp: stamp, Name: fmt.Sprint(c.names)}, Purpose: wire.Prepare}
+		if c.put(ident.Peer{Coordinator: sender}, q)[0].Verdict == wire.Promised {
+			promised++
 		}
 	}
-	return seized
+	return promised
 }
 
 func (c *clerk) outcomes(stamp ident.PanelID, n int) []wire.Outcome {
@@ -146,7 +146,7 @@ func TestOnlyAFloodIsRefusedWhenSmallClientsAllButFillTheDisk(t *testing.T) {
 		c.host.Advance(time.Second)
 	}
 	admits := func(client ident.Client, name string) bool {
-		it := c.try(1, uint32(c.tickets)+1)
+		it := c.bid(0, 1)
 		it.Client, it.Name = client, name
 		return c.admit(it).release() == wire.Released
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -46,13 +45,7 @@ func TestAPartyAcknowledgesOnlyTheRowsThatItHasSynced(t *testing.T) {
 	c.host.Run()
 	c.acknowledged()
 	c.release(c.named("bound"))
-	s := c.admit(c.named("not signed"), c.named("signed"))
-	s.release()
 	c.Publish(first, &wire.Publish{
-		Sums: []wire.Sums{
-			{Ticket: s.ticket + 1, Signed: wire.Bits{1}, Sums: []frost.Share{{}}},
-			{Ticket: s.ticket, Signed: wire.Bits{2}, Sums: []frost.Share{frost.Share(valid[32:])}},
-		},
 		Outcomes: []wire.Outcome{
 			c.outcomeOf("denied", func(o *wire.Outcome) { o.Tag = badTag }),
 			c.outcomeOf("new", nil),
@@ -65,8 +58,8 @@ func TestAPartyAcknowledgesOnlyTheRowsThatItHasSynced(t *testing.T) {
 	if early := c.acknowledged(); early != nil {
 		t.Errorf("rows %v were acknowledged before the disk had them", early)
 	}
-	if c.host.Run(); !slices.Equal(c.acknowledged(), []int{1, 3, 6}) {
-		t.Error("it did not acknowledge just the sum that it could complete, the new result and the copy")
+	if c.host.Run(); !slices.Equal(c.acknowledged(), []int{1, 4}) {
+		t.Error("it did not acknowledge just the new result and the copy")
 	}
 }
 

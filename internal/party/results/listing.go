@@ -204,7 +204,7 @@ func (s *Store) Describe(peer ident.Party, stamp ident.PanelID) wire.ListedStamp
 func (s *Store) Receiving(stamp ident.PanelID) bool {
 	t := s.tables[stamp]
 	h := s.holdings[stamp]
-	return t != nil && !t.late && (h == nil || !h.lost)
+	return t != nil && (h == nil || !h.lost)
 }
 
 // withHandles is a new list of the stamp's sections whose rows peers can use.

@@ -170,19 +170,3 @@ func TestRowsThatAShelvedPartHasLostAreMissed(t *testing.T) {
 		t.Errorf("it lists %d rows, and has counted %d losses", rows, r.store.Losses())
 	}
 }
-
-func TestALateResultTakesThePlaceOfAShelvedOne(t *testing.T) {
-	r := newRig(t, 1<<40)
-	r.shelve(0, 1, 1)
-	late := record(9, 0)
-	r.store.PutLate(stamp(0), late)
-	for range 3 {
-		var got *results.Record
-		r.store.Get([]results.Query{{Stamp: stamp(0), Name: late.Name}}, func(found []*results.Record) { got = found[0] })
-		r.expect("beside a late one", 0, 1, 3, 2)
-		if got == nil || got.Result.Signature != late.Result.Signature {
-			t.Fatalf("it gives %+v", got)
-		}
-		r.host.Advance(20 * time.Second)
-	}
-}

@@ -147,8 +147,7 @@ type Store struct {
 	// The stamps of these parts, from earlier runs, are not known until they are counted.
 	opaque []*part
 
-	lateTables int // that are open
-	keys       keys
+	keys keys
 
 	ring    recent.Ring
 	readers int    // jobs under way

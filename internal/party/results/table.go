@@ -22,7 +22,6 @@ type Table struct {
 	closed   bool
 	nameless bool // it has closed, and freed its memory
 	heavy    bool
-	late     bool // no seat has it
 
 	// A table of copies has no names. It has their source, and the store's age when the newest was made.
 	source ident.Party
@@ -222,30 +221,6 @@ func (t *Table) retire() {
 		delete(t.store.tables, t.stamp)
 		t.store.announce(t.stamp)
 	}
-}
-
-// maxLateTables bounds the tables that are open for late results.
-const maxLateTables = 256
-
-// PutLate stores a result of a stamp that has closed, which then takes the place of any earlier one.
-// It does nothing if one has just been stored, or there is no room.
-func (s *Store) PutLate(stamp ident.PanelID, r Record) {
-	t := s.tables[stamp]
-	switch {
-	case s.Recent(Query{Stamp: stamp, Name: r.Name, Bare: true}) != nil:
-		return
-	case t == nil && s.lateTables == maxLateTables, t != nil && t.closed:
-		return
-	case t == nil:
-		t = s.Begin(stamp)
-		t.late = true
-		s.lateTables++
-		s.host.After(partLife, func() {
-			s.lateTables--
-			t.Close()
-		})
-	}
-	t.Put([]Record{r})
 }
 
 // signed reports whether this party had a hand in any of the batch's records.

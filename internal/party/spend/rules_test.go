@@ -95,7 +95,8 @@ func newMemberWithBlocks(t testing.TB, blockSize int) *member {
 	var checker *check.Checker
 	m.party, checker = checktest.New()
 	crowded := func() bool { return true }
-	book := requests.NewBook(requests.Config{Host: h, Self: 1, Cluster: ident.Cluster{Threshold: 4, Parties: 7}, Seats: seats, Store: results.Open(h, wal.Open(h, m.disk, box), box, results.Keys{}, 1<<30, time.Hour), Checker: checker, Crowded: crowded})
+	book := requests.NewBook(requests.Config{Host: h, Self: 1, Cluster: ident.Cluster{Threshold: 4, Parties: 7}, Seats: seats, Store: results.Open(h, wal.Open(h, m.disk, box), box, results.Keys{}, 1<<30, time.Hour), Checker: checker, Crowded: crowded,
+		SilentFrom: func(ident.Incarnation) time.Duration { return time.Hour }})
 	m.Spends = New(Config{
 		Host: h, Incarnation: in, Binding: frost.FROST3, Book: book, Checker: checker, Senders: func() int { return 1 }, Crowded: crowded,
 		Lanes:   lane.New(lane.Config{Host: h, Incarnation: in, Threshold: 4, Binding: frost.FROST3, BlockSize: blockSize}),
@@ -157,7 +158,7 @@ func (m *member) batch(ticket wire.Ticket) *wire.Spend {
 	}
 	for i := range 2 {
 		subject := wire.Subject{Stamp: m.stamp, Name: fmt.Sprint("job ", ticket, i), Key: ident.Key{9}}
-		s.Items = append(s.Items, wire.Item{Subject: subject, Turn: wire.Turn{Serial: 1}, Attempt: 1, Message: []byte("pay")})
+		s.Items = append(s.Items, wire.Item{Subject: subject, Turn: wire.Turn{Serial: 1}, Message: []byte("pay")})
 	}
 	return s
 }
@@ -291,9 +292,7 @@ func TestAClaimCoversEveryInputOfEveryShare(t *testing.T) {
 		"order":               func(_ *member, s *wire.Spend) { slices.Reverse(s.Items) },
 		"round":               func(_ *member, s *wire.Spend) { s.Items[1].Turn.Round++ },
 		"ballot":              func(_ *member, s *wire.Spend) { s.Items[1].Turn.Serial++ },
-		"attempt":             func(_ *member, s *wire.Spend) { s.Items[1].Attempt++ },
-		"try":                 func(_ *member, s *wire.Spend) { s.Items[1].Try.Number++ },
-		"call":                func(_ *member, s *wire.Spend) { s.Items[1].Try = ident.Try{Call: 1, Number: 1} },
+		"declaration":         func(_ *member, s *wire.Spend) { s.Items[1].Turn.Seats = 0b11110 },
 	} {
 		m := newMember(t)
 		s := m.batch(1)
@@ -376,26 +375,31 @@ func TestAShareNeedsEveryMembersAdmission(t *testing.T) {
 	}
 }
 
-func (m *member) seize(it *wire.Item) wire.Finding {
-	q := wire.Question{Subject: it.Subject, Purpose: wire.Takeover, MessageHash: sha256.Sum256(it.Message), Turn: wire.Turn{Round: 1}}
+func (m *member) ask(purpose wire.Purpose, it *wire.Item, turn wire.Turn) wire.Finding {
+	q := wire.Question{Subject: it.Subject, Purpose: purpose, MessageHash: sha256.Sum256(it.Message), Turn: turn}
 	m.Book.Answer(m.coordinator, &wire.Inquiry{Questions: []wire.Question{q}})
 	findings := sent[*wire.Findings](m)
 	return findings[len(findings)-1].Findings[0]
 }
 
-func TestATakeoverOvertakesASpend(t *testing.T) {
+func TestAShareThatWasOutbidComesWithNoPromise(t *testing.T) {
 	m := newMember(t)
 	s := m.batch(1)
 	receipt := m.spend(s)
-	m.seize(&s.Items[1])
+	m.ask(wire.Prepare, &s.Items[1], wire.Turn{Round: 2})
 	m.vouch(receipt, 2, 3, 4)
-	m.wantShares(1, "with one name seized meanwhile")
-	if m.seize(&s.Items[0]).Kept.Share != sent[*wire.Shares](m)[0].Shares[0] {
-		t.Error("the share that was released is not kept")
+	m.wantShares(2, "with one name outbid meanwhile")
+	if pasts := sent[*wire.Shares](m)[0].Pasts; len(pasts) != 1 || pasts[0].Item != 1 || !pasts[0].Outbid {
+		t.Errorf("the shares came with %+v", pasts)
+	}
+	for i := range s.Items {
+		if !m.ask(wire.Cancel, &s.Items[i], wire.Turn{}).Signed {
+			t.Errorf("the share of item %d is forgotten", i)
+		}
 	}
 }
 
-func TestATakeoverOvertakesSharesThatAreBeingComputed(t *testing.T) {
+func TestACancelOvertakesSharesThatAreBeingComputed(t *testing.T) {
 	m := newMember(t)
 	s := m.batch(1)
 	receipt := m.spend(s)
@@ -403,12 +407,12 @@ func TestATakeoverOvertakesSharesThatAreBeingComputed(t *testing.T) {
 	last, verified := m.receiptFrom(4, seedOf(4), receipt)
 	m.Receipt(last, receipt, verified)
 	m.wantShares(0, "before the job has run")
-	if kept := m.seize(&s.Items[1]).Kept; kept.Members != 0 {
-		t.Errorf("the takeover found %+v", kept)
+	if f := m.ask(wire.Cancel, &s.Items[1], wire.Turn{}); f.Signed {
+		t.Errorf("the cancel found %+v", f)
 	}
 	m.h.Run()
-	m.wantShares(1, "with one name seized meanwhile")
-	if reply := sent[*wire.Shares](m)[0]; !slices.Equal(reply.Verdicts, []wire.Verdict{wire.Released, wire.Held}) || len(reply.Keys) != 1 {
+	m.wantShares(1, "with one name cancelled meanwhile")
+	if reply := sent[*wire.Shares](m)[0]; !slices.Equal(reply.Verdicts, []wire.Verdict{wire.Released, wire.Cancelled}) || len(reply.Keys) != 1 {
 		t.Errorf("the answer is %+v", reply)
 	}
 }
@@ -418,6 +422,9 @@ func TestASpendThatFailsLeavesItsNamesFreeAndUnsigned(t *testing.T) {
 	s := m.batch(1)
 	m.spend(s)
 	m.Forget(m.coordinator)
+	if f := m.ask(wire.Match, &s.Items[0], wire.Turn{}); f.Flying || f.Signed {
+		t.Errorf("a lookup got %+v", f)
+	}
 	rival := m.batch(1)
 	rival.Ticket, rival.Offset, rival.Items[0].Turn.Serial, rival.Items[1].Turn.Serial = 2, 2, 2, 2
 	m.vouch(m.spend(rival), 2, 3, 4)

@@ -24,11 +24,8 @@ const (
 	maxAwaited   = 1024                   // in one lane
 )
 
-// An admitted spend keeps other calls out for a time between these. After the longer, a hedge is on its way.
-const (
-	minRefereeWait = 40 * time.Millisecond
-	maxRefereeWait = 150 * time.Millisecond
-)
+// yieldFor, and two of the lane's round trips, is how long a polite ballot yields to another. A hedge is then on its way.
+const yieldFor = 120 * time.Millisecond
 
 type stage uint8
 
@@ -74,15 +71,6 @@ func (s *spend) underWay() bool { return s.stage != awaited && s.stage != over }
 
 func unprepared(s *spend) bool { return s.stage < prepared }
 
-// isBacklog reports whether a batch seems to be of requests that a failure has held up. More will then follow at once.
-func isBacklog(m *wire.Spend) bool {
-	if len(m.Items) < fewest {
-		return false
-	}
-	sample := &m.Items[len(m.Items)/2]
-	return sample.Attempt > 1 || sample.Try.Number > 1
-}
-
 // Spend takes a coordinator's batch.
 func (ss *Spends) Spend(from ident.Peer, m *wire.Spend) {
 	l := ss.ledger(m.Lane)
@@ -94,7 +82,7 @@ func (ss *Spends) Spend(from ident.Peer, m *wire.Spend) {
 		ss.Host.Send(from, &wire.Shares{Ticket: m.Ticket, Fault: fault})
 		return
 	}
-	if isBacklog(m) {
+	if m.Backlog && len(m.Items) >= fewest {
 		ss.Host.Brace()
 	}
 	w := s.work
@@ -270,19 +258,13 @@ func (w *work) examine(checker *check.Checker, from ident.Peer, l *lane.Lane) er
 func (ss *Spends) admit(s *spend) {
 	var first int
 	s.checked.Confirm()
-	s.admitted, first = ss.Book.Admit(s.names, &names.Lane{ID: s.lane.ID(), Members: &s.lane.Panel, RefereeWait: ss.refereeWait(s.lane)})
+	s.admitted, first = ss.Book.Admit(s.names, &names.Lane{ID: s.lane.ID(), Members: &s.lane.Panel, Patience: yieldFor + 2*ss.RoundTrip(&s.lane.Panel)})
 	for _, i := range s.admitted {
 		s.entry.Items[i].Admitted = true
 	}
 	s.claim.Admit(s.admitted) // if it refuses, so does Prepare
 	s.lane.Earn(s.coordinator, first)
 	s.stage = gathered
-}
-
-// refereeWait is about how long a sound spend takes from admission to release.
-func (ss *Spends) refereeWait(l *ledger) time.Duration {
-	queueing := time.Duration(ss.workDelay.Value(ss.Host.Now()))
-	return min(minRefereeWait+ss.RoundTrip(&l.Panel)*3/2+queueing, maxRefereeWait)
 }
 
 // abort ends a spend with no share. Its nonces stay claimed, and so are burned.

@@ -11,7 +11,7 @@
 //	preparing  append the claim to the journal      group commitments and challenges
 //	prepared   send and collect receipts
 //	signing                                         the shares, and a draft of the answer
-//	over       keep the shares, and send them
+//	over       promise the ballots, and send the shares
 package spend
 
 import (
@@ -187,7 +187,7 @@ func (ss *Spends) Tick() {
 func (ss *Spends) Abandon() { ss.end(wire.FaultBusy, (*spend).underWay) }
 
 // Forget ends the spends of a coordinator that has gone. A share that nobody can
-// receive would only hold its name against the next coordinator.
+// receive would only leave a cancel of its name in doubt.
 func (ss *Spends) Forget(coordinator ident.Peer) {
 	for _, s := range ss.flying {
 		if s.coordinator == coordinator {

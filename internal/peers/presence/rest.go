@@ -17,24 +17,27 @@ import (
 // Overdue is the lateness of a beat that scheduling does not explain.
 const Overdue = Period * 3 / 10
 
-// restPeriod is the time between beats during a rest, both ways.
-const restPeriod = 5 * Period
+// RestPeriod is the time between beats during a rest, both ways.
+const RestPeriod = host.Rest
 
 // restGap is the time to the next of those. All of a coordinator's links keep in step with its
 // clock, so that it wakes once for them, and gives up together on parties that failed together.
 func (l *Link) restGap(now time.Duration) time.Duration {
 	if l.Beat.Resting {
-		now += restPeriod - l.dueAt%restPeriod
+		now += RestPeriod - l.dueAt%RestPeriod
 	}
-	return host.Next(now, restPeriod) - now
+	return host.Next(now, RestPeriod) - now
 }
 
 // Resting reports whether the peers have been told that they may beat leisurely.
 func (ls *Links) Resting() bool { return ls.resting }
 
+// Calm reports whether they have, and no party is overdue. Tick is then needed only at multiples of host.Rest.
+func (ls *Links) Calm() bool { return ls.resting && !ls.troubled() }
+
 // Rest tells them so, unless a party is overdue, here or by another's word.
 func (ls *Links) Rest() {
-	if ls.resting || ls.troubled() || ls.host.Now()-ls.warnedAt < restPeriod {
+	if ls.resting || ls.troubled() || ls.host.Now()-ls.warnedAt < RestPeriod/2 {
 		return
 	}
 	ls.resting = true
@@ -48,7 +51,9 @@ func (ls *Links) Rouse() {
 	if !ls.resting {
 		return
 	}
-	ls.resting = false
+	if ls.resting = false; ls.nextTick < ls.host.Now() { // the coordinator has dozed
+		ls.nextTick = host.Next(ls.host.Now(), Period)
+	}
 	for _, l := range ls.list {
 		ls.Beat(l)
 		l.rousedAt = l.lastSent

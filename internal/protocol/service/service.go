@@ -50,12 +50,14 @@ type Op uint8
 
 // The operations.
 const (
-	Sign     Op = iota
-	Lookup      // fills in Key, Path, Message and MessageHash from what the ID yielded
-	Match       // a lookup that brings key and message, so that one stored result will do
-	Cancel      // ends with the signature, NeverSigned or OutcomeUnknown (rule 13)
-	HandOver    // has the parties store Signature, which the caller took and never heard to be stored (rule 12)
+	Sign   Op = iota
+	Lookup    // fills in Key, Path, Message and MessageHash from what the ID yielded
+	Match     // a lookup that brings key and message, so that one stored result will do
+	Cancel    // ends with the signature, NeverSigned or OutcomeUnknown (rule 13)
 )
+
+// MaxSending bounds the round that a caller can ask for.
+const MaxSending = 255
 
 // Call is one request about one ID. The caller has checked the limits
 // and authenticated Client.
@@ -69,9 +71,9 @@ type Call struct {
 	MessageHash ident.Digest // SHA-256 of Message
 	Tags        ident.Tags
 	Approval    *ident.Tags // the approver's, if there is one (rule 28)
-	// Try is the caller's, who must then take or abandon it: see Signer.Conclude. If
-	// it is zero, the coordinator draws one, and takes it as it answers.
-	Try ident.Try
+	// Sending counts the times that its caller says it has sent it, up to MaxSending, and may be zero.
+	// From 2, the caller has given up waiting for another coordinator, whose ballot need not be waited for.
+	Sending uint32
 	// Unproven means that the credential may have been replayed. The call then
 	// takes a stranger's place in the queue, not Client's.
 	Unproven bool
@@ -82,34 +84,37 @@ type Call struct {
 	// Arrived, unless zero, is when it came in. Its deadline counts from then.
 	Arrived time.Time
 
-	// Caller is told once, within a second, when Signature or Refusal is set.
+	// Caller is told once, within a second, when Signature or Refusal is set. Two parties have synced a signature by then (rule 30).
 	Caller Caller
-	// Keeper must be set with Try. It holds on to the signature until it is told that the parties have it.
-	Keeper    Keeper
+	// Keeper may be nil.
+	Keeper Keeper
+	// Early, if set, may be shown the signature sooner than Caller.
+	Early     Early
 	Signature [64]byte
-	// Offer means that no party has Signature yet, so no program may be given it until the
-	// Keeper hears that it is synced. Two parties have synced any other signature (rule 30).
-	Offer   bool
-	Refusal *Refusal
+	Refusal   *Refusal
 	// Hint, if set, is the signature's R and key as eighths, for a batch check (rule 18).
 	Hint *wire.Points
 	// Ref is the caller's own, to match the answer with its request.
 	Ref uint64
 }
 
-// Caller receives answers.
+// Caller receives answers. Callers are compared, so it should be a pointer.
 type Caller interface {
 	// Answer runs inside a coordinator's step, so it must not block. Jobs of
 	// abandoned attempts may still read the call: it must not be changed or reused.
 	Answer(call *Call)
 }
 
-// Keeper is a caller that would hand a signature over (rule 12).
+// Early is a caller that keeps a signature itself, and can begin to while the parties store it.
+type Early interface {
+	// Chosen runs inside a step, at most once, before the answer. The ID will have no other signature, but no party
+	// need have this one on its disk, and the answer may yet be retry.
+	Chosen(call *Call, signature [64]byte)
+}
+
+// Keeper is a caller that holds on to a signature until t parties have it.
 type Keeper interface {
-	// Synced follows an offer that was taken, once two parties have synced its signature.
-	Synced(call *Call)
-	// Stored follows, once t parties have. Neither comes if they do not say so within
-	// two seconds. Both run inside a step too.
+	// Stored follows the answer, inside a step too, unless they do not say so within two seconds.
 	Stored(call *Call)
 }
 
@@ -129,9 +134,6 @@ type Outlook struct {
 type Signer interface {
 	// Submit starts the calls and returns at once. It does not keep the slice.
 	Submit(calls []*Call)
-	// Conclude hears which of a client's tries it has taken the answers of, and which it has
-	// abandoned. Only a taken try's signature is published (rule 12). Unknown tries are ignored.
-	Conclude(client ident.Client, taken, abandoned []ident.Try)
 	// Flush returns once all that is owed to the parties has been sent, or ctx ends.
 	Flush(ctx context.Context)
 	// Outlook costs an atomic load.

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"math/bits"
+
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
@@ -66,6 +68,14 @@ func (b Bits) Clear(i int) { b[i/8] &^= 1 << (i % 8) }
 
 // Has reports whether i is in the set.
 func (b Bits) Has(i int) bool { return i/8 < len(b) && b[i/8]>>(i%8)&1 == 1 }
+
+// Len counts the members.
+func (b Bits) Len() (n int) {
+	for _, eight := range b {
+		n += bits.OnesCount8(eight)
+	}
+	return n
+}
 
 // Covers reports whether the set has all of another.
 func (b Bits) Covers(other Bits) bool {

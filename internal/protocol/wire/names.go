@@ -5,7 +5,6 @@ import (
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/crypto/frost"
 )
 
@@ -40,12 +39,11 @@ type Purpose uint8
 
 // The purposes.
 const (
-	Recall   Purpose = iota // the result, for a client that holds the request
-	Lookup                  // the result and its message, for one that holds only the ID
-	Takeover                // rule 13
-	Match                   // the result, under a lookup's tag, for one that brings key and message
-	Cancel                  // rule 13, under a cancel's tag
-	Ratify                  // rule 12, for the signature whose R is in Instead
+	Recall  Purpose = iota // the result, for a client that holds the request
+	Lookup                 // the result and its message, for one that holds only the ID
+	Prepare                // a promise, without a spend (rule 11)
+	Match                  // the result, under a lookup's tag, for one that brings key and message
+	Cancel                 // rule 13, under a cancel's tag
 )
 
 // Question is about one name. A Lookup needs no Key or MessageHash, but
@@ -56,18 +54,13 @@ type Question struct {
 	MessageHash ident.Digest
 	Turn        Turn
 	Tag         ident.Tag
-	Approval    ident.Tag // the approver's, for a Recall or a Takeover, or zero (rule 28)
-	// Try is the asker's. A seat that would admit it over the holder answers a Recall with Vacant.
-	Try ident.Try
-	// Wait lets a seat with the name under way hold the question, until that long after
-	// the seat last admitted a spend or a takeover of the name (rule 13). A Cancel waits only
-	// for spends that the seat has admitted.
+	Approval    ident.Tag // the approver's, for a Recall or a Prepare, or zero (rule 28)
+	// Wait lets a seat hold the question while another ballot is at work, until that long after
+	// it last heard from that (rule 13). A Prepare is not held: with a Wait it is refused meanwhile.
 	Wait time.Duration
 	// Disputes says that a stored result is invalid. The party checks that against Message.
 	Disputes bool
-	// Instead is the valid signature, if the asker has it.
-	Instead *frost.Signature
-	Message []byte
+	Message  []byte
 	// PassTo asks a party that has synced the result to send these a Copy, and a seat that has cancelled the name to tell them.
 	PassTo []Recipient
 	// Whole says that the asker of a Lookup has room for a large message.
@@ -109,7 +102,7 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 	c.Bool(&m.Routine)
 	subjectList(c, &m.Questions, MaxQuestions, func(q *Question) *Subject { return &q.Subject }, func(q *Question, c *codec.Codec) {
 		codec.Uint(c, &q.Purpose)
-		c.Require(q.Purpose <= Ratify)
+		c.Require(q.Purpose <= Cancel)
 		c.Fixed(q.MessageHash[:])
 		q.Turn.Fields(c)
 		c.Fixed(q.Tag[:])
@@ -117,7 +110,6 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 		if c.Bool(&approved); approved {
 			c.Fixed(q.Approval[:])
 		}
-		tryFields(&q.Try, c)
 		codec.Uint(c, &q.Wait)
 		c.Bool(&q.Whole)
 		c.Bool(&q.Spare)
@@ -127,33 +119,11 @@ func (m *Inquiry) Fields(c *codec.Codec) {
 			codec.Uint(c, &to.Party)
 			c.Fixed(to.Incarnation[:])
 		})
-		instead := q.Instead != nil
-		if c.Bool(&instead); instead && c.Reading() {
-			q.Instead = new(frost.Signature)
-		}
-		if instead {
-			c.Fixed(q.Instead[:])
-		}
 		c.Bool(&q.Disputes)
 		if q.Disputes {
 			c.Bytes(&q.Message, ident.MaxMessage)
 		}
 	})
-}
-
-// Attempt identifies one try at signing a name.
-type Attempt struct {
-	Ballot  ident.Ballot
-	Number  uint32
-	Members ident.PartySet
-	R       curve.Encoded
-}
-
-// Kept is the last share that a seat released for a name. Members is empty if
-// there is none.
-type Kept struct {
-	Attempt
-	Share frost.Share
 }
 
 // Result is a signature as a party stores it. Only the members that signed
@@ -181,8 +151,7 @@ func (r *Result) Fields(c *codec.Codec) {
 type Finding struct {
 	Index   uint16 // of the question in its inquiry
 	Verdict Verdict
-	Round   uint32  // of the holder, if Held
-	Kept    Kept    // less R and the share, unless a takeover has seized the seat, a cancel asks, or Result is invalid
+	Round   uint32  // of the ballot that the seat has promised instead
 	Result  *Result // if Settled and the disk still has it
 	// Synced says that Result would outlast a power cut (rule 30).
 	Synced bool
@@ -200,45 +169,18 @@ type Finding struct {
 	Copying bool
 	// Flying says that the seat has admitted a spend, and may yet release a share for it.
 	Flying bool
-	// Age, with Kept, is the time since that share's spend was admitted.
+	// Signed says that the seat has released a share, and Voted that it has a vote.
+	Signed, Voted bool
+	// Age, with either, is the time since it last did one of those.
 	Age time.Duration
+	// Past is set if, and only if, the seat has promised the question's ballot.
+	Past *Past
 	// Order goes with the Result of a Lookup, at a party that signed it.
 	Order *Order
 	// Attests has the Source of each of the question's Orders that bears this party's stub, and that the asker may read.
 	Attests ident.PartySet
 	// Dissent, unless zero, is why a party that was pressed still refuses the request.
 	Dissent Verdict
-	// Ratification answers a Ratify, and says that the seat will admit no more tries of the request.
-	Ratification *Ratification
-}
-
-// Ratification is what a seat knows of a request's tries.
-type Ratification struct {
-	Retried Retried
-	KeptTry ident.Try // that Kept was released under
-	Signed  bool      // Kept is a share of the signature in question
-}
-
-// Retried is the latest try that a seat has admitted, besides first ones.
-type Retried struct {
-	ident.Try
-	// AnyCall says that they were of several calls, so that it counts for each.
-	AnyCall bool
-}
-
-// Follows reports whether the seat may have admitted a try that follows the given one.
-func (r Retried) Follows(try ident.Try) bool {
-	if r.AnyCall {
-		r.Call = try.Call
-	}
-	return r.Try.Follows(try)
-}
-
-func (r *Ratification) fields(c *codec.Codec) {
-	tryFields(&r.Retried.Try, c)
-	c.Bool(&r.Retried.AnyCall)
-	tryFields(&r.KeptTry, c)
-	c.Bool(&r.Signed)
 }
 
 // Findings answers some of an Inquiry's questions, each once. A party that is not ready
@@ -268,15 +210,15 @@ func (f *Finding) fields(c *codec.Codec) {
 	codec.Uint(c, &f.Verdict)
 	codec.Uint(c, &f.Dissent)
 	codec.Uint(c, &f.Round)
-	kept := f.Kept.Members != 0
-	if c.Bool(&kept); kept {
-		ballotFields(&f.Kept.Ballot, c)
-		codec.Uint(c, &f.Kept.Number)
-		codec.Uint(c, &f.Kept.Members)
-		c.Fixed(f.Kept.R[:])
-		c.Fixed(f.Kept.Share[:])
-		codec.Uint(c, &f.Age)
-		c.Require(f.Kept.Members != 0)
+	c.Bool(&f.Signed)
+	c.Bool(&f.Voted)
+	codec.Uint(c, &f.Age)
+	promised := f.Past != nil
+	if c.Bool(&promised); promised && c.Reading() {
+		f.Past = new(Past)
+	}
+	if promised {
+		f.Past.fields(c)
 	}
 	c.Bool(&f.Large)
 	c.Bool(&f.Flying)
@@ -292,13 +234,6 @@ func (f *Finding) fields(c *codec.Codec) {
 	}
 	if ordered {
 		f.Order.Fields(c)
-	}
-	ratifies := f.Ratification != nil
-	if c.Bool(&ratifies); ratifies && c.Reading() {
-		f.Ratification = new(Ratification)
-	}
-	if ratifies {
-		f.Ratification.fields(c)
 	}
 	stored := f.Result != nil
 	c.Bool(&stored)
@@ -316,20 +251,15 @@ type Outcome struct {
 	MessageHash ident.Digest
 	Signature   frost.Signature
 	Tag         ident.Tag
+	// These go only with a proposal. Cancels says that Tag is a cancel's.
+	Turn    Turn
+	Cancels bool
 }
 
 func (o *Outcome) fields(c *codec.Codec) {
 	c.Fixed(o.MessageHash[:])
 	c.Fixed(o.Signature[:])
 	c.Fixed(o.Tag[:])
-}
-
-// Sums completes signatures of a spend for its members, who know the rest. Those of
-// one spend may come in several parts.
-type Sums struct {
-	Ticket Ticket
-	Signed Bits          // by item
-	Sums   []frost.Share // of all the shares, for each item that was signed
 }
 
 // Reply says how soon a publication is to be acknowledged. It is stored and synced in any case.
@@ -343,14 +273,13 @@ const (
 	Never
 )
 
-// Publish hands signatures to a party for keeping (rule 12). Its rows are each sum in turn, and then each outcome.
+// Publish hands signatures to a party for keeping (rule 12). Its rows are the outcomes.
 type Publish struct {
 	Ticket   Ticket
 	Reply    Reply
-	Sums     []Sums
 	Outcomes []Outcome
-	// IfRatified has it wait until every member has told the party that it ratifies all of it. It is then one batch's sums.
-	IfRatified bool
+	// Proposed says that the outcomes have yet to be chosen. The seat answers with [Voted], and stores only what it knows to be.
+	Proposed bool
 }
 
 // Type implements Message.
@@ -361,25 +290,16 @@ func (m *Publish) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Ticket)
 	codec.Uint(c, &m.Reply)
 	c.Require(m.Reply <= Never)
-	c.Bool(&m.IfRatified)
-	codec.List(c, &m.Sums, MaxBatch, func(s *Sums, c *codec.Codec) {
-		codec.Uint(c, &s.Ticket)
-		s.Signed.fields(c)
-		codec.List(c, &s.Sums, MaxBatch, shareFields)
+	c.Bool(&m.Proposed)
+	subjectList(c, &m.Outcomes, MaxBatch, func(o *Outcome) *Subject { return &o.Subject }, func(o *Outcome, c *codec.Codec) {
+		if o.fields(c); m.Proposed {
+			o.Turn.Fields(c)
+			c.Bool(&o.Cancels)
+		}
 	})
-	subjectList(c, &m.Outcomes, MaxBatch, func(o *Outcome) *Subject { return &o.Subject }, (*Outcome).fields)
 }
 
-// Rows counts the signatures.
-func (m *Publish) Rows() int {
-	n := len(m.Outcomes)
-	for i := range m.Sums {
-		n += len(m.Sums[i].Sums)
-	}
-	return n
-}
-
-// Synced answers Publish with the rows that the party has on its disk (rule 30). A party
+// Synced answers Publish or Propose with the rows that the party has on its disk (rule 30). A party
 // whose write fails sends none.
 type Synced struct {
 	Ticket Ticket

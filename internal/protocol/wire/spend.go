@@ -30,37 +30,10 @@ func SubjectFields(s *Subject, c *codec.Codec) {
 	c.String(&s.Path, frost.MaxPath)
 }
 
-// Turn is a ballot without its owner, who is the message's sender.
-type Turn struct {
-	Round  uint32
-	Serial uint64
-}
-
-// Ballot completes the turn.
-func (t Turn) Ballot(owner ident.Incarnation) ident.Ballot {
-	return ident.Ballot{Round: t.Round, Serial: t.Serial, Owner: owner}
-}
-
-// Fields codes the turn.
-func (t *Turn) Fields(c *codec.Codec) {
-	codec.Uint(c, &t.Round)
-	codec.Uint(c, &t.Serial)
-}
-
-func tryFields(t *ident.Try, c *codec.Codec) {
-	if codec.Uint(c, &t.Number); t.Number != 0 {
-		c.Uint64(&t.Call)
-	}
-}
-
 // Item is one request of a spend.
 type Item struct {
 	Subject
 	Turn    Turn
-	Attempt uint32
-	Try     ident.Try // zero under a takeover's ballot
-	// Last has each member ratify the try as it releases its share (rule 12).
-	Last    bool
 	Message []byte
 	Stubs   Stubs
 }
@@ -76,6 +49,8 @@ type Spend struct {
 	Commitments []frost.Commitment // as frost.Binding.Combine returns them
 	// Fingerprints has one for each item. A member only compares them with its own (rule 17).
 	Fingerprints []frost.Fingerprint
+	// Backlog says that a failure has held these requests up, so that more will follow at once.
+	Backlog bool
 
 	// The rest is the recipient's own.
 	LeaseTags []ident.Tag // one for each block
@@ -105,12 +80,9 @@ func (m *Spend) body(c *codec.Codec) {
 	c.Fixed(m.Lane[:])
 	codec.List(c, &m.Blocks, ident.MaxParties, BlockFields)
 	codec.Uint(c, &m.Offset)
+	c.Bool(&m.Backlog)
 	subjectList(c, &m.Items, MaxBatch, func(it *Item) *Subject { return &it.Subject }, func(it *Item, c *codec.Codec) {
 		it.Turn.Fields(c)
-		codec.Uint(c, &it.Attempt)
-		if tryFields(&it.Try, c); it.Try.Number != 0 {
-			c.Bool(&it.Last)
-		}
 		c.Bytes(&it.Message, ident.MaxMessage)
 		it.Stubs.fields(c)
 	})
@@ -162,10 +134,10 @@ type Verdict uint8
 const (
 	Withheld   Verdict = iota // no share, through no fault of the request
 	Released                  // a share follows
-	Seized                    // the takeover's ballot is now the holder
-	Held                      // another ballot holds the name
+	Promised                  // the seat has promised the question's ballot
+	Held                      // the seat has promised another ballot, or yields to one
 	Settled                   // the name has a result
-	Vacant                    // the seat is open and nobody holds the name
+	Vacant                    // the seat is open and has promised no other ballot
 	Conflict                  // the name is bound to another key or message
 	Closed                    // no seat of that stamp, and no result
 	Denied                    // not approved, or against policy
@@ -175,7 +147,6 @@ const (
 	Cancelled                 // the name is cancelled, and has no result here
 	Disabled                  // the key is disabled
 	Unapproved                // the policy names an approver, whose tag is missing or wrong (rule 28)
-	Superseded                // a later try of the same call holds the name (rule 12)
 	Outlived                  // the party has every key of its epoch and not this one, which the epoch's successor may have
 	Frozen                    // the group's owner has frozen the key or the path (rule 36)
 	Spared                    // the party lets the client use the key, and did not look, since others were to
@@ -213,6 +184,7 @@ type Shares struct {
 	Verdicts []Verdict      // one for each item; may be absent after a fault
 	Shares   []frost.Share  // one for each Released verdict
 	Keys     []curve.Eighth // likewise, from the lane's first member only
+	Pasts    []ItemPast     // of the released items that have any; the other shares come with a bare promise (rule 11)
 }
 
 // Type implements Message.
@@ -227,6 +199,7 @@ func (m *Shares) Fields(c *codec.Codec) {
 	codec.List(c, &m.Verdicts, MaxBatch, func(v *Verdict, c *codec.Codec) { codec.Uint(c, v) })
 	codec.List(c, &m.Shares, MaxBatch, shareFields)
 	pointList(c, &m.Keys, MaxBatch, 1, func(i int) *curve.Eighth { return &m.Keys[i] })
+	codec.List(c, &m.Pasts, MaxBatch, (*ItemPast).fields)
 }
 
 func shareFields(s *frost.Share, c *codec.Codec) { c.Fixed(s[:]) }

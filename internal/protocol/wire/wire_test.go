@@ -43,7 +43,7 @@ func fill(v reflect.Value, next *uint64) {
 	case reflect.Int, reflect.Int64:
 		v.SetInt(int64(*next))
 	case reflect.Uint8:
-		v.SetUint(uint64(Seized)) // also a valid party, kind and purpose
+		v.SetUint(uint64(Promised)) // also a valid party, kind and purpose
 	default:
 		v.SetUint(*next)
 	}
@@ -128,7 +128,7 @@ func TestLimits(t *testing.T) {
 		"message":   {item(1, ident.MaxMessage), item(1, ident.MaxMessage+1)},
 		"batch":     {&Spend{Items: make([]Item, MaxBatch)}, &Spend{Items: make([]Item, MaxBatch+1)}},
 		"questions": {&Inquiry{Questions: make([]Question, MaxQuestions)}, &Inquiry{Questions: make([]Question, MaxQuestions+1)}},
-		"purpose":   {&Inquiry{Questions: []Question{{Purpose: Ratify}}}, &Inquiry{Questions: []Question{{Purpose: Ratify + 1}}}},
+		"purpose":   {&Inquiry{Questions: []Question{{Purpose: Cancel}}}, &Inquiry{Questions: []Question{{Purpose: Cancel + 1}}}},
 		"party": {
 			&Join{Panel: ident.Panel{Seats: []ident.Seat{{Party: ident.MaxParties}}}},
 			&Join{Panel: ident.Panel{Seats: []ident.Seat{{Party: ident.MaxParties + 1}}}},

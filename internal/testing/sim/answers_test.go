@@ -91,11 +91,12 @@ func TestACancelWaitsForASignatureThatIsOnItsWay(t *testing.T) {
 		w.sever(c1, 5, 6, 7)
 		w.sever(c2, 1)
 		w.settle()
-		offer := w.mustOffer(c1, w.fresh(c1), 1)
-		early := w.ask(c2, cancelOf(offer.request))
-		w.take(offer)
+		r := w.fresh(c1)
+		w.halt(c1, r)
+		early := w.ask(c2, cancelOf(r))
+		c1.resume()
 		w.settle()
-		w.mustSign(c2, cancelOf(offer.request))
+		w.mustSign(c2, cancelOf(r))
 		w.mustHaveGot(early, service.Retry)
 	})
 }
@@ -105,7 +106,7 @@ func TestACancelThatOvertakesAMemberLeavesNoDoubt(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
 		r := w.fresh(c1)
 		_, _, release := w.stallOneMember(c1, r)
-		w.after(50*ms, release)
+		w.after(50*ms, func() { release(); c1.resume() })
 		signature := w.mustSign(c2, cancelOf(r))
 		w.require(w.mustSign(c2, r) == signature, "the request got another signature")
 	})
@@ -281,8 +282,9 @@ func TestAForkedSignerDoesNotPassForEnded(t *testing.T) {
 			}
 		}
 		w.run(3 * time.Second)
-		r := w.orphan(c1)
+		r, _ := w.inDoubt(c1)
 		early := w.ask(c2, r)
+		w.cuts = nil
 		w.run(6 * time.Second)
 		w.mustSign(c2, r)
 		w.mustHaveGot(early, service.Retry)
@@ -294,7 +296,7 @@ func TestALookupThatRacesItsSignatureIsNotToldToBringTheMessage(t *testing.T) {
 		w.withoutStubs()
 		w.sever(c1, 5, 6, 7)
 		w.settle()
-		release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypePublish && pc.to.owner.peer.Party > 2 })
+		release := w.hold(func(pc parcel) bool { return informs(pc) && pc.kind != wire.TypeOrphans && pc.to.owner.peer.Party > 2 })
 		r := w.fresh(c1)
 		w.mustSign(c1, r)
 		w.eaten = 1 << wire.TypeOrphans // or the other two members would get it from these
@@ -307,24 +309,15 @@ func TestALookupThatRacesItsSignatureIsNotToldToBringTheMessage(t *testing.T) {
 	})
 }
 
-func TestALookupGetsASignatureWhosePublicationIsLateOrLost(t *testing.T) {
-	warm(t, func(w *world, c1, c2 *process) {
+func TestALookupGetsASignatureWhosePublicationIsLate(t *testing.T) {
+	warm(t, func(w *world, c1, _ *process) {
 		w.stallCopying()
 		w.sever(c1, 5, 6, 7)
 		w.settle()
-		release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypePublish && pc.to.owner.peer.Party > 2 })
+		release := w.hold(func(pc parcel) bool { return informs(pc) && pc.kind != wire.TypeOrphans && pc.to.owner.peer.Party > 2 })
 		r := w.fresh(c1)
 		w.require(w.mustSign(c1, r) == w.mustSign(c1, lookupOf(r)), "with the publication late, the lookup got another signature")
 		release()
-		w.cuts = nil
-		w.settle()
-
-		r = w.fresh(c1)
-		w.loseResults()
-		signature := w.mustSign(c1, r)
-		w.kill(c1)
-		w.eaten = 0
-		w.require(w.mustSign(c2, lookupOf(r)) == signature, "with the publication lost, the lookup got another signature")
 	})
 }
 
@@ -344,8 +337,8 @@ func TestALookupOfAnIDInDoubtSaysSo(t *testing.T) {
 		r, member := w.inDoubt(c1)
 		w.restart(member)
 		w.run(3 * time.Second)
-		w.mustDoubt(c2, r, 0)
 		w.mustDoubt(c2, lookupOf(r), 0)
+		w.mustDoubt(c2, r, 0)
 	})
 }
 
@@ -390,15 +383,15 @@ func TestAPartyThatNeverLooksLeavesAnIDInDoubtAtOnce(t *testing.T) {
 	}
 }
 
-// A member ends in mid-signing. A lookup takes nothing over, so the call's next try is still signed.
+// A member ends in mid-signing. A lookup changes nothing, so the request is still signed.
 func TestALookupWaitsForACallThatMayTryAgain(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
 		replies, r := tap[*wire.Shares](w), w.fresh(c1)
-		w.mustOffer(c1, r, 1)
+		w.halt(c1, r)
 		w.restart((*replies)[0].from)
 		w.run(15 * time.Second)
 		w.mustRefuse(c2, lookupOf(r), service.Retry)
-		w.take(w.mustOffer(c2, r, 2))
+		w.mustSign(c2, r)
 	})
 }
 
@@ -426,17 +419,17 @@ func TestALookupOfAnAttemptThatNeverFinishedEnds(t *testing.T) {
 	})
 }
 
-// Its members would otherwise take three seconds to count their shares as orphans.
+// No seat knows that its signature is chosen, and a lookup never proposes.
 func TestALookupOfAnAbandonedCallIsAnsweredInTime(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
-		for _, asking := range []func(request) request{lookupOf, matchOf} {
-			offer, since := w.mustOffer(c1, w.fresh(c1), 1), w.now
-			w.require(w.mustSign(c2, asking(offer.request)) == offer.Signature, "the lookup got another signature")
-			w.require(w.now-since < promise, "the lookup took %v", w.now-since)
-			next := w.sendTry(c1, offer.request, try(2))
-			w.await(next)
-			w.require(next.signed() && next.Signature == offer.Signature, "the call's next try got another signature, or %v", next.Refusal)
+		r := w.fresh(c1)
+		w.haltAfterVote(c1, r)
+		for _, asking := range []request{lookupOf(r), matchOf(r)} {
+			w.mustRefuseWithin(promise, c2, asking, service.Retry)
 		}
+		w.run(time.Second)
+		w.mustDoubtWithin(promise, c2, matchOf(r), 0)
+		w.require(w.mustSign(c2, r) == w.mustSign(c2, lookupOf(r)), "the lookup got another signature")
 	})
 }
 
@@ -519,17 +512,17 @@ func TestALookupByIDOutlastsOnePowerCut(t *testing.T) {
 	})
 }
 
-// The cancel has rebuilt the signature, and its publication is late.
+// The cancel has found a vote, and its proposal is late.
 func TestASignedIDIsNotCalledCancelled(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
 		r := w.fresh(c1)
-		offer := w.mustOffer(c1, r, 1)
+		w.haltAfterVote(c1, r)
 		w.eaten = 1 << wire.TypePublish
 		w.mustPutOff(c2, cancelOf(r))
 		w.mustPutOff(c2, r)
 		w.eaten = 0
 		w.run(4 * time.Second)
-		w.require(w.mustSign(c2, r) == offer.Signature, "the request got another signature")
+		w.mustSign(c2, r)
 	})
 }
 

@@ -47,10 +47,10 @@ func (g guarded) approve(r request) *ident.Tags {
 }
 
 // send makes the client's true tags for anything.
-func (g guarded) send(via *process, r request, second *ident.Tags, try ident.Try) *call {
+func (g guarded) send(via *process, r request, second *ident.Tags, sending uint32) *call {
 	r.forged = true // which keeps it from the referee
 	c := g.newCall(via, r)
-	c.Tags, c.Approval, c.Try = *tagsBy(g.tagger, g.digest(r)), second, try
+	c.Tags, c.Approval, c.Sending = *tagsBy(g.tagger, g.digest(r)), second, sending
 	g.await(g.deliverCalls(via, c)...)
 	return c
 }
@@ -73,45 +73,43 @@ func TestAThiefSignsNothingThatTheApproverDidNot(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		g, r := w.guard(), w.fresh(c1)
-		for what, second := range []*ident.Tags{
+		for _, second := range []*ident.Tags{
 			nil,
 			tagsBy(w.tagger, approval.Second(w.tagger.Client(), g.digest(r))), // the thief's own
 			tagsBy(g.approver, approval.Second(ident.Client{1}, g.digest(r))), // for another client
 			tagsBy(g.approver, g.digest(r)),                                   // the approver's own request
 		} {
-			g.mustDeny("a first try", g.send(c1, r, second, try(uint32(2*what+1))))
-			g.mustDeny("a later try", g.send(c2, r, second, try(uint32(2*what+2))))
-			g.mustDeny("a retry", g.send(c2, r, second, ident.Try{}))
+			g.mustDeny("a first try", g.send(c1, r, second, 1))
+			g.mustDeny("a later try", g.send(c2, r, second, 2))
+			g.mustDeny("a retry", g.send(c2, r, second, 0))
 		}
 		second := g.approve(r)
 		for _, other := range g.variants(r) {
-			g.mustDeny("another request", g.send(c1, other, second, ident.Try{}))
+			g.mustDeny("another request", g.send(c1, other, second, 0))
 		}
-		signed := g.send(c1, r, second, ident.Try{})
+		signed := g.send(c1, r, second, 0)
 		w.require(signed.signed(), "the refusals spoiled the ID: %v", signed.Refusal)
 
-		for _, other := range g.variants(r) {
-			other.op = service.HandOver
-			w.require(!g.send(c2, other, second, ident.Try{}).signed(), "a hand-over was signed")
-		}
 		w.settle()
 		w.require(w.mustSign(c2, lookupOf(r)) == signed.Signature, "a lookup needs no approval, and finds the signature")
 	})
 }
 
-// The shares are released, and only a takeover can collect them.
+// A signature is chosen, and only a promise shows it.
 func TestATakeoverNeedsTheApprovalToo(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		g, r := w.guard(), w.fresh(c1)
 		second, takeovers := g.approve(r), w.watchTakeovers()
-		first := g.send(c1, r, second, try(1))
+		w.loseResults()
+		first := g.send(c1, r, second, 0)
 		w.require(first.signed(), "an approved request got %v", first.Refusal)
 		w.kill(c1)
+		w.eaten = 0
 
 		findings := tap[*wire.Findings](w)
 		c2.step(func(p *process) {
-			question := wire.Question{Purpose: wire.Takeover, Turn: wire.Turn{Round: 1 << 20}, MessageHash: first.MessageHash}
+			question := wire.Question{Purpose: wire.Prepare, Turn: wire.Turn{Round: 1 << 20}, MessageHash: first.MessageHash}
 			question.Subject = wire.Subject{Client: first.Client, Stamp: r.id.Stamp.Panel, Name: r.id.Name, Key: r.key}
 			for party := range w.cluster.Everyone().All() {
 				question.Tag = first.Tags[party-1]
@@ -123,7 +121,7 @@ func TestATakeoverNeedsTheApprovalToo(t *testing.T) {
 			w.require(s.m.Findings[0].Verdict == wire.Unapproved, "%v answered a takeover without the approval with %v", s.from, s.m.Findings[0].Verdict)
 		}
 		before := takeovers()
-		again := g.send(c2, r, second, ident.Try{})
+		again := g.send(c2, r, second, 0)
 		w.require(again.Signature == first.Signature && takeovers() > before, "a takeover with the approval got %v", again.Refusal)
 	})
 }
@@ -135,16 +133,16 @@ func TestAThiefsOwnCoordinatorGetsNoShareWithoutTheApprover(t *testing.T) {
 		g := w.guard()
 		for range 10 {
 			r := w.fresh(honest)
-			g.send(thiefs, r, nil, ident.Try{})
+			g.send(thiefs, r, nil, 0)
 			second := g.approve(r)
 			for _, other := range append(g.variants(r), r) {
-				g.send(thiefs, other, second, ident.Try{})
+				g.send(thiefs, other, second, 0)
 			}
 		}
 		w.require(thiefs.cheat.Played > 0, "no trick was played")
 		w.kill(thiefs)
 		w.settle()
 		r := w.fresh(honest)
-		w.require(g.send(honest, r, g.approve(r), ident.Try{}).signed(), "an approved request was refused")
+		w.require(g.send(honest, r, g.approve(r), 0).signed(), "an approved request was refused")
 	})
 }

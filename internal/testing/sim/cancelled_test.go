@@ -1,31 +1,33 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
-	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
 // A cancel comes when three members have released shares, and the fourth has yet to.
 func TestALookupOfAnAttemptThatACancelStoppedIsInDoubt(t *testing.T) {
-	for name, number := range map[string]uint32{"the first try": 1, "a second try on the same lane": 2} {
+	for name, again := range map[string]bool{"the first spend": false, "a second spend on the same lane": true} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(w *world) {
 				c1, c2 := w.open()
 				w.heal(set(1, 2, 3, 4))
 				w.settle()
 				r, spends := w.fresh(c1), tap[*wire.Spend](w)
-				if number == 2 {
-					w.mustOffer(c1, r, 1)
-					*spends = nil
+				if again {
+					w.eaten = 1 << wire.TypeShares
+					w.mustPutOff(c1, r)
+					w.eaten, *spends = 0, nil
 				}
 				release := w.hold(func(pc parcel) bool { return isReceiptOf(pc, c1, *spends) && pc.to.owner.peer == (*spends)[0].to })
 				w.shortly(wire.TypeSpend, c1.pause)
-				w.sendTry(c1, r, try(number))
-				w.run(20 * ms)
+				w.resend(c1, r, 2)
+				w.run(20*ms + timing.Live)
 				w.mustDoubt(c2, cancelOf(r), set(5, 6, 7))
 				release()
 				w.mustDoubt(c2, lookupOf(r), set(5, 6, 7))
@@ -35,36 +37,37 @@ func TestALookupOfAnAttemptThatACancelStoppedIsInDoubt(t *testing.T) {
 	}
 }
 
-// A caller holds the signature of a cancelled ID, and the cancel did not hear one member.
-func TestALookupOfACancelledIDWaitsWhileAResultMayAppear(t *testing.T) {
-	begin := func(w *world) (r request, member, c2 *process) {
-		c1, c2 := w.open()
-		replies, r := tap[*wire.Shares](w), w.fresh(c1)
-		w.takeSilently(w.mustOffer(c1, r, 1))
-		w.kill(c1)
-		member = (*replies)[0].from
-		w.filter = func(pc parcel) bool { return pc.kind != wire.TypeFindings || pc.from() != member }
-		w.mustRefuse(c2, cancelOf(r), service.Retry)
-		w.filter = nil
-		w.mustRefuse(c2, lookupOf(r), service.Retry)
-		return r, member, c2
+// A signature is chosen, and its coordinator dies. Then the seats that have the vote are down to one.
+func TestACancelFinishesAVoteThroughOneMember(t *testing.T) {
+	for dead := range 4 {
+		t.Run(fmt.Sprint(dead, " dead"), func(t *testing.T) {
+			scenario(t, func(w *world) {
+				c1, c2 := w.open()
+				replies, r := tap[*wire.Shares](w), w.fresh(c1)
+				w.haltAfterVote(c1, r)
+				w.kill(c1)
+				for _, reply := range (*replies)[:dead] {
+					w.kill(reply.from)
+				}
+				w.settle()
+				w.mustRefuse(c2, lookupOf(r), service.Retry)
+				signature := w.mustSign(c2, cancelOf(r))
+				w.require(w.mustSign(c2, r) == signature, "the request got another signature")
+			})
+		})
 	}
-	t.Run("its members rebuild it", func(t *testing.T) {
-		scenario(t, func(w *world) {
-			r, _, c2 := begin(w)
-			w.run(10 * time.Second)
-			w.mustSign(c2, lookupOf(r))
-		})
-	})
-	t.Run("a member restarts, and nobody hands it over", func(t *testing.T) {
-		scenario(t, func(w *world) {
-			r, member, c2 := begin(w)
-			w.restart(member)
-			w.settle()
-			w.mustRefuse(c2, lookupOf(r), service.Retry)
-			w.run(10 * time.Second)
-			w.mustDoubt(c2, lookupOf(r), 0)
-		})
+}
+
+// The cancel's coordinator dies too, before it has proposed.
+func TestARequestFinishesTheVoteOnACancelledName(t *testing.T) {
+	warm(t, func(w *world, c1, c2 *process) {
+		r := w.fresh(c1)
+		w.haltAfterVote(c1, r)
+		w.kill(c1)
+		w.inquire(c2, cancelOf(r), wire.Cancel, wire.Turn{})
+		spends := tap[*wire.Spend](w)
+		w.mustSign(c2, r)
+		w.require(len(*spends) <= w.cluster.Threshold, "it spent again and again")
 	})
 }
 

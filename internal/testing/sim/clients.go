@@ -76,9 +76,7 @@ func (c *call) Answer(*service.Call) {
 	}
 	if c.answered = true; c.Refusal == nil {
 		w.signed++
-	}
-	if c.Refusal == nil && !c.Offer {
-		c.Synced(nil)
+		w.given = append(w.given, c)
 	}
 	w.settled[c.request] = w.settled[c.request] || c.final()
 	w.answered(c)
@@ -107,17 +105,6 @@ func (w *world) inReach(c *call) (reached, well ident.PartySet) {
 	}
 	return reached, 0
 }
-
-// Synced implements service.Keeper.
-func (c *call) Synced(*service.Call) {
-	w := c.via.w
-	if w.given = append(w.given, c); c.via.honest() {
-		w.referee.Give(c.asked)
-	}
-}
-
-// Stored implements service.Keeper.
-func (*call) Stored(*service.Call) {}
 
 // somePath takes BIP 445's kinds of path in turn. It draws nothing, so a seed's other choices stay.
 func (w *world) somePath() string {
@@ -170,12 +157,19 @@ func (w *world) submit(via *process, requests ...request) []*call {
 	return w.deliverCalls(via, calls...)
 }
 
+// resend gives a coordinator a call whose caller says which sending of it that is.
+func (w *world) resend(via *process, r request, sending uint32) *call {
+	c := w.newCall(via, r)
+	c.Sending = sending
+	return w.deliverCalls(via, c)[0]
+}
+
 func (w *world) deliverCalls(via *process, calls ...*call) []*call {
 	var inner []*service.Call
 	for _, c := range calls {
 		r := c.request
 		c.asked, inner = w.referee.Ask(&c.Call), append(inner, &c.Call)
-		w.say("ask %v for %.4s.%s: key %.4s, %q, op %d, try %d", via, r.id.Stamp.Panel, r.id.Name, r.key, r.message, r.op, c.Try.Number)
+		w.say("ask %v for %.4s.%s: key %.4s, %q, op %d, sending %d", via, r.id.Stamp.Panel, r.id.Name, r.key, r.message, r.op, c.Sending)
 	}
 	w.waiting = append(w.waiting, calls...)
 	via.step(func(p *process) {
@@ -268,7 +262,7 @@ func (s *storm) traffic(meanGap time.Duration) {
 		}
 	}
 	if len(requests) == 1 && requests[0].op == service.Sign && s.chance(0.5) {
-		s.wander(via, requests[0], ident.Try{Call: s.rand.Uint64(), Number: 1})
+		s.wander(via, requests[0], 1)
 	} else {
 		s.persist(via, 2, requests...)
 	}
@@ -328,6 +322,27 @@ func (s *storm) persist(via *process, retries int, requests ...request) {
 				again()
 			}
 		})
+	}
+}
+
+// wander is a caller that moves on at any moment, and says so. Now and then it is cloned, or misses its answer.
+func (s *storm) wander(via *process, r request, sending uint32) {
+	c := s.resend(via, r, sending)
+	next := func() {
+		if coordinators := s.coordinators(); !s.over && sending < 4 && len(coordinators) > 0 {
+			s.mark(CallMoved)
+			s.wander(pick(s.world, coordinators...), r, sending+1)
+		}
+	}
+	s.after(s.anyScale(400*ms), func() {
+		if !c.final() || c.signed() && s.chance(0.2) {
+			next()
+		}
+	})
+	c.then = func(c *call) {
+		if c.signed() && s.chance(0.15) {
+			next()
+		}
 	}
 }
 

@@ -115,23 +115,12 @@ func TestACloneGivesOneSignatureWhileTheOthersAreConnected(t *testing.T) {
 			t.Run(fmt.Sprint(cloned, trip), func(t *testing.T) {
 				scenario(t, func(w *world) {
 					c1, c2 := w.stretch(cloned, trip)
-					send := func(via *process, r request, tries bool) {
-						if !tries {
-							w.submit(via, r)
-							return
-						}
-						w.sendTry(via, r, ident.Try{Call: w.rand.Uint64(), Number: 1}).then = func(c *call) {
-							if c.signed() {
-								w.take(c)
-								w.after(100*ms, func() { w.handOver(via, c) })
-							}
-						}
-					}
+					sending := func(moved bool) uint32 { return map[bool]uint32{true: 2}[moved] }
 					for kinds := range 4 {
 						for _, lead := range []time.Duration{-trip, -trip / 4, 0, trip / 4, trip} {
 							r := w.fresh(c1)
-							w.after(trip, func() { send(c1, r, kinds&1 != 0) })
-							w.after(trip+lead, func() { send(c2, r, kinds&2 != 0) })
+							w.after(trip, func() { w.resend(c1, r, sending(kinds&1 != 0)) })
+							w.after(trip+lead, func() { w.resend(c2, r, sending(kinds&2 != 0)) })
 							w.mustGiveOne(r, c1, c2)
 						}
 					}
@@ -141,31 +130,31 @@ func TestACloneGivesOneSignatureWhileTheOthersAreConnected(t *testing.T) {
 	}
 }
 
-// Both callers take their offers, so both attempts are complete, and then each side is asked in some other way.
-func TestTwoCompleteAttemptsGiveOneSignature(t *testing.T) {
-	for name, again := range map[string]func(*world, *call){
-		"hand-overs": func(w *world, offer *call) { w.handOver(offer.via, offer) },
-		"takeovers":  func(w *world, offer *call) { w.submit(offer.via, offer.request) },
-		"cancels":    func(w *world, offer *call) { w.submit(offer.via, cancelOf(offer.request)) },
+// One side has chosen a signature, and nobody knows. The other is then asked, by a caller that may have moved there.
+func TestACloneHidesNoVote(t *testing.T) {
+	for name, again := range map[string]func(*world, *process, request){
+		"a repeat":     func(w *world, via *process, r request) { w.submit(via, r) },
+		"a moved call": func(w *world, via *process, r request) { w.resend(via, r, 2) },
+		"a cancel":     func(w *world, via *process, r request) { w.submit(via, cancelOf(r)) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *world) {
-				c1, c2 := w.stretch(set(1), 40*ms)
-				r := w.fresh(c1)
-				offers := []*call{w.sendTry(c1, r, ident.Try{Call: 1, Number: 1}), w.sendTry(c2, r, ident.Try{Call: 2, Number: 1})}
-				w.await(offers...)
-				w.require(offers[0].signed() && offers[1].signed() && offers[0].Signature != offers[1].Signature, "the sides did not both sign")
-				w.run(1200 * ms)
-				for _, offer := range offers {
-					again(w, offer)
-				}
-				w.mustGiveOne(r, c1, c2)
+		for _, wait := range []time.Duration{0, 1200 * ms} {
+			t.Run(fmt.Sprint(name, wait), func(t *testing.T) {
+				scenario(t, func(w *world) {
+					c1, c2 := w.stretch(set(1), 40*ms)
+					r := w.fresh(c1)
+					w.loseResults()
+					w.mustSign(c1, r)
+					w.eaten = 0
+					w.run(wait)
+					again(w, c2, r)
+					w.mustGiveOne(r, c1, c2)
+				})
 			})
-		})
+		}
 	}
 }
 
-// The three that are not members say nothing, or that they keep a share of a rival with the highest ballot.
+// The three that are not members say nothing, or that they have promised the highest ballot.
 func TestNoCanvassStopsFourPartiesSigning(t *testing.T) {
 	for _, lying := range []bool{false, true} {
 		t.Run(fmt.Sprint("lying ", lying), func(t *testing.T) {
@@ -178,8 +167,7 @@ func TestNoCanvassStopsFourPartiesSigning(t *testing.T) {
 						asked++
 					}
 					if ok && lying {
-						rival := wire.Attempt{Ballot: ident.Ballot{Round: ident.LastRound}, Members: set(to.Party)}
-						lie := wire.Append(nil, &wire.Findings{Ticket: m.Ticket, Findings: []wire.Finding{{Verdict: wire.Held, Kept: wire.Kept{Attempt: rival}}}})
+						lie := wire.Append(nil, &wire.Findings{Ticket: m.Ticket, Findings: []wire.Finding{{Verdict: wire.Held, Round: ident.LastRound}}})
 						w.after(0, func() { from.step(func(p *process) { p.receive(to, lie) }) })
 					}
 				})
@@ -210,93 +198,23 @@ func TestEitherSideOfASplitMustSignAlone(t *testing.T) {
 	}
 }
 
-// One copy of a caller takes the first try's answer. The other has heard nothing, and tries again.
+// The first copy of a caller is given a signature that only parties out of the second copy's reach have stored.
 func TestACallerThatIsClonedInMidCallGetsOneSignature(t *testing.T) {
-	for name, take := range map[string]func(*world, *call){
-		"taken":       (*world).take,
-		"handed over": func(w *world, offer *call) { w.handOver(offer.via, offer) },
-	} {
-		t.Run(name, func(t *testing.T) {
+	for _, failover := range []time.Duration{30 * ms, 150 * ms, 1500 * ms} {
+		t.Run(fmt.Sprint(failover), func(t *testing.T) {
 			warm(t, func(w *world, c1, c2 *process) {
+				w.stallCopying()
 				r := w.fresh(c1)
-				w.referee.Clone(r.id)
 				// Their hosts have the two signed on lanes that share only party 4.
 				w.sever(c1, 5, 6, 7)
 				w.sever(c2, 1, 2, 3)
-				w.settle()
-				first, second := w.mustOffer(c1, r, 1), w.mustOffer(c2, r, 2)
-				w.stallCopying()
-				w.filter = func(pc parcel) bool { return pc.kind != wire.TypePublish || pc.to.owner.peer.Party != 4 }
-				take(w, first)
-				take(w, second)
-				w.settle()
+				w.run(failover)
+				w.filter = func(pc parcel) bool { return !informs(pc) || pc.to.owner.peer.Party != 4 || pc.from() == c2 }
+				w.mustSign(c1, r)
+				w.await(w.resend(c2, r, 2))
 				w.heal(w.cluster.Everyone())
 				w.mustGiveOne(r, c1, c2)
 			})
 		})
 	}
-}
-
-// The first copy's signature is ratified, and then stored only by parties that the second copy's coordinator does not reach.
-func TestNoTryFollowsOneThatWasRatified(t *testing.T) {
-	for name, take := range map[string]func(*world, *call){
-		"taken":       (*world).take,
-		"handed over": func(w *world, offer *call) { w.handOver(offer.via, offer) },
-	} {
-		for _, failover := range []time.Duration{150 * ms, 1500 * ms} { // in the first, the members ratify as they sign
-			t.Run(fmt.Sprint(name, failover), func(t *testing.T) {
-				warm(t, func(w *world, c1, c2 *process) {
-					w.stallCopying()
-					r := w.fresh(c1)
-					w.referee.Clone(r.id)
-					w.sever(c1, 5, 6, 7)
-					w.sever(c2, 1, 2, 3)
-					w.run(failover)
-					w.filter = func(pc parcel) bool {
-						return pc.kind != wire.TypePublish || pc.from() != c1 || pc.to.owner.peer.Party != 4
-					}
-					first := w.mustOffer(c1, r, 1)
-					take(w, first)
-					w.run(500 * ms)
-					w.require(w.given[len(w.given)-1].Signature == first.Signature, "the first was not given")
-					second := w.sendTry(c2, r, try(2))
-					w.await(second)
-					w.mustHaveDoubted(second)
-					w.heal(w.cluster.Everyone())
-					w.mustGiveOne(r, c1, c2)
-				})
-			})
-		}
-	}
-}
-
-func TestOtherSeatsRatifyForMembersThatHaveDied(t *testing.T) {
-	warm(t, func(w *world, c1, _ *process) {
-		replies := tap[*wire.Shares](w)
-		offer := w.mustOffer(c1, w.fresh(c1), 1)
-		for _, reply := range (*replies)[:3] {
-			w.cutPower(reply.from)
-		}
-		w.take(offer)
-		w.require(w.runUntil(promise, func() bool { return w.given[len(w.given)-1] == offer }), "the signature was not given")
-	})
-}
-
-// A seat that has ended may have admitted a later try with three that are away.
-func TestAHandOverIsInDoubtUntilFourSeatsRatifyIt(t *testing.T) {
-	warm(t, func(w *world, c1, c2 *process) {
-		w.sever(c1, 5, 6, 7)
-		w.sever(c2, 5, 6, 7)
-		w.settle()
-		taken := w.takenAndUnpublished(c1)
-		handed := w.handOver(c2, taken)
-		w.await(handed)
-		w.require(handed.inDoubt() && handed.Refusal.Unheard == set(5, 6, 7), "it got %v", handed.Refusal)
-		w.cuts = nil
-		w.reconnect()
-		w.settle()
-		handed = w.handOver(c2, taken)
-		w.await(handed)
-		w.require(handed.signed(), "with those back it got %v", handed.Refusal)
-	})
 }

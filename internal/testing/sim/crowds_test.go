@@ -23,7 +23,7 @@ func TestACancelInACrowdLetsItsRequestFinish(t *testing.T) {
 			warm(t, func(w *world, c1, c2 *process) {
 				r := w.fresh(c1)
 				_, _, release := w.stallOneMember(c1, r)
-				w.after(50*ms, release)
+				w.after(50*ms, func() { release(); c1.resume() })
 				others := w.submit(c2, crowdOf(other(r))...)
 				w.run(20 * ms)
 				signature := w.mustSign(c2, cancelOf(r))
@@ -58,7 +58,7 @@ func TestACrowdOfRepeatsTakesNothingOverEarly(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
 		r, takeovers := w.fresh(c1), w.watchTakeovers()
 		_, _, release := w.stallOneMember(c1, r)
-		w.after(15*ms, release)
+		w.after(15*ms, func() { release(); c1.resume() })
 		w.submit(c2, crowdOf(r)...)
 		w.runUntil(10*ms, func() bool { return takeovers() > 0 })
 		w.mustSign(c2, cancelOf(r))

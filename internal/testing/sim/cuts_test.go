@@ -99,11 +99,25 @@ func TestTheOnlyLaneLeftHasOftenFailed(t *testing.T) {
 	})
 }
 
-// inDoubt leaves a request whose coordinator is dead, and returns a member that signed it.
+// inDoubt leaves a request whose ballot declared only its lane, and whose coordinator is dead. It returns a member.
 func (w *world) inDoubt(via *process) (request, *process) {
-	replies := tap[*wire.Shares](w)
-	r := w.orphan(via)
+	replies, r := tap[*wire.Shares](w), w.fresh(via)
+	w.awayFor(set(5, 6, 7), func() { w.halt(via, r) })
+	w.kill(via)
 	return r, (*replies)[0].from
+}
+
+// awayFor pauses some parties, for long enough to be missed and then for a script.
+func (w *world) awayFor(parties ident.PartySet, script func()) {
+	for p := range parties.All() {
+		w.first(p).pause()
+	}
+	w.run(150 * ms)
+	script()
+	for p := range parties.All() {
+		w.first(p).resume()
+	}
+	w.settle()
 }
 
 func (w *world) mustRefuseWithin(limit time.Duration, via *process, r request, code service.Code) {

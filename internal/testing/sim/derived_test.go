@@ -41,12 +41,15 @@ func TestFourPartiesServeANewChildAndATakeoverFindsItsSignature(t *testing.T) {
 			w.kill(w.first(p))
 		}
 		w.settle()
+		w.mustSign(c1, w.freshChild(c1, "bob"))
+		w.heal(w.cluster.Everyone())
+		w.settle()
 		w.loseResults()
 		r := w.freshChild(c1, "alice")
 		first := w.mustSign(c1, r)
 		w.kill(c1)
 		w.require(w.mustSign(c2, r) == first, "the takeover gave another signature")
-		w.reached(TakeoverRevived)
+		w.reached(VoteReported)
 	})
 }
 

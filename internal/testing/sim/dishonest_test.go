@@ -30,9 +30,9 @@ func TestAnIDSeizedWithTheHighestBallotCanStillBeCancelled(t *testing.T) {
 		c1, c2 := w.open()
 		w.referee.Threat.Dishonest = true
 		r := w.fresh(c1)
-		w.inquire(c1, r, wire.Takeover, wire.Turn{Round: math.MaxUint32, Serial: math.MaxUint64})
+		w.inquire(c1, r, wire.Prepare, wire.Turn{Round: math.MaxUint32, Serial: math.MaxUint64})
 		w.mustRefuse(c2, cancelOf(r), service.NeverSigned)
-		w.inquire(c1, r, wire.Takeover, wire.Turn{Round: math.MaxUint32, Serial: math.MaxUint64})
+		w.inquire(c1, r, wire.Prepare, wire.Turn{Round: math.MaxUint32, Serial: math.MaxUint64})
 		w.mustRefuse(c2, r, service.Cancelled)
 	})
 }
@@ -45,7 +45,7 @@ func TestAnIDSeizedWithTheHighestBallotIsSignedOnceItsSeizerHasGone(t *testing.T
 					w.referee.Threat.Dishonest = true
 					dishonest, honest := w.coordinators()[seizer], w.coordinators()[1-seizer]
 					r := w.fresh(dishonest)
-					w.inquire(dishonest, r, wire.Takeover, wire.Turn{Round: round, Serial: math.MaxUint64})
+					w.inquire(dishonest, r, wire.Prepare, wire.Turn{Round: round, Serial: math.MaxUint64})
 					w.kill(dishonest)
 					w.mustSign(honest, r)
 				})
@@ -54,19 +54,21 @@ func TestAnIDSeizedWithTheHighestBallotIsSignedOnceItsSeizerHasGone(t *testing.T
 	}
 }
 
-func TestATakeoverInTheLastRoundRebuildsTheSignatureThatWasMade(t *testing.T) {
+func TestATakeoverInTheLastRoundAdoptsTheSignatureThatWasChosen(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
 		w.referee.Threat.Dishonest = true
 		r := w.fresh(c1)
-		offer := w.mustOffer(c1, r, 1)
-		w.inquire(c1, r, wire.Takeover, wire.Turn{Round: math.MaxUint32, Serial: math.MaxUint64})
+		w.loseResults()
+		first := w.mustSign(c1, r)
+		w.eaten = 0
+		w.inquire(c1, r, wire.Prepare, wire.Turn{Round: math.MaxUint32, Serial: math.MaxUint64})
 		w.kill(c1)
-		w.require(w.mustSign(c2, r) == offer.Signature, "the request got another signature")
-		w.reached(TakeoverRevived)
+		w.require(w.mustSign(c2, r) == first, "the request got another signature")
+		w.reached(VoteReported)
 	})
 }
 
-func TestAnInvalidResultDoesNotOutlastTheShares(t *testing.T) {
+func TestAnInvalidResultDisplacesNoSignatureThatWasGiven(t *testing.T) {
 	for name, c := range map[string]struct {
 		op     service.Op
 		remain ident.PartySet // the others restart
@@ -77,19 +79,9 @@ func TestAnInvalidResultDoesNotOutlastTheShares(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			warm(t, func(w *world, c1, c2 *process) {
-				w.referee.Threat.Dishonest = true
-				w.sever(c1, 5, 6, 7)
-				w.settle()
-				w.loseResults()
-				r := w.fresh(c1)
-				signature := w.mustSign(c1, r)
-				w.cuts = nil
-				w.poison(c1, r)
-				w.kill(c1)
-				w.eaten = 0
-				for range 4 { // time enough to rebuild an orphan
-					w.settle()
-				}
+				w.barred |= 1<<wire.TypeSpread | 1<<wire.TypeOrphans
+				r, signature, _, _ := w.storedByTwo(c1)
+				w.poison(c2, r)
 				w.heal(c.remain)
 				w.heal(w.cluster.Everyone())
 				w.settle()

@@ -10,6 +10,7 @@ import (
 
 // poison has a coordinator publish an invalid signature of a request to every party.
 func (w *world) poison(from *process, r request) {
+	w.referee.Threat.Dishonest = true
 	c := w.newCall(from, r)
 	subject := wire.Subject{Client: c.Client, Stamp: r.id.Stamp.Panel, Name: r.id.Name, Key: r.key, Path: r.path}
 	eaten := w.eaten
@@ -20,26 +21,6 @@ func (w *world) poison(from *process, r request) {
 	}
 	w.eaten = eaten
 	w.run(600 * ms)
-}
-
-// The referee sees to it that the retry's signature is the first one.
-func TestAnInvalidResultErasesNoShare(t *testing.T) {
-	scenario(t, func(w *world) {
-		c1, c2 := w.open()
-		w.loseResults()
-		r := w.fresh(c1)
-		w.mustSign(c1, r)
-		w.poison(c1, r)
-		w.kill(c1)
-		w.eaten = 0
-		w.mustSign(c2, r)
-		w.reached(TakeoverRevived)
-		w.settle()
-		w.heal(0)
-		w.heal(w.cluster.Everyone())
-		w.settle()
-		w.mustSign(c2, r)
-	})
 }
 
 func TestAnInvalidResultBlocksNoRequest(t *testing.T) {
@@ -58,13 +39,16 @@ func TestAnInvalidResultThatComesFirstIsReplaced(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		r := w.fresh(c1)
-		release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypePublish && pc.from() == c1 })
-		w.feignStorage(func(from *process) bool { return from == c1 })
-		w.mustSign(c1, r)
+		release := w.hold(func(pc parcel) bool { return informs(pc) && pc.kind == wire.TypeVoted })
+		c := w.submit(c1, r)[0]
+		w.shortly(wire.TypeVoted, c1.pause)
+		w.run(100 * ms)
 		w.poison(c2, r)
 		release()
 		w.settle()
-		w.heal(0) // every stamp closes, and every share that was kept is gone
+		w.kill(c1)
+		w.require(!c.signed(), "the coordinator had a hand in it")
+		w.heal(0) // every stamp closes
 		w.heal(w.cluster.Everyone())
 		w.settle()
 		w.mustSign(c2, lookupOf(r)) // which disputes nothing

@@ -34,7 +34,7 @@ func TestOperatorsThatRefuseAClientEndNoFinalAnswer(t *testing.T) {
 func TestAPartyThatRefusesAClientNeitherShowsNorDeniesItsSignature(t *testing.T) {
 	for name, sign := range map[string]func(*world, *process, request){
 		"a result": func(w *world, via *process, r request) { w.mustSign(via, r) },
-		"a share":  func(w *world, via *process, r request) { w.mustOffer(via, r, 1) },
+		"a share":  func(w *world, via *process, r request) { w.halt(via, r) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			revocations(t, func(w *world, edit func(*policy.Rules)) {

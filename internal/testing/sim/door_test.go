@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/status"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -100,31 +99,5 @@ func TestStrangersCannotCrowdOutKeyCalls(t *testing.T) {
 		})
 		w.run(1000 * ms)
 		w.require(served == 2, "%d of an accepted client's 2 calls were answered within a second", served)
-	})
-}
-
-// deaf is a caller that reads no answer.
-type deaf struct{}
-
-func (deaf) Answer(*service.Call) {}
-
-// Nobody has checked a hand-over's tags when its signature is verified, so anyone can have that done.
-func TestStrangersHandOversHoldUpNoClients(t *testing.T) {
-	scenario(t, func(w *world) {
-		c1, c2 := w.open()
-		w.mustSign(c2, w.fresh(c2))
-		taken := w.mustOffer(c1, w.fresh(c1), 1)
-		w.takeSilently(taken)
-		w.kill(c1)
-		c2.slowness[host.Background] = 40 * ms
-		junk := make([]*service.Call, 2000)
-		for i := range junk {
-			junk[i] = &service.Call{Op: service.HandOver, Client: ident.Client{9}, ID: taken.ID, Key: taken.Key, Caller: deaf{}}
-		}
-		c2.step(func(p *process) { p.coordinator.Submit(junk) })
-		w.run(50 * ms)
-		handed, began := w.handOver(c2, taken), w.now
-		w.await(handed)
-		w.require(handed.signed() && w.now-began < 250*ms, "the hand-over got %v after %v", handed.Refusal, w.now-began)
 	})
 }

@@ -2,87 +2,18 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 	"keelway.example/oncesig/internal/trust/policy"
 )
 
 // outcome_unknown has its caller sign under a new ID. So it must not be said while a signature is on its way.
-
-// takenAndUnpublished leaves a signature with its caller alone: its coordinator and a member are dead.
-func (w *world) takenAndUnpublished(via *process) *call {
-	replies := tap[*wire.Shares](w)
-	taken := w.mustOffer(via, w.fresh(via), 1)
-	w.takeSilently(taken)
-	w.kill(via)
-	w.restart((*replies)[0].from)
-	w.settle()
-	return taken
-}
-
-// The member's death leaves a stamp of seven in doubt, and closes one of four.
-func TestARepeatIsToldToRetryWhileAHandOverMayCome(t *testing.T) {
-	for name, up := range map[string]ident.PartySet{"seven seats": set(1, 2, 3, 4, 5, 6, 7), "four seats": set(1, 2, 3, 4)} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *world) {
-				c1, c2 := w.open()
-				w.heal(up)
-				w.run(25 * time.Second) // for a stamp of just those
-				taken := w.takenAndUnpublished(c1)
-				w.mustRefuse(c2, taken.request, service.Retry)
-				w.run(6 * time.Second)
-				w.mustRefuse(c2, taken.request, service.Retry)
-				w.await(w.handOver(c2, taken))
-				w.settle()
-				w.require(w.mustSign(c2, taken.request) == taken.Signature, "the repeat got another signature")
-			})
-		})
-	}
-}
-
-// Its caller forgets the signature on that answer. A busy coordinator holds other news back for a few batches.
-func TestAHandOverIsPublishedBeforeItIsAnswered(t *testing.T) {
-	overSeeds(t, 10, func(t *testing.T, w *world) {
-		c1, c2 := w.open()
-		taken := w.takenAndUnpublished(c1)
-		for range 300 {
-			w.submit(c2, w.fresh(c2))
-			w.run(ms)
-		}
-		news := tap[*wire.Publish](w)
-		handed := w.handOver(c2, taken)
-		w.await(handed)
-		told := slices.ContainsFunc(*news, func(p sighting[*wire.Publish]) bool {
-			return slices.ContainsFunc(p.m.Outcomes, func(o wire.Outcome) bool { return o.Signature == taken.Signature })
-		})
-		w.require(handed.signed() && told, "the hand-over got %v, and the parties had been told: %v", handed.Refusal, told)
-	})
-}
-
-// A repeat's takeover has shut it out, and it knows that it took nothing.
-func TestTheOwnersNextTryIsInDoubtAfterATakeover(t *testing.T) {
-	scenario(t, func(w *world) {
-		c1, c2 := w.open()
-		replies, r := tap[*wire.Shares](w), w.fresh(c1)
-		w.mustOffer(c1, r, 1)
-		w.kill(c1)
-		w.restart((*replies)[0].from)
-		w.settle()
-		w.mustRefuse(c2, r, service.Retry)
-		next := w.sendTry(c2, r, try(2))
-		w.await(next)
-		w.mustHaveDoubted(next)
-	})
-}
 
 // A changed message asks first, when the original has reached one of the four seats.
 func TestAChangedMessageIsNotInDoubtWhileTheOriginalIsOnItsWay(t *testing.T) {
@@ -127,27 +58,6 @@ func TestAChangedMessageIsNotInDoubtWhileTheOriginalIsOnItsWay(t *testing.T) {
 	}
 }
 
-// Each was told to retry, and has been sent again. To check them all would put off the ones that count.
-func TestHandOversThatRanOutOfTimeAreNotChecked(t *testing.T) {
-	scenario(t, func(w *world) {
-		c1, c2 := w.open()
-		taken := w.mustOffer(c1, w.fresh(c1), 1)
-		w.takeSilently(taken)
-		w.kill(c1)
-		c2.slowness[host.Background] = 400 * ms
-		for range 100 {
-			for range 64 {
-				w.handOver(c2, taken)
-			}
-			w.run(20 * ms)
-		}
-		w.run(time.Second)
-		last := w.handOver(c2, taken)
-		w.await(last)
-		w.require(last.signed(), "a hand-over that came after the crowd got %v", last.Refusal)
-	})
-}
-
 // A site is down, so stamps have four seats. Repeats race their first calls from another site, some with another message.
 func TestNoRaceLeavesASignedIDInDoubt(t *testing.T) {
 	overSeeds(t, 10, func(t *testing.T, w *world) {
@@ -184,36 +94,6 @@ func TestNoRaceLeavesASignedIDInDoubt(t *testing.T) {
 		t.Logf("%d IDs were called unknown, and %d of them were signed", doubtful, signed)
 		w.require(signed == 0, "a signed ID was called unknown")
 	})
-}
-
-func TestAHandOverIsTakenHoweverLateItComes(t *testing.T) {
-	warm(t, func(w *world, c1, c2 *process) {
-		taken := w.takenAndUnpublished(c1)
-		for since := w.now; w.now-since < longAbsence && !w.failed(); w.run(5 * time.Second) {
-			w.mustDoubtWithin(400*ms, c2, taken.request, 0)
-		}
-		handed := w.handOver(c2, taken)
-		w.await(handed)
-		w.require(handed.signed(), "the hand-over got %v", handed.Refusal)
-		w.require(w.mustSign(c2, taken.request) == taken.Signature, "the repeat got another signature")
-	})
-}
-
-// No party hears of the signature, so its caller is not given it.
-func TestAnIDOutlastsItsCoordinatorAndOneSigner(t *testing.T) {
-	known.Bug(t, "unsigned-id-ends-in-doubt", faultIn(t, func(w *world, c1, c2 *process) error {
-		replies, r := tap[*wire.Shares](w), w.fresh(c1)
-		w.eaten = 1 << wire.TypePublish
-		w.mustRefuse(c1, r, service.Retry)
-		w.kill(c1)
-		w.restart((*replies)[0].from)
-		w.eaten = 0
-		w.run(3 * time.Second)
-		if c := w.insistOn(c2, r); !c.signed() {
-			return fmt.Errorf("with six seats left: %w", c.Refusal)
-		}
-		return nil
-	}))
 }
 
 func TestALookupByIDNeedsOnlyOneSigner(t *testing.T) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -104,18 +103,16 @@ func TestAPartyWhoseDiskFailsDoesNotDrain(t *testing.T) {
 	})
 }
 
-func TestADrainNeverPassesWhileAnOrphanAwaitsAFrozenMember(t *testing.T) {
+// The other voter shows the signature while its holders are away.
+func TestADrainLosesNoSignatureWhoseHoldersAreFrozen(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
-		shares := tap[*wire.Shares](w)
-		r, signature := w.unpublished(c1)
-		leaving, away := (*shares)[0].from, (*shares)[1].from
-		w.kill(c1)
-		away.pause()
-		w.mustFailToDrain(leaving, fmt.Sprintf("parties %v are out of reach", set(away.peer.Party)))
-		away.resume()
-		w.require(w.runUntil(5*time.Second, w.drain(leaving)), "the drain has not ended")
-		w.kill(leaving)
+		r, signature, holders, others := w.storedByTwo(c1)
+		for _, p := range holders {
+			p.pause()
+		}
+		w.require(w.runUntil(11*time.Second, w.drain(others[0])), "the drain has not ended")
+		w.restart(others[0])
 		w.settle()
 		w.require(w.mustSign(c2, r) == signature, "a retry got another signature")
 	})
@@ -125,7 +122,7 @@ func TestADrainDoesNotWaitForAShareThatARestartHasLost(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()
 		shares := tap[*wire.Shares](w)
-		w.unpublished(c1)
+		w.halt(c1, w.fresh(c1))
 		w.kill(c1)
 		w.restart((*shares)[1].from)
 		w.require(w.runUntil(11*time.Second, w.drain((*shares)[0].from)), "the drain has not ended")

@@ -59,7 +59,7 @@ type storm struct {
 // moments are the messages at whose sending a fault hurts most.
 var moments = []wire.Type{
 	wire.TypeSpend, wire.TypeReceipt, wire.TypeReceipt, wire.TypeShares, wire.TypeShares, wire.TypeShares,
-	wire.TypeWithdrawal, wire.TypeWithdrawal, wire.TypeInquiry, wire.TypeFindings, wire.TypeJoin, wire.TypeStore, wire.TypeRatifyBatch,
+	wire.TypeWithdrawal, wire.TypeWithdrawal, wire.TypeInquiry, wire.TypeFindings, wire.TypeJoin, wire.TypeStore, wire.TypePropose, wire.TypeVoted,
 }
 
 // strike lets one fault loose, now or when a certain message is next sent.
@@ -188,7 +188,7 @@ func (s *storm) turnWeather(*process) {
 
 // eatMessages loses every message of one type for a while.
 func (s *storm) eatMessages(*process) {
-	kind := pick(s.world, wire.TypePublish, wire.TypePublish, wire.TypeShares, wire.Type(1+s.rand.IntN(int(wire.TypePublish))))
+	kind := pick(s.world, wire.TypePropose, wire.TypeVoted, wire.TypePublish, wire.TypeShares, wire.Type(1+s.rand.IntN(int(wire.TypePublish))))
 	s.say("lose all messages of type %d", kind)
 	s.eaten |= 1 << kind
 	s.later(func() { s.eaten &^= 1 << kind })

@@ -65,7 +65,7 @@ func TestAStrangersLaterTryBurnsNoNonce(t *testing.T) {
 		c1, _ := w.open()
 		spends := tap[*wire.Spend](w)
 		r := w.fresh(c1)
-		c := &service.Call{Client: ident.Client{1}, ID: r.id, Key: r.key, Try: ident.Try{Call: 1, Number: 2}, Caller: nobody{}}
+		c := &service.Call{Client: ident.Client{1}, ID: r.id, Key: r.key, Sending: 2, Caller: nobody{}}
 		c1.step(func(p *process) { p.coordinator.Submit([]*service.Call{c}) })
 		w.run(time.Second)
 		w.require(c.Refusal != nil && len(*spends) == 0, "it got %v after %d spends", c.Refusal, len(*spends))
@@ -115,9 +115,67 @@ func TestABusyCellSendsARestingCoordinatorFewBeats(t *testing.T) {
 	})
 }
 
+func TestAnIdleCoordinatorSetsFewTimers(t *testing.T) {
+	withGateways(t, 1, gateways, func(w *world) {
+		c1, _ := w.open()
+		w.run(10 * time.Second)
+		before := c1.lastTask
+		w.run(10 * time.Second)
+		w.require(c1.lastTask-before <= 70, "it set %d in ten seconds", c1.lastTask-before)
+	})
+}
+
+// The three that die include the whole of its lane but one. It may have been warned of that, or not yet.
+func TestADozingCoordinatorServesItsFirstCallsInTimeAfterPartiesDie(t *testing.T) {
+	for seed, after := range []time.Duration{0, 20 * ms, 100 * ms, 300 * ms, 700 * ms, 1200 * ms, 3 * time.Second} {
+		t.Run(after.String(), func(t *testing.T) {
+			withGateways(t, uint64(seed), gateways, func(w *world) {
+				c1, _ := w.open()
+				spends := tap[*wire.Spend](w)
+				w.mustSign(c1, w.fresh(c1))
+				w.run(10*time.Second + w.upTo(time.Second))
+				for _, s := range (*spends)[len(*spends)-3:] {
+					for _, p := range w.all(func(p *process) bool { return p.peer.Party == s.to.Party }) {
+						w.end(p, 2*time.Second)
+					}
+				}
+				w.run(after)
+				for range 3 {
+					began := w.now
+					w.mustSign(c1, w.fresh(c1))
+					w.require(w.now-began < 150*ms, "a call took %v", w.now-began)
+				}
+			})
+		})
+	}
+}
+
+// The parties judge a coordinator by the beats that it has promised, and a call makes it promise them sooner.
+func TestACoordinatorThatStopsDozingKeepsItsPromises(t *testing.T) {
+	withGateways(t, 1, gateways, func(w *world) {
+		c1, _ := w.open()
+		due := map[ident.Party]time.Duration{}
+		w.spies = append(w.spies, func(from *process, to ident.Peer, m wire.Message) {
+			if b, ok := m.(*wire.Beat); ok && from == c1 {
+				last := due[to.Party]
+				w.require(last == 0 || b.Sent < last+5*ms, "a beat left %v late", b.Sent-last)
+				due[to.Party] = b.Sent + b.Next
+			}
+		})
+		for range 10 {
+			w.run(2*time.Second + w.upTo(time.Second))
+			for range 40 {
+				w.submit(c1, w.fresh(c1))
+				w.run(2 * ms)
+			}
+		}
+	})
+}
+
 // stepTimes is about what a party's one step takes for a message, where a verification takes 100 µs.
 var stepTimes = map[wire.Type]time.Duration{
 	wire.TypeSpend: 180 * time.Microsecond, wire.TypePublish: 60 * time.Microsecond, wire.TypeInquiry: 50 * time.Microsecond,
+	wire.TypePropose: 60 * time.Microsecond, wire.TypeVoted: 20 * time.Microsecond,
 	wire.TypeBeat: 20 * time.Microsecond, wire.TypeLease: 40 * time.Microsecond, wire.TypeDescribe: 30 * time.Microsecond,
 }
 

@@ -7,30 +7,33 @@ import (
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// lapsed is a request that was refused because no share arrived in time, although
-// they were released. It returns a member of the last attempt too.
+// lapsed is a request whose ballot declared only its lane, and that was refused because no share arrived in time.
+// It returns a member too.
 func (w *world) lapsed(via *process) (request, *process) {
 	replies, r := tap[*wire.Shares](w), w.fresh(via)
-	w.eaten = 1 << wire.TypeShares
-	w.mustRefuse(via, r, service.Retry)
-	w.run(200 * ms)
-	w.eaten = 0
-	return r, (*replies)[len(*replies)-1].from
+	w.awayFor(set(5, 6, 7), func() {
+		w.eaten = 1 << wire.TypeShares
+		w.mustRefuse(via, r, service.Retry)
+		w.run(200 * ms)
+		w.eaten = 0
+	})
+	return r, (*replies)[0].from
 }
 
-// The coordinator lives, so it can abandon the attempt that no takeover could judge.
+// Only the coordinator knows that the ballot never proposed.
 func TestAMemberDiesAfterARequestRanOutOfTime(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		r, member := w.lapsed(c1)
 		w.kill(member)
 		w.run(50 * ms)
+		w.mustHaveDoubted(w.ask(c2, r))
 		w.mustSign(c1, r)
 		w.mustSign(c2, r)
 	})
 }
 
-func TestAResumedBallotRunsOutOfTimeAgain(t *testing.T) {
+func TestALapsedRequestRunsOutOfTimeAgain(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()
 		r, member := w.lapsed(c1)
@@ -44,36 +47,27 @@ func TestAResumedBallotRunsOutOfTimeAgain(t *testing.T) {
 	})
 }
 
-func TestALapsedBallotIsNotResumedAfterATakeover(t *testing.T) {
+// The late signature reaches one member, whose vote chooses it, and which is then away.
+func TestALapsedBallotIsNotDisregardedAfterItsLateSignature(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
-		r, member := w.lapsed(c1)
-		w.loseResults()
-		w.mustSign(c2, r)
-		w.kill(member)
-		w.run(50 * ms)
-		w.mustHaveDoubted(w.ask(c1, r))
-	})
-}
-
-// The late signature may have reached a seat, and from there a caller.
-func TestALapsedBallotIsNotResumedAfterItsLateSignature(t *testing.T) {
-	scenario(t, func(w *world) {
-		c1, _ := w.open()
-		published, r := tap[*wire.Publish](w), w.fresh(c1)
-		replies := tap[*wire.Shares](w)
-		release := w.hold(func(pc parcel) bool {
-			m, _ := wire.Decode(pc.encoded)
-			_, ok := m.(*wire.Shares)
-			return ok
+		w.stallCopying()
+		proposed, r := tap[*wire.Propose](w), w.fresh(c1)
+		w.awayFor(set(5, 6, 7), func() {
+			release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypeShares })
+			w.mustRefuse(c1, r, service.Retry)
+			release()
+			w.filter = func(pc parcel) bool {
+				return pc.kind != wire.TypePublish && !informs(pc) && (pc.kind != wire.TypePropose || pc.to.owner.peer.Party == 1)
+			}
+			w.run(100 * ms)
 		})
-		w.loseResults()
-		w.mustRefuse(c1, r, service.Retry)
-		release()
-		w.run(100 * ms)
-		w.require(len(*published) > 0, "no late signature was published")
-		w.kill((*replies)[len(*replies)-1].from)
-		w.run(50 * ms)
+		w.require(len(*proposed) > 0, "no late signature was proposed")
+		w.first(1).pause()
+		w.filter = nil
+		w.settle()
 		w.mustHaveDoubted(w.ask(c1, r))
+		w.first(1).resume()
+		w.mustGiveOne(r, c1, c2)
 	})
 }

@@ -45,7 +45,7 @@ func TestACallerThatHasJustConnectedIsNotTakenToBeRepeating(t *testing.T) {
 		w.settle()
 		inquiries := tap[*wire.Inquiry](w)
 		recalled := func() bool {
-			return slices.ContainsFunc(*inquiries, func(s sighting[*wire.Inquiry]) bool { return s.m.Questions[0].Purpose != wire.Ratify })
+			return slices.ContainsFunc(*inquiries, func(s sighting[*wire.Inquiry]) bool { return s.m.Questions[0].Purpose == wire.Recall })
 		}
 		moved := w.newCall(c2, w.fresh(c1))
 		moved.Newcomer = true

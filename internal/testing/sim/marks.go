@@ -19,53 +19,56 @@ type Mark string
 
 // The marks.
 const (
-	Hedged            Mark = "request hedged"
-	TakeoverAfresh    Mark = "takeover signed afresh"
-	TakeoverRevived   Mark = "takeover rebuilt the signature"
-	TakeoverResult    Mark = "takeover met a result"
-	TakeoverOutbid    Mark = "takeover met a higher ballot"
-	InDoubtWithAll    Mark = "in doubt with every party heard"
-	InDoubtForAbsence Mark = "in doubt with a party unheard"
-	SignedLate        Mark = "old ID signed at the end"
-	JobMoved          Mark = "job ended under a new ID"
-	StampClosed       Mark = "stamp closed with no result"
-	ResultFromDisk    Mark = "result served without a seat"
-	Conflicted        Mark = "changed message refused"
-	Denied            Mark = "unapproved request denied"
-	LookedUp          Mark = "lookup found a signature"
-	CallMoved         Mark = "call went on to its next try"
-	TrySuperseded     Mark = "try met a later one"
-	HandedOver        Mark = "signature handed over"
-	SignatureKept     Mark = "signature given again at the end"
-	NeverSigned       Mark = "cancelled before it was signed"
-	CancelledLate     Mark = "cancel found the signature"
-	Drawn             Mark = "draw granted"
-	DrawRefused       Mark = "draw refused"
-	Moved             Mark = "reserve moved"
-	MoveRefused       Mark = "move refused"
-	ReserveBurned     Mark = "reserve burned"
-	ReserveTrimmed    Mark = "reserve trimmed by a survey"
-	OverlapRefused    Mark = "overlapping spend refused"
-	ReceiptsFailed    Mark = "spend ended for want of receipts"
-	JournalFailed     Mark = "spend ended by the journal"
-	ReceiptMisrouted  Mark = "receipt misrouted"
-	RollbackAlarm     Mark = "rollback alarm"
-	ForkAlarm         Mark = "fork alarm"
-	BadShareAlarm     Mark = "bad share alarm"
-	KeyMade           Mark = "key made"
-	KeyFetched        Mark = "key fetched from a peer"
-	MemoryCloned      Mark = "memory cloned"
-	ClonesSigned      Mark = "memory clone released shares"
-	Split             Mark = "split in two"
-	AllRestored       Mark = "all restored"
-	AllForked         Mark = "all forked"
+	Hedged             Mark = "request hedged"
+	SignedInLaterRound Mark = "spend pre-empted other ballots"
+	VoteReported       Mark = "promise reported a vote"
+	ProposedWhole      Mark = "signature proposed to every seat"
+	VoteRefused        Mark = "proposal refused"
+	Narrowed           Mark = "ballot declared only its lane"
+	DeclarationMet     Mark = "promise reported a declaration"
+	PrepareMetResult   Mark = "ballot met a result"
+	Outbid             Mark = "ballot met a higher one"
+	InDoubtWithAll     Mark = "in doubt with every party heard"
+	InDoubtForAbsence  Mark = "in doubt with a party unheard"
+	SignedLate         Mark = "old ID signed at the end"
+	JobMoved           Mark = "job ended under a new ID"
+	StampClosed        Mark = "stamp closed with no result"
+	ResultFromDisk     Mark = "result served without a seat"
+	Conflicted         Mark = "changed message refused"
+	Denied             Mark = "unapproved request denied"
+	LookedUp           Mark = "lookup found a signature"
+	CallMoved          Mark = "call sent to another coordinator"
+	SignatureKept      Mark = "signature given again at the end"
+	NeverSigned        Mark = "cancelled before it was signed"
+	CancelledLate      Mark = "cancel found the signature"
+	Drawn              Mark = "draw granted"
+	DrawRefused        Mark = "draw refused"
+	Moved              Mark = "reserve moved"
+	MoveRefused        Mark = "move refused"
+	ReserveBurned      Mark = "reserve burned"
+	ReserveTrimmed     Mark = "reserve trimmed by a survey"
+	OverlapRefused     Mark = "overlapping spend refused"
+	ReceiptsFailed     Mark = "spend ended for want of receipts"
+	JournalFailed      Mark = "spend ended by the journal"
+	ReceiptMisrouted   Mark = "receipt misrouted"
+	RollbackAlarm      Mark = "rollback alarm"
+	ForkAlarm          Mark = "fork alarm"
+	BadShareAlarm      Mark = "bad share alarm"
+	KeyMade            Mark = "key made"
+	KeyFetched         Mark = "key fetched from a peer"
+	MemoryCloned       Mark = "memory cloned"
+	ClonesSigned       Mark = "memory clone released shares"
+	Split              Mark = "split in two"
+	AllRestored        Mark = "all restored"
+	AllForked          Mark = "all forked"
 )
 
 // Marks lists every mark.
 var Marks = []Mark{
-	Hedged, TakeoverAfresh, TakeoverRevived, TakeoverResult, TakeoverOutbid, StampClosed, ResultFromDisk,
+	Hedged, SignedInLaterRound, VoteReported, ProposedWhole, VoteRefused, Narrowed, DeclarationMet, PrepareMetResult, Outbid,
+	StampClosed, ResultFromDisk,
 	InDoubtWithAll, InDoubtForAbsence, SignedLate, JobMoved,
-	Conflicted, Denied, LookedUp, CallMoved, TrySuperseded, HandedOver, SignatureKept, NeverSigned, CancelledLate,
+	Conflicted, Denied, LookedUp, CallMoved, SignatureKept, NeverSigned, CancelledLate,
 	Drawn, DrawRefused, Moved, MoveRefused, ReserveBurned, ReserveTrimmed,
 	OverlapRefused, ReceiptsFailed, JournalFailed, ReceiptMisrouted, RollbackAlarm, ForkAlarm, BadShareAlarm,
 	KeyMade, KeyFetched, MemoryCloned, ClonesSigned, Split, AllRestored, AllForked,
@@ -81,7 +84,7 @@ type lookout struct {
 	batches   map[wire.Ticket]*wire.Spend // with serials and a count of items only
 	claimed   map[serial]wire.Ticket
 	inquiries map[wire.Ticket][]wire.Question
-	seizing   map[bid]bool // the coordinator's last move on the name was a takeover
+	spent     map[bid]wire.Ticket // the last spend under each ballot
 	seats     map[seat]bool
 }
 
@@ -97,7 +100,7 @@ type serial struct {
 
 type bid struct {
 	coordinator *process
-	name        string
+	turn        wire.Turn
 }
 
 type seat struct {
@@ -108,7 +111,7 @@ type seat struct {
 func newLookout() lookout {
 	return lookout{
 		marks: map[Mark]int{}, batches: map[wire.Ticket]*wire.Spend{}, claimed: map[serial]wire.Ticket{},
-		inquiries: map[wire.Ticket][]wire.Question{}, seizing: map[bid]bool{}, seats: map[seat]bool{},
+		inquiries: map[wire.Ticket][]wire.Question{}, spent: map[bid]wire.Ticket{}, seats: map[seat]bool{},
 	}
 }
 
@@ -152,15 +155,12 @@ func (w *world) sighted(from *process, to ident.Peer, message wire.Message) {
 		w.seats[seat{to, m.Panel.ID()}] = true
 	case *wire.Inquiry:
 		w.inquiries[m.Ticket] = m.Questions
-		for _, q := range m.Questions {
-			w.seizing[bid{from, q.Name}] = q.Purpose == wire.Takeover
-		}
 	case *wire.Findings:
 		w.sightedFindings(from, m)
 	case *wire.Publish:
-		for _, o := range m.Outcomes {
-			w.markIf(from.honest() && w.seizing[bid{from, o.Name}], TakeoverRevived)
-		}
+		w.markIf(from.honest() && m.Proposed, ProposedWhole)
+	case *wire.Voted:
+		w.markIf(m.Rows.Len() == 0, VoteRefused)
 	case *wire.RunReply:
 		w.noteKeepers(from, m)
 	case *wire.Fetched:
@@ -174,15 +174,19 @@ func (w *world) sightedSpend(from *process, m *wire.Spend) {
 	}
 	for i := 0; i < len(m.Items) && from.honest(); i++ {
 		it := &m.Items[i]
-		w.seizing[bid{from, it.Name}] = false
-		w.markIf(it.Attempt > 1, Hedged)
-		w.markIf(it.Turn.Round > 0, TakeoverAfresh)
+		last := w.spent[bid{from, it.Turn}]
+		w.spent[bid{from, it.Turn}] = m.Ticket
+		w.markIf(last != 0 && last != m.Ticket, Hedged)
+		w.markIf(it.Turn.Round > wire.PoliteRound, SignedInLaterRound)
+		w.markIf(it.Turn.Seats != 0, Narrowed)
 	}
 }
 
 func (w *world) sightedShares(from *process, m *wire.Shares) {
 	w.markIf(m.Fault == wire.FaultReceipts, ReceiptsFailed)
-	w.markIf(slices.Contains(m.Verdicts, wire.Superseded), TrySuperseded)
+	for i := range m.Pasts {
+		w.sightedPast(&m.Pasts[i].Past)
+	}
 	w.markIf(m.Fault == wire.FaultJournal, JournalFailed)
 	w.markIf(from.copy != 0 && len(m.Shares) > 0, ClonesSigned)
 	if b := w.batches[m.Ticket]; b != nil && m.Fault == wire.FaultNonces {
@@ -214,16 +218,21 @@ func (w *world) sightedFindings(from *process, m *wire.Findings) {
 			continue
 		}
 		q := &asked[f.Index]
-		w.markIf(q.Purpose == wire.Takeover && f.Verdict == wire.Held, TakeoverOutbid)
-		w.markIf(q.Purpose == wire.Takeover && f.Result != nil, TakeoverResult)
+		w.markIf(q.Purpose == wire.Prepare && f.Verdict == wire.Held, Outbid)
+		w.markIf(q.Purpose == wire.Prepare && f.Result != nil, PrepareMetResult)
+		w.sightedPast(f.Past)
 		w.markIf(f.Result != nil && !w.seats[seat{from.peer, q.Stamp}], ResultFromDisk)
 	}
+}
+
+func (w *world) sightedPast(past *wire.Past) {
+	w.markIf(past != nil && past.Vote.Ballot != ident.Ballot{}, VoteReported)
+	w.markIf(past != nil && len(past.Declared) > 0, DeclarationMet)
 }
 
 func (w *world) answered(c *call) {
 	if c.Refusal == nil {
 		w.markIf(c.Op == service.Lookup, LookedUp)
-		w.markIf(c.Op == service.HandOver, HandedOver)
 		w.markIf(c.Op == service.Cancel, CancelledLate)
 		return
 	}
@@ -241,7 +250,7 @@ func brief(message wire.Message) string {
 	case *wire.Spend:
 		text := fmt.Sprintf("Spend %04x lane %.4s offset %d", uint16(m.Ticket), m.Lane, m.Offset)
 		for _, it := range m.Items {
-			text += fmt.Sprintf(" [%s %v #%d]", it.Name, it.Turn, it.Attempt)
+			text += fmt.Sprintf(" [%s %v]", it.Name, it.Turn)
 		}
 		return text
 	case *wire.Shares:

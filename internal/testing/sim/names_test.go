@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
@@ -39,46 +38,29 @@ func TestACoordinatorDiesBeforeItPublishes(t *testing.T) {
 		w.mustSign(c1, r)
 		w.kill(c1)
 		w.mustSign(c2, r)
-		w.reached(TakeoverRevived)
+		w.reached(VoteReported)
 	})
 }
 
-// The one refusal that remains: three shares cannot show whether a fourth was sent.
-func TestAMemberAndTheCoordinatorBothDie(t *testing.T) {
-	scenario(t, func(w *world) {
-		c1, c2 := w.open()
-		w.loseResults()
-		replies, r := tap[*wire.Shares](w), w.fresh(c1)
-		w.mustSign(c1, r)
-		w.kill(c1)
-		w.restart((*replies)[0].from)
-		w.settle()
-		w.mustDoubt(c2, r, 0)
-		w.reached(InDoubtWithAll)
-	})
-}
-
-// If the taker let go of the slow member's seat, that would complete the first
-// attempt after the second had been returned.
-func TestADelayedSpendMeetsATakenSeat(t *testing.T) {
-	for name, byTakeover := range map[string]bool{"by a takeover": true, "by a spend on the four free seats": false} {
+// The slow member completes the first spend after the second's signature was given.
+func TestADelayedSpendMeetsAHigherBallot(t *testing.T) {
+	for name, outsiderDies := range map[string]bool{"after a wait": true, "on the four free seats": false} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(w *world) {
 				c1, c2 := w.open()
 				r := w.fresh(c1)
 				w.loseResults()
 				slow, outsider, release := w.stallOneMember(c1, r)
-				if byTakeover {
+				if outsiderDies {
 					w.kill(outsider)
 				}
 				w.mustSign(c2, r)
-				w.require(w.marks[TakeoverAfresh] > 0 == byTakeover, "there were %d takeovers", w.marks[TakeoverAfresh])
-				replies := tap[*wire.Shares](w)
+				w.eaten = 0
 				release()
 				w.run(20 * ms)
-				w.require(len(*replies) == 1 && sharesIn(replies) == 0, "%d late replies held %d shares", len(*replies), sharesIn(replies))
 				c1.resume()
 				w.await(slow)
+				w.mustGiveOne(r, c1, c2)
 			})
 		})
 	}
@@ -97,43 +79,12 @@ func (w *world) stallOneMember(via *process, r request) (_ *call, outsider *proc
 	})[0], release
 }
 
-// With the old ballot, a spend still on its way would be admitted after the
-// takeover had counted it as dead.
-func TestATakeoverNeverReusesABallot(t *testing.T) {
-	scenario(t, func(w *world) {
-		c1, c2 := w.open()
-		w.eaten = 1<<wire.TypePublish | 1<<wire.TypeShares
-		r := w.fresh(c1)
-		used := map[ident.Ballot]bool{}
-		takeovers := 0
-		var last ident.Ballot
-		w.spies = append(w.spies, func(from *process, _ ident.Peer, message wire.Message) {
-			switch m := message.(type) {
-			case *wire.Spend:
-				used[m.Items[0].Turn.Ballot(from.peer.Incarnation)] = true
-			case *wire.Inquiry:
-				if ballot := m.Questions[0].Turn.Ballot(from.peer.Incarnation); m.Questions[0].Purpose == wire.Takeover {
-					w.require(!used[ballot], "a takeover has the ballot of an earlier spend")
-					if ballot != last {
-						takeovers, last = takeovers+1, ballot
-					}
-				}
-			}
-		})
-		w.mustRefuse(c1, r, service.Retry)
-		w.loseResults()
-		w.await(append(w.submit(c1, r), w.submit(c2, r)...)...)
-		w.mustSign(c1, r)
-		w.require(takeovers >= 2, "there were %d takeovers", takeovers)
-	})
-}
-
-// Both attempts complete, and the first one's shares arrive first. A taker can
-// find only the second.
-func TestAHedgeAbandonsTheAttemptThatItRaces(t *testing.T) {
+// Both spends complete, and the first one's shares arrive first.
+func TestAHedgeRacesTheSpendThatItFollows(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		w.loseResults()
+		spends, proposed := tap[*wire.Spend](w), tap[*wire.Propose](w)
 		release, r := w.hold(func(pc parcel) bool { return pc.kind == wire.TypeShares }), w.fresh(c1)
 		first := w.submit(c1, r)[0]
 		w.run(20 * ms)
@@ -141,14 +92,14 @@ func TestAHedgeAbandonsTheAttemptThatItRaces(t *testing.T) {
 		w.await(first)
 		w.require(first.signed(), "the hedge was refused: %v", first.Refusal)
 		w.run(20 * ms)
+		w.require(len(*proposed) == 4 && (*proposed)[0].m.Spend == (*spends)[0].m.Ticket, "the first spend's signature was not the only one proposed")
 		w.kill(c1)
 		w.mustSign(c2, r)
-		w.reached(Hedged, TakeoverRevived)
+		w.reached(Hedged, VoteReported)
 	})
 }
 
-// A late share of the first attempt must not replace that of the second, or a
-// taker would find both dead.
+// A late share of the first spend must not hide the vote for the second's signature.
 func TestAnAbandonedAttemptCompletesLate(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
@@ -164,7 +115,7 @@ func TestAnAbandonedAttemptCompletesLate(t *testing.T) {
 		release()
 		w.run(20 * ms)
 		w.mustSign(c2, r)
-		w.reached(Hedged, TakeoverRevived)
+		w.reached(Hedged, VoteReported)
 	})
 }
 

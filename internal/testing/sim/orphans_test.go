@@ -1,19 +1,30 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/party"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// unpublished has a coordinator return a signature of which no party is told.
-func (w *world) unpublished(via *process) (request, [64]byte) {
-	w.hold(func(pc parcel) bool { return pc.from() == via && wire.Type(pc.encoded[0]) == wire.TypePublish })
-	w.feignStorage(func(from *process) bool { return from == via })
-	r := w.fresh(via)
-	return r, w.mustSign(via, r)
+// storedByTwo has a coordinator give a signature that only two of its signers know to be chosen, and kills that coordinator.
+func (w *world) storedByTwo(via *process) (r request, signature [64]byte, holders, others []*process) {
+	shares := tap[*wire.Shares](w)
+	w.filter = func(pc parcel) bool {
+		return !informs(pc) || slices.ContainsFunc((*shares)[:2], func(s sighting[*wire.Shares]) bool { return s.from == pc.to.owner })
+	}
+	r = w.fresh(via)
+	signature = w.mustSign(via, r)
+	w.kill(via)
+	w.run(50 * ms)
+	w.filter = nil
+	for _, s := range *shares {
+		others = append(others, s.from)
+	}
+	return r, signature, others[:2], others[2:]
 }
 
 // mustKeep restarts every party, which closes every stamp, and asks for a signature by its request and by its ID alone.
@@ -30,14 +41,31 @@ func (w *world) mustKeep(via *process, r request, signature [64]byte) {
 	w.require(w.mustSign(via, request{id: r.id, op: service.Lookup}) == signature, "a lookup got another signature")
 }
 
-func TestASignatureOutlivesItsCoordinatorAndItsStamp(t *testing.T) {
+func TestASignatureOutlivesItsCoordinatorItsStampAndItsFirstDisks(t *testing.T) {
 	scenario(t, func(w *world) {
 		w.stallCopying()
 		c1, c2 := w.open()
-		r, signature := w.unpublished(c1)
-		w.kill(c1)
+		w.barred |= 1 << wire.TypeSpread
+		r, signature, holders, _ := w.storedByTwo(c1)
 		w.run(6 * time.Second)
+		for _, p := range holders {
+			w.wipe(p.peer.Party)
+		}
 		w.mustKeep(c2, r, signature)
+	})
+}
+
+func TestASignatureOutlivesItsCoordinatorAndAllItsSigners(t *testing.T) {
+	scenario(t, func(w *world) {
+		w.stallCopying()
+		c1, c2 := w.open()
+		r, signature, holders, others := w.storedByTwo(c1)
+		w.settle()
+		for _, p := range slices.Concat(holders, others) {
+			w.wipe(p.peer.Party)
+		}
+		w.settle()
+		w.require(w.mustSign(c2, r) == signature, "a retry got another signature")
 	})
 }
 
@@ -45,38 +73,46 @@ func TestStoppingEveryPartyLosesNoSignature(t *testing.T) {
 	scenario(t, func(w *world) {
 		w.stallCopying()
 		c1, c2 := w.open()
-		r, signature := w.unpublished(c1)
+		r, signature, _, _ := w.storedByTwo(c1)
 		running := 0
-		for _, party := range w.all(func(p *process) bool { return p.peer.IsParty() }) {
+		for _, member := range w.parties() {
 			running++
-			party.step(func(p *process) {
+			member.step(func(p *process) {
 				p.party.Finish(func() {
 					running--
-					w.after(0, party.pause)
+					w.after(0, member.pause)
 				})
 			})
 		}
-		w.require(w.runUntil(time.Second, func() bool { return running == 0 }), "%d parties have not finished", running)
+		w.require(w.runUntil(party.FinishWithin, func() bool { return running == 0 }), "%d parties have not finished", running)
 		w.mustKeep(c2, r, signature)
 	})
 }
 
-// Nobody can rebuild the signature meanwhile, nor afterwards without the party that drains.
-func TestADrainWaitsForAMemberThatIsAway(t *testing.T) {
-	scenario(t, func(w *world) {
-		c1, c2 := w.open()
-		shares := tap[*wire.Shares](w)
-		r, signature := w.unpublished(c1)
-		leaving, away := (*shares)[0].from, (*shares)[1].from
-		w.kill(c1)
-		away.pause()
-		drained := w.drain(leaving)
-		if w.runUntil(2*time.Second, drained) {
-			w.kill(leaving)
-		}
-		away.resume()
-		w.require(w.runUntil(5*time.Second, drained), "the drain has not ended")
-		w.settle()
-		w.require(w.mustSign(c2, r) == signature, "a retry got another signature")
-	})
+func TestASignerFetchesItsResultBeforeItStops(t *testing.T) {
+	for name, stop := range map[string]func(*world, *process) (stopped func() bool){
+		"drained": (*world).drain,
+		"not drained": func(_ *world, member *process) func() bool {
+			member.step(func(p *process) { p.party.Finish(func() { p.drained = true }) })
+			return func() bool { return member.drained }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(w *world) {
+				w.stallCopying()
+				c1, c2 := w.open()
+				w.barred |= 1 << wire.TypeSpread
+				r, signature, holders, others := w.storedByTwo(c1)
+				w.require(w.runUntil(2*time.Second, stop(w, others[0])), "it has not stopped")
+				for _, p := range slices.Concat(holders, others) {
+					w.cutPower(p)
+				}
+				w.revive(others[0])
+				for _, p := range append(holders, others[1]) {
+					w.wipe(p.peer.Party)
+				}
+				w.mustKeep(c2, r, signature)
+			})
+		})
+	}
 }

@@ -312,7 +312,7 @@ func TestALostBatchIsBurnedWhenReplayed(t *testing.T) {
 		for _, s := range *spends {
 			w.send(c1, s.to, s.m)
 			s.m.Ticket++
-			s.m.Items[0].Attempt += 100
+			s.m.Items[0].Turn.Serial += 100
 			w.send(c1, s.to, s.m)
 		}
 		w.run(100 * ms)

@@ -71,13 +71,13 @@ func TestACopyDoesNotSpeakForAProcessThatIsInReach(t *testing.T) {
 // The signature reaches one member, and its caller is told to retry. Another member restarts.
 func TestThePausedSeatThatAloneHasASignatureIsAwaited(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
-		w.sever(c1, 5, 6, 7)
-		w.settle()
 		r := w.fresh(c1)
-		w.filter = func(pc parcel) bool {
-			return pc.kind != wire.TypeCopy && (pc.kind != wire.TypePublish || pc.to.owner.peer.Party == 1)
-		}
-		w.mustRefuse(c1, r, service.Retry)
+		w.awayFor(set(5, 6, 7), func() {
+			w.filter = func(pc parcel) bool {
+				return pc.kind != wire.TypeCopy && (!informs(pc) && pc.kind != wire.TypePropose && pc.kind != wire.TypePublish || pc.to.owner.peer.Party == 1)
+			}
+			w.mustRefuse(c1, r, service.Retry)
+		})
 		w.kill(c1)
 		w.first(1).pause()
 		w.restart(w.first(2))
@@ -126,7 +126,7 @@ func TestCrossedCancelsBothSayNeverSigned(t *testing.T) {
 	})
 }
 
-// A member is gone, and the coordinator keeps the call's try. Each refusal renews that, so no age shows it to have lapsed.
+// A member is gone, and only the coordinator knows that its ballot never proposed. No age shows that it has forgotten.
 func TestALookupNeverGivesUpAnIDThatItsCallCanStillSign(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
 		r, member := w.lapsed(c1)
@@ -213,7 +213,7 @@ func TestALookupByIDWaitsForOpenSeatsThatMayYetGetTheResult(t *testing.T) {
 		r := w.fresh(c1)
 		replies := tap[*wire.Shares](w)
 		release := w.hold(func(pc parcel) bool {
-			return pc.kind == wire.TypePublish && pc.to.owner != (*replies)[0].from && pc.to.owner != (*replies)[1].from
+			return informs(pc) && pc.to.owner != (*replies)[0].from && pc.to.owner != (*replies)[1].from
 		})
 		signature := w.mustSign(c1, r)
 		for _, reply := range (*replies)[2:4] {

@@ -14,7 +14,7 @@ func TestARaceForOneNameNeedsNoTakeover(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, c2 := w.open()
 		w.mustCarry(4, c1, c2)
-		spends, inquiries := tap[*wire.Spend](w), tap[*wire.Inquiry](w)
+		spends, takeovers := tap[*wire.Spend](w), w.watchTakeovers()
 		for range 12 {
 			release := w.hold(func(pc parcel) bool {
 				return isReceiptOf(pc, []*process{c1, c2}[pc.to.owner.peer.Party%2], *spends)
@@ -25,9 +25,7 @@ func TestARaceForOneNameNeedsNoTakeover(t *testing.T) {
 			release()
 			w.await(a, b)
 			w.require(a.signed() && b.signed(), "a race was refused: %v, %v", a.Refusal, b.Refusal)
-			w.require(!slices.ContainsFunc(*inquiries, func(s sighting[*wire.Inquiry]) bool {
-				return s.m.Questions[0].Purpose == wire.Takeover
-			}), "%q was taken over", r.id.Name)
+			w.require(takeovers() == 0, "%q was taken over", r.id.Name)
 			w.run(100 * ms)
 		}
 	})

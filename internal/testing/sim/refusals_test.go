@@ -213,7 +213,7 @@ func TestOnePartyCannotRefuseATakeoverForGood(t *testing.T) {
 			replies, r := tap[*wire.Shares](w), w.fresh(c1)
 			w.mustSign(c1, r)
 			w.rewrite(set((*replies)[0].from.peer.Party), finding(wire.Finding{Verdict: verdict}))
-			w.mustRefuse(c2, r, service.Retry)
+			w.mustSign(c2, r)
 		}
 	})
 }

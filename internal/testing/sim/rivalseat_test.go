@@ -26,7 +26,7 @@ func TestASeatThatMetAnotherMessageKeepsTheResult(t *testing.T) {
 							odd, reached = pc.to.owner.peer.Party, true
 							return true
 						}
-						return !reached
+						return !reached && pc.kind != wire.TypeInquiry || pc.kind == wire.TypeInquiry && !prepares(pc)
 					}
 					w.submit(c2, changed)
 					w.run(100 * ms)
@@ -49,4 +49,10 @@ func TestASeatThatMetAnotherMessageKeepsTheResult(t *testing.T) {
 			})
 		})
 	}
+}
+
+// prepares reports whether an inquiry asks for a promise, which binds a seat as a spend does.
+func prepares(pc parcel) bool {
+	m, _ := wire.Decode(pc.encoded)
+	return m.(*wire.Inquiry).Questions[0].Purpose == wire.Prepare
 }

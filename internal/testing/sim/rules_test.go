@@ -88,7 +88,7 @@ func TestRuleAWrongShareIsGoneRound(t *testing.T) {
 }
 
 // The referee fails a run in which one ID yields two signatures.
-func TestRuleATakeoverRebuildsACompleteAttempt(t *testing.T) {
+func TestRuleALaterBallotAdoptsWhatWasChosen(t *testing.T) {
 	runDrill(t, func(d *drill) {
 		d.signUnpublished(t)
 		for _, via := range []*process{d.first, d.second} {
@@ -97,20 +97,6 @@ func TestRuleATakeoverRebuildsACompleteAttempt(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestRuleATakeoverSignsNothingWhileAnAttemptMayBeComplete(t *testing.T) {
-	for unheard := 1; unheard <= 4; unheard++ {
-		runDrill(t, func(d *drill) {
-			silent := d.someParties(d.signUnpublished(t), unheard)
-			meddle(d, func(pc parcel, m *wire.Findings) bool {
-				return !silent.Has(pc.from().peer.Party) || m.Findings[0].Verdict != wire.Seized
-			})
-			if d.sign(d.second).signed() {
-				t.Errorf("it was signed without a word from %v", silent)
-			}
-		})
-	}
 }
 
 func TestRuleWhatSeatsHandBackIsVerified(t *testing.T) {
@@ -126,13 +112,14 @@ func TestRuleWhatSeatsHandBackIsVerified(t *testing.T) {
 			meddle(d, func(_ parcel, m *wire.Findings) bool {
 				if f := &m.Findings[0]; f.Result != nil {
 					f.Result.Signature[32]++
-				} else {
-					f.Kept.Share[0]++
+				} else if f.Past != nil {
+					f.Past.Vote.Signature[32]++
 				}
 				return true
 			})
-			if d.sign(d.second).signed() {
-				t.Errorf("published = %t: a signature came of spoiled answers", published)
+			// Without a result there is a spend, whose replies have the true votes.
+			if d.sign(d.second).signed() == published {
+				t.Errorf("published = %t: a signature came of spoiled answers, or none of true ones", published)
 			}
 		})
 	}
@@ -141,9 +128,9 @@ func TestRuleWhatSeatsHandBackIsVerified(t *testing.T) {
 // A retry under the ballot of a call that was refused could pass for its hedge.
 func TestRuleEachTakingUpHasItsOwnBallot(t *testing.T) {
 	runDrill(t, func(d *drill) {
-		var turns []wire.Turn
+		var turns []uint64
 		meddle(d, func(_ parcel, m *wire.Spend) bool {
-			turns = append(turns, m.Items[0].Turn)
+			turns = append(turns, m.Items[0].Turn.Serial)
 			return false
 		})
 		d.sign(d.first)

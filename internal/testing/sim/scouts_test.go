@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/wire"
-	"keelway.example/oncesig/internal/testing/known"
 )
 
 // spendIn is nil unless the parcel has one.
@@ -46,32 +44,26 @@ func TestPartiesThatWithholdGetOnlyScoutsUntilTheySignAgain(t *testing.T) {
 	}
 }
 
-// Each coordinator here gets two calls in a beat, so a search takes longer than the promise has to spare.
+// Each coordinator here gets two calls in a beat, which are too few to give each lane one.
 func TestFewCallsStayInTimeWhenThreePartiesBeginToWithhold(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs a cluster under load")
 	}
 	t.Parallel()
 	const allowed = 10 * estateRate / 100
-	miss := firstMiss(1, func(seed uint64) (miss error) {
-		r := play(seed, shape{4, machines, frost.FROST3}, Options{coordinators: machines}, func(w *world) {
-			e := w.newEstate()
-			calls := e.load(time.Second)
-			w.filter = func(pc parcel) bool {
-				return (pc.kind != wire.TypeShares || !set(1, 4, 6).Has(pc.from().peer.Party)) && e.carry(pc)
-			}
-			late, _ := e.tardy(append(calls, e.load(time.Second)...))
-			w.require(late <= 4*allowed, "%d calls were late, which is worse than is known", late)
-			if late > allowed {
-				miss = fmt.Errorf("%d calls were late, and %d may be", late, allowed)
-			}
-		})
-		if r.Err != nil {
-			t.Fatal(r.Err)
+	r := play(1, shape{4, machines, frost.FROST3}, Options{coordinators: machines}, func(w *world) {
+		e := w.newEstate()
+		calls := e.load(time.Second)
+		w.filter = func(pc parcel) bool {
+			return (pc.kind != wire.TypeShares || !set(1, 4, 6).Has(pc.from().peer.Party)) && e.carry(pc)
 		}
-		return miss
+		late, _ := e.tardy(append(calls, e.load(time.Second)...))
+		t.Logf("%d calls were late", late)
+		w.require(late <= allowed, "%d calls were late, and %d may be", late, allowed)
 	})
-	known.Bug(t, "withholding-parties-make-calls-late", miss)
+	if r.Err != nil {
+		t.Error(r.Err)
+	}
 }
 
 func TestBatchesThatAreLostInASurgeAreSignedInTime(t *testing.T) {
@@ -84,7 +76,7 @@ func TestBatchesThatAreLostInASurgeAreSignedInTime(t *testing.T) {
 	c := loadCase{seconds: 1, prepare: idle, strike: func(l *loaded) {
 		l.rate = steadily(0.8 * cellRate)
 		l.filter = func(pc parcel) bool {
-			if m := spendIn(pc); m != nil && m.Items[0].Attempt == 1 && lost < losses && l.now-l.start > (lost+1)*every {
+			if m := spendIn(pc); m != nil && !m.Backlog && lost < losses && l.now-l.start > (lost+1)*every {
 				lost++
 				return false
 			}

@@ -155,21 +155,62 @@ func (w *world) hold(match func(parcel) bool) (release func()) {
 	}
 }
 
-// feignStorage acknowledges the publications that match in their parties' names, whatever becomes
-// of them. Signatures are then given as if the parties that had synced them had lost their disks.
-func (w *world) feignStorage(match func(from *process) bool) {
-	w.spies = append(w.spies, func(from *process, to ident.Peer, message wire.Message) {
-		if m, ok := message.(*wire.Publish); ok && match(from) {
-			word := wire.Append(nil, &wire.Synced{Ticket: m.Ticket, Rows: bytes.Repeat([]byte{0xff}, len(wire.NewBits(m.Rows())))})
-			w.after(0, func() { from.step(func(p *process) { p.receive(to, word) }) })
+// loseResults has signatures chosen and given that no party stores, as if the two that had synced them had lost their
+// disks. Members get no sums, so every seat is asked to vote. It lasts until w.eaten is changed.
+func (w *world) loseResults() {
+	w.eaten = 1 << wire.TypePropose
+	w.censor = func(message wire.Message) {
+		if m, ok := message.(*wire.Publish); ok && !m.Proposed && w.eaten&(1<<wire.TypePropose) != 0 {
+			word := wire.Append(nil, &wire.Synced{Ticket: m.Ticket, Rows: bytes.Repeat([]byte{0xff}, len(wire.NewBits(len(m.Outcomes))))})
+			for _, c := range w.coordinators() { // of which only the sender knows the ticket
+				for _, party := range w.parties() {
+					w.after(0, func() { c.step(func(p *process) { p.receive(party.peer, word) }) })
+				}
+			}
+			m.Outcomes = nil
 		}
-	})
+	}
 }
 
-// loseResults has signatures given that no seat hears of, until w.eaten is changed.
-func (w *world) loseResults() {
-	w.eaten = 1 << wire.TypePublish
-	w.feignStorage(func(*process) bool { return w.eaten&(1<<wire.TypePublish) != 0 })
+// halt has a lane release its shares for a request, and pauses their coordinator before it has them.
+func (w *world) halt(via *process, r request) *call {
+	replies := tap[*wire.Shares](w)
+	w.when(wire.TypeShares, func(*process, ident.Peer) { via.pause() })
+	c := w.submit(via, r)[0]
+	w.require(w.runUntil(promise, func() bool { return sharesIn(replies) == w.cluster.Threshold }), "no lane signed")
+	return c
+}
+
+// haltAfterVote has a lane vote for a request's signature, and pauses their coordinator. Nobody hears that it is chosen.
+func (w *world) haltAfterVote(via *process, r request) *call {
+	votes, eaten := tap[*wire.Voted](w), w.eaten
+	w.eaten |= 1 << wire.TypeVoted
+	w.shortly(wire.TypePropose, via.pause)
+	c := w.submit(via, r)[0]
+	t := w.cluster.Threshold
+	w.require(w.runUntil(promise, func() bool { return len(*votes) >= t*(t-1) }), "no lane voted")
+	w.eaten = eaten
+	return c
+}
+
+// informs reports whether a message may lead its recipient to store a signature, short of a copy.
+func informs(pc parcel) bool {
+	m, _ := wire.Decode(pc.encoded)
+	published, ok := m.(*wire.Publish)
+	return ok && !published.Proposed || pc.kind == wire.TypeVoted && pc.to.owner.peer.IsParty() || pc.kind == wire.TypeOrphans || pc.kind == wire.TypeSpread
+}
+
+// watchTakeovers counts the ballots that pre-empt others after a wait, at the coordinators that are up.
+func (w *world) watchTakeovers() (count func() int) {
+	watched := w.coordinators()
+	total := func() (n int) {
+		for _, c := range watched {
+			n += int(c.coordinator.Local().TakeoversTotal)
+		}
+		return n
+	}
+	before := total()
+	return func() int { return total() - before }
 }
 
 // tap collects every message of one type that is sent from now on.

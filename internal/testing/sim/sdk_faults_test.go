@@ -68,11 +68,6 @@ func TestTheSDKTakesOneSignatureThroughAStorm(t *testing.T) {
 		}
 		w.awaitErrands(slices.Concat(sdks[0].errands, sdks[1].errands)...)
 		storm.over = true
-		for _, s := range sdks {
-			s.Close(w.now)
-			s.arm()
-			w.require(w.runUntil(time.Minute, s.Settled), "an SDK never settles")
-		}
 		if w.failed() {
 			return
 		}
@@ -139,68 +134,52 @@ func (w *world) openSDK() (s *sdk, r request, c1, c2 *process) {
 	return s, w.fresh(c1), c1, c2
 }
 
-// The first try's answer arrives while the second is under way, and the word that it is abandoned
-// reaches its coordinator after the second has been signed.
-func TestTheSDKPassesOverTheAnswerToAnEarlierTry(t *testing.T) {
+// The first try's answer is slow on its way, and arrives while the second is under way.
+func TestTheSDKTakesTheFirstAnswerToCome(t *testing.T) {
 	scenario(t, func(w *world) {
 		s, r, c1, c2 := w.openSDK()
-		out, back := map[*process]time.Duration{c1: 45 * ms, c2: ms}, map[*process]time.Duration{c1: 70 * ms, c2: 55 * ms}
+		back := map[*process]time.Duration{c1: 110 * ms, c2: 60 * ms}
 		s.delay = func(via *process, outward bool) time.Duration {
 			if outward {
-				return out[via]
+				return ms
 			}
 			return back[via]
 		}
-		takeovers, ratifying := w.watchTakeovers(), tap[*wire.RatifyBatch](w)
+		tries := 0
+		s.sent = func(*caller.Try) { tries++ }
 		e := s.sign(r, time.Second)
 		w.awaitErrands(e)
-		w.settle()
-		for _, asked := range *ratifying {
-			w.require(asked.from == c2, "it said that it took the earlier try")
-		}
-		w.require(w.mustSign(c1, lookupOf(r)) == e.offer.Signature, "another signature was stored")
-		w.require(e.signed() && e.offer.Try.Number == 2 && takeovers() == 0, "it took try %d, after %d takeovers", e.offer.Try.Number, takeovers())
-		w.require(e.Kind == caller.Sign, "it had to hand the signature over")
+		second := w.waiting[len(w.waiting)-1]
+		w.await(second)
+		w.require(e.signed() && e.answer.via == c1 && tries == 2, "it got %v from %v, with %d sendings", e.err, e.answer.via, tries)
+		w.require(second.Signature == e.answer.Signature, "the second got another answer: %v", second.Refusal)
 	})
 }
 
 func TestTheSDKTakesNothingThatItHasNotVerified(t *testing.T) {
 	scenario(t, func(w *world) {
 		s, r, _, _ := w.openSDK()
-		published := tap[*wire.Publish](w)
 		s.forge = 1
 		e := s.sign(r, 300*ms)
 		w.awaitErrands(e)
-		w.run(100 * ms)
-		w.require(!e.signed() && len(*published) == 0, "it returned %v, and %d results were published", e.err, len(*published))
+		w.require(e.answer != nil && !e.signed(), "it returned %v", e.err)
 	})
 }
 
-// The coordinator dies before it hears that its answer was taken, and so does a member.
-func TestTheSDKHandsOverWhatItTook(t *testing.T) {
-	for _, closing := range []bool{false, true} {
-		t.Run(fmt.Sprint("closing=", closing), func(t *testing.T) {
-			scenario(t, func(w *world) {
-				s, r, c1, c2 := w.openSDK()
-				replies := tap[*wire.Shares](w)
-				s.silent, s.delay = true, func(*process, bool) time.Duration { return 10 * ms }
-				e := s.sign(r, time.Second)
-				w.runUntil(time.Second, func() bool { return e.offer != nil })
-				w.cutPower(c1)
-				w.kill((*replies)[0].from)
-				w.awaitErrands(e)
-				w.require(e.signed() && e.Kind == caller.HandOver, "it got %v, and is of kind %d", e.err, e.Kind)
-				if closing {
-					s.Close(w.now)
-					s.arm()
-					w.require(w.runUntil(time.Second, s.Settled), "the SDK does not settle in a second")
-					s.Stop()
-				}
-				w.run(4 * time.Second)
-				w.require(w.mustSign(c2, r) == e.offer.Signature, "another signature was stored")
-			})
-		})
-	}
+// The coordinator dies as the last share is released, and so does a member.
+func TestTheSDKIsAnsweredThoughItsCoordinatorDiesWithASigner(t *testing.T) {
+	scenario(t, func(w *world) {
+		s, r, c1, c2 := w.openSDK()
+		replies := tap[*wire.Shares](w)
+		s.silent, s.delay = true, func(*process, bool) time.Duration { return 10 * ms }
+		e := s.sign(r, time.Second)
+		w.runUntil(time.Second, func() bool { return len(*replies) == w.cluster.Threshold })
+		w.cutPower(c1)
+		w.kill((*replies)[0].from)
+		w.awaitErrands(e)
+		w.require(e.signed() && e.ended-e.began < promise, "it got %v after %v", e.err, e.ended-e.began)
+		w.require(w.mustSign(c2, r) == e.answer.Signature, "another signature was stored")
+	})
 }
 
 func TestACallThatTheSDKGaveUpCanBeCancelled(t *testing.T) {

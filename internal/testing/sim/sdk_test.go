@@ -22,13 +22,15 @@ type sdk struct {
 
 	// delay is how long something takes to a coordinator (outward) or back.
 	delay func(via *process, outward bool) time.Duration
-	// ackDelay holds up acknowledgements alone, as a stalled connection does while another carries on.
-	ackDelay time.Duration
 	// silent makes a dead coordinator's connections hang instead of being reset.
 	silent bool
+	// plain has it send each request as JSON does, with no word of its earlier sendings.
+	plain bool
 	// forge is the chance that an answer's signature is spoiled on its way.
 	forge float64
 
+	// sent, if set, is shown each try.
+	sent func(*caller.Try)
 	// returned, if set, is called as a signature goes to its caller.
 	returned func()
 
@@ -40,7 +42,7 @@ type errand struct {
 	caller.Call
 	request      request
 	began, ended time.Duration
-	offer        *call // the answer that was checked last
+	answer       *call // the answer that was checked last
 	err          error
 }
 
@@ -48,23 +50,11 @@ func (e *errand) signed() bool { return e.Over() && e.err == nil }
 
 // stream keeps its order each way.
 type stream struct {
-	via            *process
-	in, out        time.Duration // when each way is free
-	owed           int
-	closed         bool
-	synced, stored []uint64 // refs, for the next batch
-	wake           func()   // sends one
+	via     *process
+	in, out time.Duration // when each way is free
+	owed    int
+	closed  bool
 }
-
-// Synced implements service.Keeper.
-func (st *stream) Synced(c *service.Call) {
-	if st.synced = append(st.synced, c.Ref); len(st.synced) == 1 {
-		st.via.w.after(0, st.wake)
-	}
-}
-
-// Stored implements service.Keeper.
-func (st *stream) Stored(c *service.Call) { st.stored = append(st.stored, c.Ref) }
 
 func streamOf(conn *caller.Conn) *stream { return conn.Owner.(*stream) }
 
@@ -90,7 +80,7 @@ func (s *sdk) arm() {
 }
 
 func (s *sdk) sign(r request, timeout time.Duration) *errand {
-	e := &errand{Call: caller.Call{ID: s.w.rand.Uint64() | 1, Stamp: r.id.Stamp.String(), Size: 400, Deadline: s.w.now + timeout}, request: r, began: s.w.now}
+	e := &errand{Call: caller.Call{Stamp: r.id.Stamp.String(), Size: 400, Deadline: s.w.now + timeout}, request: r, began: s.w.now}
 	e.Owner, s.errands = e, append(s.errands, e)
 	s.Start(s.w.now, &e.Call)
 	s.arm()
@@ -131,12 +121,9 @@ func (s *sdk) fromDoor(conn *caller.Conn, f func(caller.News)) {
 		news.Stamp = stamp.String()
 	}
 	st.in = max(st.in, s.w.now+s.delay(st.via, false))
-	synced, stored := st.synced, st.stored
-	st.synced, st.stored = nil, nil
 	s.w.after(st.in-s.w.now, func() {
 		if !st.closed {
 			f(news)
-			s.Stored(conn, synced, stored)
 			s.arm()
 		}
 	})
@@ -163,7 +150,7 @@ func (s *sdk) mind(conn *caller.Conn, wasReady bool) {
 }
 
 func (s *sdk) Dial(conn *caller.Conn) {
-	st, began := &stream{wake: func() { s.beat(conn) }}, s.w.now
+	st, began := new(stream), s.w.now
 	conn.Owner = st
 	for _, p := range s.w.coordinators() {
 		if p.peer.Coordinator == s.order[conn.Link] && !p.paused {
@@ -187,21 +174,14 @@ func (s *sdk) HangUp(conn *caller.Conn) { streamOf(conn).closed = true }
 
 func (s *sdk) Ping(conn *caller.Conn) { s.toDoor(conn, func(*process) { s.beat(conn) }) }
 
-func (s *sdk) Drain(conn *caller.Conn) {
-	s.toDoor(conn, func(*process) {
-		s.fromDoor(conn, func(caller.News) { s.Closed(s.w.now, conn, nil, false) })
-	})
-}
-
 func (s *sdk) Send(t *caller.Try) {
 	e, st := t.Call.Owner.(*errand), streamOf(t.Conn)
-	r := e.request
-	if e.Kind == caller.HandOver {
-		r.op = service.HandOver
+	c := s.w.newCall(st.via, e.request)
+	if s.sent != nil {
+		s.sent(t)
 	}
-	c := s.w.newCall(st.via, r)
-	if c.Try, c.Ref, c.Keeper = t.ID(), t.Ref, st; e.Kind == caller.HandOver {
-		c.Signature = e.offer.Signature
+	if !s.plain {
+		c.Sending = t.Number
 	}
 	c.then = func(*call) {
 		st.owed--
@@ -232,20 +212,16 @@ func (s *sdk) answer(t *caller.Try, c *call) {
 		s.Answered(t.Conn, t.Ref, caller.Retry, c.Refusal)
 		return
 	}
-	verdict := caller.Signed
-	if c.Offer {
-		verdict = caller.Offered
-	}
-	signed := s.Answered(t.Conn, t.Ref, verdict, nil)
+	signed := s.Answered(t.Conn, t.Ref, caller.Signed, nil)
 	if signed == nil {
 		return
 	}
 	e := signed.Owner.(*errand)
 	var flaw error
-	if e.offer = c; s.w.chance(s.forge) {
+	if e.answer = c; s.w.chance(s.forge) {
 		spoiled := *c
 		spoiled.Signature[40] ^= 1
-		e.offer, flaw = &spoiled, errForged
+		e.answer, flaw = &spoiled, errForged
 	}
 	s.w.after(s.w.upTo(2*ms), func() {
 		s.Checked(s.w.now, signed, flaw)
@@ -253,28 +229,14 @@ func (s *sdk) answer(t *caller.Try, c *call) {
 	})
 }
 
-func (s *sdk) Conclude(t *caller.Try, taken bool) {
-	tries := [2][]ident.Try{nil, {t.ID()}}
-	if taken {
-		tries[0], tries[1] = tries[1], nil
-	}
-	conclude := func(p *process) { p.coordinator.Conclude(s.w.tagger.Client(), tries[0], tries[1]) }
-	if s.ackDelay > 0 {
-		s.w.after(s.ackDelay, func() { s.toDoor(t.Conn, conclude) })
-	} else {
-		s.toDoor(t.Conn, conclude)
-	}
-}
-
 func (s *sdk) Finish(c *caller.Call, err error) {
 	e := c.Owner.(*errand)
 	if e.err, e.ended = err, s.w.now; err != nil {
 		return
 	}
-	s.w.say("the SDK returns %.8x for %q", e.offer.Signature[:4], e.request.id.Name)
-	s.w.require(ed25519.Verify(e.request.key[:], []byte(e.request.message), e.offer.Signature[:]), "the SDK returned an invalid signature")
-	s.w.takeSilently(e.offer)
-	if e.offer.Synced(nil); s.returned != nil {
+	s.w.say("the SDK returns %.8x for %q", e.answer.Signature[:4], e.request.id.Name)
+	s.w.require(ed25519.Verify(e.request.key[:], []byte(e.request.message), e.answer.Signature[:]), "the SDK returned an invalid signature")
+	if s.returned != nil {
 		s.returned()
 	}
 }

@@ -15,7 +15,9 @@ func TestALookupEndsThoughAMemberMissedTheResult(t *testing.T) {
 	scenario(t, func(w *world) {
 		c1, _ := w.open()
 		r, replies := w.fresh(c1), tap[*wire.Shares](w)
-		w.hold(func(pc parcel) bool { return pc.kind == wire.TypePublish && pc.to.owner == (*replies)[0].from })
+		w.hold(func(pc parcel) bool {
+			return informs(pc) && pc.kind != wire.TypeOrphans && pc.to.owner == (*replies)[0].from
+		})
 		signature := w.mustSign(c1, r)
 		w.settle()
 		w.require(w.mustSign(c1, lookupOf(r)) == signature, "a lookup gave another signature")

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
-	"keelway.example/oncesig/internal/coordinator/timing"
-	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -43,11 +41,12 @@ func (w *world) holders(via *process, r request) (holders ident.PartySet) {
 
 // One disk is quick and the others are not, and the power fails in the very step that gives the signature.
 func TestTwoPartiesHaveSyncedWhatIsGiven(t *testing.T) {
-	again := func(op service.Op, rebuilt bool) func(*world, request, *process, *process, func()) {
+	again := func(op service.Op) func(*world, request, *process, *process, func()) {
 		return func(w *world, r request, c1, c2 *process, given func()) {
-			if offer := w.mustOffer(c1, r, 1); !rebuilt {
-				w.take(offer)
-			}
+			w.shortly(wire.TypePropose, c1.pause)
+			w.submit(c1, r)
+			w.runUntil(time.Second, func() bool { return c1.paused })
+			w.run(5 * ms)
 			r.op = op
 			w.submit(c2, r)[0].then = func(c *call) {
 				w.require(c.signed(), "it was refused: %v", c.Refusal)
@@ -64,15 +63,10 @@ func TestTwoPartiesHaveSyncedWhatIsGiven(t *testing.T) {
 			s.returned = given
 			s.sign(r, 2*time.Second)
 		},
-		"a hand-over": func(w *world, r request, c1, c2 *process, given func()) {
-			w.handOver(c2, w.mustOffer(c1, r, 1)).then = func(*call) { given() }
-		},
-		"a repeat":               again(service.Sign, false),
-		"a takeover":             again(service.Sign, true),
-		"a cancel":               again(service.Cancel, false),
-		"a cancel that rebuilds": again(service.Cancel, true),
-		"a lookup":               again(service.Lookup, false),
-		"a lookup by message":    again(service.Match, false),
+		"a repeat":            again(service.Sign),
+		"a cancel":            again(service.Cancel),
+		"a lookup":            again(service.Lookup),
+		"a lookup by message": again(service.Match),
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(w *world) {
@@ -103,7 +97,7 @@ func TestNoSignatureIsGivenWhileOnlyOnePartyCanStoreIt(t *testing.T) {
 		c1, c2 := w.open()
 		w.lastFour()
 		r := w.fresh(c1)
-		w.shortly(wire.TypePublish, func() { w.hangDisks(1, 2, 3) })
+		w.shortly(wire.TypePropose, func() { w.hangDisks(1, 2, 3) })
 		w.mustPutOff(c1, r)
 		for _, op := range []service.Op{service.Sign, service.Match, service.Lookup, service.Cancel} {
 			r.op = op
@@ -112,41 +106,25 @@ func TestNoSignatureIsGivenWhileOnlyOnePartyCanStoreIt(t *testing.T) {
 	})
 }
 
-// One party stores the signature, and is then out of reach. A next try would find the other seats free.
-func TestATryThatWasPublishedIsNeverFollowed(t *testing.T) {
+// One party stores the signature, and is then out of reach. The other seats have only their votes.
+func TestASignatureThatOnePartyStoredIsNeverReplaced(t *testing.T) {
 	scenario(t, func(w *world) {
 		w.stallCopying()
 		c1, _ := w.open()
 		w.mustCarry(1, c1)
 		replies, r := tap[*wire.Shares](w), w.fresh(c1)
 		w.filter = func(pc parcel) bool {
-			return pc.kind != wire.TypeCopy && (pc.kind != wire.TypePublish || pc.to.owner == (*replies)[0].from)
+			return pc.kind != wire.TypeCopy && (!informs(pc) || pc.to.owner == (*replies)[0].from)
 		}
 		w.mustPutOff(c1, r)
 		w.filter = nil
 		w.sever(c1, (*replies)[0].from.peer.Party)
 		w.settle()
-		made := sharesIn(replies)
-		w.ask(c1, r)
-		w.require(sharesIn(replies) == made, "it was signed again")
+		w.mustSign(c1, r)
 		w.cuts = nil
+		w.sever(c1, slices.Collect((set(1, 2, 3, 4) &^ set((*replies)[0].from.peer.Party)).All())[:3]...)
 		w.settle()
 		w.mustSign(c1, r)
-	})
-}
-
-func TestTheSDKSaysRetryAndGoesOnHandingOver(t *testing.T) {
-	scenario(t, func(w *world) {
-		s, r, _, c2 := w.openSDK()
-		w.eaten = 1<<wire.TypePublish | 1<<wire.TypeOrphans
-		e := s.sign(r, time.Second)
-		w.awaitErrands(e)
-		w.require(!e.signed() && e.offer != nil, "it was returned, or never offered")
-		w.run(5 * time.Second)
-		w.eaten = 1 << wire.TypeOrphans
-		w.run(2 * time.Second)
-		w.crashAll(w.cluster.Everyone())
-		w.require(w.mustSign(c2, r) == e.offer.Signature, "another signature was stored")
 	})
 }
 
@@ -160,7 +138,7 @@ func (w *world) soleCopy(via *process, holder ident.Party) request {
 func (w *world) leaveSoleCopy(via *process, r request, holder ident.Party) {
 	w.stallCopying()
 	w.filter = func(pc parcel) bool {
-		return pc.kind != wire.TypeCopy && pc.kind != wire.TypeOrphans && (pc.kind != wire.TypePublish || pc.to.owner.peer.Party == holder)
+		return pc.kind != wire.TypeCopy && (!informs(pc) || pc.to.owner.peer.Party == holder)
 	}
 	w.mustRefuse(via, r, service.Retry)
 }
@@ -212,7 +190,7 @@ func TestPausedSignersDoNotLeaveOneCopy(t *testing.T) {
 		w.lastFour()
 		w.heal(w.cluster.Everyone())
 		w.settle()
-		w.when(wire.TypePublish, func(*process, ident.Peer) {
+		w.when(wire.TypePropose, func(*process, ident.Peer) {
 			for p := range set(2, 3, 4).All() {
 				w.first(p).pause()
 			}
@@ -241,63 +219,12 @@ func TestACopyIsGivenThoughItIsTheLast(t *testing.T) {
 	})
 }
 
-// The coordinator is busy enough to space its batches. One caller of a batch may be slow to take its answer.
-func TestATakenSignatureDoesNotWaitForTheNextBatch(t *testing.T) {
-	for name, c := range map[string]struct {
-		takers int
-		within time.Duration
-	}{"all take it": {2, 0}, "one is slow": {1, timing.Spacing / 4}} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, func(w *world) {
-				w.size(256, 8)
-				c1, _ := w.open()
-				var calls uint64
-				newTry := func() *call {
-					c := w.newCall(c1, w.fresh(c1))
-					calls++
-					c.Try, c.Keeper = ident.Try{Call: calls, Number: 1}, c
-					return c
-				}
-				load := func(length time.Duration) {
-					for end := w.now + length; w.now < end && !w.failed(); w.run(ms / 8) {
-						w.deliverCalls(c1, newTry())
-					}
-				}
-				load(150 * ms)
-				w.run(host.Next(w.now, timing.Spacing) - w.now + ms)
-				offers := w.deliverCalls(c1, newTry(), newTry()) // alone in their batch
-				w.run(timing.Spacing)
-				load(4 * timing.Spacing) // which ends just after a batch has left
-				w.require(offers[0].signed() && offers[1].signed(), "they were not offered")
-				w.require(c1.coordinator.Spacing() == timing.Spacing, "batches are %v apart", c1.coordinator.Spacing())
-				asked, published := tap[*wire.RatifyBatch](w), tap[*wire.Publish](w)
-				release := w.hold(func(pc parcel) bool { return pc.kind == wire.TypeBatchRatified })
-				for _, offer := range offers[:c.takers] {
-					w.take(offer)
-				}
-				w.run(c.within + ms/10)
-				w.require(len(*asked) == w.cluster.Threshold, "%d members have been asked to ratify it", len(*asked))
-				w.run(timing.Spacing / 4)
-				release()
-				w.run(ms / 10)
-				told := false
-				for _, p := range *published {
-					for _, batch := range p.m.Sums {
-						told = told || slices.Contains(batch.Sums, frost.Share(offers[0].Signature[32:]))
-					}
-				}
-				w.require(told, "the members have not been told")
-			})
-		})
-	}
-}
-
 // A firewall resets the coordinator's links to both holders, as if their processes had ended.
 func TestHoldersThatOnlyTheOtherPartiesReachAreAwaited(t *testing.T) {
 	warm(t, func(w *world, c1, c2 *process) {
 		w.stallCopying()
 		w.filter = func(pc parcel) bool {
-			return pc.kind != wire.TypeOrphans && (pc.kind != wire.TypePublish || pc.to.owner.peer.Party <= 2)
+			return !informs(pc) || pc.to.owner.peer.Party <= 2
 		}
 		r := w.fresh(c1)
 		signature := w.mustSign(c1, r)
@@ -331,10 +258,13 @@ func TestANearPartyHearsOfSignaturesAsSoonAsTheMembers(t *testing.T) {
 			}
 		}
 		load()
-		published := tap[*wire.Publish](w)
+		published, proposed := tap[*wire.Publish](w), tap[*wire.Propose](w)
 		load()
 		var to [ident.MaxParties + 1]int
 		for _, p := range *published {
+			to[p.to.Party]++
+		}
+		for _, p := range *proposed {
 			to[p.to.Party]++
 		}
 		w.require(to[4] > 10 && to[5] >= to[4] && to[7] < to[4]/2, "the parties were sent %v publications", to[1:8])

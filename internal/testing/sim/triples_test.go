@@ -22,8 +22,8 @@ const (
 	standsFor   = 32
 	estateRate  = 30000 / standsFor
 	requestTime = standsFor * 12 * time.Microsecond // of four cores together
-	// lateAllowed is what ten seconds allow at 99.7%.
-	lateAllowed = 10 * estateRate * 3 / 1000
+	// lateAllowed is what ten seconds allow at 99.8%, and lateAllowedIfBusy at 99.7%.
+	lateAllowed, lateAllowedIfBusy = 10 * estateRate * 2 / 1000, 10 * estateRate * 3 / 1000
 )
 
 // estate is such a cluster and its callers.
@@ -114,46 +114,60 @@ func (e *estate) tardy(calls []*errand) (late int, slowest time.Duration) {
 	return late, slowest
 }
 
-// The calls around the fault may use up what ten seconds allow at 99.7%, so none after them may be late.
-func TestCallsStayInTimeWhenAnyThreeMachinesLosePower(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it runs 35 clusters under load")
-	}
-	for bits := range uint64(1 << machines) {
+// triples is every set of three machines.
+func triples() (all []ident.PartySet) {
+	for bits := range 1 << machines {
 		var lost ident.PartySet
 		for m := range ident.Party(machines) {
 			if bits>>m&1 == 1 {
 				lost = lost.With(m + 1)
 			}
 		}
-		if lost.Len() != 3 {
-			continue
+		if lost.Len() == 3 {
+			all = append(all, lost)
 		}
-		t.Run(lost.String(), func(t *testing.T) {
-			t.Parallel()
-			r := play(bits, shape{4, machines, frost.FROST3}, Options{coordinators: machines}, func(w *world) {
-				e := w.newEstate()
-				around := e.load(time.Second + w.upTo(50*ms))
-				e.cutOff(lost)
-				around = append(around, e.load(promise)...)
-				after := e.load(3 * promise)
+	}
+	return all
+}
 
-				late, slowest := e.tardy(around)
-				t.Logf("%v: %d calls were late, and the slowest took %v", lost, late, slowest.Round(ms))
-				allowed := lateAllowed
-				if lost == set(5, 6, 7) && late > allowed {
-					// The callers of a whole site hand over, from afar, what was waiting to be ratified.
-					known.Bug(t, "triple-failure-makes-calls-late", fmt.Errorf("%d calls were late, and %d may be", late, allowed))
-					allowed = 10 * estateRate * 4 / 1000
+// seedOf has a bit for each machine.
+func seedOf(lost ident.PartySet) (seed uint64) {
+	for m := range lost.All() {
+		seed |= 1 << (m - 1)
+	}
+	return seed
+}
+
+// The calls around the fault may use up what ten seconds allow, so none after them may be late.
+func TestCallsStayInTimeWhenAnyThreeMachinesLosePower(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs 70 clusters under load")
+	}
+	for _, lost := range triples() {
+		for _, api := range []string{"sdk", "json"} {
+			t.Run(api+lost.String(), func(t *testing.T) {
+				t.Parallel()
+				r := play(seedOf(lost), shape{4, machines, frost.FROST3}, Options{coordinators: machines}, func(w *world) {
+					e := w.newEstate()
+					for _, s := range e.sdks {
+						s.plain = api == "json"
+					}
+					around := e.load(time.Second + w.upTo(50*ms))
+					e.cutOff(lost)
+					around = append(around, e.load(promise)...)
+					after := e.load(3 * promise)
+
+					late, slowest := e.tardy(around)
+					t.Logf("%s %v: %d calls were late, and the slowest took %v", api, lost, late, slowest.Round(ms))
+					w.require(late <= lateAllowed, "%d calls were late, and %d may be", late, lateAllowed)
+					late, slowest = e.tardy(after)
+					w.require(late == 0, "%d calls after the failover were late, by up to %v", late, slowest-promise)
+				})
+				if r.Err != nil {
+					t.Error(r.Err)
 				}
-				w.require(late <= allowed, "%d calls were late, and %d may be", late, allowed)
-				late, slowest = e.tardy(after)
-				w.require(late == 0, "%d calls after the failover were late, by up to %v", late, slowest-promise)
 			})
-			if r.Err != nil {
-				t.Error(r.Err)
-			}
-		})
+		}
 	}
 }
 
@@ -172,9 +186,9 @@ func TestCallsStayInTimeWhenThreeBusyMachinesLosePower(t *testing.T) {
 			calls = append(calls, e.load(time.Second)...)
 
 			late, slowest := e.tardy(calls)
-			w.require(late <= 10*estateRate/100, "%d calls were late, which is worse than is known", late)
-			if late > lateAllowed {
-				miss = fmt.Errorf("%d calls were late, and %d may be; the slowest took %v", late, lateAllowed, slowest.Round(ms))
+			w.require(late <= 10*estateRate/200, "%d calls were late, which is worse than is known", late)
+			if late > lateAllowedIfBusy {
+				miss = fmt.Errorf("%d calls were late, and %d may be; the slowest took %v", late, lateAllowedIfBusy, slowest.Round(ms))
 			}
 		})
 		if r.Err != nil {

@@ -33,7 +33,6 @@ type Cluster struct {
 	secrets map[ident.Key]ed25519.PrivateKey
 	keys    []service.KeyInfo // in order of group and label
 	names   map[ident.RequestID]*name
-	tries   map[ident.Try]*try
 }
 
 // NewCluster returns a 4-of-7 cluster with room for three coordinators.
@@ -43,7 +42,7 @@ func NewCluster(t testing.TB) *Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &Cluster{Cluster: made, t: t, secrets: map[ident.Key]ed25519.PrivateKey{}, names: map[ident.RequestID]*name{}, tries: map[ident.Try]*try{}}
+	c := &Cluster{Cluster: made, t: t, secrets: map[ident.Key]ed25519.PrivateKey{}, names: map[ident.RequestID]*name{}}
 	for p := range made.Manifest.Cluster().Everyone().All() {
 		c.gates = append(c.gates, made.Gate(p))
 	}
@@ -71,7 +70,7 @@ func (c *Cluster) Counts() (keys, signed int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, n := range c.names {
-		if n.latest != nil {
+		if n.result != nil {
 			signed++
 		}
 	}

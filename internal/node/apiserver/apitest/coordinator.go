@@ -35,9 +35,6 @@ type Coordinator struct {
 	Calls, Batches atomic.Int64
 	// Signs counts those of the calls that ask for a signature to be made.
 	Signs atomic.Int64
-	// Taken and Abandoned count the tries that it has heard of. If it is Deaf, it then publishes nothing.
-	Taken, Abandoned atomic.Int64
-	Deaf             atomic.Bool
 	// Expected, a time.Duration, and Behind are its outlook.
 	Expected atomic.Int64
 	Behind   atomic.Bool
@@ -170,15 +167,6 @@ func (co *Coordinator) Submit(calls []*service.Call) {
 		}
 		(*co.handler.Load())(call)
 	}
-}
-
-// Conclude implements service.Signer.
-func (co *Coordinator) Conclude(_ ident.Client, taken, abandoned []ident.Try) {
-	if !co.Deaf.Load() {
-		co.cluster.conclude(taken, abandoned)
-	}
-	co.Taken.Add(int64(len(taken)))
-	co.Abandoned.Add(int64(len(abandoned)))
 }
 
 // Flush implements service.Signer.

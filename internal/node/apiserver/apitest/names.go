@@ -2,7 +2,6 @@ package apitest
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha512"
@@ -20,21 +19,11 @@ type name struct {
 	key       ident.Key
 	path      string
 	message   []byte
-	holder    ident.Try
-	latest    *[64]byte // what the holder's shares add up to
-	result    *[64]byte // published
+	result    *[64]byte
 	cancelled bool
 }
 
-// try is what a coordinator keeps until a try is concluded.
-type try struct {
-	call      *service.Call
-	signature *[64]byte
-	abandoned bool
-}
-
-// Serve answers a call as a coordinator and its parties would. Each try gets a signature of its
-// own, which is published once it is taken. The test fails if an ID ever has two published.
+// Serve answers a call as a coordinator and its parties would.
 func (c *Cluster) Serve(call *service.Call) {
 	id := c.Manifest.Cluster().ID
 	digest := approval.Sign(id, call.ID, call.Key, call.Path, call.MessageHash)
@@ -50,8 +39,8 @@ func (c *Cluster) Serve(call *service.Call) {
 		}
 	}
 	call.Caller.Answer(call)
-	if stored, ok := c.Published(call.ID.String()); ok && stored == call.Signature {
-		confirm(call)
+	if call.Keeper != nil && call.Refusal == nil {
+		call.Keeper.Stored(call)
 	}
 }
 
@@ -72,14 +61,12 @@ func (c *Cluster) decide(call *service.Call) service.Code {
 	defer c.mu.Unlock()
 	n := c.names[call.ID]
 	switch {
-	case call.Op == service.Lookup && n != nil && n.latest != nil:
+	case call.Op == service.Lookup && n != nil && n.result != nil:
 		call.Key, call.Path, call.Message = n.key, n.path, n.message
 	case call.Op == service.Lookup, call.Op == service.Match && n == nil:
 		return service.NotFound
 	case c.secrets[call.Key] == nil:
 		return service.UnknownKey
-	case call.Op == service.HandOver && !ed25519.Verify(call.Key[:], call.Message, call.Signature[:]):
-		return service.Invalid
 	case n == nil && call.ID.Stamp != c.stamp:
 		return service.OutcomeUnknown
 	case n == nil:
@@ -88,82 +75,19 @@ func (c *Cluster) decide(call *service.Call) service.Code {
 	case n.key != call.Key || n.path != call.Path || !bytes.Equal(n.message, call.Message):
 		return service.Conflict
 	}
-	switch call.Op {
-	case service.Sign:
-		return c.sign(n, call)
-	case service.HandOver:
-		c.publish(call.ID, new(call.Signature))
-		return ""
-	case service.Cancel:
-		if n.cancelled = true; n.latest == nil {
-			return service.NeverSigned
-		}
-	}
-	if n.latest == nil {
-		return service.NotFound
-	}
-	return c.recall(n, call)
-}
-
-func (c *Cluster) sign(n *name, call *service.Call) service.Code {
-	own := call.Try.Call != 0 && call.Try.Call == n.holder.Call
-	switch {
-	case c.tries[call.Try] != nil && c.tries[call.Try].abandoned:
-		return service.Retry
+	switch n.cancelled = n.cancelled || call.Op == service.Cancel; {
 	case n.result != nil:
-		return c.recall(n, call)
+	case call.Op == service.Cancel:
+		return service.NeverSigned
+	case call.Op != service.Sign:
+		return service.NotFound
 	case n.cancelled:
 		return service.Cancelled
-	case own && call.Try.Number <= n.holder.Number:
-		return service.Retry
-	case !own && n.latest != nil:
-		return c.recall(n, call)
+	default:
+		n.result = new(signAfresh(c.secrets[call.Key], call.Message))
 	}
-	call.Signature = signAfresh(c.secrets[call.Key], call.Message)
-	if n.holder, n.latest = call.Try, new(call.Signature); call.Try.Call == 0 {
-		n.result = n.latest
-	} else {
-		c.tries[call.Try], call.Offer = &try{call: call, signature: n.latest}, true
-	}
-	return ""
-}
-
-// recall answers with the result, which it rebuilds if need be, as a takeover does.
-func (c *Cluster) recall(n *name, call *service.Call) service.Code {
-	n.result = cmp.Or(n.result, n.latest)
 	call.Signature = *n.result
 	return ""
-}
-
-func confirm(call *service.Call) {
-	if call.Offer {
-		call.Keeper.Synced(call)
-	}
-	if call.Keeper != nil {
-		call.Keeper.Stored(call)
-	}
-}
-
-func (c *Cluster) publish(id ident.RequestID, signature *[64]byte) {
-	n := c.names[id]
-	if n.result != nil && *n.result != *signature {
-		c.t.Errorf("%v has two signatures", id)
-	}
-	n.result, n.latest = signature, signature
-}
-
-func (c *Cluster) conclude(taken, abandoned []ident.Try) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, which := range abandoned {
-		c.tries[which] = &try{abandoned: true}
-	}
-	for _, which := range taken {
-		if t := c.tries[which]; t != nil && !t.abandoned {
-			c.publish(t.call.ID, t.signature)
-			confirm(t.call)
-		}
-	}
 }
 
 // signAfresh signs with a random nonce, so that no two signatures are alike.

@@ -125,6 +125,8 @@ func (b *Batch) readCall(call *pb.Call, raw []byte) (ok bool) {
 			call.Try = uint32(f.number)
 		case 10<<3 | sizedAs:
 			call.Approval = b.hold(f.bytes)
+		case 11<<3 | varint:
+			call.Sending = uint32(f.number)
 		default:
 			ok = false
 		}

@@ -10,7 +10,7 @@ import (
 
 // FuzzBatch holds a batch that has been used before to package proto's reading of the same bytes.
 func FuzzBatch(f *testing.F) {
-	call := &pb.Call{Ref: 1, Key: "k", RequestId: "é", Message: []byte{2}, Tags: []byte{3}, Lookup: true, Path: new(""), CallId: 4, Try: 5, Approval: []byte{6}}
+	call := &pb.Call{Ref: 1, Key: "k", RequestId: "é", Message: []byte{2}, Tags: []byte{3}, Lookup: true, Path: new(""), CallId: 4, Try: 5, Approval: []byte{6}, Sending: 2}
 	full, _ := proto.Marshal(&pb.CallBatch{
 		Calls: []*pb.Call{call, call}, Heartbeat: true, SentMicros: 7, Proof: []byte{8}, Hints: true,
 		Taken: []*pb.Try{{CallId: 9, Number: 10}}, Abandoned: []*pb.Try{{CallId: 11, Number: 12}},

@@ -50,8 +50,9 @@ type API struct {
 	jobStore   jobs.Store
 	jobRoom    jobRoom
 	revoked    atomic.Bool
-	gateways   sync.Map        // of gatewayKey to *jobs.Gateway
-	closing    context.Context // ends when the server begins to stop
+	gateways   sync.Map                 // of gatewayKey to *jobs.Gateway
+	checked    atomic.Pointer[onBehalf] // the last client of CheckClient, whose keys take seven agreements to make
+	closing    context.Context          // ends when the server begins to stop
 	crew       *paced.Crew
 	intake     intake
 	finder     finder

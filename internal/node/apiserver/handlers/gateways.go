@@ -118,6 +118,11 @@ func (o *onBehalf) approve(r keyRequest, epoch *manifest.Manifest) service.Appro
 
 // CheckClient asks the parties whether their policies give a client any right.
 func (a *API) CheckClient(ctx context.Context, client *secret.Client) error {
-	_, err := (&onBehalf{a, client.ID(), approval.NewTagger(client, a.manifest.Load().Manifest)}).FindAll(ctx, service.FindKeys{})
+	o := a.checked.Load()
+	if o == nil || o.client != client.ID() {
+		o = &onBehalf{a, client.ID(), approval.NewTagger(client, a.manifest.Load().Manifest)}
+		a.checked.Store(o)
+	}
+	_, err := o.FindAll(ctx, service.FindKeys{})
 	return err
 }

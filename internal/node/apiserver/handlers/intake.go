@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/coordinator/admit"
 	"keelway.example/oncesig/internal/node/paced"
@@ -28,18 +27,15 @@ type intake struct {
 	crew    *paced.Crew
 	refused *service.Tally
 
-	mu        sync.Mutex
-	due       bool // a delivery will take what is added now
-	calls     []*service.Call
-	concluded map[ident.Client]*conclusions
+	mu    sync.Mutex
+	due   bool // a delivery will take what is added now
+	calls []*service.Call
 	// The first call of each delivery that waits for its step, oldest first, and how many calls those have.
 	firsts  []*service.Call
 	backlog admit.Pool
 
 	delivering sync.RWMutex // read-locked by each delivery
 }
-
-type conclusions struct{ taken, abandoned []ident.Try }
 
 // add takes some calls of one caller. It does not keep the slice.
 func (in *intake) add(calls ...*service.Call) {
@@ -75,31 +71,6 @@ func (in *intake) queue(calls []*service.Call) bool {
 	return true
 }
 
-func (in *intake) conclude(client ident.Client, taken, abandoned []*pb.Try) {
-	if len(taken)+len(abandoned) == 0 {
-		return
-	}
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if in.concluded == nil {
-		in.concluded = map[ident.Client]*conclusions{}
-	}
-	if in.concluded[client] == nil {
-		in.concluded[client] = new(conclusions)
-	}
-	c := in.concluded[client]
-	c.taken, c.abandoned = appendTries(c.taken, taken), appendTries(c.abandoned, abandoned)
-	in.plan()
-}
-
-func appendTries(to []ident.Try, tries []*pb.Try) []ident.Try {
-	to = slices.Grow(to, len(tries))
-	for _, try := range tries {
-		to = append(to, ident.Try{Call: try.CallId, Number: try.Number})
-	}
-	return to
-}
-
 func (in *intake) plan() {
 	if !in.due {
 		// This queues behind the rest of the burst. A delivery waits for the coordinator's turn.
@@ -108,19 +79,15 @@ func (in *intake) plan() {
 	}
 }
 
-// deliver submits first, since a call may be abandoned in the burst that brought it.
 func (in *intake) deliver() {
 	in.delivering.RLock()
 	defer in.delivering.RUnlock()
 	in.mu.Lock()
-	calls, concluded := in.calls, in.concluded
-	in.due, in.calls, in.concluded = false, make([]*service.Call, 0, len(calls)), nil
+	calls := in.calls
+	in.due, in.calls = false, make([]*service.Call, 0, len(calls))
 	in.mu.Unlock()
 	if len(calls) > 0 {
 		in.submit(calls)
-	}
-	for client, c := range concluded {
-		in.signer.Conclude(client, c.taken, c.abandoned)
 	}
 }
 

@@ -38,10 +38,7 @@ func (a *API) prepare(call *service.Call, who *admission.Caller, op service.Op, 
 		if ident.Padded(call.ID.Name) {
 			return refusal.Invalid("request_id", "%v. If it was signed with the space, a lookup or a cancel returns that signature", ident.ErrPadded)
 		}
-		if (in.CallId == 0) != (in.Try == 0) {
-			return refusal.Invalid("try", "give both call_id and try, neither of them zero, or leave both out")
-		}
-		call.Try = ident.Try{Call: in.CallId, Number: in.Try}
+		call.Sending = min(max(in.Sending, in.Try), service.MaxSending)
 	}
 	if len(in.Approval) > 0 {
 		call.Approval = new(ident.Tags)
@@ -50,17 +47,6 @@ func (a *API) prepare(call *service.Call, who *admission.Caller, op service.Op, 
 		}
 	}
 	return approve(&call.Tags, epoch, who, in.Tags, func(cluster ident.ClusterID) ident.Digest { return digestOf(cluster, call) })
-}
-
-func (a *API) prepareHandOver(call *service.Call, who *admission.Caller, in *pb.Call, signature []byte) *refusal.Refusal {
-	switch {
-	case in.Lookup:
-		return refusal.Invalid("lookup", "a hand-over is of a request to sign")
-	case len(signature) != len(call.Signature):
-		return refusal.Invalid("signature", "must be %d bytes", len(call.Signature))
-	}
-	copy(call.Signature[:], signature)
-	return a.prepare(call, who, service.HandOver, in)
 }
 
 func (a *API) setMessage(call *service.Call, in *pb.Call) (no *refusal.Refusal) {

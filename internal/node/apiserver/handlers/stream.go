@@ -1,6 +1,7 @@
 package handlers
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"errors"
@@ -31,8 +32,6 @@ const (
 	batchesPerStep = 64
 	// refusedCost is what a call that found no room holds until it has been told so.
 	refusedCost = 128
-	// takeWait is how long after a try's signature a stopping stream listens for word that it was taken.
-	takeWait = 500 * time.Millisecond
 )
 
 const stopping = "this coordinator is stopping; send the same ID to another"
@@ -43,6 +42,8 @@ var (
 	errStopping = refusal.New(service.Retry, stopping)
 )
 
+var errOtherSignature = &service.Refusal{Code: service.Invalid, Message: "signature: this ID has another, which a new call gives"}
+
 var features = []string{pb.FeatureTries, pb.FeatureStored, pb.FeatureCancel, pb.FeatureApprovals}
 
 // stream is one SignStream. The coordinator's step queues its answers, and all the
@@ -51,7 +52,6 @@ var features = []string{pb.FeatureTries, pb.FeatureStored, pb.FeatureCancel, pb.
 type stream struct {
 	mu       sync.Mutex
 	answered []*service.Call
-	synced   []uint64    // refs, which callers wait for
 	stored   []storedRef // for the next batch that is not ahead of their answers
 	given    uint64      // answers, in all
 	queued   atomic.Bool // a step is
@@ -76,12 +76,11 @@ type stream struct {
 	unreadAt  time.Time
 	told      news
 	pace      pace
-	slack     int       // ticks, as the last batch said
-	heartbeat bool      // the client wants them
-	awaited   bool      // one is planned
-	due       bool      // a batch is, even with nothing to say
-	hints     bool      // the client wants them
-	offered   time.Time // when a try was last sent a signature
+	slack     int  // ticks, as the last batch said
+	heartbeat bool // the client wants them
+	awaited   bool // one is planned
+	due       bool // a batch is, even with nothing to say
+	hints     bool // the client wants them
 
 	// Since when it has been at least half full, has had part of a batch, and has been unable to send.
 	crowded, starved, stuck time.Time
@@ -132,14 +131,6 @@ func (s *stream) Answer(call *service.Call) {
 	s.wake()
 }
 
-// Synced implements service.Keeper.
-func (s *stream) Synced(call *service.Call) {
-	s.mu.Lock()
-	s.synced = append(s.synced, call.Ref)
-	s.mu.Unlock()
-	s.wake()
-}
-
 // storedRef is word of a stored signature. It must not overtake its answer, or the client would go on waiting for it.
 type storedRef struct {
 	ref    uint64
@@ -157,11 +148,6 @@ func (s *stream) Stored(call *service.Call) {
 func (s *stream) takeRefs(batch *pb.AnswerBatch) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	batch.Synced = s.synced[:min(len(s.synced), maxOwedCalls)]
-	s.synced = rest(s.synced, len(batch.Synced))
-	if len(s.synced) > 0 {
-		s.wake()
-	}
 	for _, stored := range s.stored[:min(len(s.stored), maxOwedCalls)] {
 		if stored.behind > s.sent {
 			break
@@ -186,7 +172,7 @@ func (s *stream) step() {
 	}
 	taken := s.last == nil && s.greeting == nil && s.readSome()
 	sent, err := s.write()
-	if s.last == nil && s.api.closing.Err() != nil && s.owedCalls == 0 && s.heardOut() {
+	if s.last == nil && s.api.closing.Err() != nil && s.owedCalls == 0 {
 		s.last = errStopping
 	}
 	switch readable := s.arrival.Readable(); {
@@ -199,15 +185,6 @@ func (s *stream) step() {
 	case !readable && s.owedCalls == 0 && s.pass.Unread() > 0 && s.lasted(&s.starved, connections.ReadTimeout):
 		s.end(connections.ErrCutShort())
 	}
-}
-
-// heardOut reports whether the client has had time to say which answers it took, and all
-// that it said has been read. One that goes on sending does not hold the stream for long.
-func (s *stream) heardOut() bool {
-	if s.offered.IsZero() {
-		return true
-	}
-	return s.lasted(&s.offered, takeWait) && (!s.arrival.Readable() || s.lasted(&s.offered, 2*takeWait))
 }
 
 func (s *stream) end(err error) {
@@ -296,7 +273,6 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
 	if no != nil {
 		return no
 	}
-	defer s.api.intake.conclude(s.pass.Client, batch.Taken, batch.Abandoned)
 	ins := batch.Calls
 	for _, over := range batch.HandOvers {
 		ins = append(ins, cmp.Or(over.Call, new(pb.Call)))
@@ -307,19 +283,14 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
 	case !room || s.pass.Work(batchCost(ins)) != nil:
 		return s.turnAway(ins, errCrowded)
 	}
-	var limited *refusal.Refusal // never for a hand-over, which stores a signature that was taken (rule 30)
-	if len(batch.Calls) > 0 {
-		limited = s.pass.Charge(len(batch.Calls))
+	var limited *refusal.Refusal
+	if len(ins) > 0 {
+		limited = s.pass.Charge(len(ins))
 	}
 	slab, calls := make([]service.Call, len(ins)), make([]*service.Call, 0, len(ins))
 	for i, in := range ins {
 		call := &slab[i]
-		switch over := i - len(batch.Calls); {
-		case over >= 0:
-			no = s.api.prepareHandOver(call, s.pass.Caller, in, batch.HandOvers[over].Signature)
-		case limited != nil:
-			no = limited
-		default:
+		if no = limited; no == nil {
 			no = s.api.prepare(call, s.pass.Caller, opOf(in), in)
 		}
 		if no != nil {
@@ -328,10 +299,15 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
 			s.rejected = append(s.rejected, &pb.Answer{Ref: in.Ref, Refusal: s.pass.Count(no, 1).Body})
 			continue
 		}
-		if call.Caller, call.Unproven, call.Stranger = s, !proven, !proven || !s.pass.Accepted.Load(); call.Try.Number != 0 {
+		call.Caller = s
+		call.Unproven = !proven
+		call.Stranger = !proven || !s.pass.Accepted.Load()
+		call.Newcomer = s.sent == 0
+		if over := i - len(batch.Calls); over >= 0 {
+			call.Caller = &handedOver{s, batch.HandOvers[over].Signature}
+		} else if in.CallId != 0 {
 			call.Keeper = s
 		}
-		call.Newcomer = s.sent == 0
 		s.owedBytes += weight(call)
 		calls = append(calls, call)
 	}
@@ -340,6 +316,20 @@ func (s *stream) take(batch *pb.CallBatch, room bool) *refusal.Refusal {
 		s.timed(batch.SentMicros, len(calls))
 	}
 	return nil
+}
+
+// handedOver is the caller of a repeat that brings the signature which it expects.
+type handedOver struct {
+	*stream
+	signature []byte
+}
+
+// Answer implements service.Caller.
+func (h *handedOver) Answer(call *service.Call) {
+	if call.Refusal == nil && !bytes.Equal(call.Signature[:], h.signature) {
+		call.Refusal = errOtherSignature
+	}
+	h.stream.Answer(call)
 }
 
 func (s *stream) turnAway(ins []*pb.Call, why *refusal.Refusal) *refusal.Refusal {
@@ -358,7 +348,6 @@ func (s *stream) vouch(batch *pb.CallBatch) (proven bool, _ *refusal.Refusal) {
 	switch {
 	case s.proofs == nil:
 	case len(batch.Proof) == 0 && batch.Concludes():
-		// Whoever has seen a stream's header could otherwise publish a signature that its caller abandoned.
 		return false, refusal.Invalid("proof", "missing; taken, abandoned and hand_overs need one")
 	case len(batch.Proof) == 0:
 		return false, nil
@@ -414,7 +403,7 @@ func (s *stream) write() (sent bool, _ error) {
 	} else {
 		s.ready = append(s.ready, s.answered...)
 	}
-	s.answered, s.due = nil, s.due || len(s.synced) > 0
+	s.answered = nil
 	s.mu.Unlock()
 	now := s.api.streams.news()
 	if s.due = s.beat.Swap(false) && s.owedCalls > 0 || s.due; len(s.ready)+len(s.rejected) == 0 && !s.due && !s.api.streams.differs(now, s.told) {
@@ -476,7 +465,6 @@ func (s *stream) settle(out *outgoing) []*pb.Answer {
 			crowded++
 		}
 	}
-	offered := false
 	for i := 0; i < len(slab) && size < pb.MaxRequestBytes; i++ {
 		call := s.ready[i]
 		if out.fill(&slab[i], call); call.Refusal != nil {
@@ -484,16 +472,12 @@ func (s *stream) settle(out *outgoing) []*pb.Answer {
 		} else {
 			s.pass.Served()
 			s.pass.GotSignature()
-			offered = offered || call.Offer
 		}
 		if s.hints && call.Hint != nil && call.Refusal == nil {
 			hints = append(append(hints, call.Hint.R[:]...), call.Hint.Key[:]...)
 			slab[i].Hint = hints[len(hints)-hintSize:]
 		}
 		answers, weighed, size = append(answers, &slab[i]), weighed+weight(call), size+len(slab[i].Message)
-	}
-	if offered {
-		s.offered = time.Now()
 	}
 	s.sent += uint64(len(answers) - n)
 	s.rejected, s.ready = rest(s.rejected, n), rest(s.ready, len(answers)-n)
@@ -522,7 +506,7 @@ func (out *outgoing) fill(answer *pb.Answer, call *service.Call) {
 		answer.Refusal = out.refusal
 		return
 	}
-	answer.Signature, answer.Synced = call.Signature[:], !call.Offer
+	answer.Signature, answer.Synced = call.Signature[:], true
 	if call.Op == service.Lookup {
 		answer.Key, answer.Path, answer.Message = call.Key.String(), call.Path, call.Message
 	}

@@ -21,7 +21,9 @@ type Gate struct{ Barred ident.Client }
 func (*Gate) Approved(_ ident.Client, _ ident.Digest, tag ident.Tag) bool { return tag == ident.Tag{} }
 
 // Ordered implements check.Gate.
-func (*Gate) Ordered(ident.Client, ident.Digest, []byte) bool { return false }
+func (*Gate) Ordered(_ ident.Client, _ ident.Digest, stub []byte) bool {
+	return [wire.StubSize]byte(stub) == [wire.StubSize]byte{}
+}
 
 // Untagged implements check.Gate.
 func (*Gate) Untagged(ident.Client) policy.Cause { return policy.BadTag }

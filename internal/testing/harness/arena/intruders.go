@@ -59,10 +59,6 @@ type cheat struct {
 
 func (c *cheat) Submit(calls []*service.Call) { c.step(func() { c.Coordinator.Submit(calls) }) }
 
-func (c *cheat) Conclude(client ident.Client, taken, abandoned []ident.Try) {
-	c.step(func() { c.Coordinator.Conclude(client, taken, abandoned) })
-}
-
 func (c *cheat) Flush(context.Context) { c.step(c.Coordinator.Flush) }
 
 func (*cheat) Outage(ident.Cell) time.Duration { return 0 }

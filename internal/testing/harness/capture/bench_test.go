@@ -45,10 +45,9 @@ func BenchmarkObserve(b *testing.B) {
 // commitment of its first.
 type manyMarks int
 
-func (n manyMarks) Finish() (capture.Tally, []capture.Kept, error) {
-	return capture.Tally{Shares: int64(n)}, nil, nil
+func (n manyMarks) Finish() (capture.Tally, error) {
+	return capture.Tally{Shares: int64(n)}, nil
 }
-func (manyMarks) Attribute([]capture.Kept) error            { return nil }
 func (manyMarks) Uses([]solver.Nonce) ([]solver.Use, error) { return nil, nil }
 
 func (n manyMarks) Marks(part capture.Part, yield func([]capture.Mark)) error {

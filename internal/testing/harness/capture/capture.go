@@ -71,21 +71,13 @@ type Capture struct {
 	cfg    Config
 	checks sync.WaitGroup
 
-	mu        sync.Mutex
-	tally     Tally
-	blocks    blockStore
-	window    window
-	early     []*release // their block's commitments have not been seen yet
-	extra     []Mark     // shares whose place in a block was taken by another
-	inquiries map[inquiryKey][]wire.Question
-	kept      map[Kept]bool
-	leasing   map[ident.Block]chan struct{} // closed once the block's leases so far are filed
-}
-
-type inquiryKey struct {
-	asker  ident.Peer
-	party  Process
-	ticket wire.Ticket
+	mu      sync.Mutex
+	tally   Tally
+	blocks  blockStore
+	window  window
+	early   []*release                    // their block's commitments have not been seen yet
+	extra   []Mark                        // shares whose place in a block was taken by another
+	leasing map[ident.Block]chan struct{} // closed once the block's leases so far are filed
 }
 
 // release is one party's shares from one batch.
@@ -106,7 +98,7 @@ func New(cfg Config) *Capture {
 	if cfg.Resident == 0 {
 		cfg.Resident = 8192
 	}
-	c := &Capture{cfg: cfg, inquiries: map[inquiryKey][]wire.Question{}, kept: map[Kept]bool{}, leasing: map[ident.Block]chan struct{}{}}
+	c := &Capture{cfg: cfg, leasing: map[ident.Block]chan struct{}{}}
 	c.blocks = blockStore{cfg: &c.cfg, byName: map[ident.Block][]*block{}, byFirst: map[solver.Nonce]*block{}}
 	c.window = window{limit: cfg.WindowBytes, byTicket: map[ticketKey][]*batch{}}
 	return c
@@ -114,7 +106,7 @@ func New(cfg Config) *Capture {
 
 // Wants reports whether Observe has any use for messages of this type.
 func Wants(t wire.Type) bool {
-	return t == wire.TypeLeased || t == wire.TypeSpend || t == wire.TypeShares || t == wire.TypeInquiry || t == wire.TypeFindings
+	return t == wire.TypeLeased || t == wire.TypeSpend || t == wire.TypeShares
 }
 
 // Observe records a message. It keeps no reference to it.
@@ -126,10 +118,6 @@ func (c *Capture) Observe(from, to Process, message wire.Message) {
 		c.spend(from.Peer, to, m)
 	case *wire.Shares:
 		c.shares(from, to.Peer, m)
-	case *wire.Inquiry:
-		c.inquiry(from.Peer, to, m)
-	case *wire.Findings:
-		c.findings(from, to.Peer, m)
 	}
 }
 

@@ -254,29 +254,3 @@ func TestMisnamedNonceIsReported(t *testing.T) {
 		}
 	})
 }
-
-func (w *world) takeOver(spend *wire.Spend, share frost.Share) {
-	taker := capture.Process{Peer: ident.Peer{Coordinator: 2}}
-	kept := wire.Kept{Attempt: wire.Attempt{Ballot: spend.Items[0].Turn.Ballot(coordinator.Incarnation), Members: 2}, Share: share}
-	w.capture.Observe(taker, victim, &wire.Inquiry{Questions: []wire.Question{{Subject: spend.Items[0].Subject, Purpose: wire.Takeover}}})
-	w.capture.Observe(victim, taker, &wire.Findings{Findings: []wire.Finding{{Verdict: wire.Seized, Kept: kept}}})
-}
-
-func TestSharesInTakeovers(t *testing.T) {
-	eachWorld(t, capture.Config{}, func(t *testing.T, w *world) {
-		b := w.lease(victim, newBlock(3, 0, 0))
-		spend, shares := w.ask(victim, b, 0, 'A')
-		w.takeOver(spend, shares.Shares[0])
-		w.expect(t, nil, 0)
-
-		spend.Items[0].Name = "never sent"
-		w.takeOver(spend, frost.Share{5})
-		w.expect(t, capture.ErrUnaccounted, 0)
-
-		for range 2 {
-			spend, shares = w.ask(victim, b, 0, 'A')
-			w.takeOver(spend, shares.Shares[0])
-		}
-		w.expect(t, capture.ErrReuse, 1)
-	})
-}

@@ -49,23 +49,14 @@ const (
 // nonce. An error means that the check could not be made.
 func Judge(public solver.PublicShares, sources ...Source) (*Verdict, error) {
 	v := &Verdict{}
-	kept, err := v.gather(sources)
-	if err != nil {
+	if err := v.gather(sources); err != nil {
 		return nil, err
 	}
-	s := search{uses: map[solver.Nonce]int{}, unseen: map[uint64]Kept{}}
-	for _, k := range kept {
-		s.unseen[fingerprint(&k.Share)] = k
-	}
-	s.kept = maps.Clone(s.unseen)
+	s := search{uses: map[solver.Nonce]int{}}
 	for part := (Part{Of: int(v.Shares/marksPerPass) + 1}); part.Index < part.Of; part.Index++ {
 		if err := s.pass(part, int(v.Shares)/part.Of, sources); err != nil {
 			return nil, err
 		}
-	}
-	for _, print := range slices.Sorted(maps.Keys(s.unseen)) {
-		v.Orphans++
-		v.note("%v answered a takeover with a share that belongs to no captured batch", s.unseen[print].From)
 	}
 	if v.Reused = len(s.uses); v.Reused == 0 {
 		return v, nil
@@ -89,32 +80,24 @@ func Judge(public solver.PublicShares, sources ...Source) (*Verdict, error) {
 	return v, nil
 }
 
-// gather adds up the tallies and shows every source all kept shares.
-func (v *Verdict) gather(sources []Source) (kept []Kept, err error) {
+// gather adds up the tallies.
+func (v *Verdict) gather(sources []Source) error {
 	for _, source := range sources {
-		t, more, err := source.Finish()
+		t, err := source.Finish()
 		if err != nil {
-			return nil, err
+			return err
 		}
 		v.Shares, v.Sampled = v.Shares+t.Shares, v.Sampled+t.Sampled
 		v.Misnamed, v.Orphans = v.Misnamed+t.Misnamed, v.Orphans+t.Orphans
-		v.Examples, kept = append(v.Examples, t.Examples...), append(kept, more...)
+		v.Examples = append(v.Examples, t.Examples...)
 	}
-	for _, source := range sources {
-		if err := source.Attribute(kept); err != nil {
-			return nil, err
-		}
-	}
-	return kept, nil
+	return nil
 }
 
 // search looks for commitments with more than one share.
 type search struct {
-	kept map[uint64]Kept
-
-	mu     sync.Mutex
-	uses   map[solver.Nonce]int // of reused nonces
-	unseen map[uint64]Kept      // kept shares that match no mark so far
+	mu   sync.Mutex
+	uses map[solver.Nonce]int // of reused nonces
 }
 
 // pass sorts one part's marks into buckets that fit a cache, and searches each.
@@ -153,11 +136,6 @@ func (s *search) pass(part Part, expected int, sources []Source) error {
 func (s *search) bucket(marks []Mark) {
 	table := make([]Mark, 2<<bits.Len(uint(len(marks)))) // open addressing; no mark is zero
 	for _, m := range marks {
-		if _, isKept := s.kept[m.share()]; isKept {
-			s.mu.Lock()
-			delete(s.unseen, m.share())
-			s.mu.Unlock()
-		}
 		at, others := int(binary.BigEndian.Uint32(m[4:]))&(len(table)-1), 0
 		for ; table[at] != (Mark{}) && table[at] != m; at = (at + 1) & (len(table) - 1) {
 			if table[at].nonce() == m.nonce() {

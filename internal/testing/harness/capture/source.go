@@ -2,8 +2,6 @@ package capture
 
 import (
 	"encoding/binary"
-	"maps"
-	"slices"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/wire"
@@ -13,10 +11,7 @@ import (
 // Source is a finished capture, on this machine or another.
 type Source interface {
 	// Finish is called first, once nothing more will be observed.
-	Finish() (Tally, []Kept, error)
-	// Attribute files kept shares, from any source, under the nonces of the
-	// batches that this source saw.
-	Attribute(kept []Kept) error
+	Finish() (Tally, error)
 	// Marks yields the marks of one part. It reuses the slice.
 	Marks(part Part, yield func([]Mark)) error
 	// Uses returns the shares under these nonces whose inputs it still has.
@@ -29,7 +24,7 @@ type Part struct{ Index, Of int }
 func (p Part) has(m *Mark) bool { return int(binary.BigEndian.Uint16(m[:]))*p.Of>>16 == p.Index }
 
 // Finish implements [Source].
-func (c *Capture) Finish() (Tally, []Kept, error) {
+func (c *Capture) Finish() (Tally, error) {
 	c.awaitLeases(func(ident.Block) bool { return true })
 	c.checks.Wait()
 	c.mu.Lock()
@@ -41,7 +36,7 @@ func (c *Capture) Finish() (Tally, []Kept, error) {
 		}
 	}
 	c.early = nil
-	return c.tally, slices.Collect(maps.Keys(c.kept)), c.blocks.err
+	return c.tally, c.blocks.err
 }
 
 // Marks implements [Source].

@@ -65,9 +65,7 @@ func (s *source) call(method string, argument, reply any) error {
 	return s.fleet.call(s.ctx, s.host, method, argument, reply)
 }
 
-func (s *source) Finish() (capture.Tally, []capture.Kept, error) { return s.Tally, s.Kept, nil }
-
-func (s *source) Attribute(kept []capture.Kept) error { return s.call("Attribute", kept, &None{}) }
+func (s *source) Finish() (capture.Tally, error) { return s.Tally, nil }
 
 func (s *source) Marks(part capture.Part, yield func([]capture.Mark)) error {
 	var raw []byte

@@ -331,18 +331,14 @@ type Finished struct {
 	Since     time.Time
 	Restarted bool
 	Tally     capture.Tally
-	Kept      []capture.Kept
 }
 
 // Finish serves [capture.Source].
 func (t *Tap) Finish(_ None, out *Finished) (err error) {
 	out.Since, out.Restarted = t.since, t.restarted
-	out.Tally, out.Kept, err = t.watch.Capture.Finish()
+	out.Tally, err = t.watch.Capture.Finish()
 	return errors.Join(err, t.watch.Err())
 }
-
-// Attribute serves [capture.Source].
-func (t *Tap) Attribute(kept []capture.Kept, _ *None) error { return t.watch.Capture.Attribute(kept) }
 
 // Marks serves [capture.Source].
 func (t *Tap) Marks(part capture.Part, out *[]byte) error {

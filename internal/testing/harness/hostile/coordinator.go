@@ -31,9 +31,9 @@ const (
 	Reflect
 	// Unapproved asks for messages, names and keys that no client approved.
 	Unapproved
-	// FalsePublish publishes wrong signatures, and results for unsigned names.
+	// FalsePublish proposes and publishes wrong signatures, and results for unsigned names.
 	FalsePublish
-	// AbuseBallots reuses, skips and exhausts ballots and attempt numbers.
+	// AbuseBallots reuses, skips and exhausts ballots, and declares any seats.
 	AbuseBallots
 
 	AllTricks Tricks = 1<<iota - 1
@@ -129,23 +129,23 @@ func (c *Coordinator) Send(to ident.Peer, message wire.Message) {
 			c.play(b)
 		}
 		return
-	case *wire.Publish:
-		if c.plays(FalsePublish) {
+	case *wire.Propose:
+		if len(m.Sums) > 0 && c.plays(FalsePublish) {
 			m = deepCopy(m)
-			filled := slices.DeleteFunc(slices.Clone(m.Sums), func(s wire.Sums) bool { return len(s.Sums) == 0 })
-			if i := c.dice.IntN(len(m.Outcomes) + len(filled)); i < len(m.Outcomes) {
-				c.dice.flip(m.Outcomes[i].Signature[:])
-			} else {
-				sums := filled[i-len(m.Outcomes)].Sums
-				c.dice.flip(sums[c.dice.IntN(len(sums))][:])
-			}
+			c.dice.flip(m.Sums[c.dice.IntN(len(m.Sums))][:])
+			message = m
+		}
+	case *wire.Publish:
+		if len(m.Outcomes) > 0 && c.plays(FalsePublish) {
+			m = deepCopy(m)
+			c.dice.flip(m.Outcomes[c.dice.IntN(len(m.Outcomes))].Signature[:])
 			message = m
 		}
 	case *wire.Inquiry:
 		if c.plays(AbuseBallots) {
 			m = deepCopy(m)
 			for i := range m.Questions {
-				m.Questions[i].Purpose, m.Questions[i].Turn = wire.Takeover, c.turn()
+				m.Questions[i].Purpose, m.Questions[i].Turn = wire.Prepare, c.turn()
 			}
 			message = m
 		}
@@ -179,7 +179,7 @@ func (c *Coordinator) play(b batch) {
 	if c.plays(Replay) {
 		old := c.past[len(c.past)-1-c.dice.IntN(min(len(c.past), 8))].copy()
 		if c.dice.IntN(2) == 0 {
-			old.retry(wire.Ticket(c.dice.Uint64()), 1)
+			old.retry(wire.Ticket(c.dice.Uint64()))
 		}
 		c.After(c.delay(), func() { c.post(old) })
 	}
@@ -220,13 +220,10 @@ func (b batch) copy() batch {
 	return twin
 }
 
-// retry makes the batch a later attempt, so that seats admit its names again.
-func (b batch) retry(ticket wire.Ticket, later uint32) {
+// retry makes the batch a hedge.
+func (b batch) retry(ticket wire.Ticket) {
 	for _, p := range b {
 		p.spend.Ticket = ticket
-		for i := range p.spend.Items {
-			p.spend.Items[i].Attempt += later
-		}
 	}
 }
 
@@ -245,7 +242,7 @@ func (c *Coordinator) victim(b batch) int {
 // block, if it has one, so that only its memory of the victim's serials objects.
 func (c *Coordinator) twin(b batch, victim, k int) batch {
 	twin := b.copy()
-	twin.retry(wire.Ticket(c.dice.Uint64()), uint32(k))
+	twin.retry(wire.Ticket(c.dice.Uint64()))
 	rotate := len(b[0].spend.Items) > k && c.dice.IntN(2) == 0
 	for seat, p := range twin {
 		m := p.spend
@@ -315,34 +312,35 @@ func (c *Coordinator) forge(b batch) {
 
 func (c *Coordinator) turn() wire.Turn {
 	rounds := [...]uint32{0, 1, 2, math.MaxUint32 - 1, math.MaxUint32}
-	return wire.Turn{Round: rounds[c.dice.IntN(len(rounds))], Serial: c.dice.Uint64N(3)}
+	seats := [...]ident.PartySet{0, 0, 0b11110, 0b11110000, ident.PartySet(c.dice.IntN(2 << ident.MaxParties))}
+	return wire.Turn{Round: rounds[c.dice.IntN(len(rounds))], Serial: c.dice.Uint64N(3), Seats: seats[c.dice.IntN(len(seats))]}
 }
 
-// abuseBallots seizes the batch's names, and spends under any ballot and attempt.
+// abuseBallots has the batch's names promised to any ballot, and spends under any.
 func (c *Coordinator) abuseBallots(b batch) {
-	seized, spent, attempt := c.turn(), c.turn(), c.turn().Round
+	prepared, spent := c.turn(), c.turn()
 	if c.dice.IntN(2) == 0 {
-		spent = seized
+		spent = prepared
 	}
 	for _, p := range b {
 		m := &wire.Inquiry{Ticket: wire.Ticket(c.dice.Uint64())}
 		for i := range min(len(p.spend.Items), wire.MaxQuestions) {
 			it := &p.spend.Items[i]
-			it.Turn, it.Attempt = spent, attempt
+			it.Turn = spent
 			m.Questions = append(m.Questions, wire.Question{
-				Subject: it.Subject, Purpose: wire.Takeover, MessageHash: sha256.Sum256(it.Message), Turn: seized, Tag: p.spend.Tags[i],
+				Subject: it.Subject, Purpose: wire.Prepare, MessageHash: sha256.Sum256(it.Message), Turn: prepared, Tag: p.spend.Tags[i],
 			})
 		}
 		c.Host.Send(p.to, m)
 	}
 }
 
-// publishUnsigned tells some members of a result for a name that has none yet.
+// publishUnsigned tells some members of a result for a name that has none yet, or has them vote for one.
 func (c *Coordinator) publishUnsigned(b batch) {
 	for _, p := range b[c.dice.IntN(len(b)):] {
 		it := &p.spend.Items[0]
-		o := wire.Outcome{Subject: it.Subject, MessageHash: sha256.Sum256(it.Message), Tag: p.spend.Tags[0]}
+		o := wire.Outcome{Subject: it.Subject, MessageHash: sha256.Sum256(it.Message), Tag: p.spend.Tags[0], Turn: it.Turn}
 		c.dice.fill(o.Signature[:])
-		c.Host.Send(p.to, &wire.Publish{Outcomes: []wire.Outcome{o}})
+		c.Host.Send(p.to, &wire.Publish{Outcomes: []wire.Outcome{o}, Proposed: c.dice.IntN(2) == 0})
 	}
 }

@@ -35,13 +35,15 @@ const (
 	BadDealings
 	// FalseKeys spoils transcripts, catalogs and verification shares.
 	FalseKeys
+	// FalseVotes makes up votes and earlier ballots, hides true ones, and offers signers false results.
+	FalseVotes
 
 	AllLies Lies = 1<<iota - 1
 )
 
 var lieNames = []string{
 	"grant-all", "false-receipts", "bad-shares", "small-order", "bad-points",
-	"false-verdicts", "false-findings", "false-surveys", "bad-dealings", "false-keys",
+	"false-verdicts", "false-findings", "false-surveys", "bad-dealings", "false-keys", "false-votes",
 }
 
 // ParseLies reads what String writes, or "all".
@@ -106,6 +108,8 @@ func (l *Liar) hear(from ident.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Receipt:
 		l.hearReceipt(from, m)
+	case *wire.Orphans:
+		l.hearOrphans(from, m)
 	case *wire.Withdrawal:
 		l.surveys[from.Party] = len(m.Spans)
 	case *wire.Survey:
@@ -113,6 +117,33 @@ func (l *Liar) hear(from ident.Peer, m wire.Message) {
 	case *wire.Deal:
 		l.deals = remember(l.deals, m)
 	}
+}
+
+func (l *Liar) hearOrphans(from ident.Peer, m *wire.Orphans) {
+	var lies wire.Orphans
+	for _, o := range m.List {
+		if o.Word == wire.Look && l.tells(FalseVotes) {
+			o.Word = wire.Signed
+			l.dice.fill(o.Signature[:])
+			lies.List = append(lies.List, o)
+		}
+	}
+	if lies.List != nil {
+		l.Host.Send(from, &lies)
+	}
+}
+
+// past is nothing, an invalid vote, or a declaration of any seats, under a ballot that may be the highest.
+func (l *Liar) past() (p wire.Past) {
+	ballot := ident.Ballot{Round: []uint32{0, 1, ident.LastRound}[l.dice.IntN(3)], Serial: 1}
+	switch l.dice.IntN(3) {
+	case 0:
+		p.Vote.Ballot = ballot
+		l.dice.fill(p.Vote.Signature[:])
+	case 1:
+		p.Declared = []wire.Declaration{{Ballot: ballot, Seats: ident.PartySet(l.dice.IntN(2 << ident.MaxParties))}}
+	}
+	return p
 }
 
 // echoLength is the journal length in a receipt that is made up, which thus passes for synced.
@@ -181,6 +212,10 @@ func (l *Liar) Send(to ident.Peer, message wire.Message) {
 		message = l.shares(deepCopy(m))
 	case *wire.Findings:
 		message = l.findings(deepCopy(m))
+	case *wire.Voted:
+		if l.tells(FalseVotes) {
+			message = &wire.Voted{Ticket: m.Ticket, Spend: m.Spend, Owner: m.Owner, Rows: allOf(l.dice.IntN(2) * wire.MaxBatch)}
+		}
 	case *wire.Described:
 		if l.tells(FalseFindings) {
 			message = &wire.Described{Stamp: m.Stamp}
@@ -229,6 +264,9 @@ func (l *Liar) shares(m *wire.Shares) *wire.Shares {
 			l.dice.spoil(p)
 		}
 	}
+	if len(m.Shares) > 0 && l.tells(FalseVotes) {
+		m.Pasts = []wire.ItemPast{{Item: uint16(l.dice.IntN(len(m.Verdicts) + 1)), Outbid: l.dice.IntN(4) == 0, Past: l.past()}}
+	}
 	if len(m.Verdicts) > 0 && l.tells(FalseVerdicts) {
 		verdict := l.verdict()
 		for i := range m.Verdicts {
@@ -247,6 +285,10 @@ func (l *Liar) verdict() wire.Verdict { return wire.Verdict(l.dice.IntN(int(wire
 
 func (l *Liar) findings(m *wire.Findings) *wire.Findings {
 	for i := range m.Findings {
+		if f := &m.Findings[i]; f.Past != nil && l.tells(FalseVotes) {
+			*f.Past = l.past()
+			f.Voted = f.Past.Vote != wire.Vote{}
+		}
 		if !l.tells(FalseFindings) {
 			continue
 		}
@@ -255,8 +297,8 @@ func (l *Liar) findings(m *wire.Findings) *wire.Findings {
 			*f = wire.Finding{Index: f.Index, Verdict: l.verdict(), Round: l.dice.Uint32()}
 		case f.Result != nil:
 			l.dice.flip(f.Result.Signature[:])
-		case f.Verdict == wire.Seized || f.Verdict == wire.Cancelled:
-			l.dice.flip(f.Kept.Share[:])
+		case f.Verdict == wire.Promised || f.Verdict == wire.Cancelled:
+			f.Signed, f.Voted = !f.Signed, l.dice.IntN(2) == 0
 		default:
 			*f = wire.Finding{Index: f.Index, Verdict: wire.Settled, Result: &wire.Result{HasMessage: true}}
 			l.dice.fill(f.Result.Signature[:])

@@ -23,12 +23,12 @@ const (
 	Answer                // until the caller had the signature
 	Recall                // in place of the last three, for a try that no batch signed
 	Untraced              // in place of the last six, where the batches were not seen
-	Store                 // until the SDK returned it
+	Verify                // until the SDK returned it
 	Stages                // their number
 )
 
 func (s Stage) String() string {
-	return [...]string{"harness", "failover", "queue", "hedge", "receipts", "shares", "answer", "recall", "untraced", "store"}[s]
+	return [...]string{"harness", "failover", "queue", "hedge", "receipts", "shares", "answer", "recall", "untraced", "verify"}[s]
 }
 
 // Times is how long a call spent in each stage. They add up to its latency.
@@ -95,7 +95,7 @@ func split(call *load.Call, batches []batch, traced bool) (times Times) {
 	default:
 		until(Untraced, try.Ended)
 	}
-	until(Store, call.Signed)
+	until(Verify, call.Signed)
 	return times
 }
 
@@ -107,20 +107,14 @@ func begun(call *load.Call) time.Duration {
 	return slices.MinFunc(call.Tries, func(a, b load.Try) int { return cmp.Compare(a.Began, b.Began) }).Began
 }
 
-// successful finds the try whose signature the caller got. An SDK takes only that of its
-// latest try, and may report the end of that just after the call has returned.
+// successful finds the try whose signature the caller got. An SDK takes the first to come,
+// and may report its end just after the call has returned.
 func successful(call *load.Call) (load.Try, bool) {
 	signed := slices.DeleteFunc(slices.Clone(call.Tries), func(try load.Try) bool { return try.Failure != "" || try.Began > call.Signed })
 	if len(signed) == 0 {
 		return load.Try{}, false
 	}
-	latest := signed[0]
-	for _, try := range signed {
-		if try.Ended <= call.Signed && try.Began > latest.Began {
-			latest = try
-		}
-	}
-	return latest, true
+	return slices.MinFunc(signed, func(a, b load.Try) int { return cmp.Compare(a.Ended, b.Ended) }), true
 }
 
 // signing finds the last batch that all its members had answered by some time.

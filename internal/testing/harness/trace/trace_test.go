@@ -50,10 +50,10 @@ func TestStages(t *testing.T) {
 		longest trace.Stage
 	}{
 		"hedged": {log, hedged, trace.Times{
-			trace.Harness: 2 * ms, trace.Queue: 18 * ms, trace.Hedge: 200 * ms, trace.Receipts: 30 * ms, trace.Shares: 40 * ms, trace.Answer: 5 * ms, trace.Store: 5 * ms,
+			trace.Harness: 2 * ms, trace.Queue: 18 * ms, trace.Hedge: 200 * ms, trace.Receipts: 30 * ms, trace.Shares: 40 * ms, trace.Answer: 5 * ms, trace.Verify: 5 * ms,
 		}, trace.Hedge},
 		"moved":       {log, moved, trace.Times{trace.Harness: 2 * ms, trace.Failover: 98 * ms, trace.Recall: 200 * ms}, trace.Recall},
-		"with no log": {nil, hedged, trace.Times{trace.Harness: 2 * ms, trace.Untraced: 293 * ms, trace.Store: 5 * ms}, trace.Untraced},
+		"with no log": {nil, hedged, trace.Times{trace.Harness: 2 * ms, trace.Untraced: 293 * ms, trace.Verify: 5 * ms}, trace.Untraced},
 	} {
 		call := &load.Call{ID: "stamp.job", Due: 1000 * ms, Begun: 1002 * ms, Signed: 1300 * ms, Tries: c.tries}
 		got := c.log.Explain([]*load.Call{call}, zero)[0].Times

@@ -24,16 +24,14 @@ type history struct {
 	signed    bool
 	request   request
 	signature [64]byte
-	made      bool      // a coordinator has answered with a signature, taken or not
-	cancelled bool      // a client has asked for that
-	cloned    bool      // copies of its caller may each take a signature
-	given     *[64]byte // what a program may have used
+	cancelled bool // a client has asked for that
 
 	signers  []release
 	complete int            // how many attempts have had every share released
 	closed   ident.PartySet // have said that they have no seat and no result
 	told
 	holders
+	votes
 	spoilt bool // a dishonest coordinator has worked on it, and may have had the parties store an invalid result
 }
 
@@ -74,9 +72,7 @@ type release struct {
 
 type attempt struct {
 	coordinator ident.Peer
-	turn        wire.Turn
-	number      uint32
-	members     ident.PartySet
+	ticket      wire.Ticket
 }
 
 // share notes a release. The last of an attempt makes a signature, whether or not anyone is given it.
@@ -161,9 +157,6 @@ func (r *Referee) Answer(a *Asked) {
 	}
 	req, h := requestOf(call), r.historyOf(call.ID)
 	r.checkGiven(a, h)
-	if !call.Offer {
-		defer r.Give(a) // after the faults that say more
-	}
 	if h.signed && h.request == req && h.signature == call.Signature {
 		return
 	}
@@ -173,37 +166,16 @@ func (r *Referee) Answer(a *Asked) {
 	case r.Threat.Broken != 0:
 	case !h.approves(req):
 		r.fault(ErrUnapproved, "%q returned a signature of %q", call.ID.Name, call.Message)
-	case h.made && h.request != req:
+	case h.signed && h.request != req:
 		r.fault(ErrTwoMessages, "%q returned signatures of two", call.ID.Name)
+	case h.signed && !r.Threat.Dishonest:
+		r.fault(ErrTwoSignatures, "%q", call.ID.Name)
 	}
-	if h.made, h.request = true, req; call.Try.Number == 0 {
-		r.Take(a)
-	}
+	h.signed, h.request, h.signature = true, req, call.Signature
 }
 
 func (r *Referee) valid(call *service.Call) bool {
 	return solver.Verify(r.binding, call.Key, call.Path, call.Message, call.Signature[:])
-}
-
-// Take notes that a caller has made an answered signature its own. One that brought no try always does.
-func (r *Referee) Take(a *Asked) {
-	call, h := a.call, r.historyOf(a.call.ID)
-	if h.signed && h.signature != call.Signature && r.Threat.Broken == 0 && !r.Threat.Dishonest && !h.cloned {
-		r.fault(ErrTwoSignatures, "%q", call.ID.Name)
-	}
-	h.signed, h.signature = true, call.Signature
-}
-
-// Clone notes that the memory of an ID's caller has been cloned in mid-call.
-func (r *Referee) Clone(id ident.RequestID) { r.historyOf(id).cloned = true }
-
-// Give notes that an honest coordinator has let a program use a call's signature.
-func (r *Referee) Give(a *Asked) {
-	call, h := a.call, r.historyOf(a.call.ID)
-	if h.given != nil && *h.given != call.Signature && r.Threat.Broken == 0 && !r.Threat.Dishonest {
-		r.fault(ErrTwoSignatures, "%q, and both were given", call.ID.Name)
-	}
-	h.given = new(call.Signature)
 }
 
 // refused checks the refusals that tell a caller to give up. Hosts may cost time,
@@ -236,22 +208,19 @@ func (r *Referee) refused(a *Asked) {
 		// Broken parties must be most of those that are up, which one alone never is.
 		others := r.Threat.Well &^ r.Threat.Broken
 		untrue = !r.Threat.Denying && r.Threat.Broken.Len() <= max(1, others.Len())
-	case service.Invalid:
-		// A valid one is refused if its ID has another, which takes a liar, a cheat or a clone.
-		untrue = call.Op != service.HandOver || r.valid(call) && sound && !r.Threat.Dishonest && (!h.cloned || h.complete < 2)
 	case service.MessageNeeded:
 		shared := h.shared != nil
 		untrue = call.Op != service.Lookup || sound && !h.spoilt && (!shared || r.vouched(a.before))
 	case service.MessageDropped:
 		// Only the members of the lane keep the message, and no disk here is short of room.
-		untrue = call.Op != service.Lookup || sound && !h.spoilt && (!h.made || !r.forgotten(h))
+		untrue = call.Op != service.Lookup || sound && !h.spoilt && (!h.signed || !r.forgotten(h))
 	// Broken signers can deny their shares in these three, once no sound party knows better.
 	case service.Cancelled:
-		untrue = call.Op != service.Sign || !h.cancelled || witnessed || sound && (h.made || h.complete > 0)
+		untrue = call.Op != service.Sign || !h.cancelled || witnessed || sound && (h.signed || h.complete > 0)
 	case service.NotFound:
 		untrue = !reads || witnessed || sound && a.wasSigned
 	case service.NeverSigned:
-		untrue = call.Op != service.Cancel || witnessed || sound && (h.made || h.complete > 0)
+		untrue = call.Op != service.Cancel || witnessed || sound && (h.signed || h.complete > 0)
 	case service.UnknownKey:
 		// Nobody can tell a key that never was from one that every party in reach has lost, or hides.
 		keyless := r.Threat.Tampered | r.Threat.Broken

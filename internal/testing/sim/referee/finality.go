@@ -48,7 +48,7 @@ func (r *Referee) checkGiven(a *Asked, h *history) {
 		r.fault(ErrTakenBack, "%q has a signature after %s", call.ID.Name, h.unsigned.Code)
 	case slices.Contains(h.conflicts, requestOf(call)) && !h.spoilt:
 		r.fault(ErrTakenBack, "%q has a signature after id_conflict", call.ID.Name)
-	case h.unknown && !call.Offer && !hidden:
+	case h.unknown && !hidden:
 		r.fault(ErrTakenBack, "%q has a signature after outcome_unknown", call.ID.Name)
 	case a.told.dropped && call.Op == service.Lookup && !hidden && !h.spoilt:
 		r.fault(ErrTakenBack, "%q has its message after message_dropped", call.ID.Name)

@@ -10,8 +10,8 @@ import (
 
 // custody follows which parties have said that they have synced each signature (rule 30).
 type custody struct {
-	// The IDs in the rows of each batch that has had its shares, each publication and each inquiry.
-	batches, publications, inquiries map[spendKey][]*history
+	// The rows of each batch that has had its shares, each publication and each inquiry.
+	batches, publications, inquiries map[spendKey][]row
 }
 
 // holders is the parties that have said so of one ID.
@@ -24,48 +24,56 @@ func (r *Referee) historyAt(s *wire.Subject) *history {
 	return r.historyOf(ident.RequestID{Stamp: ident.Stamp{Panel: s.Stamp}, Name: s.Name})
 }
 
+func (r *Referee) rowOf(s *wire.Subject, turn wire.Turn) row {
+	return row{history: r.historyAt(s), subject: s, turn: turn}
+}
+
 // noteRows takes a message that a party may answer with its word on some signatures.
 func (r *Referee) noteRows(from ident.Peer, to capture.Process, message wire.Message) {
-	var rows []*history
+	var rows []row
 	switch m := message.(type) {
 	case *wire.Inquiry:
 		for i := range m.Questions {
-			rows = append(rows, r.historyAt(&m.Questions[i].Subject))
+			rows = append(rows, r.rowOf(&m.Questions[i].Subject, m.Questions[i].Turn))
 		}
 		r.inquiries[spendKey{to, from, m.Ticket}] = rows
-	case *wire.Publish:
-		for _, sums := range m.Sums {
-			end := len(rows) + len(sums.Sums)
-			for i, h := range r.batches[spendKey{to, from, sums.Ticket}] {
-				if sums.Signed.Has(i) && len(rows) < end {
-					rows = append(rows, h)
-				}
+		return
+	case *wire.Propose:
+		for i, w := range r.batches[spendKey{to, from, m.Spend}] {
+			if !m.Items.Has(i) || len(rows) == len(m.Sums) {
+				continue
 			}
-			rows = append(rows, make([]*history, end-len(rows))...)
-		}
-		for i := range m.Outcomes {
-			rows = append(rows, r.historyAt(&m.Outcomes[i].Subject))
+			if w.sum = m.Sums[len(rows)]; w.history != nil {
+				w.propose(from, to.Party)
+			}
+			rows = append(rows, w)
 		}
 		r.publications[spendKey{to, from, m.Ticket}] = rows
-		r.spoil(from, rows)
+	case *wire.Publish:
+		for i := range m.Outcomes {
+			o := &m.Outcomes[i]
+			w := r.rowOf(&o.Subject, o.Turn)
+			if w.sum = sumOf(&o.Signature); m.Proposed {
+				w.propose(from, to.Party)
+			}
+			rows = append(rows, w)
+		}
+		r.publications[spendKey{to, from, m.Ticket}] = rows
 	case *wire.Spend:
-		if !r.Threat.Dishonest {
-			return
-		}
 		for i := range m.Items {
-			rows = append(rows, r.historyAt(&m.Items[i].Subject))
+			rows = append(rows, r.rowOf(&m.Items[i].Subject, m.Items[i].Turn))
 		}
-		r.spoil(from, rows)
 	}
+	r.spoil(from, rows)
 }
 
-func (r *Referee) spoil(from ident.Peer, rows []*history) {
+func (r *Referee) spoil(from ident.Peer, rows []row) {
 	if !r.Threat.Dishonest || r.Threat.Cheat != 0 && r.Threat.Cheat != from.Coordinator {
 		return
 	}
-	for _, h := range rows {
-		if h != nil {
-			h.spoilt = true
+	for _, w := range rows {
+		if w.history != nil {
+			w.spoilt = true
 		}
 	}
 }
@@ -75,26 +83,38 @@ func (r *Referee) noteWord(from capture.Process, to ident.Peer, message wire.Mes
 	switch m := message.(type) {
 	case *wire.Synced:
 		key := spendKey{from, to, m.Ticket}
-		for i, h := range r.publications[key] {
-			if h != nil && m.Rows.Has(i) {
-				h.hold(from.Peer)
+		for i, w := range r.publications[key] {
+			if w.history != nil && m.Rows.Has(i) {
+				w.hold(from.Peer)
+				r.store(from.Party, w, w.sum)
 			}
 		}
 		delete(r.publications, key)
 	case *wire.Findings:
 		rows := r.inquiries[spendKey{from, to, m.Ticket}]
 		for _, f := range m.Findings {
-			switch {
-			case int(f.Index) >= len(rows):
-			case f.Verdict == wire.Closed:
-				rows[f.Index].closed = rows[f.Index].closed.With(from.Party)
-			case !f.Synced:
-			case f.Copied:
-				rows[f.Index].copied = rows[f.Index].copied.With(from.Party)
-			default:
-				rows[f.Index].hold(from.Peer)
+			if int(f.Index) < len(rows) {
+				r.noteFinding(from.Peer, rows[f.Index], &f)
 			}
 		}
+	}
+}
+
+func (r *Referee) noteFinding(from ident.Peer, w row, f *wire.Finding) {
+	if f.Past != nil {
+		w.promise()
+	}
+	if f.Result != nil {
+		r.store(from.Party, w, sumOf(&f.Result.Signature))
+	}
+	switch {
+	case f.Verdict == wire.Closed:
+		w.closed = w.closed.With(from.Party)
+	case !f.Synced:
+	case f.Copied:
+		w.copied = w.copied.With(from.Party)
+	default:
+		w.hold(from)
 	}
 }
 

@@ -63,11 +63,11 @@ func (r *Referee) Owed(call *service.Call, calm Calm) Debt {
 	open := seats &^ calm.Aged
 	enough := open.Len() >= r.cluster.Threshold
 	heard := open == r.named[call.ID.Stamp.Panel] || up == r.cluster.Everyone()
-	own := h.made && h.request == requestOf(call)
+	own := h.signed && h.request == requestOf(call)
 	switch {
 	case call.Op != service.Lookup && own && r.whole(h.holders)&up != 0:
 		return Signature
-	case call.Op == service.Sign && enough && len(h.requests) == 1 && !h.cancelled && !h.lostAnAttempt(open):
+	case call.Op == service.Sign && enough && len(h.requests) == 1 && !h.cancelled && !h.lostDeclaredSeats(open, r.cluster.Threshold):
 		return Signature
 	case call.Op != service.Sign && enough && heard && len(h.signers) == 0:
 		return FinalAnswer
@@ -75,20 +75,4 @@ func (r *Referee) Owed(call *service.Call, calm Calm) Debt {
 		return FinalAnswer
 	}
 	return Doubt
-}
-
-// lostAnAttempt reports whether the open seats can neither rebuild some attempt, nor show that it is dead.
-func (h *history) lostAnAttempt(open ident.PartySet) bool {
-	var last [ident.MaxParties + 1]attempt
-	for _, s := range h.signers {
-		last[s.Party] = s.of
-	}
-	return slices.ContainsFunc(h.signers, func(s release) bool {
-		for p := range (s.of.members & open).All() {
-			if last[p] != s.of {
-				return false
-			}
-		}
-		return !open.Covers(s.of.members)
-	})
 }

@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -27,6 +26,7 @@ var (
 	ErrUnapproved    = errors.New("a share was released that no client approved")
 	ErrTwoMessages   = errors.New("one ID was used for two messages")
 	ErrTwoSignatures = errors.New("one ID yielded two signatures")
+	ErrUnchosen      = errors.New("a signature was stored that cannot have been chosen")
 	ErrInvalid       = errors.New("an invalid signature was returned")
 	ErrAnswers       = errors.New("a call was not answered exactly once within a second")
 	ErrFalseRefusal  = errors.New("a refusal was untrue")
@@ -107,7 +107,7 @@ func New(cluster ident.Cluster, cfg capture.Config) *Referee {
 		lanes: map[curve.Eighth]ident.PanelID{}, spends: map[spendKey]*wire.Spend{},
 		history: map[name]*history{}, ended: map[ident.Peer]time.Duration{}, Now: func() time.Duration { return 0 },
 		damaged: map[ident.Peer]time.Duration{},
-		custody: custody{map[spendKey][]*history{}, map[spendKey][]*history{}, map[spendKey][]*history{}},
+		custody: custody{map[spendKey][]row{}, map[spendKey][]row{}, map[spendKey][]row{}},
 		seating: seating{map[spendKey]ident.PanelID{}, map[ident.PanelID][]ident.Peer{}, map[ident.PanelID]ident.PartySet{}},
 	}
 }
@@ -140,8 +140,6 @@ func (r *Referee) Deliver(from ident.Peer, to capture.Process, message wire.Mess
 		}
 	case *wire.Join:
 		r.noteJoin(from, to, m)
-	case *wire.Inquiry:
-		r.capture.Observe(capture.Process{Peer: from}, to, m)
 	case *wire.Spend:
 		r.capture.Observe(capture.Process{Peer: from}, to, m)
 		r.waits.Sent(from, to.Peer, m)
@@ -161,7 +159,7 @@ func (r *Referee) Deliver(from ident.Peer, to capture.Process, message wire.Mess
 
 // Sent takes a message from a party that does not lie, delivered or not.
 func (r *Referee) Sent(from capture.Process, to ident.Peer, message wire.Message) {
-	r.capture.Observe(from, capture.Process{Peer: to}, r.ownShares(from.Party, message))
+	r.capture.Observe(from, capture.Process{Peer: to}, message)
 	r.waits.Sent(from.Peer, to, message)
 	r.noteWord(from, to, message)
 	switch m := message.(type) {
@@ -190,19 +188,8 @@ func (r *Referee) Sent(from capture.Process, to ident.Peer, message wire.Message
 	}
 }
 
-// ownShares leaves out of a party's findings the shares that it reads from its disk, if it has ever lied.
-// A run that lied may have made them, and nothing that such a run sends is seen.
-func (r *Referee) ownShares(from ident.Party, message wire.Message) wire.Message {
-	m, is := message.(*wire.Findings)
-	if !is || !r.Threat.Broken.Has(from) {
-		return message
-	}
-	own := slices.DeleteFunc(slices.Clone(m.Findings), func(f wire.Finding) bool { return f.Verdict == wire.Settled })
-	return &wire.Findings{Ticket: m.Ticket, Findings: own}
-}
-
 func (r *Referee) released(from capture.Process, to ident.Peer, spend *wire.Spend, m *wire.Shares) {
-	rows := make([]*history, len(m.Verdicts))
+	rows := make([]row, len(m.Verdicts))
 	if len(m.Shares) > 0 {
 		r.batches[spendKey{from, to, m.Ticket}] = rows
 	}
@@ -227,12 +214,9 @@ func (r *Referee) released(from capture.Process, to ident.Peer, spend *wire.Spen
 			h.shared = new(request)
 		}
 		*h.shared = req
-		rows[i] = h
-		var members ident.PartySet
-		for _, block := range spend.Blocks {
-			members = members.With(block.Party)
-		}
-		r.share(h, release{from.Peer, r.Now(), attempt{to, it.Turn, it.Attempt, members}}, it.Name)
+		rows[i] = r.rowOf(&it.Subject, it.Turn)
+		rows[i].promise()
+		r.share(h, release{from.Peer, r.Now(), attempt{to, m.Ticket}}, it.Name)
 	}
 }
 

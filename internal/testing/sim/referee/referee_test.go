@@ -132,18 +132,15 @@ func TestDamageExcusesOnlyTheMessagesThatItCanHaveReached(t *testing.T) {
 	}
 }
 
-func TestAClonedCallerExcusesNoSecondAnswerNorTheRefusalOfItsOnlySignature(t *testing.T) {
+func TestASecondSignatureAndTheRefusalOfAValidCallAreFaults(t *testing.T) {
 	// The second signature's nonce is the secret itself.
 	second, digest := signed("pay"), sha512.Sum512(private.Seed())
 	secret, _ := edwards25519.NewScalar().SetBytesWithClamping(digest[:32])
 	digest = sha512.Sum512(slices.Concat(key[:], key[:], second.Message))
 	challenge, _ := edwards25519.NewScalar().SetUniformBytes(digest[:])
 	second.Signature = [64]byte(slices.Concat(key[:], challenge.MultiplyAdd(challenge, secret, secret).Bytes()))
-	handed := refused(service.Invalid)
-	handed.Op = service.HandOver
-	for call, want := range map[*service.Call]error{second: referee.ErrTwoSignatures, handed: referee.ErrFalseRefusal} {
+	for call, want := range map[*service.Call]error{second: referee.ErrTwoSignatures, refused(service.Invalid): referee.ErrFalseRefusal} {
 		r := referee.New(ident.Cluster{Threshold: 2, Parties: 3}, capture.Config{Binding: frost.FROST3})
-		r.Clone(call.ID)
 		signAll(r)
 		if answer(r, signed("pay"), call); !errors.Is(r.Err(), want) {
 			t.Errorf("got %v, want %v", r.Err(), want)

@@ -5,19 +5,11 @@ import (
 	"context"
 	"time"
 
-	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // lastWords is how long the links get to deliver what a flush has sent, a lost packet included.
 const lastWords = 250 * time.Millisecond
-
-// Conclude implements service.Signer. A try does not name its cell, so each is told.
-func (r *Router) Conclude(client ident.Client, taken, abandoned []ident.Try) {
-	for _, c := range r.view.Load().all {
-		c.Step(func() { c.machine.Conclude(client, taken, abandoned) })
-	}
-}
 
 // Outlook implements service.Signer. It is that of the cell that gets new IDs.
 func (r *Router) Outlook() service.Outlook {
@@ -35,13 +27,6 @@ func flush(ctx context.Context, cells []*cell) {
 	select {
 	case <-time.After(lastWords):
 	case <-ctx.Done():
-	}
-}
-
-// Conclude implements service.Signer.
-func (e *Epochs) Conclude(client ident.Client, taken, abandoned []ident.Try) {
-	for _, x := range e.chain.Load().epochs {
-		x.Conclude(client, taken, abandoned)
 	}
 }
 

@@ -1,0 +1,104 @@
+package call
+
+import (
+	"testing"
+
+	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/coordinator/timing"
+	"keelway.example/oncesig/internal/crypto/frost"
+	"keelway.example/oncesig/internal/protocol/wire"
+)
+
+func TestTheCoordinatorCountsVotesOnceAMemberIsLate(t *testing.T) {
+	r := newRig(t)
+	c := r.calls(1)[0]
+	c.Early = r
+	r.sign(c)
+	r.expectProposed("GGPP---")
+	r.pass(2 * timing.Heartbeat)
+	proposed := r.expectPublished("???????")
+	r.vote(1, proposed[1][0].Ticket, 0)
+	for p := ident.Party(2); p <= 5; p++ {
+		if r.expectPublished("-------"); r.chosen[c] != 0 {
+			t.Fatalf("it was chosen by %d votes", p-2)
+		}
+		r.vote(p, proposed[p][0].Ticket, 1)
+		r.vote(p, proposed[p][0].Ticket, 1)
+	}
+	published := r.expectPublished("AAAAAAA")
+	if r.acknowledge(1, published[1][0].Ticket, 1); r.chosen[c] != 1 || r.answered[c] != 0 {
+		t.Fatalf("with one copy it was shown %d times, and answered %d times", r.chosen[c], r.answered[c])
+	}
+	if r.acknowledge(7, published[7][0].Ticket, 1); c.Signature != signature || r.chosen[c] != 1 {
+		t.Errorf("it got %v, and was shown %d times", c.Refusal, r.chosen[c])
+	}
+}
+
+func TestAHedgesSignatureIsDroppedOnceTheFirstIsProposed(t *testing.T) {
+	r := newRig(t)
+	c := r.calls(1)[0]
+	requests, items := r.fly(c)
+	r.land(requests, items)
+	ticket := r.expectProposed("GGPP---")
+	hedge := NewParcel(2, lane, 1)
+	hedge.Put(0, requests[0], items[0].Turn, nil, frost.Signature{1}, nil)
+	r.Signed(hedge)
+	r.expectProposed("-------")
+	r.acknowledge(1, ticket, 1)
+	if r.acknowledge(2, ticket, 1); c.Signature != signature {
+		t.Errorf("it got another signature, or %v", c.Refusal)
+	}
+}
+
+func TestAShareThatWasOutbidIsNoPromise(t *testing.T) {
+	r := newRig(t)
+	requests, items := r.fly(r.calls(1)...)
+	r.land(requests, items, nil, nil, nil, &wire.ItemPast{Outbid: true})
+	r.expectProposed("-------")
+	if asked := sent[*wire.Inquiry](r); len(asked) != 7 || asked[1][0].Questions[0].Purpose != wire.Prepare {
+		t.Errorf("the seats were asked %v", asked)
+	}
+}
+
+func TestASpendsPromisesAreForItsOwnBallot(t *testing.T) {
+	r := newRig(t)
+	requests, items := r.fly(r.calls(1)...)
+	r.Hedge(requests[0])
+	r.Fly(r.Due()[0], &Launch{Ticket: 2, Members: partiesOf(lane), Trips: timing.Promise})
+	r.land(requests, items)
+	r.expectProposed("-------")
+}
+
+// The request has gone on to a ballot that may adopt another signature, when the first's acknowledgements come.
+func TestAProposalThatWasGivenUpGivesNothing(t *testing.T) {
+	r := newRig(t)
+	c := r.calls(1)[0]
+	requests, items := r.fly(c)
+	r.land(requests, items)
+	ticket := r.expectProposed("GGPP---")
+	r.pass(2 * timing.Straggler)
+	r.takeOver(r.Due()[0])
+	requests[0].hold(frost.Signature{1})
+	r.acknowledge(1, ticket, 1)
+	if r.acknowledge(2, ticket, 1); r.answered[c] != 0 {
+		t.Error("a signature was given on the word for another")
+	}
+}
+
+// Members learn from one another that a signature is chosen, and so may never learn it.
+func TestASignatureThatFewHaveSyncedIsSentAgainToTheRest(t *testing.T) {
+	for synced, want := range map[ident.Party]string{2: "--AAAAA", 4: "-------"} {
+		r := newRig(t)
+		r.sign(r.calls(1)...)
+		ticket := r.expectProposed("GGPP---")
+		for p := range synced {
+			r.acknowledge(p+1, ticket, 1)
+		}
+		r.pass(spreadFor / 2)
+		sent[*wire.Publish](r) // the routine news
+		r.pass(spreadFor)
+		r.expectPublished(want)
+		r.pass(2 * listenFor)
+		r.expectPublished("-------")
+	}
+}
