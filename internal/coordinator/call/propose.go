@@ -159,7 +159,6 @@ func (t *Table) sendSums(p *Parcel) {
 			e.proposed, rows = false, append(rows, e.request)
 			m.Items.Set(e.index)
 			m.Sums = append(m.Sums, frost.Share(e.request.signature[len(frost.Share{}):]))
-			m.Tell = m.Tell || e.request.Call.Early != nil
 		}
 	}
 	p.proposed = 0
@@ -179,7 +178,7 @@ func (t *Table) sendSums(p *Parcel) {
 	if hurried {
 		g.told = nil // the members may be the last to know
 	}
-	m.Tell = m.Tell || hurried || g.nearer != nil || disk > timing.Slack // so that other parties can be sent it sooner
+	m.Tell = hurried || g.nearer != nil || disk > timing.Slack // so that other parties can be sent it sooner
 	for _, peer := range p.members {
 		own := m
 		own.Reply = t.haste(peer.Party, prompt, len(p.members))
@@ -256,9 +255,6 @@ func (t *Table) choose(g *group) {
 		}
 		r.poll = nil
 		t.store(r, max(timing.Straggler, timing.Deadline/2-r.Age(t.Host.Now())))
-		if r.Call.Early != nil {
-			r.Call.Early.Chosen(r.Call, r.signature)
-		}
 	}
 	if g.told == nil {
 		t.outbox.chosen = append(t.outbox.chosen, g)

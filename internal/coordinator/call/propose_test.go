@@ -12,25 +12,22 @@ import (
 func TestTheCoordinatorCountsVotesOnceAMemberIsLate(t *testing.T) {
 	r := newRig(t)
 	c := r.calls(1)[0]
-	c.Early = r
 	r.sign(c)
 	r.expectProposed("GGPP---")
 	r.pass(2 * timing.Heartbeat)
 	proposed := r.expectPublished("???????")
 	r.vote(1, proposed[1][0].Ticket, 0)
 	for p := ident.Party(2); p <= 5; p++ {
-		if r.expectPublished("-------"); r.chosen[c] != 0 {
-			t.Fatalf("it was chosen by %d votes", p-2)
-		}
+		r.expectPublished("-------")
 		r.vote(p, proposed[p][0].Ticket, 1)
 		r.vote(p, proposed[p][0].Ticket, 1)
 	}
 	published := r.expectPublished("AAAAAAA")
-	if r.acknowledge(1, published[1][0].Ticket, 1); r.chosen[c] != 1 || r.answered[c] != 0 {
-		t.Fatalf("with one copy it was shown %d times, and answered %d times", r.chosen[c], r.answered[c])
+	if r.acknowledge(1, published[1][0].Ticket, 1); r.answered[c] != 0 {
+		t.Fatalf("with one copy it was answered %d times", r.answered[c])
 	}
-	if r.acknowledge(7, published[7][0].Ticket, 1); c.Signature != signature || r.chosen[c] != 1 {
-		t.Errorf("it got %v, and was shown %d times", c.Refusal, r.chosen[c])
+	if r.acknowledge(7, published[7][0].Ticket, 1); c.Signature != signature {
+		t.Errorf("it got %v", c.Refusal)
 	}
 }
 

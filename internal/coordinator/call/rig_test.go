@@ -37,7 +37,7 @@ type rig struct {
 	names int
 	disks map[ident.Party]time.Duration // what each says that a sync takes
 
-	answered, chosen, stored map[*service.Call]int
+	answered, stored map[*service.Call]int
 }
 
 type soundLanes struct{}
@@ -54,7 +54,7 @@ func newRig(t testing.TB) *rig {
 	j := judge.New(h, links, cluster)
 	r := &rig{
 		t: t, host: h, disks: map[ident.Party]time.Duration{},
-		answered: map[*service.Call]int{}, chosen: map[*service.Call]int{}, stored: map[*service.Call]int{},
+		answered: map[*service.Call]int{}, stored: map[*service.Call]int{},
 	}
 	r.Table = New(Config{
 		Host: links.Host(), Cluster: cluster, Links: links, Judge: j, Lanes: soundLanes{}, Roll: admit.Roll{customer: {}},
@@ -85,8 +85,6 @@ func (r *rig) openStamp() {
 
 func (r *rig) Answer(c *service.Call) { r.answered[c]++ }
 func (r *rig) Stored(c *service.Call) { r.stored[c]++ }
-
-func (r *rig) Chosen(c *service.Call, _ [64]byte) { r.chosen[c]++ }
 
 // pass lets time go by, in which the parties echo every heartbeat at once.
 func (r *rig) pass(d time.Duration) {

@@ -87,9 +87,7 @@ type Call struct {
 	// Caller is told once, within a second, when Signature or Refusal is set. Two parties have synced a signature by then (rule 30).
 	Caller Caller
 	// Keeper may be nil.
-	Keeper Keeper
-	// Early, if set, may be shown the signature sooner than Caller.
-	Early     Early
+	Keeper    Keeper
 	Signature [64]byte
 	Refusal   *Refusal
 	// Hint, if set, is the signature's R and key as eighths, for a batch check (rule 18).
@@ -103,13 +101,6 @@ type Caller interface {
 	// Answer runs inside a coordinator's step, so it must not block. Jobs of
 	// abandoned attempts may still read the call: it must not be changed or reused.
 	Answer(call *Call)
-}
-
-// Early is a caller that keeps a signature itself, and can begin to while the parties store it.
-type Early interface {
-	// Chosen runs inside a step, at most once, before the answer. The ID will have no other signature, but no party
-	// need have this one on its disk, and the answer may yet be retry.
-	Chosen(call *Call, signature [64]byte)
 }
 
 // Keeper is a caller that holds on to a signature until t parties have it.
