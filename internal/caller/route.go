@@ -48,11 +48,15 @@ func (m *Machine) pick(except []*link) *link {
 	if top < Slow {
 		return best[0]
 	}
+	nearest := never
+	for _, l := range best {
+		nearest = min(nearest, l.roundTrip)
+	}
 	// A link that is on its ramp gives way, but only to one that would be well in time.
 	var ready [2 * busyLinks]*link
 	back := ready[:0]
 	for _, l := range best {
-		if l.offer < comfortable && m.isBack(l) {
+		if l.price(nearest) < comfortable && m.isBack(l) {
 			back = append(back, l)
 		}
 	}
@@ -62,8 +66,12 @@ func (m *Machine) pick(except []*link) *link {
 	if top == Sound && best[0].number == 0 {
 		return best[0]
 	}
-	return m.share(best)
+	return m.share(best, nearest)
 }
+
+// price is a link's offer, with its distance beyond the nearest's counted twice. Each lost
+// packet costs a round trip, so of two that are as quick, the farther makes more calls late.
+func (l *link) price(nearest time.Duration) time.Duration { return l.offer + l.roundTrip - nearest }
 
 // isBack reports whether a call should go to a link, if another could take it. A link's share
 // grows with the square of the time since its setback, so that few calls meet a fault that lasts.
@@ -77,12 +85,12 @@ func (m *Machine) isBack(l *link) bool {
 
 // share picks among the links that are about as quick as the quickest. A busy caller's take
 // turns, so that the callers of a coordinator that has failed do not all land on one other.
-func (m *Machine) share(links []*link) *link {
+func (m *Machine) share(links []*link, nearest time.Duration) *link {
 	least := never
 	for _, l := range links {
-		least = min(least, l.offer+l.arrears)
+		least = min(least, l.price(nearest)+l.arrears)
 	}
-	links = slices.DeleteFunc(links, func(l *link) bool { return l.offer+l.arrears > least+margin })
+	links = slices.DeleteFunc(links, func(l *link) bool { return l.price(nearest)+l.arrears > least+margin })
 	if !m.busy() {
 		return links[0]
 	}
