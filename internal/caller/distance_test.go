@@ -94,3 +94,22 @@ func TestNewsThatCrossesAPingDoesNotMakeACoordinatorSeemNear(t *testing.T) {
 		}
 	}
 }
+
+// With a machine of each site down, every coordinator is about as quick for a caller of the farthest site.
+func TestCallsStayAtTheirSiteWhileFarCoordinatorsAreOnlyAsQuick(t *testing.T) {
+	w := newModel(1, ms, ms, 50*ms, 70*ms)
+	for i, takes := range []time.Duration{150 * ms, 150 * ms, 115 * ms, 100 * ms} {
+		w.places[i].takes, w.places[i].news.Expected = takes, takes
+	}
+	w.places[2].loss, w.places[3].loss = 0.001, 0.001
+	w.run(2*time.Second, rate)
+	w.places[0].dead = true
+	w.run(promise, rate)
+	calls := w.run(3*time.Second, rate)
+	w.places[0].dead = false
+	calls = append(calls, w.run(5*time.Second, rate)...)
+	w.run(time.Second, 0)
+	if far := w.places[2].tries + w.places[3].tries; late(calls) > 0 || far > rate/10 {
+		t.Errorf("%d calls were late, and %d tries went to other sites", late(calls), far)
+	}
+}

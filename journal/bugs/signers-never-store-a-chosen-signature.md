@@ -6,8 +6,8 @@ In the episode `restore-3-apart`, parties 1, 4 and 7 were paused for 1.2 s. As t
 
 **Cause,** by reading. The coordinator sends a chosen signature neither to the seats that should learn it by themselves, nor to parties that seem behind. It answered on two disks of the three, and never looked again at who had it. We have not shown which of the two rules left out which signer.
 
-**Fix.** A signature that was given, and that fewer than t parties have acknowledged after half a second, is sent once more to all the rest. **The episode has not been reproduced,** so nothing yet shows that this was the whole cause.
+**Fix.** A signature that was given, and that fewer than t parties have acknowledged once each has replied or has had half a second, is sent once more to all the rest. The first fix went by the timer alone. A second reader found that it missed members which reply that they have stored nothing. **The episode has not been reproduced,** so nothing yet shows that this was the whole cause.
 
-**Test.** `TestASignatureThatFewHaveSyncedIsSentAgainToTheRest` in `internal/coordinator/call`, which failed without it.
+**Test.** `TestASignatureThatFewHaveSyncedIsSentAgainToTheRest` and `TestASignatureThatTwoMembersDeclinedIsSentToTheRest` in `internal/coordinator/call`, which failed without it.
 
 State: fixed

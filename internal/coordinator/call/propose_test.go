@@ -99,3 +99,16 @@ func TestASignatureThatFewHaveSyncedIsSentAgainToTheRest(t *testing.T) {
 		r.expectPublished("-------")
 	}
 }
+
+// A member that has heard too few votes says so, and then no acknowledgement is overdue.
+func TestASignatureThatTwoMembersDeclinedIsSentToTheRest(t *testing.T) {
+	r := newRig(t)
+	r.sign(r.calls(1)...)
+	ticket := r.expectProposed("GGPP---")
+	r.acknowledge(1, ticket, 1)
+	r.acknowledge(2, ticket, 1)
+	r.acknowledge(3, ticket, 0)
+	r.expectPublished("-------")
+	r.acknowledge(4, ticket, 0)
+	r.expectPublished("--AAAAA")
+}

@@ -39,7 +39,7 @@ type group struct {
 	awaited ident.PartySet // were sent it while on time, and have not replied
 	copied  bool           // a party has synced a copy, and so had the holder that sent it
 	spread  bool           // it is owed to no more parties
-	resent  bool           // to those that were late to sync it
+	resent  bool           // to all, since too few had synced it
 	given   bool           // its callers know that two parties have it
 	kept    bool           // some caller keeps it, until told that it is stored
 }
@@ -169,6 +169,11 @@ func (t *Table) credit(p *publication, party ident.Party, synced wire.Bits) {
 			t.choose(g)
 		}
 		t.review(g)
+		// Members that do not hear one another's votes store nothing, and parties that seemed behind
+		// were sent nothing, so three lost disks could take every copy of what was given.
+		if g.given && !g.resent && g.awaited == 0 && g.holders.Len() < t.Cluster.Threshold {
+			g.resent, t.outbox.chosen = true, append(t.outbox.chosen, g)
+		}
 	}
 }
 
@@ -210,23 +215,10 @@ func (t *Table) expirePublications(now time.Duration) {
 		}
 		if len(p.owing) > 0 {
 			ps.overdue = append(ps.overdue, p)
-			t.resend(p.groups)
 		}
 	}
 	for len(ps.overdue) > 0 && now-ps.overdue[0].at >= listenFor {
 		delete(ps.byTicket, shift(&ps.overdue).ticket)
-	}
-}
-
-// resend sends once more what was given, but is on fewer than t disks. Members that do not hear one another's
-// votes store nothing, and parties that seemed behind were sent nothing, so three lost disks could take every copy.
-func (t *Table) resend(groups []*group) {
-	for _, whole := range groups {
-		for g := range whole.each {
-			if g.given && !g.resent && g.holders.Len() < t.Cluster.Threshold {
-				g.resent, t.outbox.chosen = true, append(t.outbox.chosen, g)
-			}
-		}
 	}
 }
 

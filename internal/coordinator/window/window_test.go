@@ -170,3 +170,14 @@ func TestAHundredRestingWindowsAreNoMoreThanTheCellCanSignInTime(t *testing.T) {
 		t.Errorf("each has room for %d", room)
 	}
 }
+
+// A coordinator inherits a seventh of the peak, and 200 ms of both machines' calls wait, for a lane that takes 90.
+func TestAFailoversBacklogLeavesAtOnce(t *testing.T) {
+	const share = 30000 / 7
+	w := New()
+	w.Room(2*time.Second, Demand{Rate: share, Senders: 7})
+	w.End(w.Send(2*time.Second, 70*ms, Least))
+	if room := w.Room(2*time.Second, Demand{Rate: 3 * share, Senders: 7, Failover: true}); room < 2*share/5 {
+		t.Errorf("it has room for %d", room)
+	}
+}
