@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -48,10 +49,7 @@ func (m *Machine) pick(except []*link) *link {
 	if top < Slow {
 		return best[0]
 	}
-	nearest := never
-	for _, l := range best {
-		nearest = min(nearest, l.roundTrip)
-	}
+	nearest := nearestOf(best)
 	// A link that is on its ramp gives way, but only to one that would be well in time.
 	var ready [2 * busyLinks]*link
 	back := ready[:0]
@@ -69,6 +67,10 @@ func (m *Machine) pick(except []*link) *link {
 	return m.share(best, nearest)
 }
 
+func nearestOf(links []*link) time.Duration {
+	return slices.MinFunc(links, func(a, b *link) int { return cmp.Compare(a.roundTrip, b.roundTrip) }).roundTrip
+}
+
 // price is a link's offer, with its distance beyond the nearest's counted twice. Each lost
 // packet costs a round trip, so of two that are as quick, the farther makes more calls late.
 func (l *link) price(nearest time.Duration) time.Duration { return l.offer + l.roundTrip - nearest }
@@ -83,14 +85,14 @@ func (m *Machine) isBack(l *link) bool {
 	return float64(m.turn%turnCalls+1) <= part*part*turnCalls
 }
 
-// share picks among the links that are about as quick as the quickest. A busy caller's take
+// share picks among the nearest of the links that are about as quick as the quickest. A busy caller's take
 // turns, so that the callers of a coordinator that has failed do not all land on one other.
 func (m *Machine) share(links []*link, nearest time.Duration) *link {
-	least := never
-	for _, l := range links {
-		least = min(least, l.price(nearest)+l.arrears)
-	}
-	links = slices.DeleteFunc(links, func(l *link) bool { return l.price(nearest)+l.arrears > least+margin })
+	cost := func(l *link) time.Duration { return l.price(nearest) + l.arrears }
+	least := cost(slices.MinFunc(links, func(a, b *link) int { return cmp.Compare(cost(a), cost(b)) }))
+	links = slices.DeleteFunc(links, func(l *link) bool { return cost(l) > least+margin })
+	near := nearestOf(links)
+	links = slices.DeleteFunc(links, func(l *link) bool { return l.roundTrip > near+margin/2 })
 	if !m.busy() {
 		return links[0]
 	}

@@ -171,6 +171,36 @@ func TestCallsStayInTimeWhenAnyThreeMachinesLosePower(t *testing.T) {
 	}
 }
 
+// A machine of each site fails. One packet in a thousand between the sites is lost, which holds its
+// connection up until the kernel's timer. So a call that leaves its site for no gain is often late.
+func TestCallsStayInTimeAfterAFailoverThoughCallersLosePackets(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs a cluster under load")
+	}
+	t.Parallel()
+	r := play(1, shape{4, machines, frost.FROST3}, Options{coordinators: machines}, func(w *world) {
+		e := w.newEstate()
+		for _, s := range e.sdks {
+			lossless := s.delay
+			s.delay = func(via *process, outward bool) time.Duration {
+				delay := lossless(via, outward)
+				if delay > ms && w.chance(0.001*standsFor/4) { // four calls share a packet
+					delay += 200 * ms
+				}
+				return delay
+			}
+		}
+		e.load(time.Second)
+		e.cutOff(set(1, 4, 6))
+		e.load(promise)
+		late, _ := e.tardy(e.load(4 * time.Second))
+		w.require(late == 0, "%d calls after the failover were late", late)
+	})
+	if r.Err != nil {
+		t.Error(r.Err)
+	}
+}
+
 // The last four parties' cores are nine tenths full, so the backlog of the failover is slow to clear.
 func TestCallsStayInTimeWhenThreeBusyMachinesLosePower(t *testing.T) {
 	if testing.Short() {
