@@ -68,12 +68,12 @@ func (m *Machine) pick(except []*link) *link {
 }
 
 func nearestOf(links []*link) time.Duration {
-	return slices.MinFunc(links, func(a, b *link) int { return cmp.Compare(a.roundTrip, b.roundTrip) }).roundTrip
+	return slices.MinFunc(links, func(a, b *link) int { return cmp.Compare(a.distance, b.distance) }).distance
 }
 
 // price is a link's offer, with its distance beyond the nearest's counted twice. Each lost
 // packet costs a round trip, so of two that are as quick, the farther makes more calls late.
-func (l *link) price(nearest time.Duration) time.Duration { return l.offer + l.roundTrip - nearest }
+func (l *link) price(nearest time.Duration) time.Duration { return l.offer + l.distance - nearest }
 
 // isBack reports whether a call should go to a link, if another could take it. A link's share
 // grows with the square of the time since its setback, so that few calls meet a fault that lasts.
@@ -92,7 +92,7 @@ func (m *Machine) share(links []*link, nearest time.Duration) *link {
 	least := cost(slices.MinFunc(links, func(a, b *link) int { return cmp.Compare(cost(a), cost(b)) }))
 	links = slices.DeleteFunc(links, func(l *link) bool { return cost(l) > least+margin })
 	near := nearestOf(links)
-	links = slices.DeleteFunc(links, func(l *link) bool { return l.roundTrip > near+margin/2 })
+	links = slices.DeleteFunc(links, func(l *link) bool { return l.distance > near+margin/2 })
 	if !m.busy() {
 		return links[0]
 	}
