@@ -35,7 +35,7 @@ type lane struct {
 	// answeredUpTo is when the newest batch left that all members have answered.
 	answeredUpTo time.Duration
 	doubtedAt    time.Duration // zero if it has signed since
-	// stocked means that it has held all that was wanted of it here. Its members can refill it before that is spent.
+	// stocked means that it has held enough for the load here. Its members can refill it before that is spent.
 	stocked bool
 }
 

@@ -121,8 +121,8 @@ func (d *Dispatcher) tendLeases() {
 		}
 	}
 	d.lanes.short = len(short) > 0
-	if d.lanes.allowance < 1 && !d.Ready() && spare != nil {
-		return // idle lanes would keep the others waiting for their first
+	if spare != nil && (d.lanes.allowance < 1 && !d.Ready() || !frugal && spare.stocking(now)) {
+		return // idle lanes would keep the others waiting for their first, and this one for the lane that it awaits
 	}
 	// Every lane gets a full block before any gets a second.
 	slices.SortStableFunc(short, func(a, b *lane) int {
@@ -230,7 +230,7 @@ func (d *Dispatcher) spareLane(now time.Duration) (spare *lane) {
 }
 
 // awaitedLane is the lane that would take the load if it were not young, or nil. It is stocked ahead of the idle ones,
-// since calls are slower on the lane that outlasted a failure, and more of them would be late at the next.
+// since calls cross the lane that outlasted a failure twice once there are seats to spare, and have little time left.
 func (d *Dispatcher) awaitedLane(now time.Duration) (nearest *lane) {
 	for _, l := range d.lanes.list {
 		if l.serving(now) && (nearest == nil || l.Network+timing.SameCost < nearest.Network) {
@@ -240,7 +240,9 @@ func (d *Dispatcher) awaitedLane(now time.Duration) (nearest *lane) {
 	if nearest == nil || !d.refresh(nearest).Young {
 		return nil
 	}
-	nearest.stocked = !slices.ContainsFunc(nearest.members, func(m *member) bool { return uint64(len(m.blocks)) < d.target(nearest, m, now) })
+	nearest.stocked = !slices.ContainsFunc(nearest.members, func(m *member) bool {
+		return len(m.blocks) < max(minBlocks, int(float64(d.target(nearest, m, now))/inherited))
+	})
 	return nearest
 }
 

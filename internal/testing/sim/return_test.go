@@ -45,6 +45,22 @@ func TestAReturnStartsNoRushOfRefill(t *testing.T) {
 	})
 }
 
+// With seats to spare a vote takes a second trip, so the old lane is then twice as slow as it was.
+func TestCallsLeaveTheFarLaneSoonAfterAReturn(t *testing.T) {
+	underLoad(t, func(w *world) {
+		const rate = 30000
+		w.filter = w.acrossSites
+		tl := w.atScale(4, false)
+		revive := w.killAll(1, 4, 6)
+		tl.carry(rate, time.Second)
+		revive()
+		tl.carry(rate, time.Second)
+		tl.waits = nil
+		tl.carry(rate, time.Second/2)
+		w.require(slices.Max(tl.waits) < 2*roundTrips[0][2], "a second after the return, a request took %v", slices.Max(tl.waits))
+	})
+}
+
 // Every lane and every reserve is burned.
 func TestSigningIsSoonInTimeAfterAllSevenRestart(t *testing.T) {
 	underLoad(t, func(w *world) {
