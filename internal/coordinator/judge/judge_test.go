@@ -258,3 +258,18 @@ func TestALinkThatClosesAndTwoSilencesAreAnOutage(t *testing.T) {
 		t.Error("the closed link does not count")
 	}
 }
+
+// While stalls are usual, ballots on far lanes declare five seats, and so outlast fewer failures.
+func TestPartiesThatWereAwayAreNotProneToStall(t *testing.T) {
+	three := ident.PartySet(0).With(1).With(4).With(6)
+	for away, want := range map[time.Duration]bool{2 * timing.Heartbeat: true, 2 * timing.Promise: false} {
+		c := newCell()
+		c.run(away, three, 0)
+		c.run(timing.Promise, 0, 0)
+		c.run(2*timing.Heartbeat, ident.PartySet(0).With(2), 0)
+		c.run(timing.Heartbeat, 0, 0)
+		if usual := c.Jitter() > 0; usual != want {
+			t.Errorf("after three were away for %v and a fourth stalled, stalls are usual: %v", away, usual)
+		}
+	}
+}

@@ -34,7 +34,7 @@ func (j *Judge) noteQuiet(p ident.Party, quiet time.Duration) {
 		return
 	}
 	if quiet > j.slack {
-		s.underWay = true
+		s.underWay = quiet < timing.Promise // a longer one is a failure, which says nothing of stalls to come
 	}
 	if quiet > timing.Silence || j.jitter == 0 {
 		s.risk.HalfLife = probation
