@@ -56,6 +56,7 @@ func (t *Table) Fly(r *Request, l *Launch) {
 	r.move(flying)
 	r.doubt, r.poll, r.flight = nil, nil, l.Ticket
 	r.attempts++
+	r.members = l.Members
 	t.ballots.Declare(&r.ballot, l.Members, t.declaration(r, l))
 	switch others := l.near &^ r.ballot.Promised; {
 	case t.moved(r): // it may have a result, which no reply to a spend shows

@@ -44,6 +44,7 @@ type Request struct {
 	Call  *service.Call
 	Stamp *stamp.Stamp // nil until the client is vetted, and for most lookups
 
+	stopwatch
 	client     *client
 	arrivedAt  time.Duration
 	restUntil  time.Duration

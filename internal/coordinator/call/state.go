@@ -41,6 +41,9 @@ func (r *Request) move(to state) {
 	if !slices.Contains(transitions[r.state], to) {
 		panic(fmt.Sprintf("call: a request went from %v to %v", r.state, to))
 	}
+	if to != r.state && to != done {
+		r.lap(to)
+	}
 	r.state = to
 }
 

@@ -24,6 +24,7 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver/connections"
 	"keelway.example/oncesig/internal/node/apiserver/handlers"
 	"keelway.example/oncesig/internal/node/jobs"
+	"keelway.example/oncesig/internal/node/metrics"
 	"keelway.example/oncesig/internal/node/paced"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
@@ -54,9 +55,10 @@ type Config struct {
 	Tenant Tenant
 	Limits admission.Limits
 	TLS    *tls.Config  // nil: plain
-	Log    *slog.Logger // for refusals; nil: none
+	Log    *slog.Logger // for refusals and slow calls; nil: none
 	// Refused counts the refusals that the server gives without the Signer.
 	Refused *service.Tally
+	Latency *metrics.Latency // nil: none
 }
 
 // Server serves the public API.
@@ -78,10 +80,10 @@ func New(cfg Config) *Server {
 	closing, s.close = context.WithCancel(context.Background())
 	s.api = handlers.New(closing, &s.crew, handlers.Config{
 		Manifest: cfg.Manifest, Number: cfg.Secret.Number, Signer: cfg.Signer, Keys: cfg.Keys, Poller: cfg.Poller, Freezer: cfg.Freezer, Jobs: cfg.Jobs, Log: cfg.Log,
-		Refused: cfg.Refused,
+		Refused: cfg.Refused, Latency: cfg.Latency,
 	})
 	s.port = connections.New(closing, connections.Config{
-		Admission: s.control, Crew: &s.crew, TLS: cfg.TLS, Dialect: native, Stamped: s.api.Stamped,
+		Admission: s.control, Crew: &s.crew, TLS: cfg.TLS, Dialect: native, Stamped: s.api.Stamped, Timed: s.api.Timed,
 		Routes: slices.Concat(s.schemaRoutes(), s.probeRoutes(), s.transitRoutes()),
 	})
 	s.api.Register(s.port)

@@ -45,7 +45,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 	if err != nil {
 		return err
 	}
-	api.Limits, api.Log, api.Refused = limits, log, new(service.Tally)
+	api.Limits, api.Log, api.Refused, api.Latency = limits, log, new(service.Tally), new(metrics.Latency)
 	gateways, err := loadGateways(cfg, log)
 	if err != nil {
 		return err
@@ -75,10 +75,10 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 	defer stopNoting()
 	go note.Keep(noting, log)
 
-	r, latency := newRouter(cfg, api.Secret.Number, credentials, log, api.Refused, note), metrics.NewLatency()
+	r := newRouter(cfg, api.Secret.Number, credentials, log, api.Refused, note)
 	r.Adopt(api.Manifest)
 	defer r.Close()
-	api.Signer, api.Keys, api.Poller = timedSigner{r, latency}, r.Keys(), r
+	api.Signer, api.Keys, api.Poller = steppingSigner{r}, r.Keys(), r
 	api.Freezer = r
 	closeJobs, err := openJobs(ctx, cfg.Jobs, r, &api, log)
 	if err != nil {
@@ -93,7 +93,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 	server.SetRevoked(gateways.holdClient())
 	unready := func() string { return cmp.Or(r.Unready(), gateways.unasked()) }
 	stopAdmin, err := admin[[]status.Coordinator]{
-		status: r.Local, unready: unready, metrics: metrics.Coordinator(r, latency, api.Refused, server.Usage, anyRefused(watchers)),
+		status: r.Local, unready: unready, metrics: metrics.Coordinator(r, api.Latency, api.Refused, server.Usage, anyRefused(watchers)),
 		checks: gateways.checks(note, server, api.Jobs),
 	}.serve(&cfg.Node)
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/transport"
 	"keelway.example/oncesig/internal/node/config"
-	"keelway.example/oncesig/internal/node/metrics"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/manifest"
 )
@@ -28,15 +27,7 @@ func (s cellStation) Start(m host.Machine)        { s.start(m) }
 func (s cellStation) Follow(m *manifest.Manifest) { s.follow(m) }
 func (s cellStation) Disconnect()                 { s.net.Close() }
 
-// timedSigner feeds the latency histogram, and is unready while steps do not run.
-type timedSigner struct {
-	service.Signer
-	latency *metrics.Latency
-}
+// steppingSigner is unready while steps do not run.
+type steppingSigner struct{ service.Signer }
 
-func (s timedSigner) Ready() bool { return !stuck() && s.Signer.Ready() }
-
-func (s timedSigner) Submit(calls []*service.Call) {
-	s.latency.Time(calls)
-	s.Signer.Submit(calls)
-}
+func (s steppingSigner) Ready() bool { return !stuck() && s.Signer.Ready() }

@@ -116,6 +116,7 @@ func (b *batch) screen(ctx context.Context) {
 // refresh ends the tasks unless the store is about to be held to what the parties have lately witnessed.
 func (b *batch) refresh(ctx context.Context) {
 	if tasks := b.at(job.Store); len(tasks) > 0 {
+		enter(service.Witnessing, tasks...)
 		b.endUnwitnessed(tasks, b.store.Refresh(ctx))
 	}
 }
@@ -159,8 +160,12 @@ func (b *batch) swap(tasks []*task) {
 		was, next := t.Write()
 		writes[i] = store.Write{Name: t.Name, Was: was, Next: store.Row{State: next, Key: t.Key, Path: t.Path}}
 		writes[i].Follow(t.row)
-		t.storing.Store(true)
 	}
+	stage := service.Storing
+	if b.rounds == 0 {
+		stage = service.Binding
+	}
+	enter(stage, tasks...)
 	began := time.Now()
 	storing, cancel := context.WithTimeout(context.Background(), answerWithin)
 	defer cancel()
@@ -175,11 +180,11 @@ func (b *batch) swap(tasks []*task) {
 		}
 		return
 	}
+	enter(service.Witnessing, tasks...) // which those that are held wait for
 	var held []*task
 	var results []Result
 	var verdicts []verdict
 	for i, t := range tasks {
-		t.storing.Store(false)
 		t.row = &rows[i]
 		result, final := b.takeUp(t, &rows[i])
 		switch {
@@ -240,6 +245,8 @@ func (b *batch) release(results []Result, settle func() *Result) {
 
 // mayGive is consult for some tasks. A cancel goes past a freeze.
 func (b *batch) mayGive(ctx context.Context, tasks []*task) (each []*service.Refusal, all *service.Refusal) {
+	enter(service.Asking, tasks...)
+	defer enter(service.Witnessing, tasks...)
 	keys := make([]service.GetKey, len(tasks))
 	for i, t := range tasks {
 		keys[i] = service.GetKey{ID: t.Key, Path: t.Path}
@@ -316,12 +323,14 @@ func (b *batch) ask() {
 		return
 	}
 	asked, shown := time.Now(), b.show()
+	enter(service.Queued, tasks...)
 	b.parties.Submit(sent)
 	for {
 		answered, last := r.next()
-		heard := make([]*task, len(answered))
+		heard, now := make([]*task, len(answered)), time.Now()
 		for i, call := range answered {
 			heard[i] = tasks[call.Ref]
+			heard[i].watch.lap(now, &call.Times, service.Witnessing)
 			b.standing.note(asked, call.Refusal)
 			b.hear(heard[i], call)
 		}

@@ -72,6 +72,9 @@ type Result struct {
 	FromParties bool
 	// FromStore means that the store failed, so that another gateway may do better.
 	FromStore bool
+	// Times is where the job's time went, from Began.
+	Began time.Time
+	Times service.Times
 }
 
 // Gateway serves one client's jobs in one namespace. It is safe for concurrent use.
@@ -109,20 +112,25 @@ func (g *Gateway) Cancel(arrived time.Time, r Request) Result {
 	defer cancel()
 	// The store would close the job for a client that the parties have revoked.
 	if found, _ := g.consult(ctx, service.GetKey{ID: r.Key, Path: r.Path}); found[0].Refusal != nil {
-		return Result{Refusal: found[0].Refusal}
+		return Result{Refusal: found[0].Refusal, Began: time.Now()}
 	}
 	return g.run(arrived, job.ToWithdraw, []Request{r})[0]
 }
 
 // Lookup returns a job's signature, and the key that made it. It writes and signs nothing.
 // If content is given, the job must have it.
-func (g *Gateway) Lookup(arrived time.Time, name string, content *job.Content) (Result, service.GetKey) {
+func (g *Gateway) Lookup(arrived time.Time, name string, content *job.Content) (result Result, _ service.GetKey) {
 	ctx, cancel := context.WithDeadline(context.Background(), arrived.Add(answerWithin))
 	defer cancel()
+	began := time.Now()
+	watch := stopwatch{stage: service.Witnessing, since: began}
+	defer func() { result.Began, result.Times = began, watch.lap(time.Now(), nil, service.Replying) }()
 	if err := g.store.Refresh(ctx); err != nil {
 		return unwitnessed(err), service.GetKey{}
 	}
+	watch.lap(time.Now(), nil, service.Storing)
 	rows, err := g.store.Swap(ctx, g.namespace, []store.Write{{Name: name}})
+	watch.lap(time.Now(), nil, service.Asking)
 	if err != nil {
 		return Result{Refusal: storeFailed(err)}, service.GetKey{}
 	}
@@ -145,6 +153,7 @@ func (g *Gateway) Lookup(arrived time.Time, name string, content *job.Content) (
 	if word.Refusal != nil {
 		return Result{Refusal: word.Refusal}, service.GetKey{}
 	}
+	watch.lap(time.Now(), nil, service.Witnessing)
 	if failure := settle(); failure != nil {
 		return Result{Refusal: failure.Refusal}, service.GetKey{}
 	}

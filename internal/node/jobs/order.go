@@ -18,6 +18,7 @@ var unfinished = refused(service.Retry, "the job is not finished yet; send it ag
 type order struct {
 	goal    job.Goal
 	arrived time.Time
+	began   time.Time // its stages
 	tasks   []task
 
 	ctx        context.Context // ends once all are answered
@@ -31,7 +32,7 @@ type task struct {
 	tell     func(*task, Result)
 	place    int // in its call
 	answered atomic.Bool
-	storing  atomic.Bool // it is waiting for the store
+	watch    stopwatch
 
 	// The rest belongs to its batch.
 	ended bool
@@ -45,6 +46,10 @@ type task struct {
 // start begins the order's time, and takes it to the window. Cancels need no room there.
 func (g *Gateway) start(o *order) {
 	o.ctx, o.finish = context.WithDeadline(context.Background(), o.arrived.Add(answerWithin))
+	o.began = time.Now()
+	for i := range o.tasks {
+		o.tasks[i].watch.stage, o.tasks[i].watch.since = service.Room, o.began
+	}
 	o.unanswered.Store(int32(len(o.tasks)))
 	context.AfterFunc(o.ctx, o.answerLate)
 	if o.goal == job.ToSign {
@@ -58,6 +63,7 @@ func (o *order) answer(t *task, result Result) {
 	if t.answered.Swap(true) {
 		return
 	}
+	result.Began, result.Times = o.began, t.watch.lap(time.Now(), nil, service.Replying)
 	if t.tell(t, result); o.unanswered.Add(-1) == 0 {
 		o.finish()
 	}
@@ -65,7 +71,7 @@ func (o *order) answer(t *task, result Result) {
 
 func (o *order) answerLate() {
 	for i := 0; i < len(o.tasks) && o.unanswered.Load() > 0; i++ {
-		if t := &o.tasks[i]; t.storing.Load() {
+		if t := &o.tasks[i]; t.watch.atStore() {
 			o.answer(t, tooSlow)
 		} else {
 			o.answer(t, unfinished)

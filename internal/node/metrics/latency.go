@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -8,44 +10,65 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// Latency is a histogram of the time from a call's arrival to its answer.
+// bounds are the tops of the buckets, in seconds.
+var bounds = [...]float64{.0005, .001, .0025, .005, .0075, .01, .015, .02, .025, .03, .04, .05, .06, .075, .1, .125, .15, .2, .25, .35, .5, .75, 1}
+
+// histogram is not the library's, which cannot count a batch's requests at once, and would take two contended atomic adds for each stage.
+type histogram struct {
+	buckets [len(bounds) + 1]uint64
+	seconds float64
+}
+
+func (h *histogram) add(took time.Duration, requests int) {
+	if requests > 0 {
+		seconds := float64(took) / float64(time.Second)
+		i, _ := slices.BinarySearch(bounds[:], seconds)
+		h.buckets[i] += uint64(requests)
+		h.seconds += seconds * float64(requests)
+	}
+}
+
+func (s scrape) histogram(name, help string, h *histogram) {
+	upTo, count := map[float64]uint64{}, uint64(0)
+	for i, bound := range bounds {
+		count += h.buckets[i]
+		upTo[bound] = count
+	}
+	s.out <- prometheus.MustNewConstHistogram(s.describe(name, help), count+h.buckets[len(bounds)], h.seconds, upTo)
+}
+
+// Latency has histograms of the time from a request's arrival to its answer, and of each stage. It is safe for concurrent use.
 type Latency struct {
-	seconds         *prometheus.HistogramVec
-	signed, refused prometheus.Observer
+	mu  sync.Mutex
+	all histograms
 }
 
-// NewLatency returns an empty histogram.
-func NewLatency() *Latency {
-	seconds := prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name:    "oncesig_coordinator_request_seconds",
-		Help:    "Time from a call's arrival to its answer.",
-		Buckets: []float64{.001, .0025, .005, .01, .025, .05, .075, .1, .15, .2, .25, .5, 1},
-	}, []string{"outcome"})
-	return &Latency{seconds: seconds, signed: seconds.WithLabelValues("signed"), refused: seconds.WithLabelValues("refused")}
+type histograms struct {
+	signed, refused histogram
+	stages          [service.Stages]histogram
 }
 
-// Time starts the clock for calls that have not been submitted yet.
-func (l *Latency) Time(calls []*service.Call) {
-	var last *timedCaller
-	for _, call := range calls {
-		if last == nil || last.caller != call.Caller {
-			last = &timedCaller{latency: l, caller: call.Caller, start: time.Now()}
+// Add counts requests that were answered together. A stage's histogram has only those that spent time in it.
+func (l *Latency) Add(took time.Duration, times *service.Times, signed, refused int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.all.signed.add(took, signed)
+	l.all.refused.add(took, refused)
+	for stage := range service.Stages {
+		if spent := times.In(stage); spent > 0 {
+			l.all.stages[stage].add(spent, signed+refused)
 		}
-		call.Caller = last
 	}
 }
 
-type timedCaller struct {
-	latency *Latency
-	caller  service.Caller
-	start   time.Time
-}
-
-func (t *timedCaller) Answer(call *service.Call) {
-	histogram := t.latency.signed
-	if call.Refusal != nil {
-		histogram = t.latency.refused
+func (s scrape) latency(l *Latency) {
+	l.mu.Lock()
+	all := l.all
+	l.mu.Unlock()
+	const help = "Time from a request's arrival to its answer, with the job store's."
+	s.with("outcome", "signed").histogram("request_seconds", help, &all.signed)
+	s.with("outcome", "refused").histogram("request_seconds", help, &all.refused)
+	for stage := range service.Stages {
+		s.with("stage", stage.String()).histogram("stage_seconds", "Time in one stage, of the requests that passed it.", &all.stages[stage])
 	}
-	histogram.Observe(time.Since(t.start).Seconds())
-	t.caller.Answer(call)
 }

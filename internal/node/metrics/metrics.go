@@ -40,10 +40,9 @@ type collector func(chan<- prometheus.Metric)
 func (collector) Describe(chan<- *prometheus.Desc)       {}
 func (c collector) Collect(out chan<- prometheus.Metric) { c(out) }
 
-func handler(reloadFailed func() bool, own ...prometheus.Collector) http.Handler {
+func handler(reloadFailed func() bool, own prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(own...)
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	registry.MustRegister(own, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		collector(func(out chan<- prometheus.Metric) {
 			scrape{out: out}.gauge("reload_failed", "Whether a manifest, policy or certificate file is refused.", flag(reloadFailed()))
 			scrape{out: out}.with("version", status.Version).gauge("build_info", "Always 1, with the node's release.", 1)
@@ -61,8 +60,12 @@ func (s scrape) with(name, value string) scrape {
 	return s
 }
 
+func (s scrape) describe(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("oncesig_"+s.prefix+name, help, nil, s.labels)
+}
+
 func (s scrape) emit(kind prometheus.ValueType, name, help string, value float64) {
-	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("oncesig_"+s.prefix+name, help, nil, s.labels), kind, value)
+	s.out <- prometheus.MustNewConstMetric(s.describe(name, help), kind, value)
 }
 
 func (s scrape) gauge(name, help string, value float64) {
@@ -162,10 +165,11 @@ type Epochs interface {
 
 // Coordinator serves a coordinator's metrics.
 func Coordinator(source Epochs, latency *Latency, unrouted *service.Tally, usage func() map[ident.Client]service.Usage, reloadFailed func() bool) http.Handler {
-	return handler(reloadFailed, latency.seconds, collector(func(out chan<- prometheus.Metric) {
+	return handler(reloadFailed, collector(func(out chan<- prometheus.Metric) {
 		all := scrape{out: out, prefix: "coordinator_"}
 		all.gauge("ready", "Whether a signature would succeed.", flag(source.Ready()))
 		all.gauge("old_parties", "Parties of a retired epoch that still answer.", float64(len(source.Survivors())))
+		all.latency(latency)
 		refused := unrouted.Counts()
 		for _, code := range refusalCodes {
 			all.with("cell", "none").with("code", string(code)).counter("refused", "Refusals.", refused[code])

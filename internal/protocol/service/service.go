@@ -94,6 +94,8 @@ type Call struct {
 	Refusal   *Refusal
 	// Hint, if set, is the signature's R and key as eighths, for a batch check (rule 18).
 	Hint *wire.Points
+	// Times is where its time went, from Arrived to the answer.
+	Times Times
 	// Ref is the caller's own, to match the answer with its request.
 	Ref uint64
 }

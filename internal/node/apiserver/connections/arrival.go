@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
 
@@ -32,6 +34,7 @@ var origin = time.Now()
 
 // Arrival is a gRPC call's way through admission. Its pass stays open until its last frame has been written.
 type Arrival struct {
+	port   *Port
 	pass   *admission.Pass
 	state  int             // what gRPC keeps of it besides input and output
 	most   int             // input that it may hold
@@ -76,12 +79,13 @@ func tapCall(ctx context.Context, info *tap.Info) (context.Context, error) {
 	}
 	open := Public(info.FullMethodName)
 	p, no := m.session.port.admission.Admit(m.session.conn, *cmp.Or(header(info.Header, "authorization"), new(string)), open, rank)
-	a := &Arrival{pass: p, stream: ctx, most: pb.MaxRequestBytes + messagePrefix, whole: make(chan struct{}), leave: func() {}}
+	a := &Arrival{port: m.session.port, pass: p, stream: ctx, most: pb.MaxRequestBytes + messagePrefix, whole: make(chan struct{}), leave: func() {}}
 	if a.ctx, a.refuse = context.WithCancelCause(ctx); no != nil {
 		a.refuse(no)
 		return context.WithValue(ctx, arrivalKey{}, a), nil
 	}
 	p.IdempotencyKey = header(info.Header, "idempotency-key", "x-idempotency-key")
+	p.Timing.Arrived, p.Timing.Traceparent = time.Now(), info.Header["traceparent"]
 	switch {
 	case open:
 		a.most = admission.FreeBytes
@@ -163,6 +167,14 @@ func (a *Arrival) deliver(last bool) {
 	if notify := a.notify.Load(); notify != nil {
 		(*notify)()
 	}
+}
+
+// tellTiming ends a unary call's time, and puts it in the trailers, which go with a refusal too.
+func (a *Arrival) tellTiming(ctx context.Context) {
+	took := time.Since(a.pass.Timing.Arrived)
+	times := a.port.cfg.Timed(a.pass, took)
+	text := admission.AppendServerTiming(make([]byte, 0, 256), took, &times)
+	_ = grpc.SetTrailer(ctx, metadata.MD{"server-timing": {string(text)}}) // the caller has gone
 }
 
 // Readable reports whether a message, or the end, can be read without waiting.

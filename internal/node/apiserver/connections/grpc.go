@@ -123,6 +123,7 @@ func guardUnary(handler grpc.MethodHandler) grpc.MethodHandler {
 		if err := a.await(); err != nil {
 			return nil, err
 		}
+		defer a.tellTiming(ctx)
 		if no := a.pass.Lapsed(); no != nil {
 			return nil, no
 		}

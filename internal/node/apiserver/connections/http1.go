@@ -12,6 +12,7 @@ import (
 
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 var endOfHead = []byte("\r\n\r\n")
@@ -41,6 +42,8 @@ type Exchange struct {
 	Pass          *admission.Pass
 	out           *Reply
 }
+
+func (x *Exchange) arrived() time.Time { return x.deadline.Add(-ReadTimeout) }
 
 // begin reads the request's first line and headers. If it is not shown them, it may wait.
 func (x *Exchange) begin(head []byte) {
@@ -113,8 +116,12 @@ func (x *Exchange) Finish(no *refusal.Refusal) {
 	}
 	unread := !x.body.done.Load()
 	keep := !unread && !r.Close && r.ProtoAtLeast(1, 1) && (no == nil || !no.Closes) && w.port.closing.Err() == nil
-	_ = w.SetWriteDeadline(time.Now().Add(ReadTimeout))
-	_, err := w.Write(out.encode(keep, r != nil && r.Method == http.MethodHead))
+	now := time.Now()
+	if out.took = now.Sub(x.arrived()); x.Pass != nil {
+		out.times = w.port.cfg.Timed(x.Pass, out.took)
+	}
+	_ = w.SetWriteDeadline(now.Add(ReadTimeout))
+	_, err := w.Write(out.encode(now, keep, r != nil && r.Method == http.MethodHead))
 	w.end(keep && err == nil, unread && err == nil)
 }
 
@@ -165,6 +172,8 @@ type Reply struct {
 	status      int
 	header      http.Header
 	body, whole bytes.Buffer
+	took        time.Duration
+	times       service.Times
 }
 
 var replies = sync.Pool{New: func() any { return &Reply{header: http.Header{}, status: http.StatusOK} }}
@@ -180,10 +189,11 @@ func (r *Reply) Write(p []byte) (int, error) { return r.body.Write(p) }
 // AvailableBuffer is room to append to, and then to Write.
 func (r *Reply) AvailableBuffer() []byte { return r.body.AvailableBuffer() }
 
-func (r *Reply) encode(keep, headOnly bool) []byte {
+func (r *Reply) encode(now time.Time, keep, headOnly bool) []byte {
 	b := strconv.AppendInt(append(r.whole.AvailableBuffer(), "HTTP/1.1 "...), int64(r.status), 10)
 	b = append(append(append(b, ' '), http.StatusText(r.status)...), "\r\nContent-Length: "...)
-	b = append(append(strconv.AppendInt(b, int64(r.body.Len()), 10), "\r\nDate: "...), date()...)
+	b = append(append(strconv.AppendInt(b, int64(r.body.Len()), 10), "\r\nDate: "...), date(now)...)
+	b = admission.AppendServerTiming(append(b, "\r\nServer-Timing: "...), r.took, &r.times)
 	if !keep {
 		b = append(b, "\r\nConnection: close"...)
 	}
@@ -202,7 +212,7 @@ func (r *Reply) release() {
 		return
 	}
 	clear(r.header)
-	r.status = http.StatusOK
+	r.status, r.times = http.StatusOK, service.Times{}
 	r.body.Reset()
 	r.whole.Reset()
 	replies.Put(r)
@@ -216,8 +226,8 @@ type spelledSecond struct {
 var lastDate atomic.Pointer[spelledSecond]
 
 // date is the time as HTTP writes it.
-func date() string {
-	now, last := time.Now(), lastDate.Load()
+func date(now time.Time) string {
+	last := lastDate.Load()
 	if last == nil || last.unix != now.Unix() {
 		last = &spelledSecond{now.Unix(), now.UTC().Format(http.TimeFormat)}
 		lastDate.Store(last)

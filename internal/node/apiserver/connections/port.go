@@ -19,6 +19,7 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/node/paced"
+	"keelway.example/oncesig/internal/protocol/service"
 )
 
 // Deadlines.
@@ -46,6 +47,8 @@ type Config struct {
 	Dialect   Dialect     // for a request that has no route
 	// Stamped adds the current stamp to a refusal.
 	Stamped func(*refusal.Refusal) *refusal.Refusal
+	// Timed is told how long each admitted call has taken, and returns its stages.
+	Timed func(*admission.Pass, time.Duration) service.Times
 }
 
 // Port serves the connections of one listener. It is a grpc.ServiceRegistrar.

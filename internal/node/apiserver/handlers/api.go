@@ -20,6 +20,7 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/node/jobs"
+	"keelway.example/oncesig/internal/node/metrics"
 	"keelway.example/oncesig/internal/node/paced"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/credential"
@@ -57,6 +58,7 @@ type API struct {
 	intake     intake
 	finder     finder
 	refusals   refusalLog
+	timer      timer
 	successors successorReader
 	streams    *streams
 	identity   *pb.Coordinator
@@ -76,9 +78,10 @@ type Config struct {
 	Keys     service.Keys
 	Poller   service.Poller
 	Freezer  service.Freezer
-	Jobs     jobs.Store     // nil: none
-	Log      *slog.Logger   // for refusals; nil: none
-	Refused  *service.Tally // nil: none
+	Jobs     jobs.Store       // nil: none
+	Log      *slog.Logger     // for refusals and slow calls; nil: none
+	Refused  *service.Tally   // nil: none
+	Latency  *metrics.Latency // nil: none
 }
 
 // New returns the methods of a server that begins to stop when closing ends.
@@ -90,6 +93,7 @@ func New(closing context.Context, crew *paced.Crew, cfg Config) *API {
 	a.jobStore = cfg.Jobs
 	a.freezer = cfg.Freezer
 	a.refusals.log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	a.timer.log, a.timer.latency = a.refusals.log, cmp.Or(cfg.Latency, new(metrics.Latency))
 	a.identity = &pb.Coordinator{
 		Cluster: hex.EncodeToString(a.origin[:]),
 		Number:  uint32(cfg.Number),

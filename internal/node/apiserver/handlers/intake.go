@@ -50,18 +50,18 @@ func (in *intake) add(calls ...*service.Call) {
 	}
 }
 
-// queue starts the calls' time, unless there is no room for them.
+// queue starts the calls' time, and reports whether there is room for them.
 func (in *intake) queue(calls []*service.Call) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	now := time.Now()
+	for _, call := range calls {
+		call.Arrived = now
+	}
 	who, b := shareOf(calls[0]), &in.backlog
 	behind := b.Used() >= backlogFrom && now.Sub(in.firsts[0].Arrived) > backlogWait
 	if behind && b.Held(who) > b.Used()/b.Holders()/2 || !b.Take(who, len(calls)) {
 		return false
-	}
-	for _, call := range calls {
-		call.Arrived = now
 	}
 	if len(in.calls) == 0 {
 		in.firsts = append(in.firsts, calls[0])

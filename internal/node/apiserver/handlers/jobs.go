@@ -277,6 +277,7 @@ func (a *API) lookUpJob(p *admission.Pass, r *pb.SignRequest) (*pb.LookupRespons
 
 // jobRefusal is nil if the caller is to be given the job's outcome.
 func (a *API) jobRefusal(p *admission.Pass, request *jobs.Request, result *jobs.Result) *refusal.Refusal {
+	p.Answered(admission.Request{Job: request.Name, Refusal: result.Refusal, Began: result.Began, Times: result.Times}, result.Signature != nil)
 	switch {
 	case result.Refusal == nil:
 		if result.Signature != nil {

@@ -68,6 +68,9 @@ func (a *API) submit(p *admission.Pass, o *order, done func()) *refusal.Refusal 
 // settle leaves each request with a signature or a refusal.
 func (a *API) settle(p *admission.Pass, o *order) {
 	for i := range o.calls {
+		if o.refusals[i] == nil {
+			p.Answered(requestOf(&o.calls[i]), o.calls[i].Refusal == nil)
+		}
 		switch {
 		case o.refusals[i] != nil:
 			_ = p.Count(o.refusals[i], 1)

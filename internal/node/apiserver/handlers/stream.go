@@ -459,7 +459,7 @@ func (s *stream) settle(out *outgoing) []*pb.Answer {
 	most := min(len(s.ready), pb.MaxBatchCalls-n)
 	out.slab, out.hints = slices.Grow(out.slab, most)[:most], slices.Grow(out.hints, most*hintSize)
 	slab, hints, answers := out.slab, out.hints, append(out.batch.Answers, s.rejected[:n]...)
-	crowded, weighed, size := 0, 0, 0
+	crowded, weighed, size, now := 0, 0, 0, time.Now()
 	for _, answer := range answers {
 		if answer.Refusal == errCrowded.Body || answer.Refusal == errStopping.Body {
 			crowded++
@@ -467,6 +467,7 @@ func (s *stream) settle(out *outgoing) []*pb.Answer {
 	}
 	for i := 0; i < len(slab) && size < pb.MaxRequestBytes; i++ {
 		call := s.ready[i]
+		s.api.timer.timeAnswer(s.pass, call, now)
 		if out.fill(&slab[i], call); call.Refusal != nil {
 			s.api.refusals.note(s.pass.Caller, call, "", slab[i].Refusal)
 		} else {
