@@ -166,12 +166,11 @@ func (b *batch) swap(tasks []*task) {
 		stage = service.Binding
 	}
 	enter(stage, tasks...)
-	began := time.Now()
 	storing, cancel := context.WithTimeout(context.Background(), answerWithin)
 	defer cancel()
 	rows, err := b.store.Swap(storing, b.namespace, writes)
-	if b.goal == job.ToSign && b.rounds == 0 && (err == nil || storing.Err() != nil) {
-		b.window.wrote(time.Since(began), len(tasks))
+	if b.goal == job.ToSign && (b.rounds == 1 && err == nil || storing.Err() != nil) {
+		b.window.took(b.admitted, b.parties.Floor(), len(tasks))
 	}
 	if err != nil {
 		failure := Result{Refusal: storeFailed(err), FromStore: true}

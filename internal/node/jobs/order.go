@@ -20,6 +20,8 @@ type order struct {
 	arrived time.Time
 	began   time.Time // its stages
 	tasks   []task
+	// admitted is set by the window, before the order begins.
+	admitted admission
 
 	ctx        context.Context // ends once all are answered
 	finish     context.CancelFunc

@@ -12,20 +12,22 @@ import (
 
 const (
 	// With no strain, the window has room for a leap to restingWindow, or to so many times its load.
-	leastWindow, restingWindow, leap = 128, 2048, 8
+	leastWindow, restingWindow, leap = 32, 2048, 8
 	// For so long after the parties have refused a job, each new one adds only wary to the window. An overload wastes twice that share of its rows.
 	waryFor, wary = 2 * time.Second, 0.04
 	// Refusals that have been over for overFor may have been a passing fault, so the window doubles until it has regained some of its load.
 	overFor, regained = timing.Promise, 0.6
-	// On average a write should take at most storeQueue longer than two of the quickest, and rowTime for each of its own rows.
-	storeQueue, rowTime = 45 * time.Millisecond, 100 * time.Microsecond
+	// Few jobs should take longer than aim, which leaves them time to get here and back. Where even the quickest come near that, they may queue for leeway.
+	aim, leeway = timing.Promise * 7 / 10, timing.Promise / 3
+	// A millisecond over that counts as much as lateness under it.
+	lateness = 4
 )
 
 var noRoom = refused(service.Retry, "this gateway has more jobs than it can sign in time; send fewer, or use another")
 
 // window bounds the jobs that have been begun and have not ended, so that an overload is refused before anything is written (rule 15).
-// It shrinks when the parties' door refuses them, or when they queue for the store.
-// Their whole time would not do, since a failover to distant parties lengthens it too.
+// It shrinks when the parties' door refuses them, or when they take too long. It goes by their whole time, since
+// a machine that is short of cores queues them a little at every step.
 type window struct {
 	begin func(*order)
 
@@ -38,7 +40,13 @@ type window struct {
 	refusedAt time.Time
 	before    int // the load when those refusals began
 
-	quickest time.Duration // of the writes since the load was last light
+	quickest time.Duration // of the jobs since the load was last light, less the parties' floor
+}
+
+// admission is when an order got its room.
+type admission struct {
+	at           time.Time
+	others, load int // in the window before it, and with it
 }
 
 // enter begins an order now or later, or refuses it. One that is larger than the window takes any room that there is.
@@ -73,6 +81,7 @@ func (w *window) fill() {
 	for w.waiting.Len() > 0 && float64(w.load) < w.size {
 		if o := w.waiting.Next(); o.ctx.Err() == nil {
 			begun = append(begun, o)
+			o.admitted = admission{time.Now(), w.load, w.load + len(o.tasks)}
 			w.load += len(o.tasks)
 		}
 	}
@@ -88,18 +97,24 @@ func (w *window) fill() {
 	}
 }
 
-// wrote takes the time that so many jobs took to begin. By Little's law, a window of such
-// jobs moves the size to what would have been in time. One stall of a disk takes only its own jobs' room.
-func (w *window) wrote(took time.Duration, rows int) {
+// took notes that some jobs have just ended. By Little's law, a window of such jobs moves the size to what would
+// have been in time. One stall takes only its own jobs' room, and a small window gains on a large one.
+func (w *window) took(a admission, floor time.Duration, jobs int) {
+	took := max(time.Since(a.at), 1)
 	w.mu.Lock()
-	if took < w.quickest || w.load <= leastWindow+rows {
-		w.quickest = took
+	if took-floor < w.quickest || a.others < leastWindow {
+		w.quickest = took - floor
 	}
-	allowed := 2*w.quickest + storeQueue + time.Duration(rows)*rowTime
-	growth := float64(allowed-took) / float64(max(took, allowed/2))
+	allowed := max(aim, floor+w.quickest+leeway)
+	growth, least := float64(allowed-took)/float64(max(took, allowed/2)), float64(leastWindow)
+	if growth < 0 { // the jobs that are late together show one size, which the window need not pass by much
+		growth *= lateness
+		least = max(least, min(w.size, 0.75*float64(a.load)*float64(allowed)/float64(took)))
+	}
+	growth += leastWindow / w.size
 	if since := time.Since(w.refusedAt); since < overFor || since < waryFor && w.size > regained*float64(w.before) {
 		growth = min(growth, wary)
 	}
-	w.size = min(max(w.size+growth*float64(rows), leastWindow), float64(max(restingWindow, leap*w.load)))
+	w.size = min(max(w.size+growth*float64(jobs), least), float64(max(restingWindow, leap*w.load)))
 	w.fill()
 }

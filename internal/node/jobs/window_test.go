@@ -57,6 +57,8 @@ func (p *plant) Swap(ctx context.Context, namespace string, writes []store.Write
 	return p.commits.Do(ctx, namespace, writes)
 }
 
+func (p *plant) Floor() time.Duration { return p.away }
+
 // Submit refuses the calls that would queue for long, as a coordinator's door does.
 func (p *plant) Submit(calls []*service.Call) {
 	p.mu.Lock()

@@ -24,6 +24,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -43,8 +44,9 @@ const (
 	// backlog is for each namespace: about a quarter of a second's writes at the peak.
 	backlog = 16 << 10
 	stall   = time.Second
-	// Together, gateways begin about one transaction in each crowdGap, and have crowdConnections unless they are more.
-	crowdGap, longestGap, crowdConnections = time.Millisecond, 4 * commitGap, 48
+	// A gateway waits crowdGap times the root of how many others are committing, so the server's work and a job's wait
+	// grow alike. Together they have crowdConnections, unless they are more.
+	crowdGap, longestGap, crowdConnections = 7 * time.Millisecond, 3 * commitGap, 48
 	// A transaction outlasts its callers, since interrupting it costs a connection and its work.
 	transactionLimit = 5 * time.Second
 )
@@ -144,7 +146,7 @@ func Open(cfg config.Jobs, witness Witness, log *slog.Logger) (s *Store, err err
 	if witness != nil {
 		s.queue.Crowded = func() (int, time.Duration) {
 			others := witness.Crowd()
-			return max(crowdConnections/(others+1), 1), min(time.Duration(others)*crowdGap, longestGap)
+			return max(crowdConnections/(others+1), 1), min(time.Duration(math.Sqrt(float64(others))*float64(crowdGap)), longestGap)
 		}
 	}
 	return s, err
