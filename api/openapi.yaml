@@ -106,6 +106,62 @@ paths:
         default:
           $ref: '#/components/responses/Refusal'
       summary: Gives labels keys that the holders of another deployment have dealt. It needs every party, and every operator's consent. It is safe to repeat.
+  /v1/jobs:
+    get:
+      operationId: ListJobs
+      parameters:
+        - in: query
+          name: key
+          schema:
+            description: Only the jobs of the key with this ID, or with path only those of that one child.
+            type: string
+        - in: query
+          name: path
+          schema:
+            type: string
+        - in: query
+          name: label
+          schema:
+            description: In place of key.
+            type: string
+        - in: query
+          name: group
+          schema:
+            type: string
+        - in: query
+          name: since
+          schema:
+            description: Only those that ended at or after this time, in RFC 3339. A date stands for its start in UTC.
+            type: string
+        - in: query
+          name: until
+          schema:
+            description: Only those that ended before this one.
+            type: string
+        - in: query
+          name: limit
+          schema:
+            description: 'The most jobs to return: up to 1,000, and 100 if absent.'
+            type: integer
+        - in: query
+          name: cursor
+          schema:
+            description: The value of next in the page before. Send the same filters with it.
+            type: string
+        - in: query
+          name: job_space
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/ListJobsResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Returns a page of the jobs that have ended, oldest first. A listing has each that had ended when its first page was asked for. It never signs.
   /v1/keys:
     get:
       operationId: ListKeys
@@ -717,6 +773,20 @@ components:
         - group
         - disabled
       type: object
+    ListJobsResponse:
+      description: A page of jobs.
+      properties:
+        jobs:
+          items:
+            $ref: '#/components/schemas/ListedJob'
+          type: array
+        next:
+          description: The cursor of the next page; empty on the last. A page that has one may be short, or empty.
+          type: string
+      required:
+        - jobs
+        - next
+      type: object
     ListKeysResponse:
       description: A page of keys.
       properties:
@@ -733,6 +803,45 @@ components:
       required:
         - keys
         - next
+      type: object
+    ListedJob:
+      description: A job that has ended.
+      properties:
+        derived_key:
+          description: For a job with a path, the ID of the key's child, under which the signature verifies.
+          type: string
+        digest:
+          description: SHA-256 of the key, a byte with the path's length, the path and the message.
+          format: byte
+          type: string
+        ended:
+          description: When it ended, by the job store's clock, in RFC 3339.
+          type: string
+        job:
+          description: Its name, or empty if it was signed through Vault's API.
+          type: string
+        key:
+          type: string
+        outcome:
+          description: One of signed, never_signed and withdrawn. It is denied, and the rest is empty, if the parties do not let this client use the job's key.
+          type: string
+        path:
+          type: string
+        request_id:
+          description: Under which it was signed, as the parties' audit records have it.
+          type: string
+        signature:
+          format: byte
+          type: string
+      required:
+        - job
+        - ended
+        - outcome
+        - key
+        - path
+        - digest
+        - request_id
+        - signature
       type: object
     LookupMessageRequest:
       description: A request for the stored signature of one message. The fields are those of SignRequest.

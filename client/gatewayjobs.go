@@ -101,7 +101,7 @@ func (g *GatewayJobs) LookupUnverified(ctx context.Context, id string) (Result, 
 		return Result{}, err
 	}
 	key, err := ParseKeyID(reply.Key)
-	return Result{Key: key, Path: reply.Path, Signature: reply.Signature, Curve: g.client.cfg.Curve}, err
+	return Result{Key: key, Path: reply.Path, RequestID: RequestID(reply.RequestId), Signature: reply.Signature, Curve: g.client.cfg.Curve}, err
 }
 
 // inSpace makes a call about a job. A gateway with another job space counts as one that is down.
@@ -111,6 +111,13 @@ func inSpace[Reply any](ctx context.Context, g *GatewayJobs, job string, size in
 	if err := ident.CheckNewName(job); err != nil {
 		return nil, invalid("job", err)
 	}
+	return atGateways(ctx, g, size, call)
+}
+
+// atGateways is inSpace for a call that need not name a job.
+func atGateways[Reply any](ctx context.Context, g *GatewayJobs, size int,
+	call func(_ context.Context, _ pb.SignerClient, space string) (*Reply, error),
+) (*Reply, error) {
 	if g.client.cfg.Identity != nil {
 		return nil, invalid("job", errors.New("jobs are kept by a gateway, so they need a gateway's token"))
 	}

@@ -76,6 +76,7 @@ type Result struct {
 	Signature []byte
 	Path      string // if set, Key is the parent of the key that signed
 	Curve     Curve
+	RequestID RequestID // set by [GatewayJobs.LookupUnverified] alone
 }
 
 // Valid reports whether crypto/ed25519 accepts the signature, or on [Secp256k1] whether BIP 340 does.

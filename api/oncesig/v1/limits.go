@@ -8,6 +8,8 @@ import "time"
 const (
 	// MaxBatchCalls is the most calls in one CallBatch.
 	MaxBatchCalls = 1024
+	// MaxListedJobs is the most jobs in one page.
+	MaxListedJobs = 1000
 	// MaxRequestBytes is the largest gRPC message or JSON body that a coordinator reads.
 	MaxRequestBytes = 512 << 10
 	// Heartbeat is the longest that a healthy stream with unanswered calls

@@ -1076,6 +1076,291 @@ func (x *CancelResponse) GetJob() string {
 	return ""
 }
 
+// A request for a page of jobs. A filter that is empty is refused.
+type ListJobsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the jobs of the key with this ID, or with path only those of that one child.
+	Key  *string `protobuf:"bytes,1,opt,name=key,proto3,oneof" json:"key,omitempty"`
+	Path *string `protobuf:"bytes,2,opt,name=path,proto3,oneof" json:"path,omitempty"`
+	// In place of key.
+	Label *string `protobuf:"bytes,3,opt,name=label,proto3,oneof" json:"label,omitempty"`
+	Group *string `protobuf:"bytes,4,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	// Only those that ended at or after this time, in RFC 3339. A date stands for its start in UTC.
+	Since *string `protobuf:"bytes,5,opt,name=since,proto3,oneof" json:"since,omitempty"`
+	// Only those that ended before this one.
+	Until *string `protobuf:"bytes,6,opt,name=until,proto3,oneof" json:"until,omitempty"`
+	// The most jobs to return: up to 1,000, and 100 if absent.
+	Limit int32 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The value of next in the page before. Send the same filters with it.
+	Cursor        string `protobuf:"bytes,8,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	JobSpace      string `protobuf:"bytes,9,opt,name=job_space,json=jobSpace,proto3" json:"job_space,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListJobsRequest) Reset() {
+	*x = ListJobsRequest{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListJobsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListJobsRequest) ProtoMessage() {}
+
+func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
+func (*ListJobsRequest) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListJobsRequest) GetKey() string {
+	if x != nil && x.Key != nil {
+		return *x.Key
+	}
+	return ""
+}
+
+func (x *ListJobsRequest) GetPath() string {
+	if x != nil && x.Path != nil {
+		return *x.Path
+	}
+	return ""
+}
+
+func (x *ListJobsRequest) GetLabel() string {
+	if x != nil && x.Label != nil {
+		return *x.Label
+	}
+	return ""
+}
+
+func (x *ListJobsRequest) GetGroup() string {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return ""
+}
+
+func (x *ListJobsRequest) GetSince() string {
+	if x != nil && x.Since != nil {
+		return *x.Since
+	}
+	return ""
+}
+
+func (x *ListJobsRequest) GetUntil() string {
+	if x != nil && x.Until != nil {
+		return *x.Until
+	}
+	return ""
+}
+
+func (x *ListJobsRequest) GetLimit() int32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListJobsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ListJobsRequest) GetJobSpace() string {
+	if x != nil {
+		return x.JobSpace
+	}
+	return ""
+}
+
+// A page of jobs.
+type ListJobsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*ListedJob           `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// The cursor of the next page; empty on the last. A page that has one may be short, or empty.
+	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListJobsResponse) Reset() {
+	*x = ListJobsResponse{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListJobsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListJobsResponse) ProtoMessage() {}
+
+func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
+func (*ListJobsResponse) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListJobsResponse) GetJobs() []*ListedJob {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *ListJobsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+// A job that has ended.
+type ListedJob struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its name, or empty if it was signed through Vault's API.
+	Job string `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// When it ended, by the job store's clock, in RFC 3339.
+	Ended string `protobuf:"bytes,2,opt,name=ended,proto3" json:"ended,omitempty"`
+	// One of signed, never_signed and withdrawn. It is denied, and the rest
+	// is empty, if the parties do not let this client use the job's key.
+	Outcome string `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Key     string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Path    string `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
+	// For a job with a path, the ID of the key's child, under which the signature verifies.
+	DerivedKey *string `protobuf:"bytes,6,opt,name=derived_key,json=derivedKey,proto3,oneof" json:"derived_key,omitempty"`
+	// SHA-256 of the key, a byte with the path's length, the path and the message.
+	Digest []byte `protobuf:"bytes,7,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Under which it was signed, as the parties' audit records have it.
+	RequestId     string `protobuf:"bytes,8,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Signature     []byte `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedJob) Reset() {
+	*x = ListedJob{}
+	mi := &file_oncesig_v1_signer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedJob) ProtoMessage() {}
+
+func (x *ListedJob) ProtoReflect() protoreflect.Message {
+	mi := &file_oncesig_v1_signer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedJob.ProtoReflect.Descriptor instead.
+func (*ListedJob) Descriptor() ([]byte, []int) {
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListedJob) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *ListedJob) GetEnded() string {
+	if x != nil {
+		return x.Ended
+	}
+	return ""
+}
+
+func (x *ListedJob) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *ListedJob) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ListedJob) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ListedJob) GetDerivedKey() string {
+	if x != nil && x.DerivedKey != nil {
+		return *x.DerivedKey
+	}
+	return ""
+}
+
+func (x *ListedJob) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ListedJob) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ListedJob) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // One request on a stream. The fields are those of SignRequest.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1103,7 +1388,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[11]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1400,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[11]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1413,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{11}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Call) GetRef() uint64 {
@@ -1219,7 +1504,7 @@ type Try struct {
 
 func (x *Try) Reset() {
 	*x = Try{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[12]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1516,7 @@ func (x *Try) String() string {
 func (*Try) ProtoMessage() {}
 
 func (x *Try) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[12]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1529,7 @@ func (x *Try) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Try.ProtoReflect.Descriptor instead.
 func (*Try) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{12}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Try) GetCallId() uint64 {
@@ -1272,7 +1557,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[13]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1569,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[13]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1582,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{13}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HandOver) GetCall() *Call {
@@ -1343,7 +1628,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[14]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1640,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[14]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1653,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{14}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CallBatch) GetCalls() []*Call {
@@ -1450,7 +1735,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1747,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[15]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1760,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{15}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Answer) GetRef() uint64 {
@@ -1578,7 +1863,7 @@ type AnswerBatch struct {
 
 func (x *AnswerBatch) Reset() {
 	*x = AnswerBatch{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1875,7 @@ func (x *AnswerBatch) String() string {
 func (*AnswerBatch) ProtoMessage() {}
 
 func (x *AnswerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[16]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1888,7 @@ func (x *AnswerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerBatch.ProtoReflect.Descriptor instead.
 func (*AnswerBatch) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{16}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AnswerBatch) GetAnswers() []*Answer {
@@ -1720,7 +2005,7 @@ type GetStampRequest struct {
 
 func (x *GetStampRequest) Reset() {
 	*x = GetStampRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +2017,7 @@ func (x *GetStampRequest) String() string {
 func (*GetStampRequest) ProtoMessage() {}
 
 func (x *GetStampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[17]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +2030,7 @@ func (x *GetStampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStampRequest.ProtoReflect.Descriptor instead.
 func (*GetStampRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{17}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{20}
 }
 
 // The stamp for new request IDs.
@@ -1758,7 +2043,7 @@ type GetStampResponse struct {
 
 func (x *GetStampResponse) Reset() {
 	*x = GetStampResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +2055,7 @@ func (x *GetStampResponse) String() string {
 func (*GetStampResponse) ProtoMessage() {}
 
 func (x *GetStampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[18]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +2068,7 @@ func (x *GetStampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStampResponse.ProtoReflect.Descriptor instead.
 func (*GetStampResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{18}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStampResponse) GetStamp() string {
@@ -1814,7 +2099,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +2111,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[19]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +2124,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{19}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Key) GetId() string {
@@ -1907,7 +2192,7 @@ type CreateKeysRequest struct {
 
 func (x *CreateKeysRequest) Reset() {
 	*x = CreateKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2204,7 @@ func (x *CreateKeysRequest) String() string {
 func (*CreateKeysRequest) ProtoMessage() {}
 
 func (x *CreateKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[20]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2217,7 @@ func (x *CreateKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeysRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{20}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateKeysRequest) GetLabels() []string {
@@ -1969,7 +2254,7 @@ type CreateKeysResponse struct {
 
 func (x *CreateKeysResponse) Reset() {
 	*x = CreateKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2266,7 @@ func (x *CreateKeysResponse) String() string {
 func (*CreateKeysResponse) ProtoMessage() {}
 
 func (x *CreateKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[21]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2279,7 @@ func (x *CreateKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeysResponse.ProtoReflect.Descriptor instead.
 func (*CreateKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{21}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateKeysResponse) GetKeys() []*Key {
@@ -2028,7 +2313,7 @@ type ImportKeysRequest struct {
 
 func (x *ImportKeysRequest) Reset() {
 	*x = ImportKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2325,7 @@ func (x *ImportKeysRequest) String() string {
 func (*ImportKeysRequest) ProtoMessage() {}
 
 func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[22]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2338,7 @@ func (x *ImportKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKeysRequest.ProtoReflect.Descriptor instead.
 func (*ImportKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{22}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ImportKeysRequest) GetLot() []byte {
@@ -2094,7 +2379,7 @@ type ImportKeysResponse struct {
 
 func (x *ImportKeysResponse) Reset() {
 	*x = ImportKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2391,7 @@ func (x *ImportKeysResponse) String() string {
 func (*ImportKeysResponse) ProtoMessage() {}
 
 func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[23]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2404,7 @@ func (x *ImportKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportKeysResponse.ProtoReflect.Descriptor instead.
 func (*ImportKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{23}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ImportKeysResponse) GetKeys() []*Key {
@@ -2148,7 +2433,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2445,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[24]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2458,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{24}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListKeysRequest) GetLimit() int32 {
@@ -2225,7 +2510,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2522,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[25]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2535,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{25}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListKeysResponse) GetKeys() []*Key {
@@ -2289,7 +2574,7 @@ type GetKeyRequest struct {
 
 func (x *GetKeyRequest) Reset() {
 	*x = GetKeyRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2586,7 @@ func (x *GetKeyRequest) String() string {
 func (*GetKeyRequest) ProtoMessage() {}
 
 func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[26]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2599,7 @@ func (x *GetKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{26}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetKeyRequest) GetId() string {
@@ -2354,7 +2639,7 @@ type VouchKeysRequest struct {
 
 func (x *VouchKeysRequest) Reset() {
 	*x = VouchKeysRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2651,7 @@ func (x *VouchKeysRequest) String() string {
 func (*VouchKeysRequest) ProtoMessage() {}
 
 func (x *VouchKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[27]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2664,7 @@ func (x *VouchKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchKeysRequest.ProtoReflect.Descriptor instead.
 func (*VouchKeysRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{27}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VouchKeysRequest) GetKeys() []*Key {
@@ -2413,7 +2698,7 @@ type VouchKeysResponse struct {
 
 func (x *VouchKeysResponse) Reset() {
 	*x = VouchKeysResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[28]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2425,7 +2710,7 @@ func (x *VouchKeysResponse) String() string {
 func (*VouchKeysResponse) ProtoMessage() {}
 
 func (x *VouchKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[28]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2438,7 +2723,7 @@ func (x *VouchKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchKeysResponse.ProtoReflect.Descriptor instead.
 func (*VouchKeysResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{28}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VouchKeysResponse) GetVouchers() []*Voucher {
@@ -2459,7 +2744,7 @@ type Voucher struct {
 
 func (x *Voucher) Reset() {
 	*x = Voucher{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[29]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2756,7 @@ func (x *Voucher) String() string {
 func (*Voucher) ProtoMessage() {}
 
 func (x *Voucher) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[29]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2769,7 @@ func (x *Voucher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
 func (*Voucher) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{29}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Voucher) GetParty() uint32 {
@@ -2513,7 +2798,7 @@ type SigningKey struct {
 
 func (x *SigningKey) Reset() {
 	*x = SigningKey{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2810,7 @@ func (x *SigningKey) String() string {
 func (*SigningKey) ProtoMessage() {}
 
 func (x *SigningKey) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[30]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2823,7 @@ func (x *SigningKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningKey.ProtoReflect.Descriptor instead.
 func (*SigningKey) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{30}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SigningKey) GetKey() string {
@@ -2570,7 +2855,7 @@ type MaySignRequest struct {
 
 func (x *MaySignRequest) Reset() {
 	*x = MaySignRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2867,7 @@ func (x *MaySignRequest) String() string {
 func (*MaySignRequest) ProtoMessage() {}
 
 func (x *MaySignRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[31]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2880,7 @@ func (x *MaySignRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaySignRequest.ProtoReflect.Descriptor instead.
 func (*MaySignRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{31}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MaySignRequest) GetKeys() []*SigningKey {
@@ -2629,7 +2914,7 @@ type MaySignResponse struct {
 
 func (x *MaySignResponse) Reset() {
 	*x = MaySignResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2926,7 @@ func (x *MaySignResponse) String() string {
 func (*MaySignResponse) ProtoMessage() {}
 
 func (x *MaySignResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[32]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2939,7 @@ func (x *MaySignResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaySignResponse.ProtoReflect.Descriptor instead.
 func (*MaySignResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{32}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MaySignResponse) GetVerdicts() []*SigningVerdict {
@@ -2676,7 +2961,7 @@ type SigningVerdict struct {
 
 func (x *SigningVerdict) Reset() {
 	*x = SigningVerdict{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2973,7 @@ func (x *SigningVerdict) String() string {
 func (*SigningVerdict) ProtoMessage() {}
 
 func (x *SigningVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[33]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2986,7 @@ func (x *SigningVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SigningVerdict.ProtoReflect.Descriptor instead.
 func (*SigningVerdict) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{33}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SigningVerdict) GetKey() *SigningKey {
@@ -2738,7 +3023,7 @@ type FreezeTarget struct {
 
 func (x *FreezeTarget) Reset() {
 	*x = FreezeTarget{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +3035,7 @@ func (x *FreezeTarget) String() string {
 func (*FreezeTarget) ProtoMessage() {}
 
 func (x *FreezeTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[34]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +3048,7 @@ func (x *FreezeTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeTarget.ProtoReflect.Descriptor instead.
 func (*FreezeTarget) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{34}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FreezeTarget) GetKey() string {
@@ -2816,7 +3101,7 @@ type FreezeRequest struct {
 
 func (x *FreezeRequest) Reset() {
 	*x = FreezeRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +3113,7 @@ func (x *FreezeRequest) String() string {
 func (*FreezeRequest) ProtoMessage() {}
 
 func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[35]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +3126,7 @@ func (x *FreezeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeRequest.ProtoReflect.Descriptor instead.
 func (*FreezeRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{35}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FreezeRequest) GetKeys() []*FreezeTarget {
@@ -2880,7 +3165,7 @@ type FreezeResponse struct {
 
 func (x *FreezeResponse) Reset() {
 	*x = FreezeResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3177,7 @@ func (x *FreezeResponse) String() string {
 func (*FreezeResponse) ProtoMessage() {}
 
 func (x *FreezeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[36]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3190,7 @@ func (x *FreezeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeResponse.ProtoReflect.Descriptor instead.
 func (*FreezeResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{36}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FreezeResponse) GetWithstands() uint32 {
@@ -2941,7 +3226,7 @@ type GetFreezesResponse struct {
 
 func (x *GetFreezesResponse) Reset() {
 	*x = GetFreezesResponse{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3238,7 @@ func (x *GetFreezesResponse) String() string {
 func (*GetFreezesResponse) ProtoMessage() {}
 
 func (x *GetFreezesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[37]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3251,7 @@ func (x *GetFreezesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFreezesResponse.ProtoReflect.Descriptor instead.
 func (*GetFreezesResponse) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{37}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetFreezesResponse) GetStates() []*FreezeState {
@@ -3000,7 +3285,7 @@ type FreezeState struct {
 
 func (x *FreezeState) Reset() {
 	*x = FreezeState{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[38]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3297,7 @@ func (x *FreezeState) String() string {
 func (*FreezeState) ProtoMessage() {}
 
 func (x *FreezeState) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[38]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3310,7 @@ func (x *FreezeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreezeState.ProtoReflect.Descriptor instead.
 func (*FreezeState) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{38}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FreezeState) GetFrozen() bool {
@@ -3065,7 +3350,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[39]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3362,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[39]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3375,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{39}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{42}
 }
 
 // A request for the coordinator's public identity.
@@ -3102,7 +3387,7 @@ type GetCoordinatorRequest struct {
 
 func (x *GetCoordinatorRequest) Reset() {
 	*x = GetCoordinatorRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[40]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +3399,7 @@ func (x *GetCoordinatorRequest) String() string {
 func (*GetCoordinatorRequest) ProtoMessage() {}
 
 func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[40]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3127,7 +3412,7 @@ func (x *GetCoordinatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoordinatorRequest.ProtoReflect.Descriptor instead.
 func (*GetCoordinatorRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{40}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{43}
 }
 
 // A coordinator's public identity.
@@ -3148,7 +3433,7 @@ type Coordinator struct {
 
 func (x *Coordinator) Reset() {
 	*x = Coordinator{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3445,7 @@ func (x *Coordinator) String() string {
 func (*Coordinator) ProtoMessage() {}
 
 func (x *Coordinator) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[41]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3458,7 @@ func (x *Coordinator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coordinator.ProtoReflect.Descriptor instead.
 func (*Coordinator) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{41}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Coordinator) GetCluster() string {
@@ -3213,7 +3498,7 @@ type GetManifestRequest struct {
 
 func (x *GetManifestRequest) Reset() {
 	*x = GetManifestRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3510,7 @@ func (x *GetManifestRequest) String() string {
 func (*GetManifestRequest) ProtoMessage() {}
 
 func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[42]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3523,7 @@ func (x *GetManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetManifestRequest.ProtoReflect.Descriptor instead.
 func (*GetManifestRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{42}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{45}
 }
 
 // A signed manifest. Check that it follows from your own before you use it.
@@ -3252,7 +3537,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[43]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3549,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[43]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3562,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{43}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Manifest) GetText() string {
@@ -3304,7 +3589,7 @@ type GetSignedStateRequest struct {
 
 func (x *GetSignedStateRequest) Reset() {
 	*x = GetSignedStateRequest{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[44]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3601,7 @@ func (x *GetSignedStateRequest) String() string {
 func (*GetSignedStateRequest) ProtoMessage() {}
 
 func (x *GetSignedStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[44]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3614,7 @@ func (x *GetSignedStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSignedStateRequest.ProtoReflect.Descriptor instead.
 func (*GetSignedStateRequest) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{44}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetSignedStateRequest) GetEpoch() []byte {
@@ -3375,7 +3660,7 @@ type SignedState struct {
 
 func (x *SignedState) Reset() {
 	*x = SignedState{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[45]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3672,7 @@ func (x *SignedState) String() string {
 func (*SignedState) ProtoMessage() {}
 
 func (x *SignedState) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[45]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3685,7 @@ func (x *SignedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedState.ProtoReflect.Descriptor instead.
 func (*SignedState) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{45}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SignedState) GetAcknowledgements() []*PartyFile {
@@ -3439,7 +3724,7 @@ type PartyFile struct {
 
 func (x *PartyFile) Reset() {
 	*x = PartyFile{}
-	mi := &file_oncesig_v1_signer_proto_msgTypes[46]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3736,7 @@ func (x *PartyFile) String() string {
 func (*PartyFile) ProtoMessage() {}
 
 func (x *PartyFile) ProtoReflect() protoreflect.Message {
-	mi := &file_oncesig_v1_signer_proto_msgTypes[46]
+	mi := &file_oncesig_v1_signer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3749,7 @@ func (x *PartyFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartyFile.ProtoReflect.Descriptor instead.
 func (*PartyFile) Descriptor() ([]byte, []int) {
-	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{46}
+	return file_oncesig_v1_signer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PartyFile) GetCell() uint32 {
@@ -3629,7 +3914,39 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"derivedKey\x88\x01\x01\x12\x15\n" +
 	"\x03job\x18\a \x01(\tH\x01R\x03job\x88\x01\x01B\x0e\n" +
 	"\f_derived_keyB\x06\n" +
-	"\x04_job\"\x92\x02\n" +
+	"\x04_job\"\xb1\x02\n" +
+	"\x0fListJobsRequest\x12\x15\n" +
+	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x88\x01\x01\x12\x17\n" +
+	"\x04path\x18\x02 \x01(\tH\x01R\x04path\x88\x01\x01\x12\x19\n" +
+	"\x05label\x18\x03 \x01(\tH\x02R\x05label\x88\x01\x01\x12\x19\n" +
+	"\x05group\x18\x04 \x01(\tH\x03R\x05group\x88\x01\x01\x12\x19\n" +
+	"\x05since\x18\x05 \x01(\tH\x04R\x05since\x88\x01\x01\x12\x19\n" +
+	"\x05until\x18\x06 \x01(\tH\x05R\x05until\x88\x01\x01\x12\x14\n" +
+	"\x05limit\x18\a \x01(\x05R\x05limit\x12\x16\n" +
+	"\x06cursor\x18\b \x01(\tR\x06cursor\x12\x1b\n" +
+	"\tjob_space\x18\t \x01(\tR\bjobSpaceB\x06\n" +
+	"\x04_keyB\a\n" +
+	"\x05_pathB\b\n" +
+	"\x06_labelB\b\n" +
+	"\x06_groupB\b\n" +
+	"\x06_sinceB\b\n" +
+	"\x06_until\"Q\n" +
+	"\x10ListJobsResponse\x12)\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x15.oncesig.v1.ListedJobR\x04jobs\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xfe\x01\n" +
+	"\tListedJob\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\x12\x14\n" +
+	"\x05ended\x18\x02 \x01(\tR\x05ended\x12\x18\n" +
+	"\aoutcome\x18\x03 \x01(\tR\aoutcome\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12\x12\n" +
+	"\x04path\x18\x05 \x01(\tR\x04path\x12$\n" +
+	"\vderived_key\x18\x06 \x01(\tH\x00R\n" +
+	"derivedKey\x88\x01\x01\x12\x16\n" +
+	"\x06digest\x18\a \x01(\fR\x06digest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\b \x01(\tR\trequestId\x12\x1c\n" +
+	"\tsignature\x18\t \x01(\fR\tsignatureB\x0e\n" +
+	"\f_derived_key\"\x92\x02\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\x04R\x03ref\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -3814,7 +4131,7 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\tPartyFile\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05party\x18\x02 \x01(\rR\x05party\x12\x16\n" +
-	"\x06signed\x18\x03 \x01(\fR\x06signed2\xb9\x0e\n" +
+	"\x06signed\x18\x03 \x01(\fR\x06signed2\x92\x0f\n" +
 	"\x06Signer\x12N\n" +
 	"\x04Sign\x12\x17.oncesig.v1.SignRequest\x1a\x18.oncesig.v1.SignResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/sign\x12c\n" +
 	"\tSignBatch\x12\x1c.oncesig.v1.SignBatchRequest\x1a\x1d.oncesig.v1.SignBatchResponse\"\x19\x82\xd3\xe4\x93\x02\x13:\x01*\"\x0e/v1/sign/batch\x12@\n" +
@@ -3824,7 +4141,9 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\rLookupMessage\x12 .oncesig.v1.LookupMessageRequest\x1a\x1a.oncesig.v1.LookupResponse\"\x15\x82\xd3\xe4\x93\x02\x0f:\x01*\"\n" +
 	"/v1/lookup\x12V\n" +
 	"\x06Cancel\x12\x19.oncesig.v1.CancelRequest\x1a\x1a.oncesig.v1.CancelResponse\"\x15\x82\xd3\xe4\x93\x02\x0f:\x01*\"\n" +
-	"/v1/cancel\x12X\n" +
+	"/v1/cancel\x12W\n" +
+	"\bListJobs\x12\x1b.oncesig.v1.ListJobsRequest\x1a\x1c.oncesig.v1.ListJobsResponse\"\x10\x82\xd3\xe4\x93\x02\n" +
+	"\x12\b/v1/jobs\x12X\n" +
 	"\bGetStamp\x12\x1b.oncesig.v1.GetStampRequest\x1a\x1c.oncesig.v1.GetStampResponse\"\x11\x82\xd3\xe4\x93\x02\v\x12\t/v1/stamp\x12`\n" +
 	"\n" +
 	"CreateKeys\x12\x1d.oncesig.v1.CreateKeysRequest\x1a\x1e.oncesig.v1.CreateKeysResponse\"\x13\x82\xd3\xe4\x93\x02\r:\x01*\"\b/v1/keys\x12c\n" +
@@ -3859,7 +4178,7 @@ func file_oncesig_v1_signer_proto_rawDescGZIP() []byte {
 	return file_oncesig_v1_signer_proto_rawDescData
 }
 
-var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_oncesig_v1_signer_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*Refusal)(nil),               // 0: oncesig.v1.Refusal
 	(*SignRequest)(nil),           // 1: oncesig.v1.SignRequest
@@ -3872,116 +4191,122 @@ var file_oncesig_v1_signer_proto_goTypes = []any{
 	(*LookupMessageRequest)(nil),  // 8: oncesig.v1.LookupMessageRequest
 	(*CancelRequest)(nil),         // 9: oncesig.v1.CancelRequest
 	(*CancelResponse)(nil),        // 10: oncesig.v1.CancelResponse
-	(*Call)(nil),                  // 11: oncesig.v1.Call
-	(*Try)(nil),                   // 12: oncesig.v1.Try
-	(*HandOver)(nil),              // 13: oncesig.v1.HandOver
-	(*CallBatch)(nil),             // 14: oncesig.v1.CallBatch
-	(*Answer)(nil),                // 15: oncesig.v1.Answer
-	(*AnswerBatch)(nil),           // 16: oncesig.v1.AnswerBatch
-	(*GetStampRequest)(nil),       // 17: oncesig.v1.GetStampRequest
-	(*GetStampResponse)(nil),      // 18: oncesig.v1.GetStampResponse
-	(*Key)(nil),                   // 19: oncesig.v1.Key
-	(*CreateKeysRequest)(nil),     // 20: oncesig.v1.CreateKeysRequest
-	(*CreateKeysResponse)(nil),    // 21: oncesig.v1.CreateKeysResponse
-	(*ImportKeysRequest)(nil),     // 22: oncesig.v1.ImportKeysRequest
-	(*ImportKeysResponse)(nil),    // 23: oncesig.v1.ImportKeysResponse
-	(*ListKeysRequest)(nil),       // 24: oncesig.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),      // 25: oncesig.v1.ListKeysResponse
-	(*GetKeyRequest)(nil),         // 26: oncesig.v1.GetKeyRequest
-	(*VouchKeysRequest)(nil),      // 27: oncesig.v1.VouchKeysRequest
-	(*VouchKeysResponse)(nil),     // 28: oncesig.v1.VouchKeysResponse
-	(*Voucher)(nil),               // 29: oncesig.v1.Voucher
-	(*SigningKey)(nil),            // 30: oncesig.v1.SigningKey
-	(*MaySignRequest)(nil),        // 31: oncesig.v1.MaySignRequest
-	(*MaySignResponse)(nil),       // 32: oncesig.v1.MaySignResponse
-	(*SigningVerdict)(nil),        // 33: oncesig.v1.SigningVerdict
-	(*FreezeTarget)(nil),          // 34: oncesig.v1.FreezeTarget
-	(*FreezeRequest)(nil),         // 35: oncesig.v1.FreezeRequest
-	(*FreezeResponse)(nil),        // 36: oncesig.v1.FreezeResponse
-	(*GetFreezesResponse)(nil),    // 37: oncesig.v1.GetFreezesResponse
-	(*FreezeState)(nil),           // 38: oncesig.v1.FreezeState
-	(*GetStatusRequest)(nil),      // 39: oncesig.v1.GetStatusRequest
-	(*GetCoordinatorRequest)(nil), // 40: oncesig.v1.GetCoordinatorRequest
-	(*Coordinator)(nil),           // 41: oncesig.v1.Coordinator
-	(*GetManifestRequest)(nil),    // 42: oncesig.v1.GetManifestRequest
-	(*Manifest)(nil),              // 43: oncesig.v1.Manifest
-	(*GetSignedStateRequest)(nil), // 44: oncesig.v1.GetSignedStateRequest
-	(*SignedState)(nil),           // 45: oncesig.v1.SignedState
-	(*PartyFile)(nil),             // 46: oncesig.v1.PartyFile
-	(*structpb.Struct)(nil),       // 47: google.protobuf.Struct
+	(*ListJobsRequest)(nil),       // 11: oncesig.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),      // 12: oncesig.v1.ListJobsResponse
+	(*ListedJob)(nil),             // 13: oncesig.v1.ListedJob
+	(*Call)(nil),                  // 14: oncesig.v1.Call
+	(*Try)(nil),                   // 15: oncesig.v1.Try
+	(*HandOver)(nil),              // 16: oncesig.v1.HandOver
+	(*CallBatch)(nil),             // 17: oncesig.v1.CallBatch
+	(*Answer)(nil),                // 18: oncesig.v1.Answer
+	(*AnswerBatch)(nil),           // 19: oncesig.v1.AnswerBatch
+	(*GetStampRequest)(nil),       // 20: oncesig.v1.GetStampRequest
+	(*GetStampResponse)(nil),      // 21: oncesig.v1.GetStampResponse
+	(*Key)(nil),                   // 22: oncesig.v1.Key
+	(*CreateKeysRequest)(nil),     // 23: oncesig.v1.CreateKeysRequest
+	(*CreateKeysResponse)(nil),    // 24: oncesig.v1.CreateKeysResponse
+	(*ImportKeysRequest)(nil),     // 25: oncesig.v1.ImportKeysRequest
+	(*ImportKeysResponse)(nil),    // 26: oncesig.v1.ImportKeysResponse
+	(*ListKeysRequest)(nil),       // 27: oncesig.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),      // 28: oncesig.v1.ListKeysResponse
+	(*GetKeyRequest)(nil),         // 29: oncesig.v1.GetKeyRequest
+	(*VouchKeysRequest)(nil),      // 30: oncesig.v1.VouchKeysRequest
+	(*VouchKeysResponse)(nil),     // 31: oncesig.v1.VouchKeysResponse
+	(*Voucher)(nil),               // 32: oncesig.v1.Voucher
+	(*SigningKey)(nil),            // 33: oncesig.v1.SigningKey
+	(*MaySignRequest)(nil),        // 34: oncesig.v1.MaySignRequest
+	(*MaySignResponse)(nil),       // 35: oncesig.v1.MaySignResponse
+	(*SigningVerdict)(nil),        // 36: oncesig.v1.SigningVerdict
+	(*FreezeTarget)(nil),          // 37: oncesig.v1.FreezeTarget
+	(*FreezeRequest)(nil),         // 38: oncesig.v1.FreezeRequest
+	(*FreezeResponse)(nil),        // 39: oncesig.v1.FreezeResponse
+	(*GetFreezesResponse)(nil),    // 40: oncesig.v1.GetFreezesResponse
+	(*FreezeState)(nil),           // 41: oncesig.v1.FreezeState
+	(*GetStatusRequest)(nil),      // 42: oncesig.v1.GetStatusRequest
+	(*GetCoordinatorRequest)(nil), // 43: oncesig.v1.GetCoordinatorRequest
+	(*Coordinator)(nil),           // 44: oncesig.v1.Coordinator
+	(*GetManifestRequest)(nil),    // 45: oncesig.v1.GetManifestRequest
+	(*Manifest)(nil),              // 46: oncesig.v1.Manifest
+	(*GetSignedStateRequest)(nil), // 47: oncesig.v1.GetSignedStateRequest
+	(*SignedState)(nil),           // 48: oncesig.v1.SignedState
+	(*PartyFile)(nil),             // 49: oncesig.v1.PartyFile
+	(*structpb.Struct)(nil),       // 50: google.protobuf.Struct
 }
 var file_oncesig_v1_signer_proto_depIdxs = []int32{
 	1,  // 0: oncesig.v1.SignBatchRequest.requests:type_name -> oncesig.v1.SignRequest
 	5,  // 1: oncesig.v1.SignBatchResponse.results:type_name -> oncesig.v1.SignResult
 	0,  // 2: oncesig.v1.SignResult.refusal:type_name -> oncesig.v1.Refusal
-	11, // 3: oncesig.v1.HandOver.call:type_name -> oncesig.v1.Call
-	11, // 4: oncesig.v1.CallBatch.calls:type_name -> oncesig.v1.Call
-	12, // 5: oncesig.v1.CallBatch.taken:type_name -> oncesig.v1.Try
-	12, // 6: oncesig.v1.CallBatch.abandoned:type_name -> oncesig.v1.Try
-	13, // 7: oncesig.v1.CallBatch.hand_overs:type_name -> oncesig.v1.HandOver
-	0,  // 8: oncesig.v1.Answer.refusal:type_name -> oncesig.v1.Refusal
-	15, // 9: oncesig.v1.AnswerBatch.answers:type_name -> oncesig.v1.Answer
-	19, // 10: oncesig.v1.CreateKeysResponse.keys:type_name -> oncesig.v1.Key
-	29, // 11: oncesig.v1.CreateKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
-	19, // 12: oncesig.v1.ImportKeysResponse.keys:type_name -> oncesig.v1.Key
-	19, // 13: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
-	19, // 14: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
-	29, // 15: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
-	30, // 16: oncesig.v1.MaySignRequest.keys:type_name -> oncesig.v1.SigningKey
-	33, // 17: oncesig.v1.MaySignResponse.verdicts:type_name -> oncesig.v1.SigningVerdict
-	30, // 18: oncesig.v1.SigningVerdict.key:type_name -> oncesig.v1.SigningKey
-	0,  // 19: oncesig.v1.SigningVerdict.refusal:type_name -> oncesig.v1.Refusal
-	34, // 20: oncesig.v1.FreezeRequest.keys:type_name -> oncesig.v1.FreezeTarget
-	29, // 21: oncesig.v1.FreezeResponse.receipts:type_name -> oncesig.v1.Voucher
-	38, // 22: oncesig.v1.GetFreezesResponse.states:type_name -> oncesig.v1.FreezeState
-	29, // 23: oncesig.v1.GetFreezesResponse.vouchers:type_name -> oncesig.v1.Voucher
-	46, // 24: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
-	46, // 25: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
-	1,  // 26: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
-	3,  // 27: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
-	14, // 28: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
-	6,  // 29: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
-	8,  // 30: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
-	9,  // 31: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
-	17, // 32: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
-	20, // 33: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
-	22, // 34: oncesig.v1.Signer.ImportKeys:input_type -> oncesig.v1.ImportKeysRequest
-	24, // 35: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
-	26, // 36: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
-	27, // 37: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
-	31, // 38: oncesig.v1.Signer.MaySign:input_type -> oncesig.v1.MaySignRequest
-	35, // 39: oncesig.v1.Signer.Freeze:input_type -> oncesig.v1.FreezeRequest
-	35, // 40: oncesig.v1.Signer.Thaw:input_type -> oncesig.v1.FreezeRequest
-	35, // 41: oncesig.v1.Signer.GetFreezes:input_type -> oncesig.v1.FreezeRequest
-	39, // 42: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
-	40, // 43: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
-	42, // 44: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
-	44, // 45: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
-	2,  // 46: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
-	4,  // 47: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
-	16, // 48: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
-	7,  // 49: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
-	7,  // 50: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
-	10, // 51: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
-	18, // 52: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
-	21, // 53: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
-	23, // 54: oncesig.v1.Signer.ImportKeys:output_type -> oncesig.v1.ImportKeysResponse
-	25, // 55: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
-	19, // 56: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
-	28, // 57: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
-	32, // 58: oncesig.v1.Signer.MaySign:output_type -> oncesig.v1.MaySignResponse
-	36, // 59: oncesig.v1.Signer.Freeze:output_type -> oncesig.v1.FreezeResponse
-	36, // 60: oncesig.v1.Signer.Thaw:output_type -> oncesig.v1.FreezeResponse
-	37, // 61: oncesig.v1.Signer.GetFreezes:output_type -> oncesig.v1.GetFreezesResponse
-	47, // 62: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
-	41, // 63: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
-	43, // 64: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
-	45, // 65: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
-	46, // [46:66] is the sub-list for method output_type
-	26, // [26:46] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 3: oncesig.v1.ListJobsResponse.jobs:type_name -> oncesig.v1.ListedJob
+	14, // 4: oncesig.v1.HandOver.call:type_name -> oncesig.v1.Call
+	14, // 5: oncesig.v1.CallBatch.calls:type_name -> oncesig.v1.Call
+	15, // 6: oncesig.v1.CallBatch.taken:type_name -> oncesig.v1.Try
+	15, // 7: oncesig.v1.CallBatch.abandoned:type_name -> oncesig.v1.Try
+	16, // 8: oncesig.v1.CallBatch.hand_overs:type_name -> oncesig.v1.HandOver
+	0,  // 9: oncesig.v1.Answer.refusal:type_name -> oncesig.v1.Refusal
+	18, // 10: oncesig.v1.AnswerBatch.answers:type_name -> oncesig.v1.Answer
+	22, // 11: oncesig.v1.CreateKeysResponse.keys:type_name -> oncesig.v1.Key
+	32, // 12: oncesig.v1.CreateKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
+	22, // 13: oncesig.v1.ImportKeysResponse.keys:type_name -> oncesig.v1.Key
+	22, // 14: oncesig.v1.ListKeysResponse.keys:type_name -> oncesig.v1.Key
+	22, // 15: oncesig.v1.VouchKeysRequest.keys:type_name -> oncesig.v1.Key
+	32, // 16: oncesig.v1.VouchKeysResponse.vouchers:type_name -> oncesig.v1.Voucher
+	33, // 17: oncesig.v1.MaySignRequest.keys:type_name -> oncesig.v1.SigningKey
+	36, // 18: oncesig.v1.MaySignResponse.verdicts:type_name -> oncesig.v1.SigningVerdict
+	33, // 19: oncesig.v1.SigningVerdict.key:type_name -> oncesig.v1.SigningKey
+	0,  // 20: oncesig.v1.SigningVerdict.refusal:type_name -> oncesig.v1.Refusal
+	37, // 21: oncesig.v1.FreezeRequest.keys:type_name -> oncesig.v1.FreezeTarget
+	32, // 22: oncesig.v1.FreezeResponse.receipts:type_name -> oncesig.v1.Voucher
+	41, // 23: oncesig.v1.GetFreezesResponse.states:type_name -> oncesig.v1.FreezeState
+	32, // 24: oncesig.v1.GetFreezesResponse.vouchers:type_name -> oncesig.v1.Voucher
+	49, // 25: oncesig.v1.SignedState.acknowledgements:type_name -> oncesig.v1.PartyFile
+	49, // 26: oncesig.v1.SignedState.policies:type_name -> oncesig.v1.PartyFile
+	1,  // 27: oncesig.v1.Signer.Sign:input_type -> oncesig.v1.SignRequest
+	3,  // 28: oncesig.v1.Signer.SignBatch:input_type -> oncesig.v1.SignBatchRequest
+	17, // 29: oncesig.v1.Signer.SignStream:input_type -> oncesig.v1.CallBatch
+	6,  // 30: oncesig.v1.Signer.Lookup:input_type -> oncesig.v1.LookupRequest
+	8,  // 31: oncesig.v1.Signer.LookupMessage:input_type -> oncesig.v1.LookupMessageRequest
+	9,  // 32: oncesig.v1.Signer.Cancel:input_type -> oncesig.v1.CancelRequest
+	11, // 33: oncesig.v1.Signer.ListJobs:input_type -> oncesig.v1.ListJobsRequest
+	20, // 34: oncesig.v1.Signer.GetStamp:input_type -> oncesig.v1.GetStampRequest
+	23, // 35: oncesig.v1.Signer.CreateKeys:input_type -> oncesig.v1.CreateKeysRequest
+	25, // 36: oncesig.v1.Signer.ImportKeys:input_type -> oncesig.v1.ImportKeysRequest
+	27, // 37: oncesig.v1.Signer.ListKeys:input_type -> oncesig.v1.ListKeysRequest
+	29, // 38: oncesig.v1.Signer.GetKey:input_type -> oncesig.v1.GetKeyRequest
+	30, // 39: oncesig.v1.Signer.VouchKeys:input_type -> oncesig.v1.VouchKeysRequest
+	34, // 40: oncesig.v1.Signer.MaySign:input_type -> oncesig.v1.MaySignRequest
+	38, // 41: oncesig.v1.Signer.Freeze:input_type -> oncesig.v1.FreezeRequest
+	38, // 42: oncesig.v1.Signer.Thaw:input_type -> oncesig.v1.FreezeRequest
+	38, // 43: oncesig.v1.Signer.GetFreezes:input_type -> oncesig.v1.FreezeRequest
+	42, // 44: oncesig.v1.Signer.GetStatus:input_type -> oncesig.v1.GetStatusRequest
+	43, // 45: oncesig.v1.Signer.GetCoordinator:input_type -> oncesig.v1.GetCoordinatorRequest
+	45, // 46: oncesig.v1.Signer.GetManifest:input_type -> oncesig.v1.GetManifestRequest
+	47, // 47: oncesig.v1.Signer.GetSignedState:input_type -> oncesig.v1.GetSignedStateRequest
+	2,  // 48: oncesig.v1.Signer.Sign:output_type -> oncesig.v1.SignResponse
+	4,  // 49: oncesig.v1.Signer.SignBatch:output_type -> oncesig.v1.SignBatchResponse
+	19, // 50: oncesig.v1.Signer.SignStream:output_type -> oncesig.v1.AnswerBatch
+	7,  // 51: oncesig.v1.Signer.Lookup:output_type -> oncesig.v1.LookupResponse
+	7,  // 52: oncesig.v1.Signer.LookupMessage:output_type -> oncesig.v1.LookupResponse
+	10, // 53: oncesig.v1.Signer.Cancel:output_type -> oncesig.v1.CancelResponse
+	12, // 54: oncesig.v1.Signer.ListJobs:output_type -> oncesig.v1.ListJobsResponse
+	21, // 55: oncesig.v1.Signer.GetStamp:output_type -> oncesig.v1.GetStampResponse
+	24, // 56: oncesig.v1.Signer.CreateKeys:output_type -> oncesig.v1.CreateKeysResponse
+	26, // 57: oncesig.v1.Signer.ImportKeys:output_type -> oncesig.v1.ImportKeysResponse
+	28, // 58: oncesig.v1.Signer.ListKeys:output_type -> oncesig.v1.ListKeysResponse
+	22, // 59: oncesig.v1.Signer.GetKey:output_type -> oncesig.v1.Key
+	31, // 60: oncesig.v1.Signer.VouchKeys:output_type -> oncesig.v1.VouchKeysResponse
+	35, // 61: oncesig.v1.Signer.MaySign:output_type -> oncesig.v1.MaySignResponse
+	39, // 62: oncesig.v1.Signer.Freeze:output_type -> oncesig.v1.FreezeResponse
+	39, // 63: oncesig.v1.Signer.Thaw:output_type -> oncesig.v1.FreezeResponse
+	40, // 64: oncesig.v1.Signer.GetFreezes:output_type -> oncesig.v1.GetFreezesResponse
+	50, // 65: oncesig.v1.Signer.GetStatus:output_type -> google.protobuf.Struct
+	44, // 66: oncesig.v1.Signer.GetCoordinator:output_type -> oncesig.v1.Coordinator
+	46, // 67: oncesig.v1.Signer.GetManifest:output_type -> oncesig.v1.Manifest
+	48, // 68: oncesig.v1.Signer.GetSignedState:output_type -> oncesig.v1.SignedState
+	48, // [48:69] is the sub-list for method output_type
+	27, // [27:48] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_oncesig_v1_signer_proto_init() }
@@ -3997,23 +4322,25 @@ func file_oncesig_v1_signer_proto_init() {
 	file_oncesig_v1_signer_proto_msgTypes[9].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[10].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[11].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[19].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[20].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[24].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[25].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[26].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[13].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[14].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[22].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[23].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[27].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[28].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[29].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[30].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[34].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[35].OneofWrappers = []any{}
-	file_oncesig_v1_signer_proto_msgTypes[41].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[33].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[37].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[38].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_oncesig_v1_signer_proto_rawDesc), len(file_oncesig_v1_signer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	Signer_Lookup_FullMethodName         = "/oncesig.v1.Signer/Lookup"
 	Signer_LookupMessage_FullMethodName  = "/oncesig.v1.Signer/LookupMessage"
 	Signer_Cancel_FullMethodName         = "/oncesig.v1.Signer/Cancel"
+	Signer_ListJobs_FullMethodName       = "/oncesig.v1.Signer/ListJobs"
 	Signer_GetStamp_FullMethodName       = "/oncesig.v1.Signer/GetStamp"
 	Signer_CreateKeys_FullMethodName     = "/oncesig.v1.Signer/CreateKeys"
 	Signer_ImportKeys_FullMethodName     = "/oncesig.v1.Signer/ImportKeys"
@@ -67,6 +68,9 @@ type SignerClient interface {
 	// given one. Treat outcome_unknown as signed. It never signs, and is safe to
 	// repeat.
 	Cancel(ctx context.Context, in *CancelRequest, opts ...grpc.CallOption) (*CancelResponse, error)
+	// Returns a page of the jobs that have ended, oldest first. A listing has each
+	// that had ended when its first page was asked for. It never signs.
+	ListJobs(ctx context.Context, in *ListJobsRequest, opts ...grpc.CallOption) (*ListJobsResponse, error)
 	// Returns the stamp for new request IDs.
 	GetStamp(ctx context.Context, in *GetStampRequest, opts ...grpc.CallOption) (*GetStampResponse, error)
 	// Returns a key for each label, making those that do not exist yet. Making one
@@ -168,6 +172,16 @@ func (c *signerClient) Cancel(ctx context.Context, in *CancelRequest, opts ...gr
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CancelResponse)
 	err := c.cc.Invoke(ctx, Signer_Cancel_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *signerClient) ListJobs(ctx context.Context, in *ListJobsRequest, opts ...grpc.CallOption) (*ListJobsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListJobsResponse)
+	err := c.cc.Invoke(ctx, Signer_ListJobs_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -339,6 +353,9 @@ type SignerServer interface {
 	// given one. Treat outcome_unknown as signed. It never signs, and is safe to
 	// repeat.
 	Cancel(context.Context, *CancelRequest) (*CancelResponse, error)
+	// Returns a page of the jobs that have ended, oldest first. A listing has each
+	// that had ended when its first page was asked for. It never signs.
+	ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error)
 	// Returns the stamp for new request IDs.
 	GetStamp(context.Context, *GetStampRequest) (*GetStampResponse, error)
 	// Returns a key for each label, making those that do not exist yet. Making one
@@ -400,6 +417,9 @@ func (UnimplementedSignerServer) LookupMessage(context.Context, *LookupMessageRe
 }
 func (UnimplementedSignerServer) Cancel(context.Context, *CancelRequest) (*CancelResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Cancel not implemented")
+}
+func (UnimplementedSignerServer) ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListJobs not implemented")
 }
 func (UnimplementedSignerServer) GetStamp(context.Context, *GetStampRequest) (*GetStampResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStamp not implemented")
@@ -557,6 +577,24 @@ func _Signer_Cancel_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(SignerServer).Cancel(ctx, req.(*CancelRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Signer_ListJobs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListJobsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SignerServer).ListJobs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Signer_ListJobs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SignerServer).ListJobs(ctx, req.(*ListJobsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -839,6 +877,10 @@ var Signer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Cancel",
 			Handler:    _Signer_Cancel_Handler,
+		},
+		{
+			MethodName: "ListJobs",
+			Handler:    _Signer_ListJobs_Handler,
 		},
 		{
 			MethodName: "GetStamp",

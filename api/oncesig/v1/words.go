@@ -8,12 +8,13 @@ const (
 	FeatureApprovals = "approvals"
 )
 
-// The outcomes of Cancel.
+// The outcomes of Cancel, and of listed jobs.
 const (
 	OutcomeSigned      = "signed"
 	OutcomeNeverSigned = "never_signed"
 	OutcomeUnknown     = "outcome_unknown"
 	OutcomeWithdrawn   = "withdrawn" // of a job at a gateway
+	OutcomeDenied      = "denied"    // only in a listing, of a job that the client may not see
 )
 
 // OverRateLimit begins the message of a `retry` that a client's rate limit causes. gRPC has no other sign of that.

@@ -33,7 +33,7 @@ func TestEveryMethodIsAdmittedAndCharged(t *testing.T) {
 			"Cancel":     &pb.CancelRequest{RequestId: id, Key: key},
 			"CreateKeys": &pb.CreateKeysRequest{Labels: []string{"new"}}, "ImportKeys": &pb.ImportKeysRequest{Lot: codec.Append(nil, lot.LotFields)},
 			"ListKeys": &pb.ListKeysRequest{}, "GetKey": &pb.GetKeyRequest{Id: key}, "VouchKeys": &pb.VouchKeysRequest{Keys: []*pb.Key{{Id: key}}},
-			"Freeze": freezes, "Thaw": freezes, "GetFreezes": freezes, "MaySign": &pb.MaySignRequest{},
+			"Freeze": freezes, "Thaw": freezes, "GetFreezes": freezes, "MaySign": &pb.MaySignRequest{}, "ListJobs": &pb.ListJobsRequest{},
 		}
 		free := []string{"GetStamp", "GetStatus", "GetCoordinator", "GetManifest", "GetSignedState"}
 

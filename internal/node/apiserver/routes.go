@@ -32,6 +32,7 @@ func (s *Server) schemaRoutes() (routes []connections.Route) {
 		r.Path, field, r.Prefix = strings.Cut(strings.TrimSuffix(r.Path, "}"), "{")
 		name := "/" + pb.Signer_ServiceDesc.ServiceName + "/" + m.MethodName
 		r.Public, r.Serve = connections.Public(name), asJSON(s.api, s.unaryAt(name, m.Handler), r.Path, field)
+		r.Reads = connections.Reads(name)
 		r.Borrows = name == pb.Signer_Sign_FullMethodName
 		routes = append(routes, r)
 	}

@@ -86,6 +86,8 @@ type Tenant struct {
 	Namespace string `toml:"namespace,omitempty"`
 	// DefaultGroup is for the calls that name no group.
 	DefaultGroup string `toml:"default_group,omitempty"`
+	// ReadOnly lets them only look up and list.
+	ReadOnly bool `toml:"read_only,omitempty"`
 }
 
 var namespaceForm = regexp.MustCompile(`^[a-z0-9._-]{1,64}$`)
@@ -107,7 +109,7 @@ func (c *Coordinator) checkJobs() error {
 		errs = append(errs, errors.New("jobs.id is missing; `oncesig jobs init` prints it"))
 	}
 	if c.Client == "" && c.Tenant != (Tenant{}) {
-		errs = append(errs, errors.New("namespace and default_group go with client; each [[gateway]] has its own"))
+		errs = append(errs, errors.New("namespace, default_group and read_only go with client; each [[gateway]] has its own"))
 	}
 	for _, g := range c.AllGateways() {
 		if g.Client != "" {

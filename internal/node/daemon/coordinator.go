@@ -93,7 +93,7 @@ func RunCoordinator(ctx context.Context, cfg *config.Coordinator, path string) e
 	server.SetRevoked(gateways.holdClient())
 	unready := func() string { return cmp.Or(r.Unready(), gateways.unasked()) }
 	stopAdmin, err := admin[[]status.Coordinator]{
-		status: r.Local, unready: unready, metrics: metrics.Coordinator(r, api.Latency, api.Refused, server.Usage, anyRefused(watchers)),
+		status: r.Local, unready: unready, metrics: metrics.Coordinator(r, api.Latency, api.Refused, server, anyRefused(watchers)),
 		checks: gateways.checks(note, server, api.Jobs),
 	}.serve(&cfg.Node)
 	if err != nil {

@@ -46,6 +46,7 @@ type Store interface {
 	Show(ctx context.Context) error
 	Refresh(ctx context.Context) error
 	Swap(ctx context.Context, namespace string, writes []store.Write) ([]store.Row, error)
+	List(namespace string, span store.Span) (store.Page, error)
 	Space(namespace string) string
 	Failing() error
 }

@@ -77,6 +77,10 @@ func (w *world) Space(string) string { return "" }
 
 func (w *world) Failing() error { return nil }
 
+func (w *world) List(string, store.Span) (store.Page, error) {
+	return store.Page{}, errors.ErrUnsupported
+}
+
 func (w *world) Refresh(context.Context) error { return nil }
 
 func (w *world) Show(context.Context) (err error) {

@@ -7,6 +7,7 @@
 package metrics
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"strconv"
@@ -163,18 +164,25 @@ type Epochs interface {
 	Survivors() []status.Survivor
 }
 
+// API is where the metrics of its callers come from.
+type API interface {
+	Usage() map[ident.Client]service.Usage
+	JobsFailing(context.Context) string
+}
+
 // Coordinator serves a coordinator's metrics.
-func Coordinator(source Epochs, latency *Latency, unrouted *service.Tally, usage func() map[ident.Client]service.Usage, reloadFailed func() bool) http.Handler {
+func Coordinator(source Epochs, latency *Latency, unrouted *service.Tally, api API, reloadFailed func() bool) http.Handler {
 	return handler(reloadFailed, collector(func(out chan<- prometheus.Metric) {
 		all := scrape{out: out, prefix: "coordinator_"}
 		all.gauge("ready", "Whether a signature would succeed.", flag(source.Ready()))
 		all.gauge("old_parties", "Parties of a retired epoch that still answer.", float64(len(source.Survivors())))
+		all.gauge("jobs_failing", "Whether every job fails here, whatever the parties could sign.", flag(api.JobsFailing(context.Background()) != ""))
 		all.latency(latency)
 		refused := unrouted.Counts()
 		for _, code := range refusalCodes {
 			all.with("cell", "none").with("code", string(code)).counter("refused", "Refusals.", refused[code])
 		}
-		for client, used := range usage() {
+		for client, used := range api.Usage() {
 			s := scrape{out: out, prefix: "gateway_"}.with("client", client.String())
 			s.counter("requests", "Requests of a client that were taken up.", used.Requests)
 			s.counter("limited", "Requests that a client's rate limit refused.", used.Limited)

@@ -18,6 +18,9 @@ import (
 // Print writes a table of each cell's parties, and then its alarms.
 func Print(w io.Writer, c *status.Cluster) error {
 	var out strings.Builder
+	if c.JobsFailing != "" {
+		fmt.Fprintf(&out, "JOBS FAIL at this gateway: %s.\n\n", plain(c.JobsFailing))
+	}
 	printCells(&out, c)
 	for _, s := range c.Survivors {
 		fmt.Fprintf(&out, "ALARM old_party_answers: epoch %d is retired, but its party %d in cell %d still runs; end it and destroy its secret\n", s.Epoch, s.Party, s.Cell)
@@ -48,6 +51,8 @@ func printCells(out *strings.Builder, c *status.Cluster) {
 			verdict = "is removed, and only answers for old request IDs"
 		} else if !cell.Coordinator.Ready {
 			verdict = "CANNOT SIGN"
+		} else if c.JobsFailing != "" {
+			verdict = "is up"
 		}
 		fmt.Fprintf(out, "Cell %d %s: %d of %d parties ready (%d needed), %d lanes usable; coordinator version %s\n\n",
 			cell.Coordinator.Cell, verdict, len(readyParties(cell)), c.Parties, c.Threshold, cell.Coordinator.Lanes, plain(cell.Coordinator.Version))

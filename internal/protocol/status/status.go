@@ -169,6 +169,8 @@ type Cluster struct {
 	Parties   int        `json:"parties"`
 	Cells     []Cell     `json:"cells"`
 	Survivors []Survivor `json:"survivors,omitempty"`
+	// JobsFailing is why every job fails at the gateway that was asked, if that is so.
+	JobsFailing string `json:"jobs_failing,omitempty"`
 	// Others is the other epochs that are not retired, during a succession.
 	Others []*Cluster `json:"other_epochs,omitempty"`
 	// Unseen is the epochs that are not retired, and do not list the coordinator.

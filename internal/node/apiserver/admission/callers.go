@@ -38,6 +38,15 @@ type Bearer struct {
 type Tenant struct {
 	Namespace    string // of their jobs; empty if they have none
 	DefaultGroup string // for their calls that name none; empty for service.DefaultGroup
+	ReadOnly     bool   // they may only look up and list
+}
+
+// MayChange refuses a caller that may only read.
+func (t *Tenant) MayChange() *refusal.Refusal {
+	if t.ReadOnly {
+		return refusal.New(service.Denied, "this token may only read: it opens lookups, listings and status")
+	}
+	return nil
 }
 
 // Caller is who a call comes from: the bearer of a token, or the holder of a client key.

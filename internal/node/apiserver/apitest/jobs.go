@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"sync"
+	"time"
 
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/jobs/store"
@@ -14,6 +15,12 @@ type JobStore struct {
 	id   string
 	mu   sync.Mutex
 	rows map[[2]string]store.Row
+	ends []ending // in order
+}
+
+type ending struct {
+	namespace string
+	store.Position
 }
 
 // NewJobStore returns an empty store with an identity of its own.
@@ -39,6 +46,24 @@ func (s *JobStore) Show(context.Context) error { return nil }
 // Refresh implements jobs.Store.
 func (s *JobStore) Refresh(context.Context) error { return nil }
 
+// List implements jobs.Store.
+func (s *JobStore) List(namespace string, span store.Span) (page store.Page, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range s.ends {
+		row := s.rows[[2]string{e.namespace, e.Name}]
+		after := e.Ended > span.After.Ended || e.Ended == span.After.Ended && e.Name > span.After.Name
+		if e.namespace != namespace || !after || e.Ended >= span.Until || span.Key != nil && (row.Key != *span.Key || row.Path != span.Path) {
+			continue
+		}
+		if page.Jobs = append(page.Jobs, e.Position); len(page.Jobs) == span.Limit {
+			page.Next = &e.Position
+			break
+		}
+	}
+	return page, nil
+}
+
 // Swap implements jobs.Store.
 func (s *JobStore) Swap(_ context.Context, namespace string, writes []store.Write) (rows []store.Row, _ error) {
 	s.mu.Lock()
@@ -46,7 +71,9 @@ func (s *JobStore) Swap(_ context.Context, namespace string, writes []store.Writ
 	for _, w := range writes {
 		key := [2]string{namespace, w.Name}
 		if row := s.rows[key]; w.Next.ID != "" && (row.ID == "" || row.Yields(w.Was)) {
-			s.rows[key] = w.Next
+			if s.rows[key] = w.Next; len(w.Next.End) > 0 {
+				s.ends = append(s.ends, ending{namespace, store.Position{Ended: time.Now().UnixMicro() + int64(len(s.ends)), Name: w.Name}})
+			}
 		}
 		rows = append(rows, s.rows[key])
 	}

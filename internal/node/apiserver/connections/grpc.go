@@ -48,6 +48,17 @@ func Public(method string) bool {
 	return method == pb.Signer_GetCoordinator_FullMethodName || !strings.HasPrefix(method, "/"+pb.Signer_ServiceDesc.ServiceName+"/")
 }
 
+// reading is the unary methods that change nothing. A stream refuses each call that would.
+var reading = []string{
+	pb.Signer_Lookup_FullMethodName, pb.Signer_LookupMessage_FullMethodName, pb.Signer_ListJobs_FullMethodName,
+	pb.Signer_ListKeys_FullMethodName, pb.Signer_GetKey_FullMethodName, pb.Signer_VouchKeys_FullMethodName, pb.Signer_MaySign_FullMethodName,
+	pb.Signer_GetFreezes_FullMethodName, pb.Signer_GetStamp_FullMethodName, pb.Signer_GetStatus_FullMethodName,
+	pb.Signer_GetManifest_FullMethodName, pb.Signer_GetSignedState_FullMethodName,
+}
+
+// Reads reports whether a token that may only read opens a method.
+func Reads(method string) bool { return slices.Contains(reading, method) }
+
 // listing is the methods that put a caller's list of keys to every party.
 var listing = []string{
 	pb.Signer_VouchKeys_FullMethodName, pb.Signer_MaySign_FullMethodName,
@@ -64,9 +75,12 @@ func keysIn(request any) int {
 	return len(vouch.GetKeys()) + len(freeze.GetKeys()) + len(signers.GetKeys())
 }
 
-// Enter starts each call's clock, and has one with a list of keys wait for a turn. A long one waits before it is decoded.
+// Enter refuses a change to a caller that may only read. It starts each call's clock, and has one with a list of keys wait for a turn. A long one waits before it is decoded.
 func Enter(method string, handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(api any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		if no := admission.PassOf(ctx).MayChange(); no != nil && !Reads(method) {
+			return nil, no
+		}
 		ctx = service.Begin(ctx)
 		if !slices.Contains(listing, method) {
 			return handler(api, ctx, receive, nil)

@@ -21,6 +21,7 @@ type Route struct {
 	Path   string
 	Prefix bool // it takes every path that begins so
 	Public bool // it needs no caller
+	Reads  bool // it changes nothing, so a token that may only read opens it
 	Probe  bool // it needs no TLS either, and answers at once
 	// Borrows means that Serve has done with the body when it returns, so the memory can serve another call.
 	Borrows bool
@@ -43,6 +44,9 @@ func (s *Port) dispatch(x *Exchange) {
 	if no == nil {
 		x.dialect = &to.Dialect
 		x.Pass, no = s.admission.Admit(x.session.conn, to.Authorization(x), to.Public, admission.AtWork)
+	}
+	if no == nil && !to.Reads {
+		no = x.Pass.MayChange()
 	}
 	if no != nil {
 		x.Finish(no)

@@ -29,6 +29,8 @@ import (
 
 const noStampOpen = "no stamp is open, because too few parties are up; try again shortly"
 
+const unlisted = "the parties have accepted no client whose secret this gateway holds; give it a listed one, or see `oncesig doctor`"
+
 // What things cost of a caller's share, in bytes.
 const (
 	// itemCost is for one request of a batch, or one key of a reply.
@@ -148,7 +150,7 @@ func (a *API) Unready() string {
 	case a.signer.Outlook().Behind:
 		return "this coordinator is too slow, though its parties are not; use another"
 	case a.revoked.Load():
-		return "the parties have accepted no client whose secret this gateway holds; give it a listed one, or see `oncesig doctor`"
+		return unlisted
 	}
 	return ""
 }
@@ -185,6 +187,10 @@ func (a *API) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*structpb.
 	cluster, err := a.signer.Status(ctx)
 	if err != nil {
 		return nil, refusal.Of(err)
+	}
+	if why := a.JobsFailing(ctx); why != "" {
+		cluster = new(*cluster) // which is shared
+		cluster.JobsFailing = why
 	}
 	end, no := p.Turn(pb.Signer_GetStatus_FullMethodName)
 	if no != nil {

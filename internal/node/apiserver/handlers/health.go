@@ -23,8 +23,8 @@ func (a *API) Unhealthy(ready bool, query url.Values) string {
 	switch {
 	case jobs && a.jobStore == nil:
 		return "this gateway has no job store"
-	case jobs && a.jobStore.Failing() != nil: // whose cause is not for strangers
-		return "the job store is failing; see the gateway's log, or `oncesig doctor`"
+	case jobs && a.jobStore.Failing() != nil:
+		return storeFailing
 	case ready || query.Has("listed") && a.revoked.Load():
 		return a.Unready()
 	}

@@ -40,6 +40,19 @@ func noJobStore(p *admission.Pass) *refusal.Refusal {
 	return refusal.Invalid("job", "this gateway has no job store; run `oncesig jobs init`, and set [jobs] and namespace in its configuration")
 }
 
+// checkJobSpace refuses a caller that has no jobs here, or not those of the space that it gives.
+func checkJobSpace(p *admission.Pass, g *jobs.Gateway, space string) *refusal.Refusal {
+	switch {
+	case g == nil && space != "" && p.Tagger != nil: // another gateway may have it
+		return refusal.New(service.WrongJobSpace, noJobStore(p).Body.Message)
+	case g == nil:
+		return noJobStore(p)
+	case space != "" && space != g.Space():
+		return refusal.New(service.WrongJobSpace, "this gateway has another job store or namespace than job_space names")
+	}
+	return nil
+}
+
 // readJob returns the job's name even with a refusal, if that is well formed. g is nil if the caller has no jobs.
 func (a *API) readJob(p *admission.Pass, g *jobs.Gateway, labels *search, r *pb.SignRequest, header *string) (request jobs.Request, no *refusal.Refusal) {
 	request.Name, no = jobName(p, g, r, header)
@@ -67,14 +80,11 @@ func jobName(p *admission.Pass, g *jobs.Gateway, r *pb.SignRequest, header *stri
 	if err := ident.CheckNewName(name); err != nil {
 		return "", refusal.Invalid("job", "%v", err)
 	}
+	if no := checkJobSpace(p, g, r.JobSpace); no != nil {
+		return name, no
+	}
 	_, notID := ident.ParseRequestID(name)
 	switch {
-	case g == nil && r.JobSpace != "" && p.Tagger != nil: // another gateway may have it
-		return name, refusal.New(service.WrongJobSpace, noJobStore(p).Body.Message)
-	case g == nil:
-		return name, noJobStore(p)
-	case r.JobSpace != "" && r.JobSpace != g.Space():
-		return name, refusal.New(service.WrongJobSpace, "this gateway has another job store or namespace than job_space names")
 	case r.RequestId != nil:
 		return name, refusal.Invalid("job", "give this or request_id, not both")
 	case notID == nil:

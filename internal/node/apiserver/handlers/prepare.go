@@ -24,6 +24,9 @@ func opOf(in *pb.Call) service.Op {
 // prepare checks a request and fills in its call.
 func (a *API) prepare(call *service.Call, who *admission.Caller, op service.Op, in *pb.Call) *refusal.Refusal {
 	call.Client, call.Op, call.Ref = who.Client, op, in.Ref
+	if no := who.MayChange(); no != nil && op != service.Lookup && op != service.Match {
+		return no
+	}
 	if op != service.Lookup {
 		if no := a.setMessage(call, in); no != nil {
 			return no

@@ -27,7 +27,7 @@ import (
 //
 // It maps <namespace> 0 <name> to a record. Before those come the head, each writer's number, and two times.
 // Two tables list jobs, and the chain does not cover them. Ages has <namespace> 0 <when it was written> <name> for each,
-// and signers has <namespace> 0 <key> <when it was written> <name> for each that has ended.
+// and signers has <namespace> 0 <key> <length of path> <path> <when it was written> <name> for each that has ended.
 type file struct {
 	path, id string
 	locking  atomic.Bool // it is waiting for another process
@@ -130,7 +130,7 @@ func (t *chain) list(how listing, key []byte, r *record) error {
 	if err := t.run(how.ages, nil, age); err != nil || len(r.End) == 0 {
 		return err
 	}
-	return t.run(how.signers, nil, slices.Insert(age, bytes.IndexByte(key, 0)+1, r.Key[:]...))
+	return t.run(how.signers, nil, slices.Insert(age, bytes.IndexByte(key, 0)+1, signerOf(r.Key, r.Path)...))
 }
 
 // job returns what find does, and the job's record, which has no ID if there is none.

@@ -443,7 +443,7 @@ func TestEndedJobsAreListedByKeyUntilTheyArePruned(t *testing.T) {
 		listed := func() (count int) {
 			from := slices.Concat([]byte("n\x00"), []byte{2}, make([]byte, 31))
 			r.must(inChain(r.path, func(t *chain) error {
-				return t.run("SELECT key FROM signers WHERE key > ? AND key < ?", func(*sqlite3.Stmt) error { count++; return nil }, from, append(from, 1))
+				return t.run("SELECT key FROM signers WHERE key > ? AND key < ?", func(*sqlite3.Stmt) error { count++; return nil }, from, append(from, 0xff))
 			}))
 			return count
 		}

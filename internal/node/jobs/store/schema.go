@@ -79,7 +79,7 @@ BEGIN
 		UNION ALL SELECT unnest(` + parts + `), written, '!', name, '', '', '', '', NULL FROM moved WHERE namespace = '';
 		-- The conditions also keep the planner from seeking a name in these while the table is small.
 		CREATE INDEX ` + table + `_by_time ON ` + table + `_ended (namespace, written) WHERE request_id <> '';
-		CREATE INDEX ` + table + `_by_key ON ` + table + `_ended (namespace, key, written) WHERE outcome <> '';
+		CREATE INDEX ` + table + `_by_key ON ` + table + `_ended (namespace, key, path, written) WHERE outcome <> '';
 
 		FOREACH made IN ARRAY ARRAY['', '_open', '_twins', '_state'] LOOP
 			EXECUTE format('ALTER TABLE ` + table + `%s OWNER TO %s', made, old.owner);

@@ -33,6 +33,7 @@ import (
 	"keelway.example/oncesig/internal/caller/job"
 	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/trust/mark"
 )
 
 const (
@@ -119,6 +120,8 @@ type database interface {
 	// prune deletes some of the jobs that were last written over age ago. It
 	// goes on from a place that it has returned, and returns none once there is no such job.
 	prune(ctx context.Context, namespace, after string, age time.Duration) (last string, deleted int, _ error)
+	// list reads a page, unless the store lacks a required mark.
+	list(ctx context.Context, own *mark.Mark, required []mark.Mark, namespace string, span Span) (Page, error)
 	acceptLoss(ctx context.Context) error
 	close()
 }

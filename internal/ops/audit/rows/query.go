@@ -22,6 +22,7 @@ type Query struct {
 
 	Key          *ident.Key // a key with all its children, or one child
 	Path         string
+	Address      *Address // of the key that signed
 	Client       *ident.Client
 	MessageHash  *ident.Digest
 	RequestID    *ident.RequestID
@@ -64,15 +65,16 @@ func (q *Query) addresses(signers ...signer) []ident.Key {
 	return keys
 }
 
-// matching returns the positions of the signers that the query's key and path match.
+// matching returns the positions of the signers that the query's key, path and address match.
 func (q *Query) matching(signers []signer) (positions []int) {
 	var derived []ident.Key
-	if q.Key != nil && q.Path == "" {
+	if q.Key != nil && q.Path == "" || q.Address != nil {
 		derived = q.addresses(signers...)
 	}
 	for i, s := range signers {
 		named := !differs(q.Key, s.key) && (q.Path == "" || q.Path == s.path)
-		if named || derived != nil && derived[i] == *q.Key {
+		named = named || q.Key != nil && q.Path == "" && derived[i] == *q.Key
+		if named && (q.Address == nil || q.Address.isOf(derived[i])) {
 			positions = append(positions, i)
 		}
 	}

@@ -45,10 +45,22 @@ func AddURLFlags(cmd *cobra.Command) *ConnectFlags {
 	return c
 }
 
+// AddTokenFlags is for a command that calls only gateways.
+func AddTokenFlags(cmd *cobra.Command) *ConnectFlags {
+	c := AddURLFlags(cmd)
+	cmd.Flags().StringVar(&c.tokenFile, "token-file", "", "`FILE` with a gateway's token (or the token itself in $ONCESIG_TOKEN)")
+	return c
+}
+
+// OpenOn is [ConnectFlags.Open] for a command that has read the manifest itself.
+func (c *ConnectFlags) OpenOn(m *manifest.Manifest) (*client.Client, error) {
+	c.curve = m.Binding.Curve().String()
+	return c.Open()
+}
+
 // AddConnectFlags adds the flags that say where the cluster is, and who is asking.
 func AddConnectFlags(cmd *cobra.Command) *ConnectFlags {
-	c, flags := AddURLFlags(cmd), cmd.Flags()
-	flags.StringVar(&c.tokenFile, "token-file", "", "`FILE` with a gateway's token (or the token itself in $ONCESIG_TOKEN)")
+	c, flags := AddTokenFlags(cmd), cmd.Flags()
 	flags.StringVar(&c.secret, "client", "", "`FILE` with a client's secret, in place of a token ($ONCESIG_CLIENT)")
 	flags.StringVar(&c.manifest, "manifest", "", "the cluster's manifest `FILE`, if there is no token ($ONCESIG_MANIFEST)")
 	flags.StringVar(&c.curve, "curve", "", "secp256k1 if the cluster is for Bitcoin, where no manifest or --dev says so ($ONCESIG_CURVE)")

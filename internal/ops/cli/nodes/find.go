@@ -30,6 +30,9 @@ func newAuditFindCmd() *cobra.Command {
 		Short: "Print a row for each signature, or other event, that matches all the flags",
 		Long: `Print a row for each signature, or other event, that matches all the flags.
 
+--label and --job ask a gateway what they stand for, and say what it answered. A token
+that may only read will do. All else needs only the exports.
+
 In CSV, text that a spreadsheet would take for a formula gets a leading '.
 
 With --events there is a row for each key, and "parties" says who recorded it:
@@ -64,23 +67,20 @@ exits with 1 if that could be a signature:
 
 It also says up to what time each cell's exports go.`,
 		Example: `  oncesig audit find --manifest manifest.toml --in payment.bin exports
-  oncesig audit find --manifest manifest.toml --key $ADDRESS --since 24h --format csv exports
+  oncesig audit find --manifest manifest.toml --address $ADDRESS --since 24h --format csv exports
+  oncesig audit find --manifest manifest.toml --job payout-1042 exports
   oncesig audit find --manifest manifest.toml --key $KEY --events exports`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	manifestPath := cmd.Flags().String("manifest", "", "the cluster's manifest `file`")
-	format := cmd.Flags().String("format", "table", "table, json or csv")
 	without := cmd.Flags().UintSlice("without-cell", nil, "expect no further exports of the cells with these `NUMBERS`, such as an old epoch's")
 	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
-	filters := addQueryFlags(cmd)
+	filters, span, names := addQueryFlags(cmd), addSpanFlags(cmd), addNameFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		write := rows.Formats[strings.ToLower(*format)]
-		if write == nil {
-			return errors.New("--format is table, json or csv")
-		}
-		query, err := filters.read(cmd)
-		if err != nil {
-			return err
+		query, filtersErr := filters.read(cmd)
+		write, err := span.read(&query.Since, &query.Until)
+		if query.Limit = span.limit; filtersErr != nil || err != nil {
+			return errors.Join(filtersErr, err)
 		}
 		for _, cell := range *without {
 			query.Ended = append(query.Ended, ident.Cell(min(cell, math.MaxUint16)))
@@ -89,9 +89,12 @@ It also says up to what time each cell's exports go.`,
 		if err != nil {
 			return err
 		}
+		if err := names.resolve(cmd, m, &query); err != nil {
+			return err
+		}
 		found, missing, err := audit.Find(cmd.Context(), m, paths, query)
 		if errors.Is(err, rows.ErrTooMany) {
-			return fmt.Errorf("more than %d rows match; narrow the search, or raise --limit", query.Limit)
+			return span.tooMany()
 		}
 		if err != nil {
 			return err
@@ -111,9 +114,7 @@ It also says up to what time each cell's exports go.`,
 // queryFlags are a search as it was typed.
 type queryFlags struct {
 	events                       bool
-	limit                        int
 	key, client, hash, requestID string
-	since, until                 string
 	path                         *command.PathFlag
 	message                      *command.MessageFlags
 }
@@ -122,13 +123,10 @@ func addQueryFlags(cmd *cobra.Command) *queryFlags {
 	f := &queryFlags{path: command.AddPathFlag(cmd), message: command.AddMessageFlags(cmd)}
 	flags := cmd.Flags()
 	flags.BoolVar(&f.events, "events", false, "list what happened to keys and policies, in place of signatures")
-	flags.IntVar(&f.limit, "limit", 1_000_000, "fail if more `ROWS` match, since each takes memory; 0 for no limit")
-	flags.StringVar(&f.key, "key", "", "a key's `ID`, which takes in its children, or a derived key's address")
+	flags.StringVar(&f.key, "key", "", "a key's `ID`, which takes in its children, or a derived key's")
 	flags.StringVar(&f.client, "client", "", "the client's `ID`, as 'oncesig policy show' prints it")
 	flags.StringVar(&f.hash, "message-hash", "", "the message's SHA-256, in `HEX`")
 	flags.StringVar(&f.requestID, "request-id", "", "a request `ID`")
-	flags.StringVar(&f.since, "since", "", "from this `TIME` on: 2027-01-31, 2027-01-31T14:05:00Z, or 90m for so long ago; UTC unless it has a zone")
-	flags.StringVar(&f.until, "until", "", "before this `TIME`")
 	cmd.Flag("path").Usage = "only the child at `PATH`"
 	cmd.MarkFlagsMutuallyExclusive("message", "in", "message-hash", "events")
 	cmd.MarkFlagsMutuallyExclusive("request-id", "events")
@@ -136,11 +134,8 @@ func addQueryFlags(cmd *cobra.Command) *queryFlags {
 }
 
 func (f *queryFlags) read(cmd *cobra.Command) (rows.Query, error) {
-	q := rows.Query{Events: f.events, Limit: f.limit, Path: pb.Label(f.path.String())}
-	errs := []error{parseTime(&q.Since, "since", f.since), parseTime(&q.Until, "until", f.until)}
-	if !q.Until.IsZero() && !q.Since.Before(q.Until) {
-		errs = append(errs, errors.New("--until must be later than --since; a date stands for the start of that day"))
-	}
+	q := rows.Query{Events: f.events, Path: pb.Label(f.path.String())}
+	var errs []error
 	if f.key != "" {
 		q.Key = new(ident.Key)
 		errs = append(errs, parseHex(q.Key[:], "key", f.key, "oncesig keys show LABEL"))
@@ -173,22 +168,4 @@ func parseHex(into []byte, flag, text, source string) error {
 	}
 	copy(into, decoded)
 	return nil
-}
-
-func parseTime(into *time.Time, flag, text string) error {
-	text = strings.TrimSpace(text)
-	if text == "" {
-		return nil
-	}
-	if ago, err := time.ParseDuration(text); err == nil {
-		*into = time.Now().Add(-ago.Abs())
-		return nil
-	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
-		if at, err := time.Parse(layout, strings.Replace(text, " ", "T", 1)); err == nil {
-			*into = at
-			return nil
-		}
-	}
-	return fmt.Errorf("give --%s as 2027-01-31 or 2027-01-31T14:05:00Z, or say how long ago, as 90m or 48h", flag)
 }

@@ -14,7 +14,7 @@ import (
 
 func init() {
 	command.Register("", func() *cobra.Command {
-		return command.Group("jobs", "Make, migrate, prune and recover the store in which gateways keep jobs")
+		return command.Group("jobs", "List jobs, and make, migrate, prune and recover the store in which gateways keep them")
 	})
 	command.Register("jobs", newJobsInitCmd)
 	command.Register("jobs", newJobsMigrateCmd)

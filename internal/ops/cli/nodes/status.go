@@ -49,7 +49,8 @@ other. The main columns are:
   - STATE: ready, or why it is not. It also says whose signatures the party has yet to
     copy.
 
-It exits with 1, after its report, if a cell that should take new request IDs cannot sign.`,
+It exits with 1, after its report, if a cell that should take new request IDs cannot sign,
+or if every job fails at the gateway that it asked.`,
 		Example: `  oncesig status
   oncesig status --safe-to-restart --party 3 --wait 5m &&
     sudo -u oncesig oncesig party drain --config /etc/oncesig/party.toml &&
@@ -97,12 +98,15 @@ It exits with 1, after its report, if a cell that should take new request IDs ca
 	return cmd
 }
 
-// checkSigning is an error if a cell that should take new request IDs cannot.
+// checkSigning is an error if a cell that should take new request IDs cannot, or no job can be signed.
 func checkSigning(cluster *status.Cluster) error {
 	for _, cell := range cluster.Cells {
 		if !cell.Removed && !cell.Coordinator.Ready {
 			return fmt.Errorf("cell %d cannot sign; the report says why", cell.Coordinator.Cell)
 		}
+	}
+	if cluster.JobsFailing != "" {
+		return errors.New("every job fails at this gateway; the report says why")
 	}
 	return nil
 }
