@@ -144,6 +144,14 @@ groups:
           summary: "Coordinator {{ $labels.instance }} cannot sign in any cell"
           runbook: docs/runbook.md#cannot-sign
 
+      - alert: OncesigJobsFail
+        expr: oncesig_coordinator_jobs_failing == 1
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "Every job fails at gateway {{ $labels.instance }}"
+          runbook: docs/runbook.md#jobs-fail
+
       - alert: OncesigCellDown
         expr: oncesig_coordinator_cell_ready == 0 and on (instance) oncesig_coordinator_ready == 1
         for: 1m

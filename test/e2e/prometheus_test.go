@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -9,12 +10,18 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
 const deploy = "../../deploy/"
+
+const traceparent = "00-0123456789abcdef0123456789abcdef-0123456789abcdef-01"
 
 func tool(t *testing.T, name string) string {
 	path, err := exec.LookPath(name)
@@ -110,6 +117,36 @@ func TestPrometheusScrapesAndAlerts(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The lock stands in for a slow database. It is held for a set time, but the test needs only some job to be late and signed.
+func TestASlowOrLostJobStoreRaisesAnAlert(t *testing.T) {
+	binary := tool(t, "prometheus")
+	c := start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}})
+	holds, gateway, sent := c.startPrometheus(binary), c.Client(c.Coordinators[0]).GatewayJobs(""), 0
+	logged := regexp.MustCompile(`slow call.*late-\d.*bind;dur=\d{3}.*` + traceparent)
+	c.Await(func() error {
+		file, err := os.Open(c.Jobs.File)
+		c.Must(err)
+		c.Must(syscall.Flock(int(file.Fd()), syscall.LOCK_EX))
+		time.AfterFunc(350*time.Millisecond, func() { _ = file.Close() })
+		sent++
+		_, err = gateway.Sign(client.WithTraceparent(t.Context(), traceparent), client.Job{ID: fmt.Sprint("late-", sent), Key: c.Keys[0].ID})
+		c.Must(err)
+		if log := testcluster.LogWithoutHoldUps(c.Coordinators[0]); !logged.MatchString(log) {
+			return fmt.Errorf("the log has no slow call:\n%s", log)
+		}
+		return errors.Join(holds(`ALERTS{alertname="OncesigSlowSigning"}`)(), holds(`oncesig_coordinator_stage_seconds_sum{stage="bind"} > 0.25`)())
+	})
+
+	c.Must(os.Rename(c.Jobs.File, c.Jobs.File+".away"))
+	c.Await(holds(`ALERTS{alertname="OncesigJobsFail"}`))
+	c.awaitOutput(false, "JOBS FAIL at this gateway: the job store is failing", 1, "status")
+	if out, _ := c.Run("status"); strings.Contains(out, "can sign") {
+		t.Errorf("status says %s", out)
+	}
+	c.Must(os.Rename(c.Jobs.File+".away", c.Jobs.File))
+	c.awaitOutput(true, "Cell 0 can sign", 1, "status")
 }
 
 func TestAlertRules(t *testing.T) {

@@ -20,7 +20,7 @@ func TestEachGatewayHasItsOwnNamespace(t *testing.T) {
 		t.Fatal(err)
 	}
 	all := c.AllGateways()
-	if all[0].Tenant != (Tenant{"ours", ""}) || all[1].Tenant != (Tenant{"theirs", "retail"}) || c.Jobs.File != "/node/jobs.db" {
+	if all[0].Tenant != (Tenant{Namespace: "ours", DefaultGroup: ""}) || all[1].Tenant != (Tenant{Namespace: "theirs", DefaultGroup: "retail"}) || c.Jobs.File != "/node/jobs.db" {
 		t.Errorf("got %+v and %+v", all, c.Jobs)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/host/console"
 	_ "keelway.example/oncesig/internal/ops/cli/admin"   // what operators sign
 	_ "keelway.example/oncesig/internal/ops/cli/callers" // signing and keys
@@ -28,7 +29,7 @@ func Main() int {
 	root := command.Root()
 	ctx, end := catchSignals(runsNodes(root, os.Args[1:]))
 	defer end()
-	if err := root.ExecuteContext(ctx); err != nil {
+	if err := root.ExecuteContext(client.WithTraceparent(ctx, os.Getenv("TRACEPARENT"))); err != nil {
 		return fail(err)
 	}
 	return 0

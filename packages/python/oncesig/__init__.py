@@ -15,6 +15,7 @@ from ._errors import (
     WrongJobSpace,
 )
 from ._keys import verify
+from ._listing import ListedJob
 
 __all__ = [
     "AsyncClient",
@@ -27,6 +28,7 @@ __all__ = [
     "Invalid",
     "Job",
     "Key",
+    "ListedJob",
     "NotFound",
     "OncesigError",
     "Retry",

@@ -1,12 +1,13 @@
 import asyncio
 import functools
 from collections.abc import AsyncIterator, Callable, Sequence
-from typing import Self, TypeVar
+from typing import Self, TypeVar, Unpack
 
 from ._client import Cancellation, Client, Job, Key, _gathered, _take, _take_each
 from ._errors import OncesigError
 from ._gateways import start
 from ._keys import Curve
+from ._listing import JobFilter, ListedJob
 
 T = TypeVar("T")
 
@@ -52,6 +53,12 @@ class AsyncClient:
 
     async def cancel(self, job: Job) -> Cancellation:
         return await self._run(functools.partial(self._client.cancel, _take(job, self._curve)))
+
+    async def list_jobs(self, **wanted: Unpack[JobFilter]) -> AsyncIterator[ListedJob]:
+        pages = self._client._job_pages(wanted)
+        while (page := await self._run(lambda: next(pages, None))) is not None:
+            for job in page:
+                yield job
 
     async def sign_batch(self, jobs: Sequence[Job]) -> list[bytes | OncesigError]:
         return await self._run(functools.partial(self._client._sign_taken, _take_each(jobs, self._curve)))

@@ -10,13 +10,14 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import wait
 from dataclasses import dataclass
-from typing import Literal, Self, TypeVar
+from typing import Literal, Self, TypeVar, Unpack
 from urllib.parse import urlencode
 
 from ._errors import BadReply, Invalid, OncesigError, Retry, WrongJobSpace, failure
 from ._gateways import Gateways, Try, start
 from ._gather import Company, Gatherer
 from ._keys import Curve, derive, key_bytes, normalize, verify
+from ._listing import JobFilter, ListedJob, jobs_in, listing_query
 from ._reply import Reply
 
 T = TypeVar("T")
@@ -123,6 +124,11 @@ class Client:
         """Closes the job to new signatures, and says how it ended."""
         return self._ask("/v1/cancel", job, _cancellation_in)
 
+    def list_jobs(self, **wanted: Unpack[JobFilter]) -> Iterator[ListedJob]:
+        """Yields the jobs that have ended, oldest first. It has each that had ended when it began."""
+        for page in self._job_pages(wanted):
+            yield from page
+
     def sign_batch(self, jobs: Sequence[Job]) -> list[bytes | OncesigError]:
         """Signs any number of jobs. It returns each one's signature or error, in order."""
         return self._sign_taken(_take_each(jobs, self._curve))
@@ -214,6 +220,17 @@ class Client:
         others = [start(send, batch) for batch in rest]
         send(first)
         wait(others)
+
+    def _job_pages(self, wanted: JobFilter) -> Iterator[list[ListedJob]]:
+        query, space, cursor = listing_query(wanted), self._job_space(), None
+
+        def prepare() -> Try[tuple[list[ListedJob], str]]:
+            asked = _query(**query, cursor=cursor, job_space=space)
+            return Try(None, lambda page: (jobs_in(page, query), page.text("next")), query=asked)
+
+        while cursor != "":
+            jobs, cursor = self._gateways.call("/v1/jobs", prepare, page=True)
+            yield jobs
 
     def _pages(self, group: str | None) -> Iterator[list[Key]]:
         cursor: str | None = None

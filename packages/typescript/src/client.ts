@@ -3,6 +3,7 @@ import { BadReply, failure, Invalid, OncesigError, Retry, WrongJobSpace } from "
 import { type Company, Gatherer } from "./gather.js";
 import { Gateways, until } from "./gateways.js";
 import { type Curve, derive, keyBytes, normalize, verify, verifyAside } from "./keys.js";
+import { type JobFilter, jobsIn, type ListedJob, listingQuery } from "./listing.js";
 import type { Reply } from "./reply.js";
 
 export interface Settings {
@@ -98,6 +99,19 @@ export class Client {
   /** Closes the job to new signatures, and says how it ended. */
   cancel(job: Job, options: Options = {}): Promise<Cancellation> {
     return this.#ask("/v1/cancel", job, cancellationIn, options);
+  }
+
+  /** Yields the jobs that have ended, oldest first. It has each that had ended when it began. */
+  async *listJobs(filter: JobFilter = {}, { signal }: Options = {}): AsyncGenerator<ListedJob> {
+    const query = listingQuery(filter);
+    const space = await this.#jobSpace({ signal });
+    let cursor = "";
+    do {
+      const prepare = () => ({ query: queryOf({ ...query, cursor, job_space: space }), read: (page: Reply) => [jobsIn(page, query), page.text("next")] as const });
+      const [jobs, next] = await this.#gateways.call({ path: "/v1/jobs", prepare, page: true, signal });
+      yield* jobs;
+      cursor = next;
+    } while (cursor);
   }
 
   /** Signs any number of jobs. It returns each one's signature or error, in order. */

@@ -1,3 +1,4 @@
 export { type Cancellation, Client, type Job, type Key, type KeyOptions, type Options, type Settings } from "./client.js";
 export { BadReply, Cancelled, Denied, IdConflict, Invalid, NotFound, OncesigError, Retry, UnknownKey, WrongJobSpace } from "./errors.js";
 export { type Curve, verify } from "./keys.js";
+export type { JobFilter, ListedJob } from "./listing.js";

@@ -34,4 +34,15 @@ assert.deepEqual([conflict, ...rest].map((result) => result.code), ["id_conflict
 const crowd = [...Array(6).fill(job), child, { ...job, key: other.id }, unsent, { ...job, job: "\ud83d" }, large[5], job];
 const results = await Promise.all(crowd.map((one) => client.sign(one).catch((error) => error.code)));
 assert.deepEqual(results, [...Array(6).fill(signature), ofChild, "id_conflict", "cancelled", "invalid", "invalid", signature]);
+const jobsOf = async (filter) => {
+  const jobs = [];
+  for await (const one of client.listJobs(filter)) jobs.push(one);
+  return jobs;
+};
+const [listedChild, ...more] = await jobsOf({ key: key.id, path: child.path, since: new Date(0) });
+assert.deepEqual([listedChild.job, listedChild.outcome, listedChild.signature, more], ["child", "signed", ofChild, []]);
+await client.signBatch(Array.from({ length: 501 }, (_, i) => ({ job: `paged ${i}`, key: other.id, message: job.message })));
+assert.equal(new Set((await jobsOf({ key: other.id })).map((one) => one.job)).size, 501);
+assert.deepEqual(await jobsOf({ until: "2020-01-31" }), []);
+for (const filter of [{ key: undefined }, { key: key.id, path: null }, { since: new Date(NaN) }, { kye: key.id }]) await assert.rejects(jobsOf(filter), oncesig.Invalid);
 console.log(key.id, Buffer.from(signature).toString("base64"), Buffer.from(ofChild).toString("base64"));

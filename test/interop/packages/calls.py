@@ -4,6 +4,7 @@ import asyncio
 import base64
 import os
 from dataclasses import replace
+from datetime import UTC, datetime
 
 from pytest import raises
 
@@ -36,11 +37,20 @@ of_child, *rest = client.sign_batch([child, replace(job, key=other.id), *large])
 assert oncesig.verify(client.derived_key(key.id, child.path), b"", of_child)
 assert [type(result) for result in rest] == [oncesig.IdConflict, *[bytes] * 5, oncesig.Invalid]
 
+(listed,) = client.list_jobs(key=key.id, path=child.path, since=datetime.fromtimestamp(0, UTC))
+assert (listed.job, listed.outcome, listed.signature) == ("child", "signed", of_child)
+client.sign_batch([oncesig.Job(f"paged {i}", other.id, job.message) for i in range(501)])
+assert len({one.job for one in client.list_jobs(key=other.id)}) == 501
+assert not list(client.list_jobs(until="2020-01-31"))
+for wanted in [{"key": None}, {"key": key.id, "path": None}, {"since": "today"}, {"kye": key.id}]:
+    raises(oncesig.Invalid, list, client.list_jobs(**wanted))
+
 
 async def with_asyncio():
     async with oncesig.AsyncClient(urls, token) as signer:
         assert await signer.create_keys(["other"]) == [await signer.find_key("other")] == [other]
         assert [found async for found in signer.list_keys()] == list(client.list_keys())
+        assert [found async for found in signer.list_jobs(key=key.id, path=child.path)] == [listed]
         assert await signer.derived_key(key.id, "a") == client.derived_key(key.id, "a")
         assert await signer.sign_batch([job]) == [await signer.lookup(job)] == [(await signer.cancel(job)).signature]
         crowd = [job] * 6 + [child, replace(job, key=other.id), unsent, replace(job, job="\ud83d"), large[5], job]

@@ -48,8 +48,8 @@ func Public(method string) bool {
 	return method == pb.Signer_GetCoordinator_FullMethodName || !strings.HasPrefix(method, "/"+pb.Signer_ServiceDesc.ServiceName+"/")
 }
 
-// reading is the unary methods that change nothing. A stream refuses each call that would.
-var reading = []string{
+// readMethods is the unary methods that change nothing. A stream refuses each call that would.
+var readMethods = []string{
 	pb.Signer_Lookup_FullMethodName, pb.Signer_LookupMessage_FullMethodName, pb.Signer_ListJobs_FullMethodName,
 	pb.Signer_ListKeys_FullMethodName, pb.Signer_GetKey_FullMethodName, pb.Signer_VouchKeys_FullMethodName, pb.Signer_MaySign_FullMethodName,
 	pb.Signer_GetFreezes_FullMethodName, pb.Signer_GetStamp_FullMethodName, pb.Signer_GetStatus_FullMethodName,
@@ -57,7 +57,7 @@ var reading = []string{
 }
 
 // Reads reports whether a token that may only read opens a method.
-func Reads(method string) bool { return slices.Contains(reading, method) }
+func Reads(method string) bool { return slices.Contains(readMethods, method) }
 
 // listing is the methods that put a caller's list of keys to every party.
 var listing = []string{

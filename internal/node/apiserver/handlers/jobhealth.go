@@ -2,18 +2,19 @@ package handlers
 
 import (
 	"context"
-	"time"
+
+	"keelway.example/oncesig/internal/coordinator/timing"
 )
 
 // storeFailing leaves the cause to the log, since that is not for strangers.
 const storeFailing = "the job store is failing; see the gateway's log, or `oncesig doctor`"
 
-// JobsFailing says why every job would fail here though the parties can sign, or nothing. It waits a second at most.
+// JobsFailing says why every job would fail here though the parties can sign, or nothing. It waits for the parties only if they have been silent for seconds.
 func (a *API) JobsFailing(ctx context.Context) string {
 	if a.jobStore == nil {
 		return ""
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	ctx, cancel := context.WithTimeout(ctx, timing.Deadline)
 	defer cancel()
 	switch {
 	case a.jobStore.Failing() != nil:
