@@ -54,7 +54,7 @@ go-frost takes 40 V for a 4-of-7 signature in RFC 9591's secp256k1 suite, with n
 
 ## Where we depart from the BIP
 
-The manual lists the four differences. The tweak is inside each share because takeovers add shares up without knowing the key; with that part taken out, the BIP's shares match. Of its vectors, 47 shares and 23 signatures match, and 32 bad inputs are refused. Those that sum to infinity are refused by design. The rest test key material and secret nonces that a caller hands in, and nobody can hand those to a party.
+The manual lists the differences, and [a second reader](runs/taproot-review.md) checked them. The tweak is inside each share because takeovers, which votes have since replaced, added shares up without knowing the key; with that part taken out, the BIP's shares match. Of its vectors, 47 shares and 23 signatures match, and 32 bad inputs are refused. Those that sum to infinity are refused by design. The rest test key material and secret nonces that a caller hands in, and nobody can hand those to a party.
 
 Each sign is in the fingerprint of rule 8. Two clones whose shares differed in one sign would give away twice the key share's term, or twice the nonce's.
 
