@@ -120,17 +120,6 @@ func (b Ballot) Compare(o Ballot) int {
 	return cmp.Or(cmp.Compare(b.Round, o.Round), bytes.Compare(b.Owner[:], o.Owner[:]), cmp.Compare(b.Serial, o.Serial))
 }
 
-// Try is one sending of a call (rule 11). The caller draws Call at random, keeps it
-// in memory only, and numbers its tries from 1. The zero value is no try.
-type Try struct {
-	Call   uint64
-	Number uint32
-}
-
-// Follows reports whether t is a later try of the same call as o. Its caller then
-// vouches that it took no signature from o.
-func (t Try) Follows(o Try) bool { return o.Number != 0 && t.Call == o.Call && t.Number > o.Number }
-
 // LastRound is the round whose ballots take a name over from any holder, so that none is the highest
 // (rule 13). Only a dishonest coordinator or a broken party can bring a name so far.
 const LastRound = 1<<32 - 1

@@ -21,15 +21,6 @@ type Subject struct {
 	Path   string // of Key's child, if that is to sign (rule 25)
 }
 
-// SubjectFields codes a subject.
-func SubjectFields(s *Subject, c *codec.Codec) {
-	c.Fixed(s.Client[:])
-	c.Fixed(s.Stamp[:])
-	c.String(&s.Name, ident.MaxName)
-	c.Fixed(s.Key[:])
-	c.String(&s.Path, frost.MaxPath)
-}
-
 // Item is one request of a spend.
 type Item struct {
 	Subject
