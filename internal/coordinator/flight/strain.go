@@ -1,43 +1,49 @@
 package flight
 
 import (
-	"slices"
 	"time"
 
 	"keelway.example/oncesig/internal/coordinator/admit"
+	"keelway.example/oncesig/internal/coordinator/timing"
 )
 
 // Strain is how hard the cell's parties are working, as far as a coordinator can tell.
 type Strain uint32
 
-// The strains.
+// The strains, least first.
 const (
-	Easy    Strain = iota // they have room for more
-	Busy                  // neither of the others
-	Swamped               // requests are being shed, and the parties' queues are why
+	Easy    Strain = iota // they hardly have a queue
+	Roomy                 // they have room for more
+	Busy                  // none of the others
+	Crowded               // calls wait for room here
+	Swamped               // they have a long queue, or have just lost parties under a heavy load, or calls are being shed
 )
 
 // The delays at the parties, for disk and cores, that divide the strains.
-const easyDelay, swampedDelay = 8 * time.Millisecond, 20 * time.Millisecond
+const easyDelay, roomyDelay, swampedDelay = 8 * time.Millisecond, timing.WideSpacing, timing.QueueTarget / 2
+
+// heavyRate is a cell's requests a second from which those may be why it is slow.
+const heavyRate = 1000
 
 // Strain may be called from any goroutine.
 func (d *Dispatcher) Strain() Strain { return Strain(d.strain.Load()) }
 
 func (d *Dispatcher) gauge() Strain {
-	var delays []time.Duration
-	for peer := range d.Links.Live(d.Cluster.Everyone()) {
-		delays = append(delays, d.Links.Find(peer).Beat.Delay)
-	}
-	if len(delays) < d.Cluster.Threshold {
+	switch delay, level := d.flights.queue, d.Calls.Level(); {
+	case !d.Ready():
 		return Busy
-	}
-	// The slowest may just have a bad disk, and lanes avoid it.
-	slices.Sort(delays)
-	switch delay, level := delays[len(delays)-2], d.Calls.Level(); {
-	case delay > swampedDelay && level == admit.Shedding:
+	case (delay > swampedDelay || d.Judge.Outage()) && (level != admit.Calm || d.cellRate() >= heavyRate):
 		return Swamped
-	case delay < easyDelay && level == admit.Calm && d.Ready():
+	case level != admit.Calm && (d.Host.Wait() > timing.Slack || d.Judge.Stalled()): // no other cell would mend that
+		return Busy
+	case level == admit.Shedding:
+		return Swamped
+	case level == admit.Crowded:
+		return Crowded
+	case delay < easyDelay:
 		return Easy
+	case delay < roomyDelay:
+		return Roomy
 	}
 	return Busy
 }

@@ -66,7 +66,8 @@ type view struct {
 	cluster  ident.Cluster
 	all      []*cell // by number
 	stamps   []*cell // those that may give stamps, best first
-	usual    []*cell // those that are settled, as they rank without a detour
+	usual    []*cell // those of them that are settled
+	helpers  []helper
 	maker    *cell   // of keys
 	second   *cell   // that would take over from it, or nil
 }
@@ -181,10 +182,7 @@ func (r *Router) publish(all []*cell, now time.Time) {
 		}
 		return true
 	})
-	v.usual = slices.Clone(v.stamps)
-	if i := slices.Index(v.stamps, v.find(r.detour.to)); r.detour.on && i > 0 {
-		v.stamps = slices.Concat(v.usual[i:i+1], v.usual[:i], v.usual[i+1:])
-	}
+	v.usual, v.helpers = v.stamps, slices.Clone(r.spill.helpers)
 	v.stamps = slices.Concat(v.stamps, unsettled, behind)
 	r.view.Store(v)
 }
@@ -193,10 +191,8 @@ func (r *Router) tendOnce(now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var kept, gone []*cell
-	var total int64
 	for _, c := range r.view.Load().all {
-		calls := c.calls.Swap(0)
-		if total += calls; calls >= busyCalls {
+		if c.calls.Swap(0) >= busyCalls {
 			c.busy = now
 		}
 		if c.able() {
@@ -211,7 +207,7 @@ func (r *Router) tendOnce(now time.Time) {
 		}
 	}
 	r.compareKeys(kept, now)
-	r.steer(total)
+	r.steer()
 	r.publish(kept, now)
 	for _, c := range gone {
 		// With its links closed, the machine refuses what it still holds within a second.
@@ -221,7 +217,7 @@ func (r *Router) tendOnce(now time.Time) {
 	}
 	serving, home := r.view.Load().serving(), r.manifest.Cells[r.home()].Number
 	for _, c := range kept {
-		standby := c != serving && (c.number != home || r.detour.on) && now.Sub(c.busy) > busySpell
+		standby := c != serving && c.number != home && now.Sub(c.busy) > busySpell
 		if standby != c.standby {
 			c.standby = standby
 			c.Step(func() { c.machine.SetStandby(standby) })

@@ -206,8 +206,8 @@ func (c *chain) isForeign(cell ident.Cell, x *epoch) bool {
 // Pace implements service.Signer.
 func (e *Epochs) Pace() (next, period time.Duration) { return e.chain.Load().stamping.Pace() }
 
-// Stamp implements service.Signer.
-func (e *Epochs) Stamp() (ident.Stamp, bool) { return e.chain.Load().stamping.Stamp() }
+// Stamps implements service.Signer.
+func (e *Epochs) Stamps() service.Stamps { return e.chain.Load().stamping.Stamps() }
 
 // Ready implements service.Signer.
 func (e *Epochs) Ready() bool { return e.chain.Load().stamping.Ready() }

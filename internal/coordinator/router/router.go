@@ -9,7 +9,6 @@
 package router
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,12 +69,12 @@ type Router struct {
 	mu       sync.Mutex // held to make a new view
 	manifest *manifest.Manifest
 	homeCell ident.Cell
-	detour   detour
+	spill    spill
 }
 
 // New returns a router with no cell.
 func New(cfg Config) *Router {
-	r := &Router{cfg: cfg, started: time.Now()}
+	r := &Router{cfg: cfg, started: time.Now(), spill: spill{waryUntil: map[ident.Cell]int{}}}
 	r.view.Store(&view{})
 	return r
 }
@@ -184,12 +183,6 @@ func (r *Router) Pace() (next, period time.Duration) {
 		}
 	}
 	return 0, 0
-}
-
-// Stamp implements service.Signer.
-func (r *Router) Stamp() (ident.Stamp, bool) {
-	v := r.view.Load()
-	return cmp.Or(v.serving(), v.stamps[0]).machine.Stamp()
 }
 
 // Ready implements service.Signer.

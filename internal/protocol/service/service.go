@@ -141,8 +141,8 @@ type Signer interface {
 	// Pace says when calls are next passed on to the parties, and how often. Both
 	// are zero if calls go at once.
 	Pace() (next, period time.Duration)
-	// Stamp is the stamp for new request IDs, if one is open. It costs an atomic load.
-	Stamp() (ident.Stamp, bool)
+	// Stamps is those that are open for new request IDs. It costs a few atomic loads.
+	Stamps() Stamps
 	// Ready reports whether a signature would succeed now.
 	Ready() bool
 	// Outage is how long a cell has been unable to sign through this coordinator, or zero if it can.

@@ -244,16 +244,16 @@ func BusyTime() (busy time.Duration) {
 	return busy
 }
 
-// Confined is a command that runs only on the last few of the cores that this process may use.
-func Confined(argv []string, cores int) []string {
+// Confined is a command that runs only on the last few of the cores that this process may use, after it has skipped some.
+func Confined(argv []string, skip, cores int) []string {
 	const mostCores = 1024
 	var list []string
-	for core := mostCores - 1; core >= 0 && len(list) < cores; core-- {
+	for core := mostCores - 1; core >= 0 && len(list) < skip+cores; core-- {
 		if mayUse(core) {
 			list = append(list, strconv.Itoa(core))
 		}
 	}
-	return append([]string{"taskset", "--cpu-list", strings.Join(list, ",")}, argv...)
+	return append([]string{"taskset", "--cpu-list", strings.Join(list[max(len(list)-cores, 0):], ",")}, argv...)
 }
 
 // SentBytes is what the busiest network device but loopback has sent.

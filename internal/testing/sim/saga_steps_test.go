@@ -207,24 +207,27 @@ func (s *saga) takeSides() {
 }
 
 func (s *saga) grow() {
-	e := s.eras[len(s.eras)-1]
-	old := e.Manifest
-	if len(old.Cells) > 1 {
-		return
+	if e := s.eras[len(s.eras)-1]; len(e.Manifest.Cells) == 1 {
+		s.launch(s.listCell(e))
 	}
-	cell := manifest.Cell{Number: old.Cells[0].Number + 1}
+}
+
+// listCell revises an epoch's manifest, and returns the new cell's hosts.
+func (s *saga) listCell(e *era) []*node {
+	old := e.Manifest
+	cell := manifest.Cell{Number: old.Cells[len(old.Cells)-1].Number + 1}
 	for p := range s.n {
 		cell.Addresses = append(cell.Addresses, fmt.Sprintf("party%d.invalid:%d", p+1, 7400+cell.Number))
 	}
-	if !s.check(e.SetCells(old.Cells[0], cell)) {
-		return
+	if !s.check(e.SetCells(append(slices.Clone(old.Cells), cell)...)) {
+		return nil
 	}
 	for _, n := range s.nodes {
 		if n.manifest == old {
 			s.install(n, e.Manifest)
 		}
 	}
-	s.launch(s.addCell(e))
+	return s.addCell(e)
 }
 
 func (s *saga) launch(nodes []*node) {
@@ -474,7 +477,7 @@ func (s *saga) demandKeys(e *era) {
 }
 
 func (s *saga) demandAnswer(n *node, key ident.Key, signature bool) {
-	stamp, _ := n.run.Stamp()
+	stamp := n.run.Stamps().Of[0]
 	s.require(s.cellOf(stamp.Cell).Epoch == len(s.eras), "%v has no stamp of the newest epoch", n)
 	answered := false
 	s.sign(n, stamp, key, func(no *service.Refusal) {
@@ -487,8 +490,9 @@ func (s *saga) demandAnswer(n *node, key ident.Key, signature bool) {
 // persistIn asks for a signature of an epoch, under the coordinator's new IDs, until it gets one.
 func (s *saga) persistIn(e *era, n *node, key ident.Key, done func()) {
 	again := func() { s.after(100*ms, func() { s.persistIn(e, n, key, done) }) }
-	stamp, ok := n.run.Stamp()
-	if !ok || s.cellOf(stamp.Cell).Epoch != e.number {
+	stamps := n.run.Stamps()
+	stamp := stamps.Of[0]
+	if stamps.Len == 0 || s.cellOf(stamp.Cell).Epoch != e.number {
 		again()
 		return
 	}

@@ -60,8 +60,12 @@ type era struct {
 }
 
 // tell runs a script, heals the cluster and judges it. No other test may run meanwhile.
-func tell(t *testing.T, script script, log io.Writer) (result Result) {
-	im, err := imageOf(script.shape, maxCoordinators)
+func tell(t *testing.T, script script, log io.Writer) Result {
+	return enact(t, script.seed, script.shape, log, func(s *saga) { s.perform(script) })
+}
+
+func enact(t *testing.T, seed uint64, size shape, log io.Writer, act func(*saga)) (result Result) {
+	im, err := imageOf(size, maxCoordinators)
 	if err != nil {
 		return Result{Err: err}
 	}
@@ -70,18 +74,21 @@ func tell(t *testing.T, script script, log io.Writer) (result Result) {
 		return Result{Err: err}
 	}
 	defer os.RemoveAll(dir)
-	cryptotest.SetGlobalRandom(t, script.seed)
+	cryptotest.SetGlobalRandom(t, seed)
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(epoch))
 		ctx, end := context.WithCancel(t.Context())
 		s := &saga{
-			world: newWorld(script.seed, im), ctx: ctx, dir: dir, ledger: ledger.New(im.t, im.n),
+			world: newWorld(seed, im), ctx: ctx, dir: dir, ledger: ledger.New(im.t, im.n),
 			owners: map[*process]*node{}, keyOf: map[string]ident.Key{}, frozen: map[ident.Key]lastFreeze{},
 		}
 		s.log = log
 		s.turn.Lock()
-		s.perform(script)
-		result = Result{Seed: script.seed, Err: s.failure, Trace: s.trace, Marks: s.marks, Signatures: s.signed, Simulated: s.now}
+		func() {
+			defer s.survive()
+			act(s)
+		}()
+		result = Result{Seed: seed, Err: s.failure, Trace: s.trace, Marks: s.marks, Signatures: s.signed, Simulated: s.now}
 		for _, p := range s.processes {
 			p.dead = true
 		}
@@ -93,8 +100,10 @@ func tell(t *testing.T, script script, log io.Writer) (result Result) {
 }
 
 func (s *saga) perform(script script) {
-	defer s.survive()
-	s.begin()
+	s.size(1, 4)
+	s.latency = pick(s.world, 200*time.Microsecond, ms, 5*ms)
+	s.begin(2)
+	s.probeOften()
 	for _, step := range script.steps {
 		if !s.failed() {
 			s.say("STEP %s", step)
@@ -113,10 +122,8 @@ func (s *saga) survive() {
 	}
 }
 
-// begin starts the first epoch and two coordinators, with a client that owns every group.
-func (s *saga) begin() {
-	s.size(1, 4)
-	s.latency = pick(s.world, 200*time.Microsecond, ms, 5*ms)
+// begin starts the first epoch and some coordinators, with a client that owns every group.
+func (s *saga) begin(coordinators int) {
 	s.related = s.dial
 	s.afterEvent = func() {
 		if s.pending > 0 {
@@ -132,7 +139,7 @@ func (s *saga) begin() {
 	for _, n := range s.addCell(first) {
 		n.disk = s.disks[n.Number]
 	}
-	for number := range 2 {
+	for number := range coordinators {
 		s.nodes = append(s.nodes, &node{Node: ledger.Node{Number: number + 1}, manifest: first.Manifest, saved: map[string]*saved{}})
 	}
 	for i, label := range []string{"first", "second"} {
@@ -144,7 +151,6 @@ func (s *saga) begin() {
 		s.start(n)
 	}
 	s.run(500 * ms)
-	s.probeOften()
 }
 
 func (s *saga) addEra(c fixture.Cluster) *era {

@@ -186,8 +186,13 @@ func (co *Coordinator) Pace() (next, period time.Duration) {
 	return period / 2, period
 }
 
-// Stamp implements service.Signer.
-func (co *Coordinator) Stamp() (ident.Stamp, bool) { return co.cluster.Stamp(), co.Ready() }
+// Stamps implements service.Signer.
+func (co *Coordinator) Stamps() (stamps service.Stamps) {
+	if co.Ready() {
+		stamps.Add(co.cluster.Stamp(), service.Lots)
+	}
+	return stamps
+}
 
 // Ready implements service.Signer.
 func (co *Coordinator) Ready() bool { return !co.Unready.Load() }

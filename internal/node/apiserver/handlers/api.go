@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
@@ -60,12 +59,8 @@ type API struct {
 	successors successorReader
 	streams    *streams
 	identity   *pb.Coordinator
-	lastStamp  atomic.Pointer[spelledStamp]
-}
-
-type spelledStamp struct {
-	stamp ident.Stamp
-	text  string
+	lastOffer  atomic.Pointer[offer]
+	opened     atomic.Uint32 // streams, in all
 }
 
 // Config is what the methods need.
@@ -115,23 +110,9 @@ func (a *API) Register(s grpc.ServiceRegistrar) {
 	healthpb.RegisterHealthServer(s, health{api: a})
 }
 
-// stamp is the current stamp as text, or empty.
-func (a *API) stamp() string {
-	stamp, open := a.signer.Stamp()
-	if !open {
-		return ""
-	}
-	last := a.lastStamp.Load()
-	if last == nil || last.stamp != stamp {
-		last = &spelledStamp{stamp, stamp.String()}
-		a.lastStamp.Store(last)
-	}
-	return last.text
-}
-
 func (a *API) news() news {
 	outlook := a.signer.Outlook()
-	return news{stamp: a.stamp(), ready: a.signer.Ready() && a.closing.Err() == nil, behind: outlook.Behind, shaken: outlook.Shaken, isolated: outlook.Isolated}
+	return news{offer: a.offer(), ready: a.signer.Ready() && a.closing.Err() == nil, behind: outlook.Behind, shaken: outlook.Shaken, isolated: outlook.Isolated}
 }
 
 // Unready says why a balancer should send callers elsewhere, or nothing.

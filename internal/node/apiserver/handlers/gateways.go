@@ -41,7 +41,7 @@ type onBehalf struct {
 	tagger *approval.Tagger
 }
 
-func (o *onBehalf) Stamp() (ident.Stamp, bool) { return o.api.signer.Stamp() }
+func (o *onBehalf) Stamp() (ident.Stamp, bool) { return o.api.draw() }
 
 func (o *onBehalf) Outage(cell ident.Cell) time.Duration { return o.api.signer.Outage(cell) }
 
@@ -104,7 +104,7 @@ func readKey[Request keyRequest](ctx context.Context, a *API, r Request, tags []
 // stillSigning is the epoch that gets new IDs, or nil if that is the newest.
 func (a *API) stillSigning() *manifest.Manifest {
 	m := a.manifest.Load()
-	if stamp, open := a.signer.Stamp(); open && stamp.Cell < m.FirstCell {
+	if stamp, open := a.draw(); open && stamp.Cell < m.FirstCell {
 		return m.EpochOf(stamp.Cell)
 	}
 	return nil

@@ -75,6 +75,7 @@ type stream struct {
 	unread    int // batches that are left of those that had come by unreadAt
 	unreadAt  time.Time
 	told      news
+	lot       uint32 // the turn by which its stamp was drawn
 	pace      pace
 	slack     int  // ticks, as the last batch said
 	heartbeat bool // the client wants them
@@ -97,7 +98,7 @@ func (a *API) SignStream(wire pb.Signer_SignStreamServer) error {
 	if no := p.Covers(func() credential.Subject { return credential.SignStream }); no != nil {
 		return no
 	}
-	s := &stream{api: a, pass: p, arrival: connections.ArrivalOf(wire.Context()), wire: wire, done: done, due: true, greeting: &pb.AnswerBatch{Coordinator: a.identity.Number, Features: features}}
+	s := &stream{api: a, pass: p, arrival: connections.ArrivalOf(wire.Context()), wire: wire, done: done, due: true, lot: a.opened.Add(1), greeting: &pb.AnswerBatch{Coordinator: a.identity.Number, Features: features}}
 	if s.task, s.parcel.Wake = s.step, s.wake; p.Key != nil {
 		s.greeting.Challenge = []byte(rand.Text())
 		s.proofs = credential.NewStream(a.origin, p.Key, s.greeting.Challenge)
@@ -406,6 +407,9 @@ func (s *stream) write() (sent bool, _ error) {
 	s.answered = nil
 	s.mu.Unlock()
 	now := s.api.streams.news()
+	if s.told.offer != now.offer && s.told.offer.text(s.lot) == now.offer.text(s.lot) {
+		s.told.offer = now.offer
+	}
 	if s.due = s.beat.Swap(false) && s.owedCalls > 0 || s.due; len(s.ready)+len(s.rejected) == 0 && !s.due && !s.api.streams.differs(now, s.told) {
 		return false, nil
 	}
@@ -426,7 +430,10 @@ func (s *stream) write() (sent bool, _ error) {
 		batch.GapMicros = uint32(s.api.streams.crowd.Gap(period, s.api.signer.Outlook().Expected).Microseconds())
 	}
 	s.told, s.due, s.stuck, s.slack = now, false, time.Time{}, int(s.api.streams.slack.Load())
-	batch.Stamp, batch.Ready, batch.Behind, batch.Shaken = now.stamp, now.ready, now.behind, now.shaken
+	if len(batch.Answers) > 0 {
+		s.lot++ // so one busy stream is shared out among cells as many quiet ones are
+	}
+	batch.Stamp, batch.Ready, batch.Behind, batch.Shaken = now.offer.text(s.lot), now.ready, now.behind, now.shaken
 	batch.SlackMillis, batch.ExpectedMicros = uint32(s.slack)*uint32(tick/time.Millisecond), uint32(s.api.signer.Outlook().Expected.Microseconds())
 	s.parcel.Message, s.greeting = batch, nil
 	s.planBeat()

@@ -82,7 +82,9 @@ func (s *Stage) queue(e *event, n *node, operation func() error) {
 }
 
 func (s *Stage) dispatch(ctx context.Context, e *event) {
-	hit := slices.DeleteFunc(slices.Clone(s.originals), func(n *node) bool { return !e.On.Has(n.end.Node) })
+	hit := slices.DeleteFunc(slices.Clone(s.originals), func(n *node) bool {
+		return !e.On.Has(n.end.Node) || e.Cell != nil && int(n.Peer.Cell) != *e.Cell
+	})
 	switch {
 	case e.Do == workload.Pester: // callers play it, and not hosts
 	case e.Do == workload.WithholdCPU && e.Undo: // it ends by itself

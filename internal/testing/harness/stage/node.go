@@ -52,7 +52,12 @@ func (s *Stage) start(n *node) error {
 		return err
 	}
 	if cores := int(s.cfg.Workload.Cluster.PartyCores); cores > 0 && n.Peer.IsParty() {
-		argv = rig.Confined(argv, cores)
+		skip := int(n.Peer.Cell) * cores
+		if cores%workload.Parties == 0 {
+			cores /= workload.Parties
+			skip += int(n.Peer.Party-1) * cores
+		}
+		argv = rig.Confined(argv, skip, cores)
 	}
 	if err := n.Start(argv); err != nil {
 		return err

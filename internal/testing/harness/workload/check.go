@@ -196,6 +196,7 @@ func (f *Fault) check(p problems) {
 	between(p, "every_s", f.Every, 0, maxSeconds)
 	p.need(*f.Times <= 1 || f.Every > 0, "times needs every_s")
 	p.need(f.Do == Partition || len(f.On) > 0, "on is missing or empty")
+	p.need(f.Cell == nil || *f.Cell >= 0 && !f.Do.OnLinks() && len(f.On.Coordinators()) == 0, "cell is a number from 0, for a fault on parties' processes")
 	p.need(f.Do != Partition || len(f.On) == 0, "a partition takes sides, not on")
 
 	belongs := func(field string, given bool, verbs ...Verb) {

@@ -58,6 +58,7 @@ type Fault struct {
 	For   *Seconds `json:"for_s"` // nil means that it lasts
 	Times *Count   `json:"times"`
 	Every Seconds  `json:"every_s"`
+	Cell  *int     `json:"cell"` // nil means all
 
 	LoseUnsynced bool     `json:"lose_unsynced"`
 	As           string   `json:"as"`
