@@ -68,8 +68,8 @@ type view struct {
 	stamps   []*cell // those that may give stamps, best first
 	usual    []*cell // those of them that are settled
 	helpers  []helper
-	maker    *cell   // of keys
-	second   *cell   // that would take over from it, or nil
+	maker    *cell // of keys
+	second   *cell // that would take over from it, or nil
 }
 
 func (v *view) find(number ident.Cell) *cell {

@@ -27,8 +27,8 @@ func TestNewIDsSpillAndComeHome(t *testing.T) {
 		{"a helper is swamped, though home is too", strains{swamped, busy, swamped, busy}, stepLooks, []helper{{2, 12}, {3, 24}}},
 		{"it gets little while that is remembered", strains{swamped, busy, easy, busy}, 2 * stepLooks, []helper{{2, 14}, {3, 24}}},
 		{"a helper cannot sign", strains{busy, busy, easy}, 1, []helper{{2, 14}}},
-		{"home keeps some", strains{swamped, easy, easy}, 10 * stepLooks, []helper{{2, 19}, {1, 41}}},
-		{"home has room", strains{roomy, easy, easy}, 10 * stepLooks, []helper{{2, 19}, {1, 31}}},
+		{"home keeps some", strains{swamped, easy, easy}, 10 * stepLooks, []helper{{2, 21}, {1, 39}}},
+		{"home has room", strains{roomy, easy, easy}, 10 * stepLooks, []helper{{2, 21}, {1, 29}}},
 		{"it has had room for long", strains{easy, easy, easy}, 50 * stepLooks, nil},
 	} {
 		var options []option

@@ -59,7 +59,7 @@ func TestEveryKindOfCallerIsSharedOutAmongCells(t *testing.T) {
 			t.Errorf("%d batches of a busy stream moved", n)
 		}
 		signer.lots.Store(service.Lots / 2)
-		if n := moved(func(int) string { return r.do("GET", "/v1/stamp", nil).Stamp }); n == 0 || n == service.Lots {
+		if n := moved(func(int) string { return r.do("GET", "/v1/stamp", "").Stamp }); n == 0 || n == service.Lots {
 			t.Errorf("%d single calls moved", n)
 		}
 	})
