@@ -2,8 +2,12 @@ package service
 
 import "keelway.example/oncesig/internal/base/ident"
 
-// New request IDs are shared out in so many Lots, among at most MaxStamps cells. A coordinator leases commitments in each.
-const Lots, MaxStamps = 64, 3
+const (
+	// Lots is the parts in which new request IDs are shared out among cells.
+	Lots = 64
+	// MaxStamps is the most cells that get any. A coordinator leases commitments in each.
+	MaxStamps = 3
+)
 
 // Stamps is the stamps for new request IDs, each with its lots. The zero value has none.
 type Stamps struct {

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
-	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/node/jobs"
