@@ -81,7 +81,7 @@ type cellsCase struct {
 	load   float64 // of each cell, at first
 	length time.Duration
 	strike func(s *saga, first *callers)
-	// The first coordinator's callers have this share in time from a second after the strike. The others' have 99% throughout.
+	// The first coordinator's callers have this share in time from a second after the strike. The others' keep 99% of any ten seconds.
 	inTime float64
 }
 
@@ -138,7 +138,7 @@ func TestCellsCarryEachOther(t *testing.T) {
 				}
 				for i, some := range all {
 					t.Logf("%v in time%s; away%s", some.via, some.course(&some.inTime, c.length), some.course(&some.away, c.length))
-					from, bar := time.Duration(0), 0.99
+					from, bar := time.Duration(0), 1-0.01*10/c.length.Seconds()
 					if i == 0 {
 						from, bar = time.Second, c.inTime
 					}
