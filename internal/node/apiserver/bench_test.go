@@ -19,7 +19,6 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -52,7 +51,7 @@ type clocked struct {
 
 const period = 16 * time.Millisecond
 
-func (*clocked) Stamp() (ident.Stamp, bool) { return ident.Stamp{}, true }
+func (*clocked) Stamps() service.Stamps { return service.Stamps{Len: 1} }
 
 func (*clocked) Ready() bool { return true }
 

@@ -61,6 +61,13 @@ func (c *cheat) Submit(calls []*service.Call) { c.step(func() { c.Coordinator.Su
 
 func (c *cheat) Flush(context.Context) { c.step(c.Coordinator.Flush) }
 
+func (c *cheat) Stamps() (stamps service.Stamps) {
+	if stamp, open := c.Stamp(); open {
+		stamps.Add(stamp, service.Lots)
+	}
+	return stamps
+}
+
 func (*cheat) Outage(ident.Cell) time.Duration { return 0 }
 
 func (*cheat) Pace() (next, period time.Duration) { return 0, 0 }
