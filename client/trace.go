@@ -4,17 +4,14 @@ import (
 	"context"
 	"strings"
 
-	"google.golang.org/grpc/metadata"
+	"keelway.example/oncesig/internal/caller/line"
 )
 
-// WithTraceparent has the calls of [GatewayJobs] carry that header of W3C Trace Context. A gateway
-// logs it with a call that is slow. Like the gateway, it ignores text that is not of that form.
+// WithTraceparent has the calls of [GatewayJobs] carry that header of W3C Trace Context, which
+// a gateway logs with a call that is slow. Text that no header could carry is ignored.
 func WithTraceparent(ctx context.Context, traceparent string) context.Context {
 	if traceparent == "" || len(traceparent) > 512 || strings.ContainsFunc(traceparent, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return ctx
 	}
-	headers, _ := metadata.FromOutgoingContext(ctx)
-	headers = headers.Copy()
-	headers.Set("traceparent", traceparent)
-	return metadata.NewOutgoingContext(ctx, headers)
+	return context.WithValue(ctx, line.Traceparent{}, traceparent)
 }

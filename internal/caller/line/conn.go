@@ -111,10 +111,16 @@ func (a Access) authorize(ctx context.Context, subject credential.Subject) conte
 	return metadata.AppendToOutgoingContext(ctx, "authorization", a.Identity.chain.Load().maker.Header(subject, time.Now()))
 }
 
+// Traceparent is the key under which a context has the header of that name.
+type Traceparent struct{}
+
 // intercept gives each try of a unary call a credential of its own.
 func (a Access) intercept(ctx context.Context, method string, request, reply any, cc *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	// What the caller's context carries for its own services is not for a coordinator.
 	ctx = metadata.NewOutgoingContext(ctx, nil)
+	if parent, traced := ctx.Value(Traceparent{}).(string); traced {
+		ctx = metadata.AppendToOutgoingContext(ctx, "traceparent", parent)
+	}
 	for _, option := range options {
 		if c, ok := option.(Covering); ok {
 			ctx = a.authorize(ctx, c.Subject)

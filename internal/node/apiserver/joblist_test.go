@@ -81,7 +81,7 @@ func TestJobsAreListedByKeyAndByTime(t *testing.T) {
 			r.do("POST", "/v1/"+call[0], call[1])
 		}
 		all, _ := r.listJobs("")
-		if len(all) != 5 || !slices.Equal(all[0].Signature, first.Signature) || all[2].Signature != nil {
+		if len(all) != 5 || !slices.Equal(all[0].Signature, first.Signature) || len(all[2].Signature) > 0 {
 			t.Fatalf("got %v", all)
 		}
 		want := func(query, want string) {
