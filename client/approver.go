@@ -34,12 +34,23 @@ func NewApprover(own *Identity, clientID string) (*Approver, error) {
 	return &Approver{own.inner(), ident.Client(id)}, nil
 }
 
-// Approve returns the Approval for a request's ID, key, path and message. It judges nothing.
+// ApproveJob returns the Approval for the ID, key, path and message of a job at a gateway. It judges nothing.
 //
-// An approval cannot be withdrawn. To enforce a limit, count the request durably
-// before handing this out, and give nothing back on the client's word.
-//
-// ErrRetry means that the ID is of a later epoch, whose manifest [Approver.Follow] needs.
+// An approval cannot be withdrawn, even by a cancel. To enforce a limit, count those four durably before
+// handing it out, and give nothing back. It holds in the epochs that the approver has followed.
+func (a *Approver) ApproveJob(j Job) ([]byte, error) {
+	r, err := j.request()
+	if err != nil {
+		return nil, err
+	}
+	if err := ident.CheckNewName(j.ID); err != nil {
+		return nil, invalid("job", err)
+	}
+	return a.identity.SecondOfJob(a.client, j.ID, ident.Key(r.Key), r.Path, r.Message)
+}
+
+// Approve is ApproveJob for a request, under its ID alone. ErrRetry means
+// that the ID is of a later epoch, whose manifest [Approver.Follow] needs.
 func (a *Approver) Approve(r Request) ([]byte, error) {
 	if no := r.check(); no != nil {
 		return nil, no

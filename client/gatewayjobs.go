@@ -33,11 +33,11 @@ func (c *Client) GatewayJobs(space string) *GatewayJobs {
 	return g
 }
 
-// Sign returns a job's one signature. Its ID may have MaxName bytes, and it cannot have an approver. The same
+// Sign returns a job's one signature. Its ID may have MaxName bytes. The same
 // ID with another key, path or message gives ErrConflict, and a job that was cancelled gives ErrCancelled.
 func (g *GatewayJobs) Sign(ctx context.Context, j Job) ([]byte, error) {
 	if j.Approve != nil {
-		return nil, invalid("approval", errors.New("it covers one request ID, and a gateway takes new IDs by itself; use SignJob"))
+		return nil, invalid("approval", errors.New("it covers one request ID, and a gateway takes new IDs by itself; set Approval"))
 	}
 	r, err := j.request()
 	if err != nil {
@@ -45,7 +45,7 @@ func (g *GatewayJobs) Sign(ctx context.Context, j Job) ([]byte, error) {
 	}
 	call := r.named()
 	reply, err := inSpace(ctx, g, j.ID, len(j.Message), func(ctx context.Context, api pb.SignerClient, space string) (*pb.SignResponse, error) {
-		reply, err := api.Sign(ctx, &pb.SignRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message}, withToken, asJob)
+		reply, err := api.Sign(ctx, &pb.SignRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message, Approval: j.Approval}, withToken, asJob)
 		if err := (subject{job: j.ID, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,8 +19,10 @@ type Job struct {
 	Key     KeyID
 	Path    *string // if set, sign with Key's child at this path
 	Message []byte
-	// Approve, if set, fetches the approval for a request, once its ID has been stored.
-	// An approval covers the ID, so it is called again if that is replaced.
+	// Approval, for a job at a gateway, is what [Approver.ApproveJob] gave, if the policies name an approver.
+	Approval []byte
+	// Approve, for SignJob, fetches the approval for a request, once its ID has been stored.
+	// That covers the ID, so it is called again if that is replaced.
 	Approve func(context.Context, Request) ([]byte, error)
 }
 
@@ -59,6 +62,9 @@ func (c *Client) SignJob(ctx context.Context, store JobStore, j Job) ([]byte, er
 }
 
 func (c *Client) signJob(ctx context.Context, store JobStore, j Job, patience time.Duration) ([]byte, error) {
+	if len(j.Approval) > 0 {
+		return nil, invalid("approval", errors.New("that of a job holds only at a gateway; set Approve, or use GatewayJobs"))
+	}
 	end, err := c.runJob(ctx, job.ToSign, store, j, patience)
 	if err == nil && end.Outcome != Signed {
 		err = &Refusal{Code: ErrCancelled, Message: fmt.Sprintf("job %q was cancelled, with the outcome %s", j.ID, end.Outcome)}

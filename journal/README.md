@@ -106,6 +106,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Count the keys' memory, and make no more once it is full](key-memory.md). Stands? Only for keys that cannot leave RAM.
 - [Keep keys in sealed, sorted segments beside the logs](keys-on-disk.md)
 - [A second client can hold a veto](second-approver.md)
+- [An approval covers a job, by a mark in its request IDs](approving-jobs.md)
 - [A credential covers one call](credentials.md)
 - [An audit sorts on disk](sorted-audits.md)
 - [Only one named series of exports frees audit records](whole-audits.md)

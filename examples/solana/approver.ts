@@ -9,7 +9,7 @@ import * as fs from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
-import { Tagger } from "../typescript/approval.js";
+import { Approver, deriveKey } from "oncesig";
 import { Ledger } from "./ledger.js";
 import { addressOf, fee, keyOf, parse } from "./payment.js";
 
@@ -25,30 +25,30 @@ interface Settings {
 
 const read = (path: string) => fs.readFileSync(path, "utf8");
 const settings: Settings = JSON.parse(read(process.argv[2]));
-const tagger = new Tagger(/^root *= *['"](\w+)['"]/m.exec(read(settings.secret))?.[1] ?? "", JSON.parse(read(settings.manifest)));
+const approver = new Approver({ secret: read(settings.secret), manifest: read(settings.manifest), client: settings.client });
 const [ledger, allowed, limit] = [new Ledger(settings.ledger), new Set(settings.allowed.map(keyOf)), BigInt(settings.daily_lamports)];
 
 class Denied extends Error {}
 
 function judge(body: string) {
   try {
-    const { request_id, key, message } = JSON.parse(body);
-    const call = { request_id, key, message: Buffer.from(message, "base64") };
-    const { from, to, lamports } = parse(call.message);
-    if (from !== key) throw new Error("the key is not the payer");
+    const { job: name, key, path, message } = JSON.parse(body);
+    const job = { job: name, key, path, message: Buffer.from(message, "base64") };
+    const { from, to, lamports } = parse(job.message);
+    if (from !== (path === undefined ? key : deriveKey(key, path))) throw new Error("the key is not the payer");
     if (!allowed.has(to)) throw new Error(`${addressOf(to)} is not on the allow-list`);
-    return { call, cost: lamports + fee, approval: tagger.approve(settings.client, call) };
+    return { job, cost: lamports + fee, approval: approver.approve(job) };
   } catch (error) {
     throw new Denied(`not an allowed payment: ${(error as Error).message}`);
   }
 }
 
 async function approve(body: string): Promise<string> {
-  const { call, cost, approval } = judge(body);
-  // A new ID for the same message counts again, and so does a new message for the same job.
-  const request = createHash("sha256").update(`${call.request_id}\n`).update(call.message).digest("base64");
+  const { job, cost, approval } = judge(body);
+  // A new name for the same message counts again, and so does a new message under the same name. The message names its payer.
+  const request = createHash("sha256").update(JSON.stringify(job.job)).update(job.message).digest("base64");
   if (!(await ledger.count(request, cost, limit))) throw new Denied("it would pass the daily limit");
-  return approval.toString("base64");
+  return Buffer.from(approval).toString("base64");
 }
 
 const server = createServer(async (request, response) => {

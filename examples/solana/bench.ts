@@ -1,7 +1,7 @@
 // Times the approver's steps: the durable count, with a new file at the given path, the parser and the tags.
 import { randomBytes } from "node:crypto";
 import * as kit from "@solana/kit";
-import { Tagger } from "../typescript/approval.js";
+import { Approver } from "oncesig";
 import { Ledger } from "./ledger.js";
 import { addressOf, build, parse } from "./payment.js";
 
@@ -25,5 +25,5 @@ await time("parse", 1, () => parse(message));
 const hex = (bytes: number) => randomBytes(bytes).toString("hex");
 const parties = Array.from({ length: 7 }, (_, i) => ({ number: i + 1, approval: hex(32) }));
 const [id, client, key] = [hex(32), hex(16), hex(32)];
-const tagger = new Tagger(hex(32), { id, origin: id, parties, coordinators: [] });
-await time("approve", 1, (n) => tagger.approve(client, { request_id: `${"a".repeat(42)}.${n}`, key, message }));
+const approver = new Approver({ secret: `root = "${hex(32)}"`, manifest: JSON.stringify({ id, parties }), client });
+await time("approve", 1, (n) => approver.approve({ job: `payout-${n}`, key, message }));

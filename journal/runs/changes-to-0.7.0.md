@@ -380,7 +380,7 @@ Go straight to this release. First take steps 1 to 4 of [0.2.0's upgrade](#to-up
 ### Added
 
 - [Cancelling](../../docs/use/request-ids.md#cancelling) stops a request ID from being signed, and says whether it was: `POST /v1/cancel`, `Client.Cancel`, `CancelJob` and `oncesig cancel`. A cancelled ID gets the new code `cancelled`.
-- A policy can require [a second approver](../../docs/reference/api.md#a-second-approver), so that a stolen token signs only what your own checks allow. There is a worked example on Solana.
+- A policy can require [a second approver](../../docs/use/signing.md#spending-limits), so that a stolen token signs only what your own checks allow. There is a worked example on Solana.
 - `POST /v1/lookup`, `Client.LookupMessage` and `oncesig lookup --key` find a signature that only one party still holds.
 - The Go SDK moves a call to another coordinator without waiting to learn what the first one did, and leaves a coordinator that is slow or lossy. [The stream protocol](../../docs/reference/api.md#the-stream-protocol) lets other languages do the same.
 - A tested [HAProxy configuration](../../docs/operate/install.md#gateways-behind-a-balancer). `/readyz` now fails while a coordinator is too slow and its parties are not.

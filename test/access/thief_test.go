@@ -16,6 +16,7 @@ import (
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
@@ -44,8 +45,8 @@ func operator(l *dev.Layout, p ident.Party, args ...string) []string {
 }
 
 // startGuarded has the fewest operators that bind name the approver, by the manual's commands.
-func startGuarded(t *testing.T) *guarded {
-	g, second := &guarded{cluster: start(t, dev.Plan{Jobs: true}), home: t.TempDir()}, fixture.Seeded(201).Client
+func startGuarded(t *testing.T, binding frost.Binding) *guarded {
+	g, second := &guarded{cluster: start(t, dev.Plan{Jobs: true, Binding: binding}), home: t.TempDir()}, fixture.Seeded(201).Client
 	g.Must(errors.Join(second.Save(g.file("secret")), second.Public().Save(g.file("card")),
 		g.operators.Client.Public().Save(g.file("worker.card")), g.operators.Manifest.Save(g.file("manifest"))))
 	for p := ident.Party(4); p <= 7; p++ {
@@ -121,7 +122,7 @@ func (g *guarded) rob(thieves ...*client.Client) (client.Request, []byte) {
 }
 
 func TestAStolenWorkerSignsOnlyWhatItsApproverApproved(t *testing.T) {
-	g := startGuarded(t)
+	g := startGuarded(t, frost.FROST3)
 	gateway, direct := g.Client(g.Coordinators[0]), g.as(g.operators.Client, g.Coordinators[1])
 	signed, signature := g.rob(gateway, direct)
 
@@ -155,12 +156,18 @@ func TestAStolenWorkerSignsOnlyWhatItsApproverApproved(t *testing.T) {
 }
 
 func TestASuccessorStillNeedsTheApprover(t *testing.T) {
-	g := startGuarded(t)
+	g := startGuarded(t, frost.FROST3)
 	following := g.connect(g.Coordinators[0], client.Access{Identity: g.identity})
 	gateway, direct := g.Client(g.Coordinators[0]), g.as(g.operators.Client, g.Coordinators[1])
-	dir := t.TempDir()
+	g.succeed(gateway, direct, following)
+	g.rob(gateway, direct)
+}
+
+// succeed returns once the callers' new IDs are of the successor.
+func (g *guarded) succeed(callers ...*client.Client) *testcluster.Cluster {
+	dir := g.t.TempDir()
 	g.Must(g.Succeed(dir, 0, 0))
-	next := testcluster.Open(t, dir, dev.Plan{Coordinators: len(g.Coordinators)})
+	next := testcluster.Open(g.t, dir, dev.Plan{Coordinators: len(g.Coordinators)})
 	for p := range next.Cluster.Manifest.Cluster().Everyone().All() {
 		g.Must(os.Remove(next.PolicyPath(p)))
 		g.command(operator(next.Layout, p, "succession", "policy", "--like", "1")...) // who named no approver
@@ -169,7 +176,7 @@ func TestASuccessorStillNeedsTheApprover(t *testing.T) {
 	_, err := g.HandOver(next, "--timeout", "3m")
 	g.Must(err)
 	g.MoveTo(next, g.Coordinators...)
-	for _, api := range []*client.Client{gateway, direct, following} {
+	for _, api := range callers {
 		g.Await(func() error {
 			if id, _ := ident.ParseRequestID(string(g.request(api).ID)); id.Stamp.Cell < next.Cluster.Manifest.FirstCell {
 				return errors.New("new IDs still go to the old epoch")
@@ -177,7 +184,7 @@ func TestASuccessorStillNeedsTheApprover(t *testing.T) {
 			return nil
 		})
 	}
-	g.rob(gateway, direct)
+	return next
 }
 
 func (g *guarded) post(path, body string) (status int, reply string) {
@@ -199,11 +206,11 @@ func (g *guarded) post(path, body string) (status int, reply string) {
 
 func TestAnApprovalPassesThroughTheCommandLineAndJSONButNotTransit(t *testing.T) {
 	const reason = "second client's approval"
-	g := startGuarded(t)
+	g := startGuarded(t, frost.FROST3)
 	key, text := g.Keys[0], base64.StdEncoding.EncodeToString(message)
-	approve := func(id string, more ...string) string {
+	approve := func(more ...string) string {
 		return g.command(append([]string{
-			"approve", id, "--client", g.file("secret"), "--manifest", g.file("manifest"),
+			"approve", "--client", g.file("secret"), "--manifest", g.file("manifest"),
 			"--card", g.file("worker.card"), "--key", key.ID.String(), "-m", string(message),
 		}, more...)...)
 	}
@@ -224,4 +231,5 @@ func TestAnApprovalPassesThroughTheCommandLineAndJSONButNotTransit(t *testing.T)
 	if status, reply := g.post("/v1/sign", fmt.Sprintf(`{%s, "approval": %q}`, fields, approve(id))); status != http.StatusOK {
 		t.Errorf("JSON with an approval: %d %s", status, reply)
 	}
+	g.jobPassesThroughTheCommandLineAndJSON(approve)
 }

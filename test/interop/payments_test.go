@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
@@ -75,7 +77,7 @@ func (p *payments) rpc(method string, params ...any) json.RawMessage {
 }
 
 func startPayments(t *testing.T) *payments {
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}})
 	p, second := &payments{shell: newShell(t, c), cluster: c}, fixture.Seeded(200).Client
 	p.compile(solanaExample)
 	in := func(name string) string { return filepath.Join(p.dir, name) }
@@ -119,16 +121,16 @@ func (p *payments) fails(err error, want string) {
 	}
 }
 
-// draft is the first request that the worker stored for a job.
+// draft is the first job that the worker stored for a payout.
 func (p *payments) draft(job string) (d struct {
-	ID      string `json:"request_id"`
+	ID      string `json:"job"`
 	Key     string `json:"key"`
 	Message []byte `json:"message"`
 },
 ) {
 	text, err := os.ReadFile(filepath.Join(p.dir, job+".draft1"))
 	p.cluster.Must(errors.Join(err, json.Unmarshal(text, &d)))
-	d.Key = p.cluster.Keys[0].ID.String()
+	d.ID, d.Key = job+"/1", p.cluster.Keys[0].ID.String()
 	return d
 }
 
@@ -207,11 +209,32 @@ func TestTheSolanaExampleTakesNoSilenceForProof(t *testing.T) {
 	p.wantPayouts("nodes that are behind or have forgotten", 2)
 }
 
+// avoidMidnight is for the limit, which then starts afresh.
+func avoidMidnight() {
+	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 5*time.Minute {
+		time.Sleep(left)
+	}
+}
+
+func TestTheSolanaExampleWorksAsPasted(t *testing.T) {
+	t.Parallel()
+	avoidMidnight()
+	s := shell{t, append(os.Environ(), testcluster.PatientCommands), t.TempDir()}
+	s.compile(solanaExample)
+	s.env = append(s.env, "BINARY="+testcluster.Binary(t), fmt.Sprint("PORT=", testcluster.Ports(t)), "ONCESIG_DEV="+s.dir+"/dev", "DIST="+s.dir+"/solana")
+	out, err := s.tryOnce("", "bash", "-euo", "pipefail", "-c", `oncesig() { "$BINARY" "$@"; }
+		"$BINARY" dev --dir $ONCESIG_DEV --port $PORT --approver --pool 20000 --keys 1 & dev=$!
+		trap 'kill $(jobs -p) || true; wait' EXIT
+		until [ -e $ONCESIG_DEV/dev.json ]; do kill -0 $dev; sleep 0.1; done
+		`+shellBlock.FindStringSubmatch(string(s.read(solanaExample + "/README.md")))[1])
+	if !regexp.MustCompile(`\n\w{80,}\n\w{80,}\nthird: denied: .*daily limit\n.*need a second client's approval`).MatchString(out) || err != nil {
+		t.Errorf("%v:\n%s", err, out)
+	}
+}
+
 func TestTheSolanaExamplePaysEachJobOnceWithinItsLimits(t *testing.T) {
 	t.Parallel()
-	if left := time.Until(time.Now().Truncate(24 * time.Hour).Add(24 * time.Hour)); left < 5*time.Minute {
-		time.Sleep(left) // the limit starts afresh at midnight, UTC
-	}
+	avoidMidnight()
 	p := startPayments(t)
 	checker, err := filepath.Abs("payment.js")
 	p.cluster.Must(err)
@@ -231,7 +254,7 @@ func TestTheSolanaExamplePaysEachJobOnceWithinItsLimits(t *testing.T) {
 	p.fails(p.work("lost", shop, "signed"), "crashed")   // three
 	// The worker never stored this signature, but someone else who saw it broadcasts it.
 	lost := p.draft("lost")
-	signature, err := base64.StdEncoding.DecodeString(strings.TrimSpace(p.run("", testcluster.Binary(t), "lookup", lost.ID)))
+	signature, err := base64.StdEncoding.DecodeString(strings.TrimSpace(p.run("", testcluster.Binary(t), "lookup", "--job", lost.ID)))
 	p.cluster.Must(err)
 	p.rpc("sendTransaction", slices.Concat([]byte{1}, signature, lost.Message))
 	p.rpc("expire")
@@ -252,7 +275,7 @@ func TestTheSolanaExamplePaysEachJobOnceWithinItsLimits(t *testing.T) {
 	_, err = p.try("", "timeout", "30", "node", p.program("approver"), filepath.Join(p.dir, "settings.json"))
 	p.fails(err, "another approver")
 
-	// New IDs for one message race for the rest of the limit, after a crash in mid-write.
+	// New names for one message race for the rest of the limit, after a crash in mid-write.
 	p.stopApprover()
 	ledger, err := os.ReadFile(filepath.Join(p.dir, "ledger"))
 	p.cluster.Must(err)

@@ -125,3 +125,12 @@ func (id *Identity) Second(client ident.Client, request ident.RequestID, key ide
 	digest := approval.Sign(epoch.Cluster().ID, request, key, path, sha256.Sum256(message))
 	return id.tagger.AppendTags(make([]byte, 0, len(ident.Tags{})*len(ident.Tag{})), epoch, approval.Second(client, digest)), nil
 }
+
+// SecondOfJob returns this identity's approval of another client's job at a gateway.
+func (id *Identity) SecondOfJob(client ident.Client, job string, key ident.Key, path string, message []byte) ([]byte, error) {
+	known := id.chain.Load()
+	if known.stopped != nil {
+		return nil, known.stopped
+	}
+	return id.tagger.ApproveJob(known.Manifest, client, job, key, path, message), nil
+}

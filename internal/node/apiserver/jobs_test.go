@@ -3,6 +3,8 @@ package apiserver_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -13,11 +15,14 @@ import (
 	"time"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/apiserver"
 	"keelway.example/oncesig/internal/node/apiserver/apitest"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/approval"
+	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
 // hi is a request for the message "hi", with further fields.
@@ -272,4 +277,38 @@ func TestVaultIsSealedWhileTheJobStoreFails(t *testing.T) {
 		r.wantIn(r.get("/v1/sys/health"), fmt.Sprint(`"sealed":`, failing))
 	}
 	r.wantIn(newRig(t).get("/v1/sys/health"), `"sealed":true`)
+}
+
+func TestAJobsApprovalGoesWithEachOfItsIDsAndNoOther(t *testing.T) {
+	r := newRig(t, apitest.NewJobStore().In("ours"))
+	m, mark := r.cluster.Manifest, approval.JobMark("payout")
+	approver := approval.NewTagger(fixture.Seeded(200).Client, m)
+	var want ident.Tags
+	approver.Tags(approval.Second(ident.Client{1}, approval.Job(m.Cluster().ID, mark, r.key, "", sha256.Sum256([]byte("hi")))), &want)
+	var doubted atomic.Bool
+	r.Handle(func(call *service.Call) {
+		switch {
+		case call.Op != service.Sign:
+			r.cluster.Serve(call)
+		case call.Approval == nil || *call.Approval != want || approval.MarkOf(call.ID.Name) != mark:
+			apitest.Refuse(service.Denied)(call)
+		case !doubted.Swap(true):
+			apitest.Doubt(7)(call)
+		default:
+			r.cluster.Serve(call)
+		}
+	})
+	with := func(fields string, approval []byte) string {
+		return r.hi(fmt.Sprintf(`%s,"approval":%q`, fields, base64.StdEncoding.EncodeToString(approval)))
+	}
+	r.wantRefusal(r.do("POST", "/v1/sign", r.hi(`"job":"payout"`)), 403, service.Denied, "")
+	signed := r.do("POST", "/v1/sign", with(`"job":"payout"`, approver.ApproveJob(m, ident.Client{1}, "payout", r.key, "", []byte("hi"))))
+	r.wantSignature(signed, []byte("hi"))
+
+	var tags []byte
+	for _, tag := range want[:len(m.Parties)] {
+		tags = append(tags, tag[:]...)
+	}
+	r.wantRefusal(r.do("POST", "/v1/sign", with(fmt.Sprintf(`"request_id":%q`, r.id("job/again"+mark)), tags)), 400, service.Invalid, "request_id")
+	r.wantRefusal(r.do("POST", "/v1/sign", with(`"job":"other"`, tags)), 400, service.Invalid, "approval")
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,17 +13,20 @@ import (
 	"keelway.example/oncesig/internal/caller/job"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/approval"
 )
 
 const (
-	// idPrefix begins the names of jobs' request IDs. The parties do not learn a job's own name.
-	idPrefix = "job"
+	// idPrefix begins the names of jobs' request IDs. The parties do not learn a job's own name, but for a hash of one that has an approval.
+	idPrefix = approval.JobPrefix
 	// maxRounds lets a call replace a job's ID twice. A job that needs more goes on at its caller's pace.
 	maxRounds = 5
 	// otherCellPatience is how long a job keeps an ID that another cell is too busy to sign, or a cancel waits for a cell that is down.
 	otherCellPatience = 2 * time.Second
 	// stragglers is how long the jobs that the parties have answered wait for the others of their batch.
 	stragglers = 2 * time.Millisecond
+
+	otherEpoch = "; this approval is of another cluster or epoch, so give the approver the latest manifest, and ask it again"
 )
 
 // batch takes some of an order's jobs through their steps together, on one goroutine. Those that would hold the others up go on in another.
@@ -146,7 +150,7 @@ func (b *batch) makeIDs() {
 	now := time.Now()
 	for _, t := range tasks {
 		if open {
-			t.TakeID(prefix + t.NewName(now))
+			t.TakeID(prefix + t.NewName(now) + t.Approval.Mark)
 		} else {
 			b.end(t, refused(service.Retry, "too few parties are up; try again shortly"))
 		}
@@ -208,6 +212,9 @@ func (b *batch) takeUp(t *task, row *store.Row) (_ Result, final bool) {
 	switch {
 	case err != nil:
 		return mismatched(err), true
+	case t.Step() == job.Sign && !strings.HasSuffix(t.ID(), t.Approval.Mark): // it was begun with no approval, which this ID cannot carry
+		t.Heard(job.InDoubt, nil)
+		return Result{}, false
 	case t.Step() != job.Done:
 		return Result{}, false
 	case b.goal == job.ToSign:
@@ -309,6 +316,8 @@ func (b *batch) ask() {
 		calls[i] = service.Call{ID: id, Key: t.Key, Path: t.Path, Message: t.Message, MessageHash: sha256.Sum256(t.Message), Caller: r, Ref: uint64(i)}
 		if t.Step() == job.Cancel {
 			calls[i].Op = service.Cancel
+		} else {
+			calls[i].Approval = t.Approval.In(id.Stamp.Cell)
 		}
 		sent = append(sent, &calls[i])
 	}
@@ -356,6 +365,8 @@ func (b *batch) hear(t *task, call *service.Call) {
 	// Only the store says that a job is cancelled or in conflict. Whoever spoils its ID costs it just that ID.
 	case no.InDoubt, no.Code == service.Cancelled, no.Code == service.Conflict, no.Code == service.Retry && b.stranded(t, call):
 		t.Heard(job.InDoubt, nil)
+	case no.Code == service.Denied && call.Op == service.Sign && t.Approval.Mark != "" && call.Approval == nil:
+		b.end(t, Result{Refusal: &service.Refusal{Code: no.Code, Message: no.Message + otherEpoch}, FromParties: true})
 	default:
 		// An old job may be refused again and again for its key's or its cell's sake.
 		if no.Code == service.Retry && b.goal == job.ToSign && t.Age(time.Now()) < answerWithin {

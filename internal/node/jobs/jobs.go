@@ -21,6 +21,7 @@ import (
 	"keelway.example/oncesig/internal/caller/job/rights"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/approval"
 )
 
 // answerWithin keeps the promise that a coordinator answers in a second.
@@ -54,6 +55,7 @@ type Store interface {
 type Request struct {
 	Name string
 	job.Content
+	Approval approval.OfJob
 }
 
 // ByContent is the job that is named after its content. No caller's own name has a control character, so none can take its place.

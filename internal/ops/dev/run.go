@@ -26,6 +26,7 @@ const (
 type Options struct {
 	Dir, Binary string
 	Plan        Plan
+	Approver    bool // see [Layout.Guard]
 	// MakeKeys runs once every node is ready, and returns the cluster's keys.
 	MakeKeys func(context.Context, *client.Client) ([]client.Key, error)
 	Out      io.Writer
@@ -37,6 +38,7 @@ type File struct {
 	Curve        client.Curve `json:"curve"`
 	Manifest     string       `json:"manifest"`
 	Client       string       `json:"client"`
+	ClientID     string       `json:"client_id"`
 	Coordinators []Entry      `json:"coordinators"`
 	Parties      []Entry      `json:"parties"`
 }
@@ -72,6 +74,11 @@ func Run(ctx context.Context, o Options) error {
 	}
 	if err := layout.checkJobs(ctx); err != nil {
 		return err
+	}
+	if o.Approver {
+		if err := layout.Guard(); err != nil {
+			return err
+		}
 	}
 
 	r := &run{Options: o, layout: layout, deaths: make(chan *Process, len(layout.Nodes()))}
@@ -163,6 +170,9 @@ func (r *run) probe(ctx context.Context, n *Node, key client.KeyID) error {
 	if err == nil {
 		_, err = c.Sign(ctx, id, key, []byte("oncesig dev is ready"))
 	}
+	if errors.Is(err, client.ErrDenied) { // the key is frozen or needs an approver, and the parties are up to say so
+		return nil
+	}
 	return err
 }
 
@@ -202,6 +212,7 @@ func AwaitReady(ctx context.Context, patience time.Duration, nodes ...*Node) err
 
 func (r *run) describe() []byte {
 	file := File{Token: r.layout.Token, Curve: r.layout.Curve(), Manifest: r.layout.ManifestPath(), Client: r.layout.ClientPath()}
+	file.ClientID = r.layout.Cluster.Client.ID().String()
 	for _, p := range r.processes {
 		e := Entry{Name: p.Name, PID: p.PID(), DataDir: p.DataDir, Admin: "http://" + p.Admin, Log: p.Log, Argv: p.Argv(r.Binary)}
 		if p.Peer.IsParty() {

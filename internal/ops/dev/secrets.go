@@ -30,6 +30,9 @@ func (l *Layout) ManifestPath() string { return l.file("manifest.toml") }
 // ClientPath is the secret of the client that may do everything.
 func (l *Layout) ClientPath() string { return l.file("client.secret") }
 
+// ApproverPath is the secret that Guard makes.
+func (l *Layout) ApproverPath() string { return l.file("approver.secret") }
+
 // TokenPath is the file that holds Token.
 func (l *Layout) TokenPath() string { return l.file("token") }
 
@@ -143,4 +146,31 @@ func (l *Layout) coordinatorCards() (cards []manifest.Card, err error) {
 		l.Cluster.Coordinators, cards = append(l.Cluster.Coordinators, s), append(cards, *s.Card())
 	}
 	return cards, nil
+}
+
+// Amend signs and installs the next version of every party's policy.
+func (l *Layout) Amend(change func(*policy.Rules)) error {
+	var errs []error
+	for p := range l.Cluster.Manifest.Cluster().Everyone().All() {
+		errs = append(errs, l.Cluster.Amend(p, change), l.Cluster.Policies[p-1].Save(l.PolicyPath(p)))
+	}
+	return errors.Join(errs...)
+}
+
+// Guard makes every client need a second approver for every key.
+func (l *Layout) Guard() error {
+	s, err := secret.LoadClient(l.ApproverPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		if s, err = secret.NewClient(l.random()); err == nil {
+			err = s.Save(l.ApproverPath())
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return l.Amend(func(r *policy.Rules) {
+		for i := range r.Clients {
+			r.Clients[i].Guard([]string{policy.AnyGroup}, s.Public())
+		}
+	})
 }

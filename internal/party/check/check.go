@@ -319,7 +319,7 @@ func (c *Checker) judgeKey(gate Gate, r *Request, digest *ident.Digest) (wire.Ve
 	var cause policy.Cause
 	switch group := c.Keys.Group(r.Share); r.Deed {
 	case Sign:
-		cause = gate.MaySign(r.Client, r.Key, r.Signer, group, *digest, r.Approval, r.Via...)
+		cause = gate.MaySign(r.Client, r.Key, r.Signer, group, c.toApprove(r, digest), r.Approval, r.Via...)
 		if c.Withdrawn != nil && cause == policy.Allowed {
 			withdrawn, err := c.Withdrawn(r.Share)
 			if err != nil {
@@ -347,6 +347,14 @@ func (c *Checker) judgeKey(gate Gate, r *Request, digest *ident.Digest) (wire.Ve
 		return c.refuse(r, cause), false
 	}
 	return wire.Withheld, true
+}
+
+// toApprove is what an approver must have approved: the request's job if its ID has the mark of one, or else the request.
+func (c *Checker) toApprove(r *Request, digest *ident.Digest) ident.Digest {
+	if mark := approval.MarkOf(r.Name); mark != "" {
+		return approval.Job(c.Cluster, mark, r.Key, r.Path, *r.MessageHash)
+	}
+	return *digest
 }
 
 // Fetch is a step. It brings some keys into RAM, for MayRead, and calls done. It does so before it returns if they are there.

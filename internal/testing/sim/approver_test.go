@@ -2,6 +2,7 @@ package sim
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -92,6 +93,29 @@ func TestAThiefSignsNothingThatTheApproverDidNot(t *testing.T) {
 
 		w.settle()
 		w.require(w.mustSign(c2, lookupOf(r)) == signed.Signature, "a lookup needs no approval, and finds the signature")
+	})
+}
+
+func TestAnApprovedJobIsSignedUnderEachOfItsIDsAndNothingElseIs(t *testing.T) {
+	scenario(t, func(w *world) {
+		c1, c2 := w.open()
+		g, r, mark := w.guard(), w.fresh(c1), approval.JobMark("payout")
+		second := tagsBy(g.approver, approval.Second(w.tagger.Client(), approval.Job(g.cluster.ID, mark, r.key, r.path, sha256.Sum256([]byte(r.message)))))
+		for i, via := range []*process{c1, c2} {
+			prefix := fmt.Sprint(approval.JobPrefix, "/", i)
+			r.id.Name = prefix + mark
+			others := append(g.variants(r), r, r)
+			others[len(others)-1].id.Name = prefix + approval.JobMark("another")
+			others[len(others)-2].id.Name = prefix
+			for _, other := range others {
+				g.mustDeny("a first try", g.send(via, other, second, 1))
+				g.mustDeny("a later try", g.send(via, other, second, 2))
+			}
+			g.mustDeny("no approval", g.send(via, r, nil, 0))
+			g.newCall(nil, r) // which tells the referee
+			signed := g.send(via, r, second, 0)
+			w.require(signed.signed(), "the job got %v", signed.Refusal)
+		}
 	})
 }
 

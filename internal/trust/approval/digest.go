@@ -22,6 +22,7 @@ const (
 	domainOther  = "oncesig1 misc"
 	domainCancel = "oncesig1 stop"
 	domainSecond = "oncesig1 okay"
+	domainJob    = "oncesig1 task"
 )
 
 // Sign is the digest of a request to sign with key, or with its child if there is a path.
@@ -52,7 +53,7 @@ func Cancel(request ident.Digest) ident.Digest {
 }
 
 // Second is the digest on which an approver puts its tags, to let a client make the
-// request whose digest from Sign is given (rule 28).
+// request whose digest from Sign or [Job] is given (rule 28).
 func Second(client ident.Client, request ident.Digest) ident.Digest {
 	return sha256.Sum256(append(append(append(make([]byte, 0, 96), domainSecond...), client[:]...), request[:]...))
 }

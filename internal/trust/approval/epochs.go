@@ -13,6 +13,8 @@ import (
 // first epoch. A coordinator can then tell a client that is behind from a forger.
 const hintSize = 4
 
+const tagSize = len(ident.Tag{})
+
 // ErrEpoch means that tags were made for other parties than those that would check them.
 var ErrEpoch = errors.New("these are for another epoch; the client or this coordinator needs the latest manifest")
 
@@ -36,8 +38,11 @@ func appendHint(dst []byte, epoch *manifest.Manifest) []byte {
 
 // AppendTags appends the tags of d for an epoch's parties, as the API carries them.
 func (a *Tagger) AppendTags(dst []byte, epoch *manifest.Manifest, d ident.Digest) []byte {
-	dst = appendHint(dst, epoch)
-	for _, key := range a.For(epoch).parties {
+	return a.For(epoch).appendEach(appendHint(dst, epoch), d)
+}
+
+func (a *Tagger) appendEach(dst []byte, d ident.Digest) []byte {
+	for _, key := range a.parties {
 		tag := key.Tag(d)
 		dst = append(dst, tag[:]...)
 	}
@@ -46,16 +51,19 @@ func (a *Tagger) AppendTags(dst []byte, epoch *manifest.Manifest, d ident.Digest
 
 // ReadTags undoes [Tagger.AppendTags].
 func ReadTags(out *ident.Tags, epoch *manifest.Manifest, sent []byte) error {
-	const size = len(ident.Tag{})
 	hint, parties := appendHint(make([]byte, 0, hintSize), epoch), len(epoch.Parties)
-	if given := len(sent) % size; len(sent) > size && (given == 0 || given == hintSize) && !bytes.Equal(sent[:given], hint) {
+	if given := len(sent) % tagSize; len(sent) > tagSize && (given == 0 || given == hintSize) && !bytes.Equal(sent[:given], hint) {
 		return ErrEpoch
 	}
-	if want := len(hint) + size*parties; len(sent) != want {
+	if want := len(hint) + tagSize*parties; len(sent) != want {
 		return fmt.Errorf("%d parties need %d bytes, and this has %d", parties, want, len(sent))
 	}
-	for p := range parties {
-		out[p] = ident.Tag(sent[len(hint)+p*size:])
-	}
+	readEach(out, sent[len(hint):])
 	return nil
+}
+
+func readEach(out *ident.Tags, each []byte) {
+	for p := range len(each) / tagSize {
+		out[p] = ident.Tag(each[p*tagSize:])
+	}
 }

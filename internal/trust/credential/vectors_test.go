@@ -41,6 +41,36 @@ type vectors struct {
 	Seconds      int64               `json:"seconds"`
 	Calls        [6]vector           `json:"calls"`
 	Stream       streamVector        `json:"stream"`
+	Jobs         []jobVector         `json:"jobs"`
+}
+
+// jobVector is ApproverRoot's approval of Client's job.
+type jobVector struct {
+	Manifest manifest.ForClients `json:"manifest"`
+	Job      string              `json:"job"`
+	Key      string              `json:"key"`
+	Path     string              `json:"path,omitempty"`
+	Message  string              `json:"message"`
+	Approval string              `json:"approval"`
+}
+
+// jobsOf has the first epoch, then a successor beside it, and then that successor alone.
+func jobsOf(t *testing.T, first *fixture.Cluster, approver *secret.Client, client ident.Client, key ident.Key) (jobs []jobVector) {
+	add := func(m *manifest.Manifest, path string) {
+		parts := approval.NewTagger(approver, m).ApproveJob(m, client, "payout-1042/é", key, path, []byte("pay 5"))
+		jobs = append(jobs, jobVector{m.ForClients(), "payout-1042/é", key.String(), path, hex.EncodeToString([]byte("pay 5")), hex.EncodeToString(parts)})
+	}
+	add(first.Manifest, "")
+	next, err := first.Succeed(rand.NewChaCha8([32]byte{1}), 2, 3, first.Manifest.Cluster().Everyone())
+	if err != nil {
+		t.Fatal(err)
+	}
+	add(next.Manifest, "Zoë")
+	if err := next.Revise(func(m *manifest.Contents) { m.Retired = true }); err != nil {
+		t.Fatal(err)
+	}
+	add(next.Manifest, "")
+	return jobs
 }
 
 type vector struct {
@@ -146,6 +176,7 @@ func TestThePublishedVectors(t *testing.T) {
 			hex.EncodeToString(call.Tags), hex.EncodeToString(subject[:]), hex.EncodeToString(raw[72:80]), header, op, hex.EncodeToString(call.Approval),
 		}
 	}
+	v.Jobs = jobsOf(t, cluster, second, client.ID(), key)
 	want, _ := json.MarshalIndent(v, "", "  ")
 	if want = append(want, '\n'); *update {
 		text, err = want, os.WriteFile(vectorsPath, want, 0o644)

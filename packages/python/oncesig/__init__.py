@@ -1,5 +1,6 @@
 """Signs each job once, through oncesig's gateways."""
 
+from ._approver import Approver
 from ._async import AsyncClient
 from ._client import Cancellation, Client, Job, Key
 from ._errors import (
@@ -14,9 +15,10 @@ from ._errors import (
     UnknownKey,
     WrongJobSpace,
 )
-from ._keys import verify
+from ._keys import derive_key, verify
 
 __all__ = [
+    "Approver",
     "AsyncClient",
     "BadReply",
     "Cancellation",
@@ -32,5 +34,6 @@ __all__ = [
     "Retry",
     "UnknownKey",
     "WrongJobSpace",
+    "derive_key",
     "verify",
 ]

@@ -9,14 +9,14 @@ import re
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import wait
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal, Self, TypeVar
 from urllib.parse import urlencode
 
 from ._errors import BadReply, Invalid, OncesigError, Retry, WrongJobSpace, failure
 from ._gateways import Gateways, Try, start
 from ._gather import Company, Gatherer
-from ._keys import Curve, derive, key_bytes, normalize, verify
+from ._keys import Curve, check_curve_name, derive, derive_key, key_bytes, normalize, verify
 from ._reply import Reply
 
 T = TypeVar("T")
@@ -45,6 +45,8 @@ class Job:
     message: bytes
     path: str | None = None
     """Signs with the key's child at this path."""
+    approval: bytes | None = None
+    """What the Approver gave for this job, if the policies name one. Only signing needs it."""
 
 
 @dataclass(frozen=True)
@@ -90,8 +92,7 @@ class Client:
         timeout: float = 30,
         hedge_after: float = 0.12,
     ) -> None:
-        if curve not in ("ed25519", "secp256k1"):
-            raise failure("invalid", 'the curve is "ed25519" or "secp256k1"', "curve")
+        check_curve_name(curve)
         verify("00" * 32, b"", bytes(64), curve)  # so that a missing library shows before anything is signed
         self._curve = curve
         self._gateways = Gateways(urls.split(",") if isinstance(urls, str) else urls, token, timeout, hedge_after)
@@ -150,12 +151,11 @@ class Client:
         return _labelled(keys, [label])[0]
 
     def derived_key(self, key: str, path: str) -> str:
-        """Returns the public key, in hex, under which a key's jobs with this path verify. A disabled one is Denied."""
-        # The gateway refuses a path that versions of Unicode normalize differently.
+        """Is derive_key, but also asks the parties: an unknown parent is UnknownKey, and a disabled child Denied."""
+        child = derive_key(key, path, self._curve)
         reply = self._get(f"/v1/keys/{key_bytes(key).hex()}", path=path)
         _check_curve(reply, self._curve)
-        child = reply.text("id")
-        if child != derive(key, path, self._curve):
+        if child != reply.text("id"):
             raise failure("bad_reply", "the gateway derived another key")
         if reply.flag("disabled"):
             raise failure("denied", "this key is disabled, so hand its address to nobody")
@@ -244,7 +244,7 @@ class Client:
 
     def _ask(self, path: str, given: Job, read: Callable[[Reply, _Taken], T]) -> T:
         job = _take(given, self._curve)
-        body = _encode(job, self._job_space())
+        body = _encode(job if path == "/v1/sign" else replace(job, approval=None), self._job_space())
         return self._gateways.call(path, lambda: Try(body, lambda reply: read(reply, job), job.job))
 
     def _job_space(self) -> str:
@@ -282,7 +282,8 @@ def _take(job: Job, curve: Curve) -> _Taken:
         raise failure("invalid", "a job's name must be a string", "job")
     if not isinstance(job.path, str | None):
         raise failure("invalid", "a path must be a string", "path")
-    return _Taken(job.job, key_bytes(job.key).hex(), bytes(memoryview(job.message)), job.path, curve)
+    approval = None if job.approval is None else bytes(memoryview(job.approval))
+    return _Taken(job.job, key_bytes(job.key).hex(), bytes(memoryview(job.message)), job.path, approval, curve)
 
 
 def _take_each(jobs: Sequence[Job], curve: Curve) -> list[_Taken | Invalid]:
@@ -296,7 +297,9 @@ def _take_each(jobs: Sequence[Job], curve: Curve) -> list[_Taken | Invalid]:
 
 
 def _encode(job: _Taken, space: str) -> dict[str, object]:
-    return _given(job=job.job, key=job.key, path=job.path, message_hex=job.message.hex(), job_space=space)
+    approval = base64.b64encode(job.approval).decode() if job.approval else None
+    message = job.message.hex()
+    return _given(job=job.job, key=job.key, path=job.path, message_hex=message, approval=approval, job_space=space)
 
 
 def _batches(jobs: dict[int, _Taken], space: str) -> Iterator[dict[int, _Taken]]:

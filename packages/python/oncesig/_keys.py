@@ -30,11 +30,15 @@ _STAND_INS = {
 }
 
 
+def _class_of(character: str) -> str:
+    return str(_KINDS[bisect.bisect(_ENDS, ord(character))])
+
+
 def normalize(text: str) -> str:
     """Returns text as gateways store it: in the NFC of Unicode 15.0, with U+034F after each 30 marks in a row."""
     done, known, marks = "", "", 0
     for character in text:
-        kind = _KINDS[bisect.bisect(_ENDS, ord(character))]
+        kind = _class_of(character)
         own = max("abcd".find(kind.lower()), 0)
         marks = marks + own if kind.isupper() else own
         if marks > 30:
@@ -58,6 +62,35 @@ def key_bytes(key: str) -> bytes:
     if not isinstance(key, str) or not re.fullmatch("[0-9a-fA-F]{64}", key):
         raise failure("invalid", "a key's ID is 64 hex digits; find_key gives it for a label", "key")
     return bytes.fromhex(key)
+
+
+def check_curve_name(curve: Curve) -> None:
+    if curve not in ("ed25519", "secp256k1"):
+        raise failure("invalid", 'the curve is "ed25519" or "secp256k1"', "curve")
+
+
+def path_text(path: str) -> bytes:
+    """Returns a path's bytes, unless gateways would refuse it."""
+    text = normalize(path) if isinstance(path, str) else ""
+    if re.search(r"[\0-\x1f\x7f-\x9f\ud800-\udfff]|^[\s\ufeff]|\s$", text) or not 1 <= len(text.encode()) <= 128:
+        why = "a path is 1 to 128 bytes of text, with no control character, and no space at either end"
+        raise failure("invalid", why, "path")
+    return text.encode()
+
+
+def derive_key(parent: str, path: str, curve: Curve = "ed25519") -> str:
+    """Returns the public key, in hex, under which a key's jobs with this path verify. It calls nobody.
+
+    The parent must be a key that create_keys made. It refuses a path from which other programs might derive another.
+    """
+    check_curve_name(curve)
+    if path_text(path).decode().count("\u034f") != path.count("\u034f") or "x" in map(_class_of, path):
+        why = "it has a character that Unicode 15.0 lacks, or over 30 combining marks in a row"
+        raise failure("invalid", f"programs may disagree on this path's key: {why}", "path")
+    try:
+        return derive(parent, path, curve)
+    except CryptoError:
+        raise failure("invalid", f"the parent is no public key on {curve}", "key") from None
 
 
 def derive(parent: str, path: str, curve: Curve = "ed25519") -> str:

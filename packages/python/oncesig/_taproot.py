@@ -29,9 +29,12 @@ def _compressed(point: PointJacobi) -> bytes:
 
 def derive(parent: bytes, path: str) -> str:
     """Follows docs/use/bitcoin.md#paths."""
-    if not _SPELLING.fullmatch(path + "/"):
-        raise failure("invalid", "a Taproot path is like 0/5, tr or 0/5/tr", "path")
-    point, chain = _lift(parent), hashlib.sha256(b"MuSig2MuSig2MuSig2").digest()
+    if not _SPELLING.fullmatch(path + "/") or any(step.isdigit() and int(step) >> 31 for step in path.split("/")):
+        raise failure("invalid", "a Taproot path is like 0/5, tr or 0/5/tr, with indexes below 2^31", "path")
+    try:
+        point, chain = _lift(parent), hashlib.sha256(b"MuSig2MuSig2MuSig2").digest()
+    except MalformedPointError:
+        raise failure("invalid", "the parent is no public key on secp256k1", "key") from None
     for step in path.split("/"):
         if step.startswith("tr"):
             x = _compressed(point)[1:]

@@ -541,3 +541,40 @@ def test_a_process_that_is_forked_while_calls_gather_makes_its_own(gateway, gath
             signal.alarm(30)
             os._exit(client.sign(JOB) != signature_of(JOB.message))
     assert os.waitpid(child, 0)[1] == 0
+
+
+def test_keys_are_derived_offline_as_the_go_sdk_derives_them():
+    for line in (Path(__file__).parents[2] / "derived.jsonl").read_bytes().splitlines():
+        curve, parent, path, outcome = json.loads(line)
+        if len(outcome) == 64:
+            assert oncesig.derive_key(parent, path, curve) == outcome
+        else:
+            assert pytest.raises(oncesig.Invalid, oncesig.derive_key, parent, path, curve).value.field == outcome
+    for path in (None, 7, "a\ud83d"):
+        pytest.raises(oncesig.Invalid, oncesig.derive_key, KEY, path)
+    pytest.raises(oncesig.Invalid, oncesig.derive_key, KEY, "0", "bitcoin")
+
+
+def test_an_approver_makes_the_published_approvals_and_refuses_what_it_cannot_read():
+    vectors = json.loads((Path(__file__).parents[3] / "api/approval-vectors.json").read_bytes())
+    secret, manifest = f"root = '{vectors['approver_root']}'", json.dumps(vectors["manifest"])
+    settings = {"secret": secret, "manifest": manifest, "client": vectors["client"]}
+    for v in vectors["jobs"]:
+        approver = oncesig.Approver(**{**settings, "manifest": json.dumps(v["manifest"])})
+        path = v["path"].replace("\xeb", "e\u0308") if "path" in v else None
+        job = oncesig.Job(v["job"], v["key"], bytes.fromhex(v["message"]), path)
+        assert approver.approve(job).hex() == v["approval"]
+    own = f"root = '{vectors['root']}'"
+    for bad in [("secret", "risk.secret"), ("secret", own), ("client", "shop"), ("manifest", "a"), ("manifest", "{}")]:
+        pytest.raises(oncesig.Invalid, oncesig.Approver, **dict([*settings.items(), bad]))
+    pytest.raises(oncesig.Invalid, approver.approve, replace(JOB, path=""))
+
+
+def test_an_approval_goes_with_each_request_to_sign_and_with_no_other(gateway):
+    sound = gateway(lambda call: {**sign_all(call), "outcome": "signed"})
+    client, approved = client_of(sound), replace(JOB, approval=b"yes")
+    for call in (client.sign, client.lookup, client.cancel):
+        call(approved)
+    client.sign_batch([approved])
+    sent = [call.body.get("requests", [call.body])[0].get("approval") for call in sound.got]
+    assert sent == ["eWVz", None, None, "eWVz"]

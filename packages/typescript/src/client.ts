@@ -2,7 +2,7 @@ import { isUint8Array } from "node:util/types";
 import { BadReply, failure, Invalid, OncesigError, Retry, WrongJobSpace } from "./errors.js";
 import { type Company, Gatherer } from "./gather.js";
 import { Gateways, until } from "./gateways.js";
-import { type Curve, derive, keyBytes, normalize, verify, verifyAside } from "./keys.js";
+import { checkCurveName, type Curve, derive, deriveKey, keyBytes, normalize, verify, verifyAside } from "./keys.js";
 import type { Reply } from "./reply.js";
 
 export interface Settings {
@@ -28,6 +28,8 @@ export interface Job {
   /** Signs with the key's child at this path. */
   path?: string;
   message: Uint8Array;
+  /** What the `Approver` gave for this job, if the policies name one. Only signing needs it. */
+  approval?: Uint8Array;
 }
 
 /** How a cancelled job ended. `withdrawn` means that no signature was or will be given, though one may exist. */
@@ -77,7 +79,7 @@ export class Client {
   #space: Promise<string> | undefined;
 
   constructor({ urls = [], token = "", jobSpace, curve = "ed25519", timeout = 30_000, hedgeAfter = 120 }: Settings) {
-    if (!["ed25519", "secp256k1"].includes(curve)) throw failure("invalid", 'the curve is "ed25519" or "secp256k1"', "curve");
+    checkCurveName(curve);
     this.curve = curve;
     this.#gateways = new Gateways(typeof urls === "string" ? urls.split(",") : urls, token, timeout, hedgeAfter);
     if (jobSpace !== undefined && !jobSpace) throw failure("invalid", "jobSpace is empty; give the job_space of GET /v1/coordinator", "job_space");
@@ -153,13 +155,12 @@ export class Client {
     return labelled(keys, [label])[0];
   }
 
-  /** Returns the public key, in hex, under which a key's jobs with this path verify. A disabled one gives `Denied`. */
+  /** Is `deriveKey`, but also asks the parties: an unknown parent gives `UnknownKey`, and a disabled child `Denied`. */
   async derivedKey(key: string, path: string, { signal }: Options = {}): Promise<string> {
-    // The gateway refuses a path that versions of Unicode normalize differently.
+    const child = deriveKey(key, path, this.curve);
     const reply = await this.#get(`/v1/keys/${keyBytes(key).toString("hex")}`, { path }, signal);
     checkCurve(reply, this.curve);
-    const child = reply.text("id");
-    if (child !== derive(key, path, this.curve)) throw failure("bad_reply", "the gateway derived another key");
+    if (child !== reply.text("id")) throw failure("bad_reply", "the gateway derived another key");
     if (reply.flag("disabled")) throw failure("denied", "this key is disabled, so hand its address to nobody");
     return child;
   }
@@ -192,7 +193,7 @@ export class Client {
 
   async #ask<Result>(path: string, given: Job, read: (reply: Reply, job: Taken) => Result, { signal }: Options): Promise<Result> {
     const job = orThrow(take(given, this.curve));
-    const body = encode(job, await this.#jobSpace({ signal }));
+    const body = encode(path === "/v1/sign" ? job : { ...job, approval: undefined }, await this.#jobSpace({ signal }));
     return this.#gateways.call({ path, job: job.job, prepare: () => ({ body, read: (reply) => read(reply, job) }), signal });
   }
 
@@ -227,11 +228,12 @@ function queryOf(query: Record<string, string | undefined>): string {
 }
 
 // A job whose signature could not be checked is not sent.
-function take({ job, key, path, message }: Job, curve: Curve): Taken | OncesigError {
+export function take({ job, key, path, message, approval }: Job, curve: Curve): Taken | OncesigError {
   if (!isUint8Array(message)) throw new TypeError("a message must be a Uint8Array or a Buffer");
+  if (approval !== undefined && !isUint8Array(approval)) throw new TypeError("an approval must be a Uint8Array or a Buffer");
   if (typeof job !== "string") return failure("invalid", "a job's name must be a string", "job");
   if (path !== undefined && typeof path !== "string") return failure("invalid", "a path must be a string", "path");
-  return orError(() => ({ job, key: keyBytes(key).toString("hex"), path, curve, message: new Uint8Array(message) }));
+  return orError(() => ({ job, key: keyBytes(key).toString("hex"), path, curve, message: new Uint8Array(message), approval: approval && new Uint8Array(approval) }));
 }
 
 function orError<Result>(make: () => Result): Result | OncesigError {
@@ -243,7 +245,7 @@ function orError<Result>(make: () => Result): Result | OncesigError {
   }
 }
 
-function orThrow<Result>(result: Result | OncesigError): Result {
+export function orThrow<Result>(result: Result | OncesigError): Result {
   if (result instanceof OncesigError) throw result;
   return result;
 }
@@ -252,8 +254,8 @@ function isMalformed(error: unknown): error is OncesigError {
   return error instanceof Invalid || error instanceof BadReply;
 }
 
-function encode({ job, key, path, message }: Taken, space: string): object {
-  return { job, key, path, message_hex: Buffer.from(message).toString("hex"), job_space: space };
+function encode({ job, key, path, message, approval }: Taken, space: string): object {
+  return { job, key, path, message_hex: Buffer.from(message).toString("hex"), approval: approval && Buffer.from(approval).toString("base64"), job_space: space };
 }
 
 function* batches(jobs: (Taken | OncesigError)[], space: string): Generator<Taken[]> {

@@ -1,3 +1,4 @@
+export { Approver, type ApproverSettings } from "./approver.js";
 export { type Cancellation, Client, type Job, type Key, type KeyOptions, type Options, type Settings } from "./client.js";
 export { BadReply, Cancelled, Denied, IdConflict, Invalid, NotFound, OncesigError, Retry, UnknownKey, WrongJobSpace } from "./errors.js";
-export { type Curve, verify } from "./keys.js";
+export { type Curve, deriveKey, verify } from "./keys.js";

@@ -1,7 +1,7 @@
 import { createHash, createPublicKey, type KeyObject, verify as verifyEd25519 } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
-import { failure } from "./errors.js";
+import { failure, OncesigError } from "./errors.js";
 import { deriveTaproot, verifyTaproot } from "./taproot.js";
 import { classes } from "./unicode.js";
 
@@ -10,14 +10,15 @@ import { classes } from "./unicode.js";
 let counted = 0;
 const runs = [...classes.matchAll(/(\D)(\d+)/g)].map(([, kind, length]) => ({ kind, end: (counted += Number(length)) }));
 
+const classOf = (character: string) => runs.find(({ end }) => (character.codePointAt(0) ?? 0) < end)?.kind ?? "x";
+
 /** Returns text as gateways store it: in the NFC of Unicode 15.0, with U+034F after each 30 marks in a row. */
 export function normalize(text: string): string {
   let done = "";
   let known = "";
   let marks = 0;
   for (const character of text) {
-    const point = character.codePointAt(0) ?? 0;
-    const kind = runs.find(({ end }) => point < end)?.kind ?? "x";
+    const kind = classOf(character);
     const own = Math.max("abcd".indexOf(kind.toLowerCase()), 0);
     marks = kind < "a" ? marks + own : own;
     if (marks > 30) [known, marks] = [`${known}\u034f`, own];
@@ -40,6 +41,36 @@ export function keyBytes(key: string): Buffer {
 export function pathBytes(path: string): Buffer {
   const text = Buffer.from(normalize(path));
   return Buffer.concat([Buffer.of(text.length), text]);
+}
+
+/** Returns a path's bytes, unless gateways would refuse it. */
+export function pathText(path: string): Buffer {
+  const text = typeof path === "string" ? normalize(path) : "";
+  if (!text || Buffer.byteLength(text) > 128 || /[\p{Cc}\p{Surrogate}]|^[\p{White_Space}\ufeff]|\p{White_Space}$/u.test(text)) {
+    throw failure("invalid", "a path is 1 to 128 bytes of text, with no control character, and no space at either end", "path");
+  }
+  return Buffer.from(text);
+}
+
+/**
+ * Returns the public key, in hex, under which a key's jobs with this path verify. It calls nobody. The parent
+ * must be a key that `createKeys` made. It refuses a path from which other programs might derive another key.
+ */
+export function deriveKey(parent: string, path: string, curve: Curve = "ed25519"): string {
+  checkCurveName(curve);
+  const text = pathText(path).toString();
+  if ([...path].some((character) => classOf(character) === "x") || text.split("\u034f").length !== path.split("\u034f").length) {
+    throw failure("invalid", "programs may disagree on this path's key: it has a character that Unicode 15.0 lacks, or over 30 combining marks in a row", "path");
+  }
+  try {
+    return derive(parent, path, curve);
+  } catch (error) {
+    throw error instanceof OncesigError ? error : failure("invalid", `the parent is no public key on ${curve}`, "key");
+  }
+}
+
+export function checkCurveName(curve: Curve) {
+  if (!["ed25519", "secp256k1"].includes(curve)) throw failure("invalid", 'the curve is "ed25519" or "secp256k1"', "curve");
 }
 
 export function derive(parent: string, path: string, curve: Curve = "ed25519"): string {

@@ -7,7 +7,9 @@ const spelling = /^((0|[1-9][0-9]{0,9})\/){0,5}(tr(:[0-9a-f]{64})?\/)?$/;
 
 /** Follows docs/use/bitcoin.md#paths. */
 export function deriveTaproot(parent: Buffer, path: string): string {
-  if (!spelling.test(`${path}/`)) throw failure("invalid", "a Taproot path is like 0/5, tr or 0/5/tr", "path");
+  if (!spelling.test(`${path}/`) || path.split("/").some((step) => Number(step) >= 2 ** 31)) {
+    throw failure("invalid", "a Taproot path is like 0/5, tr or 0/5/tr, with indexes below 2^31", "path");
+  }
   const { Point } = secp256k1;
   let point = schnorr.utils.lift_x(bytesToNumberBE(parent));
   let chain: Uint8Array = createHash("sha256").update("MuSig2MuSig2MuSig2").digest();

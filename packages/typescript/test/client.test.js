@@ -345,3 +345,35 @@ test("the Solana signer signs what the library compiles, under a name that never
   // Another name would give every transaction of a user who upgrades a second signature.
   assert.equal(solanaJob("AB".repeat(32), Buffer.from("m"), "e\u0308").job, "solana/04266737c6bbd51604a4351bad3e5bbd6f2e6cea230abc31183ff0844bb10c2a");
 });
+
+test("keys are derived offline as the Go SDK derives them", () => {
+  for (const line of readFileSync(new URL("../../derived.jsonl", import.meta.url), "utf8").trim().split("\n")) {
+    const [curve, parent, path, outcome] = JSON.parse(line);
+    if (outcome.length === 64) assert.equal(oncesig.deriveKey(parent, path, curve), outcome);
+    else assert.throws(() => oncesig.deriveKey(parent, path, curve), (error) => error instanceof oncesig.Invalid && error.field === outcome, line);
+  }
+  for (const path of [undefined, 7, "a\ud83d"]) assert.throws(() => oncesig.deriveKey(key, path), oncesig.Invalid);
+  assert.throws(() => oncesig.deriveKey(key, "0", "bitcoin"), oncesig.Invalid);
+});
+
+test("an approver makes the published approvals, and refuses what it cannot read", () => {
+  const vectors = JSON.parse(readFileSync(new URL("../../../api/approval-vectors.json", import.meta.url), "utf8"));
+  const settings = { secret: `root = '${vectors.approver_root}'`, manifest: JSON.stringify(vectors.manifest), client: vectors.client };
+  for (const { manifest, approval, message, path, ...rest } of vectors.jobs) {
+    const approver = new oncesig.Approver({ ...settings, manifest: JSON.stringify(manifest) });
+    assert.equal(Buffer.from(approver.approve({ ...rest, path: path?.normalize("NFD"), message: Buffer.from(message, "hex") })).toString("hex"), approval);
+  }
+  for (const bad of [{ secret: "risk.secret" }, { secret: `root = '${vectors.root}'` }, { client: "payments" }, { manifest: "version = 1" }, { manifest: "null" }, { manifest: "{}" }]) {
+    assert.throws(() => new oncesig.Approver({ ...settings, ...bad }), oncesig.Invalid);
+  }
+  assert.throws(() => new oncesig.Approver(settings).approve({ ...job, path: "" }), oncesig.Invalid);
+});
+
+test("an approval goes with each request to sign, and with no other", async (t) => {
+  const sound = await gateway(t, (body) => ({ ...signAll(body), outcome: "signed" }));
+  const [client, approved] = [clientOf([sound]), { ...job, approval: Buffer.from("yes") }];
+  for (const call of ["sign", "lookup", "cancel"]) await client[call](approved);
+  await client.signBatch([approved]);
+  await (await createSolanaSigner(client, key, undefined, async () => approved.approval)).signMessages([{ content: job.message }]);
+  assert.deepEqual(sound.got.map(({ body }) => (body.requests?.[0] ?? body).approval), ["eWVz", undefined, undefined, "eWVz", "eWVz"]);
+});

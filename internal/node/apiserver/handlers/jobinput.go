@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/node/jobs"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/approval"
 )
 
 // isJob is also true of a request that has lost its job, and must not be signed under a new ID.
@@ -46,6 +47,10 @@ func (a *API) readJob(p *admission.Pass, g *jobs.Gateway, labels *search, r *pb.
 	if no != nil {
 		return request, no
 	}
+	var err error
+	if request.Approval, err = approval.ReadOfJob(a.manifest.Load().Manifest, request.Name, r.Approval); err != nil {
+		return request, refusal.Invalid("approval", "%v", err)
+	}
 	in, no := a.callOf(p, labels, service.Match, r, nil) // which makes no request ID
 	if no != nil {
 		return request, no
@@ -81,8 +86,6 @@ func jobName(p *admission.Pass, g *jobs.Gateway, r *pb.SignRequest, header *stri
 		return name, refusal.Invalid("job", "this is a request ID, and as a job it could be signed a second time; send it as request_id")
 	case len(r.Tags) > 0:
 		return name, refusal.Invalid("tags", "omit them with a bearer token")
-	case len(r.Approval) > 0:
-		return name, refusal.Invalid("approval", "it covers one request ID, and a job takes new IDs by itself; use request IDs for a key that needs an approver")
 	}
 	return name, nil
 }

@@ -41,6 +41,9 @@ func (a *API) prepare(call *service.Call, who *admission.Caller, op service.Op, 
 		call.Sending = min(max(in.Sending, in.Try), service.MaxSending)
 	}
 	if len(in.Approval) > 0 {
+		if who.Tagger != nil && approval.MarkOf(call.ID.Name) != "" { // a token would get round the job store, and its one signature
+			return refusal.Invalid("request_id", "this is an ID of a job with an approval; send that as job")
+		}
 		call.Approval = new(ident.Tags)
 		if no := readTags(call.Approval, epoch, "approval", in.Approval); no != nil {
 			return no

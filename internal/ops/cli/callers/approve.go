@@ -2,12 +2,14 @@ package callers
 
 import (
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/trust/secret"
 )
@@ -17,14 +19,16 @@ func init() { command.Register("", newApproveCmd) }
 func newApproveCmd() *cobra.Command {
 	var own, manifest, card, key string
 	cmd := &cobra.Command{
-		Use:   "approve REQUEST_ID --card FILE --key KEY_ID (--message TEXT | --in FILE)",
-		Short: "Approve another client's request, and print the approval in base64",
-		Long: `Approve another client's request, and print the approval for 'oncesig sign --approval'.
+		Use:   "approve (--job NAME | REQUEST_ID) --card FILE --key KEY_ID (--message TEXT | --in FILE)",
+		Short: "Approve another client's job or request, and print the approval in base64",
+		Long: `Approve another client's job or request, and print the approval for 'oncesig sign --approval'.
 
 It asks nobody, and judges nothing: read the message first. An approval cannot be withdrawn.`,
-		Example: `  oncesig approve "$id" --client risk.secret --manifest manifest.toml --card payments.card --key "$key" --in payout.bin`,
-		Args:    oneArg("a request ID"),
+		Example: `  oncesig approve --job payout-1042 --client risk.secret --manifest manifest.toml --card payments.card --key "$key" --in payout.bin`,
 	}
+	job := &jobFlags{}
+	cmd.Flags().StringVar(&job.name, "job", "", "the job's `NAME`")
+	cmd.Args = job.orRequestID
 	input, path := command.AddMessageFlags(cmd), command.AddPathFlag(cmd)
 	required := func(value *string, name, usage string) {
 		cmd.Flags().StringVar(value, name, "", usage)
@@ -32,21 +36,28 @@ It asks nobody, and judges nothing: read the message first. An approval cannot b
 	}
 	required(&own, "client", "`FILE` with the approver's own client secret")
 	required(&manifest, "manifest", "the cluster's manifest `FILE`")
-	required(&card, "card", "the card `FILE` of the client that will send the request")
+	required(&card, "card", "the card `FILE` of the client that will send it, or the id in that card")
 	required(&key, "key", "the key's `ID`; an approver cannot look a label up")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		keyID, keyErr := client.ParseKeyID(key)
 		message, messageErr := input.Read(cmd)
 		identity, identityErr := client.LoadIdentity(manifest, own)
-		requester, cardErr := secret.LoadClientCard(card)
+		requester, cardErr := clientID(card)
 		if err := errors.Join(keyErr, messageErr, identityErr, cardErr); err != nil {
 			return err
 		}
-		approver, err := client.NewApprover(identity, requester.ID().String())
+		approver, err := client.NewApprover(identity, requester)
 		if err != nil {
 			return err
 		}
-		approval, err := approver.Approve(client.Request{ID: client.RequestID(pasted(args[0])), Key: keyID, Path: string(*path), Message: message})
+		r := client.Request{Key: keyID, Path: string(*path), Message: message}
+		var approval []byte
+		if job.given() {
+			approval, err = approver.ApproveJob(job.of(r))
+		} else {
+			r.ID = client.RequestID(pasted(args[0]))
+			approval, err = approver.Approve(r)
+		}
 		if err != nil {
 			return err
 		}
@@ -54,4 +65,12 @@ It asks nobody, and judges nothing: read the message first. An approval cannot b
 		return err
 	}
 	return cmd
+}
+
+func clientID(cardOrID string) (string, error) {
+	if id, err := hex.DecodeString(cardOrID); err == nil && len(id) == len(ident.Client{}) {
+		return cardOrID, nil
+	}
+	key, err := secret.LoadClientCard(cardOrID)
+	return key.ID().String(), err
 }

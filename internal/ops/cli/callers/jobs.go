@@ -37,7 +37,7 @@ func (f *jobFlags) at(c *client.Client) *client.GatewayJobs {
 }
 
 func (f *jobFlags) of(r client.Request) client.Job {
-	job := client.Job{ID: pasted(f.name), Key: r.Key, Message: r.Message}
+	job := client.Job{ID: pasted(f.name), Key: r.Key, Message: r.Message, Approval: r.Approval}
 	if r.Path != "" {
 		job.Path = &r.Path
 	}

@@ -159,7 +159,7 @@ func newSignCmd() *cobra.Command {
 	}
 	request, printer := addRequestFlags(cmd), addSignaturePrinter(cmd)
 	cmd.Flags().StringVar(&given, "request-id", "", "an `ID` from 'oncesig request-id'; without it a new one is made and shown")
-	cmd.Flags().StringVar(&approval, "approval", "", "the approver's tags for this request ID and message, in `BASE64`")
+	cmd.Flags().StringVar(&approval, "approval", "", "what the approver gave for this job or request ID, in `BASE64`")
 	job := addJobFlags(cmd)
 	_ = cmd.MarkFlagRequired("key")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -169,11 +169,12 @@ func newSignCmd() *cobra.Command {
 			return errors.New("--approval must be the approver's tags in base64")
 		case job.given() && given != "":
 			return errors.New("give --job or --request-id, not both")
-		case len(tags) > 0 && given == "":
-			return errors.New("an approval is for one request ID; give that with --request-id")
+		case len(tags) > 0 && given == "" && !job.given():
+			return errors.New("an approval is for one job or request ID; give that with --job or --request-id")
 		}
 		return request.use(cmd, given, func(c *client.Client, r client.Request) (err error) {
 			var signature []byte
+			r.Approval = tags
 			if job.given() {
 				signature, err = job.at(c).Sign(cmd.Context(), job.of(r))
 				if err != nil {
@@ -187,7 +188,6 @@ func newSignCmd() *cobra.Command {
 					fmt.Fprintln(cmd.ErrOrStderr(), "request ID:", id)
 				})
 			} else {
-				r.Approval = tags
 				signature, err = c.SignRequest(cmd.Context(), r)
 			}
 			if err != nil {

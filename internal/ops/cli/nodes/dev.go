@@ -21,6 +21,7 @@ func init() { command.Register("", newDevCmd) }
 type devFlags struct {
 	dir, binding, postgres                string
 	port, keys, pool, coordinators, cells int
+	approver                              bool
 }
 
 func newDevCmd() *cobra.Command {
@@ -35,7 +36,7 @@ signature would succeed, DIR/dev.json has the token and each node's command.
 One machine holds every secret, so this is not for real keys.
 
 dev.json goes when this stops. It has the token, the paths of the manifest and the
-client secret, and lists of the coordinators and parties. Each node has a name, pid,
+client secret, the client_id, and lists of the coordinators and parties. Each node has a name, pid,
 admin, log and argv. A coordinator also has a url, and a party a data_dir. Run a dead
 node's argv to start it again; that process is then yours to stop.
 
@@ -55,6 +56,7 @@ take 1 GiB, and its results 4 GiB.`,
 	flags.IntVar(&f.cells, "cells", 0, "number of cells (default as before, or 1)")
 	flags.StringVar(&f.binding, "binding", "", fmt.Sprintf("%v, %v or, for Bitcoin, %v, in a new DIR (default %v)", frost.FROST3, frost.RFC9591, frost.BIP445, manifest.DefaultBinding))
 	flags.StringVar(&f.postgres, "postgres", "", "keep jobs in the database at `ADDRESS`, in place of a file in DIR")
+	flags.BoolVar(&f.approver, "approver", false, "from now on, sign only with the approval of DIR/cluster/approver.secret")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	return cmd
 }
@@ -81,7 +83,7 @@ func (f *devFlags) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	port := f.port - 1
-	o := dev.Options{Dir: f.dir, Out: cmd.OutOrStdout(), Plan: dev.Plan{
+	o := dev.Options{Dir: f.dir, Approver: f.approver, Out: cmd.OutOrStdout(), Plan: dev.Plan{
 		Cells: f.cells, Coordinators: f.coordinators, Jobs: true, Postgres: f.postgres,
 		Address: func() string { port++; return fmt.Sprint("127.0.0.1:", port) },
 		Party:   func(_ *dev.Node, cfg *config.Party) { cfg.Pool = f.pool },

@@ -2,35 +2,9 @@ package load
 
 import (
 	"context"
-	"crypto/rand"
-	"path/filepath"
 
 	"keelway.example/oncesig/client"
-	"keelway.example/oncesig/internal/ops/dev"
-	"keelway.example/oncesig/internal/trust/policy"
-	"keelway.example/oncesig/internal/trust/secret"
 )
-
-// ApproverPath is the secret that Guard makes.
-func ApproverPath(l *dev.Layout) string {
-	return filepath.Join(filepath.Dir(l.ClientPath()), "approver.secret")
-}
-
-// Guard makes every client need a second approver for every key.
-func Guard(l *dev.Layout) error {
-	s, err := secret.NewClient(rand.Reader)
-	if err == nil {
-		err = s.Save(ApproverPath(l))
-	}
-	if err != nil {
-		return err
-	}
-	return Amend(l, func(r *policy.Rules) {
-		for i := range r.Clients {
-			r.Clients[i].Approvers = []policy.Approver{{Group: policy.AnyGroup, Key: s.Public()}}
-		}
-	})
-}
 
 // LoadApprover reads the secret that approves a client's requests.
 func LoadApprover(manifestPath, secretPath string, of *client.Identity) (*client.Approver, error) {

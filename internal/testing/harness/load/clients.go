@@ -40,32 +40,23 @@ func Enrol(l *dev.Layout, n int) error {
 	if len(added) == 0 {
 		return nil
 	}
-	return Amend(l, func(r *policy.Rules) { r.Clients = append(r.Clients, added...) })
+	return l.Amend(func(r *policy.Rules) { r.Clients = append(r.Clients, added...) })
 }
 
 // Forget undoes what Enrol, Guard and Amend did to a layout in an earlier run.
 func Forget(l *dev.Layout) error {
-	errs := []error{os.RemoveAll(ApproverPath(l))}
+	errs := []error{os.RemoveAll(l.ApproverPath())}
 	for i := 2; i <= workload.MaxClients; i++ {
 		errs = append(errs, os.RemoveAll(secretPath(l, i)))
 	}
-	return errors.Join(errors.Join(errs...), Amend(l, func(r *policy.Rules) {
+	return errors.Join(errors.Join(errs...), l.Amend(func(r *policy.Rules) {
 		r.Clients = slices.DeleteFunc(r.Clients, func(c policy.Client) bool { return c.Name != fixture.ClientName })
 		r.Clients[0].Approvers = nil
 		r.Disabled = nil
 	}))
 }
 
-// Amend changes every party's policy.
-func Amend(l *dev.Layout, change func(*policy.Rules)) error {
-	var errs []error
-	for p := range l.Cluster.Manifest.Cluster().Everyone().All() {
-		errs = append(errs, l.Cluster.Amend(p, change), l.Cluster.Policies[p-1].Save(l.PolicyPath(p)))
-	}
-	return errors.Join(errs...)
-}
-
-// Dialers loads clients 1 to n. trust is for https URLs, and guarded for a layout after [Guard].
+// Dialers loads clients 1 to n. trust is for https URLs, and guarded for a layout after [dev.Layout.Guard].
 func Dialers(l *dev.Layout, n int, trust *tls.Config, guarded bool) ([]Dialer, error) {
 	dialers := make([]Dialer, n)
 	for i := range dialers {
@@ -74,7 +65,7 @@ func Dialers(l *dev.Layout, n int, trust *tls.Config, guarded bool) ([]Dialer, e
 			return nil, err
 		}
 		if dialers[i] = c; guarded {
-			approver, err := LoadApprover(l.ManifestPath(), ApproverPath(l), c.Access.Identity)
+			approver, err := LoadApprover(l.ManifestPath(), l.ApproverPath(), c.Access.Identity)
 			if err != nil {
 				return nil, err
 			}

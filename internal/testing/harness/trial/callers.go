@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"keelway.example/oncesig/internal/testing/harness/callers"
-	"keelway.example/oncesig/internal/testing/harness/load"
 )
 
 // Caller is a program that uses the SDK once the workload's load is over.
@@ -23,7 +22,7 @@ func (t *trial) runCallers(ctx context.Context) error {
 		t.say("calling through the SDK: %s", c.Name)
 		job := &callers.Job{Manifest: layout.ManifestPath(), Secret: layout.ClientPath(), Keys: t.keys, Waiting: c.Waiting, Length: c.Length}
 		if t.Approver {
-			job.Approver = load.ApproverPath(layout)
+			job.Approver = layout.ApproverPath()
 		}
 		if c.Waiting == 0 {
 			job.Rate = float64(t.evidence.Record.Requests) / float64(t.Workload.Duration)

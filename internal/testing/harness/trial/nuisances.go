@@ -29,7 +29,7 @@ func (t *trial) disableKey(ctx context.Context, user *load.Client) error {
 		return err
 	}
 	t.pests = nuisance.Target{Manifest: t.stage.Layout.Cluster.Manifest, User: user, Disabled: keys[0], Scale: t.Scale}
-	if err := load.Amend(t.stage.Layout, func(r *policy.Rules) { r.Disabled = []ident.Key{ident.Key(t.pests.Disabled)} }); err != nil {
+	if err := t.stage.Layout.Amend(func(r *policy.Rules) { r.Disabled = []ident.Key{ident.Key(t.pests.Disabled)} }); err != nil {
 		return err
 	}
 	return t.awaitDenial(ctx, user.Access)
