@@ -74,7 +74,7 @@ func TestTheSolanaExampleEndsAJobThatNobodyAnswersFor(t *testing.T) {
 	p.fails(p.work("paid", shop, "signed"), "crashed")
 	// Its worker never stored this signature, but someone else who saw it broadcasts it.
 	paid := p.draft("paid")
-	signature, err := base64.StdEncoding.DecodeString(strings.TrimSpace(p.run("", testcluster.Binary(t), "lookup", paid.ID)))
+	signature, err := base64.StdEncoding.DecodeString(strings.TrimSpace(p.run("", testcluster.Binary(t), "lookup", "--job", paid.ID)))
 	p.cluster.Must(err)
 	p.rpc("sendTransaction", slices.Concat([]byte{1}, signature, paid.Message))
 	p.rpc("expire")
@@ -92,16 +92,17 @@ func TestTheSolanaExampleEndsAJobThatNobodyAnswersFor(t *testing.T) {
 	p.cluster.Must(p.workAt(limited, "unsent", shop, ""))
 	p.wantPayouts("a node with a rate limit", 2)
 
-	doubting := p.front(p.cluster.Coordinators[0].URL(), func(w http.ResponseWriter, path, _ string) bool {
+	doubting := p.front(p.cluster.Coordinators[0].URL(), func(w http.ResponseWriter, path, body string) bool {
 		if path != "/v1/cancel" {
 			return false
 		}
-		w.WriteHeader(http.StatusServiceUnavailable)
-		_ = json.NewEncoder(w).Encode(map[string]any{"code": "retry", "message": "in doubt", "in_doubt": true})
+		var request struct{ Job, Key string }
+		_ = json.Unmarshal([]byte(body), &request)
+		_ = json.NewEncoder(w).Encode(map[string]any{"job": request.Job, "key": request.Key, "outcome": "withdrawn"})
 		return true
 	})
 	for _, job := range []string{"paid", "unpaid"} {
 		p.run("", "env", "ONCESIG_URL="+doubting, "APPROVER_URL="+p.approver, "SOLANA_URL="+p.chain, "node", p.program("worker"), filepath.Join(p.dir, job))
 	}
-	p.wantPayouts("cancels in doubt", 3)
+	p.wantPayouts("cancels that prove nothing", 3)
 }
