@@ -922,7 +922,7 @@ components:
       description: A request for one signature.
       properties:
         approval:
-          description: The approver's 16-byte tag for each party, if the policies name an approver for this key.
+          description: What the approver gave for this job or request ID, if the policies name an approver for this key.
           format: byte
           type: string
         group:

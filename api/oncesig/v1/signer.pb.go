@@ -175,7 +175,7 @@ type SignRequest struct {
 	Label string `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
 	// The label's group. If absent, it is the gateway's default_group, or else "default". An empty one is refused.
 	Group *string `protobuf:"bytes,8,opt,name=group,proto3,oneof" json:"group,omitempty"`
-	// The approver's 16-byte tag for each party, if the policies name an approver for this key.
+	// What the approver gave for this job or request ID, if the policies name an approver for this key.
 	Approval []byte `protobuf:"bytes,9,opt,name=approval,proto3" json:"approval,omitempty"`
 	// Your own name for this signature, in place of request_id: 1 to 128 bytes. The same job
 	// gives the same signature for as long as its store keeps it. It needs the token of a gateway that has a job store.
