@@ -68,7 +68,7 @@ func (d deniedKey) FindAll(ctx context.Context, r service.FindKeys, a service.Ap
 
 func TestJobsAreListedByKeyAndByTime(t *testing.T) {
 	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
-		denied, no := new(ident.Key), &service.Refusal{Code: service.Denied}
+		denied, no := new(ident.Key), &service.Refusal{Code: service.Denied, Message: "no"}
 		r := rigOf(t, cluster, apitest.NewJobStore().In("ours"), func(cfg *apiserver.Config) { cfg.Keys = deniedKey{cfg.Keys, denied, no} })
 		second := cluster.Key("default", "second").ID
 		const odd = `'); -- "é"`
