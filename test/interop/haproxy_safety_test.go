@@ -164,8 +164,11 @@ func TestTheBalancerLogsFailuresAndNoToken(t *testing.T) {
 		t.Error("it had something to say of its start, or of calls that succeeded")
 	}
 	for _, path := range []string{"/v1/" + token, "/v1/auth/token/lookup/" + token, "/v1/sign?token=" + token} {
-		b.post(caller, path, `{"request_id":"`+token+`"}`, "Authorization", "Bearer "+token, "X-Vault-Token", token)
+		b.post(caller, path, `{"request_id":"`+token+`"}`, "Authorization", "Bearer "+token, "X-Vault-Token", token, "traceparent", token)
 	}
+	const parent = "00-0123456789abcdef0123456789abcdef-0123456789abcdef-01"
+	b.post(caller, "/v1/lookup", "{}", "Authorization", "any", "traceparent", parent+" forged=1")
+	b.await(t, "it logged a traceparent", func() bool { return strings.Contains(b.logged(), " traceparent="+parent+"\n") })
 	b.await(t, "it logged the last", func() bool { return strings.Contains(b.logged(), ".example.com call=sign status=503 end=-- resent=+2") })
 	if strings.Contains(b.logged(), token[:16]) {
 		t.Error("a token is in the log")

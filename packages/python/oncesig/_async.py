@@ -1,13 +1,13 @@
 import asyncio
 import functools
 from collections.abc import AsyncIterator, Callable, Sequence
-from typing import Self, TypeVar, Unpack
+from typing import Self, TypeVar
 
 from ._client import Cancellation, Client, Job, Key, _gathered, _take, _take_each
 from ._errors import OncesigError
 from ._gateways import start
 from ._keys import Curve
-from ._listing import JobFilter, ListedJob
+from ._listing import ListedJob, Wanted
 
 T = TypeVar("T")
 
@@ -54,7 +54,7 @@ class AsyncClient:
     async def cancel(self, job: Job) -> Cancellation:
         return await self._run(functools.partial(self._client.cancel, _take(job, self._curve)))
 
-    async def list_jobs(self, **wanted: Unpack[JobFilter]) -> AsyncIterator[ListedJob]:
+    async def list_jobs(self, **wanted: Wanted) -> AsyncIterator[ListedJob]:
         pages = self._client._job_pages(wanted)
         while (page := await self._run(lambda: next(pages, None))) is not None:
             for job in page:

@@ -10,14 +10,14 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import wait
 from dataclasses import dataclass, replace
-from typing import Literal, Self, TypeVar, Unpack
+from typing import Literal, Self, TypeVar
 from urllib.parse import urlencode
 
 from ._errors import BadReply, Invalid, OncesigError, Retry, WrongJobSpace, failure
 from ._gateways import Gateways, Try, start
 from ._gather import Company, Gatherer
 from ._keys import Curve, check_curve_name, derive, derive_key, key_bytes, normalize, verify
-from ._listing import JobFilter, ListedJob, jobs_in, listing_query
+from ._listing import ListedJob, Wanted, jobs_in, listing_query
 from ._reply import Reply
 
 T = TypeVar("T")
@@ -127,8 +127,12 @@ class Client:
         """Closes the job to new signatures, and says how it ended."""
         return self._ask("/v1/cancel", job, _cancellation_in)
 
-    def list_jobs(self, **wanted: Unpack[JobFilter]) -> Iterator[ListedJob]:
-        """Yields the jobs that have ended, oldest first. It has each that had ended when it began."""
+    def list_jobs(self, **wanted: Wanted) -> Iterator[ListedJob]:
+        """Yields the jobs that have ended, oldest first. It has each that had ended when it began.
+
+        `key` takes the jobs of the key with that ID, or with `path` those of that one child. `since` and `until` bound
+        when they ended, with a time zone. A filter that is None is refused: every customer's jobs would pass for one's.
+        """
         for page in self._job_pages(wanted):
             yield from page
 
@@ -223,7 +227,7 @@ class Client:
         send(first)
         wait(others)
 
-    def _job_pages(self, wanted: JobFilter) -> Iterator[list[ListedJob]]:
+    def _job_pages(self, wanted: dict[str, Wanted]) -> Iterator[list[ListedJob]]:
         query, space, cursor = listing_query(wanted), self._job_space(), None
 
         def prepare() -> Try[tuple[list[ListedJob], str]]:

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from dataclasses import dataclass, field
-from typing import Generic, ParamSpec, TypeVar
+from typing import Any, Generic, ParamSpec, TypeVar
 
 import urllib3
 
@@ -225,7 +225,7 @@ class Gateways:
         self._usual[kind] = 0.8 * self._usual.get(kind, 0) + 0.2 * took
         return result
 
-    def _send(self, gateway: int, path: str, data: bytes | None, what: Try[T], within: float, since: float) -> Reply:
+    def _send(self, gateway: int, path: str, data: bytes | None, what: Try[Any], within: float, since: float) -> Reply:
         method, url = "GET" if data is None else "POST", self._urls[gateway]
         headers = self._headers
         # A gateway ignores one that is malformed, so it must not keep the call from being sent either.

@@ -1,24 +1,14 @@
 import base64
 from dataclasses import dataclass
 from datetime import datetime
-from typing import Literal, TypedDict, cast, get_args
+from typing import Literal, cast, get_args
 
 from ._errors import failure
 from ._keys import key_bytes, normalize
 from ._reply import Reply
 
 Outcome = Literal["signed", "never_signed", "withdrawn", "denied"]
-
-
-class JobFilter(TypedDict, total=False):
-    """Which jobs to list. A field that is None is refused: every customer's jobs would pass for one's."""
-
-    key: str
-    """The jobs of the key with this ID, or with `path` those of that one child."""
-    path: str
-    since: datetime | str
-    """When they ended, with a time zone. `until` is outside the span."""
-    until: datetime | str
+Wanted = str | datetime
 
 
 @dataclass(frozen=True)
@@ -37,7 +27,7 @@ class ListedJob:
     signature: bytes
 
 
-def listing_query(wanted: JobFilter) -> dict[str, str]:
+def listing_query(wanted: dict[str, Wanted]) -> dict[str, str]:
     """The query for a filter's pages. The gateway refuses a field that is empty or unknown."""
     query = {"limit": "500"}
     for name, value in wanted.items():

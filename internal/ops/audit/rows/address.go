@@ -27,7 +27,7 @@ type Address struct {
 var (
 	errNotTaproot = errors.New("this cluster signs for Bitcoin, and that is no Taproot address, or has a wrong character")
 	errNoAddress  = errors.New("that is no key's address on Solana, Stellar (G...), Aptos or Sui (64 hex digits), or has a wrong character; " +
-		"for NEAR give the implicit account, or the key as ed25519:...")
+		"for NEAR give the implicit account, or the key with ed25519: before it")
 )
 
 // ParseAddress reads the address of one key of a cluster.
