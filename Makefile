@@ -34,7 +34,7 @@ attack: build
 
 # It follows docs/operate/install.md, docs/operate/access.md and docs/operate/moving-keys.md under separate users, so it needs root.
 succession: build
-	SUCCESSION=1 test/guide.sh $(PORT)
+	SUCCESSION=1 test/guide.sh
 
 # Tests come in three sizes: `make test`, `.ci/run` and `make campaign`. This one leaves out the long
 # simulations, and all real clusters but one.

@@ -7,70 +7,68 @@ stayers=(1 2 3 4 5 6)
 joiners=(newcomer)
 heirs=("${stayers[@]}" newcomer)
 guests+=(newcomer)
-old=1 new=2 next_id= digest= list=
-
-fail() { echo "FAILED: $*" && exit 1; }
+old=1 next_id= digest= list=
 
 # succession_names WHO N prints the variables of the page's first step.
 succession_names() {
 	local who=$1 n=$2 like=$2 base=$((port + 20 * ((new - 1) % 3)))
 	[[ $who != newcomer || $old != 1 ]] || like=1
 	[[ $old = 1 || $n = 0 ]] || echo -n "ETC=$top/$who/etc$old DATA=$top/$who/data$old ADMIN=127.0.0.1:$((port + 20 * ((old - 1) % 3) + 10 + n)) "
-	echo "OLD=$old NEW=$new NEXT=$next_id DIGEST=$digest LIST=$list CELL=$((new - 1))00 LIKE=$like KEEP=2s OFFSITE=$top/$who/offsite NEXT_ETC=$top/$who/etc$new NEXT_DATA=$top/$who/data$new" \
+	echo "OLD=$old NEW=$new NEXT=$next_id DIGEST=$digest LIST=$list PID=$(cat "$top/pids/$who.$old" 2>/dev/null) LIKE=$like KEEP=2s OFFSITE=$top/$who/offsite NEXT_ETC=$top/$who/etc$new NEXT_DATA=$top/$who/data$new" \
 		"NEXT_ADMIN=127.0.0.1:$((base + 10 + n)) NEXT_ADDRESSES=$(for i in "${operators[@]}"; do echo "127.0.0.1:$((base + i))"; done | paste -sd,)"
 }
 
 succession_people() {
 	case $1 in
 	"# Each new operator") people=("${heirs[@]}") ;;
-	"# Each old operator" | "# Each operator who stays") people=("${stayers[@]}") ;;
+	"# Each operator who stays") people=("${stayers[@]}") ;;
 	"# Each operator who joins") people=("${joiners[@]}") ;;
 	*) return 1 ;;
 	esac
 }
 
-next_pid() { cat "$top/${heirs[$1 - 1]}/home/node.pid"; }
+next_pid() { cat "$top/pids/${heirs[$1 - 1]}.$new"; }
 
 # signs_with_every_key checks each signature against the public key saved before the succession.
 signs_with_every_key() {
-	as client '. ./client.env
-		while read -r id _ label; do
+	as client 'while read -r id _ label; do
 			oncesig sign --timeout 60s --key "$id" --in message --out again.sig
 			openssl pkeyutl -verify -pubin -inkey "$label.pem" -rawin -in message -sigfile again.sig
 			rm again.sig
 		done < keys.tsv' >"$top/output" 2>&1 || fail "$1: $(cat "$top/output")"
 }
 
-end_process() {
-	kill -KILL "$1"
-	timeout 10 tail --pid "$1" -s 0.05 -f /dev/null
+# merge_successor puts the signed successor in a file, for the tests' own use.
+merge_successor() {
+	rm -f "$top/merged"
+	bin/oncesig manifest merge --manifest "$top/merged" --cluster "$next_id" "$top/share/epoch$new"-signed*.toml >/dev/null
 }
 
 lose_an_operator() {
-	as client '. ./client.env
-		oncesig keys create first second third > keys.tsv
+	as client 'oncesig keys create first second third > keys.tsv
 		for label in second third; do oncesig keys show $label --pem > $label.pem; done'
 	sed -n 's/^root = .\(.*\).$/\1/p' "$top"/7/home/{party.secret,admin.key} >"$top/old-roots"
-	end_process "$(cat "$top/7/home/node.pid")"
+	cp "$top/7/home/manifest.toml" "$top/first"
+	end_process KILL 7.1
 	rm -r "$top/7"
-	as 1 '. ./status.env; ! oncesig status --safe-to-restart 2>/dev/null && oncesig status --safe-to-restart --gone 7 --wait 1m' ||
+	as 1 '! oncesig status --safe-to-restart 2>/dev/null && oncesig status --safe-to-restart --gone 7 --wait 1m' ||
 		fail "the restart check with a party gone"
 }
 
 # before_succession has the last four operators revoke a client, and leaves everyone's policy from before that in the shared folder.
 before_succession() {
 	local who
-	as client 'oncesig client init --dir "stolen$NEW" && cp "stolen$NEW/client.card" "$SHARE/stolen$NEW.card"' >/dev/null
+	as client 'oncesig client init --dir "stolen$NEW" --card "$SHARE/stolen$NEW.card"' >/dev/null
 	for who in "${stayers[@]}"; do
 		sed -n 's/^root = .\(.*\).$/\1/p' "$top/$who"/home/{party.secret,admin.key} >>"$top/old-roots"
-		as "$who" 'oncesig policy add-client "stolen$NEW" "$SHARE/stolen$NEW.card" --group default
-			install -m 644 policy.toml "$ETC/" && cp policy.toml "$SHARE/policy$N.toml"' >/dev/null
+		as "$who" 'oncesig policy add-client "stolen$NEW" "$SHARE/stolen$NEW.card" --group default --install "$ETC"
+			cp policy.toml "$SHARE/policy$N.toml"' >/dev/null
 	done
 	[ "$(sort -u "$top/old-roots" | wc -l)" = $((14 * old)) ] || fail "the old secrets were not noted"
 	for who in "${stayers[@]: -4}"; do
-		as "$who" 'oncesig policy revoke-client "stolen$NEW" && install -m 644 policy.toml "$ETC/"' >/dev/null
+		as "$who" 'oncesig policy revoke-client "stolen$NEW" --install "$ETC"' >/dev/null
 	done
-	as 1 '. ./status.env; oncesig policy await --card "$SHARE/stolen$NEW.card" --hosts 2' || fail "the revocation"
+	as 1 'oncesig policy await --card "$SHARE/stolen$NEW.card" --hosts 2' || fail "the revocation"
 	for who in "${heirs[@]}"; do
 		install -d -m 700 -o "$(user "$who")" "$top/$who"/{"etc$new","data$new",offsite}
 	done
@@ -85,8 +83,8 @@ before_check() {
 		signs_with_every_key "during the move"
 	done
 	! as 1 "$early" >"$top/output" 2>&1 && [ "$(grep -c ^MISSING "$top/output")" = 6 ] || fail "an early check: $(cat "$top/output")"
-	awaits "the coordinator does not turn to the successor" 'oncesig status --json | grep -E "\"cell\": ?$CELL"'
-	! as assembler '. ./status.env; oncesig succession draft --unfinished --manifest next.toml --addresses x --out passed.toml x' >"$top/output" 2>&1 &&
+	awaits "the coordinator does not turn to the successor" 'oncesig status --json | grep -E "\"cell\": ?$((NEW - 1))00"'
+	! as assembler 'oncesig succession draft --unfinished --manifest "$RELEASE/merged" --addresses x --out passed.toml x' >"$top/output" 2>&1 &&
 		grep -q "has ended" "$top/output" || fail "a successor may pass over a whole epoch: $(cat "$top/output")"
 	sleep 3
 }
@@ -99,50 +97,59 @@ confirm() {
 	esac
 }
 
-# withstands BLOCK FILE FORGERY... has one person paste the block into a shell that does not stop at errors, with each
-# forgery in the place of a shared file. Nothing may be signed, installed, pinned or destroyed, and something must say so.
+# withstands BLOCK FILES FORGERY... has one person paste the block into a shell that does not stop at errors, with each forgery
+# in the place of all the shared files that match. Nothing may be signed, installed, pinned or destroyed, and something must say so.
 withstands() {
-	local block=$1 file=$top/share/epoch$new$2 forgery people before
+	local block=$1 files=("$top/share/epoch$new"$2) file forgery people before
 	people_of "$block"
-	cp -p "$file" "$top/genuine"
+	[ ${#people[@]} != 0 ] || return 0
+	mkdir "$top/genuine" && cp "${files[@]}" "$top/genuine/"
 	for forgery in "${@:3}"; do
-		cat "$forgery" >"$file"
+		for file in "${files[@]}"; do cat "$forgery" >"$file"; done
 		before=$(held_by "${people[0]}")
 		as "${people[0]}" "set +e; $block" >"$top/output" 2>&1 || true
-		grep -qE '^oncesig: |FAILED' "$top/output" && [ "$before" = "$(held_by "${people[0]}")" ] ||
-			fail "with $forgery as $file:"$'\n'"$block"$'\n'"$(cat "$top/output")"
+		grep -q '^oncesig: ' "$top/output" && [ "$before" = "$(held_by "${people[0]}")" ] ||
+			fail "with $forgery as ${files[*]}:"$'\n'"$block"$'\n'"$(cat "$top/output")"
 	done
-	cat "$top/genuine" >"$file"
+	for file in "${files[@]}"; do cat "$top/genuine/${file##*/}" >"$file"; done
+	rm -r "$top/genuine"
 }
 
-held_by() { find "$top/$1" -maxdepth 2 -type f \( -name manifest.toml -o -name '*.secret' -o -name '*.keys' \) ! -path '*/offsite/*' -exec cksum {} + | sort; }
+held_by() {
+	ls "$top/share"
+	find "$top/$1" -maxdepth 3 -type f \( -name manifest.toml -o -name '*.secret' -o -name 'admin.key*' \) ! -path '*/offsite/*' -exec cksum {} + | sort
+}
 
 # try_forgeries BLOCK puts older, rival and altered files where the block will look.
 try_forgeries() {
-	local share=$top/share/epoch$new forged=$top/forged first=$top/share/manifest.toml
-	case $1 in
-	*"-draft.toml"*"manifest sign"*) # the same ID, with a cell at another's address
+	local share=$top/share/epoch$new forged=$top/forged first=$top/first block=${1%%$'\n'oncesig party --config*}
+	case $block in
+	*"manifest sign"*"-draft.toml"*) # the same ID, with a cell at another's address
 		sed '0,/127.0.0.1:/s//127.0.0.2:/' "$share-draft.toml" >"$forged"
-		withstands "$1" -draft.toml "$forged" "$first"
+		withstands "$block" -draft.toml "$forged" "$first"
 		;;
-	*"party pin"* | *"succession run"*) # signed by admin keys alone
-		grep -v ^party_signature "$share.toml" >"$forged"
-		withstands "${1%%$'\n'oncesig succession policy*}" .toml "$forged" "$first"
+	*"-signed*.toml"*) # signed by admin keys alone
+		merge_successor
+		grep -v ^party_signature "$top/merged" >"$forged"
+		withstands "$block" '-signed*.toml' "$forged" "$first" "$share-draft.toml"
+		withstands "$block" -signed2.toml "$first"
 		;;
-	"# The client"*) withstands "$1" .toml "$first" "$share-draft.toml" ;;
-	*"sha256sum --check"*) # as long as the true list
+	*--sha256*) # as long as the true list
 		sed -n '1p;1p;3,$p' "$share-payments.keys" >"$forged"
-		rm -f "$top"/*/home/payments.keys
-		withstands "$1" -payments.keys "$forged"
+		withstands "$block" -payments.keys "$forged"
+		[[ $block != *--old-config* ]] || grep -q '^MISSING.*checksum' "$top/output" || fail "a forged list: $(cat "$top/output")"
 		;;
-	*"--retired"*) withstands "$1" -retired.toml "$share.toml" "$first" "$share-retire-signed1.toml" ;;
+	*"-retired?.toml"*) # with too few signatures
+		cp "$share-retired1.toml" "$forged"
+		withstands "$block" '-retired?.toml' "$top/merged" "$first" "$forged"
+		;;
 	esac
 }
 
 # awaits WHAT COMMANDS repeats them as operator 1 until they succeed.
 awaits() {
 	local patience=$((SECONDS + 30))
-	until as 1 ". ./status.env; $2" >"$top/output" 2>&1; do
+	until as 1 "$2" >"$top/output" 2>&1; do
 		((SECONDS < patience)) || fail "$1: $(cat "$top/output")"
 		sleep 0.2
 	done
@@ -150,15 +157,21 @@ awaits() {
 
 before_destroying() {
 	awaits "the old party goes on serving" 'curl -s "http://$ADMIN/readyz" | grep retired'
-	as coordinator 'curl -s "http://$ADMIN/metrics"' | grep -x "oncesig_coordinator_old_parties [1-7]" >/dev/null || fail "no metric counts the old parties"
+	as gateway1 'curl -s "http://$ADMIN/metrics"' | grep -x "oncesig_coordinator_old_parties [1-7]" >/dev/null || fail "no metric counts the old parties"
 	awaits "status does not name the old parties" "test \$(oncesig status | grep -c old_party_answers) = ${#stayers[@]}"
 }
 
 after_each_succession() {
+	local who
+	for who in "${stayers[@]}"; do await_end "$who.$old"; done
+	cluster=$next_id
 	! grep -rlFf "$top/old-roots" --exclude old-roots "$top" || fail "an old secret survives in the files above"
 	! grep -l stolen "$top"/*/home/policy.toml || fail "the policies above let a revoked client back in"
 	awaits "status still names an old party" 'oncesig status > status.txt && ! grep old_party_answers status.txt'
 	signs_with_every_key "after succession $old"
+	as 1 'oncesig succession finish --cluster "$NEXT" "$SHARE/epoch$NEW"-retired?.toml && test -s party.secret -a -s admin.key &&
+		oncesig audit verify --manifest "epoch$OLD-manifest.toml" "$OFFSITE/epoch$OLD"-*.audit' >"$top/output" 2>&1 ||
+		fail "finishing twice, or the old audit: $(cat "$top/output")"
 }
 
 after_succession() {
@@ -170,14 +183,14 @@ after_succession() {
 	done; done; done
 	echo "every key signs on any four of the new parties"
 
-	for a in "${operators[@]}"; do end_process "$(next_pid "$a")"; done
+	end_process KILL "${heirs[@]/%/.$new}"
 	rm -r "$top"/*/"data$new"/*
 	as newcomer 'oncesig backup restore --config "$NEXT_ETC/party.toml" "$OFFSITE/epoch$NEW"'
 	for who in "${heirs[@]}"; do
-		as "$who" 'oncesig party --config "$NEXT_ETC/party.toml" >> node.log 2>&1 & echo $! > node.pid'
+		starting "$who" 'oncesig party --config "$NEXT_ETC/party.toml" >> "node$NEW.log" 2>&1 &'
 	done
 	signs_with_every_key "after the restore"
-	as client '. ./client.env; oncesig keys create --timeout 60s first second third fourth | head -n 3 | cmp - keys.tsv' ||
+	as client 'oncesig keys create --timeout 60s first second third fourth | head -n 3 | cmp - keys.tsv' ||
 		fail "making a key after the restore"
 	echo "the new backup restores"
 }
@@ -185,28 +198,36 @@ after_succession() {
 # abandon destroys a new party before the handover, which then cannot end, and must leave the old epoch alone.
 abandon() {
 	local who
-	end_process "$(cat "$top/newcomer/home/next/node.pid")"
+	end_process KILL "newcomer.$new"
 	rm -r "$top/newcomer/home/next" "$top/newcomer/etc$new"
-	as coordinator '! oncesig succession run --config "$ETC/coordinator.toml" --manifest "$SHARE/epoch$NEW.toml" --timeout 3s' ||
+	as assembler 'oncesig manifest merge --manifest next.toml --cluster "$NEXT" "$SHARE/epoch$NEW"-signed*.toml' >/dev/null
+	as gateway1 '! oncesig succession run --config "$ETC/coordinator.toml" --manifest "$RELEASE/merged" --timeout 3s' ||
 		fail "the handover ended without a party"
-	as assembler '. ./status.env; ! oncesig manifest revise --manifest next.toml --retire --out early.toml' ||
+	as assembler '! oncesig manifest revise --manifest next.toml --retire --out early.toml' &&
+		as 1 '! oncesig manifest sign --retire --manifest next/manifest.toml --admin-key next/admin.key --out early.toml' ||
 		fail "the last whole epoch can be retired"
 	signs_with_every_key "with a new party lost"
 	for who in "${operators[@]::6}"; do
-		end_process "$(cat "$top/$who/home/next/node.pid")"
+		end_process KILL "$who.$new"
 		as "$who" 'mv next unfinished'
 	done
 }
 
 # rescuing BLOCK runs a block with the changes that the page's last section gives.
 rescuing() {
-	local who
-	run_block "${1/succession draft/succession draft --unfinished --manifest next.toml}"
-	[[ $1 = *hand-over-to* ]] || return 0
+	local who block=${1/succession draft/succession draft --unfinished --manifest next.toml}
+	if [[ $block = *--destroy* ]]; then
+		for who in "${operators[@]::6}"; do
+			sed -n 's/^root = .\(.*\).$/\1/p' "$top/$who"/home/unfinished/{party.secret,admin.key} >>"$top/old-roots"
+		done
+		block=${block/--destroy/'$([ ! -e unfinished ] || printf " --destroy %s" unfinished/party.secret unfinished/admin.key ../etc4/party.secret) --destroy'}
+	fi
+	run_block "$block"
+	[[ $block = *hand-over-to* ]] || return 0
 	for who in 1 2 3 4; do
-		as "$who" '. ./status.env
-			oncesig manifest sign --manifest given.toml --hand-over-to "$NEXT" --admin-key unfinished/admin.key --secret unfinished/party.secret
-			cp given.toml "$SHARE/epoch$NEW-given$LIKE.toml"' >"$top/output" 2>&1 || fail "signing for the unfinished epoch: $(cat "$top/output")"
+		as "$who" 'oncesig manifest sign --manifest "$SHARE/epoch$NEW-draft.toml" --digest "$DIGEST" --hand-over-to "$NEXT" \
+			--admin-key unfinished/admin.key --secret unfinished/party.secret --out "$SHARE/epoch$NEW-signed-old$LIKE.toml"' >"$top/output" 2>&1 ||
+			fail "signing for the unfinished epoch: $(cat "$top/output")"
 	done
 }
 
@@ -217,7 +238,7 @@ follow_page() {
 	while IFS= read -r -d '' block; do
 		[[ ${1:-} != abandon || $block != *"succession run"* ]] || { abandon; return; }
 		[[ $block != "# The client"* ]] || before_check
-		[[ $block != *shred* ]] || before_destroying
+		[[ $block != *--destroy* ]] || before_destroying
 		try_forgeries "$block"
 		if [ "${1:-}" = rescuing ]; then rescuing "$block"; else run_block "$block"; fi
 		confirm "$block"
@@ -226,6 +247,9 @@ follow_page() {
 }
 
 follow_succession() {
+	[ "$(blocks sh docs/operate/moving-keys.md '## Succession' | commands 'Each new operator|Each operator who stays')" = 8 ] ||
+		fail "an operator who stays does not have the eight commands that the page promises"
+	new=2
 	lose_an_operator
 	follow_page
 	stayers=("${heirs[@]}") joiners=() old=2 new=3

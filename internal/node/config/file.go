@@ -32,6 +32,9 @@ func Load(path string, into File) error {
 	return nil
 }
 
+// Check refuses what Load would.
+func Check(f File) error { return f.check() }
+
 // Save writes a file that Load reads.
 func Save(path string, from File) error {
 	data, err := toml.Marshal(from)

@@ -17,14 +17,17 @@ import (
 )
 
 // ReadList reads a file of keys. Each line is a key's ID, alone or with its group and label after tabs.
-func ReadList(path string) (*backup.KeyList, error) {
+func ReadList(path string) (*backup.KeyList, error) { return readList(path, io.Discard) }
+
+// readList copies to sum the very bytes that it has read, since others may be able to change the file.
+func readList(path string, sum io.Writer) (*backup.KeyList, error) {
 	keys := new(backup.KeyList)
 	file, err := os.Open(path)
 	if err != nil {
 		return keys, err
 	}
 	defer file.Close()
-	if err := parseList(file, keys.Add); err != nil {
+	if err := parseList(io.TeeReader(file, sum), keys.Add); err != nil {
 		return new(backup.KeyList), err
 	}
 	return keys, keys.Err()

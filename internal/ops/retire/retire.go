@@ -7,6 +7,8 @@ package retire
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"keelway.example/oncesig/internal/host/disk"
@@ -34,7 +37,8 @@ import (
 type Evidence struct {
 	Config, Backup string
 	Lists          []string
-	Gone           []int // new parties, for good
+	Sums           []string // each is the SHA-256 of one of the lists, in hex
+	Gone           []int    // new parties, for good
 
 	OldConfig, OldBackup, OldAudit string
 	OldKeep                        *time.Duration // nil for the old party's retention
@@ -140,14 +144,24 @@ func (x Evidence) checkHere(ctx context.Context, next, old *side, now time.Time)
 	if len(x.Lists) == 0 {
 		add("it has the keys that clients know", errors.New("give each client's list with --keys"))
 	}
+	read := map[string]bool{}
 	for _, path := range x.Lists {
-		listed, readErr := ReadList(path)
+		sum := sha256.New()
+		listed, readErr := readList(path, sum)
+		read[hex.EncodeToString(sum.Sum(nil))] = true
 		unlabelled, err := holds(held.KeyList, listed)
 		add(fmt.Sprintf("it has the %d keys of %s", listed.Len(), path), cmp.Or(readErr, err))
 		listed.Close()
 		for _, key := range unlabelled {
 			add(fmt.Sprintf("key %v signs by its ID alone, since label %q of group %q has stayed with another key of that list", key.ID, key.Label, key.Group), nil)
 		}
+	}
+	for _, sum := range x.Sums {
+		var missing error
+		if !read[strings.ToLower(strings.TrimSpace(sum))] {
+			missing = errors.New("none of the --keys files has it; get the list again from its client")
+		}
+		add(fmt.Sprintf("a list has the confirmed checksum %.64q", sum), missing)
 	}
 	return items
 }

@@ -89,6 +89,7 @@ type clientFlags struct {
 	*grantFlags
 	groups []string
 	like   string
+	id     string
 }
 
 func addClientFlags(cmd *cobra.Command) *clientFlags {
@@ -105,6 +106,9 @@ func (f *clientFlags) add(rules *policy.Rules, name, card string) error {
 	key, err := secret.LoadClientCard(card)
 	if err != nil {
 		return err
+	}
+	if f.id != "" && !strings.EqualFold(strings.TrimSpace(f.id), key.ID().String()) {
+		return fmt.Errorf("%s is not the card that you confirmed: it is of client %v", card, key.ID())
 	}
 	var model policy.Client
 	if f.like != "" {
@@ -127,6 +131,7 @@ func (f *clientFlags) add(rules *policy.Rules, name, card string) error {
 func newAddClientCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "add-client NAME CARD", Short: "List a client, by its card", Args: positional(2)}
 	rights := addClientFlags(cmd)
+	cmd.Flags().StringVar(&rights.id, "id", "", "refuse the card unless it has this `ID`, which the client has confirmed to you")
 	return rights.granting(cmd, adviceToAdd, func(rules *policy.Rules, args []string) error {
 		return rights.add(rules, args[0], args[1])
 	})

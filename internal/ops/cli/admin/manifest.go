@@ -33,11 +33,11 @@ func init() {
 }
 
 func manifestFileFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().String("manifest", "manifest.toml", "the manifest's `file`")
+	return cmd.Flags().String("manifest", manifestName, "the manifest's `file`")
 }
 
 func adminKeyFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().String("admin-key", "admin.key", "the `file` of the operator's admin key")
+	return cmd.Flags().String("admin-key", adminName, "the `file` of the operator's admin key")
 }
 
 func cellsFlag(cmd *cobra.Command) *[]string {
@@ -236,63 +236,6 @@ func withoutNumbers[T any](list []T, numbers []int, what string, numberOf func(T
 	return slices.DeleteFunc(slices.Clone(list), func(item T) bool { return slices.Contains(numbers, numberOf(item)) }), nil
 }
 
-// onDraft makes a command that changes the signatures in a manifest's file.
-func onDraft(cmd *cobra.Command, change func(m *manifest.Manifest, args []string) error) *cobra.Command {
-	path := manifestFileFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		m, err := manifest.LoadDraft(*path)
-		if err != nil {
-			return err
-		}
-		if err := change(m, args); err != nil {
-			return err
-		}
-		return showManifestOnce(cmd, m, saveSignatures(m, *path))
-	}
-	return cmd
-}
-
-func newManifestSignCmd() *cobra.Command {
-	cmd := &cobra.Command{Use: "sign", Short: "Add an operator's signature, if its own card is there unchanged", Args: cobra.NoArgs}
-	adminPath, handOver, link := adminKeyFlag(cmd), addHandOverFlags(cmd), addOperatorLink(cmd)
-	digest := cmd.Flags().String("digest", "", "refuse a draft unless it has this `digest`, as 'manifest show' prints it")
-	return onDraft(cmd, func(m *manifest.Manifest, _ []string) error {
-		if has := shortDigest(m); cmd.Flags().Changed("digest") && !strings.EqualFold(strings.TrimSpace(*digest), has) {
-			return fmt.Errorf("this is not the draft that you confirmed: its digest is %s", has)
-		}
-		admin, lock, err := takeAdminKey(*adminPath)
-		if err != nil {
-			return err
-		}
-		defer lock.Close()
-		if admin.Gives(m) || handOver.to != "" {
-			err = handOver.sign(m, admin)
-		} else {
-			err = admin.Sign(m)
-		}
-		if err != nil {
-			return err
-		}
-		defer link.close()
-		link.signer = &signer{admin, recordBeside(*adminPath)}
-		switch {
-		case m.Retired && m.Revision == 1:
-			return errors.New("a successor's first revision cannot retire the epoch that has the keys; have the draft made again")
-		case admin.Gives(m):
-			if err := link.vetHandOver(m); err != nil {
-				return err
-			}
-			return note(link.signer.own.successor, m)
-		case m.Revision == 1:
-			return nil
-		}
-		if err := link.vetRevision(m); err != nil {
-			return err
-		}
-		return note(link.signer.own.signed, m)
-	})
-}
-
 func shortDigest(m *manifest.Manifest) string {
 	digest := m.Digest()
 	return hex.EncodeToString(digest[:16])
@@ -311,19 +254,37 @@ func earlierFlag(cmd *cobra.Command) func() ([]*manifest.Manifest, error) {
 }
 
 func newManifestMergeCmd() *cobra.Command {
-	cmd := &cobra.Command{Use: "merge COPY...", Short: "Gather the signatures from copies that were signed apart", Args: cobra.MinimumNArgs(1)}
-	return onDraft(cmd, func(m *manifest.Manifest, copies []string) error {
-		for _, path := range copies {
-			other, err := manifest.LoadDraft(path)
+	cmd := &cobra.Command{
+		Use:   "merge [--cluster ID] COPY...",
+		Short: "Gather the signatures from copies that were signed apart",
+		Long: `Gather the signatures from copies that were signed apart, into the draft in --manifest.
+
+With --cluster, that file need not exist, and may be a node's own. It is written only if the
+copies have all the signatures that they need, are of that cluster, and are no older than it.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	path, loadEarlier := manifestFileFlag(cmd), earlierFlag(cmd)
+	cluster := cmd.Flags().String("cluster", "", "the `ID` that the operators confirmed")
+	retired := cmd.Flags().Bool("retired", false, "fail unless it retires the epochs before it")
+	cmd.RunE = func(cmd *cobra.Command, copies []string) error {
+		if *cluster == "" {
+			m, err := manifest.LoadDraft(*path)
+			if err == nil {
+				err = cmp.Or(mergeInto(m, copies), retiring(m, *retired))
+			}
 			if err != nil {
 				return err
 			}
-			if err := m.Merge(other); err != nil {
-				return fmt.Errorf("%s: %w", path, err)
-			}
+			return showManifestOnce(cmd, m, saveSignatures(m, *path))
 		}
-		return nil
-	})
+		m, err := gather(copies, *cluster, *retired)
+		earlier, earlierErr := loadEarlier()
+		if err := cmp.Or(err, earlierErr); err != nil {
+			return err
+		}
+		return showManifestOnce(cmd, m, advance(*path, m, m.Founded(earlier...)))
+	}
+	return cmd
 }
 
 func newManifestVerifyCmd() *cobra.Command {
@@ -338,12 +299,13 @@ func newManifestVerifyCmd() *cobra.Command {
 		if err = cmp.Or(err, earlierErr); err == nil {
 			err = m.Founded(earlier...)
 		}
+		if err == nil && *want != "" {
+			err = confirmed(m, *want)
+		}
 		switch {
 		case err != nil:
-		case cmd.Flags().Changed("cluster") && !names(*want, m):
-			err = fmt.Errorf("the manifest is of cluster %x, which is not the one that you confirmed", m.Cluster().ID)
 		case *retired && !m.Retired:
-			err = fmt.Errorf("revision %d retires no epoch; get the one that does", m.Revision)
+			err = retiring(m, true)
 		case *asJSON:
 			err = json.NewEncoder(cmd.OutOrStdout()).Encode(m.ForClients())
 		default:

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"time"
@@ -27,12 +28,13 @@ func init() {
 }
 
 func policyFileFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().String("policy", "policy.toml", "the policy's `file`")
+	return cmd.Flags().String("policy", policyName, "the policy's `file`")
 }
 
 // asOperator makes a command that signs a policy.
 func asOperator(cmd *cobra.Command, run func(m *manifest.Manifest, admin *secret.Admin, path string, args []string) error) *cobra.Command {
 	manifestPath, adminPath, path := manifestFileFlag(cmd), adminKeyFlag(cmd), policyFileFlag(cmd)
+	dirs := cmd.Flags().StringArray("install", nil, "then replace the policy.toml in this `directory` of the party's; may be repeated")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		m, err := manifest.Load(*manifestPath)
 		if err != nil {
@@ -43,9 +45,37 @@ func asOperator(cmd *cobra.Command, run func(m *manifest.Manifest, admin *secret
 			return err
 		}
 		defer lock.Close()
-		return run(m, admin, *path, args)
+		installed := map[string]*policy.Signed{}
+		for _, dir := range *dirs { // first, so that a slip signs nothing
+			if installed[dir], err = policy.Load(m, admin.Party, filepath.Join(dir, policyName)); err != nil {
+				return fmt.Errorf("--install replaces only a policy of this party: %w", err)
+			}
+		}
+		err = run(m, admin, *path, args)
+		for _, dir := range *dirs {
+			if err == nil {
+				err = installPolicy(cmd, m, *path, dir, installed[dir])
+			}
+		}
+		return err
 	}
 	return cmd
+}
+
+// installPolicy copies the policy at path to a party's directory, over an installed one that may be nil.
+func installPolicy(cmd *cobra.Command, m *manifest.Manifest, path, dir string, installed *policy.Signed) error {
+	signed, err := policy.LoadAny(m, path)
+	if err != nil {
+		return err
+	}
+	if installed != nil && installed.Version() >= signed.Version() && installed.Edition() != signed.Edition() {
+		return fmt.Errorf("%s is not installed, since %s has another policy, of version %d; find which is your latest", path, dir, installed.Version())
+	}
+	if err := signed.Save(filepath.Join(dir, policyName)); err != nil {
+		return fmt.Errorf("%s is signed, but not installed: %w", path, err)
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "installed version %d in %s\n", signed.Version(), dir)
+	return err
 }
 
 // amending makes a command that signs the next version into the policy's file.

@@ -34,7 +34,7 @@ func takeAdminKey(path string) (_ *secret.Admin, lock io.Closer, _ error) {
 type ownRecord struct{ held, signed, successor string }
 
 func recordBeside(adminKey string) ownRecord {
-	return ownRecord{held: filepath.Join(filepath.Dir(adminKey), "manifest.toml"), signed: adminKey + ".signed", successor: adminKey + ".successor"}
+	return ownRecord{held: filepath.Join(filepath.Dir(adminKey), manifestName), signed: adminKey + ".signed", successor: adminKey + ".successor"}
 }
 
 const moveAway = "Move that file away only if its draft lacks signatures, and every operator has agreed to give it up"

@@ -18,7 +18,6 @@ import (
 	"keelway.example/oncesig/internal/node/daemon"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/oncall"
-	"keelway.example/oncesig/internal/ops/retire"
 	"keelway.example/oncesig/internal/trust/manifest"
 	"keelway.example/oncesig/internal/trust/policy"
 	"keelway.example/oncesig/internal/trust/secret"
@@ -26,7 +25,7 @@ import (
 
 func init() {
 	command.Register("", func() *cobra.Command { return command.Group("succession", "Hand every key to a new set of parties") })
-	for _, build := range []func() *cobra.Command{newSuccessionDraftCmd, newSuccessionPolicyCmd, newSuccessionRunCmd, newSuccessionCheckCmd} {
+	for _, build := range []func() *cobra.Command{newSuccessionDraftCmd, newSuccessionPolicyCmd, newSuccessionRunCmd, newSuccessionCheckCmd, newSuccessionFinishCmd} {
 		command.Register("succession", build)
 	}
 }
@@ -216,62 +215,4 @@ func describeProgress(p handover.Progress) string {
 		text += "; waiting, since " + p.Trouble
 	}
 	return text
-}
-
-func newSuccessionCheckCmd() *cobra.Command {
-	var x retire.Evidence
-	cmd := &cobra.Command{
-		Use:   "check",
-		Short: "Say whether the old epoch may be retired, and what is missing",
-		Long: `Say whether the old epoch may be retired, as far as one operator can tell. An operator
-in both epochs gives every flag. One who joins leaves out those that start with --old,
-and one who leaves gives only those. With several cells, run it first in each other cell,
-with --out, and give those files with --twin. Retire once it has passed for every operator.
-
-After a label clash, a list may have two keys for one label. The check passes if the
-successor has both and one has the label, and it names the other.`,
-		Args: cobra.NoArgs,
-	}
-	flags := cmd.Flags()
-	flags.StringVar(&x.Config, "config", "", "the new party's TOML `file`")
-	flags.StringVar(&x.Backup, "backup", "", "an off-host backup `directory` of the successor")
-	flags.StringArrayVar(&x.Lists, "keys", nil, "a `file` of keys as 'keys list' or 'backup list' prints them; may be repeated")
-	flags.IntSliceVar(&x.Gone, "gone", nil, "new `parties` that are lost for good, and whose word on the keys is not awaited")
-	flags.StringVar(&x.OldConfig, "old-config", "", "the old party's TOML `file`")
-	flags.StringVar(&x.OldBackup, "old-backup", "", "an off-host backup `directory` of the old epoch")
-	flags.StringVar(&x.OldAudit, "old-audit", "", "the old party's latest audit export `file`")
-	keep := flags.Duration("old-keep", 0, "how long old request IDs must still give their results (default: the old party's retention)")
-	flags.StringVar(&x.Receipt, "out", "", "check only the parties on this host, and write the result to this `file`")
-	flags.StringArrayVar(&x.Twins, "twin", nil, "a `file` that --out wrote in another cell; may be repeated")
-	cmd.MarkFlagsOneRequired("config", "old-config")
-	cmd.MarkFlagsMutuallyExclusive("out", "twin")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if flags.Changed("old-keep") {
-			x.OldKeep = keep
-		}
-		x.Progress = command.Progress(cmd.ErrOrStderr())
-		items, err := retire.Check(cmd.Context(), x, time.Now())
-		if err != nil {
-			return err
-		}
-		missing := 0
-		for _, item := range items {
-			if item.Missing == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), "ok       %s\n", item.Claim)
-				continue
-			}
-			missing++
-			fmt.Fprintf(cmd.OutOrStdout(), "MISSING  %s: %v\n", item.Claim, item.Missing)
-		}
-		if missing > 0 {
-			return fmt.Errorf("do not retire the old epoch: %d of %d conditions are not met", missing, len(items))
-		}
-		verdict := "for this operator's part, the old epoch may be retired"
-		if x.Receipt != "" {
-			verdict = fmt.Sprintf("this host has passed; give %s to the check in your first cell, with --twin", x.Receipt)
-		}
-		_, err = fmt.Fprintln(cmd.OutOrStdout(), verdict)
-		return err
-	}
-	return cmd
 }
