@@ -156,6 +156,12 @@ awaits() {
 }
 
 before_destroying() {
+	local slip before
+	before=$(held_by 1)
+	for slip in '--destroy "$NEXT_ETC/party.secret"' '--destroy next/admin.key' '--destroy policy.toml' '--destroy typo' '--install "$ETC"' '--dir .'; do
+		! as 1 'oncesig succession finish --cluster "$NEXT" "$SHARE/epoch$NEW"-retired?.toml '"$slip" >"$top/output" 2>&1 &&
+			grep -q 'nothing is destroyed' "$top/output" && [ "$before" = "$(held_by 1)" ] || fail "finishing with $slip: $(cat "$top/output")"
+	done
 	awaits "the old party goes on serving" 'curl -s "http://$ADMIN/readyz" | grep retired'
 	as gateway1 'curl -s "http://$ADMIN/metrics"' | grep -x "oncesig_coordinator_old_parties [1-7]" >/dev/null || fail "no metric counts the old parties"
 	awaits "status does not name the old parties" "test \$(oncesig status | grep -c old_party_answers) = ${#stayers[@]}"

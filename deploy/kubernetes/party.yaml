@@ -8,6 +8,16 @@ spec:
   resources:
     requests: {storage: 200Gi}
 ---
+# Give this one a storage class that does not fail with the first, or copy its files elsewhere.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: oncesig-exports
+spec:
+  accessModes: [ReadWriteOnce]
+  resources:
+    requests: {storage: 50Gi}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -23,6 +33,7 @@ spec:
   template:
     metadata:
       labels: {app: oncesig-party}
+      annotations: {kubectl.kubernetes.io/default-container: party}
     spec:
       automountServiceAccountToken: false
       # Their names would begin with ONCESIG_.
@@ -66,7 +77,60 @@ spec:
             - {name: files, mountPath: /etc/oncesig, readOnly: true}
             - {name: data, mountPath: /var/lib/oncesig}
             - {name: tmp, mountPath: /tmp}
+        # These are no CronJobs, since they need the party's volume and its loopback listener.
+        - name: audit-export
+          image: oncesig
+          command:
+            - sh
+            - -c
+            - |
+              trap exit TERM
+              pause=60
+              while sleep $pause & wait $!; do
+                oncesig audit export --config /etc/oncesig/party.toml --dir /exports/audit --compress --regular
+                pause=300
+              done
+          env:
+            - {name: ONCESIG_MOUNTS_AWAITED, value: "1"}
+          resources:
+            requests: {cpu: 100m, memory: 256Mi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: files, mountPath: /etc/oncesig, readOnly: true}
+            - {name: data, mountPath: /var/lib/oncesig}
+            - {name: exports, mountPath: /exports}
+            - {name: tmp, mountPath: /tmp}
+        - name: backup
+          image: oncesig
+          command:
+            - sh
+            - -c
+            - |
+              trap exit TERM
+              pause=300
+              while sleep $pause & wait $!; do
+                oncesig backup export --config /etc/oncesig/party.toml /exports/backup
+                pause=3600
+              done
+          env:
+            - {name: ONCESIG_MOUNTS_AWAITED, value: "1"}
+          resources:
+            requests: {cpu: 100m, memory: 256Mi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: files, mountPath: /etc/oncesig, readOnly: true}
+            - {name: data, mountPath: /var/lib/oncesig}
+            - {name: exports, mountPath: /exports}
+            - {name: tmp, mountPath: /tmp}
       volumes:
+        - name: exports
+          persistentVolumeClaim: {claimName: oncesig-exports}
         # Backups and audits sort here.
         - name: tmp
           emptyDir: {}

@@ -2,7 +2,9 @@ package manual_test
 
 import (
 	"os"
+	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,7 +14,7 @@ import (
 // A later epoch's units must keep every protection of the first's, and share no user or directory with them.
 func TestALaterEpochsUnitsDifferOnlyInTheirNames(t *testing.T) {
 	t.Chdir("../../deploy")
-	for _, name := range []string{"oncesig-party.service", "oncesig-audit-export.service", "oncesig-audit-export.timer"} {
+	for _, name := range []string{"oncesig-party.service", "oncesig-audit-export.service", "oncesig-audit-export.timer", "oncesig-backup.service", "oncesig-backup.timer"} {
 		first, firstErr := os.ReadFile(name)
 		later, err := os.ReadFile(strings.Replace(name, ".", "@.", 1))
 		if firstErr != nil || err != nil {
@@ -45,8 +47,8 @@ func TestACoordinatorSharesNoUserWithAParty(t *testing.T) {
 	if user == userOf("oncesig-party.service") {
 		t.Errorf("both run as %s", user)
 	}
-	if guide, err := os.ReadFile("docs/operate/install.md"); err != nil || !strings.Contains(string(guide), "chown "+user+": /etc/oncesig/coordinator.secret") {
-		t.Errorf("the guide does not give %s its secret: %v", user, err)
+	if !strings.Contains(prose(t, "deploy/install.sh"), "user="+user+"\n") {
+		t.Errorf("install.sh does not give %s its secret", user)
 	}
 }
 
@@ -59,7 +61,7 @@ func TestTheUnitsThatReadASecretCanUnsealIt(t *testing.T) {
 	}
 	_, dropIn, _ := strings.Cut(page, "[Service]\n")
 	dropIn, _, _ = strings.Cut(dropIn, "```")
-	for _, unit := range []string{"oncesig-party", "oncesig-audit-export"} {
+	for _, unit := range []string{"oncesig-party", "oncesig-audit-export", "oncesig-backup"} {
 		settings := map[string]string{}
 		for line := range strings.Lines(prose(t, "deploy/"+unit+".service") + dropIn) {
 			name, value, _ := strings.Cut(strings.TrimSpace(line), "=")
@@ -74,12 +76,20 @@ func TestTheUnitsThatReadASecretCanUnsealIt(t *testing.T) {
 // They are made with mode 600, by another user.
 func TestTheStepsForSystemdGiveAGatewayItsFiles(t *testing.T) {
 	t.Chdir("../..")
-	guide, err := os.ReadFile("docs/operate/install.md")
-	if err != nil {
-		t.Fatal(err)
+	guide, err := manual.Read("docs/operate/install.md#8-start-the-gateways")
+	files := regexp.MustCompile(`install -m 600 (.*) "\$ETC/"`).FindStringSubmatch(guide)
+	if err != nil || files == nil {
+		t.Fatalf("the guide installs no secret: %v", err)
 	}
-	for _, file := range []string{"payments.secret", "payments.tokens", "pgpass"} {
-		if !regexp.MustCompile(`install -o oncesig-coordinator -m 600 .*` + file).Match(guide) {
+	given := regexp.MustCompile(`-type f \\\((.*)\\\)`).FindStringSubmatch(prose(t, "deploy/install.sh"))
+	if given == nil {
+		t.Fatal("install.sh looks for no file")
+	}
+	for _, file := range append(strings.Fields(files[1]), "coordinator.secret") {
+		if !slices.ContainsFunc(strings.Fields(given[1]), func(pattern string) bool {
+			matches, _ := path.Match(strings.Trim(pattern, "'"), file)
+			return matches
+		}) {
 			t.Errorf("the gateway cannot read %s", file)
 		}
 	}

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Boots Debian 12 under qemu, with no network, and there follows the guide to the end:
-# party 1 and the coordinator run under the units in deploy/.
+# party 1 and a gateway run under the units in deploy/.
 # Usage: test/systemd/vm.sh [ROOT], as root after make build. It needs debootstrap,
 # qemu-system-x86 and e2fsprogs. ROOT holds the Debian system, and is made if missing.
 set -euo pipefail
@@ -10,12 +10,13 @@ work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
 [ -e "$root/vmlinuz" ] || debootstrap --variant=minbase \
-	--include=systemd,systemd-sysv,udev,dbus,kmod,linux-image-cloud-amd64,curl,openssl,jq bookworm "$root"
+	--include=systemd,systemd-sysv,udev,dbus,kmod,linux-image-cloud-amd64,curl,openssl,jq,haproxy,iproute2,postgresql bookworm "$root"
 rm -rf "$root/opt/oncesig"
 mkdir -p "$root/opt/oncesig"
 cp -R --parents bin/oncesig docs deploy test/guide.sh test/systemd "$root/opt/oncesig"
 install bin/oncesig "$root/usr/local/bin/"
-echo '127.0.0.1 localhost' >"$root/etc/hosts"
+touch "$root/etc/hosts"
+systemctl --root "$root" mask haproxy postgresql # the guide starts its own
 cat >"$root/etc/systemd/system/guide.service" <<END
 [Unit]
 Requires=multi-user.target
@@ -30,7 +31,7 @@ StandardOutput=file:/dev/ttyS1
 END
 mkfs.ext4 -q -d "$root" "$work/disk" 3G
 
-timeout 20m qemu-system-x86_64 -accel tcg -cpu Westmere -smp 4 -m 3G -nic none -display none -no-reboot \
+timeout 30m qemu-system-x86_64 -accel tcg -cpu Westmere -smp 4 -m 3G -nic none -display none -no-reboot \
 	-kernel "$root/vmlinuz" -initrd "$root/initrd.img" -drive "file=$work/disk,format=raw,if=virtio,cache=unsafe" \
 	-append 'root=/dev/vda rw console=ttyS0 panic=-1 systemd.unit=guide.service' \
 	-serial "file:$work/boot" -serial stdio </dev/null | tee "$work/output"
