@@ -231,3 +231,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses a changed file, and runs on the previous version"
           runbook: docs/runbook.md#reload-failed
+
+      # The supplied timers export the audit every five minutes, and a backup every hour. A time in the future counts as late too.
+      - alert: OncesigAuditExportLate
+        expr: abs(time() - oncesig_party_audit_export_timestamp_seconds) > 20 * 60
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Party {{ $labels.party }} of cell {{ $labels.cell }} has had no recent audit export"
+          runbook: docs/runbook.md#export_overdue
+
+      - alert: OncesigBackupLate
+        expr: abs(time() - oncesig_party_backup_timestamp_seconds) > 2 * 3600 and oncesig_party_keys > 0
+        for: 75m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Party {{ $labels.party }} of cell {{ $labels.cell }} has had no recent backup"
+          runbook: docs/runbook.md#backup-late

@@ -73,6 +73,15 @@ func TestPrometheusScrapesAndAlerts(t *testing.T) {
 	c.Await(holds("sum(up) == 9 and sum(oncesig_parties_missing) == 0 and count(rate(oncesig_party_shares_total[5s])) == 7"))
 	c.Await(holds(`absent(ALERTS{alertstate="firing"})`))
 
+	// Only an export that was compared with the cluster, or is of the regular series, ends a party's alert.
+	late := `count(ALERTS{alertname=~"Oncesig(AuditExport|Backup)Late"%s})`
+	c.Await(holds(fmt.Sprintf(late+" == 14", "")))
+	c.does("backup", "export", "--config", c.Party(3).Config, "--offline", t.TempDir())
+	c.does("audit", "export", "--config", c.Party(3).Config, "--out", t.TempDir()+"/once")
+	c.awaitOutput(true, "that is all", 1, "backup", "export", "--config", c.Party(2).Config, t.TempDir())
+	c.does("audit", "export", "--config", c.Party(2).Config, "--dir", t.TempDir(), "--regular")
+	c.Await(holds(fmt.Sprintf(late+" == 12 and "+late+" == 2", "", `, party="3"`)))
+
 	c.Kill(c.Parties[4:]...)
 	c.signs(c.Keys[0])
 	load.stop()

@@ -33,6 +33,9 @@ import (
 
 const transcriptDir = "transcripts"
 
+// MarkName is an empty file in a party's data directory, whose time is that of the last export that was shown to be whole.
+const MarkName = "backed-up"
+
 // Reasons why nothing was done.
 var (
 	ErrNoBackup = errors.New("there is no backup here")

@@ -112,7 +112,7 @@ func RunParty(ctx context.Context, cfg *config.Party, hooks Hooks) error {
 
 	stopAdmin, err := admin[status.Party]{
 		status: p.status, unready: p.unready, drain: p.drain, keys: p.statusOfKeys, export: p.announceExport(setup.Secret.Card()),
-		metrics: metrics.Party(m.Cluster(), p.status, setup.FileRefused),
+		metrics: metrics.Party(m.Cluster(), cfg.DataDir, p.status, setup.FileRefused),
 	}.serve(&cfg.Node)
 	if err != nil {
 		return err

@@ -122,7 +122,8 @@ func (s scrape) peers(c ident.Cluster, self int, links []status.Link, alarms []s
 }
 
 // Party serves a party's metrics.
-func Party(cluster ident.Cluster, read func() status.Party, reloadFailed func() bool) http.Handler {
+func Party(cluster ident.Cluster, dataDir string, read func() status.Party, reloadFailed func() bool) http.Handler {
+	exports := exportTimes(dataDir)
 	return handler(reloadFailed, collector(func(out chan<- prometheus.Metric) {
 		p := read()
 		s := scrape{out: out, prefix: "party_"}.with("cell", strconv.Itoa(p.Cell)).with("party", strconv.Itoa(p.Party))
@@ -146,6 +147,7 @@ func Party(cluster ident.Cluster, read func() status.Party, reloadFailed func() 
 		s.gauge("journal_claims", "Length of the journal.", float64(p.JournalLength))
 		s.gauge("disk_bytes", "Size of the data directory.", float64(p.DiskBytes))
 		s.storage(p.Storage)
+		exports(s)
 		s.counter("spends", "Batches claimed.", p.SpendsTotal)
 		s.counter("shares", "Signature shares released.", p.SharesTotal)
 		s.counter("nonces_generated", "Nonces made.", p.GeneratedTotal)

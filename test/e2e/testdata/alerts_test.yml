@@ -46,3 +46,30 @@ tests:
           - {labels: '{alertname="OncesigPartyNotReady",instance="drained"}', value: 1}
           - {labels: '{alertname="OncesigReloadFailed",instance="stuck"}', value: 1}
           - {labels: '{alertname="OncesigForked"}', value: 1}
+
+  # Times count from 0 here, so a party that has never exported is given a time long before that.
+  - interval: 5m
+    input_series:
+      - {series: 'oncesig_party_audit_export_timestamp_seconds{instance="regular"}', values: 0+300x48}
+      - {series: 'oncesig_party_audit_export_timestamp_seconds{instance="stopped"}', values: 0x48}
+      - {series: 'oncesig_party_audit_export_timestamp_seconds{instance="future"}', values: 1000000x48}
+      - {series: 'oncesig_party_backup_timestamp_seconds{instance="regular"}', values: 0x11 3600x11 7200x11 10800x12}
+      - {series: 'oncesig_party_backup_timestamp_seconds{instance="stopped"}', values: 0x48}
+      - {series: 'oncesig_party_backup_timestamp_seconds{instance="never"}', values: -1000000x48}
+      - {series: 'oncesig_party_backup_timestamp_seconds{instance="keyless"}', values: -1000000x48}
+      - {series: 'oncesig_party_keys{instance="regular"}', values: 1x48}
+      - {series: 'oncesig_party_keys{instance="stopped"}', values: 1x48}
+      - {series: 'oncesig_party_keys{instance="never"}', values: 1x48}
+      - {series: 'oncesig_party_keys{instance="keyless"}', values: 0x48}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="OncesigAuditExportLate",instance="future"}', value: 1}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 200m
+        exp_samples:
+          - {labels: '{alertname="OncesigAuditExportLate",instance="future"}', value: 1}
+          - {labels: '{alertname="OncesigAuditExportLate",instance="stopped"}', value: 1}
+          - {labels: '{alertname="OncesigBackupLate",instance="stopped"}', value: 1}
+          - {labels: '{alertname="OncesigBackupLate",instance="never"}', value: 1}

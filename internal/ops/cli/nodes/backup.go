@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +16,7 @@ import (
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/keys/backup"
 	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/cli/command"
 	"keelway.example/oncesig/internal/ops/doctor"
 	"keelway.example/oncesig/internal/ops/oncall"
@@ -130,11 +132,21 @@ func newBackupAction(verb, short string, act backupAction) *cobra.Command {
 			err = compareBackup(cmd, before, report)
 		}
 		if err = errors.Join(err, report.Doubt); err == nil && verb == "export" {
-			err = backup.EndDoubt(args[0])
+			if err = backup.EndDoubt(args[0]); err == nil && !offline {
+				markBackup(cmd, cfg.DataDir)
+			}
 		}
 		return err
 	}
 	return cmd
+}
+
+// markBackup lets the party's metrics tell of a backup, which is whole whatever comes of that.
+func markBackup(cmd *cobra.Command, dataDir string) {
+	give := func(f *os.File) { _ = f.Chown(audit.OwnerOf(dataDir), -1) } // in case root is exporting
+	if err := disk.WriteFileAs(filepath.Join(dataDir, backup.MarkName), nil, give); err != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "the backup is whole, but the party cannot be told, so it may be called overdue: %v\n", err)
+	}
 }
 
 func compareBackup(cmd *cobra.Command, before *oncall.Holding, report *backup.Report) error {
