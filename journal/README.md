@@ -95,6 +95,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [One package asks several parties](asking-several-parties.md)
 - [A call about freezes waits for its answer](waiting-for-freezes.md)
 - [Pin the cluster's ID in the party's secret](setup-and-policy.md)
+- [Six commands for each operator](six-commands.md)
 - [Parties pass on every operator's policy](revocation.md). Stands? Yes, as part of the next row.
 - [Relay all signed files, and have commands ask the parties](signed-state.md)
 - [Fail a command that has no evidence, and let coordinators and backups notice lost disks](no-evidence.md)
