@@ -33,11 +33,11 @@ func (c *Client) GatewayJobs(space string) *GatewayJobs {
 	return g
 }
 
-// Sign returns a job's one signature. Its ID may have MaxName bytes, and it cannot have an approver. The same
+// Sign returns a job's one signature. Its ID may have MaxName bytes. The same
 // ID with another key, path or message gives ErrConflict, and a job that was cancelled gives ErrCancelled.
 func (g *GatewayJobs) Sign(ctx context.Context, j Job) ([]byte, error) {
 	if j.Approve != nil {
-		return nil, invalid("approval", errors.New("it covers one request ID, and a gateway takes new IDs by itself; use SignJob"))
+		return nil, invalid("approval", errors.New("it covers one request ID, and a gateway takes new IDs by itself; set Approval"))
 	}
 	r, err := j.request()
 	if err != nil {
@@ -45,7 +45,7 @@ func (g *GatewayJobs) Sign(ctx context.Context, j Job) ([]byte, error) {
 	}
 	call := r.named()
 	reply, err := inSpace(ctx, g, j.ID, len(j.Message), func(ctx context.Context, api pb.SignerClient, space string) (*pb.SignResponse, error) {
-		reply, err := api.Sign(ctx, &pb.SignRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message}, withToken, asJob)
+		reply, err := api.Sign(ctx, &pb.SignRequest{Job: &j.ID, JobSpace: space, Key: call.Key, Path: call.Path, Message: call.Message, Approval: j.Approval}, withToken, asJob)
 		if err := (subject{job: j.ID, key: call.Key}).check(reply, err); err != nil {
 			return nil, err
 		}
@@ -101,7 +101,7 @@ func (g *GatewayJobs) LookupUnverified(ctx context.Context, id string) (Result, 
 		return Result{}, err
 	}
 	key, err := ParseKeyID(reply.Key)
-	return Result{Key: key, Path: reply.Path, Signature: reply.Signature, Curve: g.client.cfg.Curve}, err
+	return Result{Key: key, Path: reply.Path, RequestID: RequestID(reply.RequestId), Signature: reply.Signature, Curve: g.client.cfg.Curve}, err
 }
 
 // inSpace makes a call about a job. A gateway with another job space counts as one that is down.
@@ -111,6 +111,13 @@ func inSpace[Reply any](ctx context.Context, g *GatewayJobs, job string, size in
 	if err := ident.CheckNewName(job); err != nil {
 		return nil, invalid("job", err)
 	}
+	return atGateways(ctx, g, size, call)
+}
+
+// atGateways is inSpace for a call that need not name a job.
+func atGateways[Reply any](ctx context.Context, g *GatewayJobs, size int,
+	call func(_ context.Context, _ pb.SignerClient, space string) (*Reply, error),
+) (*Reply, error) {
 	if g.client.cfg.Identity != nil {
 		return nil, invalid("job", errors.New("jobs are kept by a gateway, so they need a gateway's token"))
 	}

@@ -144,6 +144,14 @@ groups:
           summary: "Coordinator {{ $labels.instance }} cannot sign in any cell"
           runbook: docs/runbook.md#cannot-sign
 
+      - alert: OncesigJobsFail
+        expr: oncesig_coordinator_jobs_failing == 1
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "Every job fails at gateway {{ $labels.instance }}"
+          runbook: docs/runbook.md#jobs-fail
+
       - alert: OncesigCellDown
         expr: oncesig_coordinator_cell_ready == 0 and on (instance) oncesig_coordinator_ready == 1
         for: 1m
@@ -231,3 +239,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses a changed file, and runs on the previous version"
           runbook: docs/runbook.md#reload-failed
+
+      # The supplied timers export the audit every five minutes, and a backup every hour. A time in the future counts as late too.
+      - alert: OncesigAuditExportLate
+        expr: abs(time() - oncesig_party_audit_export_timestamp_seconds) > 20 * 60
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Party {{ $labels.party }} of cell {{ $labels.cell }} has had no recent audit export"
+          runbook: docs/runbook.md#export_overdue
+
+      - alert: OncesigBackupLate
+        expr: abs(time() - oncesig_party_backup_timestamp_seconds) > 2 * 3600 and oncesig_party_keys > 0
+        for: 75m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Party {{ $labels.party }} of cell {{ $labels.cell }} has had no recent backup"
+          runbook: docs/runbook.md#backup-late

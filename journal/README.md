@@ -95,6 +95,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [One package asks several parties](asking-several-parties.md)
 - [A call about freezes waits for its answer](waiting-for-freezes.md)
 - [Pin the cluster's ID in the party's secret](setup-and-policy.md)
+- [Six commands for each operator](six-commands.md)
 - [Parties pass on every operator's policy](revocation.md). Stands? Yes, as part of the next row.
 - [Relay all signed files, and have commands ask the parties](signed-state.md)
 - [Fail a command that has no evidence, and let coordinators and backups notice lost disks](no-evidence.md)
@@ -106,6 +107,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Count the keys' memory, and make no more once it is full](key-memory.md). Stands? Only for keys that cannot leave RAM.
 - [Keep keys in sealed, sorted segments beside the logs](keys-on-disk.md)
 - [A second client can hold a veto](second-approver.md)
+- [An approval covers a job, by a mark in its request IDs](approving-jobs.md)
 - [A credential covers one call](credentials.md)
 - [An audit sorts on disk](sorted-audits.md)
 - [Only one named series of exports frees audit records](whole-audits.md)

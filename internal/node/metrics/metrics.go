@@ -7,6 +7,7 @@
 package metrics
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"strconv"
@@ -122,7 +123,8 @@ func (s scrape) peers(c ident.Cluster, self int, links []status.Link, alarms []s
 }
 
 // Party serves a party's metrics.
-func Party(cluster ident.Cluster, read func() status.Party, reloadFailed func() bool) http.Handler {
+func Party(cluster ident.Cluster, dataDir string, read func() status.Party, reloadFailed func() bool) http.Handler {
+	exports := exportTimes(dataDir)
 	return handler(reloadFailed, collector(func(out chan<- prometheus.Metric) {
 		p := read()
 		s := scrape{out: out, prefix: "party_"}.with("cell", strconv.Itoa(p.Cell)).with("party", strconv.Itoa(p.Party))
@@ -146,6 +148,7 @@ func Party(cluster ident.Cluster, read func() status.Party, reloadFailed func() 
 		s.gauge("journal_claims", "Length of the journal.", float64(p.JournalLength))
 		s.gauge("disk_bytes", "Size of the data directory.", float64(p.DiskBytes))
 		s.storage(p.Storage)
+		exports(s)
 		s.counter("spends", "Batches claimed.", p.SpendsTotal)
 		s.counter("shares", "Signature shares released.", p.SharesTotal)
 		s.counter("nonces_generated", "Nonces made.", p.GeneratedTotal)
@@ -163,18 +166,25 @@ type Epochs interface {
 	Survivors() []status.Survivor
 }
 
+// API is where the metrics of its callers come from.
+type API interface {
+	Usage() map[ident.Client]service.Usage
+	JobsFailing(context.Context) string
+}
+
 // Coordinator serves a coordinator's metrics.
-func Coordinator(source Epochs, latency *Latency, unrouted *service.Tally, usage func() map[ident.Client]service.Usage, reloadFailed func() bool) http.Handler {
+func Coordinator(source Epochs, latency *Latency, unrouted *service.Tally, api API, reloadFailed func() bool) http.Handler {
 	return handler(reloadFailed, collector(func(out chan<- prometheus.Metric) {
 		all := scrape{out: out, prefix: "coordinator_"}
 		all.gauge("ready", "Whether a signature would succeed.", flag(source.Ready()))
 		all.gauge("old_parties", "Parties of a retired epoch that still answer.", float64(len(source.Survivors())))
+		all.gauge("jobs_failing", "Whether every job fails here, whatever the parties could sign.", flag(api.JobsFailing(context.Background()) != ""))
 		all.latency(latency)
 		refused := unrouted.Counts()
 		for _, code := range refusalCodes {
 			all.with("cell", "none").with("code", string(code)).counter("refused", "Refusals.", refused[code])
 		}
-		for client, used := range usage() {
+		for client, used := range api.Usage() {
 			s := scrape{out: out, prefix: "gateway_"}.with("client", client.String())
 			s.counter("requests", "Requests of a client that were taken up.", used.Requests)
 			s.counter("limited", "Requests that a client's rate limit refused.", used.Limited)

@@ -1,5 +1,6 @@
 """Signs each job once, through oncesig's gateways."""
 
+from ._approver import Approver
 from ._async import AsyncClient
 from ._client import Cancellation, Client, Job, Key
 from ._errors import (
@@ -14,9 +15,11 @@ from ._errors import (
     UnknownKey,
     WrongJobSpace,
 )
-from ._keys import verify
+from ._keys import derive_key, verify
+from ._listing import ListedJob
 
 __all__ = [
+    "Approver",
     "AsyncClient",
     "BadReply",
     "Cancellation",
@@ -27,10 +30,12 @@ __all__ = [
     "Invalid",
     "Job",
     "Key",
+    "ListedJob",
     "NotFound",
     "OncesigError",
     "Retry",
     "UnknownKey",
     "WrongJobSpace",
+    "derive_key",
     "verify",
 ]

@@ -10,6 +10,7 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/node/jobs"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/approval"
 )
 
 // isJob is also true of a request that has lost its job, and must not be signed under a new ID.
@@ -40,11 +41,28 @@ func noJobStore(p *admission.Pass) *refusal.Refusal {
 	return refusal.Invalid("job", "this gateway has no job store; run `oncesig jobs init`, and set [jobs] and namespace in its configuration")
 }
 
+// checkJobSpace refuses a caller that has no jobs here, or not those of the space that it gives.
+func checkJobSpace(p *admission.Pass, g *jobs.Gateway, space string) *refusal.Refusal {
+	switch {
+	case g == nil && space != "" && p.Tagger != nil: // another gateway may have it
+		return refusal.New(service.WrongJobSpace, noJobStore(p).Body.Message)
+	case g == nil:
+		return noJobStore(p)
+	case space != "" && space != g.Space():
+		return refusal.New(service.WrongJobSpace, "this gateway has another job store or namespace than job_space names")
+	}
+	return nil
+}
+
 // readJob returns the job's name even with a refusal, if that is well formed. g is nil if the caller has no jobs.
 func (a *API) readJob(p *admission.Pass, g *jobs.Gateway, labels *search, r *pb.SignRequest, header *string) (request jobs.Request, no *refusal.Refusal) {
 	request.Name, no = jobName(p, g, r, header)
 	if no != nil {
 		return request, no
+	}
+	var err error
+	if request.Approval, err = approval.ReadOfJob(a.manifest.Load().Manifest, request.Name, r.Approval); err != nil {
+		return request, refusal.Invalid("approval", "%v", err)
 	}
 	in, no := a.callOf(p, labels, service.Match, r, nil) // which makes no request ID
 	if no != nil {
@@ -67,22 +85,17 @@ func jobName(p *admission.Pass, g *jobs.Gateway, r *pb.SignRequest, header *stri
 	if err := ident.CheckNewName(name); err != nil {
 		return "", refusal.Invalid("job", "%v", err)
 	}
+	if no := checkJobSpace(p, g, r.JobSpace); no != nil {
+		return name, no
+	}
 	_, notID := ident.ParseRequestID(name)
 	switch {
-	case g == nil && r.JobSpace != "" && p.Tagger != nil: // another gateway may have it
-		return name, refusal.New(service.WrongJobSpace, noJobStore(p).Body.Message)
-	case g == nil:
-		return name, noJobStore(p)
-	case r.JobSpace != "" && r.JobSpace != g.Space():
-		return name, refusal.New(service.WrongJobSpace, "this gateway has another job store or namespace than job_space names")
 	case r.RequestId != nil:
 		return name, refusal.Invalid("job", "give this or request_id, not both")
 	case notID == nil:
 		return name, refusal.Invalid("job", "this is a request ID, and as a job it could be signed a second time; send it as request_id")
 	case len(r.Tags) > 0:
 		return name, refusal.Invalid("tags", "omit them with a bearer token")
-	case len(r.Approval) > 0:
-		return name, refusal.Invalid("approval", "it covers one request ID, and a job takes new IDs by itself; use request IDs for a key that needs an approver")
 	}
 	return name, nil
 }
