@@ -17,8 +17,8 @@ const (
 	waryFor, wary = 2 * time.Second, 0.04
 	// Refusals that have been over for overFor may have been a passing fault, so the window doubles until it has regained some of its load.
 	overFor, regained = timing.Promise, 0.6
-	// Few jobs should take longer than aim, which leaves them time to get here and back. Where even the quickest come near that, they may queue for leeway.
-	aim, leeway = timing.Promise * 7 / 10, timing.Promise / 3
+	// Few jobs should take longer than aim, which leaves them time to get here and back. Whatever they take, they may queue for leeway.
+	aim, leeway = timing.Promise * 2 / 3, timing.Promise / 4
 	// A millisecond over that counts as much as lateness under it.
 	lateness = 4
 )
@@ -26,8 +26,8 @@ const (
 var noRoom = refused(service.Retry, "this gateway has more jobs than it can sign in time; send fewer, or use another")
 
 // window bounds the jobs that have been begun and have not ended, so that an overload is refused before anything is written (rule 15).
-// It shrinks when the parties' door refuses them, or when they take too long. It goes by their whole time, since
-// a machine that is short of cores queues them a little at every step.
+// It shrinks when the parties' door refuses them, or when queues make them late. A machine that is short of cores
+// queues them a little at every step, so all count together. Distance and slow disks do not, since to refuse jobs would not mend those.
 type window struct {
 	begin func(*order)
 
@@ -40,14 +40,11 @@ type window struct {
 	refusedAt time.Time
 	before    int // the load when those refusals began
 
-	quickest time.Duration // of the jobs since the load was last light, less the parties' floor
+	quickest time.Duration // of the writes since the load was last light
 }
 
-// admission is when an order got its room.
-type admission struct {
-	at           time.Time
-	others, load int // in the window before it, and with it
-}
+// admission is the window's load just before an order got its room, and just after.
+type admission struct{ others, load int }
 
 // enter begins an order now or later, or refuses it. One that is larger than the window takes any room that there is.
 func (w *window) enter(o *order) {
@@ -81,7 +78,7 @@ func (w *window) fill() {
 	for w.waiting.Len() > 0 && float64(w.load) < w.size {
 		if o := w.waiting.Next(); o.ctx.Err() == nil {
 			begun = append(begun, o)
-			o.admitted = admission{time.Now(), w.load, w.load + len(o.tasks)}
+			o.admitted = admission{w.load, w.load + len(o.tasks)}
 			w.load += len(o.tasks)
 		}
 	}
@@ -99,13 +96,15 @@ func (w *window) fill() {
 
 // took notes that some jobs have just ended. By Little's law, a window of such jobs moves the size to what would
 // have been in time. One stall takes only its own jobs' room, and a small window gains on a large one.
-func (w *window) took(a admission, floor time.Duration, jobs int) {
-	took := max(time.Since(a.at), 1)
+func (w *window) took(a admission, times service.Times, jobs int) {
+	took, first := max(times.Total()-times.In(service.Room), 1), times.In(service.Binding)
 	w.mu.Lock()
-	if took-floor < w.quickest || a.others < leastWindow {
-		w.quickest = took - floor
+	if first < w.quickest || a.others < leastWindow {
+		w.quickest = first
 	}
-	allowed := max(aim, floor+w.quickest+leeway)
+	// Each of the two writes may have to wait for another.
+	queued := first + times.In(service.Queued) + times.In(service.Storing) - 4*w.quickest
+	allowed := max(aim, took-queued+leeway)
 	growth, least := float64(allowed-took)/float64(max(took, allowed/2)), float64(leastWindow)
 	if growth < 0 { // the jobs that are late together show one size, which the window need not pass by much
 		growth *= lateness

@@ -19,6 +19,7 @@ type plant struct {
 	*world
 	commits       gather.Queue[store.Write, store.Row]
 	signing, away time.Duration // for each job, and for any
+	door          time.Duration // the longest that a call may queue for the parties
 	stalls        bool          // the store's disk does, in every tenth commit
 	stuck         string        // the message that the parties are slow to sign
 
@@ -28,7 +29,7 @@ type plant struct {
 }
 
 func newPlant(t *testing.T, writing, signing time.Duration) *plant {
-	p := &plant{world: newWorld(t, 0), signing: signing, away: 20 * time.Millisecond}
+	p := &plant{world: newWorld(t, 0), signing: signing, away: 20 * time.Millisecond, door: 80 * time.Millisecond}
 	p.commits = gather.Queue[store.Write, store.Row]{Rounds: 1, Batch: 1024, Gap: 10 * time.Millisecond, Backlog: 16 << 10, Stall: time.Second}
 	p.commits.Serve = func(writes []store.Write) (rows []store.Row, _ error) {
 		wait := 2 * time.Millisecond
@@ -57,8 +58,6 @@ func (p *plant) Swap(ctx context.Context, namespace string, writes []store.Write
 	return p.commits.Do(ctx, namespace, writes)
 }
 
-func (p *plant) Floor() time.Duration { return p.away }
-
 // Submit refuses the calls that would queue for long, as a coordinator's door does.
 func (p *plant) Submit(calls []*service.Call) {
 	p.mu.Lock()
@@ -68,11 +67,12 @@ func (p *plant) Submit(calls []*service.Call) {
 		switch {
 		case string(call.Message) == p.stuck:
 			wait = 700 * time.Millisecond
-		case wait > 80*time.Millisecond:
+		case wait > p.door:
 			call.Refusal, wait = &service.Refusal{Code: service.Retry}, 0
 		default:
 			p.free = time.Now().Add(wait + p.signing)
 		}
+		call.Times.Add(service.Signing, p.away)
 		time.AfterFunc(wait+p.away, func() { call.Caller.Answer(call) })
 	}
 }
@@ -122,6 +122,20 @@ func TestAnOverloadIsRefusedBeforeItIsWritten(t *testing.T) {
 			})
 		}
 	}
+}
+
+// No one queue is long enough to tell of it, as on a machine that is short of cores.
+func TestAnOverloadThatQueuesALittleEverywhereIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const most = 4000
+		p := newPlant(t, time.Second/(2*most), time.Second/most)
+		p.commits.Rounds, p.away, p.door = 4, 90*time.Millisecond, 120*time.Millisecond
+		g, before := jobs.New(p, "ours", p), 0
+		time.AfterFunc(2*time.Second, func() { p.locked(func() { before = p.inTime }) })
+		if p.offer(g, 3*most, 7*time.Second); p.inTime-before < 4*most {
+			t.Errorf("%d were in time, of %d that could be", p.inTime-before, 5*most)
+		}
+	})
 }
 
 func TestAFailoverToDistantPartiesIsNoOverload(t *testing.T) {
