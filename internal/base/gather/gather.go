@@ -16,7 +16,7 @@ var ErrBusy = errors.New("it is too slow for the calls that wait for it")
 
 const (
 	// busyRound is the number of items in a round that is followed by the whole Gap, and smallRound the most that is by a crowd's.
-	busyRound, smallRound = 64, 24
+	busyRound, smallRound = 64, 32
 	// A caller that finds another makes the queue count as shared for so many Gaps.
 	sharedFor = 10
 	// Where one round runs at a time, the next waits for this part of it. Its callers may soon be back, and would otherwise wait for a whole round.
@@ -161,10 +161,10 @@ func (q *Queue[Item, Result]) start() {
 
 // pace follows the start of a round.
 func (q *Queue[Item, Result]) pace(items int) {
-	gap := q.Gap * time.Duration(min(items, busyRound)) / busyRound
 	if q.begun.Before(q.shared) {
-		gap = max(gap, q.Gap/3)
+		items = max(items, busyRound/3)
 	}
+	gap := q.Gap * time.Duration(min(items, busyRound)) / busyRound
 	if q.Crowded != nil {
 		rounds, least := q.Crowded()
 		q.spared, gap = max(q.Rounds-rounds, 0), max(gap, least*2*smallRound/time.Duration(smallRound+max(items, smallRound)))

@@ -47,7 +47,7 @@ const (
 	stall   = time.Second
 	// A gateway waits crowdGap times the root of how many others are committing, so the server's work and a job's wait
 	// grow alike. Together they have crowdConnections, unless they are more.
-	crowdGap, longestGap, crowdConnections = 12 * time.Millisecond, 4 * commitGap, 48
+	crowdGap, longestGap, crowdConnections = 12 * time.Millisecond, 3 * commitGap, 48
 	// A transaction outlasts its callers, since interrupting it costs a connection and its work.
 	transactionLimit = 5 * time.Second
 )
