@@ -174,7 +174,7 @@ func (b *batch) swap(tasks []*task) {
 	defer cancel()
 	rows, err := b.store.Swap(storing, b.namespace, writes)
 	if b.goal == job.ToSign && (b.rounds == 1 && err == nil || storing.Err() != nil) {
-		b.window.took(b.admitted, tasks[0].watch.lap(time.Now(), nil, stage), len(tasks))
+		b.window.took(b.admitted, tasks[0].watch.lap(time.Now(), nil, stage), b.parties.Floor(), len(tasks))
 	}
 	if err != nil {
 		failure := Result{Refusal: storeFailed(err), FromStore: true}

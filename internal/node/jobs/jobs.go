@@ -36,6 +36,8 @@ type Parties interface {
 	Stamp() (ident.Stamp, bool)
 	// Outage is how long a cell has been unable to sign, or zero if it can.
 	Outage(cell ident.Cell) time.Duration
+	// Floor is [service.Outlook.Floor].
+	Floor() time.Duration
 	// Submit adds the client and its tags to the calls, and starts them.
 	Submit(calls []*service.Call)
 	// FindAll asks the parties a fresh question.

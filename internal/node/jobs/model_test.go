@@ -117,6 +117,8 @@ func (w *world) Stamp() (stamp ident.Stamp, _ bool) {
 	return stamp, true
 }
 
+func (w *world) Floor() time.Duration { return 0 }
+
 func (w *world) Outage(cell ident.Cell) (outage time.Duration) {
 	w.locked(func() {
 		if cell == 0 && !w.downSince.IsZero() {

@@ -12,15 +12,15 @@ import (
 
 const (
 	// With no strain, the window has room for a leap to restingWindow, or to so many times its load.
-	leastWindow, restingWindow, leap = 32, 2048, 8
+	leastWindow, restingWindow, leap = 128, 2048, 8
 	// For so long after the parties have refused a job, each new one adds only wary to the window. An overload wastes twice that share of its rows.
 	waryFor, wary = 2 * time.Second, 0.04
 	// Refusals that have been over for overFor may have been a passing fault, so the window doubles until it has regained some of its load.
 	overFor, regained = timing.Promise, 0.6
-	// Few jobs should take longer than aim, which leaves them time to get here and back. Whatever they take, they may queue for leeway.
-	aim, leeway = timing.Promise * 2 / 3, timing.Promise / 4
-	// A millisecond over that counts as much as lateness under it.
-	lateness = 4
+	// Few jobs should take longer than aim, which leaves them time to get here and back. Whatever the distance, they have leeway for work and queues.
+	aim, leeway = timing.Promise * 2 / 3, timing.Promise * 2 / 5
+	// A millisecond over that counts as much as lateness under it, and a window of jobs adds evenShare whatever its size.
+	lateness, evenShare = 4, 32
 )
 
 var noRoom = refused(service.Retry, "this gateway has more jobs than it can sign in time; send fewer, or use another")
@@ -96,21 +96,23 @@ func (w *window) fill() {
 
 // took notes that some jobs have just ended. By Little's law, a window of such jobs moves the size to what would
 // have been in time. One stall takes only its own jobs' room, and a small window gains on a large one.
-func (w *window) took(a admission, times service.Times, jobs int) {
+func (w *window) took(a admission, times service.Times, floor time.Duration, jobs int) {
 	took, first := max(times.Total()-times.In(service.Room), 1), times.In(service.Binding)
 	w.mu.Lock()
-	if first < w.quickest || a.others < leastWindow {
+	if first < w.quickest || a.others < leastWindow/4 {
 		w.quickest = first
 	}
 	// Each of the two writes may have to wait for another.
-	queued := first + times.In(service.Queued) + times.In(service.Storing) - 4*w.quickest
-	allowed := max(aim, took-queued+leeway)
+	allowed := max(aim, 4*w.quickest+floor+times.In(service.Hedged)+leeway)
+	if w.waiting.Level(time.Since(w.born)) == admit.Calm {
+		allowed += timing.Leniency
+	}
 	growth, least := float64(allowed-took)/float64(max(took, allowed/2)), float64(leastWindow)
 	if growth < 0 { // the jobs that are late together show one size, which the window need not pass by much
 		growth *= lateness
 		least = max(least, min(w.size, 0.75*float64(a.load)*float64(allowed)/float64(took)))
 	}
-	growth += leastWindow / w.size
+	growth += evenShare / w.size
 	if since := time.Since(w.refusedAt); since < overFor || since < waryFor && w.size > regained*float64(w.before) {
 		growth = min(growth, wary)
 	}

@@ -58,6 +58,8 @@ func (p *plant) Swap(ctx context.Context, namespace string, writes []store.Write
 	return p.commits.Do(ctx, namespace, writes)
 }
 
+func (p *plant) Floor() time.Duration { return p.away }
+
 // Submit refuses the calls that would queue for long, as a coordinator's door does.
 func (p *plant) Submit(calls []*service.Call) {
 	p.mu.Lock()
@@ -72,7 +74,6 @@ func (p *plant) Submit(calls []*service.Call) {
 		default:
 			p.free = time.Now().Add(wait + p.signing)
 		}
-		call.Times.Add(service.Signing, p.away)
 		time.AfterFunc(wait+p.away, func() { call.Caller.Answer(call) })
 	}
 }
@@ -129,7 +130,7 @@ func TestAnOverloadThatQueuesALittleEverywhereIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const most = 4000
 		p := newPlant(t, time.Second/(2*most), time.Second/most)
-		p.commits.Rounds, p.away, p.door = 4, 90*time.Millisecond, 120*time.Millisecond
+		p.commits.Rounds, p.away, p.door = 4, 20*time.Millisecond, 200*time.Millisecond
 		g, before := jobs.New(p, "ours", p), 0
 		time.AfterFunc(2*time.Second, func() { p.locked(func() { before = p.inTime }) })
 		if p.offer(g, 3*most, 7*time.Second); p.inTime-before < 4*most {

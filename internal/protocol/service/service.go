@@ -124,6 +124,8 @@ type Keeper interface {
 type Outlook struct {
 	// Expected is what a new request will likely take here, or zero if none can be signed.
 	Expected time.Duration
+	// Floor is about what distance, losses and slow disks make it take, however few there are.
+	Floor time.Duration
 	// Behind means that this coordinator cannot keep the promise, while its cell could.
 	Behind bool
 	// Shaken means that parties have just failed, which holds up every coordinator's answers.

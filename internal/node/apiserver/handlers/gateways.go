@@ -45,6 +45,8 @@ func (o *onBehalf) Stamp() (ident.Stamp, bool) { return o.api.draw() }
 
 func (o *onBehalf) Outage(cell ident.Cell) time.Duration { return o.api.signer.Outage(cell) }
 
+func (o *onBehalf) Floor() time.Duration { return o.api.signer.Outlook().Floor }
+
 func (o *onBehalf) Submit(calls []*service.Call) {
 	m := o.api.manifest.Load()
 	for _, call := range calls {
