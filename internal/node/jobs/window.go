@@ -18,7 +18,7 @@ const (
 	// Refusals that have been over for overFor may have been a passing fault, so the window doubles until it has regained some of its load.
 	overFor, regained = timing.Promise, 0.6
 	// Few jobs should take longer than aim, which leaves them time to get here and back. Whatever the distance, they have leeway for work and queues.
-	aim, leeway = timing.Promise * 2 / 3, timing.Promise * 2 / 5
+	aim, leeway = timing.Promise * 2 / 3, timing.Promise / 3
 	// A millisecond over that counts as much as lateness under it, and a window of jobs adds evenShare whatever its size.
 	lateness, evenShare = 4, 32
 )
@@ -102,8 +102,8 @@ func (w *window) took(a admission, times service.Times, floor time.Duration, job
 	if first < w.quickest || a.others < leastWindow/4 {
 		w.quickest = first
 	}
-	// Each of the two writes may have to wait for another.
-	allowed := max(aim, 4*w.quickest+floor+times.In(service.Hedged)+leeway)
+	// Each of the two writes may have to wait for half of another.
+	allowed := max(aim, 3*w.quickest+floor+times.In(service.Hedged)+leeway)
 	if w.waiting.Level(time.Since(w.born)) == admit.Calm {
 		allowed += timing.Leniency
 	}
