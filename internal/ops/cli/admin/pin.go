@@ -73,7 +73,7 @@ If you have no policy yet, it signs one that allows nothing, or with --like one 
 		fmt.Fprintf(cmd.OutOrStdout(), "party %d is pinned to cluster %x\nkeep a copy of %s offline: without it this party's shares are lost\n",
 			party.Number, id, secretPath)
 		if host.dir != "" {
-			if err := host.firstPolicy(cmd, m, manifestPath, *dir); err != nil {
+			if err := host.firstPolicy(cmd, manifestPath, *dir); err != nil {
 				return fmt.Errorf("%w\nNothing is installed yet; mend that, and run this again", err)
 			}
 			return host.install(cmd, m, party.Number, secretPath, filepath.Join(*dir, policyName))
@@ -89,8 +89,9 @@ If you have no policy yet, it signs one that allows nothing, or with --like one 
 
 // hostFlags say where a party's files go, and what its configuration holds.
 type hostFlags struct {
-	dir string
-	cfg config.Party
+	dir  string
+	like uint8
+	cfg  config.Party
 }
 
 const configName = "party.toml"
@@ -109,7 +110,7 @@ func addHostFlags(cmd *cobra.Command) *hostFlags {
 	flags.StringVar(&h.cfg.Listen, "listen", "", "for party.toml: where to accept peers, such as :7400 behind NAT (default: its `address` in the manifest)")
 	flags.IntVar(&h.cfg.Pool, "pool", config.DefaultPool, "for party.toml: how many nonces to keep ready")
 	flags.Uint16Var((*uint16)(&h.cfg.Cell), "cell", 0, "for party.toml: the party's cell (default: the lowest)")
-	flags.Uint8("like", 0, "in a successor: the `number` of the old party whose policy to start from")
+	flags.Uint8Var(&h.like, "like", 0, "in a successor: the `number` of the old party whose policy to start from, or 0 for an empty one")
 	command.AddURLFlags(cmd)
 	return h
 }
@@ -149,13 +150,13 @@ func exists(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func (h *hostFlags) firstPolicy(cmd *cobra.Command, m *manifest.Manifest, manifestPath, workDir string) error {
+func (h *hostFlags) firstPolicy(cmd *cobra.Command, manifestPath, workDir string) error {
 	path := filepath.Join(workDir, policyName)
 	files := []string{"--manifest=" + manifestPath, "--admin-key=" + filepath.Join(workDir, adminName), "--policy=" + path}
 	switch {
 	case exists(path):
 		return nil
-	case m.Predecessor == nil:
+	case h.like == 0:
 		return command.Run(cmd, nil, append([]string{"policy", "init"}, files...)...)
 	}
 	return command.Run(cmd, policyFlags, append([]string{"succession", "policy"}, files...)...)
