@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from dataclasses import dataclass, field
-from typing import Generic, ParamSpec, TypeVar
+from typing import Any, Generic, ParamSpec, TypeVar
 
 import urllib3
 
@@ -46,6 +46,7 @@ class Try(Generic[T]):
     job: str = ""
     """The one job that the call is about, which its refusal must name."""
     query: str = ""
+    traceparent: str | None = None
 
 
 @dataclass(frozen=True)
@@ -176,7 +177,7 @@ class Gateways:
                         # The longer a call has lasted, the thinner its share of the uplink may be.
                         within = slow or TRY_TIME + min(size / BYTES_IN_SECOND * (1 + now - began), READ_TIME)
                         within = PAGE_TIME if page else within
-                        newest = start(self._send, gateway, path + what.query, data, what.job, within, since)
+                        newest = start(self._send, gateway, path + what.query, data, what, within, since)
                         running[newest] = _Sent(gateway, now, what, repeated)
                         # Each round waits twice as long, or the tries would add to an overload.
                         if tries % len(order) == 0:
@@ -224,17 +225,19 @@ class Gateways:
         self._usual[kind] = 0.8 * self._usual.get(kind, 0) + 0.2 * took
         return result
 
-    def _send(self, gateway: int, path: str, data: bytes | None, job: str, within: float, since: float) -> Reply:
+    def _send(self, gateway: int, path: str, data: bytes | None, what: Try[Any], within: float, since: float) -> Reply:
         method, url = "GET" if data is None else "POST", self._urls[gateway]
+        headers = self._headers
+        # A gateway ignores one that is malformed, so it must not keep the call from being sent either.
+        if what.traceparent and re.fullmatch("[!-~]{55,512}", str(what.traceparent)):
+            headers = headers | {"traceparent": str(what.traceparent)}
         try:
             with self._process().connections.take(url, since) as line:
-                response = line.request(
-                    method, url + path, body=data, headers=self._headers, timeout=within, redirect=False
-                )
+                response = line.request(method, url + path, body=data, headers=headers, timeout=within, redirect=False)
         except urllib3.exceptions.HTTPError as error:
             raise _Unreachable(f"{type(error).__name__}: {error}") from error
         whole = response.length_remaining is not None or response.chunked
-        return _parse(response.status, response.data, whole, url + path, job)
+        return _parse(response.status, response.data, whole, url + path, what.job)
 
 
 def start(send: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> Future[T]:
