@@ -178,19 +178,6 @@ func TestAJobMayEndAsItBeginsOrAfterItWasPruned(t *testing.T) {
 	})
 }
 
-func TestAJobKeepsItsApprovalUntilItsNextWrite(t *testing.T) {
-	inEachStore(t, func(t *testing.T, s jobStore) {
-		for _, w := range []store.Write{offer("a", "", "1", ""), offer("a", "1", "1", ""), offer("a", "1", "1", "end")} {
-			w.Next.Approval = []byte(strings.Repeat(rand.Text(), 10)[:256])
-			s.want("1:"+string(w.Next.End), "ours", w)
-			rows, err := s.Swap(t.Context(), "ours", []store.Write{{Name: "a"}})
-			if s.must(err); !bytes.Equal(rows[0].Approval, w.Next.Approval) {
-				t.Errorf("got %+v", rows[0])
-			}
-		}
-	})
-}
-
 func TestGatewaysThatRaceInAnyOrderAgree(t *testing.T) {
 	inEachStore(t, func(t *testing.T, first jobStore) {
 		const jobs = 500

@@ -24,8 +24,8 @@ import (
 	"keelway.example/oncesig/internal/trust/approval"
 )
 
-// answerWithin keeps the promise that a coordinator answers in a second.
-const answerWithin = 950 * time.Millisecond
+// answerWithin leaves a refusal time to reach a distant caller within a second.
+const answerWithin = 880 * time.Millisecond
 
 // underWayFor is the longest from a call's making an ID until it has stored the signature.
 const underWayFor = 2 * answerWithin

@@ -88,8 +88,7 @@ type record struct {
 	written uint64 // in Unix milliseconds
 }
 
-// earlierFields are all that versions 1 and 2 have.
-func (r *record) earlierFields(c *codec.Codec) {
+func (r *record) fields(c *codec.Codec) {
 	codec.Uint(c, &r.written)
 	c.Fixed(r.Digest[:])
 	c.Fixed(r.Key[:])
@@ -98,13 +97,8 @@ func (r *record) earlierFields(c *codec.Codec) {
 	c.Bytes(&r.End, longestField)
 }
 
-func (r *record) fields(c *codec.Codec) {
-	r.earlierFields(c)
-	c.Bytes(&r.Approval, longestField)
-}
-
 func readRecord(body []byte) (r record, _ error) {
-	if codec.Decode(body, r.fields) != nil && codec.Decode(body, r.earlierFields) != nil || r.ID == "" {
+	if codec.Decode(body, r.fields) != nil || r.ID == "" {
 		return r, ErrDamaged
 	}
 	return r, nil

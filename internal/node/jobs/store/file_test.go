@@ -38,7 +38,7 @@ func FuzzARecord(f *testing.F) {
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, value []byte) {
 		r, err := readRecord(value)
-		if err == nil && (r.ID == "" || !bytes.Equal(codec.Append(nil, r.fields), value) && !bytes.Equal(codec.Append(nil, r.earlierFields), value)) {
+		if err == nil && (r.ID == "" || !bytes.Equal(codec.Append(nil, r.fields), value)) {
 			t.Errorf("%x was read as %+v", value, r)
 		}
 	})
@@ -140,7 +140,7 @@ func (r rig) readable(jobs, atOnce int) (count int) {
 		}
 		rows, _ := r.swap(r.Context(), reads)
 		for i, row := range rows {
-			if row.End, row.Approval = append([]byte(nil), row.End...), append([]byte(nil), row.Approval...); !reflect.DeepEqual(row, payout(first+i).Next) {
+			if row.End = append([]byte(nil), row.End...); !reflect.DeepEqual(row, payout(first+i).Next) {
 				r.Fatalf("job %d is now %+v", first+i, row)
 			}
 		}

@@ -160,9 +160,9 @@ func compareJobs(a, b *Write) int {
 }
 
 const (
-	callSwap = `CALL ` + swapJobs + `($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, NULL, NULL, NULL)`
+	callSwap = `CALL ` + swapJobs + `($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, NULL, NULL, NULL)`
 	// A write has three values that name it, then those of its row, and a hint. A row that is found has its place before its values.
-	rowValues, writeValues = 7, 3 + rowValues + 1
+	rowValues, writeValues = 6, 3 + rowValues + 1
 	// These are PostgreSQL's numbers for types.
 	bytea, tid = 17, 27
 )
@@ -175,13 +175,13 @@ func (p *postgres) call(ctx context.Context, w *writer, writes []*Write, trial b
 	for i := range arrays {
 		arrays[i] = appendArray(arrays[i][:0], bytea, len(writes))
 	}
-	arrays[10] = appendArray(arrays[10][:0], tid, len(writes))
+	arrays[9] = appendArray(arrays[9][:0], tid, len(writes))
 	for _, write := range writes {
 		arrays[0], arrays[1], arrays[2] = appendElement(arrays[0], write.namespace), appendElement(arrays[1], write.Name), appendElement(arrays[2], write.Was)
 		r := &write.Next
 		arrays[3], arrays[4], arrays[5] = appendElement(arrays[3], r.Digest[:]), appendElement(arrays[4], r.Key[:]), appendElement(arrays[5], r.Path)
-		arrays[6], arrays[7], arrays[8] = appendElement(arrays[6], r.ID), appendElement(arrays[7], r.End), appendElement(arrays[8], r.Approval)
-		arrays[9], arrays[10] = appendElement(arrays[9], w.checksum(write, r)), appendElement(arrays[10], write.at[:])
+		arrays[6], arrays[7] = appendElement(arrays[6], r.ID), appendElement(arrays[7], r.End)
+		arrays[8], arrays[9] = appendElement(arrays[8], w.checksum(write, r)), appendElement(arrays[9], write.at[:])
 	}
 	isTrial := []byte{0}
 	if trial {
@@ -223,7 +223,7 @@ func (p *postgres) call(ctx context.Context, w *writer, writes []*Write, trial b
 func (w *writer) checksum(write *Write, r *Row) []byte {
 	all := appendElement(appendElement(w.scratch[:0], write.namespace), write.Name)
 	all = appendElement(appendElement(appendElement(all, r.Digest[:]), r.Key[:]), r.Path)
-	all = appendElement(appendElement(appendElement(all, r.ID), r.End), r.Approval)
+	all = appendElement(appendElement(all, r.ID), r.End)
 	w.scratch = binary.BigEndian.AppendUint32(all[:0], crc32.ChecksumIEEE(all))
 	return w.scratch
 }
@@ -233,7 +233,7 @@ func (w *writer) readRow(write *Write, values [rowValues][]byte) (r Row) {
 	if values[0] == nil && values[3] == nil {
 		return r
 	}
-	r = Row{State: job.State{ID: string(values[3]), End: values[4]}, Path: string(values[2]), Approval: values[5]}
+	r = Row{State: job.State{ID: string(values[3]), End: values[4]}, Path: string(values[2])}
 	whole := copy(r.Digest[:], values[0]) == len(r.Digest) && copy(r.Key[:], values[1]) == len(r.Key) && r.ID != ""
 	if sum := values[rowValues-1]; !whole || len(sum) > 0 && !bytes.Equal(sum, w.checksum(write, &r)) {
 		return Row{damaged: true}

@@ -88,7 +88,7 @@ END $$;
 
 CREATE OR REPLACE PROCEDURE ` + swapJobs + `(id bytea, writer bytea, stored bytea, number bytea, required bytea[], trial boolean,
 	namespaces bytea[], names bytea[], wases bytea[], digests bytea[], keys bytea[], paths bytea[], ids bytea[], outcomes bytea[],
-	approvals bytea[], checksums bytea[], hints tid[], INOUT found_rows bytea[], INOUT mark_time bigint, INOUT begun_at tid[]) LANGUAGE plpgsql AS $$ DECLARE
+	checksums bytea[], hints tid[], INOUT found_rows bytea[], INOUT mark_time bigint, INOUT begun_at tid[]) LANGUAGE plpgsql AS $$ DECLARE
 	twinned boolean; accepted bigint; recorded bigint; lacked bytea; begun_namespaces bytea[]; begun_names bytea[]; made bytea[]; tids tid[]; places int[];
 BEGIN
 	IF current_setting('transaction_isolation') <> 'read committed' THEN COMMIT; SET TRANSACTION ISOLATION LEVEL READ COMMITTED; END IF;
@@ -111,8 +111,8 @@ BEGIN
 	-- A job that ends as it begins has no ID until the update, which thus finds it.
 	IF '' = ANY (wases) THEN
 		WITH begun AS (
-			INSERT INTO ` + table + ` (kind, namespace, name, digest, key, path, request_id, approval, checksum)
-			SELECT 'open', w.namespace, w.name, digests[i], keys[i], paths[i], CASE outcomes[i] WHEN '' THEN ids[i] ELSE '' END, approvals[i], checksums[i]
+			INSERT INTO ` + table + ` (kind, namespace, name, digest, key, path, request_id, checksum)
+			SELECT 'open', w.namespace, w.name, digests[i], keys[i], paths[i], CASE outcomes[i] WHEN '' THEN ids[i] ELSE '' END, checksums[i]
 			FROM ` + eachWrite + ` WHERE CASE WHEN wases[i] = '' AND ids[i] <> '' THEN NOT ` + hasRow("'ended', 'twin'") + ` END
 			ON CONFLICT DO NOTHING RETURNING ctid AS at, namespace, name, request_id <> '' AS whole)
 		SELECT array_agg(namespace), array_agg(name), array_agg(namespace || ' ' || name) FILTER (WHERE whole), array_agg(at) FILTER (WHERE whole)
@@ -133,8 +133,8 @@ BEGIN
 			FROM ` + eachWrite + ` WHERE ids[i] <> '' AND (wases[i] <> '' OR outcomes[i] <> '') OFFSET 0) AS w WHERE at IS NOT NULL;
 		-- A join would leave the planner a choice. By now a ctid may be another job's, so the name is compared again.
 		WITH changed AS (
-			UPDATE ` + table + ` AS j SET (kind, written, digest, key, path, request_id, outcome, approval, checksum, earlier_request_ids) = (
-				SELECT CASE outcomes[i] WHEN '' THEN 'open' ELSE 'ended' END, now(), digests[i], keys[i], paths[i], ids[i], outcomes[i], approvals[i], checksums[i],
+			UPDATE ` + table + ` AS j SET (kind, written, digest, key, path, request_id, outcome, checksum, earlier_request_ids) = (
+				SELECT CASE outcomes[i] WHEN '' THEN 'open' ELSE 'ended' END, now(), digests[i], keys[i], paths[i], ids[i], outcomes[i], checksums[i],
 					CASE WHEN j.request_id IN ('', ids[i]) THEN j.earlier_request_ids ELSE j.earlier_request_ids || j.request_id END
 				FROM ` + itsWrite + `)
 			WHERE kind = 'open' AND ctid = ANY (tids) AND (SELECT j.namespace = namespaces[i] AND j.name = names[i] AND j.request_id = wases[i] FROM ` + itsWrite + `)
@@ -144,7 +144,7 @@ BEGIN
 	IF trial THEN ROLLBACK; RETURN; END IF;
 	IF cardinality(names) > coalesce(cardinality(made), 0) THEN
 		found_rows := ARRAY(
-			SELECT ARRAY[int4send(i), j.digest, j.key, j.path, j.request_id, j.outcome, j.approval, j.checksum]
+			SELECT ARRAY[int4send(i), j.digest, j.key, j.path, j.request_id, j.outcome, j.checksum]
 			FROM ` + eachWrite + `
 				LEFT JOIN LATERAL (SELECT * FROM ` + table + ` WHERE kind IN ('ended', 'open', 'twin') AND namespace = w.namespace AND name = w.name ORDER BY kind LIMIT 1) AS j ON true
 			WHERE (w.namespace || ' ' || w.name) NOT IN (SELECT unnest(made)));

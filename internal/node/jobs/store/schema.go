@@ -59,8 +59,7 @@ BEGIN
 	PERFORM set_config('search_path', old.schema::text, true);
 	IF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = to_regclass('` + table + `') AND attname = 'kind') THEN
 		ALTER TABLE ` + table + ` RENAME TO ` + table + `_ended;
-		ALTER TABLE ` + table + `_ended ADD approval bytea NOT NULL DEFAULT '', ADD checksum bytea NOT NULL DEFAULT '',
-			ADD kind text COLLATE "C" NOT NULL DEFAULT 'ended';
+		ALTER TABLE ` + table + `_ended ADD checksum bytea NOT NULL DEFAULT '', ADD kind text COLLATE "C" NOT NULL DEFAULT 'ended';
 		CREATE TABLE ` + table + ` (LIKE ` + table + `_ended INCLUDING DEFAULTS) PARTITION BY LIST (kind);
 		ALTER TABLE ` + table + ` ALTER kind DROP DEFAULT, ALTER digest SET DEFAULT '', ALTER key SET DEFAULT '',
 			ALTER path SET DEFAULT '', ALTER request_id SET DEFAULT '', ALTER outcome SET DEFAULT '';

@@ -78,8 +78,6 @@ type Row struct {
 	// Key and Path say whose leave it takes to read the row.
 	Key  ident.Key
 	Path string
-	// Approval is a second approver's, of up to 256 bytes.
-	Approval []byte
 
 	damaged bool
 	at      place
