@@ -543,6 +543,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [While one party's disk was full, failed creates filled the others' memory](failed-creates-outgrow-memory.md)
 - [Seven distant coordinators that were all flooded shared a cell unevenly](far-floods-share-unevenly.md)
 - [After one failed write, the file store said `never_signed`, and later signed the job](file-store-trusts-failed-sync.md)
+- [A transaction that failed on a damaged file of jobs went on to change it](failed-transaction-changes-job-file.md)
 - [After a disk was replaced, `audit find` saw no gap](find-misses-gap-after-new-disks.md)
 - [The start of a flood made some calls of other clients late](flood-makes-others-late.md)
 - [Many floods at once cost earlier clients their signatures](many-floods-cost-others-signatures.md)

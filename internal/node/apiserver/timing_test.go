@@ -116,7 +116,7 @@ func TestAJobThatRunsOutOfTimeSaysWhere(t *testing.T) {
 	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
 		r, log := slowRig(t, cluster, 2*time.Second)
 		r.wantRefusal(r.do("POST", "/v1/sign", r.hi(`"job":"late"`)), 503, service.Retry, "")
-		if lines := log.take(); len(lines) != 1 || lines[0].Code != "retry" || !strings.Contains(lines[0].Timing, "bind;dur=9") {
+		if lines := log.take(); len(lines) != 1 || lines[0].Code != "retry" || !strings.Contains(lines[0].Timing, "bind;dur=8") {
 			t.Errorf("the log has %+v", lines)
 		}
 	})

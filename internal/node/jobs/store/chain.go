@@ -22,6 +22,7 @@ import (
 type chain struct {
 	conn     *sqlite3.Conn
 	prepared map[string]*sqlite3.Stmt
+	failed   error // after which SQLite may have rolled back, and would commit each statement by itself
 }
 
 const (
@@ -113,7 +114,7 @@ func runChain(path, begin string, do func(*chain) error) (err error) {
 	if err != nil {
 		return err
 	}
-	t := &chain{conn, map[string]*sqlite3.Stmt{}}
+	t := &chain{conn: conn, prepared: map[string]*sqlite3.Stmt{}}
 	defer t.close()
 	info, err := os.Stat(path)
 	if err != nil {
@@ -143,6 +144,10 @@ func (t *chain) close() {
 
 // run gives each row of a statement to each, which must not change the file.
 func (t *chain) run(sql string, each func(*sqlite3.Stmt) error, values ...[]byte) (err error) {
+	if t.failed != nil {
+		return t.failed
+	}
+	defer func() { t.failed = err }()
 	statement := t.prepared[sql]
 	if statement == nil {
 		if statement, _, err = t.conn.Prepare(sql); err != nil {

@@ -458,3 +458,28 @@ func TestEndedJobsAreListedByKeyUntilTheyArePruned(t *testing.T) {
 		}
 	}
 }
+
+// SQLite ends a transaction that meets a bad page or a full disk, and would commit each later statement by itself.
+func TestATransactionThatFailsChangesNothing(t *testing.T) {
+	r := newRig(t)
+	r.add(0, 100)
+	failures := 0
+	for at, whole := pageSize, r.bytes(); at < len(whole); at += pageSize {
+		damaged := bytes.Clone(whole)
+		damaged[at+pageSize-1] ^= 1
+		for what, try := range map[string]func() error{
+			"a write": func() error { _, err := r.swap(t.Context(), []Write{payout(101)}); return err },
+			"a prune": func() error { _, _, err := r.prune(t.Context(), "n", "", -time.Hour); return err },
+		} {
+			if r.restore(damaged); try() == nil {
+				continue
+			}
+			if failures++; !bytes.Equal(r.bytes(), damaged) {
+				t.Errorf("with page %d damaged, %s failed and changed the file", at/pageSize, what)
+			}
+		}
+	}
+	if failures < 10 {
+		t.Errorf("only %d failed", failures)
+	}
+}
