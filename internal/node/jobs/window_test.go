@@ -125,8 +125,8 @@ func TestAnOverloadIsRefusedBeforeItIsWritten(t *testing.T) {
 	}
 }
 
-// No one queue is long enough to tell of it, as on a machine that is short of cores.
-func TestAnOverloadThatQueuesALittleEverywhereIsRefused(t *testing.T) {
+// On a machine that is short of cores, the door refuses nothing until jobs are late.
+func TestAnOverloadIsRefusedThoughTheDoorIsPatient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const most = 4000
 		p := newPlant(t, time.Second/(2*most), time.Second/most)
