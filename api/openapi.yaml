@@ -544,6 +544,9 @@ components:
           items:
             $ref: '#/components/schemas/FreezeTarget'
           type: array
+        reason:
+          description: 'For a freeze, why: 1 to 128 bytes of text, as a label is. The parties keep it, and every client of the group may read it.'
+          type: string
         tags:
           description: Omit it with a bearer token.
           format: byte
@@ -589,6 +592,9 @@ components:
         next_mark:
           description: A fresh mark for its next freeze.
           format: byte
+          type: string
+        reason:
+          description: That of the freeze which stops it, if it was given one. No voucher covers it.
           type: string
       required:
         - frozen
@@ -697,6 +703,9 @@ components:
           type: string
         disabled:
           description: The operators have disabled the key, so hand its address to nobody.
+          type: boolean
+        frozen:
+          description: Present, and true, if a party says that a freeze stops it signing. Only ListKeys and GetKey set it, and no voucher covers it.
           type: boolean
         group:
           type: string
@@ -857,6 +866,11 @@ components:
     Refusal:
       description: An explicit no.
       properties:
+        absent:
+          description: 'With code retry, for a call that must make a key: the parties that are out of reach. It fails until they are back.'
+          items:
+            type: integer
+          type: array
         code:
           description: 'What to do: retry, id_conflict, outcome_unknown, denied, unknown_key, invalid, not_found, message_needed, message_dropped, cancelled or wrong_job_space. Required.'
           type: string

@@ -35,7 +35,15 @@ const (
 // client as an owner of their group. It returns how many parties could be rolled back without
 // undoing that, which is n-t if all are up. After an error some may be frozen, so call it again.
 func (c *Client) Freeze(ctx context.Context, group string, targets ...Target) (withstands int, _ error) {
-	return c.eachChange(ctx, group, targets, c.freezing)
+	return c.FreezeFor(ctx, "", group, targets...)
+}
+
+// FreezeFor is Freeze with a reason: up to 128 bytes of text, which the parties keep, and every client of the group may read.
+func (c *Client) FreezeFor(ctx context.Context, reason, group string, targets ...Target) (withstands int, _ error) {
+	if no := service.CheckReason(reason); reason != "" && no != nil {
+		return 0, invalid("reason", errors.New(no.Message))
+	}
+	return c.eachChange(ctx, group, targets, func(q freeze.Query) batchTry[pb.FreezeResponse] { return c.freezing(q, reason) })
 }
 
 // Thaw first asks which freezes the targets have, and then ends those and no later one. If a target is frozen again
@@ -48,7 +56,7 @@ func (c *Client) Thaw(ctx context.Context, group string, targets ...Target) (wit
 	return c.eachChange(ctx, group, targets, func(q freeze.Query) batchTry[pb.FreezeResponse] {
 		states := make(freeze.States, len(q.Targets))
 		for i, t := range q.Targets {
-			states[i] = seen[t]
+			states[i] = seen[t].State
 		}
 		return func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
 			return c.sendChange(ctx, api, q.Thawing(states))
@@ -59,6 +67,22 @@ func (c *Client) Thaw(ctx context.Context, group string, targets ...Target) (wit
 // Frozen reports whether a freeze stops each target: its own or, for a path, one above it. With an
 // [Identity] that takes a threshold of parties' signatures, and with a token it is the gateway's word.
 func (c *Client) Frozen(ctx context.Context, group string, targets ...Target) ([]bool, error) {
+	freezes, err := c.Freezes(ctx, group, targets...)
+	var frozen []bool
+	for _, f := range freezes {
+		frozen = append(frozen, f.Frozen)
+	}
+	return frozen, err
+}
+
+// FreezeState says whether a target is frozen, and why.
+type FreezeState struct {
+	Frozen bool
+	Reason string // if the freeze has one; no party signs for this
+}
+
+// Freezes is Frozen, with the reason of the nearest freeze that stops each target.
+func (c *Client) Freezes(ctx context.Context, group string, targets ...Target) ([]FreezeState, error) {
 	asked := slices.Clone(targets)
 	for _, t := range targets {
 		for _, above := range freeze.Above(c.cfg.Curve.binding(), t.inner()) {
@@ -69,23 +93,31 @@ func (c *Client) Frozen(ctx context.Context, group string, targets ...Target) ([
 	if err != nil {
 		return nil, err
 	}
-	answers := make([]bool, len(targets))
+	answers := make([]FreezeState, len(targets))
 	for i, t := range targets {
 		for path := range c.cfg.Curve.binding().Above(t.inner().Path) {
-			answers[i] = answers[i] || seen[Target{t.Key, path}.inner()].Frozen()
+			if s := seen[Target{t.Key, path}.inner()]; s.Frozen() {
+				answers[i] = FreezeState{true, s.reason}
+			}
 		}
 	}
 	return answers, nil
 }
 
-func (c *Client) statesOf(ctx context.Context, group string, targets []Target) (map[freeze.Target]freeze.State, error) {
-	seen := map[freeze.Target]freeze.State{}
-	return seen, eachQuery(ctx, c, group, targets, func(q freeze.Query) batchTry[freeze.States] {
-		return func(ctx context.Context, api pb.SignerClient) (*freeze.States, error) {
+// shown is what a coordinator shows of one target.
+type shown struct {
+	freeze.State
+	reason string
+}
+
+func (c *Client) statesOf(ctx context.Context, group string, targets []Target) (map[freeze.Target]shown, error) {
+	seen := map[freeze.Target]shown{}
+	return seen, eachQuery(ctx, c, group, targets, func(q freeze.Query) batchTry[[]shown] {
+		return func(ctx context.Context, api pb.SignerClient) (*[]shown, error) {
 			now, _, err := c.freezeStates(ctx, api, q)
 			return &now, err
 		}
-	}, func(q freeze.Query, now *freeze.States) {
+	}, func(q freeze.Query, now *[]shown) {
 		for i, t := range q.Targets {
 			seen[t] = (*now)[i]
 		}
@@ -166,7 +198,7 @@ func (c *Client) eachChange(ctx context.Context, group string, targets []Target,
 }
 
 // freezing keeps each target's new mark for as long as that can win. So all the tries are one freeze, and no late one outlasts its thaw.
-func (c *Client) freezing(q freeze.Query) batchTry[pb.FreezeResponse] {
+func (c *Client) freezing(q freeze.Query, reason string) batchTry[pb.FreezeResponse] {
 	var planned []freeze.Mark
 	mustRead := true
 	return func(ctx context.Context, api pb.SignerClient) (*pb.FreezeResponse, error) {
@@ -182,7 +214,7 @@ func (c *Client) freezing(q freeze.Query) batchTry[pb.FreezeResponse] {
 			}
 			planned = next
 		}
-		reply, err := c.sendChange(ctx, api, freeze.Change{Query: q, Marks: planned})
+		reply, err := c.sendChange(ctx, api, freeze.Change{Query: q, Marks: planned, Reason: reason})
 		refusal := line.Explain("", err)
 		mustRead = !overRateLimit(refusal) // or reading again could take each request that the limit allows
 		switch {
@@ -206,6 +238,9 @@ func (c *Client) sendChange(ctx context.Context, api pb.SignerClient, change fre
 		} else {
 			request.Keys[i].NextMark = change.Marks[i][:]
 		}
+	}
+	if change.Reason != "" {
+		request.Reason = &change.Reason
 	}
 	call := api.Freeze
 	if change.Thaw {
@@ -232,16 +267,18 @@ func (c *Client) freezeRequest(q freeze.Query, digest func(ident.ClusterID) iden
 }
 
 // freezeStates also gives a fresh mark for each target. With a token those are the gateway's, or none if it is older than they are.
-func (c *Client) freezeStates(ctx context.Context, api pb.SignerClient, q freeze.Query) (now freeze.States, next []freeze.Mark, _ error) {
+func (c *Client) freezeStates(ctx context.Context, api pb.SignerClient, q freeze.Query) (all []shown, next []freeze.Mark, _ error) {
 	request, cover := c.freezeRequest(q, q.Digest)
 	reply, err := api.GetFreezes(ctx, request, cover)
 	if err != nil {
 		return nil, nil, err
 	}
+	var now freeze.States
 	for _, s := range reply.States {
-		if len(s.Mark) == len(freeze.Mark{}) {
+		if len(s.Mark) == len(freeze.Mark{}) && (s.Reason == nil || ident.CheckName(*s.Reason) == nil) {
 			mark := freeze.Mark(s.Mark)
 			now = append(now, freeze.State{Mark: mark, Thawed: (!s.Frozen || s.Inherited) && mark != freeze.Mark{}})
+			all = append(all, shown{now[len(now)-1], s.GetReason()})
 		}
 		if len(s.NextMark) == len(freeze.Mark{}) {
 			next = append(next, freeze.Mark(s.NextMark))
@@ -253,5 +290,5 @@ func (c *Client) freezeStates(ctx context.Context, api pb.SignerClient, q freeze
 	if c.cfg.Identity != nil { // no coordinator may choose what the owner tags
 		next = q.Freezing(now, freeze.NewNonce(), time.Now()).Marks
 	}
-	return now, next, c.cfg.Identity.inner().CheckStates(&q, now, reply.Vouchers)
+	return all, next, c.cfg.Identity.inner().CheckStates(&q, now, reply.Vouchers)
 }

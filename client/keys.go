@@ -31,7 +31,7 @@ const createsAtOnce = 16
 // exist yet. After any failure, call it again: a label keeps its key, unless every
 // copy of that key is lost (docs/use/keys.md).
 // A label whose key is disabled gets ErrDenied.
-// A new key needs every party, and labels that all exist need four.
+// A new key needs every party, and labels that all exist need four. ErrRetry names any that is down.
 // A list of over 1,000 waits out a gateway's rate limit, for as long as ctx allows.
 // progress, if not nil, is told each time some more are done.
 func (c *Client) CreateKeys(ctx context.Context, group string, labels []string, progress func(more int)) ([]Key, error) {
@@ -234,7 +234,7 @@ func (c *Client) GetDerivedKey(ctx context.Context, parent KeyID, path string) (
 		}
 		return reply, err
 	})
-	key.Disabled = key.Disabled || reply.GetDisabled()
+	key.Disabled, key.Frozen = key.Disabled || reply.GetDisabled(), reply.GetFrozen()
 	return key, err
 }
 
@@ -242,7 +242,7 @@ func (c *Client) keysOf(in ...*pb.Key) ([]Key, error) {
 	keys := make([]Key, len(in))
 	for i, key := range in {
 		id, err := ParseKeyID(key.Id)
-		keys[i] = Key{ID: id, Label: key.Label, Group: key.Group, Disabled: key.Disabled}
+		keys[i] = Key{ID: id, Label: key.Label, Group: key.Group, Disabled: key.Disabled, Frozen: key.GetFrozen()}
 		if err != nil || keys[i].Curve.UnmarshalText([]byte(key.GetCurve())) != nil {
 			return nil, line.ErrOtherKeys
 		}

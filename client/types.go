@@ -52,8 +52,10 @@ type Key struct {
 	Label string `json:"label"`
 	Group string `json:"group"`
 	// Disabled means that the operators have stopped the key. Hand its address to nobody.
-	Disabled bool  `json:"disabled,omitempty"`
-	Curve    Curve `json:"curve,omitzero"`
+	Disabled bool `json:"disabled,omitempty"`
+	// Frozen means that an owner has stopped it. No party signs for this, as they do for [Client.Frozen], and CreateKeys leaves it unset.
+	Frozen bool  `json:"frozen,omitempty"`
+	Curve  Curve `json:"curve,omitzero"`
 }
 
 // Stamp names the parties that will remember a request ID. It is good for new

@@ -83,3 +83,14 @@ Every call was in time. Making and freezing the keys took 93 s, and the first tu
 
 - Compaction drops only the records that later ones have outdone. A million freezes of one key each take about 400 MB, and an empty party would verify their signatures for some minutes on one core. That is computed, not measured.
 - A backup's index counts its freezes, since a model tester restored one that had lost their file, and a frozen key signed. A lost file of thaws alone is noticed only by comparing with a party, and leaves those keys frozen.
+
+## Reasons, and a key's record
+
+| Question | Chosen | Rivals |
+|---|---|---|
+| Where a reason is kept | In the change, so the owner's tags and the certificate cover it, and logs, backups and handovers carry it unchanged. The byte that said freeze or thaw has a third value, so a change with no reason has its old bytes and digest. | Only in the audit, where nobody who meets a frozen key can look. A new format of record would have needed two digests. |
+| How it is read back | A map beside the table, of freezes that hold, within a quarter of the table's memory | In the state, it would change the digest that a handover compares, and put pointers among millions of entries. A scan of the log takes as long as the owners have made it. |
+| Who vouches for it | Nobody: the coordinator shows what most of the four say | Two tries of one freeze may differ in their reasons, and each party keeps the first. Had the four to agree, a reason could stop a thaw. |
+| Marking a key's record | Each party adds a bit to its answer, and any one is enough | The gateway could ask for the states, but that is a poll for each group of a page. Had four to agree on the bit, a freeze under way could hide a key. |
+
+The bit costs each party one look in the table for each key shown: 13 ns with no freezes, and 434 with a million. Signing by label does not pay it.

@@ -70,16 +70,16 @@ func (k *Holder) query(from ident.Peer, m *wire.KeyQuery) {
 		key := ident.Key(m.Request)
 		k.lookUp(byKey(key), m.Lowest, answer, func(l look) wire.KeyAnswer { return l.noKey(key) })
 	case m.Kind == wire.QueryGet && codec.Decode(m.Request, get.Fields) == nil && approved(get.Digest(cluster)):
-		k.lookUp(byKey(get.ID), m.Lowest, answer, func(l look) wire.KeyAnswer { return k.get(gate, m.Client, get, l) })
+		k.lookUp(byKey(get.ID), m.Lowest, k.flagFrozen(get.Path, answer), func(l look) wire.KeyAnswer { return k.get(gate, m.Client, get, l) })
 	case m.Kind == wire.QueryFind && codec.Decode(m.Request, find.Fields) == nil && approved(find.Digest(cluster)) &&
 		gate.MaySee(m.Client, find.Group):
 		q := store.Query{Names: []store.Name{store.Name(find)}}
-		k.lookUp(q, m.Lowest, answer, func(l look) wire.KeyAnswer { return k.find(gate, m.Client, find, l) })
+		k.lookUp(q, m.Lowest, k.flagFrozen("", answer), func(l look) wire.KeyAnswer { return k.find(gate, m.Client, find, l) })
 	case m.Kind == wire.QueryFindAll && codec.Decode(m.Request, findAll.Fields) == nil && approved(findAll.Digest(cluster)) &&
 		mayAsk(gate, m.Client, findAll):
 		k.lookUp(toFind(findAll), m.Lowest, k.markFrozen(findAll, answer), func(l look) wire.KeyAnswer { return k.findAll(gate, m.Client, findAll, l) })
 	case m.Kind == wire.QueryList && codec.Decode(m.Request, list.Fields) == nil && approved(list.Digest(cluster)):
-		k.list(gate, m.Client, list, m.Lowest, answer)
+		k.list(gate, m.Client, list, m.Lowest, k.flagFrozen("", answer))
 	case m.Kind == wire.QueryVouch && codec.Decode(m.Request, vouch.Fields) == nil && approved(vouch.Digest(cluster)):
 		k.lookUp(toVouch(vouch), m.Lowest, answer, func(l look) wire.KeyAnswer { return k.vouch(gate, m.Client, vouch, l) })
 	case m.Kind == wire.QueryMade && codec.Decode(m.Request, create.Fields) == nil && approved(create.Digest(cluster)) &&
@@ -254,6 +254,27 @@ func (k *Holder) markFrozen(r service.FindKeys, answer answerer) answerer {
 				case frozen[i]:
 					each[i] = wire.KeyFrozen
 				}
+			}
+			answer(a)
+		})
+	}
+}
+
+// flagFrozen adds to an answer which of its keys, or their children at a path, the party knows to be frozen.
+// A party that cannot tell still shows the keys.
+func (k *Holder) flagFrozen(path string, answer answerer) answerer {
+	return func(a wire.KeyAnswer) {
+		if len(a.Keys) == 0 || k.cfg.Frozen == nil {
+			answer(a)
+			return
+		}
+		groups, targets := make([]string, len(a.Keys)), make([]freeze.Target, len(a.Keys))
+		for i, key := range a.Keys {
+			groups[i], targets[i] = key.Group, freeze.Target{Key: key.ID, Path: path}
+		}
+		k.cfg.Frozen(groups, targets, func(frozen []bool, _ error) {
+			for i := range frozen {
+				a.Keys[i].Frozen = frozen[i]
 			}
 			answer(a)
 		})

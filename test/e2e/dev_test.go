@@ -102,6 +102,11 @@ func TestDev(t *testing.T) {
 		t.Errorf("a second dev in the directory: %v, %s", err, out)
 	}
 
+	// Its client owns every group. This key stays frozen, which must not keep the directory from reopening.
+	if out, err := exec.Command(testcluster.Binary(t), "keys", "freeze", "key-2", "--dev", dir, "--timeout", "1m").CombinedOutput(); err != nil {
+		t.Errorf("a freeze: %v, %s", err, out)
+	}
+
 	// A dead node stays down until its argv is run.
 	for _, p := range file.Parties[:4] {
 		if err := syscall.Kill(p.PID, syscall.SIGKILL); err != nil {

@@ -54,6 +54,9 @@ func (c *cluster) clocked(what string, f func()) {
 	c.t.Logf("%s: %v", what, time.Since(began).Round(100*time.Microsecond))
 }
 
+// reason must stay text wherever it goes.
+const reason = `=case "17" <é> %0A; \n`
+
 // freezeSome freezes the first key, and paths of the second. It leaves the third thawed.
 func (c *cluster) freezeSome(api *client.Client) {
 	targets := []client.Target{{Key: c.Keys[0].ID}, {Key: c.Keys[2].ID}}
@@ -61,7 +64,7 @@ func (c *cluster) freezeSome(api *client.Client) {
 		targets = append(targets, client.Target{Key: c.Keys[1].ID, Path: fmt.Sprint("customer/", i+1)})
 	}
 	c.clocked(fmt.Sprint("freezing ", len(targets)), func() {
-		_, err := api.Freeze(c.t.Context(), "", targets...)
+		_, err := api.FreezeFor(c.t.Context(), reason, "", targets...)
 		c.Must(err)
 	})
 	c.clocked("thawing one", func() {
@@ -96,6 +99,10 @@ func (c *cluster) obeys(via *dev.Node, cell ident.Cell) {
 	c.tries(api, cell, c.Keys[1], "customer/0", false)
 	c.tries(api, cell, c.Keys[1], "", false)
 	c.tries(api, cell, c.Keys[2], "", false)
+	got, err := api.Freezes(c.t.Context(), "", client.Target{Key: c.Keys[0].ID, Path: "any child"}, client.Target{Key: c.Keys[2].ID})
+	if !slices.Equal(got, []client.FreezeState{{Frozen: true, Reason: reason}, {}}) {
+		c.t.Errorf("the reasons are %+v, %v", got, err)
+	}
 }
 
 func TestAFreezeHoldsInEveryCellThroughRestartsAndRollbacks(t *testing.T) {
@@ -395,6 +402,13 @@ func TestAnOwnerFreezesByJSONAndByTheCommandLine(t *testing.T) {
 		t.Errorf("the children of a frozen key and of another: %v, %v", got, err)
 	}
 	send("/v1/frozen", one, `"frozen":true`)
+	for _, bad := range []string{`""`, `"two\nlines"`, `"` + strings.Repeat("x", 129) + `"`} {
+		send("/v1/freeze", `{"keys": [{"label": "key-2"}], "reason": `+bad+`}`, `"field":"reason"`)
+	}
+	send("/v1/frozen", `{"keys": [{"label": "key-2"}], "reason": "why"}`, `"field":"reason"`)
+	c.awaitOutput(true, "key-1\tFROZEN\n", 1, "keys", "list")
+	c.awaitOutput(true, "key-2\n", 1, "keys", "list")
+	c.awaitOutput(true, `"frozen":true`, 1, "keys", "show", "key-1", "--path", "x", "--json")
 	send("/v1/freeze", `{"keys": []}`, "1 to 1000")
 	send("/v1/freeze", `{"keys": [{"label": "key-9"}]}`, `"unknown_key"`)
 	send("/v1/freeze", `{"keys": [{"label": "key-2", "path": ""}]}`, `"invalid"`)
@@ -408,7 +422,8 @@ func TestAnOwnerFreezesByJSONAndByTheCommandLine(t *testing.T) {
 	send("/v1/thaw", thaw, `"withstands":`)
 	c.tries(c.api, 0, c.Keys[0], "", false)
 
-	c.awaitOutput(true, "1 frozen", 1, "keys", "freeze", "key-1", "--path", "x")
+	c.awaitOutput(true, "1 frozen", 1, "keys", "freeze", "key-1", "--path", "x", "--reason", reason)
+	c.awaitOutput(true, key.String()+"\tx\t"+reason+"\n", 1, "keys", "frozen", "key-1", "--path", "x", "--reasons")
 	c.awaitOutput(true, key.String()+"\tx\n", 1, "keys", "frozen", "key-1", "key-2", "--path", "x")
 	c.tries(c.api, 0, c.Keys[0], "x", true)
 	list, err := c.Run("keys", "list")
@@ -420,7 +435,11 @@ func TestAnOwnerFreezesByJSONAndByTheCommandLine(t *testing.T) {
 	if out, err := c.Run("keys", "frozen", "--keys", listed); err != nil || out != c.Keys[2].ID.String()+"\n" {
 		t.Errorf("frozen: %q, %v", out, err)
 	}
-	recorded := c.find(c.exportAll(), "event path", "--events", "--key", key.String())
+	exported := c.exportAll()
+	if details := c.find(exported, "detail", "--events", "--key", key.String()); !slices.Contains(details, "reason: "+reason) {
+		t.Errorf("the audit has the details %q", details)
+	}
+	recorded := c.find(exported, "event path", "--events", "--key", key.String())
 	if !slices.Contains(recorded, "freeze x") || !slices.Contains(recorded, "thaw ") {
 		t.Errorf("the audit has %q", recorded)
 	}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"keelway.example/oncesig/client"
+	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -131,9 +132,9 @@ func (s shell) wantValid(key client.KeyID, message, signature string) {
 
 func TestOutsideClients(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{})
+	cluster := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}})
 	for name, test := range map[string]func(shell, *testcluster.Cluster){
-		"OpenSSL": openSSL, "libsodium": libsodium, "Solana": solana, "grpcurl": grpcurl,
+		"OpenSSL": openSSL, "libsodium": libsodium, "five chains": fiveChains, "grpcurl": grpcurl,
 	} {
 		t.Run(name, func(t *testing.T) { test(newShell(t, cluster), cluster) })
 	}
@@ -180,10 +181,11 @@ func libsodium(s shell, cluster *testcluster.Cluster) {
 	}
 }
 
-func solana(s shell, cluster *testcluster.Cluster) {
-	s.needPackages(".")
-	if got := s.run("", "node", "solana.js", cluster.Coordinators[0].URL(), cluster.Keys[0].ID.String()); got != "true\nfalse\n" {
-		s.Errorf("of a transfer and an altered one, Solana's library said %q", got)
+func fiveChains(s shell, cluster *testcluster.Cluster) {
+	s.needPackages("../chains")
+	const want = "Solana true false\nStellar true false\nNEAR true false\nAptos true false\nSui true false\n"
+	if got := s.run("", "node", "../chains/verify.js", cluster.Coordinators[0].URL(), cluster.Keys[0].ID.String()); got != want {
+		s.Errorf("of a transfer and an altered one, the libraries said:\n%s", got)
 	}
 }
 

@@ -1,6 +1,7 @@
 package interop_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/ops/dev"
 	"keelway.example/oncesig/internal/testing/testcluster"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 const typeScriptPackage = "../../packages/typescript"
@@ -42,8 +44,17 @@ func (s shell) script(name string, args ...string) []string {
 func TestBothPackagesInstallAndGiveTheSameSignatures(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}})
+	cluster.Must(cluster.Amend(func(r *policy.Rules) { r.Clients[0].Own = []string{policy.AnyGroup} }))
 	s := newShell(t, cluster)
 	s.installPackages()
+	for _, n := range cluster.Parties {
+		cluster.Await(func() error {
+			if cluster.Status(n).PolicyVersion < 2 {
+				return errors.New(n.Name + " has its old policy")
+			}
+			return nil
+		})
+	}
 	agree := func(name string, args ...string) []string {
 		t.Helper()
 		first := s.run("", s.script(name+".mjs", args...)...)
@@ -70,6 +81,11 @@ func TestBothPackagesInstallAndGiveTheSameSignatures(t *testing.T) {
 	s.write("worker.mjs", string(s.read(built.dir+"/worker.js")))
 	s.write("worker.py", string(s.read("../../examples/python/worker.py")))
 	s.wantValid(key, "pay 6", agree("worker", "a+b é", "payout-2", "pay 6")[0])
+
+	cluster.Kill(cluster.Party(3))
+	if got := agree("absent"); got[0] != "3" {
+		t.Errorf("with party 3 down, making a key says %q", got)
+	}
 }
 
 func TestASolanaTransactionThatIsSignedTwiceIsPaidOnce(t *testing.T) {

@@ -50,7 +50,9 @@ type Refusal struct {
 	Job string `protobuf:"bytes,9,opt,name=job,proto3" json:"job,omitempty"`
 	// For a job's lookup: it has been begun, has no signature, and gets none until somebody signs or
 	// cancels it. The code is denied while its key is frozen, and otherwise retry.
-	Unfinished    bool `protobuf:"varint,10,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Unfinished bool `protobuf:"varint,10,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// With code retry, for a call that must make a key: the parties that are out of reach. It fails until they are back.
+	Absent        []uint32 `protobuf:"varint,11,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *Refusal) GetUnfinished() bool {
 		return x.Unfinished
 	}
 	return false
+}
+
+func (x *Refusal) GetAbsent() []uint32 {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
 }
 
 // A request for one signature.
@@ -1807,7 +1816,9 @@ type Key struct {
 	// For a derived key, the path as it was read. Compare it with yours before you use the ID.
 	Path *string `protobuf:"bytes,6,opt,name=path,proto3,oneof" json:"path,omitempty"`
 	// "secp256k1" for a Bitcoin key, whose ID is as in BIP 340. It is absent for Ed25519.
-	Curve         *string `protobuf:"bytes,7,opt,name=curve,proto3,oneof" json:"curve,omitempty"`
+	Curve *string `protobuf:"bytes,7,opt,name=curve,proto3,oneof" json:"curve,omitempty"`
+	// Present, and true, if a party says that a freeze stops it signing. Only ListKeys and GetKey set it, and no voucher covers it.
+	Frozen        *bool `protobuf:"varint,8,opt,name=frozen,proto3,oneof" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1889,6 +1900,13 @@ func (x *Key) GetCurve() string {
 		return *x.Curve
 	}
 	return ""
+}
+
+func (x *Key) GetFrozen() bool {
+	if x != nil && x.Frozen != nil {
+		return *x.Frozen
+	}
+	return false
 }
 
 // A request for keys.
@@ -2809,7 +2827,9 @@ type FreezeRequest struct {
 	// The group of the keys. If absent, it is the gateway's default_group, or else "default". An empty one is refused.
 	Group *string `protobuf:"bytes,2,opt,name=group,proto3,oneof" json:"group,omitempty"`
 	// Omit it with a bearer token.
-	Tags          []byte `protobuf:"bytes,3,opt,name=tags,proto3" json:"tags,omitempty"`
+	Tags []byte `protobuf:"bytes,3,opt,name=tags,proto3" json:"tags,omitempty"`
+	// For a freeze, why: 1 to 128 bytes of text, as a label is. The parties keep it, and every client of the group may read it.
+	Reason        *string `protobuf:"bytes,4,opt,name=reason,proto3,oneof" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2863,6 +2883,13 @@ func (x *FreezeRequest) GetTags() []byte {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *FreezeRequest) GetReason() string {
+	if x != nil && x.Reason != nil {
+		return *x.Reason
+	}
+	return ""
 }
 
 // How firmly a freeze or thaw holds.
@@ -2993,7 +3020,9 @@ type FreezeState struct {
 	// Whether it is a path that is frozen only because its key is.
 	Inherited bool `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// A fresh mark for its next freeze.
-	NextMark      []byte `protobuf:"bytes,4,opt,name=next_mark,json=nextMark,proto3" json:"next_mark,omitempty"`
+	NextMark []byte `protobuf:"bytes,4,opt,name=next_mark,json=nextMark,proto3" json:"next_mark,omitempty"`
+	// That of the freeze which stops it, if it was given one. No voucher covers it.
+	Reason        *string `protobuf:"bytes,5,opt,name=reason,proto3,oneof" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3054,6 +3083,13 @@ func (x *FreezeState) GetNextMark() []byte {
 		return x.NextMark
 	}
 	return nil
+}
+
+func (x *FreezeState) GetReason() string {
+	if x != nil && x.Reason != nil {
+		return *x.Reason
+	}
+	return ""
 }
 
 // A request for the cluster's state.
@@ -3493,7 +3529,7 @@ var File_oncesig_v1_signer_proto protoreflect.FileDescriptor
 const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\n" +
 	"\x17oncesig/v1/signer.proto\x12\n" +
-	"oncesig.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1cgoogle/protobuf/struct.proto\"\x9b\x02\n" +
+	"oncesig.v1\x1a\x1cgoogle/api/annotations.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xb3\x02\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
@@ -3508,7 +3544,8 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18\n" +
 	" \x01(\bR\n" +
-	"unfinished\"\xfc\x02\n" +
+	"unfinished\x12\x16\n" +
+	"\x06absent\x18\v \x03(\rR\x06absent\"\xfc\x02\n" +
 	"\vSignRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\"\n" +
 	"\n" +
@@ -3692,7 +3729,7 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x06synced\x18\x0f \x03(\x04R\x06synced\"\x11\n" +
 	"\x0fGetStampRequest\"(\n" +
 	"\x10GetStampResponse\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"\xcc\x01\n" +
+	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"\xf4\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x14\n" +
@@ -3700,10 +3737,12 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\bdisabled\x18\x04 \x01(\bR\bdisabled\x12\x1b\n" +
 	"\x06parent\x18\x05 \x01(\tH\x00R\x06parent\x88\x01\x01\x12\x17\n" +
 	"\x04path\x18\x06 \x01(\tH\x01R\x04path\x88\x01\x01\x12\x19\n" +
-	"\x05curve\x18\a \x01(\tH\x02R\x05curve\x88\x01\x01B\t\n" +
+	"\x05curve\x18\a \x01(\tH\x02R\x05curve\x88\x01\x01\x12\x1b\n" +
+	"\x06frozen\x18\b \x01(\bH\x03R\x06frozen\x88\x01\x01B\t\n" +
 	"\a_parentB\a\n" +
 	"\x05_pathB\b\n" +
-	"\x06_curve\"d\n" +
+	"\x06_curveB\t\n" +
+	"\a_frozen\"d\n" +
 	"\x11CreateKeysRequest\x12\x16\n" +
 	"\x06labels\x18\x01 \x03(\tR\x06labels\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\tH\x00R\x05group\x88\x01\x01\x12\x12\n" +
@@ -3769,12 +3808,14 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\tH\x00R\x04path\x88\x01\x01\x12\x12\n" +
 	"\x04mark\x18\x04 \x01(\fR\x04mark\x12\x1b\n" +
 	"\tnext_mark\x18\x05 \x01(\fR\bnextMarkB\a\n" +
-	"\x05_path\"v\n" +
+	"\x05_path\"\x9e\x01\n" +
 	"\rFreezeRequest\x12,\n" +
 	"\x04keys\x18\x01 \x03(\v2\x18.oncesig.v1.FreezeTargetR\x04keys\x12\x19\n" +
 	"\x05group\x18\x02 \x01(\tH\x00R\x05group\x88\x01\x01\x12\x12\n" +
-	"\x04tags\x18\x03 \x01(\fR\x04tagsB\b\n" +
-	"\x06_group\"w\n" +
+	"\x04tags\x18\x03 \x01(\fR\x04tags\x12\x1b\n" +
+	"\x06reason\x18\x04 \x01(\tH\x01R\x06reason\x88\x01\x01B\b\n" +
+	"\x06_groupB\t\n" +
+	"\a_reason\"w\n" +
 	"\x0eFreezeResponse\x12\x1e\n" +
 	"\n" +
 	"withstands\x18\x01 \x01(\rR\n" +
@@ -3783,12 +3824,14 @@ const file_oncesig_v1_signer_proto_rawDesc = "" +
 	"\x05marks\x18\x03 \x03(\fR\x05marks\"v\n" +
 	"\x12GetFreezesResponse\x12/\n" +
 	"\x06states\x18\x01 \x03(\v2\x17.oncesig.v1.FreezeStateR\x06states\x12/\n" +
-	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"t\n" +
+	"\bvouchers\x18\x02 \x03(\v2\x13.oncesig.v1.VoucherR\bvouchers\"\x9c\x01\n" +
 	"\vFreezeState\x12\x16\n" +
 	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\fR\x04mark\x12\x1c\n" +
 	"\tinherited\x18\x03 \x01(\bR\tinherited\x12\x1b\n" +
-	"\tnext_mark\x18\x04 \x01(\fR\bnextMark\"\x12\n" +
+	"\tnext_mark\x18\x04 \x01(\fR\bnextMark\x12\x1b\n" +
+	"\x06reason\x18\x05 \x01(\tH\x00R\x06reason\x88\x01\x01B\t\n" +
+	"\a_reason\"\x12\n" +
 	"\x10GetStatusRequest\"\x17\n" +
 	"\x15GetCoordinatorRequest\"\x94\x01\n" +
 	"\vCoordinator\x12\x18\n" +
@@ -4006,6 +4049,7 @@ func file_oncesig_v1_signer_proto_init() {
 	file_oncesig_v1_signer_proto_msgTypes[30].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[34].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[35].OneofWrappers = []any{}
+	file_oncesig_v1_signer_proto_msgTypes[38].OneofWrappers = []any{}
 	file_oncesig_v1_signer_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -296,11 +296,18 @@ func (d *Desk) retry(c *creation, trouble string) {
 // start begins a run with one incarnation of each party. Retries try a fork's
 // incarnations in turn, newest first.
 func (d *Desk) start(c *creation) {
-	if absent := d.cluster.Everyone() &^ d.linked(); absent != 0 {
+	absent := d.cluster.Everyone() &^ d.linked()
+	if c.timeouts > 0 { // a silent party keeps its link for a while
+		absent |= d.cluster.Everyone() &^ d.Alive()
+	}
+	if absent != 0 {
 		why := refuse(service.Retry, "making keys needs all %d parties of cell %d, and %v cannot be reached", d.cluster.Parties, d.cell, absent)
 		if absent == d.cluster.Everyone() {
 			why.Message += "; if the cell is gone for good, remove it from the manifest, and the next will make keys"
+		} else if c.request.Import == nil {
+			why.Message += fmt.Sprintf("; a key that exists can sign with a path instead, since any %d parties serve a derived key", d.cluster.Threshold)
 		}
+		why.Absent = absent
 		d.giveUp(c, why)
 		return
 	}

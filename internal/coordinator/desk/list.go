@@ -56,11 +56,14 @@ func (p page) covers(key wire.KeyEntry) bool {
 func mergePages(answers []*wire.KeyAnswer, after wire.KeyEntry, quorum, limit int) (merged service.KeyPage, decided bool) {
 	var pages []page
 	var all []wire.KeyEntry
-	disabled := map[ident.Key]bool{} // on any page, so that a change under way hides no key
+	disabled, frozen := map[ident.Key]bool{}, map[ident.Key]bool{} // on any page, so that a change under way hides no key
 	for _, a := range answers {
 		for i := range a.Keys {
 			if key := &a.Keys[i]; key.Disabled {
 				disabled[key.ID], key.Disabled = true, false
+			}
+			if key := &a.Keys[i]; key.Frozen {
+				frozen[key.ID], key.Frozen = true, false
 			}
 		}
 		slices.SortFunc(a.Keys, wire.KeyEntry.Compare)
@@ -83,7 +86,7 @@ func mergePages(answers []*wire.KeyAnswer, after wire.KeyEntry, quorum, limit in
 		switch all = all[listed:]; {
 		case listed >= quorum && len(merged.Keys) < limit:
 			info := service.KeyInfo(key)
-			info.Disabled = disabled[key.ID]
+			info.Disabled, info.Frozen = disabled[key.ID], frozen[key.ID]
 			merged.Keys = append(merged.Keys, info)
 		case listed >= quorum || count(pages, func(p page) bool { return p.covers(key) })-listed < quorum:
 			return stop(last)

@@ -108,12 +108,18 @@ func (d *Desk) count(p *poll, m *wire.KeyAnswer) {
 	p.answers = append(p.answers, m)
 	same := slices.DeleteFunc(slices.Clone(p.answers), func(o *wire.KeyAnswer) bool {
 		return o.More != m.More || len(o.Voucher) != len(m.Voucher) ||
-			!slices.Equal(o.Keys, m.Keys) || !slices.Equal(o.Each, m.Each) || !slices.Equal(o.Shares, m.Shares)
+			!slices.EqualFunc(o.Keys, m.Keys, sameKey) || !slices.Equal(o.Each, m.Each) || !slices.Equal(o.Shares, m.Shares)
 	})
 	if len(same) >= d.cluster.Threshold {
 		p.same = same
 		p.End()
 	}
+}
+
+// sameKey lets parties differ on a freeze, so that one which is under way hides no key.
+func sameKey(a, b wire.KeyEntry) bool {
+	a.Frozen = b.Frozen
+	return a == b
 }
 
 // judge has as many vouchers judged as may still be needed.
@@ -215,7 +221,9 @@ func (d *Desk) lookUp(kind wire.QueryKind, request []byte, a service.Approval, u
 		case len(answers[0].Keys) == 0:
 			done(service.KeyInfo{}, cmp.Or(d.Doubt(), unknown))
 		default:
-			done(service.KeyInfo(answers[0].Keys[0]), nil)
+			key := service.KeyInfo(answers[0].Keys[0])
+			key.Frozen = slices.ContainsFunc(answers, func(a *wire.KeyAnswer) bool { return a.Keys[0].Frozen })
+			done(key, nil)
 		}
 	})
 }

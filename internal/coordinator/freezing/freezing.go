@@ -78,16 +78,36 @@ type poll struct {
 func (d *Desk) Read(q *freeze.Query, call *Call, done func(service.Shown, *service.Refusal)) {
 	said := map[ident.Digest]service.Shown{}
 	var last service.Shown
+	var reasons [ident.MaxParties + 1][]string
 	d.start(wire.FreezeCall{Step: wire.FreezeRead, Request: codec.Append(nil, q.Fields)}, call, &poll{
 		hear: func(p ident.Party, m *wire.FreezeReply) bool {
 			digest := m.States.Digest(d.epoch.Cluster().ID, q)
 			last = service.Shown{States: m.States, By: said[digest].By}
 			enough := d.collect(freeze.Shown, digest, &last.By, d.epoch.Threshold)(p, m)
-			said[digest] = last
+			said[digest], reasons[p] = last, m.Reasons
 			return enough
 		},
-		done: func(no *service.Refusal) { done(last, no) },
+		done: func(no *service.Refusal) {
+			last.Reasons = commonReasons(&reasons, last.By.Present(), len(last.States))
+			done(last, no)
+		},
 	})
+}
+
+// commonReasons gives each target the reason that over half of some parties give, or none.
+func commonReasons(said *[ident.MaxParties + 1][]string, parties ident.PartySet, targets int) map[int]string {
+	common, votes := map[int]string{}, map[string]int{}
+	for i := range targets {
+		clear(votes)
+		for p := range parties.All() {
+			if i < len(said[p]) {
+				if votes[said[p][i]]++; 2*votes[said[p][i]] > parties.Len() {
+					common[i] = said[p][i]
+				}
+			}
+		}
+	}
+	return common
 }
 
 // Certify passes done the change with t parties' signatures.

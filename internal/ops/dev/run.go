@@ -9,12 +9,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 const (
@@ -75,10 +77,8 @@ func Run(ctx context.Context, o Options) error {
 	if err := layout.checkJobs(ctx); err != nil {
 		return err
 	}
-	if o.Approver {
-		if err := layout.Guard(); err != nil {
-			return err
-		}
+	if err := layout.grant(o.Approver); err != nil {
+		return err
 	}
 
 	r := &run{Options: o, layout: layout, deaths: make(chan *Process, len(layout.Nodes()))}
@@ -102,6 +102,17 @@ func Run(ctx context.Context, o Options) error {
 			return nil
 		}
 	}
+}
+
+// grant makes the client an owner of every group, unless somebody has changed the policies.
+func (l *Layout) grant(approver bool) (err error) {
+	if !slices.ContainsFunc(l.Cluster.Policies, func(s *policy.Signed) bool { return s.Version() > 1 }) {
+		err = l.Amend(func(r *policy.Rules) { r.Clients[0].Own = []string{policy.AnyGroup} })
+	}
+	if approver && err == nil {
+		return l.Guard()
+	}
+	return err
 }
 
 type run struct {

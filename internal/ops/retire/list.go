@@ -98,7 +98,7 @@ func parseKey(cells []string) (service.KeyInfo, error) {
 		return service.KeyInfo{ID: id}, nil
 	case len(cells) == 2:
 		return service.KeyInfo{}, errors.New("it has two cells")
-	case len(cells) > 4 || len(cells) == 4 && cells[3] != "DISABLED":
+	case len(cells) > 4 || len(cells) == 4 && cells[3] != "DISABLED" && cells[3] != "FROZEN":
 		return service.KeyInfo{}, fmt.Errorf("%.80q follows the label; give one key to a line", cells[3])
 	case isKey(cells[1]) && isKey(cells[2]):
 		return service.KeyInfo{}, errors.New("it has several IDs; give one key to a line")

@@ -3,6 +3,7 @@ package freezes
 import (
 	"cmp"
 	"crypto/sha256"
+	"strings"
 
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/protocol/event"
@@ -54,7 +55,7 @@ func (k *Keeper) auditAgain(n *news) {
 		return
 	}
 	e := eventOf(n.id, earlier.owner, &n.Change)
-	e.Text = "approved earlier, and in force from now"
+	e.Text = strings.TrimSuffix("approved earlier, and in force from now; "+e.Text, "; ")
 	k.cfg.Audit(func(error) {}, e)
 }
 
@@ -62,6 +63,9 @@ func eventOf(id ident.Digest, client ident.Client, ch *freeze.Change) event.Even
 	e := event.Event{Kind: event.Freeze, ID: id, Client: client, Group: ch.Group}
 	if ch.Thaw {
 		e.Kind = event.Thaw
+	}
+	if ch.Reason != "" {
+		e.Text = "reason: " + ch.Reason
 	}
 	for _, t := range ch.Targets {
 		e.Keys = append(e.Keys, event.Key{ID: t.Key, Path: t.Path})

@@ -194,7 +194,8 @@ func (k *Keeper) read(m *wire.FreezeCall, reply replier) {
 		reply.refuse(wire.FreezeDenied, fmt.Errorf("the policies do not give this client group %q", q.Group))
 	default:
 		k.holding(&q, reply, func(states freeze.States, _ int) {
-			reply(wire.FreezeReply{States: states, Signature: freeze.Shown.Sign(k.cfg.Secret.Identity(), states.Digest(k.cfg.Cluster.ID, &q))})
+			shown := freeze.Shown.Sign(k.cfg.Secret.Identity(), states.Digest(k.cfg.Cluster.ID, &q))
+			reply(wire.FreezeReply{States: states, Reasons: k.Table.Reasons(&q), Signature: shown})
 		})
 	}
 }

@@ -44,7 +44,7 @@ func newTable(cfg *Config, dir string) *Table {
 	sweep(cfg.Disk, dir)
 	d := &index.Dir{From: cfg.Disk, Box: cfg.Box, Path: dir, Stem: func(key []byte) []byte { return key }}
 	d.Cache.Limit = cfg.Memory / 2
-	return &Table{Table: freeze.Table{Binding: cfg.Binding}, shelving: shelving{cfg: cfg, dir: d}}
+	return &Table{Table: freeze.Table{Binding: cfg.Binding, ReasonRoom: cfg.Memory / 4}, shelving: shelving{cfg: cfg, dir: d}}
 }
 
 // sweep removes files that only waste room, so errors do not matter.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/trust/freeze"
 )
 
@@ -46,6 +47,8 @@ const FreezePatience = 8 * time.Second
 type Shown struct {
 	States freeze.States
 	By     freeze.Signatures
+	// Reasons has, by a state's index, what most of those parties give as its reason.
+	Reasons map[int]string
 }
 
 // Changed says how firmly a change holds.
@@ -66,6 +69,9 @@ func CheckTargets(q *freeze.Query) *Refusal {
 	}
 	return checkGroup(q.Group)
 }
+
+// CheckReason refuses text that cannot be a freeze's reason.
+func CheckReason(reason string) *Refusal { return checkText(reason, ident.MaxName) }
 
 // The messages with which a request to sign is denied.
 const (

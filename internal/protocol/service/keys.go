@@ -33,6 +33,8 @@ type KeyInfo struct {
 	Label string
 	// Disabled is set once enough operators have disabled the key that it cannot sign.
 	Disabled bool
+	// Frozen is set by List, Find and Get if some party says that a freeze stops the key. No voucher covers it.
+	Frozen bool
 }
 
 // KeyPage is part of a listing, in byte order of group and then label.

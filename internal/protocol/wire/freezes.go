@@ -130,6 +130,7 @@ type FreezeReply struct {
 	Detail  string
 
 	States    freeze.States
+	Reasons   []string // none, or one for each state; the signature leaves them out
 	Digest    ident.Digest
 	Signature freeze.Signature
 	Records   [][]byte
@@ -146,6 +147,7 @@ func (m *FreezeReply) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Verdict)
 	c.String(&m.Detail, MaxDetail)
 	m.States.Fields(c)
+	codec.List(c, &m.Reasons, freeze.MaxItems, freeze.ReasonFields)
 	c.Fixed(m.Digest[:])
 	c.Fixed(m.Signature[:])
 	freezeRecords(c, &m.Records)

@@ -122,6 +122,7 @@ type KeyEntry struct {
 	Group    string
 	Label    string
 	Disabled bool
+	Frozen   bool
 }
 
 // Fields codes what never changes about the key.
@@ -158,6 +159,7 @@ func (m *KeyAnswer) Fields(c *codec.Codec) {
 	codec.List(c, &m.Keys, MaxKeyPage, func(e *KeyEntry, c *codec.Codec) {
 		e.Fields(c)
 		c.Bool(&e.Disabled)
+		c.Bool(&e.Frozen)
 	})
 	codec.List(c, &m.Each, MaxKeyPage, func(v *KeyVerdict, c *codec.Codec) { codec.Uint(c, v) })
 	c.Bool(&m.More)

@@ -154,12 +154,40 @@ type Change struct {
 	Query
 	Thaw  bool
 	Marks []Mark // for each target: of its new freeze, or of the one that ends
+	// Reason is the owner's own words for a freeze, and may be empty.
+	Reason string
+}
+
+// The kinds of change. One with no reason has the bytes that it had before there were any.
+const (
+	plainFreeze uint8 = iota
+	plainThaw
+	freezeWithReason
+)
+
+// ReasonFields codes a reason, or none.
+func ReasonFields(reason *string, c *codec.Codec) {
+	c.String(reason, ident.MaxName)
+	c.Require(*reason == "" || ident.CheckName(*reason) == nil)
 }
 
 // Fields codes the change.
 func (ch *Change) Fields(c *codec.Codec) {
 	ch.Query.Fields(c)
-	c.Bool(&ch.Thaw)
+	kind := plainFreeze
+	if ch.Thaw {
+		kind = plainThaw
+	} else if ch.Reason != "" {
+		kind = freezeWithReason
+	}
+	codec.Uint(c, &kind)
+	if kind == freezeWithReason {
+		ReasonFields(&ch.Reason, c)
+	}
+	if c.Reading() {
+		ch.Thaw = kind == plainThaw
+		c.Require(kind <= freezeWithReason && (kind == freezeWithReason) == (ch.Reason != ""))
+	}
 	codec.List(c, &ch.Marks, MaxItems, func(m *Mark, c *codec.Codec) { c.Fixed(m[:]) })
 	c.Require(len(ch.Marks) == len(ch.Targets))
 }

@@ -287,3 +287,41 @@ func TestTheLaterTryWinsWhileMarksAreAheadOfTheClock(t *testing.T) {
 		}
 	}
 }
+
+func TestAReasonIsCertifiedAndLastsAsLongAsItsFreeze(t *testing.T) {
+	table, first, second := freeze.Table{ReasonRoom: 100}, query("a", 1, ""), query("a", 2, "")
+	freezeFor := func(q freeze.Query, reason string) freeze.Change {
+		ch := q.Freezing(table.States(&q), freeze.Nonce{1}, time.Time{})
+		ch.Reason = reason
+		table.Apply(&ch)
+		return ch
+	}
+	want := func(q freeze.Query, reason string) {
+		t.Helper()
+		if got := strings.Join(table.Reasons(&q), ""); got != reason {
+			t.Errorf("want %q, got %q", reason, got)
+		}
+	}
+	old := freezeFor(first, "old")
+	ch := freezeFor(first, "new")
+	table.Apply(&old)
+	want(first, "new")
+	freezeFor(second, "no room")
+	if want(second, ""); !table.Stops("a", ident.Key{2}, "") {
+		t.Error("a freeze went the way of its reason")
+	}
+	thaw := first.Thawing(table.States(&first))
+	table.Apply(&thaw)
+	want(first, "")
+	freezeFor(second, "room again")
+	want(second, "room again")
+
+	for _, reason := range []string{"", "other", "two\nlines"} {
+		changed, read := ch, freeze.Change{}
+		changed.Reason = reason
+		err := codec.Decode(codec.Append(nil, changed.Fields), read.Fields)
+		if changed.Digest(ident.ClusterID{}) == ch.Digest(ident.ClusterID{}) || (err == nil && read.Reason == reason) == strings.Contains(reason, "\n") {
+			t.Errorf("%q is read as %q, %v, or has another reason's digest", reason, read.Reason, err)
+		}
+	}
+}

@@ -31,6 +31,8 @@ func subjectOf(group string, t Target) Subject {
 // Once it has a [Shelf], whatever looks at a target may block.
 type Table struct {
 	Binding frost.Binding // says which paths lie beneath which
+	// ReasonRoom is the memory for the reasons of freezes that hold. Those that find none are only in their records.
+	ReasonRoom int64
 
 	weight atomic.Uint64
 
@@ -48,7 +50,13 @@ type contents struct {
 	// They count against the bounds, or an owner could gather certificates first.
 	reserved map[Subject]struct{}
 	counted  map[string]int // targets of both kinds, by group
+
+	reasons     map[Subject]string
+	reasonBytes int64
 }
+
+// reasonMemory is the most that a reason takes beside its text.
+const reasonMemory = 80
 
 // Frozen reports whether a key of the group is frozen, or any child on the way to the path's.
 func (t *Table) Frozen(group string, key ident.Key, path string) (bool, error) {
@@ -90,6 +98,32 @@ func (t *Table) States(q *Query) States {
 	return states
 }
 
+// Reasons has that of each target's freeze, or is nil if none has any.
+func (t *Table) Reasons(q *Query) (reasons []string) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for i := 0; i < len(q.Targets) && len(t.reasons) > 0; i++ {
+		if reason := t.reasons[subjectOf(q.Group, q.Targets[i])]; reason != "" {
+			if reasons == nil {
+				reasons = make([]string, len(q.Targets))
+			}
+			reasons[i] = reason
+		}
+	}
+	return reasons
+}
+
+func (t *Table) setReason(s Subject, reason string) {
+	if old, had := t.reasons[s]; had {
+		t.reasonBytes -= int64(reasonMemory + len(old))
+		delete(t.reasons, s)
+	}
+	if size := int64(reasonMemory + len(reason)); reason != "" && t.reasonBytes+size <= t.ReasonRoom {
+		t.reasonBytes += size
+		t.reasons[s] = reason
+	}
+}
+
 // Lacks reports whether applying the change would alter the table.
 func (t *Table) Lacks(ch *Change) bool {
 	for i, held := range t.States(&ch.Query) {
@@ -103,11 +137,11 @@ func (t *Table) Lacks(ch *Change) bool {
 // Apply merges a change in. It takes the lock for one target at a time, so signing never waits for long.
 func (t *Table) Apply(ch *Change) {
 	for i, target := range ch.Targets {
-		t.merge(ch.Group, subjectOf(ch.Group, target), ch.State(i))
+		t.merge(ch.Group, subjectOf(ch.Group, target), ch.State(i), ch.Reason)
 	}
 }
 
-func (t *Table) merge(group string, s Subject, next State) {
+func (t *Table) merge(group string, s Subject, next State, reason string) {
 	held, err := t.state(s)
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -120,6 +154,7 @@ func (t *Table) merge(group string, s Subject, next State) {
 	}
 	delete(t.reserved, s)
 	t.states[s] = next
+	t.setReason(s, reason)
 	t.groups[group] = true
 	t.weight.Add(next.Mark.rank() - held.Mark.rank())
 }
@@ -131,6 +166,7 @@ func (t *Table) count(group string, s Subject) {
 		t.groups = map[string]bool{}
 		t.reserved = map[Subject]struct{}{}
 		t.counted = map[string]int{}
+		t.reasons = map[Subject]string{}
 	}
 	if _, reserved := t.reserved[s]; !reserved {
 		t.counted[group]++

@@ -2,7 +2,7 @@
 
 from ._approver import Approver
 from ._async import AsyncClient
-from ._client import Cancellation, Client, Job, Key
+from ._client import Cancellation, Client, FreezeState, Job, Key, Target
 from ._errors import (
     BadReply,
     Cancelled,
@@ -25,6 +25,7 @@ __all__ = [
     "Cancelled",
     "Client",
     "Denied",
+    "FreezeState",
     "IdConflict",
     "Invalid",
     "Job",
@@ -32,6 +33,7 @@ __all__ = [
     "NotFound",
     "OncesigError",
     "Retry",
+    "Target",
     "UnknownKey",
     "WrongJobSpace",
     "derive_key",

@@ -3,7 +3,7 @@ import functools
 from collections.abc import AsyncIterator, Callable, Sequence
 from typing import Self, TypeVar
 
-from ._client import Cancellation, Client, Job, Key, _gathered, _take, _take_each
+from ._client import Cancellation, Client, FreezeState, Job, Key, Target, _gathered, _take, _take_each
 from ._errors import OncesigError
 from ._gateways import start
 from ._keys import Curve
@@ -70,6 +70,15 @@ class AsyncClient:
 
     async def derived_key(self, key: str, path: str) -> str:
         return await self._run(lambda: self._client.derived_key(key, path))
+
+    async def freeze(self, targets: Sequence[Target], *, group: str | None = None, reason: str | None = None) -> None:
+        await self._run(functools.partial(self._client.freeze, list(targets), group=group, reason=reason))
+
+    async def thaw(self, targets: Sequence[Target], *, group: str | None = None) -> None:
+        await self._run(functools.partial(self._client.thaw, list(targets), group=group))
+
+    async def frozen(self, targets: Sequence[Target], *, group: str | None = None) -> list[FreezeState]:
+        return await self._run(functools.partial(self._client.frozen, list(targets), group=group))
 
     # A frozen gateway must not take up the loop's own executor, which also looks up names.
     async def _run(self, call: Callable[[], T]) -> T:

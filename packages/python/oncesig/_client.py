@@ -13,13 +13,14 @@ from dataclasses import dataclass, replace
 from typing import Literal, Self, TypeVar
 from urllib.parse import urlencode
 
-from ._errors import BadReply, Invalid, OncesigError, Retry, WrongJobSpace, failure
+from ._errors import BadReply, IdConflict, Invalid, OncesigError, Retry, WrongJobSpace, failure
 from ._gateways import Gateways, Try, start
 from ._gather import Company, Gatherer
-from ._keys import Curve, check_curve_name, derive, derive_key, key_bytes, normalize, verify
+from ._keys import Curve, check_curve_name, derive, derive_key, key_bytes, normalize, path_text, verify
 from ._reply import Reply
 
 T = TypeVar("T")
+_Fields = dict[str, object]
 # These report whether the job at some place in a batch has its final answer, and take one.
 _Ended = Callable[[int], bool]
 _End = Callable[[int, Reply | OncesigError], None]
@@ -28,6 +29,11 @@ _End = Callable[[int, Reply | OncesigError], None]
 _BATCH_JOBS = 1024
 _BATCH_BYTES = 500_000
 _KEYS_IN_CALL = 1000
+_TARGETS_IN_CALL = 500
+# A gateway waits so many seconds for slow parties' word on freezes.
+_FREEZE_TIME = 9
+# A freeze begins afresh so often, if other owners keep changing its targets.
+_FREEZE_ROUNDS = 5
 # Every party sends the gateway the whole of a page of keys. So pages grow only while they are quick, and shrink after a
 # try that is slow to fail.
 _LEAST_PAGE, _FIRST_PAGE = 25, 250
@@ -71,6 +77,24 @@ class Key:
     label: str
     group: str
     disabled: bool
+    frozen: bool = False
+    """An owner has stopped it signing. Only find_key and list_keys set this."""
+
+
+@dataclass(frozen=True)
+class Target:
+    """A stored key, by its ID, with all its children or, with a path, one child."""
+
+    key: str
+    path: str | None = None
+
+
+@dataclass(frozen=True)
+class FreezeState:
+    frozen: bool
+    inherited: bool
+    """It is a path that is frozen only because its key is."""
+    reason: str | None
 
 
 class Client:
@@ -129,7 +153,7 @@ class Client:
         return self._sign_taken(_take_each(jobs, self._curve))
 
     def create_keys(self, labels: list[str], *, group: str | None = None) -> list[Key]:
-        """Returns a key for each label, and makes those that do not exist. Making one needs every party."""
+        """Returns a key for each label, and makes those that do not exist. If that lacks a party, it fails at once."""
         keys: list[Key] = []
         labels = labels[:]
         for at in range(0, len(labels), _KEYS_IN_CALL):
@@ -160,6 +184,48 @@ class Client:
         if reply.flag("disabled"):
             raise failure("denied", "this key is disabled, so hand its address to nobody")
         return child
+
+    def freeze(self, targets: Sequence[Target], *, group: str | None = None, reason: str | None = None) -> None:
+        """Stops targets signing, for every client. The policies must name this one as an owner of their group.
+
+        The parties keep the reason, of up to 128 bytes, and every client of the group may read it. After an error some
+        targets may be frozen, so call it again.
+        """
+        for some in _target_batches(targets):
+            # Every try has the same new marks, so that no late one outlasts a thaw.
+            for rounds_left in reversed(range(_FREEZE_ROUNDS)):
+                marked = self._marked(some, group, "next_mark")
+                try:
+                    self._freezes("/v1/freeze", "marks", marked, group, reason)
+                    break
+                except IdConflict:
+                    if not rounds_left:
+                        raise
+
+    def thaw(self, targets: Sequence[Target], *, group: str | None = None) -> None:
+        """Ends the freezes that the targets have now. One that is frozen again meanwhile stays so, with IdConflict."""
+        for marked in [self._marked(some, group, "mark") for some in _target_batches(targets)]:
+            self._freezes("/v1/thaw", "marks", marked, group)
+
+    def frozen(self, targets: Sequence[Target], *, group: str | None = None) -> list[FreezeState]:
+        """Says whether a freeze stops each target, and why."""
+        states = [state for some in _target_batches(targets) for state in self._states(some, group)]
+        return [FreezeState(s.flag("frozen"), s.flag("inherited"), s.text("reason") or None) for s in states]
+
+    def _marked(self, targets: list[_Fields], group: str | None, mark: str) -> list[_Fields]:
+        return [{**t, mark: state.text(mark)} for t, state in zip(targets, self._states(targets, group), strict=True)]
+
+    def _states(self, targets: list[_Fields], group: str | None) -> list[Reply]:
+        return self._freezes("/v1/frozen", "states", targets, group).parts("states")
+
+    def _freezes(self, path: str, answers: str, keys: list[_Fields], group: str | None, reason: object = None) -> Reply:
+        def read(reply: Reply) -> Reply:
+            if len(reply.items(answers)) != len(keys):
+                raise failure("bad_reply", f"{len(keys)} keys got {len(reply.items(answers))} {answers}")
+            return reply
+
+        what = Try(_given(keys=keys, group=group, reason=reason), read)
+        return self._gateways.call(path, lambda: what, slow=_FREEZE_TIME)
 
     def _gatherer(self) -> Gatherer[_Taken, Reply]:
         """A forked process has its own, since no thread would send what its parent had gathered."""
@@ -274,6 +340,15 @@ def _query(**fields: object) -> str:
 
 def _given(**fields: object) -> dict[str, object]:
     return {name: value for name, value in fields.items() if value is not None}
+
+
+def _target_batches(targets: Sequence[Target]) -> list[list[_Fields]]:
+    """It checks all the targets before any is sent."""
+    paths = [None if target.path is None else path_text(target.path).decode() for target in targets]
+    fields = [_given(key=key_bytes(target.key).hex(), path=path) for target, path in zip(targets, paths, strict=True)]
+    if not fields:
+        raise failure("invalid", "no key was given", "keys")
+    return [fields[at : at + _TARGETS_IN_CALL] for at in range(0, len(fields), _TARGETS_IN_CALL)]
 
 
 def _take(job: Job, curve: Curve) -> _Taken:
@@ -391,7 +466,10 @@ def _check_curve(key: Reply, curve: Curve) -> None:
 def _keys_in(reply: Reply, group: str | None, curve: Curve) -> list[Key]:
     for key in reply.parts("keys"):
         _check_curve(key, curve)
-    keys = [Key(k.text("id"), k.text("label"), k.text("group"), k.flag("disabled")) for k in reply.parts("keys")]
+    keys = [
+        Key(key.text("id"), key.text("label"), key.text("group"), key.flag("disabled"), key.flag("frozen"))
+        for key in reply.parts("keys")
+    ]
     if group is not None and not all(_same_name(key.group, group) for key in keys):
         raise failure("bad_reply", "the reply has another group's keys")
     return keys

@@ -10,6 +10,12 @@ class OncesigError(Exception):
     It comes with Retry, or with Denied while the key is frozen.
     """
 
+    absent: tuple[int, ...] = ()
+    """With Retry from create_keys, the parties that are out of reach.
+
+    No key can be made until they are back, but derived keys need none of them.
+    """
+
     def __init__(self, code: str, message: str, field: str | None = None) -> None:
         super().__init__(code, message, field)
         self.code = code

@@ -156,6 +156,7 @@ class Gateways:
         slow_at: set[int] = set()  # the gateways where a try is running, or took long to fail
         favourite, process = self._favourite, self._process()
         tries, next_at, newest, what = 0, began, None, None
+        absence: Retry | None = None
         try:
             while (now := time.monotonic()) < deadline:
                 if now >= next_at:
@@ -201,7 +202,10 @@ class Gateways:
                     misses[sent.gateway] = _Miss(error, sent.what, ended)
                     if sum(isinstance(miss.error, WrongJobSpace) for miss in misses.values()) == len(order):
                         raise
-                    if len(misses) == len(order) and _refusal(misses):
+                    # A party is down. Another gateway may yet reach it, but is not waited for long.
+                    if isinstance(error, Retry) and error.absent:
+                        absence, deadline = error, min(deadline, time.monotonic() + TRY_TIME)
+                    if len(misses) == len(order) and (absence or _refusal(misses)):
                         break
                     # A failure cuts the wait short, unless every gateway has now had its turn.
                     if ended is newest and tries % len(order):
@@ -213,6 +217,8 @@ class Gateways:
                 return result
         finally:
             process.free_room(_repeated(running))
+        if absence:
+            raise absence
         if refusal := _refusal(misses):
             return refusal.what.read(refusal.reply.result())
         causes = [f"{self._urls[gateway]}: {miss.error}" for gateway, miss in misses.items()]

@@ -21,6 +21,11 @@ class Reply:
     def flag(self, name: str) -> bool:
         return self._fields.get(name) is True
 
+    def items(self, name: str) -> list[object]:
+        """Those of a list, or else none."""
+        value = self._fields.get(name)
+        return value if isinstance(value, list) else []
+
     def part(self, name: str) -> "Reply":
         return Reply(self._fields.get(name) or {})
 
@@ -39,4 +44,5 @@ class Reply:
             return failure("bad_reply", "the reply refuses another call")
         error = failure(code, self.text("message"), self.text("field"))
         error.unfinished = self.flag("unfinished")
+        error.absent = tuple(party for party in self.items("absent") if isinstance(party, int))
         return error

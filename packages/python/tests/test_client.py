@@ -578,3 +578,38 @@ def test_an_approval_goes_with_each_request_to_sign_and_with_no_other(gateway):
     client.sign_batch([approved])
     sent = [call.body.get("requests", [call.body])[0].get("approval") for call in sound.got]
     assert sent == ["eWVz", None, None, "eWVz"]
+
+
+def test_making_keys_ends_at_once_if_a_party_is_absent_unless_another_gateway_reaches_it(gateway):
+    def absent():
+        return gateway(lambda _: {"code": "retry", "message": "party 3", "absent": [3]})
+
+    sound = gateway(lambda call: {"keys": [{"id": KEY, "label": call.body["labels"][0]}]})
+    assert client_of(absent(), sound).create_keys(["a"])[0].id == KEY
+    ended = threading.Event()
+    for other in (absent(), gateway(lambda _: 502), gateway(lambda _: ended.wait() and 502)):
+        first = absent()
+        assert pytest.raises(oncesig.Retry, client_of(first, other).create_keys, ["a"]).value.absent == (3,)
+        assert len(first.got) <= 2
+    ended.set()
+
+
+def test_a_freeze_keeps_its_marks_through_its_tries_and_a_thaw_ends_only_what_it_first_saw(gateway):
+    refusals, reads = ["retry", "id_conflict"], []
+
+    def answer(call):
+        if call.path == "/v1/frozen":
+            reads.append(call)
+            return {"states": [{"mark": f"old {len(reads)}", "next_mark": f"new {len(reads)}"}]}
+        return {"code": refusals.pop(0)} if refusals else {"marks": ["m"]}
+
+    sound, target = gateway(answer), oncesig.Target(KEY)
+    client = client_of(sound)
+    client.freeze([target], reason="why")
+    refusals += ["retry", "id_conflict"]
+    pytest.raises(oncesig.IdConflict, client.thaw, [target])
+    sent = [(*c.body["keys"][0].values(), c.body.get("reason")) for c in sound.got if c.path != "/v1/frozen"]
+    assert sent == [(KEY, "new 1", "why")] * 2 + [(KEY, "new 2", "why")] + [(KEY, "old 3", None)] * 2
+    pytest.raises(oncesig.BadReply, client.frozen, [target, oncesig.Target(KEY, "a")])
+    for targets in ([], [oncesig.Target(KEY, "")], [oncesig.Target("alice")]):
+        pytest.raises(oncesig.Invalid, client.freeze, targets)

@@ -1,8 +1,8 @@
 import { isUint8Array } from "node:util/types";
-import { BadReply, failure, Invalid, OncesigError, Retry, WrongJobSpace } from "./errors.js";
+import { BadReply, failure, IdConflict, Invalid, OncesigError, Retry, WrongJobSpace } from "./errors.js";
 import { type Company, Gatherer } from "./gather.js";
 import { Gateways, until } from "./gateways.js";
-import { checkCurveName, type Curve, derive, deriveKey, keyBytes, normalize, verify, verifyAside } from "./keys.js";
+import { checkCurveName, type Curve, derive, deriveKey, keyBytes, normalize, pathText, verify, verifyAside } from "./keys.js";
 import type { Reply } from "./reply.js";
 
 export interface Settings {
@@ -41,6 +41,26 @@ export interface Key {
   label: string;
   group: string;
   disabled: boolean;
+  /** An owner has stopped it signing. Only `findKey` and `listKeys` set this. */
+  frozen: boolean;
+}
+
+/** A stored key, by its ID, with all its children or, with a path, one child. */
+export interface Target {
+  key: string;
+  path?: string;
+}
+
+export interface FreezeState {
+  frozen: boolean;
+  /** It is a path that is frozen only because its key is. */
+  inherited: boolean;
+  reason?: string;
+}
+
+export interface FreezeOptions extends KeyOptions {
+  /** Why, in up to 128 bytes. The parties keep it, and every client of the group may read it. */
+  reason?: string;
 }
 
 export interface Options {
@@ -67,6 +87,11 @@ interface Results {
 const batchJobs = 1024;
 const batchBytes = 500_000;
 const keysInCall = 1000;
+const targetsInCall = 500;
+// A gateway waits so many milliseconds for slow parties' word on freezes.
+const freezeTime = 9000;
+// A freeze begins afresh so often, if other owners keep changing its targets.
+const freezeRounds = 5;
 // Every party sends the gateway the whole of a page of keys. So pages grow only while they are quick, and shrink after a try that is slow to fail.
 const [leastPage, firstPage] = [25, 250];
 const [quickPage, slowPage] = [500, 2000];
@@ -117,7 +142,7 @@ export class Client {
     return Promise.all(taken.map(async (job) => (job instanceof OncesigError ? job : (results.get(job) ?? unfinished))));
   }
 
-  /** Returns a key for each label, and makes those that do not exist. Making one needs every party. */
+  /** Returns a key for each label, and makes those that do not exist. Making one needs every party, so if one is down this fails at once. */
   async createKeys(labels: readonly string[], { group, signal }: KeyOptions = {}): Promise<Key[]> {
     const keys: Key[] = [];
     for (const left = [...labels.values()]; left.length > 0; ) {
@@ -163,6 +188,51 @@ export class Client {
     if (child !== reply.text("id")) throw failure("bad_reply", "the gateway derived another key");
     if (reply.flag("disabled")) throw failure("denied", "this key is disabled, so hand its address to nobody");
     return child;
+  }
+
+  /** Stops targets signing, for every client. The policies must name this one as an owner of their group. After an error some may be frozen, so call it again. */
+  async freeze(targets: readonly Target[], options: FreezeOptions = {}): Promise<void> {
+    for (const some of targetBatches(targets)) {
+      // Every try has the same new marks, so that no late one outlasts a thaw.
+      for (let round = 1; ; round++) {
+        const states = await this.#states(some, options);
+        try {
+          await this.#freezes("/v1/freeze", "marks", some.map((target, i) => ({ ...target, next_mark: states[i].text("next_mark") })), options, options.reason);
+          break;
+        } catch (error) {
+          if (!(error instanceof IdConflict) || round === freezeRounds) throw error;
+        }
+      }
+    }
+  }
+
+  /** Ends the freezes that the targets have now. One that is frozen again meanwhile stays so, and gives `IdConflict`. */
+  async thaw(targets: readonly Target[], options: KeyOptions = {}): Promise<void> {
+    const marked: object[][] = [];
+    for (const some of targetBatches(targets)) {
+      const states = await this.#states(some, options);
+      marked.push(some.map((target, i) => ({ ...target, mark: states[i].text("mark") })));
+    }
+    for (const some of marked) await this.#freezes("/v1/thaw", "marks", some, options);
+  }
+
+  /** Says whether a freeze stops each target, and why. */
+  async frozen(targets: readonly Target[], options: KeyOptions = {}): Promise<FreezeState[]> {
+    const states: Reply[] = [];
+    for (const some of targetBatches(targets)) states.push(...(await this.#states(some, options)));
+    return states.map((state) => ({ frozen: state.flag("frozen"), inherited: state.flag("inherited"), reason: state.text("reason") || undefined }));
+  }
+
+  async #states(targets: Target[], options: KeyOptions): Promise<Reply[]> {
+    return (await this.#freezes("/v1/frozen", "states", targets, options)).list("states");
+  }
+
+  #freezes(path: string, answers: string, keys: object[], { group, signal }: KeyOptions, reason?: string): Promise<Reply> {
+    const read = (reply: Reply) => {
+      if (reply.length(answers) !== keys.length) throw failure("bad_reply", `${keys.length} keys got ${reply.length(answers)} ${answers}`);
+      return reply;
+    };
+    return this.#gateways.call({ path, prepare: () => ({ body: { keys, group, reason }, read }), slow: freezeTime, signal });
   }
 
   async #signAll(batch: Taken[], space: string, results: Results, signal?: AbortSignal) {
@@ -218,6 +288,15 @@ export class Client {
     this.#space = undefined;
     return "none";
   }
+}
+
+// It checks all the targets before any is sent.
+function targetBatches(targets: readonly Target[]): Target[][] {
+  const left = targets.map(({ key, path }) => ({ key: keyBytes(key).toString("hex"), path: path === undefined ? path : pathText(path).toString() }));
+  if (left.length === 0) throw failure("invalid", "no key was given", "keys");
+  const all = [];
+  while (left.length > 0) all.push(left.splice(0, targetsInCall));
+  return all;
 }
 
 function queryOf(query: Record<string, string | undefined>): string {
@@ -324,7 +403,7 @@ function checkCurve(key: Reply, curve: Curve) {
 
 function keysIn(reply: Reply, curve: Curve, group?: string): Key[] {
   for (const key of reply.list("keys")) checkCurve(key, curve);
-  const keys = reply.list("keys").map((key) => ({ id: key.text("id"), label: key.text("label"), group: key.text("group"), disabled: key.flag("disabled") }));
+  const keys = reply.list("keys").map((key) => ({ id: key.text("id"), label: key.text("label"), group: key.text("group"), disabled: key.flag("disabled"), frozen: key.flag("frozen") }));
   if (group !== undefined && !keys.every((key) => sameName(key.group, group))) throw failure("bad_reply", "the reply has another group's keys");
   return keys;
 }

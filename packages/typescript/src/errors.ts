@@ -2,6 +2,8 @@
 export class OncesigError extends Error {
   /** The job that was looked up has been begun, and has no signature until somebody signs it. It comes with `Retry`, or `Denied` while the key is frozen. */
   unfinished = false;
+  /** With `Retry` from `createKeys`, the parties that are out of reach. No key can be made until they are back, but derived keys need none of them. */
+  absent: number[] = [];
 
   constructor(
     /** The API's code, such as `id_conflict`. */

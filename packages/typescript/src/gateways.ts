@@ -182,7 +182,10 @@ export class Gateways {
         if (error instanceof Retry || error instanceof WrongJobSpace || error instanceof Unreachable) misses.set(gateway, { error });
         else if (error instanceof OncesigError && doubtful.has(error.code) && gateway !== favourite) misses.set(gateway, { error, accept: accept ?? (() => reject(error)) });
         else throw error;
+        // A party is down. Another gateway may yet reach it, but is not waited for long.
+        if (error instanceof Retry && error.absent.length > 0) sleep(tryTime, undefined, { signal: ended }).then(() => reject(error), reject);
         if (misses.size < order.length) return;
+        for (const miss of misses.values()) if (miss.error instanceof Retry && miss.error.absent.length > 0) throw miss.error;
         if ([...misses.values()].every((miss) => miss.error instanceof WrongJobSpace)) throw error;
         acceptRefusal();
       } finally {

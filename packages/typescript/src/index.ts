@@ -1,4 +1,4 @@
 export { Approver, type ApproverSettings } from "./approver.js";
-export { type Cancellation, Client, type Job, type Key, type KeyOptions, type Options, type Settings } from "./client.js";
+export { type Cancellation, Client, type FreezeOptions, type FreezeState, type Job, type Key, type KeyOptions, type Options, type Settings, type Target } from "./client.js";
 export { BadReply, Cancelled, Denied, IdConflict, Invalid, NotFound, OncesigError, Retry, UnknownKey, WrongJobSpace } from "./errors.js";
 export { type Curve, deriveKey, verify } from "./keys.js";

@@ -22,6 +22,17 @@ export class Reply {
     return this.#fields[name] === true;
   }
 
+  #numbers(name: string): number[] {
+    const value = this.#fields[name];
+    return Array.isArray(value) ? value.filter((item) => typeof item === "number") : [];
+  }
+
+  /** That of a list, or else 0. */
+  length(name: string): number {
+    const value = this.#fields[name];
+    return Array.isArray(value) ? value.length : 0;
+  }
+
   object(name: string): Reply {
     return new Reply(this.#fields[name] ?? {});
   }
@@ -38,6 +49,6 @@ export class Reply {
     if (!code) return undefined;
     const named = this.text("job");
     if (named !== job && (named || !aboutAnyCall.has(code))) return failure("bad_reply", "the reply refuses another call");
-    return Object.assign(failure(code, this.text("message"), this.text("field")), { unfinished: this.flag("unfinished") });
+    return Object.assign(failure(code, this.text("message"), this.text("field")), { unfinished: this.flag("unfinished"), absent: this.#numbers("absent") });
   }
 }

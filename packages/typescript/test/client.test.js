@@ -377,3 +377,31 @@ test("an approval goes with each request to sign, and with no other", async (t) 
   await (await createSolanaSigner(client, key, undefined, async () => approved.approval)).signMessages([{ content: job.message }]);
   assert.deepEqual(sound.got.map(({ body }) => (body.requests?.[0] ?? body).approval), ["eWVz", undefined, undefined, "eWVz", "eWVz"]);
 });
+
+test("making keys ends at once if a party is absent, unless another gateway reaches it", async (t) => {
+  const absent = () => gateway(t, () => ({ code: "retry", message: "party 3", absent: [3] }));
+  const sound = await gateway(t, ({ labels }) => ({ keys: [{ id: key, label: labels[0] }] }));
+  assert.equal((await clientOf([await absent(), sound]).createKeys(["a"]))[0].id, key);
+  for (const other of [await absent(), await gateway(t, () => 502), await gateway(t, never)]) {
+    const first = await absent();
+    await assert.rejects(clientOf([first, other]).createKeys(["a"]), (error) => error instanceof oncesig.Retry && error.absent[0] === 3);
+    assert.ok(first.got.length <= 2);
+  }
+});
+
+test("a freeze keeps its marks through its tries, and a thaw ends only what it first saw", async (t) => {
+  const refusals = ["retry", "id_conflict"];
+  let reads = 0;
+  const sound = await gateway(t, (_, { url }) => {
+    if (url === "/v1/frozen") return { states: [{ mark: `old ${++reads}`, next_mark: `new ${reads}` }] };
+    return refusals.length > 0 ? { code: refusals.shift() } : { marks: ["m"] };
+  });
+  const client = clientOf([sound]);
+  await client.freeze([{ key }], { reason: "why" });
+  refusals.push("retry", "id_conflict");
+  await assert.rejects(client.thaw([{ key }]), oncesig.IdConflict);
+  const sent = sound.got.filter(({ url }) => url !== "/v1/frozen").map(({ body }) => [body.keys[0].next_mark ?? body.keys[0].mark, body.reason]);
+  assert.deepEqual(sent, [["new 1", "why"], ["new 1", "why"], ["new 2", "why"], ["old 3", undefined], ["old 3", undefined]]);
+  await assert.rejects(client.frozen([{ key }, { key, path: "a" }]), oncesig.BadReply);
+  for (const targets of [[], [{ key, path: "" }], [{ key: "alice" }]]) await assert.rejects(client.freeze(targets), oncesig.Invalid);
+});

@@ -34,4 +34,15 @@ assert.deepEqual([conflict, ...rest].map((result) => result.code), ["id_conflict
 const crowd = [...Array(6).fill(job), child, { ...job, key: other.id }, unsent, { ...job, job: "\ud83d" }, large[5], job];
 const results = await Promise.all(crowd.map((one) => client.sign(one).catch((error) => error.code)));
 assert.deepEqual(results, [...Array(6).fill(signature), ofChild, "id_conflict", "cancelled", "invalid", "invalid", signature]);
+
+const [suspect] = await client.createKeys(["suspect of TypeScript"]);
+const [reason, targets] = ['case "17" <é> %0A; \\n', [{ key: suspect.id }, { key: suspect.id, path: "a" }, { key: key.id, path: "a" }]];
+await client.freeze([targets[0]], { reason });
+await assert.rejects(client.freeze(targets, { reason: "two\nlines" }), oncesig.Invalid);
+const thawed = { frozen: false, inherited: false, reason: undefined };
+assert.deepEqual(await client.frozen(targets), [{ frozen: true, inherited: false, reason }, { frozen: true, inherited: true, reason }, thawed]);
+assert.ok((await client.findKey(suspect.label)).frozen);
+await assert.rejects(client.sign({ ...job, job: suspect.label, key: suspect.id }), oncesig.Denied);
+await client.thaw(targets);
+assert.deepEqual(await client.frozen(targets), [thawed, thawed, thawed]);
 console.log(key.id, Buffer.from(signature).toString("base64"), Buffer.from(ofChild).toString("base64"));

@@ -40,13 +40,26 @@ assert [type(result) for result in rest] == [oncesig.IdConflict, *[bytes] * 5, o
 async def with_asyncio():
     async with oncesig.AsyncClient(urls, token) as signer:
         assert await signer.create_keys(["other"]) == [await signer.find_key("other")] == [other]
-        assert [found async for found in signer.list_keys()] == list(client.list_keys())
+        assert [found.id async for found in signer.list_keys()] == [found.id for found in client.list_keys()]
         assert await signer.derived_key(key.id, "a") == client.derived_key(key.id, "a")
         assert await signer.sign_batch([job]) == [await signer.lookup(job)] == [(await signer.cancel(job)).signature]
         crowd = [job] * 6 + [child, replace(job, key=other.id), unsent, replace(job, job="\ud83d"), large[5], job]
         results = await asyncio.gather(*map(signer.sign, crowd), return_exceptions=True)
         wanted = [signature] * 6 + [of_child, "id_conflict", "cancelled", "invalid", "invalid", signature]
         assert [getattr(result, "code", result) for result in results] == wanted
+
+        [suspect] = client.create_keys(["suspect of Python"])
+        reason = 'case "17" <é> %0A; \\n'
+        targets = [oncesig.Target(suspect.id), oncesig.Target(suspect.id, "a"), oncesig.Target(key.id, "a")]
+        await signer.freeze(targets[:1], reason=reason)
+        raises(oncesig.Invalid, client.freeze, targets, reason="two\nlines")
+        own, inherited = oncesig.FreezeState(True, False, reason), oncesig.FreezeState(True, True, reason)
+        thawed = oncesig.FreezeState(False, False, None)
+        assert await signer.frozen(targets) == [own, inherited, thawed]
+        assert client.find_key(suspect.label).frozen
+        raises(oncesig.Denied, client.sign, replace(job, job=suspect.label, key=suspect.id))
+        await signer.thaw(targets)
+        assert client.frozen(targets) == [thawed] * 3
 
 
 asyncio.run(with_asyncio())

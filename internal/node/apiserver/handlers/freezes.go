@@ -28,12 +28,12 @@ func (a *API) Thaw(ctx context.Context, r *pb.FreezeRequest) (*pb.FreezeResponse
 
 // GetFreezes implements pb.SignerServer.
 func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreezesResponse, error) {
-	q, err := a.targetsOf(ctx, r)
+	q, err := a.targetsOf(ctx, r, false)
 	if err != nil {
 		return nil, err
 	}
 	var meanwhile errgroup.Group
-	frozenAbove := map[freeze.Target]bool{}
+	frozenAbove := map[freeze.Target]string{} // with their reasons
 	if len(r.Tags) == 0 {
 		meanwhile.Go(func() error {
 			for some := range slices.Chunk(freeze.Above(a.binding, q.Targets...), freeze.MaxItems) {
@@ -42,7 +42,9 @@ func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreez
 					return err
 				}
 				for i, s := range theirs.States {
-					frozenAbove[some[i]] = s.Frozen()
+					if s.Frozen() {
+						frozenAbove[some[i]] = theirs.Reasons[i]
+					}
 				}
 			}
 			return nil
@@ -55,14 +57,22 @@ func (a *API) GetFreezes(ctx context.Context, r *pb.FreezeRequest) (*pb.GetFreez
 	reply := &pb.GetFreezesResponse{Vouchers: vouchersFor(r, &shown.By)}
 	next := q.Freezing(shown.States, freeze.NewNonce(), service.Began(ctx)).Marks
 	for i, s := range shown.States {
-		inherited := !s.Frozen() && slices.ContainsFunc(freeze.Above(a.binding, q.Targets[i]), func(t freeze.Target) bool { return frozenAbove[t] })
-		reply.States = append(reply.States, &pb.FreezeState{Frozen: s.Frozen() || inherited, Mark: s.Mark[:], Inherited: inherited, NextMark: next[i][:]})
+		state, reason := &pb.FreezeState{Frozen: s.Frozen(), Mark: s.Mark[:], NextMark: next[i][:]}, shown.Reasons[i]
+		for _, above := range freeze.Above(a.binding, q.Targets[i]) {
+			if theirs, frozen := frozenAbove[above]; frozen && !s.Frozen() {
+				state.Frozen, state.Inherited, reason = true, true, theirs
+			}
+		}
+		if state.Frozen && reason != "" {
+			state.Reason = &reason
+		}
+		reply.States = append(reply.States, state)
 	}
 	return reply, nil
 }
 
 func (a *API) changeFreezes(ctx context.Context, r *pb.FreezeRequest, thaw bool) (*pb.FreezeResponse, error) {
-	q, err := a.targetsOf(ctx, r)
+	q, err := a.targetsOf(ctx, r, !thaw)
 	if err != nil {
 		return nil, err
 	}
@@ -80,6 +90,7 @@ func (a *API) changeFreezes(ctx context.Context, r *pb.FreezeRequest, thaw bool)
 	if err != nil {
 		return nil, err
 	}
+	change.Reason = r.GetReason()
 	record, err := askPaid(ctx, a, change, r.Tags, a.freezer.Certify)
 	if err != nil {
 		return nil, err
@@ -175,10 +186,16 @@ func chargeForTargets(p *admission.Pass, r *pb.FreezeRequest) *refusal.Refusal {
 }
 
 // targetsOf charges for a call about freezes, and reads it.
-func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest) (q freeze.Query, _ error) {
+func (a *API) targetsOf(ctx context.Context, r *pb.FreezeRequest, takesReason bool) (q freeze.Query, _ error) {
 	p := admission.PassOf(ctx)
 	if no := chargeForTargets(p, r); no != nil {
 		return q, no
+	}
+	if r.Reason != nil && !takesReason {
+		return q, refusal.Invalid("reason", "goes only with a freeze")
+	}
+	if no := service.CheckReason(r.GetReason()); r.Reason != nil && no != nil {
+		return q, refusal.Invalid("reason", "%s", no.Message)
 	}
 	q.Group = groupOf(p.Caller, r.Group)
 	for i, given := range r.Keys {

@@ -184,6 +184,9 @@ func (a *API) keysOf(infos ...service.KeyInfo) []*pb.Key {
 	keys := make([]*pb.Key, len(infos))
 	for i, info := range infos {
 		keys[i] = &pb.Key{Id: info.ID.String(), Label: info.Label, Group: info.Group, Disabled: info.Disabled, Curve: a.curve()}
+		if info.Frozen {
+			keys[i].Frozen = new(true)
+		}
 	}
 	return keys
 }

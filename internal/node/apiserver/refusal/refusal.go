@@ -113,6 +113,9 @@ func Of(err error) *Refusal {
 	for party := range cause.Unheard.All() {
 		r.Body.Unheard = append(r.Body.Unheard, uint32(party))
 	}
+	for party := range cause.Absent.All() {
+		r.Body.Absent = append(r.Body.Absent, uint32(party))
+	}
 	if field, _, found := strings.Cut(r.Body.Message, ": "); found && cause.Code == service.Invalid && !strings.Contains(field, " ") {
 		r.Body.Field = field
 	}

@@ -17,13 +17,21 @@ import (
 )
 
 func init() {
-	command.Register("keys", func() *cobra.Command {
-		return newFreezeSwitch("freeze", "Stop keys of a group that you own signing, with all their derived keys", "frozen", (*client.Client).Freeze)
-	})
+	command.Register("keys", newKeysFreezeCmd)
 	command.Register("keys", func() *cobra.Command {
 		return newFreezeSwitch("thaw", "End the freezes that keys have now, and no later one", "thawed", (*client.Client).Thaw)
 	})
 	command.Register("keys", newKeysFrozenCmd)
+}
+
+func newKeysFreezeCmd() *cobra.Command {
+	var reason string
+	cmd := newFreezeSwitch("freeze", "Stop keys of a group that you own signing, with all their derived keys", "frozen",
+		func(c *client.Client, ctx context.Context, group string, targets ...client.Target) (int, error) {
+			return c.FreezeFor(ctx, reason, group, targets...)
+		})
+	cmd.Flags().StringVar(&reason, "reason", "", "why, in up to 128 bytes of `TEXT` that every client of the group may read")
+	return cmd
 }
 
 type freezeChange func(*client.Client, context.Context, string, ...client.Target) (int, error)
@@ -46,19 +54,24 @@ func newFreezeSwitch(verb, short, done string, change freezeChange) *cobra.Comma
 
 func newKeysFrozenCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "frozen [KEY...]", Short: "Print those of the keys that are frozen"}
+	reasons := cmd.Flags().Bool("reasons", false, "print three columns: key, path and reason")
 	return onTargets(cmd, func(c *client.Client, group string, targets []client.Target) error {
 		for _, t := range targets { // a frozen key stops its paths too
 			if t.Path != "" {
 				targets = append(targets, client.Target{Key: t.Key})
 			}
 		}
-		frozen, err := c.Frozen(cmd.Context(), group, targets...)
+		frozen, err := c.Freezes(cmd.Context(), group, targets...)
 		out := bufio.NewWriter(cmd.OutOrStdout()) // it keeps the first error for Flush
-		for i := range frozen {
-			if frozen[i] && targets[i].Path == "" {
-				fmt.Fprintln(out, targets[i].Key)
-			} else if frozen[i] {
-				fmt.Fprintf(out, "%v\t%s\n", targets[i].Key, targets[i].Path)
+		for i, f := range frozen {
+			switch t := targets[i]; {
+			case !f.Frozen:
+			case *reasons:
+				fmt.Fprintf(out, "%v\t%s\t%s\n", t.Key, t.Path, f.Reason)
+			case t.Path == "":
+				fmt.Fprintln(out, t.Key)
+			default:
+				fmt.Fprintf(out, "%v\t%s\n", t.Key, t.Path)
 			}
 		}
 		return errors.Join(err, out.Flush())

@@ -48,6 +48,8 @@ func (p *keyPrinter) print(w io.Writer, keys ...client.Key) error {
 			_ = json.NewEncoder(out).Encode(key)
 		case key.Disabled:
 			fmt.Fprintf(out, "%s\t%s\t%s\tDISABLED\n", key.ID, key.Group, key.Label)
+		case key.Frozen:
+			fmt.Fprintf(out, "%s\t%s\t%s\tFROZEN\n", key.ID, key.Group, key.Label)
 		default:
 			fmt.Fprintf(out, "%s\t%s\t%s\n", key.ID, key.Group, key.Label)
 		}
