@@ -1,10 +1,10 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 
+	"keelway.example/oncesig/internal/caller"
 	"keelway.example/oncesig/internal/crypto/ec"
 	"keelway.example/oncesig/internal/crypto/frost"
 )
@@ -19,7 +19,7 @@ const (
 )
 
 // ErrWrongCurve means that the cluster's keys are not on the curve that the caller is for.
-var ErrWrongCurve = errors.New("wrong curve")
+var ErrWrongCurve = caller.ErrWrongCurve
 
 func (c Curve) String() string { return c.binding().Curve().String() }
 

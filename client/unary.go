@@ -177,7 +177,10 @@ func (c *Client) holding(ctx context.Context, link, size int, call func(*line.Co
 		return line.Retry(url, errAbandoned)
 	}
 	conn := lineOf(held).stream.Conn()
-	err = line.Explain(url, call(conn))
+	if err = call(conn); errors.Is(err, ErrWrongCurve) {
+		return err
+	}
+	err = line.Explain(url, err)
 	if refusal, _ := errors.AsType[*Refusal](err); line.Outdated(refusal) {
 		return cmp.Or(conn.Follow(ctx), err)
 	}

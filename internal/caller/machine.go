@@ -21,6 +21,9 @@ var (
 	ErrBacklog  = errors.New("too many requests are waiting to be sent")
 )
 
+// ErrWrongCurve is the flaw of a signature that is valid on the other curve. No further try would do better.
+var ErrWrongCurve = errors.New("wrong curve")
+
 // Driver does what a machine has decided. No method may block or call the machine.
 type Driver interface {
 	// Dial is answered by Opened, if it succeeds, and in the end by Closed.

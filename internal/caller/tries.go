@@ -1,6 +1,7 @@
 package caller
 
 import (
+	"errors"
 	"slices"
 	"time"
 )
@@ -90,8 +91,8 @@ func (m *Machine) Checked(now time.Duration, c *Call, flaw error) {
 	if m.advance(now); c.state != checking {
 		return
 	}
-	if flaw == nil {
-		m.finish(c, nil)
+	if flaw == nil || errors.Is(flaw, ErrWrongCurve) {
+		m.finish(c, flaw)
 	} else {
 		m.blame(m.links[c.latest.Conn.Link])
 		m.fail(c, flaw)

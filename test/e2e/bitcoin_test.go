@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
@@ -87,7 +86,7 @@ func TestWhatIsNotForBitcoinIsRefusedByName(t *testing.T) {
 	c.awaitOutput(false, "has an address", 1, "keys", "show", "key-1", "--path", "0/5", "--network", "mainnet")
 	c.awaitOutput(false, "keys are on secp256k1", 1, "keys", "list", "--curve", "ed25519")
 
-	other, err := client.New(client.Config{Coordinators: []string{c.Coordinators[0].URL()}, Access: client.Access{Token: c.Token}, Timeout: time.Second})
+	other, err := client.New(client.Config{Coordinators: []string{c.Coordinators[0].URL()}, Access: client.Access{Token: c.Token}, Timeout: testcluster.Patience})
 	c.Must(err)
 	defer other.Close()
 	for name, call := range map[string]func() (any, error){
@@ -96,12 +95,9 @@ func TestWhatIsNotForBitcoinIsRefusedByName(t *testing.T) {
 		"a job":         func() (any, error) { return other.GatewayJobs("").Sign(ctx, client.Job{ID: "job", Key: key}) },
 		"crypto.Signer": func() (any, error) { return c.api.Signer(key).Sign(nil, []byte("pay"), nil) },
 	} {
-		c.Await(func() error {
-			if _, err := call(); !errors.Is(err, client.ErrWrongCurve) {
-				return fmt.Errorf("%s for Ed25519 gives %v", name, err) //nolint:errorlint // may be nil
-			}
-			return nil
-		})
+		if _, err := call(); !errors.Is(err, client.ErrWrongCurve) || errors.Is(err, client.ErrRetry) {
+			t.Errorf("%s for Ed25519 gives %v", name, err)
+		}
 	}
 }
 

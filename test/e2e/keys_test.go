@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -115,4 +116,13 @@ func (c *cluster) timeRecovery() {
 	})
 	c.t.Logf("a wiped party had the keys of %d transcripts in %v, and on disk in %v",
 		want, held.Round(time.Millisecond), time.Since(began).Round(time.Millisecond))
+}
+
+func TestMakingAKeyNamesAPartyThatIsSilentOrDown(t *testing.T) {
+	c := start(t, testcluster.Options{})
+	c.Signal(syscall.SIGSTOP, c.Party(3))
+	c.clocked("with a silent party", func() { c.postOnce("/v1/keys", `{"labels": ["new"]}`, `"absent":[`) })
+	c.Kill(c.Party(3))
+	c.awaitOutput(false, "{3} cannot be reached; a key that exists can sign with a path", 1, "keys", "create", "new", "--timeout", "1s")
+	c.postJSON("/v1/keys", `{"labels": ["key-1"]}`, c.Keys[0].ID.String())
 }

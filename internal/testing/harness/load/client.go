@@ -24,6 +24,9 @@ import (
 
 // Client is a client that computes its own approval tags.
 type Client struct {
+	// JobApprover, unless nil, approves each job that goes through a gateway.
+	JobApprover *client.Approver
+
 	Access   client.Access
 	manifest *manifest.Manifest
 	tagger   *approval.Tagger

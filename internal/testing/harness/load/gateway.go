@@ -56,6 +56,8 @@ type batchRow struct {
 	Label   string `json:"label,omitempty"`
 	Path    string `json:"path,omitempty"`
 	Message []byte `json:"message"`
+
+	Approval []byte `json:"approval,omitempty"`
 }
 
 func (g *gatewayDialer) rowOf(r *client.Request) batchRow {
@@ -73,6 +75,13 @@ func (g *gatewayDialer) rowOf(r *client.Request) batchRow {
 		row.Job = hex.EncodeToString(random[:18]) // as long as a UUID
 	} else {
 		row.ID = string(r.ID)
+	}
+	if g.JobApprover != nil {
+		job := client.Job{ID: row.Job, Key: r.Key, Message: r.Message}
+		if r.Path != "" {
+			job.Path = &r.Path
+		}
+		row.Approval, _ = g.JobApprover.ApproveJob(job) // the parties deny a job that has none
 	}
 	return row
 }

@@ -43,8 +43,8 @@ func (o *Options) fitGateway() error {
 	if o.Gateway == "" {
 		return nil
 	}
-	if o.Approver || o.API == workload.SDK || o.API == workload.GRPC || o.Workload.Clients() > 1 {
-		return errors.New("a load through gateways has one client and no approver, and its API is JSON")
+	if o.Approver && !o.Gateway.hasJobs() || o.API == workload.SDK || o.API == workload.GRPC || o.Workload.Clients() > 1 {
+		return errors.New("a load through gateways has one client, an approver only for jobs, and its API is JSON")
 	}
 	w := *o.Workload
 	o.Workload, w.Streams = &w, slices.Clone(w.Streams)
