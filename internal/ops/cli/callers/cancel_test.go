@@ -21,7 +21,7 @@ func TestCancelSucceedsOnlyIfNothingWasSigned(t *testing.T) {
 		t.Errorf("an ID that was never sent gave %q", out)
 	}
 	u.fails("oncesig cancel", append([]string{"sign", "--request-id", unsent}, request...)...)
-	u.fails("give that with --request-id", append([]string{"sign", "--approval", "AAAA"}, request...)...)
+	u.fails("give that with --job or --request-id", append([]string{"sign", "--approval", "AAAA"}, request...)...)
 	u.cluster.NewStamp()
 	for id, want := range map[string]string{signed: "signed " + signature, old: "outcome_unknown"} {
 		out, _, err := u.try("", append([]string{"cancel", id}, request...)...)
