@@ -18,6 +18,7 @@ type Conn struct {
 	step     func() time.Time
 	turn     func() // run, bound once
 
+	due      time.Time
 	patient  bool
 	released bool
 	errand   func()
@@ -43,7 +44,15 @@ func NewConn(socket Socket, crew *Crew, patience time.Duration, step func() time
 }
 
 // Start ends the first turn.
-func (c *Conn) Start() { c.crew.Add(c.turn) }
+func (c *Conn) Start() { c.queue() }
+
+func (c *Conn) queue() {
+	c.due = time.Now()
+	c.crew.Add(c.turn)
+}
+
+// Due is when the turn was asked for, and so when the input that it finds was noticed. A busy crew may begin it much later.
+func (c *Conn) Due() time.Time { return c.due }
 
 // Wake asks for a step.
 func (c *Conn) Wake() { c.Post(nil) }
@@ -58,7 +67,7 @@ func (c *Conn) Post(f func()) {
 	c.parked, c.woken = false, true
 	c.mu.Unlock()
 	if parked {
-		c.crew.Add(c.turn)
+		c.queue()
 	}
 }
 
@@ -104,7 +113,7 @@ func (c *Conn) run() {
 	c.parked = !again
 	c.mu.Unlock()
 	if again {
-		c.crew.Add(c.turn) // behind the others, so that no connection keeps a worker
+		c.queue() // behind the others, so that no connection keeps a worker
 	}
 }
 
@@ -140,7 +149,7 @@ func (c *Conn) wait() {
 	if c.released {
 		return
 	}
-	c.patient = false
+	c.patient, c.due = false, time.Now()
 	_ = c.SetDeadline(time.Time{})
 	c.run()
 }

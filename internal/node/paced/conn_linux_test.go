@@ -172,3 +172,24 @@ func TestASlowTaskDoesNotHoldTheQueueUp(*testing.T) {
 	crew.Add(func() { close(release) })
 	<-release
 }
+
+func TestATurnIsDueFromBeforeItsWaitForTheCrew(t *testing.T) {
+	eachSocket(t, func(t *testing.T, socket Socket, _ net.Conn, crew *Crew) {
+		var c *Conn
+		due, began := make(chan time.Time, 1), time.Now()
+		c = NewConn(socket, crew, patience, func() time.Time {
+			select {
+			case due <- c.Due():
+			default:
+			}
+			return time.Time{}
+		})
+		crew.hold(true)
+		c.Start()
+		queued := time.Now()
+		crew.hold(false)
+		if at := <-due; at.Before(began) || at.After(queued) {
+			t.Errorf("it was queued by %v, and is due at %v", queued, at)
+		}
+	})
+}

@@ -101,7 +101,7 @@ func (w *session) answerPlain(start []byte) {
 	}
 	path, query, _ := strings.Cut(words[1], "?")
 	// It is never admitted, and as its body counts as unread, the connection ends with the reply.
-	x := &Exchange{session: w, deadline: time.Now().Add(ReadTimeout), dialect: &w.port.cfg.Dialect, Request: &http.Request{Method: words[0], URL: &url.URL{Path: path, RawQuery: query}}}
+	x := &Exchange{session: w, arrived: time.Now(), dialect: &w.port.cfg.Dialect, Request: &http.Request{Method: words[0], URL: &url.URL{Path: path, RawQuery: query}}}
 	if to, _ := w.port.find(x); to != nil && to.Probe {
 		to.Serve(x, nil)
 	} else {

@@ -21,7 +21,7 @@ var endOfHead = []byte("\r\n\r\n")
 // used: that takes two goroutines for each.
 func (w *session) exchange(now time.Time) {
 	w.busy = true
-	x := &Exchange{session: w, dialect: &w.port.cfg.Dialect, deadline: now.Add(ReadTimeout)}
+	x := &Exchange{session: w, dialect: &w.port.cfg.Dialect, arrived: w.link.Due(), deadline: now.Add(ReadTimeout)}
 	held, _ := w.in.Peek(w.in.Buffered())
 	if end := bytes.Index(held, endOfHead); end < 0 {
 		w.aside(x.deadline, func() { x.begin(nil) })
@@ -33,6 +33,7 @@ func (w *session) exchange(now time.Time) {
 // Exchange is one request and its reply.
 type Exchange struct {
 	session  *session
+	arrived  time.Time
 	deadline time.Time     // for the request to arrive
 	Request  *http.Request // shared, so never changed, and its Body is not used
 	// Authorization is the header of that name, which Request lacks.
@@ -42,8 +43,6 @@ type Exchange struct {
 	Pass          *admission.Pass
 	out           *Reply
 }
-
-func (x *Exchange) arrived() time.Time { return x.deadline.Add(-ReadTimeout) }
 
 // begin reads the request's first line and headers. If it is not shown them, it may wait.
 func (x *Exchange) begin(head []byte) {
@@ -117,7 +116,7 @@ func (x *Exchange) Finish(no *refusal.Refusal) {
 	unread := !x.body.done.Load()
 	keep := !unread && !r.Close && r.ProtoAtLeast(1, 1) && (no == nil || !no.Closes) && w.port.closing.Err() == nil
 	now := time.Now()
-	if out.took = now.Sub(x.arrived()); x.Pass != nil {
+	if out.took = now.Sub(x.arrived); x.Pass != nil {
 		out.times = w.port.cfg.Timed(x.Pass, out.took)
 	}
 	_ = w.SetWriteDeadline(now.Add(ReadTimeout))

@@ -53,7 +53,7 @@ func (s *Port) dispatch(x *Exchange) {
 		return
 	}
 	x.Pass.IdempotencyKey = header(r.Header, "Idempotency-Key", "X-Idempotency-Key")
-	x.Pass.Timing.Arrived, x.Pass.Timing.Traceparent = x.arrived(), r.Header["Traceparent"]
+	x.Pass.Timing.Arrived, x.Pass.Timing.Traceparent = x.arrived, r.Header["Traceparent"]
 	var body []byte
 	if !to.Public {
 		if to.Borrows && x.hasCome() {
