@@ -74,6 +74,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With HAProxy 3.3 or later, the supplied balancer signed nothing](balancer-fails-on-haproxy-3-3.md)
 - [After any short pause, the supplied balancer sends calls to the revoked gateway again](balancer-falls-back-to-revoked-gateway.md)
 - [The supplied balancer had no log or statistics, and warned at its start](balancer-has-no-log.md)
+- [The latency metric left out the job store, and status said "can sign" while every job failed](latency-metric-omits-job-store.md)
 - [Behind the shipped HAProxy, a read of one key hung for a minute when a gateway froze](balancer-holds-key-reads-a-minute.md)
 - [After one slow call, the shipped HAProxy refused most of every burst for good](balancer-refuses-bursts-for-good.md)
 - [A reload of the balancer with `-sf` reset callers' new connections](balancer-reload-resets-connections.md)

@@ -177,3 +177,18 @@ func TestNoListingIsGivenFromAStoreThatIsNotWitnessed(t *testing.T) {
 	r := newRig(t, apitest.NewJobStore().In("ours"), func(cfg *apiserver.Config) { cfg.Jobs = unwitnessedStore{cfg.Jobs} })
 	r.wantRefusal(r.get("/v1/jobs"), 503, service.Retry, "")
 }
+
+type unheardStore struct{ jobs.Store }
+
+func (unheardStore) Refresh(context.Context) error { return errors.ErrUnsupported }
+
+func TestTheStatusSaysWhyEveryJobFails(t *testing.T) {
+	revoked := newRig(t, apitest.NewJobStore().In("ours"))
+	if got := revoked.get("/v1/status"); strings.Contains(string(got.body), "jobs_failing") {
+		t.Errorf("a sound gateway says %s", got.body)
+	}
+	revoked.Server.SetRevoked(true)
+	revoked.wantIn(revoked.get("/v1/status"), `"jobs_failing":"the parties have accepted no client`)
+	unheard := newRig(t, apitest.NewJobStore().In("ours"), func(cfg *apiserver.Config) { cfg.Jobs = unheardStore{cfg.Jobs} })
+	unheard.wantIn(unheard.get("/v1/status"), `"jobs_failing":"too few parties witness`)
+}

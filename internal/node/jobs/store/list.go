@@ -44,15 +44,10 @@ type Page struct {
 
 // List reads one page from an index, in a copy of the store that has every required mark. What
 // it has found may not be durable yet, so each job must be read with [Store.Swap] before it is shown.
-func (s *Store) List(namespace string, span Span) (page Page, _ error) {
-	w := s.writers.take()
-	defer s.writers.give(w)
+func (s *Store) List(namespace string, span Span) (Page, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), transactionLimit)
 	defer cancel()
-	err := w.try(false, func(own *mark.Mark, required []mark.Mark) (err error) {
-		page, err = s.db.list(ctx, own, required, namespace, span)
-		return err
-	})
+	page, err := s.db.list(ctx, s.writers.witness.Required(), namespace, span)
 	if err != nil {
 		s.health.note(err)
 	}
@@ -60,7 +55,7 @@ func (s *Store) List(namespace string, span Span) (page Page, _ error) {
 }
 
 // list leaves the planner only the index that has the page's order. The jobs of one transaction have one time, and only those are sorted.
-func (p *postgres) list(ctx context.Context, _ *mark.Mark, required []mark.Mark, namespace string, span Span) (page Page, _ error) {
+func (p *postgres) list(ctx context.Context, required []mark.Mark, namespace string, span Span) (page Page, _ error) {
 	marks := make([]string, len(required))
 	for i, m := range required {
 		marks[i] = literal(string(slices.Concat(m.Writer[:], numberOf(m.Number), numberOf(m.Time))))
@@ -104,11 +99,12 @@ func signerOf(key ident.Key, path string) []byte {
 	return slices.Concat(key[:], []byte{byte(len(path))}, []byte(path))
 }
 
-func (f *file) list(ctx context.Context, own *mark.Mark, required []mark.Mark, namespace string, span Span) (Page, error) {
+// list leaves a command's mark, which nobody requires.
+func (f *file) list(ctx context.Context, required []mark.Mark, namespace string, span Span) (Page, error) {
 	return inTurn(ctx, f, 0, func(locked *os.File, _ int64) (page Page, _ error) {
 		admitted := false
 		err := f.withJobs(locked, func(t *chain) (err error) {
-			if admitted, err = t.admit(own, required); admitted && err == nil {
+			if admitted, err = t.admit(new(mark.Mark), required); admitted && err == nil {
 				page, err = t.page(namespace, span)
 			}
 			return err

@@ -121,7 +121,7 @@ type database interface {
 	// goes on from a place that it has returned, and returns none once there is no such job.
 	prune(ctx context.Context, namespace, after string, age time.Duration) (last string, deleted int, _ error)
 	// list reads a page, unless the store lacks a required mark.
-	list(ctx context.Context, own *mark.Mark, required []mark.Mark, namespace string, span Span) (Page, error)
+	list(ctx context.Context, required []mark.Mark, namespace string, span Span) (Page, error)
 	acceptLoss(ctx context.Context) error
 	close()
 }

@@ -1,0 +1,32 @@
+# One set of times feeds the histograms, each reply and the log
+
+**Stands.** The times are `service.Times`. `coordinator/call/stopwatch.go` and `node/jobs/stopwatch.go` fill them, and `apiserver/handlers/slow.go` reads them.
+
+## The problem
+
+The latency histogram wrapped the coordinator, so it [left out the job store](bugs/latency-metric-omits-job-store.md). Nothing said why one call had been slow. `node/holdup` names what held up a process, and knows no call. The harness's stages come from reading every link, which no operator can do.
+
+## The choices
+
+| Question | Chosen | Rival, and why it lost |
+|---|---|---|
+| Where a request's stages come from | The one function that changes its state, on the step's own clock | A mark at each call site. Argued: a new path would go uncounted. The stages now add up to the whole by construction. |
+| Where a call's time ends | Where its reply is written, for every interface | Where its request is answered. A batch's caller waits for the last of them, so all its requests count with that one's time. |
+| Where it begins | When the connection's turn is queued | Built first: when its head is parsed. A gateway that is short of CPU keeps its callers in the crew's queue, which that left out. The kernel's own time of arrival would take a system call for each read. |
+| The slowest party | The member with the most silence, round trip, queue and disk, at the end of the request's longest wait | The last to send its shares. Argued: all four wait for the slowest's receipt, so the last is the one farthest from it. |
+| A job's times | Each job has its own, under a lock | One for each batch. Batches split, and a late job is answered from another goroutine. The stage also took the place of the flag that said whether it was at the store. |
+| The histograms | Our own counts under one lock | The library's. It cannot count 1,024 requests at once, and takes two contended atomic adds for each stage. Not measured. |
+| Spans for a tracing system | None; the log has the caller's `traceparent` | An exporter is a dependency, and one more address that a gateway calls. |
+
+Both headers were checked against the W3C's texts. `Server-Timing` has only names and durations, so no caller's text is in it. A `traceparent` is logged only if it is valid, and only as far as version 00 defines it.
+
+## What it leaves out
+
+- The wait in the kernel before a busy coordinator's next look, which is part of a beat. Over gRPC, also the wait for the connection's reader.
+- The parties' own stages. `shares` is one figure for trips, queues, disks and arithmetic.
+- A `traceparent` differs for each call, so like an `Idempotency-Key` it defeats the cache of parsed heads. That was a sixth of a call's cost at the door when it was built. No workload sends one.
+- The dashboard's queries run against a real Prometheus, but no Grafana has drawn them: neither Debian nor conda-forge had one.
+
+## The cost
+
+COST
