@@ -12,7 +12,7 @@ fi
 [ -n "${SYSTEMD:-}${ISOLATED:-}" ] || ISOLATED=1 exec unshare --net --mount "$0"
 cd "$(dirname "$0")/.."
 
-port=21100
+port=21100 pool=20000
 top=$(mktemp -d /tmp/oncesig-guide.XXXXXX)
 users=()
 guests=(assembler client)
@@ -99,7 +99,7 @@ as() {
 	[ "$who" != client ] || more+=(ONCESIG_CLIENT=client.secret ONCESIG_CA=api.crt)
 	setpriv --reuid "$name" --regid "$(id -g "$name")" --clear-groups \
 		env -i -C "$top/$(owner "$who")/home" PATH="$top/bin:/usr/local/bin:/usr/bin:/usr/sbin:/bin" \
-		N="$n" G="$g" ADDRESSES="$addresses" SHARE="$top/share" ETC="$(etc "$who")" DATA="$(data "$who")" POOL=20000 RELEASE="$top" \
+		N="$n" G="$g" ADDRESSES="$addresses" SHARE="$top/share" ETC="$(etc "$who")" DATA="$(data "$who")" POOL="$pool" RELEASE="$top" \
 		ADMIN="127.0.0.1:$((port + 10 + n + (g ? 7 + g : 0)))" GATEWAY="gateway$g.test" GATEWAY1=gateway1.test GATEWAY2=gateway2.test \
 		BALANCER=sign.test DB=db.test CLUSTER="$cluster" CLIENT="$client_id" ONCESIG_TIMEOUT=1m ONCESIG_MANIFEST=manifest.toml \
 		ONCESIG_URL=https://gateway1.test:8443,https://gateway2.test:8443 ONCESIG_CA="$top/share/api.crt" "${more[@]}" \

@@ -1,6 +1,7 @@
 # The part of test/guide.sh that needs systemd, and changes the machine for good.
 # Operator 1 uses the guide's example paths, and the first gateway runs on the same host.
 
+pool=2000 # an emulated machine takes minutes over more
 user() { echo "oncesig-$$-$(owner "$1" | sed s/client/1/)"; }
 etc() { case $1 in 1 | gateway1) echo /etc/oncesig ;; *) echo "$top/$1/etc" ;; esac }
 data() { case $1 in 1) echo /var/lib/oncesig ;; *) echo "$top/$1/data" ;; esac }
