@@ -106,6 +106,62 @@ paths:
         default:
           $ref: '#/components/responses/Refusal'
       summary: Gives labels keys that the holders of another deployment have dealt. It needs every party, and every operator's consent. It is safe to repeat.
+  /v1/jobs:
+    get:
+      operationId: ListJobs
+      parameters:
+        - in: query
+          name: key
+          schema:
+            description: Only the jobs of the key with this ID, or with path only those of that one child.
+            type: string
+        - in: query
+          name: path
+          schema:
+            type: string
+        - in: query
+          name: label
+          schema:
+            description: In place of key.
+            type: string
+        - in: query
+          name: group
+          schema:
+            type: string
+        - in: query
+          name: since
+          schema:
+            description: Only those that ended at or after this time, in RFC 3339. A date stands for its start in UTC.
+            type: string
+        - in: query
+          name: until
+          schema:
+            description: Only those that ended before this one.
+            type: string
+        - in: query
+          name: limit
+          schema:
+            description: 'The most jobs to return: up to 1,000, and 100 if absent.'
+            type: integer
+        - in: query
+          name: cursor
+          schema:
+            description: The value of next in the page before. Send the same filters with it.
+            type: string
+        - in: query
+          name: job_space
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/ListJobsResponse'
+          description: Success.
+        default:
+          $ref: '#/components/responses/Refusal'
+      summary: Returns a page of the jobs that have ended, oldest first. A listing has each that had ended when its first page was asked for. It never signs.
   /v1/keys:
     get:
       operationId: ListKeys
@@ -544,6 +600,9 @@ components:
           items:
             $ref: '#/components/schemas/FreezeTarget'
           type: array
+        reason:
+          description: 'For a freeze, why: 1 to 128 bytes of text, as a label is. The parties keep it, and every client of the group may read it.'
+          type: string
         tags:
           description: Omit it with a bearer token.
           format: byte
@@ -589,6 +648,9 @@ components:
         next_mark:
           description: A fresh mark for its next freeze.
           format: byte
+          type: string
+        reason:
+          description: That of the freeze which stops it, if it was given one. No voucher covers it.
           type: string
       required:
         - frozen
@@ -698,6 +760,9 @@ components:
         disabled:
           description: The operators have disabled the key, so hand its address to nobody.
           type: boolean
+        frozen:
+          description: Present, and true, if a party says that a freeze stops it signing. Only ListKeys and GetKey set it, and no voucher covers it.
+          type: boolean
         group:
           type: string
         id:
@@ -717,6 +782,20 @@ components:
         - group
         - disabled
       type: object
+    ListJobsResponse:
+      description: A page of jobs.
+      properties:
+        jobs:
+          items:
+            $ref: '#/components/schemas/ListedJob'
+          type: array
+        next:
+          description: The cursor of the next page; empty on the last. A page that has one may be short, or empty.
+          type: string
+      required:
+        - jobs
+        - next
+      type: object
     ListKeysResponse:
       description: A page of keys.
       properties:
@@ -733,6 +812,45 @@ components:
       required:
         - keys
         - next
+      type: object
+    ListedJob:
+      description: A job that has ended.
+      properties:
+        derived_key:
+          description: For a job with a path, the ID of the key's child, under which the signature verifies.
+          type: string
+        digest:
+          description: SHA-256 of the key, a byte with the path's length, the path and the message.
+          format: byte
+          type: string
+        ended:
+          description: When it ended, by the job store's clock, in RFC 3339.
+          type: string
+        job:
+          description: Its name, or empty if it was signed through Vault's API.
+          type: string
+        key:
+          type: string
+        outcome:
+          description: One of signed, never_signed and withdrawn. It is denied, and the rest is empty, if the parties do not let this client use the job's key.
+          type: string
+        path:
+          type: string
+        request_id:
+          description: Under which it was signed, as the parties' audit records have it.
+          type: string
+        signature:
+          format: byte
+          type: string
+      required:
+        - job
+        - ended
+        - outcome
+        - key
+        - path
+        - digest
+        - request_id
+        - signature
       type: object
     LookupMessageRequest:
       description: A request for the stored signature of one message. The fields are those of SignRequest.
@@ -857,6 +975,11 @@ components:
     Refusal:
       description: An explicit no.
       properties:
+        absent:
+          description: 'With code retry, for a call that must make a key: the parties that are out of reach. It fails until they are back.'
+          items:
+            type: integer
+          type: array
         code:
           description: 'What to do: retry, id_conflict, outcome_unknown, denied, unknown_key, invalid, not_found, message_needed, message_dropped, cancelled or wrong_job_space. Required.'
           type: string
@@ -922,7 +1045,7 @@ components:
       description: A request for one signature.
       properties:
         approval:
-          description: The approver's 16-byte tag for each party, if the policies name an approver for this key.
+          description: What the approver gave for this job or request ID, if the policies name an approver for this key.
           format: byte
           type: string
         group:

@@ -21,10 +21,11 @@ import (
 	"keelway.example/oncesig/internal/caller/job/rights"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
+	"keelway.example/oncesig/internal/trust/approval"
 )
 
-// answerWithin keeps the promise that a coordinator answers in a second.
-const answerWithin = 950 * time.Millisecond
+// answerWithin leaves a refusal time to reach a distant caller within a second.
+const answerWithin = 880 * time.Millisecond
 
 // underWayFor is the longest from a call's making an ID until it has stored the signature.
 const underWayFor = 2 * answerWithin
@@ -35,6 +36,8 @@ type Parties interface {
 	Stamp() (ident.Stamp, bool)
 	// Outage is how long a cell has been unable to sign, or zero if it can.
 	Outage(cell ident.Cell) time.Duration
+	// Floor is [service.Outlook.Floor].
+	Floor() time.Duration
 	// Submit adds the client and its tags to the calls, and starts them.
 	Submit(calls []*service.Call)
 	// FindAll asks the parties a fresh question.
@@ -46,6 +49,7 @@ type Store interface {
 	Show(ctx context.Context) error
 	Refresh(ctx context.Context) error
 	Swap(ctx context.Context, namespace string, writes []store.Write) ([]store.Row, error)
+	List(namespace string, span store.Span) (store.Page, error)
 	Space(namespace string) string
 	Failing() error
 }
@@ -54,6 +58,7 @@ type Store interface {
 type Request struct {
 	Name string
 	job.Content
+	Approval approval.OfJob
 }
 
 // ByContent is the job that is named after its content. No caller's own name has a control character, so none can take its place.
@@ -72,6 +77,9 @@ type Result struct {
 	FromParties bool
 	// FromStore means that the store failed, so that another gateway may do better.
 	FromStore bool
+	// Times is where the job's time went, from Began.
+	Began time.Time
+	Times service.Times
 }
 
 // Gateway serves one client's jobs in one namespace. It is safe for concurrent use.
@@ -109,20 +117,25 @@ func (g *Gateway) Cancel(arrived time.Time, r Request) Result {
 	defer cancel()
 	// The store would close the job for a client that the parties have revoked.
 	if found, _ := g.consult(ctx, service.GetKey{ID: r.Key, Path: r.Path}); found[0].Refusal != nil {
-		return Result{Refusal: found[0].Refusal}
+		return Result{Refusal: found[0].Refusal, Began: time.Now()}
 	}
 	return g.run(arrived, job.ToWithdraw, []Request{r})[0]
 }
 
 // Lookup returns a job's signature, and the key that made it. It writes and signs nothing.
 // If content is given, the job must have it.
-func (g *Gateway) Lookup(arrived time.Time, name string, content *job.Content) (Result, service.GetKey) {
+func (g *Gateway) Lookup(arrived time.Time, name string, content *job.Content) (result Result, _ service.GetKey) {
 	ctx, cancel := context.WithDeadline(context.Background(), arrived.Add(answerWithin))
 	defer cancel()
+	began := time.Now()
+	watch := stopwatch{stage: service.Witnessing, since: began}
+	defer func() { result.Began, result.Times = began, watch.lap(time.Now(), nil, service.Replying) }()
 	if err := g.store.Refresh(ctx); err != nil {
 		return unwitnessed(err), service.GetKey{}
 	}
+	watch.lap(time.Now(), nil, service.Storing)
 	rows, err := g.store.Swap(ctx, g.namespace, []store.Write{{Name: name}})
+	watch.lap(time.Now(), nil, service.Asking)
 	if err != nil {
 		return Result{Refusal: storeFailed(err)}, service.GetKey{}
 	}
@@ -145,6 +158,7 @@ func (g *Gateway) Lookup(arrived time.Time, name string, content *job.Content) (
 	if word.Refusal != nil {
 		return Result{Refusal: word.Refusal}, service.GetKey{}
 	}
+	watch.lap(time.Now(), nil, service.Witnessing)
 	if failure := settle(); failure != nil {
 		return Result{Refusal: failure.Refusal}, service.GetKey{}
 	}

@@ -77,6 +77,10 @@ func (w *world) Space(string) string { return "" }
 
 func (w *world) Failing() error { return nil }
 
+func (w *world) List(string, store.Span) (store.Page, error) {
+	return store.Page{}, errors.ErrUnsupported
+}
+
 func (w *world) Refresh(context.Context) error { return nil }
 
 func (w *world) Show(context.Context) (err error) {
@@ -112,6 +116,8 @@ func (w *world) Stamp() (stamp ident.Stamp, _ bool) {
 	w.locked(func() { stamp.Cell = w.cell })
 	return stamp, true
 }
+
+func (w *world) Floor() time.Duration { return 0 }
 
 func (w *world) Outage(cell ident.Cell) (outage time.Duration) {
 	w.locked(func() {

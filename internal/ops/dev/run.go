@@ -9,12 +9,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/host/disk"
 	"keelway.example/oncesig/internal/ops/oncall"
+	"keelway.example/oncesig/internal/trust/policy"
 )
 
 const (
@@ -26,6 +28,7 @@ const (
 type Options struct {
 	Dir, Binary string
 	Plan        Plan
+	Approver    bool // see [Layout.Guard]
 	// MakeKeys runs once every node is ready, and returns the cluster's keys.
 	MakeKeys func(context.Context, *client.Client) ([]client.Key, error)
 	Out      io.Writer
@@ -37,6 +40,7 @@ type File struct {
 	Curve        client.Curve `json:"curve"`
 	Manifest     string       `json:"manifest"`
 	Client       string       `json:"client"`
+	ClientID     string       `json:"client_id"`
 	Coordinators []Entry      `json:"coordinators"`
 	Parties      []Entry      `json:"parties"`
 }
@@ -73,6 +77,9 @@ func Run(ctx context.Context, o Options) error {
 	if err := layout.checkJobs(ctx); err != nil {
 		return err
 	}
+	if err := layout.grant(o.Approver); err != nil {
+		return err
+	}
 
 	r := &run{Options: o, layout: layout, deaths: make(chan *Process, len(layout.Nodes()))}
 	defer r.stop()
@@ -95,6 +102,17 @@ func Run(ctx context.Context, o Options) error {
 			return nil
 		}
 	}
+}
+
+// grant makes the client an owner of every group, unless somebody has changed the policies.
+func (l *Layout) grant(approver bool) (err error) {
+	if !slices.ContainsFunc(l.Cluster.Policies, func(s *policy.Signed) bool { return s.Version() > 1 }) {
+		err = l.Amend(func(r *policy.Rules) { r.Clients[0].Own = []string{policy.AnyGroup} })
+	}
+	if approver && err == nil {
+		return l.Guard()
+	}
+	return err
 }
 
 type run struct {
@@ -163,6 +181,9 @@ func (r *run) probe(ctx context.Context, n *Node, key client.KeyID) error {
 	if err == nil {
 		_, err = c.Sign(ctx, id, key, []byte("oncesig dev is ready"))
 	}
+	if errors.Is(err, client.ErrDenied) { // the key is frozen or needs an approver, and the parties are up to say so
+		return nil
+	}
 	return err
 }
 
@@ -202,6 +223,7 @@ func AwaitReady(ctx context.Context, patience time.Duration, nodes ...*Node) err
 
 func (r *run) describe() []byte {
 	file := File{Token: r.layout.Token, Curve: r.layout.Curve(), Manifest: r.layout.ManifestPath(), Client: r.layout.ClientPath()}
+	file.ClientID = r.layout.Cluster.Client.ID().String()
 	for _, p := range r.processes {
 		e := Entry{Name: p.Name, PID: p.PID(), DataDir: p.DataDir, Admin: "http://" + p.Admin, Log: p.Log, Argv: p.Argv(r.Binary)}
 		if p.Peer.IsParty() {

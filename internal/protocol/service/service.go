@@ -39,6 +39,8 @@ type Refusal struct {
 	InDoubt bool
 	// Unheard goes with InDoubt. It is the parties whose word is missing, and may be empty.
 	Unheard ident.PartySet
+	// Absent goes with Retry. It is the parties without which no key can be made, and that are out of reach.
+	Absent ident.PartySet
 	// Unfinished is for a job's lookup. The job has no outcome, and gets none until somebody signs or cancels it.
 	Unfinished bool
 }
@@ -92,6 +94,8 @@ type Call struct {
 	Refusal   *Refusal
 	// Hint, if set, is the signature's R and key as eighths, for a batch check (rule 18).
 	Hint *wire.Points
+	// Times is where its time went, from Arrived to the answer.
+	Times Times
 	// Ref is the caller's own, to match the answer with its request.
 	Ref uint64
 }
@@ -113,6 +117,8 @@ type Keeper interface {
 type Outlook struct {
 	// Expected is what a new request will likely take here, or zero if none can be signed.
 	Expected time.Duration
+	// Floor is about what distance, losses and slow disks make it take, however few there are.
+	Floor time.Duration
 	// Behind means that this coordinator cannot keep the promise, while its cell could.
 	Behind bool
 	// Shaken means that parties have just failed, which holds up every coordinator's answers.
@@ -132,8 +138,8 @@ type Signer interface {
 	// Pace says when calls are next passed on to the parties, and how often. Both
 	// are zero if calls go at once.
 	Pace() (next, period time.Duration)
-	// Stamp is the stamp for new request IDs, if one is open. It costs an atomic load.
-	Stamp() (ident.Stamp, bool)
+	// Stamps is those that are open for new request IDs. It costs a few atomic loads.
+	Stamps() Stamps
 	// Ready reports whether a signature would succeed now.
 	Ready() bool
 	// Outage is how long a cell has been unable to sign through this coordinator, or zero if it can.

@@ -9,17 +9,19 @@ import re
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import wait
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal, Self, TypeVar
 from urllib.parse import urlencode
 
-from ._errors import BadReply, Invalid, OncesigError, Retry, WrongJobSpace, failure
+from ._errors import BadReply, IdConflict, Invalid, OncesigError, Retry, WrongJobSpace, failure
 from ._gateways import Gateways, Try, start
 from ._gather import Company, Gatherer
-from ._keys import Curve, derive, key_bytes, normalize, verify
+from ._keys import Curve, check_curve_name, derive, derive_key, key_bytes, normalize, path_text, verify
+from ._listing import ListedJob, Wanted, jobs_in, listing_query
 from ._reply import Reply
 
 T = TypeVar("T")
+_Fields = dict[str, object]
 # These report whether the job at some place in a batch has its final answer, and take one.
 _Ended = Callable[[int], bool]
 _End = Callable[[int, Reply | OncesigError], None]
@@ -28,6 +30,11 @@ _End = Callable[[int, Reply | OncesigError], None]
 _BATCH_JOBS = 1024
 _BATCH_BYTES = 500_000
 _KEYS_IN_CALL = 1000
+_TARGETS_IN_CALL = 500
+# A gateway waits so many seconds for slow parties' word on freezes.
+_FREEZE_TIME = 9
+# A freeze begins afresh so often, if other owners keep changing its targets.
+_FREEZE_ROUNDS = 5
 # Every party sends the gateway the whole of a page of keys. So pages grow only while they are quick, and shrink after a
 # try that is slow to fail.
 _LEAST_PAGE, _FIRST_PAGE = 25, 250
@@ -45,6 +52,10 @@ class Job:
     message: bytes
     path: str | None = None
     """Signs with the key's child at this path."""
+    approval: bytes | None = None
+    """What the Approver gave for this job, if the policies name one. Only signing needs it."""
+    traceparent: str | None = None
+    """Your W3C trace context, which a gateway logs if the call is slow. A batch carries the first that it has."""
 
 
 @dataclass(frozen=True)
@@ -69,6 +80,24 @@ class Key:
     label: str
     group: str
     disabled: bool
+    frozen: bool = False
+    """An owner has stopped it signing. Only find_key and list_keys set this."""
+
+
+@dataclass(frozen=True)
+class Target:
+    """A stored key, by its ID, with all its children or, with a path, one child."""
+
+    key: str
+    path: str | None = None
+
+
+@dataclass(frozen=True)
+class FreezeState:
+    frozen: bool
+    inherited: bool
+    """It is a path that is frozen only because its key is."""
+    reason: str | None
 
 
 class Client:
@@ -90,8 +119,7 @@ class Client:
         timeout: float = 30,
         hedge_after: float = 0.12,
     ) -> None:
-        if curve not in ("ed25519", "secp256k1"):
-            raise failure("invalid", 'the curve is "ed25519" or "secp256k1"', "curve")
+        check_curve_name(curve)
         verify("00" * 32, b"", bytes(64), curve)  # so that a missing library shows before anything is signed
         self._curve = curve
         self._gateways = Gateways(urls.split(",") if isinstance(urls, str) else urls, token, timeout, hedge_after)
@@ -123,12 +151,21 @@ class Client:
         """Closes the job to new signatures, and says how it ended."""
         return self._ask("/v1/cancel", job, _cancellation_in)
 
+    def list_jobs(self, **wanted: Wanted) -> Iterator[ListedJob]:
+        """Yields the jobs that have ended, oldest first. It has each that had ended when it began.
+
+        `key` takes the jobs of the key with that ID, or with `path` those of that one child. `since` and `until` bound
+        when they ended, with a time zone. A filter that is None is refused: every customer's jobs would pass for one's.
+        """
+        for page in self._job_pages(wanted):
+            yield from page
+
     def sign_batch(self, jobs: Sequence[Job]) -> list[bytes | OncesigError]:
         """Signs any number of jobs. It returns each one's signature or error, in order."""
         return self._sign_taken(_take_each(jobs, self._curve))
 
     def create_keys(self, labels: list[str], *, group: str | None = None) -> list[Key]:
-        """Returns a key for each label, and makes those that do not exist. Making one needs every party."""
+        """Returns a key for each label, and makes those that do not exist. If that lacks a party, it fails at once."""
         keys: list[Key] = []
         labels = labels[:]
         for at in range(0, len(labels), _KEYS_IN_CALL):
@@ -150,16 +187,57 @@ class Client:
         return _labelled(keys, [label])[0]
 
     def derived_key(self, key: str, path: str) -> str:
-        """Returns the public key, in hex, under which a key's jobs with this path verify. A disabled one is Denied."""
-        # The gateway refuses a path that versions of Unicode normalize differently.
+        """Is derive_key, but also asks the parties: an unknown parent is UnknownKey, and a disabled child Denied."""
+        child = derive_key(key, path, self._curve)
         reply = self._get(f"/v1/keys/{key_bytes(key).hex()}", path=path)
         _check_curve(reply, self._curve)
-        child = reply.text("id")
-        if child != derive(key, path, self._curve):
+        if child != reply.text("id"):
             raise failure("bad_reply", "the gateway derived another key")
         if reply.flag("disabled"):
             raise failure("denied", "this key is disabled, so hand its address to nobody")
         return child
+
+    def freeze(self, targets: Sequence[Target], *, group: str | None = None, reason: str | None = None) -> None:
+        """Stops targets signing, for every client. The policies must name this one as an owner of their group.
+
+        The parties keep the reason, of up to 128 bytes, and every client of the group may read it. After an error some
+        targets may be frozen, so call it again.
+        """
+        for some in _target_batches(targets):
+            # Every try has the same new marks, so that no late one outlasts a thaw.
+            for rounds_left in reversed(range(_FREEZE_ROUNDS)):
+                marked = self._marked(some, group, "next_mark")
+                try:
+                    self._freezes("/v1/freeze", "marks", marked, group, reason)
+                    break
+                except IdConflict:
+                    if not rounds_left:
+                        raise
+
+    def thaw(self, targets: Sequence[Target], *, group: str | None = None) -> None:
+        """Ends the freezes that the targets have now. One that is frozen again meanwhile stays so, with IdConflict."""
+        for marked in [self._marked(some, group, "mark") for some in _target_batches(targets)]:
+            self._freezes("/v1/thaw", "marks", marked, group)
+
+    def frozen(self, targets: Sequence[Target], *, group: str | None = None) -> list[FreezeState]:
+        """Says whether a freeze stops each target, and why."""
+        states = [state for some in _target_batches(targets) for state in self._states(some, group)]
+        return [FreezeState(s.flag("frozen"), s.flag("inherited"), s.text("reason") or None) for s in states]
+
+    def _marked(self, targets: list[_Fields], group: str | None, mark: str) -> list[_Fields]:
+        return [{**t, mark: state.text(mark)} for t, state in zip(targets, self._states(targets, group), strict=True)]
+
+    def _states(self, targets: list[_Fields], group: str | None) -> list[Reply]:
+        return self._freezes("/v1/frozen", "states", targets, group).parts("states")
+
+    def _freezes(self, path: str, answers: str, keys: list[_Fields], group: str | None, reason: object = None) -> Reply:
+        def read(reply: Reply) -> Reply:
+            if len(reply.items(answers)) != len(keys):
+                raise failure("bad_reply", f"{len(keys)} keys got {len(reply.items(answers))} {answers}")
+            return reply
+
+        what = Try(_given(keys=keys, group=group, reason=reason), read)
+        return self._gateways.call(path, lambda: what, slow=_FREEZE_TIME)
 
     def _gatherer(self) -> Gatherer[_Taken, Reply]:
         """A forked process has its own, since no thread would send what its parent had gathered."""
@@ -215,6 +293,17 @@ class Client:
         send(first)
         wait(others)
 
+    def _job_pages(self, wanted: dict[str, Wanted]) -> Iterator[list[ListedJob]]:
+        query, space, cursor = listing_query(wanted), self._job_space(), None
+
+        def prepare() -> Try[tuple[list[ListedJob], str]]:
+            asked = _query(**query, cursor=cursor, job_space=space)
+            return Try(None, lambda page: (jobs_in(page, query), page.text("next")), query=asked)
+
+        while cursor != "":
+            jobs, cursor = self._gateways.call("/v1/jobs", prepare, page=True)
+            yield jobs
+
     def _pages(self, group: str | None) -> Iterator[list[Key]]:
         cursor: str | None = None
         limit, sent = _FIRST_PAGE, math.inf
@@ -244,8 +333,9 @@ class Client:
 
     def _ask(self, path: str, given: Job, read: Callable[[Reply, _Taken], T]) -> T:
         job = _take(given, self._curve)
-        body = _encode(job, self._job_space())
-        return self._gateways.call(path, lambda: Try(body, lambda reply: read(reply, job), job.job))
+        body = _encode(job if path == "/v1/sign" else replace(job, approval=None), self._job_space())
+        what = Try(body, lambda reply: read(reply, job), job.job, traceparent=job.traceparent)
+        return self._gateways.call(path, lambda: what)
 
     def _job_space(self) -> str:
         """Every job carries this, so that a gateway with another store refuses it."""
@@ -276,13 +366,24 @@ def _given(**fields: object) -> dict[str, object]:
     return {name: value for name, value in fields.items() if value is not None}
 
 
+def _target_batches(targets: Sequence[Target]) -> list[list[_Fields]]:
+    """It checks all the targets before any is sent."""
+    paths = [None if target.path is None else path_text(target.path).decode() for target in targets]
+    fields = [_given(key=key_bytes(target.key).hex(), path=path) for target, path in zip(targets, paths, strict=True)]
+    if not fields:
+        raise failure("invalid", "no key was given", "keys")
+    return [fields[at : at + _TARGETS_IN_CALL] for at in range(0, len(fields), _TARGETS_IN_CALL)]
+
+
 def _take(job: Job, curve: Curve) -> _Taken:
     """Returns a copy that the caller cannot change. A job whose signature could not be checked is not sent."""
     if not isinstance(job.job, str):
         raise failure("invalid", "a job's name must be a string", "job")
     if not isinstance(job.path, str | None):
         raise failure("invalid", "a path must be a string", "path")
-    return _Taken(job.job, key_bytes(job.key).hex(), bytes(memoryview(job.message)), job.path, curve)
+    approval = None if job.approval is None else bytes(memoryview(job.approval))
+    message = bytes(memoryview(job.message))
+    return _Taken(job.job, key_bytes(job.key).hex(), message, job.path, approval, job.traceparent, curve)
 
 
 def _take_each(jobs: Sequence[Job], curve: Curve) -> list[_Taken | Invalid]:
@@ -296,7 +397,9 @@ def _take_each(jobs: Sequence[Job], curve: Curve) -> list[_Taken | Invalid]:
 
 
 def _encode(job: _Taken, space: str) -> dict[str, object]:
-    return _given(job=job.job, key=job.key, path=job.path, message_hex=job.message.hex(), job_space=space)
+    approval = base64.b64encode(job.approval).decode() if job.approval else None
+    message = job.message.hex()
+    return _given(job=job.job, key=job.key, path=job.path, message_hex=message, approval=approval, job_space=space)
 
 
 def _batches(jobs: dict[int, _Taken], space: str) -> Iterator[dict[int, _Taken]]:
@@ -339,7 +442,8 @@ def _unanswered(batch: dict[int, _Taken], space: str, ended: _Ended, end: _End) 
         if retry:
             raise retry
 
-    return Try({"requests": [_encode(batch[i], space) for i in sent]}, record)
+    traceparent = next(filter(None, (batch[i].traceparent for i in sent)), None)
+    return Try({"requests": [_encode(batch[i], space) for i in sent]}, record, traceparent=traceparent)
 
 
 def _check_subject(reply: Reply, job: _Taken) -> None:
@@ -388,7 +492,10 @@ def _check_curve(key: Reply, curve: Curve) -> None:
 def _keys_in(reply: Reply, group: str | None, curve: Curve) -> list[Key]:
     for key in reply.parts("keys"):
         _check_curve(key, curve)
-    keys = [Key(k.text("id"), k.text("label"), k.text("group"), k.flag("disabled")) for k in reply.parts("keys")]
+    keys = [
+        Key(key.text("id"), key.text("label"), key.text("group"), key.flag("disabled"), key.flag("frozen"))
+        for key in reply.parts("keys")
+    ]
     if group is not None and not all(_same_name(key.group, group) for key in keys):
         raise failure("bad_reply", "the reply has another group's keys")
     return keys

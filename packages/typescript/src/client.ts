@@ -1,8 +1,9 @@
 import { isUint8Array } from "node:util/types";
-import { BadReply, failure, Invalid, OncesigError, Retry, WrongJobSpace } from "./errors.js";
+import { BadReply, failure, IdConflict, Invalid, OncesigError, Retry, WrongJobSpace } from "./errors.js";
 import { type Company, Gatherer } from "./gather.js";
 import { Gateways, until } from "./gateways.js";
-import { type Curve, derive, keyBytes, normalize, verify, verifyAside } from "./keys.js";
+import { checkCurveName, type Curve, derive, deriveKey, keyBytes, normalize, pathText, verify, verifyAside } from "./keys.js";
+import { type JobFilter, jobsIn, type ListedJob, listingQuery } from "./listing.js";
 import type { Reply } from "./reply.js";
 
 export interface Settings {
@@ -28,6 +29,10 @@ export interface Job {
   /** Signs with the key's child at this path. */
   path?: string;
   message: Uint8Array;
+  /** What the `Approver` gave for this job, if the policies name one. Only signing needs it. */
+  approval?: Uint8Array;
+  /** Your W3C trace context, which a gateway logs if the call is slow. A batch carries the first that its jobs have. */
+  traceparent?: string;
 }
 
 /** How a cancelled job ended. `withdrawn` means that no signature was or will be given, though one may exist. */
@@ -39,6 +44,26 @@ export interface Key {
   label: string;
   group: string;
   disabled: boolean;
+  /** An owner has stopped it signing. Only `findKey` and `listKeys` set this. */
+  frozen: boolean;
+}
+
+/** A stored key, by its ID, with all its children or, with a path, one child. */
+export interface Target {
+  key: string;
+  path?: string;
+}
+
+export interface FreezeState {
+  frozen: boolean;
+  /** It is a path that is frozen only because its key is. */
+  inherited: boolean;
+  reason?: string;
+}
+
+export interface FreezeOptions extends KeyOptions {
+  /** Why, in up to 128 bytes. The parties keep it, and every client of the group may read it. */
+  reason?: string;
 }
 
 export interface Options {
@@ -65,6 +90,11 @@ interface Results {
 const batchJobs = 1024;
 const batchBytes = 500_000;
 const keysInCall = 1000;
+const targetsInCall = 500;
+// A gateway waits so many milliseconds for slow parties' word on freezes.
+const freezeTime = 9000;
+// A freeze begins afresh so often, if other owners keep changing its targets.
+const freezeRounds = 5;
 // Every party sends the gateway the whole of a page of keys. So pages grow only while they are quick, and shrink after a try that is slow to fail.
 const [leastPage, firstPage] = [25, 250];
 const [quickPage, slowPage] = [500, 2000];
@@ -77,7 +107,7 @@ export class Client {
   #space: Promise<string> | undefined;
 
   constructor({ urls = [], token = "", jobSpace, curve = "ed25519", timeout = 30_000, hedgeAfter = 120 }: Settings) {
-    if (!["ed25519", "secp256k1"].includes(curve)) throw failure("invalid", 'the curve is "ed25519" or "secp256k1"', "curve");
+    checkCurveName(curve);
     this.curve = curve;
     this.#gateways = new Gateways(typeof urls === "string" ? urls.split(",") : urls, token, timeout, hedgeAfter);
     if (jobSpace !== undefined && !jobSpace) throw failure("invalid", "jobSpace is empty; give the job_space of GET /v1/coordinator", "job_space");
@@ -100,6 +130,19 @@ export class Client {
     return this.#ask("/v1/cancel", job, cancellationIn, options);
   }
 
+  /** Yields the jobs that have ended, oldest first. It has each that had ended when it began. */
+  async *listJobs(filter: JobFilter = {}, { signal }: Options = {}): AsyncGenerator<ListedJob> {
+    const query = listingQuery(filter);
+    const space = await this.#jobSpace({ signal });
+    let cursor = "";
+    do {
+      const prepare = () => ({ query: queryOf({ ...query, cursor, job_space: space }), read: (page: Reply) => [jobsIn(page, query), page.text("next")] as const });
+      const [jobs, next] = await this.#gateways.call({ path: "/v1/jobs", prepare, page: true, signal });
+      yield* jobs;
+      cursor = next;
+    } while (cursor);
+  }
+
   /** Signs any number of jobs. It returns each one's signature or error, in order. */
   async signBatch(jobs: readonly Job[], options: Options = {}): Promise<(Uint8Array | OncesigError)[]> {
     const taken = jobs.map((job) => take(job, this.curve));
@@ -115,7 +158,7 @@ export class Client {
     return Promise.all(taken.map(async (job) => (job instanceof OncesigError ? job : (results.get(job) ?? unfinished))));
   }
 
-  /** Returns a key for each label, and makes those that do not exist. Making one needs every party. */
+  /** Returns a key for each label, and makes those that do not exist. Making one needs every party, so if one is down this fails at once. */
   async createKeys(labels: readonly string[], { group, signal }: KeyOptions = {}): Promise<Key[]> {
     const keys: Key[] = [];
     for (const left = [...labels.values()]; left.length > 0; ) {
@@ -153,21 +196,65 @@ export class Client {
     return labelled(keys, [label])[0];
   }
 
-  /** Returns the public key, in hex, under which a key's jobs with this path verify. A disabled one gives `Denied`. */
+  /** Is `deriveKey`, but also asks the parties: an unknown parent gives `UnknownKey`, and a disabled child `Denied`. */
   async derivedKey(key: string, path: string, { signal }: Options = {}): Promise<string> {
-    // The gateway refuses a path that versions of Unicode normalize differently.
+    const child = deriveKey(key, path, this.curve);
     const reply = await this.#get(`/v1/keys/${keyBytes(key).toString("hex")}`, { path }, signal);
     checkCurve(reply, this.curve);
-    const child = reply.text("id");
-    if (child !== derive(key, path, this.curve)) throw failure("bad_reply", "the gateway derived another key");
+    if (child !== reply.text("id")) throw failure("bad_reply", "the gateway derived another key");
     if (reply.flag("disabled")) throw failure("denied", "this key is disabled, so hand its address to nobody");
     return child;
+  }
+
+  /** Stops targets signing, for every client. The policies must name this one as an owner of their group. After an error some may be frozen, so call it again. */
+  async freeze(targets: readonly Target[], options: FreezeOptions = {}): Promise<void> {
+    for (const some of targetBatches(targets)) {
+      // Every try has the same new marks, so that no late one outlasts a thaw.
+      for (let round = 1; ; round++) {
+        const states = await this.#states(some, options);
+        try {
+          await this.#freezes("/v1/freeze", "marks", some.map((target, i) => ({ ...target, next_mark: states[i].text("next_mark") })), options, options.reason);
+          break;
+        } catch (error) {
+          if (!(error instanceof IdConflict) || round === freezeRounds) throw error;
+        }
+      }
+    }
+  }
+
+  /** Ends the freezes that the targets have now. One that is frozen again meanwhile stays so, and gives `IdConflict`. */
+  async thaw(targets: readonly Target[], options: KeyOptions = {}): Promise<void> {
+    const marked: object[][] = [];
+    for (const some of targetBatches(targets)) {
+      const states = await this.#states(some, options);
+      marked.push(some.map((target, i) => ({ ...target, mark: states[i].text("mark") })));
+    }
+    for (const some of marked) await this.#freezes("/v1/thaw", "marks", some, options);
+  }
+
+  /** Says whether a freeze stops each target, and why. */
+  async frozen(targets: readonly Target[], options: KeyOptions = {}): Promise<FreezeState[]> {
+    const states: Reply[] = [];
+    for (const some of targetBatches(targets)) states.push(...(await this.#states(some, options)));
+    return states.map((state) => ({ frozen: state.flag("frozen"), inherited: state.flag("inherited"), reason: state.text("reason") || undefined }));
+  }
+
+  async #states(targets: Target[], options: KeyOptions): Promise<Reply[]> {
+    return (await this.#freezes("/v1/frozen", "states", targets, options)).list("states");
+  }
+
+  #freezes(path: string, answers: string, keys: object[], { group, signal }: KeyOptions, reason?: string): Promise<Reply> {
+    const read = (reply: Reply) => {
+      if (reply.length(answers) !== keys.length) throw failure("bad_reply", `${keys.length} keys got ${reply.length(answers)} ${answers}`);
+      return reply;
+    };
+    return this.#gateways.call({ path, prepare: () => ({ body: { keys, group, reason }, read }), slow: freezeTime, signal });
   }
 
   async #signAll(batch: Taken[], space: string, results: Results, signal?: AbortSignal) {
     const prepare = () => {
       const open = batch.filter((job) => !results.has(job));
-      return { body: { requests: open.map((job) => encode(job, space)) }, read: (reply: Reply) => record(reply, open, results) };
+      return { body: { requests: open.map((job) => encode(job, space)) }, traceparent: open.find((job) => job.traceparent)?.traceparent, read: (reply: Reply) => record(reply, open, results) };
     };
     await this.#gateways.call({ path: "/v1/sign/batch", prepare, signal }).catch((error: unknown) => {
       // A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
@@ -192,8 +279,8 @@ export class Client {
 
   async #ask<Result>(path: string, given: Job, read: (reply: Reply, job: Taken) => Result, { signal }: Options): Promise<Result> {
     const job = orThrow(take(given, this.curve));
-    const body = encode(job, await this.#jobSpace({ signal }));
-    return this.#gateways.call({ path, job: job.job, prepare: () => ({ body, read: (reply) => read(reply, job) }), signal });
+    const body = encode(path === "/v1/sign" ? job : { ...job, approval: undefined }, await this.#jobSpace({ signal }));
+    return this.#gateways.call({ path, job: job.job, prepare: () => ({ body, traceparent: job.traceparent, read: (reply) => read(reply, job) }), signal });
   }
 
   // Every job carries this, so that a gateway with another store refuses it.
@@ -219,6 +306,15 @@ export class Client {
   }
 }
 
+// It checks all the targets before any is sent.
+function targetBatches(targets: readonly Target[]): Target[][] {
+  const left = targets.map(({ key, path }) => ({ key: keyBytes(key).toString("hex"), path: path === undefined ? path : pathText(path).toString() }));
+  if (left.length === 0) throw failure("invalid", "no key was given", "keys");
+  const all = [];
+  while (left.length > 0) all.push(left.splice(0, targetsInCall));
+  return all;
+}
+
 function queryOf(query: Record<string, string | undefined>): string {
   const given = Object.entries(query).filter((entry): entry is [string, string] => entry[1] !== undefined);
   // A URL would carry U+FFFD in its place, and so ask about another name.
@@ -227,11 +323,12 @@ function queryOf(query: Record<string, string | undefined>): string {
 }
 
 // A job whose signature could not be checked is not sent.
-function take({ job, key, path, message }: Job, curve: Curve): Taken | OncesigError {
+export function take({ job, key, path, message, approval, traceparent }: Job, curve: Curve): Taken | OncesigError {
   if (!isUint8Array(message)) throw new TypeError("a message must be a Uint8Array or a Buffer");
+  if (approval !== undefined && !isUint8Array(approval)) throw new TypeError("an approval must be a Uint8Array or a Buffer");
   if (typeof job !== "string") return failure("invalid", "a job's name must be a string", "job");
   if (path !== undefined && typeof path !== "string") return failure("invalid", "a path must be a string", "path");
-  return orError(() => ({ job, key: keyBytes(key).toString("hex"), path, curve, message: new Uint8Array(message) }));
+  return orError(() => ({ job, key: keyBytes(key).toString("hex"), path, curve, message: new Uint8Array(message), approval: approval && new Uint8Array(approval), traceparent }));
 }
 
 function orError<Result>(make: () => Result): Result | OncesigError {
@@ -243,7 +340,7 @@ function orError<Result>(make: () => Result): Result | OncesigError {
   }
 }
 
-function orThrow<Result>(result: Result | OncesigError): Result {
+export function orThrow<Result>(result: Result | OncesigError): Result {
   if (result instanceof OncesigError) throw result;
   return result;
 }
@@ -252,8 +349,8 @@ function isMalformed(error: unknown): error is OncesigError {
   return error instanceof Invalid || error instanceof BadReply;
 }
 
-function encode({ job, key, path, message }: Taken, space: string): object {
-  return { job, key, path, message_hex: Buffer.from(message).toString("hex"), job_space: space };
+function encode({ job, key, path, message, approval }: Taken, space: string): object {
+  return { job, key, path, message_hex: Buffer.from(message).toString("hex"), approval: approval && Buffer.from(approval).toString("base64"), job_space: space };
 }
 
 function* batches(jobs: (Taken | OncesigError)[], space: string): Generator<Taken[]> {
@@ -322,7 +419,7 @@ function checkCurve(key: Reply, curve: Curve) {
 
 function keysIn(reply: Reply, curve: Curve, group?: string): Key[] {
   for (const key of reply.list("keys")) checkCurve(key, curve);
-  const keys = reply.list("keys").map((key) => ({ id: key.text("id"), label: key.text("label"), group: key.text("group"), disabled: key.flag("disabled") }));
+  const keys = reply.list("keys").map((key) => ({ id: key.text("id"), label: key.text("label"), group: key.text("group"), disabled: key.flag("disabled"), frozen: key.flag("frozen") }));
   if (group !== undefined && !keys.every((key) => sameName(key.group, group))) throw failure("bad_reply", "the reply has another group's keys");
   return keys;
 }

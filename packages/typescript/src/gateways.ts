@@ -31,7 +31,7 @@ export interface Call<Result> {
   /** The one job that the call is about, which its refusal must name. */
   job?: string;
   /** Makes each try. If its `read` throws `Retry` or `WrongJobSpace`, the call goes on. */
-  prepare: () => { query?: string; body?: object; read: (reply: Reply) => Result };
+  prepare: () => { query?: string; body?: object; traceparent?: string; read: (reply: Reply) => Result };
   /** Every party sends a page of keys whole, so a second try at one gateway would only slow the first. */
   page?: boolean;
   /** For a call that may take longer than a signature, how long one try may last. */
@@ -61,13 +61,15 @@ interface Prepared<Result> {
   query: string;
   text: string | undefined;
   size: number;
+  traceparent: string | undefined;
   read: (reply: Reply) => Result;
 }
 
 function prepare<Result>(call: Call<Result>): Prepared<Result> {
-  const { query = "", body, read } = call.prepare();
+  const { query = "", body, traceparent = "", read } = call.prepare();
   const text = body && JSON.stringify(body);
-  return { query, text, size: text?.length ?? 0, read };
+  // A gateway ignores one that is malformed, so it must not keep the call from being sent either.
+  return { query, text, size: text?.length ?? 0, traceparent: /^[!-~]{55,512}$/.test(traceparent) ? traceparent : undefined, read };
 }
 
 export class Gateways {
@@ -153,7 +155,7 @@ export class Gateways {
     };
     sleep(Math.min(timeout, longestTimer), undefined, { signal: ended }).then(giveUp).catch(reject);
 
-    const attempt = async (gateway: number, { query, text, size, read }: Prepared<Result>, room: number, allowance: number) => {
+    const attempt = async (gateway: number, { query, text, size, traceparent, read }: Prepared<Result>, room: number, allowance: number) => {
       const sent = performance.now();
       slowAt.add(gateway);
       if (call.page) running.add(gateway);
@@ -163,7 +165,7 @@ export class Gateways {
       try {
         // The longer a call has lasted, the thinner its share of the uplink may be.
         const within = call.page ? pageTime : call.slow ?? Math.round(tryTime + Math.min((size / bytesInMs) * (1 + (sent - began) / 1000), readTime));
-        const reply = await this.#send(this.#urls[gateway], { path: call.path + query, job: call.job }, text, within, ended);
+        const reply = await this.#send(this.#urls[gateway], { path: call.path + query, job: call.job, traceparent }, text, within, ended);
         const refusal = gateway === favourite ? undefined : refusalOfBatch(call.path, reply);
         if (refusal) {
           accept = () => resolve(read(reply));
@@ -182,7 +184,10 @@ export class Gateways {
         if (error instanceof Retry || error instanceof WrongJobSpace || error instanceof Unreachable) misses.set(gateway, { error });
         else if (error instanceof OncesigError && doubtful.has(error.code) && gateway !== favourite) misses.set(gateway, { error, accept: accept ?? (() => reject(error)) });
         else throw error;
+        // A party is down. Another gateway may yet reach it, but is not waited for long.
+        if (error instanceof Retry && error.absent.length > 0) sleep(tryTime, undefined, { signal: ended }).then(() => reject(error), reject);
         if (misses.size < order.length) return;
+        for (const miss of misses.values()) if (miss.error instanceof Retry && miss.error.absent.length > 0) throw miss.error;
         if ([...misses.values()].every((miss) => miss.error instanceof WrongJobSpace)) throw error;
         acceptRefusal();
       } finally {
@@ -237,7 +242,7 @@ export class Gateways {
     }
   }
 
-  async #send(url: string, { path, job }: { path: string; job?: string }, body: string | undefined, within: number, ended: AbortSignal): Promise<Reply> {
+  async #send(url: string, { path, job, traceparent }: { path: string; job?: string; traceparent?: string }, body: string | undefined, within: number, ended: AbortSignal): Promise<Reply> {
     const stop = new AbortController();
     const timer = setTimeout(() => stop.abort(new Error(`no reply in ${within} ms`)), Math.min(within, longestTimer));
     const abort = () => stop.abort();
@@ -245,7 +250,7 @@ export class Gateways {
     let response: Response;
     let text: string;
     try {
-      response = await fetch(url + path, { method: body ? "POST" : "GET", headers: this.#headers, body, redirect: "manual", signal: stop.signal });
+      response = await fetch(url + path, { method: body ? "POST" : "GET", headers: traceparent ? { ...this.#headers, traceparent } : this.#headers, body, redirect: "manual", signal: stop.signal });
       text = await response.text();
     } catch (error) {
       throw new Unreachable(String((error as Error).cause ?? error));

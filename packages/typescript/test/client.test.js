@@ -345,3 +345,63 @@ test("the Solana signer signs what the library compiles, under a name that never
   // Another name would give every transaction of a user who upgrades a second signature.
   assert.equal(solanaJob("AB".repeat(32), Buffer.from("m"), "e\u0308").job, "solana/04266737c6bbd51604a4351bad3e5bbd6f2e6cea230abc31183ff0844bb10c2a");
 });
+
+test("keys are derived offline as the Go SDK derives them", () => {
+  for (const line of readFileSync(new URL("../../derived.jsonl", import.meta.url), "utf8").trim().split("\n")) {
+    const [curve, parent, path, outcome] = JSON.parse(line);
+    if (outcome.length === 64) assert.equal(oncesig.deriveKey(parent, path, curve), outcome);
+    else assert.throws(() => oncesig.deriveKey(parent, path, curve), (error) => error instanceof oncesig.Invalid && error.field === outcome, line);
+  }
+  for (const path of [undefined, 7, "a\ud83d"]) assert.throws(() => oncesig.deriveKey(key, path), oncesig.Invalid);
+  assert.throws(() => oncesig.deriveKey(key, "0", "bitcoin"), oncesig.Invalid);
+});
+
+test("an approver makes the published approvals, and refuses what it cannot read", () => {
+  const vectors = JSON.parse(readFileSync(new URL("../../../api/approval-vectors.json", import.meta.url), "utf8"));
+  const settings = { secret: `root = '${vectors.approver_root}'`, manifest: JSON.stringify(vectors.manifest), client: vectors.client };
+  for (const { manifest, approval, message, path, ...rest } of vectors.jobs) {
+    const approver = new oncesig.Approver({ ...settings, manifest: JSON.stringify(manifest) });
+    assert.equal(Buffer.from(approver.approve({ ...rest, path: path?.normalize("NFD"), message: Buffer.from(message, "hex") })).toString("hex"), approval);
+  }
+  for (const bad of [{ secret: "risk.secret" }, { secret: `root = '${vectors.root}'` }, { client: "payments" }, { manifest: "version = 1" }, { manifest: "null" }, { manifest: "{}" }]) {
+    assert.throws(() => new oncesig.Approver({ ...settings, ...bad }), oncesig.Invalid);
+  }
+  assert.throws(() => new oncesig.Approver(settings).approve({ ...job, path: "" }), oncesig.Invalid);
+});
+
+test("an approval goes with each request to sign, and with no other", async (t) => {
+  const sound = await gateway(t, (body) => ({ ...signAll(body), outcome: "signed" }));
+  const [client, approved] = [clientOf([sound]), { ...job, approval: Buffer.from("yes") }];
+  for (const call of ["sign", "lookup", "cancel"]) await client[call](approved);
+  await client.signBatch([approved]);
+  await (await createSolanaSigner(client, key, undefined, async () => approved.approval)).signMessages([{ content: job.message }]);
+  assert.deepEqual(sound.got.map(({ body }) => (body.requests?.[0] ?? body).approval), ["eWVz", undefined, undefined, "eWVz", "eWVz"]);
+});
+
+test("making keys ends at once if a party is absent, unless another gateway reaches it", async (t) => {
+  const absent = () => gateway(t, () => ({ code: "retry", message: "party 3", absent: [3] }));
+  const sound = await gateway(t, ({ labels }) => ({ keys: [{ id: key, label: labels[0] }] }));
+  assert.equal((await clientOf([await absent(), sound]).createKeys(["a"]))[0].id, key);
+  for (const other of [await absent(), await gateway(t, () => 502), await gateway(t, never)]) {
+    const first = await absent();
+    await assert.rejects(clientOf([first, other]).createKeys(["a"]), (error) => error instanceof oncesig.Retry && error.absent[0] === 3);
+    assert.ok(first.got.length <= 2);
+  }
+});
+
+test("a freeze keeps its marks through its tries, and a thaw ends only what it first saw", async (t) => {
+  const refusals = ["retry", "id_conflict"];
+  let reads = 0;
+  const sound = await gateway(t, (_, { url }) => {
+    if (url === "/v1/frozen") return { states: [{ mark: `old ${++reads}`, next_mark: `new ${reads}` }] };
+    return refusals.length > 0 ? { code: refusals.shift() } : { marks: ["m"] };
+  });
+  const client = clientOf([sound]);
+  await client.freeze([{ key }], { reason: "why" });
+  refusals.push("retry", "id_conflict");
+  await assert.rejects(client.thaw([{ key }]), oncesig.IdConflict);
+  const sent = sound.got.filter(({ url }) => url !== "/v1/frozen").map(({ body }) => [body.keys[0].next_mark ?? body.keys[0].mark, body.reason]);
+  assert.deepEqual(sent, [["new 1", "why"], ["new 1", "why"], ["new 2", "why"], ["old 3", undefined], ["old 3", undefined]]);
+  await assert.rejects(client.frozen([{ key }, { key, path: "a" }]), oncesig.BadReply);
+  for (const targets of [[], [{ key, path: "" }], [{ key: "alice" }]]) await assert.rejects(client.freeze(targets), oncesig.Invalid);
+});

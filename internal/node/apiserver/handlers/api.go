@@ -20,6 +20,7 @@ import (
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
 	"keelway.example/oncesig/internal/node/jobs"
+	"keelway.example/oncesig/internal/node/metrics"
 	"keelway.example/oncesig/internal/node/paced"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/credential"
@@ -27,6 +28,8 @@ import (
 )
 
 const noStampOpen = "no stamp is open, because too few parties are up; try again shortly"
+
+const unlisted = "the parties have accepted no client whose secret this gateway holds; give it a listed one, or see `oncesig doctor`"
 
 // What things cost of a caller's share, in bytes.
 const (
@@ -57,15 +60,12 @@ type API struct {
 	intake     intake
 	finder     finder
 	refusals   refusalLog
+	timer      timer
 	successors successorReader
 	streams    *streams
 	identity   *pb.Coordinator
-	lastStamp  atomic.Pointer[spelledStamp]
-}
-
-type spelledStamp struct {
-	stamp ident.Stamp
-	text  string
+	lastOffer  atomic.Pointer[offer]
+	opened     atomic.Uint32 // streams, in all
 }
 
 // Config is what the methods need.
@@ -76,9 +76,10 @@ type Config struct {
 	Keys     service.Keys
 	Poller   service.Poller
 	Freezer  service.Freezer
-	Jobs     jobs.Store     // nil: none
-	Log      *slog.Logger   // for refusals; nil: none
-	Refused  *service.Tally // nil: none
+	Jobs     jobs.Store       // nil: none
+	Log      *slog.Logger     // for refusals and slow calls; nil: none
+	Refused  *service.Tally   // nil: none
+	Latency  *metrics.Latency // nil: none
 }
 
 // New returns the methods of a server that begins to stop when closing ends.
@@ -90,6 +91,7 @@ func New(closing context.Context, crew *paced.Crew, cfg Config) *API {
 	a.jobStore = cfg.Jobs
 	a.freezer = cfg.Freezer
 	a.refusals.log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	a.timer.log, a.timer.latency = a.refusals.log, cmp.Or(cfg.Latency, new(metrics.Latency))
 	a.identity = &pb.Coordinator{
 		Cluster: hex.EncodeToString(a.origin[:]),
 		Number:  uint32(cfg.Number),
@@ -115,23 +117,9 @@ func (a *API) Register(s grpc.ServiceRegistrar) {
 	healthpb.RegisterHealthServer(s, health{api: a})
 }
 
-// stamp is the current stamp as text, or empty.
-func (a *API) stamp() string {
-	stamp, open := a.signer.Stamp()
-	if !open {
-		return ""
-	}
-	last := a.lastStamp.Load()
-	if last == nil || last.stamp != stamp {
-		last = &spelledStamp{stamp, stamp.String()}
-		a.lastStamp.Store(last)
-	}
-	return last.text
-}
-
 func (a *API) news() news {
 	outlook := a.signer.Outlook()
-	return news{stamp: a.stamp(), ready: a.signer.Ready() && a.closing.Err() == nil, behind: outlook.Behind, shaken: outlook.Shaken, isolated: outlook.Isolated}
+	return news{offer: a.offer(), ready: a.signer.Ready() && a.closing.Err() == nil, behind: outlook.Behind, shaken: outlook.Shaken, isolated: outlook.Isolated}
 }
 
 // Unready says why a balancer should send callers elsewhere, or nothing.
@@ -144,7 +132,7 @@ func (a *API) Unready() string {
 	case a.signer.Outlook().Behind:
 		return "this coordinator is too slow, though its parties are not; use another"
 	case a.revoked.Load():
-		return "the parties have accepted no client whose secret this gateway holds; give it a listed one, or see `oncesig doctor`"
+		return unlisted
 	}
 	return ""
 }
@@ -181,6 +169,10 @@ func (a *API) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*structpb.
 	cluster, err := a.signer.Status(ctx)
 	if err != nil {
 		return nil, refusal.Of(err)
+	}
+	if why := a.JobsFailing(ctx); why != "" {
+		cluster = new(*cluster) // which is shared
+		cluster.JobsFailing = why
 	}
 	end, no := p.Turn(pb.Signer_GetStatus_FullMethodName)
 	if no != nil {

@@ -41,9 +41,11 @@ type onBehalf struct {
 	tagger *approval.Tagger
 }
 
-func (o *onBehalf) Stamp() (ident.Stamp, bool) { return o.api.signer.Stamp() }
+func (o *onBehalf) Stamp() (ident.Stamp, bool) { return o.api.draw() }
 
 func (o *onBehalf) Outage(cell ident.Cell) time.Duration { return o.api.signer.Outage(cell) }
+
+func (o *onBehalf) Floor() time.Duration { return o.api.signer.Outlook().Floor }
 
 func (o *onBehalf) Submit(calls []*service.Call) {
 	m := o.api.manifest.Load()
@@ -104,7 +106,7 @@ func readKey[Request keyRequest](ctx context.Context, a *API, r Request, tags []
 // stillSigning is the epoch that gets new IDs, or nil if that is the newest.
 func (a *API) stillSigning() *manifest.Manifest {
 	m := a.manifest.Load()
-	if stamp, open := a.signer.Stamp(); open && stamp.Cell < m.FirstCell {
+	if stamp, open := a.draw(); open && stamp.Cell < m.FirstCell {
 		return m.EpochOf(stamp.Cell)
 	}
 	return nil

@@ -27,7 +27,7 @@ import (
 //
 // It maps <namespace> 0 <name> to a record. Before those come the head, each writer's number, and two times.
 // Two tables list jobs, and the chain does not cover them. Ages has <namespace> 0 <when it was written> <name> for each,
-// and signers has <namespace> 0 <key> <when it was written> <name> for each that has ended.
+// and signers has <namespace> 0 <key> <length of path> <path> <when it was written> <name> for each that has ended.
 type file struct {
 	path, id string
 	locking  atomic.Bool // it is waiting for another process
@@ -88,8 +88,7 @@ type record struct {
 	written uint64 // in Unix milliseconds
 }
 
-// earlierFields are all that versions 1 and 2 have.
-func (r *record) earlierFields(c *codec.Codec) {
+func (r *record) fields(c *codec.Codec) {
 	codec.Uint(c, &r.written)
 	c.Fixed(r.Digest[:])
 	c.Fixed(r.Key[:])
@@ -98,13 +97,8 @@ func (r *record) earlierFields(c *codec.Codec) {
 	c.Bytes(&r.End, longestField)
 }
 
-func (r *record) fields(c *codec.Codec) {
-	r.earlierFields(c)
-	c.Bytes(&r.Approval, longestField)
-}
-
 func readRecord(body []byte) (r record, _ error) {
-	if codec.Decode(body, r.fields) != nil && codec.Decode(body, r.earlierFields) != nil || r.ID == "" {
+	if codec.Decode(body, r.fields) != nil || r.ID == "" {
 		return r, ErrDamaged
 	}
 	return r, nil
@@ -130,7 +124,7 @@ func (t *chain) list(how listing, key []byte, r *record) error {
 	if err := t.run(how.ages, nil, age); err != nil || len(r.End) == 0 {
 		return err
 	}
-	return t.run(how.signers, nil, slices.Insert(age, bytes.IndexByte(key, 0)+1, r.Key[:]...))
+	return t.run(how.signers, nil, slices.Insert(age, bytes.IndexByte(key, 0)+1, signerOf(r.Key, r.Path)...))
 }
 
 // job returns what find does, and the job's record, which has no ID if there is none.
