@@ -201,6 +201,27 @@ func TestCallsStayInTimeAfterAFailoverThoughCallersLosePackets(t *testing.T) {
 	}
 }
 
+// An SDK whose answers take much longer than expected thinks its own link jammed, and then sends a standby few calls at once.
+func TestCoordinatorsExpectTheTimeThatCallsTake(t *testing.T) {
+	t.Parallel()
+	r := play(1, shape{4, machines, frost.FROST3}, Options{coordinators: machines}, func(w *world) {
+		e := w.newEstate()
+		for _, lost := range []ident.PartySet{0, set(1, 4, 6)} {
+			e.cutOff(lost)
+			e.load(3 * promise)
+			calls := e.load(promise / 5)
+			e.awaitErrands(calls...)
+			for _, c := range calls {
+				took, expected := c.ended-c.began, c.answer.via.coordinator.Outlook().Expected
+				w.require((took-expected).Abs() < 30*ms, "with %v down, %v expects %v, and a call took %v", lost, c.answer.via, expected, took)
+			}
+		}
+	})
+	if r.Err != nil {
+		t.Error(r.Err)
+	}
+}
+
 // The last four parties' cores are nine tenths full, so the backlog of the failover is slow to clear.
 func TestCallsStayInTimeWhenThreeBusyMachinesLosePower(t *testing.T) {
 	if testing.Short() {
