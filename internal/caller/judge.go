@@ -59,7 +59,6 @@ type link struct {
 	gap                time.Duration // the longest between its recent batches, while it owed answers
 	silent             bool
 	answers, late      float64       // recent first tries, and those of them that missed the promise
-	carried            float64       // the bytes of the tries that it has lately answered, and so a rate
 	readyAt, signedAt  time.Duration // its last batch that said ready, and its last signature or final refusal
 	blamedAt, refuseAt time.Duration // when it last failed a call by its own fault, and for any reason
 
@@ -157,7 +156,6 @@ func (m *Machine) silence(conn *Conn) time.Duration {
 // watch measures how late a link is with what it owes.
 func (m *Machine) watch(l *link, fading float64) {
 	l.answers, l.late, l.gap = l.answers*fading, l.late*fading, time.Duration(float64(min(l.gap, 3*margin))*fading)
-	l.carried *= fading
 	l.arrears = 0
 	if !l.connected() {
 		return
@@ -200,7 +198,7 @@ func (l *link) unhindered() time.Duration {
 
 // noteWay counts an answer by whether it took much longer than its coordinator and the distance explain.
 func (m *Machine) noteWay(l *link, t *Try) {
-	l.carried += float64(t.Call.Size)
+	m.carried += float64(t.Call.Size)
 	if m.now-t.Sent-l.unhindered() > 2*margin {
 		m.held++
 	} else {
@@ -213,7 +211,7 @@ func (m *Machine) noteWay(l *link, t *Try) {
 func (m *Machine) jammed() bool { return m.held > max(m.prompt, 1) }
 
 // full reports whether there is a jam, and a link has all the tries that it can answer soon. More would be
-// no sooner, and could not be called back.
+// no sooner, and could not be called back. The way out is shared, so a standby may have as many as the link that it replaces.
 func (m *Machine) full(l *link) bool {
 	if !m.jammed() {
 		return false
@@ -222,7 +220,7 @@ func (m *Machine) full(l *link) bool {
 	for _, conn := range l.conns {
 		bytes += conn.bytes
 	}
-	return float64(bytes) >= max(minQueue, l.carried*(l.unhindered()+maxQueue).Seconds())
+	return float64(bytes) >= max(minQueue, m.carried*(l.unhindered()+maxQueue).Seconds())
 }
 
 // score learns from the answer to a try that was still awaited.

@@ -69,6 +69,7 @@ type Machine struct {
 	// These fade over about a second, so each is also a rate.
 	calls, bytes float64
 	prompt, held float64 // answers, by whether the way there or back held them up
+	carried      float64 // the bytes of their tries
 	astray       float64 // later tries that a silent coordinator never answered
 
 	budget float64 // how many further tries may be sent
@@ -131,7 +132,7 @@ func (m *Machine) Tick(now time.Duration) {
 		l.distance = min(l.roundTrip, l.distance+(now-m.ticked)/creep)
 	}
 	m.calls, m.bytes, m.ticked = m.calls*fading, m.bytes*fading, now
-	m.prompt, m.held, m.astray = m.prompt*fading, m.held*fading, m.astray*fading
+	m.prompt, m.held, m.carried, m.astray = m.prompt*fading, m.held*fading, m.carried*fading, m.astray*fading
 	m.due = now + idleTick
 	for _, l := range m.links {
 		m.watch(l, fading)

@@ -137,3 +137,18 @@ func TestABurstThatFillsAThinUplinkIsAllSigned(t *testing.T) {
 		}
 	}
 }
+
+// Answers that take longer than their coordinators expect pass for a jam.
+func TestAStandbyIsSentTheWholeLoadInASeemingJam(t *testing.T) {
+	w := newModel(1, ms, ms)
+	for _, p := range w.places {
+		p.takes = 140 * ms
+	}
+	w.run(3*time.Second, rate)
+	w.places[0].dead = true
+	w.run(100*ms, rate)
+	calls := w.run(time.Second, rate)
+	if w.run(time.Second, 0); !w.jammed() || late(calls) > 0 {
+		t.Errorf("%d calls after the failover were late; jammed: %v", late(calls), w.jammed())
+	}
+}
