@@ -292,8 +292,9 @@ func (r *Relay) takeListing(p *peer, m *wire.Listing) {
 		r.tell(p, wire.Listing{})
 	}
 	r.give(p, m)
-	r.noteLevel(p)
-	r.fetch()
+	if r.noteLevel(p) { // fetch looks at every peer, and each repeats its listing
+		r.fetch()
+	}
 }
 
 // collect reports whether a peer was asked for a copy, and takes that as given.
@@ -359,18 +360,20 @@ func (r *Relay) lacks(p *peer, topic ident.Party) ident.Edition {
 	return ident.Edition{}
 }
 
-func (r *Relay) noteLevel(p *peer) {
+// noteLevel reports whether the peer lists a file that the relay has not had.
+func (r *Relay) noteLevel(p *peer) (ahead bool) {
 	if p.has == nil {
-		return
+		return false
 	}
 	for topic := range topics {
 		if r.lacks(p, topic).Version != 0 {
-			return
+			return true
 		}
 	}
 	if p.level = true; p.IsParty() {
 		r.level[p.Cell] = r.level[p.Cell].With(p.Party)
 	}
+	return false
 }
 
 // HasAllOf reports whether the relay has every file of some listing that came over a link.
