@@ -94,6 +94,8 @@ type Call struct {
 	Refusal   *Refusal
 	// Hint, if set, is the signature's R and key as eighths, for a batch check (rule 18).
 	Hint *wire.Points
+	// Times is where its time went, from Arrived to the answer.
+	Times Times
 	// Ref is the caller's own, to match the answer with its request.
 	Ref uint64
 }
@@ -141,8 +143,8 @@ type Signer interface {
 	// Pace says when calls are next passed on to the parties, and how often. Both
 	// are zero if calls go at once.
 	Pace() (next, period time.Duration)
-	// Stamp is the stamp for new request IDs, if one is open. It costs an atomic load.
-	Stamp() (ident.Stamp, bool)
+	// Stamps is those that are open for new request IDs. It costs a few atomic loads.
+	Stamps() Stamps
 	// Ready reports whether a signature would succeed now.
 	Ready() bool
 	// Outage is how long a cell has been unable to sign through this coordinator, or zero if it can.
