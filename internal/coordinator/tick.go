@@ -11,14 +11,17 @@ import (
 // ticks come at every heartbeat, except that an idle coordinator dozes from one multiple of timing.Doze to the
 // next. Whatever could give it work ends that: a call, a link's change, a message, or a party's word of a failure.
 type ticks struct {
-	planned uint64 // only the timer that was set last counts
-	dozing  bool
-	current bool // the lanes were reviewed at the last, and no beat has come since
+	planned    uint64 // only the timer that was set last counts
+	dozing     bool
+	reviewedAt time.Duration
+	current    bool // the lanes were reviewed at the last, and no beat has come since
 }
 
 func (c *Coordinator) tick() {
-	skip := c.current && c.dozing && c.dispatcher.Idle()
+	now := c.host.Now()
+	skip := c.current && c.dozing && c.dispatcher.Idle() || c.dispatcher.Routine() && now-c.reviewedAt < timing.Doze*3/4
 	if c.current = !skip; !skip {
+		c.reviewedAt = now
 		c.dispatcher.Tick()
 		c.reviewFitness()
 	}

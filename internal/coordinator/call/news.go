@@ -52,7 +52,7 @@ func (t *Table) Publish() {
 		t.sendNews(len(q.list), wire.AtOnce)
 	case t.newsIsAwaited():
 		if now >= q.awaitedAt || full {
-			q.awaitedAt = host.Next(now, newsBatches*t.spacing)
+			q.awaitedAt = host.Next(now, min(newsBatches*t.spacing, newsEvery))
 			t.sendNews(len(q.list), wire.AtOnce)
 		}
 	case now >= q.routineAt || full:

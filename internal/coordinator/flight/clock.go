@@ -17,36 +17,53 @@ const (
 	// timing.Spacing from 3,200 requests a second. A full batch never waits.
 	spacingPerRate = 5 * time.Microsecond
 	minSpacing     = timing.Spacing / 8
-	// A party takes in batches one at a time, and each costs it as much as several requests do. So above
-	// many senders, small batches are timing.WideSpacing apart, and above presence.Crowd a whole heartbeat.
-	// A hundred coordinators then send about 2,000 a second. See journal/many-coordinators.md.
-	many = 16
-	// pacedFrom is the requests a second from which one of a crowd asks its callers to send on the beat. Waking
+	// A batch costs the cell as much as some thirty requests do, so the more coordinators send small ones, the further apart those
+	// are: timing.WideSpacing above many senders, and a heartbeat above presence.Crowd. A lane that is near leaves
+	// the time for twice that, and above few senders for a heartbeat between tiny batches. See journal/rounds.md.
+	few, many = 4, 16
+	near      = timing.WideSpacing
+	tinyRate  = 500
+	// pacedFrom is the requests a second from which one of a crowd reads its callers only on the beat. Waking
 	// for each call is then most of its work. Fewer could be from a few callers that have begun to wait in turn.
-	pacedFrom = 150
+	pacedFrom = 60
 )
 
 // setClock sets the next beat, after a batch has left on a lane. It never makes a call wait that would find no company.
 func (d *Dispatcher) setClock(l *lane, now time.Duration) {
-	f, rate := &d.flights, d.Calls.Rate()
+	f, rate, senders := &d.flights, d.Calls.Rate(), d.senders()
+	crowd, wide := senders > presence.Crowd, wideSpacing(senders, rate, l.Network < near)
 	f.pace, f.phase = spacing(rate, l.Network/2), 0
-	switch senders := d.senders(); {
-	case d.Calls.InTurn():
+	switch {
+	case d.Calls.InTurn() && !(crowd && d.picker.Surging(now)): // it takes some calls to tell, and a crowd's first would swamp the cell
 		f.spacing = f.pace
-	case rate < busyRate && senders > presence.Crowd && rate*timing.Heartbeat.Seconds() >= 1:
-		f.spacing = timing.Heartbeat
-		f.phase = time.Duration(d.Number) * timing.Spacing % timing.Heartbeat // a third of them on each usual beat
-		if rate >= pacedFrom {
-			f.pace = timing.Spacing
-		}
-	case rate < busyRate && senders > many && rate*timing.WideSpacing.Seconds() >= 1:
-		f.spacing = timing.WideSpacing
-	default:
+	case rate*wide.Seconds() < 1:
 		f.spacing = spacing(rate, timing.Spacing)
+	case crowd: // which takes turns, or the last batch of each beat would wait for all the others
+		f.spacing, f.phase = wide, time.Duration(d.Number)*timing.WideSpacing%wide
+		if rate >= pacedFrom {
+			f.pace = timing.WideSpacing
+		}
+	default:
+		f.spacing = wide
 	}
 	if f.lastAt, f.nextAt = now, now; f.spacing > 0 {
 		f.nextAt = host.Next(now-f.phase, f.spacing) + f.phase
 	}
+}
+
+// wideSpacing is the time between batches that the number of senders calls for, or zero.
+func wideSpacing(senders int, rate float64, near bool) time.Duration {
+	switch {
+	case rate >= busyRate:
+		return 0
+	case senders > presence.Crowd && near:
+		return 2 * timing.Heartbeat
+	case senders > presence.Crowd, near && (senders > many || senders > few && rate < tinyRate):
+		return timing.Heartbeat
+	case senders > many:
+		return timing.WideSpacing
+	}
+	return 0
 }
 
 // spacing divides host.Phase, so that all coordinators' batches reach a party together.

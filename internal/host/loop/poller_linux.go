@@ -118,9 +118,12 @@ func (l *Loop) read() (more bool) {
 	return more
 }
 
-func (l *Loop) wakeIn(d time.Duration) {
+func (l *Loop) wakeIn(d time.Duration) { RingIn(l.timer, d) }
+
+// RingIn sets a timerfd.
+func RingIn(timer int, d time.Duration) {
 	when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
-	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(l.timer), 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0) // it cannot fail
+	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(timer), 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0) // it cannot fail
 }
 
 func (l *Loop) shut() {

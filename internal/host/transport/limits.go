@@ -40,7 +40,7 @@ const (
 	handOverBytes = 64 << 10            // of messages at once, from which the loop leaves them to a goroutine
 	maxArrived    = 1 << 20             // bytes of decoded messages that wait for their step
 	maxReady      = wire.MaxMessage     // bytes behind those, from which TCP is not read
-	fewResults    = 4 << 10             // bytes of results that may go with urgent messages
+	fewResults    = 16 << 10            // bytes of results that may go with urgent messages
 	maxDrainReads = 256
 	maxHello      = 1 << 10
 	readBuffer    = 16 << 10 // one TLS record

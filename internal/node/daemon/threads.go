@@ -21,7 +21,8 @@ const (
 	// them as soon as those it has are busier than widenAbove.
 	idealLoad  = 0.35
 	widenAbove = 0.6
-	// A look that comes starvedFrom late shows that the process wants more than the kernel lets it use.
+	// A look that comes starvedFrom late shows that the process wants more than the kernel lets it use,
+	// unless it uses little. More threads would then only add to a crowded machine's wakes.
 	starvedFrom = host.Phase / 4
 	// With backlogFrom more signing jobs than threads, the process does not wait for the next look.
 	backlogFrom = 6
@@ -53,7 +54,7 @@ type gearbox struct {
 func (g *gearbox) look(load float64, overslept time.Duration) {
 	g.looks, g.sum = g.looks+1, g.sum+load
 	switch mean := g.sum / float64(g.looks); {
-	case load > widenAbove*float64(g.threads) || overslept >= starvedFrom:
+	case load > widenAbove*float64(g.threads) || overslept >= starvedFrom && load > idealLoad/2:
 		g.gear = gear{g.full, g.hurry || load > hurryAbove}
 	case g.looks == narrowEvery:
 		g.gear = gear{min(max(int(mean/idealLoad)+1, g.least), g.full), mean > hurryAbove}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"sync/atomic"
+	"syscall"
 
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/loop"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	watchInterval = 5 * host.Phase
+	watchInterval = host.Rest
 	// maxWatched is the size of the longest policy.
 	maxWatched = 16 << 20
 )
@@ -90,10 +91,11 @@ func (w *watcher) check() (changed bool, err error) {
 }
 
 func (w *watcher) read() error {
-	file, err := os.Open(w.path)
+	fd, err := syscall.Open(w.path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0) // os.Open would make five more system calls
 	if err != nil {
-		return err
+		return &os.PathError{Op: "open", Path: w.path, Err: err}
 	}
+	file := os.NewFile(uintptr(fd), w.path)
 	defer file.Close()
 	w.scratch.Reset()
 	size, err := w.scratch.ReadFrom(io.LimitReader(file, maxWatched+1))

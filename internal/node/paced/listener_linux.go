@@ -6,12 +6,12 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"keelway.example/oncesig/internal/host/console"
+	"keelway.example/oncesig/internal/host/loop"
 )
 
 const interest = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET
@@ -27,6 +27,7 @@ type listener struct {
 	accepted     atomic.Uint32
 	cfg          Config
 	prompt, slow int
+	timer        int // rings prompt for the next look at slow. One of the runtime's would wake three threads.
 	file         *os.File // prompt
 	rung         chan struct{}
 	woken        sync.WaitGroup // readers of a burst that have yet to run
@@ -45,12 +46,14 @@ func Listen(tcp *net.TCPListener, cfg Config) (net.Listener, error) {
 		return nil, err
 	}
 	fd := -1
-	var dupErr, promptErr, slowErr error
+	var dupErr, promptErr, slowErr, timerErr error
 	err = raw.Control(func(old uintptr) { fd, dupErr = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) })
 	l.prompt, promptErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	l.slow, slowErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err := errors.Join(err, dupErr, promptErr, slowErr, unix.SetNonblock(l.prompt, true), l.ring(unix.EPOLL_CTL_ADD)); err != nil {
-		_, _, _ = unix.Close(fd), unix.Close(l.prompt), unix.Close(l.slow)
+	l.timer, timerErr = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err := errors.Join(err, dupErr, promptErr, slowErr, timerErr, unix.SetNonblock(l.prompt, true), l.ring(unix.EPOLL_CTL_ADD),
+		unix.EpollCtl(l.prompt, unix.EPOLL_CTL_ADD, l.timer, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(l.slow)})); err != nil {
+		_, _, _, _ = unix.Close(fd), unix.Close(l.prompt), unix.Close(l.slow), unix.Close(l.timer)
 		return nil, err
 	}
 	l.listening = l.adopt(fd, tcp.Addr())
@@ -138,26 +141,25 @@ func (l *listener) watchPrompt() {
 func (l *listener) watchSlow() {
 	defer console.EndOnPanic()
 	defer unix.Close(l.slow)
+	defer unix.Close(l.timer)
 	defer l.file.Close()
-	events, due := make([]unix.EpollEvent, 512), time.NewTimer(0)
-	for {
+	for events := make([]unix.EpollEvent, 512); ; {
 		select {
 		case <-l.rung:
-		case <-due.C:
 		case <-l.done:
 			return
 		}
 		found := l.look(l.slow, events)
-		if next, period := l.cfg.Pace(); found && period >= minPeriod {
-			due.Reset(untilLook(next, period))
+		if next, period := l.cfg.Pace(); found > 0 && period >= minPeriod {
+			loop.RingIn(l.timer, untilLook(next, period, found))
 		} else if l.ring(unix.EPOLL_CTL_MOD) != nil {
-			due.Reset(minPeriod)
+			loop.RingIn(l.timer, minPeriod)
 		}
 	}
 }
 
-// look wakes whoever waits for the connections of a set that are ready, and reports whether any were.
-func (l *listener) look(set int, events []unix.EpollEvent) (found bool) {
+// look wakes whoever waits for the connections of a set that are ready, and counts those.
+func (l *listener) look(set int, events []unix.EpollEvent) (found int) {
 	for {
 		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 		if errno != 0 { // it does not wait, so nothing interrupts it
@@ -168,7 +170,7 @@ func (l *listener) look(set int, events []unix.EpollEvent) (found bool) {
 		} else {
 			l.announce(events[:n], nil)
 		}
-		if found = found || n > 0; int(n) < len(events) {
+		if found += int(n); int(n) < len(events) {
 			return found
 		}
 	}

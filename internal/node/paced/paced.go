@@ -57,11 +57,18 @@ const minPeriod = 3 * time.Millisecond
 // lastLook is how long before input is needed it is last looked for. Timers may be a millisecond late.
 const lastLook = 1500 * time.Microsecond
 
+// fewFound connections are worked through within lastLook.
+const fewFound = 4
+
 // untilLook puts looks closer together as the moment nears. Each burst then has half
 // as long to be worked through as it took to gather, and one that is late is a small one.
-func untilLook(next, period time.Duration) (wait time.Duration) {
+// If the last found only a few connections, one look in a period is enough.
+func untilLook(next, period time.Duration, found int) (wait time.Duration) {
 	if next <= lastLook {
 		next += period
+	}
+	if found <= fewFound {
+		return next - lastLook
 	}
 	for lead := lastLook; lead < min(next, period); lead = 2*lead + lastLook {
 		wait = next - lead

@@ -76,7 +76,7 @@ func TestAnEndThatCameWithTheLastBytesIsSeen(t *testing.T) {
 func TestALookComesJustBeforeInputIsNeeded(t *testing.T) {
 	const us, period = time.Microsecond, 16 * time.Millisecond
 	for next, want := range map[time.Duration]time.Duration{16000: 5500, 10501: 1, 10500: 6000, 4500: 3000, 1501: 1, 1500: 7000, 1: 5501} {
-		if got := untilLook(next*us, period); got != want*us {
+		if got := untilLook(next*us, period, fewFound+1); got != want*us {
 			t.Errorf("needed in %v: look in %v, not %v", next*us, got, want*us)
 		}
 	}

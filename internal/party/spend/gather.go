@@ -96,10 +96,10 @@ func (a *account) arrive(now time.Duration) (onBeat bool) {
 	return a.punctual >= keepsBeat
 }
 
-// due reports whether it is one or two beats since the coordinator's last batch.
+// due reports whether it is up to three beats since the coordinator's last batch.
 func (a *account) due(now time.Duration) bool {
 	since := now - a.spentAt
-	return a.gathered != 0 && min((since-beat).Abs(), (since-2*beat).Abs()) <= gatherFor
+	return a.gathered != 0 && min((since-beat).Abs(), (since-2*beat).Abs(), (since-3*beat).Abs()) <= gatherFor
 }
 
 // proceed ends the gathering: the disk and the cores start on it together.
