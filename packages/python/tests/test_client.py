@@ -578,3 +578,20 @@ def test_an_approval_goes_with_each_request_to_sign_and_with_no_other(gateway):
     client.sign_batch([approved])
     sent = [call.body.get("requests", [call.body])[0].get("approval") for call in sound.got]
     assert sent == ["eWVz", None, None, "eWVz"]
+
+
+def test_a_call_carries_its_jobs_traceparent_unless_no_header_could(gateway):
+    parent, server = f"00-{'1' * 32}-{'2' * 16}-01", gateway()
+    client = client_of(server)
+    client.lookup(replace(JOB, traceparent=parent))
+    client.sign_batch([JOB, replace(JOB, traceparent=parent)])
+    client.lookup(replace(JOB, traceparent=parent + "\r\nHost: other"))
+    assert [call.headers["traceparent"] for call in server.got] == [parent, parent, None]
+
+
+def test_a_listing_that_has_another_keys_job_is_not_believed(gateway):
+    row = {"job": "a", "ended": "2027-01-31T00:00:00Z", "outcome": "signed", "key": KEY, "path": "8"}
+    client = client_of(gateway(lambda _: {"jobs": [row]}))
+    assert [job.job for job in client.list_jobs(key=KEY, path="8")] == ["a"]
+    with pytest.raises(oncesig.BadReply):
+        list(client.list_jobs(key=KEY, path="7"))

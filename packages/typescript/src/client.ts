@@ -3,6 +3,7 @@ import { BadReply, failure, Invalid, OncesigError, Retry, WrongJobSpace } from "
 import { type Company, Gatherer } from "./gather.js";
 import { Gateways, until } from "./gateways.js";
 import { checkCurveName, type Curve, derive, deriveKey, keyBytes, normalize, verify, verifyAside } from "./keys.js";
+import { type JobFilter, jobsIn, type ListedJob, listingQuery } from "./listing.js";
 import type { Reply } from "./reply.js";
 
 export interface Settings {
@@ -30,6 +31,8 @@ export interface Job {
   message: Uint8Array;
   /** What the `Approver` gave for this job, if the policies name one. Only signing needs it. */
   approval?: Uint8Array;
+  /** Your W3C trace context, which a gateway logs if the call is slow. A batch carries the first that its jobs have. */
+  traceparent?: string;
 }
 
 /** How a cancelled job ended. `withdrawn` means that no signature was or will be given, though one may exist. */
@@ -102,6 +105,19 @@ export class Client {
     return this.#ask("/v1/cancel", job, cancellationIn, options);
   }
 
+  /** Yields the jobs that have ended, oldest first. It has each that had ended when it began. */
+  async *listJobs(filter: JobFilter = {}, { signal }: Options = {}): AsyncGenerator<ListedJob> {
+    const query = listingQuery(filter);
+    const space = await this.#jobSpace({ signal });
+    let cursor = "";
+    do {
+      const prepare = () => ({ query: queryOf({ ...query, cursor, job_space: space }), read: (page: Reply) => [jobsIn(page, query), page.text("next")] as const });
+      const [jobs, next] = await this.#gateways.call({ path: "/v1/jobs", prepare, page: true, signal });
+      yield* jobs;
+      cursor = next;
+    } while (cursor);
+  }
+
   /** Signs any number of jobs. It returns each one's signature or error, in order. */
   async signBatch(jobs: readonly Job[], options: Options = {}): Promise<(Uint8Array | OncesigError)[]> {
     const taken = jobs.map((job) => take(job, this.curve));
@@ -168,7 +184,7 @@ export class Client {
   async #signAll(batch: Taken[], space: string, results: Results, signal?: AbortSignal) {
     const prepare = () => {
       const open = batch.filter((job) => !results.has(job));
-      return { body: { requests: open.map((job) => encode(job, space)) }, read: (reply: Reply) => record(reply, open, results) };
+      return { body: { requests: open.map((job) => encode(job, space)) }, traceparent: open.find((job) => job.traceparent)?.traceparent, read: (reply: Reply) => record(reply, open, results) };
     };
     await this.#gateways.call({ path: "/v1/sign/batch", prepare, signal }).catch((error: unknown) => {
       // A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
@@ -194,7 +210,7 @@ export class Client {
   async #ask<Result>(path: string, given: Job, read: (reply: Reply, job: Taken) => Result, { signal }: Options): Promise<Result> {
     const job = orThrow(take(given, this.curve));
     const body = encode(path === "/v1/sign" ? job : { ...job, approval: undefined }, await this.#jobSpace({ signal }));
-    return this.#gateways.call({ path, job: job.job, prepare: () => ({ body, read: (reply) => read(reply, job) }), signal });
+    return this.#gateways.call({ path, job: job.job, prepare: () => ({ body, traceparent: job.traceparent, read: (reply) => read(reply, job) }), signal });
   }
 
   // Every job carries this, so that a gateway with another store refuses it.
@@ -228,12 +244,12 @@ function queryOf(query: Record<string, string | undefined>): string {
 }
 
 // A job whose signature could not be checked is not sent.
-export function take({ job, key, path, message, approval }: Job, curve: Curve): Taken | OncesigError {
+export function take({ job, key, path, message, approval, traceparent }: Job, curve: Curve): Taken | OncesigError {
   if (!isUint8Array(message)) throw new TypeError("a message must be a Uint8Array or a Buffer");
   if (approval !== undefined && !isUint8Array(approval)) throw new TypeError("an approval must be a Uint8Array or a Buffer");
   if (typeof job !== "string") return failure("invalid", "a job's name must be a string", "job");
   if (path !== undefined && typeof path !== "string") return failure("invalid", "a path must be a string", "path");
-  return orError(() => ({ job, key: keyBytes(key).toString("hex"), path, curve, message: new Uint8Array(message), approval: approval && new Uint8Array(approval) }));
+  return orError(() => ({ job, key: keyBytes(key).toString("hex"), path, curve, message: new Uint8Array(message), approval: approval && new Uint8Array(approval), traceparent }));
 }
 
 function orError<Result>(make: () => Result): Result | OncesigError {
