@@ -88,7 +88,7 @@ func (ss *Spends) expectsMore(loaded bool) bool {
 
 // arrive reports whether a batch has come when it was due, as its coordinator's mostly do.
 func (a *account) arrive(now time.Duration) (onBeat bool) {
-	if !a.due(now) {
+	if a.wide = isWide(now - a.spentAt); !a.due(now) {
 		a.punctual = max(a.punctual-1, 0)
 		return false
 	}
@@ -96,10 +96,14 @@ func (a *account) arrive(now time.Duration) (onBeat bool) {
 	return a.punctual >= keepsBeat
 }
 
-// due reports whether it is up to three beats since the coordinator's last batch.
+// due reports whether it is one or two beats since the coordinator's last batch, or three if that is its habit.
 func (a *account) due(now time.Duration) bool {
 	since := now - a.spentAt
-	return a.gathered != 0 && min((since-beat).Abs(), (since-2*beat).Abs(), (since-3*beat).Abs()) <= gatherFor
+	return a.gathered != 0 && (min((since-beat).Abs(), (since-2*beat).Abs()) <= gatherFor || a.wide && isWide(since))
+}
+
+func isWide(gap time.Duration) bool {
+	return (gap - 3*beat).Abs() <= gatherFor
 }
 
 // proceed ends the gathering: the disk and the cores start on it together.

@@ -89,6 +89,7 @@ type account struct {
 	spends    int
 	spentAt   time.Duration
 	punctual  int    // its recent batches that came when they were due, less the others
+	wide      bool   // its last two batches were three beats apart
 	gathered  uint64 // the gathering that its last batch joined, counting from 1
 }
 

@@ -197,15 +197,47 @@ func (w *world) leap(coordinators uint16, rate float64, length time.Duration) *l
 	}
 	l.homes = w.coordinators()
 	l.start = w.now
-	for ; w.now < l.start+length && !w.failed(); w.run(ms) {
+	l.offerEach(rate, length)
+	return l
+}
+
+func (l *loaded) offerEach(rate float64, length time.Duration) {
+	for end := l.now + length; l.now < end && !l.failed(); l.run(ms) {
 		for _, via := range l.homes {
-			if w.chance(rate * ms.Seconds()) {
+			if l.chance(rate * ms.Seconds()) {
 				l.offer(via, 1)
 			}
 		}
 	}
-	w.run(promise)
-	return l
+}
+
+// In 96 ms, each is sent about one beat by each member of its lane. If it did not rest, all seven would send two.
+func TestACrowdGetsFewBeatsUnderLoadAndStillFailsOverInTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it signs at a real rate")
+	}
+	const coordinators, rate = presence.Crowd + 2, 30
+	withGateways(t, 1, coordinators, func(w *world) {
+		l := w.leap(coordinators, rate, 0)
+		w.run(4 * time.Second) // to lease every lane
+		for _, warned := range []bool{false, true} {
+			l.offerEach(rate, 4*promise)
+			beats := tap[*wire.Beat](w)
+			l.offerEach(rate, 10*presence.Period)
+			got := len(slices.DeleteFunc(*beats, func(s sighting[*wire.Beat]) bool { return s.to.IsParty() })) / coordinators
+			w.require(got <= 40, "each got %d beats in ten periods", got)
+			w.spies = w.spies[:len(w.spies)-1]
+
+			// If only the coordinators' links fail, no party can warn them.
+			lost := set(2, 5, 6)
+			release := w.hold(func(pc parcel) bool { return lost.Has(pc.from().peer.Party) && (warned || !pc.to.owner.peer.IsParty()) })
+			l.offerEach(rate, promise)
+			w.run(promise)
+			w.require(l.inTime == l.offered, "%d calls were late", l.offered-l.inTime)
+			release()
+			w.run(2 * time.Second)
+		}
+	})
 }
 
 // A batch from each on every beat would take more than all of a party's time.
@@ -215,6 +247,7 @@ func TestAHundredCoordinatorsThatLeapTogetherStayInTime(t *testing.T) {
 	}
 	withGateways(t, 1, 100, func(w *world) {
 		l := w.leap(100, 300, 2*promise)
+		w.run(promise)
 		batches := 0
 		for _, c := range l.homes {
 			batches += int(c.coordinator.Local().BatchesTotal)
@@ -243,7 +276,7 @@ func TestABusyCrowdAsksItsCallersToSendOnTheBeat(t *testing.T) {
 	const coordinators = presence.Crowd + 2
 	withGateways(t, 1, coordinators, func(w *world) {
 		for _, c := range w.leap(coordinators, 400, 2*promise).homes {
-			w.require(c.coordinator.Spacing() == timing.Spacing, "%v asks for a spacing of %v", c.peer, c.coordinator.Spacing())
+			w.require(c.coordinator.Spacing() == timing.WideSpacing, "%v asks for a spacing of %v", c.peer, c.coordinator.Spacing())
 		}
 	})
 }
