@@ -165,6 +165,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Refill and copying slow down while batches are delayed](recovery-gives-way.md)
 - [Many coordinators share a handful's leases, rest, and take turns](many-coordinators.md)
 - [An idle gateway dozes](quiet-gateways.md)
+- [A crowd of gateways takes turns, and rests between them](rounds.md)
 - [Link twins through the two lowest cells and a ring](many-cells.md)
 - [Lease a standby cell's lanes only on need](cells.md)
 

@@ -34,7 +34,7 @@ func (d *Dispatcher) setClock(l *lane, now time.Duration) {
 	crowd, wide := senders > presence.Crowd, wideSpacing(senders, rate, l.Network < near)
 	f.pace, f.phase = spacing(rate, l.Network/2), 0
 	switch {
-	case d.Calls.InTurn() && !(crowd && d.picker.Surging(now)): // it takes some calls to tell, and a crowd's first would swamp the cell
+	case d.Calls.InTurn() && (!crowd || !d.picker.Surging(now)): // it takes some calls to tell, and a crowd's first would swamp the cell
 		f.spacing = f.pace
 	case rate*wide.Seconds() < 1:
 		f.spacing = spacing(rate, timing.Spacing)

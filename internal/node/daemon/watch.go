@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	watchInterval = host.Rest
+	watchInterval = 5 * host.Phase
 	// maxWatched is the size of the longest policy.
 	maxWatched = 16 << 20
 )

@@ -27,7 +27,7 @@ type listener struct {
 	accepted     atomic.Uint32
 	cfg          Config
 	prompt, slow int
-	timer        int // rings prompt for the next look at slow. One of the runtime's would wake three threads.
+	timer        int      // rings prompt for the next look at slow. One of the runtime's would wake three threads.
 	file         *os.File // prompt
 	rung         chan struct{}
 	woken        sync.WaitGroup // readers of a burst that have yet to run
