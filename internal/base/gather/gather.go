@@ -15,8 +15,8 @@ import (
 var ErrBusy = errors.New("it is too slow for the calls that wait for it")
 
 const (
-	// busyRound is the number of items in a round that is followed by the whole Gap.
-	busyRound = 64
+	// busyRound is the number of items in a round that is followed by the whole Gap, and smallRound the most that is by a crowd's.
+	busyRound, smallRound = 64, 32
 	// A caller that finds another makes the queue count as shared for so many Gaps.
 	sharedFor = 10
 	// Where one round runs at a time, the next waits for this part of it. Its callers may soon be back, and would otherwise wait for a whole round.
@@ -167,7 +167,7 @@ func (q *Queue[Item, Result]) pace(items int) {
 	gap := q.Gap * time.Duration(min(items, busyRound)) / busyRound
 	if q.Crowded != nil {
 		rounds, least := q.Crowded()
-		q.spared, gap = max(q.Rounds-rounds, 0), max(gap, least)
+		q.spared, gap = max(q.Rounds-rounds, 0), max(gap, least*2*smallRound/time.Duration(smallRound+max(items, smallRound)))
 	}
 	q.next = q.begun.Add(gap)
 }

@@ -24,8 +24,8 @@ import (
 	"keelway.example/oncesig/internal/trust/approval"
 )
 
-// answerWithin keeps the promise that a coordinator answers in a second.
-const answerWithin = 950 * time.Millisecond
+// answerWithin leaves a refusal time to reach a distant caller within a second.
+const answerWithin = 880 * time.Millisecond
 
 // underWayFor is the longest from a call's making an ID until it has stored the signature.
 const underWayFor = 2 * answerWithin
@@ -36,6 +36,8 @@ type Parties interface {
 	Stamp() (ident.Stamp, bool)
 	// Outage is how long a cell has been unable to sign, or zero if it can.
 	Outage(cell ident.Cell) time.Duration
+	// Floor is [service.Outlook.Floor].
+	Floor() time.Duration
 	// Submit adds the client and its tags to the calls, and starts them.
 	Submit(calls []*service.Call)
 	// FindAll asks the parties a fresh question.
