@@ -38,11 +38,11 @@ The rival is 5ab77c87 with [a patch](votes-rival.patch), whose switches `ONCESIG
 
 `machines-freeze` kept 97.97% in one run of votes with the old window, with 26 s withheld and nothing unsigned.
 
-The returns cost every build most, since the machines that start share the host's cores. In these runs votes were the quickest with three down, and the worst at the faults: their late calls waited 100 to 200 ms for room in the window, which [has since been replaced](one-controller.md). The rival is 45 ms quicker at site c while all are up.
+The returns cost every build most, since the machines that start share the host's cores. In these runs votes were the quickest with three down, and the worst at the faults: their late calls waited 100 to 200 ms before their first batch. The rival is 45 ms quicker at site c while all are up.
 
 The last three runs were starved, so their worst 10 s compare nothing. Most of the votes' unsigned IDs ended in doubt, and the commonest last refusal of those that we listed was for overload at a return.
 
-**One thing repeats: every fault of every run made more calls late with votes than a first fault did at 5ab77c87,** but for one of `machines-freeze`. In the last run of 5ab77c87, lateness ended 0.1 s after the first fault. In the run of votes before it, that took about a second, and the late calls that stayed at their coordinators waited 90 to 150 ms at the door and 95 to 130 from shares to answer. So the new window did not end this. The simulator does not show it, and it is not traced. Ablate the early hedge, the questions beside a moved call's spend, and the scouts first, on a quiet host.
+**One thing repeats: every fault of every run made more calls late with votes than a first fault did at 5ab77c87,** but for one of `machines-freeze`. In the last run of 5ab77c87, lateness ended 0.1 s after the first fault. In the run of votes before it, that took about a second, and the late calls that stayed at their coordinators waited 90 to 150 ms for a batch and 95 to 130 from shares to answer. [It has since been traced](votes-recover.md), and the window was not the cause.
 
 On one site, in three runs in turns, a signature through the SDK took 254 to 266 µs of the nodes' CPU, against 283 to 316. The medians' ratio is 0.86, where we wanted 0.85. On shared streams it is 0.98. Across sites the builds were level, at about 395 µs.
 

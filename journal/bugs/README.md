@@ -248,6 +248,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A successor signs with a frozen key while a coordinator copies the old epoch's freezes](successor-signs-while-freezes-are-copied.md)
 - [A note's volume that is mounted while the note is being read is overwritten](volume-mounted-during-a-read.md)
 - [Three restored disks lose a signature whose signers never stored it](signers-never-store-a-chosen-signature.md)
+- [The vote's trip passed for a jam, and a failover then made thousands of calls late](vote-passes-for-a-jam.md)
 - [A coordinator's copy of the freezes could be read by every user of its host](note-of-freezes-open-to-all.md)
 - [`backup export --offline` passed over a damaged log of freezes](offline-export-hides-damaged-freezes.md)
 - [The old epoch's backup left out freezes made since the handover](old-backup-drops-successors-freezes.md)

@@ -1,0 +1,34 @@
+# Why votes recovered slowly on real processes
+
+**Stands.** The code is in `internal/caller/{route,judge}.go`, and in `flight/{flight,leases}.go` and `judge/stalls.go` under `internal/coordinator`.
+
+## The problem
+
+[With votes](votes.md#on-real-processes), a triple failure at the peak made 5,900 to 16,600 calls late, where 0.7.0 made 1,900 to 4,000. The simulator showed nothing.
+
+## The trace
+
+The harness said that late calls waited 100 to 200 ms in its stage `queue`, and we had taken that for the window. [A probe](votes-recover.patch) logged one call in eight at each step, from the SDK's first line to the coordinator's answer, and the window at each heartbeat. **Calls waited 3 to 6 ms at the door.** The rest of that stage was in the SDK.
+
+Each figure is the calls that were late at the fault, in one run of `machines-lose-power` cut to 22 s and one fault, at the peak on 32 cores. The host withheld under 5 s of CPU from each.
+
+| Build | Late |
+|---|---|
+| As it was | 4,065 |
+| A window for 40,000 a second | 4,250 (34 s withheld) |
+| That, and no questions beside a moved call's spend | 4,431 |
+| That window, and no scouts | 4,352 |
+| Calls stay at their site, and a failover has more room | 4,510 |
+
+So all four of our guesses were wrong. Seven SDKs at a tenth of the peak, each as busy as one of the peak's seventy, then showed it on six cores: the far site's calls left their SDK in lumps, one for each round trip. That was [a false jam](bugs/vote-passes-for-a-jam.md), and its mend took that run from 215 late calls to 48. The simulator's calls each stand for 32 but weigh as one, so they never reached the jam's limit in bytes.
+
+## The smaller causes
+
+| Cause | Mend | By itself |
+|---|---|---|
+| With three down, every coordinator is about as quick for the far site, so its callers took turns among all four. A lost packet on the way then made a call late. | Distance counts twice, and only the nearest take turns. | Simulated with loss: 71 late calls in the 4 s after a failover, and then none. Counting twice alone left 12. |
+| The far site's coordinator had room for 1,250 calls, and its backlog was up to 2,000. | In a failover a window assumes 2.5 times its resting rate. | The door's wait there fell from 19 to 28 ms to under 6. |
+| After a return there are seats to spare, so a vote crosses the old, wide lane twice. Site a then took 160 to 190 ms until a near lane was stocked, which idle lanes held up. | That lane is leased first, and is used once it covers the present load. | Simulated: all calls have moved after 2 s, then 1.5, and with both 0.75. |
+| Three parties that came back counted as three that stall. One real stall then had ballots declare five seats for 3 s, and far lanes ask every seat. | A silence of over 250 ms is no stall. | Not timed. It fits the [16% in doubt](runs/votes-tested.md) a second or two after another fault. |
+
+We did not have the old lane declare only itself while the others are young. That would save its second trip, but a second failure is likeliest just then.
