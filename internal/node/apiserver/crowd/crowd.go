@@ -18,6 +18,9 @@ const busyAt, crowdAt = 6, 16
 // A crowd is asked for a gap of over usualGap only while a call is expected to take longer than strained.
 const usualGap, strained = 32 * time.Millisecond, 150 * time.Millisecond
 
+// Where distance alone takes farFrom, calls have no time to spare for a gap, unless the crowd is largeAt streams or cores are short.
+const farFrom, largeAt = 120 * time.Millisecond, 3 * crowdAt
+
 // Count is safe for concurrent use.
 type Count struct {
 	round         atomic.Int64
@@ -49,9 +52,9 @@ func (c *Count) Note(m *Member) {
 // Gap is the time that streams should leave between batches. Calls that come together are answered
 // together, so this saves as many writes as reads. It stays short of a heartbeat, which would be written anyway.
 // A period that is long already is doubled only if calls are taking so long that cores must be short.
-func (c *Count) Gap(period, expected time.Duration) time.Duration {
-	switch {
-	case c.counted.Load() < crowdAt:
+func (c *Count) Gap(period, expected, floor time.Duration) time.Duration {
+	switch counted := c.counted.Load(); {
+	case counted < crowdAt, counted < largeAt && floor >= farFrom && expected < floor+pb.Heartbeat:
 		return 0
 	case 2*period <= usualGap, 2*period < pb.Heartbeat && expected > strained:
 		return 2 * period

@@ -427,7 +427,8 @@ func (s *stream) write() (sent bool, _ error) {
 		batch.Answers, batch.PeriodMicros, batch.DueMicros = s.settle(out), s.pace.period, s.pace.due
 		_, period := s.api.signer.Pace()
 		s.takeRefs(batch)
-		batch.GapMicros = uint32(s.api.streams.crowd.Gap(period, s.api.signer.Outlook().Expected).Microseconds())
+		outlook := s.api.signer.Outlook()
+		batch.GapMicros = uint32(s.api.streams.crowd.Gap(period, outlook.Expected, outlook.Floor).Microseconds())
 	}
 	s.told, s.due, s.stuck, s.slack = now, false, time.Time{}, int(s.api.streams.slack.Load())
 	if len(batch.Answers) > 0 {
