@@ -67,6 +67,10 @@ Each fix was taken out, and its test run.
 | A party looks at its seat for a successor's key; such a cancel has no outcome. | Both |
 | The router passes over a hung cell; it compares the cells' keys at all. | **Neither,** by the router's tests. `TestNewIDsLeaveAnUnfitCellAndReturn` now catches both, and they are planted breaks. |
 
+## A copy of a disk is like a crash
+
+The simulator's referee let `message_dropped` pass only if every signer had ended within a second of its share. In seed 303118 with `bip445`, one signer ended so, and the other's disk was copied 50 ms after its share. That party later ran on the copy, which had the result and not yet the message. No party can tell that from a crash at the same moment, so the referee asked the impossible. It now excuses a signer whose party has been started on a copy from that same second, and no other.
+
 ## A timed run
 
 One minute of `deck nodes` on three cores, with the new `missed`, broke `sdk-retries-250-ms` (3 of 520 missed) and `races-250-ms` (5 of 1,251). None of those calls ended in doubt, so the rule before counted them too.

@@ -8,8 +8,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [The trip that stores a signature makes calls late where the first trip was already long](second-trip-makes-far-calls-late.md)
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
-- [Many floods at once cost earlier clients their signatures](many-floods-cost-others-signatures.md)
-- [Parties that withhold receipts or shares make calls late](withholding-parties-make-calls-late.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
 - [A client that has just filled the room loses some signatures if another begins at once](newcomer-calls-in-a-debt.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
@@ -19,9 +17,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [A file of jobs is late on a disk that syncs in 20 ms](file-store-late-on-slower-disk.md)
 - [A try of a freeze that has no `next_mark` can undo a thaw that it meets](late-freeze-meets-its-thaw.md)
 - [Freezes that are made at once can pass a group's limit](concurrent-freezes-pass-limit.md)
-- [Calls that come faster than a coordinator can read them are answered after more than a second](calls-outrun-reading.md)
-- [The Go SDK's calls are late if their fourth party is over about 110 ms away](ratifying-makes-far-calls-late.md)
-- [The SDK stays late on an uplink that is nearly full](sdk-stays-late-on-a-full-uplink.md)
 
 ## Shown to have no fix
 
@@ -68,6 +63,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### The balancer and deployment (`deploy`)
 
+- [A fork that stays linked is never shown what its twin has gained](linked-fork-is-never-compared-again.md)
+- [Calls that come faster than a coordinator can read them are answered after more than a second](calls-outrun-reading.md)
 - [The supplied balancer gave tokens to any server with a certificate from the same authority](balancer-checks-no-gateway-name.md)
 - [The balancer still closed a call of 8 to 16 KB with no reply](balancer-closes-mid-sized-call.md)
 - [The balancer closed a caller's connection with no reply](balancer-closes-without-reply.md)

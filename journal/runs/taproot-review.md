@@ -19,3 +19,7 @@ A language model that did not write the code read it line by line. It is not an 
 The portable field's carries and the engine were read too, and of the vector back ends only the look-ups. No branch or address in a base multiplication depends on its scalar, but for a product of infinity.
 
 Two things changed. The manual now lists the two departures in bold. And both packages threw their language's own error for an index of 2^31 or more, where the Go SDK refuses it as `invalid`.
+
+## Seeds
+
+5,000 fresh storms ran with this binding (`simulate -binding bip445 -seed 300001 -count 5000`, at d7713af5), and **two failed.** Neither had to do with the curve. One was [a fault in rule 41](../bugs/linked-fork-is-never-compared-again.md), and the other [the referee's](../loosened-tests.md#a-copy-of-a-disk-is-like-a-crash). Both now pass.

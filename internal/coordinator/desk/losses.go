@@ -64,6 +64,15 @@ func (d *Desk) followNote() {
 	}
 }
 
+// demandOfForks compares a party's other runs again, since they are not sent what it gains.
+func (d *Desk) demandOfForks(of ident.Peer) {
+	for _, peer := range d.links {
+		if peer.Party == of.Party && peer != of {
+			d.demandTallies(peer)
+		}
+	}
+}
+
 func (d *Desk) showTallies(peer ident.Peer, x *debt) {
 	x.asked++
 	d.host.Send(peer, &wire.KeyQuery{Ticket: x.ticket, Kind: wire.QueryTallies, Request: codec.Append(nil, x.noted.Fields)})
@@ -120,7 +129,9 @@ func (d *Desk) NoteTallies(from ident.Peer, own wire.Tallies) {
 	x.mark = own.Mark()
 	for _, t := range own {
 		if t.Cell, t.Party = from.Cell, from.Party; t.Of < wire.TallyKinds && !x.owes[t.Of] {
-			d.Facts.Raise(d.cluster.ID, t, d.comparison)
+			if d.Facts.Raise(d.cluster.ID, t, d.comparison) {
+				d.demandOfForks(from)
+			}
 			continue
 		}
 		if x.mark = 0; t.Of == wire.OfKeys && x.answered {

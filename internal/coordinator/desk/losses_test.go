@@ -11,6 +11,39 @@ import (
 	"keelway.example/oncesig/internal/trust/manifest/fixture"
 )
 
+// The coordinator is linked throughout to two runs of every party. Only one of each has the latest key.
+func TestForksAreComparedWithWhatTheirTwinsGain(t *testing.T) {
+	h := hosttest.New(1)
+	d := New(h, fixture.Seeded(1).Manifest, 0)
+	answer := func(each wire.KeyVerdict) {
+		sent := h.Outbox
+		h.Outbox = nil
+		for _, s := range sent {
+			query, _ := s.Message.(*wire.KeyQuery)
+			d.Receive(s.To, &wire.KeyAnswer{Ticket: query.Ticket, Each: []wire.KeyVerdict{each, wire.KeyDone}})
+		}
+	}
+	for p := range ident.Party(7) {
+		d.LinkUp(ident.Peer{Party: p + 1})
+		d.LinkUp(ident.Peer{Party: p + 1, Incarnation: ident.Incarnation{1}})
+	}
+	if answer(wire.KeyDone); d.Doubt() != nil {
+		t.Fatal(d.Doubt())
+	}
+	for p := range ident.Party(7) {
+		gainer := ident.Peer{Party: p + 1}
+		d.NoteTallies(gainer, wire.Tallies{{Of: wire.OfKeys, Count: 1, Keys: 1}})
+		d.LinkDown(gainer)
+	}
+	if answer(wire.KeyFailed); d.Doubt() == nil {
+		t.Fatal("the parties that lack the key are believed")
+	}
+	h.Advance(talliesWait)
+	if answer(wire.KeyDone); d.Doubt() != nil {
+		t.Errorf("they have copied it: %v", d.Doubt())
+	}
+}
+
 func TestASuccessorIsDoubtedUntilTheOldEpochIsCountedOrHasHadItsTime(t *testing.T) {
 	first := fixture.Seeded(1)
 	next, err := first.Succeed(rand.NewChaCha8([32]byte{}), 4, 7, first.Manifest.Cluster().Everyone())

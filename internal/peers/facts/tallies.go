@@ -95,7 +95,7 @@ func (m *Memo) Noted(epoch *manifest.Manifest) wire.Noted {
 }
 
 // Raise takes a tally in the place of its operator's lower ones. Its party must have met those of some comparison.
-func (m *Memo) Raise(epoch ident.ClusterID, t wire.Tally, met Comparison) {
+func (m *Memo) Raise(epoch ident.ClusterID, t wire.Tally, met Comparison) (risen bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	e := m.of(epoch)
@@ -105,13 +105,14 @@ func (m *Memo) Raise(epoch ident.ClusterID, t wire.Tally, met Comparison) {
 		return alike(held) && (order > 0 || order == 0 && held.Signature != wire.Tally{}.Signature)
 	}
 	if met.recalls != m.recalls || t.Count == 0 || max(t.Count, t.Keys) > math.MaxInt64 || slices.ContainsFunc(e.Tallies, stands) { // TOML holds no more
-		return
+		return false
 	}
 	e.Tallies = append(slices.DeleteFunc(slices.Clone(e.Tallies), alike), t)
 	if t.Of == wire.OfKeys {
 		e.rises++
 	}
 	m.announce()
+	return true
 }
 
 // Stray takes the tally of keys of a party that has not met those of a comparison. With many, t parties have not.

@@ -240,7 +240,7 @@ func (s *storm) makeKey(*process) {
 // oldDisk is a copy of a party's disk as it is, or as it once was.
 func (s *storm) oldDisk(p ident.Party) *disk {
 	if s.chance(0.3) {
-		return s.disks[p].snapshot()
+		return s.copyOf(s.disks[p])
 	}
 	return s.snapshots[p][max(0, len(s.snapshots[p])-1-s.rand.IntN(3))].snapshot()
 }
@@ -292,7 +292,7 @@ func (s *storm) raceToMove(p *process) {
 		return
 	}
 	s.say("fork %v", p)
-	s.fork(p.peer.Party, p.disk.snapshot(), p.side)
+	s.fork(p.peer.Party, s.copyOf(p.disk), p.side)
 	s.after(8*s.latency+s.upTo(100*ms), func() {
 		witnesses := s.all(func(o *process) bool { return o.peer.IsParty() && o.peer.Party != p.peer.Party })
 		if !s.over && len(witnesses) > 0 {

@@ -29,6 +29,8 @@ type disk struct {
 	keys keySet
 	// damaged means that its keys have been tampered with.
 	damaged bool
+	// copiedAt is when it was last copied from under a party.
+	copiedAt time.Duration
 }
 
 func (w *world) newDisk(files map[string][]byte, held keySet) *disk {
@@ -39,10 +41,17 @@ func (w *world) newDisk(files map[string][]byte, held keySet) *disk {
 	return d
 }
 
-func (d *disk) snapshot() *disk { return &disk{d.Snapshot(), d.keys, d.damaged} }
+func (d *disk) snapshot() *disk { return &disk{d.Snapshot(), d.keys, d.damaged, d.copiedAt} }
+
+// copyOf is a snapshot of a disk that is in use.
+func (w *world) copyOf(d *disk) *disk {
+	d = d.snapshot()
+	d.copiedAt = w.referee.Now()
+	return d
+}
 
 // twin is for memory clones, which must meet the same faults when they replay.
-func (d *disk) twin() *disk { return &disk{d.Twin(), d.keys, d.damaged} }
+func (d *disk) twin() *disk { return &disk{d.Twin(), d.keys, d.damaged, d.copiedAt} }
 
 // attackers says who misbehaves, in each of their incarnations.
 type attackers struct {
@@ -177,7 +186,7 @@ func (w *world) restart(p *process) *process {
 func (w *world) tamper(p ident.Party) { w.referee.Threat.Tampered = w.referee.Threat.Tampered.With(p) }
 
 func (w *world) snapshot(p ident.Party) *disk {
-	d := w.disks[p].snapshot()
+	d := w.copyOf(w.disks[p])
 	w.snapshots[p] = append(w.snapshots[p], d)
 	return d
 }
@@ -194,6 +203,7 @@ func (w *world) replace(p ident.Party, d *disk) *process {
 // fork starts one more run of a party, on d and on one side of any partition.
 func (w *world) fork(p ident.Party, d *disk, side int) *process {
 	w.tamper(p)
+	w.referee.Rewind(p, d.copiedAt)
 	run := w.startParty(p, d)
 	run.side = side
 	w.after(0, w.reconnect)

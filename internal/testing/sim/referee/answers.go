@@ -255,10 +255,11 @@ func (r *Referee) illegible(s release) bool {
 }
 
 // forgotten reports whether every process that released a share for an ID ended before it had to have written the result,
-// or has had its messages damaged.
+// or has been started on a copy from just then, or has had its messages damaged.
 func (r *Referee) forgotten(h *history) bool {
 	for _, signer := range h.signers {
-		if r.illegible(signer) {
+		justThen := func(at time.Duration) bool { return at >= signer.at && at-signer.at <= unwritten }
+		if r.illegible(signer) || slices.ContainsFunc(r.rewinds[signer.Party], justThen) {
 			continue
 		}
 		if end, ended := r.ended[signer.Peer]; !ended || end-signer.at > unwritten {

@@ -72,6 +72,7 @@ type Referee struct {
 	history  map[name]*history
 	ended    map[ident.Peer]time.Duration
 	damaged  map[ident.Peer]time.Duration // when a file of its messages last was
+	rewinds  [ident.MaxParties + 1][]time.Duration
 	custody
 	seating
 }
@@ -222,6 +223,11 @@ func (r *Referee) released(from capture.Process, to ident.Peer, spend *wire.Spen
 
 // End notes that a process has ended, and may have left results unwritten.
 func (r *Referee) End(process ident.Peer) { r.ended[process] = r.Now() }
+
+// Rewind notes that a party starts on a copy of its disk. That lacks what was unwritten when it was taken.
+func (r *Referee) Rewind(p ident.Party, taken time.Duration) {
+	r.rewinds[p] = append(r.rewinds[p], taken)
+}
 
 // Alarm takes an alarm that an honest process raised.
 func (r *Referee) Alarm(kind status.AlarmKind, about ident.Party, detail string) {

@@ -90,6 +90,16 @@ func dropped(made bool, after time.Duration, ended ...ident.Party) func(*referee
 	}
 }
 
+func TestACopyOfADiskExcusesAMessageOnlyIfItWasThenUnwritten(t *testing.T) {
+	for taken, want := range map[time.Duration]error{-1: referee.ErrFalseRefusal, time.Second: nil, time.Second + 1: referee.ErrFalseRefusal} {
+		r := referee.New(ident.Cluster{Threshold: 2, Parties: 3}, capture.Config{Binding: frost.FROST3})
+		r.Rewind(2, taken)
+		if dropped(true, 0, 1)(r); !errors.Is(r.Err(), want) {
+			t.Errorf("with a copy from %v: got %v", taken, r.Err())
+		}
+	}
+}
+
 func TestAMessageIsDroppedOnlyIfEveryMemberMayHaveLostIt(t *testing.T) {
 	for _, c := range []struct {
 		made  bool
