@@ -45,4 +45,15 @@ await client.signBatch(Array.from({ length: 501 }, (_, i) => ({ job: `paged ${i}
 assert.equal(new Set((await jobsOf({ key: other.id })).map((one) => one.job)).size, 501);
 assert.deepEqual(await jobsOf({ until: "2020-01-31" }), []);
 for (const filter of [{ key: undefined }, { key: key.id, path: null }, { since: new Date(NaN) }, { kye: key.id }]) await assert.rejects(jobsOf(filter), oncesig.Invalid);
+
+const [suspect] = await client.createKeys(["suspect of TypeScript"]);
+const [reason, targets] = ['case "17" <é> %0A; \\n', [{ key: suspect.id }, { key: suspect.id, path: "a" }, { key: key.id, path: "a" }]];
+await client.freeze([targets[0]], { reason });
+await assert.rejects(client.freeze(targets, { reason: "two\nlines" }), oncesig.Invalid);
+const thawed = { frozen: false, inherited: false, reason: undefined };
+assert.deepEqual(await client.frozen(targets), [{ frozen: true, inherited: false, reason }, { frozen: true, inherited: true, reason }, thawed]);
+assert.ok((await client.findKey(suspect.label)).frozen);
+await assert.rejects(client.sign({ ...job, job: suspect.label, key: suspect.id }), oncesig.Denied);
+await client.thaw(targets);
+assert.deepEqual(await client.frozen(targets), [thawed, thawed, thawed]);
 console.log(key.id, Buffer.from(signature).toString("base64"), Buffer.from(ofChild).toString("base64"));
