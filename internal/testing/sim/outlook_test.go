@@ -124,7 +124,7 @@ func TestACoordinatorExpectsTheWorstOnceItsNeighbourIsLate(t *testing.T) {
 		sound := far.Outlook().Expected
 		e.cutOff(set(7))
 		e.load(70 * ms)
-		w.require(far.Outlook().Expected > sound+60*ms, "it expected %v, and now %v", sound, far.Outlook().Expected)
+		w.require(far.Outlook().Expected > max(sound, 2*roundTrips[0][2]), "it expected %v, and now %v", sound, far.Outlook().Expected)
 	})
 	if r.Err != nil {
 		t.Error(r.Err)
