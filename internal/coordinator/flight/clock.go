@@ -31,7 +31,9 @@ const (
 // setClock sets the next beat, after a batch has left on a lane. It never makes a call wait that would find no company.
 func (d *Dispatcher) setClock(l *lane, now time.Duration) {
 	f, rate, senders := &d.flights, d.Calls.Rate(), d.senders()
-	crowd, wide := senders > presence.Crowd, wideSpacing(senders, rate, l.Network < near)
+	// Where a failover would be to a far lane, it needs that time, and members must soon know if their coordinator has died.
+	roomy := l.Network < near && (senders > many || !slices.ContainsFunc(d.Links.All(), func(l *presence.Link) bool { return l.Distance >= near }))
+	crowd, wide := senders > presence.Crowd, wideSpacing(senders, rate, roomy)
 	f.pace, f.phase = spacing(rate, l.Network/2), 0
 	switch {
 	case d.Calls.InTurn() && (!crowd || !d.picker.Surging(now)): // it takes some calls to tell, and a crowd's first would swamp the cell
