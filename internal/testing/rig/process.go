@@ -225,23 +225,38 @@ func figure(text []byte, label string) int64 {
 	return 0
 }
 
-// BusyTime is the time for which the cores that this process may use have been busy, with anything.
-func BusyTime() (busy time.Duration) {
-	const idle, waiting, stolen = 4, 5, 8
+// CoreTimes is what has become of some cores' time. The rest was idle.
+type CoreTimes struct {
+	User, Kernel time.Duration
+	Disk         time.Duration // idle, while some task waited for a disk
+	Withheld     time.Duration // by a virtual machine's host
+}
+
+// Busy is the time in which anything ran.
+func (c CoreTimes) Busy() time.Duration { return c.User + c.Kernel }
+
+// ReadCoreTimes covers the cores that this process may use.
+func ReadCoreTimes() CoreTimes {
 	stat, _ := os.ReadFile("/proc/stat")
+	return coreTimesOf(stat, mayUse)
+}
+
+func coreTimesOf(stat []byte, counts func(core int) bool) (c CoreTimes) {
+	var idle time.Duration
+	columns := []*time.Duration{&c.User, &c.User, &c.Kernel, &idle, &c.Disk, &c.Kernel, &c.Kernel, &c.Withheld}
 	for row := range bytes.Lines(stat) {
-		name, _, _ := bytes.Cut(row, []byte(" "))
+		name, ticks, _ := bytes.Cut(row, []byte(" "))
 		core, found := bytes.CutPrefix(name, []byte("cpu"))
-		if !found || len(core) == 0 || !mayUse(int(number(core))) {
+		if !found || len(core) == 0 || !counts(int(number(core))) {
 			continue
 		}
-		for i, field := range bytes.Fields(row) {
-			if i != idle && i != waiting && i <= stolen {
-				busy += time.Duration(number(field)) * tick
+		for i, field := range bytes.Fields(ticks) {
+			if i < len(columns) { // the rest is guests' time, which User has too
+				*columns[i] += time.Duration(number(field)) * tick
 			}
 		}
 	}
-	return busy
+	return c
 }
 
 // Confined is a command that runs only on the last few of the cores that this process may use.

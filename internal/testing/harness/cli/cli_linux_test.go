@@ -257,7 +257,7 @@ func TestFleetOnLoopback(t *testing.T) {
 	drivers.Wait()
 	r := reportOf(t, nil, "merge", f.dir, f.workload)
 	if r.Requests < 100 || r.Capture.Shares < 4*r.Signatures || r.PoolEnd == 0 || r.PartyRSS == 0 || r.CoordinatorRSS == 0 || len(r.Notes) != 2 ||
-		len(r.LostCaptures) > 0 || len(r.Hosts) != 5 || !r.RealSessions {
+		len(r.LostCaptures) > 0 || len(r.Hosts) != 5 || !r.RealSessions || r.Windows[0].Stages["shares"].P50 <= 0 || len(r.Windows[0].Turns) == 0 {
 		t.Errorf("got %+v", r)
 	}
 	f.unplug[fleetHosts[1]]()

@@ -180,6 +180,7 @@ func (t *Tap) read(ctx context.Context) (readings []*meter.Reading) {
 			continue
 		}
 		r := &meter.Reading{Node: n.Name, Party: n.Party != 0, PID: running[path], At: time.Now(), Usage: usage}
+		asking.Go(func() { r.Timing = meter.AskTiming(ctx, n.Admin) })
 		if readings = append(readings, r); r.Party {
 			asking.Go(func() { r.Ask(ctx, n.Admin, &rig.Disk{Dir: t.parties[n.Name].DataDir}) })
 		}

@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"time"
@@ -10,38 +11,53 @@ import (
 
 // Host is a whole machine at one moment. Its figures are totals so far.
 type Host struct {
-	Name          string
-	At            time.Time
-	Cores         int
-	Busy, Harness time.Duration // CPU of everything, and of this process
-	SentBytes     int64         // by the network device that has sent most
+	Name  string
+	At    time.Time
+	Cores int
+	rig.CoreTimes
+	Harness   time.Duration // CPU of this process
+	SentBytes int64         // by the network device that has sent most
 }
 
 // ReadHost takes a reading of this machine.
 func ReadHost(name string) Host {
 	own, _ := rig.UsageOf(os.Getpid())
-	return Host{name, time.Now(), runtime.NumCPU(), rig.BusyTime(), own.CPU, rig.SentBytes()}
+	return Host{name, time.Now(), runtime.NumCPU(), rig.ReadCoreTimes(), own.CPU, rig.SentBytes()}
 }
 
 // Strain is a machine's mean use during a load.
 type Strain struct {
-	Name         string  `json:"name"`
-	Cores        int     `json:"cores"`
-	BusyCores    float64 `json:"busy_cores"`
-	HarnessCores float64 `json:"harness_cores"`
-	SentMbit     float64 `json:"sent_mbit_s"`
+	Name          string  `json:"name"`
+	Cores         int     `json:"cores"`
+	BusyCores     float64 `json:"busy_cores"`
+	KernelCores   float64 `json:"kernel_cores"` // a part of the busy ones, as the harness's are
+	HarnessCores  float64 `json:"harness_cores"`
+	DiskCores     float64 `json:"cores_idle_for_a_disk"`
+	WithheldCores float64 `json:"withheld_cores"`
+	MostWithheld  float64 `json:"most_withheld_cores"` // between two readings
+	SentMbit      float64 `json:"sent_mbit_s"`
 }
 
 // StrainOf averages a machine's readings, over the intervals in which the harness ran there.
 func StrainOf(readings []Host) (s Strain) {
 	var seconds float64
 	for i := 1; i < len(readings); i++ {
-		if a, b := readings[i-1], readings[i]; b.Harness >= a.Harness && b.Busy >= a.Busy {
-			s.Name, s.Cores, seconds = b.Name, b.Cores, seconds+b.At.Sub(a.At).Seconds()
-			s.BusyCores, s.HarnessCores = s.BusyCores+(b.Busy-a.Busy).Seconds(), s.HarnessCores+(b.Harness-a.Harness).Seconds()
-			s.SentMbit += float64(b.SentBytes-a.SentBytes) * 8e-6
+		a, b := readings[i-1], readings[i]
+		if b.Harness < a.Harness || b.Busy() < a.Busy() {
+			continue
 		}
+		took, withheld := b.At.Sub(a.At).Seconds(), (b.Withheld - a.Withheld).Seconds()
+		s.Name, s.Cores, seconds = b.Name, b.Cores, seconds+took
+		s.BusyCores += (b.Busy() - a.Busy()).Seconds()
+		s.KernelCores += (b.Kernel - a.Kernel).Seconds()
+		s.HarnessCores += (b.Harness - a.Harness).Seconds()
+		s.DiskCores += (b.Disk - a.Disk).Seconds()
+		s.WithheldCores += withheld
+		s.MostWithheld = max(s.MostWithheld, math.Round(100*withheld/max(took, 1))/100)
+		s.SentMbit += float64(b.SentBytes-a.SentBytes) * 8e-6
 	}
-	mean := func(total float64) float64 { return float64(int(100*total/max(seconds, 1))) / 100 }
-	return Strain{s.Name, s.Cores, mean(s.BusyCores), mean(s.HarnessCores), mean(s.SentMbit)}
+	for _, total := range []*float64{&s.BusyCores, &s.KernelCores, &s.HarnessCores, &s.DiskCores, &s.WithheldCores, &s.SentMbit} {
+		*total = math.Round(100**total/max(seconds, 1)) / 100
+	}
+	return s
 }

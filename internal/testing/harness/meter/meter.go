@@ -23,6 +23,7 @@ type Reading struct {
 	PID   int
 	At    time.Time
 	rig.Usage
+	Timing *Timing `json:",omitempty"` // only taps ask for it
 
 	Answered          bool // the rest is known
 	Pool              int

@@ -13,6 +13,8 @@ import (
 type Weather struct {
 	HarnessCores float64 `json:"harness_cores,omitempty"`
 	BusyCores    float64 `json:"machine_busy_cores,omitempty"`
+	// WithheldCores is what a virtual machine's host gave to others. It is no part of BusyCores.
+	WithheldCores float64 `json:"machine_withheld_cores,omitempty"`
 	// SlowestSync is the longest that a one-byte write of the harness's own took to sync.
 	SlowestSync   float64 `json:"slowest_probe_sync_ms,omitempty"`
 	SlowestSyncAt float64 `json:"slowest_probe_sync_at_s,omitempty"`
@@ -26,14 +28,15 @@ func WatchWeather(path string, zero time.Time, stop <-chan struct{}) (w Weather,
 	}
 	defer probe.Close()
 	own, _ := rig.UsageOf(os.Getpid())
-	busy := rig.BusyTime()
+	before := rig.ReadCoreTimes()
 	for err == nil {
 		select {
 		case <-time.After(Interval / 4):
 		case <-stop:
 			cores := func(used time.Duration) float64 { return float64(used*100/time.Since(zero)) / 100 }
 			now, _ := rig.UsageOf(os.Getpid())
-			w.HarnessCores, w.BusyCores = cores(now.CPU-own.CPU), cores(rig.BusyTime()-busy)
+			after := rig.ReadCoreTimes()
+			w.HarnessCores, w.BusyCores, w.WithheldCores = cores(now.CPU-own.CPU), cores(after.Busy()-before.Busy()), cores(after.Withheld-before.Withheld)
 			return w, nil
 		}
 		began := time.Now()

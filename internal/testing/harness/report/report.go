@@ -8,6 +8,7 @@
 //   - streams: For each stream, the worst ten seconds of its first tries and of its retries
 //   - late_spells, unsigned_spells: When the calls that missed their time were due, and the stage in
 //     which they waited longest. FILE.misses.jsonl has a line for each such call.
+//   - windows_10s: On many machines, each also has its requests' stages, and how busy each node's steps were
 //   - cost_v: The CPU that all nodes spent on one signature. The unit V is the time of one
 //     crypto/ed25519.Verify in the same run.
 //   - signer_syncs_per_s: The file syncs of the party that made most
@@ -177,6 +178,7 @@ type Window struct {
 	From float64 `json:"from_s"`
 	To   float64 `json:"to_s"`
 	Service
+	Spent
 }
 
 // Moment is one second of a run.
@@ -215,9 +217,10 @@ func New(e *Evidence) *Report {
 			P50: quantile(s.Latency, 0.5, s.Requests), P99: quantile(s.Latency, 0.99, s.Requests), Firsts: worstOf(s.Firsts), Retries: worstOf(s.Retries),
 		})
 	}
+	processes := lives(e.Readings)
 	for from := time.Duration(0); from < length; from += windowLength {
 		to := min(from+windowLength, length)
-		r.Windows = append(r.Windows, Window{from.Seconds(), to.Seconds(), service(rec, from, to)})
+		r.Windows = append(r.Windows, Window{from.Seconds(), to.Seconds(), service(rec, from, to), spentIn(processes, rec.Start.Add(from), rec.Start.Add(to))})
 		r.WorstWindow = min(r.WorstWindow, r.Windows[len(r.Windows)-1].InTime)
 	}
 	for at := time.Duration(0); at < length; at += time.Second {

@@ -41,7 +41,8 @@ func (r *Report) Brief() string {
 }
 
 func strain(s meter.Strain) string {
-	return fmt.Sprintf("%s used %.1f of %d cores (harness %.1f) and sent %.0f Mbit/s", s.Name, s.BusyCores, s.Cores, s.HarnessCores, s.SentMbit)
+	return fmt.Sprintf("%s used %.1f of %d cores (kernel %.1f, harness %.1f), had %.1f withheld (at most %.1f), and sent %.0f Mbit/s",
+		s.Name, s.BusyCores, s.Cores, s.KernelCores, s.HarnessCores, s.WithheldCores, s.MostWithheld, s.SentMbit)
 }
 
 func (r *Report) conditions() string {
@@ -116,11 +117,16 @@ func (r *Report) printDetails(line printer) {
 		}
 	}
 	line("windows", "%s", r.windows())
+	for _, w := range r.Windows {
+		if len(w.Stages) > 0 && len(w.Turns) > 0 && (len(r.Windows) <= 12 || w.InTime == r.WorstWindow) {
+			line("stages", "from %v s, %s", w.From, w.describe(w.Requests))
+		}
+	}
 	if r.NodeBytes > 0 {
 		line("bytes", "%s", r.describe())
 	}
 	busiest := slices.SortedFunc(slices.Values(r.Hosts), func(a, b meter.Strain) int {
-		return cmp.Compare(b.BusyCores*float64(a.Cores), a.BusyCores*float64(b.Cores))
+		return cmp.Compare((b.BusyCores+b.WithheldCores)*float64(a.Cores), (a.BusyCores+a.WithheldCores)*float64(b.Cores))
 	})
 	for _, host := range busiest[:min(len(busiest), 24)] {
 		line("busiest", "%s", strain(host))
@@ -140,8 +146,8 @@ func (r *Report) printEssentials(line printer) {
 	line("cpu", "%.1f us a signature (parties %.1f, coordinators %.1f), verify %.1f us; %.1f cores; a signer syncs %.0f times a second",
 		r.CPU, r.Party, r.Coordinator, r.Verify, r.CoresUsed, r.Syncs)
 	if r.Cores > 0 {
-		line("machine", "%.1f of %d cores busy, %.1f with the harness; its slowest test sync took %.0f ms, at %.1f s",
-			r.BusyCores, r.Cores, r.HarnessCores, r.SlowestSync, r.SlowestSyncAt)
+		line("machine", "%.1f of %d cores busy, %.1f with the harness, %.1f withheld; its slowest test sync took %.0f ms, at %.1f s",
+			r.BusyCores, r.Cores, r.HarnessCores, r.WithheldCores, r.SlowestSync, r.SlowestSyncAt)
 	}
 	line("clients", "%d requests, %d retries, %d never signed, %d of them as outcome_unknown and %d in doubt; the harness sent 99%% within %s, all within %s",
 		r.Requests, r.Retries, r.Unsigned, r.OutcomeUnknown, r.InDoubt, millis(r.SendDelayP99), millis(r.SendDelayMax))
