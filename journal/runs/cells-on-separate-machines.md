@@ -35,3 +35,10 @@ Three machines of one cell were cut off at 30 s, lost power, and returned at 60 
 - The other 200,000 refusals came from three coordinators of a sound cell, whose hosts withheld up to half of their CPU. That also spoiled the windows before the fault.
 
 A coordinator leaves its cell only after two seconds of refusals. [Leaving sooner](../many-cells.md#leaving-a-cell-that-has-lost-parties) might save the fault's window, since the other cells were half idle. It was not tried here.
+
+## Again, with votes
+
+The runs above missed because hosts withheld CPU, and because no call left the stricken cell. Since then the window, the protocol and the choice of cells have changed. One host cannot carry a fifth of the load, so these need the same 56 machines:
+
+1. Does `three-cells-500k` now pass as written?
+2. At what rate do three cells stop, and one, and what binds there?
