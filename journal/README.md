@@ -123,6 +123,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Commit a beat's sums with the last, and trickle checkpoints](two-commits-a-beat.md)
 - [A quiet coordinator waits for company, unless its callers wait for it](quiet-cluster.md)
 - [Whoever finds the state machine free runs every waiting step](the-turn.md)
+- [Where the time goes](where-the-time-goes.md)
 - [One loop wakes for all datagrams and timers](wakes.md)
 - [A quiet cluster's batches keep to the beat, and wait for one another](counting-the-work.md)
 - [Acknowledgements and a few results ride with batches, and a whole packet needs no marks](fewer-packets.md)

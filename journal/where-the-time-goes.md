@@ -1,0 +1,64 @@
+# Where the time goes
+
+The main job at full size is `workloads/network/machines-lose-power.json`: 30,000 calls a second through the SDK, 60,000 keys and full pools. Seven 4-core machines each run a party and a coordinator. Sites a, b and c are 20, 50 and 70 ms apart, and each has an 8-core machine for a third of the callers. Packets have 1,500 bytes, and 0.1% are lost.
+
+The machines are virtual, on shared hosts. **Their traffic passes through tunnels that use their own cores,** so they have less room than real ones would. [The runs](runs/votes-on-separate-machines.md) has the others, and 8-core machines.
+
+## How it is counted
+
+- **The limit** is distance alone: one round among the four nearest parties that are up, and a trip to two disks. A call that the failure catches also loses its first round, and waits to hear of that. Votes cost one more round while all are up, which makes 40 / 40 / 100.
+- **The least CPU** is 1.66 V a signature, by `oncesig-harness roofline`, where V is one `crypto/ed25519.Verify`. At 77 µs that is 3.8 of the 28 cores, or a quarter of the four machines that are left. So cores should not bind.
+- **Phases** come from [a probe](where-the-time-goes.patch), which logs every batch's stages, and those of one call in 32 at its caller and its coordinator. Only spans on one clock are used. The member's rows are of the one that answered last. "Typical" is the mean of the middle fifth. Both it and the slowest 1% are of the calls that were signed within 5 s, and "never" is any other.
+- **Cores** are from `/proc`, four times a second. About 8% went to interrupts and to measuring.
+
+Without the probe, `oncesig-harness merge` gives each 10 s window's stages from the coordinators' histograms, and each machine's cores.
+
+## Before: d7713af5
+
+One run, with V = 77 µs. The columns are seconds 1 to 9, 9.5 to 11, 12 to 21, 22 to 26 and 60 to 70. A signature cost **5.2 V, three times the least.**
+
+| | All up | The failure | Three down | The return | All back |
+|---|---|---|---|---|---|
+| **The limit,** ms at a / b / c | 20 / 20 / 50 | 125 / 135 / 205 | 70 / 90 / 120 | 70 / 90 / 120 | 20 / 20 / 50 |
+| Half done, ms at a / b / c | 98 / 108 / 160 | 224 / 287 / 274 | 369 / 1553 / 313 | 303 / 1375 / 345 | 252 / 329 / 352 |
+| 90% done, ms at a / b / c | 118 / 132 / 182 | 733 / 995 / 532 | never / never / 1263 | never / never / never | 467 / never / never |
+| 99% done, ms at a / b / c | 138 / 162 / 211 | never / never / 979 | never / never / never | never / never / never | 1844 / never / never |
+| In time | 100.0% | 49.3% | 26.9% | 20.3% | 29.4% |
+| **A typical call; the slowest 1%, in ms** | **115; 208** | **234; 1581** | **289; 1971** | **306; 1994** | **292; 1967** |
+| In the harness | 1; 1 | 2; 8 | 1; 2 | 3; 13 | 2; 1 |
+| Failed tries, and pauses between them | 0; 1 | 3; 1252 | 6; 1660 | 3; 1659 | 13; 1659 |
+| From the SDK to the coordinator and back | 26; 34 | 38; 57 | 41; 50 | 32; 45 | 31; 53 |
+| At the door | 4; 5 | 7; 21 | 11; 12 | 13; 13 | 13; 16 |
+| On a lane that failed | 0; 4 | 3; 0 | 1; 0 | 0; 0 | 0; 0 |
+| Group commitments at the coordinator | 2; 2 | 4; 5 | 5; 5 | 4; 6 | 4; 5 |
+| Spend out and shares back | 19; 55 | 51; 62 | 67; 61 | 79; 77 | 66; 61 |
+| The last member checks and computes | 3; 3 | 4; 6 | 10; 10 | 16; 18 | 16; 18 |
+| It waits for syncs and receipts | 23; 28 | 55; 86 | 84; 97 | 101; 90 | 75; 86 |
+| Verifying | 2; 2 | 5; 5 | 5; 6 | 5; 4 | 4; 5 |
+| Canvass, or questions | 0; 1 | 1; 0 | 0; 0 | 0; 26 | 2; 1 |
+| Voting and storing | 35; 73 | 60; 80 | 56; 68 | 49; 43 | 66; 62 |
+| **The live machines' cores, in %** |  |  |  |  |  |
+| Computing: party | 16 | 17 | 20 | 21 | 20 |
+| Computing: coordinator | 10 | 11 | 15 | 13 | 12 |
+| Their system calls: sockets, syncs, wakes | 8 | 9 | 11 | 10 | 9 |
+| Sending: the tunnel | 11 | 11 | 13 | 13 | 12 |
+| Idle for the disk | 2 | 2 | 1 | 1 | 2 |
+| Idle for callers, peers or the turn | 39 | 38 | 25 | 26 | 24 |
+| Withheld: mean; the worst machine | 5; 9 | 5; 12 | 6; 15 | 6; 13 | 12; 35 |
+| **% of the time** that some thread waited for a core | 31 | 37 | 52 | 49 | 50 |
+| That a disk was busy | 19 | 19 | 19 | 19 | 22 |
+| That the busiest party's turn was taken | 45 | 50 | 73 | 82 | 90 |
+
+### Why the last were last
+
+| When | Who | Why |
+|---|---|---|
+| All up | 98% are at site c | Distance. Its two rounds take 100 ms, and its slowest calls took a lane with a member 70 ms away. |
+| The failure | Calls that moved to the one coordinator left at c | They were refused there, and sent again. |
+| Three down, and after | Any site's | **Waiting for others:** they were refused as overload, while a quarter of the cores were idle. Two thirds of their batches waited last for two parties. One had 15% of its CPU withheld, and the other only 2%. |
+
+**The machines were neither out of cores nor waiting for disks. The parties waited for their own turn.** A party runs its steps one at a time. With three down the turn was taken 48 to 73% of the time, and two to seven steps waited for it on average. Its holder also waits for a core, behind jobs, the coordinator and the tunnel. A batch from the same machine lay 8 ms before the party took it, and 28 at the 90th percentile. A 2 ms sync was noticed after 14 and 47 ms. A call makes about five such hops, so the round that distance puts at 70 ms took 160.
+
+**Then it fed on itself.** The coordinators took that for overload, and refused 21,700 tries a second while they signed 24,000. The SDK sent those again, which raised a coordinator's CPU from 0.46 to 0.83 of a core. With all seven back, 17,500 a second were still refused, while parties remade 35,000 nonces a second and copied signatures. 67,000 IDs ended in doubt.
+
+**Even when calm,** 26 ms of a typical call pass between an SDK and a coordinator on the same site. That is batching and paced reading, and it is the largest part that distance does not explain.
