@@ -29,4 +29,4 @@ The machines were AMD EPYC with AVX-512, taken as they came. Both sets ran at on
 
 The two without a verdict were our fault: the next run began before their callers had finished asking again. In the three 4-core verdicts, 22, 1,258 and 15 signatures from around a power loss were refused as overload when asked for again. All were given when asked for a few at a time, so none was lost.
 
-**Every run missed.** Both builds collapsed on 4 cores, from the first failure to the end, so neither the failover nor the return is the main cost here. Votes kept more in time, but on 8 cores they twice refused tens of thousands of calls, where 0.7.0 signed them late.
+**Every run missed.** Both builds collapsed on 4 cores, from the first failure to the end, so neither the failover nor the return is the main cost here. On 8 cores the builds overlap, and votes twice refused tens of thousands of calls, where 0.7.0 signed them late.
