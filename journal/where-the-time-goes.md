@@ -1,5 +1,7 @@
 # Where the time goes
 
+**Stands.** Make a new table before choosing what to speed up, and after each big change.
+
 The main job at full size is `workloads/network/machines-lose-power.json`: 30,000 calls a second through the SDK, 60,000 keys and full pools. Seven 4-core machines each run a party and a coordinator. Sites a, b and c are 20, 50 and 70 ms apart, and each has an 8-core machine for a third of the callers. Packets have 1,500 bytes, and 0.1% are lost.
 
 The machines are virtual, on shared hosts. **Their traffic passes through tunnels that use their own cores,** so they have less room than real ones would. [The runs](runs/votes-on-separate-machines.md) has the others, and 8-core machines.
