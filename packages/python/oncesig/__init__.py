@@ -16,6 +16,7 @@ from ._errors import (
     WrongJobSpace,
 )
 from ._keys import derive_key, verify
+from ._listing import ListedJob
 
 __all__ = [
     "Approver",
@@ -29,6 +30,7 @@ __all__ = [
     "Invalid",
     "Job",
     "Key",
+    "ListedJob",
     "NotFound",
     "OncesigError",
     "Retry",

@@ -17,6 +17,7 @@ from ._errors import BadReply, Invalid, OncesigError, Retry, WrongJobSpace, fail
 from ._gateways import Gateways, Try, start
 from ._gather import Company, Gatherer
 from ._keys import Curve, check_curve_name, derive, derive_key, key_bytes, normalize, verify
+from ._listing import ListedJob, Wanted, jobs_in, listing_query
 from ._reply import Reply
 
 T = TypeVar("T")
@@ -47,6 +48,8 @@ class Job:
     """Signs with the key's child at this path."""
     approval: bytes | None = None
     """What the Approver gave for this job, if the policies name one. Only signing needs it."""
+    traceparent: str | None = None
+    """Your W3C trace context, which a gateway logs if the call is slow. A batch carries the first that it has."""
 
 
 @dataclass(frozen=True)
@@ -123,6 +126,15 @@ class Client:
     def cancel(self, job: Job) -> Cancellation:
         """Closes the job to new signatures, and says how it ended."""
         return self._ask("/v1/cancel", job, _cancellation_in)
+
+    def list_jobs(self, **wanted: Wanted) -> Iterator[ListedJob]:
+        """Yields the jobs that have ended, oldest first. It has each that had ended when it began.
+
+        `key` takes the jobs of the key with that ID, or with `path` those of that one child. `since` and `until` bound
+        when they ended, with a time zone. A filter that is None is refused: every customer's jobs would pass for one's.
+        """
+        for page in self._job_pages(wanted):
+            yield from page
 
     def sign_batch(self, jobs: Sequence[Job]) -> list[bytes | OncesigError]:
         """Signs any number of jobs. It returns each one's signature or error, in order."""
@@ -215,6 +227,17 @@ class Client:
         send(first)
         wait(others)
 
+    def _job_pages(self, wanted: dict[str, Wanted]) -> Iterator[list[ListedJob]]:
+        query, space, cursor = listing_query(wanted), self._job_space(), None
+
+        def prepare() -> Try[tuple[list[ListedJob], str]]:
+            asked = _query(**query, cursor=cursor, job_space=space)
+            return Try(None, lambda page: (jobs_in(page, query), page.text("next")), query=asked)
+
+        while cursor != "":
+            jobs, cursor = self._gateways.call("/v1/jobs", prepare, page=True)
+            yield jobs
+
     def _pages(self, group: str | None) -> Iterator[list[Key]]:
         cursor: str | None = None
         limit, sent = _FIRST_PAGE, math.inf
@@ -245,7 +268,8 @@ class Client:
     def _ask(self, path: str, given: Job, read: Callable[[Reply, _Taken], T]) -> T:
         job = _take(given, self._curve)
         body = _encode(job if path == "/v1/sign" else replace(job, approval=None), self._job_space())
-        return self._gateways.call(path, lambda: Try(body, lambda reply: read(reply, job), job.job))
+        what = Try(body, lambda reply: read(reply, job), job.job, traceparent=job.traceparent)
+        return self._gateways.call(path, lambda: what)
 
     def _job_space(self) -> str:
         """Every job carries this, so that a gateway with another store refuses it."""
@@ -283,7 +307,8 @@ def _take(job: Job, curve: Curve) -> _Taken:
     if not isinstance(job.path, str | None):
         raise failure("invalid", "a path must be a string", "path")
     approval = None if job.approval is None else bytes(memoryview(job.approval))
-    return _Taken(job.job, key_bytes(job.key).hex(), bytes(memoryview(job.message)), job.path, approval, curve)
+    message = bytes(memoryview(job.message))
+    return _Taken(job.job, key_bytes(job.key).hex(), message, job.path, approval, job.traceparent, curve)
 
 
 def _take_each(jobs: Sequence[Job], curve: Curve) -> list[_Taken | Invalid]:
@@ -342,7 +367,8 @@ def _unanswered(batch: dict[int, _Taken], space: str, ended: _Ended, end: _End) 
         if retry:
             raise retry
 
-    return Try({"requests": [_encode(batch[i], space) for i in sent]}, record)
+    traceparent = next(filter(None, (batch[i].traceparent for i in sent)), None)
+    return Try({"requests": [_encode(batch[i], space) for i in sent]}, record, traceparent=traceparent)
 
 
 def _check_subject(reply: Reply, job: _Taken) -> None:
