@@ -146,6 +146,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [A window on what is with the parties](controllers.md). Stands? In part. The row above replaced its rules.
 - [Ask about a likely repeat before spending nonces on it](overload.md). Stands? Yes, but it now [asks every party](tries.md).
 - [Share a surge out before any queue is reported, and do not hedge it](surge.md)
+- [A heavy load goes to the near lanes first](near-lanes-first.md)
 - [In a burst, serve the newest first, pace the window, and put off idle leases](bursts.md)
 - [Hedge when a heartbeat is overdue and other links are punctual](failover.md#noticing-that-parties-have-failed)
 - [Scout all lanes at once when parties withhold](scouts.md)
