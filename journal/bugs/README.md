@@ -74,6 +74,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [With HAProxy 3.3 or later, the supplied balancer signed nothing](balancer-fails-on-haproxy-3-3.md)
 - [After any short pause, the supplied balancer sends calls to the revoked gateway again](balancer-falls-back-to-revoked-gateway.md)
 - [The supplied balancer had no log or statistics, and warned at its start](balancer-has-no-log.md)
+- [The latency metric left out the job store, and status said "can sign" while every job failed](latency-metric-omits-job-store.md)
 - [Behind the shipped HAProxy, a read of one key hung for a minute when a gateway froze](balancer-holds-key-reads-a-minute.md)
 - [After one slow call, the shipped HAProxy refused most of every burst for good](balancer-refuses-bursts-for-good.md)
 - [A reload of the balancer with `-sf` reset callers' new connections](balancer-reload-resets-connections.md)
@@ -543,6 +544,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [While one party's disk was full, failed creates filled the others' memory](failed-creates-outgrow-memory.md)
 - [Seven distant coordinators that were all flooded shared a cell unevenly](far-floods-share-unevenly.md)
 - [After one failed write, the file store said `never_signed`, and later signed the job](file-store-trusts-failed-sync.md)
+- [A transaction that failed on a damaged file of jobs went on to change it](failed-transaction-changes-job-file.md)
 - [After a disk was replaced, `audit find` saw no gap](find-misses-gap-after-new-disks.md)
 - [The start of a flood made some calls of other clients late](flood-makes-others-late.md)
 - [Many floods at once cost earlier clients their signatures](many-floods-cost-others-signatures.md)

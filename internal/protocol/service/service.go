@@ -39,6 +39,8 @@ type Refusal struct {
 	InDoubt bool
 	// Unheard goes with InDoubt. It is the parties whose word is missing, and may be empty.
 	Unheard ident.PartySet
+	// Absent goes with Retry. It is the parties without which no key can be made, and that are out of reach.
+	Absent ident.PartySet
 	// Unfinished is for a job's lookup. The job has no outcome, and gets none until somebody signs or cancels it.
 	Unfinished bool
 }
@@ -124,6 +126,8 @@ type Keeper interface {
 type Outlook struct {
 	// Expected is what a new request will likely take here, or zero if none can be signed.
 	Expected time.Duration
+	// Floor is about what distance, losses and slow disks make it take, however few there are.
+	Floor time.Duration
 	// Behind means that this coordinator cannot keep the promise, while its cell could.
 	Behind bool
 	// Shaken means that parties have just failed, which holds up every coordinator's answers.

@@ -24,6 +24,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -44,8 +45,9 @@ const (
 	// backlog is for each namespace: about a quarter of a second's writes at the peak.
 	backlog = 16 << 10
 	stall   = time.Second
-	// Together, gateways begin about one transaction in each crowdGap, and have crowdConnections unless they are more.
-	crowdGap, longestGap, crowdConnections = time.Millisecond, 4 * commitGap, 48
+	// A gateway waits crowdGap times the root of how many others are committing, so the server's work and a job's wait
+	// grow alike. Together they have crowdConnections, unless they are more.
+	crowdGap, longestGap, crowdConnections = 12 * time.Millisecond, 3 * commitGap, 48
 	// A transaction outlasts its callers, since interrupting it costs a connection and its work.
 	transactionLimit = 5 * time.Second
 )
@@ -76,8 +78,6 @@ type Row struct {
 	// Key and Path say whose leave it takes to read the row.
 	Key  ident.Key
 	Path string
-	// Approval is a second approver's, of up to 256 bytes.
-	Approval []byte
 
 	damaged bool
 	at      place
@@ -121,7 +121,7 @@ type database interface {
 	// goes on from a place that it has returned, and returns none once there is no such job.
 	prune(ctx context.Context, namespace, after string, age time.Duration) (last string, deleted int, _ error)
 	// list reads a page, unless the store lacks a required mark.
-	list(ctx context.Context, own *mark.Mark, required []mark.Mark, namespace string, span Span) (Page, error)
+	list(ctx context.Context, required []mark.Mark, namespace string, span Span) (Page, error)
 	acceptLoss(ctx context.Context) error
 	close()
 }
@@ -147,7 +147,7 @@ func Open(cfg config.Jobs, witness Witness, log *slog.Logger) (s *Store, err err
 	if witness != nil {
 		s.queue.Crowded = func() (int, time.Duration) {
 			others := witness.Crowd()
-			return max(crowdConnections/(others+1), 1), min(time.Duration(others)*crowdGap, longestGap)
+			return max(crowdConnections/(others+1), 1), min(time.Duration(math.Sqrt(float64(others))*float64(crowdGap)), longestGap)
 		}
 	}
 	return s, err
