@@ -79,6 +79,9 @@ connection is excused, and so is silence within 2 s of a declared fault.`,
 	cmd.Flags().StringSliceVar(&plan.Parties, "parties", nil, "the host of each party: seven for each cell")
 	cmd.Flags().StringSliceVar(&plan.Coordinators, "coordinators", nil, "the host of each coordinator (default: one beside each party)")
 	cmd.Flags().BoolVar(&plan.NoCapture, "no-capture", false, "keep the taps out of the path, and so leave nonce reuse unchecked")
+	cmd.Flags().StringVar(&plan.Jobs.Postgres, "postgres", "", "`address` of the PostgreSQL in which the gateways keep jobs")
+	cmd.Flags().StringVar(&plan.Jobs.ID, "jobs-id", "", "that store's identity, which oncesig jobs init printed")
+	cmd.MarkFlagsRequiredTogether("postgres", "jobs-id")
 	cmd.Flags().IntVar(&plan.Port, "port", 9000, "the first port to use")
 	cmd.Flags().StringVar(&plan.Data, "data", "", "absolute `directory` for the parties' data (default: their host's folder)")
 	return cmd
@@ -201,6 +204,8 @@ func newDriveCmd() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("near", "balancer")
 	attachByLabel(cmd, &d.ByLabel)
 	cmd.MarkFlagsMutuallyExclusive("by-label", "balancer")
+	cmd.Flags().BoolVar(&d.Jobs, "jobs", false, "send JSON batches of jobs; prepare must have been given --postgres")
+	cmd.MarkFlagsMutuallyExclusive("jobs", "balancer")
 	return cmd
 }
 

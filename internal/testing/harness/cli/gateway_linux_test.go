@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
@@ -23,5 +24,14 @@ func TestALoadOfJobsRacesThroughGateways(t *testing.T) {
 	r := reportOf(t, nil, "run", workload, "--oncesig", testcluster.Binary(t), "--gateway", "file", "--keep", runDir(t))
 	if r.Signatures == 0 || r.Refusals["id_conflict"] == 0 {
 		t.Errorf("%d were signed, and the refusals were %v", r.Signatures, r.Refusals)
+	}
+}
+
+func TestAFleetsGatewaysAreGivenTheirJobStore(t *testing.T) {
+	dir, want := filepath.Join(t.TempDir(), "fleet"), config.Jobs{ID: "abc", Postgres: "host=db"}
+	must(0, execute(t.Context(), "prepare", dir, small(t, "", "", ""), "--parties", "a,b,c,d,e,f,g", "--postgres", want.Postgres, "--jobs-id", want.ID))
+	var got config.Coordinator
+	if must(0, config.Load(filepath.Join(dir, "g", "c7.toml"), &got)); got.Jobs == nil || *got.Jobs != want || got.Namespace == "" {
+		t.Errorf("got %+v", got)
 	}
 }

@@ -84,6 +84,7 @@ type Drive struct {
 	Near        []string      // hosts whose coordinators get this part's sessions; none means all
 	Balancer    string        // if set, the host:port that gets all of this part's calls
 	ByLabel     bool          // calls name their keys by label, in JSON batches with the gateways' token
+	Jobs        bool          // calls are jobs, which go the same way
 	API         workload.API
 	Connections int
 }
@@ -159,18 +160,18 @@ func (f *Fleet) connect(ctx context.Context, d *Drive) (_ *load.Driver, err erro
 		return nil, err
 	}
 	cfg.Keys = list.IDs()
-	if d.ByLabel {
-		if err := f.useLabels(&cfg); err != nil {
+	if d.ByLabel || d.Jobs {
+		if err := f.useGateways(&cfg, d); err != nil {
 			return nil, err
 		}
 	}
 	return load.Connect(ctx, cfg)
 }
 
-func (f *Fleet) useLabels(cfg *load.Config) error {
+func (f *Fleet) useGateways(cfg *load.Config, d *Drive) error {
 	for _, s := range cfg.Workload.Streams {
 		if cmp.Or(s.API, cfg.API) != workload.Batches || s.Client != 1 {
-			return fmt.Errorf("stream %q cannot go by label, which takes client 1 and no API of its own", s.Name)
+			return fmt.Errorf("stream %q cannot go by label or as jobs, which takes client 1 and no API of its own", s.Name)
 		}
 	}
 	user, userErr := load.LoadClient(f.layout().ManifestPath(), f.layout().ClientPath(), f.tls)
@@ -178,7 +179,11 @@ func (f *Fleet) useLabels(cfg *load.Config) error {
 	if err := errors.Join(userErr, tokenErr); err != nil {
 		return err
 	}
-	cfg.Clients[0] = user.ThroughGateways(strings.TrimSpace(string(token)), false, cfg.Keys)
+	labelled := cfg.Keys
+	if !d.ByLabel {
+		labelled = nil
+	}
+	cfg.Clients[0] = user.ThroughGateways(strings.TrimSpace(string(token)), d.Jobs, labelled)
 	return nil
 }
 

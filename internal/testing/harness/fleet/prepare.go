@@ -32,6 +32,8 @@ type Plan struct {
 	Binding      frost.Binding
 	Port         int    // the first of those used; no two hosts use the same
 	Data         string // where parties keep their data directories; empty means beside their configuration
+	// Jobs is the gateways' store, which must have been made. If it is zero, they have none.
+	Jobs config.Jobs
 }
 
 var hostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]*$`)
@@ -150,8 +152,12 @@ func (p *preparer) place(layout *dev.Layout, n *dev.Node) error {
 	if parties := h.parties(); len(parties) == 1 {
 		home = &parties[0].Cell
 	}
-	return config.Save(p.configPath(h, &node), &config.Coordinator{
+	cfg := &config.Coordinator{
 		Node: common, Cell: home, Listen: listenOn(n.Address), TLSCert: filepath.Join("..", certFile), TLSKey: filepath.Join("..", keyFile),
 		Client: up.ClientPath(), TokenFile: up.TokenPath(),
-	})
+	}
+	if p.Jobs != (config.Jobs{}) {
+		cfg.Jobs, cfg.Namespace = &p.Jobs, dev.Namespace
+	}
+	return config.Save(p.configPath(h, &node), cfg)
 }
