@@ -45,7 +45,8 @@ None but the chosen was built.
 | Existing commands take their inputs and outputs as arguments (chosen) | Whoever needs the manifest merges the signed copies for itself, so the assembler's second round went too. |
 
 Short cuts run the long commands (`command.Run`), so they cannot drift from their checks. 0.7.0's guide, with its three successions and its
-forgeries, still passes on this build. The cost is about 650 lines of the product.
+forgeries, still passes on this build. The cost is about 650 lines of the product. Side by side on starved cores, once, `make succession` took 500 s
+with the new guide and 654 s with the old, though it now starts PostgreSQL and HAProxy too.
 
 ## Why a refresh is eight, not six
 
@@ -71,3 +72,6 @@ a backup that had stopped.
 
 The files are read off the scrape's path, or a hung disk would hide its own alarm. Neither alert can tell whether the files left the host.
 Kubernetes uses sidecars, since a CronJob can reach neither the party's volume nor its loopback listener.
+
+`systemd-analyze verify` passes every unit, and promtool and a real Prometheus check the alerts. A Kubernetes 1.34 API server accepts the manifests
+under the `restricted` standard, and no pod has run.
