@@ -38,7 +38,7 @@ func FuzzARecord(f *testing.F) {
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, value []byte) {
 		r, err := readRecord(value)
-		if err == nil && (r.ID == "" || !bytes.Equal(codec.Append(nil, r.fields), value) && !bytes.Equal(codec.Append(nil, r.earlierFields), value)) {
+		if err == nil && (r.ID == "" || !bytes.Equal(codec.Append(nil, r.fields), value)) {
 			t.Errorf("%x was read as %+v", value, r)
 		}
 	})
@@ -140,7 +140,7 @@ func (r rig) readable(jobs, atOnce int) (count int) {
 		}
 		rows, _ := r.swap(r.Context(), reads)
 		for i, row := range rows {
-			if row.End, row.Approval = append([]byte(nil), row.End...), append([]byte(nil), row.Approval...); !reflect.DeepEqual(row, payout(first+i).Next) {
+			if row.End = append([]byte(nil), row.End...); !reflect.DeepEqual(row, payout(first+i).Next) {
 				r.Fatalf("job %d is now %+v", first+i, row)
 			}
 		}
@@ -456,5 +456,30 @@ func TestEndedJobsAreListedByKeyUntilTheyArePruned(t *testing.T) {
 		if r.must(errors.Join(err, pruneErr)); before != 81 || listed() != 0 {
 			t.Errorf("%d of 81 were listed, and %d after pruning", before, listed())
 		}
+	}
+}
+
+// SQLite ends a transaction that meets a bad page or a full disk, and would commit each later statement by itself.
+func TestATransactionThatFailsChangesNothing(t *testing.T) {
+	r := newRig(t)
+	r.add(0, 100)
+	failures := 0
+	for at, whole := pageSize, r.bytes(); at < len(whole); at += pageSize {
+		damaged := bytes.Clone(whole)
+		damaged[at+pageSize-1] ^= 1
+		for what, try := range map[string]func() error{
+			"a write": func() error { _, err := r.swap(t.Context(), []Write{payout(101)}); return err },
+			"a prune": func() error { _, _, err := r.prune(t.Context(), "n", "", -time.Hour); return err },
+		} {
+			if r.restore(damaged); try() == nil {
+				continue
+			}
+			if failures++; !bytes.Equal(r.bytes(), damaged) {
+				t.Errorf("with page %d damaged, %s failed and changed the file", at/pageSize, what)
+			}
+		}
+	}
+	if failures < 10 {
+		t.Errorf("only %d failed", failures)
 	}
 }
