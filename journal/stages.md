@@ -29,4 +29,16 @@ Both headers were checked against the W3C's texts. `Server-Timing` has only name
 
 ## The cost
 
-COST
+These are microseconds of the cluster's CPU for a signature, in 10 s of the peak with 6,000 keys on 32 cores, in three runs in turn. Before is `d7713af5`. After adds this, listings, approvals of jobs, and the reasons of freezes. The first run before was on a host that withheld CPU.
+
+| | Before | After | Medians | Coordinators' CPU over parties', before and after |
+|---|---|---|---|---|
+| Streams | 433, 339, 354 | 358, 348, 351 | -0.7% | 0.653, 0.645 |
+| JSON | 374, 341, 344 | 362, 357, 352 | **+3.6%** | 0.624, 0.632 |
+| Unary gRPC | 447, 381, 415 | 445, 441, 432 | **+6.3%** | 0.873, 0.931 |
+| Jobs over JSON | 453, 404, 408 | 414, 422, 412 | +1.6% | 0.737, 0.748 |
+| PostgreSQL, for those | 109, 89, 92 | 95, 93, 92 | +1% | |
+
+The bar was 3%, and the runs of one commit differ by more. The parties' work is all but unchanged, yet in JSON's runs their CPU rose by 3% too. With them as the yardstick, the last column gives 0.5% of the whole for JSON, 0.6% for jobs, and 3.1% for gRPC.
+
+So gRPC's is real. In `BenchmarkAPI` a call had 8 more allocations and 1,300 more bytes, where JSON had none and 270. Every reply then had the trailer, and now only one that is slow or traced does. The cluster was not timed again.

@@ -103,6 +103,11 @@ func TestAJobsTimeAtItsStoreIsInItsReplyAndInTheLog(t *testing.T) {
 			t.Fatal(err)
 		}
 		want("unary", strings.Join(trailer["server-timing"], ""))
+		for traced, ctx := range []context.Context{ctx, metadata.AppendToOutgoingContext(ctx, "traceparent", parent)} {
+			if _, err := api.GetStamp(ctx, new(pb.GetStampRequest), grpc.Trailer(&trailer)); err != nil || len(trailer["server-timing"]) != traced {
+				t.Errorf("a quick call with %d traceparents got %v and %v", traced, trailer, err)
+			}
+		}
 
 		for _, got := range []reply{r.get("/v1/stamp"), r.get("/v1/nothing"), r.do("POST", "/v1/lookup", `{"job":"unary"}`)} {
 			if !strings.Contains(got.header.Get("Server-Timing"), "total;dur=") || len(log.take()) > 0 {

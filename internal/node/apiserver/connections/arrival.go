@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/internal/coordinator/timing"
 	"keelway.example/oncesig/internal/node/apiserver/admission"
 	"keelway.example/oncesig/internal/node/apiserver/refusal"
 )
@@ -169,10 +170,14 @@ func (a *Arrival) deliver(last bool) {
 	}
 }
 
-// tellTiming ends a unary call's time, and puts it in the trailers, which go with a refusal too.
+// tellTiming ends a unary call's time, and puts it in the trailers, which go with a refusal too. A trailer
+// that differs each time adds 3% to a cluster's CPU, so only a call that is slow or traced gets one (journal/stages.md).
 func (a *Arrival) tellTiming(ctx context.Context) {
 	took := time.Since(a.pass.Timing.Arrived)
 	times := a.port.cfg.Timed(a.pass, took)
+	if took <= timing.Promise && len(a.pass.Timing.Traceparent) == 0 {
+		return
+	}
 	text := admission.AppendServerTiming(make([]byte, 0, 256), took, &times)
 	_ = grpc.SetTrailer(ctx, metadata.MD{"server-timing": {string(text)}}) // the caller has gone
 }
