@@ -41,4 +41,4 @@ These are microseconds of the cluster's CPU for a signature, in 10 s of the peak
 
 The bar was 3%, and the runs of one commit differ by more. The parties' work is all but unchanged, yet in JSON's runs their CPU rose by 3% too. With them as the yardstick, the last column gives 0.5% of the whole for JSON, 0.6% for jobs, and 3.1% for gRPC.
 
-So gRPC's is real. In `BenchmarkAPI` a call had 8 more allocations and 1,300 more bytes, where JSON had none and 270. Every reply then had the trailer, and now only one that is slow or traced does. The cluster was not timed again.
+So gRPC's is real. In `BenchmarkAPI` a call had 8 more allocations and 1,300 more bytes, where JSON had none and 270. Every reply then had the trailer, and now only one that is slow or traced does. That took the allocations back to 92 a call. The cluster was not timed again.
