@@ -208,7 +208,8 @@ func TestAnAuditorChecksAGatewaysListAsTheManualSays(t *testing.T) {
 	})
 	child, err := key.ID.Derive(path)
 	cluster.Must(err)
-	address := s.run("", "node", "-p", `new (require("@solana/web3.js").PublicKey)(Buffer.from(process.argv[1], "hex")).toBase58()`, child.String())
+	s.needPackages("../chains")
+	address := s.run("", "node", "-p", `new (require("../chains/node_modules/@solana/web3.js").PublicKey)(Buffer.from(process.argv[1], "hex")).toBase58()`, child.String())
 	const find = "oncesig audit find --manifest manifest.toml --format json exports "
 	for flags, paths := range map[string][]string{"--job '=payout 1'": {path}, "--address " + strings.TrimSpace(address): {path}, "--label key-1": {path, "", ""}} {
 		want(find+flags+" | jq -sj 'map(.path) | join(\",\")'", strings.Join(paths, ","))
