@@ -72,14 +72,15 @@ type Machine struct {
 	carried      float64 // the bytes of their tries
 	astray       float64 // later tries that a silent coordinator never answered
 
-	budget float64 // how many further tries may be sent
+	budget float64       // how many further tries may be sent
+	shedAt time.Duration // when a first try was last refused
 
 	turn int // counts the calls that could go to one of several links
 }
 
 // New returns a machine whose first tick is due at once.
 func New(cfg Config, driver Driver, now time.Duration) *Machine {
-	m := &Machine{cfg: cfg, driver: driver, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: now, ticked: now, due: now, alarmAt: longAgo, budget: minSavings}
+	m := &Machine{cfg: cfg, driver: driver, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: now, ticked: now, due: now, alarmAt: longAgo, shedAt: longAgo, budget: minSavings}
 	m.turn = int(m.random.Int32() / 2)
 	for i := range cfg.Links {
 		m.links = append(m.links, newLink(i))

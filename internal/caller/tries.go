@@ -56,7 +56,10 @@ func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal erro
 		return nil
 	}
 	again := verdict == Retry || verdict == InDoubt
-	if !again && c.turn == &m.retries && !m.jammed() {
+	if verdict == Retry && t.Number == 1 {
+		m.shedAt = m.now
+	}
+	if !again && c.turn == &m.retries && !m.jammed() && m.now-m.shedAt >= stuck {
 		m.budget += refund
 	}
 	switch {

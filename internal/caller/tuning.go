@@ -58,7 +58,8 @@ const (
 const (
 	// Each new call earns a part of a try, and each second earns trickle tries.
 	earning, trickle = 0.1, 5
-	// A retry that is signed earns more than it cost, so that a sound cluster soon clears a backlog.
+	// A retry that is signed earns more than it cost, so that a sound cluster soon clears a backlog. It earns nothing
+	// while first tries are refused too, since it then only takes their place, and the overload would never end.
 	refund = 1.5
 	// A caller saves up to minSavings tries and as many as it makes in savedFor, which is what a failure catches in flight.
 	minSavings, savedFor = 32, 400 * time.Millisecond

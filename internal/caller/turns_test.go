@@ -111,3 +111,14 @@ func TestProbesPauseBetweenTheirTries(t *testing.T) {
 		t.Errorf("%d calls made %d tries in a second", probes, w.tries)
 	}
 }
+
+func TestRetriesAddLittleToALoadThatIsPartlyRefused(t *testing.T) {
+	w := newModel(1, ms)
+	w.places[0].sheds = 0.25
+	w.run(3*time.Second, rate)
+	before := w.tries
+	calls := len(w.run(3*time.Second, rate))
+	if tries := w.tries - before; tries > calls*9/8 {
+		t.Errorf("%d calls made %d tries", calls, tries)
+	}
+}
