@@ -33,6 +33,8 @@ A batch is now hedged once [every member has passed it over](../scouts.md). In t
 
 In the second row, a restarted coordinator's sessions do not return. So the second restart moves over half of all sessions, mostly to coordinators that are idle. Its late calls lost 170 to 250 ms before they were sent again, which leaves no time for a far lane.
 
+With votes, one run of the whole workload on a quiet host kept 99.06 and 95.27%. The second restart's late calls spent 96 ms moving, and 99 before their first batch.
+
 The last four rows were not measured again, and only the first has a test.
 
 **Tests** in `internal/testing/sim`: `TestBatchesThatAreLostInASurgeAreSignedInTime`. Expected to fail: `TestABatchThatIsLostAsTheLoadLeapsIsHedgedInTime`.
