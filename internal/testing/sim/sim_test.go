@@ -9,7 +9,10 @@ import (
 )
 
 // quickSeeds mostly reach every mark. The rarest comes in one seed of about 70, so more are run until it has, up to mostSeeds.
-const quickSeeds, mostSeeds = 100, 600
+const (
+	quickSeeds = 100
+	mostSeeds  = 600
+)
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
@@ -18,7 +21,7 @@ func TestSeeds(t *testing.T) {
 		seeds /= 10 // the race detector has only the images to check, and is slow
 	}
 	summary := RunRange(1, seeds, min(runtime.GOMAXPROCS(0), 4), Options{}, nil)
-	for !testing.Short() && len(summary.Unreached()) > 0 && summary.Seeds < mostSeeds {
+	for !testing.Short() && len(summary.Failures) == 0 && len(summary.Unreached()) > 0 && summary.Seeds < mostSeeds {
 		RunRange(uint64(summary.Seeds)+1, quickSeeds/5, min(runtime.GOMAXPROCS(0), 4), Options{}, summary.add)
 	}
 	for _, r := range summary.Failures {
