@@ -16,7 +16,7 @@ const (
 	Roomy                 // they have room for more
 	Busy                  // none of the others
 	Crowded               // calls wait for room here
-	Swamped               // they have a long queue, or have just lost parties under a heavy load, or calls are being shed
+	Swamped               // they have a long queue, or have just lost parties under a heavy load
 )
 
 // The delays at the parties, for disk and cores, that divide the strains.
@@ -29,18 +29,16 @@ const heavyRate = 1000
 func (d *Dispatcher) Strain() Strain { return Strain(d.strain.Load()) }
 
 func (d *Dispatcher) gauge() Strain {
-	switch delay, level := d.flights.queue, d.Calls.Level(); {
+	switch delay, level := d.Judge.CellQueue(), d.Calls.Level(); {
 	case !d.Ready():
 		return Busy
 	case (delay > swampedDelay || d.Judge.Outage()) && (level != admit.Calm || d.cellRate() >= heavyRate):
 		return Swamped
 	case level != admit.Calm && (d.Host.Wait() > timing.Slack || d.Judge.Stalled()): // no other cell would mend that
 		return Busy
-	case level == admit.Shedding:
-		return Swamped
-	case level == admit.Crowded:
+	case level != admit.Calm:
 		return Crowded
-	case delay < easyDelay:
+	case d.flights.queue < easyDelay:
 		return Easy
 	case delay < roomyDelay:
 		return Roomy

@@ -9,7 +9,7 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// A cell that cannot keep up gives a quarter of its new request IDs to each of two cells that have room, and does so
+// A cell that cannot keep up gives a sixth of its new request IDs to each of two cells that have room, and does so
 // again for as long as that holds. A cell that is swamped by them gives them back, since its own callers come first.
 // They drift home once there is room. See journal/many-cells.md.
 const (
@@ -62,6 +62,9 @@ func (s *spill) steer(options []option) {
 	kept := s.kept()
 	for _, o := range others {
 		if o.strain == flight.Swamped {
+			if s.looks >= s.waryUntil[o.cell] {
+				s.next = 0 // the first lots go back at once
+			}
 			s.waryUntil[o.cell] = s.looks + waryLooks
 		}
 	}
@@ -98,7 +101,7 @@ func (s *spill) step(main, other option, kept, lots int) int {
 	case s.looks < s.waryUntil[other.cell]:
 		return 1
 	}
-	return min(kept/4, s.kept()-leastLots)
+	return min(kept/6, s.kept()-leastLots)
 }
 
 func (r *Router) steer() {

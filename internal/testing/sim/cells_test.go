@@ -145,6 +145,9 @@ func TestCellsCarryEachOther(t *testing.T) {
 					if got := some.share(&some.inTime, from, c.length); got < bar {
 						t.Errorf("%v has %.1f%% in time", some.via, 100*got)
 					}
+					if got := some.share(&some.inTime, c.length-time.Second, c.length); i > 0 && got < 0.99 {
+						t.Errorf("%v still has only %.1f%% in time", some.via, 100*got)
+					}
 				}
 			})
 		}
