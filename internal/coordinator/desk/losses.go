@@ -39,6 +39,7 @@ type debt struct {
 	early    []*wire.KeyAnswer
 	answered bool
 	mark     uint64 // of its own tallies, as last taken
+	runs     uint64 // the most that it has counted
 }
 
 func (d *Desk) demandTallies(peer ident.Peer) {
@@ -64,10 +65,16 @@ func (d *Desk) followNote() {
 	}
 }
 
-// demandOfForks compares a party's other runs again, since they are not sent what it gains.
-func (d *Desk) demandOfForks(of ident.Peer) {
+// followForks compares a run again if another run of its party has had more keys, and the note has changed since.
+// It is not sent what its twin gains, and it takes t tallies to show that it falls short.
+func (d *Desk) followForks() {
+	noted := d.Facts.Noted(d.manifest).Tallies
 	for _, peer := range d.links {
-		if peer.Party == of.Party && peer != of {
+		x := d.debts[peer]
+		outdoes := func(t wire.Tally) bool {
+			return t.Of == wire.OfKeys && t.Cell == peer.Cell && t.Party == peer.Party && t.Count > x.runs
+		}
+		if x.answered && !x.owes[wire.OfKeys] && slices.ContainsFunc(noted, outdoes) && !slices.Equal(noted, x.noted.Tallies) {
 			d.demandTallies(peer)
 		}
 	}
@@ -116,6 +123,7 @@ func (d *Desk) takeComparison(from ident.Peer, x *debt, m *wire.KeyAnswer) {
 	for _, m := range early {
 		d.takeAnswer(from, m)
 	}
+	d.followForks()
 }
 
 // NoteTallies takes those in a party's heartbeat or answer, so that no key is shown before it is counted.
@@ -128,9 +136,12 @@ func (d *Desk) NoteTallies(from ident.Peer, own wire.Tallies) {
 	}
 	x.mark = own.Mark()
 	for _, t := range own {
+		if t.Of == wire.OfKeys {
+			x.runs = max(x.runs, t.Count)
+		}
 		if t.Cell, t.Party = from.Cell, from.Party; t.Of < wire.TallyKinds && !x.owes[t.Of] {
-			if d.Facts.Raise(d.cluster.ID, t, d.comparison) {
-				d.demandOfForks(from)
+			if d.Facts.Raise(d.cluster.ID, t, d.comparison) && t.Of == wire.OfKeys {
+				d.followForks()
 			}
 			continue
 		}

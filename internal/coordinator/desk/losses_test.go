@@ -15,12 +15,12 @@ import (
 func TestForksAreComparedWithWhatTheirTwinsGain(t *testing.T) {
 	h := hosttest.New(1)
 	d := New(h, fixture.Seeded(1).Manifest, 0)
-	answer := func(each wire.KeyVerdict) {
+	answer := func(each wire.KeyVerdict, own ...wire.Tally) {
 		sent := h.Outbox
 		h.Outbox = nil
 		for _, s := range sent {
 			query, _ := s.Message.(*wire.KeyQuery)
-			d.Receive(s.To, &wire.KeyAnswer{Ticket: query.Ticket, Each: []wire.KeyVerdict{each, wire.KeyDone}})
+			d.Receive(s.To, &wire.KeyAnswer{Ticket: query.Ticket, Each: []wire.KeyVerdict{each, wire.KeyDone}, Tallies: own})
 		}
 	}
 	for p := range ident.Party(7) {
@@ -33,13 +33,18 @@ func TestForksAreComparedWithWhatTheirTwinsGain(t *testing.T) {
 	for p := range ident.Party(7) {
 		gainer := ident.Peer{Party: p + 1}
 		d.NoteTallies(gainer, wire.Tallies{{Of: wire.OfKeys, Count: 1, Keys: 1}})
-		d.LinkDown(gainer)
+		if d.LinkDown(gainer); p < 3 { // too few to show anything
+			answer(wire.KeyDone)
+		}
 	}
-	if answer(wire.KeyFailed); d.Doubt() == nil {
+	for range 2 { // some were asked before the last tallies came
+		answer(wire.KeyFailed)
+	}
+	if d.forgetful().Len() != 7 || d.Doubt() == nil {
 		t.Fatal("the parties that lack the key are believed")
 	}
 	h.Advance(talliesWait)
-	if answer(wire.KeyDone); d.Doubt() != nil {
+	if answer(wire.KeyDone, wire.Tally{Of: wire.OfKeys, Count: 1, Keys: 1}); d.Doubt() != nil {
 		t.Errorf("they have copied it: %v", d.Doubt())
 	}
 }
