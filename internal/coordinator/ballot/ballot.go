@@ -15,7 +15,8 @@
 //   - Restarts have left the stamp one to three seats. Those that ended could have signed, and what
 //     they knew was in memory only. A cancel is in doubt too.
 //   - A ballot declared few seats, and restarts have left under four of those, so the others may have chosen. The
-//     ballot's coordinator is not held up by that if it never proposed, so a retry that reaches it is signed.
+//     ballot's coordinator is not held up by that if it never proposed, so a retry that reaches it is signed, unless
+//     another coordinator has left such a ballot too.
 //   - Two messages have each bound some seats, or a cancel has marked some, and no lane is left. A
 //     cancel gives never_signed.
 //   - A cancel has marked the name after shares were released, and no seat has a vote. Whoever got the

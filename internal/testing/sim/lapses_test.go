@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/protocol/wire"
+	"keelway.example/oncesig/internal/testing/known"
 )
 
 // lapsed is a request whose ballot declared only its lane, and that was refused because no share arrived in time.
@@ -31,6 +34,32 @@ func TestAMemberDiesAfterARequestRanOutOfTime(t *testing.T) {
 		w.mustSign(c1, r)
 		w.mustSign(c2, r)
 	})
+}
+
+// Each knows only of its own ballot that it never proposed.
+func TestAMemberDiesAfterARequestRanOutOfTimeAtTwoCoordinators(t *testing.T) {
+	var miss error
+	r := play(1, shape{4, 7, frost.FROST3}, Options{}, func(w *world) {
+		c1, c2 := w.open()
+		r := w.fresh(c1)
+		w.awayFor(set(5, 6, 7), func() {
+			w.eaten = 1 << wire.TypeShares
+			w.mustRefuse(c1, r, service.Retry)
+			w.mustRefuse(c2, r, service.Retry)
+			w.run(200 * ms)
+			w.eaten = 0
+		})
+		w.kill(w.first(1))
+		w.run(50 * ms)
+		if c := w.ask(c2, r); !c.signed() && !w.ask(c1, r).signed() {
+			w.mustHaveDoubted(c)
+			miss = errors.New("one party has died, and neither coordinator can sign the ID")
+		}
+	})
+	if r.Err != nil {
+		t.Fatal(r.Err)
+	}
+	known.Bug(t, "lapsed-ballots-leave-doubt", miss)
 }
 
 func TestALapsedRequestRunsOutOfTimeAgain(t *testing.T) {
