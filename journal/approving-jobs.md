@@ -38,3 +38,9 @@ A thief with a token can still bind a name to another message, or cancel a job. 
 ## Tests
 
 `test/access/jobthief_test.go` has both thieves try seven frauds, twice each, before and after a restart of every node and a succession, and on secp256k1. No party may release a share. `test/mutants/approver.toml` has eight more breaks.
+
+`oncesig-harness run workloads/ci.json --approver --gateway file` passed every check once, through that workload's kills, rollbacks and fork.
+
+## What it costs
+
+A job with no approval pays a comparison at the gateway, and one at each signer. One with an approval adds 156 characters to its JSON, a hash of its name at the gateway, 33 bytes to its ID, and one hash at each signer beyond [what an approval cost before](second-approver.md#the-cost-at-peak-is-under-2). `scripts/bench-jobs.sh workloads/peak.json --connections 1 --approver` measures it.
