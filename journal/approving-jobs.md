@@ -44,3 +44,14 @@ A thief with a token can still bind a name to another message, or cancel a job. 
 ## What it costs
 
 A job with no approval pays a comparison at the gateway, and one at each signer. One with an approval adds 156 characters to its JSON, a hash of its name at the gateway, 33 bytes to its ID, and one hash at each signer beyond [what an approval cost before](second-approver.md#the-cost-at-peak-is-under-2). `scripts/bench-jobs.sh workloads/peak.json --connections 1 --approver` measures it.
+
+We ran that for 15 s, with 20,000 keys and pools of a million, on 32 AMD EPYC cores at `a0e61d61`: four runs without `--approver` and four with it, in turns. All passed at 30,000 jobs a second.
+
+| | Without | Every job approved | Medians differ by |
+|---|---|---|---|
+| The nodes' CPU for a job, µs | 420, 402, 377, 365 | 410, 403, 404, 400 | +3.6% |
+| In V | 4.89, 4.59, 4.49, 4.60 | 4.90, 4.67, 4.77, 4.74 | +3.5% |
+| PostgreSQL's log for a job, bytes | 1,246 to 1,270 | 1,335 | +5% |
+| Seconds that the cores waited for their host | 41, 10, 0.6, 0.6 | 22, 1.8, 6.9, 4.4 | |
+
+**The aim was under 3%, and this does not show it.** The runs without an approver differ by more than that among themselves, but three of four pairs in V lean the same way, and the fourth is level. We had expected about 1%, from the hashes alone. No profile was taken. Suspects are the approver's own tags, which the harness makes on the same cores; the longer ID, which every party hashes and stores; and the JSON. A mark of 22 base64 characters in place of the ID's random part would leave the ID no longer than it was.
