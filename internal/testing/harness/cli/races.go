@@ -27,6 +27,7 @@ type races struct {
 	factor  scale
 	binary  product
 	senders clients
+	bound   binding
 	breaks  []mutants.Break
 }
 
@@ -40,6 +41,7 @@ planted break that names them. Only the checks of "always" count here; "run" als
 	r.factor.attach(r.cmd)
 	r.binary.attach(r.cmd)
 	r.senders.attach(r.cmd)
+	r.bound.attach(r.cmd)
 	r.cmd.RunE = func(_ *cobra.Command, names []string) (err error) {
 		if err := r.senders.check(); err != nil {
 			return err
@@ -114,6 +116,9 @@ func (r *races) runBroken(name string, b *mutants.Break) (*report.Report, error)
 
 func (r *races) run(name string, o trial.Options) (_ *report.Report, err error) {
 	if o.Workload, err = r.factor.load(filepath.Join(safetyWorkloads, name+".json")); err != nil {
+		return nil, err
+	}
+	if o.Binding, err = r.bound.parse(); err != nil {
 		return nil, err
 	}
 	keys := &o.Workload.Cluster.Keys
