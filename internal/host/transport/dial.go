@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -28,8 +29,14 @@ type attempt struct {
 func (n *Network) keepDialing(ctx context.Context, t Target) {
 	var reported time.Time
 	try := attempt{patience: minHandshake}
-	for first := true; first || pause(ctx, redialPause); first = false {
+	for first, rest := true, redialPause; first || pause(ctx, rest-rand.N(rest-redialPause+1)/2); first = false {
+		began := time.Now()
 		err := n.dial(ctx, t, try)
+		if wasted := errors.Is(err, errSlowHandshake) || err == nil && time.Since(began) < shortLife; wasted && !n.self.IsParty() {
+			rest = longerRest(rest, len(n.manifest.Load().Coordinators))
+		} else {
+			rest = redialPause
+		}
 		if try.patience = min(2*try.patience, maxHandshake); !errors.Is(err, errSlowHandshake) {
 			try.patience = minHandshake
 		}
@@ -43,6 +50,11 @@ func (n *Network) keepDialing(ctx context.Context, t Target) {
 			n.log.Info("cannot reach party", "to", t.Party, "to_cell", t.Cell, "address", t.Address, "cause", err)
 		}
 	}
+}
+
+// longerRest is the longest pause before the next dial, while a crowd's handshakes come to nothing.
+func longerRest(last time.Duration, coordinators int) time.Duration {
+	return min(4*last, max(redialPause, time.Duration(coordinators)*redialEach))
 }
 
 // dial serves one connection of each class until any fails. Its error is nil if
@@ -159,8 +171,8 @@ func (n *Network) Serve(l *net.TCPListener) {
 	n.running.Go(func() {
 		// A crowd of strangers pushes out its own oldest member, and cannot keep
 		// a peer from starting its handshake.
-		var handshakes [maxHandshakes]context.CancelFunc
-		for i := 0; n.ctx.Err() == nil; i = (i + 1) % maxHandshakes {
+		handshakes := make([]context.CancelFunc, max(maxHandshakes, int(classes+1)*len(n.manifest.Load().Coordinators)))
+		for i := 0; n.ctx.Err() == nil; i = (i + 1) % len(handshakes) {
 			tcp, err := l.AcceptTCP()
 			if err != nil {
 				n.complain(l.Addr(), err)
@@ -190,7 +202,9 @@ func (n *Network) accept(handshaking context.Context, tcp *net.TCPConn) {
 		case first == inquiryMark:
 			err = n.serveInquiry(s)
 		default:
-			session, err = n.credentials.Accept(s, n.manifest.Load(), func(Hello) (ident.Peer, error) { return n.self, nil })
+			c := &courteous{Conn: s, places: computing, ctx: handshaking}
+			defer c.end()
+			session, err = n.credentials.Accept(c, n.manifest.Load(), func(Hello) (ident.Peer, error) { return n.self, nil })
 		}
 		return err
 	})

@@ -28,6 +28,8 @@ const (
 	maxHandshake = 6 * time.Second
 
 	redialPause    = 100 * time.Millisecond
+	redialEach     = 12 * time.Millisecond  // for each coordinator, is the most that it grows to
+	shortLife      = 10 * time.Second       // of a link that was not worth its handshakes
 	connectStagger = 200 * time.Millisecond // between SYNs; the kernel would wait a second, then two
 	connectTimeout = time.Second
 	complaintPause = 10 * time.Second // between log lines about refused handshakes
@@ -45,7 +47,7 @@ const (
 	maxHello      = 1 << 10
 	readBuffer    = 16 << 10 // one TLS record
 
-	maxHandshakes   = 256 // in progress; one more ends the oldest
+	maxHandshakes   = 256 // in progress, unless the coordinators need more; one more ends the oldest
 	maxIncarnations = 8   // of one identity, whose connections are accepted
 )
 
