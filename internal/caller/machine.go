@@ -69,16 +69,18 @@ type Machine struct {
 	// These fade over about a second, so each is also a rate.
 	calls, bytes float64
 	prompt, held float64 // answers, by whether the way there or back held them up
+	carried      float64 // the bytes of their tries
 	astray       float64 // later tries that a silent coordinator never answered
 
-	budget float64 // how many further tries may be sent
+	budget float64       // how many further tries may be sent
+	shedAt time.Duration // when a first try was last refused
 
 	turn int // counts the calls that could go to one of several links
 }
 
 // New returns a machine whose first tick is due at once.
 func New(cfg Config, driver Driver, now time.Duration) *Machine {
-	m := &Machine{cfg: cfg, driver: driver, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: now, ticked: now, due: now, alarmAt: longAgo, budget: minSavings}
+	m := &Machine{cfg: cfg, driver: driver, random: rand.New(rand.NewPCG(cfg.Seed, 0)), now: now, ticked: now, due: now, alarmAt: longAgo, shedAt: longAgo, budget: minSavings}
 	m.turn = int(m.random.Int32() / 2)
 	for i := range cfg.Links {
 		m.links = append(m.links, newLink(i))
@@ -131,7 +133,7 @@ func (m *Machine) Tick(now time.Duration) {
 		l.distance = min(l.roundTrip, l.distance+(now-m.ticked)/creep)
 	}
 	m.calls, m.bytes, m.ticked = m.calls*fading, m.bytes*fading, now
-	m.prompt, m.held, m.astray = m.prompt*fading, m.held*fading, m.astray*fading
+	m.prompt, m.held, m.carried, m.astray = m.prompt*fading, m.held*fading, m.carried*fading, m.astray*fading
 	m.due = now + idleTick
 	for _, l := range m.links {
 		m.watch(l, fading)
