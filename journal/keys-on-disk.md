@@ -139,7 +139,9 @@ We suspect the disk, which had to make over 120,000 random reads a second beside
 
 A party that starts now reads its segments straight through, 4 MiB to a job, for a minute at most. Until then `/readyz` fails, and its heartbeats ask that it be used only as a last resort, as a draining party's do. To read within the start would have been simpler, but after a power cut it would keep a lightly loaded cluster down for that long.
 
-The harness's `--cold-start` kills the parties, drops the cache, and begins the load once they are ready, with empty pools. `--cold` drops it under running parties, which this does not mend: a cache that is lost later is still refilled by random reads. We first replaced the one flag's meaning, and a second reader found that less strict. **The gain has not been measured with ten million keys.**
+The harness's `--cold-start` kills the parties, drops the cache, and begins the load once they are ready, with empty pools. `--cold` drops it under running parties, which this does not mend: a cache that is lost later is still refilled by random reads. We first replaced the one flag's meaning, and a second reader found that less strict. **The gain has not been measured with ten million keys,** which take over twelve minutes to make.
+
+With two million, `uniform-keys.json --cold-start --connections 1 --seconds 10` had no late call, in one run each on a 32-core EPYC. The p99 was 100 ms by ID and 135 by label. No run without the reading was made beside them, and the guest's host may have cached the disk.
 
 ## What we got wrong
 

@@ -19,8 +19,7 @@ const (
 	minSpacing     = timing.Spacing / 8
 	// A batch costs the cell as much as some thirty requests do, so the more coordinators send small ones, the further apart those
 	// are: timing.WideSpacing above many senders, and a heartbeat above presence.Crowd. A lane that is near leaves
-	// the time for twice that, and above few senders for timing.WideSpacing, or a heartbeat between tiny batches.
-	// See journal/rounds.md.
+	// the time for twice that, and above few senders for a heartbeat between tiny batches. See journal/rounds.md.
 	few, many = 4, 16
 	near      = timing.WideSpacing
 	tinyRate  = 500
@@ -41,15 +40,13 @@ func (d *Dispatcher) setClock(l *lane, now time.Duration) {
 		f.spacing = f.pace
 	case rate*wide.Seconds() < 1:
 		f.spacing = spacing(rate, timing.Spacing)
-	case crowd && wide >= timing.Heartbeat: // which takes turns, or the last batch of each beat would wait for all the others
+	case crowd: // which takes turns, or the last batch of each beat would wait for all the others
 		f.spacing, f.phase = wide, time.Duration(d.Number)*timing.WideSpacing%wide
 		if rate >= pacedFrom {
 			f.pace = timing.WideSpacing
 		}
 	default:
-		if f.spacing = wide; f.pace == timing.Spacing {
-			f.pace = timing.WideSpacing
-		}
+		f.spacing = wide
 	}
 	if f.lastAt, f.nextAt = now, now; f.spacing > 0 {
 		f.nextAt = host.Next(now-f.phase, f.spacing) + f.phase
@@ -58,12 +55,14 @@ func (d *Dispatcher) setClock(l *lane, now time.Duration) {
 
 // wideSpacing is the time between batches that the number of senders calls for, or zero.
 func wideSpacing(senders int, rate float64, near bool) time.Duration {
-	switch small := rate < busyRate; {
-	case small && near && senders > presence.Crowd:
+	switch {
+	case rate >= busyRate:
+		return 0
+	case senders > presence.Crowd && near:
 		return 2 * timing.Heartbeat
-	case small && (senders > presence.Crowd || near && senders > many), near && senders > few && rate < tinyRate:
+	case senders > presence.Crowd, near && (senders > many || senders > few && rate < tinyRate):
 		return timing.Heartbeat
-	case small && senders > many, near && senders > few:
+	case senders > many:
 		return timing.WideSpacing
 	}
 	return 0

@@ -25,7 +25,7 @@ const (
 	gatherFor                 = 1500 * time.Microsecond
 	gatherEach, longestGather = 125 * time.Microsecond, 4 * time.Millisecond
 	// A coordinator whose last batch is no older than this is waited for.
-	regularFor = host.Phase/2 + longestGather
+	regularFor = host.Phase / 2
 	// jobTime is how long a curve job may take before another core shares the work.
 	jobTime = 2500 * time.Microsecond
 	// fewest is the requests that a job counts as at least, for its hand-overs and its empty lanes.
