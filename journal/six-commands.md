@@ -75,3 +75,7 @@ Kubernetes uses sidecars, since a CronJob can reach neither the party's volume n
 
 `systemd-analyze verify` passes every unit, and promtool and a real Prometheus check the alerts. A Kubernetes 1.34 API server accepts the manifests
 under the `restricted` standard, and no pod has run.
+
+**`test/systemd/vm.sh` has not passed since this change.** Both tries, in software emulation on a host with a load of 90, ended at the second gateway's
+`doctor`, whose connections timed out. By then `deploy/install.sh` had installed a party, which became ready, and a gateway's unit. The backup's unit
+has run only before there were keys, when it must fail, and the script's `retire` and later epochs have not run at all.
