@@ -71,6 +71,10 @@ Each fix was taken out, and its test run.
 
 The simulator's referee let `message_dropped` pass only if every signer had ended within a second of its share. In seed 303118 with `bip445`, one signer ended so, and the other's disk was copied 50 ms after its share. That party later ran on the copy, which had the result and not yet the message. No party can tell that from a crash at the same moment, so the referee asked the impossible. It now excuses a signer whose party has been started on a copy from that same second, and no other.
 
+## Two claims under one ticket
+
+The check that shares wait for their receipts judged a ticket by its first claim. In one of 10,000 storms a dishonest coordinator gave a second spend the ticket of a first, which had admitted no name. Every member sent its receipt for the second, and the check blamed the party that then released. It now asks that some one claim under the ticket has every other member's receipt for the name.
+
 ## A timed run
 
 One minute of `deck nodes` on three cores, with the new `missed`, broke `sdk-retries-250-ms` (3 of 520 missed) and `races-250-ms` (5 of 1,251). None of those calls ended in doubt, so the rule before counted them too.

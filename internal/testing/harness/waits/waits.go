@@ -177,19 +177,28 @@ func (c *Checker) lack(from ident.Peer, spend *claim, m *wire.Shares) string {
 	case m.Block.Birth != spend.lane && !c.drawn[draw{from, spend.lane, m.Block}]:
 		return "under stored nonces without a quorum's receipts for drawing them"
 	}
-	var digest *ident.Digest
+	lack := "before it had any receipt"
+	for _, r := range spend.receipts { // a dishonest coordinator may give several claims one ticket
+		if lack = spend.unconfirmed(lane, from, r.digest, m); lack == "" {
+			break
+		}
+	}
+	return lack
+}
+
+// unconfirmed says what the receipts for one claim leave out, if anything.
+func (spend *claim) unconfirmed(lane *ident.Panel, from ident.Peer, digest ident.Digest, m *wire.Shares) string {
 	for seat := range lane.Seats {
 		peer := lane.Peer(seat)
 		if peer == from {
 			continue
 		}
 		at := slices.IndexFunc(spend.receipts, func(r receipt) bool {
-			return r.issuer == peer && r.kind == wire.ClaimSpend && r.panel == spend.lane && (digest == nil || r.digest == *digest)
+			return r.issuer == peer && r.kind == wire.ClaimSpend && r.panel == spend.lane && r.digest == digest
 		})
 		if at < 0 {
 			return fmt.Sprintf("before it had a receipt for that claim from %v", peer)
 		}
-		digest = &spend.receipts[at].digest
 		for i, verdict := range m.Verdicts {
 			if verdict == wire.Released && !spend.receipts[at].granted.Has(i) {
 				return fmt.Sprintf("for a name that %v had not admitted", peer)

@@ -21,6 +21,7 @@ type story struct {
 	witnesses      []ident.Peer
 	lastReceipt    func(*wire.Receipt)
 	block          uint32
+	reused         bool // its ticket was an earlier claim's, which admitted no name
 }
 
 func (s *story) tell() waits.Result {
@@ -37,6 +38,9 @@ func (s *story) tell() waits.Result {
 		c.Delivered(witness, s.drawer, &wire.Receipt{Ticket: 1, Kind: wire.ClaimDraw, Granted: wire.Bits{1}})
 	}
 	for i, witness := range s.witnesses {
+		if s.reused {
+			c.Delivered(witness, s.signer, &wire.Receipt{Ticket: 2, Kind: wire.ClaimSpend, Panel: lane.ID(), Claim: ident.Digest{9}, Granted: wire.Bits{0}})
+		}
 		receipt := &wire.Receipt{Ticket: 2, Kind: wire.ClaimSpend, Panel: lane.ID(), Granted: wire.Bits{2}}
 		if i == len(s.witnesses)-1 {
 			s.lastReceipt(receipt)
@@ -56,6 +60,8 @@ func TestEachMissingConfirmationIsCaught(t *testing.T) {
 		want string
 	}{
 		"nothing":                  {func(*story) {}, ""},
+		"a reused ticket":          {func(s *story) { s.reused = true }, ""},
+		"reused, and refused":      {func(s *story) { s.reused, s.lastReceipt = true, func(r *wire.Receipt) { r.Granted[0] = 0 } }, "admitted"},
 		"four grants":              {func(s *story) { s.drawGrants = s.drawGrants[1:] }, "drawing"},
 		"a witness and its clone":  {func(s *story) { s.drawGrants[0] = clone(7) }, "drawing"},
 		"drawn before the restore": {func(s *story) { s.drawer = clone(1) }, "drawing"},
