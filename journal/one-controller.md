@@ -116,12 +116,36 @@ Before the harness was mended it sent `retry-storm` 4.7 s late. `bursts` and `ov
 
 ## What is left
 
-**`threefold` misses its bar, and is worse than it was.** The simulator's case of that name keeps 101% of its nominal capacity in time, and refuses within 250 ms. In the real one, seven parties share two cores, and the load was 4.7 times what they could sign. Four runs on seven busy cores, of earlier forms too, kept 17 to 55%, and one of the old code 59%. The new run in the table also signed nothing for a second as its ramp began. These are the likely causes, and no cure was tried.
+**`threefold` misses its bar, and is worse than it was.** The simulator's case of that name keeps 101% of its nominal capacity in time, and refuses within 250 ms. In the real one, seven parties share two cores, and the load is over four times what they can sign.
 
-- The curve of queue against rate is anchored at 5,000 a second, so coordinators that each get 1,300 allow 85 ms. Anchoring it at an even share of the cell's rate would give every cell the same queue.
-- Only the quickest batch of a heartbeat counts. Where the kernel delays every hop, the mean is 50 ms above that. A load that far exceeds the rate could go by the mean.
-- Batches are no longer 24 ms apart on a slow lane, and these parties' CPU is mostly for each batch.
-- A window rests after a second, so a leap three seconds after an overload overshoots again. Its first second is mostly lost to hedges.
+We then traced it, with each coordinator logging its batches, hedges and waits. These runs had 2,000 keys and four connections to each coordinator, and five cores for the coordinators and the harness. Ten thousand connections need more. The host was shared, and V ranged from 63 to 87 µs.
+
+| Cause | Measured | Cure in [the patch](unlanded/overload.patch) |
+|---|---|---|
+| The curve of queue against rate is anchored at 5,000 a second | Batches waited 95 ms, mostly for the kernel: the parties reported 15 | Anchor it at an even share of the cell |
+| A full window sends whatever room an answer frees | Batches of 35 to 48 | Wait for two fifths of the window, or 96: batches of 60 to 90 |
+| Late calls are also proposed to every other seat | Half of all signatures, just when cores are short | Not while calls are shed |
+| Starved parties pass for an outage | 2,100 to 2,400 hedges in the first quarter second of a leap, which is the whole window | No outage while calls come faster than the window's rate. It works only sometimes. |
+| A window rests after a second, and grows in a lull | The first second of a leap signed next to nothing | Rest after five, and grow only while half full |
+| A line that is passed over waits 83 ms | Refusals took 50 ms, so repeats were late | Keep half a window: 13 ms |
+
+| Form | In time, as a share of capacity, in each run |
+|---|---|
+| As it stands | 30%, 33% |
+| A queue of 45 ms, large batches, no hurry, five seconds' memory | 70% |
+| ... and prompt refusals | 79% |
+| ... and no growth in a lull | 80% |
+| ... with 35 ms | 82% |
+| 40 ms, with more leniency for a modest load | 47%, 36%, 49% |
+| ... but only while the parties report no queue | 67% |
+
+With three coordinators on two cores, one run each: as it stands 29%; with no hurry and the memory 27%; with batches 48 ms apart as well 39%; and with a queue of 40 ms as well 82%. So the short queue is most of the gain. That last run also signed a quarter less, which lowers the capacity that it is judged by.
+
+In the row with 36%, one coordinator's calls all fitted its window. That earned it the lenient queue, so it kept 7,900 a second while six others got 120 to 750, and half of all calls were late. Those rules are in the standing code too, though we did not see it there.
+
+**The patch is not in force.** Full links need a longer queue than shared cores do: at 40 ms the simulator's `flood-full-links` signed 27,855 in one seed's first second, against a bar of 28,000. The patch has 48 ms, with which all ten seeds pass. That form has had neither the whole simulator nor a real run. No form met the bar of 90%, and the best left 30,000 of 780,000 attempts without an answer in 250 ms, mostly in the ramp and the leap's first second.
+
+Two attempts failed. Taking a surge to be any load above the window's rate would have deleted `pick/surge.go`, but `flood` then signed 23,000 in its first second, against 33,500. And batches of 192 lost a tenth on full links.
 
 Shares among floods are fragile too. In the window's own test, an exponent of 0.22 or 0.3, or a queue of 52 ms, leaves some flood under its bar.
 

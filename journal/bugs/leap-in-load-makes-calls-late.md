@@ -29,7 +29,7 @@ A batch is now hedged once [every member has passed it over](../scouts.md). In t
 
 [One controller](../one-controller.md) did not mend the first row: the fourth seed kept 98.8%. By count, one batch in 25 is lost there, and each holds up to 0.9% of the second's calls. Half of all seeds lose one twice, which no far call survives. So sixty seeds in a row would need a hedge to go on two lanes at once.
 
-[Leaving a stricken cell sooner](../many-cells.md#leaving-a-cell-that-has-lost-parties) was not tried again: the simulator has one cell, and a real trial needs the whole machine.
+Where there are several cells, they now [carry each other](../many-cells.md#cells-carry-each-other).
 
 In the second row, a restarted coordinator's sessions do not return. So the second restart moves over half of all sessions, mostly to coordinators that are idle. Its late calls lost 170 to 250 ms before they were sent again, which leaves no time for a far lane.
 

@@ -34,36 +34,4 @@ Three machines of one cell were cut off at 30 s, lost power, and returned at 60 
 - The stricken cell's seven coordinators refused about 105,000 calls in all. None moved to another cell. In the fault's window, hosts withheld 1 to 24% of the four survivors' CPU.
 - The other 200,000 refusals came from three coordinators of a sound cell, whose hosts withheld up to half of their CPU. That also spoiled the windows before the fault.
 
-A coordinator leaves its cell only after two seconds of refusals. [Leaving sooner](../many-cells.md#leaving-a-cell-that-has-lost-parties) might save the fault's window, since the other cells were half idle. It was not tried here.
-
-## Again, with votes
-
-The runs above missed because hosts withheld CPU, and because no call left the stricken cell. Since then the window, the protocol and the choice of cells have changed. One host cannot carry a fifth of the load, so these questions need 56 machines:
-
-1. Does `three-cells-500k` now pass as written?
-2. At what rate do three cells stop, and one, and what binds there?
-
-The machines were as above, with 14 for the load, and V = 58 µs. We started 83, and kept those from which least CPU was withheld in a 15 s trial. That said little of later minutes. Every signature was verified, and no ID had two. Each row is one run, in order, on the same keys and disks.
-
-| Load | Build | Most withheld from a signer; a coordinator; a load machine | Worst 10 s | p50, p99 | Never signed | CPU a signature |
-|---|---|---|---|---|---|---|
-| `three-cells-500k` | d7713af5, with stage timing | 19%; 29%; 32% | **89.9%** | 191 ms, missed | 1,155,275 of 47.7 million | 153 µs, 2.60 V |
-| The same | With [near lanes first](../near-lanes-first.md), and calls that spill to other cells | 21%; 27%; 23% | **95.2%** | 123 ms, 287 ms | 67,666 | 149 µs, 2.57 V |
-| Rising by 10,000 a second each second, to 1,250,000 | The same | 47%; 16%; 25% | See below | | 17.2 of 70.7 million | 163 µs, 2.83 V |
-
-### What binds at 500,000
-
-**Withheld CPU.** In the second run the fault cost 6.4% of one second, and the stricken cell's four signers kept 45% of their cores idle. The windows of the fault had 98.8, 99.8 and 99.2% in time. Refusals came from coordinators that had lost 20 to 49% of their CPU. One at the far site, with 43 to 49% withheld, was late with a quarter of its calls for 20 s. That alone is over 1% of the load. The workload's sessions stay with a coordinator that answers, as an SDK's would not. In the worst window, four load machines had 28 to 50% withheld.
-
-### Where three cells stop
-
-| Offered | Signed | In time | The parties' turns were taken, median | Their cores were idle |
-|---|---|---|---|---|
-| 650,000 to 750,000 | All | 97.4% | 47% | 32% |
-| 774,000 | 755,000 | 88% | | |
-| 900,000 to 1,000,000 | About 670,000 | 57% | 79% | 28% |
-| 1,150,000 to 1,250,000 | About 620,000 | 41% | 80% | 30% |
-
-So **a cell of 8-core signers stops at about 240,000 a second** on these hosts. What binds is a party's turn, since its steps run one at a time. Cores, disks and links had room.
-
-**Beyond that it signs less.** At the top, 38% of the turn's CPU went to signatures that were sent whole, to be voted for or stored, against under 15% at 500,000. Busy parties' beats come late, which coordinators take for stalls, and they then ask every seat to vote. That last step is from reading the code.
+A coordinator then left its cell only after two seconds of refusals. [It now shares its calls out](../many-cells.md#cells-carry-each-other).
