@@ -3,7 +3,7 @@
 //
 // Under a light load all coordinators pick the same lane, so that their batches
 // share the parties' fixed costs. Under a heavy one each shares its batches out
-// over all parties.
+// over the near parties, and sends farther only as many as those have no room for.
 package pick
 
 import (
@@ -32,6 +32,8 @@ const (
 	// heavyCell is the cell's requests a second that stay shared out once the queues are
 	// gone. Less goes back to the nearest lane, however few coordinators it comes through.
 	heavyCell = 42000
+	// nearQueue is the wait at the near parties at which the share that goes farther stays as it is.
+	nearQueue = 2 * timing.Busy
 )
 
 // Tier is a fact about a lane that outweighs any cost. A penalty is only an old suspicion.
@@ -97,6 +99,9 @@ type Picker struct {
 	spreadUntil time.Duration
 	spreading   bool
 	surge       surge
+	// roaming is the share of batches that may take a far lane, and roams how much of one is owed.
+	roaming, roams float64
+	reported       time.Duration // the part of queue that the parties themselves report
 }
 
 // New returns a picker that holds nothing against anyone.
@@ -133,6 +138,8 @@ type Waits [ident.MaxParties + 1]time.Duration
 // machine is given less until its queue is like the others'. Waits are known late,
 // so this is gentle, or all coordinators would swing to and fro together.
 func (p *Picker) Balance(parties ident.PartySet, waits Waits) {
+	p.roaming += float64(p.reported-nearQueue) / float64(nearQueue) * float64(timing.Heartbeat) / float64(timing.Burst)
+	p.roaming = min(max(p.roaming, 0), 1)
 	var mean time.Duration
 	for who := range parties.All() {
 		mean += waits[who] / time.Duration(parties.Len())
@@ -189,9 +196,12 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 			r.Cost -= r.Cost/10 + timing.SameCost/2
 		}
 		if ranks = append(ranks, r); r.Compare(lowest) < 0 {
-			p.queue = l.Delay() - l.Repair
-			lowest, farthest = r, max(l.Network+timing.SameCost, timing.Promise/2)
+			p.queue, p.reported = l.Delay()-l.Repair, l.Queue
+			lowest, farthest = r, l.Network+timing.SameCost
 		}
+	}
+	if p.roams+p.roaming >= 1 || p.Surging(now) {
+		farthest = max(farthest, timing.Promise/2)
 	}
 	// Lanes near the best count as equal. The one in use may not have that allowance on top of its own, or a far lane would be kept for good.
 	if i := slices.Index(lanes, p.inUse); i >= 0 && ranks[i] != lowest {
@@ -240,6 +250,7 @@ func (p *Picker) patient(lanes []*Lane, now time.Duration) bool {
 
 // Sent notes a batch of n requests.
 func (p *Picker) Sent(l *Lane, n int, now time.Duration) {
+	_, p.roams = math.Modf(p.roams + p.roaming)
 	for who := range l.Parties.All() {
 		p.parties[who].received.Add(now, float64(n))
 	}

@@ -101,6 +101,7 @@ func TestOnlyAHeavyLoadIsSharedOut(t *testing.T) {
 		{"a light load on busy parties", heavyRate / 2, 30 * ms, 0, 70 * ms, 4},
 		{"a heavy load on parties with room", 2 * heavyRate, 3 * ms, 0, 70 * ms, 4},
 		{"a heavy load on busy parties", 2 * heavyRate, 30 * ms, 0, 70 * ms, 7},
+		{"a heavy load that the near parties have room for", 2 * heavyRate, 15 * ms, 0, 70 * ms, 5},
 		{"a light load on weak parties", heavyRate / 2, 60 * ms, 0, 70 * ms, 7},
 		{"two parties are very far", 2 * heavyRate, 30 * ms, 0, 200 * ms, 5},
 		{"too far to queue and keep the promise", 2 * heavyRate, 30 * ms, timing.QueueTarget, 150 * ms, 5},
@@ -108,7 +109,7 @@ func TestOnlyAHeavyLoadIsSharedOut(t *testing.T) {
 		p := New()
 		var ls []*Lane
 		for set := range ident.PartySet(256) {
-			if l := (&Lane{Parties: set, Forecast: judge.Forecast{Network: 20 * ms, Latency: 20*ms + c.delay}}); set.Len() == 4 && !set.Has(0) {
+			if l := (&Lane{Parties: set, Forecast: judge.Forecast{Network: 20 * ms, Latency: 20*ms + c.delay, Queue: c.delay}}); set.Len() == 4 && !set.Has(0) {
 				if ls = append(ls, l); set.Has(6) || set.Has(7) {
 					l.Network, l.Latency = c.far, c.far+c.delay
 				}
@@ -116,8 +117,14 @@ func TestOnlyAHeavyLoadIsSharedOut(t *testing.T) {
 		}
 		const batches = 700
 		var got [8]int
-		for i := range batches {
+		for i := -batches; i < batches; i++ {
 			at := now + time.Duration(i)*5*ms
+			if i == 0 {
+				clear(got[:]) // it has settled
+			}
+			if i%10 == 0 {
+				p.Balance(0, Waits{})
+			}
 			p.Load(at, c.rate, 7*c.rate, c.ownDoing)
 			l := ls[p.Best(ls, at)]
 			p.Use(l)
