@@ -67,3 +67,7 @@ The machines were as above, with 14 for the load, and V = 58 µs. We started 83,
 So **a cell of 8-core signers stops at about 240,000 a second** on these hosts. What binds is a party's turn, since its steps run one at a time. Cores, disks and links had room.
 
 **Beyond that it signs less.** At the top, 38% of the turn's CPU went to signatures that were sent whole, to be voted for or stored, against under 15% at 500,000. Busy parties' beats come late, which coordinators take for stalls, and they then ask every seat to vote. That last step is from reading the code.
+
+## Jobs
+
+One host runs out of cores at 51,000 jobs a second, so it cannot say whether PostgreSQL carries 60,000 or 100,000. The smallest cluster that can has seven signers, seven gateways, a primary, a standby and four load machines.
