@@ -71,3 +71,15 @@ So **a cell of 8-core signers stops at about 240,000 a second** on these hosts. 
 ## Jobs
 
 One host runs out of cores at 51,000 jobs a second, so it cannot say whether PostgreSQL carries 60,000 or 100,000. The smallest cluster that can has seven signers, seven gateways, a primary, a standby and four load machines.
+
+We ran it once, on one site, with V = 60 µs and batches of jobs. The signers and both databases had 8 cores, and the gateways 4. Hosts withheld up to half of a load machine, and late in the run 29% of the primary. Every signature was valid, and no job had two.
+
+| Offered each second | Signed | In time |
+|---|---|---|
+| 60,000 | 28,000 to 40,000 | **51%** |
+| 100,000 | 51,000 at best, and then 31,000 | **31%** |
+| 300,000 | 21,000 | **5%** |
+| 60,000 again | 22,000 | **28%** |
+| 60,000 in a second load, on the same 2.6 million rows | 13,600 | **14 to 25%** |
+
+**The store binds, sooner than on one host.** Each of a job's two writes took 50 to 70 ms, and signing 40. The primary never used over four cores, and its profile was flat, led by searches of B-trees. It signed less as the table grew. We lost our sample of what its sessions waited for, so the cause is not traced.
