@@ -200,7 +200,8 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 			lowest, farthest = r, l.Network+timing.SameCost
 		}
 	}
-	if p.roams+p.roaming >= 1 || p.Surging(now) {
+	// While calls wait at the door, it may be the near links that are full, which no party reports.
+	if p.roams+p.roaming >= 1 || p.ownDoing > 0 || p.Surging(now) {
 		farthest = max(farthest, timing.Promise/2)
 	}
 	// Lanes near the best count as equal. The one in use may not have that allowance on top of its own, or a far lane would be kept for good.
