@@ -59,8 +59,63 @@ One run, with V = 77 µs. The columns are seconds 1 to 9, 9.5 to 11, 12 to 21, 2
 | The failure | Calls that moved to the one coordinator left at c | They were refused there, and sent again. |
 | Three down, and after | Any site's | **Waiting for others:** they were refused as overload, while a quarter of the cores were idle. Two thirds of their batches waited last for two parties. One had 15% of its CPU withheld, and the other only 2%. |
 
-**The machines were neither out of cores nor waiting for disks. The parties waited for their own turn.** A party runs its steps one at a time. With three down the turn was taken 48 to 73% of the time, and two to seven steps waited for it on average. Its holder also waits for a core, behind jobs, the coordinator and the tunnel. A batch from the same machine lay 8 ms before the party took it, and 28 at the 90th percentile. A 2 ms sync was noticed after 14 and 47 ms. A call makes about five such hops, so the round that distance puts at 70 ms took 160.
+**The parties waited for their own turn, and not for disks.** We first took the idle cores for room, but four of these do the work of about three, so the machines were nearly full. A party runs its steps one at a time. With three down the turn was taken 48 to 73% of the time, and two to seven steps waited for it on average. Its holder also waits for a core, behind jobs, the coordinator and the tunnel. A batch from the same machine lay 8 ms before the party took it, and 28 at the 90th percentile. A 2 ms sync was noticed after 14 and 47 ms. A call makes about five such hops, so the round that distance puts at 70 ms took 160.
 
 **Then it fed on itself.** The coordinators took that for overload, and refused 21,700 tries a second while they signed 24,000. The SDK sent those again, which raised a coordinator's CPU from 0.46 to 0.83 of a core. With all seven back, 17,500 a second were still refused, while parties remade 35,000 nonces a second and copied signatures. 67,000 IDs ended in doubt.
 
 **Even when calm,** 26 ms of a typical call pass between an SDK and a coordinator on the same site. That is batching and paced reading, and it is the largest part that distance does not explain.
+
+## After: 229d00c2
+
+It has [the mends to recovery](votes-recover.md), an SDK that holds its retries back while first tries are refused, and [near lanes first](near-lanes-first.md). This is the best of three runs, on other machines, with V = 60 µs. A signature cost **4.8 V.** The columns are seconds 1 to 9, and then the second fault: 41.5 to 43, 44 to 53, 54 to 58 and 60 to 70. The last column is seconds 12 to 21, where the cell still collapsed.
+
+| | All up | The failure | Three down | The return | All back | Three down, first fault |
+|---|---|---|---|---|---|---|
+| **The limit,** ms at a / b / c | 20 / 20 / 50 | 125 / 135 / 205 | 70 / 90 / 120 | 70 / 90 / 120 | 20 / 20 / 50 | 70 / 90 / 120 |
+| Half done, ms at a / b / c | 106 / 102 / 155 | 116 / 111 / 179 | 121 / 137 / 175 | 119 / 128 / 170 | 124 / 126 / 198 | 240 / 1816 / 307 |
+| 90% done, ms at a / b / c | 142 / 132 / 177 | 181 / 262 / 309 | 140 / 153 / 194 | 150 / 162 / 202 | 194 / 193 / 282 | 554 / never / 1647 |
+| 99% done, ms at a / b / c | 198 / 161 / 224 | 360 / 402 / 576 | 184 / 184 / 212 | 228 / 212 / 248 | 283 / 289 / 433 | never / never / never |
+| In time | 100.0% | 86.2% | 99.8% | 99.6% | 92.0% | 35.9% |
+| **A typical call; the slowest 1%, in ms** | **119; 224** | **152; 533** | **141; 238** | **135; 260** | **148; 431** | **264; 1977** |
+| In the harness | 1; 17 | 1; 2 | 1; 2 | 1; 1 | 1; 135 | 3; 2 |
+| Failed tries, and pauses between them | 0; 1 | 0; 175 | 0; 0 | 0; 0 | 0; 3 | 1; 1675 |
+| From the SDK to the coordinator and back | 24; 39 | 22; 89 | 30; 56 | 26; 81 | 34; 38 | 31; 41 |
+| At the door | 5; 6 | 5; 20 | 5; 9 | 5; 10 | 6; 14 | 11; 18 |
+| On a lane that failed | 0; 4 | 1; 0 | 0; 17 | 0; 2 | 0; 18 | 0; 0 |
+| Group commitments at the coordinator | 1; 2 | 1; 9 | 1; 2 | 2; 11 | 2; 11 | 4; 6 |
+| Spend out and shares back | 22; 45 | 39; 41 | 37; 43 | 36; 43 | 23; 49 | 65; 80 |
+| The last member checks and computes | 2; 3 | 3; 5 | 2; 2 | 3; 4 | 4; 4 | 10; 10 |
+| It waits for syncs and receipts | 25; 36 | 37; 36 | 45; 44 | 38; 40 | 35; 53 | 89; 84 |
+| Verifying | 1; 2 | 1; 11 | 1; 1 | 1; 8 | 2; 6 | 5; 10 |
+| Canvass, or questions | 0; 3 | 1; 70 | 0; 6 | 0; 1 | 0; 40 | 0; 0 |
+| Voting and storing | 37; 66 | 42; 76 | 18; 57 | 23; 57 | 41; 61 | 45; 51 |
+| **The live machines' cores, in %** |  |  |  |  |  |  |
+| Computing: party | 13 | 18 | 15 | 20 | 18 | 16 |
+| Computing: coordinator | 8 | 9 | 10 | 9 | 10 | 13 |
+| Their system calls: sockets, syncs, wakes | 8 | 8 | 7 | 10 | 9 | 10 |
+| Sending: the tunnel | 10 | 12 | 11 | 12 | 12 | 12 |
+| Idle for the disk | 2 | 2 | 2 | 2 | 2 | 2 |
+| Idle for callers, peers or the turn | 41 | 36 | 46 | 33 | 29 | 32 |
+| Withheld: mean; the worst machine | 9; 27 | 4; 20 | 1; 3 | 4; 17 | 10; 53 | 5; 14 |
+| **% of the time** that some thread waited for a core | 30 | 38 | 27 | 41 | 45 | 44 |
+| That a disk was busy | 21 | 19 | 13 | 19 | 24 | 17 |
+| That the busiest party's turn was taken | 45 | 49 | 28 | 58 | 57 | 87 |
+
+### Why the last were last
+
+| When | Who | Why |
+|---|---|---|
+| All up | 81% are at site c | Distance, and then a slower machine: one had 27% of its CPU withheld |
+| The failure | 93% are at c | The fault. They lost 175 ms on a dead coordinator, and 70 in the canvass at site b. |
+| Three down, and the return | 61 to 71% are at c | Distance. Most of those use a coordinator at b, 50 ms away. |
+| All back | 93% are at c | Slower machines: a signer there had 53% withheld, and the callers' own machine sent 135 ms late. |
+| The first fault | 70% are at b | Waiting for others: 70% of their batches waited last for the far survivor, which had 14% withheld, and whose turn was taken 87% of the time. |
+
+**With three down and no collapse, the median is within twice the limit** at every site, and 99.8% are in time. With all up it is three to five times the limit, which costs no promise.
+
+## What stands in the way
+
+1. **Too little room on four shared cores.** With three down, each survivor needs about two cores of the three that it really has. Once a host withholds a seventh of one machine, every hop through its party waits, the windows refuse, and refused tries cost as much as signed ones. [No switch that we tried](runs/votes-on-separate-machines.md#looking-for-the-trap) helped a starved survivor. It needs less CPU for each message: system calls and tunnels take nearly as much as both nodes' own code.
+2. **A party's turn,** which also [stops a cell of 8-core signers](runs/cells-on-separate-machines.md#where-three-cells-stop) at 240,000 a second. Moving more work off it added hops, and lost more than it gained on a full machine.
+3. **24 to 30 ms between an SDK and its coordinator,** and 5 at the door. Those waits buy larger messages, so shortening them would worsen the first point.
+4. **The vote's round,** 37 ms of a typical call while all are up. It is the price of [leaving no ID in doubt](votes.md).

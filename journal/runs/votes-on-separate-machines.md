@@ -84,4 +84,21 @@ We cut the time with three down into slices of two seconds:
 | Under 8% | 7 of 15 | 3 of 13 | 0 of 16 |
 | Over 20% | 1 of 1 | 7 of 7 | 17 of 17 |
 
-So thrift seems to end the trap on quiet hosts, though slices of one fault are not independent. **Nothing helped once a survivor lost a fifth of its CPU.** We had taken the idle quarter of the cores for room. But four of these cores verified only 2.9 to 3.4 times as fast as one, and a party's CPU for a signature rose from 26 to 40 µs as the machine filled.
+So thrift may end the trap on quiet hosts, though slices of one fault are not independent. **Nothing helped once a survivor lost a fifth of its CPU.** We had taken the idle quarter of the cores for room. But four of these cores verified only 2.9 to 3.4 times as fast as one, and a party's CPU for a signature rose from 26 to 40 µs as the machine filled.
+
+## In turns with 0.7.0
+
+Three new sets each ran both builds once, the new one with the probe.
+
+| Set | Build | V, µs | Most withheld from a signer; a load machine | Worst 10 s | Each fixed 10 s, % | Median, ms | Never signed | Cost, V |
+|---|---|---|---|---|---|---|---|---|
+| A | 0.7.0 | 60 | 49%; 36% | 0.6% | 96 9 11 84 27 10 81 | 279 | 124,424 | 5.2 |
+| B | 229d00c2 | 55 | 36%; 9% | 19.9% | 94 27 42 92 26 32 95 | 215 | 101,693 | 5.7 |
+| C | 0.7.0 | 59 | 14%; 25% | 2.3% | 87 3 54 98 84 94 88 | 209 | 26,928 | 4.9 |
+| A | 229d00c2 | 59 | 48%; 33% | 25.0% | 79 26 41 95 41 46 96 | 215 | 62,130 | 5.1 |
+| B | 0.7.0 | 55 | 22%; 5% | 1.6% | 99 3 15 85 88 93 99 | 199 | 138,389 | 5.5 |
+| C | 229d00c2 | 60 | 22%; 29% | 32.8% | 99 33 60 96 97 95 92 | 156 | 70,527 | 4.8 |
+
+**All six miss the bar of 99%.** Every one collapsed at its first fault, and in every one some signer lost at least 14% of its CPU. The new build kept 20 to 33% in time where 0.7.0 kept 1 to 2%. Thrift did not end set C's collapse, in which the worst survivor had 14% withheld. No signature was invalid, and no ID had two. Two runs of 0.7.0 failed `none_lost`, and two of each build failed `answer_ms`.
+
+So the slower recovery that one host showed was real, and [has been mended](../votes-recover.md). On separate machines a return costs little unless the survivors are already nearly full. No run of any build met the bar. The best kept 94.9% in its worst 10 s.
