@@ -16,7 +16,7 @@ Above 42,000 a second in a cell, one brief queue made a coordinator share its ba
 | Go far for some seconds after each queue | Each return to the near lanes builds the next queue. Not run. |
 | **Send a share of the batches far, which follows the near lanes' queue** | Kept |
 
-The share rises while the best lane's members report a queue of over 24 ms, and falls below that. At twice that queue it goes from none to all in half a second. A leap in load is still shared out at once, and so is a load whose calls wait at the door. That last rule came after the runs below: without it, the simulator's `flood-full-links` signed 26,500 a second against a bar of 28,000. Where all lanes are equally near, nothing changes.
+The share rises while the best lane's members report a queue of over 24 ms, and falls below that. At twice that queue it goes from none to all in half a second. A leap in load is still shared out at once, and so is a load whose calls wait at the door. That last rule came after the runs below: without it, the simulator's `flood-full-links` signed 26,500 a second against a bar of 28,000. Below 42,000 a second in the cell, or where all lanes are equally near, nothing changes.
 
 ## What it gains
 

@@ -67,7 +67,7 @@ One run, with V = 77 µs. The columns are seconds 1 to 9, 9.5 to 11, 12 to 21, 2
 
 ## After: 229d00c2
 
-It has [the mends to recovery](votes-recover.md), an SDK that holds its retries back while first tries are refused, and [near lanes first](near-lanes-first.md). This is the best of three runs, on other machines, with V = 60 µs. A signature cost **4.8 V.** The columns are seconds 1 to 9, and then the second fault: 41.5 to 43, 44 to 53, 54 to 58 and 60 to 70. The last column is seconds 12 to 21, where the cell still collapsed.
+It has [the mends to recovery](votes-recover.md), and an SDK that holds its retries back while first tries are refused. It also sent a shared-out load to [near lanes first](near-lanes-first.md), which is now done only above 42,000 a second. This is the best of three runs, on other machines, with V = 60 µs. A signature cost **4.8 V.** The columns are seconds 1 to 9, and then the second fault: 41.5 to 43, 44 to 53, 54 to 58 and 60 to 70. The last column is seconds 12 to 21, where the cell still collapsed.
 
 | | All up | The failure | Three down | The return | All back | Three down, first fault |
 |---|---|---|---|---|---|---|

@@ -98,6 +98,7 @@ type Picker struct {
 	shortAt     time.Duration // when that queue was last short
 	spreadUntil time.Duration
 	spreading   bool
+	staysNear   bool // but for the share that roams
 	surge       surge
 	// roaming is the share of batches that may take a far lane, and roams how much of one is owed.
 	roaming, roams float64
@@ -129,6 +130,9 @@ func (p *Picker) Load(now time.Duration, rate, cellRate float64, ownDoing time.D
 	}
 	p.surge.note(now, rate)
 	p.spreading = now < p.spreadUntil || p.Surging(now)
+	// A lighter load is shared out only for a queue, and briefly. While calls wait
+	// at the door, it may be the near links that are full, which no party reports.
+	p.staysNear = cellRate > heavyCell && ownDoing == 0 && !p.Surging(now)
 }
 
 // Waits is a time for each party.
@@ -200,8 +204,7 @@ func (p *Picker) Best(lanes []*Lane, now time.Duration) int {
 			lowest, farthest = r, l.Network+timing.SameCost
 		}
 	}
-	// While calls wait at the door, it may be the near links that are full, which no party reports.
-	if p.roams+p.roaming >= 1 || p.ownDoing > 0 || p.Surging(now) {
+	if !p.staysNear || p.roams+p.roaming >= 1 {
 		farthest = max(farthest, timing.Promise/2)
 	}
 	// Lanes near the best count as equal. The one in use may not have that allowance on top of its own, or a far lane would be kept for good.
