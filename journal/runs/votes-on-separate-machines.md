@@ -102,3 +102,5 @@ Three new sets each ran both builds once, the new one with the probe.
 **All six miss the bar of 99%.** Every one collapsed at its first fault, and in every one some signer lost at least 14% of its CPU. The new build kept 20 to 33% in time where 0.7.0 kept 1 to 2%. Thrift did not end set C's collapse, in which the worst survivor had 14% withheld. No signature was invalid, and no ID had two. Two runs of 0.7.0 failed `none_lost`, and two of each build failed `answer_ms`.
 
 So the slower recovery that one host showed was real, and [has been mended](../votes-recover.md). On separate machines a return costs little unless the survivors are already nearly full. No run of any build met the bar. The best kept 94.9% in its worst 10 s.
+
+**Eight signatures stay unchecked.** In 16 collapsed runs, some signatures from around a power loss were refused when they were asked for again at the load's rate. Asked for a few at a time, all were given but five in one run of "Before", and three in one of 0.7.0. The harness asks calmly only once, and kept no record of those last refusals. The late refusals that it did keep were all `retry`. So they are not known to be lost, nor shown to be safe.
