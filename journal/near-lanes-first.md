@@ -28,3 +28,5 @@ One run each, on the same machines. The second build could also spill calls to o
 | After | 123 ms | 58, 33 ms | 67,666 | 95.2% |
 
 The far parties are still used when they are needed. At 700,000 a second they signed 80,000 to 115,000 a second each, against 50,000 at 500,000, and at the limit as much as the others.
+
+On other machines, of which several signers lost a third to a half of their CPU, the median was 172 ms and the worst 10 s 82%. Starved parties report queues, so batches probably went far again. The old picker did not run there.

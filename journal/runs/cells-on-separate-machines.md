@@ -51,6 +51,8 @@ The machines were as above, with 14 for the load, and V = 58 µs. We started 83,
 | The same | With [near lanes first](../near-lanes-first.md), and calls that spill to other cells | 21%; 27%; 23% | **95.2%** | 123 ms, 287 ms | 67,666 | 149 µs, 2.57 V |
 | Rising by 10,000 a second each second, to 1,250,000 | The same | 47%; 16%; 25% | See below | | 17.2 of 70.7 million | 163 µs, 2.83 V |
 
+A last run of `three-cells-500k`, at 2d1e1359, was on 56 other machines, taken as they came. Hosts withheld up to 48% of a signer, 40% of a coordinator and 30% of a load machine over the whole run. **Its worst 10 s had 82.2%,** before the fault. The median was 172 ms, and 487,283 calls were never signed, 10 of them in doubt. Every signature was valid, and no ID had two. **So the workload has never passed.**
+
 ### What binds at 500,000
 
 **Withheld CPU.** In the second run the fault cost 6.4% of one second, and the stricken cell's four signers kept 45% of their cores idle. The windows of the fault had 98.8, 99.8 and 99.2% in time. Refusals came from coordinators that had lost 20 to 49% of their CPU. One at the far site, with 43 to 49% withheld, was late with a quarter of its calls for 20 s. That alone is over 1% of the load. The workload's sessions stay with a coordinator that answers, as an SDK's would not. In the worst window, four load machines had 28 to 50% withheld.
@@ -64,7 +66,7 @@ The machines were as above, with 14 for the load, and V = 58 µs. We started 83,
 | 900,000 to 1,000,000 | About 670,000 | 57% | 79% | 28% |
 | 1,150,000 to 1,250,000 | About 620,000 | 41% | 80% | 30% |
 
-So **a cell of 8-core signers stops at about 240,000 a second** on these hosts. What binds is a party's turn, since its steps run one at a time. Cores, disks and links had room.
+So **a cell of 8-core signers stops at about 240,000 a second** on these hosts; we did not run one cell alone. What binds first is a party's turn, since its steps run one at a time. The idle cores are less room than they seem, since virtual cores share real ones.
 
 **Beyond that it signs less.** At the top, 38% of the turn's CPU went to signatures that were sent whole, to be voted for or stored, against under 15% at 500,000. Busy parties' beats come late, which coordinators take for stalls, and they then ask every seat to vote. That last step is from reading the code.
 
