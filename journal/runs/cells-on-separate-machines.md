@@ -34,7 +34,7 @@ Three machines of one cell were cut off at 30 s, lost power, and returned at 60 
 - The stricken cell's seven coordinators refused about 105,000 calls in all. None moved to another cell. In the fault's window, hosts withheld 1 to 24% of the four survivors' CPU.
 - The other 200,000 refusals came from three coordinators of a sound cell, whose hosts withheld up to half of their CPU. That also spoiled the windows before the fault.
 
-A coordinator leaves its cell only after two seconds of refusals. [Leaving sooner](../many-cells.md#leaving-a-cell-that-has-lost-parties) might save the fault's window, since the other cells were half idle. It was not tried here.
+A coordinator then left its cell only after two seconds of refusals. [It now shares its calls out](../many-cells.md#cells-carry-each-other).
 
 ## Again, with votes
 
