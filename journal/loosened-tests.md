@@ -75,6 +75,8 @@ The simulator's referee let `message_dropped` pass only if every signer had ende
 
 The check that shares wait for their receipts judged a ticket by its first claim. In one of 10,000 storms a dishonest coordinator gave a second spend the ticket of a first, which had admitted no name. Every member sent its receipt for the second, and the check blamed the party that then released. It now asks that some one claim under the ticket has every other member's receipt for the name.
 
+A second reader found it as strict wherever a ticket has one claim. With two, a release for one can pass on the other's receipts, which the old check allowed in one order only. Shares name no claim, so an exact check would need the releaser's own receipt.
+
 ## A timed run
 
 One minute of `deck nodes` on three cores, with the new `missed`, broke `sdk-retries-250-ms` (3 of 520 missed) and `races-250-ms` (5 of 1,251). None of those calls ended in doubt, so the rule before counted them too.
