@@ -475,6 +475,9 @@ func TestASignatureThatIsOnlyRefusedAtFirstIsAViolationTooButIsToldApart(t *test
 	if lost == 0 || delayed == 0 || r.violation(workload.NoneLost).Count != lost+delayed || r.GivenWhenCalm != delayed {
 		t.Fatalf("%d were lost and %d delayed, but it has %d given when calm, and %+v", lost, delayed, r.GivenWhenCalm, r.violation(workload.NoneLost))
 	}
+	if int64(len(r.NeverGiven)) != min(lost, maxNeverGiven) || !strings.Contains(r.NeverGiven[0], "retry") {
+		t.Errorf("%d were lost, and it lists %q", lost, r.NeverGiven)
+	}
 }
 
 // Each coordinator in turn is silent for long enough to be left, and then refuses what it was sent.

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ const (
 	OutsideSlack = 2 * time.Second
 	// Signatures that were not given again are asked for calmAtOnce at a time, for up to calmFor.
 	calmAtOnce, calmFor = 256, 2 * time.Minute
+	maxNeverGiven       = 20
 )
 
 // encore is the requests that are sent once more after the load. If the workload limits
@@ -71,6 +73,9 @@ func (d *Driver) noteLoss(r *request) (kept bool) {
 			r.open++
 			return true
 		}
+	}
+	if r.missed && !r.givenAgain && len(d.record.NeverGiven) < maxNeverGiven {
+		d.record.NeverGiven = append(d.record.NeverGiven, fmt.Sprintf("%s last got %q", r.id, r.refusal))
 	}
 	return false
 }

@@ -19,14 +19,16 @@ type Record struct {
 	Connections int
 	Shared      bool // by the sessions, which are then not connections of their own
 
-	Requests       int64
-	Attempts       int64
-	Retries        int64
-	Resent         int64 // after a connection broke
-	Unreachable    int64 // retries aimed at a dead coordinator
-	Again          int64 // requests that were sent once more after the load
-	AtRisk         int64 // those of them that had been signed around a power loss
-	GivenWhenCalm  int64 // those of them that were refused then, and got their signatures when asked for a few at a time
+	Requests      int64
+	Attempts      int64
+	Retries       int64
+	Resent        int64 // after a connection broke
+	Unreachable   int64 // retries aimed at a dead coordinator
+	Again         int64 // requests that were sent once more after the load
+	AtRisk        int64 // those of them that had been signed around a power loss
+	GivenWhenCalm int64 // those of them that were refused then, and got their signatures when asked for a few at a time
+	// NeverGiven is some that did not, each with its last refusal.
+	NeverGiven     []string
 	Breaks         int64
 	Left           int64 // times that a session left a silent coordinator
 	Verified       int64
@@ -254,6 +256,7 @@ func (r *Record) add(o *Record) {
 	r.InDoubt += o.InDoubt
 	r.AtRisk += o.AtRisk
 	r.GivenWhenCalm += o.GivenWhenCalm
+	r.NeverGiven = append(r.NeverGiven, o.NeverGiven...)
 	for code, n := range o.Refusals {
 		r.Refusals[code] += n
 	}

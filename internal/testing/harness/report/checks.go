@@ -117,7 +117,7 @@ func always(name workload.Check, e *Evidence) (c Check, made bool) {
 	case name == workload.NoneLost:
 		v := cmp.Or(e.Record.Violations[name], &load.Violations{})
 		c.Passed = v.Count == 0
-		c.Examples = v.Examples
+		c.Examples = slices.Concat(e.Record.NeverGiven, v.Examples)
 		c.Detail = fmt.Sprintf("%d of the %d signatures from around a power loss were not given again", v.Count, e.Record.AtRisk)
 		if !c.Passed {
 			c.Detail += fmt.Sprintf("; asked for a few at a time, %d of those were", e.Record.GivenWhenCalm)
