@@ -121,7 +121,7 @@ func (d *Dispatcher) tendLeases() {
 		}
 	}
 	d.lanes.short = len(short) > 0
-	if spare != nil && (d.lanes.allowance < 1 && !d.Ready() || !frugal && spare.stocking(now)) {
+	if spare != nil && (d.lanes.allowance < 1 && !d.Ready() || !frugal && rate >= briskRate && spare.stocking(now)) {
 		return // idle lanes would keep the others waiting for their first, and this one for the lane that it awaits
 	}
 	// Every lane gets a full block before any gets a second.
@@ -241,7 +241,8 @@ func (d *Dispatcher) awaitedLane(now time.Duration) (nearest *lane) {
 		return nil
 	}
 	nearest.stocked = !slices.ContainsFunc(nearest.members, func(m *member) bool {
-		return len(m.blocks) < max(minBlocks, int(float64(d.target(nearest, m, now))/inherited))
+		target := int(d.target(nearest, m, now))
+		return len(m.blocks) < max(min(target, minBlocks), int(float64(target)/inherited))
 	})
 	return nearest
 }
