@@ -34,6 +34,8 @@ So all four of our guesses were wrong. Seven SDKs at a tenth of the peak, each a
 | A failover's hedges used up the dispatches that may be hurried, before the far site's calls had come. | Twice as many, over twice as long. | Simulated, one triple: 19 late calls, then 17. |
 | Twenty SDKs at one coordinator were a crowd, and waited 32 ms between batches. | Under 48 do not, where distance leaves no time. | With three down, the medians at a and c fell from 118 and 170 ms to 109 and 160, with the other changes. |
 
+At first the near lane went first with no load too. That changed what a simulated cluster holds at its start, and the third seed of `jitter` kept 98.33%, against a bar of 99. We did not find why, and confined the rule to a load. So that case's margin is thinner than its ten seeds show.
+
 We did not have the old lane declare only itself while the others are young. That would save its second trip, but a second failure is likeliest just then.
 
 ## The result
@@ -60,5 +62,6 @@ So the promise of 99% is just kept, and **the bar of 99.7% is missed.** With the
 
 - **The far site's calls that were under way.** With a lost coordinator they wait 70 ms for its silence, and take 160 more, so all that were over 20 ms old are late. That is 600 at the peak, and 400 more at its neighbour. With idle cores, at a tenth of the peak, the fault made 0.16% of ten seconds late.
 - **The backlog.** Four parties are given about 4,000 calls at once, and take 120 ms over them in place of 90. Those 30 ms make site b's moved calls late too.
+- **A batch that waits about 280 ms for its second copy,** around a second after some faults. It made 230 to 320 calls late in three of seven faults, and was not traced.
 - **A return on one host.** The parties that start take 4 to 6 cores for a second, partly to rebuild every key that is not yet in their index. Refill is not the cause: it had slowed to a tenth of a core at each party.
 - **Stalls on slow machines.** Busy parties pass for ones that stall, so every signature is also proposed whole, which was 38% of a party's turn in one overload. Without that, one run on 4-core machines collapsed too, but recovered sooner.
