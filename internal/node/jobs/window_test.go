@@ -129,8 +129,8 @@ func TestAnOverloadIsRefusedBeforeItIsWritten(t *testing.T) {
 func TestAnOverloadIsRefusedThoughTheDoorIsPatient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const most = 4000
-		p := newPlant(t, time.Second/(2*most), time.Second/most)
-		p.commits.Rounds, p.away, p.door = 4, 20*time.Millisecond, 200*time.Millisecond
+		p := newPlant(t, time.Second/(3*most), time.Second/most)
+		p.commits.Rounds, p.door = 4, 240*time.Millisecond
 		g, before := jobs.New(p, "ours", p), 0
 		time.AfterFunc(2*time.Second, func() { p.locked(func() { before = p.inTime }) })
 		if p.offer(g, 3*most, 7*time.Second); p.inTime-before < 4*most {
