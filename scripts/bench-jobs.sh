@@ -42,9 +42,12 @@ owner "$bin/pg_ctl" start -D primary -l primary.log
 address="host=$dir user=bench dbname=postgres"
 "$oncesig" jobs init --postgres "$address" >/dev/null
 if [ "${ROWS:-0}" != 0 ]; then
-	ask "INSERT INTO oncesig_gateway_jobs (kind, written, namespace, name, digest, key, path, request_id, outcome)
+	for part in $(seq 8); do
+		ask "INSERT INTO oncesig_gateway_jobs (kind, written, namespace, name, digest, key, path, request_id, outcome)
 SELECT 'ended', now() - interval '30 days' + n * interval '1 ms', 'dev', left(encode(sha256(int8send(n)), 'hex'), 36)::bytea, sha256(int8send(n)),
-	sha256(int4send(exp(random() * ln(60000))::int)), '', repeat('i', 84)::bytea, sha512(int8send(n)) FROM generate_series(1::bigint, $ROWS) AS n"
+	sha256(int4send(exp(random() * ln(60000))::int)), '', repeat('i', 84)::bytea, sha512(int8send(n)) FROM generate_series($part::bigint, $ROWS, 8) AS n" &
+	done
+	wait
 	ask "VACUUM ANALYZE"
 fi
 if [ "${STANDBY:-yes}" = yes ]; then
