@@ -125,6 +125,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Commit a beat's sums with the last, and trickle checkpoints](two-commits-a-beat.md)
 - [A quiet coordinator waits for company, unless its callers wait for it](quiet-cluster.md)
 - [Whoever finds the state machine free runs every waiting step](the-turn.md)
+- [Where the time goes](where-the-time-goes.md)
 - [One loop wakes for all datagrams and timers](wakes.md)
 - [A quiet cluster's batches keep to the beat, and wait for one another](counting-the-work.md)
 - [Acknowledgements and a few results ride with batches, and a whole packet needs no marks](fewer-packets.md)
@@ -145,6 +146,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [A window on what is with the parties](controllers.md). Stands? In part. The row above replaced its rules.
 - [Ask about a likely repeat before spending nonces on it](overload.md). Stands? Yes, but it now [asks every party](tries.md).
 - [Share a surge out before any queue is reported, and do not hedge it](surge.md)
+- [A heavy load goes to the near lanes first](near-lanes-first.md)
 - [In a burst, serve the newest first, pace the window, and put off idle leases](bursts.md)
 - [Hedge when a heartbeat is overdue and other links are punctual](failover.md#noticing-that-parties-have-failed)
 - [Scout all lanes at once when parties withhold](scouts.md)
