@@ -1,6 +1,6 @@
 # Jobs take their steps together, within a window
 
-**Stands.** It changes the gateway's pipeline, how [marks](job-witness.md) travel, and some of [the store](job-store-layout.md).
+**Stands.** It changes the gateway's pipeline, how [marks](job-witness.md) travel, and some of [the store](job-store-layout.md). The window and the pace have [since changed](where-jobs-wait.md).
 
 ## The problem
 
