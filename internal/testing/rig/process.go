@@ -181,10 +181,11 @@ type Usage struct {
 
 // Usage works after the process has ended, too.
 func (p *Process) Usage() Usage {
-	if u, alive := UsageOf(p.PID()); alive && p.Running() {
-		return u
+	for ; p.Running(); time.Sleep(time.Millisecond) { // it may be ending, or this process may be out of descriptors
+		if u, alive := UsageOf(p.PID()); alive && p.Running() {
+			return u
+		}
 	}
-	<-p.done
 	state := p.cmd.ProcessState
 	const blockSize = 512
 	total := state.SysUsage().(*syscall.Rusage)
