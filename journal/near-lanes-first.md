@@ -16,7 +16,7 @@ Above 42,000 a second in a cell, one brief queue made a coordinator share its ba
 | Go far for some seconds after each queue | Each return to the near lanes builds the next queue. Not run. |
 | **Send a share of the batches far, which follows the near lanes' queue** | Kept |
 
-The share rises while the best lane's members report a queue of over 24 ms, and falls below that. At twice that queue it goes from none to all in half a second. A leap in load is still shared out at once. Where all lanes are equally near, nothing changes.
+The share rises while the best lane's members report a queue of over 24 ms, and falls below that. At twice that queue it goes from none to all in half a second. A leap in load is still shared out at once, and so is a load whose calls wait at the door. That last rule came after the runs below: without it, the simulator's `flood-full-links` signed 26,500 a second against a bar of 28,000. Below 42,000 a second in the cell, or where all lanes are equally near, nothing changes.
 
 ## What it gains
 
@@ -28,3 +28,5 @@ One run each, on the same machines. The second build could also spill calls to o
 | After | 123 ms | 58, 33 ms | 67,666 | 95.2% |
 
 The far parties are still used when they are needed. At 700,000 a second they signed 80,000 to 115,000 a second each, against 50,000 at 500,000, and at the limit as much as the others.
+
+On other machines, of which several signers lost a third to a half of their CPU, the median was 172 ms and the worst 10 s 82%. Starved parties report queues, so batches probably went far again. The old picker did not run there.
