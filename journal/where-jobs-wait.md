@@ -79,9 +79,21 @@ The first two rows, like the 600 above, may have shared the machine with a run t
 | | Slowest 1% | 213 | 0 | 41 + 8 | 112 | 44 + 8 | |
 | The same through PgBouncer, with 21 connections | Typical | 122 | 0 | 17 + 7 | 70 | 20 + 7 | 99.84% |
 
+A last set had one run of each, on a host that withheld more CPU. The harness had hung through 30 gateways, because it ran out of descriptors and then waited for a live node to end.
+
+| A second | Withheld, s | Result |
+|---|---|---|
+| 30,000 single jobs | 48, with the next row | **61% in time, and an eighth refused by the window.** Typically 172 = 6, 14 + 23, 88, 13 + 27. Nodes took 498 µs. Earlier runs had 99% with 31 and 38 s withheld over three loads. Whether the host, the window or other changes did it is not traced. |
+| The same as request IDs | | 100%, a median of 37 ms, and 364 µs. So a job cost 1.37 times as much here, and 1.09 times in the run through kills. |
+| 60,000 in batches | 22, with the next row | 45,700 signed, and 62% in time |
+| 156,000, which is three times the most | | 40,500 signed, and 28,100 in time: **54% of that most.** The harness and the refusals take cores from signing. |
+| 30,000 single jobs through 30 gateways | 9 | **13% in time,** 14,200 signed, and 22,304 answers after a second. Gateways took 613 µs a job, and 35 of their threads waited for cores. The harness's sessions dial anew for calls that overlap, which we suspect and did not show. |
+| `machines-lose-power` | 530 | 1.7% in the worst 10 s, which compares nothing. At a tenth of the load on six cores, 69% were in time with three machines down. |
+| Twenty million rows beside a prune | | No result in 280 s, which includes filling and copying the table. The store alone took 13% longer for a batch at 2.4 million rows than at none. |
+
 ## What stands in the way
 
-- **60,000 a second needs more than this machine.** It signs about 52,000 with 15 cores of nodes, 5 of PostgreSQL and 5 of the harness, while 33 more threads wait. The harness cannot yet send jobs between machines.
+- **60,000 a second needs more than this machine.** It signs about 52,000 with 15 cores of nodes, 5 of PostgreSQL and 5 of the harness, while 33 more threads wait. [On separate machines](runs/cells-on-separate-machines.md) the store bound it at 28,000 to 51,000, and at less as the table grew, with half of PostgreSQL's cores idle. That is not traced. One connection writes about 9,000 jobs a second.
 - **A gateway 70 ms from its database cannot be in time.** Two commits take 140 ms, and its site's signature 128. In `machines-lose-power` that is two sevenths of the callers. Its p99 of 20 s was the harness asking again, after the load, for jobs that had been refused. Answers that took over a second had left the gateway at 950 ms, so jobs now give up at 880.
 - **With a hundred gateways, each reply of a party has a hundred marks,** and PostgreSQL takes 2.5 ms a commit. Three backends are then asleep in the check of the standbys, which waits for others' commits too.
 
