@@ -59,7 +59,7 @@ func (k *Maker) commit(l *store.Lock, s *session, reply Responder) {
 	t := l.Transcript
 	query := store.Query{Runs: []ident.Digest{t.ID}, Names: store.NamesOf(t.Group, t.Labels), Keys: t.Imported}
 	k.store.Look(query, reply.Having(func(v *store.View) {
-		if s != nil && s.ended { // during the read, so other parties may have stored a rival
+		if s != nil && s.ended.Load() { // during the read, so other parties may have stored a rival
 			clear(l.Keys)
 			reply.Refuse(wire.KeyLater, errNoSession)
 			return

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -41,7 +42,7 @@ type session struct {
 	call, ticket wire.Ticket
 	run          dkg.Run
 	leaseEnd     time.Duration
-	ended        bool
+	ended        atomic.Bool
 
 	lot        *dkg.Lot        // if it imports
 	dryRun     bool            // so it is never endorsed, and takes no room under a cap
@@ -148,7 +149,7 @@ func (k *Maker) renew(from ident.Peer, ticket wire.Ticket) *session {
 
 func (k *Maker) endSessions(doomed func(*session) bool) {
 	k.sessions = slices.DeleteFunc(k.sessions, func(s *session) bool {
-		if s.ended = doomed(s); s.ended {
+		if s.ended.Store(doomed(s)); s.ended.Load() {
 			if k.strands(s) {
 				k.endSpares(func(*spares) bool { return true })
 			}
@@ -157,7 +158,7 @@ func (k *Maker) endSessions(doomed func(*session) bool) {
 				delete(k.dealing, name)
 			}
 		}
-		return s.ended
+		return s.ended.Load()
 	})
 }
 
@@ -195,12 +196,21 @@ func (k *Maker) begin(s *session) error {
 	return nil
 }
 
+// workFor skips a job whose session has ended meanwhile. Runs can be abandoned faster than they are dealt.
+func (k *Maker) workFor(s *session, job, done func()) {
+	k.host.Work(store.ClassOf(&s.run), func() {
+		if !s.ended.Load() {
+			job()
+		}
+	}, done)
+}
+
 func (k *Maker) makeDealing(s *session, answer wire.RunReply, reply Responder) {
 	var fresh [32]byte
 	k.host.Random(fresh[:])
 	var published []byte
 	var err error
-	k.host.Work(store.ClassOf(&s.run), func() {
+	k.workFor(s, func() {
 		var d *dkg.Dealing
 		if d, err = k.member.Deal(&s.run, fresh); err == nil {
 			published = k.member.Publish(&s.run, d)
@@ -225,7 +235,7 @@ func (k *Maker) stillOpen(s *session, jobErr error, reply Responder) bool {
 			verdict = wire.KeyDenied
 		}
 		reply.Refuse(verdict, jobErr)
-	case s.ended:
+	case s.ended.Load():
 		reply.Refuse(wire.KeyLater, errNoSession)
 	default:
 		k.renew(s.coordinator, s.ticket)
@@ -249,7 +259,7 @@ func (k *Maker) Check(from ident.Peer, m *wire.Check, reply Responder) {
 	var t *dkg.Transcript
 	var keys []dkg.Key
 	var err error
-	k.host.Work(store.ClassOf(&s.run), func() {
+	k.workFor(s, func() {
 		i := int(k.Self.Party) - 1
 		if i >= len(m.Dealings) || len(m.Dealings[i]) > 0 && !bytes.Equal(m.Dealings[i], own) {
 			err = errors.New("its own dealing is not among those that the coordinator sent")

@@ -26,10 +26,10 @@ func (k *Maker) sparesOf(from ident.Peer, ticket wire.Ticket) *spares {
 
 func (k *Maker) endSpares(doomed func(*spares) bool) {
 	k.spares = slices.DeleteFunc(k.spares, func(s *spares) bool {
-		if s.ended = doomed(s); s.ended {
+		if s.ended.Store(doomed(s)); s.ended.Load() {
 			clear(s.keys)
 		}
-		return s.ended
+		return s.ended.Load()
 	})
 }
 
