@@ -273,6 +273,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Audit (`ops/audit`, `party/journal`)
 
+- [After a succession, `audit verify` called every sound old export bad](audit-accuses-old-epoch.md)
 - [One `audit export` as root stopped the timer's exports for good](audit-export-by-root-stops-timer.md)
 - [`audit export` signed an empty export while the journal's volume was away](audit-export-without-journal-volume.md)
 - [After disks were replaced, `audit find` left signatures out and exited with 0](audit-find-silent-after-new-disks.md)

@@ -80,7 +80,7 @@ type searched struct {
 func (f *finder) search(ctx context.Context, path string) error {
 	var scan *rows.Scan
 	var covered spanner
-	reader := &parser{manifest: f.manifest, anyEpoch: true}
+	reader := &parser{manifest: f.manifest}
 	reader.started = func(h header) { scan = f.found.Scan(h.Cell, h.Party) }
 	reader.visit = func(g *journal.Group, hash ident.Digest, _ int) error {
 		covered.add(g, hash)
@@ -106,7 +106,7 @@ func (f *finder) lookInside(ctx context.Context, path string) error {
 	if info, err := os.Stat(path); err != nil || !needed || !info.Mode().IsRegular() {
 		return err
 	}
-	return readFile(ctx, path, &parser{manifest: f.manifest, anyEpoch: true, visit: func(g *journal.Group, hash ident.Digest, _ int) error {
+	return readFile(ctx, path, &parser{manifest: f.manifest, visit: func(g *journal.Group, hash ident.Digest, _ int) error {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		t.meet(g.Previous, hash)

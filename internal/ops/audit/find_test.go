@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/files"
 	"keelway.example/oncesig/internal/ops/audit/rows"
+	"keelway.example/oncesig/internal/ops/audit/verdict"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/protocol/event"
 	"keelway.example/oncesig/internal/protocol/service"
@@ -230,5 +232,33 @@ func BenchmarkFind(b *testing.B) {
 				must(0, rows.Formats["csv"](must(found, err).Table(), new(bytes.Buffer)))
 			}
 		})
+	}
+}
+
+func TestEachExportIsCheckedByTheEpochOfItsCell(t *testing.T) {
+	w := newWorld(t)
+	w.sign(spend{})
+	successor := must(cluster.Succeed(rand.NewChaCha8([32]byte{}), 2, 3, cluster.Manifest.Cluster().Everyone())).Manifest
+	exports := w.exportAll()
+	if report := must(audit.Verify(t.Context(), successor, exports)); len(report.Findings) > 0 || len(report.Parties) != 7 {
+		t.Errorf("a successor's manifest covers %d parties, and finds %v", len(report.Parties), report.Findings)
+	}
+	if _, err := audit.Print(t.Context(), io.Discard, successor, exports); err != nil {
+		t.Errorf("printing with a successor's manifest: %v", err)
+	}
+	if _, err := audit.ReadCursor(bytes.NewReader(must(os.ReadFile(exports[0]))), successor); !errors.Is(err, audit.ErrOtherCluster) {
+		t.Errorf("a new party goes on from an old one's export: %v", err)
+	}
+
+	var posing bytes.Buffer
+	must(audit.Export(t.Context(), &posing, audit.Source{Secret: cluster.Parties[0], Cell: successor.FirstCell, DataDir: w.parties[6].dir}, audit.Options{}))
+	if _, _, err := audit.Find(t.Context(), successor, []string{w.file(posing.Bytes())}, rows.Query{}); !errors.Is(err, audit.ErrOtherCluster) {
+		t.Errorf("an old secret stands in for a party of the new cell: %v", err)
+	}
+
+	w.sign(spend{block: 7})
+	w.sign(spend{block: 7, message: 1})
+	if report := must(audit.Verify(t.Context(), successor, w.exportAll())); count(report.Findings, verdict.RepeatedNonce) == 0 {
+		t.Errorf("the old epoch's repeated nonces gave %v", report.Findings)
 	}
 }

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -23,7 +22,7 @@ import (
 var errPacking = fmt.Errorf("%w: its packed groups are malformed", files.ErrBadExport)
 
 // ErrOtherCluster means that an export cannot be checked with this manifest.
-var ErrOtherCluster = errors.New("it is from another cluster than the manifest's")
+var ErrOtherCluster = errors.New("it is from another cluster than the manifest's, or another epoch")
 
 // Cursor is where an export ended.
 type Cursor struct {
@@ -35,7 +34,7 @@ type Cursor struct {
 // ReadCursor checks an export's signature and returns where it ended. It leaves
 // the chain to Verify.
 func ReadCursor(r io.Reader, m *manifest.Manifest) (*Cursor, error) {
-	p := &parser{manifest: m}
+	p := &parser{manifest: m, oneEpoch: true}
 	if err := p.read(r); err != nil {
 		return nil, err
 	}
@@ -50,7 +49,7 @@ type visitor func(g *journal.Group, hash ident.Digest, line int) error
 type parser struct {
 	Cursor
 	manifest *manifest.Manifest
-	anyEpoch bool         // an export of an earlier epoch will do
+	oneEpoch bool         // no export of an earlier epoch will do
 	visit    visitor      // nil to pass over the groups
 	started  func(header) // may be nil
 	hash     hash.Hash
@@ -156,8 +155,8 @@ func (l *line) hasContent() bool {
 }
 
 func (p *parser) begin(h *header) error {
-	if h != nil && p.anyEpoch {
-		p.manifest = cmp.Or(p.manifest.Find(ident.ClusterID(h.Cluster)), p.manifest)
+	if h != nil && !p.oneEpoch {
+		p.manifest = p.manifest.EpochOf(h.Cell) // by the cell, so that no epoch's secret can speak for another's
 	}
 	switch {
 	case h == nil:
