@@ -103,12 +103,9 @@ func (f *clientFlags) add(rules *policy.Rules, name, card string) error {
 	if (f.create || f.own || f.readOnly || f.approver != "") && len(f.groups) == 0 {
 		return errors.New("--own, --read-only, --create and --approver each need a --group")
 	}
-	key, err := secret.LoadClientCard(card)
+	key, err := loadConfirmedCard(card, f.id)
 	if err != nil {
 		return err
-	}
-	if f.id != "" && !strings.EqualFold(strings.TrimSpace(f.id), key.ID().String()) {
-		return fmt.Errorf("%s is not the card that you confirmed: it is of client %v", card, key.ID())
 	}
 	var model policy.Client
 	if f.like != "" {
@@ -128,10 +125,20 @@ func (f *clientFlags) add(rules *policy.Rules, name, card string) error {
 	return f.grant(client, pb.Labels(f.groups))
 }
 
+const idUsage = "refuse the card unless it has this `ID`, which its owner has confirmed to you"
+
+func loadConfirmedCard(card, id string) (secret.ClientKey, error) {
+	key, err := secret.LoadClientCard(card)
+	if err == nil && id != "" && !strings.EqualFold(strings.TrimSpace(id), key.ID().String()) {
+		err = fmt.Errorf("%s is not the card that you confirmed: it is of client %v", card, key.ID())
+	}
+	return key, err
+}
+
 func newAddClientCmd() *cobra.Command {
 	cmd := &cobra.Command{Use: "add-client NAME CARD", Short: "List a client, by its card", Args: positional(2)}
 	rights := addClientFlags(cmd)
-	cmd.Flags().StringVar(&rights.id, "id", "", "refuse the card unless it has this `ID`, which the client has confirmed to you")
+	cmd.Flags().StringVar(&rights.id, "id", "", idUsage)
 	return rights.granting(cmd, adviceToAdd, func(rules *policy.Rules, args []string) error {
 		return rights.add(rules, args[0], args[1])
 	})
@@ -212,6 +219,7 @@ func newRequireApproverCmd() *cobra.Command {
 		Short: "Make a client need a second client's approval to sign with the keys of groups, or of all with '*'",
 	}
 	replace := cmd.Flags().Bool("replace", false, "put this approver in place of the one that the client needs now")
+	id := cmd.Flags().String("id", "", idUsage)
 	return amending(cmd, func(rules *policy.Rules, _ *policy.Signed, args []string) error {
 		client, err := rules.Find(args[0])
 		if err != nil {
@@ -224,7 +232,7 @@ func newRequireApproverCmd() *cobra.Command {
 				return fmt.Errorf("client %q may not use group %.140q, so an approver would guard nothing; check its spelling, or give '*'", client.Name, group)
 			}
 		}
-		approver, err := secret.LoadClientCard(args[1])
+		approver, err := loadConfirmedCard(args[1], *id)
 		if err != nil {
 			return err
 		}
