@@ -22,3 +22,4 @@
 | [Votes, jobs and the packages on real processes](votes-tested.md) | One crash, and no second signature. Random faults missed two planted breaks that aimed bursts caught. |
 | [Votes on seven separate machines](votes-on-separate-machines.md) | In turns with release 0.7.0, on 4 and 8 cores |
 | [Taproot, read against the BIPs](taproot-review.md) | No fault in the signing. Two departures were missing from the manual. |
+| [A custodian's walk through the manual](custodian-walk.md) | A model went from nothing to a payout service with a limit, an audit and fresh shares: the counts of commands, and what stopped it |
