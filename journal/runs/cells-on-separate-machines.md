@@ -34,7 +34,7 @@ Three machines of one cell were cut off at 30 s, lost power, and returned at 60 
 - The stricken cell's seven coordinators refused about 105,000 calls in all. None moved to another cell. In the fault's window, hosts withheld 1 to 24% of the four survivors' CPU.
 - The other 200,000 refusals came from three coordinators of a sound cell, whose hosts withheld up to half of their CPU. That also spoiled the windows before the fault.
 
-A coordinator leaves its cell only after two seconds of refusals. [Leaving sooner](../many-cells.md#leaving-a-cell-that-has-lost-parties) might save the fault's window, since the other cells were half idle. It was not tried here.
+A coordinator then left its cell only after two seconds of refusals. [It now shares its calls out](../many-cells.md#cells-carry-each-other).
 
 ## Again, with votes
 
@@ -51,6 +51,8 @@ The machines were as above, with 14 for the load, and V = 58 µs. We started 83,
 | The same | With [near lanes first](../near-lanes-first.md), and calls that spill to other cells | 21%; 27%; 23% | **95.2%** | 123 ms, 287 ms | 67,666 | 149 µs, 2.57 V |
 | Rising by 10,000 a second each second, to 1,250,000 | The same | 47%; 16%; 25% | See below | | 17.2 of 70.7 million | 163 µs, 2.83 V |
 
+A last run of `three-cells-500k`, at 2d1e1359, was on 56 other machines, taken as they came. Hosts withheld up to 48% of a signer, 40% of a coordinator and 30% of a load machine over the whole run. **Its worst 10 s had 82.2%,** before the fault. The median was 172 ms, and 487,283 calls were never signed, 10 of them in doubt. Every signature was valid, and no ID had two. **So the workload has never passed.**
+
 ### What binds at 500,000
 
 **Withheld CPU.** In the second run the fault cost 6.4% of one second, and the stricken cell's four signers kept 45% of their cores idle. The windows of the fault had 98.8, 99.8 and 99.2% in time. Refusals came from coordinators that had lost 20 to 49% of their CPU. One at the far site, with 43 to 49% withheld, was late with a quarter of its calls for 20 s. That alone is over 1% of the load. The workload's sessions stay with a coordinator that answers, as an SDK's would not. In the worst window, four load machines had 28 to 50% withheld.
@@ -64,6 +66,22 @@ The machines were as above, with 14 for the load, and V = 58 µs. We started 83,
 | 900,000 to 1,000,000 | About 670,000 | 57% | 79% | 28% |
 | 1,150,000 to 1,250,000 | About 620,000 | 41% | 80% | 30% |
 
-So **a cell of 8-core signers stops at about 240,000 a second** on these hosts. What binds is a party's turn, since its steps run one at a time. Cores, disks and links had room.
+So **a cell of 8-core signers stops at about 240,000 a second** on these hosts; we did not run one cell alone. What binds first is a party's turn, since its steps run one at a time. The idle cores are less room than they seem, since virtual cores share real ones.
 
 **Beyond that it signs less.** At the top, 38% of the turn's CPU went to signatures that were sent whole, to be voted for or stored, against under 15% at 500,000. Busy parties' beats come late, which coordinators take for stalls, and they then ask every seat to vote. That last step is from reading the code.
+
+## Jobs
+
+One host runs out of cores at 51,000 jobs a second, so it cannot say whether PostgreSQL carries 60,000 or 100,000. The smallest cluster that can has seven signers, seven gateways, a primary, a standby and four load machines.
+
+We ran it once, on one site, with V = 60 µs and batches of jobs. The signers and both databases had 8 cores, and the gateways 4. Hosts withheld up to half of a load machine, and late in the run 29% of the primary. Every signature was valid, and no job had two.
+
+| Offered each second | Signed | In time |
+|---|---|---|
+| 60,000 | 28,000 to 40,000 | **51%** |
+| 100,000 | 51,000 at best, and then 31,000 | **31%** |
+| 300,000 | 21,000 | **5%** |
+| 60,000 again | 22,000 | **28%** |
+| 60,000 in a second load, on the same 2.6 million rows | 13,600 | **14 to 25%** |
+
+**The store binds, sooner than on one host.** Each of a job's two writes took 50 to 70 ms, and signing 40. The primary never used over four cores, and its profile was flat, led by searches of B-trees. It signed less as the table grew. We lost our sample of what its sessions waited for, so the cause is not traced.
