@@ -23,3 +23,4 @@
 | [Approvals, listings and two cells on real processes](approvals-tested.md) | No wrong answer. IDs in doubt that the manual had ruled out, and keys that are slow to come. |
 | [Votes on seven separate machines](votes-on-separate-machines.md) | In turns with release 0.7.0, on 4 and 8 cores |
 | [Taproot, read against the BIPs](taproot-review.md) | No fault in the signing. Two departures were missing from the manual. |
+| [A custodian's walk through the manual](custodian-walk.md) | A model went from nothing to a payout service with a limit, an audit and fresh shares: the counts of commands, and what stopped it |
