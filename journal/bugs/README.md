@@ -64,6 +64,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### The balancer and deployment (`deploy`)
 
+- [Abandoned runs are still dealt, faster than a party can deal them](abandoned-runs-are-still-dealt.md)
 - [A fork that stays linked is never shown what its twin has gained](linked-fork-is-never-compared-again.md)
 - [Calls that come faster than a coordinator can read them are answered after more than a second](calls-outrun-reading.md)
 - [The supplied balancer gave tokens to any server with a certificate from the same authority](balancer-checks-no-gateway-name.md)
@@ -273,6 +274,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Audit (`ops/audit`, `party/journal`)
 
+- [After a succession, `audit verify` called every sound old export bad](audit-accuses-old-epoch.md)
 - [One `audit export` as root stopped the timer's exports for good](audit-export-by-root-stops-timer.md)
 - [`audit export` signed an empty export while the journal's volume was away](audit-export-without-journal-volume.md)
 - [After disks were replaced, `audit find` left signatures out and exited with 0](audit-find-silent-after-new-disks.md)
