@@ -46,7 +46,16 @@ Go 1.26 miscompiles `a.Xor(b).And(c)` when c is in memory, into a `VPTERNLOGQ` t
 | `tr` | 14.4, 14.8 | 48, 50 |
 | `0/*/tr` | 17.9 | 59 |
 
-**That missed the limit of 12.** We had guessed that the portable field would just meet it, and that the measuring machine had AVX-512, and had written no AVX2 back end. The present one has ten limbs of 26 bits, since AVX2 multiplies only halves of words. By itself, on the machine with AVX-512, it takes a base multiplication from 11.3 µs to 6.3, and a variable one from 33 to 23 (the least of 150 timings; the gain is over twofold when the core's other thread is busy). The cluster has not yet been timed with it, or with AVX-512.
+**That missed the limit of 12.** We had guessed that the portable field would just meet it, and that the measuring machine had AVX-512, and had written no AVX2 back end. The present one has ten limbs of 26 bits, since AVX2 multiplies only halves of words. By itself, on the machine with AVX-512, it takes a base multiplication from 11.3 µs to 6.3, and a variable one from 33 to 23 (the least of 150 timings; the gain is over twofold when the core's other thread is busy). The cluster has not been timed with AVX-512.
+
+**The AVX2 back end then lost, and is deleted** ([the patch](taproot-avx2.patch) puts it back). We had timed it only on a machine that would never choose it. On an EPYC of family 25, which has no AVX-512, a base multiplication took 50 to 56 µs against the portable field's 19 to 26, and a variable one 162 to 198 against 53 to 71. We did not find why; it clears the registers' upper halves after every field operation, which that processor may charge more for. These are `tr` at 10,000 a second, with 6,000 keys and pools of a million before scaling, in turns. The host withheld 30 to 129 s of CPU in each, and only the last run was in time.
+
+| Field | V |
+|---|---|
+| AVX2 | 28.1, 27.0, 28.2 |
+| Portable | 17.2, 17.7, 16.8 |
+
+So the limit of 12 is still missed without AVX-512.
 
 Ed25519 at the peak, on the same machine in four alternating runs of 10 s, cost 241, 245, 251 and 261 µs before, and 246, 247, 256 and 265 after. The medians differ by 1.3%, which is well inside the spread, so that shows no more than that the cost is small. Alone, its last step of signing went from 0.27 to 0.35 µs, and there are eight to a signature.
 

@@ -91,6 +91,18 @@ A last set had one run of each, on a host that withheld more CPU. The harness ha
 | `machines-lose-power` | 530 | 1.7% in the worst 10 s, which compares nothing. At a tenth of the load on six cores, 69% were in time with three machines down. |
 | Twenty million rows beside a prune | | No result in 280 s, which includes filling and copying the table. The store alone took 13% longer for a batch at 2.4 million rows than at none. |
 
+### Through kills, in turns
+
+`scripts/bench-jobs.sh workloads/speed/jobs-through-kills.json --api json`, with the seconds of CPU that the host withheld in brackets. The figure is the worst 10 s.
+
+| Build | 30 s, in turns | 20 s, in turns |
+|---|---|---|
+| `d7713af5`, before this window | 55.47 (32), 99.97 (8), 98.64 (28) | |
+| `089ed8f6`, with it | 99.09 (11), 86.78 (62), 62.03 (193) | No result (1,112), failed (71), 99.86 (10) |
+| That, and [a first 250 ms of lateness shrinks nothing](where-jobs-wait-one-pause.patch) | | 68.21 (68), 94.13 (46), 99.72 (2) |
+
+Every run with 11 s or less withheld passed, and every run with 28 or more failed, whatever the build. **On a quiet host the kill made 85 jobs late before, and 2,729 and 430 since,** so something has got worse. We guessed that the window takes the failover for a queue. The patch showed no gain (842 late), and its test passes without it, so the guess is unproven. In the run with 68 s withheld the window refused 63,000 jobs, from the second second on.
+
 ## What stands in the way
 
 - **60,000 a second needs more than this machine.** It signs about 52,000 with 15 cores of nodes, 5 of PostgreSQL and 5 of the harness, while 33 more threads wait. [On separate machines](runs/cells-on-separate-machines.md) the store bound it at 28,000 to 51,000, and at less as the table grew, with half of PostgreSQL's cores idle. That is not traced. One connection writes about 9,000 jobs a second.

@@ -41,9 +41,6 @@ type eightLanes struct{}
 
 // vectorEngines returns those that this CPU can run, the widest last.
 func vectorEngines() (found []multiplier) {
-	if archsimd.X86.AVX2() {
-		found = append(found, newEngine[narrow](fourLanes{}))
-	}
 	if archsimd.X86.AVX512() {
 		found = append(found, newEngine[dense](eightLanes{}))
 	}

@@ -7,7 +7,7 @@
 //
 // Of the operations on points only [BaseMult] may be given secrets. One engine
 // (multiply.go) runs one set of complete formulas (formulas.go), on a portable field or,
-// with GOEXPERIMENT=simd, on four lanes of AVX2 or eight of AVX-512. All give the same bytes.
+// with GOEXPERIMENT=simd, on eight lanes of AVX-512. Both give the same bytes.
 package secp
 
 import (
