@@ -213,3 +213,4 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Restore each loosened test, or record what forced it](loosened-tests.md)
 - [Treat a test that fails on a slow machine as a finding](slow-machines.md)
 - [Mend the cause of each test that fails now and then](flaky-tests.md)
+- [Cap the manual, and say each fact in one place](capping-the-manual.md)

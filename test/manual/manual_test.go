@@ -119,3 +119,21 @@ func TestEveryPageThatTheCodeCitesExists(t *testing.T) {
 		}
 	}
 }
+
+// The manual stays short only if each addition is paid for: see journal/capping-the-manual.md.
+func TestTheManualKeepsToItsCaps(t *testing.T) {
+	const mostPages, mostWords = 20, 36_000
+	t.Chdir("../..")
+	all := slices.Concat([]string{"README.md"}, pages(t, "docs/*.md"), pages(t, "docs/*/*.md"))
+	words := 0
+	for _, page := range all {
+		text, err := os.ReadFile(page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		words += len(strings.Fields(string(text)))
+	}
+	if len(all) > mostPages || words > mostWords {
+		t.Errorf("the manual has %d pages and %d words, and caps of %d and %d", len(all), words, mostPages, mostWords)
+	}
+}
