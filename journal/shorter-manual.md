@@ -1,10 +1,10 @@
-# Cap the manual, and say each fact in one place
+# Say each fact of the manual in one place
 
 **Stands.**
 
-At `5ab77c87` the manual had 45,200 words on 41 pages. It was regrouped into 20 pages, with a bar of 36,000 words, but votes, Taproot and the job store's witness took it back to 37,875. Nothing measured it, so each feature added a paragraph to three or four pages.
+At `5ab77c87` the manual had 45,200 words on 41 pages. It was regrouped into 20 pages, with a bar of 36,000 words, but with the new features it had 37,875.
 
-`TestTheManualKeepsToItsCaps` now counts the README and `docs` as `wc -w` does, code blocks and tables' bars included. It does not count the changelog or `CONTRIBUTING.md`. The latter has 1,200 words, and was one of the pages when the bar was set, so with it the manual is still over.
+This pass left about 35,600, by `wc -w README.md docs/*.md docs/*/*.md`, which counts code blocks and tables' bars too. That leaves out the changelog and `CONTRIBUTING.md`. The latter has 1,200 words, and was one of the pages when the bar was set, so with it the manual is still over.
 
 | Way to shorten it | Verdict |
 |---|---|
