@@ -7,6 +7,7 @@ The [bugs](bugs/README.md) and the [records of runs](runs/README.md) have folder
 ## Read these first
 
 | Entry | Question |
+|---|---|
 | [Keeping a pool](keeping-a-pool.md) | How can nonces lie on a disk that may be rolled back? |
 | [The trusted core](trusted-core.md) | How little code must be right for no nonce to be reused? |
 | [Sign, then vote](votes.md) | How does a retry get the same signature? |

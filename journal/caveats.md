@@ -37,7 +37,7 @@ What is left of any of these is among the [known issues](../docs/guarantees.md#k
 | `--offline` skips checks | It is for when no party answers. |
 | A retirement gives up keys that the successor lacks | `succession check` [fails for those](bugs/retire-check-passes-without-a-key.md). |
 
-## No node can know, or the brief rules the fix out
+## No node can know, or the requirements rule the fix out
 
 | The caveat | Why it stays |
 |---|---|

@@ -19,8 +19,8 @@ The counts are of the first 30 runs.
 
 | Promise | Source | Cases | Breaks |
 |---|---|---|---|
-| A signature is valid, and no R serves two IDs | The brief | 73,645 | 0 |
-| An ID has one signature, through any coordinator and API | The brief | 176,075 | 0 |
+| A signature is valid, and no R serves two IDs | The requirements | 73,645 | 0 |
+| An ID has one signature, through any coordinator and API | The requirements | 176,075 | 0 |
 | A given signature is there after its stamp has closed | Request IDs | 42,685 | 0, but see forks below |
 | `never_signed` has no signature, before or after | Request IDs | 2,489 | 0 |
 | Nor has `cancelled` | Request IDs | 2,442 | 0 |
