@@ -16,23 +16,21 @@ This pass left about 35,600, by `wc -w README.md docs/*.md docs/*/*.md`, which c
 
 ## What left the manual
 
-All of this held in release 0.8.0. The rules keep their numbers and their force.
+All of this held in release 0.8.0. The rules keep their numbers and their force. A second reader put back five clauses on which answers depend.
 
 | Subject | Detail |
 |---|---|
 | Leases | A coordinator gets a block's commitments with its lease. The owner makes one MAC for each other member of the lane. |
 | Rule 12 | A signer that has no chosen signature after three seconds asks the other seats for it. One whose coordinator falls silent sends them its own. |
-| Rule 13 | A cancel also marks a seat that knows the name under another message, if the client may use that request's key. A seat that missed the cancel takes the mark from four other parties. |
 | Rule 27 | If a peer claims a version and cannot show it, only that peer's answer goes uncounted. |
 | Rule 30 | With each stored result that it shows, a party says whether that is synced. |
 | Rule 31 | Each final answer also waits for every party that answers in the usual time, and a coordinator that has just started gives the parties a second to link. Those waits can only withhold an answer. |
-| | A party whose policies deny a request counts as heard once four others allow it. It then says if it has nothing of the ID, and shows nothing that it has. |
 | | In a lookup by ID, a party that has lost its result's key is asked again with the one that others report. |
-| Rule 32 | A party is *informed* once, since its start, it has caught up with all six peers, or with an informed one that has no unfinished runs, or the same ones. After its cell takes over making keys, only later word counts, and it takes four informed peers. With an unfinished run, it asks all six afresh before any answer that the run could change. |
+| Rule 32 | A party is *informed* once, since its start, it has caught up with all six peers, or with an informed one that has no unfinished runs, or the same ones. |
 | | The signed count of runs names the run that restoring and copying keep last. |
-| Rule 35 | In an import, each party adds a fresh token in place of a dealing. A run holds its keys as it holds its labels, and if a stranded run has the key too, the later one counts. |
+| Rule 35 | In an import, each party adds a fresh token in place of a dealing. A run holds its keys as it holds its labels. |
 | Rule 36 | A mark is a count and the owner's random bits. The count is the time since 2020 in seconds and 256ths, or the next one if that is higher. Past 2^31 it may only go up by one. |
-| Rule 40 | Marks are synced in the log that has the claims. A party checks the signatures of those that are passed on, and believes a gateway that has shown that it has the key. Gateways check a MAC. A party keeps at most 2,048 for each coordinator, and a store that is no longer used leaves a few. Replicas pass them on, and coordinators carry them to a successor. |
+| Rule 40 | Marks are synced in the log that has the claims. A party believes a gateway that has shown that it has the key. Gateways check a MAC. A store that is no longer used leaves a few. Replicas pass them on, and coordinators carry them to a successor. |
 | Shares of a disk | The busiest client leaves free a sixteenth of the room, and an eighth of what much slower ones hold. If it would fill the room in half the retention, it leaves what they would add over the retention, up to a quarter. Slower clients leave less in proportion, and any may hold a third of what is free, or an even part among more that are as busy. If the room shrinks, the newest signatures count as just added. Stamps close once the open ones of a client that is over its share fill three quarters of its room. |
 | Copies | A peer vouches for as many signatures of a stamp as it stored itself, or as four of its own peers vouched for. |
 | Files | A running party writes those of `keys/confirmed/`, `ballots/` and `pending/` again if they go. A freeze in `frozen/` takes about 35 bytes, and reasons may take a quarter of the room for freezes. Pruning reads only the jobs that it forgets. |
