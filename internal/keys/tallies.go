@@ -103,7 +103,9 @@ func (k *Holder) meets(v *store.View, t wire.Tally) bool {
 	case k.epochOf(t) != k.revision:
 		return uint64(k.store.Count()-k.store.Made()) >= t.Keys && (!named || v.Heir(t.Last) != nil)
 	default:
-		return max(k.store.HeldRuns(), k.RecordedRuns()) >= t.Count && (!named || v.Run(t.Last) != nil)
+		// A repeated handover can bring fewer keys in as many runs, and no tally names one of those.
+		enough := named || uint64(k.store.Count()) >= t.Keys
+		return enough && max(k.store.HeldRuns(), k.RecordedRuns()) >= t.Count && (!named || v.Run(t.Last) != nil)
 	}
 }
 

@@ -102,6 +102,10 @@ var retold = []struct{ name, script string }{
 		"4-of-7 1; save A; stop c1; create a c2; rest; restore e1 A; start e1,c1; rest; succeed; handover c1; install c1,c2; rest; create a c2",
 	},
 	{
+		"repeated-handover-hides-lost-key",
+		"2-of-3 1; save A; create a c1; succeed; save B; handover c2; rollback e1,c1,c2 A; start e1,c1,c2; install c1,c2; rest; rollback e2 B; start e2; handover c2; rest; check",
+	},
+	{
 		"a label that another coordinator has confirmed",
 		"2-of-3 1; save A; stop c1; create a c2; restore e1 A; start e1,c1; rest; create a c1",
 	},
