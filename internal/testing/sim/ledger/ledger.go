@@ -295,6 +295,8 @@ func (l *Ledger) HandOver(from, to Cell) (ended func()) {
 		if l.replacedSince(from, began)+l.replacedSince(to, began) > 0 {
 			return
 		}
+		// A handover waits while there is word of a lost key, so one that ends may do so because that was given up.
+		maps.DeleteFunc(estate.knows, func(f *Fact, _ bool) bool { return estate.lacks(f) && !l.holds(f, from) })
 		for p := range l.n {
 			d := l.disk(Node{to, p + 1})
 			maps.Copy(d.knows, estate.knows)

@@ -37,6 +37,16 @@ func (b book) wipe(c ledger.Cell, parties int) {
 	}
 }
 
+// handOverLostKey does something while a handover runs, of which the old parties have lost a key, and know it.
+func (b book) handOverLostKey(meanwhile func()) {
+	b.create()
+	b.wipe(old, 7)
+	b.rest(c1, old)
+	ended := b.HandOver(old, next)
+	meanwhile()
+	ended()
+}
+
 // rest links a coordinator to every party of some cells.
 func (b book) rest(coordinator ledger.Node, cells ...ledger.Cell) {
 	var links []ledger.Link
@@ -54,6 +64,7 @@ func TestVerdicts(t *testing.T) {
 	}
 	denied := func(b book) error { return b.Call(c2, old).Denied("key") }
 	renamed := func(b book) error { return b.Call(c2, old).Named("a", "other") }
+	unknownToNext := func(b book) error { return b.Call(c2, next).Unknown("key") }
 	alarm := func(b book) error { return b.Alarm(ledger.Node{Cell: old, Number: 2}, "") }
 	for name, c := range map[string]struct {
 		story  func(book)
@@ -80,6 +91,8 @@ func TestVerdicts(t *testing.T) {
 		"a lost key that was never heard": {func(b book) { b.createUnheard(); b.wipe(old, 7); b.create(); b.rest(c1, old) }, renamed, nil},
 		"a failed call before any loss":   {func(b book) { b.createUnheard(); b.create(); b.wipe(old, 7); b.rest(c1, old) }, renamed, ledger.ErrSecondKey},
 		"an unknown key":                  {book.create, func(b book) error { return b.Call(c2, old).Unknown("key") }, ledger.ErrKeyUnknown},
+		"a handover over a lost key":      {func(b book) { b.handOverLostKey(func() {}) }, unknownToNext, ledger.ErrKeyUnknown},
+		"that is given up meanwhile":      {func(b book) { b.handOverLostKey(func() { b.Replace(c1, ledger.Memory{}) }) }, unknownToNext, nil},
 		"an alarm about another party":    {func(b book) { b.wipe(old, 1) }, alarm, ledger.ErrFalseAlarm},
 		"an alarm about one that lost it": {func(b book) { b.wipe(old, 2) }, alarm, nil},
 	} {
