@@ -24,3 +24,4 @@
 | [Votes on seven separate machines](votes-on-separate-machines.md) | In turns with release 0.7.0, on 4 and 8 cores |
 | [Taproot, read against the BIPs](taproot-review.md) | No fault in the signing. Two departures were missing from the manual. |
 | [A custodian's walk through the manual](custodian-walk.md) | A model went from nothing to a payout service with a limit, an audit and fresh shares: the counts of commands, and what stopped it |
+| [The final check of 0.8.0](final-check.md) | The old bugs' scripts, the attacks, the races and fresh seeds, with the runs that failed |
