@@ -480,6 +480,23 @@ func TestASignatureThatIsOnlyRefusedAtFirstIsAViolationTooButIsToldApart(t *test
 	}
 }
 
+// Other machines' encores may overload the cluster for long after this one's, and a JSON caller makes one try.
+func TestASignatureIsAskedForUntilTheClusterIsCalm(t *testing.T) {
+	c := &fakeCluster{adjust: losePower}
+	var began time.Time
+	c.begin = func(*Driver) { began = time.Now() }
+	c.answer = func(l *fakeLink, r client.Request, a *client.Answer) bool {
+		if len(l.sentTo[r.ID]) > 1 && time.Since(began) < calmFor/2 {
+			a.Refusal = &client.Refusal{Code: client.ErrRetry}
+		}
+		return true
+	}
+	r := c.run(t, steady, patient)
+	if missed := r.violation(workload.NoneLost).Count; missed == 0 || missed != r.AtRisk || r.GivenWhenCalm != missed || len(r.NeverGiven) != 0 {
+		t.Fatalf("of %d at risk, %d were refused, %d given when calm, and these never: %q", r.AtRisk, missed, r.GivenWhenCalm, r.NeverGiven)
+	}
+}
+
 // Each coordinator in turn is silent for long enough to be left, and then refuses what it was sent.
 func TestSwampedCoordinatorsGetLittleMoreThanTheWorkload(t *testing.T) {
 	c := &fakeCluster{api: workload.Batches, swamped: true, answer: func(l *fakeLink, _ client.Request, a *client.Answer) bool {

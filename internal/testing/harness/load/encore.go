@@ -17,9 +17,9 @@ const (
 	riskSpan = 500 * time.Millisecond
 	// OutsideSlack is how far a fault that others make may be from the time that the workload gives it.
 	OutsideSlack = 2 * time.Second
-	// Signatures that were not given again are asked for calmAtOnce at a time, for up to calmFor.
-	calmAtOnce, calmFor = 256, 2 * time.Minute
-	maxNeverGiven       = 20
+	// Signatures that were not given again are asked for calmAtOnce at a time, calmPause apart or more, for up to calmFor.
+	calmAtOnce, calmPause, calmFor = 256, 250 * time.Millisecond, 2 * time.Minute
+	maxNeverGiven                  = 20
 )
 
 // encore is the requests that are sent once more after the load. If the workload limits
@@ -33,8 +33,8 @@ type encore struct {
 	troubled map[client.RequestID]bool // some try of an SDK's got no signature
 
 	powerLosses []time.Duration // nil unless none_lost is checked
-	missed      []*request      // have failed that check, and have yet to be asked for calmly
-	calm        bool            // that has begun
+	missed      []*request      // have failed that check, and wait to be asked for calmly
+	over        bool            // nothing more is asked for
 }
 
 func powerLosses(w *workload.Workload) (times []time.Duration) {
@@ -61,46 +61,53 @@ func (d *Driver) risks(given time.Duration) bool {
 // noteLoss judges a request that has ended for none_lost, and reports whether it is kept to be asked for calmly.
 func (d *Driver) noteLoss(r *request) (kept bool) {
 	e := &d.encore
-	switch {
-	case !r.atRisk:
-	case r.missed && r.givenAgain:
-		d.record.GivenWhenCalm++
-	case !r.missed && !r.givenAgain:
+	if !r.atRisk || r.givenAgain {
+		if r.missed {
+			d.record.GivenWhenCalm++
+		}
+		return false
+	}
+	if !r.missed {
 		r.missed = true
 		d.record.violation(workload.NoneLost).add(false, "%s was signed at %.3f s, and after the load got %q", r.id, r.replies[0].arrived.Seconds(), r.refusal)
-		if !e.calm && !r.unknown {
-			e.missed = append(e.missed, r)
-			r.open++
-			return true
-		}
 	}
-	if r.missed && !r.givenAgain && len(d.record.NeverGiven) < maxNeverGiven {
+	if !e.over && !r.unknown {
+		e.missed = append(e.missed, r)
+		r.open++
+		return true
+	}
+	if len(d.record.NeverGiven) < maxNeverGiven {
 		d.record.NeverGiven = append(d.record.NeverGiven, fmt.Sprintf("%s last got %q", r.id, r.refusal))
 	}
 	return false
 }
 
-// askCalmly tells a signature that is lost from one that the encore's own rate got refused. Either fails the check.
+// askCalmly tells a signature that is lost from one that was only refused. Either fails the check.
+// One refusal proves nothing, since other machines' encores may go on for longer than this one's.
 func (d *Driver) askCalmly(ctx context.Context) {
 	e := &d.encore
-	d.do(func() { e.calm = true })
-	giveUp := d.now() + calmFor
-	for len(e.missed) > 0 {
+	for giveUp := d.now() + calmFor; d.now() < giveUp && ctx.Err() == nil; {
+		var batch []*request
 		d.do(func() {
 			n := min(len(e.missed), calmAtOnce)
-			for _, r := range e.missed[:n] {
-				if d.now() < giveUp {
-					d.sendOrPark(r.stream.homes[r.session], &attempt{request: r, message: r.message}, d.now())
-				} else {
-					d.finish(r)
-				}
+			batch, e.missed = e.missed[:n], e.missed[n:]
+			for _, r := range batch {
+				d.sendOrPark(r.stream.homes[r.session], &attempt{request: r, message: r.message}, d.now())
 			}
-			e.missed = e.missed[n:]
 		})
-		if d.now() < giveUp {
-			d.settle(ctx, client.DefaultTimeout)
+		if len(batch) == 0 {
+			break
 		}
+		time.Sleep(calmPause)
+		d.settle(ctx, client.DefaultTimeout)
 	}
+	d.do(func() {
+		e.over = true
+		for _, r := range e.missed {
+			d.finish(r)
+		}
+		e.missed = nil
+	})
 }
 
 // takes keeps a request for the encore, if it belongs there.
