@@ -7,6 +7,7 @@ The [bugs](bugs/README.md) and the [records of runs](runs/README.md) have folder
 ## Read these first
 
 | Entry | Question |
+|---|---|
 | [Keeping a pool](keeping-a-pool.md) | How can nonces lie on a disk that may be rolled back? |
 | [The trusted core](trusted-core.md) | How little code must be right for no nonce to be reused? |
 | [Sign, then vote](votes.md) | How does a retry get the same signature? |
@@ -213,3 +214,4 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Restore each loosened test, or record what forced it](loosened-tests.md)
 - [Treat a test that fails on a slow machine as a finding](slow-machines.md)
 - [Mend the cause of each test that fails now and then](flaky-tests.md)
+- [Say each fact of the manual in one place](shorter-manual.md)
