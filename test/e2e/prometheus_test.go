@@ -79,6 +79,8 @@ func TestPrometheusScrapesAndAlerts(t *testing.T) {
 	old, load := c.Snapshot(c.Party(1)), c.startLoad()
 	c.Await(holds("sum(up) == 9 and sum(oncesig_parties_missing) == 0 and count(rate(oncesig_party_shares_total[5s])) == 7"))
 	c.Await(holds(`absent(ALERTS{alertstate="firing"})`))
+	c.does("keys", "list")
+	c.Await(holds(`oncesig_coordinator_other_call_seconds_sum{method="ListKeys"} > 0`))
 
 	// Only an export that was compared with the cluster, or is of the regular series, ends a party's alert.
 	late := `count(ALERTS{alertname=~"Oncesig(AuditExport|Backup)Late"%s})`

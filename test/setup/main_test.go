@@ -32,6 +32,11 @@ func TestScripts(t *testing.T) {
 			"id": func(ts *testscript.TestScript, _ bool, args []string) {
 				ts.Setenv(args[0], strings.Fields(ts.ReadFile("stdout"))[1])
 			},
+			// client NAME sets a variable to the ID that `client init` has just printed.
+			"client": func(ts *testscript.TestScript, _ bool, args []string) {
+				_, id, _ := strings.Cut(ts.ReadFile("stdout"), "as client ")
+				ts.Setenv(args[0], strings.TrimSpace(id))
+			},
 			// retype FILE OLD NEW edits a file as a person would.
 			"retype": func(ts *testscript.TestScript, _ bool, args []string) {
 				text := ts.ReadFile(args[0])

@@ -24,7 +24,7 @@ func (s *Server) schemaRoutes() (routes []connections.Route) {
 	for _, m := range pb.Signer_ServiceDesc.Methods {
 		options := methods.ByName(protoreflect.Name(m.MethodName)).Options()
 		rule := proto.GetExtension(options, annotations.E_Http).(*annotations.HttpRule)
-		r := connections.Route{Method: http.MethodGet, Path: rule.GetGet(), Dialect: native}
+		r := connections.Route{Name: m.MethodName, Method: http.MethodGet, Path: rule.GetGet(), Dialect: native}
 		if rule.GetPost() != "" {
 			r.Method, r.Path = http.MethodPost, rule.GetPost()
 		}

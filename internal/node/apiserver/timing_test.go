@@ -36,10 +36,10 @@ func (s sleepyStore) Swap(ctx context.Context, namespace string, writes []store.
 }
 
 type slowLine struct {
-	Msg, Job, Timing, Traceparent, Code string
-	ID                                  string `json:"request_id"`
-	Slowest                             int    `json:"slowest_party"`
-	NotLogged                           int    `json:"not_logged"`
+	Msg, Job, Method, Timing, Traceparent, Code string
+	ID                                          string `json:"request_id"`
+	Slowest                                     int    `json:"slowest_party"`
+	NotLogged                                   int    `json:"not_logged"`
 }
 
 // slowLog keeps the lines about slow calls.
@@ -76,7 +76,7 @@ func (t traced) RoundTrip(r *http.Request) (*http.Response, error) {
 func slowRig(t *testing.T, cluster *apitest.Cluster, each time.Duration) (*rig, *slowLog) {
 	log := new(slowLog)
 	r := rigOf(t, cluster, apitest.NewJobStore().In("ours"), func(cfg *apiserver.Config) {
-		cfg.Jobs, cfg.Log = sleepyStore{cfg.Jobs, each}, slog.New(slog.NewJSONHandler(log, nil))
+		cfg.Jobs, cfg.Keys, cfg.Log = sleepyStore{cfg.Jobs, each}, sleepyKeys{cfg.Keys}, slog.New(slog.NewJSONHandler(log, nil))
 	})
 	r.http.Transport = traced{r.http.Transport}
 	return r, log
@@ -114,6 +114,35 @@ func TestAJobsTimeAtItsStoreIsInItsReplyAndInTheLog(t *testing.T) {
 				t.Errorf("a quick call was logged, or had the headers %v", got.header)
 			}
 		}
+	})
+}
+
+type sleepyKeys struct{ service.Keys }
+
+func (k sleepyKeys) List(ctx context.Context, r service.ListKeys, a service.Approval) (service.KeyPage, error) {
+	time.Sleep(300 * time.Millisecond)
+	return k.Keys.List(ctx, r, a)
+}
+
+func TestASlowCallAboutKeysIsInItsReplyAndInTheLog(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		r, log := slowRig(t, cluster, 0)
+		want := func(method, timing string) {
+			t.Helper()
+			if lines := log.take(); !strings.HasPrefix(timing, "total;dur=3") ||
+				len(lines) != 1 || lines[0] != (slowLine{Msg: "slow call", Method: method, Timing: timing, Traceparent: parent}) {
+				t.Errorf("%s: the reply said %q, and the log %+v", method, timing, lines)
+			}
+			time.Sleep(time.Second) // for the next sample
+		}
+		want("ListKeys", r.get("/v1/keys").header.Get("Server-Timing"))
+		want("Transit", r.do("LIST", "/v1/transit/keys", "").header.Get("Server-Timing"))
+		ctx, api := r.dial()
+		var trailer metadata.MD
+		if _, err := api.ListKeys(metadata.AppendToOutgoingContext(ctx, "traceparent", parent), new(pb.ListKeysRequest), grpc.Trailer(&trailer)); err != nil {
+			t.Fatal(err)
+		}
+		want("ListKeys", strings.Join(trailer["server-timing"], ""))
 	})
 }
 

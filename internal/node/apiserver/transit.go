@@ -61,7 +61,7 @@ func (s *Server) transitRoutes() (routes []connections.Route) {
 		}
 	}
 	for _, path := range transit.Prefixes {
-		routes = append(routes, connections.Route{Path: path, Prefix: true, Dialect: vault, Serve: serve})
+		routes = append(routes, connections.Route{Name: "Transit", Path: path, Prefix: true, Dialect: vault, Serve: serve})
 	}
 	return routes
 }

@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -39,8 +40,9 @@ func (s scrape) histogram(name, help string, h *histogram) {
 
 // Latency has histograms of the time from a request's arrival to its answer, and of each stage. It is safe for concurrent use.
 type Latency struct {
-	mu  sync.Mutex
-	all histograms
+	mu     sync.Mutex
+	all    histograms
+	others map[string]histogram // by method
 }
 
 type histograms struct {
@@ -61,10 +63,25 @@ func (l *Latency) Add(took time.Duration, times *service.Times, signed, refused 
 	}
 }
 
+// AddOther counts a call that had no request for a signature answered. No alert reads these, since no time is promised for them.
+func (l *Latency) AddOther(method string, took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.others == nil {
+		l.others = map[string]histogram{}
+	}
+	h := l.others[method]
+	h.add(took, 1)
+	l.others[method] = h
+}
+
 func (s scrape) latency(l *Latency) {
 	l.mu.Lock()
-	all := l.all
+	all, others := l.all, maps.Clone(l.others)
 	l.mu.Unlock()
+	for method, h := range others {
+		s.with("method", method).histogram("other_call_seconds", "Time from arrival to answer of the calls that request_seconds leaves out, such as those about keys.", &h)
+	}
 	const help = "Time from a request's arrival to its answer, with the job store's."
 	s.with("outcome", "signed").histogram("request_seconds", help, &all.signed)
 	s.with("outcome", "refused").histogram("request_seconds", help, &all.refused)

@@ -18,6 +18,7 @@ type Request struct {
 
 // Timing is where a call's time has gone. A batch is answered as one, so it has the times of its last request.
 type Timing struct {
+	Method      string // a name of the server's own, or none for a probe
 	Arrived     time.Time
 	Traceparent []string // the headers of that name, unchecked
 

@@ -172,7 +172,8 @@ func (a *Arrival) deliver(last bool) {
 
 // tellTiming ends a unary call's time, and puts it in the trailers, which go with a refusal too. A trailer
 // that differs each time adds 3% to a cluster's CPU, so only a call that is slow or traced gets one (journal/stages.md).
-func (a *Arrival) tellTiming(ctx context.Context) {
+func (a *Arrival) tellTiming(ctx context.Context, method string) {
+	a.pass.Timing.Method = method
 	took := time.Since(a.pass.Timing.Arrived)
 	times := a.port.cfg.Timed(a.pass, took)
 	if took <= timing.Promise && len(a.pass.Timing.Traceparent) == 0 {

@@ -122,7 +122,7 @@ func (g guarded) RegisterService(desc *grpc.ServiceDesc, service any) {
 	own := *desc
 	own.Methods, own.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
 	for i := range own.Methods {
-		own.Methods[i].Handler = guardUnary(Enter("/"+desc.ServiceName+"/"+own.Methods[i].MethodName, own.Methods[i].Handler))
+		own.Methods[i].Handler = guardUnary(own.Methods[i].MethodName, Enter("/"+desc.ServiceName+"/"+own.Methods[i].MethodName, own.Methods[i].Handler))
 	}
 	for i := range own.Streams {
 		own.Streams[i].Handler = guardStream(own.Streams[i].Handler, desc != &pb.Signer_ServiceDesc)
@@ -130,14 +130,14 @@ func (g guarded) RegisterService(desc *grpc.ServiceDesc, service any) {
 	g.Server.RegisterService(&own, service)
 }
 
-func guardUnary(handler grpc.MethodHandler) grpc.MethodHandler {
+func guardUnary(name string, handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(service any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		a := ArrivalOf(ctx)
 		defer a.leave()
 		if err := a.await(); err != nil {
 			return nil, err
 		}
-		defer a.tellTiming(ctx)
+		defer a.tellTiming(ctx, name)
 		if no := a.pass.Lapsed(); no != nil {
 			return nil, no
 		}

@@ -17,6 +17,7 @@ import (
 
 // Route is one thing that HTTP callers can ask for.
 type Route struct {
+	Name   string // in the metrics and the log
 	Method string
 	Path   string
 	Prefix bool // it takes every path that begins so
@@ -53,7 +54,7 @@ func (s *Port) dispatch(x *Exchange) {
 		return
 	}
 	x.Pass.IdempotencyKey = header(r.Header, "Idempotency-Key", "X-Idempotency-Key")
-	x.Pass.Timing.Arrived, x.Pass.Timing.Traceparent = x.arrived, r.Header["Traceparent"]
+	x.Pass.Timing.Method, x.Pass.Timing.Arrived, x.Pass.Timing.Traceparent = to.Name, x.arrived, r.Header["Traceparent"]
 	var body []byte
 	if !to.Public {
 		if to.Borrows && x.hasCome() {

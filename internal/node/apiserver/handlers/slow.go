@@ -13,14 +13,15 @@ import (
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// The most slow calls that are logged in a second, for all clients together and for strangers.
-const clientsSlowLines, strangersSlowLines = 5, 1
+// The most slow calls that are logged in a second, for all clients' requests together and for strangers.
+// Clients' other calls have a sample of their own, since making many keys is always slow.
+const clientsSlowLines, strangersSlowLines, othersSlowLines = 5, 1, 1
 
 // timer feeds the histograms, and logs a sample of the calls that miss the promise.
 type timer struct {
-	log                *slog.Logger
-	latency            *metrics.Latency
-	clients, strangers allowance
+	log                        *slog.Logger
+	latency                    *metrics.Latency
+	clients, strangers, others allowance
 }
 
 // Timed ends a call's time as its reply is about to be written, and returns its stages.
@@ -43,13 +44,19 @@ func requestOf(call *service.Call) admission.Request {
 
 func (l *timer) note(p *admission.Pass, t *admission.Timing, took time.Duration) service.Times {
 	times := t.Times(took)
-	if t.Signed+t.Refused == 0 {
-		return times
-	}
-	if l.latency.Add(took, &times, t.Signed, t.Refused); took <= timing.Promise {
-		return times
-	}
 	lines, most := &l.clients, clientsSlowLines
+	switch {
+	case t.Signed+t.Refused > 0:
+		l.latency.Add(took, &times, t.Signed, t.Refused)
+	case t.Method != "":
+		l.latency.AddOther(t.Method, took)
+		lines, most = &l.others, othersSlowLines
+	default:
+		return times
+	}
+	if took <= timing.Promise {
+		return times
+	}
 	if p.Stranger() {
 		lines, most = &l.strangers, strangersSlowLines
 	}
@@ -63,6 +70,8 @@ func describeSlow(p *admission.Pass, t *admission.Timing, took time.Duration, ti
 	facts := []slog.Attr{slog.String("job", t.Last.Job)}
 	if t.Last.Call != nil {
 		facts[0] = slog.String("request_id", t.Last.Call.ID.String())
+	} else if t.Signed+t.Refused == 0 {
+		facts[0] = slog.String("method", t.Method)
 	}
 	facts = append(facts, slog.String("client", p.Client.String()), slog.String("timing", string(admission.AppendServerTiming(nil, took, &times))))
 	if times.Slowest != 0 {

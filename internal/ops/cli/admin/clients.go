@@ -22,6 +22,7 @@ type grantFlags struct {
 	own        bool
 	readOnly   bool
 	approver   string
+	approverID string
 	noApprover bool
 }
 
@@ -29,6 +30,7 @@ func addGrantFlags(cmd *cobra.Command) *grantFlags {
 	f := &grantFlags{}
 	cmd.Flags().BoolVar(&f.create, "create", false, "also let it make keys in those groups")
 	cmd.Flags().StringVar(&f.approver, "approver", "", "make it need, in those groups, the approval of the client with this card `FILE`")
+	cmd.Flags().StringVar(&f.approverID, "approver-id", "", "with --approver: "+idUsage)
 	cmd.Flags().BoolVar(&f.noApprover, "no-approver", false, "let it sign alone in groups where another client needs an approver")
 	cmd.Flags().BoolVar(&f.own, "own", false, "also let it freeze and thaw the keys of those groups")
 	cmd.Flags().BoolVar(&f.readOnly, "read-only", false, "let it look up those groups' keys and signatures, and neither sign nor cancel")
@@ -38,6 +40,9 @@ func addGrantFlags(cmd *cobra.Command) *grantFlags {
 }
 
 func (f *grantFlags) grant(client *policy.Client, groups []string) error {
+	if f.approverID != "" && f.approver == "" {
+		return errors.New("--approver-id checks a card, so it needs --approver")
+	}
 	if f.own {
 		client.AllowOwning(groups)
 	}
@@ -54,7 +59,7 @@ func (f *grantFlags) grant(client *policy.Client, groups []string) error {
 	if f.approver == "" {
 		return nil
 	}
-	approver, err := secret.LoadClientCard(f.approver)
+	approver, err := loadConfirmedCard(f.approver, f.approverID)
 	if err != nil {
 		return err
 	}
@@ -80,7 +85,7 @@ func (f *grantFlags) granting(cmd *cobra.Command, advice string, edit func(rules
 }
 
 const (
-	adviceToAllow = "Name its approver with --approver CARD, or give --no-approver"
+	adviceToAllow = "Name its approver with --approver CARD --approver-id ID, or give --no-approver"
 	adviceToAdd   = adviceToAllow + ". If it takes that client's place, give --like and that client's name"
 )
 
