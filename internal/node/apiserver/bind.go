@@ -229,6 +229,8 @@ func set(m protoreflect.Message, field protoreflect.FieldDescriptor, value proto
 		r.Message = value.Bytes()
 	case signs && name == "tags":
 		r.Tags = value.Bytes()
+	case signs && name == "approval":
+		r.Approval = value.Bytes()
 	default:
 		m.Set(field, value)
 	}
