@@ -114,7 +114,7 @@ func (j *jobCall) served(link int, took time.Duration, paid bool) {
 	}
 	r.usual = (4*r.usual + took) / 5
 	if paid {
-		r.purse.Refund(time.Now())
+		r.purse.Refund(time.Now(), link)
 	}
 }
 
@@ -195,6 +195,8 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 			j.running = slices.DeleteFunc(j.running, func(link int) bool { return link == end.link })
 			if end.paid {
 				j.free(size)
+			} else if errors.Is(end.err, ErrRetry) && errors.Unwrap(end.err) == nil {
+				c.jobs.purse.Shed(time.Now(), end.link)
 			}
 			if !expired(ctx) {
 				j.misses[end.link] = end.err

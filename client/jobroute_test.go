@@ -270,6 +270,51 @@ func TestRefusedJobsAreSeldomRepeated(t *testing.T) {
 	})
 }
 
+func TestRetriesAddLittleToJobsThatArePartlyRefused(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		const offered = 1000
+		db := apitest.NewJobStore()
+		first, other := cluster.Start(t, 1, db.In("ours")), cluster.Start(t, 2, db.In("ours"))
+		jobs := configure(t, client.Config{Access: gateway}, first, other).GatewayJobs(db.Space("ours"))
+		time.Sleep(time.Second)
+		var tries atomic.Int64
+		shed := func(call *service.Call) {
+			if tries.Add(1)%4 == 0 {
+				apitest.Refuse(service.Retry)(call)
+			} else {
+				cluster.Serve(call)
+			}
+		}
+		first.Handle(shed)
+		other.Handle(shed)
+		var calls sync.WaitGroup
+		for i := range offered {
+			calls.Go(func() { _, _ = jobs.Sign(t.Context(), client.Job{ID: fmt.Sprint(i), Key: keyOf(cluster)}) })
+			time.Sleep(2 * time.Millisecond)
+		}
+		if sent := tries.Load(); sent > offered*6/5 {
+			t.Errorf("%d jobs were sent %d times", offered, sent)
+		}
+		calls.Wait()
+	})
+}
+
+func TestABurstOfJobsLeavesAGatewayThatRefusesAll(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		db := apitest.NewJobStore()
+		first := cluster.Start(t, 1, db.In("ours"))
+		jobs := configure(t, client.Config{Access: gateway}, first, cluster.Start(t, 2, db.In("ours"))).GatewayJobs(db.Space("ours"))
+		time.Sleep(time.Second)
+		first.Handle(func(call *service.Call) {
+			time.AfterFunc(10*time.Millisecond, func() { apitest.Refuse(service.Retry)(call) })
+		})
+		began := time.Now()
+		if signed, _ := offerJobs(t, jobs, keyOf(cluster), 500, 0); signed != 500 || time.Since(began) > time.Second {
+			t.Errorf("%d of 500 were signed, in %v", signed, time.Since(began))
+		}
+	})
+}
+
 func TestABurstOfJobsOutlastsItsGateway(t *testing.T) {
 	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
 		db := apitest.NewJobStore()

@@ -12,6 +12,7 @@ type Purse struct {
 	saved    float64
 	underway int
 	at       time.Time
+	shedAt   map[int]time.Time // when each link last refused a first try
 }
 
 // Begin counts a call until end is called.
@@ -38,11 +39,24 @@ func (p *Purse) Pay(now time.Time) bool {
 	return true
 }
 
-// Refund is for a try that was paid for, and got its call's answer.
-func (p *Purse) Refund(now time.Time) {
+// Shed is for a call's first try, if the link's far end said to retry.
+func (p *Purse) Shed(now time.Time, link int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.earn(now, refund)
+	if p.shedAt == nil {
+		p.shedAt = map[int]time.Time{}
+	}
+	p.shedAt[link] = now
+}
+
+// Refund is for a try that was paid for, and got its call's answer. Only
+// that link's refusals count against it, since another's may be its own fault.
+func (p *Purse) Refund(now time.Time, link int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now.Sub(p.shedAt[link]) >= stuck {
+		p.earn(now, refund)
+	}
 }
 
 // earn saves no more than a failure could need.
