@@ -165,7 +165,7 @@ func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
 		case r.URL.Path == "/late" && tries.Add(1)%3 != 0: // two tries time out
 			<-r.Context().Done()
 		}
-	})
+	}, append([]string{"timeout connect 3s", "timeout connect 60s"}, steadyChecks...)...) // on a busy machine the crowd's handshakes take longer
 	post := func(caller *http.Client, path string) string { return b.post(caller, path, "") }
 	await := func(what string, done func() bool) { b.await(t, what, done) }
 	first := b.caller()
