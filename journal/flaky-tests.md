@@ -121,6 +121,9 @@ In the runs with freezes, three tests waited over a minute for the reserves to b
 `TestABalancerThatHasFallenBehindRefusesTheExcess` was told that the balancer had no gateway, after its checks had all taken over 100 ms. `TestRunThroughEveryFaultInPackets` served nothing for 8 s, while callers were told that the parties' disks were slow.
 The first was [a fault of the configuration](bugs/balancer-closes-without-reply.md), and is fixed. None of these tests was changed.
 
+`TestABalancerThatHasFallenBehindRefusesTheExcess` later failed twice at a load average near 100. The one log that was kept shows why: its crowd's 150 handshakes outlasted `timeout connect 3s`, and the checks had taken every gateway out.
+A stand-in whose handshakes take 3.5 s fails it in the same way. It now allows a minute for both, as its neighbours do, and passes with that stand-in. Its calls and bounds are unchanged. It still needs a crowd to arrive within the 10 s for which the balancer refuses.
+
 `TestAnOversizedBatchEndsOnlyItsStream` had [a second, far rarer cause](bugs/reset-overtakes-refusal.md), which is also fixed.
 
 `TestLargeMessagesCostNoSignature` once met the alarm `disk_failing`, when several parties at once said that their disk had not answered for 18 s. Other work shared that disk, so the

@@ -120,7 +120,7 @@ Before the harness was mended it sent `retry-storm` 4.7 s late. `bursts` and `ov
 
 We then traced it, with each coordinator logging its batches, hedges and waits. These runs had 2,000 keys and four connections to each coordinator, and five cores for the coordinators and the harness. Ten thousand connections need more. The host was shared, and V ranged from 63 to 87 µs.
 
-| Cause | Measured | Cure in [the patch](unlanded/overload.patch) |
+| Cause | Measured | Cure in [the patch](one-controller-short-queue.patch) |
 |---|---|---|
 | The curve of queue against rate is anchored at 5,000 a second | Batches waited 95 ms, mostly for the kernel: the parties reported 15 | Anchor it at an even share of the cell |
 | A full window sends whatever room an answer frees | Batches of 35 to 48 | Wait for two fifths of the window, or 96: batches of 60 to 90 |
@@ -143,9 +143,37 @@ With three coordinators on two cores, one run each: as it stands 29%; with no hu
 
 In the row with 36%, one coordinator's calls all fitted its window. That earned it the lenient queue, so it kept 7,900 a second while six others got 120 to 750, and half of all calls were late. Those rules are in the standing code too, though we did not see it there.
 
-**The patch is not in force.** Full links need a longer queue than shared cores do: at 40 ms the simulator's `flood-full-links` signed 27,855 in one seed's first second, against a bar of 28,000. The patch has 48 ms, with which all ten seeds pass. That form has had neither the whole simulator nor a real run. No form met the bar of 90%, and the best left 30,000 of 780,000 attempts without an answer in 250 ms, mostly in the ramp and the leap's first second.
+Full links need a longer queue than shared cores do: at 40 ms the simulator's `flood-full-links` signed 27,855 in one seed's first second, against a bar of 28,000. The patch has 48 ms, with which all ten seeds pass. In turns, with three coordinators on two cores, that form kept 54, 55 and 52%, and the standing code 41, 4 and 14%. No form met the bar of 90%, and the best left 30,000 of 780,000 attempts without an answer in 250 ms, mostly in the ramp and the leap's first second.
 
 Two attempts failed. Taking a surge to be any load above the window's rate would have deleted `pick/surge.go`, but `flood` then signed 23,000 in its first second, against 33,500. And batches of 192 lost a tenth on full links.
+
+### The patch, tried whole
+
+**The patch is not in force.** The whole simulator found two faults in it.
+
+| Form | Ten timing seeds | The simulator's other tests | Cause |
+|---|---|---|---|
+| As above | Pass | `TestCellsCarryEachOther` fails in four seeds of four, where the standing code passes all. `TestSmallBatchesDoNotSwampStarvedParties` fails in both of its own. | A cell's home coordinator has most of its load, so it lost its leniency at the first queue. At 85% of capacity it sent a third of its calls away, and as few as 66% of a half second's were in time. We traced only the first test. |
+| A load that fits keeps two thirds of its leniency in a queue | `starved-return` keeps 69% in seeds 2 and 7, against a bar of 99 | Pass | Pacing left a shrunken window half empty, which passed for a lull. So in seed 7 one coordinator stayed at 1,279 a second of its 4,300 for the rest of the run. |
+| ... and there is no lull while calls wait. This is the patch as it is kept. | Not run to their end | Not run to their end | It has not run on real processes either. |
+
+The second form ran in turns with the standing code (408e4cc1), on a 32-core EPYC, with `--harness-first --keys 6000`. `threefold` was cut to 26 s, and had its 10,000 connections. `machines-lose-power` ran at the peak with `--callers-at-sites`, and was cut to 28 s, which holds one failure and its return.
+
+| Workload | Measure | Standing | Second form | Bar |
+|---|---|---|---|---|
+| `threefold` | In time, as a share of capacity, % | 18.1, 22.2, 18.5 | 32.4, 46.3, 51.7 | 90 |
+| | That capacity, a second | 8,840; 9,958; 10,176 | 11,060; 10,523; 10,559 | |
+| | Attempts with no answer in 250 ms, of about 765,000 | 141,272; 121,357; 143,314 | 103,234; 98,829; 78,003 | None |
+| | The worst second after it, % | 17.2, 61.0, 100 | 100, 99.6, 50.7 | 99 |
+| | CPU withheld, s | 1, 0, 0 | 0, 0, 0 | |
+| `machines-lose-power` | Late at the failure | 2,490; 10,854; 1,723 | 2,026; 1,593; 2,775 | |
+| | Late in the 6 s from the return | 13,738; 18,060; 383 | 2,080; 5,061; 3,106 | |
+| | The SDK's worst 10 s, % | 95.47, 94.05, 99.37 | 99.29, 98.34, 98.97 | 99.7 |
+| | CPU withheld, s | 3, 62, 1 | 6, 8, 6 | |
+
+So it about doubles what is signed in time, and three runs show no harm to a failover. Neither build meets any bar in all three. The load was 4.5 to 5.7 times capacity.
+
+### Also left
 
 Shares among floods are fragile too. In the window's own test, an exponent of 0.22 or 0.3, or a queue of 52 ms, leaves some flood under its bar.
 

@@ -30,7 +30,7 @@ So all four of our guesses were wrong. Seven SDKs at a tenth of the peak, each a
 | The far site's coordinator had room for 1,250 calls, and its backlog was up to 2,000. | In a failover a window assumes 2.5 times its resting rate. | The door's wait there fell from 19 to 28 ms to under 6. |
 | After a return there are seats to spare, so a vote crosses the old, wide lane twice. Site a then took 160 to 190 ms until a near lane was stocked, which idle lanes held up. | That lane is leased first, and is used once it covers the present load. | Simulated: all calls have moved after 2 s, then 1.5, and with both 0.75. |
 | Three parties that came back counted as three that stall. One real stall then had ballots declare five seats for 3 s, and far lanes ask every seat. | A silence of over 250 ms is no stall. | Not timed. It fits the [16% in doubt](runs/votes-tested.md) a second or two after another fault. |
-| A signed retry earned the SDK more than it cost, so an overloaded cell was sent retries in place of new calls. | None earns anything while first tries are refused. Calls through gateways still do. | On 4-core machines, 10 of 28 two-second slices with three down stayed near 25% in time, and then none of 16. |
+| A signed retry earned the SDK more than it cost, so an overloaded cell was sent retries in place of new calls. | None earns anything while first tries are refused. Jobs through gateways [got the rule later](bugs/job-retries-pay-for-themselves.md). | On 4-core machines, 10 of 28 two-second slices with three down stayed near 25% in time, and then none of 16. |
 | A failover's hedges used up the dispatches that may be hurried, before the far site's calls had come. | Twice as many, over twice as long. | Simulated, one triple: 19 late calls, then 17. |
 | Twenty SDKs at one coordinator were a crowd, and waited 32 ms between batches. | Under 48 do not, where distance leaves no time. | With three down, the medians at a and c fell from 118 and 170 ms to 109 and 160, with the other changes. |
 

@@ -124,6 +124,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [On a thin uplink, 32 large calls made the Go SDK fill the link with repeats, and sign almost none](sdk-never-signs-over-a-thin-uplink.md)
 - [After a timeout and a freeze, the Go SDK's next `Sign` returned the frozen key's signature](sdk-repeat-gets-past-freeze.md)
 - [Under overload, the Go SDK sent each gateway job 15 times](sdk-repeats-every-refused-job.md)
+- [The Go SDK repeated every refused job while most were signed](job-retries-pay-for-themselves.md)
 - [After its round trip grew, a quiet SDK client left every coordinator just before the answer came](sdk-stops-signing-after-reroute.md)
 - [After a second's outage, an SDK client whose uplink was two thirds full never signed again](sdk-uplink-never-recovers.md)
 - [`SignJob` gave a finished job's signature after its child key was disabled](signjob-answers-for-disabled-child.md)
