@@ -154,8 +154,10 @@ Two attempts failed. Taking a surge to be any load above the window's rate would
 | Form | Ten timing seeds | The simulator's other tests | Cause |
 |---|---|---|---|
 | As above | Pass | `TestCellsCarryEachOther` fails in four seeds of four, where the standing code passes all. `TestSmallBatchesDoNotSwampStarvedParties` fails in both of its own. | A cell's home coordinator has most of its load, so it lost its leniency at the first queue. At 85% of capacity it sent a third of its calls away, and as few as 66% of a half second's were in time. We traced only the first test. |
-| A load that fits keeps two thirds of its leniency in a queue | `starved-return` keeps 69% in seeds 2 and 7, against a bar of 99 | Pass | Pacing left a shrunken window half empty, which passed for a lull. So in seed 7 one coordinator stayed at 1,279 a second of its 4,300 for the rest of the run. |
-| ... and there is no lull while calls wait. This is the patch as it is kept. | Not run to their end | Not run to their end | It has not run on real processes either. |
+| A load that fits keeps two thirds of its leniency in a queue | `starved-return` keeps 69% in seeds 2 and 7, against a bar of 99 | Pass, as do 5,000 storms | A shrunken window waited for room for two fifths of itself, which is more than its pace ever gives. In seed 7 one coordinator's rate stayed at 1,279 a second, of its 4,300, for the rest of the run. |
+| ... and it waits for no more than its pace can give. This is the patch as it is kept. | Those two cases keep 100%. The rest were not run. | The two tests above pass. The rest were not run. | |
+
+Our first guess at the second fault was that the half-empty window passed for a lull. Mending that changed no figure. The real cause was found too late for the whole simulator or another real run, and the fault had left a third of all calls refused with three parties down. So the last form still needs both.
 
 The second form ran in turns with the standing code (408e4cc1), on a 32-core EPYC, with `--harness-first --keys 6000`. `threefold` was cut to 26 s, and had its 10,000 connections. `machines-lose-power` ran at the peak with `--callers-at-sites`, and was cut to 28 s, which holds one failure and its return.
 
@@ -171,7 +173,7 @@ The second form ran in turns with the standing code (408e4cc1), on a 32-core EPY
 | | The SDK's worst 10 s, % | 95.47, 94.05, 99.37 | 99.29, 98.34, 98.97 | 99.7 |
 | | CPU withheld, s | 3, 62, 1 | 6, 8, 6 | |
 
-So it about doubles what is signed in time, and three runs show no harm to a failover. Neither build meets any bar in all three. The load was 4.5 to 5.7 times capacity.
+So that form about doubles what is signed in time, and three runs show no harm to a failover. Neither build meets any of these bars in all three runs. The load was 4.5 to 5.7 times capacity.
 
 ### Also left
 
