@@ -153,7 +153,7 @@ Two attempts failed. Taking a surge to be any load above the window's rate would
 
 | Form | Ten timing seeds | The simulator's other tests | Cause |
 |---|---|---|---|
-| As above | Pass | `TestCellsCarryEachOther` fails in four seeds of four, where the standing code passes all. `TestSmallBatchesDoNotSwampStarvedParties` fails in both of its own. | A cell's home coordinator has most of its load, so it lost its leniency at the first queue. At 85% of capacity it sent a third of its calls away, and as few as 66% of a half second's were in time. We traced only the first test. |
+| As above | Pass | `TestCellsCarryEachOther` fails in four seeds of four, and in none with the patch's rules switched off. `TestSmallBatchesDoNotSwampStarvedParties` fails in two of three. | A cell's home coordinator has most of its load, so it lost its leniency at the first queue. At 85% of capacity it sent a third of its calls away, and as few as 66% of a half second's were in time. We traced only the first test. |
 | A load that fits keeps two thirds of its leniency in a queue | `starved-return` keeps 69% in seeds 2 and 7, against a bar of 99 | Pass, as do 5,000 storms | A shrunken window waited for room for two fifths of itself, which is more than its pace ever gives. In seed 7 one coordinator's rate stayed at 1,279 a second, of its 4,300, for the rest of the run. |
 | ... and it waits for no more than its pace can give. This is the patch as it is kept. | Those two cases keep 100%. The rest were not run. | The two tests above pass. The rest were not run. | |
 
