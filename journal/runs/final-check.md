@@ -15,9 +15,21 @@ Other work shared the machine, with a load average of 100 to 290.
 | 4,300 sagas from 73,000,000 | **Three failed,** each with a confirmed key called unknown. Seed 73002240 was [a wrong answer of the product](../bugs/repeated-handover-hides-lost-key.md). Seeds 73001469 and 73002565 were [the ledger's fault](../bugs/saga-recalls-key-that-was-given-up.md). Both faults are mended. |
 | Six of the eight safety workloads with `bip445`, at `--scale 0.05`, on `665f22cc` | They shared nine cores with each other and with builds. No real build broke a rule, but three workloads failed, since no run drew on nonces that another had claimed. Those were the real builds of `all-forked` and `clones-race`, and the broken one of `all-rolled-back`, each at about 300 signatures a second of 1,500. |
 
+## With the fix, on `7f2460fa`
+
+The machine was still shared.
+
+| Run | Result |
+|---|---|
+| Those three seeds, and 8,625 fresh sagas | None failed |
+| The 36 controls | All held |
+| `approver-list-stalls-all-parties` | It held, with no gap over 87 ms. |
+| `attack`, with each curve | Shares were stolen from the unprotected builds, and none from the real one. |
+| `clones-race` with `bip445`, on six cores of its own | The real build passed at the full 1,500 a second, and the broken one was caught. So the later runs of these workloads have six cores each. |
+
 ## The adapted scripts
 
-[These patches](../cases) apply to the testers' scripts. Three are new.
+[These patches](../cases) apply to the testers' scripts. Two are new. A second model read them, the fix and the change to the ledger, and found each as strict or stricter.
 
 | Patch | Change | Still strict? |
 |---|---|---|
