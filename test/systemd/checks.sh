@@ -36,6 +36,7 @@ holds() {
 
 fails() { ! "$@"; }
 property() { systemctl show --value -p "$2" "oncesig-$1"; }
+fired() { until [ "$(property "$1.timer" LastTriggerUSecMonotonic)" != 0 ]; do sleep 1; done && journal_has "oncesig-$1" 'Starting '; }
 ready() { curl -fs -o /dev/null --retry 90 --retry-delay 1 --retry-all-errors "http://127.0.0.1:$((port + 10 + $1))/readyz"; }
 client() { as client "oncesig $* --timeout 1m"; }
 signs() { ready 1 && ready 8 && client sign --key first --in message; }
@@ -81,6 +82,8 @@ check_units() {
 	holds "both come back from a crash" signs
 	holds "each was restarted once" test "$(property party NRestarts) $(property coordinator NRestarts)" = "1 1"
 
+	holds "a timer has started an export" fired audit-export
+	holds "and a backup" fired backup
 	holds "a backup is made" systemctl start oncesig-backup
 	systemctl stop oncesig-party
 	rm -r /var/lib/oncesig/*

@@ -31,8 +31,9 @@ StandardOutput=file:/dev/ttyS1
 END
 mkfs.ext4 -q -d "$root" "$work/disk" 3G
 
+# Isolating the kernel's page tables would have the emulator drop its own at every system call.
 timeout 30m qemu-system-x86_64 -accel tcg -cpu Westmere -smp 4 -m 3G -nic none -display none -no-reboot \
 	-kernel "$root/vmlinuz" -initrd "$root/initrd.img" -drive "file=$work/disk,format=raw,if=virtio,cache=unsafe" \
-	-append 'root=/dev/vda rw console=ttyS0 panic=-1 systemd.unit=guide.service' \
+	-append 'root=/dev/vda rw console=ttyS0 panic=-1 mitigations=off systemd.unit=guide.service' \
 	-serial "file:$work/boot" -serial stdio </dev/null | tee "$work/output"
 grep -q '^the guide works' "$work/output" || { tail -n 30 "$work/boot" && exit 1; }
