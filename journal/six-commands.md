@@ -76,6 +76,6 @@ Kubernetes uses sidecars, since a CronJob can reach neither the party's volume n
 `systemd-analyze verify` passes every unit, and promtool and a real Prometheus check the alerts. A Kubernetes 1.34 API server accepts the manifests
 under the `restricted` standard, and no pod has run.
 
-**`test/systemd/vm.sh` has not passed since this change.** Both tries, in software emulation on a host with a load of 90, ended at the second gateway's
-`doctor`, whose connections timed out. By then `deploy/install.sh` had installed a party, which became ready, and a gateway's unit. The backup's unit
-has run only before there were keys, when it must fail, and the script's `retire` and later epochs have not run at all.
+`test/systemd/vm.sh` failed four times at the second gateway's `doctor`. Three were on a starved host, and we blamed that, but the fourth had five
+quiet cores: nine idle nodes filled the emulated machine, and a transaction took 482 ms. Its kernel isolated its page tables, which has the emulator
+drop its own at every system call. With `mitigations=off`, and no limit changed, it passed in five minutes. The units needed no change.

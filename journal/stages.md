@@ -16,6 +16,7 @@ The latency histogram wrapped the coordinator, so it [left out the job store](bu
 | The slowest party | The member with the most silence, round trip, queue and disk, at the end of the request's longest wait | The last to send its shares. Argued: all four wait for the slowest's receipt, so the last is the one farthest from it. |
 | A job's times | Each job has its own, under a lock | One for each batch. Batches split, and a late job is answered from another goroutine. The stage also took the place of the flag that said whether it was at the store. |
 | The histograms | Our own counts under one lock | The library's. It cannot count 1,024 requests at once, and takes two contended atomic adds for each stage. Not measured. |
+| Calls about keys, and any other that has no request answered | A histogram for each method, with no stages, and one line a second in the log | The requests' own. Making 1,000 keys is always slow, so it would raise the alert and use up the sample. At first they were left out, and a slow `oncesig sign` [showed nowhere](runs/custodian-walk.md). |
 | Spans for a tracing system | None; the log has the caller's `traceparent` | An exporter is a dependency, and one more address that a gateway calls. |
 
 Both headers were checked against the W3C's texts. `Server-Timing` has only names and durations, so no caller's text is in it. A `traceparent` is logged only if it is valid, and only as far as version 00 defines it.

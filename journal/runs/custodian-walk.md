@@ -40,7 +40,7 @@ The packages' approver also needs `manifest verify --json` and a restart after a
 | No page said how to get `oncesig` on the path, or led from the first job to an approver, an owner and an auditor | Added |
 | HAProxy raised an `ALERT` at its start, with a limit of 20,000 descriptors | The step names the limit |
 | The approver's two commands named a group that the set-up does not make, and installed nothing | Rewritten |
-| Nothing checked the approver's card, though it passes through a folder that nobody need trust. Whoever swapped it would be the approver. | `require-approver --id`. The `--approver` flag of other commands still has no such check. |
+| Nothing checked the approver's card, though it passes through a folder that nobody need trust. Whoever swapped it would be the approver. | `require-approver --id`, and later `--approver-id` for the commands that take `--approver`. Both are optional, as 0.7.0's commands need. |
 | The payout example was described only for `oncesig dev`. On the real cluster the worker waited 30 s before it named the certificate. | Its README says what differs |
 | The packages' `Approver` takes the files' text, and `approve` ignores `ONCESIG_MANIFEST` | The page says so |
 | **The succession's steps never mentioned the approver, so every payout was denied after step 5** | Added to that step |
@@ -48,7 +48,7 @@ The packages' approver also needs `manifest verify --json` and a restart after a
 | **`audit verify` called the old epoch's exports bad** | [Fixed](../bugs/audit-accuses-old-epoch.md) |
 | After the refresh, the recipe failed until given `--without-cell 0` | The page says so |
 | `keys frozen --keys` showed nothing for a parent with a frozen path, and the example's thaw left that frozen | The page says so. No call lists frozen paths. |
-| With four parties paused, `oncesig sign` took 446 ms, and the metrics and log showed nothing slow. It asks for the key first, and calls about keys are not timed there. | The runbook says so. **Not mended.** |
+| With four parties paused, `oncesig sign` took 446 ms, and the metrics and log showed nothing slow. It asks for the key first, and calls about keys were not timed there. | [They now are](../stages.md) |
 | Over JSON the same pause showed as `ask;dur=355.1`, with no `slowest_party` | The runbook says where to look |
 | `audit find` printed up to 21 lines for one uncovered time, and shows an address in hex even if given Solana's | Left |
-| Both packages call themselves 0.6.0 | Left for the release |
+| Both packages call themselves 0.6.0 | They say 0.8.0 |
