@@ -44,6 +44,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`unknown_key` in a succession under faults](successor-key-called-unknown.md)
 - [Lookups that went on getting `retry`](lookup-in-doubt-never-ends.md)
 - [Four stalls of early builds](old-stalls-never-traced.md)
+- [Eight signatures that were not given again](harness-asks-only-once-more.md)
 - [A reset during a reload of HAProxy 3.5.0](reload-reset-on-haproxy-3-5.md), which has no fix
 
 ## Shown to be no bug
@@ -60,6 +61,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Five leads about jobs that gave no wrong answer or lasting outage](five-leads-on-jobs.md)
 - [`succession run --gone` is not signed by the operators](gone-is-not-signed.md)
 - [An `UPDATE` of the whole table of jobs stops them](update-of-every-row-stops-jobs.md)
+- [A starved run of `ci` seemed to stay collapsed after its faults](starved-ci-seems-to-stay-collapsed.md)
 
 ## Fixed
 

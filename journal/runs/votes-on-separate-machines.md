@@ -103,4 +103,4 @@ Three new sets each ran both builds once, the new one with the probe.
 
 So the slower recovery that one host showed was real, and [has been mended](../votes-recover.md). On separate machines a return costs little unless the survivors are already nearly full. No run of any build met the bar. The best kept 94.9% in its worst 10 s.
 
-**Eight signatures stay unchecked.** In 16 collapsed runs, some signatures from around a power loss were refused when they were asked for again at the load's rate. Asked for a few at a time, all were given but five in one run of "Before", and three in one of 0.7.0. The harness asks calmly only once, and kept no record of those last refusals. The late refusals that it did keep were all `retry`. So they are not known to be lost, nor shown to be safe.
+**Eight signatures stay unchecked.** In 16 collapsed runs, some signatures from around a power loss were refused when they were asked for again at the load's rate. Asked for a few at a time, all were given but five in one run of "Before", and three in one of 0.7.0. The harness asks calmly only once, and kept no record of those last refusals. The late refusals that it did keep were all `retry`. So they are not known to be lost, nor shown to be safe. We [later found](../bugs/harness-asks-only-once-more.md) that the cluster was not calm at that asking, and that such signatures come when the harness goes on asking.
