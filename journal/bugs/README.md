@@ -68,6 +68,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 ### The balancer and deployment (`deploy`)
 
 - [Abandoned runs are still dealt, faster than a party can deal them](abandoned-runs-are-still-dealt.md)
+- [With three parties down, one outbid request holds up its whole batch](outbid-row-holds-up-its-batch.md)
 - [A fork that stays linked is never shown what its twin has gained](linked-fork-is-never-compared-again.md)
 - [Calls that come faster than a coordinator can read them are answered after more than a second](calls-outrun-reading.md)
 - [The supplied balancer gave tokens to any server with a certificate from the same authority](balancer-checks-no-gateway-name.md)

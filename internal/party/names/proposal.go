@@ -94,9 +94,11 @@ func (b *Batch) published(item int) *Published {
 	return &Published{Row: b.rows[item], Subject: &b.items[item].Subject, Signature: b.signature(item, b.votes[item].sum)}
 }
 
-// Decide ends the count, once every row is chosen or every member has been heard. It then returns the rows that are chosen.
+// Decide ends the count, once every row is chosen or every member has been heard, or at once if [Batch.Solo] keeps them
+// silent. It then returns the rows that are chosen.
 func (b *Batch) Decide(p *Proposal) (chosen wire.Bits, ended bool) {
 	chosen = wire.NewBits(len(p.items))
+	awaited := p.heard != b.members && !b.Solo(p, b.stamps[p.items[0]].Self)
 	for row, i := range p.items {
 		var voters ident.PartySet
 		for party := range p.heard.All() {
@@ -106,7 +108,7 @@ func (b *Batch) Decide(p *Proposal) (chosen wire.Bits, ended bool) {
 		}
 		if b.chosen(i, voters) {
 			chosen.Set(row)
-		} else if p.heard != b.members {
+		} else if awaited {
 			return nil, false
 		}
 	}

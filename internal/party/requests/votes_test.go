@@ -201,6 +201,29 @@ func TestVotesMayComeBeforeTheirProposalAndRowsAreChosenApart(t *testing.T) {
 	}
 }
 
+// Members whose own vote chooses a row tell one another nothing, so there is no word to wait for.
+func TestAnOutbidRowHoldsUpNoOtherWhereOneVoteChooses(t *testing.T) {
+	c := newClerk(t)
+	items := c.batch(2)
+	for i := range items {
+		items[i].Turn.Seats = 0b11110
+	}
+	s := c.admit(items...)
+	s.release()
+	outbid := items[1]
+	outbid.Turn.Round = 2
+	c.prepare(outbid)
+	c.Propose(first, s.proposal(0, 1))
+	if c.host.Run(); !slices.Equal(c.acknowledged(), []int{0}) {
+		t.Error("it did not acknowledge just the row that it voted for")
+	}
+	for i, it := range items {
+		if f := c.ask(wire.Match, about(it)); (f.Result != nil) != (i == 0) {
+			t.Errorf("item %d has %+v", i, f)
+		}
+	}
+}
+
 func TestAMemberVotesOnceForEachShareThatItReleased(t *testing.T) {
 	c := newClerk(t)
 	s := c.admit(c.batch(3)...)
