@@ -55,3 +55,5 @@ We ran that for 15 s, with 20,000 keys and pools of a million, on 32 AMD EPYC co
 | Seconds that the cores waited for their host | 41, 10, 0.6, 0.6 | 22, 1.8, 6.9, 4.4 | |
 
 **The aim was under 3%, and this does not show it.** The runs without an approver differ by more than that among themselves, but three of four pairs in V lean the same way, and the fourth is level. We had expected about 1%, from the hashes alone. No profile was taken. Suspects are the approver's own tags, which the harness makes on the same cores; the longer ID, which every party hashes and stores; and the JSON. A mark of 22 base64 characters in place of the ID's random part would leave the ID no longer than it was.
+
+[Three later pairs](stages.md#the-features-alone) gave +5.3% in µs and +4.9% in V, with every approved run above every other. Each approved run came last in its round. The parties' CPU rose as much as the gateways', by far more than the hashes explain. The cause is still untraced.

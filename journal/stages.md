@@ -43,3 +43,21 @@ These are microseconds of the cluster's CPU for a signature, in 10 s of the peak
 The bar was 3%, and the runs of one commit differ by more. The parties' work is all but unchanged, yet in JSON's runs their CPU rose by 3% too. With them as the yardstick, the last column gives 0.5% of the whole for JSON, 0.6% for jobs, and 3.1% for gRPC.
 
 So gRPC's is real. In `BenchmarkAPI` a call had 8 more allocations and 1,300 more bytes, where JSON had none and 270. Every reply then had the trailer, and now only one that is slow or traced does. That took the allocations back to 92 a call. The cluster was not timed again.
+
+### The features alone
+
+Those two commits differed in much else. So we took the features out of `323477b1` ([the patch](stages-removed.patch), with the script): the calls' times, their histograms, the header and both of the listing's indexes. A job's own stopwatch stayed, since its window steers by it. The runs were as above, three of each in turns, and all passed.
+
+| µs for a signature | Without | With | Medians |
+|---|---|---|---|
+| JSON | 426, 364, 400 | 367, 363, 357 | -9% |
+| Unary gRPC | 443, 416, 446 | 423, 432, 413 | -5% |
+| Jobs, the nodes | 406, 399, 390 | 406, 409, 399 | +1.9% |
+| Jobs, PostgreSQL and its standby | 92, 87, 84 | 103, 106, 101 | +18% |
+| Jobs, in all | 498, 486, 474 | 509, 515, 500 | **+4.9%** |
+| Every job approved, the nodes | | 424, 451, 428 | **+5.3%** on jobs with the features |
+| Every job approved, in all | | 530, 569, 533 | **+9.7%** on jobs without them |
+
+The first two rows are no gain: runs of one commit differ by up to 17%. They show only that timing is too cheap to see this way. By themselves, a call's notes and histograms take 190 ns, its header 96, and each of two or three readings of the clock 58. That is 0.5 µs, or 0.1% of a signature. In a profile of `BenchmarkAPI` over JSON, they were 0.6% of the API's samples. JSON's +3.6% was therefore noise, or another change's.
+
+**The bar is missed for jobs once the database is counted.** The two indexes cost it 16 µs and 220 bytes of log for each job, and the ranges do not overlap. Pruning reads the one by time too, so not all of that is the listing's; they were not timed apart. Approvals [miss it as well](approving-jobs.md#what-it-costs). The only waste that we found was an approval's field being set by reflection.
