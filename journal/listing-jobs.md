@@ -34,4 +34,7 @@ A job's time is its transaction's start, so a page at the live end can be follow
 | By child | 16 | 15 | 14 |
 | By such a parent | 15 | 10 | 12 |
 
+The rise at two million did not come again, in seven more timings of each at `26e121f4`, on two shared cores. The medians of the last three were 1.3, 1.4, 1.3 ms by time, and 1.2, 1.4, 1.2 by child. Those of the first three were 1.5, 1.6, 1.7 and 1.2, 1.7, 1.8. A file took 6 to 8 ms at every size, in one run.
+The first of those three commands failed after its last timing, at a load average of 247, while it filled the file or cleaned up. Its message was not kept, so the cause is unknown.
+
 `TestAPageReadsLittleMoreThanItsOwnJobs` holds PostgreSQL to the rows that it reads, with statistics and without.

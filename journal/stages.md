@@ -58,6 +58,6 @@ Those two commits differed in much else. So we took the features out of `323477b
 | Every job approved, the nodes | | 424, 451, 428 | **+5.3%** on jobs with the features |
 | Every job approved, in all | | 530, 569, 533 | **+9.7%** on jobs without them |
 
-The first two rows are no gain: runs of one commit differ by up to 17%. They show only that timing is too cheap to see this way. By themselves, a call's notes and histograms take 190 ns, its header 96, and each of two or three readings of the clock 58. That is 0.5 µs, or 0.1% of a signature. In a profile of `BenchmarkAPI` over JSON, they were 0.6% of the API's samples. JSON's +3.6% was therefore noise, or another change's.
+The first two rows are no gain: runs of one commit differ by up to 17%. They show only that timing is too cheap to see this way. By themselves, a call's notes and histograms take 190 ns, its header 96, and each of two or three readings of the clock 58. That is 0.5 µs, or 0.1% of a signature. In a profile of `BenchmarkAPI` over JSON, they were under 1% of the samples. JSON's +3.6% was therefore noise, or another change's.
 
 **The bar is missed for jobs once the database is counted.** The two indexes cost it 16 µs and 220 bytes of log for each job, and the ranges do not overlap. Pruning reads the one by time too, so not all of that is the listing's; they were not timed apart. Approvals [miss it as well](approving-jobs.md#what-it-costs). The only waste that we found was an approval's field being set by reflection.

@@ -52,3 +52,27 @@ The packages' approver also needs `manifest verify --json` and a restart after a
 | Over JSON the same pause showed as `ask;dur=355.1`, with no `slowest_party` | The runbook says where to look |
 | `audit find` printed up to 21 lines for one uncovered time, and shows an address in hex even if given Solana's | Left |
 | Both packages call themselves 0.6.0 | They say 0.8.0 |
+
+## What was asked for, and what shows it
+
+Another model went through the custodian's list. It had written only the timing of calls about keys, `--approver-id`, and the last changes to the drill under systemd. It ran the named tests at `b56d05d8`, and they passed again in the gate of `26e121f4`. "By hand" means against `oncesig dev`.
+
+| Item | Evidence | Result |
+|---|---|---|
+| An approval covers a job, the packages make them, and the Solana example uses them | `TestTheSolanaExamplePaysEachJobOnceWithinItsLimits`, `TestBothPackagesInstallAndGiveTheSameSignatures` | Met |
+| The latency metric includes the job store | With slow commits, callers waited 204 ms, and the histogram said 204 | Met |
+| Every call is timed, with a histogram for each stage | `TestPrometheusScrapesAndAlerts` | Met for signing. Calls about keys have one for each method, and no stages. |
+| Each reply has `Server-Timing`, and slow calls are logged | By hand, and `TestASlowOrLostJobStoreRaisesAnAlert` | **Partly.** Unary gRPC has it only if slow or traced, and a stream never. The walk's slow `ask` named no party. |
+| `status` says when jobs fail, and the balancer has a log | That test, and `TestTheBalancerLogsFailuresAndNoToken` | Met. HAProxy starts quietly only with the guide's limit on descriptors. |
+| A real Prometheus, and a real Grafana if one can be had | Prometheus runs the alerts and every panel's query | Met, but **nobody has seen the dashboard drawn.** Neither Debian 12 nor our mirror of conda-forge has Grafana. |
+| One call lists a customer's jobs, and an auditor can check it | By hand, and `TestAnAuditorChecksAGatewaysListAsTheManualSays` | Met. A parent's children are listed one at a time. |
+| Whole freezes | The walk, and by hand with a reason | Met. No call lists frozen paths. |
+| Making keys fails at once with a party down | By hand: 12 ms over JSON, with the party and the way round. The packages' test has it too. | Met. The command retries for its 2 s. |
+| The guide ends in a job, in six commands an operator | `make succession` counts them | Met. **A refresh takes eight,** and 69 in all for 316. |
+| Backups and exports are scheduled, with alerts | [`test/systemd/vm.sh`](../six-commands.md) passed twice, and in the second both timers fired. The alerts are in Prometheus's test. | Met for systemd, outside the gate. **No Kubernetes pod has run.** |
+| The manual says what to store | `docs/use/signing.md` | Met |
+| A non-author follows only the manual | The walk above | Met, once, by a model. It was not repeated after its fixes. |
+| Neither a stolen token nor a stolen secret passes the limit, through retries, restarts and a succession | `TestNeitherATokenNorASecretGetsMoreThanTheApprovedJobs`, and [7,284 frauds under faults](approvals-tested.md) | Met. The secret can sign an approved message again, even after a cancel, so the limit rests on a chain that runs it once. |
+| The gate runs the guide, and five chains verify | `make succession`, `TestOutsideClients` | Met |
+| A listing's time does not grow | `TestAPageReadsLittleMoreThanItsOwnJobs`, and [1 to 2 ms](../listing-jobs.md#a-pages-time) at 20,000 jobs and at two million | Met |
+| The features add under 3% to the CPU at the peak | [Three runs in turns](../stages.md#the-features-alone) | Met for timing, and for jobs' nodes (1.9%). **Missed with their database (4.9%), and with every job approved (5.3% more at the nodes, 9.7% in all).** |
