@@ -26,3 +26,5 @@
 | [Taproot, read against the BIPs](taproot-review.md) | No fault in the signing. Two departures were missing from the manual. |
 | [A custodian's walk through the manual](custodian-walk.md) | A model went from nothing to a payout service with a limit, an audit and fresh shares: the counts of commands, and what stopped it |
 | [The final check of 0.8.0](final-check.md) | The old bugs' scripts, the attacks, the races and fresh seeds, with the runs that failed |
+| [The size of 0.8.0](final-size.md) | The lines by layer, before and after |
+| The newer harness on 0.7.0, [for jobs](harness-for-0.7.0-jobs.patch) and [for pacing](harness-for-0.7.0-pacing.patch) | Patches for `5ab77c87`, with which it ran in turns with later builds |
