@@ -21,7 +21,7 @@
 | [One and three cells on separate machines](cells-on-separate-machines.md) | 300,000 and 500,000 a second, with 82 to 97% in time in the worst 10 s; where three cells stop; and jobs |
 | [Votes, jobs and the packages on real processes](votes-tested.md) | One crash, and no second signature. Random faults missed two planted breaks that aimed bursts caught. |
 | [Approvals, listings and two cells on real processes](approvals-tested.md) | No wrong answer. IDs in doubt that the manual had ruled out, and keys that are slow to come. |
-| [The final record under faults](final-record.md) | No wrong answer, at the peak too. Batches that waited 300 ms with three parties down. |
+| [The final record under faults](final-record.md) | No wrong answer, at the peak too, where the worst 10 s had 97% and 75% in time. One cause is mended. |
 | [Votes on seven separate machines](votes-on-separate-machines.md) | In turns with release 0.7.0, on 4 and 8 cores |
 | [Taproot, read against the BIPs](taproot-review.md) | No fault in the signing. Two departures were missing from the manual. |
 | [A custodian's walk through the manual](custodian-walk.md) | A model went from nothing to a payout service with a limit, an audit and fresh shares: the counts of commands, and what stopped it |
