@@ -34,7 +34,7 @@ The first kept 46 checks, had no case of 13, and broke 6: `250-ms`, `sdk-250-ms`
 
 Its largest groups of misses were 1,400 to 1,900 calls at once, each of about 325 ms, while three parties were away. The second run's logs put that wait in `sync`, which led to the bug. The second run's worst window was around the rollback, with one party away, and has another cause. It may be the withheld CPU, or the recorder's export of that party's journal.
 
-Two more of its rows broke. `audit find` gave no row, since the recorder asked for two million and the command's limit is one million. The recorder now lifts that. Three probes of `/readyz` failed just before the load, when the relays stalled for 0.8 s.
+Two more of its rows broke. `audit find` gave no row. The recorder had dropped its error, but it asked for two million rows, and the command's limit is one million. It now lifts that. Three probes of `/readyz` failed just before the load, when the relays stalled for 0.8 s.
 
 ### The fix, in turns
 
