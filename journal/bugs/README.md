@@ -45,6 +45,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Lookups that went on getting `retry`](lookup-in-doubt-never-ends.md)
 - [Four stalls of early builds](old-stalls-never-traced.md)
 - [Eight signatures that were not given again](harness-asks-only-once-more.md)
+- [`/readyz` calls a coordinator too slow while its calls are in time](readyz-calls-a-sound-coordinator-slow.md)
 - [A reset during a reload of HAProxy 3.5.0](reload-reset-on-haproxy-3-5.md), which has no fix
 
 ## Shown to be no bug

@@ -7,7 +7,7 @@ A model tester, who had written none of the code, recorded what clients sent and
 | Finding | State |
 |---|---|
 | With three parties down, [one outbid request held its whole batch up](../bugs/outbid-row-holds-up-its-batch.md) for 300 ms | Fixed in `3a1cbd72` by the tester, and read by a second model. **The peak below is from before the fix.** |
-| `/readyz` calls a coordinator too slow for up to about 2 s, mostly within 3 s of another node's fault or return: 99 of 10,969 probes | Open, and not traced. Two such runs logged no starved coordinator. In six runs, 41 of the 47 first tries that met such a moment were in time. |
+| `/readyz` calls a coordinator too slow for up to about 2 s, mostly within 3 s of another node's fault or return: 99 of 10,969 probes | [Open, and not traced](../bugs/readyz-calls-a-sound-coordinator-slow.md). Two such runs logged no starved coordinator. In six runs, 41 of the 47 first tries that met such a moment were in time. |
 | After all seven roll back and lose a key, listings of jobs get `retry` | That ended within 8 s of restoring a backup at one party, in both runs that tried it. |
 
 ## At the peak
