@@ -45,6 +45,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Lookups that went on getting `retry`](lookup-in-doubt-never-ends.md)
 - [Four stalls of early builds](old-stalls-never-traced.md)
 - [Eight signatures that were not given again](harness-asks-only-once-more.md)
+- [`/readyz` calls a coordinator too slow while its calls are in time](readyz-calls-a-sound-coordinator-slow.md)
 - [A reset during a reload of HAProxy 3.5.0](reload-reset-on-haproxy-3-5.md), which has no fix
 
 ## Shown to be no bug
@@ -68,6 +69,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 ### The balancer and deployment (`deploy`)
 
 - [Abandoned runs are still dealt, faster than a party can deal them](abandoned-runs-are-still-dealt.md)
+- [With three parties down, one outbid request holds up its whole batch](outbid-row-holds-up-its-batch.md)
 - [A fork that stays linked is never shown what its twin has gained](linked-fork-is-never-compared-again.md)
 - [Calls that come faster than a coordinator can read them are answered after more than a second](calls-outrun-reading.md)
 - [The supplied balancer gave tokens to any server with a certificate from the same authority](balancer-checks-no-gateway-name.md)
