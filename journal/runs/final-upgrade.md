@@ -10,19 +10,21 @@ Programs on 0.7.0's Go SDK, TypeScript and Python make about 680 calls a second 
 
 Keys and paths are frozen before the upgrade, after it, and while only four parties are on each release. So only the fourth party carries some freezes and a thaw across.
 
-| | `ef2d9f0b` | LANDED |
-|---|---|---|
-| Calls | 214,690 | |
-| Request IDs signed; of those, by 0.7.0 | 17,065; 5,586 | |
-| Jobs signed in PostgreSQL, the file and `sqlstore`; of those, by 0.7.0 | 33,162; 10,135 | |
-| Outcomes that were given again | 122,449 | |
-| Names with two outcomes; signatures lost or invalid | 0; 0 | |
-| Calls to sign under a freeze; of those, signed | 19,759; 0 | |
-| Denials with no freeze | 0 | |
-| Ended jobs that the listing lacks or repeats | 0 | |
-| The longest pause, in seconds: IDs; jobs in PostgreSQL; in the file | 0.9; 4.1; 6.3 | |
+| | `ef2d9f0b` | `26e121f4`, starved | The same, more starved |
+|---|---|---|---|
+| The judge's verdict | Passed | [Failed](#the-runs-that-failed) | [Failed](#the-runs-that-failed) |
+| Calls | 214,690 | 375,129 | 449,399 |
+| Request IDs signed; of those, by 0.7.0 | 17,065; 5,586 | 32,256; 8,850 | 37,654; 7,758 |
+| Jobs signed in PostgreSQL, the file and `sqlstore`; of those, by 0.7.0 | 33,162; 10,135 | 49,714; 6,909 | 55,490; 6,932 |
+| Outcomes that were given again | 122,449 | 159,854 | 149,827 |
+| Names with two outcomes; signatures lost or invalid | 0; 0 | 0; 0 | 0; 0 |
+| Calls to sign under a freeze; of those, signed | 19,759; 0 | 39,532; 0 | 48,091; 0 |
+| Denials with no freeze | 0 | 0 | 0 |
+| Ended jobs that the listing lacks or repeats | 0 | 2 | 0 |
+| Unanswered IDs that were then cancelled, and stayed in doubt | 0 | 28 | 16 |
+| The longest pause, in seconds: IDs; jobs in PostgreSQL; in the file | 0.9; 4.1; 6.3 | 1.7; 10.3; 28.8 | 4.3; 11.7; 24.9 |
 
-The pauses for jobs include the script's own steps. About 4,800 IDs that had no signature got `outcome_unknown` once their parties had restarted, as the manual says. Afterwards the old programs also made, found, listed and derived keys and signed batches, and Go's froze and thawed. `doctor` passed on every node, and the backup and the audit carried on from 0.7.0's. No command, flag, setting or Go name of 0.7.0 is gone.
+In the starved runs, 0.7.0 already refused about a tenth and a half of its jobs before any step. The pauses for jobs include the script's own steps. IDs that had no signature got `outcome_unknown` once their parties had restarted, as the manual says. Afterwards the old programs also made, found, listed and derived keys and signed batches, and Go's froze and thawed. `doctor` passed on every node, and the backup and the audit carried on from 0.7.0's. No command, flag, setting or Go name of 0.7.0 is gone.
 
 The judge caught each of three faults that were put into the record: a cancel after a signature, a signature under a freeze, and a lost signature.
 
@@ -36,19 +38,22 @@ The judge caught each of three faults that were put into the record: a cancel af
 | The same run | Two IDs were still in doubt four minutes later, with all seven up. Each had got no answer just after the restart, and was then cancelled. | The judge's. `go doc ./internal/coordinator/ballot` lists that case. The record shows no ballots, so this cause is inferred. |
 | The same run | Four jobs answered `cancelled`, and were in no listing. Their cancels had got only `retry` from 0.7.0, so they had no outcome. | **The changelog's,** which now says to repeat such cancels. The script does. |
 | `ef2d9f0b`, twice | The script that kills migrations sent no job to begin one, and then lacked its build of 0.6.0. | The script's |
+| `26e121f4` | `CancelJob` gave one job the outcome `outcome_unknown`, and the judge did not count that as final. | The judge's |
+| The same run | Two more jobs with a cancel that 0.7.0 left unfinished were not listed. The script had replayed their conflicting message, and so did not repeat the cancel. | The script's |
+| `26e121f4`, beside the tests of stored data on the same cores | In the replay, 17 jobs of the file, sent at one moment by 0.7.0's SDK, got `retry` for all of their 20 s. Transactions took up to a second, and the gateway called its store too slow on and off. The next replay signed all 17. | Starvation, most likely. **Why no try of theirs fell between the slow spells is not traced.** The limit was not changed. |
 
-A second model read the changes to the judge. It is looser in one case, an unanswered ID that was then cancelled, and nothing checks that this doubt ends when the stamp closes.
+A second model read each change to the judge. It is looser in one case, an unanswered ID that was then cancelled, and nothing checks that this doubt ends when the stamp closes.
 
 The changelog also called a killed migration one that changes nothing, though PostgreSQL finishes it if only the command dies. It did not say that the new `doctor` fails each link at step 1, or to install the alerts again.
 
 ## Stored data, the README and the archive
 
-| Check | At `408e4cc1` to `5206b751` | LANDED |
+| Check | `408e4cc1` or `ef2d9f0b` | `26e121f4` |
 |---|---|---|
-| `go test ./test/upgrade`: disks, backups and audits of `1aa62fc`, `f6f2fef`, `98b684d3`, `c0fd6de`, `40d7f10b`, `4d75b8c5` and `5ab77c87` | 14 tests passed | |
-| `make demo` and the README's example, in a fresh clone | Passed | |
-| `make test`, there | Not run | |
-| `make dist` for linux-amd64, and the example from the archive's own README, outside the clone | Passed | |
+| `go test ./test/upgrade`: disks, backups and audits of `1aa62fc`, `f6f2fef`, `98b684d3`, `c0fd6de`, `40d7f10b`, `4d75b8c5` and `5ab77c87` | 14 tests passed | 14 passed |
+| `make demo` and the README's example, in a fresh clone | Passed | Passed |
+| `make test`, there | Not run | Passed |
+| `make dist` for linux-amd64, and the example from the archive's own README, outside the clone | Passed | Passed |
 
 Both packages had said 0.6.0 since that release. They now say 0.8.0, and a test ties them to the changelog.
 
@@ -59,11 +64,11 @@ Both packages had said 0.6.0 since that release. They now say 0.8.0, and a test 
 | The testers' scripts and their controls pass | [The final check](final-check.md) | See there |
 | Each named fault has a page | 28 pages in [bugs](../bugs/README.md), all fixed. The switchover is on the page of the second address, and UTF-16 and CR on that of the token file. | Holds |
 | Each has a test that fails without its fix | [Below](#tests-without-their-fixes) | Seen for all but three |
-| Three gateways under load go through a snapshot of store and gateways, an asynchronous failover, two primaries and a restart of all seven. No job has two outcomes. | `TestNoJobHasTwoOutcomesWhateverHappensToItsDatabase`, on real PostgreSQL: 2,098 and 2,520 jobs, and 25,019 with ten times its workers. That is under 300 a second. DRILLS | Holds |
-| Where nothing was lost, jobs go on within five seconds | The same runs, after a crash, a switchover and the restart | At most SLOWEST s |
-| Stores of every release migrate whole, also when killed halfway | 0.6.0 and 0.7.0, the two that had stores, each signed 20,000 jobs into a file and 20,000 into PostgreSQL. The file's migration was killed at three sizes, at the journal's removal, and before and after the rename. PostgreSQL's was killed at the server, and at the command. | Every job kept its signature |
+| Three gateways under load go through a snapshot of store and gateways, an asynchronous failover, two primaries and a restart of all seven. No job has two outcomes. | `TestNoJobHasTwoOutcomesWhateverHappensToItsDatabase`, on real PostgreSQL: 2,098 and 2,520 jobs, and 25,019 with ten times its workers. At `26e121f4`, 1,894 and 15,248. That is under 300 a second, so none of this was at the peak. | Holds |
+| Where nothing was lost, jobs go on within five seconds | The same runs, after a crash, a switchover and the restart | At most 0.25 s |
+| Stores of every release migrate whole, also when killed halfway | 0.6.0 and 0.7.0, the two that had stores, each signed 20,000 jobs into a file and 20,000 into PostgreSQL. The file's migration was killed at three sizes, at the journal's removal, and before and after the rename. PostgreSQL's was killed at the server, and at the command. It ran at `5206b751` and `26e121f4`, as did 54 tests of the stores at the second. | Every job kept its signature |
 | `make demo` and the README's example run | Above | Holds |
-| `workloads/peak.json` runs as jobs | PEAK |
+| `workloads/peak.json` runs as jobs | Single runs. At `26e121f4`, 29,880 a second, all in time, with a p99 of 152 ms. An earlier one, whose host withheld eight cores, had 39% in time and no wrong answer. | Holds |
 | The witness's cost is recorded | [Three runs in turns with 0.7.0](../job-witness.md#what-it-costs): 14% of the parties' CPU at the peak, and 80% at 300 a second. It has [since got cheaper](../faster-jobs.md#the-witness), and was not timed by itself again. | Holds |
 | Someone else has tried to break it on real processes | [A tester of the store](witness-and-facts.md#on-real-processes), who found one fault, now fixed; [36,000 jobs under faults](votes-tested.md); and this page | Holds |
 | The model has cancels, replaced IDs and dropped marks; gateways' guesses are gone; users migrate once | `internal/node/jobs/witness/model_test.go`; one `jobs migrate` above | Holds |
