@@ -2,6 +2,8 @@
 
 A model that had written none of the code ran the testers' scripts, the attacks, the races and fresh seeds, on a 32-core machine. It then wrote one fix, which is named below. Each script had three cores, or eight if it asks for them.
 
+The rest of the check is in [the record under faults](final-record.md) and [the upgrade](final-upgrade.md).
+
 ## First pass, on `f435c69c`
 
 Other work shared the machine, with a load average of 100 to 290.
@@ -27,15 +29,55 @@ The machine was still shared.
 | `attack`, with each curve | Shares were stolen from the unprotected builds, and none from the real one. |
 | `clones-race` with `bip445`, on six cores of its own | The real build passed at the full 1,500 a second, and the broken one was caught. So the later runs of these workloads have six cores each. |
 
+## The whole check, on `26e121f4`
+
+This commit had passed the gate. Eight scripts ran at once beside the simulator and other work, with a load average near 300.
+
+| Run | Result |
+|---|---|
+| `attack`, with each curve | Both passed. Nothing was stolen from the real build. |
+| `make races`' two workloads | Both passed, and the three broken builds were caught. |
+| All eight safety workloads with `bip445`, at `--scale 0.05` | All passed, and the nine broken builds were caught. Their bars for time are not judged here. |
+| The 36 scripts that failed at 0.7.0 | 33 held, one showed its known issue, and two could not test. |
+| Their controls | 33 held, and three could not test. |
+| `latency-metric-omits-job-store.sh` | Held |
+| The 223 mended scripts | 219 held, **one failed,** and three could not test. |
+
+Each script that failed or could not test, but for `concurrent-freezes-pass-limit`, then ran twice more on a less busy machine. No script's limit was changed.
+
+| Script | In the check | Twice more | Cause |
+|---|---|---|---|
+| `sdk-jobs-stay-at-gateway-without-database` | **Failed:** 32 of 50 jobs were late | Held, with 1 and 0 late | Probably the machine, since 22 of 50 were then late at the sound gateway alone |
+| `one-old-disk-hides-new-key` | Parties 4 to 7 did not finish the key | Held | Probably the machine: it must stop three parties within a window of 250 ms |
+| `jobs-keep-old-database-password` | PostgreSQL did not start | Held | Not traced |
+| `freeze-refused-after-over-a-second` | A key was read just after four parties had been told to pause | Held | Probably the machine: the answer was right, and a signal takes effect late on starved cores |
+| `second-address-of-store-looks-restored`, and its control | No job was signed within 15 s of PostgreSQL's crash, in both at the same moment | Both held, through 12 crashes each time | Not traced. The script keeps no log of whether PostgreSQL had started. |
+| `file-store-late-on-slower-disk` and its control, and the control of `mounted-job-file-fits-neither-release` | They could not delete their directory | The first showed its known issue, at 353 and 261 ms. The controls could not delete it in three runs of four. | The scripts' own: they unmount while a killed process still holds the volume. With `umount -l`, each control held three times of three. |
+
+## Fresh seeds
+
+The storms have clones, liars, power cuts and closed stamps. `3a1cbd72` adds one fix of two lines to `26e121f4`, for a vote that waited with three parties down.
+
+| Commit | Storms | With `bip445` | Sagas | Failed |
+|---|---|---|---|---|
+| `26e121f4`, from seed 65,228,850,000,000 | 5,800 | 1,450 | 5,750 | None |
+| `3a1cbd72`, from seed 97,496,203,400,000 | 5,000 | 1,250 | 4,450 | One saga |
+| The aim | 20,000 | 5,000 | 20,000 | |
+
+The seeds with `bip445` begin 50,000 later. A saga takes over a second of one core, and the cores did not allow the whole count before this page was written.
+
+**Saga 97496203402365 fails, with no wrong answer.** A key is made on a lossy network, and about a second later party 1's disk is exported. Every party is then restored from that backup. They raise `rolled_back` and give `retry` for the key, while the saga demands a signature. It seems that party 1 had stored the key, and had yet to hear that it was confirmed. The saga exports without [the check](../../docs/operate/backup.md#export) that the real command makes of such a backup. This is not mended.
+
 ## The adapted scripts
 
-[These patches](../cases) apply to the testers' scripts. Two are new. A second model read them, the fix and the change to the ledger, and found each as strict or stricter.
+[These patches](../cases) apply to the testers' scripts. A second model read the first three below, the fix and the change to the ledger, and found each as strict or stricter.
 
 | Patch | Change | Still strict? |
 |---|---|---|
 | `second-approver-start-erases-ledger` | It asks the Solana example to approve jobs, since that no longer takes request IDs. | With the ledger's lock removed it fails: 30,001 approvals against a limit of 30,000. |
 | `no-excuses` | Five scripts excused a fault if the manual had, or lacked, some sentence. Two read a page that is gone, and three could not fail. They now judge the product alone. | Stricter |
 | `moved-pages` | It loses its parts for three of those five. | Unchanged |
+| `mounted-job-file-fits-neither-release` | It unmounts lazily, after its verdict. `no-excuses` later got the same change for `file-store-late-on-slower-disk`. | Only the cleaning up differs. |
 
 ## The reports with no script
 
