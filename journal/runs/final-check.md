@@ -66,7 +66,7 @@ The storms have clones, liars, power cuts and closed stamps. `3a1cbd72` adds one
 
 The seeds with `bip445` begin 50,000 later. A saga takes over a second of one core, and the cores did not allow the whole count before this page was written.
 
-**Saga 97496203402365 fails, with no wrong answer.** A key is made on a lossy network, and about a second later party 1's disk is exported. Every party is then restored from that backup. They raise `rolled_back` and give `retry` for the key, while the saga demands a signature. It seems that party 1 had stored the key, and had yet to hear that it was confirmed. The saga exports without [the check](../../docs/operate/backup.md#export) that the real command makes of such a backup. This is not mended.
+**Saga 97496203402365 fails, with no wrong answer.** A key is made on a lossy network, and about a second later party 1's disk is exported. Every party is then restored from that backup. They raise `rolled_back` and give `retry` for the key, while the saga demands a signature. At that moment party 1 counted two keys and its peers three, so the backup had two. The ledger assumes that every party's backup has a key as soon as it is returned. But the saga exports as `--offline` does, without [the check](../../docs/operate/backup.md#export) that should refuse such a backup. So we take the fault to be the saga's. It is not mended, and the real command was not tried in that scene.
 
 ## The adapted scripts
 
