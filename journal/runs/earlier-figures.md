@@ -96,3 +96,84 @@ The journal gives [the command for each](one-machine-runs.md#single-calls-and-op
 | A wiped party recovers those 60,000 keys | 1.5 to 1.6 s, or 8.6 s if each has a group of its own |
 | A [succession](../../docs/operate/moving-keys.md) of 60,000 keys at the peak | 2.0 to 2.3 s. The worst ten seconds kept 100% within 250 ms in one run, and **98.0%** in the other. |
 | A succession of 1,000,000 keys, at 1,000 signatures a second | 21 to 26 s |
+
+## Before the final runs
+
+The page held the rest until [the final runs](final-figures.md). A figure is one run of release 0.6.0 or 0.7.0, unless it says "this release", which means a build between 0.7.0 and `408e4cc1`. The machines were a 32-core EPYC with AVX2 and 16 cores of a Xeon with AVX-512. Bold marks a miss.
+
+`bin/oncesig-harness run workloads/peak.json --connections 1`, for 7 to 10 s, with pools of two million. The last column has the EPYC's two other runs, during which its host withheld CPU.
+
+| Load | Cost, µs | Median, ms | p99 | Cost and p99 when starved |
+|---|---|---|---|---|
+| Shared streams, Xeon, three runs | 234 to 246 | 30 to 32 | 50 to 55 | |
+| Shared streams | 264 | 32 | 51 | 324, 107; 307, 82 |
+| The SDK (`--api sdk`) | 251 | 35 | 59 | 321, 99; 348, 124 |
+| 10,000 streams | 323 | 35 | 53 | 393, 85; 410, **over 1% unsigned** |
+| 10,000 JSON connections (`--api json`) | 312 | 33 | 59 | 352, 76; 389, **283** |
+| 1,000 a second, in this release, three runs | 1,122 to 1,275 | 33 to 35 | 59 | |
+
+One SDK call to an idle cluster takes about 3 ms. The EPYC has held 100,000 a second for a minute with a p99 of 120 ms, but kept **74%** in time when starved. That rate would empty the default pool in two minutes.
+
+On the Xeon, the parties spend 1.86 V a signature and the coordinators 0.74, against a [roofline](../../CONTRIBUTING.md#the-harness) of 1.25 and 0.41. V is one `crypto/ed25519.Verify`, 82 µs there. Messages of 1 KiB cost up to a tenth more than short ones, derived keys up to 15% more, and a message of 64 KiB 6 to 7 ms, in an earlier build.
+
+With [`--binding bip445`](../../docs/use/bitcoin.md) `--path tr --scale 0.3334`, a Taproot signature took 14.4 to 14.8 V on the EPYC with portable arithmetic, 12.5 with no path, and 17.9 at `0/*/tr`. The vector code has not been timed in a cluster.
+
+### Jobs
+
+`scripts/bench-jobs.sh workloads/speed/jobs-through-kills.json --api json --seconds 30`, in this release. PostgreSQL and its synchronous standby share the EPYC, and names are random. Other rows are 10 s with no fault, and batches take `--connections 1` in place of the API.
+
+| A second | Median, ms | p99 | In time | Nodes' cost, µs | PostgreSQL's |
+|---|---|---|---|---|---|
+| 30,000 single jobs, while three parties and a gateway are killed | 86 | 178 | 99.89% in the worst 10 s | 397 | 95 |
+| The same, on a quiet host twice and then a starved one | 95; 84 | 172; 199 | 99.86%; 99.09%; **87%**; **62%**, and one more miss | Up to 441 | 94 |
+| 30,000 single jobs, starved | 211 | | **61%** | 498 | 113 |
+| 60,000 in batches | 217 | | **62%** | 323 | 97 |
+| 120,000 in batches, three runs | | | 81 to 83% of the 47,000 to 54,000 signed | 285 to 310 | 82 to 90 |
+| 30,000 single jobs through 30 gateways | | | **13%** | 1,007 | 172 |
+| 3,000 through 100; and through PgBouncer | 137; 126 | **287**; 209 | **98.05%**; 99.84% | 3,700; 3,500 | 1,800; 1,600 |
+| 600 single jobs | 74 | 120 | 100% | 3,200 | 815 |
+
+With gateways at three sites, the database at one, and three machines losing power, **56%** were in time.
+
+### Many coordinators, many keys
+
+| Run | In time | Cost |
+|---|---|---|
+| `scripts/many-coordinators.sh` with 30 | Over 99% | 302 to 332 µs |
+| With 100, in this release; p99 135 ms | 100% | 389 µs |
+| With 100, in four starved runs | **3 to 86%** | 564 to 1,356 µs |
+| With 300, in this release, which the machine cannot carry | **0%** | |
+| `workloads/speed/uniform-keys.json --cold-start`, two million keys, by ID or label, in this release | 100% | |
+| Ten million, `--cold` | **43 to 49%** in the first 20 s, or **11 to 25%** by label; 100% after 30 s | 1.31 times that of 60,000 keys |
+
+With ten million keys, a killed party is ready in 1 s, a wiped one has every key in 45 to 56 s, and a backup takes 31 s.
+
+### Jobs beside Vault
+
+`scripts/bench-jobs.sh vault -keys 5000 -duration 4s -rows 5000x1,50x100,300x100`, in this release on the EPYC. Vault holds whole keys in one node's memory. oncesig's one gateway keeps jobs in PostgreSQL, which takes 65 µs more.
+
+| Offered each second | Vault: p99, cost | oncesig: p99, cost |
+|---|---|---|
+| 5,000 calls | 11 ms, 653 µs | 96 ms, 774 µs |
+| 50 batches of 100 | 22 ms, 90 µs | 123 ms, 384 µs |
+| 300 batches of 100 | 30 ms, 76 µs | **26,500 are signed, mostly late**, 288 µs |
+
+### Across sites
+
+| Workload | Fault | In time | Bar |
+|---|---|---|---|
+| `network/machines-lose-power --callers-at-sites`, this release | Three machines lose power, twice | **99.03%** | 99.7% |
+| `network/machines-freeze --callers-at-sites`, this release | Three freeze, twice | **99.03%** | 99.7% |
+| `network/slow-machine` | One sends 150 ms late | 99.38% | 99% |
+| `network/lossy-machine` | One loses 15% of its packets | 99.98% | 99% |
+| `network/lost-sites` | A site freezes, and is later cut off | 99.64% | 99% |
+| `network/heavy-loss` | 1% loss, and three parties die | 99.55% | 99% |
+| `network/coordinator-restarts`, this release | Three restart, twice | **95.27%** | 99% |
+| `network/bursts` | Another client leaps to 60,000 a second | 99.58%; **1,211** answers over 500 ms | 99%; none |
+| `sites/retry-storm` ‡ | After a storm | 100% | 99% |
+| `sites/shared-hosts` ‡ | Every node loses 10% of its CPU | 100% | 99% |
+| `sites/starved-return` ‡ | After losing 40%, while three return | 100% | 99% |
+| `sites/threefold` ‡ | 4.7 times what parties on two cores can sign | **24%** of that | 90% |
+| `sites/greedy-client` † | Another client floods | 99.77% | 99% |
+
+† Cut short, with 6,000 keys. ‡ This release, cut short, with 3,000.
