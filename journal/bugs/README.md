@@ -44,6 +44,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [`unknown_key` in a succession under faults](successor-key-called-unknown.md)
 - [Lookups that went on getting `retry`](lookup-in-doubt-never-ends.md)
 - [Four stalls of early builds](old-stalls-never-traced.md)
+- [Eight signatures that were not given again](harness-asks-only-once-more.md)
 - [A reset during a reload of HAProxy 3.5.0](reload-reset-on-haproxy-3-5.md), which has no fix
 
 ## Shown to be no bug
@@ -60,6 +61,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [Five leads about jobs that gave no wrong answer or lasting outage](five-leads-on-jobs.md)
 - [`succession run --gone` is not signed by the operators](gone-is-not-signed.md)
 - [An `UPDATE` of the whole table of jobs stops them](update-of-every-row-stops-jobs.md)
+- [A starved run of `ci` seemed to stay collapsed after its faults](starved-ci-seems-to-stay-collapsed.md)
 
 ## Fixed
 
@@ -124,6 +126,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [On a thin uplink, 32 large calls made the Go SDK fill the link with repeats, and sign almost none](sdk-never-signs-over-a-thin-uplink.md)
 - [After a timeout and a freeze, the Go SDK's next `Sign` returned the frozen key's signature](sdk-repeat-gets-past-freeze.md)
 - [Under overload, the Go SDK sent each gateway job 15 times](sdk-repeats-every-refused-job.md)
+- [The Go SDK repeated every refused job while most were signed](job-retries-pay-for-themselves.md)
 - [After its round trip grew, a quiet SDK client left every coordinator just before the answer came](sdk-stops-signing-after-reroute.md)
 - [After a second's outage, an SDK client whose uplink was two thirds full never signed again](sdk-uplink-never-recovers.md)
 - [`SignJob` gave a finished job's signature after its child key was disabled](signjob-answers-for-disabled-child.md)
@@ -492,6 +495,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A key from a coordinator with no note hides a lost key](new-key-hides-lost-key.md)
 - [A call to create keys waits eight seconds, and then names the wrong way out](create-waits-over-lost-keys.md)
 - [A saga demanded a key of a successor that `succession run` had reported as blank](saga-ignores-blank-successor.md)
+- [A repeated handover with fewer keys made a successor call a lost key unknown](repeated-handover-hides-lost-key.md)
+- [A saga demanded word of a lost key that had been given up during a handover](saga-recalls-key-that-was-given-up.md)
 - [New disks that copy many keys can move a label that has two](large-refill-breaks-a-tie.md)
 - [A successor gives a second key to a label that only its restored predecessor has](restored-old-epoch-hides-key-from-successor.md)
 - [With `--offline`, operators whose copies were stale could sign a rival revision](offline-signers-sign-rivals.md)
