@@ -101,7 +101,16 @@ A last set had one run of each, on a host that withheld more CPU. The harness ha
 | `089ed8f6`, with it | 99.09 (11), 86.78 (62), 62.03 (193) | No result (1,112), failed (71), 99.86 (10) |
 | That, and [a first 250 ms of lateness shrinks nothing](where-jobs-wait-one-pause.patch) | | 68.21 (68), 94.13 (46), 99.72 (2) |
 
-Every run with 11 s or less withheld passed, and every run with 28 or more failed, whatever the build. **On a quiet host the kill made 85 jobs late before, and 2,729 and 430 since,** so something has got worse. We guessed that the window takes the failover for a queue. The patch showed no gain (842 late), and its test passes without it, so the guess is unproven. In the run with 68 s withheld the window refused 63,000 jobs, from the second second on.
+Every run with 11 s or less withheld passed, and every run with 28 or more failed, whatever the build. On a quiet host the kill made 85 jobs late before, and 2,729 and 430 since, so we thought that something had got worse. We guessed that the window takes the failover for a queue. The patch showed no gain (842 late), and its test passes without it, so the guess is unproven. In the run with 68 s withheld the window refused 63,000 jobs, from the second second on.
+
+**Three more runs of each, in turns and of the whole 40 s, showed no regression.** They also sampled the withheld CPU in each second.
+
+| Build | Worst 10 s, % (withheld, s) | Late at the kill | Late in all | Refused |
+|---|---|---|---|---|
+| `d7713af5` | 97.32 (23), 99.965 (4), 99.944 (5) | 1,148; 104; 169 | 9,868; 113; 172 | 29, 25, 32 |
+| `408e4cc1` | 98.99 (11), 99.943 (3), 99.939 (5) | 183; 171; 28 | 3,204; 184; 212 | 32, 27, 29 |
+
+In every second with over 200 late jobs, the host withheld 0.4 s or more. So the window stays. Both misses came four seconds after the return, when 6,568 and 2,471 jobs were late in one second. That spell is in both builds, and is not traced.
 
 ## What stands in the way
 
