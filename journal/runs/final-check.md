@@ -2,7 +2,7 @@
 
 A model that had written none of the code ran the testers' scripts, the attacks, the races and fresh seeds, on a 32-core machine. It then wrote one fix, which is named below. Each script had three cores, or eight if it asks for them.
 
-The rest of the check is in [the record under faults](final-record.md) and [the upgrade](final-upgrade.md).
+The rest of the check is in [the record under faults](final-record.md), [the upgrade](final-upgrade.md) and [the figures](final-figures.md).
 
 ## First pass, on `f435c69c`
 
@@ -61,7 +61,7 @@ The storms have clones, liars, power cuts and closed stamps. `3a1cbd72` adds one
 | Commit | Storms | With `bip445` | Sagas | Failed |
 |---|---|---|---|---|
 | `26e121f4`, from seed 65,228,850,000,000 | 5,800 | 1,450 | 5,750 | None |
-| `3a1cbd72`, from seed 97,496,203,400,000 | 5,000 | 1,250 | 4,450 | One saga |
+| `3a1cbd72`, from seed 97,496,203,400,000 | 7,800 | 1,950 | 7,300 | One saga |
 | The aim | 20,000 | 5,000 | 20,000 | |
 
 The seeds with `bip445` begin 50,000 later. A saga takes over a second of one core, and the cores did not allow the whole count before this page was written.
