@@ -10,19 +10,19 @@ Programs on 0.7.0's Go SDK, TypeScript and Python make about 680 calls a second 
 
 Keys and paths are frozen before the upgrade, after it, and while only four parties are on each release. So only the fourth party carries some freezes and a thaw across.
 
-| | `ef2d9f0b` | `26e121f4`, starved | The same, more starved |
-|---|---|---|---|
-| The judge's verdict | Passed | [Failed](#the-runs-that-failed) | [Failed](#the-runs-that-failed) |
-| Calls | 214,690 | 375,129 | 449,399 |
-| Request IDs signed; of those, by 0.7.0 | 17,065; 5,586 | 32,256; 8,850 | 37,654; 7,758 |
-| Jobs signed in PostgreSQL, the file and `sqlstore`; of those, by 0.7.0 | 33,162; 10,135 | 49,714; 6,909 | 55,490; 6,932 |
-| Outcomes that were given again | 122,449 | 159,854 | 149,827 |
-| Names with two outcomes; signatures lost or invalid | 0; 0 | 0; 0 | 0; 0 |
-| Calls to sign under a freeze; of those, signed | 19,759; 0 | 39,532; 0 | 48,091; 0 |
-| Denials with no freeze | 0 | 0 | 0 |
-| Ended jobs that the listing lacks or repeats | 0 | 2 | 0 |
-| Unanswered IDs that were then cancelled, and stayed in doubt | 0 | 28 | 16 |
-| The longest pause, in seconds: IDs; jobs in PostgreSQL; in the file | 0.9; 4.1; 6.3 | 1.7; 10.3; 28.8 | 4.3; 11.7; 24.9 |
+| | `ef2d9f0b` | `26e121f4`, starved | The same, more starved | `18e4c5cd`, with the last fix |
+|---|---|---|---|---|
+| The judge's verdict | Passed | [Failed](#the-runs-that-failed) | [Failed](#the-runs-that-failed) | Passed |
+| Calls | 214,690 | 375,129 | 449,399 | 224,526 |
+| Request IDs signed; of those, by 0.7.0 | 17,065; 5,586 | 32,256; 8,850 | 37,654; 7,758 | 17,903; 6,077 |
+| Jobs signed in PostgreSQL, the file and `sqlstore`; of those, by 0.7.0 | 33,162; 10,135 | 49,714; 6,909 | 55,490; 6,932 | 34,382; 9,796 |
+| Outcomes that were given again | 122,449 | 159,854 | 149,827 | 127,158 |
+| Names with two outcomes; signatures lost or invalid | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| Calls to sign under a freeze; of those, signed | 19,759; 0 | 39,532; 0 | 48,091; 0 | 21,030; 0 |
+| Denials with no freeze | 0 | 0 | 0 | 0 |
+| Ended jobs that the listing lacks or repeats | 0 | 2 | 0 | 0 |
+| Unanswered IDs that were then cancelled, and stayed in doubt | 0 | 28 | 16 | 2 |
+| The longest pause, in seconds: IDs; jobs in PostgreSQL; in the file | 0.9; 4.1; 6.3 | 1.7; 10.3; 28.8 | 4.3; 11.7; 24.9 | 0.8; 3.2; 4.9 |
 
 In the starved runs, 0.7.0 already refused about a tenth and a half of its jobs before any step. The pauses for jobs include the script's own steps. IDs that had no signature got `outcome_unknown` once their parties had restarted, as the manual says. Afterwards the old programs also made, found, listed and derived keys and signed batches, and Go's froze and thawed. `doctor` passed on every node, and the backup and the audit carried on from 0.7.0's. No command, flag, setting or Go name of 0.7.0 is gone.
 
@@ -61,7 +61,7 @@ Both packages had said 0.6.0 since that release. They now say 0.8.0, and a test 
 
 | Item | Evidence | Result |
 |---|---|---|
-| The testers' scripts and their controls pass | [The final check](final-check.md) | See there |
+| The testers' scripts and their controls pass | [The final check](final-check.md) | See there. At `26e121f4`, one script and its control saw no job within 15 s of a crash of PostgreSQL. That is not traced, and did not recur. |
 | Each named fault has a page | 28 pages in [bugs](../bugs/README.md), all fixed. The switchover is on the page of the second address, and UTF-16 and CR on that of the token file. | Holds |
 | Each has a test that fails without its fix | [Below](#tests-without-their-fixes) | Seen for all but three |
 | Three gateways under load go through a snapshot of store and gateways, an asynchronous failover, two primaries and a restart of all seven. No job has two outcomes. | `TestNoJobHasTwoOutcomesWhateverHappensToItsDatabase`, on real PostgreSQL: 2,098 and 2,520 jobs, and 25,019 with ten times its workers. At `26e121f4`, 1,894 and 15,248. That is under 300 a second, so none of this was at the peak. | Holds |
