@@ -499,6 +499,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 - [A saga demanded a key of a successor that `succession run` had reported as blank](saga-ignores-blank-successor.md)
 - [A repeated handover with fewer keys made a successor call a lost key unknown](repeated-handover-hides-lost-key.md)
 - [A saga demanded word of a lost key that had been given up during a handover](saga-recalls-key-that-was-given-up.md)
+- [A saga restored a backup that the real export refuses](saga-restores-backup-that-export-refuses.md)
 - [New disks that copy many keys can move a label that has two](large-refill-breaks-a-tie.md)
 - [A successor gives a second key to a label that only its restored predecessor has](restored-old-epoch-hides-key-from-successor.md)
 - [With `--offline`, operators whose copies were stale could sign a rival revision](offline-signers-sign-rivals.md)

@@ -4,6 +4,8 @@ A model that had written none of the code ran the testers' scripts, the attacks,
 
 The rest of the check is in [the record under faults](final-record.md), [the upgrade](final-upgrade.md) and [the figures](final-figures.md).
 
+**On the last code,** every script holds but for two known issues, and the attacks steal nothing. 20,000 storms and 5,000 with `bip445` pass. Two of 20,000 sagas fail, with no wrong answer. The check found and mended one wrong answer on the way.
+
 ## First pass, on `f435c69c`
 
 Other work shared the machine, with a load average of 100 to 290.
@@ -54,19 +56,34 @@ Each script that failed or could not test, but for `concurrent-freezes-pass-limi
 | `second-address-of-store-looks-restored`, and its control | No job was signed within 15 s of PostgreSQL's crash, in both at the same moment | Both held, through 12 crashes each time | Not traced. The script keeps no log of whether PostgreSQL had started. |
 | `file-store-late-on-slower-disk` and its control, and the control of `mounted-job-file-fits-neither-release` | They could not delete their directory | The first showed its known issue, at 353 and 261 ms. The controls could not delete it in three runs of four. | The scripts' own: they unmount while a killed process still holds the volume. With `umount -l`, each control held three times of three. |
 
+## Again, on `f276d384`
+
+This is the last commit to pass the gate. The load average was 70 to 100.
+
+| Run | Result |
+|---|---|
+| `attack`, with each curve, and `make races`' two workloads | All passed |
+| The 36 scripts that failed at 0.7.0 | 34 held. The two known issues showed: 300 freezes against a limit of 200, and a median of 264 ms. |
+| Their controls, and `latency-metric-omits-job-store.sh` | All held |
+| The 223 mended scripts | 222 held. `prune-makes-file-store-slow` could not delete its directory, as above, which hid its verdict. With `umount -l` it held. |
+| The safety workloads with `bip445` | Not run again |
+
+On release 0.7.0, `second-address-of-store-looks-restored` and the adapted `jobs-need-wal-functions` both fail, as they should.
+
 ## Fresh seeds
 
-The storms have clones, liars, power cuts and closed stamps. `3a1cbd72` adds one fix of two lines to `26e121f4`, for a vote that waited with three parties down.
+The storms have clones, liars, power cuts and closed stamps. `3a1cbd72` adds one fix of two lines to `26e121f4`, for a vote that waited with three parties down. It has the same code as `f276d384`.
 
 | Commit | Storms | With `bip445` | Sagas | Failed |
 |---|---|---|---|---|
 | `26e121f4`, from seed 65,228,850,000,000 | 5,800 | 1,450 | 5,750 | None |
-| `3a1cbd72`, from seed 97,496,203,400,000 | 7,800 | 1,950 | 7,300 | One saga |
-| The aim | 20,000 | 5,000 | 20,000 | |
+| `3a1cbd72`, from seed 97,496,203,400,000 | 20,000 | 5,000 | 20,000 | Two sagas |
 
-The seeds with `bip445` begin 50,000 later. A saga takes over a second of one core, and the cores did not allow the whole count before this page was written.
+The seeds with `bip445` begin 50,000 later.
 
-**Saga 97496203402365 fails, with no wrong answer.** A key is made on a lossy network, and about a second later party 1's disk is exported. Every party is then restored from that backup. They raise `rolled_back` and give `retry` for the key, while the saga demands a signature. At that moment party 1 counted two keys and its peers three, so the backup had two. The ledger assumes that every party's backup has a key as soon as it is returned. But the saga exports as `--offline` does, without [the check](../../docs/operate/backup.md#export) that should refuse such a backup. So we take the fault to be the saga's. It is not mended, and the real command was not tried in that scene.
+**Saga 97496203402365** [restored a backup that the real export refuses](../bugs/saga-restores-backup-that-export-refuses.md). The fault was the saga's, and a second model accepted its fix. That came after `f276d384`, so only this seed and the gate's own sagas have run with it.
+
+**Saga 97496203413238 still fails:** a handover does not end. It shrinks to `2-of-3 97496203413238; slow e1; freeze first c1; succeed; wipe c1,c2; start e2,c1,c2; wait 4ms; rollback e1 A`. A coordinator with an empty disk runs just long enough to note the parties' tallies, and not to copy the freeze. Every party then loses that freeze. They raise `rolled_back` and refuse to hand over, as [the runbook](../../docs/runbook.md#keys-lost) says. The saga excuses that for a lost key, but not for a lost freeze, so we take the fault to be the saga's. Its full script passes if the coordinators get a second, or if that note is deleted too. To mend it, the ledger needs a `MayHaveLostKeys` for freezes.
 
 ## The adapted scripts
 
@@ -77,7 +94,8 @@ The seeds with `bip445` begin 50,000 later. A saga takes over a second of one co
 | `second-approver-start-erases-ledger` | It asks the Solana example to approve jobs, since that no longer takes request IDs. | With the ledger's lock removed it fails: 30,001 approvals against a limit of 30,000. |
 | `no-excuses` | Five scripts excused a fault if the manual had, or lacked, some sentence. Two read a page that is gone, and three could not fail. They now judge the product alone. | Stricter |
 | `moved-pages` | It loses its parts for three of those five. | Unchanged |
-| `mounted-job-file-fits-neither-release` | It unmounts lazily, after its verdict. `no-excuses` later got the same change for `file-store-late-on-slower-disk`. | Only the cleaning up differs. |
+| `mounted-job-file-fits-neither-release` | It unmounts lazily, after its verdict. `no-excuses` later got the same change for `file-store-late-on-slower-disk`, and so did `prune-makes-file-store-slow`. | Only the cleaning up differs. |
+| `second-address-of-store-looks-restored` | It prints PostgreSQL's log and the gateway's if it does not hold. | Only its output differs. |
 
 ## The reports with no script
 

@@ -1,6 +1,6 @@
 # The final figures of 0.8.0
 
-We wanted every row in turns with `5ab77c87`, three times. **Only the three rows on CPU had that, and on a host too starved to compare them.** Most others are one run, and some have none. No run gave a wrong signature, a second one, or a reused nonce.
+We wanted every row in turns with `5ab77c87`, three times. **Only the three rows on CPU had that, and on a host too starved to compare them.** Most others are one run, and some have none. [The last section](#after-the-last-fix) adds runs of a later commit. No run gave a wrong signature, a second one, or a reused nonce.
 
 ## Method
 
@@ -19,7 +19,7 @@ After one starved host, we tried each for five seconds first, and left one that 
 | `slow-disks` | 99% | 99.75% (4) | Met |
 | `power-losses` | 99% | 95.06% (19) | **Missed** |
 | `coordinator-restarts` | 99% | 95.31% (4) | **Missed** |
-| `lost-sites`, `slow-machine`, `lossy-machine`, `heavy-loss` | 99% | | Not run |
+| `lost-sites`, `slow-machine`, `lossy-machine`, `heavy-loss` | 99% | [Run later](#after-the-last-fix) | |
 
 The medians are of `machines-lose-power` with a stream for each site, and m1, m4 and m6 down from two seconds before its 10 s of load.
 
@@ -47,7 +47,7 @@ These are `peak.json` and `1k.json` for 10 s, against `323477b1`, in µs for a s
 | `overload` | 99% before and after; every answer in a second | 99.99% and 99.96% (16); 5,783 of 3,989,352 answers were later. Next to nothing was in time meanwhile, and the harness sent up to 2 s late. | **Missed** |
 | `bursts` | 46% in each burst, 99% of `payments` in the second, and 99% between; every answer in 500 ms | 29%, 42% and 27%; 68%; 100% (3). 3,975 answers were later. | **Missed** |
 | `threefold` | 90% of capacity; 99% a second after; every answer in 250 ms | 24.2%; 79.8% (0); 143,172 of 791,618 were later | **Missed** |
-| 100 and 300 gateways; ten million cold keys; separate machines | | | Not run again |
+| 300 gateways; ten million cold keys; separate machines | | | Not run again |
 
 ## Jobs
 
@@ -65,3 +65,33 @@ The runs at `408e4cc1` were in turns with the build before the jobs' window, and
 ## Taproot
 
 `peak.json --connections 1 --seconds 10 --binding bip445 --path tr --scale 0.3334`, at `323477b1`, cost **15.97, 15.96 and 15.97 V, against a bar of 12.** It kept 100% (640*), 100% (18*) and 92.9% (470*) in time.
+
+## After the last fix
+
+`3a1cbd72` mends a batch that one outbid row stalled while three parties were down. It ran in turns with `26e121f4`, with `--callers-at-sites`. Each figure is the SDK's worst 10 s, and **all miss the bar of 99.7%.**
+
+| Workload | `26e121f4` | `3a1cbd72` |
+|---|---|---|
+| `machines-freeze` | 86.50 (28), 99.39 (1), 99.16 (10) | 99.39 (14), 99.49 (1), 99.56 (2) |
+| Late in the second after its second fault | 1,353; 380; 821 | Under 10 each time |
+| `machines-lose-power` | 67.65 (47), 99.35 (1), 99.21 (1) | 94.39 (16), 97.90 (7), 91.97 (8) |
+| The same, on another host | 94.82 (24), 94.62 (2) | 98.54 (45), 96.34 (2) |
+
+The first run of `machines-lose-power` left 97 IDs unsigned, 91 of them in doubt, where 5 may be. No other left any.
+
+So the fix shortens the lateness at a freeze. After three pairs it seemed to make returns worse, so we ran two more, which went the other way. **Both builds make thousands of calls late in single seconds of the nine after a return, even with little withheld.** That decides `machines-lose-power`, and is not traced.
+
+These are single runs of `3a1cbd72`.
+
+| Row | Bar | Run | Verdict |
+|---|---|---|---|
+| `lost-sites` | 99% | 98.54% (2), at the freeze | **Missed** |
+| `heavy-loss` | 99% | 99.71% (2) | Met |
+| `slow-machine` | 99% | 99.35% (27) | Met |
+| `lossy-machine` | 99% | 99.999% (11) | Met |
+| `jobs-through-kills --api json` | 99% | 99.78% (5); p99 178 ms; 411 µs of the nodes, and 92 of PostgreSQL | Met |
+| `scripts/many-coordinators.sh 100 1` | 4 V | 5.03 V (1*), with 100% in time | **Missed** |
+
+## Scripts
+
+[timing-scripts.patch](timing-scripts.patch) has the scripts that ran these rows. [features-stripped-for-timing.patch](features-stripped-for-timing.patch) takes the timing and the listing's indexes out, to measure what they cost. Both are methods, and neither is for the product.

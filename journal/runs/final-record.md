@@ -6,7 +6,7 @@ A model tester, who had written none of the code, recorded what clients sent and
 
 | Finding | State |
 |---|---|
-| With three parties down, [one outbid request held its whole batch up](../bugs/outbid-row-holds-up-its-batch.md) for 300 ms | Fixed in `3a1cbd72` by the tester, and read by a second model. **The peak below is from before the fix.** |
+| With three parties down, [one outbid request held its whole batch up](../bugs/outbid-row-holds-up-its-batch.md) for 300 ms | Fixed in `3a1cbd72` by the tester, and read by a second model. The peak ran before the fix, and [after it](#again-with-the-fix). |
 | `/readyz` calls a coordinator too slow for up to about 2 s, mostly within 3 s of another node's fault or return: 99 of 10,969 probes | [Open, and not traced](../bugs/readyz-calls-a-sound-coordinator-slow.md). Two such runs logged no starved coordinator. In six runs, 41 of the 47 first tries that met such a moment were in time. |
 | After all seven roll back and lose a key, listings of jobs get `retry` | That ended within 8 s of restoring a backup at one party, in both runs that tried it. |
 
@@ -35,6 +35,23 @@ The first kept 46 checks, had no case of 13, and broke 6: `250-ms`, `sdk-250-ms`
 Its largest groups of misses were 1,400 to 1,900 calls at once, each of about 325 ms, while three parties were away. The second run's logs put that wait in `sync`, which led to the bug. The second run's worst window was around the rollback, with one party away, and has another cause. It may be the withheld CPU, or the recorder's export of that party's journal.
 
 Two more of its rows broke. `audit find` gave no row. The recorder had dropped its error, but it asked for two million rows, and the command's limit is one million. It now lifts that. Three probes of `/readyz` failed just before the load, when the relays stalled for 0.8 s.
+
+### Again, with the fix
+
+Both ran once more on `f276d384`, with the same seeds. Again no answer was wrong, and no signature was lost.
+
+| | Request IDs | Half IDs and half jobs |
+|---|---|---|
+| CPU that the host withheld | 1 s | 4 s |
+| Signed | 2,618,526 IDs | 1,050,705 IDs and 1,049,293 jobs |
+| In time in the worst 10 s (bar 99%) | 99.85% of SDK calls, 99.61% of JSON calls | **94.35%** of IDs, **93.14%** of jobs |
+| Median and p99 | 35 and 67 ms through the SDK | 38 and 184 ms; 73 and 258 ms |
+
+The first kept 49 checks, and found no repeated nonce in 10,518,062 shares. It broke three: `retries-250-ms` and `sdk-retries-250-ms`, whose worst windows had 98.3% and 97.8% in time, and `unheard-true`, in 213 of 8,520 cases.
+
+In the second, over nine tenths of the misses came in two seconds, just after three paused parties had woken. **That is not traced.** `audit find` now gave a row for each of 1,959 signatures, and one probe of `/readyz` failed.
+
+Four short runs followed. `only-four` and `all-btc` broke no row. `bursts` and `all-pg` failed six probes of `/readyz`, and one call about freezes took over a second.
 
 ### The fix, in turns
 

@@ -9,7 +9,7 @@ import (
 )
 
 // Version is agreed when two processes connect.
-const Version = 8
+const Version = 9
 
 // MaxMessage is the largest encoded message, in bytes.
 const MaxMessage = 8 << 20
