@@ -63,8 +63,15 @@ groups:
         expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="storage_full"}) < 60
         labels: {severity: page}
         annotations:
-          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} signs nothing new: its disk is too small or too slow"
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} refuses new requests: its disk is full or too slow"
           runbook: docs/runbook.md#storage_full
+
+      - alert: OncesigRoomLow
+        expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="room_low"}) < 60
+        labels: {severity: page}
+        annotations:
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} will soon refuse new requests: export its audit, add disk, or lower retention"
+          runbook: docs/runbook.md#room_low
 
       - alert: OncesigStorageDamaged
         expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="storage_damaged"}) < 900
@@ -126,14 +133,14 @@ groups:
         expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="short_retention"}) < 60
         labels: {severity: ticket}
         annotations:
-          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} deletes signatures before their time, or soon will"
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} has too little room for its retention at this rate"
           runbook: docs/runbook.md#short_retention
 
       - alert: OncesigExportOverdue
         expr: min by (cell, peer) (oncesig_alarm_age_seconds{kind="export_overdue"}) < 60
         labels: {severity: page}
         annotations:
-          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} will delete audit records that were never exported"
+          summary: "Party {{ $labels.peer }} of cell {{ $labels.cell }} is filling up with audit records that were never exported"
           runbook: docs/runbook.md#export_overdue
 
       - alert: OncesigCannotSign

@@ -41,6 +41,7 @@ func (p *Party) serveRequests() {
 	p.spends = spend.New(spend.Config{
 		Host: p.host, Incarnation: cfg.Incarnation, Binding: cfg.Manifest.Binding, Lanes: p.lanes, Book: p.book,
 		Journal: p.journal, Checker: checker, Serving: p.serving, RoundTrip: p.roundTrip, Crowded: crowded, Senders: p.links.Senders,
+		NoRoomFor: p.space.NoRoomFor, Wasted: p.space.Wasted,
 		Damaged: func() {
 			p.alarms.Raise(status.BadShare, p.self.Party, "one of its key shares has changed in memory, and signs nothing")
 		},

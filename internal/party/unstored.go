@@ -24,6 +24,8 @@ func (p *Party) unstoredSignatures() []status.Gap {
 	gaps := refused(status.Signatures, p.results.Err())
 	if peers := p.results.LeftOut(); peers != 0 {
 		gaps = append(gaps, status.Gap{Of: status.Signatures, State: status.LeftOut, From: numbers(peers), Cause: "it has had no room (docs/runbook.md#short_retention) for signatures"})
+	} else if peers := p.results.Loose(); peers != 0 {
+		gaps = append(gaps, status.Gap{Of: status.Signatures, State: status.LeftOut, From: numbers(peers), Cause: "too few peers vouch (docs/runbook.md#short_retention) for its copies of signatures"})
 	}
 	return gaps
 }

@@ -77,15 +77,15 @@ func (p *Party) composeBeat(to *presence.Link) wire.Beat {
 		}
 		return b
 	}
-	b.Ready, b.Hung = b.Ready && p.unadmittedLink(to.Peer) == nil, p.spends.Hung()
+	b.Full = p.space.NoRoomFor(to.Peer.Coordinator)
+	b.Ready, b.Hung = b.Ready && !b.Full && p.unadmittedLink(to.Peer) == nil, p.spends.Hung()
 	b.Awaited, b.Felt, b.KeyRuns = p.spends.Awaited(to.Peer), p.links.Felt(), p.keys.RecordedRuns()
 	if own := p.keys.Tallies(); own.Mark() != to.Beat.Tallied {
 		b.Tallies = own
 	}
 	b.Senders = uint16(p.links.Senders())
 	b.Reach = p.reach()
-	refused := p.results.Refused()
-	b.NoRoomFor = refused[:min(len(refused), wire.MaxNoRoomFor)]
+	b.NoRoomFor = p.results.Refused()
 	return b
 }
 

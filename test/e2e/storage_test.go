@@ -119,20 +119,16 @@ func TestLargeMessagesCostNoSignature(t *testing.T) {
 	check("after a restart", client.ErrMessageDropped)
 }
 
-func TestAFullStoreRefusesWorkAndKeepsOpenStamps(t *testing.T) {
+func TestAFullStoreRefusesWorkAndKeepsEverySignature(t *testing.T) {
 	c := startWithQuotas(t, 0, 64<<10)
 	c.Stop(c.Parties[4:]...)
-	// A full store closes a stamp that is 30 s old. So this one is new, and the requests go in batches.
 	const together = 32
-	c.Restart(c.Coordinators[0])
-	c.AwaitReady(c.Coordinators[0])
 	began := time.Now()
 	signed := []reply{c.signs(c.Keys[0])}
 	var calls sync.WaitGroup
 	full := -1 // any of the four may fill first, and then the others get no more
 	isFull := func(n *dev.Node) bool {
-		s := c.Status(n)
-		return !s.Ready && slices.ContainsFunc(s.Alarms, func(a status.Alarm) bool { return a.Kind == status.StorageFull })
+		return slices.ContainsFunc(c.Status(n).Alarms, func(a status.Alarm) bool { return a.Kind == status.StorageFull })
 	}
 	for ; full < 0; full = slices.IndexFunc(c.Parties[:4], isFull) {
 		if len(signed) >= 2000 || time.Since(began) > testcluster.Patience {
@@ -152,6 +148,13 @@ func TestAFullStoreRefusesWorkAndKeepsOpenStamps(t *testing.T) {
 		}
 	}
 	c.awaitAlarm(status.StorageFull, full+1)
+	c.Restart(c.Parties[:4]...) // which closes the stamps
+	c.Await(func() error {
+		if r := c.post(c.Coordinators[0], "", "hello"); r.Code != client.ErrRetry || !strings.Contains(r.err().Error(), "lower retention") {
+			return errors.Join(errors.New("want a refusal that says what to do"), r.err())
+		}
+		return nil
+	})
 	var same atomic.Int64
 	for some := range slices.Chunk(signed, len(signed)/together+1) {
 		calls.Go(func() { same.Add(int64(c.retried(some))) })
@@ -160,20 +163,18 @@ func TestAFullStoreRefusesWorkAndKeepsOpenStamps(t *testing.T) {
 		t.Fatalf("%d of %d signatures are left after %v", same.Load(), len(signed), time.Since(began))
 	}
 
-	// Once their stamps have closed they may go, and the operator is told.
-	c.Restart(c.Parties[:4]...)
-	c.Await(func() error {
-		c.signs(c.Keys[0])
-		if s := c.Status(c.Party(1)).Storage; s.RetentionSeconds >= s.RetentionTargetSeconds {
-			return fmt.Errorf("party 1 reports %+v", s)
-		}
-		return nil
-	})
-	c.awaitAlarm(status.ShortRetention, 1)
+	c.awaitAlarm(status.RoomLow, 1)
 	c.awaitMetric(c.Party(1), `oncesig_party_retention_target_seconds{cell="0",party="1"} 86400`)
-	if out, _ := c.Run("doctor", "--config", c.Party(1).Config); !strings.Contains(out, "of the 24h0m0s configured") || !strings.Contains(out, "short_retention") {
+	if out, _ := c.Run("doctor", "--config", c.Party(1).Config); !strings.Contains(out, "of the 24h0m0s configured") || !strings.Contains(out, "room_low") {
 		t.Errorf("doctor says:\n%s", out)
 	}
+	c.Stop(c.Parties[:4]...)
+	for _, n := range c.Parties[:4] {
+		text, err := os.ReadFile(n.Config)
+		c.Must(errors.Join(err, os.WriteFile(n.Config, append([]byte("retention = '1s'\n"), text...), 0o600)))
+	}
+	c.Start(c.Parties[:4]...)
+	c.signOne([]byte("hello"))
 }
 
 func TestAnExportAnswersItsAlarm(t *testing.T) {

@@ -132,6 +132,9 @@ type Client [16]byte
 
 func (c Client) String() string { return hex.EncodeToString(c[:]) }
 
+// Start is all that a party stores of a signature's client, and by which it refuses one when it is nearly full.
+func (c Client) Start() [3]byte { return [3]byte(c[:]) }
+
 // Digest is a SHA-256 hash.
 type Digest [32]byte
 

@@ -50,13 +50,13 @@ func (t *Table) Unsigned(r *Request, members []ident.Peer, verdicts []wire.Verdi
 // Standing is how the parties stand for the requests of one stamp. Thousands may wait
 // for a lane, and if each worked it out, no time would be left to read the messages that bring one.
 type Standing struct {
-	alive, ready, reachable ident.PartySet
-	laneless                bool // no lane among its seats can be used, though one can for a new ID
+	alive, ready, full, reachable ident.PartySet
+	laneless                      bool // no lane among its seats can be used, though one can for a new ID
 }
 
 // Standing is valid within the step.
 func (t *Table) Standing(s *stamp.Stamp) Standing {
-	return Standing{alive: t.Judge.Alive(), ready: t.Judge.Ready(), reachable: t.Stamps.Reachable(s), laneless: t.laneless(s)}
+	return Standing{alive: t.Judge.Alive(), ready: t.Judge.Ready(), full: t.Judge.Full(), reachable: t.Stamps.Reachable(s), laneless: t.laneless(s)}
 }
 
 func (t *Table) laneless(s *stamp.Stamp) bool {
@@ -94,7 +94,9 @@ func (t *Table) obstacle(r *Request, s Standing) *service.Refusal {
 		return errStampApart
 	case !r.Stamp.Described():
 		return nil
-	case r.Objectors != 0 && (s.reachable&^t.Judge.NoRoomFor(&r.Call.Client)).Len() < quorum:
+	case (s.reachable &^ s.full).Len() < quorum:
+		return errFull
+	case r.Objectors != 0 && (s.reachable&^s.full&^t.Judge.NoRoomFor(&r.Call.Client)).Len() < quorum:
 		return errNoRoom
 	case (s.reachable &^ r.Objectors).Len() < quorum:
 		return errDivided

@@ -99,7 +99,7 @@ func (e *exam) room(cfg *config.Party, used map[string]int64, took time.Duration
 			"the party will keep fewer nonces in reserve: free some space, or lower pool")
 	case budget < quotas:
 		e.add(Warn, "disk", fmt.Sprintf("%s, and the quotas come to %s", detail, size(quotas)),
-			"the party will keep less: use a larger disk, or lower journal_quota and results_quota")
+			"the party will refuse work sooner: use a larger disk, or lower journal_quota and results_quota")
 	case took > slowSync:
 		e.add(Warn, "disk", detail, "use a faster or less busy disk: signing waits for the two fastest of each lane")
 	default:
@@ -113,7 +113,7 @@ func (e *exam) room(cfg *config.Party, used map[string]int64, took time.Duration
 // retention reports what a running party does keep.
 func (e *exam) retention(s status.Storage) {
 	length := func(seconds float64) time.Duration { return time.Duration(seconds) * time.Second }
-	detail := fmt.Sprintf("signatures last %v and messages %v, of the %v configured",
+	detail := fmt.Sprintf("at this rate the room holds signatures for %v and messages for %v, of the %v configured",
 		length(s.RetentionSeconds), length(s.MessageRetentionSeconds), length(s.RetentionTargetSeconds))
 	if s.MessageRetentionSeconds < s.RetentionTargetSeconds {
 		e.add(Warn, "retention", detail, "use a larger disk, or raise results_quota")

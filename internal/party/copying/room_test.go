@@ -26,9 +26,10 @@ func (c *cell) leaveOnlyCopies(rows int) *node {
 	return c.nodes[1]
 }
 
+// flood has party 1 sign until it is full.
 func (c *cell) flood() {
-	for s := 1; s <= 30; s++ {
-		c.sign(set(1), s, 0, 500)
+	for s := 1; c.nodes[1].Store.Free() > 0; s++ {
+		c.sign(set(1), s, 0, 200)
 		c.run(200 * time.Millisecond)
 	}
 }
@@ -45,23 +46,15 @@ func TestAFloodLeavesCopiesTheirShareOfTheRoom(t *testing.T) {
 	n := c.leaveOnlyCopies(500)
 	c.flood()
 	c.expect(1, 0, 0, 500)
-	c.expect(1, 30, 0, 500)
-	open := n.Store.Begin(stamp(99))
-	for i := 0; n.Store.Full() == ""; i += 100 {
-		open.Put(records(99, i, i+100))
-		c.run(100 * time.Millisecond)
-	}
-	open.Put(records(98, 0, 1000)) // was under way
+	c.sign(set(1), 99, 0, 300) // was under way
 	c.run(time.Second)
 	c.expect(1, 0, 0, 500)
-	if n.Store.Bytes() > c.quota || n.Store.LeftOut() != 0 {
+	if n.Store.Bytes() > c.quota || n.Store.LeftOut()|n.Store.Loose() != 0 {
 		t.Errorf("it has %d bytes, and has left out copies of %v", n.Store.Bytes(), n.Store.LeftOut())
 	}
-	open.Close()
-	n.Store.SetRoom(0)
-	if c.run(2 * time.Second); n.Store.Bytes() > 0 {
-		t.Errorf("with no room, it has %d bytes", n.Store.Bytes())
-	}
+	n.Store.SetRoom(c.quota, 2*c.quota) // the journal has it all
+	c.run(2 * time.Second)
+	c.expect(1, 0, 0, 500)
 }
 
 // Here one peer alone has the rows, so they are just what a liar would send.
@@ -72,7 +65,23 @@ func TestAFloodEvictsNoCopy(t *testing.T) {
 	known.Bug(t, "full-party-keeps-few-copies", n.lacks(0, 2000))
 }
 
-func TestAFullPartyPrefersFreshCopiesToItsOldestResults(t *testing.T) {
+func TestNoDiskMayCountOnCopiesThatWouldGiveWay(t *testing.T) {
+	c := smallCell(t)
+	if n := c.leaveOnlyCopies(2000); n.Store.Loose() == 0 {
+		t.Error("one peer's word is enough for a fifth of the room")
+	}
+}
+
+func TestCopiesThatFourPeersVouchForNeverGiveWay(t *testing.T) {
+	c := smallCell(t)
+	c.sign(set(2, 3, 4, 5), 0, 0, 2000)
+	n := c.replaceDisk(1)
+	if c.awaitAll(time.Minute); n.Store.Loose() != 0 {
+		t.Error("four peers' word is not enough")
+	}
+}
+
+func TestAFullPartyKeepsItsOwnResultsAndSaysWhatItHasLeftOut(t *testing.T) {
 	c := smallCell(t)
 	c.flood()
 	c.nodes[1].down = true
@@ -80,10 +89,12 @@ func TestAFullPartyPrefersFreshCopiesToItsOldestResults(t *testing.T) {
 		c.step(time.Minute)
 	}
 	c.sign(everyone.Without(1), 0, 0, 2000)
-	c.restart(1)
+	n := c.restart(1)
 	c.awaitAll(time.Minute)
 	c.run(2 * time.Second)
-	c.expect(1, 0, 0, 2000)
+	if c.expect(1, 1, 0, 200); n.Store.LeftOut() == 0 || n.Store.Bytes() > c.quota+c.quota/16 {
+		t.Errorf("it has %d bytes, and %d of the copies", n.Store.Bytes(), n.has(0, 0, 2000))
+	}
 }
 
 // signFor has every party store a stamp, whose first rows are of small clients, and the rest of the one that floods.
@@ -117,15 +128,13 @@ func TestAFloodEvictsNoOtherClientsCopyOnceEveryDiskIsNew(t *testing.T) {
 	}
 	for range 2 {
 		n := c.restart(1)
+		c.run(time.Second)
 		c.flood()
 		c.run(2 * time.Second)
 		for s := 100; s < 105; s++ {
-			c.expect(1, s, 0, 800)
-			if left := n.has(s, 800, 1400); left > 0 {
-				t.Errorf("%d of the flood's oldest have outlasted its newer ones", left)
-			}
+			c.expect(1, s, 0, 1400)
 		}
-		if c.expect(1, 30, 0, 500); n.Store.Bytes() > c.quota || n.Store.Damaged() != "" {
+		if c.expect(1, 1, 0, 200); n.Store.Bytes() > c.quota || n.Store.Damaged() != "" {
 			t.Errorf("it has %d bytes, and %q is damaged", n.Store.Bytes(), n.Store.Damaged())
 		}
 	}
@@ -156,9 +165,6 @@ func TestThreeLiarsGainNoRoomThoughHonestPeersPassTheirRowsOn(t *testing.T) {
 			c.expect(p, 100, 0, 5000)
 		}
 	}
-	for s := range 14 {
-		c.sign(set(1), s, 0, 500)
-		c.run(time.Second)
-	}
-	c.expect(1, 0, 0, 500)
+	c.flood()
+	c.expect(1, 36, 0, 200) // three quarters of the room
 }

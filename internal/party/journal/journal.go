@@ -94,7 +94,7 @@ func Open(h host.Host, log *wal.Log, box *seal.Box, self ident.Peer, quotaBytes 
 	j := &Journal{host: h, disk: log.Disk(), box: box, log: log, run: self.Incarnation, backlog: math.MaxInt64}
 	j.chain.box = box
 	j.quota = quotaBytes
-	j.room = Room{Spare: quotaBytes, Most: quotaBytes}
+	j.room = Room{Spare: quotaBytes, Whole: quotaBytes}
 	j.writer = log.Join(wal.Owner{Dir: Dir, Cold: true, Take: j.take, Changed: j.review})
 	j.loaded(load(j.disk, box, j.run, h.Log()))
 	return j
@@ -229,7 +229,7 @@ func (j *Journal) take() wal.Write {
 	if j.err != nil || !j.due() {
 		return nil
 	}
-	w := &write{journal: j, group: Group{Run: j.run}, room: j.room.Most, fresh: j.moveOn}
+	w := &write{journal: j, group: Group{Run: j.run}, room: j.room.Whole, fresh: j.moveOn}
 	g := &w.group
 	items := 0
 	for _, a := range j.queue {

@@ -59,9 +59,10 @@ func (m Mark) unexported(s Segment) int64 {
 
 // Room is what the disk has for the journal.
 type Room struct {
-	// Records that were exported go once the journal is past Spare, and any past Most.
-	Spare, Most int64
-	Exported    Mark
+	// Records that were exported go once the journal is past Spare. Others go only past its quota.
+	// A file is a small part of Whole.
+	Spare, Whole int64
+	Exported     Mark
 }
 
 // files is the segments as far as they are durable, and the room that they have.
@@ -99,21 +100,22 @@ func (j *Journal) grown(s Segment) {
 		j.current = Segment{}
 	}
 	j.bytes += s.Size - j.current.Size
+	j.unexported += s.Size - j.current.Size
 	j.current = s
 	j.tipSegment = s.Number
 }
 
 // SetRoom has the journal keep within r, as well as its quota.
 func (j *Journal) SetRoom(r Room) {
-	j.room, j.roomChanged = Room{min(r.Spare, j.quota), min(r.Most, j.quota), r.Exported}, true
+	j.room, j.roomChanged = Room{min(r.Spare, j.quota), min(r.Whole, j.quota), r.Exported}, true
 	j.trim()
 }
 
 // Bytes is the journal's size on disk.
 func (j *Journal) Bytes() int64 { return j.bytes }
 
-// Unexported is the size of what no export has, as of about the last SetRoom, and
-// of what this run has deleted although no export had it.
+// Unexported is the size of what no export has, by the mark of the last SetRoom, and
+// of what its quota has had this run delete although no export had it.
 func (j *Journal) Unexported() (kept, lost int64) { return j.unexported, j.lost }
 
 // trim gives up the oldest segments until the rest fit, but never the end of the
@@ -123,11 +125,12 @@ func (j *Journal) trim() {
 	mark := j.room.Exported.within([]Segment{j.current})
 	for ; n < len(j.older) && j.older[n].Number < j.tipSegment && j.move == nil; n++ {
 		s := j.older[n]
-		if j.bytes <= j.room.Most && (j.bytes <= j.room.Spare || s.Number >= mark.Segment) {
+		if j.bytes <= j.quota && (j.bytes <= j.room.Spare || s.Number >= mark.Segment) {
 			break
 		}
 		j.bytes -= s.Size
 		j.lost += mark.unexported(s)
+		j.unexported -= mark.unexported(s)
 	}
 	j.undeleted = append(j.undeleted, j.older[:n]...)
 	j.older = j.older[n:]

@@ -203,7 +203,7 @@ func (p *sums) Record(position int, r *results.Record) bool {
 	}
 	it, row := &p.items[i], &p.rows[i]
 	r.Name, r.Request = row.Name, row.Request
-	r.Handle, r.Client = row.Handle, results.TagOf(it.Client)
+	r.Handle, r.Client = row.Handle, it.Client.Start()
 	r.Undo = undo{order: &wire.Order{Client: it.Client, Stubs: it.Stubs}}.append(r.Undo[:0])
 	r.Result = wire.Result{
 		Key: it.Key, Path: it.Path, MessageHash: row.MessageHash, Signature: p.signature(int(i), &p.sums[p.rowOf[i]]),

@@ -73,7 +73,7 @@ func (s *Stamp) Publish(sender uint16, p *Published) (*Entry, Fate) {
 
 func (p *Published) record() results.Record {
 	return results.Record{
-		Name: p.Name, Request: p.Request, Handle: p.Handle, Client: results.TagOf(p.Subject.Client),
+		Name: p.Name, Request: p.Request, Handle: p.Handle, Client: p.Subject.Client.Start(),
 		Result: wire.Result{Key: p.Subject.Key, Path: p.Subject.Path, MessageHash: p.MessageHash, Signature: p.Signature},
 	}
 }
@@ -247,7 +247,7 @@ func (w *whole) Record(position int, r *results.Record) bool {
 	i := w.positions[position]
 	it, row := &w.outcomes[i], &w.rows[i]
 	r.Name, r.Request, r.Undo = row.Name, row.Request, r.Undo[:0]
-	r.Handle, r.Client = row.Handle, results.TagOf(it.Client)
+	r.Handle, r.Client = row.Handle, it.Client.Start()
 	r.Result = wire.Result{Key: it.Key, Path: it.Path, MessageHash: row.MessageHash, Signature: it.Signature}
 	return w.fresh[i]
 }

@@ -61,7 +61,7 @@ type Config struct {
 	// Strained reports whether spends wait for cores.
 	Strained func() bool
 
-	// A stamp's seat is dropped at this age, or when all take this many bytes, or crowd the store.
+	// A stamp's seat is dropped at this age, or when all take this many bytes.
 	Life   time.Duration
 	Memory int64
 }
@@ -74,7 +74,7 @@ type Book struct {
 	unjoined   []unjoined
 	barred     map[uint16]bool // coordinators that may add nothing until there is room
 	reviewedAt time.Duration
-	// When a stamp was last closed for want of room, and at what age.
+	// When a stamp was last closed for want of memory, and at what age.
 	cutAt, cutAge time.Duration
 
 	unpaid    unpaid
@@ -127,7 +127,7 @@ func (b *Book) Begin(seat *safety.Seat) {
 	s := &stamp{seat: seat, openedAt: b.Host.Now(), Stamp: names.New(names.Config{
 		Panel: seat.Panel(), Self: b.Self, Threshold: b.Cluster.Threshold, Table: b.Store.Begin(seat.ID()), Barred: b.barred, Changed: b.holding.changed,
 		SilentFrom: b.SilentFrom,
-		Refuses:    func(c ident.Client) bool { return b.Store.Refuses(results.TagOf(c)) },
+		Refuses:    func(c ident.Client) bool { return b.Store.Refuses(c.Start()) },
 	})}
 	b.stamps[seat.ID()], b.order = s, append(b.order, s)
 	seat.OnDrop = func() {
@@ -163,7 +163,7 @@ func (b *Book) Tick() {
 	}
 }
 
-// Expire closes stamps, whole, while they are too old, or take too much memory or disk (rule 14).
+// Expire closes stamps, whole, while they are too old, or take too much memory (rule 14).
 // Each stops serving at once, and its seat is dropped when it has no orphan left.
 func (b *Book) Expire() {
 	now := b.Host.Now()
@@ -177,7 +177,6 @@ func (b *Book) Expire() {
 		}
 	}
 	b.makeRoom()
-	b.spareDisk()
 	for _, s := range slices.Clone(b.order) {
 		if !s.Open() && (!s.Untidy() || now-s.woundAt >= tidyFor) {
 			b.Seats.Drop(s.seat)

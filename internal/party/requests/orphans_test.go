@@ -128,7 +128,7 @@ func TestAFetchedSignatureCountsAsItsClients(t *testing.T) {
 	for e := range f.sign(items, 1).Dissolve(func(ident.PanelID) bool { return true }) {
 		e.Verified(valid)
 	}
-	if stored := c.Store.Recent(results.Query{Stamp: c.stamp, Name: c.Checker.Name(items[0].Name)}); stored == nil || stored.Client != results.TagOf(items[0].Client) {
+	if stored := c.Store.Recent(results.Query{Stamp: c.stamp, Name: c.Checker.Name(items[0].Name)}); stored == nil || stored.Client != items[0].Client.Start() {
 		t.Errorf("it is stored as %+v", stored)
 	}
 }

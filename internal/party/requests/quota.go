@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"keelway.example/oncesig/internal/party/results"
 )
 
 func (s *stamp) opener() uint16 { return s.seat.Requester().Coordinator }
@@ -106,26 +104,6 @@ func (b *Book) makeRoom() {
 		l.count(s, -1)
 		b.cutShort(s)
 		open = slices.DeleteFunc(open, func(o *stamp) bool { return o == s })
-	}
-}
-
-// spareDisk closes the oldest stamps while their signatures crowd the disk, or the party would sign
-// nothing until they grew old. It leaves those that may still be handed out.
-func (b *Book) spareDisk() {
-	crowding := b.Store.Crowding(func(yield func(*results.Table) bool) {
-		for _, s := range slices.Backward(b.order) {
-			if s.Open() && !yield(s.Table) {
-				return
-			}
-		}
-	})
-	if len(crowding) == 0 {
-		return
-	}
-	for _, s := range slices.Clone(b.order) {
-		if crowding[s.Table] && b.mature(s) {
-			b.cutShort(s)
-		}
 	}
 }
 

@@ -109,32 +109,19 @@ func TestCoordinatorsThatShareStampsAreNotRefusedUnderPressure(t *testing.T) {
 	}
 }
 
-// A new stamp opens every 20 s, at each of three coordinators in turn, and the first signs
-// everything. The room holds a minute and a half of signatures.
-func TestStampsCloseEarlyRatherThanFillTheDisk(t *testing.T) {
+func TestAFullDiskClosesNoStamp(t *testing.T) {
 	c := newClerk(t)
 	c.Life, c.Memory = 10*time.Minute, 1<<30
-	light := c.stampOf(4)
-	c.publishMany(4, light, 1)
-	for second := range 300 {
-		if second%20 == 0 {
-			c.stamp = c.stampOf(uint16(1 + second/20%3))
-		}
-		c.publishMany(1, c.stamp, 100)
-		c.host.Advance(time.Second)
-		if c.Tick(); second == 19 {
-			c.Store.SetRoom(c.seat(c.stamp).Table.Bytes() * 9 / 2)
-		}
-		if why := c.Store.Full(); why != "" || len(c.Panel(c.stamp).Seats) == 0 {
-			t.Fatalf("in second %d the newest stamp has closed, or %s", second, why)
-		}
-	}
-	if life := c.Lifetime(); life < LeastLife || life > 100*time.Second || len(c.Panel(light).Seats) == 0 {
-		t.Errorf("stamps are said to last %v, and a light user's has %d seats", life, len(c.Panel(light).Seats))
+	c.publishMany(1, c.stamp, 2000)
+	c.host.Advance(time.Second)
+	c.Store.SetRoom(100<<10, 0)
+	c.host.Advance(2 * LeastLife)
+	if c.Expire(); c.Store.Free() > 0 || len(c.Panel(c.stamp).Seats) == 0 {
+		t.Errorf("with %d bytes free, the stamp has %d seats", c.Store.Free(), len(c.Panel(c.stamp).Seats))
 	}
 }
 
-func TestOnlyAFloodIsRefusedWhenSmallClientsAllButFillTheDisk(t *testing.T) {
+func TestOnlyAFloodsNewNamesAreRefusedWhenTheDiskIsAllButFull(t *testing.T) {
 	c := newClerk(t)
 	c.Memory = 1 << 30
 	publish := func(client ident.Client, n int) {
@@ -151,27 +138,23 @@ func TestOnlyAFloodIsRefusedWhenSmallClientsAllButFillTheDisk(t *testing.T) {
 		return c.admit(it).release() == wire.Released
 	}
 	for client := range byte(40) {
-		publish(ident.Client{1, client}, 50)
+		publish(ident.Client{1, client}, 10)
 	}
 	c.host.Advance(c.Life)
 	c.Expire()
-	c.Store.SetRoom(2000 * 135)
 	c.stamp = c.newStamp()
 	flood := ident.Client{2}
 	if !admits(flood, "begun") {
 		t.Fatal("it is refused before its flood")
 	}
-	publish(flood, 250)
+	publish(flood, 2000)
 	c.host.Advance(LeastLife + 2*time.Second)
+	c.Store.SetRoom(c.Store.Kept()*109/100, 0) // of which a fiftieth is free
 	if admits(flood, "new") || !admits(flood, "begun") || !admits(ident.Client{1}, "another's") {
 		t.Error("want just the flood's new names refused")
 	}
-	c.Expire()
-	c.host.Advance(c.Life)
-	c.Expire()
-	c.host.Advance(time.Second)
-	if c.stamp = c.newStamp(); !admits(flood, "new") {
-		t.Error("it is still refused once its stamp has closed")
+	if c.Store.SetRoom(1<<20, 0); !admits(flood, "new") {
+		t.Error("it is still refused once there is room")
 	}
 }
 

@@ -25,7 +25,7 @@ func (s *Store) age() time.Duration { return s.ageAtZero + s.host.Now() }
 func (s *Store) grain() time.Duration { return max(s.retention/256, tickInterval) }
 
 // note is what the empty file's name says, in milliseconds of age: when it was made,
-// and when the newest signature and details that went before their time were written.
+// and when the newest signature (up to 0.8.0) and details that went before their time were written.
 type note struct{ at, signatures, details uint64 }
 
 func (n note) path() string {
@@ -39,14 +39,11 @@ func parseNote(file string) (n note, ok bool) {
 
 // adopt takes in a note from an earlier run. Later ones come later.
 func (s *Store) adopt(n note) {
-	expiry := func(written uint64) time.Duration {
-		if written == 0 {
-			return 0
-		}
-		return time.Duration(written)*time.Millisecond + s.retention
-	}
 	s.replaceNote(&n)
-	s.next, s.signaturesCut, s.detailsCut = max(s.next, n.at+1), expiry(n.signatures), expiry(n.details)
+	s.next = max(s.next, n.at+1)
+	if n.details > 0 {
+		s.detailsCut = time.Duration(n.details)*time.Millisecond + s.retention
+	}
 }
 
 func (s *Store) replaceNote(n *note) {
@@ -59,11 +56,11 @@ func (s *Store) replaceNote(n *note) {
 // noteAge has the sweeper replace the note, when that is due.
 func (s *Store) noteAge() {
 	milliseconds := func(d time.Duration) uint64 { return uint64(max(d, 0).Milliseconds()) }
-	n, last := note{milliseconds(s.age()), milliseconds(s.signaturesCut - s.retention), milliseconds(s.detailsCut - s.retention)}, s.noted
+	n, last := note{at: milliseconds(s.age()), details: milliseconds(s.detailsCut - s.retention)}, s.noted
 	switch {
 	case s.empty():
 		s.replaceNote(nil)
-	case last == nil || n.signatures != last.signatures || n.details != last.details || n.at >= last.at+milliseconds(s.grain()):
+	case last == nil || n.details != last.details || n.at >= last.at+milliseconds(s.grain()):
 		s.replaceNote(&n)
 		s.noteDue = true
 	}

@@ -3,20 +3,27 @@ package results
 import (
 	"bytes"
 	"cmp"
-	"iter"
 	"slices"
-	"time"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/host"
 	"keelway.example/oncesig/internal/host/pages"
 	"keelway.example/oncesig/internal/party/results/page"
+	"keelway.example/oncesig/internal/protocol/wire"
 )
 
-// Each part has a census of its clients, which its index keeps.
+// As the room ends, the largest clients are refused first. Each part has a census of its clients, which its index keeps.
 
-// maxCensus bounds a part's memory. A client that fills the room is among the first in any case.
-const maxCensus = 64
+const (
+	// maxCensus bounds a part's memory. A client that fills the room is among the first in any case.
+	maxCensus = 64
+	// A client is refused once its weight is this many times the free room.
+	timesFree = 32
+	// The room is short when no more than this part is free. That leaves the time to read the censuses.
+	shortShare = 8
+	// The clients are then measured at each tick, and whenever this part of the limit has been written or freed.
+	measureAfter = 256
+)
 
 // census is a part's largest clients, the largest first. It is nil if they are not known.
 type census []clientRows
@@ -47,80 +54,83 @@ func (c *census) fields(to *codec.Codec) {
 	})
 }
 
-func (c census) rows() (rows int64) {
-	for _, r := range c {
-		rows += r.rows
-	}
-	return rows
-}
-
-// divide shares out some bytes by rows.
-func (c census) divide(size int64) iter.Seq2[page.Tag, int64] {
-	return func(yield func(page.Tag, int64) bool) {
-		rows := max(c.rows(), 1)
-		for _, r := range c {
-			if !yield(r.client, size*r.rows/rows) {
-				return
-			}
-		}
-	}
-}
-
-// onlyOf reports whether the part surely has no rows but those of some clients.
-func (c census) onlyOf(clients map[page.Tag]bool) bool {
-	return c != nil && len(c) < maxCensus && !slices.ContainsFunc(c, func(r clientRows) bool { return !clients[r.client] })
-}
-
-// yields reports whether there is room to be had from the part, at the cost of some clients alone.
-func (c census) yields(clients map[page.Tag]bool) bool {
-	return c.onlyOf(clients) || slices.ContainsFunc(c, func(r clientRows) bool { return clients[r.client] })
-}
-
-// clients is who fills the store.
+// clients is who fills the store. Copies count as nobody's, since a peer may lie about whose they are.
 type clients struct {
-	shares
-	accounts   map[page.Tag]*account // only credit is kept while there is room for all
-	latelyFrom time.Duration         // the age from which they count what clients have added
-	journaled  int64                 // the room that the journal takes for each signature
-	// A job is reading censuses, or thinning a part. No signature is given up meanwhile.
-	sorting bool
+	holders    []holder   // the largest first; none unless the room is short
+	refused    []page.Tag // the first of those
+	measuredAt int64      // the bytes of signatures at that time, or zero if it is due again
+	reading    bool       // a job is reading censuses
 }
 
-// copiesCount reports whether copies have more than the share that they may keep whoever's they are.
-func (s *Store) copiesCount() bool { return s.copiedBytes() > s.limit/copiesShare }
+// holder is a client. Its weight is what all would hold if none held more than it does, so many floods count as one.
+type holder struct {
+	client        page.Tag
+	bytes, weight int64
+}
 
-// charged yields the parts whose rows count as their clients', the store's own first.
-func (s *Store) charged(yield func(*part) bool) {
-	lists := [][]*part{s.parts}
-	for i := 0; i < len(s.sources) && s.copiesCount(); i++ {
-		lists = append(lists, s.sources[i].parts)
+func (s *Store) short() bool { return s.Free() <= s.limit/shortShare }
+
+// Outweighs reports whether whoever has filled so many bytes is to be refused, with so many free.
+func Outweighs(filled, free int64) bool { return filled/timesFree >= free }
+
+// Refused is the clients that may bring no new names until there is more room, the largest first. The caller must not change the list.
+func (s *Store) Refused() []page.Tag { return s.refused }
+
+// Refuses reports whether a client is one of those.
+func (s *Store) Refuses(client page.Tag) bool { return slices.Contains(s.refused, client) }
+
+// weigh brings that list up to date.
+func (s *Store) weigh() {
+	if !s.short() {
+		s.clients = clients{reading: s.reading}
+		return
 	}
-	for _, list := range lists {
-		for _, p := range list {
-			if (p.source == 0 || p.vouched) && !yield(p) {
-				return
-			}
+	if moved := s.signatureBytes() - s.measuredAt; max(moved, -moved) > s.limit/measureAfter {
+		s.measure()
+	}
+	s.refused = nil
+	for _, h := range s.holders {
+		if !Outweighs(h.weight, s.Free()) || len(s.refused) == wire.MaxNoRoomFor {
+			break
 		}
+		s.refused = append(s.refused, h.client)
 	}
 }
 
-// knowsClients reports whether every finished part has its census. If not, it has them read.
-func (s *Store) knowsClients() bool {
-	knows := true
-	var parts []*part
-	for p := range s.charged {
-		if p.census != nil || !p.finished() {
-			continue
+// measure shares out each part's bytes by rows. It has the censuses read that are not known, but the indexer sees to those without an index.
+func (s *Store) measure() {
+	held := map[page.Tag]int64{}
+	var unread []*part
+	for _, p := range s.parts {
+		c := p.census
+		if !p.finished() {
+			c = newCensus(p.draft.rowsOf)
+		} else if c == nil && !p.uncounted && p.size[indexKind] > 0 {
+			unread = append(unread, p)
 		}
-		// The indexer sees to those without an index.
-		if knows = false; !p.uncounted && p.size[indexKind] > 0 {
-			parts = append(parts, p)
+		rows := int64(1)
+		for _, r := range c {
+			rows += r.rows
+		}
+		for _, r := range c {
+			held[r.client] += p.signatureBytes() * r.rows / rows
 		}
 	}
-	if len(parts) > 0 && !s.sorting {
-		s.readCensuses(parts)
+	s.holders, s.measuredAt = s.holders[:0], s.signatureBytes()
+	for client, size := range held {
+		s.holders = append(s.holders, holder{client: client, bytes: size})
 	}
-	return knows
+	slices.SortFunc(s.holders, func(a, b holder) int {
+		return cmp.Or(cmp.Compare(b.bytes, a.bytes), bytes.Compare(a.client[:], b.client[:]))
+	})
+	var smaller int64
+	for i, h := range slices.Backward(s.holders) {
+		s.holders[i].weight = smaller + int64(i+1)*h.bytes
+		smaller += h.bytes
+	}
+	if len(unread) > 0 && !s.reading {
+		s.readCensuses(unread)
+	}
 }
 
 func (s *Store) readCensuses(parts []*part) {
@@ -132,7 +142,7 @@ func (s *Store) readCensuses(parts []*part) {
 	for i, p := range parts {
 		all[i] = reading{p.buckets, p.size[indexKind], anonymous(p)}
 	}
-	s.sorting = true
+	s.reading = true
 	s.host.Work(host.IO, func() {
 		var r pages.Reader
 		for i, p := range parts {
@@ -143,7 +153,7 @@ func (s *Store) readCensuses(parts []*part) {
 			}
 		}
 	}, func() {
-		s.sorting = false
+		s.reading, s.measuredAt = false, 0
 		for i, p := range parts {
 			if p.census == nil && !p.evicted() {
 				p.census = all[i].found

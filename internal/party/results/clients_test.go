@@ -1,283 +1,262 @@
 package results_test
 
 import (
-	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/party/results"
 	"keelway.example/oncesig/internal/party/results/page"
-	"keelway.example/oncesig/internal/protocol/wire"
 	"keelway.example/oncesig/internal/testing/known"
 )
 
-const modestRows, floodRows = 20, 1000 // under each stamp
+// roomRows is about how many signatures a tenancy has room for.
+const roomRows = 9000
 
-// mixed stores a modest client's records, which are the first by number, in the same pages as a flood.
-func (r *rig) mixed(s int) *results.Table {
-	var recs []results.Record
-	for i := range floodRows {
-		if every := floodRows / modestRows; i%every == 0 {
-			recs = append(recs, record(s, i/every))
-			recs[len(recs)-1].Client = page.Tag{1}
+// tenancy drives a store as a party does. Its clients share a stamp, which is replaced every
+// 20 s, and closed after ten minutes.
+type tenancy struct {
+	*rig
+	open    []*openStamp // newest first
+	stamps  int
+	given   map[page.Tag][]results.Query
+	refused map[page.Tag]int             // times
+	due     map[page.Tag][]time.Duration // the first time at which each may go
+}
+
+type openStamp struct {
+	*results.Table
+	number, rows, seconds int
+}
+
+// load is rows a second, by client.
+type load []struct {
+	client page.Tag
+	rows   int
+}
+
+// equal is so many clients of one kind.
+func equal(kind byte, clients, rows int) (l load) {
+	l = make(load, clients)
+	for i := range l {
+		l[i].client, l[i].rows = page.Tag{kind, byte(i)}, rows
+	}
+	return l
+}
+
+func (l load) total() (rows int) {
+	for _, c := range l {
+		rows += c.rows
+	}
+	return rows
+}
+
+func newTenancy(t *testing.T) *tenancy {
+	return &tenancy{rig: newRig(t, 1<<20), given: map[page.Tag][]results.Query{}, refused: map[page.Tag]int{}, due: map[page.Tag][]time.Duration{}}
+}
+
+func (y *tenancy) run(seconds int, loads ...load) {
+	for range seconds {
+		if len(y.open) == 0 || y.open[0].seconds >= 20 {
+			y.stamps++
+			y.open = slices.Insert(y.open, 0, &openStamp{Table: y.store.Begin(stamp(y.stamps)), number: y.stamps})
 		}
-		recs = append(recs, record(s, modestRows+i))
-		recs[len(recs)-1].Client = page.Tag{2}
-	}
-	table := r.store.Begin(stamp(s))
-	table.Put(recs)
-	r.host.Advance(time.Second)
-	return table
-}
-
-func (r *rig) flood(from, to int) {
-	for s := from; s < to; s++ {
-		r.mixed(s).Close()
-	}
-	r.host.Advance(time.Second)
-}
-
-func (r *rig) keepsTheModest(when string, stamps int) {
-	r.Helper()
-	for s := range stamps {
-		r.expectSignatures(when, s, 0, modestRows, modestRows)
-	}
-	if r.store.Bytes() > r.quota || r.store.Full() != "" || r.store.Damaged() != "" {
-		r.Fatalf("%s: %d bytes, full: %q, damaged: %q", when, r.store.Bytes(), r.store.Full(), r.store.Damaged())
-	}
-}
-
-func TestAFloodCostsNoOtherClientASignature(t *testing.T) {
-	for _, sections := range []int{3, 1000} { // with shelves and without
-		r := newRig(t, 1<<20)
-		for run := range 3 {
-			r.store.LimitClosed(sections)
-			r.flood(25*run, 25*(run+1))
-			r.keepsTheModest("after a flood", 25*(run+1))
-			r.expectSignatures("its oldest", 25*run, modestRows, floodRows, 0)
-			r.expectSignatures("its newest", 25*run+24, 0, floodRows, floodRows)
-			r.restart(uint64(run + 2))
-		}
-		r.host.Advance(retention + time.Minute)
-		if r.store.Bytes() > 0 {
-			t.Errorf("%d bytes outlast the retention", r.store.Bytes())
-		}
-	}
-}
-
-func TestAFloodsOpenStampsLeaveOthersTheirRoom(t *testing.T) {
-	r := newRig(t, 1<<20)
-	r.fill(100, 3000) // three tenths of the room, with no client's tag, as in an earlier release
-	var open []*results.Table
-	for s := 0; r.store.Full() == "" && !r.store.Refuses(page.Tag{2}); s++ {
-		open = slices.Insert(open, 0, r.mixed(s))
-	}
-	if r.store.Bytes() > r.quota || r.store.Full() != "" || r.store.Refuses(page.Tag{1}) {
-		t.Fatalf("it has taken work up to %d bytes, or refuses others than the flood: %q", r.store.Bytes(), r.store.Full())
-	}
-	for table := range r.store.Crowding(slices.Values(open)) {
-		table.Close()
-	}
-	r.flood(len(open), 20)
-	r.keepsTheModest("once stamps have closed", 20)
-	r.expectSignatures("the earlier client", 100, 0, 3000, 3000)
-}
-
-func TestAPeersReadGoesOnInAThinnedFile(t *testing.T) {
-	readWhileThinned(t, 0) // and merged with the next
-	readWhileThinned(t, time.Minute)
-}
-
-func readWhileThinned(t *testing.T, pause time.Duration) {
-	r := newRig(t, 1<<20)
-	r.flood(0, 1)
-	r.host.Advance(pause)
-	seen := map[wire.Row]bool{}
-	last := results.Stretch{More: true}
-	for turn := 0; last.More; turn++ {
-		r.store.Read(stamp(0), last.Next, 50, func(row wire.Row) { seen[row] = true }, func(s results.Stretch) { last = s })
-		if r.host.Run(); turn == 0 {
-			r.flood(1, 20)
-		}
-	}
-	for i := range modestRows {
-		if !seen[wire.Row{Signature: record(0, i).Result.Signature, Client: page.Tag{1}}] {
-			t.Errorf("row %d was passed over: %v", i, last.Err)
-		}
-	}
-}
-
-func TestACrashBetweenTwoEditionsLosesNothing(t *testing.T) {
-	r := newRig(t, 1<<20)
-	r.flood(0, 5)
-	r.host.Advance(time.Minute)
-	files, _ := r.disk.List(results.Dir)
-	old := map[string][]byte{}
-	for _, f := range files {
-		old[results.Dir+"/"+f.Name], _ = r.disk.Read(results.Dir + "/" + f.Name)
-	}
-	r.flood(5, 20)
-	var err error
-	for name, data := range old {
-		err = errors.Join(err, r.disk.Replace(name, data))
-	}
-	r.quota *= 2
-	r.restart(2)
-	r.keepsTheModest("after the crash", 20)
-	if rows := r.store.Describe(2, stamp(0)).Rows; rows != modestRows || err != nil {
-		t.Errorf("the first stamp has %d rows: %v", rows, err)
-	}
-}
-
-// squeeze lowers the limit to below what the signatures of five mixed stamps take.
-func (r *rig) squeeze() {
-	r.quota = 400 << 10
-	r.store.SetRoom(r.quota)
-}
-
-func TestADiskThatCannotRewriteCostsNoOtherClientASignature(t *testing.T) {
-	r := newRig(t, 1<<20)
-	r.flood(0, 5)
-	r.host.Advance(time.Minute)
-	r.disk.FailSyncs(errors.New("no sync"))
-	r.squeeze()
-	if r.host.Advance(5 * time.Minute); r.store.Full() == "" {
-		t.Error("it takes work though it can make no room")
-	}
-	r.disk.FailSyncs(nil)
-	r.host.Advance(5 * time.Second)
-	r.keepsTheModest("once the disk works", 5)
-}
-
-// fillVolume has another program take all that is free, when only signatures are left to give up.
-func (r *rig) fillVolume() {
-	r.host.Advance(time.Minute)
-	r.disk.SetCapacity(0)
-	r.squeeze()
-	r.host.Advance(time.Second)
-	used := r.disk.Used()
-	for _, f := range r.disk.Files() {
-		if strings.HasSuffix(f.Name, ".msg") || strings.HasSuffix(f.Name, ".big") {
-			used -= f.Size
-		}
-	}
-	r.disk.SetCapacity(used)
-	r.host.Advance(time.Minute)
-}
-
-func TestAFullVolumeTakesAFloodsOwnFilesFirst(t *testing.T) {
-	r := newRig(t, 1<<20)
-	r.flood(0, 5)
-	recs := sized(5, 0, floodRows, 0)
-	for i := range recs {
-		recs[i].Client = page.Tag{2}
-	}
-	table := r.store.Begin(stamp(5))
-	table.Put(recs)
-	table.Close()
-	r.fillVolume()
-	r.keepsTheModest("on a full volume", 5)
-}
-
-func TestAFullVolumeCostsNoOtherClientASignature(t *testing.T) {
-	r := newRig(t, 1<<20)
-	r.flood(0, 5)
-	r.fillVolume()
-	r.keepsTheModest("on a full volume", 5)
-}
-
-func TestAProgramThatTakesAllThatIsFreedCostsNoOtherClientASignature(t *testing.T) {
-	r := newRig(t, 1<<20)
-	r.flood(0, 5)
-	r.host.Advance(time.Minute)
-	r.disk.SetCapacity(0)
-	r.squeeze()
-	if r.host.Advance(5 * time.Minute); r.store.Full() == "" {
-		t.Error("it takes work though it can make no room")
-	}
-	for s := range 5 {
-		r.expectSignatures("meanwhile", s, 0, modestRows, modestRows)
-	}
-	r.disk.SetCapacity(memdisk.Unlimited)
-	r.host.Advance(10 * time.Second)
-	r.keepsTheModest("once there is space", 5)
-}
-
-func TestThinningLeavesFewFiles(t *testing.T) {
-	r := newRig(t, 1<<20)
-	r.flood(0, 90)
-	if logs := r.files(".log"); len(logs) > 15 {
-		t.Errorf("a flood of 90 s has left %d logs", len(logs))
-	}
-	r.restart(2)
-	r.keepsTheModest("after a restart", 90)
-	r.host.Advance(retention - 2*time.Minute)
-	r.keepsTheModest("near their end", 90)
-}
-
-func TestAFloodsOpenStampsCostNothingToClientsThatAllButFillTheRoom(t *testing.T) {
-	const clients, each = 40, 200
-	r := newRig(t, 1<<20)
-	for s := range clients {
+		s := y.open[0]
 		var recs []results.Record
-		for i := range each {
-			recs = append(recs, record(s, i))
-			recs[i].Client = page.Tag{3, byte(s)}
-		}
-		table := r.store.Begin(stamp(s))
-		table.Put(recs)
-		table.Close()
-		r.host.Advance(time.Second)
-	}
-	r.expectSignatures("before the flood", 0, 0, each, each)
-	next := clients
-	for round := range 6 {
-		var open []*results.Table
-		heeded := round > 0 // the first flood goes on though it is refused, as when other parties sign it
-		for ; r.store.Full() == "" && (!heeded || !r.store.Refuses(page.Tag{2})); next++ {
-			open = slices.Insert(open, 0, r.mixed(next))
-		}
-		if len(open) == 0 || heeded && r.store.Full() != "" || r.store.Refuses(page.Tag{1}) {
-			t.Fatalf("the flood has filled %d stamps, and others are refused: %q", len(open), r.store.Full())
-		}
-		for range 3 {
-			crowding := r.store.Crowding(slices.Values(open))
-			for table := range crowding {
-				table.Close()
+		for _, l := range slices.Concat(loads...) {
+			if y.store.Free() <= 0 || y.store.Refuses(l.client) {
+				y.refused[l.client]++
+				continue
 			}
-			open = slices.DeleteFunc(open, func(table *results.Table) bool { return crowding[table] })
-			r.host.Advance(time.Second)
+			for range l.rows {
+				r := results.Record{Name: results.Name{byte(s.rows), byte(s.rows >> 8), 1}, Client: l.client}
+				s.rows++
+				recs = append(recs, withMessage(r, make([]byte, 50)))
+				y.due[l.client] = append(y.due[l.client], y.epoch+y.host.Now()+retention)
+				y.given[l.client] = append(y.given[l.client], results.Query{Stamp: stamp(s.number), Name: r.Name, Bare: true})
+			}
+		}
+		s.Put(recs)
+		y.host.Advance(time.Second)
+		y.closeStamps()
+	}
+}
+
+func (y *tenancy) closeStamps() {
+	y.open = slices.DeleteFunc(y.open, func(s *openStamp) bool {
+		s.seconds++
+		due := s.seconds >= 600
+		if due {
+			s.Close()
+		}
+		return due
+	})
+}
+
+// reopen is a restart, which closes every stamp.
+func (y *tenancy) reopen() {
+	y.host.Advance(2 * time.Second)
+	y.open = nil
+	y.restart(uint64(y.stamps))
+	y.host.Advance(2 * time.Second)
+}
+
+// fillTo has some clients sign until their signatures take a percentage of the room.
+func (y *tenancy) fillTo(percent int64, l load) {
+	for rows := 0; y.signatureBytes() < y.quota*percent/100; rows += l.total() {
+		if y.run(1, l); rows > 2*roomRows {
+			y.Fatal("the room does not fill")
 		}
 	}
-	for s := range clients {
-		r.expectSignatures("after the flood", s, 0, each, each)
+}
+
+func (y *tenancy) signatureBytes() (bytes int64) {
+	for _, f := range y.disk.Files() {
+		if suffix := f.Name[len(f.Name)-4:]; f.Name[:len(results.Dir)] == results.Dir && (suffix == ".log" || suffix == ".idx") {
+			bytes += f.Size
+		}
 	}
+	return bytes
+}
+
+// kept counts the signatures that some clients have been given within the retention, and those that are left.
+func (y *tenancy) kept(l load) (left, given int) {
+	for _, c := range l {
+		expired, _ := slices.BinarySearch(y.due[c.client], y.epoch+y.host.Now()+1)
+		given += len(y.given[c.client]) - expired
+		y.store.Get(y.given[c.client][expired:], func(found []*results.Record) {
+			left += len(slices.DeleteFunc(found, func(r *results.Record) bool { return r == nil }))
+		})
+	}
+	y.host.Run()
+	return left, given
+}
+
+func (y *tenancy) keepsAll(l load) {
+	y.Helper()
+	if left, given := y.kept(l); left != given {
+		y.Errorf("%d of %d signatures are left", left, given)
+	}
+}
+
+func (y *tenancy) neverRefused(l load) {
+	y.Helper()
+	for _, c := range l {
+		if n := y.refused[c.client]; n > 0 {
+			y.Errorf("client %v was refused %d times", c.client, n)
+		}
+	}
+}
+
+// Any clients sign at any rates, while the room shrinks and grows, and the party restarts.
+func TestNoSignatureGoesBeforeItsTime(t *testing.T) {
+	for seed := range uint64(18) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 1))
+			y, all := newTenancy(t), equal(1, []int{1, 2, 5, 20, 50, 100}[seed%6], 0)
+			for phase := range 12 {
+				signing, total := 1+random.IntN(len(all)), []int{30, 100, 300}[random.IntN(3)]
+				active := make(load, signing)
+				for n, i := range random.Perm(len(all))[:signing] {
+					active[n].client, active[n].rows = all[i].client, 1+random.IntN(1+2*total/signing)>>random.IntN(4)
+				}
+				y.store.LimitClosed([]int{3, 1000}[random.IntN(2)])
+				y.run(20+random.IntN(120), active)
+				switch random.IntN(5) {
+				case 0:
+					y.reopen()
+				case 1:
+					y.store.SetRoom(random.Int64N(y.quota), 0)
+				case 2:
+					y.store.SetRoom(y.quota, random.Int64N(2*y.quota))
+				case 3:
+					y.store.SetRoom(y.quota, 0)
+					y.run(random.IntN(1500))
+				}
+				if y.keepsAll(all); y.store.Bytes() > y.quota || t.Failed() {
+					t.Fatalf("phase %d: it keeps %d bytes", phase, y.store.Bytes())
+				}
+			}
+			if len(y.refused) == 0 {
+				t.Fatal("nobody was ever refused")
+			}
+			y.reopen()
+			y.host.Advance(retention + time.Minute)
+			clear(y.refused)
+			y.run(10, equal(1, len(all), 1))
+			y.neverRefused(all)
+		})
+	}
+}
+
+func TestALoneClientFillsNineTenthsOfTheRoom(t *testing.T) {
+	y, lone := newTenancy(t), equal(1, 1, 20)
+	y.fillTo(90, lone)
+	y.neverRefused(lone)
+}
+
+// A flood leaves a thirty-third of the room, which is some 250 signatures. Restarts and a slower pace gain it nothing.
+func TestOneClientShutsNobodyOut(t *testing.T) {
+	for name, fill := range map[string]func(*tenancy){
+		"it stops short": func(y *tenancy) { y.fillTo(90, equal(2, 1, 50)) },
+		"it floods":      func(y *tenancy) { y.run(300, equal(2, 1, 100)) },
+		"it restarts": func(y *tenancy) {
+			for range 20 {
+				y.run(20, equal(2, 1, 50))
+				y.reopen()
+			}
+		},
+		"it slows down": func(y *tenancy) {
+			for _, rows := range []int{100, 10, 2} {
+				y.run(200, equal(2, 1, rows))
+			}
+		},
+	} {
+		for _, later := range []load{equal(1, 1, 1), equal(1, 20, 1)} {
+			t.Run(fmt.Sprintf("%s, and %d follow", name, len(later)), func(t *testing.T) {
+				y, first := newTenancy(t), equal(2, 1, 1)
+				fill(y)
+				y.reopen()
+				y.run(max(72/len(later), 7), later)
+				y.neverRefused(later)
+				y.run(1000, later, first) // to the end of the room
+				y.keepsAll(slices.Concat(first, later))
+			})
+		}
+	}
+}
+
+func TestAFloodIsRefusedBeforeAnySmallerClient(t *testing.T) {
+	for _, floods := range []int{1, 3, 16} {
+		y, before, active, flood := newTenancy(t), equal(1, 30, 2), equal(1, 2, 1), equal(2, floods, 100/floods)
+		y.fillTo(10, before)
+		y.reopen()
+		y.run(200, flood)
+		y.run(3, flood, active)
+		y.neverRefused(active)
+		if y.keepsAll(slices.Concat(before, flood)); len(y.store.Refused()) != floods {
+			t.Errorf("with %d floods, it refuses %v", floods, y.store.Refused())
+		}
+	}
+}
+
+func TestAClientThatHasJustStoppedLosesNothingToANewcomer(t *testing.T) {
+	y, first := newTenancy(t), equal(2, 1, 50)
+	y.fillTo(86, first)
+	y.run(200, equal(1, 1, 30))
+	y.keepsAll(first)
 }
 
 func TestAFloodCostsNoOtherClientItsDetails(t *testing.T) {
-	r := newRig(t, 1<<20)
-	r.fill(100, modestRows)
-	r.flood(0, 20)
+	y := newTenancy(t)
+	y.fill(100, 20)
+	y.run(100, equal(2, 1, 100))
 	var fault error
-	if _, whole := r.count(100, 0, modestRows); whole < modestRows {
-		fault = fmt.Errorf("%d of %d results have their details", whole, modestRows)
-	}
-	known.Bug(t, "flood-still-costs-others", fault)
-}
-
-func TestAFloodClosesNoStampThatAnotherClientUses(t *testing.T) {
-	r := newRig(t, 1<<20)
-	var open []*results.Table
-	for s := 0; r.store.Full() == ""; s++ {
-		open = slices.Insert(open, 0, r.mixed(s))
-	}
-	var fault error
-	if n := len(r.store.Crowding(slices.Values(open))); n > 0 {
-		fault = fmt.Errorf("%d of %d stamps are to close", n, len(open))
+	if _, whole := y.count(100, 0, 20); whole < 20 {
+		fault = fmt.Errorf("%d of 20 results have their details", whole)
 	}
 	known.Bug(t, "flood-still-costs-others", fault)
 }

@@ -2,6 +2,7 @@ package results
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/base/ident"
@@ -85,7 +86,7 @@ func (c *contents) appendTo(index pages.Image, box *seal.Box, id partID) pages.I
 	if id.version < version {
 		return index
 	}
-	if c.census != nil && !c.census.onlyOf(map[page.Tag]bool{{}: true}) {
+	if slices.ContainsFunc(c.census, func(r clientRows) bool { return r.client != page.Tag{} }) {
 		index = id.indexPages(box, "census").Append(index, c.buckets, codec.Append(nil, c.census.fields))
 	}
 	lists := id.indexPages(box, "list")

@@ -15,7 +15,7 @@ import (
 // where they take the place of no result and of no other copy: a name may have any number.
 
 const (
-	// Any copies may keep this part of the limit while the party's own signatures go. More must be vouched for.
+	// Any copies may keep this part of the room, though new work is refused. More must be vouched for.
 	copiesShare = 16
 	// A source may have this many parts for each partLife of the retention, which bounds their memory and inodes.
 	partsPerLife, leastParts = 32, 1024
@@ -84,20 +84,24 @@ func (s *Store) largestSource() (largest *source, total int64) {
 	return largest, total
 }
 
-func (s *Store) copiedBytes() int64 {
-	_, unvouched := s.largestSource()
-	return unvouched + s.vouchedBytes
+// anyCopies is the room that they are sure of. It shrinks neither with the journal's growth, nor to nothing when another program fills the disk.
+func (s *Store) anyCopies() int64 { return max(s.whole, s.signatureBytes()) / copiesShare }
+
+// looseBytes is the size of the copies that give way to new work.
+func (s *Store) looseBytes() int64 {
+	_, total := s.largestSource()
+	return max(total-s.anyCopies(), 0)
 }
 
-// giveUpCopies gives up a part of copies that are not vouched for, if they take more than some bytes. It is
-// the oldest of the largest source, so that one peer's cannot push out another's.
-func (s *Store) giveUpCopies(beyond int64) bool {
-	largest, total := s.largestSource()
+// giveUpCopies gives up a part of those. It is the oldest of the largest source, so that one peer's cannot push out another's.
+func (s *Store) giveUpCopies() bool {
+	largest, _ := s.largestSource()
 	i := slices.IndexFunc(largest.parts, func(p *part) bool { return p.finished() && !p.vouched })
-	if i < 0 || total <= beyond {
+	if i < 0 || s.looseBytes() == 0 {
 		return false
 	}
-	s.giveUp(largest.parts[i])
+	largest.leftOut = max(largest.leftOut, largest.parts[i].expires)
+	s.remove(largest.parts[i])
 	return true
 }
 
@@ -111,12 +115,10 @@ func (s *Store) Takes(stamp ident.PanelID, from ident.Party, age time.Duration) 
 	}
 	largest, total := s.largestSource()
 	own := &s.sources[from]
-	free := s.hasRoom()
-	fair := total < s.limit/copiesShare || own.bytes < largest.bytes/2 || s.holdings[stamp].allowed()
-	if (free || fair) && int64(len(own.parts)) < max(int64(s.retention/partLife)*partsPerLife, leastParts) {
+	fair := total < s.anyCopies() || own.bytes < largest.bytes/2 || s.holdings[stamp].allowed()
+	if s.Kept() < s.limit && (fair || s.hasRoom()) && int64(len(own.parts)) < max(int64(s.retention/partLife)*partsPerLife, leastParts) {
 		return true
 	}
-	s.signaturesCut = max(s.signaturesCut, s.age()+s.retention-age)
 	own.leftOut = max(own.leftOut, s.age()+s.retention-age)
 	return false
 }
@@ -129,6 +131,16 @@ func (s *Store) hasRoom() bool {
 func (s *Store) LeftOut() (peers ident.PartySet) {
 	for i := range s.sources {
 		if s.sources[i].leftOut > max(s.age(), 0) {
+			peers = peers.With(ident.Party(i))
+		}
+	}
+	return peers
+}
+
+// Loose is the peers whose copies the store would give up for new work, so that no other disk may count on them.
+func (s *Store) Loose() (peers ident.PartySet) {
+	for i := range s.sources {
+		if s.sources[i].bytes > 0 && s.looseBytes() > 0 {
 			peers = peers.With(ident.Party(i))
 		}
 	}
@@ -155,7 +167,7 @@ func (in Intake) Put(rows []wire.Row, done func(synced bool)) {
 	t := in.table
 	s := t.store
 	b := batch{first: t.count, size: len(rows), rows: &copied{rows, &s.keys}}
-	if t.closed || s.Err() != nil || s.outgrown() || !s.enqueue(t, b) {
+	if t.closed || s.Err() != nil || !s.enqueue(t, b) {
 		s.host.After(0, func() { done(false) })
 		return
 	}
@@ -175,7 +187,7 @@ type copied struct {
 // Record implements Rows.
 func (c *copied) Record(position int, r *Record) bool {
 	row := &c.rows[position]
-	*r = Record{Handle: row.Handle, Client: row.Client, Result: wire.Result{Signature: row.Signature}, Undo: r.Undo[:0]}
+	*r = Record{Handle: row.Handle, Result: wire.Result{Signature: row.Signature}, Undo: r.Undo[:0]}
 	c.keys.nameCopy(&r.Name, row.Handle)
 	return true
 }

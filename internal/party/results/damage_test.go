@@ -128,7 +128,7 @@ func TestARuinedLogGivesWayToCopies(t *testing.T) {
 				signatures += f.Size
 			}
 		}
-		r.store.SetRoom(signatures)
+		r.store.SetRoom(signatures, 0)
 		if r.store.Takes(stamp(2), 2, 0) != ruined || r.store.LeftOut().Has(2) == ruined {
 			t.Errorf("with the log ruined: %v, it leaves out copies from %v", ruined, r.store.LeftOut())
 		}

@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -40,7 +41,7 @@ type partID struct {
 	number  uint64
 	stamp   ident.PanelID // unless it is shared
 	version int
-	edition uint64 // how often it has been thinned
+	edition uint64 // how often a release up to 0.8.0 has taken some clients' rows out
 
 	// A part of copies has the party that they came from, and how old they were when it was begun, in milliseconds.
 	// A shared edition has how much older the first part is whose remainder it has taken in.
@@ -120,4 +121,23 @@ func (id *partID) key(stamp *ident.PanelID, name uint64) uint64 {
 		return name
 	}
 	return name ^ binary.BigEndian.Uint64(stamp[:])
+}
+
+// dropOldEditions is for a release up to 0.8.0 that crashed, and left an edition beside those that it was made from.
+func (s *Store) dropOldEditions() {
+	all := s.allParts()
+	slices.SortFunc(all, func(a, b *part) int {
+		return cmp.Or(compareParts(b, a), cmp.Compare(b.edition, a.edition), cmp.Compare(b.older, a.older))
+	})
+	var whole, shared *part // the last editions that were kept
+	for _, p := range all {
+		switch {
+		case whole != nil && p.number == whole.number && p.stamp == whole.stamp, shared != nil && p.shared() && p.number+shared.older >= shared.number:
+			s.remove(p)
+		case p.edition > 0 && p.size[logKind] > 0:
+			if whole = p; p.shared() {
+				shared = p
+			}
+		}
+	}
 }

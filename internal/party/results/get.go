@@ -414,7 +414,7 @@ func (pr *probe) answer() {
 			one.result.Skipped = one.result.Skipped && pr.part.size[largeKind] > 0 // or it has been dropped
 			g.found[one.query], g.from[one.query] = one.result, pr.part.number
 		}
-		if pr.part.replaced || one.err != nil || (pr.partial || pr.badIndex != nil) && !pr.part.evicted() {
+		if one.err != nil || (pr.partial || pr.badIndex != nil) && !pr.part.evicted() {
 			g.queries[one.query].Unread = true
 		}
 	}

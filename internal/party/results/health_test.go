@@ -159,7 +159,7 @@ func TestTheBacklogKeepsToItsMemory(t *testing.T) {
 	r := newRig(t, 1<<30)
 	r.store.LimitBacklog(limit)
 	table, n := r.store.Begin(stamp(1)), 0
-	for ; r.store.Full() == ""; n += 10 {
+	for ; !r.store.Behind(); n += 10 {
 		if table.Put(sized(1, n, n+10, message)); n*message > limit {
 			t.Fatalf("%d records wait, and the store is not full", n)
 		}

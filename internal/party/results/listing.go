@@ -232,9 +232,6 @@ type Stretch struct {
 	Err  error // the disk may do better next time
 }
 
-// offsetBits of a position are an offset in a log. The rest are its edition, since another must be read from its start.
-const offsetBits = 32
-
 // Overrun is the most rows that Read visits beyond those asked for.
 const Overrun = page.Rows
 
@@ -259,7 +256,7 @@ func (s *Store) readRows(stamp ident.PanelID, from wire.Position, most int, visi
 	c := slices.MinFunc(sections, func(a, b *section) int { return cmp.Compare(a.part.number, b.part.number) })
 	p := c.part
 	r := &sectionRead{id: p.partID, size: p.good, stamp: stamp, list: c.list, pages: c.pages, most: most, visit: visit}
-	if p.number == from.File && p.edition == from.Offset>>offsetBits {
+	if p.number == from.File {
 		r.from = uint32(from.Offset)
 	}
 	// Peers fetch stamps in about the order of the sections, and those have their pages side by side.
@@ -278,9 +275,6 @@ func (s *Store) readRows(stamp ident.PanelID, from wire.Position, most int, visi
 			s.damaged(p)
 		}
 		s.noteRead(p, pages.Failure(r.Err))
-		if p.replaced {
-			r.Err = errReshelved
-		}
 		r.More = r.More || len(sections) > 1
 		done(r.Stretch)
 	})
@@ -320,15 +314,13 @@ func (r *sectionRead) run(s *Store) {
 		r.damaged = r.damaged || int64(unvisited[0]) != offset
 		unvisited = unvisited[1:]
 		if r.Rows >= r.most {
-			r.Next = wire.Position{File: r.id.number, Offset: r.id.edition<<offsetBits | uint64(offset)}
+			r.Next = wire.Position{File: r.id.number, Offset: uint64(offset)}
 			r.More = true
 			return false
 		}
 		_, data = r.id.open(data)
 		for i := range page.V3.Keys(data) {
-			row := page.V3.Row(data, i)
-			row.Client = page.TagAt(data, i)
-			r.visit(row)
+			r.visit(page.V3.Row(data, i))
 			r.Rows++
 		}
 		return true

@@ -2,35 +2,39 @@ package results
 
 import "time"
 
-// Retention is how far back the store has every signature, and every message
-// but large ones. Each is the configured time unless room ran short.
-func (s *Store) Retention() (signatures, messages time.Duration) {
-	now := s.age()
-	signatures = s.retention - max(s.signaturesCut-now, 0)
-	return max(signatures, 0), max(min(signatures, s.retention-max(s.detailsCut-now, 0)), 0)
-}
-
-// Forecast is how long a signature and a message that are stored now will last, if the store
-// goes on filling as it has in the last minute.
+// Forecast is for how long the room would hold signatures and messages, but large ones, if the store went on
+// filling as it has in the last minute. Messages that have gone early count too.
 func (s *Store) Forecast() (signatures, messages time.Duration) {
 	f, now := &s.filling, s.age()
 	written := f.Lately()
-	signatures, messages = s.retention, s.retention
-	forSignatures, forDetails := s.limit-min(s.limit/detailsShare, s.detailBytes()), s.limit
+	signatures, messages = s.retention, max(s.retention-max(s.detailsCut-now, 0), 0)
+	forSignatures, forDetails := Free(s.Limit(), 0), s.Limit()
 	if written.Signatures > 0 {
 		full := f.Lasts(now, forSignatures, written.Signatures, MaxRetention)
 		signatures = min(signatures, full)
 		forDetails -= int64(float64(forSignatures) * float64(signatures) / float64(max(full, 1)))
 	}
 	if written.Details > 0 {
-		messages = f.Lasts(now, forDetails-min(s.bytes[largeKind], forDetails/2), written.Details, MaxRetention)
+		messages = min(messages, f.Lasts(now, forDetails-min(s.bytes[largeKind], forDetails/2), written.Details, MaxRetention))
 	}
 	return signatures, min(messages, signatures)
 }
 
-// Crowded reports whether signatures take a quarter of the room, and so a short
+// Crowded reports whether a quarter of the room is kept, and so a short
 // Forecast is more than a burst on an empty disk.
-func (s *Store) Crowded() bool { return s.signatureBytes() >= s.limit/4 }
+func (s *Store) Crowded() bool { return s.Kept() >= s.limit/4 }
+
+// EndsWithin reports whether, at that rate, the free room and what expires would not last some time.
+func (s *Store) EndsWithin(d time.Duration) bool {
+	d = min(d, s.retention)
+	room := s.Free()
+	for _, p := range s.allParts() {
+		if p.expires <= s.age()+d && (p.source == 0 || p.vouched) {
+			room += p.signatureBytes()
+		}
+	}
+	return s.filling.Lasts(s.age(), room, s.filling.Lately().Signatures, MaxRetention) < d
+}
 
 // due is when p's newest result should expire. The store keeps a part of an earlier run for a
 // grain longer, to be safe, but knows that it was written for no more than a part's life.

@@ -25,12 +25,7 @@ func sized(s, from, to, size int) (recs []results.Record) {
 }
 
 func TestMessagesGoBeforeSignatures(t *testing.T) {
-	t.Run("before clients are weighed", func(t *testing.T) { messagesGoFirst(t, 40) })
-	t.Run("with nine tenths of the room in signatures", func(t *testing.T) { messagesGoFirst(t, 44) })
-}
-
-func messagesGoFirst(t *testing.T, stamps int) {
-	const quota = 1 << 20
+	const quota, stamps = 1 << 20, 44
 	r := newRig(t, quota)
 	for s := range stamps {
 		r.fill(s, 200) // 108 bytes each, without their details
@@ -39,8 +34,8 @@ func messagesGoFirst(t *testing.T, stamps int) {
 			t.Fatalf("stamp %d: %d bytes on disk, %d counted", s, r.disk.Used(), r.store.Bytes())
 		}
 	}
-	if signatures, messages := r.store.Retention(); signatures != retention || messages >= time.Duration(stamps)*time.Second || messages < 2*time.Second {
-		t.Errorf("retention is %v for signatures and %v for messages", signatures, messages)
+	if _, messages := r.store.Forecast(); messages >= time.Duration(stamps)*time.Second || messages < time.Second {
+		t.Errorf("messages are said to last %v", messages)
 	}
 	r.restart(2)
 	for s := range stamps {
@@ -60,7 +55,7 @@ func TestLargeMessagesLeaveOthersAlone(t *testing.T) {
 	table := r.store.Begin(stamp(2))
 	for i := range 500 {
 		table.Put(sized(2, 4*i, 4*i+4, ident.MaxMessage))
-		if r.host.Advance(100 * time.Millisecond); r.disk.Used() > quota {
+		if r.host.Advance(100 * time.Millisecond); r.store.Bytes() > quota || r.disk.Used() > quota+4<<10 { // the log is in journal/
 			t.Fatalf("%d bytes on disk", r.disk.Used())
 		}
 	}
@@ -75,16 +70,16 @@ func TestAnOpenStampKeepsEverySignature(t *testing.T) {
 	r := newRig(t, quota)
 	r.fill(1, 1000)
 	table, n := r.store.Begin(stamp(2)), 0
-	for ; r.store.Full() == ""; n += 100 {
+	for ; r.store.Free() > 0; n += 100 {
 		put(table, 2, n, n+100)
 		if r.host.Advance(20 * time.Millisecond); r.disk.Used() > quota {
 			t.Fatalf("%d bytes on disk, and still not full", r.disk.Used())
 		}
 	}
-	if n < 8400 {
+	if n < 7900 {
 		t.Fatalf("full after %d signatures", n)
 	}
-	r.store.SetRoom(0)
+	r.store.SetRoom(0, 0)
 	r.host.Advance(2 * retention)
 	r.expectSignatures("with no room, and past retention", 2, 0, n, n)
 	r.expectSignatures("a closed stamp", 1, 0, 1000, 0)
@@ -92,9 +87,9 @@ func TestAnOpenStampKeepsEverySignature(t *testing.T) {
 		t.Fatal("the quota made an open table forget a name")
 	}
 	table.Close()
-	r.store.SetRoom(quota)
-	if r.host.Advance(2 * time.Second); r.store.Full() != "" || r.disk.Used() != 0 {
-		t.Fatalf("after the stamp closed: %q, %d bytes", r.store.Full(), r.disk.Used())
+	r.store.SetRoom(quota, 0)
+	if r.host.Advance(2 * time.Second); r.store.Free() <= 0 || r.disk.Used() != 0 {
+		t.Fatalf("after the stamp closed: %d bytes", r.disk.Used())
 	}
 }
 
@@ -106,7 +101,7 @@ func TestASignatureTakesUnder109Bytes(t *testing.T) {
 		put(table, 1, i, i+300)
 		r.host.Advance(10 * time.Millisecond)
 	}
-	r.store.SetRoom(0)
+	r.store.SetRoom(0, 0)
 	if r.host.Advance(time.Minute); r.disk.Used() > 109*n || len(r.files(".idx")) == 0 {
 		t.Fatalf("%d bytes in %v", r.disk.Used(), r.files(""))
 	}
@@ -169,15 +164,15 @@ func TestAHungDiskLosesNothingForTwentySeconds(t *testing.T) {
 	for range 20 * 30 {
 		putNext()
 	}
-	if put(table, 1, 0, 100); r.store.Full() != "" {
-		t.Fatal(r.store.Full())
+	if put(table, 1, 0, 100); r.store.Behind() {
+		t.Fatal("it is behind")
 	}
-	for r.store.Full() == "" {
+	for !r.store.Behind() {
 		putNext()
 	}
 	put(table, 1, 100, 200)
 	r.expect("from the first 20 s", 1, 0, 100, 100)
-	if r.host.Advance(time.Second); r.store.Full() != "" || r.get(1, 199) == nil {
+	if r.host.Advance(time.Second); r.store.Behind() || r.get(1, 199) == nil {
 		t.Fatal("work under way when the store filled was lost, or it stays full")
 	}
 }

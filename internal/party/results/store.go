@@ -5,15 +5,15 @@
 // log (package wal). Keys and messages go to files beside it. Those files are a part, and
 // the pages of one stamp in a part are a section. While a stamp is open, its Table maps each
 // name to its page. When a part is finished it gets an index on disk, which serves it after the
-// table has closed or the process has restarted. Room is made by deleting files (room.go),
-// at the cost of the client that fills it (shares.go, clients.go, thinning.go).
+// table has closed or the process has restarted. A signature stays until it expires, and a store
+// that is short of room refuses work (room.go), that of its largest clients first (clients.go).
 // The sections of old parts are not kept in memory (shelves.go).
 //
 // Signatures that came from other parties go to parts of their own (copies.go, vouching.go), and
 // the store can tell those parties what it has (listing.go).
 //
-// All methods are steps. Eight kinds of job do the I/O: the log's commits (write.go,
-// paging.go), the indexer (upkeep.go), the sweeper (sweep.go), the scrubber (scrub.go), the thinner
+// All methods are steps. Seven kinds of job do the I/O: the log's commits (write.go,
+// paging.go), the indexer (upkeep.go), the sweeper (sweep.go), the scrubber (scrub.go)
 // and the shelver, one of each at a time, counters (counts.go), and reads (get.go, listing.go, recall.go).
 //
 // The files, in a party's data directory:
@@ -21,11 +21,11 @@
 //   - results/*.v3.log (version 3): half a minute of signatures of all stamps, in pages of one stamp
 //     and up to 25, each with the handle by which other parties find it. If lost or damaged: copied
 //     from the peers.
-//   - results/*.v3-0-N.log (version 3): what is left of one of those, after some clients'
-//     signatures were taken out N times. With -MS after that, it also has what is left of those begun up
+//   - results/*.v3-0-N.log (version 3): what is left of one of those, after a release up to 0.8.0
+//     took some clients' signatures out N times. With -MS after that, it also has what is left of those begun up
 //     to so many milliseconds earlier. If lost or damaged: the same.
 //   - results/*.v3-P-AGE.log (version 3): one stamp's copies from party P, which were AGE milliseconds
-//     old, in hex, with -N after that once they are thinned. If lost or damaged: the same.
+//     old, in hex, with -N after that as above. If lost or damaged: the same.
 //   - results/vouched (version 1): how many copies of each stamp the peers have vouched for. If lost or
 //     damaged: they vouch again.
 //   - results/*.msg, *.big (their logs' version): their keys and messages; messages over 2 KiB. If
@@ -65,9 +65,6 @@ type Name = page.Name
 // Fingerprint stands for a request's statement.
 type Fingerprint = page.Fingerprint
 
-// TagOf is what a Record has of its client.
-func TagOf(c ident.Client) page.Tag { return page.Tag(c[:]) }
-
 // MaxUndo bounds Record.Undo.
 const MaxUndo = page.MaxUndo
 
@@ -83,11 +80,8 @@ type part struct {
 	pins     int           // its stamps that are open
 	census   census
 
-	unthinned int // how often it has been passed over, since the disk failed to thin it
-
 	dropped   [kinds]bool
-	vouched   bool // it has copies, which count among their clients' rows
-	replaced  bool // by its next edition, so a read that finds nothing here proves nothing
+	vouched   bool // it has copies, which stay until they expire
 	failed    bool // its files may not hold what was written, so nothing is added to them
 	uncounted bool // its tallies are not known
 	relisted  bool // its stamps were listed as one, and are to be announced if they come back to memory
@@ -161,7 +155,6 @@ type Store struct {
 	room
 	scrubber
 	shelves
-	thinner
 	vouching
 	writer
 	upkeep
@@ -172,16 +165,14 @@ type Store struct {
 // If the disk fails, Err says so until it works again.
 func Open(h host.Host, log *wal.Log, box *seal.Box, k Keys, quotaBytes int64, retention time.Duration) *Store {
 	s := &Store{
-		host: h, disk: log.Disk(), box: box, retention: min(retention, MaxRetention), room: room{quota: quotaBytes, limit: quotaBytes},
+		host: h, disk: log.Disk(), box: box, retention: min(retention, MaxRetention), room: room{quota: quotaBytes, whole: quotaBytes, limit: quotaBytes},
 		tables: map[ident.PanelID]*Table{},
 	}
 	s.logs = pages.Padded{Source: s.disk}
 	s.scrubAt = h.Now() + scrubPause
 	s.keys = newKeys(k)
 	s.pager.store = s
-	s.accounts = map[page.Tag]*account{}
 	s.holdings = map[ident.PanelID]*holding{}
-	s.openRoom = quotaBytes
 	s.mostSections = closedSections
 	s.backlog.limit = MaxBacklog
 	s.log = log.Join(wal.Owner{Dir: Dir, Take: s.take, Changed: s.review, Overwritten: s.overwritten})
@@ -232,7 +223,6 @@ func (s *Store) load(files []host.File, err error) {
 		}
 	}
 	s.openedAt = time.Duration(s.next) * time.Millisecond
-	s.latelyFrom = s.openedAt
 	s.ageAtZero = s.openedAt - s.host.Now()
 	s.dropOldEditions()
 	for _, p := range s.allParts() {

@@ -314,28 +314,6 @@ func TestAStuckDiskBoundsMemoryAndKeepsNames(t *testing.T) {
 	}
 }
 
-func TestQuotaDeletesTheOldestFirst(t *testing.T) {
-	const quota = 1 << 20
-	r := newRig(t, quota)
-	for i := range 100 {
-		r.fill(i, 150)
-		if r.disk.Used() > quota || r.store.Bytes() != r.disk.Used() {
-			t.Fatalf("round %d: %d bytes on disk, %d counted", i, r.disk.Used(), r.store.Bytes())
-		}
-		r.host.Advance(time.Second)
-	}
-	r.expectSignatures("oldest stamp", 0, 0, 150, 0)
-	r.expect("newest stamp", 99, 0, 150, 150)
-	signatures, _ := r.store.Retention()
-	oldest := 100 - int(signatures/time.Second) + 1
-	r.expectSignatures("just within the retention reported", oldest, 0, 150, 150)
-	r.expectSignatures("just past it", oldest-2, 0, 150, 0)
-	r.restart(2)
-	if again, _ := r.store.Retention(); (again - signatures).Abs() > 2*time.Second {
-		t.Errorf("the retention was %v, and is %v after a restart", signatures, again)
-	}
-}
-
 func TestRetentionOutlastsARestart(t *testing.T) {
 	r := newRig(t, 1<<30)
 	r.fill(1, 10)

@@ -21,7 +21,6 @@ type Table struct {
 	stamp    ident.PanelID
 	closed   bool
 	nameless bool // it has closed, and freed its memory
-	heavy    bool
 
 	// A table of copies has no names. It has their source, and the store's age when the newest was made.
 	source ident.Party
@@ -139,7 +138,7 @@ func (t *Table) Find(name Name) (r Reservation, position int, ok bool) {
 
 // Place gives a reservation its records, once. They can be read at once. If the disk
 // is far behind, their messages, which come to the given bytes, are dropped. So are
-// they themselves, well after Full has said so. It then reports false, and Find still knows their names.
+// they themselves, well after Behind has said so. It then reports false, and Find still knows their names.
 func (t *Table) Place(r Reservation, rows Rows, bytes int64) bool {
 	if t.closed {
 		return false
@@ -185,7 +184,7 @@ func (t *Table) Len() int { return t.known }
 func (t *Table) Memory() int64 { return t.names.Bytes() + int64(cap(t.reservations))*reservationBytes }
 
 // Close frees the table's memory, as soon as its records are written. Get still
-// serves its results, until they expire or their room is needed.
+// serves its results, until they expire.
 func (t *Table) Close() {
 	t.closed = true
 	if t.store.logErr != nil {
@@ -208,8 +207,7 @@ func (t *Table) retire() {
 		return
 	}
 	for _, c := range t.sections {
-		t.store.pin(c.part, -1)
-		if c.part.pins == 0 {
+		if c.part.pins--; c.part.pins == 0 {
 			t.store.finish(c.part)
 		}
 	}

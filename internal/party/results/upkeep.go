@@ -78,7 +78,7 @@ func (s *Store) tick() {
 	s.expireCopies()
 	s.keepVouched()
 	s.recount()
-	s.weighed = false
+	s.measuredAt = 0
 	s.evict()
 	s.noteAge()
 	s.startSweep()
@@ -266,7 +266,6 @@ func (s *Store) endIndex(p *part, built pages.Image, partial bool, err error) {
 			c.pages = nil
 		}
 		s.resize(p, indexKind, int64(len(built)))
-		s.chargeIndex(p)
 		s.cache.wrote(p, int64(len(built)))
 	}
 	waiting := p.waiting

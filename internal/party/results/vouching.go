@@ -22,7 +22,6 @@ const (
 
 // vouching is the state of that file.
 type vouching struct {
-	vouchedBytes   int64 // of the parts
 	vouchedSize    int64 // of the file
 	vouchedChanged bool
 	vouchedBusy    bool
@@ -93,20 +92,17 @@ func (s *Store) weighCopies(h *holding) {
 		p := c.part
 		vouched := allowed && s.age()-time.Duration(p.number)*time.Millisecond < 2*s.retention
 		if vouched != p.vouched {
-			*s.bytesLike(p) -= p.signatureBytes()
+			s.countUnvouched(p, -p.signatureBytes())
 			p.vouched = vouched
-			*s.bytesLike(p) += p.signatureBytes()
-			s.moved += p.signatureBytes()
+			s.countUnvouched(p, p.signatureBytes())
 		}
 	}
 }
 
-// bytesLike is the count that a part of copies is in.
-func (s *Store) bytesLike(p *part) *int64 {
-	if p.vouched {
-		return &s.vouchedBytes
+func (s *Store) countUnvouched(p *part, grown int64) {
+	if p.source != 0 && !p.vouched {
+		s.sources[p.source].bytes += grown
 	}
-	return &s.sources[p.source].bytes
 }
 
 func (s *Store) vouchedFile() pages.File {

@@ -38,18 +38,18 @@ const (
 
 // writer is the records on their way into the log.
 type writer struct {
-	log          *wal.Writer
-	queue        []*batch // oldest first
-	taken        int      // of those, by the writes under way
-	underWay     int      // writes
-	serials      uint64   // given to batches
-	awaited      uint64   // the last of those that is in a hurry
-	light, heavy *part    // that such tables write to
-	backlog      struct{ records, bytes, memory, limit int64 }
-	pausing      bool
-	dropped      int
-	lightened    int // messages that were given up
-	waiters      []waiter
+	log       *wal.Writer
+	queue     []*batch // oldest first
+	taken     int      // of those, by the writes under way
+	underWay  int      // writes
+	serials   uint64   // given to batches
+	awaited   uint64   // the last of those that is in a hurry
+	own       *part    // that all tables but those of copies write to
+	backlog   struct{ records, bytes, memory, limit int64 }
+	pausing   bool
+	dropped   int
+	lightened int // messages that were given up
+	waiters   []waiter
 
 	pager pager // belongs to the log's jobs while any write is under way
 }
@@ -91,8 +91,8 @@ func (s *Store) LimitBacklog(bytes int64) { s.backlog.limit = min(bytes, MaxBack
 // LimitRecent says, before any record is put, how much memory the latest signatures may take.
 func (s *Store) LimitRecent(bytes int64) { s.ring.Fit(bytes) }
 
-// behind reports whether the backlog has room only for work that is under way.
-func (s *Store) behind() bool { return s.backlog.memory > s.backlog.limit-s.backlog.limit/8 }
+// Behind reports whether the backlog has room only for work that is under way.
+func (s *Store) Behind() bool { return s.backlog.memory > s.backlog.limit-s.backlog.limit/8 }
 
 // MessagesDropped counts the messages that the backlog had no room for, since it was last called.
 func (s *Store) MessagesDropped() (n int) {
@@ -214,17 +214,15 @@ func (t *Table) sectionOf(p *part, ordinal uint32) *section {
 	c := t.store.section(p, t.stamp)
 	c.first = ordinal
 	t.sections = append(t.sections, c)
-	t.store.pin(p, 1)
+	p.pins++
 	return c
 }
 
 // livePart is the part that t's next records go to.
 func (s *Store) livePart(t *Table) *part {
-	live := &s.heavy
+	live := &s.own
 	if t.source != 0 {
 		live = &t.copies
-	} else if t.light() {
-		live = &s.light
 	}
 	if p := *live; p != nil && !s.takesMore(p, t) {
 		s.finish(p)
@@ -311,7 +309,9 @@ func (s *Store) grown(g *growth) {
 		s.filling.Details += g.size[detailsKind] - p.size[detailsKind]
 	}
 	s.count(g, detailsKind, largeKind, logKind)
-	s.charge(p, g.rowsOf, g.size[logKind]-p.good)
+	for client, rows := range g.rowsOf {
+		p.draft.rowsOf[client] += rows
+	}
 	p.good = g.size[logKind]
 	p.entries = g.entries
 	for _, o := range g.portions {

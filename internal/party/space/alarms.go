@@ -28,10 +28,17 @@ func (k *Keeper) Failing() string {
 
 // Full says why the party should take no new work, or nothing if it may.
 func (k *Keeper) Full() string {
-	if k.Journal.Full() {
-		return cmp.Or(k.Failing(), "too many claims wait for its disk")
+	switch {
+	case k.Failing() != "":
+		return k.Failing()
+	case k.Journal.Full():
+		return "too many claims wait for its disk"
+	case k.Results.Behind():
+		return "too many results wait for its disk"
+	case k.room() <= 0:
+		return "its room is full: " + remedies
 	}
-	return cmp.Or(k.Failing(), k.Results.Full())
+	return ""
 }
 
 // Hung says for how long the disk has left a call unanswered, or nothing if it has not for long.
@@ -48,6 +55,10 @@ func (k *Keeper) raise() {
 	failing := k.Failing()
 	if why := k.Full(); why != failing {
 		k.Raise(status.StorageFull, why)
+	} else if n := len(k.Results.Refused()); n > 0 {
+		k.Raise(status.StorageFull, fmt.Sprintf("it refuses its %d largest clients: %s", n, remedies))
+	} else if n := k.wastersRefused(); n > 0 {
+		k.Raise(status.StorageFull, fmt.Sprintf("it refuses %d coordinators, whose requests have filled its journal: %s", n, remedies))
 	}
 	if errors.Is(k.Journal.Err(), wal.ErrDisplaced) { // that is damage, and the journal is moving to a new file
 		failing = ""
@@ -55,24 +66,20 @@ func (k *Keeper) raise() {
 	if why := cmp.Or(failing, k.Hung(), k.Disk.take()); why != "" {
 		k.Raise(status.DiskFailing, why)
 	}
+	k.raiseRoom()
 	k.raiseRetention()
 	if kept, lost := k.Journal.Unexported(); kept > k.journalRoom/2 {
-		k.Raise(status.ExportOverdue, fmt.Sprintf("no audit export has the last %s of the journal, which is sure of room for %s; %s have been deleted unexported",
-			size(kept), size(k.journalRoom), size(lost)))
+		k.Raise(status.ExportOverdue, fmt.Sprintf("no audit export has the last %s of the journal; its quota has had %s deleted unexported", size(kept), size(lost)))
 	}
 }
 
 func (k *Keeper) raiseRetention() {
 	target, dropped := min(k.Retention, results.MaxRetention), k.Results.MessagesDropped()
-	kept, _ := k.Results.Retention()
-	// What went early stays missing for long after there is room again, which is no cause for an alarm.
-	short := kept < k.kept || k.Results.Bytes() >= k.Results.Limit()/4*3
-	if k.kept = kept; kept < target && short {
-		k.Raise(status.ShortRetention, fmt.Sprintf("signatures last %v, not %v: there is room for %s of results",
-			kept.Round(time.Second), k.Retention, size(k.Results.Limit())))
-	} else if will, _ := k.Results.Forecast(); will < target && k.Results.Crowded() {
-		k.Raise(status.ShortRetention, fmt.Sprintf("at this rate signatures will last %v, not %v: there is room for %s of results",
-			will.Round(time.Second), k.Retention, size(k.Results.Limit())))
+	if will, _ := k.Results.Forecast(); will < target && k.Results.Crowded() {
+		k.Raise(status.ShortRetention, fmt.Sprintf("at this rate its %s of room hold the signatures of %v, not %v",
+			size(k.Results.Limit()), will.Round(time.Second), k.Retention))
+	} else if peers := k.Results.LeftOut(); peers != 0 {
+		k.Raise(status.ShortRetention, fmt.Sprintf("it has had no room for some signatures of parties %v", peers))
 	} else if dropped > 0 {
 		k.Raise(status.ShortRetention, fmt.Sprintf("%d signatures are stored without their messages, because the disk is behind", dropped))
 	}

@@ -93,16 +93,3 @@ func TestAFailureOfAnyFileRaisesAnAlarm(t *testing.T) {
 		t.Errorf("a failed write raises %v", p.alarms)
 	}
 }
-
-func TestShortRetentionEndsOnceThereIsRoom(t *testing.T) {
-	v := newVolume(t, 4<<20)
-	p := v.start(time.Hour)
-	if v.run(250, true); p.alarms[status.ShortRetention] == "" {
-		t.Fatalf("the alarms are %v", p.alarms)
-	}
-	v.size = 1 << 30
-	p = v.restart(time.Hour)
-	if v.run(20, true); p.alarms[status.ShortRetention] != "" || p.Status().RetentionSeconds > 300 {
-		t.Errorf("signatures are said to last %v s, with alarms %v", p.Status().RetentionSeconds, p.alarms)
-	}
-}

@@ -83,9 +83,10 @@ func TestADirectoryDeletedWhileStoppedRaisesAnAlarmOnce(t *testing.T) {
 func TestNoCrashOrEvictionIsTakenForDamage(t *testing.T) {
 	for seed := range uint64(10) {
 		v, random := newVolume(t, 2<<20), rand.New(rand.NewPCG(seed, 0))
-		p := v.start(time.Hour)
+		p := v.start(10 * time.Second)
 		for range 8 {
 			v.run(1+random.IntN(12), false)
+			p.export()
 			p.SetCapacity(p.Used() + random.Int64N(100<<10))
 			p.sign()
 			v.host.Advance(time.Duration(random.IntN(7000)) * time.Millisecond)
@@ -96,7 +97,7 @@ func TestNoCrashOrEvictionIsTakenForDamage(t *testing.T) {
 				t.Fatalf("seed %d: %s", seed, detail)
 			}
 			p.LoseUnsynced(func(n int) int { return random.IntN(n+1) >> random.IntN(12) })
-			p = v.restart(time.Hour)
+			p = v.restart(10 * time.Second)
 		}
 	}
 }

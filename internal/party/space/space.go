@@ -1,10 +1,10 @@
-// Package space shares a party's disk between its journal and its results, and
-// says when either cannot keep what it should.
+// Package space shares a party's disk between its journal and its results, and says when it is full.
+// Signatures, and records that no export has, are never deleted to make room (rule 42).
 //
-// short_retention is raised when signatures will last less than retention, and fill a quarter of their
-// room.
+// room_low is raised when a quarter of the room is kept and the rest would end within six hours, or when less
+// is free than a twentieth, or than unexported records take. short_retention is raised when a quarter is kept, and all of it could not hold the retention.
 //
-// When another program fills the volume, a party stops deleting its records when it is down to 1 GiB,
+// When another program fills the volume, a party gives up details and exported records until it is down to 1 GiB,
 // or to a sixteenth of the volume if that is less. A party that holds less than that grows into the
 // margin. So a volume that parties share needs that much room for each of them.
 //
@@ -13,11 +13,10 @@
 //
 // A whole new data directory raises only rolled_back, and only while some node remembers the old one.
 //
-// Parties that share a volume settle on equal parts, and the reserve of nonces and the keys stop growing
+// Parties that share a volume settle on equal parts as their signatures expire, and the reserve of nonces and the keys stop growing
 // before they would take the margin.
 //
-// Half of the room is guaranteed to journal records that were never exported. export_overdue is raised
-// when they fill half of that.
+// export_overdue is raised when records that were never exported fill a quarter of the room, or half of their quota.
 package space
 
 import (
@@ -47,32 +46,16 @@ func margin(v host.Volume) int64 { return min(v.Size/20, 1<<30) }
 // intoMargin reports whether something has eaten well into it.
 func intoMargin(v host.Volume) bool { return v.Free < margin(v)/3*2 }
 
-// floor is what a party never deletes below, whatever else fills the volume. If it has
+// floor is the least room that a party has, whatever else fills the volume. If it has
 // no space to grow to that, it stands aside.
 func floor(v host.Volume) int64 { return min(v.Size/16, 1<<30) }
 
 // Budget is how much of a volume a party may use for its journal and results, which
 // now take used bytes of it: nine tenths of that and of what is free. Parties that
 // share a volume thus settle on equal parts without knowing of each other.
-func Budget(v host.Volume, used int64) int64 { return min(new(holding).budget(v, used), used+v.Free) }
+func Budget(v host.Volume, used int64) int64 { return min(budget(v, used), used+v.Free) }
 
-// holding is the most that a party has rightly had of a volume. It keeps up to an eighth of the
-// volume whatever others do, or only its floor once they eat well into the margin.
-type holding struct {
-	most  int64
-	known bool
-}
-
-func (h *holding) budget(v host.Volume, used int64) int64 {
-	fair := max((used+v.Free-margin(v))/10*9, floor(v))
-	if h.most = max(h.most, min(used, fair)); !h.known {
-		h.most, h.known = used, true
-	}
-	if intoMargin(v) {
-		h.most = min(h.most, fair)
-	}
-	return max(fair, min(h.most, v.Size/8, 1<<30))
-}
+func budget(v host.Volume, used int64) int64 { return max((used+v.Free-margin(v))/10*9, floor(v)) }
 
 // Spare is what the reserve and the keys may add to a volume, which leaves the margin and the
 // records' floor. They now take used bytes of the volume.
@@ -100,22 +83,22 @@ type Config struct {
 // Keeper looks at the disk twice a second. Its methods are steps.
 type Keeper struct {
 	Config
-	journalRoom int64 // that records which were not exported can count on
+	journalRoom int64            // of which records that were not exported may fill half, before that is an alarm
+	budget      int64            // on the journal's volume
+	shared      bool             // that has the results too
+	wasted      map[uint16]int64 // by coordinator: records that no export has, and that brought no new name
 	free        int64
 	cramped     bool
 	lacks       string // what of, when it is
 	reserveRoom int64
 	keysRoom    int64
 	forFreezes  host.Volume
-	kept        time.Duration                      // the retention at the last turn
-	held        struct{ journal, results holding } // the first counts both, on one volume
 	watch       watch
 }
 
 // Keep starts a Keeper.
 func Keep(cfg Config) *Keeper {
-	k := &Keeper{Config: cfg, journalRoom: cfg.JournalQuota, keysRoom: NoQuota}
-	k.kept, _ = k.Results.Retention()
+	k := &Keeper{Config: cfg, journalRoom: cfg.JournalQuota, budget: NoQuota, keysRoom: NoQuota, wasted: map[uint16]int64{}}
 	k.look()
 	host.Every(k.Host, period, k.raise)
 	return k
@@ -174,28 +157,25 @@ func (k *Keeper) shareSpare(forReserve host.Volume, forKeys []host.Volume, withR
 	k.reserveRoom = k.ReserveBytes() + spare(forReserve) - lead
 }
 
-// divide gives records that were not exported up to half of a shared volume,
+// divide gives records that were not exported what they have of a shared volume,
 // results the rest, and exported records whatever results leave.
 func (k *Keeper) divide(forJournal, forResults host.Volume, exported journal.Mark) {
 	journalBytes, resultBytes := k.Journal.Bytes(), k.Results.Bytes()
-	given := journal.Room{Exported: exported}
-	if forJournal.ID == forResults.ID {
-		budget := k.held.journal.budget(forJournal, journalBytes+resultBytes)
-		unexported, _ := k.Journal.Unexported()
-		k.Results.SetRoom(budget - min(unexported, budget/2))
-		if unexported < budget/2 {
-			k.Results.SetJournal(budget)
-		} else {
-			k.Results.SetJournal(0)
-		}
-		given.Spare = budget - k.Results.Bytes()
-		given.Most, k.journalRoom = max(given.Spare, budget/2), min(budget/2, k.JournalQuota)
+	unexported, _ := k.Journal.Unexported()
+	if k.shared = forJournal.ID == forResults.ID; k.shared {
+		k.budget = budget(forJournal, journalBytes+resultBytes)
+		k.Results.SetRoom(k.budget, unexported)
+		k.Journal.SetRoom(journal.Room{Spare: k.budget - k.Results.Bytes(), Whole: k.budget / 2, Exported: exported})
+		k.journalRoom = min(k.budget/2, k.JournalQuota)
 	} else {
-		k.Results.SetRoom(k.held.results.budget(forResults, resultBytes))
-		given.Most = k.held.journal.budget(forJournal, journalBytes)
-		given.Spare, k.journalRoom = given.Most, min(given.Most, k.JournalQuota)
+		k.budget = budget(forJournal, journalBytes)
+		k.Results.SetRoom(budget(forResults, resultBytes), 0)
+		k.Journal.SetRoom(journal.Room{Spare: k.budget, Whole: k.budget / 2, Exported: exported})
+		k.journalRoom = min(k.budget, k.JournalQuota)
 	}
-	k.Journal.SetRoom(given)
+	for coordinator, bytes := range k.wasted {
+		k.wasted[coordinator] = min(bytes, unexported)
+	}
 	k.free = min(forJournal.Free, forResults.Free)
 	gaveUp := k.Journal.Bytes()+k.Results.Bytes() < journalBytes+resultBytes
 	k.cramped = !gaveUp && (NearlyFull(forJournal) || NearlyFull(forResults))
@@ -225,9 +205,7 @@ func (k *Keeper) FreezesCramped() bool {
 
 // Status is the state of the party's storage.
 func (k *Keeper) Status() status.Storage {
-	signatures, messages := k.Results.Retention()
-	nextSignatures, nextMessages := k.Results.Forecast()
-	signatures, messages = min(signatures, nextSignatures), min(messages, nextMessages)
+	signatures, messages := k.Results.Forecast()
 	unexported, lost := k.Journal.Unexported()
 	return status.Storage{
 		UncopyableSeconds: k.Results.Uncopyable().Seconds(),

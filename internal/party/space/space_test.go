@@ -12,7 +12,6 @@ import (
 	"keelway.example/oncesig/internal/host/memdisk"
 	"keelway.example/oncesig/internal/party/journal"
 	"keelway.example/oncesig/internal/party/results"
-	"keelway.example/oncesig/internal/party/results/page"
 	"keelway.example/oncesig/internal/party/space"
 	"keelway.example/oncesig/internal/party/wal"
 	"keelway.example/oncesig/internal/protocol/status"
@@ -103,27 +102,26 @@ func (v *volume) startOn(d *memdisk.Disk, retention time.Duration) *party {
 const perSecond = 200
 
 // sign records a second's work, and stores it.
-func (p *party) sign() { p.signFor(page.Tag{}) }
+func (p *party) sign() {
+	p.record()
+	p.store()
+}
 
-func (p *party) signFor(client page.Tag) {
+func (p *party) record() {
 	e := new(journal.Entry)
 	for range perSecond {
 		e.Items = append(e.Items, journal.Item{Subject: wire.Subject{Name: strings.Repeat("n", 26)}})
 	}
 	p.Journal.Append(e, func(uint64, error) {})
-	p.storeFor(client)
 }
 
 // store puts a second's results under a stamp of its own, which closes.
-func (p *party) store() { p.storeFor(page.Tag{}) }
-
-func (p *party) storeFor(client page.Tag) {
+func (p *party) store() {
 	var stamp ident.PanelID
 	p.volume.host.Random(stamp[:])
 	records := make([]results.Record, perSecond)
 	for i := range records {
 		p.volume.host.Random(records[i].Name[:])
-		records[i].Client = client
 		records[i].Result = wire.Result{HasMessage: true, Message: make([]byte, 250)}
 	}
 	table := p.Results.Begin(stamp)
@@ -188,39 +186,89 @@ func TestADiskThatCanHoldTheRetentionDoes(t *testing.T) {
 	}
 }
 
-func TestAFloodsJournalCostsNoOtherClientASignature(t *testing.T) {
-	for _, clients := range []int{1, 30} {
-		v, flood := newVolume(t, 6<<20), page.Tag{2}
-		p := v.start(time.Hour)
-		for i := range 180 { // two thirds of the room
-			p.signFor(page.Tag{1, byte(i % clients)})
-			v.host.Advance(time.Second)
-			p.export()
-		}
-		before := p.signed
-		for range 200 {
-			if v.host.Advance(time.Second); !p.Results.Refuses(flood) {
-				p.signFor(flood)
+// fill has the parties sign for as long as any will.
+func (v *volume) fill(exporting bool) {
+	v.Helper()
+	for signing := true; signing; {
+		signing = false
+		for _, p := range v.parties {
+			if p.Full() == "" {
+				p.sign()
+				signing = true
 			}
-		}
-		p.signed = before
-		if p.kept() != len(before) || p.Full() != "" || p.Results.Refuses(page.Tag{1}) || p.Status().UnexportedLostBytes > 0 {
-			t.Errorf("%d s of %d are kept, with %q and %+v", p.kept(), len(before), p.Full(), p.Status())
-		}
-		p.export()
-		if v.host.Advance(3 * time.Second); p.Results.Refuses(flood) {
-			t.Error("the flood is still refused after an export")
+			if v.host.Advance(time.Second / time.Duration(len(v.parties))); v.free() <= 0 {
+				v.Fatal("the volume is full")
+			}
+			if exporting {
+				p.export()
+			}
 		}
 	}
 }
 
-func TestAShortRetentionIsShown(t *testing.T) {
-	v := newVolume(t, 4<<20)
-	p := v.start(24 * time.Hour)
-	v.run(400, true)
-	if kept, said := p.kept(), int(p.Status().RetentionSeconds); kept < 120 || said < kept-2 || said > kept+2 || p.alarms[status.ShortRetention] == "" {
-		t.Fatalf("%d s are kept and %d s reported, with alarms %v", kept, said, p.alarms)
+func (p *party) keepsAll() {
+	p.volume.Helper()
+	if kept, s := p.kept(), p.Status(); kept != len(p.signed) || s.UnexportedLostBytes > 0 {
+		p.volume.Errorf("%d s of %d are kept: %+v", kept, len(p.signed), s)
 	}
+}
+
+func TestAFullPartyDeletesNothingAndSignsAgainByItself(t *testing.T) {
+	for name, remedy := range map[string]func(*volume) *party{
+		"an export":         func(v *volume) *party { v.parties[0].export(); return v.parties[0] },
+		"more disk":         func(v *volume) *party { v.size *= 2; return v.parties[0] },
+		"a lower retention": func(v *volume) *party { return v.restart(time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := newVolume(t, 6<<20)
+			p := v.start(time.Hour)
+			for p.alarms[status.RoomLow] == "" {
+				v.run(1, false)
+			}
+			warned := len(p.signed)
+			v.fill(false)
+			if v.host.Advance(time.Minute); len(p.signed) < 3*warned/2 || !strings.Contains(p.alarms[status.StorageFull], "export the audit") || !p.NoRoomFor(1) {
+				t.Errorf("it warned after %d s of %d, and has raised %v", warned, len(p.signed), p.alarms)
+			}
+			p.keepsAll()
+			if files, _ := p.List(journal.Dir); journal.Segments(files)[0].Number != 0 {
+				t.Error("the first records are gone")
+			}
+			p = remedy(v)
+			v.host.Advance(3 * time.Second)
+			v.run(10, false)
+		})
+	}
+}
+
+func TestRefusedRequestsCostOnlyTheirCoordinator(t *testing.T) {
+	v := newVolume(t, 6<<20)
+	p := v.start(time.Hour)
+	v.run(150, true)
+	for !p.NoRoomFor(2) {
+		p.record()
+		p.Wasted(2, perSecond)
+		v.host.Advance(time.Second)
+	}
+	if p.keepsAll(); p.Full() != "" || p.NoRoomFor(1) || p.alarms[status.StorageFull] == "" {
+		t.Errorf("it refuses the others too, or silently: %q, %v", p.Full(), p.alarms)
+	}
+	p.export()
+	if v.host.Advance(2 * time.Second); p.NoRoomFor(2) {
+		t.Error("it is still refused after an export")
+	}
+}
+
+func TestAShrinkingRoomCostsNoSignatureAndNoRecord(t *testing.T) {
+	v := newVolume(t, 8<<20)
+	p := v.start(time.Hour)
+	for v.run(100, false); v.free() > 0; v.host.Advance(time.Second) {
+		warned := p.alarms[status.RoomLow] != ""
+		if v.stranger += v.size / 200; p.Full() != "" && !warned {
+			t.Fatal("it is full with no warning")
+		}
+	}
+	p.keepsAll()
 }
 
 func TestAShortRetentionIsForetold(t *testing.T) {
@@ -231,25 +279,17 @@ func TestAShortRetentionIsForetold(t *testing.T) {
 	if len(p.alarms) > 0 {
 		t.Errorf("a burst on an empty disk raises %v", p.alarms)
 	}
-	if v.run(50, true); p.kept() != 70 || p.alarms[status.ShortRetention] == "" {
-		t.Errorf("%d s are kept, with alarms %v", p.kept(), p.alarms)
+	if v.run(50, true); p.alarms[status.ShortRetention] == "" {
+		t.Errorf("the alarms are %v", p.alarms)
 	}
-	v.run(300, true)
+	v.fill(true)
 	if kept := float64(p.kept()); early.RetentionSeconds < kept*0.85 || early.RetentionSeconds > kept*1.15 || early.MessageRetentionSeconds > kept/4 {
 		t.Errorf("%v s are kept, and it foretold %+v", kept, early)
 	}
-}
-
-func TestARestartDoesNotShortenTheStatedRetention(t *testing.T) {
-	v := newVolume(t, 6<<20)
-	v.start(24 * time.Hour)
-	v.run(300, true)
-	signed := v.parties[0].signed
-	p := v.restart(24 * time.Hour)
-	p.signed = signed
-	v.run(20, true)
-	if kept, said := p.kept(), int(p.Status().RetentionSeconds); said > kept+2 || said < kept-35 {
-		t.Errorf("%d s are kept and %d s reported", kept, said)
+	v.size = 1 << 30
+	p = v.restart(time.Hour)
+	if v.run(20, true); len(p.alarms) > 0 {
+		t.Errorf("on a large disk, the alarms are %v", p.alarms)
 	}
 }
 
@@ -262,21 +302,11 @@ func TestPartiesNeverFillAVolumeThatTheirReservesShare(t *testing.T) {
 		}
 		if parties == 5 { // as many as have room for their floors
 			v.run(60, false) // which fails if any stops
-			continue
 		}
-		for i := range 60 {
-			for _, p := range v.parties {
-				if p.Full() == "" {
-					p.sign()
-				}
-				if v.host.Advance(time.Second / time.Duration(parties)); v.free() <= 0 {
-					t.Fatalf("after %d s, %d parties have filled the volume", i, parties)
-				}
-			}
-		}
+		v.fill(false)
 		for _, p := range v.parties {
-			if p.kept() != len(p.signed) || p.Status().UnexportedLostBytes > 0 || p.alarms[status.DiskFailing] == "" {
-				t.Errorf("one of %d parties keeps %d s of %d, with alarms %v", parties, p.kept(), len(p.signed), p.alarms)
+			if p.keepsAll(); p.alarms[status.DiskFailing]+p.alarms[status.StorageFull] == "" {
+				t.Errorf("one of %d parties has the alarms %v", parties, p.alarms)
 			}
 		}
 	}
@@ -307,29 +337,27 @@ func TestTheReserveIsLeftNeitherTheMarginNorTheFloor(t *testing.T) {
 		t.Errorf("it has room for %d bytes", p.ReserveRoom())
 	}
 }
+
 func TestPartiesOnAFullVolumeMakeWayForWhatElseGrowsThere(t *testing.T) {
 	v := newVolume(t, 24<<20)
 	for range 7 {
 		v.start(time.Hour)
 	}
-	for v.run(50, false); v.stranger < v.size*4/10; v.stranger += v.size / 200 {
-		v.run(1, false)
+	for v.run(50, false); v.stranger < v.size*3/10; v.stranger += v.size / 200 {
+		if v.host.Advance(time.Second); v.free() <= 0 {
+			t.Fatalf("their details leave a stranger only %d bytes", v.stranger)
+		}
 	}
 }
 
-func TestTheAlarmComesWellBeforeUnexportedRecordsGo(t *testing.T) {
+func TestAnExportIsOverdueWellBeforeThePartyIsFull(t *testing.T) {
 	v := newVolume(t, 8<<20)
-	p := v.start(time.Hour)
+	p := v.start(time.Minute)
 	seconds := 0
 	for ; p.alarms[status.ExportOverdue] == ""; seconds++ {
 		v.run(1, false)
 	}
-	if v.run(seconds*9/10, false); p.Status().UnexportedLostBytes > 0 {
-		t.Fatalf("the alarm came after %d s, and records went in less time again", seconds)
-	}
-	if v.run(seconds, false); p.Status().UnexportedLostBytes == 0 {
-		t.Fatal("no loss is reported")
-	}
+	v.run(seconds, false)
 	p.export()
 	v.host.Advance(time.Second)
 	clear(p.alarms)
@@ -341,13 +369,14 @@ func TestTheAlarmComesWellBeforeUnexportedRecordsGo(t *testing.T) {
 func TestPartiesShareAVolumeEvenly(t *testing.T) {
 	v := newVolume(t, 24<<20)
 	first := v.start(time.Hour)
-	if v.run(300, false); first.Used() < v.size*8/10 {
+	if v.run(300, true); first.Used() < v.size*8/10 {
 		t.Fatalf("alone, it uses %d bytes of %d", first.Used(), v.size)
 	}
 	for range 6 {
 		v.start(time.Hour)
 	}
-	v.run(150, false)
+	v.host.Advance(time.Hour + time.Minute)
+	v.fill(true)
 	for i, p := range v.parties {
 		if p.Used() < v.size/9 || p.Used() > v.size/6 {
 			t.Errorf("party %d uses %d bytes of %d", i+1, p.Used(), v.size)

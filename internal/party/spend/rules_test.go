@@ -56,7 +56,8 @@ type member struct {
 	lane        *lane.Lane
 	leased      *wire.Leased
 	party       *checktest.Party
-	busy        bool
+	busy, full  bool
+	wasted      int
 	slow        slowDisk
 }
 
@@ -101,7 +102,7 @@ func newMemberWithBlocks(t testing.TB, blockSize int) *member {
 		Host: h, Incarnation: in, Binding: frost.FROST3, Book: book, Checker: checker, Senders: func() int { return 1 }, Crowded: crowded,
 		Lanes:   lane.New(lane.Config{Host: h, Incarnation: in, Threshold: 4, Binding: frost.FROST3, BlockSize: blockSize}),
 		Journal: journal.Open(&m.slow, wal.Open(&m.slow, m.disk, box), box, self, 1<<30), RoundTrip: func(*ident.Panel) time.Duration { return 0 },
-		Serving: func(*ident.Panel) bool { return !m.busy },
+		Serving: func(*ident.Panel) bool { return !m.busy }, NoRoomFor: func(uint16) bool { return m.full }, Wasted: func(_ uint16, n int) { m.wasted += n },
 	})
 	stamp, number := ident.Panel{Kind: ident.KindStamp}, seats.Open(m.coordinator, ident.KindStamp).Number()
 	for p := range fourOfSeven.Everyone().All() {
@@ -337,6 +338,22 @@ func TestAClaimedNonceIsNeverClaimedAgain(t *testing.T) {
 				t.Errorf("a %s batch's nonces were claimed under ticket %d", fate, s.Ticket)
 			}
 		}
+	}
+}
+
+func TestACoordinatorIsChargedForRecordsThatBringNoNewName(t *testing.T) {
+	m := newMember(t)
+	for ticket, want := range []int{0, 2} { // the same two names, twice
+		s := m.batch(wire.Ticket(ticket))
+		s.Offset, s.Items, s.Tags = 2*uint32(ticket), m.batch(0).Items, m.batch(0).Tags
+		if m.spend(s); m.wasted != want {
+			t.Errorf("it is charged for %d requests, not %d", m.wasted, want)
+		}
+	}
+	m.full = true
+	s, length := m.batch(2), m.Journal.Length()
+	if s.Offset = 4; m.spend(s) != nil || m.Journal.Length() != length {
+		t.Error("a batch is recorded though there is no room for its coordinator")
 	}
 }
 

@@ -150,8 +150,7 @@ func (ss *Spends) claim(l *ledger, from ident.Peer, m *wire.Spend) (*spend, wire
 	if fault != wire.NoFault {
 		return nil, fault
 	}
-	a := ss.account(from)
-	if fault := ss.hindrance(l, a); fault != wire.NoFault {
+	if fault := ss.hindrance(l, from); fault != wire.NoFault {
 		if !ss.Incarnation.Burn(l.Seat, block.Nonces, m) {
 			return nil, wire.FaultNonces
 		}
@@ -164,7 +163,7 @@ func (ss *Spends) claim(l *ledger, from ident.Peer, m *wire.Spend) (*spend, wire
 		return nil, wire.FaultNonces
 	}
 	ss.Lanes.Use(l.Lane, block, n)
-	a.spends++
+	ss.account(from).spends++
 	ss.Totals.Spends++
 	s := ss.spendOf(l, m.Ticket)
 	l.awaited--
@@ -174,9 +173,9 @@ func (ss *Spends) claim(l *ledger, from ident.Peer, m *wire.Spend) (*spend, wire
 }
 
 // hindrance says why this party can take no batch of a coordinator's now, if it cannot.
-func (ss *Spends) hindrance(l *ledger, a *account) wire.Fault {
-	switch {
-	case ss.Journal.Err() != nil || ss.Journal.Full():
+func (ss *Spends) hindrance(l *ledger, from ident.Peer) wire.Fault {
+	switch a := ss.account(from); {
+	case ss.Journal.Err() != nil || ss.Journal.Full() || ss.NoRoomFor(from.Coordinator):
 		return wire.FaultJournal
 	case a.preparing >= maxPreparing || a.spends >= maxSpends || ss.waiting(unprepared) > maxQueueing && !ss.justWoke() || !ss.Serving(&l.Panel):
 		return wire.FaultBusy
@@ -264,6 +263,7 @@ func (ss *Spends) admit(s *spend) {
 	}
 	s.claim.Admit(s.admitted) // if it refuses, so does Prepare
 	s.lane.Earn(s.coordinator, first)
+	ss.Wasted(s.coordinator.Coordinator, len(s.entry.Items)-first)
 	s.stage = gathered
 }
 

@@ -41,6 +41,9 @@ type Config struct {
 	Checker     *check.Checker
 	// Serving reports whether this party may witness a spend on the lane now.
 	Serving func(lane *ident.Panel) bool
+	// NoRoomFor and Wasted are as in package space.
+	NoRoomFor func(coordinator uint16) bool
+	Wasted    func(coordinator uint16, requests int)
 	// RoundTrip is the longest from this party to another member of the lane.
 	RoundTrip func(lane *ident.Panel) time.Duration
 	// Crowded reports whether steps, which take turns, should leave what they can to jobs.

@@ -2,15 +2,16 @@ package status
 
 // The alarms about a party's own storage.
 const (
-	ShortRetention AlarmKind = "short_retention" // signatures go before the configured time, or soon will
-	ExportOverdue  AlarmKind = "export_overdue"  // records that no audit export has fill half their room
-	StorageFull    AlarmKind = "storage_full"    // a party has no room for more, and stands aside
+	ShortRetention AlarmKind = "short_retention" // the room could not hold the retention at this rate, or lacks peers' signatures
+	RoomLow        AlarmKind = "room_low"        // it will soon refuse new work
+	ExportOverdue  AlarmKind = "export_overdue"  // records that no audit export has fill a quarter of the room, or half of their quota
+	StorageFull    AlarmKind = "storage_full"    // a party refuses new work, or that of its largest clients
 	StorageDamaged AlarmKind = "storage_damaged" // stored results or journal records were changed
 )
 
 // Storage is the state of a party's journal and results. Room is what the disk and the quotas allow.
 type Storage struct {
-	// RetentionSeconds is how long every signature is kept: the target, unless room ran short, or will at the present rate.
+	// RetentionSeconds is the target, or as much of it as the room would hold at the present rate.
 	RetentionSeconds        float64 `json:"retention_seconds"`
 	RetentionTargetSeconds  float64 `json:"retention_target_seconds"`
 	MessageRetentionSeconds float64 `json:"message_retention_seconds"` // the same for lookups, of all but large messages
@@ -25,7 +26,7 @@ type Storage struct {
 	ResultsBytes        int64 `json:"results_bytes"`
 	ResultsRoomBytes    int64 `json:"results_room_bytes"`
 	JournalBytes        int64 `json:"journal_bytes"`
-	JournalRoomBytes    int64 `json:"journal_room_bytes"` // for records that were not exported
+	JournalRoomBytes    int64 `json:"journal_room_bytes"` // unexported records raise an alarm at half of it
 	UnexportedBytes     int64 `json:"unexported_bytes"`
-	UnexportedLostBytes int64 `json:"unexported_lost_bytes"` // deleted since the party started
+	UnexportedLostBytes int64 `json:"unexported_lost_bytes"` // deleted by its quota since the party started
 }

@@ -33,7 +33,6 @@ type Handle struct {
 type Row struct {
 	Handle
 	Signature frost.Signature
-	Client    [3]byte // the start of its ID, in answer to FetchRows; it decides only whose room the row takes
 }
 
 // Summary stands for all of a party's rows under one stamp. Its sum is under a key that only the
@@ -157,7 +156,6 @@ func (m *Copy) Fields(c *codec.Codec) {
 		c.Fixed(r.Name[:])
 		c.Fixed(r.Request[:])
 		c.Fixed(r.Signature[:])
-		c.Fixed(r.Client[:])
 	})
 	m.Next.fields(c)
 	c.Bool(&m.More)

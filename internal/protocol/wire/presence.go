@@ -33,6 +33,7 @@ type Beat struct {
 	// The rest is from parties only.
 	Leaving       bool // it asks to be used only as a last resort
 	Hung          bool // its journal syncs nothing; to coordinators only
+	Full          bool // it has no room for the recipient's new requests; to coordinators only
 	JournalStart  uint64
 	JournalAfter  uint32 // the mark of the run that wrote the end of the journal with which it started
 	JournalAsked  uint32 // the recipient's last AsksAbout
@@ -84,6 +85,7 @@ func (m *Beat) Fields(c *codec.Codec) {
 	codec.Uint(c, &m.Tallied)
 	c.Bool(&m.Leaving)
 	c.Bool(&m.Hung)
+	c.Bool(&m.Full)
 	codec.Uint(c, &m.JournalStart)
 	codec.Uint(c, &m.JournalAfter)
 	codec.Uint(c, &m.JournalAsked)

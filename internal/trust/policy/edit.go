@@ -70,6 +70,22 @@ func (r *Rules) Add(name string, key secret.ClientKey) *Client {
 	return &r.Clients[len(r.Clients)-1]
 }
 
+// Twins names the pairs of clients whose stored signatures a party cannot tell apart (rule 42).
+func (r *Rules) Twins() (pairs [][2]string) {
+	first := map[[3]byte]*Client{}
+	for i := range r.Clients {
+		c := &r.Clients[i]
+		switch start := c.Key.ID().Start(); {
+		case c.Revoked():
+		case first[start] == nil:
+			first[start] = c
+		case first[start].Key != c.Key:
+			pairs = append(pairs, [2]string{first[start].Name, c.Name})
+		}
+	}
+	return pairs
+}
+
 // Allow lets the client use the groups' keys and, with create, make keys there.
 func (c *Client) Allow(groups []string, create bool) {
 	for _, group := range groups {

@@ -73,7 +73,12 @@ func (f *grantFlags) grant(client *policy.Client, groups []string) error {
 // granting makes a command that gives clients groups. The advice is for one that would skip an approver.
 func (f *grantFlags) granting(cmd *cobra.Command, advice string, edit func(rules *policy.Rules, args []string) error) *cobra.Command {
 	return amending(cmd, func(rules *policy.Rules, current *policy.Signed, args []string) error {
+		twins := len(rules.Twins())
 		err := edit(rules, args)
+		if now := rules.Twins(); err == nil && len(now) > twins {
+			pair := now[len(now)-1]
+			err = fmt.Errorf("the IDs of clients %q and %q begin alike, so a party that is nearly full would refuse both for either's flood; have a new secret made for %[2]q", pair[0], pair[1])
+		}
 		if err != nil || f.noApprover {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -78,6 +79,9 @@ func (f *devFlags) check(cmd *cobra.Command) error {
 	return nil
 }
 
+// devRetention lets a trial's quota hold 10,000 signatures a second.
+const devRetention = time.Hour
+
 func (f *devFlags) run(cmd *cobra.Command) (err error) {
 	if err := f.check(cmd); err != nil {
 		return err
@@ -86,7 +90,7 @@ func (f *devFlags) run(cmd *cobra.Command) (err error) {
 	o := dev.Options{Dir: f.dir, Approver: f.approver, Out: cmd.OutOrStdout(), Plan: dev.Plan{
 		Cells: f.cells, Coordinators: f.coordinators, Jobs: true, Postgres: f.postgres,
 		Address: func() string { port++; return fmt.Sprint("127.0.0.1:", port) },
-		Party:   func(_ *dev.Node, cfg *config.Party) { cfg.Pool = f.pool },
+		Party:   func(_ *dev.Node, cfg *config.Party) { cfg.Pool, cfg.Retention.Duration = f.pool, devRetention },
 	}}
 	o.MakeKeys = func(ctx context.Context, c *client.Client) ([]client.Key, error) {
 		if f.keys == 0 {

@@ -28,23 +28,3 @@ func TagAt(page []byte, position int) (t Tag) {
 	}
 	return t
 }
-
-// AppendWithout adds to dst what is left of a page without its details and some clients' rows. If no row is, it returns nil.
-func AppendWithout(dst, page []byte, clients map[Tag]bool) []byte {
-	start := len(dst)
-	dst = append(dst, make([]byte, HeadBytes)...)
-	var head Head
-	tags := make([]Tag, 0, Rows)
-	for i := range V3.Keys(page) {
-		if tag := TagAt(page, i); !clients[tag] {
-			head.Undo |= ReadHead(page).Undo >> i & 1 << len(tags)
-			tags = append(tags, tag)
-			dst = append(dst, page[HeadBytes+i*int(V3):][:V3]...)
-		}
-	}
-	if len(tags) == 0 {
-		return nil
-	}
-	head.Put(dst[start:])
-	return AppendTags(dst, tags)
-}

@@ -176,7 +176,10 @@ func (s *Stage) layOut() (err error) {
 	s.hosts, err = rig.LayOut(dir, dev.Plan{
 		Cells: s.cfg.Cells, Coordinators: cmp.Or(s.cfg.Coordinators, s.cfg.Cells*workload.Parties), Binding: s.cfg.Binding,
 		Jobs: s.cfg.Gateways.Jobs, Postgres: s.cfg.Gateways.Postgres,
-		Party: func(_ *dev.Node, cfg *config.Party) { Stock(cfg, cluster) },
+		Party: func(_ *dev.Node, cfg *config.Party) {
+			Stock(cfg, cluster)
+			cfg.Retention.Duration = 15 * time.Minute // the quota holds that much of the peak
+		},
 		Coordinator: func(n *dev.Node, cfg *config.Coordinator) {
 			if !s.cfg.Gateways.Wanted {
 				cfg.Client = ""
