@@ -45,10 +45,9 @@ func (f *fake) addCustody() {
 	f.sign(f.moving())
 	f.again(f.sign(f.fresh(moved-recovery)), newborn).give(f.Calls[len(f.Calls)-2])
 	f.sign(f.aged(time.Second))
-	f.sign(f.aged(time.Minute)).Time = span{closed + prompt, closed + prompt} // so want of room excuses no loss under this stamp
-	f.aged(time.Minute).refuse(outcomeUnknown)
-	f.sign(f.fresh(crowded + recovery))
-	f.sign(f.fresh(crowded + 2*recovery))
+	f.sign(f.aged(time.Minute))
+	f.fresh(crowded + recovery).refuse(retry).Text = "lower retention"
+	f.Alarms = append(f.Alarms, alarm{Kind: "room_low", Party: 1, Raised: seconds(302, 303)})
 	f.sign(f.racing(quiet))
 	f.abandon().refuse(notFound)
 }
@@ -66,10 +65,10 @@ var custodyForgeries = map[string][]func(*fake){
 		func(f *fake) { f.about(matchCall, f.first(), newborn).refuse(notFound) },
 	},
 	"moves-freely": {func(f *fake) { f.moving().refuse(outcomeUnknown) }},
-	"stamp-lasts":  {func(f *fake) { f.aged(handedOut).refuse(outcomeUnknown) }},
-	"signs-on": {
-		func(f *fake) { f.Faults[len(f.Faults)-1].Time.To += recovery },
-		func(f *fake) { f.Faults[len(f.Faults)-1].Time.From += time.Second + fast },
+	"stamp-lasts":  {func(f *fake) { f.aged(time.Minute).refuse(outcomeUnknown) }},
+	"room-ends-aloud": {
+		func(f *fake) { f.Faults[len(f.Faults)-1].Time.To = crowded + recovery },
+		func(f *fake) { f.Alarms[len(f.Alarms)-1].Raised = seconds(306, 307) },
 	},
 	"results-kept": {
 		func(f *fake) { f.crowdOut("young", time.Second) },
@@ -92,7 +91,7 @@ var custodyForgeries = map[string][]func(*fake){
 			f.Alarms = append(f.Alarms, alarm{Kind: "rolled_back", Party: 3, Raised: span{at, at}})
 		},
 		func(f *fake) {
-			f.Alarms = append(f.Alarms, alarm{Kind: "storage_full", Party: 1, Raised: seconds(301, 302)})
+			f.Alarms = append(f.Alarms, alarm{Kind: "storage_full", Party: 2, Raised: seconds(301, 302)})
 		},
 		func(f *fake) {
 			f.Alarms = append(f.Alarms, alarm{Kind: "short_retention", Party: 1, Raised: seconds(290, 291)})

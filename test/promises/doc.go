@@ -61,8 +61,8 @@
 //     parties are down. With no fault in play, a young ID is signed.
 //   - restart-denies-none: A coordinator that has just started denies no stored signature
 //   - moves-freely: No failure of coordinators leaves an SDK call in doubt
-//   - stamp-lasts, signs-on: Parties that are short of room close stamps early, but none in its first
-//     30 s, and go on signing
+//   - stamp-lasts, room-ends-aloud: Parties that are short of room close no stamp. They raise the alarm,
+//     and then refuse new IDs with the cause.
 //   - results-outlive, stamp-closes: Stamps close, and every returned signature is still given, unless
 //     docs/use/request-ids.md allows its loss
 //   - every-cell: Every cell finds every confirmed label, and signs with its key

@@ -17,7 +17,7 @@ const (
 	asking    = 10 * time.Second // in which signers ask their peers for a result that they lack
 	failover  = 70 * time.Millisecond
 	handedOut = 20 * time.Second // a stamp, before the next one
-	leastLife = 30 * time.Second // of a stamp, however short the room
+	leastLife = 30 * time.Second // of a stamp, however short the memory
 	window    = 10 * time.Second
 	copies    = 2 // on disk, of a signature that is returned
 )
@@ -61,8 +61,7 @@ type history struct {
 	signers   map[digest]set   // the parties whose exports show each ID
 	discarded map[digest]bool
 	confirmed map[string]sighting
-	openUntil map[string]time.Duration // by stamp, when a probe last found it open
-	stalls    []span                   // when the checker itself did not run
+	stalls    []span // when the checker itself did not run
 }
 
 // sighting is the first time that a label was shown with a key.
@@ -78,7 +77,7 @@ func index(r *record) *history {
 			h.stalls = append(h.stalls, w.Time)
 		}
 	}
-	h.discarded, h.openUntil = map[digest]bool{}, map[string]time.Duration{}
+	h.discarded = map[digest]bool{}
 	for _, id := range r.Discarded {
 		h.discarded[id] = true
 	}
@@ -94,9 +93,6 @@ func index(r *record) *history {
 		}
 		if c.Kind != lookupCall && c.signed() && h.signature[c.ID] == nil {
 			h.signature[c.ID] = c
-		}
-		if c.Probe && c.signed() {
-			h.openUntil[c.stamp()] = max(h.openUntil[c.stamp()], c.Time.From)
 		}
 		if c.Kind == lookupCall {
 			c.scarce = h.mayBeScarce(c)
@@ -168,7 +164,7 @@ func (h *history) owed(via node, s span) bool {
 	for _, f := range h.Faults {
 		switch {
 		case !f.Time.overlaps(s):
-		case f.Kind == reshaped:
+		case f.Kind == reshaped || f.Crowded:
 			return false
 		case f.isOutage() || f.Kind == limping:
 			broken = append(broken, setOf(f.Node))

@@ -45,7 +45,7 @@ var promises = []promise{
 	{"results-outlive", false, resultsOutliveStamps},
 	{"stamp-closes", false, stampsClose},
 	{"stamp-lasts", false, stampsLast},
-	{"signs-on", false, signingGoesOn},
+	{"room-ends-aloud", false, roomEndsAloud},
 	{"moves-freely", false, callsMoveFreely},
 	{"every-cell", false, labelsInEveryCell},
 	{"refusal-form", false, wellFormedRefusals},

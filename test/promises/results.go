@@ -204,9 +204,6 @@ func (h *history) mayBeLost(s *call, by time.Duration) bool {
 	if h.discarded[digestOf(s.ID)] {
 		return true
 	}
-	if h.crowdedOut(s, by) {
-		return true
-	}
 	around := span{h.born(s.ID), s.Time.To + time.Second}
 	var putBack, missed set
 	for _, f := range h.Faults {

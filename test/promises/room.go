@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -14,17 +15,12 @@ const (
 	crowdFor       = 2 * roomFor
 )
 
-// roomDeck costs the signatures of every earlier stamp, so it is best played alone.
-func (h *host) roomDeck() []card {
-	return []card{
-		{"crowd-own-stamps", func(order []node) { h.crowd(order, allCoordinators()[:1]) }},
-		{"crowd-all-stamps", func(order []node) { h.crowd(order, allCoordinators()) }},
-	}
-}
+// roomDeck stops new signatures for over a minute, so it is best played alone.
+func (h *host) roomDeck() []card { return []card{{"crowd", h.crowd}} }
 
-// crowd gives stamps their full life, and the parties room for far fewer signatures than are made in it.
-// Most calls go through the first coordinator, with stamps that the issuers handed out.
-func (h *host) crowd(order, issuers []node) {
+// crowd gives stamps their full life, and the parties room for far fewer signatures than are asked for in it.
+// Most calls go through the first coordinator, with stamps from all.
+func (h *host) crowd(order []node) {
 	from, before := h.rec.now(), h.Parties[0].settings()
 	room := (crowdRate + h.rate + h.sdkRate) * signatureBytes * int(roomFor.Seconds())
 	h.resettle(order, func(s *settings) { s.ResultsQuota, s.StampLife = fmt.Sprint(room, " B"), "10m" })
@@ -42,7 +38,7 @@ func (h *host) crowd(order, issuers []node) {
 				delete(born, stamp)
 			}
 		}
-		c.ID, c.Message.Size, c.Due = j.stamp(j.pick(issuers)), 32, 0
+		c.ID, c.Message.Size, c.Due = j.stamp(j.pick(allCoordinators())), 32, 0
 		for range 100 {
 			for range crowdRate / 100 {
 				next := j.renamed(c, sdk)
@@ -63,42 +59,31 @@ func (j *job) renamed(c call, via node) call {
 	return c
 }
 
-// crowdedOut reports whether the parties may have deleted a signature for want of room. That takes a closed stamp.
-func (h *history) crowdedOut(s *call, by time.Duration) bool {
-	return by > s.Time.From+(leastLife-handedOut)/2 && h.wasCrowded(span{s.Time.From, by}) && by > h.openUntil[s.stamp()]
-}
-
 func (h *history) wasCrowded(s span) bool {
 	return slices.ContainsFunc(h.Faults, func(f fault) bool { return f.Crowded && f.Time.overlaps(s) })
 }
 
-// stampsLast demands that want of room closes no stamp in its first 30 s. The checker sees a stamp a little after it opens.
+// stampsLast demands that want of room closes no stamp.
 func stampsLast(h *history, v *verdict) {
 	for _, c := range h.Calls {
-		if c.StampAge > 0 && c.StampAge < leastLife-recovery && c.decided() && h.calm(span{c.Time.From - c.StampAge, c.Time.To}) {
+		if c.StampAge > 0 && c.decided() && h.calm(span{c.Time.From - c.StampAge, c.Time.To}) {
 			v.require(c.signed(), "its stamp was %v old: %v", rounded(c.StampAge), c)
 		}
 	}
 }
 
-// signingGoesOn demands that parties which are short of room close a stamp early, and sign new IDs in every three seconds.
-func signingGoesOn(h *history, v *verdict) {
+// roomEndsAloud demands that parties which are short of room raise the alarm, and only then refuse new IDs, with the cause.
+func roomEndsAloud(h *history, v *verdict) {
 	for _, f := range h.Faults {
 		if !f.Crowded || f.Node != 1 { // all the parties share the fault
 			continue
 		}
-		signed, closed := map[time.Duration]bool{}, false
-		for _, c := range h.Calls {
-			if c.Fresh && c.signed() {
-				signed[c.Time.To.Truncate(recovery)] = true
-			}
-			closed = closed || c.StampAge > 0 && c.Code == outcomeUnknown && f.Time.covers(c.Time)
-		}
-		v.require(closed, "no stamp closed early from %v", rounded(f.Time.From))
-		for at := f.Time.From.Truncate(recovery) + recovery; at+recovery <= f.Time.To; at += recovery {
-			if h.calm(span{at, at + recovery}) {
-				v.require(signed[at], "nothing new was signed in the 3 s from %v", at)
-			}
-		}
+		i := slices.IndexFunc(h.Calls, func(c *call) bool {
+			return c.Code == retry && strings.Contains(c.Text, "lower retention") && f.Time.covers(c.Time)
+		})
+		v.require(i >= 0, "no refusal named the room from %v", rounded(f.Time.From))
+		v.require(i < 0 || slices.ContainsFunc(h.Alarms, func(a alarm) bool {
+			return a.Kind == "room_low" && a.Raised.overlaps(span{f.Time.From, h.Calls[i].Time.From})
+		}), "no alarm came before the first refusal from %v", rounded(f.Time.From))
 	}
 }

@@ -266,7 +266,7 @@ func noFalseAlarms(h *history, v *verdict) {
 			if f.Kind == emptied {
 				return a.Kind == alarmOf[restored] && a.Cell == f.Cell && a.Raised.overlaps(h.noticed(f))
 			}
-			if a.Kind == "short_retention" {
+			if a.Kind == "short_retention" || a.Kind == "room_low" || a.Kind == "storage_full" {
 				return f.Crowded && a.Party == f.Node && a.Raised.overlaps(h.noticed(f))
 			}
 			// A clone starts from a copy that has since fallen behind, so it is rolled back as well.
