@@ -174,7 +174,7 @@ func TestAFullStoreRefusesWorkAndKeepsEverySignature(t *testing.T) {
 		c.Must(errors.Join(err, os.WriteFile(n.Config, append([]byte("retention = '1s'\n"), text...), 0o600)))
 	}
 	c.Start(c.Parties[:4]...)
-	c.signOne([]byte("hello"))
+	c.signs(c.Keys[0])
 }
 
 func TestAnExportAnswersItsAlarm(t *testing.T) {
