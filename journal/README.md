@@ -69,9 +69,10 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [Closed stamps are catalogued on disk](closed-stamps.md)
 - [One log for the journal and the results of all stamps](one-log.md)
 - [A party pulls the signatures that it lacks, by comparing each stamp with each peer](copying-signatures.md)
-- [Close stamps early when their results fill the disk](full-results.md)
-- [The client that fills the room pays for it, or is refused](paying-for-room.md). Stands? In part. The next row replaced its choice of who pays.
-- [A client pays for room with its own signatures, and only for what it adds](debts-for-room.md)
+- [Delete nothing that was confirmed: a full party refuses](nothing-deleted-for-room.md)
+- [Close stamps early when their results fill the disk](full-results.md). Stands? No.
+- [The client that fills the room pays for it, or is refused](paying-for-room.md). Stands? No.
+- [A client pays for room with its own signatures, and only for what it adds](debts-for-room.md). Stands? No.
 - [A party does not start without its volumes](missed-mounts.md)
 - [Give each of Vault's calls a new ID](transit-and-jobs.md). Stands? No. Vault's API now needs a job store.
 - [A gateway keeps jobs in a database, with two shared commits for each](jobs-at-the-gateway.md)

@@ -1,6 +1,6 @@
 # A client pays for room with its own signatures, and only for what it adds
 
-**Stands.** The code is in `debts.go` and `shares.go` in `internal/party/results`. It replaces the choice of who pays in [paying for room](paying-for-room.md).
+**Replaced.** See [refusing when full](nothing-deleted-for-room.md).
 
 ## The problem
 

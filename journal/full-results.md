@@ -1,6 +1,6 @@
 # When results fill their room
 
-**Stands.** The code is in `internal/party/requests`.
+**Replaced.** See [refusing when full](nothing-deleted-for-room.md).
 
 ## The problem
 

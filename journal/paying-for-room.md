@@ -1,6 +1,6 @@
 # The client that fills the room pays for it
 
-**Stands in part.** [Debts](debts-for-room.md) replaced its choice of who pays, and its refusals remain. It replaced the choice of who pays in [the first fix for floods](bugs/flood-shortens-retention.md).
+**Replaced.** See [refusing when full](nothing-deleted-for-room.md).
 
 ## The problem
 

@@ -11,7 +11,6 @@ Each entry says who found the bug, its cause, and the test that shows it.
 - [When three distant machines fail at the peak, over 0.3% of ten seconds' calls can be late](triple-failure-makes-calls-late.md)
 - [A crowd of JSON sessions redials under load, and the handshakes take the cores](json-crowd-redials.md)
 - [A flood that fills the room still has a cost for other clients](flood-still-costs-others.md)
-- [A client that has just filled the room loses some signatures if another begins at once](newcomer-calls-in-a-debt.md)
 - [A party whose room is full keeps only a sixteenth of it for copies](full-party-keeps-few-copies.md)
 - [After a restore, an old thaw ends a later freeze by a slow clock](old-thaw-ends-freeze-by-slow-clock.md)
 - [An old epoch that joins two stale copies can hide a key from its successor](merged-histories-hide-key-from-successor.md)
@@ -545,6 +544,11 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Stored signatures and disks (`party/results`, `party/space`, `host/disk`)
 
+- [One client's refused requests deleted an idle client's signatures](refused-requests-delete-others-signatures.md)
+- [When the room shrank, an idle small client lost all its signatures](shrinking-room-deletes-small-client.md)
+- [Of two clients whose IDs shared three bytes, one's flood deleted the other's signatures](clients-with-like-ids-share-one-account.md)
+- [A party deleted audit records that nobody had exported](unexported-audit-is-deleted.md)
+- [A client that has just filled the room loses some signatures if another begins at once](newcomer-calls-in-a-debt.md)
 - [A party that started before its volume was mounted lost signatures](../missed-mounts.md)
 - [A party whose volume was away for seconds deleted its records when it returned](absent-volume-deletes-records.md)
 - [Files of results that were damaged in place kept their room, and the guard passed](damaged-files-keep-their-room.md)

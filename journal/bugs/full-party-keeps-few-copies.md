@@ -7,19 +7,23 @@
 
 **Cause.** A copy has no key or message, so nothing can verify it until a caller brings its request. Any room that a rule gave true copies, one lying party could take from true signatures at all its peers. Peers' agreement proved nothing, since honest ones pass a liar's rows on.
 
-**Fix, for both.** Rows cannot be verified, but their number can be bounded. A party now lists how many of a stamp's rows it *vouches* for: its own, and as many copies as four of its peers vouched for. One of any four is honest, so by induction that number never passes what an honest party really stored. It outlasts restarts in `results/vouched`, and any number of new disks. A copy now has its client's tag. While a stamp's copies stay within that number and an eighth, they count as their clients' own: a full party takes them, and only [a payer's](../debts-for-room.md) go, oldest first.
-
-A liar may give a false tag. So a client's own rows go only if it would pay by those alone.
+**Fix, for both.** Rows cannot be verified, but their number can be bounded. A party now lists how many of a stamp's rows it *vouches* for: its own, and as many copies as four of its peers vouched for. One of any four is honest, so by induction that number never passes what an honest party really stored. It outlasts restarts in `results/vouched`, and any number of new disks. While a stamp's copies stay within that number and an eighth, they [stay until they expire](../nothing-deleted-for-room.md).
 
 | Other option | Why not |
 |---|---|
 | Count all copies as one client's | A liar would take nearly half of the room, and with one client, old copies would outlast its fresh signatures. |
 | Copies that can be verified | Each needs its key, its message and its signers' word: [several times the size](lookup-by-id-needs-four-copies.md), on a disk that is full. Details go first, so by then nobody has them. |
 
-**Cost.** Three bytes on the wire for each copy. A party with less room than its peers now fetches at each start all that it has given up, and gives it up again.
+**What is left.** Copies keep only the sixteenth if fewer than four peers vouch for them, as when four disks are lost at once, or if a liar adds rows to their stamp. Three honest peers with true rows, and three liars with made-up ones, send a party the same messages. So whatever room a party keeps for the first, liars can take from signing.
 
-**What is left.** Copies keep only the sixteenth if fewer than four peers vouch for them, as when four disks are lost at once, or if a liar adds rows to their stamp. The party raises `short_retention`, and `--safe-to-restart` lets no other disk go. No rule for eviction can fix the first: three honest peers with true rows, and three liars with made-up ones, send a party the same messages. Nor can refusing a flood: the liars' rows would then have true clients refused. It would take copies that can be verified.
+**A second attempt** narrowed it. A signer's own rows now never go early, so such a signature is lost only with all its signers' disks. `--safe-to-restart` used to let those go while the copies were still there, and object only once they had been given up. It now objects as soon as a party has copies that would give way. The sixteenth also no longer shrinks with the journal's growth. It costs this: after such a loss, no disk can be replaced with the guard's consent until the copies expire, or the room is 16 times their size.
 
-**Test.** In `internal/party/copying`: `TestAFloodEvictsNoOtherClientsCopyOnceEveryDiskIsNew`, `TestAFullPartyPrefersFreshCopiesToItsOldestResults` and `TestThreeLiarsGainNoRoomThoughHonestPeersPassTheirRowsOn`. `TestAFloodEvictsNoCopy` has one holder, and is expected to fail.
+| Other option | Why not |
+|---|---|
+| Refuse new work rather than give up any copy | One liar would fill every peer's room, and stop all signing. |
+| Keep every copy, but take only a sixteenth that are not vouched for | Nothing stored would ever go. But a roomy disk would leave out true copies that it now keeps, and so more signatures would have only their signers' disks. |
+| Have four parties sign each stamp's count, and pass that on with the copies | It would survive four disks lost at once, though not a liar's added rows. It needs a round of signatures and about 300 bytes for each stamp. Not built. |
+
+**Test.** In `internal/party/copying`: `TestAFloodEvictsNoOtherClientsCopyOnceEveryDiskIsNew`, `TestThreeLiarsGainNoRoomThoughHonestPeersPassTheirRowsOn` and `TestNoDiskMayCountOnCopiesThatWouldGiveWay`. `TestAFloodEvictsNoCopy` has one holder, and is expected to fail.
 
 State: open

@@ -4,10 +4,10 @@
 
 A client fills 86% of the room and stops. It keeps all 8,200 signatures alone, or if a newcomer begins a minute later. If one begins at once, it loses its oldest 200.
 
-**Likely cause,** by reading. It still [owes](../debts-for-room.md) for the signatures of its open stamps. Alone it is forgiven, but beside a slower client it must leave room for growth, and pays.
+**Cause.** The index of its last file was charged a second after its last row. Beside a slower client that small debt was not forgiven, and it was paid with a whole file.
 
-**To try.** Forgive a debt by the shares that held when it arose.
+**Fix.** [Nothing is deleted for room](../nothing-deleted-for-room.md), whose page has the cost.
 
 **Test.** `TestAClientThatHasJustStoppedLosesNothingToANewcomer` in `internal/party/results`.
 
-State: open
+State: fixed

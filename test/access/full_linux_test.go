@@ -181,12 +181,16 @@ func (c *cluster) keepSigning(all ...*tenant) (stop func()) {
 	return stop
 }
 
-// await waits until a batch of the tenant's is signed, or else is refused for want of room.
+// await waits until a batch of the tenant's is signed, or else five in a row are refused for want of room.
 func (y *tenant) await(signs bool, when string) {
 	y.t.Helper()
-	began := time.Now()
+	began, refused := time.Now(), 0
 	y.AwaitFor(3*testcluster.Patience, func() error {
-		if signed, noRoom := y.signNew(); signs && signed == 0 || !signs && !noRoom {
+		signed, noRoom := y.signNew()
+		if refused++; !noRoom {
+			refused = 0
+		}
+		if signs && signed == 0 || !signs && refused < 5 {
 			return fmt.Errorf("%s, %d are signed, and party 1 has %+v", when, signed, y.Status(y.Party(1)).Storage)
 		}
 		return nil
@@ -211,10 +215,13 @@ func TestFiveClientsFillTheDisksAndLoseNothing(t *testing.T) {
 	stop := c.keepSigning(all...)
 	var warned time.Time
 	c.AwaitFor(3*testcluster.Patience, func() error {
-		if warned = time.Now(); !slices.ContainsFunc(c.Status(c.Party(1)).Alarms, func(a status.Alarm) bool { return a.Kind == "room_low" }) {
-			return errors.New("there is no alarm")
+		warned = time.Now()
+		for _, n := range c.Parties {
+			if slices.ContainsFunc(c.Status(n).Alarms, func(a status.Alarm) bool { return a.Kind == status.RoomLow }) {
+				return nil
+			}
 		}
-		return nil
+		return errors.New("there is no alarm")
 	})
 	c.Kill(c.Parties[3:]...)
 	c.mount(c.Party(7), 0, 8<<10) // a new disk

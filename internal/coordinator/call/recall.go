@@ -134,7 +134,7 @@ func (t *Table) recalled(q *inquiry) (moved bool) {
 	if t.tryResult(q) {
 		return false
 	}
-	held, vacant := q.with(wire.Held), q.with(wire.Vacant)&^r.Objectors
+	held, vacant := q.with(wire.Held), q.with(wire.Vacant)&^r.Objectors&^t.Judge.Full()
 	r.ballot.Meet(&q.findings)
 	// A reply that is overdue is being held.
 	r.contested = r.contested || held != 0 || q.last && q.waiting != 0 && q.with(wire.Vacant) != 0

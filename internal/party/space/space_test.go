@@ -214,10 +214,10 @@ func (p *party) keepsAll() {
 }
 
 func TestAFullPartyDeletesNothingAndSignsAgainByItself(t *testing.T) {
-	for name, remedy := range map[string]func(*volume) *party{
-		"an export":         func(v *volume) *party { v.parties[0].export(); return v.parties[0] },
-		"more disk":         func(v *volume) *party { v.size *= 2; return v.parties[0] },
-		"a lower retention": func(v *volume) *party { return v.restart(time.Minute) },
+	for name, remedy := range map[string]func(*volume){
+		"an export":         func(v *volume) { v.parties[0].export() },
+		"more disk":         func(v *volume) { v.size *= 2 },
+		"a lower retention": func(v *volume) { v.restart(time.Minute) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			v := newVolume(t, 6<<20)
@@ -234,7 +234,7 @@ func TestAFullPartyDeletesNothingAndSignsAgainByItself(t *testing.T) {
 			if files, _ := p.List(journal.Dir); journal.Segments(files)[0].Number != 0 {
 				t.Error("the first records are gone")
 			}
-			p = remedy(v)
+			remedy(v)
 			v.host.Advance(3 * time.Second)
 			v.run(10, false)
 		})
