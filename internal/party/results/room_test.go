@@ -2,6 +2,9 @@ package results_test
 
 import (
 	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 	"time"
@@ -199,4 +202,25 @@ func TestADayOfStampsTakesLittleMemory(t *testing.T) {
 		t.Fatalf("%d bytes", used)
 	}
 	runtime.KeepAlive(r)
+}
+
+// Release 0.8.0 took a flood's rows out of seven stamps' files, and left five of each. It was killed before it had deleted the first.
+func TestFilesThatAnEarlierReleaseThinnedOpenWholeWithNoRoom(t *testing.T) {
+	r := newRig(t, 1<<20)
+	files, _ := filepath.Glob("testdata/thinned/*")
+	for _, name := range files {
+		data, err := os.ReadFile(name)
+		if err := errors.Join(err, r.disk.Replace(results.Dir+"/"+filepath.Base(name), data)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.restart(2)
+	r.store.SetRoom(0, 0)
+	r.host.Advance(retention - time.Minute)
+	for s := range 7 {
+		r.expectSignatures("in an edition", s, 0, 5, 5)
+		if rows := r.store.Describe(2, stamp(s)).Rows; rows != 5 {
+			t.Errorf("stamp %d has %d rows", s, rows)
+		}
+	}
 }
