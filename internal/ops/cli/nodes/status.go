@@ -44,7 +44,7 @@ other. The main columns are:
   - POOL, LASTS: Its nonces, and how long they would last without refill.
   - RESERVE: How many of those nonces are on disk. If some parties that witness them are
     missing, it also says how many are left.
-  - KEEPS: How long it keeps signatures, or will if the last minute's load goes on.
+  - KEEPS: How much of the retention its room would hold, if the last minute's load went on.
   - POLICY: The version of its own policy that it obeys.
   - STATE: ready, or why it is not. It also says whose signatures the party has yet to
     copy.
