@@ -227,7 +227,7 @@ func TestAFullPartyDeletesNothingAndSignsAgainByItself(t *testing.T) {
 			}
 			warned := len(p.signed)
 			v.fill(false)
-			if v.host.Advance(time.Minute); len(p.signed) < 3*warned/2 || !strings.Contains(p.alarms[status.StorageFull], "export the audit") || !p.NoRoomFor(1) {
+			if v.host.Advance(time.Minute); len(p.signed) < 3*warned/2 || !strings.Contains(p.alarms[status.StorageFull], "export the audit") || !p.NoRoomFor(1) || !strings.Contains(p.Full(), "room is full") {
 				t.Errorf("it warned after %d s of %d, and has raised %v", warned, len(p.signed), p.alarms)
 			}
 			p.keepsAll()
