@@ -113,7 +113,7 @@ paths:
         - in: query
           name: key
           schema:
-            description: Only the jobs of the key with this ID, or with path only those of that one child.
+            description: Only the jobs of the key with this ID and of its children, or with path only those of that one child.
             type: string
         - in: query
           name: path
@@ -832,7 +832,7 @@ components:
         key:
           type: string
         outcome:
-          description: One of signed, never_signed and withdrawn. It is denied, and the rest is empty, if the parties do not let this client use the job's key.
+          description: One of signed, never_signed and withdrawn. It is denied, and the rest is empty, if the parties do not let this client use the job's key. It is damaged, and the rest is empty, if the store cannot read the job.
           type: string
         path:
           type: string

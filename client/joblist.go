@@ -16,9 +16,12 @@ const jobsInPage = 500
 // Denied is the outcome that a listing shows for a job whose key this client may not use.
 const Denied Outcome = pb.OutcomeDenied
 
+// Damaged is the outcome that a listing shows for a job that the store cannot read.
+const Damaged Outcome = pb.OutcomeDamaged
+
 // JobFilter says which jobs to list. Its zero value takes all.
 type JobFilter struct {
-	// Key takes the jobs of that key itself, or with Path those of that one child.
+	// Key takes the jobs of that key and its children, or with Path those of that one child.
 	Key  *KeyID
 	Path *string
 	// Since and Until bound when a job ended. Until is outside the span.
@@ -29,7 +32,7 @@ type JobFilter struct {
 type ListedJob struct {
 	ID      string // empty for a signature made through Vault's API
 	Ended   time.Time
-	Outcome Outcome // Signed, NeverSigned, Withdrawn, or Denied, which has none of the rest
+	Outcome Outcome // Signed, NeverSigned, or Withdrawn; or Denied or Damaged, which have none of the rest
 	Key     KeyID
 	Path    string
 	// Digest is the SHA-256 of the key, a byte with the path's length, the path and the message.
@@ -81,11 +84,13 @@ func (f *JobFilter) page(ctx context.Context, api pb.SignerClient, space, cursor
 		*job = ListedJob{ID: in.Job, Outcome: Outcome(in.Outcome), Path: in.Path, RequestID: RequestID(in.RequestId), Signature: in.Signature}
 		copy(job.Digest[:], in.Digest)
 		var keyErr error
-		if job.Outcome != Denied {
+		other := false
+		if job.Outcome != Denied && job.Outcome != Damaged {
 			job.Key, keyErr = ParseKeyID(in.Key)
+			other = f.Key != nil && job.Key != *f.Key || f.Path != nil && job.Path != pb.Label(*f.Path)
 		}
 		job.Ended, err = time.Parse(time.RFC3339, in.Ended)
-		if errors.Join(err, keyErr) != nil || f.Key != nil && (job.Key != *f.Key || job.Path != pb.Label(request.GetPath())) {
+		if errors.Join(err, keyErr) != nil || other {
 			return nil, errOtherRequest
 		}
 	}

@@ -202,12 +202,12 @@ func TestAGatewayWithoutItsDatabaseSignsOnlyRequestIDs(t *testing.T) {
 	c.Must(err)
 }
 
-func TestAPrunedJobIsANewJob(t *testing.T) {
+func TestAPrunedJobIsRefusedUntilItIsForgotten(t *testing.T) {
 	t.Parallel()
 	c := jobCluster{testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Jobs: true}}), t}
 	first := c.sign(0, "payout")
-	prune := func(age, want string) error {
-		out, err := c.Run("jobs", "prune", "--config", c.Coordinators[0].Config, "--namespace", dev.Namespace, "--older-than", age)
+	prune := func(age, want string, flags ...string) error {
+		out, err := c.Run(append([]string{"jobs", "prune", "--config", c.Coordinators[0].Config, "--namespace", dev.Namespace, "--older-than", age}, flags...)...)
 		if !strings.Contains(out, want) {
 			return errors.Join(err, fmt.Errorf("pruning at %s printed %q", age, out))
 		}
@@ -218,8 +218,13 @@ func TestAPrunedJobIsANewJob(t *testing.T) {
 		t.Error("a young job was forgotten")
 	}
 	c.Await(func() error { return prune("1s", "forgot 1 jobs") })
-	if bytes.Equal(first, c.sign(1, "payout")) {
-		t.Error("a pruned job was remembered")
+	jobs, payout := c.Client().GatewayJobs(""), client.Job{ID: "payout", Key: c.Keys[0].ID}
+	_, signErr := jobs.Sign(t.Context(), payout)
+	if _, cancelErr := jobs.Cancel(t.Context(), payout); !errors.Is(signErr, client.ErrOutcomeUnknown) || !errors.Is(cancelErr, client.ErrOutcomeUnknown) {
+		t.Errorf("a pruned job gave %v, and its cancel %v", signErr, cancelErr)
+	}
+	if c.Must(prune("1s", "forgot 1 jobs", "--forget")); bytes.Equal(first, c.sign(1, "payout")) {
+		t.Error("a forgotten job was remembered")
 	}
 }
 

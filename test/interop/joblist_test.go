@@ -21,7 +21,7 @@ import (
 // listed follows a span's pages.
 func (s jobStore) listed(span store.Span) (all []store.Position, names string) {
 	for {
-		page, err := s.List("ours", span)
+		page, err := s.List(s.Context(), "ours", span)
 		s.must(err)
 		for _, job := range page.Jobs {
 			all, names = append(all, job), names+job.Name+" "
@@ -62,7 +62,7 @@ func TestAListingHasEachEndedJobOnceAndInOrder(t *testing.T) {
 			}
 			last := want(odd + " a b c parent late sibling")[5].Ended
 			span.Key = &ident.Key{2}
-			want("parent")
+			want(odd + " a b c parent late sibling")
 			span.Path = "é"
 			want(odd + " a b c late")
 			span.Until = last
@@ -73,7 +73,7 @@ func TestAListingHasEachEndedJobOnceAndInOrder(t *testing.T) {
 			want("")
 		}
 		s.witness.Confirmed(mark.Mark{Writer: mark.Writer{9}, Number: 1, Time: time.Now().UnixMicro()}, nil)
-		if _, err := s.List("ours", store.Span{Until: store.EndOfTime, Limit: 1}); !errors.Is(err, store.ErrLost) {
+		if _, err := s.List(t.Context(), "ours", store.Span{Until: store.EndOfTime, Limit: 1}); !errors.Is(err, store.ErrLost) {
 			t.Errorf("a copy that lacks a mark gave %v", err)
 		}
 	})
@@ -91,7 +91,8 @@ func pagesToTime() map[string]store.Span {
 	return map[string]store.Span{
 		"by-time":  {After: since, Until: store.EndOfTime, Limit: 100},
 		"by-child": {Key: &ident.Key{2}, Path: "7", Until: store.EndOfTime, Limit: 100},
-		"no-jobs":  {Key: &ident.Key{2}, Until: store.EndOfTime, Limit: 100},
+		"by-key":   {Key: &ident.Key{2}, Until: store.EndOfTime, Limit: 100},
+		"no-jobs":  {Key: &ident.Key{2}, Path: "none", Until: store.EndOfTime, Limit: 100},
 	}
 }
 
@@ -107,11 +108,11 @@ func TestAPageReadsLittleMoreThanItsOwnJobs(t *testing.T) {
 		d.must(admin.QueryRow("SELECT " + read).Scan(&first))
 		s := openStore(t, cfg)
 		for _, span := range pagesToTime() {
-			_, err := s.List("ours", span)
+			_, err := s.List(s.Context(), "ours", span)
 			s.must(err)
 		}
 		s.Close() // at which the server counts what it has read
-		d.await(admin, fmt.Sprint(read, " - ", first, " BETWEEN 200 AND 1000"))
+		d.await(admin, fmt.Sprint(read, " - ", first, " BETWEEN 300 AND 1000"))
 	}
 }
 
@@ -124,7 +125,7 @@ func BenchmarkListing(b *testing.B) {
 			}
 			b.Run(name+"/"+kind, func(b *testing.B) {
 				for b.Loop() {
-					page, err := s.List("ours", span)
+					page, err := s.List(s.Context(), "ours", span)
 					if s.must(err); len(page.Jobs) != span.Limit && kind != "no-jobs" {
 						b.Fatalf("it has %d jobs", len(page.Jobs))
 					}
@@ -189,7 +190,7 @@ func TestAnAuditorChecksAGatewaysListAsTheManualSays(t *testing.T) {
 			t.Errorf("%s\nprinted %q, and not %q: %v", script, got, want, err)
 		}
 	}
-	want("oncesig jobs list --key key-1 --format csv | cut -d, -f2,3", "outcome,job\nsigned,payout-2\nnever_signed,unwanted")
+	want("oncesig jobs list --key key-1 --format csv | cut -d, -f2,3", "outcome,job\nsigned,'=payout 1\nsigned,payout-2\nnever_signed,unwanted")
 	want("oncesig jobs list --key key-1 --path 42 --format csv | cut -d, -f3", "job\n'=payout 1")
 	want("! oncesig sign --key key-1 --job more -m more 2>err && grep -o 'may only read' err", "may only read")
 

@@ -2,9 +2,9 @@ package interop_test
 
 import (
 	"bytes"
-	"compress/gzip"
 	"context"
 	"database/sql"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -12,9 +12,12 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
+	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/node/config"
 	"keelway.example/oncesig/internal/node/jobs/store"
+	"keelway.example/oncesig/internal/trust/mark"
 )
 
 // earlierStore loads a store of release 0.7.0, for a gateway that has only the rights that the manual named.
@@ -57,22 +60,60 @@ func TestAStoreOfEachReleaseIsMigratedWhole(t *testing.T) {
 	}
 }
 
-func TestAMigrationThatIsKilledLeavesTheStoreAsItWas(t *testing.T) {
+// Release 0.8.0 has migrated the store of 0.7.0, on a server with checksums, and so with no twins.
+func TestAStoreOfRelease080IsMigratedWholeThoughThatIsKilled(t *testing.T) {
 	t.Parallel()
-	d := startPostgres(t)
-	s := d.earlierStore("CREATE FUNCTION hold() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(600); END'")
+	d := startCheckedPostgres(t)
+	d.execute("SET check_function_bodies = off;"+d.unpack("jobs-0.8.0.sql.gz"), "CREATE ROLE gateway LOGIN", "GRANT SELECT, INSERT, UPDATE ON oncesig_gateway_jobs TO gateway")
+	s := makeStore(t, config.Jobs{Postgres: d.address(postgresPort) + " user=gateway"})
+	var m mark.Mark
+	var writer []byte
+	d.must(d.admin().QueryRow("SELECT namespace FROM oncesig_gateway_jobs_ended WHERE length(namespace) = 16").Scan(&writer))
+	m.Writer, m.Number, m.Time = mark.Writer(writer), 1, time.Now().UnixMicro()
+	s.witness.Confirmed(m, nil)
+	s.witness.Confirmed(mark.Mark{Number: 9}, nil) // as a note of 0.7.0 that was left behind
+
+	d.killMigrations("count(*) = 1 FROM oncesig_gateway_jobs_twins")
+	s.refuses("before the migration", "jobs migrate")
+	d.must(store.Migrate(t.Context(), d.address(postgresPort)))
+	s.wantEarlierJobs()
+	s.want("1: 1:end", "ours", offer("open in 0.8.0", "", "2", ""), offer("ended in 0.8.0", "", "2", ""))
+	if _, names := s.listed(store.Span{Key: &ident.Key{2}, Path: "é", Until: store.EndOfTime, Limit: 2}); names != "cancelled ended ended in 0.8.0 replaced" {
+		t.Errorf("a listing has %q", names)
+	}
+	d.await(d.admin(), "count(*) = 7 FROM oncesig_gateway_jobs_twins WHERE namespace <> '!'")
+	d.await(d.admin(), "bool_and(has_table_privilege('gateway', relid, 'SELECT')) FROM pg_partition_tree('oncesig_gateway_jobs')")
+	// That release's gateways call these, and its migration ends so.
+	d.await(d.admin(), "NOT EXISTS (SELECT FROM pg_proc WHERE proname LIKE 'oncesig%1')")
+	for _, needed := range []string{"", "twins"} {
+		if _, err := d.admin().Exec("UPDATE oncesig_gateway_jobs SET path = '" + needed + "' WHERE kind = 'store'"); err == nil {
+			t.Error("the earlier release could drop the twins")
+		}
+	}
+}
+
+// killMigrations crashes the server in the midst of some, after each of which a condition must hold.
+func (d *database) killMigrations(unchanged string) {
+	d.execute("CREATE FUNCTION hold() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(600); END'")
 	for _, step := range []string{"CREATE INDEX", "CREATE PROCEDURE"} {
 		d.execute("CREATE EVENT TRIGGER hold ON ddl_command_end WHEN TAG IN ('" + step + "') EXECUTE FUNCTION hold()")
 		ended := make(chan error)
-		go func() { ended <- store.Migrate(t.Context(), d.address(postgresPort)) }()
+		go func() { ended <- store.Migrate(d.Context(), d.address(postgresPort)) }()
 		d.await(d.admin(), "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')")
 		if d.crash(); <-ended == nil {
-			t.Fatal("it succeeded")
+			d.Fatal("it succeeded")
 		}
 		d.startFrom("data", "", postgresPort)
 		d.execute("DROP EVENT TRIGGER hold")
-		d.await(d.admin(), "count(*) = 9 AND to_regclass('oncesig_gateway_jobs_ended') IS NULL FROM oncesig_gateway_jobs")
+		d.await(d.admin(), unchanged)
 	}
+}
+
+func TestAMigrationThatIsKilledLeavesTheStoreAsItWas(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	s := d.earlierStore()
+	d.killMigrations("count(*) = 9 AND to_regclass('oncesig_gateway_jobs_ended') IS NULL FROM oncesig_gateway_jobs")
 	d.must(store.Migrate(t.Context(), d.address(postgresPort)))
 	s.wantEarlierJobs()
 }
@@ -106,14 +147,8 @@ func TestAnEarlierReleaseFindsNoStoreInAMigratedOne(t *testing.T) {
 	d := startPostgres(t)
 	d.earlierStore()
 	d.must(store.Migrate(t.Context(), d.address(postgresPort)))
-	packed, err := os.ReadFile("testdata/jobs-0.7.0-messages.gz")
-	d.must(err)
-	unpacking, err := gzip.NewReader(bytes.NewReader(packed))
-	d.must(err)
-	messages, err := io.ReadAll(unpacking)
-	d.must(err)
 	d.execute("CREATE TABLE before AS TABLE oncesig_gateway_jobs")
-	for message := range strings.SplitSeq(string(messages), "\x00") {
+	for message := range strings.SplitSeq(d.unpack("jobs-0.7.0-messages.gz"), "\x00") {
 		db := d.admin()
 		_, _ = db.Exec(message)
 		d.must(db.Close())
@@ -138,7 +173,7 @@ func TestMakingAStoreTakesTheRightsThatTheManualNames(t *testing.T) {
 	s.cfg.Postgres = address
 	s.another().race("granted", 2, false)
 	d.execute("GRANT DELETE ON oncesig_gateway_jobs TO gateway")
-	if pruned, err := store.Prune(t.Context(), s.cfg, "ours", 0); pruned != 2 {
+	if pruned, err := store.Prune(t.Context(), s.cfg, "ours", 0, false); pruned != 2 {
 		t.Errorf("pruning forgot %d jobs: %v", pruned, err)
 	}
 }
@@ -225,8 +260,12 @@ func TestDamageInAServerWithNoChecksumsHidesAndChangesNoJob(t *testing.T) {
 		flipped[len(flipped)-1] ^= 2
 		return func(pages []byte) []byte { return bytes.ReplaceAll(pages, []byte(text), flipped) }
 	}
-	dropRow := func(pages []byte) []byte { // the flags of the pointer to the row after the identity's
-		pages[29] ^= 0x80
+	dropRow := func(pages []byte) []byte { // a pointer has its row's place in 15 bits, two flags, and its length
+		for at := 24; at < int(binary.LittleEndian.Uint16(pages[12:])); at += 4 {
+			if pointer := binary.LittleEndian.Uint32(pages[at:]); bytes.Contains(pages[pointer&0x7fff:][:pointer>>17], []byte("payout")) {
+				pages[at+1] ^= 0x80
+			}
+		}
 		return pages
 	}
 	for name, c := range map[string]struct {
@@ -282,38 +321,17 @@ func TestDamageInAServerWithNoChecksumsHidesNoJobOfSQLStore(t *testing.T) {
 	}
 }
 
-func TestAStoreThatLosesItsChecksumsWaitsForTwins(t *testing.T) {
-	t.Parallel()
-	d := startCheckedPostgres(t)
-	s := d.makeStore(postgresPort)
-	s.want("1:", "ours", offer("a", "", "1", ""))
-	turn := func(checksums string) {
-		d.must(d.command(d.bin+"/pg_ctl", "stop", "-D", "data").Run())
-		d.must(d.command(d.bin+"/pg_checksums", "--no-sync", checksums, "-D", "data").Run())
-		d.startFrom("data", "", postgresPort)
-	}
-	migrate := func(twins int) {
-		d.must(store.Migrate(t.Context(), s.cfg.Postgres))
-		d.await(d.admin(), fmt.Sprintf("count(*) = %d FROM oncesig_gateway_jobs_twins WHERE namespace <> '!'", twins))
-		s.want("1:", "ours", offer("a", "", "2", ""))
-	}
-	turn("--disable")
-	s.refuses("with neither", "data_checksums")
-	migrate(1)
-	turn("--enable")
-	s.want("1:", "ours", offer("b", "", "1", ""))
-	migrate(0)
-}
-
 // The second gateway's insert has found no ended job, and waits for the first's row, which then ends.
 func TestAJobThatEndsWhileItIsBegunAgainHasOneRow(t *testing.T) {
 	t.Parallel()
 	d := startCheckedPostgres(t)
 	s, admin := d.makeStore(postgresPort), d.admin()
 	s.want("1:", "ours", offer("a", "", "1", ""))
+	d.execute("DELETE FROM oncesig_gateway_jobs_twins WHERE name = 'a'") // as if the insert had begun before the job
 	ending, err := admin.Begin()
 	d.must(err)
-	_, err = ending.Exec("UPDATE oncesig_gateway_jobs SET kind = 'ended', outcome = 'end', checksum = '' WHERE name = 'a'")
+	_, err = ending.Exec(`UPDATE oncesig_gateway_jobs SET (kind, outcome, checksum) = ('ended', 'end', substr(sha256('\x000000046f757273000000016100000020' || digest ||
+'\x00000020' || key || '\x00000002' || path || '\x000000013100000003656e64'), 1, 8)) WHERE name = 'a' AND kind = 'open'`)
 	d.must(err)
 	got := make(chan string)
 	go func() { got <- fmt.Sprint(s.try("ours", offer("a", "", "2", ""))) }()
@@ -360,7 +378,7 @@ CREATE TABLE young PARTITION OF generations (PRIMARY KEY (namespace, name)) DEFA
 		t.Errorf("got %q and %q", second[99], second[100])
 	}
 	d.await(d.admin(), "count(*) = 100 FROM young WHERE request_id <> ''")
-	if pruned, err := store.Prune(t.Context(), s.cfg, "ours", 0); pruned != 200 {
+	if pruned, err := store.Prune(t.Context(), s.cfg, "ours", 0, false); pruned != 200 {
 		t.Errorf("pruning forgot %d jobs: %v", pruned, err)
 	}
 }

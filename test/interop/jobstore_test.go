@@ -127,6 +127,9 @@ func (s jobStore) try(namespace string, writes ...store.Write) (shown []string, 
 		if row.ID != "" && (row.Digest[0] != 1 || row.Key[0] != 2 || row.Path != "é") {
 			s.Errorf("a row came back as %+v", row)
 		}
+		if row.Fault != nil {
+			err, row.ID = row.Fault, "!"
+		}
 		shown = append(shown, row.ID+":"+string(row.End))
 	}
 	return shown, err
@@ -251,27 +254,42 @@ func (s jobStore) race(who string, jobs int, backwards bool) []string {
 	return ends
 }
 
-func TestPruningForgetsOnlyOneNamespacesOldJobs(t *testing.T) {
+func TestPruningLeavesOnlyTheNamesOfOneNamespacesOldJobs(t *testing.T) {
 	inEachStore(t, func(t *testing.T, s jobStore) {
 		const jobs = 2500 // which takes several transactions
 		s.race("old", jobs, false)
 		s.want("kept:", "ours2", offer("0", "", "kept", ""))
-		s.want("1:", "ours", offer("unfinished", "", "1", ""))
+		s.want("1: 1:end", "ours", offer("unfinished", "", "1", ""), offer(store.ContentMark, "", "1", "end"))
 		for _, c := range []struct {
 			age  time.Duration
 			want int
-		}{{time.Hour, 0}, {0, jobs + 1}, {0, 0}} {
-			if got, err := store.Prune(t.Context(), s.cfg, "ours", c.age); got != c.want || err != nil {
+		}{{time.Hour, 0}, {0, jobs + 2}, {0, 0}} {
+			if got, err := store.Prune(t.Context(), s.cfg, "ours", c.age, false); got != c.want || err != nil {
 				t.Errorf("pruning at the age %v forgot %d: %v", c.age, got, err)
 			}
 		}
-		if _, err := store.Prune(t.Context(), s.cfg, "", 0); err == nil {
+		if _, err := store.Prune(t.Context(), s.cfg, "", 0, false); err == nil {
 			t.Error("the store's identity was pruned")
 		}
 		foreign := s.cfg
 		foreign.ID = "another"
-		if _, err := store.Prune(t.Context(), foreign, "ours2", 0); !errors.Is(err, store.ErrForeign) {
+		if _, err := store.Prune(t.Context(), foreign, "ours2", 0, false); !errors.Is(err, store.ErrForeign) {
 			t.Errorf("pruning another's store gave %v", err)
+		}
+		if _, err := s.try("ours", store.Write{Name: "0"}); !errors.Is(err, store.ErrPruned) {
+			t.Errorf("a pruned job gave %v", err)
+		}
+		s.want("!: !: !: 2:", "ours", offer("1", "", "2", ""), offer("2", "", "2", "end"), offer("unfinished", "1", "1", "end"), offer(store.ContentMark, "", "2", ""))
+		if _, names := s.listed(store.Span{Until: store.EndOfTime, Limit: 10}); names != "" {
+			t.Errorf("a listing has %q", names)
+		}
+		for _, c := range []struct {
+			age  time.Duration
+			want int
+		}{{time.Hour, 0}, {0, jobs + 2}, {0, 0}} {
+			if got, err := store.Prune(t.Context(), s.cfg, "ours", c.age, true); got != c.want || err != nil {
+				t.Errorf("at the age %v, %d were forgotten: %v", c.age, got, err)
+			}
 		}
 		s.want(": 2:", "ours", store.Write{Name: "0"}, offer("unfinished", "", "2", ""))
 		s.want("kept:", "ours2", store.Write{Name: "0"})
@@ -464,7 +482,6 @@ func BenchmarkJobStore(b *testing.B) {
 	stores := map[string]jobStore{
 		"file":     makeFileStore(b),
 		"postgres": startCheckedPostgres(b, "shared_buffers=1GB", "max_wal_size=8GB").makeStore(postgresPort),
-		"twins":    startPostgres(b, "shared_buffers=1GB", "max_wal_size=8GB").makeStore(postgresPort),
 	}
 	for kind, s := range stores {
 		b.Run(kind+"/alone", func(b *testing.B) { timeStore(b, s.Store, 1, 1) })

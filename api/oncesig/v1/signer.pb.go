@@ -1088,7 +1088,7 @@ func (x *CancelResponse) GetJob() string {
 // A request for a page of jobs. A filter that is empty is refused.
 type ListJobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only the jobs of the key with this ID, or with path only those of that one child.
+	// Only the jobs of the key with this ID and of its children, or with path only those of that one child.
 	Key  *string `protobuf:"bytes,1,opt,name=key,proto3,oneof" json:"key,omitempty"`
 	Path *string `protobuf:"bytes,2,opt,name=path,proto3,oneof" json:"path,omitempty"`
 	// In place of key.
@@ -1263,6 +1263,7 @@ type ListedJob struct {
 	Ended string `protobuf:"bytes,2,opt,name=ended,proto3" json:"ended,omitempty"`
 	// One of signed, never_signed and withdrawn. It is denied, and the rest
 	// is empty, if the parties do not let this client use the job's key.
+	// It is damaged, and the rest is empty, if the store cannot read the job.
 	Outcome string `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Key     string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	Path    string `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`

@@ -15,6 +15,7 @@ const (
 	OutcomeUnknown     = "outcome_unknown"
 	OutcomeWithdrawn   = "withdrawn" // of a job at a gateway
 	OutcomeDenied      = "denied"    // only in a listing, of a job that the client may not see
+	OutcomeDamaged     = "damaged"   // only in a listing, of a job that the store cannot read
 )
 
 // OverRateLimit begins the message of a `retry` that a client's rate limit causes. gRPC has no other sign of that.

@@ -185,9 +185,7 @@ func fieldOf(m protoreflect.Message, name string) (protoreflect.FieldDescriptor,
 
 func (b *binder) field(m protoreflect.Message, field protoreflect.FieldDescriptor) *refusal.Refusal {
 	switch {
-	case field.Name() == "job_space":
-		return b.jobSpace(m, field)
-	case b.PeekKind() == 'n':
+	case b.PeekKind() == 'n' && field.Name() != "job_space":
 		if nullIsEmpty[field.Name()] {
 			m.Set(field, protoreflect.ValueOfString(""))
 		}
@@ -200,19 +198,6 @@ func (b *binder) field(m protoreflect.Message, field protoreflect.FieldDescripto
 		set(m, field, value)
 	}
 	return no
-}
-
-// jobSpace refuses an empty or null one, as from a variable that is not set. The schema cannot tell those from none.
-func (b *binder) jobSpace(m protoreflect.Message, field protoreflect.FieldDescriptor) *refusal.Refusal {
-	value, no := b.scalar(field)
-	if no != nil {
-		return no
-	}
-	if value.String() == "" {
-		return refusal.Invalid("job_space", "it is empty; give that of GET /v1/coordinator, or leave it out to use any job store")
-	}
-	m.Set(field, value)
-	return nil
 }
 
 // set is m.Set, which costs more than reading the value, with a short cut for the fields of nearly every request.
@@ -286,6 +271,9 @@ func (b *binder) scalar(field protoreflect.FieldDescriptor) (protoreflect.Value,
 func valueOf(field protoreflect.FieldDescriptor, text []byte) (protoreflect.Value, *refusal.Refusal) {
 	switch field.Kind() {
 	case protoreflect.StringKind:
+		if len(text) == 0 && field.Name() == "job_space" { // as from a variable that is not set; the schema cannot tell that from none
+			return protoreflect.Value{}, refusal.Invalid("job_space", "it is empty; give that of GET /v1/coordinator, or leave it out to use any job store")
+		}
 		if utf8.Valid(text) {
 			return protoreflect.ValueOfString(string(text)), nil
 		}

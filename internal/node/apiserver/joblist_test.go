@@ -90,7 +90,7 @@ func TestJobsAreListedByKeyAndByTime(t *testing.T) {
 				t.Errorf("%s gave %q", query, got)
 			}
 		}
-		want("label=first", odd+"=signed unwanted=never_signed =signed ")
+		want("label=first", odd+"=signed child=signed unwanted=never_signed =signed ")
 		want("path=7&key="+r.key.String(), "child=signed ")
 		want("label=first&path=8", "")
 		span := "since=" + url.QueryEscape(all[1].Ended) + "&until=" + url.QueryEscape(all[4].Ended)
@@ -113,7 +113,7 @@ func TestAMistakenListingIsRefusedByName(t *testing.T) {
 		"key=": "key", "key=abc": "key", "label=": "label", "label=first&key=" + r.key.String(): "label", "group=default": "group",
 		"label=first&group=": "group", "path=7": "path", "label=first&path=": "path", "since=": "since", "since=yesterday": "since",
 		"until=2027-01-31T14:05:00+01:00": "until", "since=2027-01-31&until=2027-01-31": "until", "limit=-1": "limit", "limit=1001": "limit",
-		"cursor=!": "cursor", "cursor=AAAA": "cursor", "cursor=" + strings.Repeat("_", 16): "cursor", "customer=7": "customer",
+		"cursor=!": "cursor", "cursor=AAAA": "cursor", "cursor=" + strings.Repeat("_", 16): "cursor", "customer=7": "customer", "job_space=": "job_space",
 	} {
 		r.wantRefusal(r.get("/v1/jobs?"+query), 400, service.Invalid, field)
 	}

@@ -76,7 +76,7 @@ func parse(data []byte, dir string, into File) error {
 		}
 	}
 	if c, ok := into.(*Coordinator); ok && c.Jobs != nil {
-		c.Jobs.place(dir)
+		c.Jobs.place(dir, c.Secret)
 	}
 	return nil
 }

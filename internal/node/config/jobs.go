@@ -20,12 +20,17 @@ type Jobs struct {
 	// Postgres is a connection URL, or a list of keyword=value. File is an embedded store instead.
 	Postgres string `toml:"postgres,omitempty"`
 	File     string `toml:"file,omitempty"`
-	// Note has no effect. Release 0.7.0 kept the store's last commit there.
+	// Note is where release 0.7.0 counted this gateway's commits. If it is there, the store must have them.
 	Note string `toml:"note,omitempty"`
 }
 
 // place starts relative paths at dir. An identity has neither capitals nor spaces, however it was typed.
-func (j *Jobs) place(dir string) {
+func (j *Jobs) place(dir, secret string) {
+	if j.Note == "" {
+		j.Note = secret + ".jobs.note"
+	} else if !filepath.IsAbs(j.Note) {
+		j.Note = filepath.Join(dir, j.Note)
+	}
 	j.ID = strings.ToLower(strings.Join(strings.Fields(j.ID), ""))
 	j.Postgres = withFiles(j.Postgres, func(_, path string) string {
 		if filepath.IsAbs(path) {

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 
@@ -20,7 +19,7 @@ func openJobs(ctx context.Context, cfg *config.Jobs, parties witness.Parties, ap
 	w := witness.New(cfg.ID, parties)
 	s, err := store.Open(*cfg, w, log)
 	if err != nil {
-		return nil, fmt.Errorf("jobs.postgres: %w", err)
+		return nil, err
 	}
 	api.Jobs = struct {
 		*store.Store

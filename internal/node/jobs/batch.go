@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -64,6 +65,10 @@ func (b *batch) close() {
 	for _, t := range b.tasks {
 		b.answer(t, unfinished)
 	}
+	b.giveBackRoom()
+}
+
+func (b *batch) giveBackRoom() {
 	if b.goal == job.ToSign && len(b.tasks) > 0 {
 		b.window.leave(len(b.tasks))
 	}
@@ -121,14 +126,10 @@ func (b *batch) screen(ctx context.Context) {
 func (b *batch) refresh(ctx context.Context) {
 	if tasks := b.at(job.Store); len(tasks) > 0 {
 		enter(service.Witnessing, tasks...)
-		b.endUnwitnessed(tasks, b.store.Refresh(ctx))
-	}
-}
-
-func (b *batch) endUnwitnessed(tasks []*task, err error) {
-	if err != nil {
-		for _, t := range tasks {
-			b.end(t, unwitnessed(err))
+		if err := b.store.Refresh(ctx); err != nil {
+			for _, t := range tasks {
+				b.end(t, unwitnessed(err))
+			}
 		}
 	}
 }
@@ -186,31 +187,23 @@ func (b *batch) swap(tasks []*task) {
 	enter(service.Witnessing, tasks...) // which those that are held wait for
 	var held []*task
 	var results []Result
-	var verdicts []verdict
 	for i, t := range tasks {
 		t.row = &rows[i]
-		result, final := b.takeUp(t, &rows[i])
-		switch {
-		case t.barred != nil:
+		if result, final := b.takeUp(t, t.row); t.barred != nil {
 			b.end(t, Result{Refusal: t.barred})
-		case !final:
-		case needsSettling(result):
-			held, results, verdicts = append(held, t), append(results, result), append(verdicts, verdictOn(t.Name, &rows[i].State))
-		case t.allowed:
-			b.end(t, result)
-		default:
+		} else if final {
 			held, results = append(held, t), append(results, result)
 		}
 	}
 	if len(held) > 0 {
-		go b.split(held).release(results, b.settle(b.ctx, verdicts...))
+		go b.split(held).release(results)
 	}
 }
 
 // takeUp shows a task its row, and returns its result if that ends it.
 func (b *batch) takeUp(t *task, row *store.Row) (_ Result, final bool) {
-	if row.ID == "" { // it was pruned just now
-		return unfinished, true
+	if err := faultOf(row); err != nil {
+		return mismatched(err), true
 	}
 	err := t.Stored(row.State)
 	switch {
@@ -227,9 +220,17 @@ func (b *batch) takeUp(t *task, row *store.Row) (_ Result, final bool) {
 	return outcomeOf(t.State()), true
 }
 
-// release gives those of the results, which have come from the store alone, that the parties let the client see.
-func (b *batch) release(results []Result, settle func() *Result) {
-	defer b.close()
+// release gives the tasks' results, once they are settled and the parties let the client see them.
+func (b *batch) release(results []Result) {
+	verdicts := make([]verdict, len(b.tasks))
+	for i, t := range b.tasks {
+		verdicts[i] = verdictOn(t.Name, &t.row.State)
+	}
+	give := b.settle(b.ctx, func() {
+		if errors.Is(b.ctx.Err(), context.DeadlineExceeded) {
+			b.late.add(verdicts)
+		}
+	})
 	if unasked := slices.DeleteFunc(slices.Clone(b.tasks), func(t *task) bool { return t.allowed }); len(unasked) > 0 {
 		refusals, _ := b.mayGive(b.ctx, unasked)
 		for i, no := range refusals {
@@ -238,14 +239,16 @@ func (b *batch) release(results []Result, settle func() *Result) {
 			}
 		}
 	}
+	b.giveBackRoom()
 	for i, t := range b.tasks {
-		if t.ended {
-			continue
+		if !t.ended && b.late.has(verdicts[i]) {
+			b.end(t, results[i])
 		}
-		if needsSettling(results[i]) && settle() != nil {
-			results[i] = *settle()
+	}
+	for i, t := range b.tasks {
+		if !t.ended {
+			b.end(t, give(results[i]))
 		}
-		b.end(t, results[i])
 	}
 }
 
@@ -330,7 +333,7 @@ func (b *batch) ask() {
 	if r.left = len(sent); r.left == 0 {
 		return
 	}
-	asked, shown := time.Now(), b.show()
+	asked := time.Now()
 	enter(service.Queued, tasks...)
 	b.parties.Submit(sent)
 	for {
@@ -338,26 +341,55 @@ func (b *batch) ask() {
 		heard, now := make([]*task, len(answered)), time.Now()
 		for i, call := range answered {
 			heard[i] = tasks[call.Ref]
-			heard[i].watch.lap(now, &call.Times, service.Witnessing)
+			heard[i].watch.lap(now, &call.Times, service.Storing)
 			b.standing.note(asked, call.Refusal)
-			b.hear(heard[i], call)
 		}
 		if last {
-			b.awaitWitness(shown)
+			b.hearAll(heard, answered)
 			return
 		}
 		ahead := b.split(heard)
 		go func() {
-			ahead.awaitWitness(shown)
+			ahead.hearAll(heard, answered)
 			ahead.goOn()
 		}()
 	}
 }
 
-func (b *batch) awaitWitness(shown func() error) {
-	if tasks := b.at(job.MakeID, job.Store); len(tasks) > 0 {
-		b.endUnwitnessed(tasks, shown())
+// hearAll gives each task its call's answer. An earlier epoch may deny what the newest allows, as it does a client's new
+// secret. So a job that is denied in another cell than this gateway's leaves it, if the parties now allow its key.
+func (b *batch) hearAll(tasks []*task, calls []*service.Call) {
+	var doubted []*task
+	var denials []*service.Call
+	for i, call := range calls {
+		if call.Refusal != nil && call.Refusal.Code == service.Denied && b.elsewhere(call) {
+			doubted, denials = append(doubted, tasks[i]), append(denials, call)
+		} else {
+			b.hear(tasks[i], call)
+		}
 	}
+	if len(doubted) == 0 {
+		return
+	}
+	asking, cancel := context.WithTimeout(context.Background(), answerWithin)
+	defer cancel()
+	refusals, _ := b.mayGive(asking, doubted)
+	for i, t := range doubted {
+		switch no := refusals[i]; {
+		case no == nil:
+			t.Heard(job.InDoubt, nil)
+		case no.Code == service.Retry:
+			b.end(t, Result{Refusal: no})
+		default:
+			b.hear(t, denials[i])
+		}
+	}
+}
+
+// elsewhere reports whether a call has gone to another cell than the one that this gateway uses.
+func (b *batch) elsewhere(call *service.Call) bool {
+	stamp, open := b.parties.Stamp()
+	return open && stamp.Cell != call.ID.Stamp.Cell
 }
 
 // hear waits for no doubt to pass, since the store lets only one of a job's IDs give a signature.
@@ -388,7 +420,7 @@ func (b *batch) hear(t *task, call *service.Call) {
 // A cancel that gives up can no longer be never_signed, so it outwaits a short outage.
 func (b *batch) stranded(t *task, call *service.Call) bool {
 	cell := call.ID.Stamp.Cell
-	if stamp, open := b.parties.Stamp(); !open || stamp.Cell == cell {
+	if !b.elsewhere(call) {
 		return false
 	}
 	if !t.Withdrawing() {

@@ -1,9 +1,10 @@
 // Package jobs signs under callers' own names, at a gateway (rule 34). A new job takes this path:
 //
 //  1. If there is room, and the parties have just accepted the client, the store binds its name to its content and a request ID.
-//  2. The parties sign that ID. Meanwhile they witness the store (rule 40).
-//  3. The store takes the signature, if it has all that they have witnessed.
-//  4. The caller gets what the store then holds, which may be another worker's.
+//  2. The parties sign that ID.
+//  3. The store takes the signature.
+//  4. The parties witness that, and the store is seen to have all that they have witnessed (rule 40).
+//  5. The caller gets what the store holds, which may be another worker's.
 //
 // Package job decides each step, and the detours. This one takes the steps, for many jobs at once.
 package jobs
@@ -12,13 +13,13 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
-	"sync"
 	"time"
 
 	"keelway.example/oncesig/internal/base/gather"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/caller/job"
 	"keelway.example/oncesig/internal/caller/job/rights"
+	"keelway.example/oncesig/internal/crypto/frost"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
 	"keelway.example/oncesig/internal/trust/approval"
@@ -49,7 +50,8 @@ type Store interface {
 	Show(ctx context.Context) error
 	Refresh(ctx context.Context) error
 	Swap(ctx context.Context, namespace string, writes []store.Write) ([]store.Row, error)
-	List(namespace string, span store.Span) (store.Page, error)
+	Verify(ctx context.Context, namespace string) error
+	List(ctx context.Context, namespace string, span store.Span) (store.Page, error)
 	Space(namespace string) string
 	Failing() error
 }
@@ -64,7 +66,7 @@ type Request struct {
 // ByContent is the job that is named after its content. No caller's own name has a control character, so none can take its place.
 func ByContent(c job.Content) Request {
 	digest := c.Digest()
-	return Request{Name: "\x01" + base64.RawURLEncoding.EncodeToString(digest[:]), Content: c}
+	return Request{Name: store.ContentMark + base64.RawURLEncoding.EncodeToString(digest[:]), Content: c}
 }
 
 // Result is a job's outcome, or a refusal. A refusal is never in doubt.
@@ -93,7 +95,7 @@ type Gateway struct {
 	rights    *rights.Asker
 	singles   singles
 	window    window
-	settled   sync.Map // of the verdicts that took longer to settle than their calls had
+	late      lateVerdicts
 }
 
 // New returns a gateway, which holds nothing that needs closing.
@@ -128,22 +130,14 @@ func (g *Gateway) Lookup(arrived time.Time, name string, content *job.Content) (
 	ctx, cancel := context.WithDeadline(context.Background(), arrived.Add(answerWithin))
 	defer cancel()
 	began := time.Now()
-	watch := stopwatch{stage: service.Witnessing, since: began}
+	watch := stopwatch{stage: service.Storing, since: began}
 	defer func() { result.Began, result.Times = began, watch.lap(time.Now(), nil, service.Replying) }()
-	if err := g.store.Refresh(ctx); err != nil {
-		return unwitnessed(err), service.GetKey{}
+	rows, no := g.read(ctx, name)
+	if no != nil {
+		return Result{Refusal: no}, service.GetKey{}
 	}
-	watch.lap(time.Now(), nil, service.Storing)
-	rows, err := g.store.Swap(ctx, g.namespace, []store.Write{{Name: name}})
 	watch.lap(time.Now(), nil, service.Asking)
-	if err != nil {
-		return Result{Refusal: storeFailed(err)}, service.GetKey{}
-	}
-	row := &rows[0]
-	settle := func() *Result { return nil }
-	if needsSettling(found(&row.State, content, nil)) {
-		settle = g.settle(ctx, verdictOn(name, &row.State))
-	}
+	row, give := &rows[0], g.settle(ctx, func() {})
 	key := service.GetKey{ID: row.Key, Path: row.Path}
 	if content != nil {
 		key = service.GetKey{ID: content.Key, Path: content.Path}
@@ -159,13 +153,17 @@ func (g *Gateway) Lookup(arrived time.Time, name string, content *job.Content) (
 		return Result{Refusal: word.Refusal}, service.GetKey{}
 	}
 	watch.lap(time.Now(), nil, service.Witnessing)
-	if failure := settle(); failure != nil {
-		return Result{Refusal: failure.Refusal}, service.GetKey{}
+	if result = give(found(row, content, word.Unsignable)); result.Refusal != nil {
+		key = service.GetKey{}
 	}
-	return found(&row.State, content, word.Unsignable), key
+	return result, key
 }
 
-func found(state *job.State, content *job.Content, unsignable *service.Refusal) Result {
+func found(row *store.Row, content *job.Content, unsignable *service.Refusal) Result {
+	state := &row.State
+	if err := faultOf(row); err != nil {
+		return mismatched(err)
+	}
 	if state.ID == "" {
 		return refused(service.NotFound, "there is no such job")
 	}
@@ -214,10 +212,21 @@ func refused(code service.Code, why string) Result {
 	return Result{Refusal: &service.Refusal{Code: code, Message: why}}
 }
 
+// faultOf also finds an outcome that was damaged before its row had a checksum.
+func faultOf(row *store.Row) error {
+	if row.Fault == nil && row.Outcome() == job.Signed && len(row.End) != len(frost.Signature{}) {
+		return job.ErrDamaged
+	}
+	return row.Fault
+}
+
 // mismatched is the answer when a job's row does not fit its request.
 func mismatched(err error) Result {
-	if errors.Is(err, job.ErrConflict) {
+	switch {
+	case errors.Is(err, job.ErrConflict):
 		return refused(service.Conflict, "the job cannot take this request: "+err.Error())
+	case errors.Is(err, store.ErrPruned):
+		return refused(service.OutcomeUnknown, err.Error())
 	}
 	return refused(service.Retry, "the job cannot go on: "+err.Error())
 }

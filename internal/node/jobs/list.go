@@ -2,9 +2,9 @@ package jobs
 
 import (
 	"context"
+	"errors"
 	"time"
 
-	"keelway.example/oncesig/internal/caller/job"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
 )
@@ -12,88 +12,91 @@ import (
 // anyName is read by a transaction that is made only for its mark.
 const anyName = "?"
 
-// Listed is a job that has ended. Its row is nil if the parties do not let the client use its key.
+// Listed is a job that has ended, or is damaged. It has no row if it is damaged, or if the parties do not let the client use its key.
 type Listed struct {
 	store.Position
 	*store.Row
+	Damaged bool
 }
 
 // List returns a page of the jobs that have ended, and where the next begins, or nil.
 //
-// That a job is not listed is a verdict too (settle.go). So the parties are first asked for the marks that the
-// store must have, and a listing has every job that had ended by the time that its first page was asked for.
+// That a job is not listed is an answer too. So the parties are first asked for the marks that the store
+// must have, and a listing has every job that had ended by the time that its first page was asked for.
 func (g *Gateway) List(arrived time.Time, span store.Span) ([]Listed, *store.Position, *service.Refusal) {
 	ctx, cancel := context.WithDeadline(context.Background(), arrived.Add(answerWithin))
 	defer cancel()
-	if err := g.store.Refresh(ctx); err != nil {
-		return nil, nil, unwitnessed(err).Refusal
-	}
-	if _, err := g.store.Swap(ctx, g.namespace, []store.Write{{Name: anyName}}); err != nil {
-		return nil, nil, storeFailed(err)
+	if _, no := g.read(ctx, anyName); no != nil {
+		return nil, nil, no
 	}
 	if err := g.store.Show(ctx); err != nil {
 		return nil, nil, unwitnessed(err).Refusal
 	}
-	page, err := g.store.List(g.namespace, span)
+	page, err := g.store.List(ctx, g.namespace, span)
 	if err != nil {
 		return nil, nil, storeFailed(err)
 	}
-	listed, verdicts, err := g.readListed(ctx, page.Jobs, span)
-	if err != nil {
-		return nil, nil, storeFailed(err)
-	}
-	settle := g.settle(ctx, verdicts...)
-	if no := g.hideDenied(ctx, listed, span); no != nil {
+	listed, no := g.readListed(ctx, page.Jobs, span)
+	if no != nil {
 		return nil, nil, no
 	}
-	if failure := settle(); failure != nil {
-		return nil, nil, failure.Refusal
+	give := g.settle(ctx, func() {})
+	if no = g.hideDenied(ctx, listed, span); no == nil {
+		no = give(Result{}).Refusal
+	}
+	if no != nil {
+		return nil, nil, no
 	}
 	return listed, page.Next, nil
 }
 
 // readListed reads jobs as a lookup does. It leaves out any that has just been pruned.
-func (g *Gateway) readListed(ctx context.Context, positions []store.Position, span store.Span) (listed []Listed, cancelled []verdict, _ error) {
+func (g *Gateway) readListed(ctx context.Context, positions []store.Position, span store.Span) (listed []Listed, _ *service.Refusal) {
 	if len(positions) == 0 {
-		return nil, nil, nil
+		return nil, nil
 	}
-	reads := make([]store.Write, len(positions))
+	names := make([]string, len(positions))
 	for i, p := range positions {
-		reads[i].Name = p.Name
+		names[i] = p.Name
 	}
-	rows, err := g.store.Swap(ctx, g.namespace, reads)
+	rows, no := g.read(ctx, names...)
 	for i := range rows {
-		row := &rows[i]
-		if row.Outcome() == "" || span.Key != nil && (row.Key != *span.Key || row.Path != span.Path) {
-			continue
-		}
-		if listed = append(listed, Listed{positions[i], row}); row.Outcome() != job.Signed {
-			cancelled = append(cancelled, verdictOn(positions[i].Name, &row.State))
+		switch row := &rows[i]; {
+		case errors.Is(row.Fault, store.ErrPruned):
+		case faultOf(row) != nil, row.Outcome() == "":
+			listed = append(listed, Listed{Position: positions[i], Damaged: true})
+		case span.Key == nil || row.Key == *span.Key:
+			listed = append(listed, Listed{Position: positions[i], Row: row})
 		}
 	}
-	return listed, cancelled, err
+	return listed, no
 }
 
 // hideDenied drops the rows that the parties would refuse to a lookup. A listing of one key is refused with it.
 func (g *Gateway) hideDenied(ctx context.Context, listed []Listed, span store.Span) *service.Refusal {
-	if span.Key != nil {
-		found, _ := g.consult(ctx, service.GetKey{ID: *span.Key, Path: span.Path})
-		return found[0].Refusal
-	}
-	keys := make([]service.GetKey, len(listed))
+	var keys []service.GetKey
+	var whole []*Listed
 	for i, l := range listed {
-		keys[i] = service.GetKey{ID: l.Key, Path: l.Path}
+		if !l.Damaged {
+			keys, whole = append(keys, service.GetKey{ID: l.Key, Path: l.Path}), append(whole, &listed[i])
+		}
+	}
+	if span.Key != nil {
+		keys = append(keys, service.GetKey{ID: *span.Key, Path: span.Path})
 	}
 	found, no := g.consult(ctx, keys...)
+	if no == nil && span.Key != nil {
+		no = found[len(whole)].Refusal
+	}
 	if no != nil {
 		return no
 	}
-	for i, f := range found {
+	for i, f := range found[:len(whole)] {
 		if f.Refusal != nil && f.Refusal.Code == service.Retry {
 			return f.Refusal
 		}
 		if f.Refusal != nil {
-			listed[i].Row = nil
+			whole[i].Row = nil
 		}
 	}
 	return nil

@@ -77,9 +77,11 @@ func (w *world) Space(string) string { return "" }
 
 func (w *world) Failing() error { return nil }
 
-func (w *world) List(string, store.Span) (store.Page, error) {
+func (w *world) List(context.Context, string, store.Span) (store.Page, error) {
 	return store.Page{}, errors.ErrUnsupported
 }
+
+func (w *world) Verify(context.Context, string) error { return nil }
 
 func (w *world) Refresh(context.Context) error { return nil }
 
@@ -405,6 +407,21 @@ func TestAJobLeavesADeadCellAtOnceAndABusyOneLater(t *testing.T) {
 		w.setDown(true)
 		w.want("signed", sign(g))
 	})
+}
+
+func TestAJobLeavesAnEpochThatDeniesWhatTheNewestAllows(t *testing.T) {
+	for outcome, call := range map[string]func(*jobs.Gateway) jobs.Result{"signed": sign, "withdrawn": cancel} {
+		inWorld(t, func(w *world, g *jobs.Gateway) {
+			first := w.begin(g)
+			w.refuse(service.Refusal{Code: service.Denied}, func(call *service.Call) bool { return call.ID.Stamp.Cell == 0 })
+			w.cell, w.disabled = 1, true
+			if w.want("denied", call(g)); w.row.ID != first {
+				t.Error("the job gave up its ID, though every epoch denies it")
+			}
+			w.locked(func() { w.disabled = false })
+			w.want(outcome, call(g))
+		})
+	}
 }
 
 func TestACancelEndsWithoutACellThatStaysDown(t *testing.T) {

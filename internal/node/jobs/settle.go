@@ -4,23 +4,79 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"slices"
 	"sync"
-	"time"
 
 	"keelway.example/oncesig/internal/caller/job"
 	"keelway.example/oncesig/internal/node/jobs/store"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
-// A signature is stored only after the parties have witnessed its ID, so whoever finds one may give it. That a job is
-// cancelled, is bound to another message or does not exist may be so in only one copy of the store. So such an answer is
-// first settled: the parties witness the transaction that showed it, and one more sees that the store has all their marks.
+// What a transaction shows may be so in only one copy of the store. So every answer from it is first settled (rule 40):
+// the parties witness that transaction, and the store is then seen to have all the marks that they have shown.
 
-// settledFor is how long a verdict waits for the call that is sent in place of a late one.
-const settledFor = 10 * time.Second
+// settle begins that for every transaction so far, and calls then if it succeeds, even after the call has ended.
+// Its function returns the result that it is given, or else why that may not be. It waits while the call lasts.
+func (g *Gateway) settle(call context.Context, then func()) (give func(Result) Result) {
+	ended := make(chan *Result, 1)
+	go func() {
+		failure := g.witness()
+		if failure == nil {
+			then()
+		}
+		ended <- failure
+	}()
+	wait := sync.OnceValue(func() *Result {
+		select {
+		case failure := <-ended:
+			return failure
+		case <-call.Done():
+			return &unfinished
+		}
+	})
+	return func(r Result) Result {
+		if no := r.Refusal; no != nil && no.Code == service.Retry && !no.Unfinished || wait() == nil {
+			return r
+		}
+		return *wait()
+	}
+}
 
-// verdict is what such an answer rests on.
+func (g *Gateway) witness() *Result {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*answerWithin)
+	defer cancel()
+	if err := g.store.Show(ctx); err != nil {
+		return new(unwitnessed(err))
+	}
+	if err := g.store.Verify(ctx, g.namespace); err != nil {
+		return &Result{Refusal: storeFailed(err), FromStore: true}
+	}
+	return nil
+}
+
+// read returns some jobs' rows, which have yet to be settled.
+func (g *Gateway) read(ctx context.Context, names ...string) ([]store.Row, *service.Refusal) {
+	if err := g.store.Refresh(ctx); err != nil {
+		return nil, unwitnessed(err).Refusal
+	}
+	reads := make([]store.Write, len(names))
+	for i, name := range names {
+		reads[i].Name = name
+	}
+	rows, err := g.store.Swap(ctx, g.namespace, reads)
+	if err != nil {
+		return nil, storeFailed(err)
+	}
+	return rows, nil
+}
+
+func unwitnessed(err error) Result {
+	if no, ok := errors.AsType[*service.Refusal](err); ok {
+		return Result{Refusal: no}
+	}
+	return refused(service.Retry, "the parties have not yet witnessed the job store; send the job again")
+}
+
+// verdict is what the answer to a sign or a cancel rests on. None of that ever changes.
 type verdict struct {
 	name, id, end string
 	digest        [sha256.Size]byte
@@ -30,65 +86,28 @@ func verdictOn(name string, s *job.State) verdict {
 	return verdict{name, s.ID, string(s.End), s.Digest}
 }
 
-func needsSettling(r Result) bool {
-	if r.Refusal != nil {
-		return r.Refusal.Code != service.Retry
-	}
-	return r.Outcome != job.Signed
+// mostLate is about how many verdicts follow one before it is dropped.
+const mostLate = 8192
+
+// lateVerdicts took longer to settle than their calls had. Without them, every call to distant parties would be late.
+type lateVerdicts struct {
+	mu         sync.Mutex
+	young, old map[verdict]bool
 }
 
-// show has the parties witness the store, and returns a function that waits for that.
-func (g *Gateway) show() func() error {
-	shown := make(chan error, 1)
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), answerWithin)
-		defer cancel()
-		shown <- g.store.Show(ctx)
-	}()
-	return sync.OnceValue(func() error { return <-shown })
+func (l *lateVerdicts) add(verdicts []verdict) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.young == nil || len(l.young) >= mostLate {
+		l.young, l.old = map[verdict]bool{}, l.young
+	}
+	for _, v := range verdicts {
+		l.young[v] = true
+	}
 }
 
-// settle begins to settle some verdicts. Its function waits while the call lasts, and returns nil if they may be given.
-func (g *Gateway) settle(call context.Context, verdicts ...verdict) func() *Result {
-	if !slices.ContainsFunc(verdicts, func(v verdict) bool { _, settled := g.settled.Load(v); return !settled }) {
-		return func() *Result { return nil }
-	}
-	settled := make(chan *Result, 1)
-	go func() {
-		failure := g.check(verdicts[0].name)
-		for _, v := range verdicts {
-			if failure == nil && call.Err() != nil && v.id != "" { // or with distant parties, every call would be late
-				g.settled.Store(v, nil)
-				time.AfterFunc(settledFor, func() { g.settled.Delete(v) })
-			}
-		}
-		settled <- failure
-	}()
-	return sync.OnceValue(func() *Result {
-		select {
-		case failure := <-settled:
-			return failure
-		case <-call.Done():
-			return &unfinished
-		}
-	})
-}
-
-func (g *Gateway) check(anyName string) *Result {
-	if err := g.show()(); err != nil {
-		return new(unwitnessed(err))
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), answerWithin)
-	defer cancel()
-	if _, err := g.store.Swap(ctx, g.namespace, []store.Write{{Name: anyName}}); err != nil {
-		return &Result{Refusal: storeFailed(err), FromStore: true}
-	}
-	return nil
-}
-
-func unwitnessed(err error) Result {
-	if no, ok := errors.AsType[*service.Refusal](err); ok {
-		return Result{Refusal: no}
-	}
-	return refused(service.Retry, "the parties have not yet witnessed the job store; send the job again")
+func (l *lateVerdicts) has(v verdict) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.young[v] || l.old[v]
 }

@@ -22,7 +22,7 @@ import (
 	"keelway.example/oncesig/internal/trust/mark"
 )
 
-// copies is a world whose store has been copied, with real witnesses. Its parties give an ID one signature, and never lose it.
+// copies is a world whose store has been copied, with real witnesses. Its parties give an ID one signature, though it may then be in doubt.
 type copies struct {
 	*world
 	stores     [2]database
@@ -100,8 +100,7 @@ func (r *run) Swap(_ context.Context, _ string, writes []store.Write) (rows []st
 	r.travel()
 	r.locked(func() {
 		db := &r.stores[r.at()]
-		if slices.ContainsFunc(required, func(m mark.Mark) bool { return db.marks[m.Writer] < m.Number }) {
-			err = store.ErrLost
+		if err = db.check(required); err != nil {
 			return
 		}
 		if write := writes[0]; write.Next.ID != "" && (db.row.ID == "" || db.row.Yields(write.Was)) {
@@ -116,6 +115,20 @@ func (r *run) Swap(_ context.Context, _ string, writes []store.Write) (rows []st
 		r.Confirmed(own, required)
 	}
 	return rows, err
+}
+
+func (db *database) check(required []mark.Mark) error {
+	if slices.ContainsFunc(required, func(m mark.Mark) bool { return db.marks[m.Writer] < m.Number }) {
+		return store.ErrLost
+	}
+	return nil
+}
+
+func (r *run) Verify(context.Context, string) (err error) {
+	required := r.Required()
+	r.travel()
+	r.locked(func() { err = r.stores[r.at()].check(required) })
+	return err
 }
 
 func (*copies) Pace() (_, _ time.Duration) { return 0, 0 }
@@ -156,7 +169,7 @@ func (c *copies) decide(call *service.Call) *service.Refusal {
 	id, doubt := call.ID.String(), c.random.Float64() < c.doubts
 	signature, signed := c.signatures[id]
 	switch {
-	case signed:
+	case signed && !doubt:
 		call.Signature = signature
 	case call.Op == service.Cancel && !doubt:
 		c.cancelled[id] = true
@@ -268,27 +281,64 @@ func TestAGatewayThatStartsAtAStaleCopyStopsNoOther(t *testing.T) {
 	})
 }
 
-func TestAnOutcomesOwnCommitIsWitnessedAtOnceOrAtTheStop(t *testing.T) {
+func TestACommitThatNoCallWaitsForIsWitnessedAtOnceOrAtTheStop(t *testing.T) {
 	for _, stops := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newCopies(t, 0)
-			g, w := c.start(func() int { return 0 })
+			w, bound := witness.New("ours", c), mark.Mark{Number: 1}
 			running, stop := context.WithCancel(t.Context())
 			defer stop()
 			if !stops {
 				go w.Run(running)
 			}
-			c.want("signed", sign(g))
-			if stops {
+			if w.Confirmed(bound, nil); stops {
 				stop()
 				w.Run(running)
 			}
 			time.Sleep(170 * time.Millisecond) // two polls
 			c.locked(func() {
-				if !slices.ContainsFunc(c.lists[:], func(l list) bool { return l.has(w.Required()[0]) }) {
+				if !slices.ContainsFunc(c.lists[:], func(l list) bool { return l.has(bound) }) {
 					t.Error("no party has its mark")
 				}
 			})
+		})
+	}
+}
+
+// The gateway dies just after its answer, and by the next call the parties have forgotten the ID.
+func TestAStoreThatLosesOnlyASignaturesOwnCommitSignsNoJobAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCopies(t, 0)
+		g, _ := c.start(func() int {
+			if len(c.stores[0].row.End) == 0 {
+				c.stores[1] = database{c.stores[0].row, maps.Clone(c.stores[0].marks)}
+			}
+			return 0
+		})
+		c.want("signed", sign(g))
+		clear(c.signatures)
+		c.want("retry", sign(c.gatewayAt(1)))
+	})
+}
+
+func TestAStaleCopyDoesNotSayThatASignedJobIsUnfinished(t *testing.T) {
+	for _, frozen := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCopies(t, 0)
+			sound := c.gatewayAt(0)
+			c.doubts = 1
+			c.want("retry", sign(sound))
+			time.Sleep(time.Minute)
+			c.copy()
+			stale, w := c.start(func() int { return 1 })
+			if c.locked(func() { c.doubts = 0 }); w.Refresh(t.Context()) != nil {
+				t.Fatal("it has not heard the parties")
+			}
+			c.want("signed", sign(sound))
+			c.locked(func() { c.frozen = frozen })
+			if no := lookUp(stale).Refusal; no.Code != service.Retry || no.Unfinished {
+				t.Errorf("it got %+v", *no)
+			}
 		})
 	}
 }

@@ -7,7 +7,7 @@ from ._errors import failure
 from ._keys import key_bytes, normalize
 from ._reply import Reply
 
-Outcome = Literal["signed", "never_signed", "withdrawn", "denied"]
+Outcome = Literal["signed", "never_signed", "withdrawn", "denied", "damaged"]
 Wanted = str | datetime
 
 
@@ -19,7 +19,8 @@ class ListedJob:
     """Empty for a signature made through Vault's API."""
     ended: datetime
     outcome: Outcome
-    """With "denied", this client may not use the job's key, and the rest is empty."""
+    """With "denied", this client may not use the job's key. With "damaged", the store cannot
+    read it. The rest is then empty."""
     key: str
     path: str
     request_id: str
@@ -41,8 +42,8 @@ def jobs_in(page: Reply, query: dict[str, str]) -> list[ListedJob]:
     except ValueError:
         raise failure("bad_reply", "the reply lists a job that is malformed") from None
     if "key" in query:
-        signer = (key_bytes(query["key"]).hex(), normalize(query.get("path", "")))
-        if any((job.key, job.path) != signer for job in jobs):
+        key, shown = key_bytes(query["key"]).hex(), [job for job in jobs if job.outcome not in ("denied", "damaged")]
+        if any((job.key, job.path) != (key, normalize(query.get("path", job.path))) for job in shown):
             raise failure("bad_reply", "the reply lists a job of another key")
     return jobs
 

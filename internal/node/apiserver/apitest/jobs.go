@@ -43,17 +43,20 @@ func (s *JobStore) Failing() error { return nil }
 // Show implements jobs.Store. No copy of this one can be made, so it needs no witness.
 func (s *JobStore) Show(context.Context) error { return nil }
 
+// Verify implements jobs.Store.
+func (s *JobStore) Verify(context.Context, string) error { return nil }
+
 // Refresh implements jobs.Store.
 func (s *JobStore) Refresh(context.Context) error { return nil }
 
 // List implements jobs.Store.
-func (s *JobStore) List(namespace string, span store.Span) (page store.Page, _ error) {
+func (s *JobStore) List(_ context.Context, namespace string, span store.Span) (page store.Page, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, e := range s.ends {
 		row := s.rows[[2]string{e.namespace, e.Name}]
 		after := e.Ended > span.After.Ended || e.Ended == span.After.Ended && e.Name > span.After.Name
-		if e.namespace != namespace || !after || e.Ended >= span.Until || span.Key != nil && (row.Key != *span.Key || row.Path != span.Path) {
+		if e.namespace != namespace || !after || e.Ended >= span.Until || span.Key != nil && (row.Key != *span.Key || span.Path != "" && row.Path != span.Path) {
 			continue
 		}
 		if page.Jobs = append(page.Jobs, e.Position); len(page.Jobs) == span.Limit {

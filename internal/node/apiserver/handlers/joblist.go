@@ -57,6 +57,9 @@ func (a *API) listedJobs(listed []jobs.Listed) []*pb.ListedJob {
 		if all[i] = out; ident.CheckName(l.Name) == nil { // it is not named after its content
 			out.Job = l.Name
 		}
+		if l.Damaged {
+			out.Outcome = pb.OutcomeDamaged
+		}
 		if l.Row == nil {
 			continue
 		}

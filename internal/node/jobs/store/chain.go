@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -41,11 +42,12 @@ const (
 	// Setting the version makes every transaction write. After a kill or a failed sync, the last commit may be
 	// readable while its journal on disk would still undo it, and only writing that again makes it durable.
 	journaled = `PRAGMA journal_mode = PERSIST; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
-BEGIN IMMEDIATE; PRAGMA user_version = 3; SELECT 1 FROM ages, signers LIMIT 0`
+BEGIN IMMEDIATE; PRAGMA user_version = 4; SELECT 1 FROM ages, signers, tick, tock LIMIT 0`
 	// unjournaled begins a new file, which its maker syncs. No page gets a checksum until a first commit has written the header.
 	unjournaled = `PRAGMA page_size = 4096; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
 CREATE TABLE jobs (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID; CREATE TABLE ages (key BLOB PRIMARY KEY) WITHOUT ROWID;
-CREATE TABLE signers (key BLOB PRIMARY KEY) WITHOUT ROWID; PRAGMA user_version = 3; BEGIN IMMEDIATE`
+CREATE TABLE signers (key BLOB PRIMARY KEY) WITHOUT ROWID; CREATE TABLE tick AS SELECT CAST('` + firstTick + `' AS BLOB) AS token; CREATE TABLE tock AS SELECT CAST('` + firstTock + `' AS BLOB) AS token;
+PRAGMA user_version = 4; BEGIN IMMEDIATE`
 	// unchecked only reads, and believes no page, since another program may have written some.
 	unchecked = `PRAGMA checksum_verification = OFF; BEGIN`
 )
@@ -77,19 +79,63 @@ func inChain(path string, do func(*chain) error) error {
 func readChain(path string, add adder) error {
 	return runChain(path, unchecked, func(t *chain) error {
 		next := headKey
+		var tokens []byte
 		err := t.run("SELECT key, value FROM jobs ORDER BY key", func(row *sqlite3.Stmt) error {
 			e, sound := readEntry(row.ColumnBlob(0, nil), row.ColumnBlob(1, nil))
 			if !sound || !bytes.Equal(e.key, next) {
 				return ErrDamaged
 			}
-			next = e.next
+			if next = e.next; bytes.Equal(e.key, tokensKey) {
+				tokens = e.body
+			}
 			return add(e.key, e.body)
 		})
 		if err == nil && len(next) > 0 {
 			return ErrDamaged
 		}
+		if err == nil && tokens != nil {
+			_, err = t.olderOf(tokens)
+		}
 		return err
 	})
+}
+
+// A crash's journal may be rolled back into a backup, or a backup copied over a file within a commit. Either
+// leaves the pages of one commit, and so the marks, among older ones. So two tables, of a page each, take a new token
+// in turns, and the chain has both: the older, and then the newer. One of those pages is always left from the backup.
+var tokensKey = []byte(numbers + "tokens")
+
+const firstTick, firstTock = "the first tick", "the first tock"
+
+// olderOf names the table whose turn it is, unless the two disagree with the chain.
+func (t *chain) olderOf(tokens []byte) (table string, _ error) {
+	err := t.run("SELECT tick.token, tock.token FROM tick, tock", func(row *sqlite3.Stmt) error {
+		switch tick, tock := row.ColumnBlob(0, nil), row.ColumnBlob(1, nil); string(tokens) {
+		case string(tick) + string(tock):
+			table = "tick"
+		case string(tock) + string(tick):
+			table = "tock"
+		}
+		return nil
+	})
+	if err == nil && table == "" {
+		err = fmt.Errorf("%w (it has pages of different times, as when a backup meets a later journal)", ErrDamaged)
+	}
+	return table, err
+}
+
+// advance is part of every commit.
+func (t *chain) advance() error {
+	at, err := t.find(tokensKey)
+	if err != nil {
+		return err
+	}
+	table, err := t.olderOf(at.body)
+	if err != nil {
+		return err
+	}
+	tokens := append(bytes.Clone(at.body[len(at.body)/2:]), rand.Text()[:len(firstTick)]...)
+	return cmp.Or(t.run("UPDATE "+table+" SET token = ?", nil, tokens[len(tokens)/2:]), t.set(at, tokensKey, tokens))
 }
 
 func needsDirectory(path string, err error) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -25,9 +27,9 @@ import (
 // file is a chain that the gateways of one machine share. They take turns under a lock, and each
 // transaction opens it anew, so that none goes on with a file that has been replaced or deleted.
 //
-// It maps <namespace> 0 <name> to a record. Before those come the head, each writer's number, and two times.
-// Two tables list jobs, and the chain does not cover them. Ages has <namespace> 0 <when it was written> <name> for each,
-// and signers has <namespace> 0 <key> <length of path> <path> <when it was written> <name> for each that has ended.
+// It maps <namespace> 0 <name> to a record. Before those come the head, each writer's number, two times and two tokens.
+// Two tables list jobs, and the chain does not cover them. Ages has <namespace> 0 <when it was written> <name> for each but the pruned. Signers has
+// <namespace> 0 <key> <length of path> <path> <when it was written> <name> for each that has ended, and for a child's job the same with no path.
 type file struct {
 	path, id string
 	locking  atomic.Bool // it is waiting for another process
@@ -57,18 +59,22 @@ var (
 
 func markKey(w mark.Writer) []byte { return append([]byte(numbers), w[:]...) }
 
-// head is about the whole store. Its body is a zero and the identity, so that no earlier release finds its own there.
+// head is about the whole store. Its body is two zeros and the identity, so that no earlier release finds its own there.
 type head struct {
-	id      string
-	earlier bool // it is of version 1 or 2
-	doubted bool // release 0.7.0 had seen it go back
+	id        string
+	earlier   bool // it is of an earlier version
+	doubted   bool // release 0.7.0 had seen it go back
+	uncounted bool // release 0.8.0 has dropped that one's counts
 }
 
-func headBody(id string) []byte { return append([]byte{0}, id...) }
+func headBody(id string) []byte { return append([]byte{0, 0}, id...) }
 
 func readHead(body []byte) head {
 	if id, current := bytes.CutPrefix(body, headBody("")); current {
 		return head{id: string(id)}
+	}
+	if id, third := bytes.CutPrefix(body, []byte{0}); third {
+		return head{id: string(id), earlier: true, uncounted: true}
 	}
 	h, unused := head{earlier: true}, uint64(0)
 	if codec.Decode(body, func(c *codec.Codec) {
@@ -88,8 +94,11 @@ type record struct {
 	written uint64 // in Unix milliseconds
 }
 
+// fields are only the first for a pruned job.
 func (r *record) fields(c *codec.Codec) {
-	codec.Uint(c, &r.written)
+	if codec.Uint(c, &r.written); r.Fault != nil {
+		return
+	}
 	c.Fixed(r.Digest[:])
 	c.Fixed(r.Key[:])
 	c.String(&r.Path, longestField)
@@ -98,7 +107,10 @@ func (r *record) fields(c *codec.Codec) {
 }
 
 func readRecord(body []byte) (r record, _ error) {
-	if codec.Decode(body, r.fields) != nil || r.ID == "" {
+	if len(body) < len(r.Digest) {
+		r.Fault = ErrPruned
+	}
+	if codec.Decode(body, r.fields) != nil || r.ID == "" && r.Fault == nil {
 		return r, ErrDamaged
 	}
 	return r, nil
@@ -120,11 +132,17 @@ var (
 )
 
 func (t *chain) list(how listing, key []byte, r *record) error {
-	age := ageOf(key, r.written)
-	if err := t.run(how.ages, nil, age); err != nil || len(r.End) == 0 {
-		return err
+	if r.ID == "" {
+		return nil
 	}
-	return t.run(how.signers, nil, slices.Insert(age, bytes.IndexByte(key, 0)+1, signerOf(r.Key, r.Path)...))
+	age := ageOf(key, r.written)
+	err := t.run(how.ages, nil, age)
+	if len(r.End) > 0 {
+		for _, path := range slices.Compact([]string{"", r.Path}) {
+			err = t.run(how.signers, nil, slices.Insert(slices.Clone(age), bytes.IndexByte(key, 0)+1, signerOf(r.Key, path)...))
+		}
+	}
+	return err
 }
 
 // job returns what find does, and the job's record, which has no ID if there is none.
@@ -141,10 +159,7 @@ func (t *chain) offer(key []byte, next record, replaces func(*record) bool) (Row
 	if err != nil || !replaces(&r) {
 		return r.Row, err
 	}
-	if r.ID != "" {
-		err = t.list(delist, key, &r)
-	}
-	return next.Row, cmp.Or(err, t.list(enlist, key, &next), t.set(at, key, codec.Append(nil, next.fields)))
+	return next.Row, cmp.Or(t.list(delist, key, &r), t.list(enlist, key, &next), t.set(at, key, codec.Append(nil, next.fields)))
 }
 
 // number returns what find does, and the key's number, which is -1 if it has none.
@@ -203,7 +218,8 @@ func (f *file) acceptLoss(ctx context.Context) error {
 	return err
 }
 
-func (f *file) create(ctx context.Context, id string) (string, error) {
+func (f *file) create(ctx context.Context) (string, error) {
+	id := strings.ToLower(rand.Text())
 	return inTurn(ctx, f, os.O_CREATE, func(locked *os.File, size int64) (string, error) {
 		if size == 0 {
 			return id, rebuild(locked, id, func(adder) error { return nil })
@@ -247,6 +263,8 @@ func checkRoom(path string) error {
 	return nil
 }
 
+func (f *file) verify(ctx context.Context, w *writer) error { return f.check(ctx, w, false) }
+
 func (f *file) swap(ctx context.Context, w *writer, writes []Write) ([]Row, error) {
 	return inTurn(ctx, f, 0, func(locked *os.File, _ int64) ([]Row, error) { return f.witnessed(locked, w, writes) })
 }
@@ -279,33 +297,66 @@ func (f *file) witnessed(locked *os.File, w *writer, writes []Write) ([]Row, err
 	return rows, nil
 }
 
-// prune needs no place, since the oldest jobs come first in ages.
-func (f *file) prune(ctx context.Context, namespace, _ string, age time.Duration) (string, int, error) {
-	time.Sleep(pruneGap)
-	prefix := keyOf(namespace, "")
-	young := ageOf(prefix, uint64(max(time.Now().Add(-age).UnixMilli()+1, 0)))
-	deleted, err := transact(ctx, f, func(t *chain) (int, error) {
-		var ages [][]byte
-		err := t.run("SELECT key FROM ages WHERE key > ? AND key < ? ORDER BY key LIMIT "+strconv.Itoa(rowsInTransaction), func(row *sqlite3.Stmt) error {
-			ages = append(ages, row.ColumnBlob(0, nil))
-			return nil
-		}, prefix, young)
-		for _, age := range ages {
-			key := keyOf(namespace, string(age[min(len(young), len(age)):]))
-			at, r, err := t.job(key)
-			if err != nil || r.ID == "" || !bytes.Equal(age, ageOf(key, r.written)) {
-				return 0, cmp.Or(err, ErrDamaged)
+// prune needs no place in ages, where the oldest jobs come first. Only to forget does it read every name.
+func (f *file) prune(ctx context.Context, namespace string, age time.Duration, forget bool) (total int, _ error) {
+	prefix, cutoff := keyOf(namespace, ""), uint64(max(time.Now().Add(-age).UnixMilli()+1, 0))
+	for after, oldLeft := prefix, true; oldLeft || forget && after != nil; {
+		time.Sleep(pruneGap)
+		pruned, err := transact(ctx, f, func(t *chain) (pruned int, err error) {
+			if oldLeft {
+				return t.pruneOldest(prefix, cutoff, forget)
 			}
-			if err := cmp.Or(t.remove(at), t.list(delist, key, &r)); err != nil {
-				return 0, err
-			}
+			after, pruned, err = t.forgetNames(prefix, after, cutoff)
+			return pruned, err
+		})
+		if err != nil {
+			return total, err
 		}
-		return len(ages), err
-	})
-	if deleted == 0 {
-		return "", 0, err
+		total, oldLeft = total+pruned, oldLeft && pruned > 0
 	}
-	return namespace, deleted, err
+	return total, nil
+}
+
+func (t *chain) pruneOldest(prefix []byte, cutoff uint64, forget bool) (int, error) {
+	young := ageOf(prefix, cutoff)
+	var ages [][]byte
+	err := t.run("SELECT key FROM ages WHERE key > ? AND key < ? ORDER BY key LIMIT "+strconv.Itoa(rowsInTransaction), func(row *sqlite3.Stmt) error {
+		ages = append(ages, row.ColumnBlob(0, nil))
+		return nil
+	}, prefix, young)
+	for _, age := range ages {
+		name := age[min(len(young), len(age)):]
+		key := slices.Concat(prefix, name)
+		at, r, err := t.job(key)
+		if err != nil || r.ID == "" || !bytes.Equal(age, ageOf(key, r.written)) {
+			return 0, cmp.Or(err, ErrDamaged)
+		}
+		if forget || bytes.HasPrefix(name, []byte(ContentMark)) {
+			err = t.remove(at)
+		} else {
+			err = t.set(at, key, codec.Append(nil, (&record{Row{Fault: ErrPruned}, r.written}).fields))
+		}
+		if err := cmp.Or(err, t.list(delist, key, &r)); err != nil {
+			return 0, err
+		}
+	}
+	return len(ages), err
+}
+
+// forgetNames drops the old pruned jobs among some that follow a key. It returns the last that it has read, or nil at the namespace's end.
+func (t *chain) forgetNames(prefix, after []byte, cutoff uint64) (last []byte, forgotten int, _ error) {
+	at, err := t.find(after)
+	for n := 0; err == nil && bytes.HasPrefix(at.next, prefix); n++ {
+		if n == rowsInTransaction {
+			return at.key, forgotten, nil
+		}
+		var r record
+		if at, r, err = t.job(at.next); err == nil && r.Fault != nil && r.written < cutoff {
+			err = t.remove(at)
+			forgotten++
+		}
+	}
+	return nil, forgotten, err
 }
 
 func (f *file) close() {}
@@ -328,6 +379,9 @@ func (f *file) withJobs(locked *os.File, do func(*chain) error) error {
 			e, err := t.find(headKey)
 			if err != nil || !bytes.Equal(e.body, headBody(f.id)) {
 				return cmp.Or(err, ErrForeign)
+			}
+			if err := t.advance(); err != nil {
+				return err
 			}
 			return do(t)
 		})

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
 	"errors"
@@ -22,6 +23,7 @@ import (
 	"keelway.example/oncesig/internal/base/codec"
 	"keelway.example/oncesig/internal/caller/job"
 	"keelway.example/oncesig/internal/node/config"
+	"keelway.example/oncesig/internal/trust/mark"
 )
 
 var recordOfVersion1 = []byte("\x07" + strings.Repeat("d", 32) + strings.Repeat("k", 32) + "\x04path\x02id\x03end")
@@ -38,7 +40,7 @@ func FuzzARecord(f *testing.F) {
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, value []byte) {
 		r, err := readRecord(value)
-		if err == nil && (r.ID == "" || !bytes.Equal(codec.Append(nil, r.fields), value)) {
+		if err == nil && (r.ID == "" && r.Fault == nil || !bytes.Equal(codec.Append(nil, r.fields), value)) {
 			t.Errorf("%x was read as %+v", value, r)
 		}
 	})
@@ -58,7 +60,7 @@ func newRig(t *testing.T) rig {
 	}
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	r := rig{t, newFile(filepath.Join(dir, "jobs #1?%+.db"), "ours")}
-	_, err = r.create(t.Context(), r.id)
+	r.id, err = r.create(t.Context())
 	r.must(err)
 	return r
 }
@@ -84,7 +86,7 @@ func newEarlierRig(t *testing.T, name string, checked error) rig {
 	whole, err := io.ReadAll(unpacking)
 	r.must(err)
 	r.restore(whole)
-	r.id, err = r.create(t.Context(), "another")
+	r.id, err = r.create(t.Context())
 	r.must(err)
 	if err := r.check(t.Context(), true); !errors.Is(err, checked) {
 		t.Fatalf("the check gave %v", err)
@@ -166,7 +168,7 @@ func TestAFlippedBitHidesAndChangesNoJob(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	r.add(0, 60)
-	_, _, err := r.prune(t.Context(), "n", "", -time.Hour) // which leaves free pages
+	_, err := r.prune(t.Context(), "n", -time.Hour, true) // which leaves free pages
 	r.must(err)
 	r.add(0, 40)
 	refused := 0
@@ -196,6 +198,52 @@ func TestACommitThatWasCutShortAndLostItsJournalHidesNoJob(t *testing.T) {
 	}
 }
 
+// A commit's pages meet a backup when its journal is rolled back into that, or when that is copied over the file meanwhile.
+func TestABackupWithThePagesOfALaterCommitIsRefused(t *testing.T) {
+	t.Parallel()
+	for lost := 1; lost <= 4; lost++ {
+		r := newRig(t)
+		r.add(0, 200)
+		backup := r.bytes()
+		for n := range lost {
+			r.add(200+n, 201+n)
+		}
+		before := r.bytes()
+		r.readable(1, 1)
+		after := r.bytes()
+		for _, pages := range [][]byte{before, after} {
+			mixed := bytes.Clone(backup)
+			for at := 0; at < len(mixed); at += pageSize {
+				if !bytes.Equal(before[at:at+pageSize], after[at:at+pageSize]) {
+					copy(mixed[at:at+pageSize], pages[at:])
+				}
+			}
+			for _, spoil := range []byte{0, 1} { // as sqlite3 would, after which a sound file is written anew
+				mixed[pageSize-1] ^= spoil
+				r.restore(mixed)
+				if rows, err := r.swap(t.Context(), []Write{payout(200)}); !errors.Is(err, ErrDamaged) {
+					t.Fatalf("with %d commits lost, it gave %v and %v", lost, rows, err)
+				}
+			}
+			if r.must(r.acceptLoss(t.Context())); r.readable(200, 200) != 200 {
+				t.Error("some of the backup's jobs are gone")
+			}
+		}
+	}
+}
+
+func TestABadPageOfAFileFailsNoOtherJob(t *testing.T) {
+	r := newRig(t)
+	r.add(0, 200)
+	r.restore(bytes.ReplaceAll(r.bytes(), []byte("id-150"), []byte("id-15X")))
+	s, err := Open(config.Jobs{ID: r.id, File: r.path}, nil, nil)
+	r.must(err)
+	rows, err := s.Swap(t.Context(), "n", []Write{payout(1), payout(150), payout(99), payout(999)})
+	if r.must(err); rows[0].ID != "id-1" || !errors.Is(rows[1].Fault, ErrDamaged) || rows[2].ID != "id-99" || rows[3].ID != "id-999" {
+		t.Errorf("got %+v", rows)
+	}
+}
+
 func TestEvenAReadWritesTheJournalAgain(t *testing.T) {
 	r := newRig(t)
 	r.add(0, 1)
@@ -220,7 +268,7 @@ func TestAcceptingALossKeepsEveryJobThatCanBeRead(t *testing.T) {
 		if _, err := r.swap(t.Context(), []Write{payout(99)}); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("the damaged job gave %v", err)
 		}
-		if _, _, err := r.prune(t.Context(), "n", "", -time.Hour); !errors.Is(err, ErrDamaged) {
+		if _, err := r.prune(t.Context(), "n", -time.Hour, true); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("pruning gave %v", err)
 		}
 		r.must(r.acceptLoss(t.Context()))
@@ -370,7 +418,7 @@ func TestAJobWritesNoMoreAfterPruning(t *testing.T) {
 	r := newRig(t)
 	r.add(0, 20_000)
 	r.must(r.acceptLoss(t.Context())) // a new file of this size does not fit in SQLite's cache
-	_, err := Prune(t.Context(), config.Jobs{ID: r.id, File: r.path}, "n", -time.Hour)
+	_, err := Prune(t.Context(), config.Jobs{ID: r.id, File: r.path}, "n", -time.Hour, true)
 	r.must(err)
 	before := r.bytes()
 	r.add(0, 1)
@@ -380,7 +428,7 @@ func TestAJobWritesNoMoreAfterPruning(t *testing.T) {
 			changed++
 		}
 	}
-	if changed > 3 || len(after) != len(before) || bytes.Count(after, []byte("payout-")) > 3 { // the job, the entry before it, and its age
+	if changed > 4 || len(after) != len(before) || bytes.Count(after, []byte("payout-")) > 3 { // the job, the entry before it, its age, and a token
 		t.Errorf("it wrote %d pages, or pruned jobs are left in the file", changed)
 	}
 }
@@ -399,9 +447,50 @@ func TestAFileOfVersion2IsMigratedWhole(t *testing.T) {
 		}
 		return nil
 	}))
-	if _, deleted, err := r.prune(t.Context(), "n", "", -100*365*24*time.Hour); deleted != 100 {
+	if deleted, err := r.prune(t.Context(), "n", -100*365*24*time.Hour, false); deleted != 100 {
 		t.Errorf("pruning forgot %d jobs: %v", deleted, err)
 	}
+}
+
+func TestAFileOfVersion2MustHaveTheCommitsOfItsGatewaysNotes(t *testing.T) {
+	r := newEarlierRig(t, "0.7.0-100", nil)
+	var noted mark.Mark
+	r.must(readChain(r.path, func(key, body []byte) error {
+		if name, isCount := bytes.CutPrefix(key, []byte(counts)); isCount {
+			count, _ := readRecord(body)
+			noted = mark.Mark{Writer: notedWriter(string(name) + "0"), Number: count.written}
+		}
+		return nil
+	}))
+	for _, want := range []error{nil, ErrLost} {
+		if _, err := transact(t.Context(), r.file, func(t *chain) (any, error) {
+			if admitted, err := t.admit(new(mark.Mark), []mark.Mark{noted}); !admitted {
+				return nil, cmp.Or(err, ErrLost)
+			}
+			return nil, nil
+		}); !errors.Is(err, want) || noted.Number == 0 {
+			t.Errorf("with a note of %d commits, it gave %v", noted.Number, err)
+		}
+		noted.Number++
+	}
+}
+
+func TestAFileOfVersion3IsMigratedWhole(t *testing.T) {
+	r := newEarlierRig(t, "0.8.0-100", nil)
+	r.must(os.WriteFile(r.path+"-new", []byte("half"), 0o600)) // as a kill leaves it
+	if got := r.readable(100, 1); got != 100 {
+		t.Errorf("%d jobs can be read", got)
+	}
+	r.must(inChain(r.path, func(c *chain) error {
+		// That release stored the first, and dropped the count that a leftover note asks for.
+		if admitted, err := c.admit(new(mark.Mark), []mark.Mark{{Writer: mark.Writer{7}, Number: 1, Time: 1 << 60}, {Writer: notedWriter("old0"), Number: 9}}); !admitted {
+			t.Errorf("it lacks a mark: %v", err)
+		}
+		if e, _ := c.find(headKey); bytes.Equal(e.body, append([]byte{0}, r.id...)) {
+			t.Error("the earlier release finds its identity")
+		}
+		return nil
+	}))
 }
 
 func TestAFileOfVersion2ThatHadGoneBackWaitsForItsOwner(t *testing.T) {
@@ -433,8 +522,8 @@ func TestPruningReadsNoYoungJob(t *testing.T) {
 	r := newRig(t)
 	r.add(0, 100)
 	r.restore(bytes.ReplaceAll(r.bytes(), []byte("id-50"), []byte("id-5X")))
-	if last, _, err := r.prune(t.Context(), "n", "", time.Hour); last != "" || err != nil {
-		t.Errorf("got %q and %v", last, err)
+	if pruned, err := r.prune(t.Context(), "n", time.Hour, false); pruned != 0 || err != nil {
+		t.Errorf("got %d and %v", pruned, err)
 	}
 }
 
@@ -452,9 +541,9 @@ func TestEndedJobsAreListedByKeyUntilTheyArePruned(t *testing.T) {
 		ending.Was, ending.Next.End = ending.Next.ID, []byte("end")
 		_, err := r.swap(t.Context(), []Write{ending})
 		before := listed()
-		_, _, pruneErr := r.prune(t.Context(), "n", "", -100*365*24*time.Hour)
-		if r.must(errors.Join(err, pruneErr)); before != 81 || listed() != 0 {
-			t.Errorf("%d of 81 were listed, and %d after pruning", before, listed())
+		_, pruneErr := r.prune(t.Context(), "n", -100*365*24*time.Hour, true)
+		if r.must(errors.Join(err, pruneErr)); before != 2*81 || listed() != 0 {
+			t.Errorf("81 were listed in %d places, and in %d after pruning", before, listed())
 		}
 	}
 }
@@ -469,7 +558,7 @@ func TestATransactionThatFailsChangesNothing(t *testing.T) {
 		damaged[at+pageSize-1] ^= 1
 		for what, try := range map[string]func() error{
 			"a write": func() error { _, err := r.swap(t.Context(), []Write{payout(101)}); return err },
-			"a prune": func() error { _, _, err := r.prune(t.Context(), "n", "", -time.Hour); return err },
+			"a prune": func() error { _, err := r.prune(t.Context(), "n", -time.Hour, true); return err },
 		} {
 			if r.restore(damaged); try() == nil {
 				continue

@@ -41,11 +41,16 @@ type health struct {
 	fault   error     // of the latest
 	failing bool      // as the log last said
 	logged  time.Time // the latest failure
+	warned  time.Time // the latest lesser fault
 }
 
-func (h *health) note(err error) {
+// note takes a transaction's end. Reads and short rows may succeed in a store that can end no job, so only a trial shows that it has mended.
+func (h *health) note(err error, trial bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if isBroken(h.fault) && !isBroken(err) && !trial {
+		return
+	}
 	if h.fault = err; err == nil {
 		h.worked = time.Now()
 	}
@@ -57,6 +62,23 @@ func (h *health) note(err error) {
 	case err == nil && h.failing:
 		h.log.Info("the job store works again")
 		h.failing = false
+	}
+}
+
+func isBroken(fault error) bool { return fault != nil && !errors.Is(fault, ErrSlow) }
+
+func (h *health) needsTrial() bool {
+	_, fault := h.latest()
+	return isBroken(fault)
+}
+
+// warn logs a fault that stops no other job.
+func (h *health) warn(what string, fault error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if time.Since(h.warned) > logGap {
+		h.log.Error(what, "cause", fault)
+		h.warned = time.Now()
 	}
 }
 
@@ -80,7 +102,7 @@ func (s *Store) Watch(ctx context.Context) {
 	for ctx.Err() == nil {
 		since, _ := s.health.latest()
 		if since >= probeGap {
-			_, _ = s.queue.Do(ctx, "", nil) // the transaction notes its outcome
+			_, _ = s.queue.Do(ctx, "", []Write{{probe: true}}) // the transaction notes its outcome
 			since = 0
 		}
 		select {

@@ -5,13 +5,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"encoding/hex"
 	"fmt"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/ncruces/go-sqlite3"
 
 	"keelway.example/oncesig/internal/base/ident"
@@ -29,69 +29,113 @@ type Position struct {
 
 // Span is the jobs that one page of a listing may have.
 type Span struct {
-	Key   *ident.Key // with Path, the one signer whose jobs are wanted; nil for all
-	Path  string
+	Key   *ident.Key // whose jobs are wanted, with its children's; nil for all
+	Path  string     // of the one child whose jobs are
 	After Position
 	Until int64 // is outside it
 	Limit int
 }
 
-// Page is some ended jobs, in order. Next is the After of the page that follows, or nil.
+// Page is some jobs that have ended, or whose rows are lost, in order. Next is the After of the page that follows, or nil.
 type Page struct {
 	Jobs []Position
 	Next *Position
 }
 
-// List reads one page from an index, in a copy of the store that has every required mark. What
-// it has found may not be durable yet, so each job must be read with [Store.Swap] before it is shown.
-func (s *Store) List(namespace string, span Span) (Page, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), transactionLimit)
-	defer cancel()
-	page, err := s.db.list(ctx, s.writers.witness.Required(), namespace, span)
-	if err != nil {
-		s.health.note(err)
+// listingsAtOnce leaves connections for jobs.
+const listingsAtOnce = connections / 2
+
+// List reads one page from an index, in a copy of the store that has every required mark. It returns by the time that ctx
+// ends. What it has found may not be durable yet, so each job must be read with [Store.Swap] before it is shown.
+func (s *Store) List(ctx context.Context, namespace string, span Span) (Page, error) {
+	var page Page
+	done := make(chan error, 1)
+	select {
+	case s.listing <- struct{}{}:
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), transactionLimit)
+			defer cancel()
+			var err error
+			if page, err = s.db.list(ctx, s.writers.witness.Required(), namespace, span); err != nil {
+				s.health.warn("a listing of jobs failed", err)
+			}
+			<-s.listing
+			done <- err
+		}()
+	case <-ctx.Done():
 	}
-	return page, err
+	select {
+	case err := <-done:
+		return page, err
+	case <-ctx.Done():
+		return Page{}, ctx.Err()
+	}
 }
 
+// twinsInPage bounds the work of a page whose span began far more jobs than it ended.
+const twinsInPage = 4096
+
 // list leaves the planner only the index that has the page's order. The jobs of one transaction have one time, and only those are sorted.
+//
+// An index scan passes over a row that is lost. So it also reads the twins up to the page's end, and lists any that is alone, at the time that its job began.
 func (p *postgres) list(ctx context.Context, required []mark.Mark, namespace string, span Span) (page Page, _ error) {
-	marks := make([]string, len(required))
-	for i, m := range required {
-		marks[i] = literal(string(slices.Concat(m.Writer[:], numberOf(m.Number), numberOf(m.Time))))
-	}
-	whose := `request_id <> ''`
+	index, whose, key := indexes[0], "", []byte{}
 	if span.Key != nil {
-		whose = `outcome <> '' AND key = ` + literal(string(span.Key[:])) + ` AND path = ` + literal(span.Path)
+		if index, whose, key = indexes[1], ` AND key = $5`, span.Key[:]; span.Path != "" {
+			index, whose = indexes[2], whose+` AND path = $6`
+		}
 	}
-	at := func(micros int64) string {
-		return fmt.Sprintf(`timestamptz 'epoch' + %d * interval '1 microsecond'`, micros)
+	const after, until = `timestamptz 'epoch' + $2 * interval '1 microsecond'`, `timestamptz 'epoch' + $4 * interval '1 microsecond'`
+	from := func(kind, indexed string) string {
+		return `SELECT written, namespace, name FROM ` + table + ` WHERE kind = '` + kind + `' AND namespace = $1 AND ` + indexed + whose +
+			` AND written < ` + until + ` AND written >= ` + after + ` AND (written > ` + after + ` OR name > $3)`
 	}
-	row, err := p.send(ctx, `SELECT set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true),
-	set_config('enable_sort', 'off', true), set_config('jit', 'off', true), `+checkStore+`(`+literal(p.cfg.ID)+`);
-SELECT EXISTS (SELECT FROM unnest(ARRAY[`+strings.Join(marks, ", ")+`]::bytea[]) AS m
-		WHERE substr(m, 25) >= int8send(coalesce(`+timeOf("accepted")+`, 0)) AND NOT `+hasMark("ended")+`),
-	array_to_string(ARRAY(SELECT encode(int8send((extract(epoch FROM written) * 1e6)::bigint) || name, 'hex') FROM `+table+`
-		WHERE kind = 'ended' AND namespace = `+literal(namespace)+` AND `+whose+` AND written < `+at(span.Until)+`
-		AND written >= `+at(span.After.Ended)+` AND (written > `+at(span.After.Ended)+` OR name > `+literal(span.After.Name)+`)
-		ORDER BY written, name LIMIT `+strconv.Itoa(span.Limit)+`), ' ')`)
+	var batch pgconn.Batch
+	batch.ExecParams(`SELECT set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true),
+	set_config('enable_sort', 'off', true), set_config('jit', 'off', true), `+p.checkOurs(), nil, nil, nil, nil)
+	// A row says whether it is listed, and whether the page must end there. One with no name is a mark that is lacking.
+	batch.ExecParams(fmt.Sprintf(`WITH ended AS (%[1]s ORDER BY written, name LIMIT %[2]d),
+twins AS (%[3]s AND written <= (SELECT CASE count(*) WHEN %[2]d THEN max(written) ELSE 'infinity' END FROM ended) ORDER BY written, name LIMIT %[4]d)
+SELECT (extract(epoch FROM written) * 1e6)::bigint, name, listed, last FROM (
+	SELECT written, name, true, false FROM ended
+	UNION ALL SELECT written, name, NOT %[5]s, row_number() OVER () = %[4]d FROM twins AS w
+	UNION ALL SELECT NULL, NULL, true, true FROM unnest($7) AS m WHERE substr(m, 25) >= int8send(coalesce(%[6]s, 0)) AND NOT %[7]s
+	OFFSET 0) AS found (written, name, listed, last) WHERE listed OR last`,
+		from("ended", index.ended), span.Limit, from("twin", index.twin), twinsInPage, hasRow("'ended', 'open'"), timeOf("accepted"), hasMark("ended")),
+		[][]byte{[]byte(namespace), numberOf(span.After.Ended), append([]byte{}, span.After.Name...), numberOf(span.Until), key, append([]byte{}, span.Path...), arrayOf(required)},
+		[]uint32{bytea, bigint, bytea, bigint, bytea, bytea, byteaArray}, inBinary, inBinary)
+	var rows [][][]byte
+	err := p.use(ctx, func(conn *pgconn.PgConn) error {
+		results, err := conn.ExecBatch(ctx, &batch).ReadAll()
+		if err == nil {
+			rows = results[1].Rows
+		}
+		return err
+	})
 	if err != nil {
 		return page, p.explain(ctx, err)
 	}
-	if string(row[0]) != "f" {
-		return page, ErrLost
-	}
-	for text := range strings.FieldsSeq(string(row[1])) {
-		place, err := hex.DecodeString(text)
-		if err != nil {
-			return Page{}, err
+	for _, row := range rows {
+		if row[1] == nil {
+			return Page{}, ErrLost
 		}
-		page.Jobs = append(page.Jobs, Position{int64(binary.BigEndian.Uint64(place)), string(place[8:])})
+		at := Position{int64(binary.BigEndian.Uint64(row[0])), string(row[1])}
+		if row[2][0] != 0 {
+			page.Jobs = append(page.Jobs, at)
+		}
+		if row[3][0] != 0 {
+			page.Next = &at
+		}
 	}
-	if len(page.Jobs) == span.Limit {
-		page.Next = &page.Jobs[span.Limit-1]
+	page.Jobs = slices.DeleteFunc(page.Jobs, func(at Position) bool { return page.Next != nil && at.compare(*page.Next) > 0 })
+	if slices.SortFunc(page.Jobs, Position.compare); len(page.Jobs) >= span.Limit {
+		page.Jobs, page.Next = page.Jobs[:span.Limit], &page.Jobs[span.Limit-1]
 	}
 	return page, nil
+}
+
+func (p Position) compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Ended, other.Ended), strings.Compare(p.Name, other.Name))
 }
 
 // signerOf is what a job's key in signers has between its namespace and its time.

@@ -43,7 +43,8 @@ func (p *pool) use(ctx context.Context, do func(*pgconn.PgConn) error) error {
 		err = do(conn)
 		state, broken := stateOf(err), conn.IsClosed()
 		raced := state == lostRace || state == deadlock
-		if err == nil || raced && conn.TxStatus() == 'I' {
+		damaged := errors.Is(causes[state], ErrDamagedRow)
+		if err == nil || (raced || damaged) && conn.TxStatus() == 'I' {
 			p.give(conn)
 		} else {
 			hangUp(conn)
@@ -53,6 +54,8 @@ func (p *pool) use(ctx context.Context, do func(*pgconn.PgConn) error) error {
 		case err == nil:
 			return nil
 		case raced && ctx.Err() == nil:
+		case damaged:
+			return fmt.Errorf("%w (%w)", ErrDamagedRow, err)
 		case broken && wasIdle && ctx.Err() == nil:
 			p.dropIdle()
 		default:
@@ -102,7 +105,7 @@ func (p *pool) take(ctx context.Context) (_ *pgconn.PgConn, wasIdle bool, _ erro
 			p.idle, p.busy = p.idle[:last], p.busy+1
 			return conn, true, nil
 		}
-		if p.busy == 0 || time.Since(p.refused) > idleLimit {
+		if p.busy == 0 || p.busy < connections && time.Since(p.refused) > idleLimit {
 			if conn, alone, err := p.add(ctx); err == nil || alone {
 				return conn, false, err
 			}

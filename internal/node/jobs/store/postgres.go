@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -37,6 +38,14 @@ func literal(value string) string {
 	return "decode('" + hex.EncodeToString([]byte(value)) + "', 'hex')"
 }
 
+func hashOf(id string) string {
+	sum := sha256.Sum256([]byte(id))
+	return string(sum[:])
+}
+
+// checkOurs is an expression that fails unless the store is ours, and keeps its commits.
+func (p *postgres) checkOurs() string { return checkStore + `(` + literal(hashOf(p.cfg.ID)) + `)` }
+
 // send returns the first row of the last statement that has one.
 func (p *postgres) send(ctx context.Context, message string) (row [][]byte, _ error) {
 	err := p.use(ctx, func(conn *pgconn.PgConn) error {
@@ -53,7 +62,7 @@ func (p *postgres) send(ctx context.Context, message string) (row [][]byte, _ er
 
 // administer commits a command's statement, if the store is ours.
 func (p *postgres) administer(ctx context.Context, statement string) ([][]byte, error) {
-	row, err := p.send(ctx, durable.Begin+`SELECT `+checkStore+`(`+literal(p.cfg.ID)+`);`+statement+`;`+commit)
+	row, err := p.send(ctx, durable.Begin+`SELECT `+p.checkOurs()+`;`+statement+`;`+commit)
 	return row, p.explain(ctx, err)
 }
 
@@ -67,8 +76,8 @@ func (p *postgres) explain(ctx context.Context, err error) error {
 	return err
 }
 
-func (p *postgres) create(ctx context.Context, id string) (string, error) {
-	row, err := p.send(ctx, create(id))
+func (p *postgres) create(ctx context.Context) (string, error) {
+	row, err := p.send(ctx, create)
 	if err != nil {
 		return "", needsRights(err)
 	}
@@ -110,6 +119,11 @@ func (p *postgres) check(ctx context.Context, w *writer, thorough bool) error {
 	return err
 }
 
+func (p *postgres) verify(ctx context.Context, w *writer) error {
+	_, err := p.call(ctx, w, nil, true)
+	return err
+}
+
 func (p *postgres) acceptLoss(ctx context.Context) error {
 	_, err := p.administer(ctx, `INSERT INTO `+table+` (kind, namespace, name)
 VALUES ('accepted', '#', int8send(greatest(`+clock+`, `+timeOf("accepted")+` + 1, `+timeOf("lacked")+` + 1)))`)
@@ -145,7 +159,7 @@ func (p *postgres) swap(ctx context.Context, w *writer, writes []Write) ([]Row, 
 			if !read {
 				row = first.Next
 			}
-			if rows[i] = row; (read || first != &writes[i]) && !row.damaged && writes[i].replaces(&row) {
+			if rows[i] = row; (read || first != &writes[i]) && writes[i].replaces(&row) {
 				writes[i].Was, writes[i].at = row.ID, place{}
 				again = append(again, i)
 			}
@@ -160,11 +174,11 @@ func compareJobs(a, b *Write) int {
 }
 
 const (
-	callSwap = `CALL ` + swapJobs + `($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, NULL, NULL, NULL)`
+	callSwap = `CALL ` + swapJobs + `($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, NULL, NULL, NULL)`
 	// A write has three values that name it, then those of its row, and a hint. A row that is found has its place before its values.
 	rowValues, writeValues = 6, 3 + rowValues + 1
 	// These are PostgreSQL's numbers for types.
-	bytea, tid = 17, 27
+	bytea, bigint, tid, byteaArray = 17, 20, 27, 1001
 )
 
 var inBinary = []int16{1}
@@ -190,11 +204,7 @@ func (p *postgres) call(ctx context.Context, w *writer, writes []*Write, trial b
 	var found, begun [][]byte
 	err := p.use(ctx, func(conn *pgconn.PgConn) error {
 		return w.try(len(writes) > 0 && !trial, func(own *mark.Mark, required []mark.Mark) error {
-			marks := appendArray(nil, bytea, len(required))
-			for _, m := range required {
-				marks = appendElement(marks, slices.Concat(m.Writer[:], numberOf(m.Number), numberOf(m.Time)))
-			}
-			head := [][]byte{[]byte(p.cfg.ID), own.Writer[:], numberOf(w.stored), numberOf(own.Number), marks, isTrial}
+			head := [][]byte{[]byte(hashOf(p.cfg.ID)), own.Writer[:], numberOf(own.Number), arrayOf(required), isTrial}
 			result := conn.ExecParams(ctx, callSwap, append(head, arrays[:]...), nil, inBinary, inBinary).Read()
 			if result.Err == nil && !trial {
 				found, own.Time = elementsOf(result.Rows[0][0]), int64(binary.BigEndian.Uint64(result.Rows[0][1]))
@@ -219,24 +229,46 @@ func (p *postgres) call(ctx context.Context, w *writer, writes []*Write, trial b
 	return unchanged, nil
 }
 
-// checksum covers a job's name and its row. It lasts until the next.
-func (w *writer) checksum(write *Write, r *Row) []byte {
+func arrayOf(marks []mark.Mark) []byte {
+	array := appendArray(nil, bytea, len(marks))
+	for _, m := range marks {
+		array = appendElement(array, slices.Concat(m.Writer[:], numberOf(m.Number), numberOf(m.Time)))
+	}
+	return array
+}
+
+// summed is what a checksum covers: a job's name and its row. It lasts until the next.
+func (w *writer) summed(write *Write, r *Row) []byte {
 	all := appendElement(appendElement(w.scratch[:0], write.namespace), write.Name)
 	all = appendElement(appendElement(appendElement(all, r.Digest[:]), r.Key[:]), r.Path)
-	all = appendElement(appendElement(all, r.ID), r.End)
-	w.scratch = binary.BigEndian.AppendUint32(all[:0], crc32.ChecksumIEEE(all))
+	w.scratch = appendElement(appendElement(all, r.ID), r.End)
 	return w.scratch
+}
+
+func (w *writer) checksum(write *Write, r *Row) []byte {
+	all := w.summed(write, r)
+	return binary.BigEndian.AppendUint32(all[:0], crc32.ChecksumIEEE(all))
 }
 
 // readRow takes a row with no values for that of an unknown job, and a twin by itself for a damaged one.
 func (w *writer) readRow(write *Write, values [rowValues][]byte) (r Row) {
-	if values[0] == nil && values[3] == nil {
+	sum := values[rowValues-1]
+	switch {
+	case values[0] == nil && values[3] == nil:
 		return r
+	case string(sum) == prunedSum:
+		return Row{Fault: ErrPruned}
 	}
 	r = Row{State: job.State{ID: string(values[3]), End: values[4]}, Path: string(values[2])}
-	whole := copy(r.Digest[:], values[0]) == len(r.Digest) && copy(r.Key[:], values[1]) == len(r.Key) && r.ID != ""
-	if sum := values[rowValues-1]; !whole || len(sum) > 0 && !bytes.Equal(sum, w.checksum(write, &r)) {
-		return Row{damaged: true}
+	sound := copy(r.Digest[:], values[0]) == len(r.Digest) && copy(r.Key[:], values[1]) == len(r.Key) && r.ID != ""
+	if len(sum) == crc32.Size {
+		sound = sound && bytes.Equal(sum, w.checksum(write, &r))
+	} else {
+		migrated := sha256.Sum256(w.summed(write, &r))
+		sound = sound && bytes.Equal(sum, migrated[:8])
+	}
+	if !sound {
+		return Row{Fault: ErrDamagedRow}
 	}
 	return r
 }
@@ -268,28 +300,47 @@ func elementsOf(array []byte) (elements [][]byte) {
 	return elements
 }
 
-// prune first reads the few open jobs, by name, and then only the ended ones that it deletes, by time. A place is a partition, and
-// in it a name in hex or a time in microseconds. Where ended is split, a ctid may also be another job's, which goes only if it is old enough too.
-func (p *postgres) prune(ctx context.Context, namespace, after string, age time.Duration) (string, int, error) {
-	kind, last, _ := strings.Cut(cmp.Or(after, "open"), " ")
-	from, next := `name > decode('`+last+`', 'hex') ORDER BY name`, `max(encode(name, 'hex') COLLATE "C")`
-	if kind == "ended" {
-		from, next = `written >= timestamptz 'epoch' + `+last+` * interval '1 microsecond' ORDER BY written`, `(extract(epoch FROM max(written)) * 1e6)::bigint - 1`
-	}
-	old := fmt.Sprintf(`kind = '%s' AND namespace = %s AND request_id <> '' AND written <= now() - make_interval(secs => %f)`, kind, literal(namespace), age.Seconds())
-	row, err := p.administer(ctx, fmt.Sprintf(`WITH page AS (SELECT ctid AS at, name, written FROM %[1]s WHERE %[2]s AND %[3]s LIMIT %[4]d),
-gone AS (DELETE FROM %[1]s WHERE %[2]s AND ctid = ANY (ARRAY(SELECT at FROM page)) RETURNING name),
-twins AS (DELETE FROM %[1]s WHERE kind = 'twin' AND namespace = %[5]s AND name = ANY (ARRAY(TABLE gone)))
-SELECT %[6]s, (SELECT count(*) FROM gone) FROM page`, table, old, from, rowsInTransaction, literal(namespace), next))
+// prune first reads the few open jobs, by name, and then only the old ended ones, by time. Only to forget does it read every name.
+func (p *postgres) prune(ctx context.Context, namespace string, age time.Duration, forget bool) (total int, _ error) {
+	row, err := p.administer(ctx, `SELECT `+clock)
 	if err != nil {
-		return "", 0, err
+		return 0, err
 	}
-	deleted, err := strconv.Atoi(string(row[1]))
-	switch {
-	case row[0] != nil:
-		return kind + " " + string(row[0]), deleted, err
-	case kind == "open":
-		return "ended 0", deleted, err
+	old := fmt.Sprintf(`namespace = %s AND written <= timestamptz 'epoch' + (%s - %d) * interval '1 microsecond'`, literal(namespace), row[0], age.Microseconds())
+	type pass struct{ rows, from, next, last string }
+	byName := func(rows string) pass {
+		return pass{rows, `name > decode('%s', 'hex') ORDER BY name`, `max(encode(name, 'hex') COLLATE "C")`, ""}
 	}
-	return "", deleted, err
+	passes := []pass{byName(`kind = 'open' AND request_id <> ''`), {
+		`kind = 'ended' AND request_id <> ''`, `written >= timestamptz 'epoch' + %s * interval '1 microsecond' ORDER BY written`,
+		`(extract(epoch FROM max(written)) * 1e6)::bigint - 1`, "0",
+	}}
+	if forget {
+		passes = append(passes, byName(`kind = 'ended' AND checksum = '`+prunedSum+`'`))
+	}
+	// Where ended is split, a ctid may also be another job's, which goes only if it is old enough too.
+	const statement = `WITH page AS (SELECT ctid AS at, name, written FROM ` + table + ` WHERE %[1]s AND %[2]s LIMIT %[3]d),
+gone AS (DELETE FROM ` + table + ` WHERE %[1]s AND ctid = ANY (ARRAY(SELECT at FROM page)) AND %[4]s RETURNING name),
+bare AS (UPDATE ` + table + ` SET (kind, digest, key, path, request_id, outcome, earlier_request_ids, checksum) = ('ended', '', '', '', '', '', NULL, '` + prunedSum + `')
+	WHERE %[1]s AND ctid = ANY (ARRAY(SELECT at FROM page)) AND NOT %[4]s RETURNING name),
+gone_twins AS (DELETE FROM ` + table + ` WHERE kind = 'twin' AND namespace = %[5]s AND name = ANY (ARRAY(TABLE gone))),
+bare_twins AS (UPDATE ` + table + ` SET (key, path, checksum) = ('', '', '') WHERE kind = 'twin' AND namespace = %[5]s AND name = ANY (ARRAY(TABLE bare)))
+SELECT %[6]s, (SELECT count(*) FROM gone) + (SELECT count(*) FROM bare) FROM page`
+	goes := fmt.Sprintf(`(%t OR substr(name, 1, 1) = %s)`, forget, literal(ContentMark))
+	for _, s := range passes {
+		for {
+			row, err := p.administer(ctx, fmt.Sprintf(statement, s.rows+" AND "+old, fmt.Sprintf(s.from, s.last), rowsInTransaction, goes, literal(namespace), s.next))
+			if err != nil {
+				return total, err
+			}
+			if row[0] == nil {
+				break
+			}
+			pruned, err := strconv.Atoi(string(row[1]))
+			if total, s.last = total+pruned, string(row[0]); err != nil {
+				return total, err
+			}
+		}
+	}
+	return total, nil
 }

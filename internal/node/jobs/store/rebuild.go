@@ -67,13 +67,18 @@ func removeJournal(path string) error {
 // load takes the entries of any release. Of several records for a job, it keeps the one
 // that has got furthest. If the name was pruned and used again, that is the later.
 func (t *chain) load(id string, fill func(adder) error) error {
-	if err := t.put(entry{key: headKey, body: headBody(id)}); err != nil {
+	if err := cmp.Or(t.put(entry{headKey, tokensKey, headBody(id)}), t.put(entry{key: tokensKey, body: []byte(firstTick + firstTock)})); err != nil {
 		return err
 	}
 	return fill(func(key, body []byte) error {
 		switch {
 		case bytes.Equal(key, headKey) && readHead(body).doubted:
 			return t.raise(lackedKey, 1)
+		case bytes.Equal(key, headKey) && readHead(body).uncounted:
+			return t.raise(acceptedKey, countsDropped)
+		case bytes.HasPrefix(key, []byte(counts)):
+			count, err := readRecord(body)
+			return cmp.Or(err, t.raise(markKey(notedWriter(string(key[len(counts):])+"0")), int64(count.written)))
 		case bytes.HasPrefix(key, []byte(numbers)) && len(body) == 8:
 			return t.raise(key, int64(binary.BigEndian.Uint64(body)))
 		case !isJob(key):
@@ -92,8 +97,10 @@ func (t *chain) load(id string, fill func(adder) error) error {
 	})
 }
 
-// isJob leaves out the namespace #, in which version 2 counted each gateway's commits.
-func isJob(key []byte) bool { return len(key) > 0 && key[0] > '#' }
+// counts begins the keys under which version 2 counted each gateway's commits.
+const counts = "#\x00"
+
+func isJob(key []byte) bool { return len(key) > 0 && key[0] > counts[0] }
 
 // readAll adds the head and then each other entry, from a file of any release. Success means that it has added all.
 func readAll(locked *os.File, add adder) error {

@@ -1,34 +1,34 @@
 package store
 
 import (
-	"errors"
+	"strconv"
 
 	"keelway.example/oncesig/internal/caller/job/durable"
 )
 
 // The routines run with their caller's rights. A release that changes one gives it another name.
 const (
-	checkStore = "oncesig_check_store_1"
-	swapJobs   = "oncesig_swap_jobs_1"
+	checkStore = "oncesig_check_store_2"
+	swapJobs   = "oncesig_swap_jobs_2"
 )
 
 // The SQLSTATEs that they raise.
 const (
-	lostState      = "OS001"
-	foreignState   = "OS002"
-	noFsyncState   = "OS003"
-	unloggedState  = "OS004"
-	uncheckedState = "OS005"
+	lostState     = "OS001"
+	foreignState  = "OS002"
+	noFsyncState  = "OS003"
+	unloggedState = "OS004"
+	earlierState  = "OS005"
 )
-
-var errUnchecked = errors.New("PostgreSQL has no data_checksums, which it had when the store was made, so damage could have a job signed again; " + runMigrate)
 
 // causes are the errors that some SQLSTATEs stand for.
 var causes = map[string]error{
-	lostState: ErrLost, foreignState: ErrForeign, noFsyncState: durable.ErrNoFsync, unloggedState: durable.ErrUnlogged, uncheckedState: errUnchecked,
-	"42P01": ErrForeign, // no such table
-	"42883": ErrEarlier, // no such routine
-	"42703": ErrEarlier, // no such column
+	lostState: ErrLost, foreignState: ErrForeign, noFsyncState: durable.ErrNoFsync, unloggedState: durable.ErrUnlogged, earlierState: ErrEarlier,
+	"XX001": ErrDamagedRow, // a bad page
+	"XX002": ErrDamagedRow, // of an index
+	"42P01": ErrForeign,    // no such table
+	"42883": ErrEarlier,    // no such routine
+	"42703": ErrEarlier,    // no such column
 }
 
 // eachWrite is a table of the writes' places, and their jobs.
@@ -52,56 +52,84 @@ func hasMark(kind string) string {
 	return `(SELECT true FROM ` + table + ` WHERE kind = '` + kind + `' AND namespace = substr(m, 1, 16) AND name >= substr(m, 17, 8) LIMIT 1) IS NOT NULL`
 }
 
-// raise has statements that move a namespace's latest row from was on to a number, or make one. The number
-// is in the key, so the index leads straight to that row, however many old ones a long transaction keeps.
-func raise(kind, namespace, was, number string) string {
-	its := ` WHERE kind = '` + kind + `' AND namespace = ` + namespace
-	return `UPDATE ` + table + ` SET name = ` + number + `, written = now()` + its + `
-		AND name = (SELECT name FROM ` + table + its + ` AND name BETWEEN ` + was + ` AND ` + number + ` ORDER BY name DESC LIMIT 1);
-	IF NOT FOUND THEN INSERT INTO ` + table + ` (kind, namespace, name) VALUES ('` + kind + `', ` + namespace + `, ` + number + `) ON CONFLICT DO NOTHING; END IF;`
+// latest selects the number of the writer's latest row of a kind. That is in the key,
+// so the index leads straight to the row, however many old ones a long transaction keeps.
+func latest(kind string) string {
+	return `name FROM ` + table + ` WHERE kind = '` + kind + `' AND namespace = writer AND name <= number AND checksum = '' ORDER BY name DESC LIMIT 1`
 }
+
+// raise moves that row on to the transaction's number.
+func raise(kind string) string {
+	return `UPDATE ` + table + ` SET name = number, written = now() WHERE kind = '` + kind + `' AND namespace = writer AND name = (SELECT ` + latest(kind) + `);`
+}
+
+// enrol gives a gateway's writers their rows. A restore that had begun its DELETE would not see them, and a mark that it left would stand for
+// all that it lost. So they come into use only once every transaction that might be one has ended. A lock would hold up all other gateways.
+var enrol = `
+		writers := ARRAY(SELECT writer UNION SELECT set_byte(writer, 15, slot) FROM generate_series(1, ` + strconv.Itoa(connections) + `) AS slot ORDER BY 1);
+		INSERT INTO ` + table + ` (kind, namespace, name, checksum) SELECT unnest('{open, ended}'::text[]), own, int8send(0), '` + enrolling + `' FROM unnest(writers) AS own ON CONFLICT DO NOTHING;
+		SET LOCAL synchronous_commit = off;
+		COMMIT;
+		earlier := ARRAY(SELECT virtualtransaction FROM pg_locks WHERE mode = 'RowExclusiveLock' AND relation IN (SELECT relid FROM pg_partition_tree('` + table + `'))
+			AND database = (SELECT oid FROM pg_database WHERE datname = current_database()));
+		WHILE EXISTS (SELECT FROM pg_locks WHERE virtualtransaction = ANY (earlier)) LOOP
+			IF clock_timestamp() > now() + '4s' THEN RAISE 'a transaction that has written to ` + table + ` is still open, or waits for a standby'; END IF;
+			PERFORM pg_sleep(0.001);
+		END LOOP;
+		UPDATE ` + table + ` SET checksum = '' WHERE kind IN ('open', 'ended') AND namespace = ANY (writers) AND name = int8send(0) AND checksum <> '';
+		SET LOCAL synchronous_commit = off;
+		COMMIT;`
 
 const clock = `(extract(epoch FROM clock_timestamp()) * 1e6)::bigint`
 
 // routines has a whole transaction as one call, which commits before it replies. So no row is locked while the
 // server waits for a gateway that may be paused or dead, and a pooler cannot change servers within it.
 //
+// id_hash is the SHA-256 of the identity, which logs of statements would show. A trial with no write only seeks the marks.
 // The writes are to different jobs, and come in the order in which all gateways lock them. A required mark is its writer,
 // its number and its time. found_rows has one for each write that changed nothing, of nulls if the store lacks that job.
 // begun_at has the ctid of each job that was begun and is open, in order. Given as a hint, one saves seeking that row.
 // Each plan is made once for a connection, perhaps on an empty table, so the planner is left no choice but the keys.
 var routines = `
-CREATE OR REPLACE FUNCTION ` + checkStore + `(id bytea) RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE
-	twinned boolean := (SELECT path <> '' FROM ` + table + ` WHERE kind = 'store' AND namespace = '!' AND name = id LIMIT 1);
+CREATE OR REPLACE FUNCTION ` + checkStore + `(id_hash bytea) RETURNS void LANGUAGE plpgsql AS $$ DECLARE
+	ours text[] := ARRAY(SELECT kind FROM ` + table + ` WHERE kind = ANY (` + parts + `) AND namespace = '!' AND sha256(name) = id_hash);
 	syncs boolean; logged boolean;
 BEGIN
 	SELECT ` + durable.Settings(table) + ` INTO syncs, logged;
-	IF NOT ARRAY(SELECT kind FROM ` + table + ` WHERE kind = ANY (` + parts + `) AND namespace = '!' AND name = id) @> ` + parts + `
-		OR NOT EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass('` + table + `_open') AND indisprimary) THEN
+	IF NOT ours @> ` + parts + ` OR NOT EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass('` + table + `_open') AND indisprimary) THEN
 		RAISE SQLSTATE '` + foreignState + `';
 	END IF;
 	IF NOT syncs THEN RAISE SQLSTATE '` + noFsyncState + `'; END IF;
 	IF NOT logged THEN RAISE SQLSTATE '` + unloggedState + `'; END IF;
-	IF NOT twinned AND current_setting('data_checksums') <> 'on' THEN RAISE SQLSTATE '` + uncheckedState + `'; END IF;
-	RETURN twinned;
+	IF EXISTS (SELECT FROM ` + table + ` WHERE kind = 'store' AND namespace = '!' AND path <> ` + version + `) THEN RAISE SQLSTATE '` + earlierState + `'; END IF;
 END $$;
 
-CREATE OR REPLACE PROCEDURE ` + swapJobs + `(id bytea, writer bytea, stored bytea, number bytea, required bytea[], trial boolean,
+CREATE OR REPLACE PROCEDURE ` + swapJobs + `(id_hash bytea, writer bytea, number bytea, required bytea[], trial boolean,
 	namespaces bytea[], names bytea[], wases bytea[], digests bytea[], keys bytea[], paths bytea[], ids bytea[], outcomes bytea[],
 	checksums bytea[], hints tid[], INOUT found_rows bytea[], INOUT mark_time bigint, INOUT begun_at tid[]) LANGUAGE plpgsql AS $$ DECLARE
-	twinned boolean; accepted bigint; recorded bigint; lacked bytea; begun_namespaces bytea[]; begun_names bytea[]; made bytea[]; tids tid[]; places int[];
+	writers bytea[]; earlier text[]; accepted bigint; recorded bigint; lacked bytea; made bytea[]; tids tid[]; places int[];
+	begun_namespaces bytea[]; begun_names bytea[]; begun_keys bytea[]; begun_paths bytea[];
 BEGIN
-	IF current_setting('transaction_isolation') <> 'read committed' THEN COMMIT; SET TRANSACTION ISOLATION LEVEL READ COMMITTED; END IF;
-	PERFORM ` + durable.Synchronously + `, set_config('lock_timeout', '5s', true),
-		set_config('plan_cache_mode', 'force_generic_plan', true), set_config('jit', 'off', true),
-		set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true), set_config('enable_indexscan', 'on', true);
-	twinned := ` + checkStore + `(id);
+	FOR try IN 1..3 LOOP
+		IF current_setting('transaction_isolation') <> 'read committed' THEN COMMIT; SET TRANSACTION ISOLATION LEVEL READ COMMITTED; END IF;
+		PERFORM ` + durable.Synchronously + `, set_config('lock_timeout', '5s', true),
+			set_config('plan_cache_mode', 'force_generic_plan', true), set_config('jit', 'off', true),
+			set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true), set_config('enable_indexscan', 'on', true);
+		LOCK ` + table + ` IN ROW EXCLUSIVE MODE; -- before any index is read, or REINDEX could deadlock
+		PERFORM ` + checkStore + `(id_hash);
+		EXIT WHEN trial AND cardinality(names) = 0;
+		-- Before the marks are sought, so that a restore either has ended, or waits and then takes this transaction's mark back too.
+		PERFORM ` + latest("open") + ` FOR UPDATE;
+		IF FOUND AND cardinality(names) > 0 THEN PERFORM ` + latest("ended") + ` FOR UPDATE; END IF;
+		EXIT WHEN FOUND;
+		IF try = 3 THEN RAISE serialization_failure; END IF;` + enrol + `
+	END LOOP;
 
 	SELECT coalesce(` + timeOf("accepted") + `, 0), coalesce(` + timeOf("lacked") + `, -1) INTO accepted, recorded;
 	SELECT substr(m, 25) INTO lacked FROM unnest(required) AS m WHERE substr(m, 25) >= int8send(accepted) AND
 		NOT (` + hasMark("open") + ` AND ` + hasMark("ended") + `) ORDER BY 1 DESC;
 	IF lacked IS NOT NULL OR recorded >= accepted THEN
-		IF recorded < 0 OR lacked > int8send(recorded) THEN ` + raise("lacked", "'#'", "''", "lacked") + ` END IF;
+		IF recorded < 0 OR lacked > int8send(recorded) THEN INSERT INTO ` + table + ` (kind, namespace, name) VALUES ('lacked', '#', lacked); END IF;
 		SET LOCAL synchronous_commit = local; -- it may have no standby left
 		COMMIT;
 		RAISE SQLSTATE '` + lostState + `';
@@ -114,18 +142,17 @@ BEGIN
 			INSERT INTO ` + table + ` (kind, namespace, name, digest, key, path, request_id, checksum)
 			SELECT 'open', w.namespace, w.name, digests[i], keys[i], paths[i], CASE outcomes[i] WHEN '' THEN ids[i] ELSE '' END, checksums[i]
 			FROM ` + eachWrite + ` WHERE CASE WHEN wases[i] = '' AND ids[i] <> '' THEN NOT ` + hasRow("'ended', 'twin'") + ` END
-			ON CONFLICT DO NOTHING RETURNING ctid AS at, namespace, name, request_id <> '' AS whole)
-		SELECT array_agg(namespace), array_agg(name), array_agg(namespace || ' ' || name) FILTER (WHERE whole), array_agg(at) FILTER (WHERE whole)
-		INTO begun_namespaces, begun_names, made, begun_at FROM begun;
+			ON CONFLICT DO NOTHING RETURNING ctid AS at, namespace, name, key, path, request_id <> '' AS whole)
+		SELECT array_agg(namespace), array_agg(name), array_agg(key), array_agg(path), array_agg(namespace || ' ' || name) FILTER (WHERE whole), array_agg(at) FILTER (WHERE whole)
+		INTO begun_namespaces, begun_names, begun_keys, begun_paths, made, begun_at FROM begun;
 	END IF;
 	IF begun_names IS NOT NULL THEN
 		-- One may have ended while the insert ran. None can now, since this transaction has its open row.
 		IF EXISTS (SELECT FROM unnest(begun_namespaces, begun_names) AS w (namespace, name) WHERE ` + hasRow("'ended'") + `) THEN
 			RAISE serialization_failure;
 		END IF;
-		IF twinned THEN
-			INSERT INTO ` + table + ` (kind, namespace, name) SELECT 'twin', * FROM unnest(begun_namespaces, begun_names);
-		END IF;
+		INSERT INTO ` + table + ` (kind, checksum, namespace, name, key, path)
+		SELECT 'twin', '` + hasOwnSum + `', * FROM unnest(begun_namespaces, begun_names, begun_keys, begun_paths);
 	END IF;
 	IF '' <> ANY (wases) OR '' <> ANY (outcomes) THEN
 		SELECT array_agg(at ORDER BY at), array_agg(i ORDER BY at) INTO tids, places FROM (
@@ -144,15 +171,16 @@ BEGIN
 	IF trial THEN ROLLBACK; RETURN; END IF;
 	IF cardinality(names) > coalesce(cardinality(made), 0) THEN
 		found_rows := ARRAY(
-			SELECT ARRAY[int4send(i), j.digest, j.key, j.path, j.request_id, j.outcome, j.checksum]
+			SELECT ARRAY[int4send(i), j.digest, j.key, j.path, j.request_id, j.outcome,
+				coalesce(nullif(j.checksum, ''), (SELECT checksum FROM ` + table + ` WHERE kind = 'twin' AND namespace = w.namespace AND name = w.name))]
 			FROM ` + eachWrite + `
 				LEFT JOIN LATERAL (SELECT * FROM ` + table + ` WHERE kind IN ('ended', 'open', 'twin') AND namespace = w.namespace AND name = w.name ORDER BY kind LIMIT 1) AS j ON true
 			WHERE (w.namespace || ' ' || w.name) NOT IN (SELECT unnest(made)));
 	END IF;
 
 	-- Even a read stores a mark, which then covers the commits that it has seen. Nobody requires that of a check, which leaves the large partition alone.
-	` + raise("open", "writer", "stored", "number") + `
-	IF cardinality(names) > 0 THEN ` + raise("ended", "writer", "stored", "number") + ` END IF;
+	` + raise("open") + `
+	IF cardinality(names) > 0 THEN ` + raise("ended") + ` END IF;
 	mark_time := greatest(` + clock + `, accepted);
 	COMMIT;
 	` + durable.Standbys + `;

@@ -6,9 +6,9 @@
 // Every transaction also stores its writer's mark, and looks for those that its [Witness] requires. A copy of the
 // store that lacks one records that, and serves no gateway until [AcceptLoss].
 //
-// schema.go has the layout in PostgreSQL, which [Migrate] brings up to date. A file is SQLite's, with user_version 3,
+// schema.go has the layout in PostgreSQL, which [Migrate] brings up to date. A file is SQLite's, with user_version 4,
 // a checksum on each page and a journal beside it. chain.go and file.go have its layout. The first job or prune
-// migrates a file of version 2, or of version 1, which was bbolt's.
+// migrates a file of an earlier version. Version 1 was bbolt's.
 //
 // A job has the SHA-256 of its key, its path's length, its path and its message; its key and path; its
 // request ID; and an outcome, which is empty, a signature, or cancelled: and a word. The ID has ! for
@@ -19,14 +19,13 @@ package store
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"keelway.example/oncesig/internal/base/gather"
@@ -52,6 +51,9 @@ const (
 	transactionLimit = 5 * time.Second
 )
 
+// ContentMark begins the name of a job that is named after its content.
+const ContentMark = "\x01"
+
 // ErrForeign means that the database does not hold the store that the configuration names.
 var ErrForeign = errors.New("the database is empty or incomplete, or is not the one that jobs.id names")
 
@@ -70,6 +72,8 @@ var (
 	ErrDamaged = errors.New("the file of jobs is damaged; keep a copy, " + acceptLoss)
 	// ErrDamagedRow means that PostgreSQL has lost or changed the row of a job that was asked for.
 	ErrDamagedRow = errors.New("a job's row is damaged; if `REINDEX TABLE " + table + "` does not mend it, restore the database, or give up that name")
+	// ErrPruned means that only a job's name is left.
+	ErrPruned = errors.New("the job was pruned, so its outcome is no longer known, and its name cannot be used again")
 )
 
 // Row is what is kept for one job. That of an unknown job has no ID.
@@ -78,9 +82,10 @@ type Row struct {
 	// Key and Path say whose leave it takes to read the row.
 	Key  ident.Key
 	Path string
+	// Fault is why the rest is empty, though the name may be in use: the job is pruned, or damaged.
+	Fault error
 
-	damaged bool
-	at      place
+	at place
 }
 
 // place is where PostgreSQL put a row, or zero. It is only a hint.
@@ -95,6 +100,7 @@ type Write struct {
 
 	namespace string
 	at        place
+	probe     bool // it has no name, and has the store tried
 }
 
 // Follow makes the write cheaper, if the row is what the job's last gave. It may be nil.
@@ -105,21 +111,22 @@ func (w *Write) Follow(last *Row) {
 }
 
 func (w *Write) replaces(row *Row) bool {
-	return w.Next.ID != "" && (row.ID == "" || row.Yields(w.Was))
+	return w.Next.ID != "" && row.Fault == nil && (row.ID == "" || row.Yields(w.Was))
 }
 
 // database is one kind of store.
 type database interface {
-	// create makes the store with this identity unless there is one, and returns the identity that it has.
-	create(ctx context.Context, id string) (string, error)
+	// create makes the store unless there is one, and returns the identity that it has.
+	create(ctx context.Context) (string, error)
 	// check commits a transaction that changes no job. If it is thorough, it also sees that the store could take some.
 	check(ctx context.Context, w *writer, thorough bool) error
+	// verify fails unless the store has the required marks. It need commit nothing.
+	verify(ctx context.Context, w *writer) error
 	// swap makes each write atomically, and returns each job's row as it was at some time after that. All
 	// that it returns is durable, whoever wrote it. After an error, any of the writes may have been made.
 	swap(ctx context.Context, w *writer, writes []Write) ([]Row, error)
-	// prune deletes some of the jobs that were last written over age ago. It
-	// goes on from a place that it has returned, and returns none once there is no such job.
-	prune(ctx context.Context, namespace, after string, age time.Duration) (last string, deleted int, _ error)
+	// prune is [Prune].
+	prune(ctx context.Context, namespace string, age time.Duration, forget bool) (int, error)
 	// list reads a page, unless the store lacks a required mark.
 	list(ctx context.Context, required []mark.Mark, namespace string, span Span) (Page, error)
 	acceptLoss(ctx context.Context) error
@@ -133,18 +140,22 @@ type Store struct {
 	writers writers
 	queue   gather.Queue[Write, Row]
 	health  health
+	listing chan struct{} // has a token for each listing under way
 }
 
 // Open is for a gateway. It does not reach the database, so that one starts and serves request IDs while that is down.
 func Open(cfg config.Jobs, witness Witness, log *slog.Logger) (s *Store, err error) {
-	s = &Store{id: cfg.ID, writers: writers{witness: witness}, health: health{log: cmp.Or(log, slog.New(slog.DiscardHandler))}}
+	s = &Store{id: cfg.ID, writers: writers{witness: witness}, health: health{log: cmp.Or(log, slog.New(slog.DiscardHandler))}, listing: make(chan struct{}, listingsAtOnce)}
 	s.queue = gather.Queue[Write, Row]{Serve: s.commit, Rounds: 1, Batch: rowsInTransaction, Gap: commitGap, Backlog: backlog, Stall: stall}
 	if s.db = newFile(cfg.File, cfg.ID); cfg.File == "" {
 		p := newPostgres(cfg)
-		_, err = p.parse()
+		if _, err = p.parse(); err != nil {
+			return nil, fmt.Errorf("jobs.postgres: %w", err)
+		}
 		s.db, s.queue.Rounds = p, connections
 	}
 	if witness != nil {
+		s.writers.noted, err = readNote(cfg.Note, cfg.ID)
 		s.queue.Crowded = func() (int, time.Duration) {
 			others := witness.Crowd()
 			return max(crowdConnections/(others+1), 1), min(time.Duration(math.Sqrt(float64(others))*float64(crowdGap)), longestGap)
@@ -167,7 +178,7 @@ func asCommand(cfg config.Jobs, do func(*Store) error) error {
 // store always gets a new identity, so that nothing can pass an empty one off as an old one.
 func Create(ctx context.Context, cfg config.Jobs) (id string, err error) {
 	err = asCommand(cfg, func(s *Store) error {
-		id, err = s.db.create(ctx, strings.ToLower(rand.Text()))
+		id, err = s.db.create(ctx)
 		return err
 	})
 	return id, err
@@ -199,12 +210,16 @@ func (s *Store) Swap(ctx context.Context, namespace string, writes []Write) ([]R
 	if slices.ContainsFunc(writes, func(w Write) bool { return w.Was != "" }) {
 		wait = s.queue.Resume
 	}
-	rows, err := wait(ctx, namespace, writes)
-	if slices.ContainsFunc(rows, func(r Row) bool { return r.damaged }) { // which fails no other caller
-		s.health.note(ErrDamagedRow)
-		return nil, ErrDamagedRow
+	return wait(ctx, namespace, writes)
+}
+
+// Verify returns nil if one copy of the store has every mark that the gateway knows. It must follow a [Store.Swap].
+func (s *Store) Verify(ctx context.Context, namespace string) error {
+	if len(s.writers.witness.Required()) == 1 { // the gateway's own, whose transaction found all others
+		return nil
 	}
-	return rows, err
+	_, err := s.queue.Resume(ctx, namespace, []Write{{}})
+	return err
 }
 
 // Check returns nil if the database can be reached, holds the store, has been found to lack nothing, and could take jobs in time.
@@ -245,38 +260,83 @@ func AcceptLoss(ctx context.Context, cfg config.Jobs) error {
 	return asCommand(cfg, func(s *Store) error { return s.db.acceptLoss(ctx) })
 }
 
-// commit with no write only tries the store.
+// commit serves one round of the queue. A write with no name only needs some transaction to succeed.
 func (s *Store) commit(writes []Write) (rows []Row, err error) {
 	w := s.writers.take()
 	defer s.writers.give(w)
 	ctx, cancel := context.WithTimeout(context.Background(), transactionLimit)
 	defer cancel()
-	began := time.Now()
-	if _, fault := s.health.latest(); len(writes) == 0 {
-		err = s.db.check(ctx, w, fault != nil && !errors.Is(fault, ErrSlow))
-	} else {
-		rows, err = s.db.swap(ctx, w, writes)
+	probed := slices.ContainsFunc(writes, func(w Write) bool { return w.probe })
+	began, tried := time.Now(), probed && s.health.needsTrial()
+	switch {
+	case slices.ContainsFunc(writes, func(w Write) bool { return w.Name != "" }):
+		if rows, err = s.swap(ctx, w, writes); err == nil && tried {
+			s.health.note(s.db.check(ctx, w, true), true)
+			return rows, nil
+		}
+	case probed:
+		rows, err = make([]Row, len(writes)), s.db.check(ctx, w, tried)
+	default:
+		if rows, err = make([]Row, len(writes)), s.db.verify(ctx, w); err == nil {
+			return rows, nil // which says nothing of commits
+		}
 	}
-	s.health.note(cmp.Or(err, timely(began)))
+	s.health.note(cmp.Or(err, timely(began)), tried)
 	return rows, err
 }
 
-// Prune forgets a namespace's jobs that were last written over age ago, and counts them.
+// swap keeps damage to the jobs that it touches. A bad page fails a whole transaction, so it seeks them by halves.
+func (s *Store) swap(ctx context.Context, w *writer, writes []Write) ([]Row, error) {
+	rows, err := s.db.swap(ctx, w, writes)
+	if damageIn(err) != nil {
+		if _, err := s.db.swap(ctx, w, []Write{{}}); err != nil { // it touches them all
+			return nil, err
+		}
+		rows, err = s.halve(ctx, w, writes, err)
+	}
+	if i := slices.IndexFunc(rows, func(r Row) bool { return damageIn(r.Fault) != nil }); i >= 0 {
+		s.health.warn("a job is damaged, and gets retry", rows[i].Fault)
+	}
+	return rows, err
+}
+
+func (s *Store) halve(ctx context.Context, w *writer, writes []Write, failure error) (all []Row, _ error) {
+	if len(writes) == 1 {
+		return []Row{{Fault: damageIn(failure)}}, nil
+	}
+	for half := range slices.Chunk(writes, (len(writes)+1)/2) {
+		rows, err := s.db.swap(ctx, w, half)
+		if damageIn(err) != nil {
+			rows, err = s.halve(ctx, w, half, err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, rows...)
+	}
+	return all, nil
+}
+
+// damageIn leaves out the database's own words.
+func damageIn(err error) error {
+	for _, damage := range [...]error{ErrDamaged, ErrDamagedRow} {
+		if errors.Is(err, damage) {
+			return damage
+		}
+	}
+	return nil
+}
+
+// Prune keeps only the names of a namespace's jobs that were last written over age ago, and counts those jobs. With
+// forget, it drops the names too, and those that earlier prunes have left. It always drops one that comes from its job's content.
 // It takes many short transactions, so gateways go on meanwhile.
-func Prune(ctx context.Context, cfg config.Jobs, namespace string, age time.Duration) (total int, err error) {
+func Prune(ctx context.Context, cfg config.Jobs, namespace string, age time.Duration, forget bool) (total int, err error) {
 	if err := config.CheckNamespace(namespace); err != nil {
 		return 0, err
 	}
 	err = asCommand(cfg, func(s *Store) error {
-		for after := ""; ctx.Err() == nil; {
-			last, deleted, err := s.db.prune(ctx, namespace, after, age)
-			if err != nil || last == "" {
-				return err
-			}
-			total += deleted
-			after = last
-		}
-		return ctx.Err()
+		total, err = s.db.prune(ctx, namespace, age, forget)
+		return err
 	})
 	return total, err
 }

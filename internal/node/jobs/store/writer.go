@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"keelway.example/oncesig/internal/trust/mark"
@@ -21,6 +22,7 @@ type Witness interface {
 // writers are a store's that are free. The last to be used goes next, so that the parties have few to remember.
 type writers struct {
 	witness Witness
+	noted   []mark.Mark // by release 0.7.0
 	mu      sync.Mutex
 	free    []*writer
 	latest  mark.Writer // that was made
@@ -49,7 +51,7 @@ func (ws *writers) give(w *writer) {
 type writer struct {
 	witness Witness // nil for a command, whose marks are all zero
 	last    mark.Mark
-	stored  uint64 // the number that it last confirmed, below which it need not seek its rows
+	noted   []mark.Mark
 
 	// Its transactions in PostgreSQL use these again.
 	arrays  [writeValues][]byte
@@ -65,7 +67,7 @@ func (ws *writers) add() *writer {
 	if *slot++; *slot == 1 {
 		rand.Read(ws.latest[:len(mark.Run{})])
 	}
-	return &writer{witness: ws.witness, last: mark.Mark{Writer: ws.latest}}
+	return &writer{witness: ws.witness, noted: ws.noted, last: mark.Mark{Writer: ws.latest}}
 }
 
 // try makes one try of a transaction, which gives its mark a time. No two share a number, since
@@ -76,11 +78,10 @@ func (w *writer) try(showsJobs bool, commit func(own *mark.Mark, required []mark
 	}
 	w.last.Number++
 	required := w.witness.Required()
-	if err := commit(&w.last, required); err != nil {
+	if err := commit(&w.last, slices.Concat(required, w.noted)); err != nil {
 		return err
 	}
 	if showsJobs {
-		w.stored = w.last.Number
 		w.witness.Confirmed(w.last, required)
 	}
 	return nil

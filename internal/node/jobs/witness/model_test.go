@@ -11,7 +11,7 @@ import (
 // This is a model of rule 40, searched in every order of its steps. It has one job, two gateways of which one may restart,
 // and three parties of which any two make a poll. The store is copied once, at any moment, and each transaction may reach
 // either copy, which covers a restore, a failover and two primaries. A transaction may commit without its gateway hearing so.
-// One request ID has one signature, so an ID stands for its signature.
+// One request ID has one signature, so an ID stands for its signature. Even then it may be in doubt, or expire.
 
 var deeper = flag.Int("deeper", 0, "more transactions for the model to search")
 
@@ -22,13 +22,12 @@ const (
 	storeCounts  slip = "the store numbers the marks"
 	unchecked    slip = "a transaction looks only for its own writer's mark"
 	dropsUnfound slip = "a mark names those that its gateway learnt of after the transaction"
-	pollsOnce    slip = "a call polls only beside its first request ID"
-	withdraws    slip = "a cancel that has closed the job ignores the parties' signature"
 	unsettled    slip = "a cancel's outcome is given as soon as it is stored"
+	hasty        slip = "a signature is given as soon as it is stored"
+	unverified   slip = "an outcome is given as soon as its poll has ended"
 	// The rest are the rule's limits.
 	amnesia  slip = "a party forgets"
 	twoCells slip = "two cells hear nothing of each other"
-	doubt    slip = "a request ID that has a signature may be in doubt, or expire"
 )
 
 const writers = 3
@@ -60,11 +59,11 @@ type gateway struct {
 
 // call is zero between calls.
 type call struct {
-	begun, cancels, polled bool
-	seen, next             row
-	asking                 bool  // about seen.id
-	polling                bool  // and has not chosen its parties
-	unheard                uint8 // the parties of the poll
+	begun, cancels bool
+	seen, next     row
+	asking         bool  // about seen.id
+	polling        bool  // and has not chosen its parties
+	unheard        uint8 // the parties of the poll
 }
 
 type state struct {
@@ -113,6 +112,8 @@ func (m model) steps(s state, visit func(state, string)) {
 		}
 		if g.polling || g.unheard != 0 {
 			m.poll(s, i, as)
+		} else if g.seen.end != 0 {
+			m.verify(s, i, as)
 		} else if !g.asking && int(s.transactions) < m.transactions {
 			m.transact(s, i, as)
 			if next := s; !s.copied { // which matters only just before a transaction
@@ -121,6 +122,28 @@ func (m model) steps(s state, visit func(state, string)) {
 			}
 		}
 	}
+}
+
+func (db *database) has(known marks) bool {
+	return known[0] <= db.marks[0] && known[1] <= db.marks[1] && known[2] <= db.marks[2]
+}
+
+// verify gives the call's outcome if some copy has all the marks. It stores none.
+func (m model) verify(s state, i int, visit func(state, string)) {
+	g := &s.gateways[i]
+	if known := m.sought(g); m.slip == unverified || s.copies[0].has(known) || s.copied && s.copies[1].has(known) {
+		s.given |= 1 << g.seen.end
+	}
+	g.call = call{}
+	visit(s, "verifies")
+}
+
+func (m model) sought(g *gateway) (known marks) {
+	if m.slip != unchecked {
+		return g.known
+	}
+	known[g.writer] = g.own
+	return known
 }
 
 func (m model) poll(s state, i int, visit func(state, string)) {
@@ -133,7 +156,7 @@ func (m model) poll(s state, i int, visit func(state, string)) {
 	for _, quorum := range quorums {
 		next, p := s, bits.TrailingZeros8(quorum)
 		g := &next.gateways[i]
-		g.polling, g.polled, g.unheard = false, m.slip == pollsOnce, quorum&(quorum-1)
+		g.polling, g.unheard = false, quorum&(quorum-1)
 		if m.slip == dropsUnfound {
 			next.found[g.writer][g.own] = next.parties[p]
 			next.found[g.writer][g.own][g.writer] = 0
@@ -167,8 +190,6 @@ func (m model) ask(s state, i int, visit func(state, string)) {
 		}
 	}
 	switch {
-	case s.signed&id != 0 && seen.closing && m.slip == withdraws:
-		noSignature("has the signature", true)
 	case s.signed&id != 0 || signing && s.cancelled&id == 0:
 		reply("has the signature", id, 0, row{id: seen.id, end: seen.id})
 	case !signing:
@@ -176,7 +197,7 @@ func (m model) ask(s state, i int, visit func(state, string)) {
 	}
 	if signing {
 		reply("finds the ID in doubt", 0, 0, row{id: seen.id, givenUp: true, unproved: seen.unproved})
-	} else if s.signed&id == 0 || m.slip == doubt {
+	} else {
 		noSignature("cancels the ID, in doubt", true)
 	}
 }
@@ -188,11 +209,7 @@ func (m model) transact(s state, i int, visit func(state, string)) {
 	}
 	for at, db := range s.copies {
 		g := s.gateways[i]
-		if m.slip == unchecked {
-			g.known = marks{}
-			g.known[g.writer] = g.own
-		}
-		if at == 1 && (!s.copied || db == s.copies[0]) || g.known[0] > db.marks[0] || g.known[1] > db.marks[1] || g.known[2] > db.marks[2] {
+		if g.known = m.sought(&g); at == 1 && (!s.copied || db == s.copies[0]) || !db.has(g.known) {
 			continue
 		}
 		for _, c := range calls {
@@ -230,10 +247,9 @@ func (m model) commit(s *state, db *database, g *gateway, c call) (number uint8)
 
 // takeUp mirrors job.Worker and jobs.batch.
 func (m model) takeUp(s *state, c call, stored row) call {
-	settled := c.seen.end != 0
 	c.seen, c.next = stored, stored
 	switch {
-	case stored.end != 0 && (stored.end < neverSigned || settled || m.slip == unsettled):
+	case stored.end >= neverSigned && m.slip == unsettled, stored.end != 0 && stored.end < neverSigned && m.slip == hasty:
 		s.given |= 1 << stored.end
 		return call{}
 	case stored.end != 0:
@@ -241,7 +257,7 @@ func (m model) takeUp(s *state, c call, stored row) call {
 	case c.cancels && !stored.closing:
 		c.next = row{id: stored.id, closing: true, unproved: stored.unproved}
 	default:
-		c.asking, c.polling = true, !c.polled
+		c.asking = true
 	}
 	return c
 }
@@ -305,7 +321,7 @@ func TestTheModelGivesAJobOneOutcome(t *testing.T) {
 }
 
 func TestEachSlipGivesTheModelsJobTwoOutcomes(t *testing.T) {
-	for _, slip := range []slip{storeCounts, unchecked, dropsUnfound, pollsOnce, withdraws, unsettled, amnesia, twoCells, doubt} {
+	for _, slip := range []slip{storeCounts, unchecked, dropsUnfound, unsettled, hasty, unverified, amnesia, twoCells} {
 		trace, states, _ := model{slip, 1, 7}.search()
 		if t.Logf("%s, in %d states: %s", slip, states, strings.Join(trace, "; ")); trace == nil {
 			t.Errorf("the job has one outcome though %s", slip)

@@ -1,8 +1,8 @@
 // Package witness is a gateway's side of rule 40. It stands between the job store, whose transactions
 // must find every mark that it knows, and the parties, to whom it shows the marks of its own.
 //
-// Say that two copies of a store each take a job up. Each gateway then shows its mark, and the two polls share a party.
-// That one tells the later of the other's mark, which its copy lacks. So its next transaction fails, and it has no outcome.
+// Say that two copies of a store each end a job. Each gateway then shows its mark, and the two polls share a party.
+// That one tells the later of the other's mark, which its copy lacks. So it gives no outcome.
 package witness
 
 import (
@@ -152,7 +152,7 @@ func (w *Witness) Refresh(ctx context.Context) error {
 	return w.pollUnless(func() bool { return time.Since(w.heard) < freshness }).wait(ctx)
 }
 
-// Run shows the marks that no job waits for, such as those of outcomes, and keeps asking
+// Run shows the marks that no job waits for, such as those that bind names, and keeps asking
 // the parties while there are none. Once ctx has ended it shows those that are left, and returns.
 func (w *Witness) Run(ctx context.Context) {
 	for beats := time.Tick(heartbeat); ; {

@@ -30,7 +30,7 @@ use has the outcome denied. The command prints nothing unless it has the whole l
 	}
 	conn, path, span := command.AddConnectFlags(cmd), command.AddPathFlag(cmd), addSpanFlags(cmd)
 	cmd.Flag("path").Usage = "only the child at `PATH`"
-	key := cmd.Flags().String("key", "", "only the `KEY` with this ID or label")
+	key := cmd.Flags().String("key", "", "only the `KEY` with this ID or label, and its children")
 	group := cmd.Flags().String("group", "", "the label's `GROUP`")
 	space := addJobSpaceFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -84,7 +84,7 @@ func jobTable(jobs []client.ListedJob) rows.Table {
 		Len:     len(jobs),
 		Row: func(i int) []any {
 			j, key := &jobs[i], ""
-			if j.Outcome != client.Denied {
+			if j.Key != (client.KeyID{}) {
 				key = j.Key.String()
 			}
 			return []any{j.Ended.UTC().Format(rows.TimeLayout), string(j.Outcome), j.ID, key, j.Path, string(j.RequestID), base64.StdEncoding.EncodeToString(j.Signature)}

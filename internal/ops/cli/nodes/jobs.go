@@ -91,17 +91,20 @@ It is one transaction, so it is safe to kill and to repeat. A file is migrated b
 func newJobsPruneCmd() *cobra.Command {
 	var cfg config.Coordinator
 	var namespace, olderThan string
+	var forget bool
 	cmd := &cobra.Command{
 		Use:   "prune --config FILE --namespace NAME --older-than AGE",
-		Short: "Forget a namespace's old jobs",
-		Long: `Forget the jobs of a namespace that have not changed for some time, and print their number.
+		Short: "Reduce a namespace's old jobs to their names",
+		Long: `Keep only the names of a namespace's jobs that have not changed for some time, and print
+their number. Such a job then gets outcome_unknown. Those of Vault's API are forgotten.
+Gateways may run meanwhile. In PostgreSQL, this takes the DELETE privilege.
 
-A job that is forgotten is signed again if anyone sends it again. So choose an age
-beyond which none of your queues or backups can. Gateways may run meanwhile.
-In PostgreSQL, this takes the DELETE privilege.`,
+--forget drops the names too, and a job that is sent again is then signed again.
+So choose an age beyond which none of your queues or backups can send one.`,
 	}
 	cmd.Flags().StringVar(&namespace, "namespace", "", "the `NAME` of the namespace")
 	cmd.Flags().StringVar(&olderThan, "older-than", "", "the `AGE`, such as 90d")
+	cmd.Flags().BoolVar(&forget, "forget", false, "also drop the names, and those that earlier prunes have left")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("namespace"), cmd.MarkFlagRequired("older-than")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var age config.Duration
@@ -115,7 +118,7 @@ In PostgreSQL, this takes the DELETE privilege.`,
 		case cfg.Jobs == nil:
 			return errNoJobs
 		}
-		pruned, err := store.Prune(cmd.Context(), *cfg.Jobs, namespace, age.Duration)
+		pruned, err := store.Prune(cmd.Context(), *cfg.Jobs, namespace, age.Duration, forget)
 		if err != nil {
 			return fmt.Errorf("after forgetting %d jobs: %w", pruned, err)
 		}
