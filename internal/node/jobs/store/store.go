@@ -268,28 +268,42 @@ func (s *Store) commit(writes []Write) (rows []Row, err error) {
 	defer cancel()
 	probed := slices.ContainsFunc(writes, func(w Write) bool { return w.probe })
 	began, tried := time.Now(), probed && s.health.needsTrial()
+	named, nameless := writes, func(w Write) bool { return w.Name == "" }
+	if slices.ContainsFunc(writes, nameless) {
+		named = slices.DeleteFunc(slices.Clone(writes), nameless)
+	}
+	var found []Row
 	switch {
-	case slices.ContainsFunc(writes, func(w Write) bool { return w.Name != "" }):
-		if rows, err = s.swap(ctx, w, writes); err == nil && tried {
+	case len(named) > 0:
+		found, err = s.swap(ctx, w, named)
+		if s.health.note(cmp.Or(err, timely(began)), false); err == nil && tried {
 			s.health.note(s.db.check(ctx, w, true), true)
-			return rows, nil
 		}
 	case probed:
-		rows, err = make([]Row, len(writes)), s.db.check(ctx, w, tried)
+		err = s.db.check(ctx, w, tried)
+		s.health.note(cmp.Or(err, timely(began)), tried)
 	default:
-		if rows, err = make([]Row, len(writes)), s.db.verify(ctx, w); err == nil {
-			return rows, nil // which says nothing of commits
+		if err = s.db.verify(ctx, w); err != nil { // its success says nothing of commits
+			s.health.note(err, false)
 		}
 	}
-	s.health.note(cmp.Or(err, timely(began)), tried)
-	return rows, err
+	if err != nil || len(named) == len(writes) {
+		return found, err
+	}
+	rows = make([]Row, len(writes))
+	for i := range writes {
+		if writes[i].Name != "" {
+			rows[i], found = found[0], found[1:]
+		}
+	}
+	return rows, nil
 }
 
 // swap keeps damage to the jobs that it touches. A bad page fails a whole transaction, so it seeks them by halves.
 func (s *Store) swap(ctx context.Context, w *writer, writes []Write) ([]Row, error) {
 	rows, err := s.db.swap(ctx, w, writes)
 	if damageIn(err) != nil {
-		if _, err := s.db.swap(ctx, w, []Write{{}}); err != nil { // it touches them all
+		if err := s.db.verify(ctx, w); err != nil { // it touches them all
 			return nil, err
 		}
 		rows, err = s.halve(ctx, w, writes, err)
