@@ -69,7 +69,7 @@ ask CHECKPOINT
 jobs="FROM oncesig_gateway_jobs WHERE namespace = 'dev' AND request_id <> '' AND written > now() - interval '1 day'"
 prune() {
 	until [ -n "$(ask "SELECT 1 $jobs LIMIT 1")" ]; do sleep 1; done
-	exec "$oncesig" jobs prune --config "$(find "$dir/run" -name c1.toml)" --namespace dev --older-than 7d
+	exec "$oncesig" jobs prune --config "$(find "$dir/run" -name c1.toml)" --namespace dev --older-than 7d --forget
 }
 pruning=
 if [ "${ROWS:-0}" != 0 ]; then

@@ -128,7 +128,7 @@ func TestAnUnsignedJobIsWithdrawnWhileThreeOfItsSeatsAreDown(t *testing.T) {
 		c.refused(name, "the gateway's log says why")
 	}
 	d.execute("ALTER TABLE oncesig_gateway_jobs DROP CONSTRAINT unsigned")
-	d.execute("UPDATE oncesig_gateway_jobs SET request_id = request_id || 'x', checksum = '' WHERE request_id <> ''")
+	d.execute("UPDATE oncesig_gateway_jobs SET request_id = request_id || 'x', checksum = '' WHERE request_id <> ''", sumAgain)
 
 	jobs := c.Client().GatewayJobs("")
 	if end, err := jobs.Cancel(t.Context(), c.job("early")); end.Outcome != client.NeverSigned {

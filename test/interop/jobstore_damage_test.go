@@ -100,7 +100,7 @@ func TestABadPageIsNoticedByItsJobsAndNoOthers(t *testing.T) {
 
 func TestAMigratedJobHasAChecksum(t *testing.T) {
 	t.Parallel()
-	d := startCheckedPostgres(t)
+	d := startPostgres(t)
 	s := d.earlierStore()
 	d.must(store.Migrate(t.Context(), d.address(postgresPort)))
 	d.spoil("oncesig_gateway_jobs_ended", func(pages []byte) []byte { return bytes.ReplaceAll(pages, []byte("signature"), []byte("signaturd")) })
@@ -134,7 +134,7 @@ func TestAStoreThatGoesBackDuringTheUpgradeFrom070TakesNoLostJob(t *testing.T) {
 	s := d.earlierStore()
 	d.must(store.Migrate(t.Context(), d.address(postgresPort)))
 	withNote := func(last int) jobStore {
-		text := "oncesig job note 1\nstore " + s.cfg.ID + "\ngateway QCYWLOUSUFACQJZ3D6PNDCGNPD\nborn 00000000000000000000\n"
+		text := "oncesig job note 1\nstore " + s.cfg.ID + "\ngateway QCYWLOUSUAFCQJZ3D6PNDCGNPD\nborn 00000000000000000000\n"
 		for _, commits := range []int{1, 1, last, 0} {
 			text += fmt.Sprintf("accepted %020d commits %020d\n", 0, commits)
 		}
@@ -147,6 +147,10 @@ func TestAStoreThatGoesBackDuringTheUpgradeFrom070TakesNoLostJob(t *testing.T) {
 	d.must(store.AcceptLoss(t.Context(), s.cfg))
 	ahead.want("1:", "ours", offer("new", "", "1", ""))
 }
+
+// sumAgain mends the checksums of the rows that a test has changed, and has left without one.
+const sumAgain = `UPDATE oncesig_gateway_jobs SET checksum = (SELECT substr(sha256(string_agg(int4send(length(value)) || value, '')), 1, 8)
+FROM unnest(ARRAY[namespace, name, digest, key, path, request_id, outcome]) AS value) WHERE checksum = '' AND request_id <> ''`
 
 func (d *database) unpack(name string) string {
 	packed, err := os.ReadFile("testdata/" + name)

@@ -330,8 +330,7 @@ func TestAJobThatEndsWhileItIsBegunAgainHasOneRow(t *testing.T) {
 	d.execute("DELETE FROM oncesig_gateway_jobs_twins WHERE name = 'a'") // as if the insert had begun before the job
 	ending, err := admin.Begin()
 	d.must(err)
-	_, err = ending.Exec(`UPDATE oncesig_gateway_jobs SET (kind, outcome, checksum) = ('ended', 'end', substr(sha256('\x000000046f757273000000016100000020' || digest ||
-'\x00000020' || key || '\x00000002' || path || '\x000000013100000003656e64'), 1, 8)) WHERE name = 'a' AND kind = 'open'`)
+	_, err = ending.Exec("UPDATE oncesig_gateway_jobs SET kind = 'ended', outcome = 'end', checksum = '' WHERE name = 'a';" + sumAgain)
 	d.must(err)
 	got := make(chan string)
 	go func() { got <- fmt.Sprint(s.try("ours", offer("a", "", "2", ""))) }()
