@@ -4,7 +4,7 @@
 #    or: scripts/bench-jobs.sh vault [FLAG...], with those of bench/vault.
 #
 #   STANDBY=no    has no standby.
-#   CHECKSUMS=no  makes the server without data_checksums, so that each job has a twin.
+#   CHECKSUMS=no  makes the server without data_checksums.
 #   POOLER=yes    puts PgBouncer before it, with that program's defaults.
 #   ROWS=N        first fills the table with N old jobs, and prunes them during the load.
 set -euo pipefail

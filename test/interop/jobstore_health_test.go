@@ -1,6 +1,7 @@
 package interop_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -137,4 +138,104 @@ func TestAGatewayNeedsNoFunctionAboutTheLog(t *testing.T) {
 	s := makeStore(t, config.Jobs{Postgres: d.address(postgresPort) + " user=gateway dbname=oncesig"})
 	s.want("1:", "ours", offer("a", "", "1", ""))
 	s.must(store.AcceptLoss(t.Context(), s.cfg))
+}
+
+// A row with an outcome is the longer, so a full volume refuses it first.
+func TestAStoreThatCanEndNoJobIsFailingThoughItAnswersReads(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	s := d.makeStore(postgresPort)
+	s.watch()
+	s.awaitHealth(nil)
+	d.execute("ALTER TABLE oncesig_gateway_jobs ADD CONSTRAINT no_room CHECK (outcome = '') NOT VALID")
+	for end := time.Now().Add(testcluster.Patience); s.Failing() == nil; time.Sleep(50 * time.Millisecond) {
+		if _, err := s.try("ours", offer("a", "", "1", "end")); err == nil || time.Now().After(end) {
+			t.Fatalf("it looks healthy, and a job gave %v", err)
+		}
+		_, _ = s.try("ours", store.Write{Name: "a"})
+	}
+	d.execute("ALTER TABLE oncesig_gateway_jobs DROP CONSTRAINT no_room")
+	s.awaitHealth(nil)
+}
+
+func TestAListingEndsWithItsCallAndLeavesConnectionsForJobs(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	var frozen atomic.Int32
+	d.relay(1, postgresPort, func(sent []byte) bool {
+		return !strings.Contains(string(sent), "WITH ended") || frozen.Add(1) < 0
+	})
+	s := d.makeStore(1)
+	for range 8 {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		began := time.Now()
+		if _, err := s.List(ctx, "ours", store.Span{Until: store.EndOfTime, Limit: 1}); err == nil || time.Since(began) > 4*time.Second {
+			t.Errorf("after %v it gave %v", time.Since(began), err)
+		}
+		cancel()
+	}
+	if s.want("1:", "ours", offer("a", "", "1", "")); frozen.Load() > 2 {
+		t.Errorf("%d listings had a connection", frozen.Load())
+	}
+}
+
+// The test takes REINDEX's two locks, and a gateway's transaction comes between them.
+func TestReindexDeadlocksWithNoGateway(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t, "deadlock_timeout=10min")
+	s, admin := d.makeStore(postgresPort), d.admin()
+	s.want("1:", "ours", offer("a", "", "1", ""))
+	reindex, err := admin.Begin()
+	d.must(err)
+	_, err = reindex.Exec("LOCK oncesig_gateway_jobs_ended IN SHARE MODE")
+	d.must(err)
+	go func() { _, _ = s.Swap(t.Context(), "ours", []store.Write{offer("b", "", "1", "end")}) }()
+	d.await(admin, "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock')")
+	d.await(admin, "NOT EXISTS (SELECT FROM pg_locks WHERE relation = 'oncesig_gateway_jobs_pkey'::regclass AND pid <> pg_backend_pid())")
+	var gaveUp bool
+	d.must(admin.QueryRow("SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock')").Scan(&gaveUp))
+	if _, err = reindex.Exec("REINDEX TABLE oncesig_gateway_jobs_ended"); errors.Join(err, reindex.Commit()) != nil || gaveUp {
+		t.Errorf("it gave %v, and had to outwait the gateway: %v", err, gaveUp)
+	}
+}
+
+func TestACheckSaysWhatTheStandbysWouldDoToJobs(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	cfg := d.makeStore(postgresPort).cfg
+	d.must(store.CheckStandbys(t.Context(), cfg))
+	d.copyForStandby(postgresPort)
+	crash := d.launch(d.bin+"/postgres", "-F", "-h", "", "-k", d.dir, "-p", "2", "-D", "standby")
+	d.await(d.admin(), "EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming')")
+	if err := store.CheckStandbys(t.Context(), cfg); !errors.Is(err, store.ErrAsynchronous) {
+		t.Errorf("with an asynchronous standby it gave %v", err)
+	}
+	d.execute("ALTER SYSTEM SET synchronous_standby_names = '*'", "SELECT pg_reload_conf()")
+	d.await(d.admin(), "EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')")
+	d.must(store.CheckStandbys(t.Context(), cfg))
+	crash()
+	d.await(d.admin(), "NOT EXISTS (SELECT FROM pg_stat_replication)")
+	if err := store.CheckStandbys(t.Context(), cfg); !strings.Contains(fmt.Sprint(err), "no standby") {
+		t.Errorf("with its standby gone it gave %v", err)
+	}
+}
+
+// A job ends just before each of the prune's transactions.
+func TestAPruneLeavesTheJobsThatComeOfAgeMeanwhile(t *testing.T) {
+	t.Parallel()
+	d := startPostgres(t)
+	s := d.makeStore(postgresPort)
+	s.want("1:end", "ours", offer("old", "", "1", "end"))
+	var later atomic.Int32
+	d.relay(1, postgresPort, func(sent []byte) bool {
+		if strings.Contains(string(sent), "WITH page") && later.Add(1) < 20 {
+			_, _ = s.try("ours", offer(fmt.Sprint(later.Load()), "", "1", "end"))
+		}
+		return true
+	})
+	far := s.cfg
+	far.Postgres = d.address(1)
+	if pruned, err := store.Prune(t.Context(), far, "ours", 0, false); pruned != 1 || err != nil || later.Load() == 0 {
+		t.Errorf("it pruned %d jobs, in %d transactions: %v", pruned, later.Load(), err)
+	}
 }

@@ -49,7 +49,16 @@ func (e *exam) coordinator(ctx context.Context, cfg *config.Coordinator) {
 		return
 	}
 	if cfg.Jobs != nil {
-		e.check("jobs", store.Check(ctx, *cfg.Jobs), "the store is the one that jobs.id names, and keeps its commits")
+		standbys := store.CheckStandbys(ctx, *cfg.Jobs)
+		if errors.Is(standbys, store.ErrAsynchronous) {
+			e.add(Warn, "standbys", standbys.Error(), "set synchronous_standby_names, or never promote it")
+			standbys = nil
+		}
+		err := store.Check(ctx, *cfg.Jobs)
+		if err != nil {
+			err = errors.Join(standbys, err)
+		}
+		e.check("jobs", err, "the store is the one that jobs.id names, and syncs its commits")
 	}
 	switch reason, err := e.askAdmin(ctx, cfg.Admin, "/readyz"); {
 	case err == nil:

@@ -122,7 +122,7 @@ BEGIN
 		PERFORM ` + latest("open") + ` FOR UPDATE;
 		IF FOUND AND cardinality(names) > 0 THEN PERFORM ` + latest("ended") + ` FOR UPDATE; END IF;
 		EXIT WHEN FOUND;
-		IF try = 3 THEN RAISE serialization_failure; END IF;` + enrol + `
+		IF try = 3 THEN RAISE SQLSTATE '40001'; END IF;` + enrol + `
 	END LOOP;
 
 	SELECT coalesce(` + timeOf("accepted") + `, 0), coalesce(` + timeOf("lacked") + `, -1) INTO accepted, recorded;

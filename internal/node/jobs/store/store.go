@@ -239,6 +239,25 @@ func Check(ctx context.Context, cfg config.Jobs) error {
 	})
 }
 
+// ErrAsynchronous is a warning.
+var ErrAsynchronous = errors.New("PostgreSQL has a standby for which no commit waits, so a failover to it would lose jobs")
+
+// CheckStandbys says what PostgreSQL's standbys would do to jobs. It leaves any other fault to [Check].
+func CheckStandbys(ctx context.Context, cfg config.Jobs) error {
+	if cfg.Postgres == "" {
+		return nil
+	}
+	p := newPostgres(cfg)
+	defer p.close()
+	ctx, cancel := context.WithTimeout(ctx, transactionLimit)
+	defer cancel()
+	row, _ := p.send(ctx, `SELECT concat(current_setting('synchronous_standby_names') <> '', EXISTS (SELECT FROM pg_stat_get_wal_senders()))`)
+	return map[string]error{
+		"tf": errors.New("PostgreSQL has synchronous_standby_names and no standby, so no commit ends; start one, or clear that setting"),
+		"ft": ErrAsynchronous,
+	}[string(slices.Concat(row...))]
+}
+
 // atAnyHost passes over servers as a gateway does. If none will do, it returns the first one's fault.
 func atAnyHost(try func() error) (first error) {
 	for seen := map[string]bool{}; ; {
