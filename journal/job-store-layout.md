@@ -1,6 +1,6 @@
 # A job store keeps open and ended jobs apart, in one table with its marks
 
-**Stands.** The code is in `internal/node/jobs/store`. It replaces the table and the SQL of [jobs at the gateway](jobs-at-the-gateway.md), and version 2 of [the file](job-file.md).
+**Stands,** but every job [now has a twin](job-outcomes.md), and a prune leaves its name. The code is in `internal/node/jobs/store`. It replaces the table and the SQL of [jobs at the gateway](jobs-at-the-gateway.md), and version 2 of [the file](job-file.md).
 
 ## The problem
 

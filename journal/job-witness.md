@@ -1,6 +1,6 @@
 # The parties witness the job store, in a poll beside the spend
 
-**Stands.** How marks travel and are synced has [since changed](faster-jobs.md#the-witness).
+**Stands,** but a job now waits for a poll [after its last commit](job-outcomes.md). How marks travel and are synced has [since changed](faster-jobs.md#the-witness).
 
 ## The problem
 

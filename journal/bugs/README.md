@@ -152,6 +152,22 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Jobs (`node/jobs`)
 
+- [A listing showed the job store's identity to every monitoring role](listing-shows-job-store-identity.md)
+- [A stale copy of the store said that a signed job "has no signature"](stale-copy-denies-signed-job.md)
+- [A job whose last commit was lost with its gateway was signed again](lost-last-commit-signs-job-again.md)
+- [A file of jobs that was restored after a crash passed the witness](crashed-journal-hides-restored-file.md)
+- [A restore beside busy gateways went unseen](restore-under-load-hides-lost-jobs.md)
+- [With `data_checksums`, a zeroed page had its jobs signed again](zeroed-page-signs-jobs-again.md)
+- [A flipped bit in a migrated job gave wrong answers](migrated-jobs-have-no-checksum.md)
+- [One damaged job kept every other job of its batch from ending](damaged-job-fails-its-whole-batch.md)
+- [A job store that went back during the upgrade from 0.7.0 signed its jobs again](upgrade-forgets-that-store-lost-jobs.md)
+- [After a succession, an unfinished job was denied by the old epoch's policies](old-epoch-denies-unfinished-job.md)
+- [A pruned job was signed again, even one that was `never_signed`](pruned-job-is-signed-again.md)
+- [`jobs prune` did not end while the old traffic was steady](prune-never-ends-under-steady-traffic.md)
+- [With PostgreSQL's disk full, every job failed and the gateway looked healthy](full-database-looks-healthy.md)
+- [A listing of jobs could wait five seconds for a frozen database](listing-waits-five-seconds-for-the-store.md)
+- [A listing of jobs took an empty `job_space`](listing-takes-empty-job-space.md)
+- [`REINDEX` deadlocked, `doctor` misjudged standbys, and a listing by key had no children](five-faults-of-running-a-job-store.md)
 - [`jobs accept-loss` dropped intact jobs of a damaged 0.6.0 file](accept-loss-drops-intact-old-jobs.md)
 - [After a clock had gone back, `jobs accept-loss` did not bring jobs back](accept-loss-trusts-the-clock.md)
 - [A cold snapshot that started at a new address signed lost jobs again](cold-snapshot-at-new-address-signs-again.md)

@@ -1,0 +1,41 @@
+# Every answer about a job is settled, and every job has a twin
+
+**Stands.** It replaces the poll beside the spend in [the witness](job-witness.md), and the choices about twins and prunes in [the layout](job-store-layout.md).
+
+## The problem
+
+Model testers got a job's second signature in nine ways. In most, the marks were current and the jobs were not. In one, the signature's own commit had not been witnessed. Rule 44 and a stronger rule 40 are the result.
+
+## The last commit
+
+| Option | Verdict |
+|---|---|
+| Replace no ID that is forgotten or in doubt | Free, but a job that was really left unfinished looks the same, and would never end. |
+| A note on the gateway's disk, as in 0.7.0 | It is lost with the machine, or restored with it. |
+| Show the mark's number while its commit runs | A gateway that dies then leaves a mark that no store has, and every crash stops jobs. |
+| Answer once the nearest party has the mark | A site tends to lose that party, the gateway and the primary together. |
+| A poll after the commit, and nothing more | The model breaks it: the gateway hears another copy's mark, and answers all the same. |
+| **A poll, and then a look for the marks** | One rule for every answer. The look commits nothing in PostgreSQL, joins any transaction that is due, and is skipped when the poll showed no new mark. |
+
+The wait for a poll beside the spend then added nothing, and went. That poll is still sent. If it is lost with the gateway, the store loses the ID's commit, and the spend gets through, a cancel can say `never_signed` of a signature that the parties have and no caller was given. Only a poll before the spend would close that, for one more trip.
+
+## A restore beside busy gateways
+
+| Option | Verdict |
+|---|---|
+| Lock the required marks | Two gateways deadlock. |
+| A writer's first transaction locks the table | It waits for autovacuum, and all gateways wait behind it. |
+| A new mark is made by an `UPDATE` of the identity's row | A restore that commits its `DELETE` first can still leave the second new writer's mark. |
+| **Lock one's own rows; a new writer waits for the transactions in `pg_locks`** | Nobody else waits. |
+
+## Lost rows in listings
+
+A count for each transaction cannot serve a listing by key, and a count by `doctor` comes too late. So twins have the same three indexes as ended jobs. They keep the time at which the job began, since to change it would write each twice.
+
+## Wrong guesses
+
+- That a transaction could store its mark first, and then seek the others. Its new number would then pass for its own last one.
+- That each connection could enrol when it was first needed. A second one is needed just when the first is slow, and it waited for that. A gateway now enrols all four at once.
+- That a job should keep its room in the window until it is settled. After an overload, 62,900 of 80,000 jobs were then in time, under the test's 64,000.
+- That a verdict which settles late should be kept for ten seconds. With 700 ms to the parties, a job that came once a minute never got its signature. Verdicts never change, so only their number is bounded.
+- That a write with no name could go to the database as a read. In a file its key comes before the head, which is damage.
