@@ -38,11 +38,8 @@ const (
 
 	// journaled has a rollback journal, which is empty after each commit. Damage to a write-ahead log would drop
 	// commits without an error. Deleted entries are wiped, so that neither damage nor salvage can bring one back.
-	//
-	// Setting the version makes every transaction write. After a kill or a failed sync, the last commit may be
-	// readable while its journal on disk would still undo it, and only writing that again makes it durable.
 	journaled = `PRAGMA journal_mode = PERSIST; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
-BEGIN IMMEDIATE; PRAGMA user_version = 4; SELECT 1 FROM ages, signers, tick, tock LIMIT 0`
+BEGIN IMMEDIATE; SELECT 1 FROM ages, signers, tick, tock LIMIT 0`
 	// unjournaled begins a new file, which its maker syncs. No page gets a checksum until a first commit has written the header.
 	unjournaled = `PRAGMA page_size = 4096; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY;
 CREATE TABLE jobs (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID; CREATE TABLE ages (key BLOB PRIMARY KEY) WITHOUT ROWID;
@@ -124,7 +121,8 @@ func (t *chain) olderOf(tokens []byte) (table string, _ error) {
 	return table, err
 }
 
-// advance is part of every commit.
+// advance is part of every transaction, even a read. After a kill or a failed sync, the last commit may be
+// readable while its journal on disk would still undo it, and only another commit makes it durable.
 func (t *chain) advance() error {
 	at, err := t.find(tokensKey)
 	if err != nil {
