@@ -4,6 +4,7 @@ import hashlib
 import hmac
 import json
 import re
+import tomllib
 from collections.abc import Callable
 
 from nacl import bindings
@@ -42,12 +43,9 @@ class Approver:
     """
 
     def __init__(self, *, secret: str, manifest: str, client: str) -> None:
-        root = re.search("^root *= *['\"]([0-9a-f]{64})['\"]", secret, re.MULTILINE)
-        if not root:
-            raise failure("invalid", "give the text of a file from `oncesig client init`, and not its name", "secret")
         if not re.fullmatch("[0-9a-fA-F]{32}", client):
             raise failure("invalid", "a client's ID is the 32 hex digits of `id` in its card", "client")
-        private = _hmac(bytes.fromhex(root[1]), b"client approval")
+        private = _hmac(_root_in(secret), b"client approval")
         own = bindings.crypto_scalarmult_base(private)
         self._client = bytes.fromhex(client)
         if self._client == _sha256(b"oncesig client v1" + own)[:16]:
@@ -81,6 +79,19 @@ class Approver:
             digest = _sha256(b"oncesig1 okay" + self._client + _sha256(b"oncesig1 task" + cluster + subject))
             approval += _counted(cluster[:4] + b"".join(tag(digest) for tag in parties))
         return approval
+
+
+def _root_in(secret: str) -> bytes:
+    try:
+        fields = tomllib.loads(secret.removeprefix("\ufeff").replace("\xa0", " "))
+        root, check = bytes.fromhex(fields["root"]), bytes.fromhex(fields["check"])
+    except (ValueError, TypeError, KeyError):
+        why = "give the whole text of a file from `oncesig client init`, and not its name"
+        raise failure("invalid", why, "secret") from None
+    # The check covers the kind of secret too.
+    if not hmac.compare_digest(check, _hmac(root, b"check client secret")[:8]):
+        raise failure("invalid", "the secret is damaged, or is not a client's; restore it from its backup", "secret")
+    return root
 
 
 def _agree(private: bytes, public: bytes) -> bytes:

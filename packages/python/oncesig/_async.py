@@ -1,22 +1,44 @@
 import asyncio
 import functools
-from collections.abc import AsyncIterator, Callable, Sequence
-from typing import Self, TypeVar
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from typing import Any, ParamSpec, Self, TypeVar
 
-from ._client import Cancellation, Client, FreezeState, Job, Key, Target, _gathered, _take, _take_each
+from ._client import Cancellation, Client, FreezeState, Job, Key, Target, _gathered, _Plan, _take, _Taken
 from ._errors import OncesigError
 from ._gateways import start
 from ._keys import Curve
+from ._limits import Span
 from ._listing import ListedJob, Wanted
 
 T = TypeVar("T")
+P = ParamSpec("P")
+Coming = Coroutine[Any, Any, T]
 
 # Each call that goes by itself has a thread.
 _MOST_THREADS = 256
 
 
+def _copying(method: Callable[P, Coming[T]]) -> Callable[P, Coming[T]]:
+    """Marks a method that copies its input at once, which no `async def` can. Its errors still come when awaited."""
+
+    async def fail(error: Exception) -> T:
+        raise error
+
+    @functools.wraps(method)
+    def call(*args: P.args, **kwargs: P.kwargs) -> Coming[T]:
+        try:
+            return method(*args, **kwargs)
+        except Exception as error:  # noqa: BLE001 - the coroutine raises it
+            return fail(error)
+
+    return call
+
+
 class AsyncClient:
-    """A Client for one asyncio loop. Cancelling a call ends the wait, but does not cancel the job."""
+    """A Client for one asyncio loop. A call copies its input when it is made, and its time runs once it is awaited.
+
+    After a call is cancelled it sends nothing more, but what it has sent may take effect. That cancels no job.
+    """
 
     def __init__(
         self,
@@ -31,6 +53,8 @@ class AsyncClient:
         self._client = Client(urls, token, job_space=job_space, curve=curve, timeout=timeout, hedge_after=hedge_after)
         self._curve = curve
         self._threads = asyncio.Semaphore(_MOST_THREADS)
+        self._freeze_threads = asyncio.Semaphore(_MOST_THREADS)
+        self._verifying = asyncio.Lock()
 
     def close(self) -> None:
         self._client.close()
@@ -41,53 +65,76 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         self.close()
 
-    async def sign(self, job: Job) -> bytes:
-        job = _take(job, self._curve)
-        with self._client._gatherer().call(job) as together:
-            if together and (signature := _gathered(await asyncio.wrap_future(together), job)):
-                return signature
-            return await self._run(functools.partial(self._client._sign_alone, job))
+    @_copying
+    def sign(self, job: Job) -> Coming[bytes]:
+        return self._sign(_take(job, self._curve))
 
-    async def lookup(self, job: Job) -> bytes:
-        return await self._run(functools.partial(self._client.lookup, _take(job, self._curve)))
+    @_copying
+    def lookup(self, job: Job) -> Coming[bytes]:
+        return self._run(self._client._lookup(job))
 
-    async def cancel(self, job: Job) -> Cancellation:
-        return await self._run(functools.partial(self._client.cancel, _take(job, self._curve)))
+    @_copying
+    def cancel(self, job: Job) -> Coming[Cancellation]:
+        return self._run(self._client._cancel(job))
 
-    async def list_jobs(self, **wanted: Wanted) -> AsyncIterator[ListedJob]:
-        pages = self._client._job_pages(wanted)
-        while (page := await self._run(lambda: next(pages, None))) is not None:
-            for job in page:
-                yield job
+    def list_jobs(self, **wanted: Wanted) -> AsyncIterator[ListedJob]:
+        return self._each_page(self._client._job_pages(wanted))
 
-    async def sign_batch(self, jobs: Sequence[Job]) -> list[bytes | OncesigError]:
-        return await self._run(functools.partial(self._client._sign_taken, _take_each(jobs, self._curve)))
+    @_copying
+    def sign_batch(self, jobs: Sequence[Job]) -> Coming[list[bytes | OncesigError]]:
+        return self._run(self._client._sign_batch(jobs))
 
-    async def create_keys(self, labels: list[str], *, group: str | None = None) -> list[Key]:
-        return await self._run(functools.partial(self._client.create_keys, labels[:], group=group))
+    @_copying
+    def create_keys(self, labels: list[str], *, group: str | None = None) -> Coming[list[Key]]:
+        return self._run(self._client._create_keys(labels, group))
 
-    async def list_keys(self, *, group: str | None = None) -> AsyncIterator[Key]:
-        pages = self._client._pages(group)
-        while (page := await self._run(lambda: next(pages, None))) is not None:
-            for key in page:
-                yield key
+    def list_keys(self, *, group: str | None = None) -> AsyncIterator[Key]:
+        return self._each_page(self._client._key_pages(group))
 
     async def find_key(self, label: str, *, group: str | None = None) -> Key:
-        return await self._run(lambda: self._client.find_key(label, group=group))
+        return await self._run(lambda span: self._client._find_key(span, label, group))
 
     async def derived_key(self, key: str, path: str) -> str:
-        return await self._run(lambda: self._client.derived_key(key, path))
+        return await self._run(lambda span: self._client._derived_key(span, key, path))
 
-    async def freeze(self, targets: Sequence[Target], *, group: str | None = None, reason: str | None = None) -> None:
-        await self._run(functools.partial(self._client.freeze, list(targets), group=group, reason=reason))
+    @_copying
+    def freeze(self, targets: Sequence[Target], *, group: str | None = None, reason: str | None = None) -> Coming[None]:
+        return self._run(self._client._freeze(targets, group, reason), self._freeze_threads)
 
-    async def thaw(self, targets: Sequence[Target], *, group: str | None = None) -> None:
-        await self._run(functools.partial(self._client.thaw, list(targets), group=group))
+    @_copying
+    def thaw(self, targets: Sequence[Target], *, group: str | None = None) -> Coming[None]:
+        return self._run(self._client._thaw(targets, group), self._freeze_threads)
 
-    async def frozen(self, targets: Sequence[Target], *, group: str | None = None) -> list[FreezeState]:
-        return await self._run(functools.partial(self._client.frozen, list(targets), group=group))
+    @_copying
+    def frozen(self, targets: Sequence[Target], *, group: str | None = None) -> Coming[list[FreezeState]]:
+        return self._run(self._client._frozen(targets, group), self._freeze_threads)
+
+    async def _sign(self, job: _Taken) -> bytes:
+        span = self._client._span()
+        with self._client._gatherer().call(job) as together:
+            answer = await asyncio.wrap_future(together) if together else None
+            if answer and self._curve == "secp256k1":
+                # Verifying takes milliseconds, and a batch's calls all wake at once. So the loop turns between them.
+                async with self._verifying:
+                    await asyncio.sleep(0)
+            return _gathered(answer, job) or await self._run(self._client._sign_alone(job), span=span)
+
+    async def _each_page(self, pages: _Plan[list[T] | None]) -> AsyncIterator[T]:
+        while (page := await self._run(pages)) is not None:
+            for item in page:
+                yield item
 
     # A frozen gateway must not take up the loop's own executor, which also looks up names.
-    async def _run(self, call: Callable[[], T]) -> T:
-        async with self._threads:
-            return await asyncio.wrap_future(start(call))
+    async def _run(self, plan: _Plan[T], threads: asyncio.Semaphore | None = None, span: Span | None = None) -> T:
+        threads, span = threads or self._threads, span or self._client._span()
+        try:
+            async with asyncio.timeout(span.left()):
+                await threads.acquire()
+        except TimeoutError:
+            span.gone.set_result(None)
+            return plan(span)  # which then sends nothing, and gives Retry at once
+        try:
+            return await asyncio.wrap_future(start(plan, span))
+        finally:
+            span.gone.set_result(None)
+            threads.release()

@@ -8,20 +8,25 @@ import os
 import re
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import wait
+from concurrent.futures import Future, wait
 from dataclasses import dataclass, replace
 from typing import Literal, Self, TypeVar
 from urllib.parse import urlencode
 
+from nacl.exceptions import CryptoError
+
 from ._errors import BadReply, IdConflict, Invalid, OncesigError, Retry, WrongJobSpace, failure
-from ._gateways import Gateways, Try, start
+from ._gateways import Gateways, Try, in_turns, start
 from ._gather import Company, Gatherer
 from ._keys import Curve, check_curve_name, derive, derive_key, key_bytes, normalize, path_text, verify
+from ._limits import Span
 from ._listing import ListedJob, Wanted, jobs_in, listing_query
 from ._reply import Reply
 
 T = TypeVar("T")
 _Fields = dict[str, object]
+# A call that has copied its input, and has yet to begin. A listing's gives one page each time, and then None.
+_Plan = Callable[[Span], T]
 # These report whether the job at some place in a batch has its final answer, and take one.
 _Ended = Callable[[int], bool]
 _End = Callable[[int, Reply | OncesigError], None]
@@ -31,8 +36,8 @@ _BATCH_JOBS = 1024
 _BATCH_BYTES = 500_000
 _KEYS_IN_CALL = 1000
 _TARGETS_IN_CALL = 500
-# A gateway waits so many seconds for slow parties' word on freezes.
-_FREEZE_TIME = 9
+# A gateway waits so many seconds for slow parties' word on freezes, and on new keys.
+_FREEZE_TIME, _CREATE_TIME = 9, 60
 # A freeze begins afresh so often, if other owners keep changing its targets.
 _FREEZE_ROUNDS = 5
 # Every party sends the gateway the whole of a page of keys. So pages grow only while they are quick, and shrink after a
@@ -139,17 +144,17 @@ class Client:
 
     def sign(self, job: Job) -> bytes:
         """Returns the job's signature, and makes it if there is none yet."""
-        job = _take(job, self._curve)
+        job, span = _take(job, self._curve), self._span()
         with self._gatherer().call(job) as together:
-            return _gathered(together.result() if together else None, job) or self._sign_alone(job)
+            return _gathered(together.result() if together else None, job) or self._sign_alone(job)(span)
 
     def lookup(self, job: Job) -> bytes:
         """Returns the job's signature, or raises NotFound, or an error that is `unfinished`. It never signs."""
-        return self._ask("/v1/lookup", job, _signature_in)
+        return self._lookup(job)(self._span())
 
     def cancel(self, job: Job) -> Cancellation:
         """Closes the job to new signatures, and says how it ended."""
-        return self._ask("/v1/cancel", job, _cancellation_in)
+        return self._cancel(job)(self._span())
 
     def list_jobs(self, **wanted: Wanted) -> Iterator[ListedJob]:
         """Yields the jobs that have ended, oldest first. It has each that had ended when it began.
@@ -157,45 +162,27 @@ class Client:
         `key` takes the jobs of the key with that ID, or with `path` those of that one child. `since` and `until` bound
         when they ended, with a time zone. A filter that is None is refused: every customer's jobs would pass for one's.
         """
-        for page in self._job_pages(wanted):
-            yield from page
+        yield from self._each_page(self._job_pages(wanted))
 
     def sign_batch(self, jobs: Sequence[Job]) -> list[bytes | OncesigError]:
         """Signs any number of jobs. It returns each one's signature or error, in order."""
-        return self._sign_taken(_take_each(jobs, self._curve))
+        return self._sign_batch(jobs)(self._span())
 
     def create_keys(self, labels: list[str], *, group: str | None = None) -> list[Key]:
         """Returns a key for each label, and makes those that do not exist. If that lacks a party, it fails at once."""
-        keys: list[Key] = []
-        labels = labels[:]
-        for at in range(0, len(labels), _KEYS_IN_CALL):
-            keys += self._create(labels[at : at + _KEYS_IN_CALL], group)
-        return keys
+        return self._create_keys(labels, group)(self._span())
 
     def list_keys(self, *, group: str | None = None) -> Iterator[Key]:
         """Yields the keys of a group, or all that the token may use."""
-        for page in self._pages(group):
-            yield from page
+        yield from self._each_page(self._key_pages(group))
 
     def find_key(self, label: str, *, group: str | None = None) -> Key:
         """Returns the key with a label, or raises UnknownKey."""
-        # A label that is None must be refused, and not left out: that would list every key.
-        reply = self._get("/v1/keys", label=label or "", group=group)
-        keys = _keys_in(reply, group, self._curve)
-        if not keys and reply.text("unknown_label") in ("", str(label)):
-            raise failure("unknown_key", f"no key has the label {label!r}", "label")
-        return _labelled(keys, [label])[0]
+        return self._find_key(self._span(), label, group)
 
     def derived_key(self, key: str, path: str) -> str:
         """Is derive_key, but also asks the parties: an unknown parent is UnknownKey, and a disabled child Denied."""
-        child = derive_key(key, path, self._curve)
-        reply = self._get(f"/v1/keys/{key_bytes(key).hex()}", path=path)
-        _check_curve(reply, self._curve)
-        if child != reply.text("id"):
-            raise failure("bad_reply", "the gateway derived another key")
-        if reply.flag("disabled"):
-            raise failure("denied", "this key is disabled, so hand its address to nobody")
-        return child
+        return self._derived_key(self._span(), key, path)
 
     def freeze(self, targets: Sequence[Target], *, group: str | None = None, reason: str | None = None) -> None:
         """Stops targets signing, for every client. The policies must name this one as an owner of their group.
@@ -203,51 +190,121 @@ class Client:
         The parties keep the reason, of up to 128 bytes, and every client of the group may read it. After an error some
         targets may be frozen, so call it again.
         """
-        for some in _target_batches(targets):
-            # Every try has the same new marks, so that no late one outlasts a thaw.
-            for rounds_left in reversed(range(_FREEZE_ROUNDS)):
-                marked = self._marked(some, group, "next_mark")
-                try:
-                    self._freezes("/v1/freeze", "marks", marked, group, reason)
-                    break
-                except IdConflict:
-                    if not rounds_left:
-                        raise
+        self._freeze(targets, group, reason)(self._span())
 
     def thaw(self, targets: Sequence[Target], *, group: str | None = None) -> None:
         """Ends the freezes that the targets have now. One that is frozen again meanwhile stays so, with IdConflict."""
-        for marked in [self._marked(some, group, "mark") for some in _target_batches(targets)]:
-            self._freezes("/v1/thaw", "marks", marked, group)
+        self._thaw(targets, group)(self._span())
 
     def frozen(self, targets: Sequence[Target], *, group: str | None = None) -> list[FreezeState]:
         """Says whether a freeze stops each target, and why."""
-        states = [state for some in _target_batches(targets) for state in self._states(some, group)]
-        return [FreezeState(s.flag("frozen"), s.flag("inherited"), s.text("reason") or None) for s in states]
+        return self._frozen(targets, group)(self._span())
 
-    def _marked(self, targets: list[_Fields], group: str | None, mark: str) -> list[_Fields]:
-        return [{**t, mark: state.text(mark)} for t, state in zip(targets, self._states(targets, group), strict=True)]
+    def _span(self) -> Span:
+        return Span(self._gateways.timeout)
 
-    def _states(self, targets: list[_Fields], group: str | None) -> list[Reply]:
-        return self._freezes("/v1/frozen", "states", targets, group).parts("states")
+    def _each_page(self, pages: _Plan[list[T] | None]) -> Iterator[T]:
+        while (page := pages(self._span())) is not None:
+            yield from page
 
-    def _freezes(self, path: str, answers: str, keys: list[_Fields], group: str | None, reason: object = None) -> Reply:
+    def _find_key(self, span: Span, label: str, group: str | None) -> Key:
+        # A label that is None must be refused, and not left out: that would list every key.
+        reply = self._get(span, "/v1/keys", label=label or "", group=group)
+        keys = _keys_in(reply, group, self._curve)
+        if not keys and reply.text("unknown_label") in ("", str(label)):
+            raise failure("unknown_key", f"no key has the label {label!r}", "label")
+        return _labelled(keys, [label])[0]
+
+    def _derived_key(self, span: Span, key: str, path: str) -> str:
+        child = derive_key(key, path, self._curve)
+        reply = self._get(span, f"/v1/keys/{key_bytes(key).hex()}", path=path)
+        _check_curve(reply, self._curve)
+        if child != reply.text("id"):
+            raise failure("bad_reply", "the gateway derived another key")
+        if reply.flag("disabled"):
+            raise failure("denied", "this key is disabled, so hand its address to nobody")
+        return child
+
+    def _freeze(self, targets: Sequence[Target], group: str | None, reason: str | None) -> _Plan[None]:
+        batches = _target_batches(_named(targets))
+        # Every try has the same new marks, so that no late one outlasts a thaw.
+        marked: dict[Target, _Fields] = {}
+
+        def send(span: Span, some: list[Target]) -> None:
+            for rounds_left in reversed(range(_FREEZE_ROUNDS)):
+                if some[0] not in marked:
+                    states = self._states(span, some, group)
+                    marked.update({t: _fields(t, next_mark=state.text("next_mark")) for t, state in states.items()})
+                try:
+                    self._freezes(span, "/v1/freeze", "marks", [marked[t] for t in some], group, reason)
+                    return
+                except IdConflict:
+                    del marked[some[0]]
+                    if not rounds_left:
+                        raise
+
+        return lambda span: _each_batch(span, batches, send)
+
+    def _thaw(self, targets: Sequence[Target], group: str | None) -> _Plan[None]:
+        batches = _target_batches(_named(targets))
+
+        def thaw(span: Span) -> None:
+            states = self._all_states(span, batches, group)
+
+            def send(span: Span, some: list[Target]) -> None:
+                self._freezes(span, "/v1/thaw", "marks", [_fields(t, mark=states[t].text("mark")) for t in some], group)
+
+            _each_batch(span, batches, send)
+
+        return thaw
+
+    def _frozen(self, targets: Sequence[Target], group: str | None) -> _Plan[list[FreezeState]]:
+        named = _named(targets)
+
+        def ask(span: Span) -> list[FreezeState]:
+            states = map(self._all_states(span, _target_batches(named), group).__getitem__, named)
+            return [FreezeState(s.flag("frozen"), s.flag("inherited"), s.text("reason") or None) for s in states]
+
+        return ask
+
+    def _all_states(self, span: Span, batches: list[list[Target]], group: str | None) -> dict[Target, Reply]:
+        states: dict[Target, Reply] = {}
+        _each_batch(span, batches, lambda span, some: states.update(self._states(span, some, group)))
+        return states
+
+    def _states(self, span: Span, some: list[Target], group: str | None) -> dict[Target, Reply]:
+        reply = self._freezes(span, "/v1/frozen", "states", list(map(_fields, some)), group)
+        return dict(zip(some, reply.parts("states"), strict=True))
+
+    def _freezes(
+        self, span: Span, path: str, answers: str, keys: list[_Fields], group: str | None, reason: object = None
+    ) -> Reply:
         def read(reply: Reply) -> Reply:
             if len(reply.items(answers)) != len(keys):
                 raise failure("bad_reply", f"{len(keys)} keys got {len(reply.items(answers))} {answers}")
             return reply
 
         what = Try(_given(keys=keys, group=group, reason=reason), read)
-        return self._gateways.call(path, lambda: what, slow=_FREEZE_TIME)
+        return self._gateways.call(span, path, lambda: what, slow=_FREEZE_TIME)
 
     def _gatherer(self) -> Gatherer[_Taken, Reply]:
         """A forked process has its own, since no thread would send what its parent had gathered."""
         pid = os.getpid()
         return self._gatherers.get(pid) or self._gatherers.setdefault(pid, Gatherer(self._sign_together))
 
-    def _sign_alone(self, job: _Taken) -> bytes:
+    def _sign_alone(self, job: Job) -> _Plan[bytes]:
         return self._ask("/v1/sign", job, _signature_in)
 
-    def _sign_taken(self, jobs: list[_Taken | Invalid]) -> list[bytes | OncesigError]:
+    def _lookup(self, job: Job) -> _Plan[bytes]:
+        return self._ask("/v1/lookup", job, _signature_in)
+
+    def _cancel(self, job: Job) -> _Plan[Cancellation]:
+        return self._ask("/v1/cancel", job, _cancellation_in)
+
+    def _sign_batch(self, jobs: Sequence[Job]) -> _Plan[list[bytes | OncesigError]]:
+        return functools.partial(self._sign_taken, _take_each(jobs, self._curve))
+
+    def _sign_taken(self, jobs: list[_Taken | Invalid], span: Span) -> list[bytes | OncesigError]:
         results: dict[int, bytes | OncesigError] = {i: job for i, job in enumerate(jobs) if isinstance(job, Invalid)}
         sound = {i: job for i, job in enumerate(jobs) if isinstance(job, _Taken)}
 
@@ -256,19 +313,22 @@ class Client:
                 results[i] = _signature_in(outcome, sound[i]) if isinstance(outcome, Reply) else outcome
             except OncesigError as error:
                 results[i] = error
+            span.renew()
 
-        unfinished = failure("retry", "the job has no answer")
         try:
-            space = self._job_space()
-            for batch in _batches(sound, space):
-                self._sign_all(batch, space, results.__contains__, end)
+            space = self._job_space(span)
         except OncesigError as error:
-            unfinished = error
-        return [results.get(i, unfinished) for i in range(len(jobs))]
+            return [results.get(i, error) for i in range(len(jobs))]
+        batches = list(_batches(sound, space))
+        span.allow(len(batches))
+        sends = [functools.partial(self._sign_all, span, batch, space, results.__contains__, end) for batch in batches]
+        for at, why in in_turns(span, sends).items():
+            results.update({i: why for i in batches[at] if i not in results})
+        return [results[i] for i in range(len(jobs))]
 
-    def _sign_all(self, batch: dict[int, _Taken], space: str, ended: _Ended, end: _End) -> None:
+    def _sign_all(self, span: Span, batch: dict[int, _Taken], space: str, ended: _Ended, end: _End) -> None:
         try:
-            self._gateways.call("/v1/sign/batch", functools.partial(_unanswered, batch, space, ended, end))
+            self._gateways.call(span, "/v1/sign/batch", functools.partial(_unanswered, batch, space, ended, end))
         except (Invalid, BadReply) as error:
             # A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
             for i in batch:
@@ -281,30 +341,37 @@ class Client:
             company.end(i, None if isinstance(outcome, Invalid | BadReply) else outcome)
 
         def send(batch: dict[int, _Taken]) -> None:
+            own = copy.copy(span)
+            own.gone = Future()
+            company.watch(batch, own.gone)
             try:
-                self._sign_all(batch, space, company.ended, end)
+                self._sign_all(own, batch, space, company.ended, end)
             except OncesigError as error:
                 for i in batch:
                     company.end(i, copy.copy(error))
 
-        space = self._job_space()
+        span = self._span()
+        space = self._job_space(span)
         first, *rest = _batches(dict(enumerate(company.items)), space)
         others = [start(send, batch) for batch in rest]
         send(first)
         wait(others)
 
-    def _job_pages(self, wanted: dict[str, Wanted]) -> Iterator[list[ListedJob]]:
-        query, space, cursor = listing_query(wanted), self._job_space(), None
+    def _job_pages(self, wanted: dict[str, Wanted]) -> _Plan[list[ListedJob] | None]:
+        query, cursor = listing_query(wanted), None
 
-        def prepare() -> Try[tuple[list[ListedJob], str]]:
-            asked = _query(**query, cursor=cursor, job_space=space)
-            return Try(None, lambda page: (jobs_in(page, query), page.text("next")), query=asked)
+        def turn(span: Span) -> list[ListedJob] | None:
+            nonlocal cursor
+            if cursor == "":
+                return None
+            asked = _query(**query, cursor=cursor, job_space=self._job_space(span))
+            what = Try(None, lambda page: (jobs_in(page, query), page.text("next")), query=asked)
+            jobs, cursor = self._gateways.call(span, "/v1/jobs", lambda: what, page=True)
+            return jobs
 
-        while cursor != "":
-            jobs, cursor = self._gateways.call("/v1/jobs", prepare, page=True)
-            yield jobs
+        return turn
 
-    def _pages(self, group: str | None) -> Iterator[list[Key]]:
+    def _key_pages(self, group: str | None) -> _Plan[list[Key] | None]:
         cursor: str | None = None
         limit, sent = _FIRST_PAGE, math.inf
 
@@ -315,36 +382,54 @@ class Client:
             sent = time.monotonic()
             return Try(None, lambda reply: reply, query=_query(limit=limit, group=group, cursor=cursor))
 
-        while cursor != "":
+        def turn(span: Span) -> list[Key] | None:
+            nonlocal cursor, limit, sent
+            if cursor == "":
+                return None
             sent = math.inf
-            page = self._gateways.call("/v1/keys", prepare, page=True)
+            page = self._gateways.call(span, "/v1/keys", prepare, page=True)
             if time.monotonic() - sent < _QUICK_PAGE:
                 limit = min(2 * limit, _KEYS_IN_CALL)
-            yield _keys_in(page, group, self._curve)
             cursor = page.text("next")
+            return _keys_in(page, group, self._curve)
 
-    def _create(self, labels: list[str], group: str | None) -> list[Key]:
+        return turn
+
+    def _create_keys(self, labels: list[str], group: str | None) -> _Plan[list[Key]]:
+        batches = _split(labels, _KEYS_IN_CALL)
+
+        def create(span: Span) -> list[Key]:
+            span.allow(len(batches), _CREATE_TIME)
+            return [key for some in batches for key in self._create(span, some, group)]
+
+        return create
+
+    def _create(self, span: Span, labels: list[str], group: str | None) -> list[Key]:
         body = _given(labels=labels, group=group)
         what = Try(body, lambda reply: _labelled(_keys_in(reply, group, self._curve), labels))
-        return self._gateways.call("/v1/keys", lambda: what, slow=60)
+        return self._gateways.call(span, "/v1/keys", lambda: what, slow=_CREATE_TIME)
 
-    def _get(self, url: str, **query: object) -> Reply:
-        return self._gateways.call(url + _query(**query), lambda: Try(None, lambda reply: reply))
+    def _get(self, span: Span, url: str, **query: object) -> Reply:
+        return self._gateways.call(span, url + _query(**query), lambda: Try(None, lambda reply: reply))
 
-    def _ask(self, path: str, given: Job, read: Callable[[Reply, _Taken], T]) -> T:
+    def _ask(self, path: str, given: Job, read: Callable[[Reply, _Taken], T]) -> _Plan[T]:
         job = _take(given, self._curve)
-        body = _encode(job if path == "/v1/sign" else replace(job, approval=None), self._job_space())
-        what = Try(body, lambda reply: read(reply, job), job.job, traceparent=job.traceparent)
-        return self._gateways.call(path, lambda: what)
 
-    def _job_space(self) -> str:
+        def ask(span: Span) -> T:
+            body = _encode(job if path == "/v1/sign" else replace(job, approval=None), self._job_space(span))
+            what = Try(body, lambda reply: read(reply, job), job.job, traceparent=job.traceparent)
+            return self._gateways.call(span, path, lambda: what)
+
+        return ask
+
+    def _job_space(self, span: Span) -> str:
         """Every job carries this, so that a gateway with another store refuses it."""
         if self._space is not None:
             return self._space
         # A gateway that is silent may be the only one with the right store, so each must answer.
         what = Try(None, lambda reply: reply.text("job_space"))
         try:
-            spaces: set[str] = set(self._gateways.call_each("/v1/coordinator", lambda: what))
+            spaces: set[str] = set(self._gateways.call_each(span, "/v1/coordinator", lambda: what))
         except Retry as error:
             advice = "set job_space, or no job is sent until every gateway has answered"
             raise failure("retry", f"{advice} ({error})") from None
@@ -366,13 +451,32 @@ def _given(**fields: object) -> dict[str, object]:
     return {name: value for name, value in fields.items() if value is not None}
 
 
-def _target_batches(targets: Sequence[Target]) -> list[list[_Fields]]:
-    """It checks all the targets before any is sent."""
-    paths = [None if target.path is None else path_text(target.path).decode() for target in targets]
-    fields = [_given(key=key_bytes(target.key).hex(), path=path) for target, path in zip(targets, paths, strict=True)]
-    if not fields:
+def _named(targets: Sequence[Target]) -> list[Target]:
+    """Returns targets as gateways name them. It checks all before any is sent."""
+    named = [Target(key_bytes(t.key).hex(), None if t.path is None else path_text(t.path).decode()) for t in targets]
+    if not named:
         raise failure("invalid", "no key was given", "keys")
-    return [fields[at : at + _TARGETS_IN_CALL] for at in range(0, len(fields), _TARGETS_IN_CALL)]
+    return named
+
+
+def _target_batches(named: list[Target]) -> list[list[Target]]:
+    """A gateway refuses a call that repeats a target."""
+    return _split(list(dict.fromkeys(named)), _TARGETS_IN_CALL)
+
+
+def _split(items: list[T], size: int) -> list[list[T]]:
+    return [items[at : at + size] for at in range(0, len(items), size)]
+
+
+def _fields(target: Target, **mark: str) -> _Fields:
+    return _given(key=target.key, path=target.path, **mark)
+
+
+def _each_batch(span: Span, batches: list[list[Target]], send: Callable[[Span, list[Target]], None]) -> None:
+    """Raises the first error once every batch has had its turn. A freeze or a thaw asks twice about each."""
+    span.allow(2 * len(batches), _FREEZE_TIME)
+    if errors := in_turns(span, [functools.partial(send, span, some) for some in batches]):
+        raise errors[min(errors)]
 
 
 def _take(job: Job, curve: Curve) -> _Taken:
@@ -420,8 +524,6 @@ def _batches(jobs: dict[int, _Taken], space: str) -> Iterator[dict[int, _Taken]]
 def _unanswered(batch: dict[int, _Taken], space: str, ended: _Ended, end: _End) -> Try[None]:
     """Makes a try for the jobs that have no final answer. Reading it raises if some still have none."""
     sent = [i for i in batch if not ended(i)]
-    if not sent:
-        raise failure("retry", "nobody is waiting for these jobs")
 
     def record(reply: Reply) -> None:
         answers = reply.parts("results")
@@ -453,14 +555,14 @@ def _check_subject(reply: Reply, job: _Taken) -> None:
 
 def _signature_in(reply: Reply, job: _Taken) -> bytes:
     _check_subject(reply, job)
-    try:
+    # With the wrong curve, the key or the path may have no child.
+    with contextlib.suppress(ValueError, CryptoError, Invalid):
         signature = base64.b64decode(reply.text("signature"))
-    except ValueError:
-        signature = b""
-    signer = job.key if job.path is None else derive(job.key, job.path, job.curve)
-    if not verify(signer, job.message, signature, job.curve):
-        raise failure("bad_reply", f"the signature of job {job.job!r} does not verify on {job.curve}")
-    return signature
+        signer = job.key if job.path is None else derive(job.key, job.path, job.curve)
+        if verify(signer, job.message, signature, job.curve):
+            return signature
+    why = f"the signature of job {job.job!r} does not verify on {job.curve}"
+    raise failure("bad_reply", f"{why}; if the cluster's keys are on another curve, set `curve`")
 
 
 def _gathered(answer: Reply | None, job: _Taken) -> bytes | None:

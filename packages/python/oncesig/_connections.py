@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 
 import urllib3
+from urllib3.util.ssl_ import create_urllib3_context
 
 # Seconds. Firewalls and NAT commonly allow a minute or more.
 MAX_IDLE = 20.0
@@ -21,8 +22,7 @@ class Connections:
         # For each gateway, with when each was last used, the oldest first.
         self._idle: dict[str, collections.deque[tuple[float, urllib3.PoolManager]]] = {}
         self._lock = threading.Lock()
-        # Left to itself, Debian's urllib3 ignores SSL_CERT_FILE and SSL_CERT_DIR.
-        self._trusted = ssl.get_default_verify_paths()
+        self._tls: ssl.SSLContext | None = None
 
     @contextlib.contextmanager
     def take(self, gateway: str, since: float) -> Iterator[urllib3.PoolManager]:
@@ -32,8 +32,12 @@ class Connections:
             while idle and (time.monotonic() - idle[0][0] > MAX_IDLE or len(idle) > MOST_IDLE):
                 idle.popleft()[1].clear()
             line = idle.pop()[1] if idle and idle[-1][0] >= since else None
+            # Reading the system's authorities takes 35 ms, so all connections share them.
+            if self._tls is None and gateway.lower().startswith("https"):
+                self._tls = create_urllib3_context()
+                self._tls.load_default_certs()
         if line is None:
-            line = urllib3.PoolManager(retries=False, ca_certs=self._trusted.cafile, ca_cert_dir=self._trusted.capath)
+            line = urllib3.PoolManager(retries=False, ssl_context=self._tls)
         yield line
         with self._lock:
             idle.append((time.monotonic(), line))

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import math
 import os
 import re
 import threading
@@ -16,6 +17,7 @@ import urllib3
 
 from ._connections import Connections
 from ._errors import OncesigError, Retry, WrongJobSpace, failure
+from ._limits import Purse, Span
 from ._reply import Reply
 
 T = TypeVar("T")
@@ -28,8 +30,7 @@ PAGE_TIME = 7.0
 # A try has more time for its bytes, which may share a thin uplink with many others. A gateway reads for only so long.
 BYTES_IN_SECOND = 4000
 READ_TIME = 10.0
-# The repeats under way may have so many bytes: a full batch, and some single jobs. More could keep any from arriving.
-REPEAT_ROOM = 600_000
+# A repeat that cannot be paid for waits so long.
 ROOM_PAUSE = 0.1
 # These may be one gateway's own fault, as when the policies do not list its client.
 DOUBTFUL = ("denied", "invalid", "bad_reply")
@@ -54,8 +55,9 @@ class _Sent(Generic[T]):
     gateway: int
     at: float
     what: Try[T]
+    paid: bool
     repeated: int
-    """The room that it takes, which is none for a call's first."""
+    """The bytes that it was paid for."""
 
 
 class _Unreachable(Exception):
@@ -76,19 +78,7 @@ class _Process:
     """What a forked process must not inherit. On its parent's connections, it would read other processes' replies."""
 
     connections: Connections = field(default_factory=Connections)
-    repeated: int = 0
-    lock: threading.Lock = field(default_factory=threading.Lock)
-
-    def take_room(self, size: int, ignored: int) -> bool:
-        with self.lock:
-            fits = size == 0 or self.repeated == ignored or self.repeated - ignored + size <= REPEAT_ROOM
-            if fits:
-                self.repeated += size
-            return fits
-
-    def free_room(self, size: int) -> None:
-        with self.lock:
-            self.repeated -= size
+    purse: Purse = field(default_factory=Purse)
 
 
 class Gateways:
@@ -101,7 +91,7 @@ class Gateways:
             raise failure("invalid", "the token is empty, or is not one word of ASCII", "token")
         self._headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
         self._processes: dict[int, _Process] = {}
-        self._timeout = timeout
+        self.timeout = timeout
         self._hedge_after = hedge_after
         # Calls begin with the gateway that served last, so a frozen one delays only those that were sent to it.
         self._favourite = 0
@@ -120,27 +110,27 @@ class Gateways:
             self._processes = {os.getpid(): process}
         return process
 
-    def call_each(self, path: str, prepare: Callable[[], Try[T]]) -> list[T]:
+    def call_each(self, span: Span, path: str, prepare: Callable[[], Try[T]]) -> list[T]:
         """Returns every gateway's answer."""
-        deadline = time.monotonic() + self._timeout
-        return [self._call_any([gateway], deadline, path, prepare) for gateway in range(len(self._urls))]
+        return [self._call_any([gateway], span, path, prepare) for gateway in range(len(self._urls))]
 
-    def call(self, path: str, prepare: Callable[[], Try[T]], slow: float = 0, page: bool = False) -> T:
+    def call(self, span: Span, path: str, prepare: Callable[[], Try[T]], slow: float = 0, page: bool = False) -> T:
         """Returns the first answer. Slow tries are left running meanwhile, since every call is safe to repeat.
 
-        For a call that may take longer than a signature, `slow` is how long one try may last.
+        For a call that may take longer than a signature, `slow` is how long one try may last. Its repeats are few, and
+        are not paid for, so a freeze waits behind no jobs.
         Every party sends a `page` of keys whole, so a second try at one gateway would only slow the first.
         """
         order = [(self._favourite + i) % len(self._urls) for i in range(len(self._urls))]
         if order[0] > 0 and not slow and time.monotonic() > self._return_at:
             self._return_at = time.monotonic() + RETURN_EVERY
             order = list(dict.fromkeys([next(self._returns) % order[0], *order]))
-        return self._call_any(order, time.monotonic() + max(self._timeout, slow), path, prepare, slow, page)
+        return self._call_any(order, span, path, prepare, slow, page)
 
     def _call_any(
         self,
         order: list[int],
-        deadline: float,
+        span: Span,
         path: str,
         prepare: Callable[[], Try[T]],
         slow: float = 0,
@@ -150,25 +140,26 @@ class Gateways:
         began = time.monotonic()
         # However slow answers have been, every gateway gets its turn in time.
         usual = TRY_TIME if page else 1.5 * self._usual.get(kind, 0)
-        pause = max(self._hedge_after, min(usual, self._timeout / len(order)))
+        pause = max(self._hedge_after, min(usual, self.timeout / len(order)))
         pause = TRY_TIME if slow else pause
         running: dict[Future[Reply], _Sent[T]] = {}
         misses: dict[int, _Miss[T]] = {}
         slow_at: set[int] = set()  # the gateways where a try is running, or took long to fail
-        favourite, process = self._favourite, self._process()
-        tries, next_at, newest, what = 0, began, None, None
+        favourite, purse = self._favourite, self._process().purse
+        tries, next_at, newest, size = 0, began, None, None
         absence: Retry | None = None
+        cutoff, refused_at = math.inf, -math.inf
+        purse.begin()
         try:
-            while (now := time.monotonic()) < deadline:
+            while span.left() and (now := time.monotonic()) < cutoff:
                 if now >= next_at:
-                    if what is None:
-                        what = prepare()
-                        data = None if what.body is None else json.dumps(what.body).encode()
-                    gateway, size, next_at = order[tries % len(order)], len(data or b""), now + ROOM_PAUSE
-                    repeated = size if tries else 0
+                    # A try has only what is still wanted when it is sent.
+                    what, data = _made(prepare) if size is None else (None, None)
+                    size = len(data or b"") if size is None else size
+                    gateway, next_at, paid = order[tries % len(order)], now + ROOM_PAUSE, tries > 0 and not slow
                     busy = page and any(sent.gateway == gateway for sent in running.values())
                     # A call's own repeats never keep it from a gateway that may be quick.
-                    if busy or not process.take_room(repeated, 0 if gateway in slow_at else _repeated(running)):
+                    if busy or (paid and not purse.pay(size, 0 if gateway in slow_at else _repeated(running))):
                         tries += gateway in slow_at
                     else:
                         # If a firewall has dropped the last try's connection, it has dropped the idle ones too.
@@ -178,16 +169,19 @@ class Gateways:
                         # The longer a call has lasted, the thinner its share of the uplink may be.
                         within = slow or TRY_TIME + min(size / BYTES_IN_SECOND * (1 + now - began), READ_TIME)
                         within = PAGE_TIME if page else within
+                        what, data = (what, data) if what else _made(prepare)
                         newest = start(self._send, gateway, path + what.query, data, what, within, since)
-                        running[newest] = _Sent(gateway, now, what, repeated)
+                        running[newest] = _Sent(gateway, now, what, paid, size * paid)
                         # Each round waits twice as long, or the tries would add to an overload.
                         if tries % len(order) == 0:
                             pause = max(pause, min(2 * pause, TRY_TIME))
-                ended = _first_to_end(list(running), min(next_at, deadline))
-                if ended is None:
+                pause_left = min(min(next_at, cutoff) - time.monotonic(), span.left())
+                done, _ = wait([span.gone, *running], max(pause_left, 0), FIRST_COMPLETED)
+                if not done or span.gone.done():
                     continue
-                sent, what = running.pop(ended), None
-                process.free_room(sent.repeated)
+                ended = done.pop()
+                sent, size = running.pop(ended), None
+                purse.free(sent.repeated)
                 if time.monotonic() - sent.at < TRY_TIME:
                     slow_at.discard(sent.gateway)
                 try:
@@ -203,21 +197,28 @@ class Gateways:
                     misses[sent.gateway] = _Miss(error, sent.what, ended)
                     if sum(isinstance(miss.error, WrongJobSpace) for miss in misses.values()) == len(order):
                         raise
+                    if isinstance(error, Retry) and not sent.paid:
+                        refused_at = time.monotonic()
+                    if isinstance(error, Retry) and span.sweep == 0:
+                        span.renew()
                     # A party is down. Another gateway may yet reach it, but is not waited for long.
                     if isinstance(error, Retry) and error.absent:
-                        absence, deadline = error, min(deadline, time.monotonic() + TRY_TIME)
-                    if len(misses) == len(order) and (absence or _refusal(misses)):
+                        absence, cutoff = error, min(cutoff, time.monotonic() + TRY_TIME)
+                    if len(misses) == len(order) and (absence or span.sweep is not None or _refusal(misses)):
                         break
                     # A failure cuts the wait short, unless every gateway has now had its turn.
                     if ended is newest and tries % len(order):
                         next_at = now
                     continue
+                span.renew()
+                if sent.paid:
+                    purse.refund(sent.gateway, refused_at if sent.gateway == order[0] else -math.inf)
                 # The favourite's own answer is no news, and must not undo a later move.
                 if len(order) > 1 and sent.gateway != favourite:
                     self._favourite, self._return_at = sent.gateway, time.monotonic() + RETURN_EVERY
                 return result
         finally:
-            process.free_room(_repeated(running))
+            purse.end(_repeated(running))
         if absence:
             raise absence
         if refusal := _refusal(misses):
@@ -262,6 +263,34 @@ def start(send: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> Future[T]:
     return future
 
 
+def in_turns(span: Span, batches: Sequence[Callable[[], None]]) -> dict[int, OncesigError]:
+    """Sends every batch before it repeats one that got Retry. It returns the errors of those that failed, by place."""
+    errors: dict[int, OncesigError] = {}
+    left = dict(enumerate(batches))
+    for sweep in itertools.count():
+        span.sweep = sweep if len(left) > 1 else None
+        for i, send in list(left.items()):
+            try:
+                send()
+                errors.pop(i, None)
+            except Retry as error:
+                errors.setdefault(i, error)  # since the last try may have had no time to learn the cause
+                continue
+            except OncesigError as error:
+                errors[i] = error
+            del left[i]
+        if left:
+            wait([span.gone], min(ROOM_PAUSE * 2 ** min(sweep, 4), span.left()))
+        if not left or not span.left():
+            break
+    return errors
+
+
+def _made(prepare: Callable[[], Try[T]]) -> tuple[Try[T], bytes | None]:
+    what = prepare()
+    return what, None if what.body is None else json.dumps(what.body).encode()
+
+
 def _repeated(running: dict[Future[Reply], _Sent[T]]) -> int:
     return sum(sent.repeated for sent in running.values())
 
@@ -284,15 +313,6 @@ def _doubt_batch(path: str, reply: Reply) -> None:
     if "" not in messages and any(code in messages for code in DOUBTFUL):
         code = next(code for code in ("retry", "wrong_job_space", *DOUBTFUL) if code in messages)
         raise failure(code, messages[code])
-
-
-def _first_to_end(tries: list[Future[Reply]], until: float) -> Future[Reply] | None:
-    left = max(until - time.monotonic(), 0)
-    if not tries:
-        time.sleep(left)
-        return None
-    done, _ = wait(tries, left, FIRST_COMPLETED)
-    return next(iter(done), None)
 
 
 def _parse(status: int, data: bytes, whole: bool, url: str, job: str) -> Reply:

@@ -2,9 +2,10 @@
 
 import contextlib
 import copy
+import itertools
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, InvalidStateError
 from typing import Generic, TypeVar
 
@@ -26,6 +27,12 @@ class Company(Generic[Item, Result]):
     def __init__(self) -> None:
         self.items: list[Item] = []
         self._answers: list[Future[Result | None]] = []
+
+    def watch(self, places: Iterable[int], gone: Future[None]) -> None:
+        """Sets a future once nobody waits for these items."""
+        left, ended = list(places), itertools.count(1)
+        for i in left:
+            self._answers[i].add_done_callback(lambda _: next(ended) == len(left) and gone.set_result(None))
 
     def join(self, item: Item) -> Future[Result | None]:
         self.items.append(item)

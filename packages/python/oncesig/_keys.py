@@ -78,19 +78,22 @@ def path_text(path: str) -> bytes:
     return text.encode()
 
 
-def derive_key(parent: str, path: str, curve: Curve = "ed25519") -> str:
+def derive_key(parent: str, path: str, curve: Curve | None = None) -> str:
     """Returns the public key, in hex, under which a key's jobs with this path verify. It calls nobody.
 
     The parent must be a key that create_keys made. It refuses a path from which other programs might derive another.
+    An ID does not show its curve, so a Bitcoin key needs "secp256k1".
     """
+    if curve is None and re.match("(m/)?([0-9]+['h]?/)*tr(:|$)", path_text(path).decode()):
+        raise failure("invalid", 'this is a Taproot path, so name the curve: "secp256k1" for Bitcoin', "curve")
+    curve = "ed25519" if curve is None else curve
     check_curve_name(curve)
     if path_text(path).decode().count("\u034f") != path.count("\u034f") or "x" in map(_class_of, path):
         why = "it has a character that Unicode 15.0 lacks, or over 30 combining marks in a row"
         raise failure("invalid", f"programs may disagree on this path's key: {why}", "path")
-    try:
-        return derive(parent, path, curve)
-    except CryptoError:
-        raise failure("invalid", f"the parent is no public key on {curve}", "key") from None
+    if curve == "ed25519" and not bindings.crypto_core_ed25519_is_valid_point(key_bytes(parent)):
+        raise failure("invalid", 'the parent is no public key on ed25519; a Bitcoin key needs "secp256k1"', "key")
+    return derive(parent, path, curve)
 
 
 def derive(parent: str, path: str, curve: Curve = "ed25519") -> str:

@@ -39,16 +39,22 @@ function tag(aes: Cipher, digest: Buffer): Buffer {
   return aes.update(block);
 }
 
+function rootIn(secret: string): Buffer {
+  const [root, check] = ["root", "check"].map((field) => new RegExp(`^\\s*${field}\\s*=\\s*['"]\\s*([0-9a-f]+)\\s*['"]`, "im").exec(secret)?.[1]);
+  if (!root || !check) throw failure("invalid", "give the whole text of a file that `oncesig client init` wrote, and not its name", "secret");
+  // The check covers the kind of secret too.
+  if (hmac(hex(root), "check client secret").toString("hex", 0, 8) !== check.toLowerCase()) throw failure("invalid", "the secret is damaged, or is not a client's; restore it from its backup", "secret");
+  return hex(root);
+}
+
 /** The second client, whose word the operators' policies may demand for each job. It needs no connection, and can sign nothing. */
 export class Approver {
   readonly #client: Buffer;
   readonly #epochs: { id: Buffer; parties: Cipher[] }[] = [];
 
   constructor({ secret, manifest, client }: ApproverSettings) {
-    const root = /^root *= *['"]([0-9a-f]{64})['"]/m.exec(secret)?.[1];
-    if (!root) throw failure("invalid", "give the text of a file that `oncesig client init` wrote, and not its name", "secret");
     if (!/^[0-9a-f]{32}$/i.test(client)) throw failure("invalid", "a client's ID is the 32 hex digits of `id` in its card", "client");
-    const privateKey = privateX25519(hmac(hex(root), "client approval"));
+    const privateKey = privateX25519(hmac(rootIn(secret), "client approval"));
     const own = createPublicKey(privateKey).export({ format: "der", type: "spki" }).subarray(-32);
     this.#client = hex(client);
     if (this.#client.equals(sha256("oncesig client v1", own).subarray(0, 16))) throw failure("invalid", "a client cannot be its own approver", "client");

@@ -1,8 +1,11 @@
+import { setImmediate } from "node:timers/promises";
 import { isUint8Array } from "node:util/types";
+import pLimit from "p-limit";
 import { BadReply, failure, IdConflict, Invalid, OncesigError, Retry, WrongJobSpace } from "./errors.js";
 import { type Company, Gatherer } from "./gather.js";
-import { Gateways, until } from "./gateways.js";
+import { Gateways, inTurns, until } from "./gateways.js";
 import { checkCurveName, type Curve, derive, deriveKey, keyBytes, normalize, pathText, verify, verifyAside } from "./keys.js";
+import { Span } from "./limits.js";
 import { type JobFilter, jobsIn, type ListedJob, listingQuery } from "./listing.js";
 import type { Reply } from "./reply.js";
 
@@ -67,7 +70,7 @@ export interface FreezeOptions extends KeyOptions {
 }
 
 export interface Options {
-  /** Ends the wait. It does not cancel the job. */
+  /** Ends the call, which then sends nothing more. What it has sent may take effect, and no job is cancelled. */
   signal?: AbortSignal;
 }
 
@@ -91,8 +94,8 @@ const batchJobs = 1024;
 const batchBytes = 500_000;
 const keysInCall = 1000;
 const targetsInCall = 500;
-// A gateway waits so many milliseconds for slow parties' word on freezes.
-const freezeTime = 9000;
+// A gateway waits so many milliseconds for slow parties' word on freezes, and on new keys.
+const [freezeTime, createTime] = [9000, 60_000];
 // A freeze begins afresh so often, if other owners keep changing its targets.
 const freezeRounds = 5;
 // Every party sends the gateway the whole of a page of keys. So pages grow only while they are quick, and shrink after a try that is slow to fail.
@@ -103,41 +106,44 @@ const [quickPage, slowPage] = [500, 2000];
 export class Client {
   readonly curve: Curve;
   readonly #gateways: Gateways;
+  readonly #timeout: number;
   readonly #gatherer = new Gatherer<Taken, Outcome>((jobs, company) => this.#signTogether(jobs, company));
   #space: Promise<string> | undefined;
 
   constructor({ urls = [], token = "", jobSpace, curve = "ed25519", timeout = 30_000, hedgeAfter = 120 }: Settings) {
     checkCurveName(curve);
     this.curve = curve;
-    this.#gateways = new Gateways(typeof urls === "string" ? urls.split(",") : urls, token, timeout, hedgeAfter);
+    this.#gateways = new Gateways(typeof urls === "string" ? urls.split(",") : urls, token, hedgeAfter);
+    this.#timeout = timeout;
     if (jobSpace !== undefined && !jobSpace) throw failure("invalid", "jobSpace is empty; give the job_space of GET /v1/coordinator", "job_space");
     this.#space = jobSpace === undefined ? undefined : Promise.resolve(jobSpace);
   }
 
   /** Returns the job's signature, and makes it if there is none yet. */
   async sign(given: Job, options: Options = {}): Promise<Uint8Array> {
-    const job = orThrow(take(given, this.curve));
-    return orThrow(await this.#gatherer.call(job, () => this.#ask("/v1/sign", job, signatureIn, options), options.signal));
+    const [job, span] = [orThrow(take(given, this.curve)), this.#span(options)];
+    return orThrow(await this.#gatherer.call(job, () => this.#ask("/v1/sign", job, signatureIn, span), span.signal));
   }
 
   /** Returns the job's signature, or throws `NotFound`, or an error that is `unfinished`. It never signs. */
   lookup(job: Job, options: Options = {}): Promise<Uint8Array> {
-    return this.#ask("/v1/lookup", job, signatureIn, options);
+    return this.#ask("/v1/lookup", job, signatureIn, this.#span(options));
   }
 
   /** Closes the job to new signatures, and says how it ended. */
   cancel(job: Job, options: Options = {}): Promise<Cancellation> {
-    return this.#ask("/v1/cancel", job, cancellationIn, options);
+    return this.#ask("/v1/cancel", job, cancellationIn, this.#span(options));
   }
 
   /** Yields the jobs that have ended, oldest first. It has each that had ended when it began. */
   async *listJobs(filter: JobFilter = {}, { signal }: Options = {}): AsyncGenerator<ListedJob> {
     const query = listingQuery(filter);
-    const space = await this.#jobSpace({ signal });
     let cursor = "";
     do {
+      const span = this.#span({ signal });
+      const space = await this.#jobSpace(span);
       const prepare = () => ({ query: queryOf({ ...query, cursor, job_space: space }), read: (page: Reply) => [jobsIn(page, query), page.text("next")] as const });
-      const [jobs, next] = await this.#gateways.call({ path: "/v1/jobs", prepare, page: true, signal });
+      const [jobs, next] = await this.#gateways.call({ path: "/v1/jobs", prepare, page: true, span });
       yield* jobs;
       cursor = next;
     } while (cursor);
@@ -145,26 +151,30 @@ export class Client {
 
   /** Signs any number of jobs. It returns each one's signature or error, in order. */
   async signBatch(jobs: readonly Job[], options: Options = {}): Promise<(Uint8Array | OncesigError)[]> {
-    const taken = jobs.map((job) => take(job, this.curve));
+    const [taken, span] = [jobs.map((job) => take(job, this.curve)), this.#span(options)];
     const results = new Map<Taken, Promise<Outcome>>();
-    let unfinished = failure("retry", "the job has no answer");
+    const renewing: Results = { has: (job) => results.has(job), set: (job, outcome) => [span.renew(), results.set(job, outcome)] };
+    let unsent = failure("retry", "the job has no answer");
     try {
-      const space = await this.#jobSpace(options);
-      for (const batch of batches(taken, space)) await this.#signAll(batch, space, results, options.signal);
+      const space = await this.#jobSpace(span);
+      const all = [...batches(taken, space)];
+      span.allow(all.length);
+      for (const [batch, error] of await inTurns(span, all, (batch) => this.#signAll(batch, space, renewing, span))) endRest(batch, results, error);
     } catch (error) {
       if (!(error instanceof OncesigError)) throw error;
-      unfinished = error;
+      unsent = error;
     }
-    return Promise.all(taken.map(async (job) => (job instanceof OncesigError ? job : (results.get(job) ?? unfinished))));
+    return Promise.all(taken.map(async (job) => (job instanceof OncesigError ? job : (results.get(job) ?? unsent))));
   }
 
   /** Returns a key for each label, and makes those that do not exist. Making one needs every party, so if one is down this fails at once. */
   async createKeys(labels: readonly string[], { group, signal }: KeyOptions = {}): Promise<Key[]> {
     const keys: Key[] = [];
-    for (const left = [...labels.values()]; left.length > 0; ) {
-      const body = { labels: left.splice(0, keysInCall), group };
-      const read = (reply: Reply) => labelled(keysIn(reply, this.curve, group), body.labels);
-      keys.push(...(await this.#gateways.call({ path: "/v1/keys", prepare: () => ({ body, read }), slow: 60_000, signal })));
+    const [all, span] = [split([...labels.values()], keysInCall), this.#span({ signal })];
+    span.allow(all.length, createTime);
+    for (const some of all) {
+      const read = (reply: Reply) => labelled(keysIn(reply, this.curve, group), some);
+      keys.push(...(await this.#gateways.call({ path: "/v1/keys", prepare: () => ({ body: { labels: some, group }, read }), slow: createTime, span })));
     }
     return keys;
   }
@@ -180,7 +190,7 @@ export class Client {
         sent = performance.now();
         return { query: queryOf({ limit: String(limit), group, cursor }), read: (reply: Reply) => reply };
       };
-      const page = await this.#gateways.call({ path: "/v1/keys", prepare, page: true, signal });
+      const page = await this.#gateways.call({ path: "/v1/keys", prepare, page: true, span: this.#span({ signal }) });
       if (performance.now() - sent < quickPage) limit = Math.min(2 * limit, keysInCall);
       yield* keysIn(page, this.curve, group);
       cursor = page.text("next");
@@ -207,59 +217,70 @@ export class Client {
   }
 
   /** Stops targets signing, for every client. The policies must name this one as an owner of their group. After an error some may be frozen, so call it again. */
-  async freeze(targets: readonly Target[], options: FreezeOptions = {}): Promise<void> {
-    for (const some of targetBatches(targets)) {
-      // Every try has the same new marks, so that no late one outlasts a thaw.
+  async freeze(targets: readonly Target[], { group, reason, signal }: FreezeOptions = {}): Promise<void> {
+    const span = this.#span({ signal });
+    // Every try has the same new marks, so that no late one outlasts a thaw.
+    const marked = new Map<Target[], object[]>();
+    await eachBatch(span, targetBatches(named(targets)), async (some) => {
       for (let round = 1; ; round++) {
-        const states = await this.#states(some, options);
+        const keys = marked.get(some) ?? (await this.#states(some, group, span)).map((state, i) => ({ ...some[i], next_mark: state.text("next_mark") }));
+        marked.set(some, keys);
         try {
-          await this.#freezes("/v1/freeze", "marks", some.map((target, i) => ({ ...target, next_mark: states[i].text("next_mark") })), options, options.reason);
-          break;
+          return await this.#freezes("/v1/freeze", "marks", { keys, group, reason }, span);
         } catch (error) {
           if (!(error instanceof IdConflict) || round === freezeRounds) throw error;
+          marked.delete(some);
         }
       }
-    }
+    });
   }
 
   /** Ends the freezes that the targets have now. One that is frozen again meanwhile stays so, and gives `IdConflict`. */
-  async thaw(targets: readonly Target[], options: KeyOptions = {}): Promise<void> {
-    const marked: object[][] = [];
-    for (const some of targetBatches(targets)) {
-      const states = await this.#states(some, options);
-      marked.push(some.map((target, i) => ({ ...target, mark: states[i].text("mark") })));
-    }
-    for (const some of marked) await this.#freezes("/v1/thaw", "marks", some, options);
+  async thaw(targets: readonly Target[], { group, signal }: KeyOptions = {}): Promise<void> {
+    const [all, span] = [targetBatches(named(targets)), this.#span({ signal })];
+    const stateOf = await this.#allStates(all, group, span);
+    await eachBatch(span, all, (some) => this.#freezes("/v1/thaw", "marks", { keys: some.map((target) => ({ ...target, mark: stateOf(target).text("mark") })), group }, span));
   }
 
   /** Says whether a freeze stops each target, and why. */
-  async frozen(targets: readonly Target[], options: KeyOptions = {}): Promise<FreezeState[]> {
-    const states: Reply[] = [];
-    for (const some of targetBatches(targets)) states.push(...(await this.#states(some, options)));
+  async frozen(targets: readonly Target[], { group, signal }: KeyOptions = {}): Promise<FreezeState[]> {
+    const all = named(targets);
+    const states = all.map(await this.#allStates(targetBatches(all), group, this.#span({ signal })));
     return states.map((state) => ({ frozen: state.flag("frozen"), inherited: state.flag("inherited"), reason: state.text("reason") || undefined }));
   }
 
-  async #states(targets: Target[], options: KeyOptions): Promise<Reply[]> {
-    return (await this.#freezes("/v1/frozen", "states", targets, options)).list("states");
+  #span({ signal }: Options): Span {
+    return new Span(this.#timeout, signal);
   }
 
-  #freezes(path: string, answers: string, keys: object[], { group, signal }: KeyOptions, reason?: string): Promise<Reply> {
+  async #allStates(all: Target[][], group: string | undefined, span: Span): Promise<(target: Target) => Reply> {
+    const states = new Map<string, Reply>();
+    await eachBatch(span, all, async (some) => (await this.#states(some, group, span)).map((state, i) => states.set(nameOf(some[i]), state)));
+    return (target) => states.get(nameOf(target)) as Reply;
+  }
+
+  async #states(keys: Target[], group: string | undefined, span: Span): Promise<Reply[]> {
+    return (await this.#freezes("/v1/frozen", "states", { keys, group }, span)).list("states");
+  }
+
+  #freezes(path: string, answers: string, body: { keys: object[]; group?: string; reason?: string }, span: Span): Promise<Reply> {
+    const { keys } = body;
     const read = (reply: Reply) => {
       if (reply.length(answers) !== keys.length) throw failure("bad_reply", `${keys.length} keys got ${reply.length(answers)} ${answers}`);
       return reply;
     };
-    return this.#gateways.call({ path, prepare: () => ({ body: { keys, group, reason }, read }), slow: freezeTime, signal });
+    return this.#gateways.call({ path, prepare: () => ({ body, read }), slow: freezeTime, span });
   }
 
-  async #signAll(batch: Taken[], space: string, results: Results, signal?: AbortSignal) {
+  async #signAll(batch: Taken[], space: string, results: Results, span: Span) {
     const prepare = () => {
       const open = batch.filter((job) => !results.has(job));
       return { body: { requests: open.map((job) => encode(job, space)) }, traceparent: open.find((job) => job.traceparent)?.traceparent, read: (reply: Reply) => record(reply, open, results) };
     };
-    await this.#gateways.call({ path: "/v1/sign/batch", prepare, signal }).catch((error: unknown) => {
+    await this.#gateways.call({ path: "/v1/sign/batch", prepare, span }).catch((error: unknown) => {
       // A job that is too large for any call is alone in its batch, and must cost the later ones nothing.
       if (!isMalformed(error)) throw error;
-      for (const job of batch) if (!results.has(job)) results.set(job, Promise.resolve(error));
+      endRest(batch, results, error);
     });
   }
 
@@ -269,18 +290,19 @@ export class Client {
     const fail = (some: Taken[]) => (error: unknown) => {
       if (error instanceof OncesigError) for (const job of some) company.set(job, error);
     };
-    const space = await this.#jobSpace(company).catch(fail(jobs));
-    if (space) await Promise.all([...batches(jobs, space)].map((batch) => this.#signAll(batch, space, results, company.signal).catch(fail(batch))));
+    const span = this.#span(company);
+    const space = await this.#jobSpace(span).catch(fail(jobs));
+    if (space) await Promise.all([...batches(jobs, space)].map((batch) => this.#signAll(batch, space, results, span).catch(fail(batch))));
   }
 
   #get(path: string, query: Record<string, string | undefined>, signal?: AbortSignal): Promise<Reply> {
-    return this.#gateways.call({ path: path + queryOf(query), prepare: () => ({ read: (reply) => reply }), signal });
+    return this.#gateways.call({ path: path + queryOf(query), prepare: () => ({ read: (reply) => reply }), span: this.#span({ signal }) });
   }
 
-  async #ask<Result>(path: string, given: Job, read: (reply: Reply, job: Taken) => Result, { signal }: Options): Promise<Result> {
+  async #ask<Result>(path: string, given: Job, read: (reply: Reply, job: Taken) => Result, span: Span): Promise<Result> {
     const job = orThrow(take(given, this.curve));
-    const body = encode(path === "/v1/sign" ? job : { ...job, approval: undefined }, await this.#jobSpace({ signal }));
-    return this.#gateways.call({ path, job: job.job, prepare: () => ({ body, traceparent: job.traceparent, read: (reply) => read(reply, job) }), signal });
+    const body = encode(path === "/v1/sign" ? job : { ...job, approval: undefined }, await this.#jobSpace(span));
+    return this.#gateways.call({ path, job: job.job, prepare: () => ({ body, traceparent: job.traceparent, read: (reply) => read(reply, job) }), span });
   }
 
   // Every job carries this, so that a gateway with another store refuses it.
@@ -294,7 +316,7 @@ export class Client {
 
   // A gateway that is silent may be the only one with the right store, so each must answer.
   async #learnSpace(): Promise<string> {
-    const spaces = await this.#gateways.callEach({ path: "/v1/coordinator", prepare: () => ({ read: (reply) => reply.text("job_space") }) }).catch((error: unknown) => {
+    const spaces = await this.#gateways.callEach({ path: "/v1/coordinator", prepare: () => ({ read: (reply) => reply.text("job_space") }), span: this.#span({}) }).catch((error: unknown) => {
       throw error instanceof Retry ? failure("retry", `set jobSpace, or no job is sent until every gateway has answered (${error.message})`) : error;
     });
     const [space, ...others] = new Set(spaces);
@@ -306,13 +328,31 @@ export class Client {
   }
 }
 
-// It checks all the targets before any is sent.
-function targetBatches(targets: readonly Target[]): Target[][] {
-  const left = targets.map(({ key, path }) => ({ key: keyBytes(key).toString("hex"), path: path === undefined ? path : pathText(path).toString() }));
-  if (left.length === 0) throw failure("invalid", "no key was given", "keys");
-  const all = [];
-  while (left.length > 0) all.push(left.splice(0, targetsInCall));
-  return all;
+// Returns targets as gateways name them. It checks all before any is sent.
+function named(targets: readonly Target[]): Target[] {
+  if (targets.length === 0) throw failure("invalid", "no key was given", "keys");
+  return targets.map(({ key, path }) => ({ key: keyBytes(key).toString("hex"), path: path === undefined ? path : pathText(path).toString() }));
+}
+
+const nameOf = ({ key, path = "" }: Target) => key + path;
+
+// A gateway refuses a call that repeats a target.
+function targetBatches(targets: Target[]): Target[][] {
+  return split([...new Map(targets.map((target) => [nameOf(target), target])).values()], targetsInCall);
+}
+
+function split<Item>(items: Item[], size: number): Item[][] {
+  return Array.from({ length: Math.ceil(items.length / size) }, (_, i) => items.slice(i * size, (i + 1) * size));
+}
+
+// Throws the first error once every batch has had its turn. A freeze or a thaw asks twice about each.
+async function eachBatch(span: Span, all: Target[][], send: (some: Target[]) => Promise<unknown>) {
+  span.allow(2 * all.length, freezeTime);
+  for (const error of (await inTurns(span, all, send)).values()) throw error;
+}
+
+function endRest(batch: Taken[], results: Results, error: OncesigError) {
+  for (const job of batch) if (!results.has(job)) results.set(job, Promise.resolve(error));
 }
 
 function queryOf(query: Record<string, string | undefined>): string {
@@ -379,7 +419,7 @@ function record(reply: Reply, sent: Taken[], results: Results) {
     if (results.has(job)) continue;
     const result = orError(() => answers[i].object("refusal").refusal(job.job) ?? claimIn(answers[i], job));
     if (result instanceof Retry || result instanceof WrongJobSpace) retry = result;
-    else results.set(job, result instanceof OncesigError ? Promise.resolve(result) : verifyAside(...result).then((valid) => (valid ? result[2] : forged(job))));
+    else results.set(job, result instanceof OncesigError ? Promise.resolve(result) : checkAside(job, result));
   }
   if (retry) throw retry;
 }
@@ -388,19 +428,40 @@ function checkSubject(reply: Reply, { job, key }: Taken) {
   if (reply.text("job") !== job || reply.text("key") !== key) throw failure("bad_reply", `the reply is not about job ${JSON.stringify(job)} and its key`);
 }
 
-function claimIn(reply: Reply, job: Taken): Parameters<typeof verify> {
+function claimIn(reply: Reply, job: Taken): Uint8Array {
   checkSubject(reply, job);
-  return [job.path === undefined ? job.key : derive(job.key, job.path, job.curve), job.message, new Uint8Array(Buffer.from(reply.text("signature"), "base64")), job.curve];
+  return new Uint8Array(Buffer.from(reply.text("signature"), "base64"));
+}
+
+// With the wrong curve, the key or the path may have no child.
+function signerOf({ key, path, curve }: Taken): string | undefined {
+  try {
+    return path === undefined ? key : derive(key, path, curve);
+  } catch {
+    return undefined;
+  }
 }
 
 function forged({ job, curve }: Taken): OncesigError {
-  return failure("bad_reply", `the signature of job ${JSON.stringify(job)} does not verify on ${curve}`);
+  return failure("bad_reply", `the signature of job ${JSON.stringify(job)} does not verify on ${curve}; if the cluster's keys are on another curve, set \`curve\``);
+}
+
+function check(job: Taken, signature: Uint8Array): Outcome {
+  const signer = signerOf(job);
+  return signer && verify(signer, job.message, signature, job.curve) ? signature : forged(job);
+}
+
+const oneInTurn = pLimit(1);
+
+// Node's threads have no secp256k1, where a check takes milliseconds. So the event loop turns between those.
+async function checkAside(job: Taken, signature: Uint8Array): Promise<Outcome> {
+  if (job.curve === "secp256k1") return oneInTurn(() => setImmediate().then(() => check(job, signature)));
+  const signer = signerOf(job);
+  return signer && (await verifyAside(signer, job.message, signature)) ? signature : forged(job);
 }
 
 function signatureIn(reply: Reply, job: Taken): Uint8Array {
-  const claim = claimIn(reply, job);
-  if (!verify(...claim)) throw forged(job);
-  return claim[2];
+  return orThrow(check(job, claimIn(reply, job)));
 }
 
 function cancellationIn(reply: Reply, job: Taken): Cancellation {

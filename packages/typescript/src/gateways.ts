@@ -3,6 +3,7 @@ import { addAbortListener, setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import pLimit, { type LimitFunction } from "p-limit";
 import { failure, OncesigError, Retry, WrongJobSpace } from "./errors.js";
+import { Purse, type Span } from "./limits.js";
 import { Reply } from "./reply.js";
 
 // A gateway answers within a second, if only with `retry`.
@@ -12,8 +13,7 @@ const pageTime = 7000;
 // A try has more time for its bytes, which may share a thin uplink with many others. A gateway reads for only so long.
 const bytesInMs = 4;
 const readTime = 10_000;
-// The repeats under way may have so many bytes: a full batch, and some single jobs. More could keep any copy from arriving.
-const repeatRoom = 600_000;
+// A repeat that cannot be paid for waits so long.
 const roomPause = 100;
 // These may be one gateway's own fault, as when the policies do not list its client.
 const doubtful = new Set(["denied", "invalid", "bad_reply"]);
@@ -34,9 +34,9 @@ export interface Call<Result> {
   prepare: () => { query?: string; body?: object; traceparent?: string; read: (reply: Reply) => Result };
   /** Every party sends a page of keys whole, so a second try at one gateway would only slow the first. */
   page?: boolean;
-  /** For a call that may take longer than a signature, how long one try may last. */
+  /** For a call that may take longer than a signature, how long one try may last. Its repeats are few, and are not paid for, so a freeze waits behind no jobs. */
   slow?: number;
-  signal?: AbortSignal;
+  span: Span;
 }
 
 /** Waits for a promise, unless the signal comes first. */
@@ -46,6 +46,30 @@ export function until<Result>(promise: Promise<Result>, signal?: AbortSignal): P
     const listener = addAbortListener(signal, () => reject(signal.reason as Error));
     void promise.then(resolve, reject).finally(() => listener[Symbol.dispose]());
   });
+}
+
+/** Sends every batch before it repeats one that got `Retry`. It returns the errors of those that failed. */
+export async function inTurns<Batch>(span: Span, batches: Batch[], send: (batch: Batch) => Promise<unknown>): Promise<Map<Batch, OncesigError>> {
+  const errors = new Map<Batch, OncesigError>();
+  const left = new Set(batches);
+  for (let sweep = 0; ; sweep++) {
+    span.sweep = left.size > 1 ? sweep : undefined;
+    for (const batch of left) {
+      try {
+        await send(batch);
+        errors.delete(batch);
+      } catch (error) {
+        span.signal?.throwIfAborted();
+        if (!(error instanceof OncesigError)) throw error;
+        // The last try may have had no time to learn the cause.
+        if (!(error instanceof Retry && errors.has(batch))) errors.set(batch, error);
+        if (error instanceof Retry) continue;
+      }
+      left.delete(batch);
+    }
+    if (left.size > 0) await until(sleep(Math.min(roomPause * 2 ** Math.min(sweep, 4), span.left())), span.signal);
+    if (left.size === 0 || span.left() === 0) return errors;
+  }
 }
 
 /** A failure that is not a gateway's own word. */
@@ -60,7 +84,6 @@ interface Miss {
 interface Prepared<Result> {
   query: string;
   text: string | undefined;
-  size: number;
   traceparent: string | undefined;
   read: (reply: Reply) => Result;
 }
@@ -69,24 +92,23 @@ function prepare<Result>(call: Call<Result>): Prepared<Result> {
   const { query = "", body, traceparent = "", read } = call.prepare();
   const text = body && JSON.stringify(body);
   // A gateway ignores one that is malformed, so it must not keep the call from being sent either.
-  return { query, text, size: text?.length ?? 0, traceparent: /^[!-~]{55,512}$/.test(traceparent) ? traceparent : undefined, read };
+  return { query, text, traceparent: /^[!-~]{55,512}$/.test(traceparent) ? traceparent : undefined, read };
 }
 
 export class Gateways {
   readonly #urls: string[];
-  readonly #turns: LimitFunction[];
+  readonly #turns: Record<"quick" | "slow", LimitFunction>[];
   readonly #headers: Record<string, string>;
-  readonly #timeout: number;
   readonly #hedgeAfter: number;
   // Calls begin with the gateway that served last, so a frozen one delays only those that were sent to it.
   #favourite = 0;
   #returns = 0;
   #returnAt = 0;
-  #repeated = 0;
+  readonly #purse = new Purse();
   // How long answers have lately taken, for each kind of call.
   readonly #usual = new Map<string, number>();
 
-  constructor(urls: readonly string[], token: string, timeout: number, hedgeAfter: number) {
+  constructor(urls: readonly string[], token: string, hedgeAfter: number) {
     this.#urls = urls.map((url) => url.trim().replace(/\/+$/, "")).filter(Boolean);
     if (this.#urls.length === 0 || !this.#urls.every((url) => /^https?:\/\/[^@]+$/i.test(url) && URL.canParse(url))) {
       throw failure("invalid", "give each gateway's URL, such as https://gateway.example:7400", "urls");
@@ -94,8 +116,7 @@ export class Gateways {
     // Otherwise fetch would refuse the header, and quote it in its error.
     if (!/^[!-~]+$/.test(token.trim())) throw failure("invalid", "the token is empty, or is not one word of ASCII", "token");
     this.#headers = { Authorization: `Bearer ${token.trim()}`, "Content-Type": "application/json" };
-    this.#turns = this.#urls.map(() => pLimit(triesInTurn));
-    this.#timeout = timeout;
+    this.#turns = this.#urls.map(() => ({ quick: pLimit(triesInTurn), slow: pLimit(triesInTurn) }));
     this.#hedgeAfter = hedgeAfter;
   }
 
@@ -115,15 +136,18 @@ export class Gateways {
   }
 
   async #callAny<Result>(order: number[], call: Call<Result>): Promise<Result> {
-    call.signal?.throwIfAborted();
+    call.span.signal?.throwIfAborted();
+    if (call.span.left() === 0) throw failure("retry", "no gateway answered in time");
+    this.#purse.begin();
     const ended = new AbortController();
     setMaxListeners(0, ended.signal); // one for each try that is running
     const answer = new Promise<Result>((resolve, reject) => {
       this.#tryInTurn(order, call, ended.signal, resolve, reject).catch(reject);
     });
     try {
-      return await until(answer, call.signal);
+      return await until(answer, call.span.signal);
     } finally {
+      this.#purse.end();
       ended.abort("ended");
     }
   }
@@ -132,13 +156,13 @@ export class Gateways {
     const kind = call.page ? "page" : call.path.includes("?") ? "query" : call.path;
     const began = performance.now();
     const favourite = this.#favourite;
-    const timeout = Math.max(this.#timeout, call.slow ?? 0);
+    const { span } = call;
     const misses = new Map<number, Miss>();
     const slowAt = new Set<number>(); // the gateways where a try is running, or took long to fail
     const running = new Set<number>(); // the gateways that have a try for a page
     let repeated = 0;
-    let prepared: Prepared<Result> | undefined;
-    let timedOut = false;
+    let size: number | undefined; // of the next try, at most
+    let refusedAt = -Infinity;
 
     const usual = () => this.#usual.get(kind) ?? 0;
     const learn = (took: number) => this.#usual.set(kind, 0.8 * usual() + 0.2 * took);
@@ -148,23 +172,26 @@ export class Gateways {
       if (!all.some(({ error }) => error instanceof Retry)) all.find(({ accept }) => accept)?.accept?.();
     };
     const giveUp = () => {
-      timedOut = true;
       acceptRefusal();
       const causes = [...misses].map(([gateway, { error }]) => `${this.#urls[gateway]}: ${error.message}`);
       throw failure("retry", ["no gateway answered in time", ...causes].join("; "));
     };
-    sleep(Math.min(timeout, longestTimer), undefined, { signal: ended }).then(giveUp).catch(reject);
+    const expire = async () => {
+      for (let deadline; deadline !== span.deadline; await sleep(Math.min(Math.ceil(span.left()), longestTimer), undefined, { signal: ended })) deadline = span.deadline;
+      span.expired = true;
+    };
+    expire().then(giveUp).catch(reject);
 
-    const attempt = async (gateway: number, { query, text, size, traceparent, read }: Prepared<Result>, room: number, allowance: number) => {
+    // A repeat that has been paid for holds some room.
+    const attempt = async (gateway: number, { query, text, traceparent, read }: Prepared<Result>, room: number | undefined, allowance: number) => {
       const sent = performance.now();
       slowAt.add(gateway);
       if (call.page) running.add(gateway);
-      repeated += room;
-      this.#repeated += room;
+      repeated += room ?? 0;
       let accept: Miss["accept"];
       try {
         // The longer a call has lasted, the thinner its share of the uplink may be.
-        const within = call.page ? pageTime : call.slow ?? Math.round(tryTime + Math.min((size / bytesInMs) * (1 + (sent - began) / 1000), readTime));
+        const within = call.page ? pageTime : call.slow ?? Math.round(tryTime + Math.min(((text?.length ?? 0) / bytesInMs) * (1 + (sent - began) / 1000), readTime));
         const reply = await this.#send(this.#urls[gateway], { path: call.path + query, job: call.job, traceparent }, text, within, ended);
         const refusal = gateway === favourite ? undefined : refusalOfBatch(call.path, reply);
         if (refusal) {
@@ -172,45 +199,51 @@ export class Gateways {
           throw refusal;
         }
         resolve(read(reply));
+        span.renew();
         learn(performance.now() - sent);
+        if (room !== undefined) this.#purse.refund(gateway, gateway === order[0] ? refusedAt : -Infinity);
         // The favourite's own answer is no news, and must not undo a later move.
         if (order.length > 1 && gateway !== favourite) [this.#favourite, this.#returnAt] = [gateway, performance.now() + returnEvery];
       } catch (error) {
         // Unless this counts, a try whose turn left it too little time is followed by others like it.
         const needed = Math.min(performance.now() - sent, allowance);
-        if (timedOut && needed > usual()) learn(needed);
+        if (span.expired && needed > usual()) learn(needed);
         if (ended.aborted) return;
         if (error instanceof OncesigError && error.unfinished) throw error;
         if (error instanceof Retry || error instanceof WrongJobSpace || error instanceof Unreachable) misses.set(gateway, { error });
         else if (error instanceof OncesigError && doubtful.has(error.code) && gateway !== favourite) misses.set(gateway, { error, accept: accept ?? (() => reject(error)) });
         else throw error;
+        if (error instanceof Retry && room === undefined) refusedAt = performance.now();
+        if (error instanceof Retry && span.sweep === 0) span.renew();
         // A party is down. Another gateway may yet reach it, but is not waited for long.
         if (error instanceof Retry && error.absent.length > 0) sleep(tryTime, undefined, { signal: ended }).then(() => reject(error), reject);
         if (misses.size < order.length) return;
         for (const miss of misses.values()) if (miss.error instanceof Retry && miss.error.absent.length > 0) throw miss.error;
         if ([...misses.values()].every((miss) => miss.error instanceof WrongJobSpace)) throw error;
-        acceptRefusal();
+        if (span.sweep === undefined) acceptRefusal();
+        else giveUp();
       } finally {
         if (performance.now() - sent < tryTime) slowAt.delete(gateway);
         running.delete(gateway);
-        repeated -= room;
-        this.#repeated -= room;
-        prepared = undefined;
+        repeated -= room ?? 0;
+        this.#purse.free(room ?? 0);
+        size = undefined;
       }
     };
 
-    // Returns nothing if the try must wait for room, or for an earlier one.
+    // Returns nothing if the try must wait to be paid for, or for an earlier one.
     const takeTurn = (gateway: number, first: boolean, queued: number) => {
       if (running.has(gateway)) return undefined;
       const now = performance.now();
       // Under lasting overload, every try would otherwise be sent too late for its answer. One that has hardly waited is always sent.
       const allowance = 4 * (now - queued);
-      if (began + timeout - now < Math.min(2 * usual(), allowance)) return Promise.resolve();
-      prepared ??= prepare(call);
-      const room = first ? 0 : prepared.size;
+      if (span.deadline - now < Math.min(2 * usual(), allowance)) return Promise.resolve();
+      if (first || call.slow) return attempt(gateway, prepare(call), undefined, allowance);
+      // A try has only what is still wanted when it is sent.
+      const prepared = size === undefined ? prepare(call) : undefined;
+      size ??= prepared?.text?.length ?? 0;
       // A call's own repeats never keep it from a gateway that may be quick.
-      const taken = this.#repeated - (slowAt.has(gateway) ? 0 : repeated);
-      return room === 0 || taken === 0 || taken + room <= repeatRoom ? attempt(gateway, prepared, room, allowance) : undefined;
+      return this.#purse.pay(size, slowAt.has(gateway) ? 0 : repeated) ? attempt(gateway, prepared ?? prepare(call), size, allowance) : undefined;
     };
 
     const pause = (time: number) => sleep(Math.min(time, longestTimer), undefined, { signal: ended }).catch(() => undefined);
@@ -221,8 +254,8 @@ export class Gateways {
       // The time that a try waits for its turn says nothing of its gateway.
       await new Promise<void>((sent) => {
         const queued = performance.now();
-        void this.#turns[gateway](async () => {
-          if (!ended.aborted) tried = takeTurn(gateway, tries === 0, queued)?.catch(reject);
+        void this.#turns[gateway][call.slow ? "slow" : "quick"](async () => {
+          if (!ended.aborted && !span.signal?.aborted) tried = takeTurn(gateway, tries === 0, queued)?.catch(reject);
           sent();
           if (tried) await Promise.race([tried, sleep(turnTime)]);
         });
@@ -233,7 +266,7 @@ export class Gateways {
         continue;
       }
       // However slow answers have been, every gateway gets its turn in time.
-      const hedgeAfter = call.slow ? tryTime : Math.max(this.#hedgeAfter, Math.min(call.page ? tryTime : 1.5 * usual(), timeout / order.length));
+      const hedgeAfter = call.slow ? tryTime : Math.max(this.#hedgeAfter, Math.min(call.page ? tryTime : 1.5 * usual(), span.timeout / order.length));
       // Each round waits twice as long, or the tries would add to an overload.
       const waited = pause(Math.min(hedgeAfter * 2 ** round, Math.max(hedgeAfter, tryTime)));
       // A failure cuts the wait short, unless every gateway has now had its turn.

@@ -52,20 +52,28 @@ export function pathText(path: string): Buffer {
   return Buffer.from(text);
 }
 
+// The last parent that was found sound. That check takes several times as long as deriving.
+let lastParent: string | undefined;
+
 /**
  * Returns the public key, in hex, under which a key's jobs with this path verify. It calls nobody. The parent
  * must be a key that `createKeys` made. It refuses a path from which other programs might derive another key.
+ * An ID does not show its curve, so a Bitcoin key needs "secp256k1".
  */
-export function deriveKey(parent: string, path: string, curve: Curve = "ed25519"): string {
+export function deriveKey(parent: string, path: string, named?: Curve): string {
+  const [text, curve] = [pathText(path).toString(), named ?? "ed25519"];
   checkCurveName(curve);
-  const text = pathText(path).toString();
+  if (!named && /^(m\/)?([0-9]+['h]?\/)*tr(:|$)/.test(text)) throw failure("invalid", 'this is a Taproot path, so name the curve: "secp256k1" for Bitcoin', "curve");
   if ([...path].some((character) => classOf(character) === "x") || text.split("\u034f").length !== path.split("\u034f").length) {
     throw failure("invalid", "programs may disagree on this path's key: it has a character that Unicode 15.0 lacks, or over 30 combining marks in a row", "path");
   }
   try {
+    const point = curve === "ed25519" && parent !== lastParent ? ed25519.Point.fromBytes(keyBytes(parent)) : undefined;
+    if (point && (point.is0() || !point.isTorsionFree())) throw new RangeError("it is outside the subgroup");
+    if (point) lastParent = parent;
     return derive(parent, path, curve);
   } catch (error) {
-    throw error instanceof OncesigError ? error : failure("invalid", `the parent is no public key on ${curve}`, "key");
+    throw error instanceof OncesigError ? error : failure("invalid", `the parent is no public key on ${curve}; name its curve, which for Bitcoin is "secp256k1"`, "key");
   }
 }
 
@@ -87,9 +95,8 @@ export function verify(publicKey: string, message: Uint8Array, signature: Uint8A
   return verifyEd25519(null, message, keyObject(publicKey), signature);
 }
 
-/** Is `verify` on Node's pool of threads, which has only Ed25519. */
-export function verifyAside(publicKey: string, message: Uint8Array, signature: Uint8Array, curve: Curve = "ed25519"): Promise<boolean> {
-  if (curve === "secp256k1") return Promise.resolve(verify(publicKey, message, signature, curve));
+/** Is `verify` for Ed25519, on Node's pool of threads. */
+export function verifyAside(publicKey: string, message: Uint8Array, signature: Uint8Array): Promise<boolean> {
   return new Promise((resolve) => verifyEd25519(null, message, keyObject(publicKey), signature, (error, valid) => resolve(!error && valid)));
 }
 

@@ -1,0 +1,82 @@
+"""What bounds the tries: each call's time, and each client's budget for repeats. Times are in seconds."""
+
+import threading
+import time
+from concurrent.futures import Future
+from typing import Any
+
+# The repeats under way may have so many bytes: a full batch, and some single jobs. More could keep any from arriving.
+REPEAT_ROOM = 600_000
+# These are as in internal/caller/tuning.go.
+EARNING, TRICKLE, REFUND, MIN_SAVINGS, SHED_FOR = 0.1, 5, 1.5, 32, 0.3
+
+
+class Span:
+    """One call's time, from when it is made. No try begins once that is over, or its caller has gone."""
+
+    def __init__(self, timeout: float) -> None:
+        self.gone: Future[Any] = Future()
+        self.sweep: int | None = None
+        """While several batches take turns, how many turns each has had."""
+        self._began = self._renewed = time.monotonic()
+        self._timeout, self._steps = timeout, 1
+
+    def allow(self, steps: int, least: float = 0) -> None:
+        """Sets the call's size. It has the timeout for each step, but never for long without getting further."""
+        self._timeout, self._steps = max(self._timeout, least), steps
+
+    def renew(self) -> None:
+        """Notes that the call has got further."""
+        self._renewed = time.monotonic()
+
+    def left(self) -> float:
+        deadline = min(self._renewed + self._timeout, self._began + self._steps * self._timeout)
+        return 0 if self.gone.done() else max(deadline - time.monotonic(), 0)
+
+
+class Purse:
+    """Pays for the tries after a call's first, so that they add little to an overload."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._saved: float = MIN_SAVINGS
+        self._at = time.monotonic()
+        self._calls = self._bytes = 0
+        self._shed_at: dict[int, float] = {}
+
+    def begin(self) -> None:
+        with self._lock:
+            self._calls += 1
+            self._earn(EARNING)
+
+    def end(self, size: int) -> None:
+        """Ends a call, whose repeats still hold so many bytes."""
+        with self._lock:
+            self._calls -= 1
+            self._bytes -= size
+
+    def pay(self, size: int, ignored: int) -> bool:
+        with self._lock:
+            self._earn(0)
+            fits = size == 0 or self._bytes == ignored or self._bytes - ignored + size <= REPEAT_ROOM
+            if paid := fits and self._saved >= 1:
+                self._saved, self._bytes = self._saved - 1, self._bytes + size
+            return paid
+
+    def free(self, size: int) -> None:
+        with self._lock:
+            self._bytes -= size
+
+    def refund(self, gateway: int, refused_at: float) -> None:
+        """Is for a repeat that was answered, by a gateway that may have refused the call's first try.
+
+        While a gateway refuses first tries that it could serve, repeats only take their place, and earn nothing.
+        """
+        with self._lock:
+            self._shed_at[gateway] = max(self._shed_at.get(gateway, refused_at), refused_at)
+            if time.monotonic() - self._shed_at[gateway] >= SHED_FOR:
+                self._earn(REFUND)
+
+    def _earn(self, tries: float) -> None:
+        last, self._at = self._at, time.monotonic()
+        self._saved = min(self._saved + tries + TRICKLE * (self._at - last), MIN_SAVINGS + self._calls)

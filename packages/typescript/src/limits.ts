@@ -1,0 +1,87 @@
+// What bounds the tries: each call's time, and each client's budget for repeats. Times are in milliseconds.
+
+// The repeats under way may have so many bytes: a full batch, and some single jobs. More could keep any copy from arriving.
+const repeatRoom = 600_000;
+// These are as in internal/caller/tuning.go.
+const [earning, trickle, refund, minSavings, shedFor] = [0.1, 5 / 1000, 1.5, 32, 300];
+
+/** One call's time, from when it is made. No try begins once that is over, or its signal has come. */
+export class Span {
+  /** While several batches take turns, how many turns each has had. */
+  sweep: number | undefined;
+  /** A timer has said that it is over. It may be a little ahead of the clock. */
+  expired = false;
+  readonly #began = performance.now();
+  #renewed = this.#began;
+  #steps = 1;
+
+  constructor(
+    public timeout: number,
+    readonly signal?: AbortSignal,
+  ) {}
+
+  /** Sets the call's size. It has the timeout for each step, but never for long without getting further. */
+  allow(steps: number, least = 0) {
+    [this.#steps, this.timeout] = [steps, Math.max(this.timeout, least)];
+  }
+
+  /** Notes that the call has got further. */
+  renew() {
+    this.#renewed = performance.now();
+  }
+
+  get deadline(): number {
+    return Math.min(this.#renewed + this.timeout, this.#began + this.#steps * this.timeout);
+  }
+
+  left(): number {
+    return this.expired ? 0 : Math.max(this.deadline - performance.now(), 0);
+  }
+}
+
+/** Pays for the tries after a call's first, so that they add little to an overload. */
+export class Purse {
+  #saved = minSavings;
+  #at = performance.now();
+  #calls = 0;
+  #bytes = 0;
+  readonly #shedAt = new Map<number, number>();
+
+  begin() {
+    this.#calls++;
+    this.#earn(earning);
+  }
+
+  end() {
+    this.#calls--;
+  }
+
+  pay(size: number, ignored: number): boolean {
+    this.#earn(0);
+    const taken = this.#bytes - ignored;
+    if (this.#saved < 1 || (size > 0 && taken > 0 && taken + size > repeatRoom)) return false;
+    this.#saved--;
+    this.#bytes += size;
+    return true;
+  }
+
+  free(size: number) {
+    this.#bytes -= size;
+  }
+
+  /**
+   * Is for a repeat that was answered, by a gateway that may have refused the call's first try.
+   * While a gateway refuses first tries that it could serve, repeats only take their place, and earn nothing.
+   */
+  refund(gateway: number, refusedAt: number) {
+    const shedAt = Math.max(this.#shedAt.get(gateway) ?? refusedAt, refusedAt);
+    this.#shedAt.set(gateway, shedAt);
+    if (performance.now() - shedAt >= shedFor) this.#earn(refund);
+  }
+
+  #earn(tries: number) {
+    const now = performance.now();
+    this.#saved = Math.min(this.#saved + tries + trickle * (now - this.#at), minSavings + this.#calls);
+    this.#at = now;
+  }
+}
