@@ -54,7 +54,7 @@ func (a Access) curve() Curve {
 	if a.Identity == nil {
 		return a.Curve
 	}
-	return Curve(a.Identity.inner().Binding().Curve())
+	return a.Identity.Curve()
 }
 
 func (a Access) inner() line.Access {

@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"errors"
+	"regexp"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
+	"keelway.example/oncesig/internal/crypto/curve"
 	"keelway.example/oncesig/internal/protocol/service"
 )
 
@@ -16,13 +18,28 @@ import (
 // It refuses a path from which other programs might derive another child: one with a
 // character that Unicode 15.0 lacks, or with over 30 combining marks in a row.
 // SignDerived and Result.Valid still take such a path.
-func (k KeyID) Derive(path string) (KeyID, error) { return Ed25519.Derive(k, path) }
+//
+// An ID does not show its curve, so it also refuses a Taproot path. Name the curve with [Curve.Derive].
+func (k KeyID) Derive(path string) (KeyID, error) {
+	if taprootPath.MatchString(path) {
+		return KeyID{}, invalid("curve", errors.New("this is a Taproot path, so name the curve: client.Secp256k1.Derive for Bitcoin"))
+	}
+	return Ed25519.Derive(k, path)
+}
+
+var taprootPath = regexp.MustCompile(`^(m/)?([0-9]+['h]?/)*tr(:|$)`)
 
 // Derive is [KeyID.Derive] for a key on either curve. A path on [Secp256k1] is as in docs/use/bitcoin.md.
 func (c Curve) Derive(parent KeyID, path string) (KeyID, error) {
 	child, err := c.child(parent, path)
 	if err != nil {
 		return KeyID{}, err
+	}
+	// Half of Bitcoin's keys are points of Ed25519's curve, but only one in sixteen is in its subgroup.
+	if c == Ed25519 {
+		if _, err := curve.Decode(curve.Encoded(parent)); err != nil || parent == (KeyID{1}) {
+			return KeyID{}, invalid("key", errors.New("not an Ed25519 public key; a Bitcoin key needs client.Secp256k1.Derive"))
+		}
 	}
 	if err := pb.CheckAddress(path); err != nil {
 		return KeyID{}, invalid("path", err)

@@ -48,6 +48,9 @@ func TestThePackagesVectorsOfDerivedKeys(t *testing.T) {
 		"", " a", "a\u3000", "\ufeffa", "a\n", "a\u0085b", "a\x00")
 	add(client.Secp256k1, bitcoin, "0", "0/5", "tr", "0/5/tr", "2147483647/tr:"+edwards, "0/1/2/3/4", "0/1/2/3/4/5", "0/2147483648", "9999999999", "05", "0'", "tr/0", "0/", "")
 	add(client.Ed25519, "02"+strings.Repeat("0", 62), "a")
+	add(client.Ed25519, "01"+strings.Repeat("0", 62), "a") // of order 1
+	add(client.Ed25519, "03"+strings.Repeat("0", 62), "a") // on the curve, but outside the subgroup
+	add(client.Ed25519, edwards, "0/5/tr")
 	add(client.Secp256k1, strings.Repeat("0", 63)+"5", "0")
 	add(client.Secp256k1, strings.Repeat("f", 64), "0")
 	if *update {

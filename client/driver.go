@@ -141,6 +141,8 @@ func (c *Client) receive(conn *caller.Conn, batch *pb.AnswerBatch) {
 			c.machine.Answered(conn, a.Ref, caller.Retry, line.RefusalOf(a.Refusal))
 		case Code(a.Refusal.Code) == ErrOutcomeUnknown:
 			c.machine.Answered(conn, a.Ref, caller.Unknown, line.RefusalOf(a.Refusal))
+		case c.cfg.Identity == nil && doubtful(line.RefusalOf(a.Refusal)):
+			c.machine.Answered(conn, a.Ref, caller.Denied, line.RefusalOf(a.Refusal))
 		default:
 			c.machine.Answered(conn, a.Ref, caller.Refused, line.RefusalOf(a.Refusal))
 		}

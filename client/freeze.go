@@ -1,14 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
 	"keelway.example/oncesig/internal/base/ident"
@@ -131,8 +130,8 @@ func (t Target) inner() freeze.Target {
 // batchTry is one try of a batch, at one coordinator.
 type batchTry[Reply any] func(context.Context, pb.SignerClient) (*Reply, error)
 
-// eachQuery checks all the targets, tries each batch until it has a reply, and passes those to take, one at a time. One that fails stops no other.
-// It keeps only as many under way as should end in half of a coordinator's patience. More would all be late together on slow parties, at every try (rule 33).
+// eachQuery checks all the targets, tries each batch until it has a reply, and passes those to take, one at a time.
+// Each has a round before any has another, and one that fails stops no other. Each timeout that ends a batch earns one more.
 func eachQuery[Reply any](ctx context.Context, c *Client, group string, targets []Target,
 	begin func(freeze.Query) batchTry[Reply], take func(freeze.Query, *Reply),
 ) error {
@@ -141,31 +140,61 @@ func eachQuery[Reply any](ctx context.Context, c *Client, group string, targets 
 		return err
 	}
 	var mu sync.Mutex
-	var calls errgroup.Group
-	underWay, room := 0, 1
-	ended := make(chan int, freezesAtOnce) // with the room that its pace allows
+	var left []*unaryCall
 	for some := range slices.Chunk(distinct, freeze.MaxItems) {
-		for ; underWay >= room; underWay-- {
-			room = <-ended
-		}
-		underWay++
-		q, sharing := freeze.Query{Group: pb.Group(group), Targets: some}, time.Duration(room)
-		calls.Go(func() error {
-			try, longest := begin(q), time.Millisecond
-			reply, err := unaryInTurn(ctx, c, 0, freezeTry, func(ctx context.Context, api pb.SignerClient) (*Reply, error) {
-				defer func(began time.Time) { longest = max(longest, time.Since(began)) }(time.Now())
-				return try(ctx, api)
-			})
-			ended <- min(max(int(sharing*service.FreezePatience/2/longest), 1), freezesAtOnce)
+		q := freeze.Query{Group: pb.Group(group), Targets: some}
+		try := begin(q)
+		left = append(left, &unaryCall{client: c, perTry: freezeTry, missed: misses{}, call: func(ctx context.Context, api pb.SignerClient) error {
+			reply, err := try(ctx, api)
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				take(q, reply)
 			}
 			return err
+		}})
+	}
+	var final error
+	for before := 0; len(left) > 0 && len(left) != before && (before == 0 || ctx.Err() == nil); {
+		before = len(left)
+		err = c.repeat(ctx, func(context.Context) (again error) {
+			had := left
+			left = nil
+			for i, err := range c.roundOfEach(ctx, had) {
+				if errors.Is(err, ErrRetry) {
+					left, again = append(left, had[i]), cmp.Or(again, err)
+				} else {
+					final = cmp.Or(final, err)
+				}
+			}
+			return again
 		})
 	}
-	return calls.Wait()
+	return cmp.Or(final, err)
+}
+
+// roundOfEach keeps only as many batches under way as should end in half of a coordinator's patience.
+// More would all be late together on slow parties, at every try (rule 33).
+func (c *Client) roundOfEach(ctx context.Context, batches []*unaryCall) []error {
+	errs := make([]error, len(batches))
+	var calls sync.WaitGroup
+	underWay, room := 0, 1
+	ended := make(chan int, freezesAtOnce) // with the room that its pace allows
+	for i, batch := range batches {
+		for ; underWay >= room; underWay-- {
+			room = <-ended
+		}
+		underWay++
+		began, sharing := time.Now(), time.Duration(room)
+		calls.Go(func() {
+			retrying, cancel := bound(ctx, c.cfg.Timeout)
+			defer cancel()
+			errs[i] = batch.round(ctx, retrying)
+			ended <- min(max(int(sharing*service.FreezePatience/2/max(time.Since(began), time.Millisecond)), 1), freezesAtOnce)
+		})
+	}
+	calls.Wait()
+	return errs
 }
 
 func distinctTargets(targets []Target) (distinct []freeze.Target, _ error) {

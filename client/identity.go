@@ -53,3 +53,6 @@ func (id *Identity) String() string { return id.inner().Client().String() }
 // Manifest is the text of the newest manifest that the identity knows. LoadIdentity
 // stores that by itself where it can; a user of ParseIdentity should.
 func (id *Identity) Manifest() []byte { return id.inner().Manifest() }
+
+// Curve is that of the cluster's keys.
+func (id *Identity) Curve() Curve { return Curve(id.inner().Binding().Curve()) }

@@ -60,14 +60,14 @@ type jobCall struct {
 
 	running, tried []int // the latter in this round
 	repeated       int
-	misses         map[int]error // why each gateway's last try gave no answer
+	misses         misses
 }
 
 // begin takes the call's time for each gateway, so that all get their turn however slow answers have been.
 func (r *jobRoute) begin(links []int, size int, share time.Duration) *jobCall {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	j := &jobCall{route: r, size: size, first: r.favourite, favourite: r.favourite, misses: map[int]error{}}
+	j := &jobCall{route: r, size: size, first: r.favourite, favourite: r.favourite, misses: misses{}}
 	j.hedgeAfter = max(hedgeAfter, min(r.usual*3/2, share))
 	if before, now := slices.Index(links, r.favourite), time.Now(); before > 0 && now.After(r.returnAt) {
 		j.first = links[r.returns%before]
@@ -123,16 +123,15 @@ func doubtful(err error) bool {
 	return errors.Is(err, ErrDenied) && !errors.Is(err, ErrUnfinished) || errors.Is(err, ErrInvalid)
 }
 
-// refusal returns a doubtful one if it is the favourite's. Another's counts
-// only once those that are awaited have failed too, and none says retry.
-func (j *jobCall) refusal(awaited []int) (refusal error) {
-	if err := j.misses[j.favourite]; doubtful(err) {
-		return err
-	}
-	if slices.ContainsFunc(awaited, func(link int) bool { return j.misses[link] == nil }) {
+// misses has why each gateway's last try gave no answer.
+type misses map[int]error
+
+// refusal returns a doubtful one, once those that are awaited have failed too, and none says retry.
+func (m misses) refusal(awaited []int) (refusal error) {
+	if slices.ContainsFunc(awaited, func(link int) bool { return m[link] == nil }) {
 		return nil
 	}
-	for _, err := range j.misses {
+	for _, err := range m {
 		if doubtful(err) {
 			refusal = err
 		} else if errors.Unwrap(err) == nil { // so it is the gateway's word, and no failure on this side
@@ -177,7 +176,7 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 	}
 	var last error
 	for backoff, begun := minBackoff, false; ctx.Err() == nil; links, change = c.jobOrder() {
-		if err := j.refusal(links); err != nil {
+		if err := j.misses.refusal(links); err != nil {
 			return nil, err
 		}
 		t, wait := jobTry[Reply]{link: j.next(links), paid: begun}, backoff
@@ -202,6 +201,8 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 				j.misses[end.link] = end.err
 			}
 			switch {
+			case doubtful(end.err) && end.link == j.favourite:
+				return nil, end.err
 			case doubtful(end.err), errors.Is(end.err, errAbandoned):
 			case !errors.Is(end.err, ErrRetry), errors.Is(end.err, ErrUnfinished):
 				j.served(end.link, end.took, end.paid)
@@ -214,7 +215,7 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 		case <-ctx.Done():
 		}
 	}
-	if err := j.refusal(nil); err != nil {
+	if err := j.misses.refusal(nil); err != nil {
 		return nil, err
 	}
 	if last == nil && len(j.running) > 0 {
@@ -230,12 +231,17 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 func (c *Client) tryJob(ctx context.Context, link, size int, within time.Duration, call func(context.Context, pb.SignerClient) error) error {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	for {
+	c.open(ctx, link)
+	return c.holding(ctx, link, size, func(conn *line.Conn) error { return call(ctx, conn.API) })
+}
+
+// open has a link dialed, and waits until that has succeeded or failed.
+func (c *Client) open(ctx context.Context, link int) {
+	for ctx.Err() == nil {
 		c.machine.Need(c.lock(), link)
 		opening, change := c.machine.Link(link).Grade == caller.Opening && !c.closed, c.change
-		c.unlock()
-		if !opening || ctx.Err() != nil {
-			return c.holding(ctx, link, size, func(conn *line.Conn) error { return call(ctx, conn.API) })
+		if c.unlock(); !opening {
+			return
 		}
 		select {
 		case <-change:

@@ -96,59 +96,102 @@ func (c *Client) order(turn int) (links []int, change <-chan struct{}) {
 // unaryInTurn is unary for one of a series of large calls. Each try may take up to perTry.
 func unaryInTurn[Reply any](ctx context.Context, c *Client, turn int, perTry time.Duration,
 	call func(context.Context, pb.SignerClient) (*Reply, error),
-) (reply *Reply, _ error) {
-	var last error
-	var change <-chan struct{}
-	// The timeout cuts no try short. Making keys is so slow that its first round does not count.
+) (reply *Reply, err error) {
+	u := &unaryCall{client: c, turn: turn, perTry: perTry, missed: misses{}}
+	u.call = func(ctx context.Context, api pb.SignerClient) (err error) {
+		reply, err = call(ctx, api)
+		return err
+	}
+	// Making keys is so slow that its first round does not count.
+	if perTry == createTry {
+		if err = u.round(ctx, ctx); !errors.Is(err, ErrRetry) {
+			return reply, err
+		}
+	}
+	err = c.repeat(ctx, func(retrying context.Context) error { return u.round(ctx, retrying) })
+	return reply, err
+}
+
+// repeat has rounds until one gives no ErrRetry. The timeout cuts none short.
+func (c *Client) repeat(ctx context.Context, round func(retrying context.Context) error) error {
 	retrying, cancel := bound(ctx, c.cfg.Timeout)
 	defer cancel()
-	round := func() error {
-		// The order is taken afresh for each try, since a coordinator may connect during the last.
-		for tried := []int(nil); ; {
-			var links []int
-			links, change = c.order(turn)
-			untried := slices.IndexFunc(links, func(link int) bool { return !slices.Contains(tried, link) })
-			if untried < 0 {
-				break
-			}
-			link := links[untried]
-			tried = append(tried, link)
-			err := c.try(ctx, link, perTry, func(ctx context.Context, api pb.SignerClient) (err error) {
-				reply, err = call(ctx, api)
-				return err
-			})
-			if !errors.Is(err, ErrRetry) {
-				return err
-			}
-			if last == nil || !expired(ctx) && !errors.Is(err, errAbandoned) {
-				last = err
-			}
-			if perTry != createTry && expired(retrying) && !errors.Is(last, errAbandoned) {
-				return last
-			}
-		}
-		if err := c.troubleNow(); last == nil || !errors.Is(err, ErrRetry) {
+	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		_, change := c.order(0)
+		err := round(retrying)
+		if !errors.Is(err, ErrRetry) {
 			return err
 		}
-		return last
-	}
-	err := round()
-	if perTry == createTry {
-		retrying, cancel = bound(ctx, c.cfg.Timeout)
-		defer cancel()
-	}
-	for backoff := minBackoff; errors.Is(err, ErrRetry); backoff = min(2*backoff, maxBackoff) {
 		select {
 		case <-change:
 		case <-time.After(backoff):
 		case <-retrying.Done():
 		}
 		if retrying.Err() != nil {
-			return nil, line.GaveUp(retrying.Err(), err)
+			return line.GaveUp(retrying.Err(), err)
 		}
-		err = round()
 	}
-	return reply, err
+}
+
+// unaryCall is one call's way through the coordinators.
+type unaryCall struct {
+	client *Client
+	turn   int
+	perTry time.Duration
+	call   func(context.Context, pb.SignerClient) error
+	missed misses
+	last   error // the retry that says most
+}
+
+// round tries each coordinator that is connected. Once it doubts a refusal, it tries all that it can reach.
+func (u *unaryCall) round(ctx, retrying context.Context) error {
+	c, doubting := u.client, false
+	// The order is taken afresh for each try, since a coordinator may connect during the last.
+	for tried := []int(nil); ; {
+		links, _ := c.order(u.turn)
+		if doubting {
+			links, _ = c.jobOrder()
+		}
+		untried := slices.IndexFunc(links, func(link int) bool { return !slices.Contains(tried, link) })
+		if untried < 0 {
+			break
+		}
+		link := links[untried]
+		if tried = append(tried, link); doubting {
+			c.open(retrying, link)
+		}
+		err := c.try(ctx, link, u.perTry, u.call)
+		if u.missed[link] = err; c.doubts(link, err) {
+			doubting = true
+			continue
+		}
+		if !errors.Is(err, ErrRetry) {
+			return err
+		}
+		if u.last == nil || !expired(ctx) && !errors.Is(err, errAbandoned) {
+			u.last = err
+		}
+		if u.perTry != createTry && expired(retrying) && !errors.Is(u.last, errAbandoned) {
+			return u.last
+		}
+	}
+	if err := u.missed.refusal(nil); doubting && err != nil {
+		return err
+	}
+	if err := c.troubleNow(); u.last == nil || !errors.Is(err, ErrRetry) {
+		return err
+	}
+	return u.last
+}
+
+// doubts takes the end of a try, and reports whether it is a refusal that other gateways must confirm.
+func (c *Client) doubts(link int, err error) bool {
+	now := c.lock()
+	defer c.unlock()
+	if err == nil {
+		c.machine.Served(now, link)
+	}
+	return c.cfg.Identity == nil && doubtful(err) && !c.machine.Trusts(link)
 }
 
 func (c *Client) troubleNow() error {

@@ -1,5 +1,6 @@
-// Times the approver's steps: the durable count, with a new file at the given path, the parser and the tags.
+// Times the approver's steps: the durable count, the parser and the tags. Give it a new file's path, and a client's secret.
 import { randomBytes } from "node:crypto";
+import { readFileSync } from "node:fs";
 import * as kit from "@solana/kit";
 import { Approver } from "oncesig";
 import { Ledger } from "./ledger.js";
@@ -25,5 +26,5 @@ await time("parse", 1, () => parse(message));
 const hex = (bytes: number) => randomBytes(bytes).toString("hex");
 const parties = Array.from({ length: 7 }, (_, i) => ({ number: i + 1, approval: hex(32) }));
 const [id, client, key] = [hex(32), hex(16), hex(32)];
-const approver = new Approver({ secret: `root = "${hex(32)}"`, manifest: JSON.stringify({ id, parties }), client });
+const approver = new Approver({ secret: readFileSync(process.argv[3], "utf8"), manifest: JSON.stringify({ id, parties }), client });
 await time("approve", 1, (n) => approver.approve({ job: `payout-${n}`, key, message }));

@@ -29,7 +29,8 @@ type Call struct {
 	backoff  time.Duration
 	turn     *queue  // whose turn it holds, if any
 	tried    []*link // those that have failed it in this round
-	latest   *Try    // the one that it waits for, or whose answer is being checked
+	deniers  []*link
+	latest   *Try // the one that it waits for, or whose answer is being checked
 	first    Try
 	sendings uint32
 	failure  Failure

@@ -62,6 +62,7 @@ type link struct {
 	readyAt, signedAt  time.Duration // its last batch that said ready, and its last signature or final refusal
 	blamedAt, refuseAt time.Duration // when it last failed a call by its own fault, and for any reason
 
+	provenAt time.Duration // when it last showed that the parties take its secret
 	heardAt  time.Duration // its last batch
 	shakenAt time.Duration // when it last began to be excused
 
@@ -73,7 +74,7 @@ type link struct {
 
 func newLink(number int) *link {
 	return &link{
-		number: number, signedAt: longAgo, blamedAt: longAgo, refuseAt: longAgo, backAt: longAgo, shakenAt: longAgo,
+		number: number, provenAt: longAgo, signedAt: longAgo, blamedAt: longAgo, refuseAt: longAgo, backAt: longAgo, shakenAt: longAgo,
 		wiring: wiring{pause: minRedial, hopedAt: longAgo, dialAt: longAgo, restUntil: longAgo, widenAt: longAgo},
 	}
 }

@@ -61,6 +61,7 @@ type Machine struct {
 	now, ticked, due time.Duration
 	putOff           bool          // the last tick was, for a stall
 	alarmAt          time.Duration // the last sign that machines have failed
+	servedAt         time.Duration // the last answer that was no refusal
 
 	fresh, retries, stampless queue
 	paused                    []*Call
@@ -85,6 +86,7 @@ func New(cfg Config, driver Driver, now time.Duration) *Machine {
 	for i := range cfg.Links {
 		m.links = append(m.links, newLink(i))
 	}
+	m.links[0].provenAt, m.servedAt = now, now
 	return m
 }
 

@@ -17,7 +17,9 @@ func (m *Machine) next(c *Call) *link {
 	to := m.pick(c.tried)
 	if len(c.tried) > 0 && (to == nil || to.grade < Failing) {
 		c.tried = c.tried[:0]
-		to = m.pick(nil)
+		if to = m.pick(c.deniers); to == nil && len(c.deniers) > 0 {
+			to = m.pick(nil)
+		}
 	}
 	return to
 }

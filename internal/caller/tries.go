@@ -16,6 +16,7 @@ const (
 	InDoubt                // likewise, but the cause is the ID's own, and no fault of the coordinator
 	Refused                // for good
 	Unknown                // for good too, unless that coordinator cannot see the stamp's seats
+	Denied                 // for good too, unless that gateway's own secret is out of date
 )
 
 // send makes the call's next try, which races the earlier ones. The parties give an ID one signature, whoever asks (rule 39).
@@ -65,11 +66,14 @@ func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal erro
 	switch {
 	case verdict == Signed:
 		c.on(arrive)
-		c.latest = t
+		c.latest, l.provenAt, m.servedAt = t, m.now, m.now
 		return c
 	case again:
 		m.fail(c, refusal)
 	case verdict == Unknown && m.appeal(c, l):
+	case verdict == Denied && m.doubts(c, l):
+		m.blame(l)
+		m.fail(c, refusal)
 	default:
 		m.finish(c, refusal)
 	}
@@ -87,6 +91,34 @@ func (m *Machine) appeal(c *Call, from *link) bool {
 	c.appealed = true
 	m.send(c, m.links[i])
 	return true
+}
+
+// doubts reports whether another gateway may yet serve a call that one has denied. It has those dialed.
+func (m *Machine) doubts(c *Call, from *link) (yes bool) {
+	if m.Trusts(from.number) {
+		return false
+	}
+	if !slices.Contains(c.deniers, from) {
+		c.deniers = append(c.deniers, from)
+	}
+	for _, l := range m.links {
+		if l.grade != Down && !slices.Contains(c.deniers, l) {
+			m.Need(m.now, l.number)
+			yes = true
+		}
+	}
+	return yes
+}
+
+// Trusts reports whether a gateway's denial is final: it has signed about as lately as any, or else is the first.
+func (m *Machine) Trusts(number int) bool { return m.servedAt-m.links[number].provenAt < memory }
+
+// Served is for one of the driver's own calls. That proves no gateway's secret, but one that is passed over loses its trust.
+func (m *Machine) Served(now time.Duration, number int) {
+	if m.advance(now); m.Trusts(number) {
+		m.links[number].provenAt = now
+	}
+	m.servedAt = now
 }
 
 // Checked says what is wrong with the signature that Answered asked about, if anything.

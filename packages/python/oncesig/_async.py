@@ -117,7 +117,9 @@ class AsyncClient:
                 # Verifying takes milliseconds, and a batch's calls all wake at once. So the loop turns between them.
                 async with self._verifying:
                     await asyncio.sleep(0)
-            return _gathered(answer, job) or await self._run(self._client._sign_alone(job), span=span)
+            if signature := _gathered(answer, job):
+                return signature
+            return await self._run(self._client._sign_alone(job), span=span)
 
     async def _each_page(self, pages: _Plan[list[T] | None]) -> AsyncIterator[T]:
         while (page := await self._run(pages)) is not None:

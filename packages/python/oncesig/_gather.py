@@ -32,7 +32,7 @@ class Company(Generic[Item, Result]):
         """Sets a future once nobody waits for these items."""
         left, ended = list(places), itertools.count(1)
         for i in left:
-            self._answers[i].add_done_callback(lambda _: next(ended) == len(left) and gone.set_result(None))
+            self._answers[i].add_done_callback(lambda _: gone.set_result(None) if next(ended) == len(left) else None)
 
     def join(self, item: Item) -> Future[Result | None]:
         self.items.append(item)

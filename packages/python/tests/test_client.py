@@ -1,6 +1,7 @@
 import asyncio
 import base64
 import copy
+import hmac
 import io
 import json
 import os
@@ -555,16 +556,21 @@ def test_keys_are_derived_offline_as_the_go_sdk_derives_them():
     pytest.raises(oncesig.Invalid, oncesig.derive_key, KEY, "0", "bitcoin")
 
 
+def secret_of(root):
+    check = hmac.digest(bytes.fromhex(root), b"\x13check client secret", "sha256")[:8]
+    return f"root = '{root}'\ncheck = '{check.hex()}'"
+
+
 def test_an_approver_makes_the_published_approvals_and_refuses_what_it_cannot_read():
     vectors = json.loads((Path(__file__).parents[3] / "api/approval-vectors.json").read_bytes())
-    secret, manifest = f"root = '{vectors['approver_root']}'", json.dumps(vectors["manifest"])
+    secret, manifest = secret_of(vectors["approver_root"]), json.dumps(vectors["manifest"])
     settings = {"secret": secret, "manifest": manifest, "client": vectors["client"]}
     for v in vectors["jobs"]:
         approver = oncesig.Approver(**{**settings, "manifest": json.dumps(v["manifest"])})
         path = v["path"].replace("\xeb", "e\u0308") if "path" in v else None
         job = oncesig.Job(v["job"], v["key"], bytes.fromhex(v["message"]), path)
         assert approver.approve(job).hex() == v["approval"]
-    own = f"root = '{vectors['root']}'"
+    own = secret_of(vectors["root"])
     for bad in [("secret", "risk.secret"), ("secret", own), ("client", "shop"), ("manifest", "a"), ("manifest", "{}")]:
         pytest.raises(oncesig.Invalid, oncesig.Approver, **dict([*settings.items(), bad]))
     pytest.raises(oncesig.Invalid, approver.approve, replace(JOB, path=""))

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { createHmac } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
@@ -356,14 +357,16 @@ test("keys are derived offline as the Go SDK derives them", () => {
   assert.throws(() => oncesig.deriveKey(key, "0", "bitcoin"), oncesig.Invalid);
 });
 
+const secretOf = (root) => `root = '${root}'\ncheck = '${createHmac("sha256", Buffer.from(root, "hex")).update("\x13check client secret").digest("hex").slice(0, 16)}'`;
+
 test("an approver makes the published approvals, and refuses what it cannot read", () => {
   const vectors = JSON.parse(readFileSync(new URL("../../../api/approval-vectors.json", import.meta.url), "utf8"));
-  const settings = { secret: `root = '${vectors.approver_root}'`, manifest: JSON.stringify(vectors.manifest), client: vectors.client };
+  const settings = { secret: secretOf(vectors.approver_root), manifest: JSON.stringify(vectors.manifest), client: vectors.client };
   for (const { manifest, approval, message, path, ...rest } of vectors.jobs) {
     const approver = new oncesig.Approver({ ...settings, manifest: JSON.stringify(manifest) });
     assert.equal(Buffer.from(approver.approve({ ...rest, path: path?.normalize("NFD"), message: Buffer.from(message, "hex") })).toString("hex"), approval);
   }
-  for (const bad of [{ secret: "risk.secret" }, { secret: `root = '${vectors.root}'` }, { client: "payments" }, { manifest: "version = 1" }, { manifest: "null" }, { manifest: "{}" }]) {
+  for (const bad of [{ secret: "risk.secret" }, { secret: secretOf(vectors.root) }, { client: "payments" }, { manifest: "version = 1" }, { manifest: "null" }, { manifest: "{}" }]) {
     assert.throws(() => new oncesig.Approver({ ...settings, ...bad }), oncesig.Invalid);
   }
   assert.throws(() => new oncesig.Approver(settings).approve({ ...job, path: "" }), oncesig.Invalid);

@@ -40,10 +40,13 @@ It asks nobody, and judges nothing: read the message first. An approval cannot b
 	required(&key, "key", "the key's `ID`; an approver cannot look a label up")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		keyID, keyErr := client.ParseKeyID(key)
-		message, messageErr := input.Read(cmd)
 		identity, identityErr := client.LoadIdentity(manifest, own)
 		requester, cardErr := clientID(card)
-		if err := errors.Join(keyErr, messageErr, identityErr, cardErr); err != nil {
+		if err := errors.Join(keyErr, identityErr, cardErr); err != nil {
+			return err
+		}
+		message, err := input.Read(cmd, identity.Curve())
+		if err != nil {
 			return err
 		}
 		approver, err := client.NewApprover(identity, requester)

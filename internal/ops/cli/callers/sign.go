@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -68,6 +67,9 @@ func flagsOnly(_ *cobra.Command, args []string) error {
 // resolveKey is command.FindKey, but takes an ID as it is if the cluster cannot say: signing may still work.
 func resolveKey(ctx context.Context, c *client.Client, group, arg string) (client.KeyID, error) {
 	key, err := command.FindKey(ctx, c, group, arg)
+	if errors.Is(err, client.ErrWrongCurve) {
+		return key.ID, fmt.Errorf("%w; give --curve or --manifest", err)
+	}
 	if id, notID := client.ParseKeyID(arg); err != nil && notID == nil && command.PossibleKey(c.Curve(), id) {
 		return id, nil
 	}
@@ -128,14 +130,14 @@ func addRequestFlags(cmd *cobra.Command) *requestFlags {
 // use connects, and calls do with the request.
 func (f *requestFlags) use(cmd *cobra.Command, id string, do func(*client.Client, client.Request) error) (err error) {
 	r := client.Request{ID: client.RequestID(pasted(id)), Path: string(*f.path)}
-	if r.Message, err = f.input.Read(cmd); err != nil {
-		return err
-	}
 	c, err := f.conn.Open()
 	if err != nil {
 		return err
 	}
 	defer c.Close()
+	if r.Message, err = f.input.Read(cmd, c.Curve()); err != nil {
+		return err
+	}
 	if r.Key, err = resolveKey(cmd.Context(), c, f.group, f.key); err != nil {
 		return err
 	}
@@ -243,7 +245,7 @@ Status 6 means that the job has been begun, and gets no signature until somebody
 	job := addJobFlags(cmd)
 	cmd.Args = job.orRequestID
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		withMessage := slices.ContainsFunc([]string{"key", "path", "message", "in"}, cmd.Flags().Changed)
+		withMessage := cmd.Flags().Changed("key") || cmd.Flags().Changed("path") || request.input.Given(cmd)
 		if job.given() {
 			result, err := job.lookUp(cmd, request, withMessage)
 			if err != nil {

@@ -41,14 +41,14 @@ func newVerifyCmd() *cobra.Command {
 	_ = cmd.MarkFlagRequired("signature")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		var result client.Result
-		if result.Message, err = input.Read(cmd); err != nil {
+		if result.Curve, err = conn.Curve(); err != nil {
+			return err
+		}
+		if result.Message, err = input.Read(cmd, result.Curve); err != nil {
 			return err
 		}
 		if result.Signature, err = readSignature(signature); err != nil {
 			return fmt.Errorf("--signature: %w", err)
-		}
-		if result.Curve, err = conn.Curve(); err != nil {
-			return err
 		}
 		parent, err := readPublicKey(cmd, conn, group, key)
 		if err != nil {

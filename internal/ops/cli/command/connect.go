@@ -91,7 +91,7 @@ func (c *ConnectFlags) OpenAs(who func(devToken string) (client.Access, error)) 
 		return nil, err
 	}
 	if access.Identity == nil {
-		if access.Curve, err = c.curveOr(dev.Curve); err != nil {
+		if access.Curve, err = c.Curve(); err != nil {
 			return nil, err
 		}
 	}
@@ -102,20 +102,16 @@ func (c *ConnectFlags) OpenAs(who func(devToken string) (client.Access, error)) 
 }
 
 // Curve is the cluster's, for a command that may not call it.
-func (c *ConnectFlags) Curve() (client.Curve, error) {
-	if path := cmp.Or(c.manifest, os.Getenv("ONCESIG_MANIFEST")); path != "" && c.curve == "" {
+func (c *ConnectFlags) Curve() (curve client.Curve, err error) {
+	_, dev, _ := c.coordinators() // a cluster that is not running has no say
+	if path := cmp.Or(c.manifest, os.Getenv("ONCESIG_MANIFEST")); path != "" && c.curve == "" && (c.manifest != "" || dev.Curve == "") {
 		m, err := manifest.Load(path)
 		if err != nil {
 			return 0, err
 		}
 		return client.Curve(m.Binding.Curve()), nil
 	}
-	_, dev, _ := c.coordinators() // a cluster that is not running has no say
-	return c.curveOr(dev.Curve)
-}
-
-func (c *ConnectFlags) curveOr(dev string) (curve client.Curve, err error) {
-	err = curve.UnmarshalText([]byte(cmp.Or(c.curve, dev, os.Getenv("ONCESIG_CURVE"))))
+	err = curve.UnmarshalText([]byte(cmp.Or(c.curve, dev.Curve, os.Getenv("ONCESIG_CURVE"))))
 	return curve, err
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "keelway.example/oncesig/api/oncesig/v1"
+	"keelway.example/oncesig/client"
 	"keelway.example/oncesig/internal/base/ident"
 	"keelway.example/oncesig/internal/ops/audit"
 	"keelway.example/oncesig/internal/ops/audit/rows"
@@ -77,17 +78,17 @@ It also says up to what time each cell's exports go.`,
 	cobra.CheckErr(cmd.MarkFlagRequired("manifest"))
 	filters, span, names := addQueryFlags(cmd), addSpanFlags(cmd), addNameFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		query, filtersErr := filters.read(cmd)
+		m, err := manifest.Load(*manifestPath)
+		if err != nil {
+			return err
+		}
+		query, filtersErr := filters.read(cmd, client.Curve(m.Binding.Curve()))
 		write, err := span.read(&query.Since, &query.Until)
 		if query.Limit = span.limit; filtersErr != nil || err != nil {
 			return errors.Join(filtersErr, err)
 		}
 		for _, cell := range *without {
 			query.Ended = append(query.Ended, ident.Cell(min(cell, math.MaxUint16)))
-		}
-		m, err := manifest.Load(*manifestPath)
-		if err != nil {
-			return err
 		}
 		if err := names.resolve(cmd, m, &query); err != nil {
 			return err
@@ -128,12 +129,12 @@ func addQueryFlags(cmd *cobra.Command) *queryFlags {
 	flags.StringVar(&f.hash, "message-hash", "", "the message's SHA-256, in `HEX`")
 	flags.StringVar(&f.requestID, "request-id", "", "a request `ID`")
 	cmd.Flag("path").Usage = "only the child at `PATH`"
-	cmd.MarkFlagsMutuallyExclusive("message", "in", "message-hash", "events")
+	cmd.MarkFlagsMutuallyExclusive("message", "message-hex", "in", "message-hash", "events")
 	cmd.MarkFlagsMutuallyExclusive("request-id", "events")
 	return f
 }
 
-func (f *queryFlags) read(cmd *cobra.Command) (rows.Query, error) {
+func (f *queryFlags) read(cmd *cobra.Command, on client.Curve) (rows.Query, error) {
 	q := rows.Query{Events: f.events, Path: pb.Label(f.path.String())}
 	var errs []error
 	if f.key != "" {
@@ -148,8 +149,8 @@ func (f *queryFlags) read(cmd *cobra.Command) (rows.Query, error) {
 		q.MessageHash = new(ident.Digest)
 		errs = append(errs, parseHex(q.MessageHash[:], "message-hash", f.hash, "sha256sum"))
 	}
-	if cmd.Flags().Changed("message") || cmd.Flags().Changed("in") {
-		message, err := f.message.Read(cmd)
+	if f.message.Given(cmd) {
+		message, err := f.message.Read(cmd, on)
 		q.MessageHash = new(ident.Digest(sha256.Sum256(message)))
 		errs = append(errs, err)
 	}
