@@ -2,12 +2,10 @@ package interop_test
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"net"
 	"os"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,63 +18,17 @@ import (
 	"keelway.example/oncesig/internal/testing/testcluster"
 )
 
-// This file has the cases that every client must pass.
+// This file has the cases about whose answer a client takes. calls_test.go has those on a real cluster.
 
-// question is one call of a new client. Its name is a job's or a label's.
-type question struct {
-	call, name string
-	key        client.KeyID
-	space      []string // at most one
-	urls       []string
-}
-
-func (q question) run(s shell, argv ...string) error {
-	s.env = append(os.Environ(), "ONCESIG_URL="+strings.Join(q.urls, ","), "ONCESIG_TOKEN="+apitest.Token, "ONCESIG_TIMEOUT=500ms")
-	_, err := s.tryOnce("", argv...)
-	return err
-}
-
-func (q question) script(s shell, name string) error {
-	return q.run(s, append(s.script(name, q.call, q.name, q.key.String()), q.space...)...)
-}
-
-func (q question) command(s shell) error {
-	args, aboutKey := map[string][]string{"findKey": {"keys", "show", q.name}, "createKeys": {"keys", "create", q.name}}[q.call]
-	if !aboutKey {
-		args = []string{q.call, "--job", q.name, "--key", q.key.String(), "-m", "pay 5"}
-	}
-	for _, space := range q.space {
-		args = append(args, "--job-space", space)
-	}
-	return q.run(s, slices.Insert(args, 0, testcluster.Binary(s))...)
-}
-
-func (q question) sdk(s shell) error {
-	c, err := client.New(client.Config{Coordinators: q.urls, Access: client.Access{Token: apitest.Token}, Timeout: 500 * time.Millisecond})
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	jobs, job := c.GatewayJobs(strings.Join(q.space, "")), client.Job{ID: q.name, Key: q.key, Message: []byte("pay 5")}
-	switch q.call {
-	case "sign":
-		_, err = jobs.Sign(s.Context(), job)
-	case "lookup":
-		_, err = jobs.Lookup(s.Context(), job)
-	case "cancel":
-		_, err = jobs.Cancel(s.Context(), job)
-	case "findKey":
-		_, err = c.FindKey(s.Context(), "", q.name)
-	case "createKeys":
-		_, err = c.CreateKeys(s.Context(), "", []string{q.name}, nil)
-	}
-	return err
+// briefly is a call about one job or label, which soon runs out of time.
+func briefly(call, name string, space *string, urls ...string) question {
+	return question{Call: call, Items: []item{{Name: name, Message: "pay 5"}}, Space: space, URLs: urls, Token: apitest.Token, Timeout: 500 * time.Millisecond}
 }
 
 // trial is one kind of client, and a gateway that is real but for its parties and its store.
 type trial struct {
 	shell
-	ask     func(question, shell) error
+	ask     clientKind
 	cluster *apitest.Cluster
 	ours    *apitest.Coordinator
 	space   string
@@ -86,14 +38,14 @@ type trial struct {
 // want repeats a question until its error matches. Until then it may only run out of time.
 func (r trial) want(pattern string, q question) {
 	r.Helper()
-	q.key = r.key
+	q.Items[0].Key = r.key
 	for end := time.Now().Add(testcluster.Patience); ; {
-		got := fmt.Sprint(r.ask(q, r.shell))
+		got := r.ask(q, r.shell)[0]
 		if regexp.MustCompile(pattern).MatchString(got) {
 			return
 		}
 		if !toldToRetry.MatchString(got) || time.Now().After(end) {
-			r.Errorf("%s of %s: want %s, got %s", q.call, q.name, pattern, got)
+			r.Errorf("%s of %s: want %s, got %s", q.Call, q.Items[0].Name, pattern, got)
 			return
 		}
 	}
@@ -129,16 +81,16 @@ func (r trial) rewriting(gateway *apitest.Coordinator, sent, got string) []strin
 }
 
 const (
-	succeeds    = `^<nil>$`
+	succeeds    = `^ok `
 	disbelieved = `bad_reply: |not about this request|other keys than`
 )
 
 func (r trial) anothersReply() {
 	direct := []string{r.ours.URL}
-	r.want(succeeds, question{call: "sign", name: "name-mine", urls: direct})
-	r.want(succeeds, question{call: "sign", name: "name-paid", urls: direct})
-	r.want(succeeds, question{call: "cancel", name: "name-void", urls: direct})
-	r.want(succeeds, question{call: "createKeys", name: "name-paid", urls: direct})
+	r.want(succeeds, briefly("sign", "name-mine", nil, direct...))
+	r.want(succeeds, briefly("sign", "name-paid", nil, direct...))
+	r.want(succeeds, briefly("cancel", "name-void", nil, direct...))
+	r.want(succeeds, briefly("createKeys", "name-paid", nil, direct...))
 	for _, crossed := range [][2]string{
 		{"sign", "name-paid"},
 		{"sign", "name-void"},
@@ -149,7 +101,7 @@ func (r trial) anothersReply() {
 		{"findKey", "name-none"},
 		{"createKeys", "name-paid"},
 	} {
-		r.want(disbelieved, question{call: crossed[0], name: "name-mine", urls: r.rewriting(r.ours, "name-mine", crossed[1])})
+		r.want(disbelieved, briefly(crossed[0], "name-mine", nil, r.rewriting(r.ours, "name-mine", crossed[1])...))
 	}
 }
 
@@ -159,8 +111,8 @@ func (r trial) earlierRelease() {
 	fields, _ := proto.Marshal(&pb.SignRequest{Job: new("payout"), JobSpace: r.space})
 	emptyLabels := strings.Repeat("\x3a\x00", len(fields)/2)
 	urls := append(r.rewriting(old, string(fields), emptyLabels), r.ours.URL)
-	r.want(disbelieved+"|no job store", question{call: "sign", name: "payout", space: []string{r.space}, urls: urls[:1]})
-	r.want(succeeds, question{call: "sign", name: "payout", space: []string{r.space}, urls: urls})
+	r.want(disbelieved+"|no job store", briefly("sign", "payout", &r.space, urls[:1]...))
+	r.want(succeeds, briefly("sign", "payout", &r.space, urls...))
 	if old.Signs.Load() > 0 {
 		r.Error("a gateway without jobs signed one")
 	}
@@ -170,14 +122,14 @@ func (r trial) wronglyListedGateway() {
 	foreign := r.cluster.Start(r, 2, apitest.NewJobStore().In("ours"))
 	down := r.cluster.Start(r, 3)
 	down.Kill()
-	sign := func(space []string, gateways ...*apitest.Coordinator) question {
-		return question{call: "sign", name: "payout", space: space, urls: []string{gateways[0].URL, gateways[1].URL}}
+	sign := func(space *string, gateways ...*apitest.Coordinator) question {
+		return briefly("sign", "payout", space, gateways[0].URL, gateways[1].URL)
 	}
 	r.want("wrong_job_space: ", sign(nil, foreign, r.ours))
 	r.want("until every gateway has answered", sign(nil, foreign, down))
-	r.want("is empty|until every gateway has answered", sign([]string{""}, foreign, down))
-	r.want(succeeds, sign([]string{r.space}, down, r.ours))
-	r.want(succeeds, sign([]string{r.space}, foreign, r.ours))
+	r.want("is empty|until every gateway has answered", sign(new(""), foreign, down))
+	r.want(succeeds, sign(&r.space, down, r.ours))
+	r.want(succeeds, sign(&r.space, foreign, r.ours))
 	if foreign.Calls.Load() > 0 {
 		r.Error("the job reached the parties through another store")
 	}
@@ -187,11 +139,7 @@ func TestEveryClientTakesOnlyItsOwnAnswers(t *testing.T) {
 	t.Parallel()
 	installed := shell{t, os.Environ(), t.TempDir()}
 	installed.installPackages()
-	for kind, ask := range map[string]func(question, shell) error{
-		"Go": question.sdk, "command": question.command,
-		"TypeScript": func(q question, s shell) error { return q.script(s, "ask.mjs") },
-		"Python":     func(q question, s shell) error { return q.script(s, "ask.py") },
-	} {
+	for kind, ask := range clientKinds {
 		for name, test := range map[string]func(trial){
 			"another's reply": trial.anothersReply, "an earlier release": trial.earlierRelease, "a wrongly listed gateway": trial.wronglyListedGateway,
 		} {
