@@ -55,6 +55,7 @@ Older entries use two words in ways that the manual does not. "Front door" is th
 - [A job gives up an ID in doubt, and stores that before it cancels](jobs-in-doubt.md)
 - [One question says what a client may do with a key and a path](may-this-client-sign.md)
 - [The TypeScript and Python packages sign only jobs](packages.md)
+- [A client's call has one span of time, and its batches take turns](one-span-for-a-call.md)
 - [Members rebuild a signature that nobody published](orphans.md). Stands? No. [Signers ask for the result](votes-at-the-seat.md).
 - [Verify a published signature only when it is disputed](invalid-results.md). Stands? Yes, but no share is kept beside it.
 - [A caller only sends its ID again](votes-callers.md)

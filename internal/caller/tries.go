@@ -66,7 +66,8 @@ func (m *Machine) Answered(conn *Conn, ref uint64, verdict Verdict, refusal erro
 	switch {
 	case verdict == Signed:
 		c.on(arrive)
-		c.latest, l.provenAt, m.servedAt = t, m.now, m.now
+		l.provenAt, m.servedAt = m.now, m.now
+		c.latest = t
 		return c
 	case again:
 		m.fail(c, refusal)

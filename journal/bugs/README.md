@@ -97,6 +97,20 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Clients (`client`, `internal/caller`, `packages`, `examples`)
 
+- [With a token, the command ignored the manifest's curve](manifest-does-not-name-curve-for-token.md)
+- [With the wrong curve, the packages threw a library's own error](wrong-curve-gives-librarys-error.md)
+- [Taproot jobs blocked the event loop for seconds](async-taproot-jobs-block-the-loop.md)
+- [The Python package read the whole CA store for each TLS connection](python-reloads-ca-store-for-each-connection.md)
+- [One job that kept getting `retry` stopped the rest of a `signBatch`](one-job-stops-rest-of-signbatch.md)
+- [In an outage, `AsyncClient` calls waited many times their timeout](async-client-waits-past-its-timeout.md)
+- [The packages' `Approver` took a damaged secret, or a node's](packages-approve-with-a-damaged-secret.md)
+- [The Go SDK and the command took a standby gateway's denial as final](go-sdk-takes-a-standbys-denial.md)
+- [One repeated target stopped the packages' freeze part way](packages-refuse-a-repeated-freeze-target.md)
+- [While a cell was down, only the first batch of a freeze was sent](packages-freeze-only-first-500.md)
+- [A cancelled `AsyncClient.thaw` ended a later freeze](cancelled-async-thaw-ends-later-freeze.md)
+- [`AsyncClient` signed what a buffer held later](async-client-signs-reused-buffer.md)
+- [`oncesig sign` signed a sighash's hex digits as text](command-signs-hex-sighash-as-text.md)
+- [`deriveKey` gave a Bitcoin key a child that nobody can spend from](offline-derive-gives-unspendable-taproot-key.md)
 - [The example workers gave two jobs one request ID](example-workers-share-an-id.md)
 - [The example workers used a stored value whose directory might not be synced](example-workers-trust-unsynced-link.md)
 - [After a failure, the SDK could take a far coordinator for a near one](far-coordinator-seems-near.md)

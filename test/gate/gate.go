@@ -39,6 +39,7 @@ var clustered = map[string]struct{ raceInNodes bool }{
 
 // longTests are started before the other clustered tests, so that none is left running alone at the end.
 var longTests = []string{
+	"TestEveryClientDoesWhatItWasAskedAndAllOfIt",
 	"TestDamagedPartiesHeal", "TestEveryAPICarriesAnApproval", "TestRunFailsWhenNothingIsServed",
 	"TestRunThroughEveryFaultInPackets", "TestDrainedRestartsFailNothingAndKeepTheReserves",
 	"TestAuditOfCrashesUnderLoadFindsNothing", "TestRacingWorkersEndEachJobOnce", "TestUpgradeOneAtATime",

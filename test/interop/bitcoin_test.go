@@ -134,3 +134,22 @@ func TestBothPackagesSignForBitcoin(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCommandSignsNoSighashAsText(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3, Binding: frost.BIP445, Jobs: true}})
+	s, key, sighash := newShell(t, cluster), cluster.Keys[0].ID, strings.Repeat("5e", 32)
+	s.env = append(s.env, "ONCESIG_MANIFEST="+cluster.ManifestPath()) // which alone names the curve
+	about := func(call ...string) []string {
+		return slices.Concat([]string{testcluster.Binary(t)}, call, []string{"--key", key.String(), "--path", "0/5/tr"})
+	}
+	for _, text := range [][]string{{"-m", sighash}, {"-m", "0x" + sighash}, {"--in", s.write("sighash", sighash+"\r\n")}} {
+		for _, call := range [][]string{{"sign", "--job", "a"}, {"cancel", "--job", "a"}, {"lookup", "--job", "a"}, {"verify", "--signature", sighash + sighash}} {
+			if _, err := s.try("", about(append(call, text...)...)...); !strings.Contains(fmt.Sprint(err), "--message-hex") {
+				t.Errorf("%s %s gave %v", call[0], text, err)
+			}
+		}
+	}
+	signature := s.run("", about("sign", "--job", "a", "--message-hex", "0x"+sighash)...)
+	s.run("", about("verify", "--signature", signature, "--in", s.write("raw", strings.Repeat("\x5e", 32)))...)
+}

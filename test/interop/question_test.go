@@ -108,7 +108,7 @@ func (q question) command(s shell) []string {
 		return nil
 	case args == nil:
 		args = append([]string{q.Call, "--job", one.Name}, about...)
-		if q.Space != nil {
+		if q.Space != nil && q.Call != "approve" {
 			args = append(args, "--job-space", *q.Space)
 		}
 	case q.Call == "freeze" || q.Call == "thaw":

@@ -37,7 +37,8 @@ class Connections:
                 self._tls = create_urllib3_context()
                 self._tls.load_default_certs()
         if line is None:
-            line = urllib3.PoolManager(retries=False, ssl_context=self._tls)
+            # Left to itself, Debian's urllib3 adds its own file of authorities, for each connection.
+            line = urllib3.PoolManager(retries=False, ssl_context=self._tls, ca_certs=None)
         yield line
         with self._lock:
             idle.append((time.monotonic(), line))

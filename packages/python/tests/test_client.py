@@ -70,6 +70,7 @@ def gateway(request):
 
     def start(answer=sign_all, space="ours", tls=None):
         server = ThreadingHTTPServer(("127.0.0.1", 0), Call)
+        server.socket.listen(128)
         if tls:
             server.socket = tls.wrap_socket(server.socket, server_side=True)
         vars(server).update(answer=answer, space=space, got=[], url=f"http://127.0.0.1:{server.server_port}")
@@ -172,12 +173,17 @@ def test_large_calls_all_get_past_frozen_gateways(gateway):
     sign_large_batches(client_of(frozen, frozen, busy, hedge_after=0.02), 3)
 
 
-def test_a_certificate_is_trusted_only_if_the_environment_names_it(gateway, tmp_path, monkeypatch):
+@pytest.fixture
+def tls(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     make = "req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -keyout key -out crt"
     subprocess.run(["openssl", *make.split()], check=True)
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain("crt", "key")
+    return tls
+
+
+def test_a_certificate_is_trusted_only_if_the_environment_names_it(gateway, tls, monkeypatch):
     url = gateway(tls=tls).url.replace("http:", "https:")
 
     def refused(url):
@@ -188,6 +194,18 @@ def test_a_certificate_is_trusted_only_if_the_environment_names_it(gateway, tmp_
     monkeypatch.setenv("SSL_CERT_FILE", "crt")
     assert oncesig.Client(url, "t").sign(JOB) == signature_of(JOB.message)
     refused(url.replace("127.0.0.1", "localhost"))
+
+
+def test_connections_share_one_reading_of_the_authorities(gateway, tls, monkeypatch):
+    together = threading.Barrier(3)
+    url = gateway(lambda call: (together.wait(), sign_all(call))[1], tls=tls).url.replace("http:", "https:")
+    monkeypatch.setenv("SSL_CERT_FILE", "crt")
+    client = oncesig.Client(url, "t", hedge_after=20)
+    assert client._job_space(client._span()) == "ours"
+    for loader in ("load_verify_locations", "load_default_certs"):
+        monkeypatch.setattr(ssl.SSLContext, loader, None)
+    with ThreadPoolExecutor(3) as pool:
+        assert list(pool.map(client.lookup, [JOB] * 3)) == [signature_of(JOB.message)] * 3
 
 
 def test_a_slow_try_is_left_running_while_the_next_gateway_is_asked(gateway):
@@ -636,3 +654,37 @@ def test_a_listing_that_has_another_keys_job_is_not_believed(gateway):
     assert [job.job for job in client.list_jobs(key=KEY, path="8")] == ["a"]
     with pytest.raises(oncesig.BadReply):
         list(client.list_jobs(key=KEY, path="7"))
+
+
+def test_the_loop_turns_between_two_taproot_checks(gateway, gathering, monkeypatch):
+    turns, checked_in = [0], []
+
+    async def run():
+        client = async_client_of(gateway(), curve="secp256k1")
+        monkeypatch.setattr(oncesig._client, "verify", lambda *_: checked_in.append(turns[0]) or True)
+        calls = asyncio.gather(*(client.sign(job_of(str(i))) for i in range(50)))
+        while not calls.done():
+            turns[0] += 1
+            await asyncio.sleep(0)
+
+    asyncio.run(run())
+    assert len(set(checked_in)) == 50
+
+
+def test_repeats_keep_to_a_budget_which_no_freeze_waits_for(gateway, monkeypatch):
+    monkeypatch.setattr(oncesig._limits, "TRICKLE", 0)
+    busy = gateway(lambda _: {"code": "retry"})
+    other = gateway(lambda call: {"states": [{}]} if "keys" in call.body else {"code": "retry"})
+    client = client_of(busy, other, job_space="ours", timeout=1, hedge_after=0.01)
+    with ThreadPoolExecutor(50) as pool:
+        list(pool.map(lambda _: pytest.raises(oncesig.Retry, client.lookup, JOB), range(50)))
+    assert len(busy.got) + len(other.got) <= 50 + 32 + 5
+    assert not client.frozen([oncesig.Target(KEY)])[0].frozen
+
+
+def test_repeats_that_are_answered_pay_for_more(gateway, monkeypatch):
+    monkeypatch.setattr(oncesig._limits, "TRICKLE", 0)
+    together = threading.Barrier(60)
+    client = client_of(gateway(lambda _: (together.wait(), {"code": "retry"})[1]), gateway(), job_space="ours")
+    with ThreadPoolExecutor(60) as pool:
+        assert list(pool.map(client.lookup, [JOB] * 60)) == [signature_of(JOB.message)] * 60

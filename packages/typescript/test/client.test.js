@@ -408,3 +408,28 @@ test("a freeze keeps its marks through its tries, and a thaw ends only what it f
   await assert.rejects(client.frozen([{ key }, { key, path: "a" }]), oncesig.BadReply);
   for (const targets of [[], [{ key, path: "" }], [{ key: "alice" }]]) await assert.rejects(client.freeze(targets), oncesig.Invalid);
 });
+
+test("the event loop turns between two Taproot checks", async (t) => {
+  const jobs = Array.from({ length: 50 }, (_, i) => ({ ...job, job: `${i}`, key: "f9308a019258c31049344f85f89d5229b531c845836f99b08601f113bce036f9" }));
+  let turns;
+  t.mock.method(globalThis, "fetch", async (_, { body }) => ((turns = 0), Response.json(signAll(JSON.parse(body)))));
+  let ended = false;
+  void clientOf([await gateway(t)], { jobSpace: "ours", curve: "secp256k1" }).signBatch(jobs).finally(() => (ended = true));
+  for (; !ended; turns++) await new Promise(setImmediate);
+  assert.ok(turns >= 50, `${turns} turns`);
+});
+
+test("repeats keep to a budget, which no freeze waits for", async (t) => {
+  t.mock.method(performance, "now", () => 0); // so nothing trickles in
+  const [busy, other] = [await gateway(t, () => ({ code: "retry" })), await gateway(t, (body) => (body.keys ? { states: [{}] } : { code: "retry" }))];
+  const client = clientOf([busy, other], { jobSpace: "ours", timeout: 1000, hedgeAfter: 10 });
+  await Promise.all(Array.from({ length: 50 }, () => assert.rejects(client.lookup(job), oncesig.Retry)));
+  assert.ok(busy.got.length + other.got.length <= 50 + 32 + 5, `${busy.got.length + other.got.length} tries`);
+  assert.equal((await client.frozen([{ key }]))[0].frozen, false);
+});
+
+test("repeats that are answered pay for more", async (t) => {
+  t.mock.method(performance, "now", () => 0);
+  const client = clientOf([await gateway(t, () => ({ code: "retry" })), await gateway(t)], { jobSpace: "ours" });
+  assert.deepEqual(await Promise.all(Array.from({ length: 60 }, () => client.lookup(job))), Array(60).fill(signatureOf(job.message)));
+});

@@ -1,0 +1,15 @@
+# While a cell was down, only the first batch of a freeze was sent
+
+**Found by** a model tester.
+
+Of 600 targets, the last 100 went on signing in the living cell, however often the call was repeated.
+
+**Cause.** The packages ended at the first batch's error, and that batch always got `retry`. The Go SDK did the same past 1,000 targets if its context had a deadline, which the first batch used up.
+
+**Fix.** Batches take turns: each is sent before any is repeated, and the first error comes at the end. A batch keeps its marks between its turns.
+
+**Cost.** None.
+
+**Test.** The row "every batch is frozen while a cell is down" in `test/interop/calls_test.go`.
+
+State: fixed
