@@ -26,10 +26,8 @@ const (
 )
 
 // jobRoute chooses the gateways for jobs. Their grades do not suffice, since one that has lost its database still signs request IDs.
+// It needs the lock.
 type jobRoute struct {
-	purse caller.Purse
-
-	mu        sync.Mutex
 	favourite int // the gateway that served last
 	returns   int
 	returnAt  time.Time
@@ -53,7 +51,8 @@ func (c *Client) jobOrder() (links []int, change <-chan struct{}) {
 
 // jobCall is one call's way through the gateways.
 type jobCall struct {
-	route            *jobRoute
+	client           *Client
+	errand           caller.Errand
 	size             int
 	first, favourite int
 	hedgeAfter       time.Duration
@@ -63,11 +62,13 @@ type jobCall struct {
 	misses         misses
 }
 
-// begin takes the call's time for each gateway, so that all get their turn however slow answers have been.
-func (r *jobRoute) begin(links []int, size int, share time.Duration) *jobCall {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	j := &jobCall{route: r, size: size, first: r.favourite, favourite: r.favourite, misses: misses{}}
+// beginJob takes the call's time for each gateway, so that all get their turn however slow answers have been.
+func (c *Client) beginJob(links []int, size int, share time.Duration) *jobCall {
+	c.lock()
+	defer c.unlock()
+	c.machine.BeginErrand()
+	r := &c.jobs
+	j := &jobCall{client: c, size: size, first: r.favourite, favourite: r.favourite, misses: misses{}}
 	j.hedgeAfter = max(hedgeAfter, min(r.usual*3/2, share))
 	if before, now := slices.Index(links, r.favourite), time.Now(); before > 0 && now.After(r.returnAt) {
 		j.first = links[r.returns%before]
@@ -89,33 +90,45 @@ func (j *jobCall) next(links []int) int {
 
 // pay reports whether the call may have a try after its first. Its own repeats never keep it from another gateway.
 func (j *jobCall) pay() bool {
-	r := j.route
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.repeated-j.repeated+j.size > repeatRoom || !r.purse.Pay(time.Now()) {
+	c, r := j.client, &j.client.jobs
+	c.lock()
+	defer c.unlock()
+	if r.repeated-j.repeated+j.size > repeatRoom || !c.machine.PayErrand() {
 		return false
 	}
 	r.repeated, j.repeated = r.repeated+j.size, j.repeated+j.size
 	return true
 }
 
-func (j *jobCall) free(room int) {
-	j.route.mu.Lock()
-	defer j.route.mu.Unlock()
-	j.route.repeated, j.repeated = j.route.repeated-room, j.repeated-room
+// ended takes the end of a try.
+func (j *jobCall) ended(link int, paid bool, err error) {
+	now := j.client.lock()
+	defer j.client.unlock()
+	j.running = slices.DeleteFunc(j.running, func(other int) bool { return other == link })
+	if paid {
+		j.client.jobs.repeated, j.repeated = j.client.jobs.repeated-j.size, j.repeated-j.size
+	} else if errors.Is(err, ErrRetry) && errors.Unwrap(err) == nil {
+		j.client.machine.Shed(now, &j.errand, link)
+	}
 }
 
 func (j *jobCall) served(link int, took time.Duration, paid bool) {
-	r := j.route
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	now, r := j.client.lock(), &j.client.jobs
+	defer j.client.unlock()
 	if link != j.favourite { // whose own answer is no news, and must not undo a later move
 		r.favourite, r.returnAt = link, time.Now().Add(returnEvery)
 	}
 	r.usual = (4*r.usual + took) / 5
 	if paid {
-		r.purse.Refund(time.Now(), link)
+		j.client.machine.Refund(now, &j.errand, link)
 	}
+}
+
+func (j *jobCall) close() {
+	j.client.lock()
+	defer j.client.unlock()
+	j.client.jobs.repeated -= j.repeated
+	j.client.machine.EndErrand()
 }
 
 // doubtful reports whether a refusal may be one gateway's own fault, as when the policies do not list its client.
@@ -155,9 +168,8 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 	began := time.Now()
 	deadline, _ := ctx.Deadline()
 	links, change := c.jobOrder()
-	j := c.jobs.begin(links, size, deadline.Sub(began)/time.Duration(len(c.cfg.Coordinators)))
-	defer func() { j.free(j.repeated) }()
-	defer c.jobs.purse.Begin(began)()
+	j := c.beginJob(links, size, deadline.Sub(began)/time.Duration(len(c.cfg.Coordinators)))
+	defer j.close()
 	var tries sync.WaitGroup
 	defer tries.Wait() // they read the caller's message
 	ctx, cancel := context.WithCancel(ctx)
@@ -191,12 +203,7 @@ func routeJob[Reply any](ctx context.Context, c *Client, size int, call func(con
 		}
 		select {
 		case end := <-ends:
-			j.running = slices.DeleteFunc(j.running, func(link int) bool { return link == end.link })
-			if end.paid {
-				j.free(size)
-			} else if errors.Is(end.err, ErrRetry) && errors.Unwrap(end.err) == nil {
-				c.jobs.purse.Shed(time.Now(), end.link)
-			}
+			j.ended(end.link, end.paid, end.err)
 			if !expired(ctx) {
 				j.misses[end.link] = end.err
 			}

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -129,6 +130,13 @@ func (k *revocable) FindAll(ctx context.Context, r service.FindKeys, a service.A
 		return nil, &service.Refusal{Code: service.Denied}
 	}
 	return k.Keys.FindAll(ctx, r, a)
+}
+
+func (k *revocable) Get(ctx context.Context, r service.GetKey, a service.Approval) (service.KeyInfo, error) {
+	if k.revoked.Load() {
+		return service.KeyInfo{}, &service.Refusal{Code: service.Denied}
+	}
+	return k.Keys.Get(ctx, r, a)
 }
 
 func followRoute(t *testing.T, cluster *apitest.Cluster, steps []routeStep) {
@@ -325,5 +333,52 @@ func TestABurstOfJobsOutlastsItsGateway(t *testing.T) {
 			t.Errorf("%d of 500 were signed", signed)
 		}
 		time.Sleep(time.Minute) // for the silent store's calls to end
+	})
+}
+
+func TestRefusalsAboutOneJobStarveNoRetries(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		db := apitest.NewJobStore()
+		co := cluster.Start(t, 1, db.In("ours"))
+		jobs := configure(t, client.Config{Access: gateway, Timeout: 6 * time.Second}, co).GatewayJobs(db.Space("ours"))
+		co.Handle(apitest.Refuse(service.Retry))
+		_, _ = jobs.Sign(t.Context(), client.Job{ID: "unfinished", Key: keyOf(cluster)})
+		time.AfterFunc(3*time.Second, func() { co.Handle(cluster.Serve) })
+		var lookups sync.WaitGroup
+		lookups.Go(func() {
+			for range 100 {
+				want(t, second(jobs.LookupUnverified(t.Context(), "unfinished")), client.ErrUnfinished)
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+		if signed, _ := offerJobs(t, jobs, keyOf(cluster), 600, 10*time.Millisecond); signed != 600 {
+			t.Errorf("%d of 600 were signed", signed)
+		}
+		lookups.Wait()
+	})
+}
+
+func TestAStandbysDenialIsDoubtedInEveryCall(t *testing.T) {
+	virtually(t, func(t *testing.T, cluster *apitest.Cluster) {
+		keys := &revocable{Keys: cluster}
+		keys.revoked.Store(true)
+		down, sound := cluster.Start(t, 1), cluster.Start(t, 3)
+		outdated := cluster.Start(t, 2, func(cfg *apiserver.Config) { cfg.Keys = keys })
+		outdated.Handle(apitest.Refuse(service.Denied))
+		down.Kill()
+		// The sound one is beyond those that a quiet client dials.
+		c := configure(t, client.Config{Access: gateway}, down, outdated, outdated, outdated, outdated, outdated, sound)
+		want(t, second(c.GetKey(t.Context(), keyOf(cluster))), nil)
+		sign := func() error {
+			return second(c.Sign(t.Context(), must[client.RequestID](t)(c.NewRequestID(t.Context(), "")), keyOf(cluster), nil))
+		}
+		for range 20 {
+			want(t, sign(), nil)
+			time.Sleep(10 * time.Second)
+		}
+		sound.Kill()
+		if err := sign(); !errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrRetry) {
+			t.Errorf("with no other gateway in reach: %v", err)
+		}
 	})
 }

@@ -63,6 +63,7 @@ type link struct {
 	blamedAt, refuseAt time.Duration // when it last failed a call by its own fault, and for any reason
 
 	provenAt time.Duration // when it last showed that the parties take its secret
+	shedAt   time.Duration // when it last refused an errand that it then served
 	heardAt  time.Duration // its last batch
 	shakenAt time.Duration // when it last began to be excused
 
@@ -74,7 +75,7 @@ type link struct {
 
 func newLink(number int) *link {
 	return &link{
-		number: number, provenAt: longAgo, signedAt: longAgo, blamedAt: longAgo, refuseAt: longAgo, backAt: longAgo, shakenAt: longAgo,
+		number: number, provenAt: longAgo, shedAt: longAgo, signedAt: longAgo, blamedAt: longAgo, refuseAt: longAgo, backAt: longAgo, shakenAt: longAgo,
 		wiring: wiring{pause: minRedial, hopedAt: longAgo, dialAt: longAgo, restUntil: longAgo, widenAt: longAgo},
 	}
 }

@@ -66,6 +66,7 @@ type Machine struct {
 	fresh, retries, stampless queue
 	paused                    []*Call
 	active                    int // calls whose callers wait
+	errands                   int
 
 	// These fade over about a second, so each is also a rate.
 	calls, bytes float64

@@ -1,68 +1,42 @@
 package caller
 
-import (
-	"sync"
-	"time"
-)
+import "time"
 
-// Purse pays for the later tries of calls that no Machine carries, on the same terms.
-// It is safe for concurrent use, and its zero value is full.
-type Purse struct {
-	mu       sync.Mutex
-	saved    float64
-	underway int
-	at       time.Time
-	shedAt   map[int]time.Time // when each link last refused a first try
+// Errand is a call that the driver carries itself. Its later tries are paid from the machine's budget.
+type Errand struct {
+	refusedBy *link
+	refusedAt time.Duration
 }
 
-// Begin counts a call until end is called.
-func (p *Purse) Begin(now time.Time) (end func()) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.underway++
-	p.earn(now, earning)
-	return func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.underway--
-	}
-}
+// BeginErrand counts one until EndErrand.
+func (m *Machine) BeginErrand() { m.errands, m.budget = m.errands+1, m.budget+earning }
 
-// Pay reports whether a call may have another try, and if so pays for it.
-func (p *Purse) Pay(now time.Time) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.earn(now, 0); p.saved < 1 {
+// EndErrand follows BeginErrand.
+func (m *Machine) EndErrand() { m.errands-- }
+
+// PayErrand reports whether one may have another try, and if so pays for it. It leaves
+// what the machine's own calls have saved, since those need no job store.
+func (m *Machine) PayErrand() bool {
+	if m.budget < 1+m.savings() {
 		return false
 	}
-	p.saved--
+	m.budget--
 	return true
 }
 
-// Shed is for a call's first try, if the link's far end said to retry.
-func (p *Purse) Shed(now time.Time, link int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.shedAt == nil {
-		p.shedAt = map[int]time.Time{}
-	}
-	p.shedAt[link] = now
+// Shed is for an errand's first try, if the link's far end said to retry.
+func (m *Machine) Shed(now time.Duration, e *Errand, number int) {
+	*e = Errand{m.links[number], now}
 }
 
-// Refund is for a try that was paid for, and got its call's answer. Only
-// that link's refusals count against it, since another's may be its own fault.
-func (p *Purse) Refund(now time.Time, link int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if now.Sub(p.shedAt[link]) >= stuck {
-		p.earn(now, refund)
+// Refund is for a try that was paid for, and got its errand's answer. That earns nothing while the link refuses
+// first tries that it could serve. A refusal that is about one job or key lasts, so it never counts as that.
+func (m *Machine) Refund(now time.Duration, e *Errand, number int) {
+	l := m.links[number]
+	if e.refusedBy == l {
+		l.shedAt = max(l.shedAt, e.refusedAt)
 	}
-}
-
-// earn saves no more than a failure could need.
-func (p *Purse) earn(now time.Time, tries float64) {
-	if now.After(p.at) {
-		tries, p.at = tries+trickle*now.Sub(p.at).Seconds(), now
+	if now-l.shedAt >= stuck {
+		m.budget += refund
 	}
-	p.saved = min(p.saved+tries, float64(minSavings+p.underway))
 }

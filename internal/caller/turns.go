@@ -33,8 +33,11 @@ func (q *queue) waiting() bool {
 // earn adds to the budgets for the time that has passed.
 func (m *Machine) earn(seconds float64) {
 	// A backlog may keep what it has earned, since that shows the cluster to be sound.
-	m.budget = min(m.budget+trickle*seconds, minSavings+max(max(m.calls, m.bytes/firstWindow)*savedFor.Seconds(), float64(m.retries.len()/retryPer)))
+	m.budget = min(m.budget+trickle*seconds, minSavings+max(m.savings(), float64(m.retries.len()/retryPer))+float64(m.errands))
 }
+
+// savings is as many tries as a failure would catch in flight.
+func (m *Machine) savings() float64 { return max(m.calls, m.bytes/firstWindow) * savedFor.Seconds() }
 
 // weight is how many tries it costs to move a call. A coordinator may be silent only because a large one is still on its way.
 func (c *Call) weight() float64 { return max(1, float64(c.Size)/firstWindow) }

@@ -97,6 +97,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Clients (`client`, `internal/caller`, `packages`, `examples`)
 
+- [Lookups of an unfinished job starved the Go SDK's retries](unfinished-lookups-starve-go-retries.md)
 - [With a token, the command ignored the manifest's curve](manifest-does-not-name-curve-for-token.md)
 - [With the wrong curve, the packages threw a library's own error](wrong-curve-gives-librarys-error.md)
 - [Taproot jobs blocked the event loop for seconds](async-taproot-jobs-block-the-loop.md)
@@ -620,6 +621,7 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### The API (`node/apiserver`, `node/transit`)
 
+- [A read-only token could not read through Vault's API](read-only-token-cannot-read-through-vault.md)
 - [After the parties had stalled for a moment, every gateway failed `/readyz` for a second more](all-gateways-stay-unready-after-parties-stall.md)
 - [`doctor` said ok for a gateway whose `jobs.note` stopped every job](doctor-passes-gateway-without-note.md)
 - [A gRPC reply that was dropped unread came out as `INTERNAL`](dropped-reply-is-internal.md)

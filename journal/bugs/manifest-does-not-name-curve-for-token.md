@@ -8,7 +8,7 @@
 
 **Fix.** One function does. `--dev` outranks a manifest that is named only by the environment.
 
-**Cost.** With a token, a manifest that is named must be readable.
+**Cost.** With a token, a manifest that is named and exists must be sound.
 
 **Test.** `TestTheCommandSignsNoSighashAsText` in `test/interop`.
 

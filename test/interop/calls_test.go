@@ -1,6 +1,7 @@
 package interop_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -65,7 +66,7 @@ func runCases(t *testing.T, plan dev.Plan, cases []callCase) {
 	s.installPackages()
 	owner := cluster.Client(cluster.Coordinators[0])
 	cluster.Await(func() error {
-		_, err := owner.Freeze(t.Context(), "", client.Target{Key: cluster.Keys[0].ID, Path: "0"})
+		_, err := owner.Freeze(t.Context(), "", client.Target{Key: cluster.Keys[0].ID, Path: "7"})
 		return err
 	})
 	space := s.run("", "bash", "-c", `curl -sf -H "Authorization: Bearer $ONCESIG_TOKEN" "$0/v1/coordinator" | jq -j .job_space`, cluster.Coordinators[0].URL())
@@ -227,10 +228,9 @@ func (c caller) givesUpAThaw() {
 
 // If calls took turns for their timeouts, these would need eight.
 func (c caller) waitsOutAnOutage() {
-	q := c.question("lookup", c.jobs("outage", 2000)...)
-	if q.URLs, q.Timeout = []string{"http://127.0.0.1:" + fmt.Sprint(testcluster.Ports(c))}, 3*time.Second; c.name == "command" {
-		q.Items = q.Items[:1]
-	}
+	calls := cmp.Or(map[string]int{"command": 1, "Python": 100}[c.name], 2000) // the latter has a thread for each
+	q := c.question("lookup", c.jobs("outage", calls)...)
+	q.URLs, q.Timeout = []string{"http://127.0.0.1:" + fmt.Sprint(testcluster.Ports(c))}, 3*time.Second
 	began := time.Now()
 	if c.want("retry: ", q); time.Since(began) > 7*q.Timeout {
 		c.Errorf("the calls took %v", time.Since(began))
@@ -314,7 +314,7 @@ func (c caller) derives() {
 		q.Curve = ""
 		c.want("^invalid: .*name the curve", q)
 	}
-	outside := c.question("derive", item{Key: client.KeyID{3}, Path: "0/5"}) // it is on both curves
+	outside := c.question("derive", item{Key: client.KeyID{5}, Path: "0/5"}) // it is on both curves
 	c.want(succeeds, outside)
 	outside.Curve = ""
 	c.want("(?i)^invalid: .*secp256k1", outside)

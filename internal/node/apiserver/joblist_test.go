@@ -142,6 +142,10 @@ func TestATokenThatMayOnlyReadChangesNothing(t *testing.T) {
 			t.Errorf("%s got %s", path, got.body)
 		}
 	}
+	for _, path := range []string{"transit/keys?list=true", "transit/keys/first", "auth/token/lookup-self"} {
+		r.wantIn(r.get("/v1/"+path), `"data"`)
+	}
+	r.wantIn(r.do("POST", "/v1/transit/verify/first", `{"input":"","signature":"vault:v1:`+strings.Repeat("A", 86)+`=="}`), `"valid":false`)
 	stream, call := r.open(), &pb.Call{Key: r.key.String(), RequestId: r.id("a")}
 	if err := stream.Send(&pb.CallBatch{Calls: []*pb.Call{call}, HandOvers: []*pb.HandOver{{Call: call}}}); err != nil {
 		t.Fatal(err)

@@ -41,10 +41,14 @@ func (s *Server) transitRoutes() (routes []connections.Route) {
 		s.crew.Go(func() {
 			r := x.Request
 			_, token, _ := strings.Cut(vault.Authorization(x), " ")
-			reply := transit.Serve(x.Pass.Into(context.Background()), s.api.Transit(), &transit.Request{
+			call := &transit.Request{
 				Method: r.Method, URL: r.URL, Header: r.Header, Body: body,
 				Token: strings.TrimSpace(token), Client: x.Pass.Client, Turn: turns.Of(x.Pass.Client),
-			})
+			}
+			if no := x.Pass.MayChange(); no != nil {
+				call.ReadOnly = no.Cause()
+			}
+			reply := transit.Serve(x.Pass.Into(context.Background()), s.api.Transit(), call)
 			x.Pass.Post(func() {
 				writeTransit(x.Reply(), reply)
 				x.Finish(nil)
@@ -61,7 +65,7 @@ func (s *Server) transitRoutes() (routes []connections.Route) {
 		}
 	}
 	for _, path := range transit.Prefixes {
-		routes = append(routes, connections.Route{Name: "Transit", Path: path, Prefix: true, Dialect: vault, Serve: serve})
+		routes = append(routes, connections.Route{Name: "Transit", Path: path, Prefix: true, Reads: true, Dialect: vault, Serve: serve})
 	}
 	return routes
 }

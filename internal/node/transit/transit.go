@@ -45,6 +45,8 @@ type Request struct {
 	Token  string
 	Client ident.Client // in whose name the token signs
 	Turn   Turn         // the client's
+	// ReadOnly, if set, refuses every POST and PUT under the mount but those that verify.
+	ReadOnly error
 }
 
 // Reply is an HTTP status and a JSON body.
@@ -104,6 +106,8 @@ func route(ctx context.Context, c Cluster, r *Request) (Reply, error) {
 		parts[i], _ = url.PathUnescape(parts[i]) // EscapedPath is well-formed
 	}
 	switch what, write := parts[0], method == http.MethodPost || method == http.MethodPut; {
+	case write && what != "verify" && r.ReadOnly != nil:
+		return Reply{}, r.ReadOnly
 	case what == "keys" && len(parts) == 1:
 		if method == "LIST" {
 			return list(ctx, c)

@@ -105,11 +105,12 @@ func (c *ConnectFlags) OpenAs(who func(devToken string) (client.Access, error)) 
 func (c *ConnectFlags) Curve() (curve client.Curve, err error) {
 	_, dev, _ := c.coordinators() // a cluster that is not running has no say
 	if path := cmp.Or(c.manifest, os.Getenv("ONCESIG_MANIFEST")); path != "" && c.curve == "" && (c.manifest != "" || dev.Curve == "") {
-		m, err := manifest.Load(path)
-		if err != nil {
+		switch m, err := manifest.Load(path); {
+		case err == nil:
+			return client.Curve(m.Binding.Curve()), nil
+		case c.manifest != "" || !errors.Is(err, os.ErrNotExist): // the variable may be for another directory
 			return 0, err
 		}
-		return client.Curve(m.Binding.Curve()), nil
 	}
 	err = curve.UnmarshalText([]byte(cmp.Or(c.curve, dev.Curve, os.Getenv("ONCESIG_CURVE"))))
 	return curve, err
