@@ -1,6 +1,6 @@
 # A client's call has one span of time, and its batches take turns
 
-This stands. It is rule 46.
+**Stands.** It is rule 46.
 
 ## The problem
 

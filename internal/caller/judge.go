@@ -63,7 +63,7 @@ type link struct {
 	blamedAt, refuseAt time.Duration // when it last failed a call by its own fault, and for any reason
 
 	provenAt time.Duration // when it last showed that the parties take its secret
-	shedAt   time.Duration // when it last refused an errand that it then served
+	shedAt   time.Duration // when it last refused an errand that was then served
 	heardAt  time.Duration // its last batch
 	shakenAt time.Duration // when it last began to be excused
 

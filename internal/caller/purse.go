@@ -30,13 +30,12 @@ func (m *Machine) Shed(now time.Duration, e *Errand, number int) {
 }
 
 // Refund is for a try that was paid for, and got its errand's answer. That earns nothing while the link refuses
-// first tries that it could serve. A refusal that is about one job or key lasts, so it never counts as that.
+// first tries that are then served. A refusal that is about one job or key lasts, so it never counts as that.
 func (m *Machine) Refund(now time.Duration, e *Errand, number int) {
-	l := m.links[number]
-	if e.refusedBy == l {
+	if l := e.refusedBy; l != nil {
 		l.shedAt = max(l.shedAt, e.refusedAt)
 	}
-	if now-l.shedAt >= stuck {
+	if now-m.links[number].shedAt >= stuck {
 		m.budget += refund
 	}
 }

@@ -67,14 +67,14 @@ class Purse:
         with self._lock:
             self._bytes -= size
 
-    def refund(self, gateway: int, refused_at: float) -> None:
-        """Is for a repeat that was answered, by a gateway that may have refused the call's first try.
+    def refund(self, gateway: int, first: int, refused_at: float) -> None:
+        """Is for a repeat that a gateway has answered, of a call whose first gateway may have said `retry`.
 
-        While a gateway refuses first tries that it could serve, repeats only take their place, and earn nothing.
+        While one refuses first tries that are then served, its repeats only take their place, and earn nothing.
         """
         with self._lock:
-            self._shed_at[gateway] = max(self._shed_at.get(gateway, refused_at), refused_at)
-            if time.monotonic() - self._shed_at[gateway] >= SHED_FOR:
+            self._shed_at[first] = max(self._shed_at.get(first, refused_at), refused_at)
+            if time.monotonic() - self._shed_at.get(gateway, -SHED_FOR) >= SHED_FOR:
                 self._earn(REFUND)
 
     def _earn(self, tries: float) -> None:

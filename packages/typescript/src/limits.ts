@@ -70,13 +70,12 @@ export class Purse {
   }
 
   /**
-   * Is for a repeat that was answered, by a gateway that may have refused the call's first try.
-   * While a gateway refuses first tries that it could serve, repeats only take their place, and earn nothing.
+   * Is for a repeat that a gateway has answered, of a call whose first gateway may have said `retry`.
+   * While one refuses first tries that are then served, its repeats only take their place, and earn nothing.
    */
-  refund(gateway: number, refusedAt: number) {
-    const shedAt = Math.max(this.#shedAt.get(gateway) ?? refusedAt, refusedAt);
-    this.#shedAt.set(gateway, shedAt);
-    if (performance.now() - shedAt >= shedFor) this.#earn(refund);
+  refund(gateway: number, first: number, refusedAt: number) {
+    this.#shedAt.set(first, Math.max(this.#shedAt.get(first) ?? refusedAt, refusedAt));
+    if (performance.now() - (this.#shedAt.get(gateway) ?? -Infinity) >= shedFor) this.#earn(refund);
   }
 
   #earn(tries: number) {
