@@ -68,6 +68,9 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### The balancer and deployment (`deploy`)
 
+- [The balancer gave a 504 to an upload that stalled for 1.5 s](balancer-gives-up-stalled-upload.md)
+- [One lost DNS record stopped the balancer, which never followed a new address](balancer-resolves-gateway-names-once.md)
+- [One caller's slow refusals made the balancer refuse the rest](listing-trips-the-balancers-brake.md)
 - [Abandoned runs are still dealt, faster than a party can deal them](abandoned-runs-are-still-dealt.md)
 - [With three parties down, one outbid request holds up its whole batch](outbid-row-holds-up-its-batch.md)
 - [A fork that stays linked is never shown what its twin has gained](linked-fork-is-never-compared-again.md)
@@ -97,6 +100,8 @@ The page of each has a fix for its likeliest cause, but nothing shows that this 
 
 ### Clients (`client`, `internal/caller`, `packages`, `examples`)
 
+- [The Bitcoin example failed on a large PSBT](large-psbt-never-signs.md)
+- [The PSBT example failed on four ordinary PSBTs](psbt-example-fails-on-ordinary-psbts.md)
 - [Lookups of an unfinished job starved the Go SDK's retries](unfinished-lookups-starve-go-retries.md)
 - [With a token, the command ignored the manifest's curve](manifest-does-not-name-curve-for-token.md)
 - [With the wrong curve, the packages threw a library's own error](wrong-curve-gives-librarys-error.md)

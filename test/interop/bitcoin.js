@@ -3,6 +3,7 @@
 //   bitcoin.js XPUB list                  its outputs
 //   bitcoin.js XPUB fund TXID             a PSBT that shares a block's reward among them
 //   bitcoin.js XPUB spend TXID [INPUT]    a PSBT that spends them all, with a wrong path for one input
+//   bitcoin.js XPUB odd TXID FORM         a PSBT of one of the forms below, which no chain has seen
 import { HDKey } from "@scure/bip32";
 import * as btc from "@scure/btc-signer";
 import { tapLeafHash } from "@scure/btc-signer/payment.js";
@@ -46,5 +47,23 @@ if (verb === "fund") {
 } else if (verb === "spend") {
   outputs.forEach((_, index) => spend(index, coin));
   pay(outputs[0], all - fee);
+}
+if (verb === "odd") {
+  const foreign = new Uint8Array(32).fill(7);
+  const leaves = { locked: [keyAt([]), "CHECKSIGVERIFY", 10, "CHECKSEQUENCEVERIFY"], shared: [keyAt([]), "CHECKSIGVERIFY", keyAt([9, 9]), "CHECKSIGVERIFY", 10, "CHECKSEQUENCEVERIFY"] };
+  if (wrong in leaves) {
+    const script = btc.Script.encode(leaves[wrong]);
+    outputs[0].payment = btc.p2tr(btc.TAPROOT_UNSPENDABLE_KEY, { script }, regtest, true);
+    outputs[0].derivation[0][1].hashes = [tapLeafHash(script)];
+  }
+  spend(0, coin);
+  if (wrong === "all") tx.updateInput(0, { sighashType: btc.SigHash.ALL });
+  pay(outputs[1], coin - fee);
+  if (wrong === "foreign") {
+    const { tapInternalKey, script } = btc.p2tr(btc.utils.pubSchnorr(foreign));
+    tx.addInput({ txid, index: 1, witnessUtxo: { script, amount: coin }, tapInternalKey });
+    tx.signIdx(foreign, 1);
+    tx.finalizeIdx(1);
+  }
 }
 console.log(verb === "list" ? JSON.stringify(outputs.map(({ path, payment }) => ({ path, address: payment.address }))) : Buffer.from(tx.toPSBT()).toString("base64"));

@@ -2,6 +2,7 @@ package interop_test
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -152,4 +153,36 @@ func TestTheCommandSignsNoSighashAsText(t *testing.T) {
 	}
 	signature := s.run("", about("sign", "--job", "a", "--message-hex", "0x"+sighash)...)
 	s.run("", about("verify", "--signature", signature, "--in", s.write("raw", strings.Repeat("\x5e", 32)))...)
+}
+
+func TestThePSBTExampleTakesWhatWalletsMake(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Plan: dev.Plan{Threshold: 2, Parties: 3, Binding: frost.BIP445, Jobs: true}})
+	s, key := newShell(t, cluster), cluster.Keys[0].ID
+	s.compile("../../examples/bitcoin")
+	wallet, example := s.write("wallet.js", string(s.read("bitcoin.js"))), filepath.Join(s.dir, "sign-psbt.js")
+	psbt := func(form string) string {
+		return s.run("", "node", wallet, client.Regtest.Xpub(key), "odd", strings.Repeat("5e", 32), form)
+	}
+	binary, _ := base64.StdEncoding.DecodeString(psbt("plain"))
+	for _, input := range []string{psbt("plain"), string(binary), psbt("all"), psbt("foreign"), psbt("locked")} {
+		if out := s.run(input, "node", example, key.String()); !strings.HasPrefix(out, "020000000001") {
+			t.Errorf("it printed %.100s", out)
+		}
+	}
+	if out, err := s.try(psbt("shared"), "node", example, key.String()); !strings.HasPrefix(out, "cHNidP8") || !strings.Contains(fmt.Sprint(err), "exit status 3") {
+		t.Errorf("for a leaf that needs another's signature too, it printed %.100s: %v", out, err)
+	}
+	if _, err := s.try(psbt("plain"), "node", example, cluster.Keys[1].ID.String()); !strings.Contains(fmt.Sprint(err), "no open input") {
+		t.Errorf("with another key: %v", err)
+	}
+
+	// Here each sighash makes the clock leap past the client's timeout.
+	slow := s.write("slow.mjs", `import { Transaction } from "@scure/btc-signer";
+		const [hash, now] = [Transaction.prototype.preimageWitnessV1, performance.now.bind(performance)];
+		let lost = 0;
+		performance.now = () => now() + lost;
+		Transaction.prototype.preimageWitnessV1 = function (...args) { lost += 60_000; return hash.apply(this, args); };`)
+	large := s.run("", "node", wallet, client.Regtest.Xpub(key), "spend", strings.Repeat("5e", 32))
+	s.run(large, "node", "--import", slow, example, key.String())
 }

@@ -57,3 +57,29 @@ func (b *balancer) warm(t *testing.T, caller *http.Client) {
 		}
 	}
 }
+
+func TestTheBalancerWaitsForAnUploadThatStalls(t *testing.T) {
+	t.Parallel()
+	needHAProxy(t)
+	b := balanceOver(t, func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }, steadyChecks...)
+	caller := b.caller()
+	b.warm(t, caller)
+	for _, length := range []int64{30_000, -1} { // the latter is sent in chunks
+		body, sending := io.Pipe()
+		go func() {
+			_, _ = sending.Write(make([]byte, 25_000))
+			time.Sleep(1500 * time.Millisecond)
+			_, _ = sending.Write(make([]byte, 5000))
+			_ = sending.Close()
+		}()
+		request, _ := http.NewRequest(http.MethodPost, "https://"+b.address+"/v1/sign/batch", body)
+		request.ContentLength = length
+		response, err := caller.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _ = response.Body.Close(); response.StatusCode != http.StatusOK {
+			t.Errorf("with the length %d, it got %s", length, response.Status)
+		}
+	}
+}

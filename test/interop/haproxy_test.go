@@ -59,6 +59,7 @@ func startBalancer(t testing.TB, donor *httptest.Server, pair string, gateways [
 	edits = append(edits, "bind :443", "bind "+b.address, "/etc/oncesig/ca.pem", pair, "/etc/oncesig/balancer.pem", pair)
 	edits = append(edits, ":1021", fmt.Sprint(":", port+1), ":1022", fmt.Sprint(":", port+2), ":1023", fmt.Sprint(":", port+3))
 	edits = append(edits, "user haproxy", fmt.Sprint("uid ", os.Geteuid()), "group haproxy", "")
+	edits = append(edits, "parse-resolv-conf", fmt.Sprint("nameserver none 127.0.0.1:", port+4)) // so that the machine's is never asked
 	b.stats, b.log = fmt.Sprint("http://127.0.0.1:", port+3), filepath.Join(t.TempDir(), "log")
 	for i, address := range gateways {
 		edits = append(edits, fmt.Sprintf("c%d.example.com:8443", i+1), address)
@@ -157,13 +158,16 @@ func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
 	needHAProxy(t)
 	var tries, held atomic.Int32
 	var gate atomic.Pointer[chan struct{}]
-	b := balanceOver(t, func(_ http.ResponseWriter, r *http.Request) {
+	b := balanceOver(t, func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.URL.Path == "/v1/keys":
 			held.Add(1)
 			<-*gate.Load()
 		case r.URL.Path == "/late" && tries.Add(1)%3 != 0: // two tries time out
 			<-r.Context().Done()
+		case r.URL.Path == "/refused":
+			time.Sleep(800 * time.Millisecond)
+			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	}, append([]string{"timeout connect 3s", "timeout connect 60s"}, steadyChecks...)...) // on a busy machine the crowd's handshakes take longer
 	post := func(caller *http.Client, path string) string { return b.post(caller, path, "") }
@@ -200,6 +204,10 @@ func TestABalancerThatHasFallenBehindRefusesTheExcess(t *testing.T) {
 	}
 	if refused := rush(); refused != 0 {
 		t.Errorf("%d calls of a sudden crowd were refused, though none had been late", refused)
+	}
+	// On a busy machine a try may time out, which is late indeed.
+	if got := post(first, "/refused"); got == "503 " && rush() != 0 {
+		t.Error("three gateways' slow refusals of one call set the brake")
 	}
 	await("a call was answered late", func() bool { return post(first, "/late") == "200 " })
 	if refused := rush(); refused == 0 || refused > crowd-leastServed {
